@@ -1,0 +1,16 @@
+cmake_minimum_required(VERSION 3.25)
+project(tallymesh VERSION 0.1.0 LANGUAGES CXX)
+
+include(cmake/toolchain.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+# The core, lowest first. A folder includes only those above it, and none touches a socket, a disk or a clock.
+tallymesh_library(base fmt::fmt absl::flat_hash_map absl::flat_hash_set absl::inlined_vector)
+tallymesh_library(crypto tallymesh_base PkgConfig::sodium IPSec_MB)
+tallymesh_library(wire tallymesh_crypto protobuf::libprotobuf)
+tallymesh_protobuf(wire wire/messages.proto wire/status.proto)
+tallymesh_library(router tallymesh_wire)
+
+enable_testing()
+add_subdirectory(tests)

@@ -1,0 +1,45 @@
+// The few words that every other folder speaks: routers, routes, bytes and the two kinds of time.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <chrono>
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace tallymesh {
+
+using namespace std::chrono_literals;
+
+// Chosen by the operator and stated in the router's certificate. Small and dense, so that it can index a table.
+enum class RouterId : uint16_t {};
+constexpr uint16_t number(RouterId id) { return static_cast<uint16_t>(id); }
+
+// Ingress first, egress last.
+using Route = absl::InlinedVector<RouterId, 12>;
+
+// Random for each start of a router. What one boot saw says nothing about another.
+enum class BootId : uint64_t {};
+
+using Bytes = std::span<const uint8_t>;
+using Buffer = std::vector<uint8_t>;
+
+inline Bytes as_bytes(std::string_view text) { return {reinterpret_cast<const uint8_t*>(text.data()), text.size()}; }
+inline std::string_view as_text(Bytes bytes) { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
+
+using Duration = std::chrono::microseconds;
+
+// A reading of the host's monotonic clock. It means nothing to another router.
+using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+// Time since the Unix epoch as the mesh keeps it: roughly the same at every router.
+using MeshTime = std::chrono::time_point<std::chrono::system_clock, Duration>;
+
+// Epoch N is second N of mesh time.
+using Epoch = uint32_t;
+
+constexpr double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+}  // namespace tallymesh

@@ -1,0 +1,57 @@
+#include "crypto/fast.h"
+
+#include <intel-ipsec-mb.h>
+#include <sodium.h>
+
+#include "base/codec.h"
+
+namespace tallymesh::crypto {
+namespace {
+
+// Only its table of functions for this processor is used, and those keep no state.
+IMB_MGR* library() {
+  static const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager = [] {
+    IMB_MGR* created = alloc_mb_mgr(0);
+    init_mb_mgr_auto(created, nullptr);
+    return std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)>(created, free_mb_mgr);
+  }();
+  return manager.get();
+}
+
+}  // namespace
+
+UniversalHash::UniversalHash(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {
+  IMB_GHASH_PRE(library(), key.data(), key_.get());
+}
+
+UniversalHash::Value UniversalHash::operator()(Bytes bytes, Value before) const {
+  if (!bytes.empty()) IMB_GHASH(library(), key_.get(), bytes.data(), bytes.size(), before.data(), sizeof before);
+  return before;
+}
+
+uint64_t ShortMac::operator()(Bytes bytes) const {
+  std::array<uint8_t, crypto_shorthash_BYTES> tag;
+  crypto_shorthash(tag.data(), bytes.data(), bytes.size(), key_.data());
+  return load<uint64_t>(tag.data());
+}
+
+Gmac::Gmac(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {
+  IMB_AES128_GCM_PRE(library(), key.data(), key_.get());
+}
+
+Gmac::Tag Gmac::operator()(uint64_t nonce, Bytes bytes) const {
+  std::array<uint8_t, 12> iv{};
+  store(iv.data(), nonce);
+  gcm_context_data context;
+  Tag tag;
+  IMB_AES128_GMAC_INIT(library(), key_.get(), &context, iv.data(), iv.size());
+  IMB_AES128_GMAC_UPDATE(library(), key_.get(), &context, bytes.data(), bytes.size());
+  IMB_AES128_GMAC_FINALIZE(library(), key_.get(), &context, tag.data(), tag.size());
+  return tag;
+}
+
+bool Gmac::check(uint64_t nonce, Bytes bytes, Bytes tag) const { return same((*this)(nonce, bytes), tag); }
+
+bool same(Bytes a, Bytes b) { return a.size() == b.size() && sodium_memcmp(a.data(), b.data(), a.size()) == 0; }
+
+}  // namespace tallymesh::crypto

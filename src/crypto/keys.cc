@@ -1,0 +1,73 @@
+#include "crypto/keys.h"
+
+#include <sodium.h>
+
+#include <cstdlib>
+
+#include "base/codec.h"
+
+namespace tallymesh::crypto {
+namespace {
+
+thread_local Work work_done;
+
+// Selects the fastest implementations for this processor, before main.
+[[maybe_unused]] const bool kInitialised = sodium_init() >= 0 || (std::abort(), false);
+
+}  // namespace
+
+const Work& work() { return work_done; }
+
+Digest sha256(Bytes bytes) {
+  Digest digest;
+  crypto_hash_sha256(digest.data(), bytes.data(), bytes.size());
+  return digest;
+}
+
+Secret derive(const Secret& parent, std::string_view purpose, Bytes salt) {
+  Buffer input(purpose.begin(), purpose.end());
+  input.push_back(0);
+  append(input, salt);
+  Secret child;
+  crypto_generichash(child.data(), child.size(), input.data(), input.size(), parent.data(), parent.size());
+  return child;
+}
+
+SecretKey::SecretKey(const Secret& seed) { crypto_sign_seed_keypair(public_.data(), secret_.data(), seed.data()); }
+
+std::string SecretKey::sign(Bytes message) const {
+  ++work_done.signatures;
+  std::array<uint8_t, crypto_sign_BYTES> signature;
+  crypto_sign_detached(signature.data(), nullptr, message.data(), message.size(), secret_.data());
+  return std::string(as_text(signature));
+}
+
+std::optional<Secret> SecretKey::shared_with(const PublicKey& peer) const {
+  ++work_done.key_exchanges;
+  Secret mine;
+  PublicKey theirs;
+  Secret point;
+  if (crypto_sign_ed25519_pk_to_curve25519(theirs.data(), peer.data()) != 0) return std::nullopt;
+  crypto_sign_ed25519_sk_to_curve25519(mine.data(), secret_.data());
+  if (crypto_scalarmult(point.data(), mine.data(), theirs.data()) != 0) return std::nullopt;
+  Buffer both;
+  append(both, std::min(public_, peer));
+  append(both, std::max(public_, peer));
+  return derive(point, "tallymesh pair", both);
+}
+
+bool verify(const PublicKey& key, Bytes message, Bytes signature) {
+  ++work_done.verifications;
+  return signature.size() == crypto_sign_BYTES &&
+         crypto_sign_verify_detached(signature.data(), message.data(), message.size(), key.data()) == 0;
+}
+
+Secret Random::secret() {
+  std::array<uint8_t, sizeof counter_> salt;
+  store(salt.data(), counter_++);
+  return derive(state_, "random", salt);
+}
+
+uint64_t Random::operator()() { return load<uint64_t>(secret().data()); }
+
+}  // namespace tallymesh::crypto

@@ -1,0 +1,63 @@
+// Identities: Ed25519 signatures, the secret that two identities share, and SHA-256. Thin over libsodium.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+
+namespace tallymesh::crypto {
+
+using Digest = std::array<uint8_t, 32>;
+using Secret = std::array<uint8_t, 32>;
+using PublicKey = std::array<uint8_t, 32>;
+
+Digest sha256(Bytes bytes);
+
+// A secret for one purpose, from which neither `parent` nor its other children can be learned.
+Secret derive(const Secret& parent, std::string_view purpose, Bytes salt = {});
+
+class SecretKey {
+ public:
+  explicit SecretKey(const Secret& seed);
+
+  const PublicKey& public_key() const { return public_; }
+  std::string sign(Bytes message) const;
+
+  // The same value at both ends. Empty if `peer` is not a usable key.
+  std::optional<Secret> shared_with(const PublicKey& peer) const;
+
+ private:
+  PublicKey public_;
+  std::array<uint8_t, 64> secret_;
+};
+
+bool verify(const PublicKey& key, Bytes message, Bytes signature);
+
+// Public-key operations made by this thread so far. The simulator charges time for them.
+struct Work {
+  uint64_t signatures = 0;
+  uint64_t verifications = 0;
+  uint64_t key_exchanges = 0;
+};
+const Work& work();
+
+// Unpredictable to anyone without the seed, and repeatable with it. Meets UniformRandomBitGenerator.
+class Random {
+ public:
+  using result_type = uint64_t;
+  explicit Random(const Secret& seed) : state_(seed) {}
+
+  Secret secret();
+  uint64_t operator()();
+  uint64_t below(uint64_t bound) { return (*this)() % bound; }
+  static constexpr uint64_t min() { return 0; }
+  static constexpr uint64_t max() { return UINT64_MAX; }
+
+ private:
+  Secret state_;
+  uint64_t counter_ = 0;
+};
+
+}  // namespace tallymesh::crypto
