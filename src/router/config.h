@@ -1,0 +1,49 @@
+// What a router is told when it starts.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "crypto/keys.h"
+#include "wire/ip.h"
+#include "wire/messages.pb.h"
+
+namespace tallymesh {
+
+// Told apart by source address. Packets that match none belong to the customer "other".
+struct Customer {
+  std::string name;
+  std::vector<wire::Prefix> prefixes;
+};
+
+struct RouterConfig {
+  crypto::PublicKey operator_key{};
+  crypto::Secret key_seed{};
+  pb::Signed certificate;  // names this router, its links and its prefixes
+  std::vector<Customer> customers;
+
+  // The longest that an egress waits before it reports on a route where nothing went wrong. The same everywhere.
+  Duration interval = 2s;
+  // How long a neighbour may leave traffic unanswered, beyond the round trip, before its link is down.
+  Duration dead_time = 250ms;
+  // The largest UDP payload that every link carries. Packets for one neighbour share a datagram. The same everywhere.
+  size_t datagram_bytes = 1472;
+  // Record verdicts and raise alerts, but move no traffic.
+  bool observe_only = false;
+};
+
+// The largest IP packet that crosses the mesh.
+size_t customer_mtu(size_t datagram_bytes);
+
+// Empty if a router can start from this; else one sentence on what is wrong.
+std::string check_config(const RouterConfig& config);
+
+struct Boot {
+  crypto::Secret seed{};  // fresh for every start: the router's only source of randomness
+  Instant now;
+  MeshTime wall_clock;  // read once; from here on the router keeps time by the monotonic clock and its neighbours
+  std::map<std::string, std::string> stored;  // what Host::store was given. Anything may be missing, old or damaged
+};
+
+}  // namespace tallymesh

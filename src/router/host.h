@@ -1,0 +1,30 @@
+// All that a router can do to the world. The daemon and the simulator each provide one.
+#pragma once
+
+#include <string>
+
+#include "base/types.h"
+#include "wire/status.pb.h"
+
+namespace tallymesh {
+
+// No call may re-enter the router, and bytes are valid only during the call.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // May be lost, duplicated, reordered or damaged.
+  virtual void send(RouterId neighbor, Bytes datagram) = 0;
+
+  // An IP packet for a customer of this router.
+  virtual void deliver(Bytes packet) = 0;
+
+  // Sets `key` to `value`, or erases it if the value is empty. Writes take effect in order. Once this one would
+  // survive a loss of power, call Router::on_stored with the ticket. If it fails, call Router::on_store_failed and
+  // keep trying.
+  virtual void store(uint64_t ticket, const std::string& key, const std::string& value) = 0;
+
+  virtual void log(const pb::Event& event) = 0;
+};
+
+}  // namespace tallymesh

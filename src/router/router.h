@@ -1,0 +1,55 @@
+// One router as a state machine: time and messages in, effects out through its Host. It has no socket, disk, clock,
+// thread or randomness of its own, so the daemon and the simulator run exactly this code.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "router/config.h"
+#include "router/host.h"
+#include "router/stage.h"
+
+namespace tallymesh {
+
+// poll() must come at least this often. A gap ten times as long counts as a stall.
+inline constexpr Duration kPollPeriod = 20ms;
+
+class Router {
+ public:
+  // `config` must pass check_config. The host and the stage must outlive the router.
+  Router(const RouterConfig& config, const Boot& boot, Host& host, Stage* stage = nullptr);
+  ~Router();
+
+  // Inputs. `now` never goes back.
+  void on_datagram(Instant now, Bytes datagram);  // from anyone: the datagram says, and proves, who sent it
+  void on_packet(Instant now, Bytes packet);      // an IP packet from a customer
+  void on_stored(Instant now, uint64_t ticket);   // this write and all before it are durable
+  void on_store_failed(Instant now, std::string_view why);
+
+  // Runs timers and sends what the inputs have queued. Call it after each batch of inputs: larger batches make
+  // fuller datagrams.
+  void poll(Instant now);
+
+  // The operator's commands. Those that return a string return an empty one, or why they refuse.
+  void set_drained(bool drained);
+  std::string submit_pardon(const pb::Signed& pardon);
+  // Takes a newer certificate for the same key, customers and observe_only. Links that stay are not disturbed.
+  std::string reconfigure(const RouterConfig& config);
+
+  enum class Detail { kBrief, kFull };
+  pb::Status status(Detail detail) const;
+  pb::Counters counters() const;
+  uint64_t path_searches() const;  // as in counters(), but cheap enough to read after every call
+
+  // The route that this IP packet would take from here. Empty if there is none.
+  Route route_of(Bytes packet) const;
+
+  // For an `accused` or `convicted` id that is in force, or that a conviction has explained.
+  std::optional<pb::Evidence> evidence(std::string_view id) const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,49 @@
+// A seam for the lab: code that sits inside a router, sees what passes and may take it over. tallyd installs none.
+#pragma once
+
+#include "wire/messages.pb.h"
+#include "wire/packet.h"
+
+namespace tallymesh {
+
+// What a stage can make its router do, beyond signing with the router's key.
+class Insider {
+ public:
+  // Queues any frame for any neighbour, with no entry in the packet log. False if the link is down or full.
+  virtual bool send_frame(RouterId neighbor, Bytes frame) = 0;
+  // Puts any bytes on the control stream, as one message. False if the link is down or its stream is backed up.
+  virtual bool send_control(RouterId neighbor, Bytes message) = 0;
+  // Enters a packet that was taken over as an honest loss would be entered: in statements and on reports.
+  virtual void note_loss(const wire::Packet& packet, pb::Statement::Reason reason) = 0;
+  // Ends the link's session, as a stall would.
+  virtual void reset_link(RouterId neighbor) = 0;
+
+  virtual bool queue_is_full(RouterId neighbor) const = 0;
+  virtual std::vector<RouterId> neighbors_up() const = 0;
+  virtual BootId boot() const = 0;
+  virtual BootId boot_of(RouterId neighbor) const = 0;
+  virtual MeshTime mesh_time() const = 0;
+  // Null if the router is unknown.
+  virtual const pb::Signed* certificate_of(RouterId router) const = 0;
+
+ protected:
+  ~Insider() = default;
+};
+
+// Each hook that returns a bool lets the thing go on its way with true.
+class Stage {
+ public:
+  virtual ~Stage() = default;
+
+  // A transit packet, already logged as taken. Unless a loss is noted, statements will say that it was passed on.
+  virtual bool on_transit(Insider&, const wire::Packet&) { return true; }
+  // Another router's report, on its way back to the ingress.
+  virtual bool on_report(Insider&, Bytes /*frame*/) { return true; }
+  // This router's statement, before it is signed.
+  virtual void on_statement(Insider&, Bytes /*subject*/, pb::Statement&) {}
+  virtual bool on_control_in(Insider&, RouterId /*from*/, pb::Control&) { return true; }
+  virtual bool on_control_out(Insider&, RouterId /*to*/, pb::Control&) { return true; }
+  virtual void on_poll(Insider&, Instant) {}
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,81 @@
+// As much of IP as a router at the edge needs: addresses, prefixes, flows and the ICMP answer to an oversize packet.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/types.h"
+
+namespace tallymesh::wire {
+
+// IPv4 is held as ::ffff:a.b.c.d.
+using Address = std::array<uint8_t, 16>;
+
+struct Prefix {
+  Address address{};
+  uint8_t length = 0;  // of the 128 bits
+
+  // "192.0.2.0/24" or "2001:db8::/32". Empty if malformed, or if a bit beyond the length is set.
+  static std::optional<Prefix> parse(std::string_view text);
+  static Prefix covering(const Address& address, uint8_t length);
+
+  bool operator==(const Prefix&) const = default;
+  template <typename H>
+  friend H AbslHashValue(H hash, const Prefix& prefix) {
+    return H::combine(H::combine_contiguous(std::move(hash), prefix.address.data(), prefix.address.size()),
+                      prefix.length);
+  }
+};
+
+bool is_ipv4(const Address& address);
+
+// Longest-prefix match: one hash lookup for each length in use.
+template <typename Value>
+class PrefixTable {
+ public:
+  void insert(const Prefix& prefix, Value value) {
+    entries_.try_emplace(prefix, value);
+    lengths_.insert(prefix.length);
+  }
+
+  std::optional<Value> find(const Address& address) const {
+    const uint8_t shortest = is_ipv4(address) ? 96 : 0;  // ::/0 is no route for IPv4
+    for (const uint8_t length : lengths_) {
+      if (length < shortest) break;
+      if (const auto entry = entries_.find(Prefix::covering(address, length)); entry != entries_.end()) {
+        return entry->second;
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  absl::flat_hash_map<Prefix, Value> entries_;
+  std::set<uint8_t, std::greater<>> lengths_;
+};
+
+struct IpHeader {
+  Address source{};
+  Address destination{};
+  uint32_t flow = 0;  // a hash that is the same for all packets of one connection
+
+  // Empty unless the version and the lengths fit the bytes.
+  static std::optional<IpHeader> parse(Bytes packet);
+};
+
+// These two take a packet that IpHeader::parse accepted.
+
+// "Fragmentation needed" or "packet too big", addressed to the sender. Empty where ICMP forbids an answer.
+Buffer too_big_answer(Bytes packet, uint16_t mtu);
+
+// The pieces of an IPv4 packet that allows fragmentation; none for any other.
+std::vector<Buffer> fragment(Bytes packet, uint16_t mtu);
+
+// RFC 1071, ready to be stored with base/codec.h's store().
+uint16_t internet_checksum(Bytes bytes);
+
+}  // namespace tallymesh::wire

@@ -1,0 +1,36 @@
+#include "wire/signed.h"
+
+#include <google/protobuf/stubs/logging.h>
+
+namespace tallymesh::wire {
+namespace {
+
+std::string signed_text(const google::protobuf::Descriptor& type, const std::string& body) {
+  return "tallymesh/1/" + type.name() + '\0' + body;
+}
+
+// The library would print a line for each bad string that a peer sends.
+[[maybe_unused]] auto* const kSilenced = google::protobuf::SetLogHandler(nullptr);
+
+}  // namespace
+
+pb::Signed sign(const google::protobuf::Message& message, const crypto::SecretKey& key) {
+  pb::Signed envelope;
+  envelope.set_body(message.SerializeAsString());
+  envelope.set_signature(key.sign(as_bytes(signed_text(*message.GetDescriptor(), envelope.body()))));
+  return envelope;
+}
+
+bool is_signed_by(const pb::Signed& envelope, const google::protobuf::Descriptor& type, const crypto::PublicKey& key) {
+  return crypto::verify(key, as_bytes(signed_text(type, envelope.body())), as_bytes(envelope.signature()));
+}
+
+bool parse(google::protobuf::Message& message, Bytes bytes) {
+  return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+}
+
+std::string digest_of(const pb::Signed& envelope) {
+  return std::string(as_text(crypto::sha256(as_bytes(envelope.body()))));
+}
+
+}  // namespace tallymesh::wire
