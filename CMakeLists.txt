@@ -12,5 +12,11 @@ tallymesh_library(wire tallymesh_crypto protobuf::libprotobuf)
 tallymesh_protobuf(wire wire/messages.proto wire/status.proto)
 tallymesh_library(router tallymesh_wire)
 
+# The operator's tool.
+tallymesh_library(cli tallymesh_wire CLI11::CLI11 nlohmann_json::nlohmann_json)
+add_executable(tally src/cli/main.cc)
+target_link_libraries(tally PRIVATE tallymesh_cli)
+target_compile_definitions(tally PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")
+
 enable_testing()
 add_subdirectory(tests)

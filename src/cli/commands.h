@@ -1,0 +1,25 @@
+// The command groups of `tally`, one file each. A command's callback sets `status` if it is not 0, or throws:
+// std::invalid_argument (or a class derived from it) for bad input, anything else if the work itself failed.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <string>
+
+namespace tallymesh::cli {
+
+enum ExitStatus : int {
+  kSuccess = 0,
+  kCheckFailed = 1,  // the command ran, and the answer is no: a promise was broken, or routers disagree
+  kBadInput = 2,
+  kRunFailed = 3,
+};
+
+// Every command's help ends with an example; a test holds them all to that.
+inline CLI::App* add_command(CLI::App& parent, const std::string& name, const std::string& purpose,
+                             const std::string& example) {
+  return parent.add_subcommand(name, purpose)->footer("Example:\n  " + example);
+}
+
+void add_completion_commands(CLI::App& app, int& status);
+
+}  // namespace tallymesh::cli
