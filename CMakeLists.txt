@@ -17,6 +17,7 @@ tallymesh_library(cli tallymesh_wire CLI11::CLI11 nlohmann_json::nlohmann_json)
 add_executable(tally src/cli/main.cc)
 target_link_libraries(tally PRIVATE tallymesh_cli)
 target_compile_definitions(tally PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")
+tallymesh_library(attack tallymesh_router nlohmann_json::nlohmann_json)
 
 enable_testing()
 add_subdirectory(tests)

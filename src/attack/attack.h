@@ -1,0 +1,37 @@
+// One attack as a scenario describes it: what is done to packets, what is said about it, and what else is tried.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace tallymesh::attack {
+
+enum class Action : uint8_t { kNone, kDrop, kAlter, kMisroute, kReplace, kDuplicate, kDelay };
+enum class Cover : uint8_t { kNone, kLie, kCongestion, kWire, kRestart, kSilence };
+enum class Also : uint8_t { kFrame, kEquivocate, kLate, kReplay, kFlood, kAttract, kBlock };
+
+// The words of a scenario file, in the order of the values above.
+inline constexpr std::array<std::string_view, 7> kActionNames{"none",    "drop",      "alter", "misroute",
+                                                              "replace", "duplicate", "delay"};
+inline constexpr std::array<std::string_view, 6> kCoverNames{"none", "lie", "congestion", "wire", "restart", "silence"};
+inline constexpr std::array<std::string_view, 7> kAlsoNames{"frame", "equivocate", "late", "replay",
+                                                            "flood", "attract",    "block"};
+
+struct Attack {
+  Action action = Action::kNone;
+  double rate = 0;       // the share of the customer's transit packets that each of the attack's routers harms
+  std::string customer;  // empty for all transit traffic
+  Duration on{};         // with `off`: harm for this long, rest for that long, and so on
+  Duration off{};
+  bool only_when_full = false;  // strike only while the queue to the packet's next router really is full
+  Duration delay{};             // for Action::kDelay
+  Cover cover = Cover::kNone;
+  std::vector<Also> also;         // these begin with the first harmful packet, or at once for Action::kNone
+  std::vector<RouterId> victims;  // of Also::kFrame; empty for the attacker's neighbours
+};
+
+}  // namespace tallymesh::attack
