@@ -1,0 +1,59 @@
+// Cheap, repeatable randomness for traffic and faults. It is no secret: routers use crypto::Random.
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace tallymesh::scenario {
+
+// SplitMix64 (Steele, Lea and Flood, 2014). Meets UniformRandomBitGenerator.
+class Dice {
+ public:
+  using result_type = uint64_t;
+  explicit Dice(uint64_t seed) : state_(seed) {}
+
+  uint64_t operator()() {
+    uint64_t z = state_ += 0x9e3779b97f4a7c15;
+    z = (z ^ (z >> 30)) * 0xbf58476d1ce4e5b9;
+    z = (z ^ (z >> 27)) * 0x94d049bb133111eb;
+    return z ^ (z >> 31);
+  }
+  static constexpr uint64_t min() { return 0; }
+  static constexpr uint64_t max() { return UINT64_MAX; }
+
+  uint64_t below(uint64_t bound) { return (static_cast<__uint128_t>((*this)()) * bound) >> 64; }
+  double unit() { return static_cast<double>((*this)() >> 11) * 0x1p-53; }
+  double between(double low, double high) { return low + (high - low) * unit(); }
+  bool chance(double probability) { return probability > 0 && unit() < probability; }
+  double exponential() { return -std::log(1 - unit()); }
+
+ private:
+  uint64_t state_;
+};
+
+// Draws positions in proportion to their weights, in constant time (Walker's alias method).
+class WeightedChoice {
+ public:
+  WeightedChoice() = default;
+  explicit WeightedChoice(std::span<const double> weights);
+
+  size_t operator()(Dice& dice) const {
+    const uint64_t roll = dice();
+    const size_t column = ((roll >> 32) * columns_.size()) >> 32;
+    return static_cast<uint32_t>(roll) < columns_[column].keep ? column : columns_[column].alias;
+  }
+
+ private:
+  struct Column {
+    uint32_t keep = 0;  // out of 2^32
+    uint32_t alias = 0;
+  };
+  std::vector<Column> columns_;
+};
+
+// Shares in proportion to 1 / rank^skew, which add up to 1.
+std::vector<double> zipf_shares(size_t count, double skew);
+
+}  // namespace tallymesh::scenario

@@ -1,0 +1,128 @@
+// The raw records of a run, from which anyone can recompute every figure. docs/scenarios.md describes the files.
+// Every `t` is Unix seconds by the true clock.
+#pragma once
+
+#include "scenario/plan.h"
+#include "wire/status.pb.h"
+
+namespace tallymesh::scenario {
+
+struct RunInfo {
+  double started_at = 0;
+  double duration_s = 0;
+  std::string mode;  // "lab" or "sim"
+  std::vector<std::string> routers;
+  std::vector<std::string> compromised;
+};
+
+struct FaultRow {
+  double t = 0;
+  std::optional<double> until;
+  std::string kind;
+  std::vector<std::string> routers;
+};
+
+struct HarmRow {
+  double t = 0;
+  std::string router;
+  uint64_t packets = 0;
+};
+
+struct StreamRow {
+  double t = 0;
+  std::string stream;
+  uint64_t sent = 0;
+  uint64_t delivered = 0;
+  uint64_t damaged = 0;
+};
+
+struct EventRow {
+  double t = 0;
+  pb::Event event;
+};
+
+// What one router, or all, did while the scenario ran.
+struct Totals {
+  uint64_t packets_offered = 0;
+  uint64_t packets_delivered = 0;
+  uint64_t packets_forwarded = 0;
+  uint64_t queue_drops = 0;
+  uint64_t data_bytes = 0;
+  uint64_t header_bytes = 0;
+  uint64_t control_bytes = 0;
+  uint64_t repair_bytes = 0;
+  uint64_t copy_packet_hops = 0;
+  uint64_t copy_bytes = 0;
+  double cpu_s = 0;
+  double max_rss_mb = 0;
+
+  // Of one boot. Subtract those of second 0, and add up the boots.
+  static Totals of(const pb::Counters& counters);
+  Totals& operator+=(const Totals& other);  // keeps the larger max_rss_mb
+  Totals& operator-=(const Totals& earlier);
+};
+
+// The outcome of checking one promise.
+struct Check {
+  std::string name;
+  std::vector<std::string> violations;
+};
+
+struct Report {
+  std::map<std::string, Totals> routers;
+  std::vector<Check> checks;
+  std::map<std::string, double> figures;  // such as converged_s and wall_s
+
+  // For the whole mesh, with cross-examination copies counted as control.
+  Totals totals() const;
+};
+
+struct Records {
+  RunInfo run;
+  std::vector<FaultRow> faults;
+  std::vector<HarmRow> harm;
+  std::vector<StreamRow> streams;
+  std::map<std::string, std::vector<EventRow>> events;  // by router
+  std::map<std::string, pb::Status> statuses;           // brief, of the routers alive at the end
+  std::map<std::string, pb::Evidence> evidence;         // by id
+  Report report;
+};
+
+// One line of a .jsonl file, with its newline, for those who write as things happen.
+std::string to_line(const FaultRow& row);
+std::string to_line(const HarmRow& row);
+std::string to_line(const StreamRow& row);
+std::string to_line(const EventRow& row);
+
+// A row for each second in which the stream sent, from what its endpoints counted.
+std::vector<StreamRow> stream_rows(const std::string& stream, double started_at, std::span<const uint64_t> sent,
+                                   std::span<const uint64_t> delivered, std::span<const uint64_t> damaged);
+
+// The folder of one run. Its functions throw std::runtime_error if the disk fails them.
+class RunFolder {
+ public:
+  explicit RunFolder(std::filesystem::path path) : path_(std::move(path)) {}
+
+  // Clears the records of any earlier run, and writes scenario.yaml, topology.json, operator.pub and empty logs.
+  void prepare(const Plan& plan) const;
+
+  void write(const RunInfo& run) const;
+  void write(const Report& report) const;
+  void write(const pb::Status& status) const;
+  void write(const std::string& id, const pb::Evidence& evidence) const;
+  void write(const Records& records) const;
+
+  // All but the statuses. A last line that was cut short is left out.
+  Records read() const;
+
+  std::filesystem::path faults() const { return path_ / "faults.jsonl"; }
+  std::filesystem::path harm() const { return path_ / "harm.jsonl"; }
+  std::filesystem::path streams() const { return path_ / "streams.jsonl"; }
+  std::filesystem::path router(const std::string& name) const { return path_ / "routers" / name; }
+  std::filesystem::path events(const std::string& name) const { return router(name) / "events.jsonl"; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+}  // namespace tallymesh::scenario

@@ -1,0 +1,148 @@
+// A scenario file as values: the network, its traffic, and what goes wrong when. docs/scenarios.md explains each key.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "scenario/bad_input.h"
+#include "scenario/topology.h"
+
+namespace tallymesh::scenario {
+
+struct Protocol {
+  uint32_t max_adjacent = 2;     // k
+  uint32_t max_compromised = 3;  // f
+  std::optional<Duration> interval;
+  std::optional<Duration> dead_time;
+};
+
+struct Network {
+  Duration clock_skew{};
+  double congestion_loss = 0;
+  double wire_loss = 0;
+  double wire_loss_burst = 1;
+  Duration jitter{};
+  double duplicate = 0;
+  double corrupt = 0;
+  size_t datagram_bytes = 9000;
+};
+
+struct Stream {
+  std::string name;
+  std::string customer;
+  RouterId from{};
+  RouterId to{};
+  double pps = 0;
+  size_t size = 400;
+  double burstiness = 1;
+  Duration start{};
+  std::optional<Duration> stop;
+};
+
+struct Traffic {
+  double pps_per_router = 20000;
+  size_t customers = 200;
+  double zipf = 0.8;
+  std::optional<size_t> size;  // empty for imix
+  double new_flows = 1;
+  double burstiness = 1;
+  std::vector<Stream> streams;
+};
+
+// A router by name, or by its place on the path that a stream uses when the event begins.
+struct Selector {
+  RouterId router{};
+  std::optional<size_t> stream;  // a position in Traffic::streams
+  size_t hop = 0;
+};
+
+struct Attack {
+  enum class Action { kDrop, kAlter, kMisroute, kReplace, kDuplicate, kDelay, kNone };
+  enum class Cover { kNone, kLie, kCongestion, kWire, kRestart, kSilence };
+  enum class Also { kFrame, kEquivocate, kLate, kReplay, kFlood, kAttract, kBlock };
+
+  Action action = Action::kDrop;
+  double rate = 1;
+  std::string customer;  // empty for all transit traffic
+  Duration on{};         // both zero unless it pulses
+  Duration off{};
+  bool only_when_full = false;
+  Duration delay{};
+  Cover cover = Cover::kNone;
+  std::set<Also> also;
+  std::vector<Selector> victims;
+};
+
+// What is left empty stays as it was.
+struct Impairment {
+  std::optional<double> wire_loss;
+  std::optional<Duration> delay;
+  std::optional<uint64_t> capacity_bps;
+};
+
+// What a crashed router finds when it starts again.
+enum class Disk { kKept, kOld, kTorn, kEmpty };
+
+struct Event {
+  enum class Kind {
+    kCrash,
+    kPause,
+    kCut,
+    kPartition,
+    kImpair,
+    kClockStep,
+    kDiskFull,
+    kDrain,
+    kPardon,
+    kSurge,
+    kAttack
+  };
+
+  Kind kind{};
+  std::optional<Duration> at;     // empty for `when: first_verdict`
+  std::optional<Duration> lasts;  // for_s
+  std::vector<Selector> routers;
+  std::vector<std::array<Selector, 2>> links;  // cut, impair
+
+  bool one_way = false;     // cut, partition
+  Disk disk = Disk::kKept;  // crash
+  Impairment impairment;    // impair
+  Duration step{};          // clock_step
+  std::string customer;     // surge
+  double factor = 1;        // surge
+  Attack attack;
+};
+
+struct Scenario {
+  std::string name;
+  uint64_t seed = 1;
+  Duration duration{};
+  Topology topology;
+  Protocol protocol;
+  Network network;
+  Traffic traffic;
+  std::vector<Event> events;
+  std::map<std::string, double> expect;
+
+  // c0, c1, ... and then those that only streams name.
+  std::vector<std::string> customer_names() const;
+};
+
+// These three throw BadInput. `origin` is named in errors, and a topology's path is relative to it.
+Scenario load_scenario(const std::filesystem::path& file);
+Scenario parse_scenario(const std::string& yaml, const std::filesystem::path& origin = "scenario");
+// One entry of `events`, such as "{crash: [nl], for_s: 5}". Without a time it is at 0.
+Event parse_event(const std::string& yaml, const Scenario& scenario);
+
+// Text that parse_scenario reads back as the same scenario, with the topology inline.
+std::string to_yaml(const Scenario& scenario);
+std::string to_yaml(const Event& event, const Scenario& scenario);
+
+// The words that scenario files use.
+std::string_view name_of(Event::Kind kind);
+std::string_view name_of(Attack::Action action);
+std::string_view name_of(Attack::Cover cover);
+std::string_view name_of(Attack::Also also);
+std::string_view name_of(Disk disk);
+
+}  // namespace tallymesh::scenario

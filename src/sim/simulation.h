@@ -1,0 +1,58 @@
+// A whole scenario on a virtual clock: the same routers as the daemon's, and the same records for the same seed with
+// any number of threads.
+//
+//   sim::Simulation run(scenario::parse_scenario(yaml));
+//   run.run_until(12s);                       // optional: look at run.router("de") on the way
+//   const scenario::Records records = run.finish();
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "router/router.h"
+#include "scenario/records.h"
+
+namespace tallymesh::sim {
+
+// Makes the stage for one boot of one router, or null. It is called from the thread that then runs the router.
+using StageFactory = std::function<std::unique_ptr<Stage>(const scenario::Plan& plan, RouterId router)>;
+
+struct Options {
+  size_t threads = 1;
+  // Attackers that the scenario format does not list. Their routers count as compromised.
+  StageFactory stages;
+  // Sees each datagram before the wire does, and loses it by returning false. Called on the sender's thread.
+  std::function<bool(RouterId from, RouterId to, Bytes datagram)> on_datagram;
+  // Sees each packet that leaves the mesh. Called on the egress's thread.
+  std::function<void(RouterId egress, Bytes packet)> on_delivery;
+  // Called once in each virtual second, with negative times before second 0.
+  std::function<void(Duration now)> on_progress;
+};
+
+class Simulation {
+ public:
+  // Boots the routers and runs until routing has converged, which is second 0. Throws std::runtime_error if it never
+  // does.
+  explicit Simulation(scenario::Scenario scenario, Options options = {});
+  ~Simulation();
+
+  const scenario::Plan& plan() const;
+  Duration now() const;
+  void run_until(Duration time);
+
+  // Null while the router is crashed.
+  Router* router(std::string_view name);
+  Route route_of_stream(std::string_view name);
+  // Hands a router a customer's packet, or a datagram from anyone, in the next tick.
+  void offer(std::string_view router, Bytes packet);
+  void inject(std::string_view router, Bytes datagram);
+
+  // Runs to the end, lets the last packets arrive, and judges the records.
+  scenario::Records finish();
+
+ private:
+  class World;
+  std::unique_ptr<World> world_;
+};
+
+}  // namespace tallymesh::sim
