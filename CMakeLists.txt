@@ -12,6 +12,9 @@ tallymesh_library(wire tallymesh_crypto protobuf::libprotobuf)
 tallymesh_protobuf(wire wire/messages.proto wire/status.proto)
 tallymesh_library(router tallymesh_wire)
 
+# Keys, certificates, configuration files and the control socket's client.
+tallymesh_library(operator tallymesh_router yaml-cpp nlohmann_json::nlohmann_json absl::strings)
+
 # The operator's tool.
 tallymesh_library(cli tallymesh_wire CLI11::CLI11 nlohmann_json::nlohmann_json)
 add_executable(tally src/cli/main.cc)

@@ -1,0 +1,41 @@
+// A seam for the lab: code that stands between a Daemon and the world. tallyd installs none.
+#pragma once
+
+#include <optional>
+
+#include "operator/json.h"
+#include "router/stage.h"
+
+namespace tallymesh {
+
+class Daemon;
+
+// All hooks run on the daemon's one loop thread. Each that returns a bool lets the thing go on its way with true.
+class Wrapper {
+ public:
+  virtual ~Wrapper() = default;
+
+  // Asked once, while the Daemon is being constructed. Event times stay true whatever the offset.
+  virtual Stage* stage() { return nullptr; }
+  virtual Duration wall_clock_offset() const { return {}; }
+
+  // These three come from inside the router: of the Daemon, they may call only transmit() and now().
+  virtual bool on_send(RouterId /*neighbor*/, Bytes /*datagram*/) { return true; }
+  virtual bool on_deliver(Bytes /*packet*/) { return true; }
+  virtual void on_event(const pb::Event&) {}
+
+  // `from` is the neighbour whose address sent it, if any.
+  virtual bool on_receive(std::optional<RouterId> /*from*/, Bytes /*datagram*/) { return true; }
+
+  // A turn is: read the socket and TUN, before_poll, Router::poll, after_poll, flush the socket.
+  virtual void before_poll(Daemon&) {}
+  // Returns when the next turn is wanted, if that may be sooner than it would come anyway: after `batch_ms`, or
+  // without batching after kPollPeriod. Extra turns make emptier datagrams.
+  virtual Instant after_poll(Daemon&) { return Instant::max(); }
+
+  // Sees each request on the control socket first. An empty result leaves it to the daemon; an exception's text
+  // becomes the refusal.
+  virtual std::optional<Json> on_command(Daemon&, const Json& /*request*/) { return std::nullopt; }
+};
+
+}  // namespace tallymesh

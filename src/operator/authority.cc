@@ -1,0 +1,54 @@
+#include "operator/authority.h"
+
+#include "wire/signed.h"
+
+namespace tallymesh {
+namespace {
+
+// A pardon counts from a little after its making, so that no router need skip an epoch if it is submitted at once.
+constexpr auto kPardonLead = 5s;
+
+void add_link(pb::Certificate& certificate, const CertificateTerms::Link& terms) {
+  pb::Certificate::Link& link = *certificate.add_links();
+  link.set_neighbor(number(terms.neighbor));
+  link.set_name(terms.name);
+  link.set_cost(terms.cost);
+  link.set_capacity_bps(terms.capacity_bps);
+}
+
+}  // namespace
+
+pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::SecretKey& operator_key) {
+  pb::Certificate certificate;
+  certificate.set_id(number(terms.id));
+  certificate.set_name(terms.name);
+  certificate.set_key(std::string(as_text(terms.key)));
+  certificate.set_generation(terms.generation);
+  certificate.set_serial(terms.serial);
+  certificate.set_max_adjacent(terms.max_adjacent);
+  certificate.set_max_compromised(terms.max_compromised);
+  for (const auto& link : terms.links) add_link(certificate, link);
+  for (const auto& prefix : terms.prefixes) certificate.add_prefixes(prefix);
+  certificate.set_site(terms.site);
+  if (terms.lat) certificate.set_lat(*terms.lat);
+  if (terms.lon) certificate.set_lon(*terms.lon);
+  return wire::sign(certificate, operator_key);
+}
+
+pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKey& key, const crypto::SecretKey& operator_key) {
+  old.set_key(std::string(as_text(key)));
+  old.set_generation(old.generation() + 1);
+  old.set_serial(old.serial() + 1);
+  return wire::sign(old, operator_key);
+}
+
+pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key) {
+  pb::Pardon pardon;
+  pardon.set_router(current.id());
+  pardon.set_name(current.name());
+  pardon.set_generation(current.generation());
+  pardon.set_epoch(static_cast<Epoch>((now + kPardonLead).time_since_epoch() / 1s));
+  return wire::sign(pardon, operator_key);
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,43 @@
+// The two things that the operator's key signs: certificates and pardons.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "crypto/keys.h"
+#include "wire/messages.pb.h"
+
+namespace tallymesh {
+
+// The fields of pb::Certificate, which says what each means.
+struct CertificateTerms {
+  struct Link {
+    RouterId neighbor{};
+    std::string name;
+    uint32_t cost = 1;
+    uint64_t capacity_bps = 0;
+  };
+  RouterId id{};
+  std::string name;
+  crypto::PublicKey key{};
+  uint32_t generation = 1;
+  uint32_t serial = 1;
+  uint32_t max_adjacent = 2;
+  uint32_t max_compromised = 1;
+  std::vector<Link> links;
+  std::vector<std::string> prefixes;
+  std::string site;
+  std::optional<double> lat;
+  std::optional<double> lon;
+};
+
+pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::SecretKey& operator_key);
+
+// The same certificate for a new key, with the next generation and serial.
+pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKey& key, const crypto::SecretKey& operator_key);
+
+// Kills every key of this router that is older than the one in `current`, and all evidence that names them.
+pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key);
+
+}  // namespace tallymesh

@@ -1,0 +1,66 @@
+// Asks a running tallyd. Each connection to its control socket carries one line of JSON each way:
+//
+//   {"command": "status", "full": false}   pb::Status, and "process": {pid, cpu_s, rss_mb, max_rss_mb, kernel_drops}
+//   {"command": "events", "since": N}      {"events": [as in events.jsonl], "next": N, "boot": text}
+//   {"command": "route_of", "source": ADDRESS, "destination": ADDRESS}     {"routers": [names]}
+//   {"command": "evidence", "id": ID}      {"evidence": an evidence file, in hex}
+//   {"command": "pardon", "pardon": a pardon file's hex}                   {}
+//   {"command": "drain", "drained": true}  {}
+//
+// A refusal is {"error": one sentence}. "kernel_drops" maps reasons to datagrams or packets that were lost outside
+// the router, so they are no part of its counters' balance.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+
+#include "operator/files.h"
+#include "operator/json.h"
+#include "wire/messages.pb.h"
+
+namespace tallymesh {
+
+class ControlError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// The router is not running, or did not answer in time. Any other ControlError is its refusal.
+class Unreachable : public ControlError {
+ public:
+  using ControlError::ControlError;
+};
+
+// Holds no connection, so it may be copied and used from any thread. Every call may throw ControlError.
+class ControlClient {
+ public:
+  explicit ControlClient(std::filesystem::path socket, std::chrono::milliseconds patience = std::chrono::seconds(5))
+      : socket_(std::move(socket)), patience_(patience) {}
+
+  Json call(const Json& request) const;
+
+  Json status(bool full = false) const { return call({{"command", "status"}, {"full", full}}); }
+  // The latest few thousand are kept. Pass the last reply's "next", or 0 if its "boot" has changed.
+  Json events(uint64_t since) const { return call({{"command", "events"}, {"since", since}}); }
+  std::vector<std::string> route_of(const std::string& source, const std::string& destination) const;
+  std::string evidence(const std::string& id) const;  // the bytes of the file
+  void pardon(const pb::Signed& pardon) const;
+  void drain(bool drained) const { call({{"command", "drain"}, {"drained", drained}}); }
+
+ private:
+  std::filesystem::path socket_;
+  std::chrono::milliseconds patience_;
+};
+
+// A socket's address holds only 107 characters. While this lives, it gives a short name for a path of any length.
+class ShortPath {
+ public:
+  explicit ShortPath(const std::filesystem::path& path);
+  const std::string& text() const { return text_; }
+
+ private:
+  Descriptor folder_;
+  std::string text_;
+};
+
+}  // namespace tallymesh

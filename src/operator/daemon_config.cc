@@ -1,0 +1,172 @@
+#include "operator/daemon_config.h"
+
+#include <fmt/format.h>
+#include <net/if.h>
+
+#include <algorithm>
+
+#include "operator/key_files.h"
+#include "router/router.h"
+#include "wire/signed.h"
+
+namespace tallymesh {
+
+const std::vector<std::string_view> kSettingKeys = {
+    "customers", "tun",       "routes",       "state_dir",  "control_socket", "events",   "evidence_dir",
+    "metrics",   "log_level", "observe_only", "interval_s", "dead_time_ms",   "batch_ms", "datagram_bytes"};
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kLargestUdpPayload = 65507;
+constexpr size_t kSmallestDatagram = 576;
+
+Duration read_duration(const Yaml& value, Duration unit, Duration absent, Duration least, Duration most) {
+  const auto in_units = [unit](Duration duration) { return 1.0 * duration / unit; };
+  return std::chrono::round<Duration>(unit * value.number_or(in_units(absent), in_units(least), in_units(most)));
+}
+
+std::string read_log_level(const Yaml& value) {
+  const std::vector<std::string_view> levels = {"debug", "info", "warning", "error"};
+  std::string level = value.text_or("info");
+  if (std::ranges::count(levels, level) == 0) value.fail("unknown log level; " + suggest(level, levels));
+  return level;
+}
+
+pb::Certificate read_identity(const Yaml& root, RouterConfig& router) {
+  router.operator_key = read_public_key(root["operator_key"].path());
+  router.key_seed = read_private_key(root["key"].path());
+  router.certificate = read_signed(root["certificate"].path());
+  const auto certificate = wire::open<pb::Certificate>(router.certificate, router.operator_key);
+  if (!certificate) root["certificate"].fail("the operator's key did not sign this certificate; copy both again");
+  if (certificate->key() != as_text(crypto::SecretKey(router.key_seed).public_key())) {
+    root["key"].fail(fmt::format("the certificate of '{}' is for another key; copy both again", certificate->name()));
+  }
+  return *certificate;
+}
+
+void read_neighbors(const Yaml& mapping, const pb::Certificate& certificate, DaemonConfig& config) {
+  std::vector<std::string_view> certified;
+  for (const auto& link : certificate.links()) certified.emplace_back(link.name());
+  for (const auto& [name, address] : mapping.entries()) {
+    if (std::ranges::count(certified, name) == 0) {
+      address.fail(fmt::format("the certificate has no link to '{}'; {}", name, suggest(name, certified)));
+    }
+    const Endpoint& endpoint = config.neighbors[name] = read_endpoint(address);
+    if (config.listen.address != wire::Address{} &&
+        wire::is_ipv4(endpoint.address) != wire::is_ipv4(config.listen.address)) {
+      address.fail(fmt::format("this address is of another family than 'listen'; listen on \"[::]:{}\" to use both",
+                               config.listen.port));
+    }
+  }
+  for (const auto name : certified) {
+    if (config.neighbors.contains(std::string(name))) continue;
+    mapping.fail(fmt::format("the certificate has a link to '{}'; give its address under 'neighbors'", name));
+  }
+}
+
+void emit_prefixes(YAML::Emitter& out, const std::vector<wire::Prefix>& prefixes) {
+  out << YAML::Flow << YAML::BeginSeq;
+  for (const auto& prefix : prefixes) out << YAML::DoubleQuoted << to_text(prefix);
+  out << YAML::EndSeq;
+}
+
+void emit_network(YAML::Emitter& out, const DaemonConfig& config) {
+  out << "listen" << config.listen.text() << "neighbors" << YAML::BeginMap;
+  for (const auto& [name, endpoint] : config.neighbors) out << name << endpoint.text();
+  out << YAML::EndMap << "customers" << YAML::BeginMap;
+  for (const Customer& customer : config.router.customers) emit_prefixes(out << customer.name, customer.prefixes);
+  out << YAML::EndMap;
+  if (!config.tun.empty()) emit_prefixes(out << "tun" << config.tun << "routes", config.routes);
+  if (config.metrics) out << "metrics" << config.metrics->text();
+}
+
+void emit_settings(YAML::Emitter& out, const DaemonConfig& config) {
+  const auto in = [](Duration unit, Duration duration) { return fmt::to_string(1.0 * duration / unit); };
+  out << "state_dir" << config.state_dir.string() << "control_socket" << config.control_socket.string();
+  out << "events" << config.events.string() << "evidence_dir" << config.evidence_dir.string();
+  out << "observe_only" << config.router.observe_only << "datagram_bytes" << config.router.datagram_bytes;
+  out << "interval_s" << in(1s, config.router.interval) << "dead_time_ms" << in(1ms, config.router.dead_time);
+  out << "batch_ms" << in(1ms, config.batch) << "log_level" << config.log_level;
+}
+
+}  // namespace
+
+Endpoint read_endpoint(const Yaml& value) {
+  const auto endpoint = Endpoint::parse(value.is_list() ? "" : value.text());
+  if (!endpoint) value.fail("write an address and a port, such as 192.0.2.1:7475 or \"[2001:db8::1]:7475\"");
+  return *endpoint;
+}
+
+std::vector<wire::Prefix> read_prefixes(const Yaml& list) {
+  std::vector<wire::Prefix> prefixes;
+  for (const Yaml& item : list.items()) {
+    const auto prefix = wire::Prefix::parse(item.text());
+    if (!prefix) item.fail("'" + item.text() + "' is no prefix; write one like 192.0.2.0/24, with its host bits zero");
+    prefixes.push_back(*prefix);
+  }
+  return prefixes;
+}
+
+// Paths are left as they are written.
+void read_settings(const Yaml& mapping, DaemonConfig& config) {
+  RouterConfig& router = config.router;
+  for (const auto& [name, prefixes] : mapping["customers"].entries()) {
+    router.customers.push_back({name, read_prefixes(prefixes)});
+  }
+  config.tun = mapping["tun"].text_or(config.tun);
+  if (config.tun.size() >= IFNAMSIZ) mapping["tun"].fail("a device's name has at most 15 characters; shorten it");
+  config.routes = read_prefixes(mapping["routes"]);
+  config.state_dir = mapping["state_dir"].text_or(config.state_dir);
+  config.control_socket = mapping["control_socket"].text_or(config.control_socket);
+  config.events = mapping["events"].text_or(config.events);
+  config.evidence_dir = mapping["evidence_dir"].text_or(config.evidence_dir);
+  if (mapping["metrics"]) config.metrics = read_endpoint(mapping["metrics"]);
+  config.log_level = read_log_level(mapping["log_level"]);
+  config.batch = read_duration(mapping["batch_ms"], 1ms, config.batch, 0ms, kPollPeriod);
+  router.observe_only = mapping["observe_only"].boolean_or(router.observe_only);
+  router.interval = read_duration(mapping["interval_s"], 1s, router.interval, 100ms, 30s);
+  router.dead_time = read_duration(mapping["dead_time_ms"], 1ms, router.dead_time, 50ms, 10s);
+  router.datagram_bytes = mapping["datagram_bytes"].integer_or(static_cast<int64_t>(router.datagram_bytes),
+                                                               kSmallestDatagram, kLargestUdpPayload);
+}
+
+DaemonConfig read_daemon_config(const fs::path& file) {
+  const Yaml root = Yaml::load(file);
+  auto keys = kSettingKeys;
+  keys.insert(keys.begin(), {"operator_key", "key", "certificate", "listen", "neighbors"});
+  root.allow_keys(keys);
+
+  DaemonConfig config;
+  read_settings(root, config);
+  for (fs::path* path : {&config.state_dir, &config.control_socket, &config.events, &config.evidence_dir}) {
+    *path = fs::absolute(file.parent_path() / *path).lexically_normal();
+  }
+  config.listen = read_endpoint(root["listen"]);
+  read_neighbors(root["neighbors"], read_identity(root, config.router), config);
+  if (const std::string fault = check_config(config.router); !fault.empty()) root.fail(fault);
+  return config;
+}
+
+std::string daemon_config_text(const DaemonConfig& config) {
+  YAML::Emitter out;
+  out << YAML::BeginMap;
+  for (const auto* word : {"operator_key", "operator.pub", "key", "router.key", "certificate", "router.cert"}) {
+    out << word;
+  }
+  emit_network(out, config);
+  emit_settings(out, config);
+  out << YAML::EndMap;
+  return fmt::format("# See tallyd.yaml(5).\n{}\n", out.c_str());
+}
+
+fs::path write_daemon_config(const fs::path& folder, const DaemonConfig& config) {
+  write_public_key(folder / "operator.pub", config.router.operator_key);
+  write_private_key(folder / "router.key", config.router.key_seed);
+  write_signed(folder / "router.cert", config.router.certificate);
+  write_file(folder / "tallyd.yaml", daemon_config_text(config));
+  return folder / "tallyd.yaml";
+}
+
+}  // namespace tallymesh

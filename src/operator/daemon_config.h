@@ -1,0 +1,50 @@
+// tallyd's configuration file, and the keys and certificate beside it. packaging/tallyd.yaml explains every key.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "operator/endpoint.h"
+#include "operator/yaml.h"
+#include "router/config.h"
+
+namespace tallymesh {
+
+inline constexpr uint16_t kDefaultPort = 7475;
+
+// Paths are relative to the configuration file when written, and usable as they are when read.
+struct DaemonConfig {
+  RouterConfig router;
+  Endpoint listen;
+  std::map<std::string, Endpoint> neighbors;  // by name: one for each link of the certificate
+
+  std::string tun;                   // the device's name; empty for a router without customers of its own
+  std::vector<wire::Prefix> routes;  // what the kernel is told to send into that device
+
+  std::filesystem::path state_dir = "state";
+  std::filesystem::path control_socket = "control.sock";
+  std::filesystem::path events = "events.jsonl";
+  std::filesystem::path evidence_dir = "evidence";  // several routers may share one
+
+  std::optional<Endpoint> metrics;
+  // Zero: answer every batch of input at once. Else wake only this often, which costs delay and saves CPU.
+  Duration batch{};
+  std::string log_level = "info";
+};
+
+// Reads the file and those that it names, and checks them against each other. Throws BadInput.
+DaemonConfig read_daemon_config(const std::filesystem::path& file);
+
+// Writes tallyd.yaml, operator.pub, router.key and router.cert into `folder`, and returns the path of the first.
+std::filesystem::path write_daemon_config(const std::filesystem::path& folder, const DaemonConfig& config);
+
+// The text of tallyd.yaml alone.
+std::string daemon_config_text(const DaemonConfig& config);
+
+// Pieces that the mesh file shares with this one.
+Endpoint read_endpoint(const Yaml& value);
+std::vector<wire::Prefix> read_prefixes(const Yaml& list);
+void read_settings(const Yaml& mapping, DaemonConfig& config);
+extern const std::vector<std::string_view> kSettingKeys;
+
+}  // namespace tallymesh

@@ -1,0 +1,48 @@
+#include "operator/endpoint.h"
+
+#include <absl/strings/numbers.h>
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
+namespace tallymesh {
+namespace {
+
+constexpr size_t kMappedBytes = 12;  // before an IPv4 address
+
+}  // namespace
+
+std::optional<wire::Address> parse_address(const std::string& text) {
+  const std::string mapped = text.find(':') == std::string::npos ? "::ffff:" + text : text;
+  wire::Address address;
+  if (::inet_pton(AF_INET6, mapped.c_str(), address.data()) != 1) return std::nullopt;
+  return address;
+}
+
+std::string to_text(const wire::Address& address) {
+  std::array<char, INET6_ADDRSTRLEN> text;
+  return wire::is_ipv4(address) ? ::inet_ntop(AF_INET, &address[kMappedBytes], text.data(), text.size())
+                                : ::inet_ntop(AF_INET6, address.data(), text.data(), text.size());
+}
+
+std::string to_text(const wire::Prefix& prefix) {
+  const size_t hidden_bits = wire::is_ipv4(prefix.address) ? kMappedBytes * 8 : 0;
+  return fmt::format("{}/{}", to_text(prefix.address), prefix.length - hidden_bits);
+}
+
+std::optional<Endpoint> Endpoint::parse(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos) return std::nullopt;
+  const std::string_view host = text.substr(0, colon);
+  const bool bracketed = host.starts_with('[') && host.ends_with(']');
+  if (bracketed != (host.find(':') != std::string_view::npos)) return std::nullopt;
+  const auto address = parse_address(std::string(bracketed ? host.substr(1, host.size() - 2) : host));
+  uint32_t port = 0;
+  if (!address || !absl::SimpleAtoi(std::string(text.substr(colon + 1)), &port) || port > UINT16_MAX) return {};
+  return Endpoint{*address, static_cast<uint16_t>(port)};
+}
+
+std::string Endpoint::text() const {
+  return fmt::format(fmt::runtime(wire::is_ipv4(address) ? "{}:{}" : "[{}]:{}"), to_text(address), port);
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,26 @@
+// An address and a port, as people write them.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "wire/ip.h"
+
+namespace tallymesh {
+
+struct Endpoint {
+  wire::Address address{};
+  uint16_t port = 0;
+
+  // "192.0.2.1:7475" or "[2001:db8::1]:7475". No host names: a router cannot count on DNS.
+  static std::optional<Endpoint> parse(std::string_view text);
+  std::string text() const;
+
+  bool operator==(const Endpoint&) const = default;
+};
+
+std::optional<wire::Address> parse_address(const std::string& text);
+std::string to_text(const wire::Address& address);
+std::string to_text(const wire::Prefix& prefix);
+
+}  // namespace tallymesh

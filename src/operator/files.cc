@@ -1,0 +1,61 @@
+#include "operator/files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <cstring>
+#include <system_error>
+
+#include "operator/bad_input.h"
+
+namespace tallymesh {
+namespace {
+
+void write_all(const Descriptor& out, std::string_view rest, const std::string& what) {
+  while (!rest.empty()) rest.remove_prefix(checked(::write(out.get(), rest.data(), rest.size()), what));
+}
+
+}  // namespace
+
+int checked(long result, const std::string& what) {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), "cannot " + what);
+  return static_cast<int>(result);
+}
+
+std::string read_file(const std::filesystem::path& file) {
+  const Descriptor in(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string contents;
+  std::array<char, 4096> block;
+  for (ssize_t size = 0; in && (size = ::read(in.get(), block.data(), block.size())) >= 0;) {
+    if (size == 0) return contents;
+    contents.append(block.data(), size);
+  }
+  throw BadInput(file, std::string("cannot read this file: ") + std::strerror(errno));
+}
+
+void write_file(const std::filesystem::path& file, std::string_view contents, WriteOptions options) {
+  const std::string what = "write " + file.string();
+  const auto folder = std::filesystem::absolute(file).parent_path();
+  std::filesystem::create_directories(folder);
+  std::string draft = folder / ("." + file.filename().string() + ".XXXXXX");
+  const Descriptor out(checked(::mkostemp(draft.data(), O_CLOEXEC), what));  // mode 0600 from the start
+  try {
+    write_all(out, contents, what);
+    if (!options.owner_only) checked(::fchmod(out.get(), 0644), what);
+    if (options.durable) checked(::fsync(out.get()), what);
+    checked(::rename(draft.c_str(), file.c_str()), what);
+  } catch (const std::system_error&) {
+    ::unlink(draft.c_str());
+    throw;
+  }
+  if (options.durable) sync_folder(folder);
+}
+
+void sync_folder(const std::filesystem::path& folder) {
+  const std::string what = "sync " + folder.string();
+  const Descriptor handle(checked(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), what));
+  checked(::fsync(handle.get()), what);
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,49 @@
+// Whole files, read and replaced in one step, and the descriptor that closes itself.
+#pragma once
+
+#include <unistd.h>
+
+#include <filesystem>
+#include <string>
+#include <utility>
+
+namespace tallymesh {
+
+class Descriptor {
+ public:
+  Descriptor() = default;
+  explicit Descriptor(int fd) : fd_(fd) {}
+  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Descriptor() {
+    if (fd_ >= 0) ::close(fd_);
+  }
+
+  int get() const { return fd_; }
+  explicit operator bool() const { return fd_ >= 0; }
+
+ private:
+  int fd_ = -1;
+};
+
+// Returns the result of a system call, or throws std::system_error, saying `what` could not be done, if it is negative.
+int checked(long result, const std::string& what);
+
+// Throws BadInput.
+std::string read_file(const std::filesystem::path& file);
+
+struct WriteOptions {
+  bool owner_only = false;
+  bool durable = false;  // survives a loss of power once write_file returns
+};
+
+// Makes the folder if need be. A reader sees the old contents or the new, never a part. Throws std::system_error.
+void write_file(const std::filesystem::path& file, std::string_view contents, WriteOptions options = {});
+
+// Makes the folder's entries survive a loss of power.
+void sync_folder(const std::filesystem::path& folder);
+
+}  // namespace tallymesh

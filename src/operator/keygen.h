@@ -1,0 +1,35 @@
+// From a mesh file to all that each router needs. The folder is the operator's only state, so keep it safe:
+//
+//   operator.key, operator.pub
+//   routers/NAME/{tallyd.yaml, operator.pub, router.key, router.cert}    to be copied to that router
+//   pardons/NAME-GENERATION.pardon
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "wire/messages.pb.h"
+
+namespace tallymesh {
+
+struct KeygenResult {
+  std::vector<std::string> created;  // routers to install
+  std::vector<std::string> updated;  // routers whose files changed: copy them again and reload
+  size_t unchanged = 0;
+};
+
+// Keeps every key and id that is already in `folder`, and reissues only the certificates whose terms changed.
+// Throws BadInput.
+KeygenResult keygen(const std::filesystem::path& mesh_file, const std::filesystem::path& folder);
+
+struct Replacement {
+  pb::Signed pardon;
+  std::filesystem::path pardon_file;
+  std::filesystem::path router_folder;
+};
+
+// Gives the router a new key and certificate, and signs the pardon that kills its old key. Throws BadInput.
+Replacement replace_key(const std::filesystem::path& folder, const std::string& router);
+
+}  // namespace tallymesh
