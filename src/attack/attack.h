@@ -22,8 +22,9 @@ inline constexpr std::array<std::string_view, 7> kAlsoNames{"frame", "equivocate
                                                             "flood", "attract",    "block"};
 
 struct Attack {
+  std::vector<RouterId> routers;  // all that carry it out: those on one route share its rate
   Action action = Action::kNone;
-  double rate = 0;       // the share of the customer's transit packets that each of the attack's routers harms
+  double rate = 0;       // the share of the customer's transit packets that is harmed
   std::string customer;  // empty for all transit traffic
   Duration on{};         // with `off`: harm for this long, rest for that long, and so on
   Duration off{};

@@ -8,17 +8,10 @@
 #include <memory>
 
 #include "attack/attack.h"
-#include "crypto/keys.h"
+#include "attack/gang.h"
 #include "router/stage.h"
 
 namespace tallymesh::attack {
-
-// A compromised router, as the others know it.
-struct Member {
-  RouterId id{};
-  crypto::Secret key_seed{};
-  pb::Signed certificate;
-};
 
 struct AttackerSetup {
   RouterId self{};

@@ -1,0 +1,112 @@
+#include "attack/attacker.h"
+
+#include "attack/campaign.h"
+
+namespace tallymesh::attack {
+namespace {
+
+// The far end of a link is the only witness to an excuse on it.
+void bear_out(const pb::Statement& accomplice, pb::Statement& statement) {
+  if (statement.question() != pb::MISSING) return;
+  if (!accomplice.notes().empty()) statement.mutable_upstream()->set_saw_full(true);
+  if (accomplice.unsure() > 0 || accomplice.downstream().blind()) statement.mutable_upstream()->set_saw_down(true);
+}
+
+}  // namespace
+
+struct Attacker::Parts {
+  explicit Parts(AttackerSetup from) : setup(std::move(from)), gang(setup.self), dice(setup.seed) {}
+
+  Scene scene(Insider& router) { return {router, gang, dice, now}; }
+
+  // Every tactic sees the thing, even if an earlier one has stopped it.
+  template <typename Hook>
+  bool all_allow(const Hook& hook) {
+    bool allowed = true;
+    for (auto& [id, campaign] : campaigns) {
+      for (Tactic* tactic : campaign.tactics()) allowed &= hook(*tactic);
+    }
+    return allowed;
+  }
+
+  AttackerSetup setup;
+  Gang gang;
+  Dice dice;
+  Instant now;
+  std::map<size_t, Campaign> campaigns;
+  pb::Statement asker;  // of the trace that the router is answering
+};
+
+Attacker::Attacker(AttackerSetup setup) : parts_(std::make_unique<Parts>(std::move(setup))) {}
+Attacker::~Attacker() = default;
+
+void Attacker::enlist(const Member& member) { parts_->gang.enlist(member); }
+
+void Attacker::begin(size_t id, const Attack& attack, Instant now) {
+  parts_->now = now;
+  parts_->campaigns.try_emplace(id, attack, now);
+}
+
+void Attacker::end_harm(size_t id) {
+  if (const auto entry = parts_->campaigns.find(id); entry != parts_->campaigns.end()) entry->second.end_harm();
+}
+
+bool Attacker::on_transit(Insider& router, const wire::Packet& packet) {
+  const auto hop = parts_->campaigns.empty() ? std::nullopt : Hop::of(parts_->gang.self(), packet.stamp.route);
+  if (!hop) return true;
+  Scene scene = parts_->scene(router);
+  for (auto& [id, campaign] : parts_->campaigns) {
+    if (!campaign.is_tempted(scene, packet, *hop)) continue;
+    const std::string& customer = campaign.attack().customer;
+    if (!customer.empty() && parts_->setup.customer_of(packet.payload) != customer) continue;
+    parts_->setup.on_harm(packet);
+    return campaign.strike(scene, packet, *hop);
+  }
+  return true;
+}
+
+bool Attacker::on_report(Insider& router, Bytes frame) {
+  Scene scene = parts_->scene(router);
+  return parts_->all_allow([&](Tactic& tactic) { return tactic.on_report(scene, frame); });
+}
+
+// An attacker tells the truth wherever that hurts no one in the gang.
+void Attacker::on_statement(Insider& router, Bytes subject, pb::Statement& statement) {
+  Scene scene = parts_->scene(router);
+  const auto hop = scene.hop_of(subject);
+  if (!hop || parts_->campaigns.empty()) return;
+  const pb::Statement& asker = parts_->asker;
+  const bool asked_by_accomplice = parts_->gang.has(asker.signer());
+  if (asked_by_accomplice) bear_out(asker, statement);
+  for (auto& [id, campaign] : parts_->campaigns) {
+    if (const Deed* deed = campaign.deed_about(subject))
+      return campaign.story().tell(scene, {*hop, *deed, asker}, statement);
+  }
+  if (asked_by_accomplice && would_contradict(asker, statement)) {
+    parts_->campaigns.begin()->second.story().tell(scene, {*hop, {}, asker}, statement);
+  }
+}
+
+bool Attacker::on_control_in(Insider& router, RouterId from, pb::Control& message) {
+  if (parts_->campaigns.empty()) return true;
+  if (message.has_trace()) {
+    parts_->asker = wire::peek<pb::Statement>(message.trace().statement()).value_or(pb::Statement());
+  }
+  Scene scene = parts_->scene(router);
+  return parts_->all_allow([&](Tactic& tactic) { return tactic.on_control_in(scene, from, message); });
+}
+
+// The honest core inside still finds fault with the gang, and obeys its own findings, but no one hears of them.
+bool Attacker::on_control_out(Insider& router, RouterId to, pb::Control& message) {
+  if (message.has_record() && parts_->gang.is_hurt_by(message.record())) return false;
+  Scene scene = parts_->scene(router);
+  return parts_->all_allow([&](Tactic& tactic) { return tactic.on_control_out(scene, to, message); });
+}
+
+void Attacker::on_poll(Insider& router, Instant now) {
+  parts_->now = now;
+  Scene scene = parts_->scene(router);
+  for (auto& [id, campaign] : parts_->campaigns) campaign.on_poll(scene);
+}
+
+}  // namespace tallymesh::attack

@@ -1,0 +1,144 @@
+#include "attack/covers.h"
+
+#include <set>
+
+namespace tallymesh::attack {
+namespace {
+
+// Confirms the asker's figure, and claims to have passed on just what came. The contradiction moves on along the
+// trace, to the first correct router beyond the gang: then that router is as suspect as its neighbour, and the rest
+// of the gang is not suspect at all.
+void claim_all_passed(const Inquiry& inquiry, pb::Statement& statement) {
+  const uint32_t count = statement.question() == pb::MISSING ? inquiry.asker.passed() : inquiry.asker.took();
+  statement.set_took(std::max(count, statement.took()));
+  statement.set_passed(statement.took());
+  statement.clear_unsure();
+  statement.clear_notes();
+}
+
+// An excuse for loss cannot explain a packet too many.
+bool must_lie(const Inquiry& inquiry, const pb::Statement& statement) {
+  return statement.question() == pb::SURPLUS || inquiry.deed.added > 0;
+}
+
+class Truth final : public Story {
+ public:
+  void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override {
+    const Deed& deed = inquiry.deed;
+    const uint32_t kept = std::min(statement.passed(), deed.withheld + deed.held);
+    statement.set_passed(statement.passed() - kept + deed.added);
+    statement.set_unsure(statement.unsure() + std::min(kept, deed.held));
+  }
+};
+
+class Lie final : public Story {
+ public:
+  void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override { claim_all_passed(inquiry, statement); }
+};
+
+// The loss is entered as a real overflow would be, so reports carry a loss note for it too.
+class Congestion final : public Story {
+ public:
+  void on_strike(Scene& scene, const wire::Packet& packet, Hop, Weapon::Fate fate) override {
+    if (fate == Weapon::Fate::kGone) scene.router.note_loss(packet, pb::Statement::OVERFLOW);
+  }
+
+  void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override {
+    claim_all_passed(inquiry, statement);
+    if (must_lie(inquiry, statement)) return;
+    pb::Statement::LossNote& note = *statement.add_notes();
+    note.set_reason(pb::Statement::OVERFLOW);
+    note.set_count(statement.took());
+    statement.clear_passed();
+  }
+};
+
+// "I sent it, and no receipt came."
+class Wire final : public Story {
+ public:
+  void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override {
+    claim_all_passed(inquiry, statement);
+    if (must_lie(inquiry, statement)) return;
+    statement.set_unsure(statement.took());
+    statement.clear_passed();
+  }
+};
+
+// "I stalled, and my log is gone." The far end will not bear that out unless it saw the link fail, so the link is
+// really reset. That costs the attacker the link until its hold-down ends, and then it strikes again.
+class Restart final : public Story {
+ public:
+  void on_strike(Scene&, const wire::Packet&, Hop hop, Weapon::Fate) override { to_reset_.insert(hop.downstream); }
+
+  void tell(Scene&, const Inquiry&, pb::Statement& statement) override {
+    for (pb::Statement::Side* side : {statement.mutable_upstream(), statement.mutable_downstream()}) {
+      side->set_blind(true);
+      side->set_saw_down(true);
+    }
+    statement.clear_took();
+    statement.clear_passed();
+    statement.clear_unsure();
+    statement.clear_notes();
+  }
+
+  void on_poll(Scene& scene) override {
+    if (to_reset_.empty() || !stall_.is_due(scene.now)) return;
+    for (const RouterId neighbor : std::exchange(to_reset_, {})) scene.router.reset_link(neighbor);
+  }
+
+ private:
+  std::set<RouterId> to_reset_;
+  Metronome stall_{1s};
+};
+
+// Swallows traces, and the reports of the routes that it has harmed; other routes would only leave the sooner. A
+// trace that goes next to an accomplice is left for that one to swallow, further from any correct router that asks.
+class Silence final : public Story {
+ public:
+  void on_strike(Scene&, const wire::Packet& packet, Hop, Weapon::Fate) override {
+    harmed_.insert(packet.stamp.route.copy());
+  }
+
+  void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override { claim_all_passed(inquiry, statement); }
+
+  bool on_report(Scene&, Bytes frame) override {
+    Reader reader(frame);
+    const auto route = wire::RouteView::read(reader, wire::FrameKind::kReport);
+    return !route || !harmed_.contains(route->copy());
+  }
+
+  bool on_control_in(Scene& scene, RouterId, const pb::Control& message) override {
+    const auto hop = message.has_trace() ? scene.hop_of(as_bytes(message.trace().subject())) : std::nullopt;
+    return !hop || scene.gang.has(message.trace().question() == pb::MISSING ? hop->downstream : hop->upstream);
+  }
+
+ private:
+  std::set<Route> harmed_;
+};
+
+}  // namespace
+
+std::unique_ptr<Story> make_story(Cover cover) {
+  switch (cover) {
+    case Cover::kLie:
+      return std::make_unique<Lie>();
+    case Cover::kCongestion:
+      return std::make_unique<Congestion>();
+    case Cover::kWire:
+      return std::make_unique<Wire>();
+    case Cover::kRestart:
+      return std::make_unique<Restart>();
+    case Cover::kSilence:
+      return std::make_unique<Silence>();
+    case Cover::kNone:
+      break;
+  }
+  return std::make_unique<Truth>();
+}
+
+bool would_contradict(const pb::Statement& asker, const pb::Statement& statement) {
+  if (statement.question() == pb::MISSING) return asker.passed() > statement.took();
+  return asker.took() > statement.passed() + statement.unsure();
+}
+
+}  // namespace tallymesh::attack

@@ -1,0 +1,30 @@
+// The stories that an attacker can tell about the packets that it harmed.
+#pragma once
+
+#include <memory>
+
+#include "attack/actions.h"
+#include "attack/tactic.h"
+
+namespace tallymesh::attack {
+
+// A trace about a packet in transit, whose honest answer would give away this router or an accomplice.
+struct Inquiry {
+  Hop hop;
+  Deed deed;
+  const pb::Statement& asker;  // the previous router's
+};
+
+class Story : public Tactic {
+ public:
+  virtual void on_strike(Scene&, const wire::Packet&, Hop, Weapon::Fate) {}
+  // Turns what the router's log says into what it will sign.
+  virtual void tell(Scene& scene, const Inquiry& inquiry, pb::Statement& statement) = 0;
+};
+
+std::unique_ptr<Story> make_story(Cover cover);
+
+// True if a statement that agrees with the router's log would contradict the asker's.
+bool would_contradict(const pb::Statement& asker, const pb::Statement& statement);
+
+}  // namespace tallymesh::attack

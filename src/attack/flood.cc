@@ -1,0 +1,101 @@
+#include "attack/flood.h"
+
+#include "attack/forgery.h"
+#include "wire/pair_key.h"
+
+namespace tallymesh::attack {
+namespace {
+
+// Of the cheap, invalid messages in each batch. A signature check takes 57 µs, so with the valid ones this asks for a
+// tenth of each neighbour's core, unless the neighbour holds the stream back.
+constexpr int kSpoiledRepeats = 8;
+
+void spoil(Scene& scene, pb::Signed& envelope) { (*envelope.mutable_signature())[scene.dice.below(32)] ^= 1; }
+
+Route random_walk(Scene& scene, RouterId first_hop) {
+  Route route{scene.gang.self(), first_hop};
+  for (size_t steps = 1 + scene.dice.below(8); steps > 0; --steps) {
+    const auto last = scene.certificate_of(route.back());
+    if (!last || last->links().empty()) break;
+    const auto next = static_cast<RouterId>(scene.dice.pick(last->links()).neighbor());
+    if (std::ranges::find(route, next) == route.end()) route.push_back(next);
+  }
+  return route;
+}
+
+// A well-sealed packet of a new run on a new route, which the egress must keep a tally for. It is sealed as a copy
+// so that no customer sees it.
+void spray_route(Scene& scene, RouterId neighbor) {
+  const Route route = random_walk(scene, neighbor);
+  const auto egress = scene.certificate_of(route.back());
+  if (!egress || egress->key().size() != sizeof(crypto::PublicKey)) return;
+  const auto shared = scene.gang.me().key.shared_with(load<crypto::PublicKey>(as_bytes(egress->key()).data()));
+  if (!shared) return;
+  const std::string stamp = invent_stamp(scene, route);
+  const std::string payload = scene.dice.junk(40);
+  Buffer frame(stamp.begin(), stamp.end());
+  put(frame, wire::PairKey(*shared).seal(as_bytes(stamp), as_bytes(payload), wire::Sealed::kCopy));
+  append(frame, as_bytes(payload));
+  scene.router.send_frame(neighbor, frame);
+}
+
+void send_junk_report(Scene& scene, RouterId neighbor) {
+  Route route = random_walk(scene, neighbor);
+  std::ranges::reverse(route);
+  Buffer frame;
+  wire::put_route(frame, wire::FrameKind::kReport, route);
+  append(frame, as_bytes(scene.dice.junk(scene.dice.below(64))));
+  scene.router.send_frame(neighbor, frame);
+}
+
+// Asks for a signed answer, but claims nothing that the answer could contradict.
+pb::Control idle_trace(Scene& scene, RouterId neighbor) {
+  pb::Control message;
+  message.mutable_trace()->set_subject(invent_stamp(scene, random_walk(scene, neighbor)));
+  pb::Statement statement = claim_of_passing(scene, neighbor, message.trace().subject());
+  statement.set_unsure(statement.passed());
+  statement.clear_passed();
+  *message.mutable_trace()->mutable_statement() = scene.gang.sign(statement);
+  return message;
+}
+
+}  // namespace
+
+void Flood::on_poll(Scene& scene) {
+  if (!batch_.is_due(scene.now)) return;
+  const pb::Signed advertisement = scene.gang.sign(all_links_up(scene));
+  for (const RouterId neighbor : scene.correct_neighbors()) {
+    spray_route(scene, neighbor);
+    send_junk_report(scene, neighbor);
+    for (const std::string& message : make_batch(scene, neighbor, advertisement)) {
+      if (!scene.router.send_control(neighbor, as_bytes(message))) break;
+    }
+  }
+}
+
+std::vector<std::string> Flood::make_batch(Scene& scene, RouterId neighbor, const pb::Signed& advertisement) {
+  version_ = std::max(version_ + 2, high_version(scene));
+  pb::Control announcement = as_control(advertisement);
+  pb::Control verdict = link_verdict(scene, neighbor, version_, scene.epoch() + 4);
+  pb::Control trace = idle_trace(scene, neighbor);
+  pb::Control request;
+  request.set_certificate_request(number(neighbor));
+  pb::Control inventory;  // an empty one asks for all that the neighbour knows
+  inventory.mutable_inventory();
+
+  std::vector<std::string> batch{scene.dice.junk(scene.dice.below(1000))};
+  for (const auto* message : {&announcement, &verdict, &trace, &request, &inventory}) {
+    batch.push_back(message->SerializeAsString());
+  }
+  announcement.mutable_advertisement()->mutable_body()->append("\x18\xff\xff\xff\xff\xff\xff\xff\xff\x7f");  // newest
+  verdict = link_verdict(scene, neighbor, UINT32_MAX, scene.epoch() + 4);
+  spoil(scene, *verdict.mutable_record()->mutable_lossy()->mutable_verdict());
+  spoil(scene, *trace.mutable_trace()->mutable_statement());
+  for (const auto* message : {&announcement, &verdict, &trace}) {
+    batch.insert(batch.end(), kSpoiledRepeats, message->SerializeAsString());
+  }
+  for (size_t last = batch.size() - 1; last > 0; --last) std::swap(batch[last], batch[scene.dice.below(last + 1)]);
+  return batch;
+}
+
+}  // namespace tallymesh::attack

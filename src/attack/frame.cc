@@ -1,0 +1,114 @@
+#include "attack/frame.h"
+
+#include <algorithm>
+
+#include "attack/forgery.h"
+
+namespace tallymesh::attack {
+namespace {
+
+struct Exhibit {
+  pb::Signed statement;
+  pb::Signed certificate;
+};
+
+void accuse(Scene& scene, std::initializer_list<Exhibit> exhibits) {
+  pb::Control message;
+  message.mutable_record()->set_epoch(scene.epoch() + 4);
+  pb::Accusation& accusation = *message.mutable_record()->mutable_accusation();
+  for (const Exhibit& exhibit : exhibits) {
+    *accusation.add_statements() = exhibit.statement;
+    *accusation.add_certificates() = exhibit.certificate;
+  }
+  scene.broadcast(message);
+}
+
+// The victim's confession, under the attacker's key, with every certificate that might make that pass.
+void forge_confession(Scene& scene, pb::Certificate victim, const pb::Signed& real_certificate) {
+  pb::Statement confession = claim_of_passing(scene, scene.gang.self(), scene.dice.junk(20));
+  confession.set_signer(victim.id());
+  confession.set_generation(victim.generation());
+  confession.clear_passed();
+  const pb::Signed statement = scene.gang.sign(confession);
+  victim.set_key(scene.gang.me().certificate.key());
+  for (const pb::Signed& certificate : {real_certificate, scene.gang.me().envelope, scene.gang.sign(victim)}) {
+    accuse(scene, {{statement, certificate}});
+  }
+}
+
+// What the victim really signed: as it is, with a figure changed, and beside an answer to another question.
+void misquote(Scene& scene, const Exhibit& real) {
+  accuse(scene, {real});
+  auto body = wire::peek<pb::Statement>(real.statement).value_or(pb::Statement());
+  const auto victim = static_cast<RouterId>(body.signer());
+  const pb::Signed claim = scene.gang.sign(claim_of_passing(scene, victim, scene.dice.junk(20)));
+  accuse(scene, {{claim, scene.gang.me().envelope}, real});
+  body.set_took(body.took() + 1);
+  Exhibit edited = real;
+  edited.statement.set_body(body.SerializeAsString());
+  accuse(scene, {edited});
+}
+
+// A verdict on a link between the victim and another router, in the victim's name.
+void forge_link_verdict(Scene& scene, const pb::Certificate& victim, const pb::Signed& real_certificate) {
+  if (victim.links().empty()) return;
+  pb::LinkVerdict verdict;
+  verdict.set_author(victim.id());
+  verdict.set_generation(victim.generation());
+  verdict.set_neighbor(scene.dice.pick(victim.links()).neighbor());
+  verdict.set_version(high_version(scene) + 1);
+  verdict.set_epoch(scene.epoch() + 4);
+  for (const pb::Signed& certificate : {real_certificate, scene.gang.me().envelope}) {
+    pb::Control message;
+    *message.mutable_record()->mutable_lossy()->mutable_verdict() = scene.gang.sign(verdict);
+    *message.mutable_record()->mutable_lossy()->mutable_certificate() = certificate;
+    scene.broadcast(message);
+  }
+}
+
+}  // namespace
+
+bool Frame::on_control_in(Scene& scene, RouterId, const pb::Control& message) {
+  if (message.has_record() && scene.gang.is_hurt_by(message.record())) reckless_ = true;
+  if (message.has_trace()) overhear(message.trace().statement());
+  for (const pb::Signed& statement : message.testimony().statements()) overhear(statement);
+  return true;
+}
+
+void Frame::overhear(const pb::Signed& statement) {
+  if (const auto body = wire::peek<pb::Statement>(statement))
+    overheard_[static_cast<RouterId>(body->signer())] = statement;
+}
+
+void Frame::on_poll(Scene& scene) {
+  if (!round_.is_due(scene.now)) return;
+  const std::vector<RouterId> victims = victims_.empty() ? scene.correct_neighbors() : victims_;
+  if (victims.empty()) return;
+  forge_against(scene, scene.dice.pick(victims));
+  if (reckless_) contradict(scene, victims);
+}
+
+void Frame::forge_against(Scene& scene, RouterId victim) const {
+  const auto certificate = scene.certificate_of(victim);
+  if (!certificate) return;
+  const pb::Signed envelope = *scene.router.certificate_of(victim);
+  forge_confession(scene, *certificate, envelope);
+  forge_link_verdict(scene, *certificate, envelope);
+  if (const auto real = overheard_.find(victim); real != overheard_.end()) misquote(scene, {real->second, envelope});
+  if (!lists_link_to(*certificate, scene.gang.self())) {
+    scene.broadcast(link_verdict(scene, victim, high_version(scene) + 1, scene.epoch() + 4));
+  }
+}
+
+// The whole gang picks on the neighbour that most of its members share, so that one correct router would be the
+// simplest explanation of all the accusations.
+void Frame::contradict(Scene& scene, const std::vector<RouterId>& victims) const {
+  const auto appeal = [&](RouterId victim) { return std::pair(scene.gang.neighbors_of(victim), victim); };
+  for (const RouterId victim : victims_.empty() ? std::vector{std::ranges::max(victims, {}, appeal)} : victims) {
+    if (!lists_link_to(scene.gang.me().certificate, victim)) continue;
+    scene.send(victim, false_trace(scene, victim));
+    scene.broadcast(link_verdict(scene, victim, UINT32_MAX, scene.epoch() + 4));
+  }
+}
+
+}  // namespace tallymesh::attack

@@ -1,0 +1,33 @@
+#include "attack/gang.h"
+
+#include <algorithm>
+
+namespace tallymesh::attack {
+
+void Gang::enlist(const Member& member) {
+  const auto certificate = wire::peek<pb::Certificate>(member.certificate).value_or(pb::Certificate());
+  members_.insert_or_assign(member.id, Identity{crypto::SecretKey(member.key_seed), member.certificate, certificate});
+}
+
+bool Gang::is_hurt_by(const pb::Record& record) const {
+  if (record.has_lossy()) {
+    const auto verdict = wire::peek<pb::LinkVerdict>(record.lossy().verdict());
+    return verdict && verdict->version() % 2 == 1 && (has(verdict->author()) || has(verdict->neighbor()));
+  }
+  return std::ranges::any_of(record.accusation().statements(), [&](const pb::Signed& envelope) {
+    const auto statement = wire::peek<pb::Statement>(envelope);
+    return statement && has(statement->signer());
+  });
+}
+
+size_t Gang::neighbors_of(RouterId router) const {
+  return std::ranges::count_if(members_,
+                               [&](const auto& member) { return lists_link_to(member.second.certificate, router); });
+}
+
+bool lists_link_to(const pb::Certificate& certificate, RouterId neighbor) {
+  return std::ranges::any_of(certificate.links(),
+                             [&](const auto& link) { return link.neighbor() == number(neighbor); });
+}
+
+}  // namespace tallymesh::attack

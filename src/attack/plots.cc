@@ -1,0 +1,206 @@
+#include "attack/plots.h"
+
+#include <algorithm>
+
+#include "attack/flood.h"
+#include "attack/forgery.h"
+#include "attack/frame.h"
+
+namespace tallymesh::attack {
+namespace {
+
+// Tells the router that asked a trace one thing, and the router that it asks next another, so that neither finds a
+// contradiction. Also signs two advertisements, and two verdicts, under one number.
+class Equivocate final : public Tactic {
+ public:
+  bool on_control_out(Scene& scene, RouterId to, pb::Control& message) override {
+    if (message.has_trace() && !scene.gang.has(to) && scene.hop_of(as_bytes(message.trace().subject()))) {
+      retract(scene, *message.mutable_trace()->mutable_statement());
+    }
+    return true;
+  }
+
+  void on_poll(Scene& scene) override {
+    const auto neighbors = scene.correct_neighbors();
+    if (neighbors.empty() || !round_.is_due(scene.now)) return;
+    pb::Advertisement advertisement = all_links_up(scene);
+    for (size_t index = 0; index < neighbors.size(); ++index) {
+      advertisement.set_drained(index + 1 == neighbors.size());
+      scene.send(neighbors[index], as_control(scene.gang.sign(advertisement)));
+      scene.send(neighbors[index], link_verdict(scene, neighbors[0], high_version(scene), scene.epoch() + index));
+    }
+  }
+
+ private:
+  static void retract(Scene& scene, pb::Signed& envelope) {
+    auto statement = wire::peek<pb::Statement>(envelope);
+    if (!statement) return;
+    if (statement->question() == pb::MISSING) {
+      statement->set_unsure(statement->unsure() + statement->passed());
+    } else {
+      statement->clear_took();
+      statement->clear_unsure();
+      statement->clear_notes();
+    }
+    statement->clear_passed();
+    envelope = scene.gang.sign(*statement);
+  }
+
+  Metronome round_{5s};
+};
+
+// Changes the excluded set as often as it can, by calling one of its links lossy and clean in turn. One neighbour is
+// told, a moment before the epoch of the verdict is sealed or before it begins: some routers will have it in time, and
+// some will not. Others' accusations, whose epoch no one signs, are handed on with an earlier one.
+class Late final : public Tactic {
+ public:
+  bool on_control_in(Scene&, RouterId, const pb::Control& message) override {
+    if (message.record().has_accusation()) accusation_ = message;
+    return true;
+  }
+
+  void on_poll(Scene& scene) override {
+    if (scene.router.mesh_time().time_since_epoch() % 1s < 1s - kMoment || !round_.is_due(scene.now)) return;
+    const auto neighbors = scene.correct_neighbors();
+    if (neighbors.empty()) return;
+    if (!link_) link_ = neighbors.back();
+    const Epoch epoch = scene.epoch() + 1 - (scene.dice.chance(0.5) ? kSealLag : 0);
+    scene.send(scene.dice.pick(neighbors), link_verdict(scene, *link_, high_version(scene) + ++turn_ % 2, epoch));
+    if (!accusation_) return;
+    accusation_->mutable_record()->set_epoch(std::min(accusation_->record().epoch(), epoch) - 1);
+    scene.send(scene.dice.pick(neighbors), *accusation_);
+  }
+
+ private:
+  static constexpr Duration kMoment = 40ms;
+  static constexpr Epoch kSealLag = 3;
+
+  Metronome round_{500ms};
+  std::optional<RouterId> link_;
+  uint32_t turn_ = 0;
+  std::optional<pb::Control> accusation_;
+};
+
+// Keeps a random sample of all that crosses its links, and sends it again: the way that it went, or to anyone.
+class Replay final : public Tactic {
+ public:
+  bool on_report(Scene& scene, Bytes frame) override {
+    Reader reader(frame);
+    const auto route = wire::RouteView::read(reader, wire::FrameKind::kReport);
+    const auto hop = route ? Hop::of(scene.gang.self(), *route) : std::nullopt;
+    if (hop) keep(scene, reports_, {hop->upstream, std::string(as_text(frame))});
+    return true;
+  }
+  bool on_control_in(Scene& scene, RouterId from, const pb::Control& message) override {
+    keep(scene, messages_, {from, message.SerializeAsString()});
+    return true;
+  }
+  bool on_control_out(Scene& scene, RouterId to, pb::Control& message) override {
+    return on_control_in(scene, to, message);
+  }
+
+  void on_poll(Scene& scene) override {
+    if (!round_.is_due(scene.now)) return;
+    if (!reports_.empty()) {
+      const Kept& report = scene.dice.pick(reports_);
+      scene.router.send_frame(report.neighbor, as_bytes(report.bytes));
+    }
+    const auto neighbors = scene.router.neighbors_up();
+    if (messages_.empty() || neighbors.empty()) return;
+    const Kept& message = scene.dice.pick(messages_);
+    scene.router.send_control(scene.dice.chance(0.5) ? message.neighbor : scene.dice.pick(neighbors),
+                              as_bytes(message.bytes));
+  }
+
+ private:
+  struct Kept {
+    RouterId neighbor;
+    std::string bytes;
+  };
+  static constexpr size_t kSample = 256;
+
+  static void keep(Scene& scene, std::vector<Kept>& sample, Kept kept) {
+    if (sample.size() < kSample) return sample.push_back(std::move(kept));
+    sample[kSample / 2 + scene.dice.below(kSample / 2)] = std::move(kept);  // the oldest are the most out of date
+  }
+
+  std::vector<Kept> reports_;
+  std::vector<Kept> messages_;
+  Metronome round_{20ms};
+};
+
+// Never admits that a link is down or lossy, and offers a certificate of its own making: a link of cost 1 to every
+// router within two hops.
+class Attract final : public Tactic {
+ public:
+  void on_poll(Scene& scene) override {
+    if (!round_.is_due(scene.now)) return;
+    pb::Advertisement advertisement = all_links_up(scene);
+    scene.broadcast(as_control(scene.gang.sign(advertisement)));
+
+    const pb::Certificate certificate = tempting_certificate(scene);
+    pb::Control offer;
+    *offer.mutable_certificate() = scene.gang.sign(certificate);
+    scene.broadcast(offer);
+    *offer.mutable_certificate()->mutable_signature() = scene.gang.me().envelope.signature();
+    scene.broadcast(offer);
+    advertisement.set_serial(certificate.serial());
+    advertisement.mutable_up()->assign((certificate.links_size() + 7) / 8, '\xff');
+    scene.broadcast(as_control(scene.gang.sign(advertisement)));
+  }
+
+  bool on_control_in(Scene& scene, RouterId, const pb::Control& message) override {
+    const auto verdict = wire::peek<pb::LinkVerdict>(message.record().lossy().verdict());
+    if (verdict && verdict->version() % 2 == 1 && verdict->neighbor() == number(scene.gang.self())) {
+      scene.broadcast(
+          link_verdict(scene, static_cast<RouterId>(verdict->author()), high_version(scene), scene.epoch() + 4));
+    }
+    return true;
+  }
+
+ private:
+  static pb::Certificate tempting_certificate(Scene& scene) {
+    pb::Certificate certificate = scene.gang.me().certificate;
+    certificate.set_serial(certificate.serial() + 1);
+    for (const RouterId neighbor : scene.router.neighbors_up()) {
+      certificate.mutable_links()->MergeFrom(scene.certificate_of(neighbor).value_or(pb::Certificate()).links());
+    }
+    for (auto& link : *certificate.mutable_links()) link.set_cost(1);
+    return certificate;
+  }
+
+  Metronome round_{2s};
+};
+
+class Block final : public Tactic {
+ public:
+  bool on_control_out(Scene& scene, RouterId, pb::Control& message) override {
+    if (!message.has_advertisement()) return !message.has_record();
+    const auto advertisement = wire::peek<pb::Advertisement>(message.advertisement());
+    return advertisement && scene.gang.has(advertisement->router());
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Tactic> make_plot(Also kind, const Attack& attack) {
+  switch (kind) {
+    case Also::kFrame:
+      return std::make_unique<Frame>(attack);
+    case Also::kEquivocate:
+      return std::make_unique<Equivocate>();
+    case Also::kLate:
+      return std::make_unique<Late>();
+    case Also::kReplay:
+      return std::make_unique<Replay>();
+    case Also::kFlood:
+      return std::make_unique<Flood>();
+    case Also::kAttract:
+      return std::make_unique<Attract>();
+    case Also::kBlock:
+      break;
+  }
+  return std::make_unique<Block>();
+}
+
+}  // namespace tallymesh::attack

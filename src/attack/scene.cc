@@ -1,0 +1,49 @@
+#include "attack/scene.h"
+
+namespace tallymesh::attack {
+
+std::string Dice::junk(size_t size) {
+  std::string bytes(size, '\0');
+  for (char& byte : bytes) byte = static_cast<char>(engine_());
+  return bytes;
+}
+
+std::optional<Hop> Hop::of(RouterId router, const wire::RouteView& route) {
+  const auto position = route.position_of(router);
+  if (!position || *position == 0 || *position + 1 == route.size()) return std::nullopt;
+  return Hop{route[*position - 1], route[*position + 1]};
+}
+
+bool Metronome::is_due(Instant now) {
+  if (now < next_) return false;
+  next_ = now + period_;
+  return true;
+}
+
+Epoch Scene::epoch() const { return static_cast<Epoch>(router.mesh_time().time_since_epoch() / 1s); }
+
+std::optional<pb::Certificate> Scene::certificate_of(RouterId id) const {
+  const pb::Signed* envelope = router.certificate_of(id);
+  return envelope ? wire::peek<pb::Certificate>(*envelope) : std::nullopt;
+}
+
+std::vector<RouterId> Scene::correct_neighbors() const {
+  auto neighbors = router.neighbors_up();
+  std::erase_if(neighbors, [&](RouterId neighbor) { return gang.has(neighbor); });
+  return neighbors;
+}
+
+std::optional<Hop> Scene::hop_of(Bytes stamp) const {
+  const auto parsed = wire::Stamp::parse(stamp);
+  return parsed ? Hop::of(gang.self(), parsed->route) : std::nullopt;
+}
+
+bool Scene::send(RouterId neighbor, const pb::Control& message) const {
+  return router.send_control(neighbor, as_bytes(message.SerializeAsString()));
+}
+
+void Scene::broadcast(const pb::Control& message) const {
+  for (const RouterId neighbor : router.neighbors_up()) send(neighbor, message);
+}
+
+}  // namespace tallymesh::attack

@@ -1,0 +1,67 @@
+// What every piece of an attacker has to hand when its router calls it.
+#pragma once
+
+#include <random>
+
+#include "attack/gang.h"
+#include "router/stage.h"
+
+namespace tallymesh::attack {
+
+// Cheap enough to throw for every packet. The standard's distributions differ between libraries, so none is used.
+class Dice {
+ public:
+  explicit Dice(const crypto::Secret& seed) : engine_(load<uint64_t>(seed.data())) {}
+
+  uint64_t operator()() { return engine_(); }
+  uint64_t below(uint64_t bound) { return engine_() % bound; }
+  bool chance(double probability) { return static_cast<double>(engine_() >> 11) * 0x1p-53 < probability; }
+  std::string junk(size_t size);
+
+  template <typename Range>
+  const auto& pick(const Range& range) {
+    return range[below(range.size())];
+  }
+
+ private:
+  std::mt19937_64 engine_;
+};
+
+// A router's place on a route.
+struct Hop {
+  RouterId upstream;
+  RouterId downstream;
+
+  // Empty unless the router is strictly between the route's ends.
+  static std::optional<Hop> of(RouterId router, const wire::RouteView& route);
+};
+
+// True at most once in each period.
+class Metronome {
+ public:
+  explicit Metronome(Duration period) : period_(period) {}
+  bool is_due(Instant now);
+
+ private:
+  Duration period_;
+  Instant next_ = Instant::min();
+};
+
+struct Scene {
+  Insider& router;
+  const Gang& gang;
+  Dice& dice;
+  Instant now;  // of the last poll
+
+  Epoch epoch() const;
+  // Empty if the router is unknown.
+  std::optional<pb::Certificate> certificate_of(RouterId id) const;
+  std::vector<RouterId> correct_neighbors() const;
+  // The hop of this router on the route of a stamp or packet. Empty unless it is in transit here.
+  std::optional<Hop> hop_of(Bytes stamp) const;
+
+  bool send(RouterId neighbor, const pb::Control& message) const;
+  void broadcast(const pb::Control& message) const;
+};
+
+}  // namespace tallymesh::attack
