@@ -6,9 +6,9 @@
 namespace tallymesh::scenario {
 
 // Reads "FILE:LINE: what is wrong; how to fix it".
-class BadInput : public std::runtime_error {
+class BadInput : public std::invalid_argument {
  public:
-  using std::runtime_error::runtime_error;
+  using std::invalid_argument::invalid_argument;
 };
 
 }  // namespace tallymesh::scenario

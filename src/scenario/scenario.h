@@ -2,8 +2,8 @@
 #pragma once
 
 #include <map>
-#include <set>
 
+#include "attack/attack.h"
 #include "scenario/bad_input.h"
 #include "scenario/topology.h"
 
@@ -56,23 +56,6 @@ struct Selector {
   size_t hop = 0;
 };
 
-struct Attack {
-  enum class Action { kDrop, kAlter, kMisroute, kReplace, kDuplicate, kDelay, kNone };
-  enum class Cover { kNone, kLie, kCongestion, kWire, kRestart, kSilence };
-  enum class Also { kFrame, kEquivocate, kLate, kReplay, kFlood, kAttract, kBlock };
-
-  Action action = Action::kDrop;
-  double rate = 1;
-  std::string customer;  // empty for all transit traffic
-  Duration on{};         // both zero unless it pulses
-  Duration off{};
-  bool only_when_full = false;
-  Duration delay{};
-  Cover cover = Cover::kNone;
-  std::set<Also> also;
-  std::vector<Selector> victims;
-};
-
 // What is left empty stays as it was.
 struct Impairment {
   std::optional<double> wire_loss;
@@ -82,6 +65,10 @@ struct Impairment {
 
 // What a crashed router finds when it starts again.
 enum class Disk { kKept, kOld, kTorn, kEmpty };
+inline constexpr std::array<std::string_view, 4> kDiskNames{"kept", "old", "torn", "empty"};
+
+inline constexpr std::array<std::string_view, 11> kEventNames{
+    "crash", "pause", "cut", "partition", "impair", "clock_step", "disk_full", "drain", "pardon", "surge", "attack"};
 
 struct Event {
   enum class Kind {
@@ -110,7 +97,8 @@ struct Event {
   Duration step{};          // clock_step
   std::string customer;     // surge
   double factor = 1;        // surge
-  Attack attack;
+  attack::Attack attack;    // but for its victims, which are resolved when it begins
+  std::vector<Selector> victims;
 };
 
 struct Scenario {
@@ -138,11 +126,7 @@ Event parse_event(const std::string& yaml, const Scenario& scenario);
 std::string to_yaml(const Scenario& scenario);
 std::string to_yaml(const Event& event, const Scenario& scenario);
 
-// The words that scenario files use.
-std::string_view name_of(Event::Kind kind);
-std::string_view name_of(Attack::Action action);
-std::string_view name_of(Attack::Cover cover);
-std::string_view name_of(Attack::Also also);
-std::string_view name_of(Disk disk);
+// The key that a scenario file uses.
+inline std::string_view name_of(Event::Kind kind) { return kEventNames[static_cast<size_t>(kind)]; }
 
 }  // namespace tallymesh::scenario
