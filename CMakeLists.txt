@@ -22,5 +22,7 @@ target_link_libraries(tally PRIVATE tallymesh_cli)
 target_compile_definitions(tally PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")
 tallymesh_library(attack tallymesh_router nlohmann_json::nlohmann_json)
 
+add_subdirectory(checker)
+
 enable_testing()
 add_subdirectory(tests)

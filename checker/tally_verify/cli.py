@@ -1,0 +1,92 @@
+"""The command line of tally-verify."""
+import argparse
+import dataclasses
+import json
+import re
+import sys
+import textwrap
+from pathlib import Path
+
+from .evidence import check_evidence, read_pardon
+from .signed import Invalid
+
+EPILOG = """\
+exit status: 0 if every file is valid, 1 if one is invalid, 2 for bad input
+
+example:
+  tally-verify --key run/operator.pub run/evidence/*
+"""
+
+
+class BadInput(Exception):
+    pass
+
+
+def arguments():
+    parser = argparse.ArgumentParser(
+        prog="tally-verify",
+        description="Says what Tallymesh evidence proves, or why it is invalid. Trusts only the operator's key.",
+        epilog=EPILOG,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("files", metavar="FILE", nargs="+", help="evidence, as from `tally evidence export`")
+    parser.add_argument("--key", required=True, metavar="FILE", help="the operator's public key (operator.pub)")
+    parser.add_argument(
+        "--pardon", action="append", default=[], metavar="FILE", help="a pardon, which voids older keys; may be repeated"
+    )
+    parser.add_argument("--json", action="store_true", help="print one JSON object a line, for each file")
+    return parser.parse_args()
+
+
+def read(path):
+    try:
+        return Path(path).read_bytes()
+    except OSError as error:
+        raise BadInput(f"{path}: {error.strerror}; check the path") from None
+
+
+def load_key(path):
+    digits = read(path).strip()
+    if not re.fullmatch(rb"[0-9a-fA-F]{64}", digits):
+        raise BadInput(f"{path}:1: expected 64 hex digits; give the operator.pub that `tally keygen` wrote")
+    return bytes.fromhex(digits.decode())
+
+
+def load_pardon(path, key):
+    try:
+        return read_pardon(read(path), key)
+    except Invalid as reason:
+        raise BadInput(f"{path}: {reason}; give a file that `tally pardon` wrote") from None
+
+
+def examine(path, key, pardons):
+    try:
+        return {"file": path, "valid": True, **dataclasses.asdict(check_evidence(read(path), key, pardons))}
+    except Invalid as reason:
+        return {"file": path, "valid": False, "reason": str(reason)}
+
+
+def in_words(result):
+    if not result["valid"]:
+        return f"{result['file']}: INVALID: {result['reason']}"
+    paragraphs = [("Signed", fact) for fact in result["facts"]]
+    paragraphs += [("Proves", result["proves"]), ("Not proven", result["does_not_prove"])]
+    lines = [f"{result['file']}: valid: {' -> '.join(result['routers'])} {result['verdict']}"]
+    for label, text in paragraphs:
+        indents = {"initial_indent": f"  {label + ':':12}", "subsequent_indent": " " * 14}
+        lines += textwrap.wrap(text, 100, break_on_hyphens=False, **indents)
+    return "\n".join(lines)
+
+
+def main():
+    options = arguments()
+    try:
+        key = load_key(options.key)
+        pardons = [load_pardon(path, key) for path in options.pardon]
+        results = [examine(path, key, pardons) for path in options.files]
+    except BadInput as error:
+        print(f"tally-verify: {error}", file=sys.stderr)
+        sys.exit(2)
+    for result in results:
+        print(json.dumps(result) if options.json else in_words(result))
+    sys.exit(0 if all(result["valid"] for result in results) else 1)
