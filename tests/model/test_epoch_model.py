@@ -1,0 +1,41 @@
+"""Spin finds no fault in the epoch rule, and finds one as soon as any part of the rule is taken away."""
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+MODEL = Path(__file__).parents[2] / "model" / "epochs.pml"
+
+
+def search(folder, *switches):
+    def run(*command):
+        return subprocess.run(command, cwd=folder, check=True, capture_output=True, text=True).stdout
+
+    (folder / MODEL.name).write_text(MODEL.read_text())
+    run("spin", *(f"-D{switch}" for switch in switches), "-a", MODEL.name)
+    run("gcc", "-O2", "-w", "-DSAFETY", "-o", "pan", "pan.c")
+    return run("./pan")
+
+
+def assert_holds(report):
+    assert "errors: 0" in report
+    assert "Search not completed" not in report and "max search depth too small" not in report
+    assert re.search(r"unreached in proctype events\n.*-end-.*\n\s*\(1 of", report), "every event must have happened"
+
+
+def test_connected_routers_never_seal_different_sets(tmp_path):
+    assert_holds(search(tmp_path))
+
+
+def test_every_router_seals_when_there_is_no_attacker_and_no_fault(tmp_path):
+    assert_holds(search(tmp_path, "PEACE"))
+
+
+@pytest.mark.parametrize("weakening", ["NO_SKIP", "NO_QUIET", "DELTA=2", "HIGHEST_ONLY", "SKIP_ON_CHANGE"])
+def test_routers_seal_different_sets_under_a_weaker_rule(tmp_path, weakening):
+    assert re.search(r"assertion violated.*was_cut", search(tmp_path, weakening))
+
+
+def test_epochs_are_skipped_if_authors_name_them_too_late(tmp_path):
+    assert "assertion violated" in search(tmp_path, "PEACE", "NO_LEAD")
