@@ -1,0 +1,85 @@
+"""The shape of the code: includes point one way, the core is a pure state machine, and tallyd holds no attacker."""
+import graphlib
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
+CORE = ["base", "crypto", "wire", "link", "verdict", "routing", "audit", "forward", "router"]
+LAB_ONLY = ["attack", "lab", "sim", "scenario"]
+
+# C functions are allowed by name, so that a new one has to be argued for here.
+PURE_C = re.compile(
+    r"(__)?(mem|str)[a-z]+(_chk)?|bcmp|abort|(exp|log|pow|sqrt|ceil|floor|l?l?round|fmod)2?f?|inet_[pn]to[np]"
+    r"|crypto_(?!\w*(keygen|(?<!seed_)keypair))\w+|sodium_\w+|randombytes_buf_deterministic"
+    r"|aes_\w+|ghash\w*|imb_\w+|(alloc|init|free)_mb_mgr\w*"
+    r"|_Unwind_Resume|__cxa_\w+|__gxx_personality_v0|__dso_handle|__dynamic_cast|__libc_single_threaded|__assert_fail"
+    r"|__stack_chk_fail|__(popcount|u?div|u?mod)[dt]i[23]|__cpu_\w+|__tls_get_addr|_GLOBAL_OFFSET_TABLE_|__[a-z]+san_\w+"
+)
+IMPURE_CPP = re.compile(
+    r"_clock::now|absl::\w*::(Now|SleepFor|Mutex|random_internal)|random_device|std::(thread|this_thread|filesystem)"
+    r"|std::basic_(file|[io]?fstream)|std::c(out|err|log|in)\b|condition_variable|asio::|spdlog::|fmt::\w+::vprint"
+)
+
+
+def folders_included():
+    graph = {}
+    for path in (ROOT / "src").glob("*/**/*"):
+        if path.suffix in (".cc", ".h"):
+            folder = path.relative_to(ROOT / "src").parts[0]
+            graph.setdefault(folder, set()).update(re.findall(r'^#include "([^/"]+)/', path.read_text(), re.M))
+    return {folder: included - {folder} for folder, included in graph.items()}
+
+
+def symbols(path, *options):
+    listing = subprocess.run(["nm", "-C", "-j", *options, path], check=True, capture_output=True, text=True).stdout
+    return {line for line in listing.splitlines() if line}
+
+
+def impure_symbols(folder):
+    def impure(symbol):
+        is_c = re.fullmatch(r"\w+", symbol) and not symbol.startswith("descriptor_table_")
+        return not PURE_C.fullmatch(symbol) if is_c else IMPURE_CPP.search(symbol)
+
+    return sorted(filter(impure, symbols(BIN.parent / f"libtallymesh_{folder}.a", "--undefined-only")))
+
+
+def lab_code_in(program):
+    """Whatever only the lab's libraries define, and the program holds."""
+    libraries = (BIN.parent / f"libtallymesh_{folder}.a" for folder in LAB_ONLY)
+    listing = subprocess.run(["nm", "-C", *libraries], check=True, capture_output=True, text=True).stdout
+    return set(re.findall(r"^\w+ T (.*)", listing, re.M)) & symbols(BIN / program, "--defined-only")
+
+
+@pytest.mark.parametrize("folder", CORE)
+def test_a_core_folder_includes_only_those_before_it(folder):
+    assert folders_included()[folder] <= set(CORE[: CORE.index(folder)])
+
+
+def test_no_folders_include_each_other_in_a_circle():
+    graphlib.TopologicalSorter(folders_included()).prepare()
+
+
+@pytest.mark.parametrize("folder", CORE)
+def test_the_core_touches_no_socket_disk_clock_thread_or_ambient_randomness(folder):
+    assert impure_symbols(folder) == []
+
+
+def test_the_same_check_finds_the_daemons_clock_and_sockets():
+    found = " ".join(impure_symbols("daemon"))
+    assert "socket" in found and "clock" in found
+
+
+def test_tallyd_holds_no_code_of_the_lab_or_its_attackers():
+    assert lab_code_in("tallyd") == set()
+    assert lab_code_in("tallyd-lab") != set()
+
+
+def test_no_source_file_has_grown_past_500_lines():
+    sources = (path for folder in ("src", "checker") for path in (ROOT / folder).rglob("*"))
+    long = [p for p in sources if p.suffix in (".cc", ".h", ".py") and len(p.read_text().splitlines()) > 500]
+    assert long == []
