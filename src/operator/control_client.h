@@ -6,6 +6,7 @@
 //   {"command": "evidence", "id": ID}      {"evidence": an evidence file, in hex}
 //   {"command": "pardon", "pardon": a pardon file's hex}                   {}
 //   {"command": "drain", "drained": true}  {}
+//   {"command": "reload"}                  {}, after doing what SIGHUP does
 //
 // A refusal is {"error": one sentence}. "kernel_drops" maps reasons to datagrams or packets that were lost outside
 // the router, so they are no part of its counters' balance.

@@ -29,7 +29,7 @@ Duration read_duration(const Yaml& value, Duration unit, Duration absent, Durati
 
 std::string read_log_level(const Yaml& value) {
   const std::vector<std::string_view> levels = {"debug", "info", "warning", "error"};
-  std::string level = value.text_or("info");
+  std::string level = value.text();
   if (std::ranges::count(levels, level) == 0) value.fail("unknown log level; " + suggest(level, levels));
   return level;
 }
@@ -109,21 +109,22 @@ std::vector<wire::Prefix> read_prefixes(const Yaml& list) {
   return prefixes;
 }
 
-// Paths are left as they are written.
+// What the mapping leaves out stays as it is, and paths are left as they are written.
 void read_settings(const Yaml& mapping, DaemonConfig& config) {
   RouterConfig& router = config.router;
+  if (mapping["customers"]) router.customers.clear();
   for (const auto& [name, prefixes] : mapping["customers"].entries()) {
     router.customers.push_back({name, read_prefixes(prefixes)});
   }
   config.tun = mapping["tun"].text_or(config.tun);
   if (config.tun.size() >= IFNAMSIZ) mapping["tun"].fail("a device's name has at most 15 characters; shorten it");
-  config.routes = read_prefixes(mapping["routes"]);
+  if (mapping["routes"]) config.routes = read_prefixes(mapping["routes"]);
   config.state_dir = mapping["state_dir"].text_or(config.state_dir);
   config.control_socket = mapping["control_socket"].text_or(config.control_socket);
   config.events = mapping["events"].text_or(config.events);
   config.evidence_dir = mapping["evidence_dir"].text_or(config.evidence_dir);
   if (mapping["metrics"]) config.metrics = read_endpoint(mapping["metrics"]);
-  config.log_level = read_log_level(mapping["log_level"]);
+  if (mapping["log_level"]) config.log_level = read_log_level(mapping["log_level"]);
   config.batch = read_duration(mapping["batch_ms"], 1ms, config.batch, 0ms, kPollPeriod);
   router.observe_only = mapping["observe_only"].boolean_or(router.observe_only);
   router.interval = read_duration(mapping["interval_s"], 1s, router.interval, 100ms, 30s);
@@ -161,10 +162,10 @@ std::string daemon_config_text(const DaemonConfig& config) {
   return fmt::format("# See tallyd.yaml(5).\n{}\n", out.c_str());
 }
 
-fs::path write_daemon_config(const fs::path& folder, const DaemonConfig& config) {
+fs::path write_daemon_config(const fs::path& folder, const DaemonConfig& config, bool durable) {
   write_public_key(folder / "operator.pub", config.router.operator_key);
-  write_private_key(folder / "router.key", config.router.key_seed);
-  write_signed(folder / "router.cert", config.router.certificate);
+  write_private_key(folder / "router.key", config.router.key_seed, durable);
+  write_signed(folder / "router.cert", config.router.certificate, durable);
   write_file(folder / "tallyd.yaml", daemon_config_text(config));
   return folder / "tallyd.yaml";
 }

@@ -1,0 +1,100 @@
+#include "daemon/commands.h"
+
+#include <netinet/ip.h>
+#include <netinet/ip6.h>
+#include <netinet/udp.h>
+
+#include "base/codec.h"
+#include "operator/key_files.h"
+#include "operator/yaml.h"
+
+namespace tallymesh {
+namespace {
+
+Json done_unless(const std::string& refusal) {
+  if (!refusal.empty()) throw BadInput(refusal);
+  return Json::object();
+}
+
+wire::Address address_in(const std::string& text) {
+  if (const auto address = parse_address(text)) return *address;
+  throw BadInput("'" + text + "' is not an IP address");
+}
+
+Buffer empty_udp_packet(const wire::Address& source, const wire::Address& destination) {
+  if (wire::is_ipv4(source) != wire::is_ipv4(destination)) throw BadInput("give two IPv4 or two IPv6 addresses");
+  Buffer packet;
+  if (wire::is_ipv4(source)) {
+    put(packet, iphdr{.ihl = 5,
+                      .version = 4,
+                      .tot_len = htons(sizeof(iphdr) + sizeof(udphdr)),
+                      .protocol = IPPROTO_UDP,
+                      .saddr = load<uint32_t>(&source[12]),
+                      .daddr = load<uint32_t>(&destination[12])});
+  } else {
+    put(packet, ip6_hdr{{{htonl(6U << 28), htons(sizeof(udphdr)), IPPROTO_UDP, 0}},
+                        load<in6_addr>(source.data()),
+                        load<in6_addr>(destination.data())});
+  }
+  put(packet, udphdr{});
+  return packet;
+}
+
+Json status(const CommandTarget& target, const Json& request) {
+  const bool full = request.value("full", false);
+  Json reply = to_json(target.router.status(full ? Router::Detail::kFull : Router::Detail::kBrief));
+  reply["process"] = to_json(target.process());
+  return reply;
+}
+
+Json events(const CommandTarget& target, const Json& request) {
+  return target.events.since(request.value("since", uint64_t{0}));
+}
+
+Json route_of(const CommandTarget& target, const Json& request) {
+  const Buffer packet = empty_udp_packet(address_in(request.at("source")), address_in(request.at("destination")));
+  const pb::Status known = target.router.status(Router::Detail::kFull);
+  Json names = Json::array();
+  for (const RouterId id : target.router.route_of(packet)) {
+    const auto router = std::ranges::find(known.routers(), number(id), &pb::KnownRouter::id);
+    names.push_back(router == known.routers().end() ? std::to_string(number(id)) : router->name());
+  }
+  return {{"routers", names}};
+}
+
+Json evidence(const CommandTarget& target, const Json& request) {
+  const std::string id = request.at("id");
+  const auto found = target.router.evidence(id);
+  if (!found) throw BadInput("this router has no evidence for '" + id + "'; `tally show exclusions` lists the ids");
+  return {{"evidence", to_hex(as_bytes(found->SerializeAsString()))}};
+}
+
+Json pardon(const CommandTarget& target, const Json& request) {
+  const auto envelope = signed_from_hex(request.at("pardon").get<std::string>());
+  return done_unless(envelope ? target.router.submit_pardon(*envelope) : "this is not the text of a pardon file");
+}
+
+Json drain(const CommandTarget& target, const Json& request) {
+  target.router.set_drained(request.value("drained", true));
+  return Json::object();
+}
+
+Json reload(const CommandTarget& target, const Json&) { return done_unless(target.reload()); }
+
+constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&)> kCommands[] = {
+    {"status", status}, {"events", events}, {"route_of", route_of}, {"evidence", evidence},
+    {"pardon", pardon}, {"drain", drain},   {"reload", reload}};
+
+}  // namespace
+
+Json run_command(const CommandTarget& target, const Json& request) {
+  const std::string wanted = request.at("command");
+  std::vector<std::string_view> names;
+  for (const auto& [name, command] : kCommands) {
+    if (name == wanted) return command(target, request);
+    names.push_back(name);
+  }
+  throw BadInput("unknown command '" + wanted + "'; " + suggest(wanted, names));
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,22 @@
+// The operator's commands, as operator/control_client.h lists them.
+#pragma once
+
+#include <functional>
+
+#include "daemon/event_log.h"
+#include "daemon/process.h"
+#include "router/router.h"
+
+namespace tallymesh {
+
+struct CommandTarget {
+  Router& router;
+  const EventLog& events;
+  std::function<ProcessStatus()> process;
+  std::function<std::string()> reload;  // returns why it refuses
+};
+
+// A refusal is thrown.
+Json run_command(const CommandTarget& target, const Json& request);
+
+}  // namespace tallymesh

@@ -1,0 +1,85 @@
+#include "daemon/control_server.h"
+
+#include <sys/stat.h>
+
+#include <asio/read_until.hpp>
+#include <asio/write.hpp>
+
+#include "operator/control_client.h"
+
+namespace tallymesh {
+namespace {
+
+namespace fs = std::filesystem;
+using Local = asio::local::stream_protocol;
+
+constexpr size_t kLongestRequest = 1 << 20;
+constexpr std::chrono::seconds kPatience{10};
+constexpr std::chrono::milliseconds kPauseAfterError{100};
+
+Json answer(const ControlServer::Handler& handler, const std::string& text) {
+  try {
+    return handler(Json::parse(text));
+  } catch (const Json::exception& error) {
+    return {{"error", std::string("the request is malformed: ") + error.what()}};
+  } catch (const std::exception& error) {
+    return {{"error", error.what()}};
+  }
+}
+
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  explicit Session(Local::socket socket) : socket_(std::move(socket)), deadline_(socket_.get_executor(), kPatience) {}
+
+  void serve(const ControlServer::Handler& handler) {
+    deadline_.async_wait([self = shared_from_this()](std::error_code) { self->socket_.close(); });
+    asio::async_read_until(socket_, asio::dynamic_buffer(text_, kLongestRequest), '\n',
+                           [self = shared_from_this(), &handler](std::error_code, size_t) { self->reply(handler); });
+  }
+
+ private:
+  void reply(const ControlServer::Handler& handler) {
+    text_ = json_line(answer(handler, text_));
+    asio::async_write(socket_, asio::buffer(text_),
+                      [self = shared_from_this()](std::error_code, size_t) { self->deadline_.cancel(); });
+  }
+
+  Local::socket socket_;
+  asio::steady_timer deadline_;
+  std::string text_;
+};
+
+// A killed daemon leaves its socket behind, with no one listening.
+void remove_if_abandoned(asio::io_context& io, const std::string& path) {
+  if (!fs::is_socket(path)) return;
+  std::error_code error;
+  Local::socket(io).connect(path, error);
+  if (error == asio::error::connection_refused) fs::remove(path);
+}
+
+}  // namespace
+
+ControlServer::ControlServer(asio::io_context& io, fs::path path, Handler handler)
+    : path_(std::move(path)), handler_(std::move(handler)), acceptor_(io, Local()), pause_(io) {
+  const std::string what = "make the control socket " + path_.string();
+  fs::create_directories(path_.parent_path());
+  const ShortPath name(path_);
+  remove_if_abandoned(io, name.text());
+  checked(::fchmod(acceptor_.native_handle(), 0600), what);  // before bind, so that it is never open to others
+  const Local::endpoint endpoint(name.text());
+  checked(::bind(acceptor_.native_handle(), endpoint.data(), endpoint.size()), what);
+  acceptor_.listen();
+  accept();
+}
+
+ControlServer::~ControlServer() { ::unlink(path_.c_str()); }
+
+void ControlServer::accept() {
+  acceptor_.async_accept([this](std::error_code error, Local::socket socket) {
+    if (!error) std::make_shared<Session>(std::move(socket))->serve(handler_);
+    pause_.expires_after(error ? kPauseAfterError : std::chrono::milliseconds::zero());  // out of descriptors
+    pause_.async_wait([this](std::error_code) { accept(); });
+  });
+}
+
+}  // namespace tallymesh

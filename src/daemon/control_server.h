@@ -1,0 +1,31 @@
+// The control socket, for its owner only. It runs on the loop thread, and a slow client never makes that wait.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/local/stream_protocol.hpp>
+#include <asio/steady_timer.hpp>
+#include <filesystem>
+#include <functional>
+
+#include "operator/json.h"
+
+namespace tallymesh {
+
+class ControlServer {
+ public:
+  // An exception's text becomes the refusal.
+  using Handler = std::function<Json(const Json& request)>;
+
+  ControlServer(asio::io_context& io, std::filesystem::path path, Handler handler);
+  ~ControlServer();
+
+ private:
+  void accept();
+
+  std::filesystem::path path_;
+  Handler handler_;
+  asio::local::stream_protocol::acceptor acceptor_;
+  asio::steady_timer pause_;
+};
+
+}  // namespace tallymesh

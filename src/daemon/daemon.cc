@@ -1,0 +1,301 @@
+#include "daemon/daemon.h"
+
+#include <asio/packaged_task.hpp>
+#include <asio/post.hpp>
+#include <asio/signal_set.hpp>
+#include <future>
+
+#include "daemon/commands.h"
+#include "daemon/control_server.h"
+#include "daemon/evidence_file.h"
+#include "daemon/log.h"
+#include "daemon/metrics.h"
+#include "daemon/neighbors.h"
+#include "daemon/store.h"
+#include "daemon/tun.h"
+#include "daemon/turns.h"
+#include "operator/key_files.h"
+
+namespace tallymesh {
+namespace {
+
+// A turn reads until the socket is empty, or the router would take a backlog for its neighbours' silence. Only a
+// flood meets this bound: it is all that the socket holds, where the kernel charges each datagram some overhead.
+constexpr size_t kBytesPerTurn = UdpSocket::kBufferBytes;
+constexpr size_t kDatagramOverhead = 512;
+constexpr size_t kPacketsPerTurn = 256;
+
+constexpr auto kScrapePatience = 2s;
+
+// Empty if the running daemon can take the new configuration.
+std::string needs_restart(const DaemonConfig& old, const DaemonConfig& next) {
+  const std::pair<const char*, bool> fixed[] = {
+      {"operator_key", old.router.operator_key == next.router.operator_key},
+      {"key", old.router.key_seed == next.router.key_seed},
+      {"listen", old.listen == next.listen},
+      {"tun", old.tun == next.tun},
+      {"state_dir", old.state_dir == next.state_dir},
+      {"control_socket", old.control_socket == next.control_socket},
+      {"events", old.events == next.events},
+      {"metrics", old.metrics == next.metrics},
+      {"batch_ms", old.batch == next.batch},
+      {"interval_s", old.router.interval == next.router.interval},
+      {"dead_time_ms", old.router.dead_time == next.router.dead_time},
+      {"datagram_bytes", old.router.datagram_bytes == next.router.datagram_bytes}};
+  for (const auto& [key, same] : fixed) {
+    if (!same) return std::string("'") + key + "' changes only with a restart";
+  }
+  return {};
+}
+
+Wrapper& no_wrapper() {
+  static Wrapper none;
+  return none;
+}
+
+}  // namespace
+
+class Daemon::Loop final : private Host {
+ public:
+  Loop(Daemon& daemon, const std::filesystem::path& config_file, Wrapper& wrapper);
+
+ private:
+  friend Daemon;
+
+  void open_tun();
+  void start_router();
+  void await_signal();
+
+  Instant turn();
+  bool read_socket();
+  bool read_tun();
+  void save_new_evidence();
+  void transmit(RouterId neighbor, Bytes datagram);
+
+  void send(RouterId neighbor, Bytes datagram) override;
+  void deliver(Bytes packet) override;
+  void store(uint64_t ticket, const std::string& key, const std::string& value) override;
+  void log(const pb::Event& event) override;
+
+  void on_stored(uint64_t ticket);
+  void on_store_failed(const std::string& why);
+  Json on_command(const Json& request);
+  std::string reload();
+  void apply(DaemonConfig next);
+  ProcessStatus process() const;
+  std::optional<Snapshot> snapshot_from_another_thread();
+
+  Daemon& daemon_;
+  Wrapper& wrapper_;
+  asio::io_context io_{1};
+  asio::signal_set signals_{io_, SIGTERM, SIGINT, SIGHUP};
+  std::filesystem::path config_file_;
+  DaemonConfig config_;
+  Neighbors neighbors_;
+  Instant now_;
+  UdpSocket socket_;
+  std::optional<Tun> tun_;
+  std::optional<EventLog> events_;
+  std::optional<Store> store_;
+  std::optional<Router> router_;
+  std::vector<std::string> unsaved_evidence_;
+  bool store_failing_ = false;
+  bool reload_failed_ = false;
+  Turns turns_;
+  std::optional<ControlServer> control_;
+  std::optional<MetricsServer> metrics_;
+};
+
+Daemon::Loop::Loop(Daemon& daemon, const std::filesystem::path& config_file, Wrapper& wrapper)
+    : daemon_(daemon),
+      wrapper_(wrapper),
+      config_file_(config_file),
+      config_(read_daemon_config(config_file)),
+      neighbors_(config_),
+      socket_(config_.listen, config_.router.datagram_bytes),
+      turns_(io_, config_.batch, [this] { return turn(); }) {
+  ::signal(SIGPIPE, SIG_IGN);  // whoever reads the log may go away
+  set_log_level(config_.log_level);
+  turns_.wake_on(socket_.descriptor());
+  if (!config_.tun.empty()) open_tun();
+  start_router();
+  if (config_.metrics) metrics_.emplace(*config_.metrics, [this] { return snapshot_from_another_thread(); });
+  control_.emplace(io_, config_.control_socket, [this](const Json& request) { return on_command(request); });
+  await_signal();
+  write_log(LogLevel::info, {{"event", "started"}, {"version", TALLYMESH_VERSION}, {"listen", config_.listen.text()}});
+}
+
+void Daemon::Loop::open_tun() {
+  tun_.emplace(config_.tun, customer_mtu(config_.router.datagram_bytes));
+  tun_->set_routes(config_.routes);
+  turns_.wake_on(tun_->descriptor());
+}
+
+void Daemon::Loop::start_router() {
+  auto database = std::make_unique<Database>(config_.state_dir);
+  events_.emplace(config_.events);  // only now: the database's lock keeps a second tallyd away from this file too
+  if (!database->damage().empty()) {
+    log(alarm("the store is damaged (" + database->damage() + "); what can be read is kept, and the file set aside"));
+  }
+  Boot boot{.seed = fresh_secret(), .stored = database->entries()};
+  store_.emplace(std::move(database),
+                 Store::Callbacks{[this](uint64_t ticket) { asio::post(io_, [=, this] { on_stored(ticket); }); },
+                                  [this](const auto& why) { asio::post(io_, [=, this] { on_store_failed(why); }); }});
+  boot.now = now_ = read_clock();
+  boot.wall_clock = std::chrono::time_point_cast<Duration>(MeshTime::clock::now()) + wrapper_.wall_clock_offset();
+  router_.emplace(config_.router, boot, static_cast<Host&>(*this), wrapper_.stage());
+}
+
+void Daemon::Loop::await_signal() {
+  signals_.async_wait([this](std::error_code, int signal) {
+    signal == SIGHUP ? void(reload()) : io_.stop();
+    await_signal();
+  });
+}
+
+Instant Daemon::Loop::turn() {
+  const bool socket_empty = read_socket();
+  const bool tun_empty = read_tun();
+  wrapper_.before_poll(daemon_);
+  router_->poll(now_);
+  const Instant wanted = wrapper_.after_poll(daemon_);
+  socket_.flush();
+  save_new_evidence();
+  return socket_empty && tun_empty ? wanted : now_;
+}
+
+// The clock is read before the socket, so the router has seen all that arrived before now_, however long the
+// process is kept off its core.
+bool Daemon::Loop::read_socket() {
+  for (size_t bytes = 0; bytes < kBytesPerTurn;) {
+    now_ = read_clock();
+    const auto batch = socket_.receive();
+    for (const auto& [datagram, from] : batch) {
+      bytes += datagram.size() + kDatagramOverhead;
+      if (wrapper_.on_receive(neighbors_.at(from), datagram)) router_->on_datagram(now_, datagram);
+    }
+    if (batch.size() < UdpSocket::kBatch) return true;
+  }
+  return false;
+}
+
+bool Daemon::Loop::read_tun() {
+  for (size_t count = 0; count < kPacketsPerTurn; ++count) {
+    const Bytes packet = tun_ ? tun_->read() : Bytes();
+    if (packet.empty()) return true;
+    router_->on_packet(now_, packet);
+  }
+  return false;
+}
+
+void Daemon::Loop::save_new_evidence() {
+  for (const std::string& id : std::exchange(unsaved_evidence_, {})) {
+    try {
+      if (const auto evidence = router_->evidence(id)) save_evidence(config_.evidence_dir, id, *evidence);
+    } catch (const std::exception& error) {
+      log(alarm(std::string(error.what()) + "; `tally evidence export` can still get " + id));
+    }
+  }
+}
+
+void Daemon::Loop::send(RouterId neighbor, Bytes datagram) {
+  if (wrapper_.on_send(neighbor, datagram)) transmit(neighbor, datagram);
+}
+
+void Daemon::Loop::transmit(RouterId neighbor, Bytes datagram) {
+  if (const Endpoint* endpoint = neighbors_.find(neighbor)) socket_.send(*endpoint, datagram);
+}
+
+void Daemon::Loop::deliver(Bytes packet) {
+  if (wrapper_.on_deliver(packet) && tun_) tun_->write(packet);
+}
+
+void Daemon::Loop::store(uint64_t ticket, const std::string& key, const std::string& value) {
+  store_->write(ticket, key, value);
+}
+
+void Daemon::Loop::log(const pb::Event& event) {
+  events_->record(event);
+  if (event.event() == "excluded" && event.verdict() != "lossy") unsaved_evidence_.push_back(event.id());
+  wrapper_.on_event(event);
+}
+
+void Daemon::Loop::on_stored(uint64_t ticket) {
+  if (std::exchange(store_failing_, false)) write_log(LogLevel::info, {{"event", "disk_recovered"}});
+  router_->on_stored(now_, ticket);
+  turns_.wake_soon();
+}
+
+void Daemon::Loop::on_store_failed(const std::string& why) {
+  store_failing_ = true;
+  router_->on_store_failed(now_, "cannot write to " + config_.state_dir.string() + ": " + why);
+  turns_.wake_soon();
+}
+
+Json Daemon::Loop::on_command(const Json& request) {
+  if (auto reply = wrapper_.on_command(daemon_, request)) return *reply;
+  return run_command({*router_, *events_, [this] { return process(); }, [this] { return reload(); }}, request);
+}
+
+std::string Daemon::Loop::reload() {
+  std::string refusal;
+  try {
+    events_->reopen();
+    apply(read_daemon_config(config_file_));
+    write_log(LogLevel::info, {{"event", "reloaded"}});
+  } catch (const std::exception& error) {
+    refusal = error.what();
+    log(alarm("the reload failed: " + refusal));
+  }
+  reload_failed_ = !refusal.empty();
+  return refusal;
+}
+
+void Daemon::Loop::apply(DaemonConfig next) {
+  if (const auto refusal = needs_restart(config_, next); !refusal.empty()) throw BadInput(config_file_, refusal);
+  if (const auto refusal = router_->reconfigure(next.router); !refusal.empty()) throw BadInput(config_file_, refusal);
+  config_ = std::move(next);
+  neighbors_ = Neighbors(config_);
+  set_log_level(config_.log_level);
+  if (tun_) tun_->set_routes(config_.routes);
+}
+
+ProcessStatus Daemon::Loop::process() const {
+  ProcessStatus process = measure_process();
+  socket_.count_drops(process.kernel_drops);
+  if (tun_) tun_->count_drops(process.kernel_drops);
+  process.alarms = events_->alarms();
+  process.disk_failing = store_failing_ || events_->failing();
+  process.reload_failed = reload_failed_;
+  return process;
+}
+
+std::optional<Snapshot> Daemon::Loop::snapshot_from_another_thread() {
+  std::packaged_task task([this] { return Snapshot{router_->status(Router::Detail::kBrief), process()}; });
+  auto snapshot = asio::post(io_, std::move(task));
+  if (snapshot.wait_for(kScrapePatience) != std::future_status::ready) return std::nullopt;
+  return snapshot.get();
+}
+
+Daemon::Daemon(const std::filesystem::path& config_file, Wrapper* wrapper)
+    : loop_(std::make_unique<Loop>(*this, config_file, wrapper ? *wrapper : no_wrapper())) {}
+
+Daemon::~Daemon() = default;
+
+void Daemon::run() {
+  loop_->io_.run();
+  write_log(LogLevel::info, {{"event", "stopped"}});
+}
+
+void Daemon::stop() { loop_->io_.stop(); }
+
+void Daemon::transmit(RouterId neighbor, Bytes datagram) { loop_->transmit(neighbor, datagram); }
+void Daemon::receive(Bytes datagram) { router().on_datagram(now(), datagram); }
+void Daemon::offer(Bytes packet) { router().on_packet(now(), packet); }
+void Daemon::fail_writes(bool failing) { loop_->store_->fail_writes(failing); }
+void Daemon::wake_on(int descriptor) { loop_->turns_.wake_on(descriptor); }
+Instant Daemon::now() const { return loop_->now_; }
+Router& Daemon::router() { return *loop_->router_; }
+const DaemonConfig& Daemon::config() const { return loop_->config_; }
+
+}  // namespace tallymesh

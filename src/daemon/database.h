@@ -1,0 +1,50 @@
+// Keys and values in one SQLite file. A damaged file never stops a router: what can still be read goes into a new
+// file, the old one is set aside for a human, and the neighbours supply the rest.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "operator/files.h"
+
+namespace tallymesh {
+
+using Entries = std::map<std::string, std::string>;
+
+// For one thread at a time.
+class Database {
+ public:
+  // Takes the folder for itself and reads all it can. Throws only if the folder is unusable or already taken.
+  explicit Database(const std::filesystem::path& folder);
+  ~Database();
+
+  const Entries& entries() const { return entries_; }
+
+  // What is wrong with the file, until a write has replaced it. Else empty.
+  const std::string& damage() const { return damage_; }
+
+  // All or none, and durable on return. An empty value erases. After an exception, call again with at least the
+  // same changes.
+  void write(const Entries& changes);
+
+ private:
+  class Connection;
+
+  void read();
+  void salvage();
+  void commit(const Entries& changes);
+  void rebuild();
+  void adopt_replacement();
+
+  std::filesystem::path folder_;
+  std::filesystem::path file_;
+  std::filesystem::path replacement_;  // if it exists it is complete, and newer than file_
+  Descriptor lock_;
+  std::unique_ptr<Connection> connection_;
+  Entries entries_;  // kept so that a file that is damaged or deleted under a running router loses nothing
+  std::string damage_;
+};
+
+}  // namespace tallymesh

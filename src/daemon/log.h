@@ -1,0 +1,17 @@
+// tallyd's log: one JSON object a line on standard error, for journald and whatever reads it.
+#pragma once
+
+#include <spdlog/common.h>
+
+#include "operator/json.h"
+
+namespace tallymesh {
+
+using LogLevel = spdlog::level::level_enum;
+
+void set_log_level(const std::string& name);
+
+// `fields` is an object that says what happened under "event". Any thread may log.
+void write_log(LogLevel level, const Json& fields);
+
+}  // namespace tallymesh

@@ -1,0 +1,39 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "daemon/daemon.h"
+
+namespace tallymesh {
+namespace {
+
+void check(const std::string& file) {
+  const DaemonConfig config = read_daemon_config(file);
+  fmt::print("{} is valid: {} neighbours, packets of up to {} bytes{}\n", file, config.neighbors.size(),
+             customer_mtu(config.router.datagram_bytes), config.router.observe_only ? ", observe only" : "");
+}
+
+int run(int argc, char** argv) {
+  std::string file = "/etc/tallymesh/tallyd.yaml";
+  bool only_check = false;
+  CLI::App app("One router of a Tallymesh network. SIGHUP reloads its configuration.", "tallyd");
+  app.set_version_flag("--version", "tallyd " TALLYMESH_VERSION);
+  app.add_option("-c,--config", file, "The configuration file")->capture_default_str();
+  app.add_flag("--check", only_check, "Check the configuration, keys and certificate, and exit");
+  app.footer("Example:\n  tallyd --check --config mesh/routers/oslo/tallyd.yaml");
+  try {
+    app.parse(argc, argv);
+    only_check ? check(file) : Daemon(file).run();
+    return 0;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kExitBadInput;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "tallyd: {}\n", error.what());
+    return dynamic_cast<const BadInput*>(&error) ? kExitBadInput : kExitFailed;
+  }
+}
+
+}  // namespace
+}  // namespace tallymesh
+
+int main(int argc, char** argv) { return tallymesh::run(argc, argv); }

@@ -1,0 +1,144 @@
+#include "daemon/metrics.h"
+
+#include <fmt/format.h>
+#include <prometheus/exposer.h>
+#include <prometheus/metric_family.h>
+
+namespace tallymesh {
+namespace {
+
+using Families = std::vector<prometheus::MetricFamily>;
+
+// Adds one family. As by convention, it is a counter if its name ends in _total.
+class Family {
+ public:
+  Family(Families& all, const std::string& name, const std::string& help)
+      : family_(all.emplace_back(prometheus::MetricFamily{
+            name, help,
+            name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge})) {}
+
+  template <typename Number>
+  Family& add(Number value, std::vector<prometheus::ClientMetric::Label> labels = {}) {
+    auto& metric = family_.metric.emplace_back();
+    metric.label = std::move(labels);
+    metric.counter.value = metric.gauge.value = static_cast<double>(value);
+    return *this;
+  }
+
+  template <typename Map>
+  void add_reasons(const Map& counts) {
+    for (const auto& [reason, count] : counts) add(count, {{"reason", reason}});
+  }
+
+ private:
+  prometheus::MetricFamily& family_;
+};
+
+void add_state(Families& all, const pb::Status& status) {
+  Family(all, "tallymesh_router_info", "The router's name and tallyd's version.")
+      .add(1, {{"router", status.name()}, {"version", TALLYMESH_VERSION}});
+  Family state(all, "tallymesh_router_state", "1 for the state that the router is in.");
+  for (const char* name : {"catching_up", "running", "failed"}) state.add(status.state() == name, {{"state", name}});
+  Family(all, "tallymesh_drained", "1 if the operator has drained this router.").add(status.drained());
+  Family(all, "tallymesh_observe_only", "1 if verdicts move no traffic here.").add(status.observe_only());
+  Family(all, "tallymesh_reachable_routers", "Routers in reach, this one included.").add(status.reachable_routers());
+  Family(all, "tallymesh_mesh_links_up", "Links that are up in the whole mesh.").add(status.links_up());
+  Family(all, "tallymesh_ledger_records", "Records in the ledger.").add(status.ledger_records());
+  Family(all, "tallymesh_sealed_epoch", "The last epoch sealed, in Unix seconds.").add(status.sealed_epoch());
+}
+
+void add_verdicts(Families& all, const pb::Status& status) {
+  Family counts(all, "tallymesh_exclusions", "The size of the excluded set.");
+  for (const std::string verdict : {"lossy", "accused", "convicted"}) {
+    counts.add(std::ranges::count(status.exclusions(), verdict, &pb::Exclusion::verdict), {{"verdict", verdict}});
+  }
+  Family culprits(all, "tallymesh_convicted", "1 for each router that is named as malicious.");
+  for (const auto& exclusion : status.exclusions()) {
+    if (exclusion.verdict() == "convicted") culprits.add(1, {{"culprit", exclusion.routers(0)}});
+  }
+}
+
+void add_traffic(Families& all, const pb::Counters& counters) {
+  Family(all, "tallymesh_packets_offered_total", "Packets from customers.").add(counters.packets_offered());
+  Family(all, "tallymesh_packets_received_total", "Packets from neighbours.").add(counters.packets_received());
+  Family(all, "tallymesh_packets_forwarded_total", "Packets sent onto links.").add(counters.packets_forwarded());
+  Family(all, "tallymesh_packets_delivered_total", "Packets to customers.").add(counters.packets_delivered());
+  Family(all, "tallymesh_packets_dropped_total", "Packets that the router dropped.").add_reasons(counters.drops());
+  Family(all, "tallymesh_rejects_total", "Bad datagrams and messages from peers.").add_reasons(counters.rejects());
+  Family(all, "tallymesh_sent_bytes_total", "UDP payload sent.")
+      .add(counters.data_bytes(), {{"kind", "data"}})
+      .add(counters.header_bytes(), {{"kind", "header"}})
+      .add(counters.control_bytes(), {{"kind", "control"}})
+      .add(counters.repair_bytes(), {{"kind", "repair"}});
+}
+
+void add_work(Families& all, const pb::Counters& counters) {
+  Family(all, "tallymesh_traces_total", "Traces begun here.").add(counters.traces());
+  Family(all, "tallymesh_copies_total", "Copies made for cross-examination.").add(counters.copies_made());
+  Family(all, "tallymesh_moves_total", "Times that the route watch moved traffic.").add(counters.moves());
+  Family(all, "tallymesh_path_searches_total", "Shortest-path searches.").add(counters.path_searches());
+  Family(all, "tallymesh_epochs_sealed_total", "Epochs sealed.").add(counters.epochs_sealed());
+  Family(all, "tallymesh_epochs_skipped_total", "Epochs skipped.").add(counters.epochs_skipped());
+}
+
+void add_links(Families& all, const pb::Status& status) {
+  using Link = pb::Neighbor;
+  const auto add = [&](const std::string& name, const std::string& help, auto value) {
+    Family family(all, "tallymesh_link_" + name, help);
+    for (const Link& link : status.neighbors()) family.add(std::invoke(value, link), {{"neighbor", link.name()}});
+  };
+  add("up", "1 if the link is up.", [](const Link& link) { return link.state() == "up"; });
+  add("congested", "1 if the link's queue overflowed lately.", &Link::congested);
+  add("rtt_seconds", "The link's round trip.", [](const Link& link) { return link.rtt_ms() / 1000; });
+  add("failures_total", "Times that the link went down.", &Link::failures);
+  add("data_bytes_total", "Customers' bytes sent on the link.", &Link::data_bytes);
+  add("repairs_total", "Datagrams sent again on the link.", &Link::datagrams_repaired);
+  add("queue_drops_total", "Packets dropped from the link's full queue.", &Link::queue_drops);
+}
+
+void add_process(Families& all, const ProcessStatus& process) {
+  Family(all, "tallymesh_kernel_drops_total", "Losses outside the router.").add_reasons(process.kernel_drops);
+  Family(all, "tallymesh_alarms_total", "Alarms raised; the log says what each was.").add(process.alarms);
+  Family(all, "tallymesh_disk_failing", "1 while writes to disk fail.").add(process.disk_failing);
+  Family(all, "tallymesh_config_last_reload_successful", "0 if it was refused.").add(!process.reload_failed);
+  Family(all, "process_cpu_seconds_total", "User and system CPU time.").add(process.cpu_s);
+  Family(all, "process_resident_memory_bytes", "Resident memory.").add(process.rss_bytes);
+}
+
+class Collector : public prometheus::Collectable {
+ public:
+  explicit Collector(MetricsServer::Source source) : source_(std::move(source)) {}
+
+  Families Collect() const override {
+    const auto snapshot = source_();
+    Families all;
+    Family(all, "tallymesh_responsive", "0 if the router's loop did not answer this scrape.").add(snapshot.has_value());
+    if (!snapshot) return all;
+    add_state(all, snapshot->router);
+    add_verdicts(all, snapshot->router);
+    add_traffic(all, snapshot->router.counters());
+    add_work(all, snapshot->router.counters());
+    add_links(all, snapshot->router);
+    add_process(all, snapshot->process);
+    return all;
+  }
+
+ private:
+  MetricsServer::Source source_;
+};
+
+}  // namespace
+
+MetricsServer::MetricsServer(const Endpoint& listen, Source source)
+    : collector_(std::make_shared<Collector>(std::move(source))) {
+  try {
+    exposer_ = std::make_unique<prometheus::Exposer>(listen.text());
+  } catch (const std::exception&) {  // the library's text is of no help
+    throw std::runtime_error(fmt::format("cannot serve metrics on {}: it is taken, or not this host's", listen.text()));
+  }
+  exposer_->RegisterCollectable(collector_);
+}
+
+MetricsServer::~MetricsServer() = default;
+
+}  // namespace tallymesh

@@ -1,0 +1,38 @@
+// Where each neighbour is. The certificate numbers them and the configuration locates them; the name joins the two.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "operator/daemon_config.h"
+#include "wire/signed.h"
+
+namespace tallymesh {
+
+class Neighbors {
+ public:
+  explicit Neighbors(const DaemonConfig& config) {
+    const auto certificate = wire::peek<pb::Certificate>(config.router.certificate).value();
+    for (const auto& link : certificate.links()) {
+      const auto id = static_cast<RouterId>(link.neighbor());
+      const Endpoint& endpoint = endpoints_[id] = config.neighbors.at(link.name());
+      ids_[{endpoint.address, endpoint.port}] = id;
+    }
+  }
+
+  const Endpoint* find(RouterId id) const {
+    const auto entry = endpoints_.find(id);
+    return entry == endpoints_.end() ? nullptr : &entry->second;
+  }
+
+  // Anyone can forge a source address, so this proves nothing.
+  std::optional<RouterId> at(const Endpoint& endpoint) const {
+    const auto entry = ids_.find({endpoint.address, endpoint.port});
+    return entry == ids_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+ private:
+  absl::flat_hash_map<RouterId, Endpoint> endpoints_;
+  absl::flat_hash_map<std::pair<wire::Address, uint16_t>, RouterId> ids_;
+};
+
+}  // namespace tallymesh

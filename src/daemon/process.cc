@@ -1,0 +1,35 @@
+#include "daemon/process.h"
+
+#include <fstream>
+
+namespace tallymesh {
+
+// getrusage's peak would include the memory of whichever program started this one.
+ProcessStatus measure_process() {
+  ProcessStatus process;
+  timespec cpu{};
+  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu);
+  process.cpu_s = static_cast<double>(cpu.tv_sec) + static_cast<double>(cpu.tv_nsec) / 1e9;
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word;) {
+    if (word == "VmRSS:") status >> process.rss_bytes;
+    if (word == "VmHWM:") status >> process.max_rss_bytes;
+  }
+  process.rss_bytes *= 1024;
+  process.max_rss_bytes *= 1024;
+  return process;
+}
+
+Json to_json(const ProcessStatus& process) {
+  const auto megabytes = [](uint64_t bytes) { return static_cast<double>(bytes) / (1 << 20); };
+  return {{"pid", ::getpid()},
+          {"cpu_s", process.cpu_s},
+          {"rss_mb", megabytes(process.rss_bytes)},
+          {"max_rss_mb", megabytes(process.max_rss_bytes)},
+          {"kernel_drops", process.kernel_drops},
+          {"alarms", process.alarms},
+          {"disk_failing", process.disk_failing},
+          {"reload_failed", process.reload_failed}};
+}
+
+}  // namespace tallymesh

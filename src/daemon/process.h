@@ -1,0 +1,24 @@
+// What the host knows about a running router, and the router itself cannot.
+#pragma once
+
+#include "daemon/udp_socket.h"
+#include "operator/json.h"
+
+namespace tallymesh {
+
+struct ProcessStatus {
+  double cpu_s = 0;
+  uint64_t rss_bytes = 0;
+  uint64_t max_rss_bytes = 0;
+  KernelDrops kernel_drops;
+  uint64_t alarms = 0;
+  bool disk_failing = false;
+  bool reload_failed = false;  // the last one
+};
+
+// Fills in CPU and memory.
+ProcessStatus measure_process();
+
+Json to_json(const ProcessStatus& process);
+
+}  // namespace tallymesh

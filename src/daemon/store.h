@@ -1,0 +1,45 @@
+// Host::store, on a thread of its own so that forwarding never waits for the disk. All writes that are waiting
+// share one commit.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "daemon/database.h"
+
+namespace tallymesh {
+
+class Store {
+ public:
+  // Both are called on the store's thread.
+  struct Callbacks {
+    std::function<void(uint64_t ticket)> on_stored;
+    std::function<void(const std::string& why)> on_failed;  // once, until a write has succeeded again
+  };
+
+  Store(std::unique_ptr<Database> database, Callbacks callbacks);
+
+  void write(uint64_t ticket, const std::string& key, const std::string& value);
+
+  // As if the disk were full.
+  void fail_writes(bool failing);
+
+ private:
+  void work(const std::stop_token& stop);
+  std::string try_write(const Entries& changes);
+
+  std::unique_ptr<Database> database_;
+  Callbacks callbacks_;
+  std::atomic<bool> failing_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable_any wake_;
+  Entries waiting_;  // by key, so a disk that stays full costs no more memory than the store holds
+  uint64_t last_ticket_ = 0;
+
+  std::jthread thread_;
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,119 @@
+#include "daemon/tun.h"
+
+#include <fcntl.h>
+#include <ifaddrs.h>
+#include <linux/if_link.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <net/route.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace tallymesh {
+namespace {
+
+// The kernel's default of 500 is gone in a few milliseconds of one TCP flow.
+constexpr int kQueuePackets = 4096;
+
+// Above the kernel's default for either family, so that the host's own routes to the same prefix win.
+constexpr short kRouteMetric = 2048;
+
+ifreq request_for(const std::string& device) {
+  ifreq request{};
+  device.copy(request.ifr_name, IFNAMSIZ - 1);
+  return request;
+}
+
+// An ioctl for the network stack. Adding what is there, or removing what is not, succeeds.
+void configure(int family, unsigned long command, void* argument, const std::string& what) {
+  const Descriptor socket(checked(::socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0), what));
+  const int result = ::ioctl(socket.get(), command, argument);
+  if (result < 0 && errno != EEXIST && errno != ESRCH) checked(result, what);
+}
+
+void bring_up(const std::string& device, size_t mtu) {
+  const std::string what = "set up " + device;
+  ifreq request = request_for(device);
+  request.ifr_mtu = static_cast<int>(mtu);
+  configure(AF_INET, SIOCSIFMTU, &request, what);
+  request.ifr_qlen = kQueuePackets;
+  configure(AF_INET, SIOCSIFTXQLEN, &request, what);
+  configure(AF_INET, SIOCGIFFLAGS, &request, what);
+  request.ifr_flags |= IFF_UP;
+  configure(AF_INET, SIOCSIFFLAGS, &request, what);
+}
+
+sockaddr ipv4_part(const wire::Address& address) {
+  return std::bit_cast<sockaddr>(sockaddr_in{AF_INET, 0, load<in_addr>(&address[12])});
+}
+
+void change_route(unsigned long command, const wire::Prefix& prefix, std::string device) {
+  const std::string what = "change the route for " + to_text(prefix) + " into " + device;
+  if (wire::is_ipv4(prefix.address)) {
+    wire::Address ones;
+    ones.fill(0xff);
+    rtentry route{.rt_dst = ipv4_part(prefix.address),
+                  .rt_genmask = ipv4_part(wire::Prefix::covering(ones, prefix.length).address),
+                  .rt_flags = RTF_UP,
+                  .rt_metric = kRouteMetric + 1,  // this interface counts from one
+                  .rt_dev = device.data()};
+    configure(AF_INET, command, &route, what);
+  } else {
+    in6_rtmsg route{.rtmsg_dst = load<in6_addr>(prefix.address.data()),
+                    .rtmsg_dst_len = prefix.length,
+                    .rtmsg_metric = kRouteMetric,
+                    .rtmsg_flags = RTF_UP,
+                    .rtmsg_ifindex = static_cast<int>(::if_nametoindex(device.c_str()))};
+    configure(AF_INET6, command, &route, what);
+  }
+}
+
+uint64_t queue_overflows(const std::string& device) {
+  ifaddrs* list = nullptr;
+  if (::getifaddrs(&list) != 0) return 0;
+  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(list, ::freeifaddrs);
+  for (const ifaddrs* entry = list; entry; entry = entry->ifa_next) {
+    const bool is_link = !entry->ifa_addr || entry->ifa_addr->sa_family == AF_PACKET;
+    if (is_link && entry->ifa_data && entry->ifa_name == device) {
+      return static_cast<const rtnl_link_stats*>(entry->ifa_data)->tx_dropped;
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+Tun::Tun(std::string name, size_t mtu)
+    : name_(std::move(name)),
+      device_(checked(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "open /dev/net/tun")),
+      packet_(UINT16_MAX) {
+  ifreq request = request_for(name_);
+  request.ifr_flags = IFF_TUN | IFF_NO_PI;
+  checked(::ioctl(device_.get(), TUNSETIFF, &request), "make the device " + name_ + " (this needs CAP_NET_ADMIN)");
+  bring_up(name_, mtu);
+}
+
+void Tun::set_routes(const std::vector<wire::Prefix>& routes) {
+  for (const auto& prefix : routes) change_route(SIOCADDRT, prefix, name_);
+  for (const auto& prefix : std::exchange(routes_, routes)) {
+    if (std::ranges::count(routes, prefix) == 0) change_route(SIOCDELRT, prefix, name_);
+  }
+}
+
+Bytes Tun::read() {
+  return Bytes(packet_).first(std::max<ssize_t>(0, ::read(device_.get(), packet_.data(), packet_.size())));
+}
+
+void Tun::write(Bytes packet) {
+  if (::write(device_.get(), packet.data(), packet.size()) < 0) ++write_errors_;
+}
+
+void Tun::count_drops(KernelDrops& drops) const {
+  drops["tun_overflow"] = queue_overflows(name_);
+  drops["tun_write_error"] = write_errors_;
+}
+
+}  // namespace tallymesh

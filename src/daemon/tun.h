@@ -1,0 +1,31 @@
+// The device through which the host's kernel hands over customers' IP packets, and takes them back.
+#pragma once
+
+#include "daemon/udp_socket.h"
+
+namespace tallymesh {
+
+class Tun {
+ public:
+  // Makes the device, or attaches to one of that name, and brings it up. Needs CAP_NET_ADMIN.
+  Tun(std::string name, size_t mtu);
+
+  // Makes these the prefixes that the kernel sends here. The routes go away with the device.
+  void set_routes(const std::vector<wire::Prefix>& routes);
+
+  // Never waits: empty if there is none. Valid until the next call.
+  Bytes read();
+  void write(Bytes packet);
+
+  void count_drops(KernelDrops& drops) const;
+  int descriptor() const { return device_.get(); }
+
+ private:
+  std::string name_;
+  Descriptor device_;
+  std::vector<wire::Prefix> routes_;
+  Buffer packet_;
+  uint64_t write_errors_ = 0;
+};
+
+}  // namespace tallymesh

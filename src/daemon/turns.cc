@@ -1,0 +1,56 @@
+#include "daemon/turns.h"
+
+#include <fcntl.h>
+
+#include "operator/files.h"
+#include "router/router.h"
+
+namespace tallymesh {
+namespace {
+
+constexpr Duration kIdlePeriod = kPollPeriod / 2;
+
+}  // namespace
+
+Turns::Turns(asio::io_context& io, Duration batch, std::function<Instant()> turn)
+    : io_(io), batch_(batch), turn_(std::move(turn)), timer_(io) {
+  wake_by(read_clock());
+}
+
+// When batching, a descriptor must not even be registered: the kernel would end the sleep for each datagram.
+void Turns::wake_on(int descriptor) {
+  if (batch_ > 0us) return;
+  await(inputs_.emplace_back(io_, checked(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "watch a descriptor")));
+}
+
+void Turns::wake_soon() {
+  if (batch_ == 0us) wake_by(read_clock());
+}
+
+void Turns::take() {
+  const Instant regular = read_clock() + (batch_ > 0us ? batch_ : kIdlePeriod);
+  wake_by(std::min(regular, turn_()));
+}
+
+// A timer that is already set for earlier stays: that saves a system call in nearly every turn.
+void Turns::wake_by(Instant when) {
+  if (when >= alarm_) return;
+  alarm_ = when;
+  timer_.expires_at(when);
+  timer_.async_wait([this](std::error_code cancelled) {
+    if (cancelled) return;
+    alarm_ = Instant::max();
+    take();
+  });
+}
+
+// After an error, such as a device that was deleted, waiting would return at once for ever.
+void Turns::await(asio::posix::stream_descriptor& input) {
+  input.async_wait(asio::posix::descriptor_base::wait_read, [this, &input](std::error_code error) {
+    if (error) return;
+    take();
+    await(input);
+  });
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,39 @@
+// Decides when the loop takes a turn. Without batching, any input starts one. With it, only the clock does: packets
+// wait a little, and many then share each system call and each datagram.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/steady_timer.hpp>
+#include <functional>
+#include <list>
+
+#include "base/types.h"
+
+namespace tallymesh {
+
+inline Instant read_clock() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+
+class Turns {
+ public:
+  // `turn` returns when it wants to run again at the latest.
+  Turns(asio::io_context& io, Duration batch, std::function<Instant()> turn);
+
+  // These two do nothing when batching.
+  void wake_on(int descriptor);
+  void wake_soon();
+
+ private:
+  void take();
+  void wake_by(Instant when);
+  void await(asio::posix::stream_descriptor& input);
+
+  asio::io_context& io_;
+  Duration batch_;
+  std::function<Instant()> turn_;
+  asio::steady_timer timer_;
+  Instant alarm_ = Instant::max();
+  std::list<asio::posix::stream_descriptor> inputs_;
+};
+
+}  // namespace tallymesh

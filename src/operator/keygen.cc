@@ -1,0 +1,122 @@
+#include "operator/keygen.h"
+
+#include "operator/key_files.h"
+#include "operator/mesh_file.h"
+#include "wire/signed.h"
+
+namespace tallymesh {
+namespace {
+
+namespace fs = std::filesystem;
+using Certificates = std::map<std::string, pb::Certificate>;
+
+crypto::SecretKey keep_or_make_operator_key(const fs::path& folder) {
+  const fs::path file = folder / "operator.key";
+  if (!fs::exists(file)) {
+    if (fs::exists(folder / "operator.pub")) throw BadInput(file, "this key is missing; put it back, or use a new folder");
+    write_private_key(file, fresh_secret(), true);
+  }
+  const crypto::SecretKey key(read_private_key(file));
+  write_public_key(folder / "operator.pub", key.public_key());
+  return key;
+}
+
+// Routers that have left the mesh file stay in the folder, so that their ids are never given to others.
+Certificates read_issued(const fs::path& folder, const crypto::PublicKey& operator_key) {
+  Certificates issued;
+  if (!fs::exists(folder / "routers")) return issued;
+  for (const auto& entry : fs::directory_iterator(folder / "routers")) {
+    const fs::path file = entry.path() / "router.cert";
+    if (!fs::exists(file)) continue;
+    const auto certificate = wire::open<pb::Certificate>(read_signed(file), operator_key);
+    if (!certificate) throw BadInput(file, 1, "this folder's operator key did not sign this; put back the right file");
+    issued[certificate->name()] = *certificate;
+  }
+  return issued;
+}
+
+void assign_ids(std::vector<MeshRouter>& routers, const Certificates& issued) {
+  std::map<std::string, RouterId> ids;
+  uint32_t next = 0;
+  for (const auto& [name, certificate] : issued) {
+    ids[name] = static_cast<RouterId>(certificate.id());
+    next = std::max(next, certificate.id() + 1);
+  }
+  for (MeshRouter& router : routers) {
+    if (!ids.contains(router.terms.name)) ids[router.terms.name] = static_cast<RouterId>(next++);
+    router.terms.id = ids[router.terms.name];
+  }
+  for (MeshRouter& router : routers) {
+    for (auto& link : router.terms.links) link.neighbor = ids.at(link.name);
+  }
+}
+
+// Returns whether the certificate is a new one.
+bool certify(MeshRouter& router, const pb::Certificate* old, const fs::path& home, const crypto::SecretKey& signer) {
+  RouterConfig& config = router.config.router;
+  CertificateTerms& terms = router.terms;
+  config.operator_key = signer.public_key();
+  config.key_seed = old ? read_private_key(home / "router.key") : fresh_secret();
+  terms.key = crypto::SecretKey(config.key_seed).public_key();
+  if (old && old->key() != as_text(terms.key)) {
+    throw BadInput(home / "router.key", 1, "the certificate is for another key; run keygen with --replace " + terms.name);
+  }
+  if (old) std::tie(terms.generation, terms.serial) = std::pair(old->generation(), old->serial());
+  config.certificate = issue_certificate(terms, signer);
+  if (!old || config.certificate.body() == old->SerializeAsString()) return !old;
+  ++terms.serial;
+  config.certificate = issue_certificate(terms, signer);
+  return true;
+}
+
+bool holds(const fs::path& file, const std::string& text) { return fs::exists(file) && read_file(file) == text; }
+
+}  // namespace
+
+KeygenResult keygen(const fs::path& mesh_file, const fs::path& folder) {
+  std::vector<MeshRouter> routers = read_mesh_file(mesh_file);
+  const crypto::SecretKey signer = keep_or_make_operator_key(folder);
+  const Certificates issued = read_issued(folder, signer.public_key());
+  assign_ids(routers, issued);
+
+  KeygenResult result;
+  std::vector<const MeshRouter*> changed;
+  for (MeshRouter& router : routers) {
+    const std::string& name = router.terms.name;
+    const fs::path home = folder / "routers" / name;
+    const bool known = issued.contains(name);
+    const bool reissued = certify(router, known ? &issued.at(name) : nullptr, home, signer);
+    if (const auto fault = check_config(router.config.router); !fault.empty()) throw BadInput(mesh_file, router.line, fault);
+    if (!reissued && holds(home / "tallyd.yaml", daemon_config_text(router.config))) continue;
+    (known ? result.updated : result.created).push_back(name);
+    changed.push_back(&router);
+  }
+  for (const MeshRouter* router : changed) {
+    write_daemon_config(folder / "routers" / router->terms.name, router->config, true);
+  }
+  result.unchanged = routers.size() - changed.size();
+  return result;
+}
+
+Replacement replace_key(const fs::path& folder, const std::string& router) {
+  const crypto::SecretKey signer(read_private_key(folder / "operator.key"));
+  const Certificates issued = read_issued(folder, signer.public_key());
+  if (!issued.contains(router)) {
+    std::vector<std::string_view> names;
+    for (const auto& entry : issued) names.emplace_back(entry.first);
+    throw BadInput(folder, "no router here is called '" + router + "'; " + suggest(router, names));
+  }
+  const crypto::Secret seed = fresh_secret();
+  const pb::Signed envelope = rekey_certificate(issued.at(router), crypto::SecretKey(seed).public_key(), signer);
+  const pb::Certificate certificate = wire::peek<pb::Certificate>(envelope).value();
+  Replacement made{
+      issue_pardon(certificate, std::chrono::time_point_cast<Duration>(MeshTime::clock::now()), signer),
+      folder / "pardons" / (router + "-" + std::to_string(certificate.generation()) + ".pardon"),
+      folder / "routers" / router};
+  write_private_key(made.router_folder / "router.key", seed, true);
+  write_signed(made.router_folder / "router.cert", envelope, true);
+  write_signed(made.pardon_file, made.pardon, true);
+  return made;
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,164 @@
+#include "operator/mesh_file.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace tallymesh {
+namespace {
+
+constexpr size_t kLongestName = 63;
+constexpr size_t kIpv6Datagram = 1452;  // fills 1,500 bytes
+
+// Names become folders, and parts of ids and file names.
+std::string read_name(const Yaml& value) {
+  std::string name = value.text();
+  const auto allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '.' || c == '_'; };
+  if (name.empty() || name.size() > kLongestName || name[0] == '.' || !std::ranges::all_of(name, allowed)) {
+    value.fail("a name is 1 to 63 letters, digits, '-', '_' or '.', and does not begin with '.'");
+  }
+  return name;
+}
+
+Endpoint read_address(const Yaml& value) {
+  const auto bare = value.is_list() ? std::nullopt : parse_address(value.text());
+  return bare ? Endpoint{*bare, kDefaultPort} : read_endpoint(value);
+}
+
+// The paths are those of the Debian package.
+DaemonConfig shared_config(const Yaml& root) {
+  DaemonConfig config{.tun = "tally0",
+                      .state_dir = "/var/lib/tallymesh",
+                      .control_socket = "/run/tallymesh/control.sock",
+                      .events = "/var/log/tallymesh/events.jsonl",
+                      .evidence_dir = "/var/lib/tallymesh/evidence"};
+  for (const Yaml& router : root["routers"].items()) {
+    if (!wire::is_ipv4(read_address(router["address"]).address)) config.router.datagram_bytes = kIpv6Datagram;
+  }
+  root["settings"].allow_keys(kSettingKeys);
+  read_settings(root["settings"], config);
+  return config;
+}
+
+CertificateTerms shared_terms(const Yaml& protocol) {
+  protocol.allow_keys({"k", "max_compromised"});
+  CertificateTerms terms;
+  terms.max_adjacent = protocol["k"].integer_or(terms.max_adjacent, 1, 3);
+  terms.max_compromised = protocol["max_compromised"].integer_or(terms.max_adjacent, 1, 16);
+  return terms;
+}
+
+class MeshReader {
+ public:
+  explicit MeshReader(const Yaml& root) : shared_{shared_terms(root["protocol"]), shared_config(root)} {
+    for (const Yaml& router : root["routers"].items()) add_router(router);
+    if (routers_.empty()) root["routers"].fail("list the routers under 'routers', each with a name and an address");
+    for (const Yaml& link : root["links"].items()) add_link(link);
+    for (MeshRouter& router : routers_) finish(router);
+  }
+
+  std::vector<MeshRouter> routers() && { return std::move(routers_); }
+
+ private:
+  void add_router(const Yaml& entry) {
+    entry.allow_keys({"name", "address", "prefixes", "site", "lat", "lon", "customers", "settings"});
+    MeshRouter router = shared_;
+    router.line = entry.line();
+    router.terms.name = read_name(entry["name"]);
+    router.terms.site = entry["site"].text_or("");
+    if (entry["lat"]) router.terms.lat = entry["lat"].number(-90, 90);
+    if (entry["lon"]) router.terms.lon = entry["lon"].number(-180, 180);
+    for (const auto& prefix : read_prefixes(entry["prefixes"])) router.terms.prefixes.push_back(to_text(prefix));
+    router.config.listen = read_address(entry["address"]);
+    if (router.terms.prefixes.empty() || !entry["customers"].boolean_or(true)) router.config.tun.clear();
+    entry["settings"].allow_keys(kSettingKeys);
+    read_settings(entry["settings"], router.config);
+    for (const MeshRouter& other : routers_) check_distinct(entry, router, other);
+    routers_.push_back(std::move(router));
+  }
+
+  static void check_distinct(const Yaml& entry, const MeshRouter& router, const MeshRouter& other) {
+    const std::string clash = "the router on line " + std::to_string(other.line) + " has the same ";
+    if (router.terms.name == other.terms.name) entry.fail(clash + "name; change one");
+    if (router.config.listen == other.config.listen) entry.fail(clash + "address and port; change one");
+    if (router.config.router.datagram_bytes != other.config.router.datagram_bytes ||
+        router.config.router.interval != other.config.router.interval) {
+      entry.fail("'datagram_bytes' and 'interval_s' are the same everywhere; move them to the top 'settings'");
+    }
+  }
+
+  MeshRouter& find(const Yaml& value) {
+    const std::string name = value.text();
+    std::vector<std::string_view> names;
+    for (MeshRouter& router : routers_) {
+      if (router.terms.name == name) return router;
+      names.emplace_back(router.terms.name);
+    }
+    value.fail("unknown router '" + name + "'; " + suggest(name, names));
+  }
+
+  // `delay_ms` is for rehearsals: a real link is measured.
+  void add_link(const Yaml& entry) {
+    entry.allow_keys({"ends", "addresses", "cost", "capacity_mbps", "delay_ms"});
+    const auto ends = entry["ends"].items();
+    const auto addresses = entry["addresses"].items();
+    if (ends.size() != 2 || ends[0].text() == ends[1].text()) entry["ends"].fail("'ends' must name two routers");
+    if (!addresses.empty() && addresses.size() != 2) entry["addresses"].fail("give one address for each end");
+    for (const size_t far : {0, 1}) {
+      MeshRouter& router = find(ends[1 - far]);
+      const MeshRouter& neighbor = find(ends[far]);
+      Endpoint address = neighbor.config.listen;
+      if (!addresses.empty()) address.address = read_link_address(addresses[far]);
+      if (!router.config.neighbors.emplace(neighbor.terms.name, address).second) {
+        entry.fail("these two routers already have a link; make it one with the sum of the capacities");
+      }
+      router.terms.links.push_back(
+          {.name = neighbor.terms.name,
+           .cost = static_cast<uint32_t>(entry["cost"].integer_or(1, 1, UINT16_MAX)),
+           .capacity_bps = static_cast<uint64_t>(std::llround(entry["capacity_mbps"].number_or(0, 0.01, 1e6) * 1e6))});
+      if (!addresses.empty()) multihomed_.insert(router.terms.name);
+    }
+  }
+
+  static wire::Address read_link_address(const Yaml& value) {
+    if (const auto address = parse_address(value.text())) return *address;
+    value.fail("write an IP address without a port: the port is that of the router's 'address'");
+  }
+
+  void finish(MeshRouter& router) const {
+    DaemonConfig& config = router.config;
+    std::ranges::sort(router.terms.links, {}, &CertificateTerms::Link::name);
+    listen_for_all_neighbors(config, multihomed_.contains(router.terms.name));
+    if (config.tun.empty() || !config.routes.empty()) return;
+    for (const MeshRouter& other : routers_) {
+      if (&other == &router) continue;
+      for (const std::string& prefix : other.terms.prefixes) config.routes.push_back(*wire::Prefix::parse(prefix));
+    }
+  }
+
+  static void listen_for_all_neighbors(DaemonConfig& config, bool multihomed) {
+    const auto other_family = [&](const auto& neighbor) {
+      return wire::is_ipv4(neighbor.second.address) != wire::is_ipv4(config.listen.address);
+    };
+    if (std::ranges::any_of(config.neighbors, other_family)) {
+      config.listen.address = {};
+    } else if (multihomed) {
+      config.listen.address = *parse_address(wire::is_ipv4(config.listen.address) ? "0.0.0.0" : "::");
+    }
+  }
+
+  MeshRouter shared_;
+  std::vector<MeshRouter> routers_;
+  std::set<std::string> multihomed_;
+};
+
+}  // namespace
+
+std::vector<MeshRouter> read_mesh_file(const std::filesystem::path& file) {
+  const Yaml root = Yaml::load(file);
+  root.allow_keys({"protocol", "settings", "routers", "links"});
+  return MeshReader(root).routers();
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,20 @@
+// The operator's one description of a network: a topology as scenarios use it, with addresses and prefixes.
+// docs/operating.md has an example.
+#pragma once
+
+#include "operator/authority.h"
+#include "operator/daemon_config.h"
+
+namespace tallymesh {
+
+// Ids, keys, generations and serials are left for keygen, which knows the earlier ones.
+struct MeshRouter {
+  CertificateTerms terms;
+  DaemonConfig config;
+  int line = 0;
+};
+
+// Throws BadInput.
+std::vector<MeshRouter> read_mesh_file(const std::filesystem::path& file);
+
+}  // namespace tallymesh
