@@ -15,6 +15,10 @@ tallymesh_library(router tallymesh_wire)
 # Keys, certificates, configuration files and the control socket's client.
 tallymesh_library(operator tallymesh_router yaml-cpp nlohmann_json::nlohmann_json absl::strings)
 
+# One real router.
+tallymesh_library(daemon tallymesh_operator SQLite::SQLite3 spdlog::spdlog PkgConfig::prometheus Threads::Threads)
+target_compile_definitions(tallymesh_daemon PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")
+
 # The operator's tool.
 tallymesh_library(cli tallymesh_wire CLI11::CLI11 nlohmann_json::nlohmann_json)
 add_executable(tally src/cli/main.cc)

@@ -70,8 +70,10 @@ Json evidence(const CommandTarget& target, const Json& request) {
 }
 
 Json pardon(const CommandTarget& target, const Json& request) {
-  const auto envelope = signed_from_hex(request.at("pardon").get<std::string>());
-  return done_unless(envelope ? target.router.submit_pardon(*envelope) : "this is not the text of a pardon file");
+  const auto bytes = from_hex(request.at("pardon").get<std::string>());
+  pb::Signed envelope;
+  if (!bytes || !envelope.ParseFromString(*bytes)) throw BadInput("this is not a pardon file in hex");
+  return done_unless(target.router.submit_pardon(envelope));
 }
 
 Json drain(const CommandTarget& target, const Json& request) {

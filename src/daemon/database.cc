@@ -26,7 +26,8 @@ Descriptor take_folder(const fs::path& folder) {
   const std::string what = "use the state folder " + folder.string();
   checked(::faccessat(AT_FDCWD, folder.c_str(), R_OK | W_OK | X_OK, AT_EACCESS), what);
   Descriptor lock(checked(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), what));
-  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) throw std::runtime_error("cannot " + what + ": another tallyd has it");
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0)
+    throw std::runtime_error("cannot " + what + ": another tallyd has it");
   return lock;
 }
 

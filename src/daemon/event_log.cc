@@ -12,7 +12,9 @@ namespace {
 
 constexpr size_t kEventsKept = 2048;
 
-double unix_time() { return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count(); }
+double unix_time() {
+  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
 
 LogLevel level_of(const std::string& event) {
   if (event == "alarm") return LogLevel::err;
@@ -57,6 +59,7 @@ void EventLog::record(const pb::Event& event) {
 
 void EventLog::remember(const pb::Event& event, double t) {
   write_log(level_of(event.event()), event_json(event, t));
+  if (event.event() == "epoch") return;  // one a second would soon push out all that matters
   if (recent_.size() == kEventsKept) recent_.pop_front();
   recent_.push_back({event, t});
   ++recorded_;

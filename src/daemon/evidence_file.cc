@@ -8,7 +8,8 @@ namespace tallymesh {
 
 // There is no fsync: the ledger holds the original, and a copy that the power took is made again at the next start.
 void save_evidence(const std::filesystem::path& folder, std::string id, const pb::Evidence& evidence) {
-  std::ranges::replace_if(id, [](char c) { return c == ':' || c == '/'; }, '_');
+  std::ranges::replace_if(
+      id, [](char c) { return c == ':' || c == '/'; }, '_');
   const std::string bytes = evidence.SerializeAsString();
   const std::string digest = to_hex(crypto::sha256(as_bytes(bytes))).substr(0, 12);
   for (const auto& file : {folder / (id + ".evidence"), folder / (id + "." + digest + ".evidence")}) {

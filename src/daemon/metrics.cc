@@ -14,8 +14,7 @@ class Family {
  public:
   Family(Families& all, const std::string& name, const std::string& help)
       : family_(all.emplace_back(prometheus::MetricFamily{
-            name, help,
-            name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge})) {}
+            name, help, name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge})) {}
 
   template <typename Number>
   Family& add(Number value, std::vector<prometheus::ClientMetric::Label> labels = {}) {

@@ -69,7 +69,7 @@ std::string ControlClient::evidence(const std::string& id) const {
 }
 
 void ControlClient::pardon(const pb::Signed& pardon) const {
-  call({{"command", "pardon"}, {"pardon", to_hex(pardon)}});
+  call({{"command", "pardon"}, {"pardon", to_hex(as_bytes(pardon.SerializeAsString()))}});
 }
 
 }  // namespace tallymesh

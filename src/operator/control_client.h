@@ -4,7 +4,7 @@
 //   {"command": "events", "since": N}      {"events": [as in events.jsonl], "next": N, "boot": text}
 //   {"command": "route_of", "source": ADDRESS, "destination": ADDRESS}     {"routers": [names]}
 //   {"command": "evidence", "id": ID}      {"evidence": an evidence file, in hex}
-//   {"command": "pardon", "pardon": a pardon file's hex}                   {}
+//   {"command": "pardon", "pardon": a pardon file, in hex}                {}
 //   {"command": "drain", "drained": true}  {}
 //   {"command": "reload"}                  {}, after doing what SIGHUP does
 //
@@ -41,7 +41,7 @@ class ControlClient {
   Json call(const Json& request) const;
 
   Json status(bool full = false) const { return call({{"command", "status"}, {"full", full}}); }
-  // The latest few thousand are kept. Pass the last reply's "next", or 0 if its "boot" has changed.
+  // The latest 2,048 are kept, epochs aside. Pass the last reply's "next", or 0 if its "boot" has changed.
   Json events(uint64_t since) const { return call({{"command", "events"}, {"since", since}}); }
   std::vector<std::string> route_of(const std::string& source, const std::string& destination) const;
   std::string evidence(const std::string& id) const;  // the bytes of the file

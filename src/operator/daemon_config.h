@@ -36,7 +36,8 @@ struct DaemonConfig {
 DaemonConfig read_daemon_config(const std::filesystem::path& file);
 
 // Writes tallyd.yaml, operator.pub, router.key and router.cert into `folder`, and returns the path of the first.
-std::filesystem::path write_daemon_config(const std::filesystem::path& folder, const DaemonConfig& config, bool durable = false);
+std::filesystem::path write_daemon_config(const std::filesystem::path& folder, const DaemonConfig& config,
+                                          bool durable = false);
 
 // The text of tallyd.yaml alone.
 std::string daemon_config_text(const DaemonConfig& config);

@@ -46,22 +46,14 @@ void write_private_key(const fs::path& file, const crypto::Secret& seed, bool du
   write_file(file, to_hex(seed) + "\n", {.owner_only = true, .durable = durable});
 }
 
-std::string to_hex(const pb::Signed& envelope) { return to_hex(as_bytes(envelope.SerializeAsString())); }
-
-std::optional<pb::Signed> signed_from_hex(std::string_view text) {
-  const auto bytes = from_hex(text);
-  pb::Signed envelope;
-  if (!bytes || !envelope.ParseFromString(*bytes) || envelope.signature().empty()) return std::nullopt;
-  return envelope;
-}
-
 pb::Signed read_signed(const fs::path& file) {
-  if (auto envelope = signed_from_hex(read_file(file))) return *envelope;
+  pb::Signed envelope;
+  if (envelope.ParseFromString(read_file(file)) && !envelope.signature().empty()) return envelope;
   throw BadInput(file, 1, "this is no certificate or pardon; copy the file again from where `tally keygen` wrote it");
 }
 
 void write_signed(const fs::path& file, const pb::Signed& envelope, bool durable) {
-  write_file(file, to_hex(envelope) + "\n", {.durable = durable});
+  write_file(file, envelope.SerializeAsString(), {.durable = durable});
 }
 
 std::string to_hex(Bytes bytes) { return absl::BytesToHexString({as_text(bytes).data(), bytes.size()}); }

@@ -20,9 +20,7 @@ void write_public_key(const std::filesystem::path& file, const crypto::PublicKey
 crypto::Secret read_private_key(const std::filesystem::path& file);
 void write_private_key(const std::filesystem::path& file, const crypto::Secret& seed, bool durable = false);
 
-// A certificate or a pardon, as one line of hex: a serialised pb::Signed. The signature is not checked here.
-std::string to_hex(const pb::Signed& envelope);
-std::optional<pb::Signed> signed_from_hex(std::string_view text);
+// A certificate or a pardon: a serialised pb::Signed, with nothing around it. The signature is not checked here.
 pb::Signed read_signed(const std::filesystem::path& file);
 void write_signed(const std::filesystem::path& file, const pb::Signed& envelope, bool durable = false);
 

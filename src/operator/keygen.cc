@@ -13,7 +13,8 @@ using Certificates = std::map<std::string, pb::Certificate>;
 crypto::SecretKey keep_or_make_operator_key(const fs::path& folder) {
   const fs::path file = folder / "operator.key";
   if (!fs::exists(file)) {
-    if (fs::exists(folder / "operator.pub")) throw BadInput(file, "this key is missing; put it back, or use a new folder");
+    if (fs::exists(folder / "operator.pub"))
+      throw BadInput(file, "this key is missing; put it back, or use a new folder");
     write_private_key(file, fresh_secret(), true);
   }
   const crypto::SecretKey key(read_private_key(file));
@@ -59,7 +60,8 @@ bool certify(MeshRouter& router, const pb::Certificate* old, const fs::path& hom
   config.key_seed = old ? read_private_key(home / "router.key") : fresh_secret();
   terms.key = crypto::SecretKey(config.key_seed).public_key();
   if (old && old->key() != as_text(terms.key)) {
-    throw BadInput(home / "router.key", 1, "the certificate is for another key; run keygen with --replace " + terms.name);
+    throw BadInput(home / "router.key", 1,
+                   "the certificate is for another key; run keygen with --replace " + terms.name);
   }
   if (old) std::tie(terms.generation, terms.serial) = std::pair(old->generation(), old->serial());
   config.certificate = issue_certificate(terms, signer);
@@ -86,7 +88,8 @@ KeygenResult keygen(const fs::path& mesh_file, const fs::path& folder) {
     const fs::path home = folder / "routers" / name;
     const bool known = issued.contains(name);
     const bool reissued = certify(router, known ? &issued.at(name) : nullptr, home, signer);
-    if (const auto fault = check_config(router.config.router); !fault.empty()) throw BadInput(mesh_file, router.line, fault);
+    if (const auto fault = check_config(router.config.router); !fault.empty())
+      throw BadInput(mesh_file, router.line, fault);
     if (!reissued && holds(home / "tallyd.yaml", daemon_config_text(router.config))) continue;
     (known ? result.updated : result.created).push_back(name);
     changed.push_back(&router);
@@ -109,10 +112,9 @@ Replacement replace_key(const fs::path& folder, const std::string& router) {
   const crypto::Secret seed = fresh_secret();
   const pb::Signed envelope = rekey_certificate(issued.at(router), crypto::SecretKey(seed).public_key(), signer);
   const pb::Certificate certificate = wire::peek<pb::Certificate>(envelope).value();
-  Replacement made{
-      issue_pardon(certificate, std::chrono::time_point_cast<Duration>(MeshTime::clock::now()), signer),
-      folder / "pardons" / (router + "-" + std::to_string(certificate.generation()) + ".pardon"),
-      folder / "routers" / router};
+  Replacement made{issue_pardon(certificate, std::chrono::time_point_cast<Duration>(MeshTime::clock::now()), signer),
+                   folder / "pardons" / (router + "-" + std::to_string(certificate.generation()) + ".pardon"),
+                   folder / "routers" / router};
   write_private_key(made.router_folder / "router.key", seed, true);
   write_signed(made.router_folder / "router.cert", envelope, true);
   write_signed(made.pardon_file, made.pardon, true);
