@@ -1,0 +1,40 @@
+# Agreeing on epochs without a quorum
+
+**Problem.** Correct routers in one partition must seal the same excluded set, while an attacker chooses who gets each
+record, when, and in what order. The argument for the rule in [protocol.md](../docs/protocol.md) is two lines long and
+treats the ledger as a set that only grows. Ours does not: `clean` outranks `lossy`, and a pardon voids accusations. So
+[model/epochs.pml](../model/epochs.pml) checks the rule with Spin before the ledger relies on it.
+
+**The model.** Three correct routers in a line, one epoch, and three versions of one link's register, of which the
+highest counts only from a later epoch. The attacker may hand any record to any router at any moment. Clocks differ by a
+tick. Links are cut and healed, and routers stall or lose their disks. A disagreement is excused only if the path between
+the two was broken after the epoch began; a router's own stall is no excuse.
+
+| rule | result |
+|---|---|
+| as specified, one fault in a run | holds (the test suite runs this, in about half a minute) |
+| as specified, two faults | holds: 74 million states, 245 s, 6 GB (`-DFAULTS=2`) |
+| no attacker and no fault | every router seals |
+| never skip | two sets |
+| no quiet time after a stall or a boot | two sets |
+| Δ covers flooding but not skew | two sets |
+| authors name an epoch less than Δ ahead | an epoch is skipped in peace |
+| keep only a register's highest version | two sets |
+| skip only if the late record changes the set | two sets |
+
+The last two look like harmless economies, and are the reason why the model was worth writing.
+
+- *Highest version only.* One router gets `lossy` for T, another gets `clean` for a later epoch and refuses `lossy` as
+  outdated. Nothing that counts for T is late, so both seal. A record may be dropped only when another outranks it in
+  every epoch for which it counts.
+- *Skip only on change.* A late `clean` changes nothing for a router that has not seen `lossy` yet, and then makes it
+  refuse `lossy`. A router two hops away seals with `lossy` before `clean` reaches it.
+
+**What failed.** The first model began Δ before the epoch and let flooding take any step at any time. With two faults
+its search did not end within a minute. Both features are redundant, since the attacker can deliver anything
+itself. Without them, and with one fault, it had 10 million states.
+
+**What it does not show.** It is a model of the rule, not of the code, and of three routers. It assumes that Δ really
+bounds flooding, fsync and skew, and also the time until a router that woke up hears from a *correct* neighbour. And it
+shows safety only under attack: an attacker with a supply of valid late records can make routers skip epochs. Routing
+does not wait for epochs, so that delays no bypass.
