@@ -25,6 +25,7 @@ add_executable(tally src/cli/main.cc)
 target_link_libraries(tally PRIVATE tallymesh_cli)
 target_compile_definitions(tally PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")
 tallymesh_library(attack tallymesh_router nlohmann_json::nlohmann_json)
+tallymesh_library(scenario tallymesh_operator)
 
 add_subdirectory(checker)
 

@@ -54,7 +54,7 @@ class Plan {
   crypto::SecretKey operator_key_;
   std::vector<std::string> customers_;
   std::vector<double> popularity_;
-  double total_pps_ = 0;
+  double traffic_scale_ = 0;
   std::vector<uint64_t> capacities_;
 };
 

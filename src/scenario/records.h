@@ -20,6 +20,7 @@ struct FaultRow {
   std::optional<double> until;
   std::string kind;
   std::vector<std::string> routers;
+  std::optional<size_t> event;  // a position in Scenario::events; some checks need it
 };
 
 struct HarmRow {
@@ -112,7 +113,7 @@ class RunFolder {
   void write(const std::string& id, const pb::Evidence& evidence) const;
   void write(const Records& records) const;
 
-  // All but the statuses. A last line that was cut short is left out.
+  // What judge() needs: all but statuses, evidence and earlier checks. A last line that was cut short is left out.
   Records read() const;
 
   std::filesystem::path faults() const { return path_ / "faults.jsonl"; }

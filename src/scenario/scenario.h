@@ -4,7 +4,7 @@
 #include <map>
 
 #include "attack/attack.h"
-#include "scenario/bad_input.h"
+#include "operator/bad_input.h"
 #include "scenario/topology.h"
 
 namespace tallymesh::scenario {
@@ -25,6 +25,7 @@ struct Network {
   double duplicate = 0;
   double corrupt = 0;
   size_t datagram_bytes = 9000;
+  std::optional<Duration> batch;  // how long a router gathers packets for one datagram; the simulator's tick
 };
 
 struct Stream {
@@ -116,14 +117,17 @@ struct Scenario {
   std::vector<std::string> customer_names() const;
 };
 
-// These three throw BadInput. `origin` is named in errors, and a topology's path is relative to it.
+// These throw BadInput. `origin` is named in errors, and a topology's path is relative to it.
 Scenario load_scenario(const std::filesystem::path& file);
 Scenario parse_scenario(const std::string& yaml, const std::filesystem::path& origin = "scenario");
+// On this topology, whichever the text names.
+Scenario parse_scenario_on(const std::string& yaml, Topology topology);
 // One entry of `events`, such as "{crash: [nl], for_s: 5}". Without a time it is at 0.
 Event parse_event(const std::string& yaml, const Scenario& scenario);
 
 // Text that parse_scenario reads back as the same scenario, with the topology inline.
 std::string to_yaml(const Scenario& scenario);
+std::string to_yaml_without_topology(const Scenario& scenario);
 std::string to_yaml(const Event& event, const Scenario& scenario);
 
 // The key that a scenario file uses.

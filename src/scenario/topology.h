@@ -3,6 +3,7 @@
 
 #include <array>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -50,6 +51,7 @@ class Topology {
   std::vector<Node> routers_;
   std::vector<Link> links_;
   std::vector<std::vector<size_t>> links_of_;
+  std::map<std::string, RouterId, std::less<>> ids_by_name_;
 };
 
 // Throws BadInput.

@@ -1,0 +1,159 @@
+// Sizes links for `congestion_loss` by running each one's queue on a model of its traffic.
+#include <algorithm>
+#include <numeric>
+
+#include "scenario/load.h"
+#include "scenario/traffic.h"
+
+namespace tallymesh::scenario {
+namespace {
+
+constexpr double kQueueSeconds = 0.08;
+constexpr Duration kStep = 50ms;
+constexpr size_t kSteps = 4000;
+constexpr int kBisections = 14;
+
+// A queue must hold two of the largest packets, or they could never cross.
+constexpr double kSmallestQueuePackets = 2;
+
+double gaussian(Dice& dice) { return std::sqrt(2 * dice.exponential()) * std::cos(2 * M_PI * dice.unit()); }
+
+// Two noises of variance 1: one as slow as customers' bursts, and one new at every step, as Poisson arrivals are.
+struct Noise {
+  std::vector<double> slow;
+  std::vector<double> fast;
+
+  Noise() {
+    constexpr size_t kSpell = kBurstLength / kStep;
+    Dice dice(1);
+    std::array<double, kSpell> sources{};
+    for (size_t step = 0; step < kSteps; ++step) {
+      sources[step % kSpell] = gaussian(dice);
+      slow.push_back(std::accumulate(sources.begin(), sources.end(), 0.0) / std::sqrt(kSpell));
+      fast.push_back(gaussian(dice));
+    }
+  }
+};
+
+// The standard deviations of the two noises in a link's rate, as shares of its mean.
+struct Roughness {
+  double slow = 0;
+  double fast = 0;
+  auto operator<=>(const Roughness&) const = default;
+};
+
+class QueueModel {
+ public:
+  explicit QueueModel(double loss) : loss_(loss) {}
+
+  // Capacity over mean load. Links that are nearly alike share one answer.
+  double headroom(Roughness roughness) {
+    const auto rounded = [](double value) { return std::exp2(std::round(8 * std::log2(value + 1e-4)) / 8); };
+    const Roughness key{rounded(roughness.slow), rounded(roughness.fast)};
+    const auto [entry, fresh] = answers_.try_emplace(key);
+    if (fresh) entry->second = solve(key);
+    return entry->second;
+  }
+
+ private:
+  double solve(Roughness roughness) const {
+    double low = 0.4;
+    double high = 1 + 4 * (roughness.slow + roughness.fast);
+    for (int i = 0; i < kBisections; ++i) {
+      const double middle = (low + high) / 2;
+      (overflow(roughness, middle) > loss_ ? low : high) = middle;
+    }
+    return high;
+  }
+
+  double overflow(Roughness roughness, double capacity) const {
+    const double room = capacity * kQueueSeconds / seconds(kStep);
+    double queue = 0;
+    double lost = 0;
+    for (size_t step = 0; step < kSteps; ++step) {
+      const double arrived = 1 + roughness.slow * noise_.slow[step] + roughness.fast * noise_.fast[step];
+      queue = std::max(queue + arrived - capacity, 0.0);
+      lost += std::max(queue - room, 0.0);
+      queue = std::min(queue, room);
+    }
+    return lost / kSteps;
+  }
+
+  double loss_;
+  Noise noise_;
+  std::map<Roughness, double> answers_;
+};
+
+class TrafficShape {
+ public:
+  explicit TrafficShape(const Scenario& scenario) {
+    const auto sizes = packet_sizes(scenario);
+    for (const size_t size : sizes) {
+      mean_bits_ += 8.0 * size / sizes.size();
+      mean_square_bits_ += 64.0 * size * size / sizes.size();
+    }
+    for (const double share : zipf_shares(scenario.traffic.customers, scenario.traffic.zipf)) {
+      burst_variance_ += share * share * (scenario.traffic.burstiness - 1);
+    }
+  }
+
+  double mean_bps(const LinkLoad& load) const { return load.background_pps * mean_bits_ + load.stream_bps; }
+
+  Roughness roughness(const LinkLoad& load) const {
+    return {.slow = std::sqrt(load.squared_pps * burst_variance_) * mean_bits_ / mean_bps(load),
+            .fast = std::sqrt(load.background_pps * mean_square_bits_ / seconds(kStep)) / mean_bps(load)};
+  }
+
+ private:
+  double mean_bits_ = 0;
+  double mean_square_bits_ = 0;
+  double burst_variance_ = 0;  // of one ingress's rate, over the square of its mean
+};
+
+// Only the busier half of the links is tight, so those must lose the whole share between them.
+double loss_on_each_link(const Scenario& scenario, const Load& load) {
+  std::vector<double> rates;
+  for (const LinkLoad& link : load.links) {
+    if (link.background_pps > 0) rates.push_back(2 * link.background_pps);
+  }
+  std::ranges::sort(rates);
+  const double tight_crossings = std::accumulate(rates.begin() + rates.size() / 2, rates.end(), 0.0);
+  const double loss = scenario.network.congestion_loss;
+  return tight_crossings > 0 ? std::min(loss * load.offered_pps / tight_crossings, 0.5) : loss;
+}
+
+uint64_t smallest_capacity(const Scenario& scenario, std::vector<uint64_t> capacities) {
+  size_t largest = std::ranges::max(packet_sizes(scenario));
+  for (const Stream& stream : scenario.traffic.streams) largest = std::max(largest, stream.size);
+  const auto usable = static_cast<uint64_t>(kSmallestQueuePackets * 8 * largest / kQueueSeconds);
+  std::erase(capacities, 0);
+  std::ranges::sort(capacities);
+  return capacities.empty() ? 0 : std::max(usable, capacities[capacities.size() / 2]);
+}
+
+std::vector<uint64_t> sized_for_loss(const Scenario& scenario, const Load& load) {
+  const TrafficShape shape(scenario);
+  QueueModel model(loss_on_each_link(scenario, load));
+  std::vector<uint64_t> capacities;
+  for (const LinkLoad& link : load.links) {
+    const double mean = shape.mean_bps(link);
+    capacities.push_back(mean > 0 ? std::llround(mean * model.headroom(shape.roughness(link))) : 0);
+  }
+  const uint64_t smallest = smallest_capacity(scenario, capacities);
+  for (uint64_t& capacity : capacities) capacity = std::max(capacity, smallest);
+  return capacities;
+}
+
+}  // namespace
+
+std::vector<uint64_t> link_capacities(const Scenario& scenario, const Load& load) {
+  const auto& links = scenario.topology.links();
+  std::vector<uint64_t> capacities(links.size());
+  if (scenario.network.congestion_loss > 0) capacities = sized_for_loss(scenario, load);
+  for (size_t i = 0; i < links.size(); ++i) {
+    if (links[i].capacity_bps > 0) capacities[i] = links[i].capacity_bps;
+  }
+  return capacities;
+}
+
+}  // namespace tallymesh::scenario

@@ -1,0 +1,66 @@
+// Promise 2: a segment that drops or alters 2% of its traffic for 30 s is excluded by every connected correct router
+// within 60 s. An attack that is bypassed sooner has lost its traffic, and nothing more is owed.
+#include <fmt/format.h>
+
+#include "scenario/checks/run.h"
+
+namespace tallymesh::scenario::checks {
+namespace {
+
+constexpr double kLeastRate = 0.02;
+constexpr size_t kHarmSeconds = 30;
+constexpr double kDeadlineSeconds = 60;
+
+// A thin stream may go this long between two harmed packets while it still loses 2%.
+constexpr double kLongestLull = 5;
+
+bool is_covered(const attack::Attack& attack) {
+  using attack::Action;
+  const double duty = attack.on > 0s ? seconds(attack.on) / seconds(attack.on + attack.off) : 1;
+  const bool loses = attack.action != Action::kDuplicate && attack.action != Action::kDelay;
+  return loses && attack.rate * duty >= kLeastRate && !attack.only_when_full;
+}
+
+// When the first spell of harm began that went on for the promise's 30 s.
+std::optional<double> lasting_harm(const Run& run, const Strike& strike) {
+  std::set<double> times;
+  for (const HarmRow& harm : run.records().harm) {
+    if (strike.routers.contains(harm.router)) times.insert(harm.t);
+  }
+  double began = strike.first;
+  double latest = strike.first;
+  for (const double t : times) {
+    if (t - std::exchange(latest, t) > kLongestLull) began = t;
+    if (t - began >= kHarmSeconds) return began;
+  }
+  return std::nullopt;
+}
+
+bool excluded_by(const Run& run, const std::string& router, const Names& attackers, double deadline) {
+  return std::ranges::any_of(run.events(router), [&](const EventRow& row) {
+    return row.t <= deadline && row.event.event() == "excluded" && meets(attackers, row.event.routers());
+  });
+}
+
+}  // namespace
+
+Check detection(const Run& run) {
+  Check check{"lasting harm is excluded"};
+  for (const Strike& strike : run.strikes()) {
+    if (strike.event && !is_covered(strike.event->attack)) continue;
+    const auto began = lasting_harm(run, strike);
+    if (!began || *began + kDeadlineSeconds > run.end()) continue;
+    const double deadline = *began + kDeadlineSeconds;
+    // Where attackers or faults cut the correct routers apart, only the witnesses' island need know, and the records
+    // do not show which that is.
+    const auto islands = run.sound_islands(*began + kHarmSeconds, deadline);
+    const auto knows = [&](const std::string& router) { return excluded_by(run, router, strike.routers, deadline); };
+    const auto all_know = [&](const Names& island) { return std::ranges::all_of(island, knows); };
+    if (islands.empty() || std::ranges::any_of(islands, all_know)) continue;
+    check.violations.push_back(fmt::format("{} did harm for 30 s from {}, and 60 s later was not excluded everywhere",
+                                           fmt::join(strike.routers, " and "), run.when(*began)));
+  }
+  return check;
+}
+
+}  // namespace tallymesh::scenario::checks

@@ -1,0 +1,88 @@
+// A run's records, with the questions that several checkers ask of them.
+#pragma once
+
+#include <algorithm>
+#include <limits>
+#include <set>
+
+#include "scenario/records.h"
+
+namespace tallymesh::scenario::checks {
+
+using Names = std::set<std::string>;
+using Kinds = std::vector<std::string_view>;
+
+inline constexpr double kNever = std::numeric_limits<double>::infinity();
+
+// How long after a fault its routers may still lag.
+inline constexpr double kHealSeconds = 10;
+
+// Faults that may keep a router from hearing or answering.
+inline const Kinds kDisturbances{"crash", "pause", "cut", "partition", "disk_full", "clock_step", "pardon"};
+
+// One attack event that did harm.
+struct Strike {
+  Names routers;
+  double first = 0;
+  double last = 0;
+  const Event* event = nullptr;
+};
+
+class Run {
+ public:
+  Run(const Plan& plan, const Records& records);
+
+  const Scenario& scenario() const { return scenario_; }
+  const Records& records() const { return records_; }
+  double start() const { return records_.run.started_at; }
+  double end() const { return start() + records_.run.duration_s; }
+  // "12.3 s", counted from second 0.
+  std::string when(double t) const;
+
+  const Names& compromised() const { return compromised_; }
+  const Names& correct() const { return correct_; }
+  const std::vector<EventRow>& events(const std::string& router) const { return records_.events.at(router); }
+  // Of the correct routers.
+  std::vector<std::pair<std::string, const EventRow*>> logged(std::string_view event) const;
+  // The `excluded` events still in force at a router at that time, by id. A restart forgets them all.
+  std::map<std::string, const EventRow*> in_force(const std::string& router, double t) const;
+
+  // Faults that were active or healing at some time from `from` to `to`, and their routers.
+  std::vector<const FaultRow*> faults(const Kinds& kinds, double from = -kNever, double to = kNever) const;
+  Names touched(const Kinds& kinds, double from = -kNever, double to = kNever) const;
+
+  // Null if the records do not say, as for a fault that was started by hand.
+  const Event* event_of(const FaultRow& fault) const;
+
+  // The routers that `from` can reach without meeting any of `barred`.
+  Names reachable(const std::string& from, const Names& barred) const;
+  // The correct routers that nothing disturbed or impaired from `from` to `to`, in groups that reach each other.
+  std::vector<Names> sound_islands(double from, double to) const;
+
+  std::vector<Strike> strikes() const;
+
+ private:
+  const Scenario& scenario_;
+  const Records& records_;
+  Names compromised_;
+  Names correct_;
+};
+
+inline bool meets(const Names& names, const auto& others) {
+  return std::ranges::any_of(others, [&](const std::string& other) { return names.contains(other); });
+}
+
+inline bool is_blame(const pb::Event& event) { return event.verdict() != "lossy"; }
+
+// One for each promise, in the README's order, and one for the scenario's own limits.
+Check blame(const Run& run);
+Check detection(const Run& run);
+Check durability(const Run& run);
+Check agreement(const Run& run);
+Check delivery(const Run& run);
+Check limits(const Run& run, const std::map<std::string, double>& figures);
+
+// What scripts/check-run measures, under the same names.
+std::map<std::string, double> figures(const Run& run);
+
+}  // namespace tallymesh::scenario::checks

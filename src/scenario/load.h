@@ -1,0 +1,30 @@
+// How much traffic a scenario puts on each link, and how large the links must be for its queues to overflow as often
+// as it asks.
+#pragma once
+
+#include "scenario/scenario.h"
+
+namespace tallymesh::scenario {
+
+// On shortest paths, in the busier direction.
+struct LinkLoad {
+  double background_pps = 0;
+  double squared_pps = 0;  // the sum over ingresses of the square of each one's part: they burst independently
+  double stream_bps = 0;
+};
+
+struct Load {
+  double scale = 0;        // background packets a second between two routers, over the product of their popularities
+  double offered_pps = 0;  // background, in all
+  std::vector<LinkLoad> links;
+};
+
+// Traffic between two routers is in proportion to the product of their popularities.
+Load expected_load(const Scenario& scenario, std::span<const double> popularity);
+
+std::vector<uint64_t> link_capacities(const Scenario& scenario, const Load& load);
+
+// The path that routers take while nothing is wrong.
+Route shortest_path(const Topology& topology, RouterId from, RouterId to);
+
+}  // namespace tallymesh::scenario

@@ -1,0 +1,206 @@
+#include "scenario/records.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "operator/json.h"
+#include "operator/key_files.h"
+
+namespace tallymesh::scenario {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, started_at, duration_s, mode, routers, compromised)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HarmRow, t, router, packets)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamRow, t, stream, sent, delivered, damaged)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Check, name, violations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Totals, packets_offered, packets_delivered, packets_forwarded, queue_drops,
+                                   data_bytes, header_bytes, control_bytes, repair_bytes, copy_packet_hops, copy_bytes,
+                                   cpu_s, max_rss_mb)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array kCounts{&Totals::packets_offered, &Totals::packets_delivered, &Totals::packets_forwarded,
+                             &Totals::queue_drops,     &Totals::data_bytes,        &Totals::header_bytes,
+                             &Totals::control_bytes,   &Totals::repair_bytes,      &Totals::copy_packet_hops,
+                             &Totals::copy_bytes};
+
+void write_json(const fs::path& file, const Json& json) {
+  write_file(file, json.dump(1, ' ', false, Json::error_handler_t::replace) + "\n");
+}
+
+void write_rows(const fs::path& file, const auto& rows) {
+  std::string text;
+  for (const auto& row : rows) text += to_line(row);
+  write_file(file, text);
+}
+
+std::vector<Json> read_lines(const fs::path& file) {
+  std::vector<Json> lines;
+  std::ifstream in(file);
+  for (std::string line; std::getline(in, line);) {
+    if (Json json = Json::parse(line, nullptr, false); json.is_object()) lines.push_back(std::move(json));
+  }
+  return lines;
+}
+
+FaultRow fault_from(const Json& json) {
+  FaultRow row{.t = json.at("t"), .kind = json.at("kind"), .routers = json.at("routers")};
+  if (!json.at("until").is_null()) row.until = json.at("until").get<double>();
+  if (json.contains("event")) row.event = json.at("event").get<size_t>();
+  return row;
+}
+
+EventRow event_from(const Json& json) {
+  EventRow row{.t = json.at("t")};
+  tallymesh::from_json(json, row.event);
+  return row;
+}
+
+Json node_json(const Node& node) {
+  Json json{{"name", node.name}, {"customers", node.customers}};
+  if (!node.site.empty()) json["site"] = node.site;
+  if (node.lat) json["lat"] = *node.lat;
+  if (node.lon) json["lon"] = *node.lon;
+  return json;
+}
+
+Json topology_json(const Plan& plan) {
+  const Topology& topology = plan.topology();
+  Json json{{"name", plan.scenario().name}, {"streams", Json::array()}};
+  for (const Node& node : topology.routers()) json["routers"].push_back(node_json(node));
+  for (size_t i = 0; i < topology.links().size(); ++i) {
+    const Link& link = topology.links()[i];
+    json["links"].push_back({{"ends", topology.names(link.ends)},
+                             {"cost", link.cost},
+                             {"delay_ms", link.delay / 1.0ms},
+                             {"capacity_mbps", plan.capacity_bps(i) / 1e6}});
+  }
+  for (const Stream& stream : plan.scenario().traffic.streams) {
+    json["streams"].push_back({{"name", stream.name},
+                               {"customer", stream.customer},
+                               {"from", topology[stream.from].name},
+                               {"to", topology[stream.to].name},
+                               {"pps", stream.pps}});
+  }
+  return json;
+}
+
+}  // namespace
+
+Totals Totals::of(const pb::Counters& counters) {
+  const auto overflow = counters.drops().find("overflow");
+  return {.packets_offered = counters.packets_offered(),
+          .packets_delivered = counters.packets_delivered(),
+          .packets_forwarded = counters.packets_forwarded(),
+          .queue_drops = overflow == counters.drops().end() ? 0 : overflow->second,
+          .data_bytes = counters.data_bytes(),
+          .header_bytes = counters.header_bytes(),
+          .control_bytes = counters.control_bytes(),
+          .repair_bytes = counters.repair_bytes(),
+          .copy_packet_hops = counters.copy_packet_hops(),
+          .copy_bytes = counters.copy_bytes()};
+}
+
+Totals& Totals::operator+=(const Totals& other) {
+  for (const auto count : kCounts) this->*count += other.*count;
+  cpu_s += other.cpu_s;
+  max_rss_mb = std::max(max_rss_mb, other.max_rss_mb);
+  return *this;
+}
+
+Totals& Totals::operator-=(const Totals& earlier) {
+  for (const auto count : kCounts) this->*count -= earlier.*count;
+  cpu_s -= earlier.cpu_s;
+  return *this;
+}
+
+Totals Report::totals() const {
+  Totals sum;
+  for (const auto& [name, totals] : routers) sum += totals;
+  // A copy is counted for its whole route, even if it was lost on the way.
+  sum.packets_forwarded -= std::min(sum.copy_packet_hops, sum.packets_forwarded);
+  sum.data_bytes -= std::min(sum.copy_bytes, sum.data_bytes);
+  sum.control_bytes += sum.copy_bytes;
+  return sum;
+}
+
+std::string to_line(const FaultRow& row) {
+  Json json{
+      {"t", row.t}, {"until", row.until ? Json(*row.until) : Json()}, {"kind", row.kind}, {"routers", row.routers}};
+  if (row.event) json["event"] = *row.event;
+  return json_line(json);
+}
+std::string to_line(const HarmRow& row) { return json_line(row); }
+std::string to_line(const StreamRow& row) { return json_line(row); }
+std::string to_line(const EventRow& row) { return json_line(event_json(row.event, row.t)); }
+
+std::vector<StreamRow> stream_rows(const std::string& stream, double started_at, std::span<const uint64_t> sent,
+                                   std::span<const uint64_t> delivered, std::span<const uint64_t> damaged) {
+  std::vector<StreamRow> rows;
+  for (size_t second = 0; second < sent.size(); ++second) {
+    const auto of = [&](std::span<const uint64_t> counts) { return second < counts.size() ? counts[second] : 0; };
+    if (sent[second] > 0) rows.push_back({started_at + second, stream, sent[second], of(delivered), of(damaged)});
+  }
+  return rows;
+}
+
+void RunFolder::prepare(const Plan& plan) const {
+  // Only a folder that holds a run is cleared: any other may have a `routers` of its own, with keys in it.
+  if (fs::exists(path_ / "topology.json")) {
+    for (const char* old : {"routers", "evidence", "run.json", "report.json", "report.html"})
+      fs::remove_all(path_ / old);
+  }
+  fs::create_directories(path_ / "evidence");
+  write_file(path_ / "scenario.yaml", to_yaml(plan.scenario()));
+  write_json(path_ / "topology.json", topology_json(plan));
+  write_public_key(path_ / "operator.pub", plan.operator_key().public_key());
+  for (const fs::path& log : {faults(), harm(), streams()}) write_file(log, "");
+  for (const Node& node : plan.topology().routers()) write_file(events(node.name), "");
+}
+
+void RunFolder::write(const RunInfo& run) const { write_json(path_ / "run.json", run); }
+
+void RunFolder::write(const Report& report) const {
+  write_json(path_ / "report.json", {{"totals", report.totals()},
+                                     {"routers", report.routers},
+                                     {"checks", report.checks},
+                                     {"figures", report.figures}});
+}
+
+void RunFolder::write(const pb::Status& status) const {
+  write_json(router(status.name()) / "status.json", tallymesh::to_json(status));
+}
+
+void RunFolder::write(const std::string& id, const pb::Evidence& evidence) const {
+  std::string name = id;
+  std::ranges::replace(name, ':', '_');
+  write_file(path_ / "evidence" / (name + ".evidence"), evidence.SerializeAsString());
+}
+
+void RunFolder::write(const Records& records) const {
+  write(records.run);
+  write_rows(faults(), records.faults);
+  write_rows(harm(), records.harm);
+  write_rows(streams(), records.streams);
+  for (const auto& [name, rows] : records.events) write_rows(events(name), rows);
+  for (const auto& [name, status] : records.statuses) write(status);
+  for (const auto& [id, evidence] : records.evidence) write(id, evidence);
+  write(records.report);
+}
+
+Records RunFolder::read() const {
+  Records records{.run = Json::parse(read_file(path_ / "run.json"))};
+  for (const Json& line : read_lines(faults())) records.faults.push_back(fault_from(line));
+  for (const Json& line : read_lines(harm())) records.harm.push_back(line);
+  for (const Json& line : read_lines(streams())) records.streams.push_back(line);
+  for (const std::string& name : records.run.routers) {
+    std::ranges::transform(read_lines(events(name)), std::back_inserter(records.events[name]), event_from);
+  }
+  if (const fs::path report = path_ / "report.json"; fs::exists(report)) {
+    Json::parse(read_file(report)).at("routers").get_to(records.report.routers);
+  }
+  return records;
+}
+
+}  // namespace tallymesh::scenario
