@@ -4,6 +4,7 @@ project(tallymesh VERSION 0.1.0 LANGUAGES CXX)
 include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
+include(cmake/page.cmake)
 
 # The core, lowest first. A folder includes only those above it, and none touches a socket, a disk or a clock.
 tallymesh_library(base fmt::fmt absl::flat_hash_map absl::flat_hash_set absl::inlined_vector)
@@ -19,8 +20,13 @@ tallymesh_library(operator tallymesh_router yaml-cpp nlohmann_json::nlohmann_jso
 tallymesh_library(daemon tallymesh_operator SQLite::SQLite3 spdlog::spdlog PkgConfig::prometheus Threads::Threads)
 target_compile_definitions(tallymesh_daemon PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")
 
+# What the routers say of an incident, put together; and the page that shows it.
+tallymesh_library(incident tallymesh_operator Threads::Threads)
+tallymesh_library(web tallymesh_incident PkgConfig::httplib)
+tallymesh_embed_page()
+
 # The operator's tool.
-tallymesh_library(cli tallymesh_wire CLI11::CLI11 nlohmann_json::nlohmann_json)
+tallymesh_library(cli tallymesh_web CLI11::CLI11 nlohmann_json::nlohmann_json)
 add_executable(tally src/cli/main.cc)
 target_link_libraries(tally PRIVATE tallymesh_cli)
 target_compile_definitions(tally PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")

@@ -11,3 +11,4 @@ endfunction()
 include(GoogleTest)
 
 tallymesh_test(core tallymesh_router)
+tallymesh_test(incident tallymesh_web)

@@ -20,6 +20,11 @@ inline CLI::App* add_command(CLI::App& parent, const std::string& name, const st
   return parent.add_subcommand(name, purpose)->footer("Example:\n  " + example);
 }
 
+void add_show_commands(CLI::App& app, int& status);
+void add_explain_commands(CLI::App& app, int& status);
+void add_inspect_commands(CLI::App& app, int& status);
+void add_respond_commands(CLI::App& app, int& status);
+void add_web_commands(CLI::App& app, int& status);
 void add_completion_commands(CLI::App& app, int& status);
 
 }  // namespace tallymesh::cli

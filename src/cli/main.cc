@@ -9,6 +9,10 @@ namespace {
 
 void add_commands(CLI::App& app, int& status) {
   // In the order of the help.
+  add_show_commands(app, status);
+  add_explain_commands(app, status);
+  add_inspect_commands(app, status);
+  add_web_commands(app, status);
   add_completion_commands(app, status);
 }
 

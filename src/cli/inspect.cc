@@ -1,0 +1,212 @@
+// Short questions to a running mesh: `tally path`, `tally agree` and `tally watch`.
+#include <fmt/format.h>
+
+#include <set>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/target.h"
+#include "incident/story.h"
+
+namespace tallymesh::cli {
+namespace {
+
+using incident::Accounts;
+using incident::in_words;
+using incident::Names;
+
+constexpr std::chrono::milliseconds kWatchPeriod{250};
+
+struct Ends {
+  std::string from;
+  std::string to;
+};
+
+int path(const Ends& ends, const Target& target) {
+  const Json status = target.whole_mesh().contact(ends.from).client.status(true);
+  Names known;
+  for (const Json& router : status.at("routers")) known.push_back(router.at("name"));
+  require_router(ends.to, known);
+  if (ends.from == ends.to) throw std::invalid_argument("name two different routers");
+  Table table{
+      "routes", {"customer", "cost", "routers", "reason"}, fmt::format("{} has no route to {}.", ends.from, ends.to)};
+  for (const Json& route : status.at("routes")) {
+    if (route.at("egress") == ends.to && !route.at("routers").empty()) table.rows.push_back(route);
+  }
+  target.json ? print_json({{table.name, table.rows}}) : print_table(table);
+  return table.rows.empty() ? kCheckFailed : kSuccess;
+}
+
+// The routers, grouped by the set that their routing obeys now.
+Json camps_in(const Accounts& accounts) {
+  std::map<std::set<std::string>, Names> camps;
+  for (const incident::Account& account : accounts.heard) {
+    std::set<std::string> ids;
+    for (const pb::Exclusion& exclusion : account.status->exclusions()) ids.insert(exclusion.id());
+    camps[ids].push_back(account.name);
+  }
+  Json rows = Json::array();
+  for (const auto& [ids, routers] : camps) rows.push_back({{"excluded", ids}, {"routers", routers}});
+  return rows;
+}
+
+// Of the epochs that routers sealed last, those for which two of them sealed different sets.
+std::set<uint32_t> disputed_epochs(const Accounts& accounts) {
+  std::map<uint32_t, std::string> sealed;
+  std::set<uint32_t> disputed;
+  for (const incident::Account& account : accounts.heard) {
+    const pb::Status& status = *account.status;
+    const std::string& first = sealed.try_emplace(status.sealed_epoch(), status.sealed_set()).first->second;
+    if (status.sealed_epoch() != 0 && first != status.sealed_set()) disputed.insert(status.sealed_epoch());
+  }
+  return disputed;
+}
+
+void print_agreement(const Json& camps, const std::set<uint32_t>& disputed, const Accounts& accounts) {
+  if (camps.size() == 1) {
+    print_line(fmt::format("All {} routers heard exclude the same: {}.", accounts.heard.size(),
+                           in_words(camps[0]["excluded"], 20)));
+  } else {
+    print_line(
+        "The routers disagree. News takes a moment to spread; if this lasts, look for a split with `tally show "
+        "links`.");
+    for (const Json& camp : camps)
+      print_line(fmt::format("  {}: {}", in_words(camp["routers"]), in_words(camp["excluded"], 20)));
+  }
+  for (const uint32_t epoch : disputed) print_line(fmt::format("Epoch {} was sealed with different sets.", epoch));
+  if (!accounts.set_aside.empty()) print_line("Not counted, as convicted: " + in_words(accounts.set_aside) + ".");
+}
+
+int agree(const Target& target) {
+  incident::Inquiry inquiry(target.whole_mesh());
+  const Accounts& accounts = gather(inquiry);
+  if (inquiry.mesh().contacts().size() < 2) {
+    throw std::invalid_argument(
+        "only one router is within reach, so there is nothing to compare; repeat --socket for each");
+  }
+  const Json camps = camps_in(accounts);
+  const std::set<uint32_t> disputed = disputed_epochs(accounts);
+  const bool agreed = camps.size() == 1 && disputed.empty();
+  if (target.json) {
+    print_json({{"agree", agreed},
+                {"sets", camps},
+                {"disputed_epochs", disputed},
+                {"convicted", accounts.set_aside},
+                {"silent", accounts.silent}});
+  } else {
+    print_agreement(camps, disputed, accounts);
+  }
+  return agreed ? kSuccess : kCheckFailed;
+}
+
+std::string event_text(const Json& event) {
+  const std::string kind = event.value("event", "");
+  const Json routers = event.value("routers", Json::array());
+  std::string what = event.value("id", "");
+  if (kind == "moved") {
+    what = fmt::format("{} from {} to {}", event.value("customer", "traffic"), route_text(routers),
+                       route_text(event.value("route", Json::array())));
+  } else if (kind == "epoch") {
+    what = fmt::format("{} {}", event.value("epoch", 0U), event.value("excluded", ""));
+  } else if (what.empty() && !routers.empty()) {
+    what = routers.back();
+  }
+  const std::string detail = event.value("detail", "");
+  return fmt::format("{}  {:<14} {:<10} {}{}{}", clock_text(event.value("t", 0.0)), event.value("router", ""), kind,
+                     what, what.empty() || detail.empty() ? "" : ": ", detail);
+}
+
+class Watch {
+ public:
+  struct Options {
+    bool all = false;
+    bool recent = false;
+  };
+
+  Watch(const Target& target, Options options)
+      : mesh_(target.mesh()), cursors_(mesh_), json_(target.json), all_(options.all) {
+    const incident::Answers first = read_on();
+    report_silence(first.silent, first.answers.size());
+    for (const incident::Silence& silence : first.silent) silent_.insert(silence.router);
+    if (options.recent) print(first);
+    print_warning(fmt::format("watching {}; Ctrl-C ends it", in_words(mesh_.names(), 3)));
+  }
+
+  [[noreturn]] void run() {
+    for (;; std::this_thread::sleep_for(kWatchPeriod)) print(read_on());
+  }
+
+ private:
+  incident::Answers read_on() {
+    return mesh_.ask([this](const incident::Contact& contact) { return cursors_.read_on(contact); });
+  }
+
+  // Every router logs each verdict. The first to do so is news, and the others are an echo.
+  bool is_news(const Json& event) {
+    if (incident::is_routine(event)) return false;
+    const std::string id = event.value("id", "");
+    return id.empty() || std::exchange(latest_[id], event.value("event", "")) != event.value("event", "");
+  }
+
+  void print(const incident::Answers& all) {
+    std::vector<Json> events;
+    for (const auto& [router, reply] : all.answers) {
+      if (silent_.erase(router) > 0) print_warning(router + " answers again");
+      for (const Json& event : reply) events.emplace_back(event)["router"] = router;
+    }
+    for (const incident::Silence& silence : all.silent) {
+      if (silent_.insert(silence.router).second) print_warning(silence.router + " has stopped answering");
+    }
+    std::ranges::stable_sort(events, {}, [](const Json& event) { return event.value("t", 0.0); });
+    for (const Json& event : events) {
+      if (all_ || is_news(event)) print_line(json_ ? event.dump(-1, ' ', true) : event_text(event));
+    }
+    std::fflush(stdout);
+  }
+
+  incident::Mesh mesh_;
+  incident::EventCursors cursors_;
+  bool json_;
+  bool all_;
+  std::set<std::string> silent_;
+  std::map<std::string, std::string> latest_;  // the last event printed for each verdict
+};
+
+void add_path(CLI::App& app, int& status) {
+  CLI::App* command = add_command(app, "path", "Show the way that traffic takes from one router to another",
+                                  "tally path seattle new-york");
+  auto ends = std::make_shared<Ends>();
+  command->add_option("FROM", ends->from, "The ingress, which is the router that is asked")->required();
+  command->add_option("TO", ends->to, "The egress")->required();
+  const auto target = add_target(*command);
+  command->add_flag("--json", target->json, "Print JSON");
+  command->callback([=, &status] { status = path(*ends, *target); });
+}
+
+void add_agree(CLI::App& app, int& status) {
+  CLI::App* command =
+      add_command(app, "agree", "Check that all routers exclude the same; exit status 1 if not", "tally agree");
+  const auto target = add_target(*command);
+  command->add_flag("--json", target->json, "Print JSON");
+  command->callback([=, &status] { status = agree(*target); });
+}
+
+void add_watch(CLI::App& app) {
+  CLI::App* command =
+      add_command(app, "watch", "Print verdicts, moves and link changes as they happen", "tally watch --recent");
+  auto options = std::make_shared<Watch::Options>();
+  command->add_flag("--recent", options->recent, "Begin with what the routers remember");
+  command->add_flag("--all", options->all, "Include epochs, ledger writes, and each router's word of the same verdict");
+  command->callback([options, target = add_question_target(*command)] { Watch(*target, *options).run(); });
+}
+
+}  // namespace
+
+void add_inspect_commands(CLI::App& app, int& status) {
+  add_path(app, status);
+  add_agree(app, status);
+  add_watch(app);
+}
+
+}  // namespace tallymesh::cli

@@ -1,0 +1,159 @@
+// What an operator does about a verdict: `tally evidence export`, `tally drain` and `tally pardon`.
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/target.h"
+#include "incident/story.h"
+#include "operator/bad_input.h"
+#include "operator/key_files.h"
+#include "operator/keygen.h"
+#include "wire/signed.h"
+
+namespace tallymesh::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using incident::Story;
+
+// In force, and of the kinds that rest on evidence. `what` is a router, an id, or empty for all.
+std::vector<Story> blame_on(const std::string& what, const incident::Accounts& accounts) {
+  std::vector<Story> stories = incident::verdicts_in(accounts);
+  std::erase_if(stories, [&](const Story& story) {
+    const bool meant = what.empty() || story.names(what) ||
+                       incident::evidence_file_name(story.id) == incident::evidence_file_name(what);
+    return !meant || story.until || story.verdict == "lossy";
+  });
+  return stories;
+}
+
+struct ExportRequest {
+  std::string what;
+  std::string folder;
+};
+
+void export_evidence(const ExportRequest& request, const Target& target) {
+  incident::Inquiry inquiry(target.whole_mesh());
+  const incident::Accounts& accounts = gather(inquiry);
+  const std::vector<Story> stories = blame_on(request.what, accounts);
+  if (stories.empty()) {
+    throw BadInput(fmt::format("no accusation or conviction {}is in force; see `tally show exclusions`",
+                               request.what.empty() ? "" : "of '" + request.what + "' "));
+  }
+  for (const Story& story : stories) {
+    const auto bytes = inquiry.mesh().evidence(story.id, accounts);
+    if (!bytes) throw ControlError(fmt::format("no router handed over the evidence for {}; do not trust it", story.id));
+    const fs::path file = fs::path(request.folder) / incident::evidence_file_name(story.id);
+    write_file(fs::absolute(file), *bytes, {.durable = true});
+    print_line(fmt::format("Wrote {}. To verify it: {}", file.string(), inquiry.mesh().verify_command(file)));
+  }
+}
+
+struct DrainRequest {
+  std::string router;
+  bool undo = false;
+};
+
+void drain(const DrainRequest& request, const Target& target) {
+  const incident::Mesh mesh = target.whole_mesh();
+  if (request.router.empty() && mesh.contacts().size() != 1) throw BadInput("name the router: tally drain ROUTER");
+  const incident::Contact& router = request.router.empty() ? mesh.contacts()[0] : mesh.contact(request.router);
+  router.client.drain(!request.undo);
+  print_line(
+      request.undo
+          ? fmt::format("{} carries transit traffic again.", router.name)
+          : fmt::format("{0} is drained: transit traffic is leaving it. To undo: tally drain {0} --undo", router.name));
+}
+
+struct PardonRequest {
+  std::string router;
+  std::string keys;
+  std::string file;
+};
+
+// One correct router would do, as it floods the pardon. Handing it to all of them also reaches across a split.
+void submit(const pb::Signed& pardon, const fs::path& file, const incident::Mesh& mesh) {
+  const auto terms = wire::peek<pb::Pardon>(pardon);
+  if (!terms) throw BadInput(file, "this is not a pardon; `tally pardon ROUTER` writes one");
+  const incident::Answers all = mesh.ask([&](const incident::Contact& router) {
+    router.client.pardon(pardon);
+    return Json();
+  });
+  if (all.answers.empty()) {
+    throw ControlError(fmt::format("no router took the pardon ({}); try again with `tally pardon --file {}`",
+                                   all.silent.at(0).why, file.string()));
+  }
+  print_line(
+      fmt::format("{} is pardoned: its old key is dead, and so is all evidence that names it. {} of {} routers took "
+                  "the pardon, and pass it on.",
+                  terms->name(), all.answers.size(), mesh.contacts().size()));
+}
+
+void pardon_deployed(const PardonRequest& request, const incident::Mesh& mesh) {
+  if (request.keys.empty()) {
+    throw BadInput("a pardon is signed with the operator's key; add --keys DIR, the folder that `tally keygen` wrote");
+  }
+  const Replacement replacement = replace_key(request.keys, request.router);
+  submit(replacement.pardon, replacement.pardon_file, mesh);
+  print_line(fmt::format("It rejoins with its new key: copy the files in {} to it, and restart tallyd there.",
+                         replacement.router_folder.string()));
+}
+
+void pardon(const PardonRequest& request, const Target& target) {
+  if (!request.file.empty()) return submit(read_signed(request.file), request.file, target.whole_mesh());
+  if (request.router.empty()) throw BadInput("name the router to pardon, or give --file");
+  incident::Inquiry inquiry(target.whole_mesh());
+  // A pardon kills a key, so a slip of the finger would take a healthy router off the mesh.
+  if (blame_on(request.router, gather(inquiry)).empty()) {
+    throw BadInput(
+        fmt::format("no accusation or conviction names '{}'; see `tally show exclusions`, or to change a key all the "
+                    "same, `tally keygen --help`",
+                    request.router));
+  }
+  pardon_deployed(request, inquiry.mesh());
+}
+
+void add_evidence(CLI::App& app) {
+  const std::string example = "tally evidence export kansas-city --out incident/";
+  CLI::App* group =
+      add_command(app, "evidence", "Take out the signed statements behind a verdict", example)->require_subcommand(1);
+  CLI::App* command = add_command(*group, "export", "Write evidence files, which tally-verify checks", example);
+  auto request = std::make_shared<ExportRequest>();
+  command->add_option("WHAT", request->what, "A router, or a verdict's id [every verdict]");
+  command->add_option("-o,--out", request->folder, "Where to write [here]")->type_name("DIR");
+  command->callback([request, target = add_target(*command)] { export_evidence(*request, *target); });
+}
+
+void add_drain(CLI::App& app) {
+  CLI::App* command =
+      add_command(app, "drain", "Move transit traffic off a router, as before maintenance", "tally drain denver");
+  auto request = std::make_shared<DrainRequest>();
+  command->add_option("ROUTER", request->router, "Needed only where several are within reach");
+  command->add_flag("--undo", request->undo, "Let traffic come back");
+  command->callback([request, target = add_target(*command)] { drain(*request, *target); });
+}
+
+void add_pardon(CLI::App& app) {
+  CLI::App* command =
+      add_command(app, "pardon", "Readmit a repaired router: give it a new key, and void the evidence against the old",
+                  "tally pardon kansas-city --keys /root/mesh");
+  auto request = std::make_shared<PardonRequest>();
+  auto* router = command->add_option("ROUTER", request->router, "A convicted router, or an end of an accused link");
+  command->add_option("--keys", request->keys, "The folder that `tally keygen` wrote; a lab needs none")
+      ->type_name("DIR")
+      ->envname("TALLY_KEYS");
+  command->add_option("--file", request->file, "Hand over a pardon that was signed elsewhere")
+      ->type_name("FILE")
+      ->excludes(router);
+  command->callback([request, target = add_target(*command)] { pardon(*request, *target); });
+}
+
+}  // namespace
+
+void add_respond_commands(CLI::App& app, int& /*status*/) {
+  add_evidence(app);
+  add_drain(app);
+  add_pardon(app);
+}
+
+}  // namespace tallymesh::cli

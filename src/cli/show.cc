@@ -1,0 +1,215 @@
+// `tally show`: what routers say of themselves, as they say it. `explain` is the one that weighs their words.
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/target.h"
+#include "incident/story.h"
+
+namespace tallymesh::cli {
+namespace {
+
+using incident::Answers;
+using incident::Names;
+using Tables = std::vector<Table>;
+
+// One list of every router's status, as rows that name their router.
+Json rows_of(const Answers& all, const std::string& list) {
+  Json rows = Json::array();
+  for (const auto& [router, status] : all.answers) {
+    for (Json row : status.at(list)) {
+      row["router"] = router;
+      rows.push_back(std::move(row));
+    }
+  }
+  return rows;
+}
+
+Json status_row(const std::string& router, const Json& status) {
+  Json row = status;
+  for (const char* list : {"neighbors", "exclusions", "harm", "routers", "links", "routes", "tallies"}) row.erase(list);
+  const Json& neighbors = status.at("neighbors");
+  row["router"] = router;
+  row["mode"] = status.at("drained") == true        ? "drained"
+                : status.at("observe_only") == true ? "observe-only"
+                                                    : "normal";
+  row["neighbors"] = neighbors.size();
+  row["up"] = std::ranges::count_if(neighbors, [](const Json& neighbor) { return neighbor.at("state") == "up"; });
+  row["excluded"] = status.at("exclusions").size();
+  row["forwarded"] = status.at("counters").at("packets_forwarded");
+  return row;
+}
+
+Tables status(const Answers& all) {
+  Table table{"status",
+              {"router", "state", "mode", "uptime_s", "neighbors", "up", "reachable_routers", "excluded",
+               "sealed_epoch", "forwarded"}};
+  for (const auto& [router, reply] : all.answers) table.rows.push_back(status_row(router, reply));
+  for (const auto& silence : all.silent) table.rows.push_back({{"router", silence.router}, {"state", "unreachable"}});
+  return {table};
+}
+
+Tables neighbors(const Answers& all) {
+  return {{"neighbors",
+           {"router", "name", "state", "cost", "rtt_ms", "congested", "failures", "packets_sent", "queue_drops",
+            "datagrams_repaired"},
+           "No neighbours.",
+           rows_of(all, "neighbors")}};
+}
+
+Tables routes(const Answers& all) {
+  return {
+      {"routes", {"router", "egress", "customer", "cost", "routers", "reason"}, "No routes.", rows_of(all, "routes")}};
+}
+
+Tables links(const Answers& all) {
+  return {{"links", {"ends", "cost", "state"}, "No links.", all.answers.front().reply.at("links")}};
+}
+
+// A tally is kept for a whole route. It vouches for every stretch of 3 to k+2 routers on that route.
+Json segments_covered(const Json& tallies, size_t longest) {
+  struct Sums {
+    uint64_t routes = 0, sent = 0, unexplained = 0;
+  };
+  std::map<Names, Sums> segments;
+  for (const Json& tally : tallies) {
+    const Names route = tally.at("routers");
+    for (size_t length = 3; length <= std::min(longest, route.size()); ++length) {
+      for (auto first = route.begin(); first + length <= route.end(); ++first) {
+        Sums& sums = segments[Names(first, first + length)];
+        ++sums.routes;
+        sums.sent += tally.at("sent").get<uint64_t>();
+        sums.unexplained += tally.at("unexplained").get<uint64_t>();
+      }
+    }
+  }
+  Json rows = Json::array();
+  for (const auto& [segment, sums] : segments) {
+    rows.push_back({{"segment", segment},
+                    {"routes", sums.routes},
+                    {"sent", sums.sent},
+                    {"unexplained_on_routes", sums.unexplained}});
+  }
+  return rows;
+}
+
+Tables segments(const Answers& all) {
+  const Json tallies = rows_of(all, "tallies");
+  const size_t longest = all.answers.front().reply.at("max_adjacent").get<size_t>() + 2;
+  return {{"tallies",
+           {"routers", "sent", "arrived", "noted", "unexplained", "pending", "copies"},
+           "No route is in use.",
+           tallies},
+          {"segments",
+           {"segment", "routes", "sent", "unexplained_on_routes"},
+           "No segment is in use.",
+           segments_covered(tallies, longest)}};
+}
+
+Tables exclusions(const Answers& all) {
+  std::map<std::string, Json> by_id;
+  for (const Json& row : rows_of(all, "exclusions")) {
+    Json& merged = by_id.try_emplace(row.at("id"), row).first->second;
+    merged["holders"].push_back(row.at("router"));
+    merged["held_by"] = fmt::format("{} of {}", merged["holders"].size(), all.answers.size());
+    merged.erase("router");
+  }
+  Table table{"exclusions", {"id", "verdict", "routers", "held_by", "epoch", "detail"}, "Nothing is excluded."};
+  for (const auto& [id, row] : by_id) table.rows.push_back(row);
+  return {table};
+}
+
+int64_t sum(const Json& counters, std::initializer_list<const char*> keys) {
+  int64_t total = 0;
+  for (const char* key : keys) total += counters.at(key).get<int64_t>();
+  return total;
+}
+
+Json balance_row(const std::string& router, const Json& counters) {
+  const int64_t in = sum(counters, {"packets_offered", "packets_received", "copies_made"});
+  const int64_t out = sum(counters, {"packets_forwarded", "packets_delivered", "copies_absorbed"});
+  int64_t dropped = 0;
+  for (const Json& count : counters.at("drops")) dropped += count.get<int64_t>();
+  return {{"router", router}, {"in", in}, {"out", out}, {"dropped", dropped}, {"unaccounted", in - out - dropped}};
+}
+
+Tables drops(const Answers& all) {
+  Table reasons{"drops", {"router", "where", "reason", "count"}, "Nothing was dropped."};
+  Table balance{"balance", {"router", "in", "out", "dropped", "unaccounted"}};
+  for (const Answers::Answer& answer : all.answers) {
+    const auto add = [&](std::string_view where, const Json& counts) {
+      for (const auto& [reason, count] : counts.items()) {
+        if (count != 0)
+          reasons.rows.push_back({{"router", answer.router}, {"where", where}, {"reason", reason}, {"count", count}});
+      }
+    };
+    const Json& counters = answer.reply.at("counters");
+    add("router", counters.at("drops"));
+    add("rejected", counters.at("rejects"));
+    add("kernel", answer.reply.at("process").at("kernel_drops"));
+    balance.rows.push_back(balance_row(answer.router, counters));
+  }
+  return {reasons, balance};
+}
+
+enum class Needs { kBriefStatus, kFullStatus, kOneMap };
+
+struct Subject {
+  std::string name;
+  std::string purpose;
+  std::string example;
+  Needs needs;
+  Tables (*tables)(const Answers&);
+};
+
+Answers ask(const incident::Mesh& mesh, Needs needs) {
+  if (needs != Needs::kOneMap) {
+    return mesh.ask([&](const incident::Contact& router) { return router.client.status(needs == Needs::kFullStatus); });
+  }
+  incident::Inquiry inquiry(mesh);
+  const incident::Accounts& accounts = inquiry.gather();
+  Answers one{.silent = accounts.silent};
+  if (const auto map = mesh.map_from(accounts)) one.answers.push_back({map->name(), to_json(*map)});
+  return one;
+}
+
+void show(const Subject& subject, const Target& target) {
+  const Answers all = ask(target.mesh(), subject.needs);
+  report_silence(all.silent, all.answers.size());
+  const Tables tables = subject.tables(all);
+  Json json = {{"silent", all.silent}};
+  for (const Table& table : tables) json[table.name] = table.rows;
+  if (target.json) return print_json(json);
+  for (const Table& table : tables) {
+    if (&table != &tables.front()) print_line("");
+    print_table(table);
+  }
+}
+
+}  // namespace
+
+void add_show_commands(CLI::App& app, int& /*status*/) {
+  const std::vector<Subject> subjects = {
+      {"status", "One line for each router", "", Needs::kBriefStatus, status},
+      {"neighbors", "Each router's own links, and how they fare", " --router denver", Needs::kBriefStatus, neighbors},
+      {"routes", "The route to each egress, and why if it is not the shortest", " --router denver", Needs::kFullStatus,
+       routes},
+      {"links", "Every link of the mesh, as one router knows them", " --json", Needs::kOneMap, links},
+      {"segments", "The tallies of routes in use, and the segments that they cover", " --router denver",
+       Needs::kFullStatus, segments},
+      {"exclusions", "What is convicted, accused or lossy, and how many routers hold that", "", Needs::kBriefStatus,
+       exclusions},
+      {"drops",
+       "Packets dropped by the router, datagrams it rejected and the kernel's losses; and whether the router's add up",
+       " --router denver", Needs::kBriefStatus, drops},
+  };
+  CLI::App* group =
+      add_command(app, "show", "Show what running routers know", "tally show exclusions")->require_subcommand(1);
+  for (const Subject& subject : subjects) {
+    CLI::App* command =
+        add_command(*group, subject.name, subject.purpose, "tally show " + subject.name + subject.example);
+    command->callback([subject, target = add_question_target(*command)] { show(subject, *target); });
+  }
+}
+
+}  // namespace tallymesh::cli

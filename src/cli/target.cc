@@ -1,0 +1,101 @@
+#include "cli/target.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include "cli/output.h"
+#include "incident/story.h"
+#include "operator/yaml.h"
+
+namespace tallymesh::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kInstalledSocket = "/run/tallymesh/control.sock";
+
+std::string environment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+// The folder is open to tallyd's user only, so to others the socket's absence and its presence look alike.
+bool tallyd_is_installed() { return fs::exists(fs::path(kInstalledSocket).parent_path()); }
+
+std::vector<fs::path> socket_paths(const std::vector<std::string>& given) {
+  if (!given.empty()) return {given.begin(), given.end()};
+  const std::vector<std::string> listed = absl::StrSplit(environment("TALLY_SOCKET"), ':', absl::SkipEmpty());
+  if (!listed.empty()) return {listed.begin(), listed.end()};
+  return {kInstalledSocket};
+}
+
+}  // namespace
+
+// Options come before the environment, and a real router before a lab that someone left up.
+fs::path Target::lab_folder() const {
+  if (!lab.empty() || !sockets.empty()) return lab;
+  if (!environment("TALLY_SOCKET").empty()) return {};
+  if (!environment("TALLY_LAB").empty()) return environment("TALLY_LAB");
+  if (tallyd_is_installed()) return {};
+  if (fs::exists(fs::path("lab") / "routers")) return "lab";
+  throw BadInput("found no router to ask; start tallyd or `tally lab up`, or say where with --socket or --lab");
+}
+
+incident::Mesh Target::whole_mesh() const {
+  const fs::path folder = lab_folder();
+  return folder.empty() ? incident::Mesh::of_sockets(socket_paths(sockets)) : incident::Mesh::of_lab(folder);
+}
+
+incident::Mesh Target::mesh() const { return router.empty() ? whole_mesh() : whole_mesh().only(router); }
+
+std::shared_ptr<Target> add_target(CLI::App& command) {
+  auto target = std::make_shared<Target>();
+  auto* lab =
+      command.add_option("--lab", target->lab, "A lab's folder [$TALLY_LAB, or the default lab]")->type_name("DIR");
+  command
+      .add_option(
+          "--socket", target->sockets,
+          fmt::format("A router's control socket; repeat it for several [$TALLY_SOCKET, or {}]", kInstalledSocket))
+      ->type_name("PATH")
+      ->allow_extra_args(false)
+      ->excludes(lab);
+  return target;
+}
+
+std::shared_ptr<Target> add_question_target(CLI::App& command) {
+  auto target = add_target(command);
+  command.add_option("-r,--router", target->router, "Ask this router only")->type_name("NAME")->envname("TALLY_ROUTER");
+  command.add_flag("--json", target->json, "Print JSON");
+  return target;
+}
+
+void report_silence(const std::vector<incident::Silence>& silent, size_t answered) {
+  if (answered == 0) {
+    if (silent.size() == 1) throw Unreachable(silent[0].why);
+    throw Unreachable(
+        fmt::format("none of {} routers answered{}", silent.size(), silent.empty() ? "" : "; " + silent[0].why));
+  }
+  if (silent.empty()) return;
+  incident::Names names;
+  for (const incident::Silence& silence : silent) names.push_back(silence.router);
+  print_warning(fmt::format("no answer from {} ({})", incident::in_words(names), silent[0].why));
+}
+
+const incident::Accounts& gather(incident::Inquiry& inquiry) {
+  const incident::Accounts& accounts = inquiry.gather();
+  report_silence(accounts.silent, accounts.heard.size());
+  return accounts;
+}
+
+void require_router(const std::string& name, const incident::Names& known) {
+  if (std::ranges::count(known, name) > 0) return;
+  throw BadInput(fmt::format("there is no router '{}'; {}", name, suggest(name, {known.begin(), known.end()})));
+}
+
+incident::Names routers_on(const pb::Status& map) {
+  incident::Names names;
+  for (const pb::KnownRouter& router : map.routers()) names.push_back(router.name());
+  return names;
+}
+
+}  // namespace tallymesh::cli

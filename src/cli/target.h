@@ -1,0 +1,41 @@
+// Which routers a command talks to: a lab, some sockets, or with nothing said, whatever is running on this machine.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "incident/mesh.h"
+
+namespace tallymesh::cli {
+
+struct Target {
+  std::string lab;
+  std::string router;
+  std::vector<std::string> sockets;
+  bool json = false;
+
+  // Empty unless the routers are a lab's. Throws BadInput if there is nothing to talk to.
+  std::filesystem::path lab_folder() const;
+  incident::Mesh whole_mesh() const;
+  // The same, or only --router.
+  incident::Mesh mesh() const;
+};
+
+// Adds --lab and --socket.
+std::shared_ptr<Target> add_target(CLI::App& command);
+// Adds --router and --json as well.
+std::shared_ptr<Target> add_question_target(CLI::App& command);
+
+// Throws if no router answered. Otherwise names those that did not, on standard error.
+void report_silence(const std::vector<incident::Silence>& silent, size_t answered);
+
+// Gathers once, and reports silence.
+const incident::Accounts& gather(incident::Inquiry& inquiry);
+
+// Throws BadInput, with a suggestion, unless the name is one of these.
+void require_router(const std::string& name, const incident::Names& known);
+
+// The names of a full status's routers.
+incident::Names routers_on(const pb::Status& map);
+
+}  // namespace tallymesh::cli

@@ -1,0 +1,49 @@
+// `tally web` and `tally report`: the same page, for a running mesh and for a finished run.
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/target.h"
+#include "web/page.h"
+
+namespace tallymesh::cli {
+namespace {
+
+void serve(web::ServerOptions options, const Target& target) {
+  const incident::Mesh mesh = target.whole_mesh();
+  incident::Inquiry inquiry(mesh);
+  gather(inquiry);
+  options.title = target.lab_folder().empty() ? "mesh" : "lab";
+  web::serve(mesh, options, [](const std::string& address) {
+    print_line("The mesh is at " + address + " until Ctrl-C.");
+    std::fflush(stdout);
+  });
+}
+
+void add_web(CLI::App& app) {
+  CLI::App* command =
+      add_command(app, "web", "Serve a live, read-only map of the mesh and its verdicts", "tally web --port 8080");
+  auto options = std::make_shared<web::ServerOptions>();
+  command->add_option("--port", options->port, "0 takes any that is free")
+      ->check(CLI::Range(0, 65535))
+      ->capture_default_str();
+  command->add_option("--bind", options->address, "Whoever can reach this address can read the page")
+      ->type_name("ADDRESS")
+      ->capture_default_str();
+  command->callback([options, target = add_target(*command)] { serve(*options, *target); });
+}
+
+void add_report(CLI::App& app) {
+  CLI::App* command =
+      add_command(app, "report", "Write report.html again from a run's records", "tally report runs/first");
+  auto folder = std::make_shared<std::string>();
+  command->add_option("DIR", *folder, "The run's --out folder")->required();
+  command->callback([folder] { print_line("Wrote " + web::write_report(*folder).string()); });
+}
+
+}  // namespace
+
+void add_web_commands(CLI::App& app, int& /*status*/) {
+  add_web(app);
+  add_report(app);
+}
+
+}  // namespace tallymesh::cli

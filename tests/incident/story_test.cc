@@ -1,0 +1,117 @@
+#include "incident/story.h"
+
+#include <gmock/gmock.h>
+
+#include "web/page.h"
+
+namespace tallymesh::incident {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+const Json kConvictedX = {{"id", "convicted:x"}, {"verdict", "convicted"}, {"routers", {"x"}}, {"epoch", 50}};
+const Json kConvictedA = {{"id", "convicted:a"}, {"verdict", "convicted"}, {"routers", {"a"}}, {"epoch", 50}};
+const Json kLossyAX = {{"id", "lossy:a:x"}, {"verdict", "lossy"}, {"routers", Names{"a", "x"}}, {"epoch", 20}};
+
+Json event(const std::string& kind, Json verdict, double t) {
+  verdict.update({{"event", kind}, {"t", t}});
+  return verdict;
+}
+
+Json harm(const std::string& customer, const Names& route, int dropped) {
+  return {{"customer", customer}, {"routers", route}, {"dropped", dropped}};
+}
+
+using List = std::vector<Json>;
+
+List holding(const Json& verdict) { return List(1, verdict); }
+
+Account account(const std::string& name, const List& exclusions, const List& events = {}, const List& harm = {}) {
+  Account made{name};
+  EXPECT_TRUE(from_json({{"exclusions", exclusions}, {"harm", harm}}, made.status.emplace()));
+  for (const Json& line : events) made.add_event(line);
+  return made;
+}
+
+Accounts accounts_of(std::vector<Account> heard) {
+  Accounts accounts{.heard = std::move(heard), .exhibit = [](const std::string&) { return std::nullopt; }};
+  accounts.set_aside_convicted();
+  return accounts;
+}
+
+Names customers_hurt(const Json& verdict, const List& harm) {
+  const Accounts accounts = accounts_of({account("a", holding(verdict), {}, harm)});
+  Story story = verdicts_in(accounts).at(0);
+  tell(story, accounts);
+  Names customers;
+  for (const pb::Harm& entry : story.harm) customers.push_back(entry.customer());
+  return customers;
+}
+
+TEST(Story, RunsFromTheFirstRouterThatExcludedItToTheLast) {
+  const Story story =
+      verdicts_in(accounts_of({account("a", holding(kConvictedX), List(1, event("excluded", kConvictedX, 47.5))),
+                               account("b", holding(kConvictedX), List(1, event("excluded", kConvictedX, 47.25)))}))
+          .at(0);
+  EXPECT_EQ(std::tuple(story.from, story.spread, story.holders), std::tuple(47.25, 47.5, 2));
+  EXPECT_FALSE(story.until || story.doubtful);
+}
+
+TEST(Story, IsDatedByItsEpochOnceTheEventsAreForgotten) {
+  EXPECT_EQ(verdicts_in(accounts_of({account("a", holding(kConvictedX))})).at(0).from, 50);
+}
+
+TEST(Story, ThatEndedComesAfterMilderOnesInForce) {
+  const List events = {event("excluded", kConvictedX, 10), event("readmitted", kConvictedX, 15)};
+  const std::vector<Story> stories = verdicts_in(accounts_of({account("a", holding(kLossyAX), events)}));
+  ASSERT_EQ(stories.size(), 2);
+  EXPECT_EQ(stories[0].verdict, "lossy");
+  EXPECT_EQ(stories[1].until, 15);
+}
+
+TEST(Story, OfAConvictionListsOnlyTransitHarmWorstFirst) {
+  const List all = {harm("small", {"a", "x", "b"}, 1), harm("elsewhere", {"a", "c", "b"}, 5),
+                    harm("ends_there", {"a", "c", "x"}, 5), harm("large", {"a", "c", "x", "b"}, 9)};
+  EXPECT_THAT(customers_hurt(kConvictedX, all), ElementsAre("large", "small"));
+}
+
+TEST(Story, OfALinkListsHarmInBothDirectionsAndNoOther) {
+  const List all = {harm("out", {"a", "x", "b"}, 2), harm("back", {"b", "x", "a"}, 1),
+                    harm("round", {"a", "c", "x"}, 1)};
+  EXPECT_THAT(customers_hurt(kLossyAX, all), ElementsAre("out", "back"));
+}
+
+TEST(Story, ClaimsNoProofWithoutEvidence) {
+  const Accounts accounts = accounts_of({account("a", holding(kConvictedX))});
+  Story story = verdicts_in(accounts).at(0);
+  tell(story, accounts);
+  EXPECT_THAT(story.proven, HasSubstr("Nothing can be shown"));
+}
+
+TEST(Accounts, OfAConvictedRouterAreNotBelieved) {
+  const Accounts accounts = accounts_of(
+      {account("a", holding(kConvictedX)), account("b", holding(kConvictedX)), account("x", holding(kConvictedA))});
+  EXPECT_THAT(accounts.set_aside, ElementsAre("x"));
+  EXPECT_EQ(verdicts_in(accounts).size(), 1);
+}
+
+TEST(Accounts, OfOneLiarSilenceNoOneAndAreDoubted) {
+  const Accounts accounts = accounts_of({account("a", {}), account("b", {}), account("x", holding(kConvictedA))});
+  EXPECT_THAT(accounts.set_aside, IsEmpty());
+  EXPECT_TRUE(verdicts_in(accounts).at(0).doubtful);
+}
+
+TEST(EvidenceFileName, StaysInItsFolderWhateverARouterCallsAVerdict) {
+  EXPECT_EQ(evidence_file_name("accused:new-york:de"), "accused_new-york_de.evidence");
+  EXPECT_EQ(evidence_file_name("../x;$(y)"), ".._x___y_.evidence");
+}
+
+TEST(Page, CannotBeBrokenOutOfByARoutersWords) {
+  EXPECT_THAT(web::page_showing({{"detail", "</script><img src=x>"}}), Not(HasSubstr("<img src=x>")));
+}
+
+}  // namespace
+}  // namespace tallymesh::incident

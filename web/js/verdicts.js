@@ -1,0 +1,88 @@
+// The verdicts, and for the open one the four answers: who, how sure, whom it hurt, and where traffic went.
+const MOST_HARM_ROWS = 6;
+// A move is put down to a verdict if it left the verdict's routers at about that time.
+const NEAR_S = 60;
+
+const touches = (route, verdict) => verdict.routers.every(name => route.includes(name));
+
+function movesFor(view, verdict) {
+  return view.moves.filter(move => Math.abs(move.from - verdict.from) < NEAR_S && touches(move.routers, verdict) &&
+                                   !touches(move.new_route, verdict));
+}
+
+// The rows of harm, each with its old and new path; where no ingress reports harm, the first move.
+function detoursOf(view, verdict) {
+  return verdict.harm.length ? verdict.harm.slice(0, MOST_HARM_ROWS) : movesFor(view, verdict).slice(0, 1);
+}
+
+function stepsOf(view, verdict) {
+  const strikes = view.strikes.filter(strike => verdict.routers.includes(strike.router));
+  const accusations = view.verdicts.filter(other => other !== verdict && other.verdict === 'accused' && touches(other.routers, verdict));
+  const first = (items, time) => d3.min(items, time);
+  const steps = [
+    strikes.length ? [first(strikes, strike => strike.from), 'First harmful packet']
+                   : [first(verdict.harm, harm => harm.first_at), 'First damage that an ingress knows of'],
+    [d3.max(strikes, strike => strike.until), `Last harmful packet, of ${count(d3.sum(strikes, strike => strike.packets))}`],
+    [first(movesFor(view, verdict), move => move.from), 'Traffic starts to move'],
+    [first(accusations, other => other.from), 'First link accused'],
+    [verdict.from, `First router holds it ${verdict.verdict}`],
+    [verdict.spread, `${verdict.holders} of ${plural(view.witnesses, 'router')} exclude it`],
+    [verdict.until, 'Verdict ends'],
+  ];
+  return d3.sort(steps.filter(([t]) => t != null).map(([t, text]) => ({t, text})), step => step.t);
+}
+
+function Harm({verdict, detours, detour, onDetour}) {
+  if (!verdict.harm.length) return html`<p class="soft">No ingress reports unexplained damage on a route through it.</p>`;
+  const kinds = ['dropped', 'altered', 'invented', 'duplicated'].filter(kind => verdict.harm.some(harm => harm[kind] > 0));
+  const hidden = verdict.harm.length - detours.length;
+  return html`<table class="hurt">
+    <tr><th>customer</th><th>route</th>${kinds.map(kind => html`<th>${kind}</th>`)}</tr>
+    ${detours.map((harm, i) => html`<tr class="pick ${harm === detour ? 'picked' : ''}" onClick=${() => onDetour(i)}>
+      <td>${harm.customer}</td><td>${harm.routers[0]} → ${harm.routers.at(-1)}</td>
+      ${kinds.map(kind => html`<td>${count(harm[kind])}</td>`)}</tr>`)}
+  </table>
+  ${hidden > 0 && html`<p class="soft">and ${count(hidden)} more, with less damage</p>`}`;
+}
+
+function Paths({verdict, detour}) {
+  const hops = route => route.map((name, i) => [i > 0 && ' → ', verdict.routers.includes(name) ? html`<b class="culprit">${name}</b>` : name]);
+  return html`<ul class="paths">
+    <li><span>Old path</span><span>${hops(detour.routers)}</span></li>
+    <li><span>New path</span><span>${detour.new_route.length ? hops(detour.new_route) : 'none'}</span></li>
+  </ul>`;
+}
+
+function Evidence({verdict}) {
+  return html`<ul class="testimony">${verdict.testimony.map(statements => html`<li>${statements.map(words => html`<p>${words}</p>`)}</li>`)}</ul>
+    ${verdict.check && html`<p class="soft">Check it yourself, with only the operator's public key:</p><code>${verdict.check}</code>`}`;
+}
+
+function Story({view, verdict, detours, detour, onDetour}) {
+  const steps = stepsOf(view, verdict);
+  const part = (title, body) => html`<div><h3>${title}</h3>${body}</div>`;
+  return html`<div class="story">
+    ${part('Proven', html`<p>${verdict.proven}</p>`)}
+    ${part('Not proven', html`<p>${verdict.suspected}</p>`)}
+    ${part('Whom it hurt', html`<${Harm} ...${{verdict, detours, detour, onDetour}} />`)}
+    ${detour && part('Where traffic went', html`<${Paths} ...${{verdict, detour}} />`)}
+    ${part(`What happened, from ${timeLabel(view, steps[0].t)}`,
+           html`<ol class="steps">${steps.map(step => html`<li><span>+${span(step.t - steps[0].t)}</span>${step.text}</li>`)}</ol>`)}
+    ${(verdict.testimony.length > 0 || verdict.check) && part('Evidence', html`<${Evidence} verdict=${verdict} />`)}
+  </div>`;
+}
+
+function Verdicts({view, selected, onSelect, ...story}) {
+  return html`<aside class="card">
+    <h2>Verdicts</h2>
+    ${view.verdicts.length === 0 && html`<p class="soft">None. No router or link is excluded.</p>`}
+    ${view.verdicts.map(verdict => html`
+      <div key=${verdict.id} class="verdict ${verdict.verdict} ${inForce(verdict) ? '' : 'ended'}" data-id=${verdict.id}>
+        <button aria-expanded=${verdict === selected} onClick=${() => onSelect(verdict === selected ? null : verdict.id)}>
+          <span class="badge">${verdict.verdict}</span><b>${nameOf(verdict.routers)}</b>
+          <span class="soft">${timeLabel(view, verdict.from)}${inForce(verdict) ? '' : ` to ${timeLabel(view, verdict.until)}`}</span>
+        </button>
+        ${verdict === selected && html`<${Story} ...${{view, verdict, ...story}} />`}
+      </div>`)}
+  </aside>`;
+}
