@@ -32,6 +32,7 @@ target_link_libraries(tally PRIVATE tallymesh_cli)
 target_compile_definitions(tally PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")
 tallymesh_library(attack tallymesh_router nlohmann_json::nlohmann_json)
 tallymesh_library(scenario tallymesh_operator)
+tallymesh_library(sim tallymesh_scenario tallymesh_attack Threads::Threads)
 
 add_subdirectory(checker)
 

@@ -1,0 +1,35 @@
+// The customers attached to one simulated router. They go on sending while it is dead.
+#pragma once
+
+#include "router/router.h"
+#include "scenario/records.h"
+#include "scenario/stream.h"
+#include "scenario/traffic.h"
+
+namespace tallymesh::sim {
+
+class Customers {
+ public:
+  Customers(const scenario::Plan& plan, RouterId router);
+
+  // `since_start` counts from the scenario's second 0. Without a router to take them, the packets are lost.
+  void send(Duration since_start, Router* router, Instant now);
+  void receive(Bytes packet);
+
+  void surge(scenario::CustomerId customer, double factor);
+  // For the next call of send().
+  void offer(Bytes packet) { offered_.emplace_back(packet.begin(), packet.end()); }
+
+  const scenario::StreamSender& sender(size_t stream) const { return senders_.at(stream); }
+  const scenario::StreamChecker& checker(size_t stream) const { return checkers_.at(stream); }
+
+ private:
+  Duration duration_;
+  scenario::Background background_;
+  std::map<size_t, scenario::StreamSender> senders_;
+  std::map<size_t, scenario::StreamChecker> checkers_;
+  std::vector<Buffer> offered_;
+  bool streams_first_ = false;
+};
+
+}  // namespace tallymesh::sim

@@ -1,0 +1,63 @@
+#include "sim/disk.h"
+
+#include "sim/clock.h"
+
+namespace tallymesh::sim {
+namespace {
+
+// A solid-state disk that now and then has other things to do.
+constexpr Duration kShortestSync = 2ms;
+constexpr Duration kMeanExtraSync = 4ms;
+constexpr Duration kRetryPeriod = 500ms;
+
+}  // namespace
+
+void Disk::write(Duration now, uint64_t ticket, const std::string& key, const std::string& value) {
+  unsynced_.push_back({ticket, key, value});
+  if (syncing_ == 0) begin_sync(now);
+}
+
+void Disk::begin_sync(Duration now) {
+  syncing_ = unsynced_.size();
+  sync_ends_ = now + kShortestSync + std::chrono::duration_cast<Duration>(kMeanExtraSync * dice_.exponential());
+}
+
+void Disk::report_to(Router& router, Duration now) {
+  if (syncing_ == 0 || now < sync_ends_) return;
+  if (full_ > 0) {
+    sync_ends_ = now + kRetryPeriod;
+    return router.on_store_failed(monotonic_time(now), "no space left on device");
+  }
+  const uint64_t ticket = unsynced_[syncing_ - 1].ticket;
+  for (; syncing_ > 0; --syncing_, unsynced_.pop_front()) {
+    const Write& write = unsynced_.front();
+    durable_[write.key] = write.value;
+    if (write.value.empty()) durable_.erase(write.key);
+  }
+  if (!unsynced_.empty()) begin_sync(now);
+  router.on_stored(monotonic_time(now), ticket);
+}
+
+void Disk::lose_power(scenario::Disk aftermath) {
+  unsynced_.clear();
+  syncing_ = 0;
+  if (aftermath == scenario::Disk::kOld) durable_ = backup_;
+  if (aftermath == scenario::Disk::kTorn) tear();
+  if (aftermath == scenario::Disk::kEmpty) durable_.clear();
+}
+
+// Each entry is as likely to be lost, cut short, changed in one bit or spared.
+void Disk::tear() {
+  for (auto& [key, value] : durable_) {
+    const uint64_t fate = dice_.below(4);
+    if (fate == 0) value.clear();
+    if (fate == 1) value.resize(dice_.below(value.size()));
+    if (fate == 2) {
+      const uint64_t bit = dice_.below(8 * value.size());
+      value[bit / 8] ^= static_cast<char>(1 << bit % 8);
+    }
+  }
+  std::erase_if(durable_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+}  // namespace tallymesh::sim

@@ -1,0 +1,50 @@
+// A router's disk, on which a write is lost in a crash until its fsync has returned.
+#pragma once
+
+#include <deque>
+
+#include "router/router.h"
+#include "scenario/dice.h"
+#include "scenario/scenario.h"
+
+namespace tallymesh::sim {
+
+class Disk {
+ public:
+  using Contents = std::map<std::string, std::string>;
+
+  explicit Disk(scenario::Dice dice) : dice_(dice) {}
+
+  void write(Duration now, uint64_t ticket, const std::string& key, const std::string& value);
+  // Tells the router of the fsync that has returned by now, if any.
+  void report_to(Router& router, Duration now);
+
+  const Contents& contents() const { return durable_; }
+  // What `disk: old` goes back to.
+  void take_backup() { backup_ = durable_; }
+  void lose_power(scenario::Disk aftermath);
+
+  // Calls nest.
+  void fill() { ++full_; }
+  void make_room() { --full_; }
+
+ private:
+  struct Write {
+    uint64_t ticket = 0;
+    std::string key;
+    std::string value;
+  };
+
+  void begin_sync(Duration now);
+  void tear();
+
+  scenario::Dice dice_;
+  Contents durable_;
+  Contents backup_;
+  std::deque<Write> unsynced_;
+  size_t syncing_ = 0;  // how many of those the fsync under way covers
+  Duration sync_ends_{};
+  int full_ = 0;
+};
+
+}  // namespace tallymesh::sim

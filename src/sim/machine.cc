@@ -1,0 +1,147 @@
+#include "sim/machine.h"
+
+#include <algorithm>
+
+#include "sim/clock.h"
+
+namespace tallymesh::sim {
+namespace {
+
+// On one core of a current server. A key exchange includes turning the signing key into one for Diffie-Hellman.
+constexpr Duration kSigningTime = 20us;
+constexpr Duration kVerifyingTime = 57us;
+constexpr Duration kKeyExchangeTime = 110us;
+constexpr auto kSearchTimeForEachRouter = 60ns;
+constexpr auto kSearchTimeForEachLink = 10ns;
+
+// A flooded router stops reading after this much work, so that it gets to poll.
+constexpr Duration kLongestRead = kPollPeriod / 2;
+
+Duration search_time(const scenario::Topology& topology) {
+  return std::chrono::ceil<Duration>(kSearchTimeForEachRouter * topology.size() +
+                                     kSearchTimeForEachLink * topology.links().size());
+}
+
+bool may_be_attacked(const scenario::Scenario& scenario, RouterId router) {
+  const auto may_select = [&](const scenario::Selector& which) { return which.stream || which.router == router; };
+  return std::ranges::any_of(scenario.events, [&](const scenario::Event& event) {
+    return event.kind == scenario::Event::Kind::kAttack && std::ranges::any_of(event.routers, may_select);
+  });
+}
+
+}  // namespace
+
+Machine::Machine(Surroundings& surroundings, RouterId id)
+    : world_(surroundings),
+      id_(id),
+      search_time_(search_time(world_.plan.topology())),
+      clock_error_(world_.plan.clock_skew(id)),
+      disk_(world_.plan.dice("disk", number(id))),
+      customers_(world_.plan, id) {
+  if (may_be_attacked(world_.plan.scenario(), id)) {
+    intruder_ = std::make_unique<Intruder>(world_.plan, id, world_.generations);
+  }
+}
+
+void Machine::step(Duration now) {
+  const auto began = std::chrono::steady_clock::now();
+  now_ = now;
+  world_.network.collect(id_, now);
+  if (intruder_) intruder_->set_time(now);
+  if (crashes_ > 0) {
+    while (!world_.network.receive(id_, now).empty()) continue;
+  }
+  if (crashes_ > 0 || pauses_ > 0) {
+    serve_customers(nullptr);
+  } else if (free_at_ < now + world_.tick) {
+    run();
+  }
+  time_spent_ += std::chrono::steady_clock::now() - began;
+}
+
+void Machine::run() {
+  work_before_ = work_done() - std::max(free_at_ - now_, Duration{});
+  if (!router_) boot();
+  const Instant now = monotonic_time(now_);
+  disk_.report_to(*router_, now_);
+  for (const Duration deadline = time_in_tick() + kLongestRead; time_in_tick() < deadline;) {
+    const Bytes datagram = world_.network.receive(id_, now_);
+    if (datagram.empty()) break;
+    router_->on_datagram(now, datagram);
+  }
+  serve_customers(router_.get());
+  router_->poll(now);
+  free_at_ = time_in_tick();
+  work_before_.reset();
+}
+
+void Machine::boot() {
+  const scenario::Plan& plan = world_.plan;
+  const Boot boot{.seed = plan.secret("boot", boots_++ << 16 | number(id_)),
+                  .now = monotonic_time(now_),
+                  .wall_clock = true_time(now_) + clock_error_,
+                  .stored = disk_.contents()};
+  if (world_.options.stages) custom_stage_ = world_.options.stages(plan, id_);
+  has_custom_stage_ |= custom_stage_ != nullptr;
+  Stage* stage = custom_stage_ || !intruder_ ? custom_stage_.get() : &intruder_->attacker();
+  Host& host = *this;
+  router_ = std::make_unique<Router>(plan.config(id_, world_.generations[number(id_)]), boot, host, stage);
+  if (drains_ > 0) router_->set_drained(true);
+}
+
+void Machine::serve_customers(Router* router) {
+  if (world_.start) customers_.send(now_ - *world_.start, router, monotonic_time(now_));
+}
+
+// The counts of public-key operations are this thread's, so only a difference within one tick means anything.
+Duration Machine::work_done() const {
+  const crypto::Work& work = crypto::work();
+  return kSigningTime * work.signatures + kVerifyingTime * work.verifications + kKeyExchangeTime * work.key_exchanges +
+         search_time_ * (router_ ? router_->path_searches() : 0);
+}
+
+void Machine::crash(scenario::Disk aftermath) {
+  ++crashes_;
+  if (router_) earlier_ += scenario::Totals::of(router_->counters());
+  router_.reset();
+  disk_.lose_power(aftermath);
+  free_at_ = {};
+}
+
+void Machine::drain(bool drained) {
+  drains_ += drained ? 1 : -1;
+  if (router_) router_->set_drained(drains_ > 0);
+}
+
+void Machine::begin_counting() {
+  earlier_ -= totals();
+  disk_.take_backup();
+}
+
+scenario::Totals Machine::totals() const {
+  scenario::Totals totals = earlier_;
+  if (router_) totals += scenario::Totals::of(router_->counters());
+  totals.cpu_s += std::chrono::duration<double>(time_spent_).count();
+  return totals;
+}
+
+void Machine::send(RouterId neighbor, Bytes datagram) {
+  if (world_.options.on_datagram && !world_.options.on_datagram(id_, neighbor, datagram)) return;
+  world_.network.send(id_, neighbor, now_, time_in_tick(), datagram);
+}
+
+void Machine::deliver(Bytes packet) {
+  if (world_.options.on_delivery) world_.options.on_delivery(id_, packet);
+  customers_.receive(packet);
+}
+
+void Machine::store(uint64_t ticket, const std::string& key, const std::string& value) {
+  disk_.write(time_in_tick(), ticket, key, value);
+}
+
+void Machine::log(const pb::Event& event) {
+  has_stored_a_verdict_ |= event.event() == "stored";
+  events_.push_back({unix_seconds(now_), event});
+}
+
+}  // namespace tallymesh::sim

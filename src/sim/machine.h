@@ -1,0 +1,92 @@
+// The computer under one simulated router: its Host, with a disk, a wall clock, a power switch, and a processor that
+// is busy for as long as signatures and path searches would take.
+#pragma once
+
+#include "sim/customers.h"
+#include "sim/disk.h"
+#include "sim/intruder.h"
+#include "sim/network.h"
+#include "sim/simulation.h"
+
+namespace tallymesh::sim {
+
+// What all machines share. They change only their own part of the network, and the rest changes only between ticks.
+struct Surroundings {
+  const scenario::Plan& plan;
+  const Options& options;
+  Duration tick;
+  Network network;
+  std::vector<uint32_t> generations;  // of each router's key
+  std::optional<Duration> start;      // the scenario's second 0, once routing has converged
+};
+
+class Machine final : private Host {
+ public:
+  Machine(Surroundings& surroundings, RouterId id);
+
+  // One tick. A router that has power but does not run is booted first.
+  void step(Duration now);
+
+  // Calls nest: it runs again once every crash and pause has ended.
+  void crash(scenario::Disk aftermath);
+  void restore_power() { --crashes_; }
+  void pause() { ++pauses_; }
+  void resume() { --pauses_; }
+  void drain(bool drained);
+  void step_clock(Duration by) { clock_error_ += by; }
+
+  // At the scenario's second 0.
+  void begin_counting();
+  scenario::Totals totals() const;
+  // Of the real thread that ran it.
+  std::chrono::nanoseconds time_spent() const { return time_spent_; }
+
+  Router* router() { return router_.get(); }
+  bool is_paused() const { return pauses_ > 0; }
+  bool has_custom_stage() const { return has_custom_stage_; }
+  bool has_stored_a_verdict() const { return has_stored_a_verdict_; }
+  Disk& disk() { return disk_; }
+  Customers& customers() { return customers_; }
+  // Null if no attack of the scenario can strike here.
+  Intruder* intruder() { return intruder_.get(); }
+  std::vector<scenario::EventRow> take_events() { return std::exchange(events_, {}); }
+
+ private:
+  void send(RouterId neighbor, Bytes datagram) override;
+  void deliver(Bytes packet) override;
+  void store(uint64_t ticket, const std::string& key, const std::string& value) override;
+  void log(const pb::Event& event) override;
+
+  void boot();
+  void run();
+  void serve_customers(Router* router);
+  Duration work_done() const;
+  // The tick's time, and the work that the router has done in it so far.
+  Duration time_in_tick() const { return work_before_ ? now_ + work_done() - *work_before_ : now_; }
+
+  Surroundings& world_;
+  RouterId id_;
+  Duration search_time_;
+  Duration clock_error_;
+  Disk disk_;
+  Customers customers_;
+  std::unique_ptr<Intruder> intruder_;
+  std::unique_ptr<Stage> custom_stage_;
+  std::unique_ptr<Router> router_;
+
+  Duration now_{};
+  std::optional<Duration> work_before_;  // work_done() when this tick began; empty between ticks
+  Duration free_at_{};
+  uint64_t boots_ = 0;
+  int crashes_ = 0;
+  int pauses_ = 0;
+  int drains_ = 0;
+  bool has_custom_stage_ = false;
+  bool has_stored_a_verdict_ = false;
+
+  std::vector<scenario::EventRow> events_;
+  scenario::Totals earlier_;  // of earlier boots, less what came before second 0
+  std::chrono::nanoseconds time_spent_{};
+};
+
+}  // namespace tallymesh::sim
