@@ -12,9 +12,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, started_at, duration_s, mode, router
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HarmRow, t, router, packets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamRow, t, stream, sent, delivered, damaged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Check, name, violations)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Totals, packets_offered, packets_delivered, packets_forwarded, queue_drops,
-                                   data_bytes, header_bytes, control_bytes, repair_bytes, copy_packet_hops, copy_bytes,
-                                   cpu_s, max_rss_mb)
 
 namespace {
 

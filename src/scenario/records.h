@@ -2,6 +2,7 @@
 // Every `t` is Unix seconds by the true clock.
 #pragma once
 
+#include "operator/json.h"
 #include "scenario/plan.h"
 #include "wire/status.pb.h"
 
@@ -62,6 +63,10 @@ struct Totals {
   Totals& operator+=(const Totals& other);  // keeps the larger max_rss_mb
   Totals& operator-=(const Totals& earlier);
 };
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Totals, packets_offered, packets_delivered, packets_forwarded, queue_drops,
+                                   data_bytes, header_bytes, control_bytes, repair_bytes, copy_packet_hops, copy_bytes,
+                                   cpu_s, max_rss_mb)
 
 // The outcome of checking one promise.
 struct Check {

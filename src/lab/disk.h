@@ -1,0 +1,26 @@
+// A router's folder: what the lab installs there, and what it does to the state of one that has crashed.
+#pragma once
+
+#include "lab/setup.h"
+
+namespace tallymesh::lab {
+
+class Disk {
+ public:
+  Disk(const Setup& setup, const Folders& folders, RouterId router);
+
+  // Writes the configuration, keys and certificate.
+  void install(uint32_t generation, Duration batch) const;
+
+  // Keeps the state as it is now, for scenario::Disk::kOld.
+  void remember() const;
+  void spoil(scenario::Disk how, scenario::Dice dice) const;
+
+ private:
+  const Setup& setup_;
+  RouterId router_;
+  std::filesystem::path folder_;
+  std::filesystem::path evidence_;
+};
+
+}  // namespace tallymesh::lab

@@ -1,0 +1,39 @@
+// The attacker inside a lab's router, inert until a cue names it, and the record of the harm that it does.
+#pragma once
+
+#include "attack/attacker.h"
+#include "attack/harm_recorder.h"
+#include "lab/clock.h"
+#include "lab/cue.h"
+#include "lab/log.h"
+#include "scenario/plan.h"
+
+namespace tallymesh::lab {
+
+class Compromise {
+ public:
+  Compromise(const scenario::Plan& plan, RouterId self, LabClock clock, const std::filesystem::path& harm_file);
+
+  // Takes every cue, whomever it strikes: attackers know each other, and pardons change the keys.
+  void apply(const Cue& cue);
+
+  Stage* stage() { return &attacker_; }
+  uint32_t generation(RouterId router) const;
+  void poll(double now) { harm_.poll(now); }
+  void flush() { harm_.flush(); }
+
+ private:
+  void enlist_all();
+  std::string_view customer_of(Bytes packet) const;
+
+  const scenario::Plan& plan_;
+  RouterId self_;
+  LabClock clock_;
+  Log harm_file_;
+  std::map<RouterId, uint32_t> pardons_;
+  std::set<RouterId> compromised_;
+  attack::HarmRecorder harm_;
+  attack::Attacker attacker_;
+};
+
+}  // namespace tallymesh::lab

@@ -1,0 +1,160 @@
+#include "lab/node/node.h"
+
+#include <algorithm>
+
+namespace tallymesh::lab {
+namespace {
+
+using Kind = scenario::Event::Kind;
+
+constexpr Duration kOrdersPeriod = 10ms;
+constexpr Duration kNewsPeriod = 50ms;
+constexpr Duration kSamplePeriod = 1s;
+constexpr Duration kTrafficPeriod = 1ms;  // for a daemon that does not batch
+
+bool is_due(double& next, double now, Duration period) {
+  if (now < next) return false;
+  next = now + seconds(period);
+  return true;
+}
+
+}  // namespace
+
+Node::Node(const Setup& setup, const Folders& folders, Line launcher, const pb::Order::Briefing& briefing)
+    : setup_(setup),
+      self_(static_cast<RouterId>(briefing.router())),
+      config_(folders.config(setup.name_of(self_))),
+      launcher_(std::move(launcher)),
+      clock_(Duration(briefing.clock_offset_us())),
+      started_at_(briefing.started_at()),
+      wires_(setup.plan(), self_),
+      customers_(setup, self_),
+      compromise_(setup.plan(), self_, clock_, scenario::RunFolder(folders.records).harm()),
+      recorder_(folders, setup.name_of(self_), clock_.now()),
+      wall_clock_offset_(setup.plan().clock_skew(self_)) {
+  catch_up(briefing);
+}
+
+// A pardoned router is a clean machine, so attacks from before its last pardon are not taken up again.
+void Node::catch_up(const pb::Order::Briefing& briefing) {
+  std::vector<Cue> history;
+  double pardoned_at = 0;
+  for (const pb::Cue& message : briefing.history()) {
+    const Cue& cue = history.emplace_back(message, setup_.scenario());
+    if (cue.is(Kind::kPardon) && cue.begins && cue.strikes(self_)) pardoned_at = cue.t;
+  }
+  for (Cue& cue : history) {
+    if (cue.is(Kind::kAttack) && cue.message.decision().t() < pardoned_at) std::erase(cue.targets.routers, self_);
+    apply(cue);
+  }
+}
+
+void Node::run() {
+  Daemon daemon(config_, this);
+  daemon_ = &daemon;
+  set_switches();
+  daemon.run();
+  compromise_.flush();
+  if (phase_ == Phase::kPlaying) recorder_.sample(daemon.router(), clock_.now());
+  recorder_.write_status(daemon.router());
+}
+
+bool Node::on_deliver(Bytes packet) {
+  customers_.deliver(packet);
+  return false;
+}
+
+void Node::on_event(const tallymesh::pb::Event& event) {
+  pb::Note note;
+  if (event.event() == "stored" && !event.id().starts_with("pardon")) note.set_verdict_stored(true);
+  if (event.event() == "excluded") note.set_excluded(event.id());
+  recorder_.record(event, clock_.now());
+  if (note.kind_case() != pb::Note::KIND_NOT_SET) launcher_.send(note);
+}
+
+bool Node::on_receive(std::optional<RouterId> from, Bytes datagram) {
+  return !from || wires_.carry(*daemon_, *from, datagram);
+}
+
+void Node::before_poll(Daemon& daemon) {
+  const double now = clock_.at(daemon.now());
+  if (is_due(next_orders_, now, kOrdersPeriod)) take_orders();
+  wires_.release(daemon);
+  customers_.offer_streams(daemon);
+  if (started_at_ != 0 && now >= started_at_ && phase_ != Phase::kOver) play(now);
+}
+
+Instant Node::after_poll(Daemon& daemon) {
+  const double now = clock_.at(daemon.now());
+  compromise_.poll(now);
+  if (is_due(next_news_, now, kNewsPeriod)) tell_news(now);
+  if (daemon.config().batch > Duration::zero()) return Instant::max();
+  return std::min(wires_.next_release(), customers_.offers_anything() ? daemon.now() + kTrafficPeriod : Instant::max());
+}
+
+void Node::take_orders() {
+  pb::Order order;
+  Line::Heard heard{};
+  while ((heard = launcher_.receive(order)) == Line::Heard::kMessage && !order.finish()) {
+    if (order.has_started_at()) started_at_ = order.started_at();
+    if (!order.has_cue()) continue;
+    const Cue cue(order.cue(), setup_.scenario());
+    apply(cue);
+    if (cue.strikes(self_)) set_switches();
+    if (cue.is(Kind::kPardon) && cue.begins) submit_pardons(cue);
+  }
+  if (heard != Line::Heard::kNothing) daemon_->stop();
+}
+
+void Node::apply(const Cue& cue) {
+  wires_.apply(cue);
+  customers_.apply(cue);
+  compromise_.apply(cue);
+  if (!cue.strikes(self_)) return;
+  const int change = cue.begins ? 1 : -1;
+  if (cue.is(Kind::kDrain)) drains_ += change;
+  if (cue.is(Kind::kDiskFull)) full_disks_ += change;
+  // The daemon reads the wall clock only when it starts, so a step is felt by the router's next life.
+  if (cue.is(Kind::kClockStep)) wall_clock_offset_ += change * cue.event.step;
+}
+
+void Node::set_switches() {
+  daemon_->router().set_drained(drains_ > 0);
+  daemon_->fail_writes(full_disks_ > 0);
+}
+
+// The operator hands it to the pardoned router's neighbours, so that it gets in whichever of them is dead or lying.
+void Node::submit_pardons(const Cue& cue) {
+  const MeshTime now(from_seconds(cue.t));
+  for (const RouterId router : cue.targets.routers) {
+    if (!setup_.topology().link_between(self_, router)) continue;
+    daemon_->router().submit_pardon(setup_.plan().pardon(router, compromise_.generation(router), now));
+  }
+}
+
+void Node::play(double now) {
+  if (phase_ == Phase::kWaiting) recorder_.begin_counting(daemon_->router());
+  const Duration elapsed = from_seconds(now - started_at_);
+  const Duration duration = setup_.scenario().duration;
+  phase_ = elapsed < duration ? Phase::kPlaying : Phase::kOver;
+  customers_.offer_background(*daemon_, std::min(elapsed, duration));
+  if (is_due(next_sample_, now, kSamplePeriod) || phase_ == Phase::kOver) recorder_.sample(daemon_->router(), now);
+}
+
+void Node::tell_news(double now) {
+  pb::Note note;
+  for (const pb::Route& route : customers_.new_routes(daemon_->router(), now)) {
+    *note.mutable_route() = route;
+    launcher_.send(note);
+  }
+  if (converged_ || started_at_ != 0 || !has_converged()) return;
+  note.set_converged(converged_ = true);
+  launcher_.send(note);
+}
+
+bool Node::has_converged() {
+  const tallymesh::pb::Status status = daemon_->router().status(Router::Detail::kBrief);
+  return status.state() == "running" && status.links_up() == setup_.topology().links().size();
+}
+
+}  // namespace tallymesh::lab

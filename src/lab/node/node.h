@@ -1,0 +1,61 @@
+// tallyd-lab: the real daemon, wrapped in wires, customers, an attacker and a recorder, on a line to its launcher.
+#pragma once
+
+#include "lab/node/compromise.h"
+#include "lab/node/customers.h"
+#include "lab/node/recorder.h"
+#include "lab/node/wires.h"
+
+namespace tallymesh::lab {
+
+class Node final : public Wrapper {
+ public:
+  Node(const Setup& setup, const Folders& folders, Line launcher, const pb::Order::Briefing& briefing);
+
+  // Until the launcher says so, or is gone.
+  void run();
+
+ private:
+  enum class Phase { kWaiting, kPlaying, kOver };
+
+  Stage* stage() override { return compromise_.stage(); }
+  Duration wall_clock_offset() const override { return wall_clock_offset_; }
+  bool on_deliver(Bytes packet) override;
+  void on_event(const tallymesh::pb::Event& event) override;
+  bool on_receive(std::optional<RouterId> from, Bytes datagram) override;
+  void before_poll(Daemon& daemon) override;
+  Instant after_poll(Daemon& daemon) override;
+
+  void catch_up(const pb::Order::Briefing& briefing);
+  void apply(const Cue& cue);
+  void take_orders();
+  void set_switches();
+  void submit_pardons(const Cue& cue);
+  void play(double now);
+  void tell_news(double now);
+  bool has_converged();
+
+  const Setup& setup_;
+  RouterId self_;
+  std::filesystem::path config_;
+  Line launcher_;
+  LabClock clock_;
+  double started_at_;
+  Wires wires_;
+  Customers customers_;
+  Compromise compromise_;
+  Recorder recorder_;
+  Daemon* daemon_ = nullptr;  // once it has been constructed
+
+  Duration wall_clock_offset_;
+  int drains_ = 0;  // events in force
+  int full_disks_ = 0;
+
+  Phase phase_ = Phase::kWaiting;
+  bool converged_ = false;
+  double next_orders_ = 0;
+  double next_news_ = 0;
+  double next_sample_ = 0;
+};
+
+}  // namespace tallymesh::lab

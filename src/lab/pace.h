@@ -1,0 +1,15 @@
+// How often a host's routers wake. A datagram and a wake-up each cost far more than a packet does, so the more routers
+// share a core, the longer each must gather packets before it sends. journal/batching.md has the measurements.
+#pragma once
+
+#include "lab/setup.h"
+
+namespace tallymesh::lab {
+
+// The cores that this process may use.
+unsigned usable_cores();
+
+// The shortest period at which wake-ups and datagrams take no more than a fair share of the cores.
+Duration choose_batch(const Setup& setup, HostIndex host, unsigned cores);
+
+}  // namespace tallymesh::lab

@@ -1,0 +1,39 @@
+// A child process that cannot outlive the launcher, however the launcher ends.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tallymesh::lab {
+
+class Process {
+ public:
+  // The child finds `inherited` as this descriptor.
+  static constexpr int kInheritedFd = 3;
+
+  // Appends the child's output to `log`. The kernel kills the child when the calling *thread* ends.
+  Process(const std::vector<std::string>& command, const std::filesystem::path& log, int inherited);
+  ~Process();
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+
+  void signal(int number) const;
+
+  // Blocks until it has ended. Says how, unless it was with status 0.
+  std::optional<std::string> wait();
+
+ private:
+  pid_t pid_ = 0;
+};
+
+// The folder that holds the running program.
+std::filesystem::path program_folder();
+
+// Lets this process hold as many descriptors as the system allows.
+void raise_descriptor_limit();
+
+}  // namespace tallymesh::lab

@@ -1,0 +1,81 @@
+// What a lab is before it runs: the plan, which host runs which router, and at which addresses.
+// A lab on one machine is simply a lab with one host.
+#pragma once
+
+#include "lab/lab.pb.h"
+#include "operator/endpoint.h"
+#include "scenario/plan.h"
+
+namespace tallymesh::lab {
+
+using HostIndex = uint32_t;
+
+inline constexpr uint16_t kFirstPort = 7000;
+
+struct SetupOptions {
+  // Each host's address and first port. None means this machine alone, at a random loopback address of its own, so
+  // that labs never compete for ports, not even while a router is dead.
+  std::vector<Endpoint> hosts;
+  std::map<std::string, HostIndex> placed;  // by name; the others are shared out in the topology's order
+  std::optional<double> batch_ms;
+  bool metrics = false;
+};
+
+class Setup {
+ public:
+  // Throws BadInput.
+  Setup(scenario::Scenario scenario, const SetupOptions& options);
+
+  void save(const std::filesystem::path& file) const;
+  static Setup load(const std::filesystem::path& file);
+
+  const scenario::Plan& plan() const { return plan_; }
+  const scenario::Scenario& scenario() const { return plan_.scenario(); }
+  const scenario::Topology& topology() const { return plan_.topology(); }
+  const std::string& name_of(RouterId router) const { return topology()[router].name; }
+  const std::string& secret() const { return saved_.secret(); }
+  std::optional<Duration> batch() const;
+
+  HostIndex hosts() const { return saved_.hosts_size(); }
+  HostIndex host_of(RouterId router) const { return saved_.placement(number(router)); }
+  std::vector<RouterId> routers_of(HostIndex host) const;
+
+  // A host takes two UDP ports, and two more for each of its routers.
+  Endpoint beacon_port(HostIndex host) const { return port(host, 0); }
+  Endpoint stream_port(HostIndex host) const { return port(host, 1); }
+  Endpoint link_port(RouterId router) const { return port(host_of(router), 2 + 2 * rank_[number(router)]); }
+  Endpoint customer_port(RouterId router) const { return port(host_of(router), 3 + 2 * rank_[number(router)]); }
+  // TCP.
+  std::optional<Endpoint> metrics_port(RouterId router) const;
+
+ private:
+  explicit Setup(pb::Setup saved);
+  void place(const std::map<std::string, HostIndex>& placed);
+  void rank_routers();
+  Endpoint port(HostIndex host, size_t offset) const;
+
+  scenario::Plan plan_;
+  pb::Setup saved_;  // without its plan
+  std::vector<Endpoint> first_ports_;
+  std::vector<size_t> rank_;  // of each router among those of its host
+};
+
+// Where one host keeps things. Both folders may be the same.
+struct Folders {
+  std::filesystem::path work;     // the routers' disks: what a loss of power should hit
+  std::filesystem::path records;  // a scenario::RunFolder for this host's share, and the files below
+
+  std::filesystem::path setup() const { return work / "lab.setup"; }
+  std::filesystem::path memo() const { return work / "lab.memo"; }
+  std::filesystem::path desk() const { return work / "lab.sock"; }
+  std::filesystem::path router(const std::string& name) const { return work / "routers" / name; }
+  std::filesystem::path config(const std::string& name) const { return router(name) / "tallyd.yaml"; }
+
+  std::filesystem::path beats() const { return records / "host.jsonl"; }
+  std::filesystem::path counts() const { return records / "endpoints.jsonl"; }
+  std::filesystem::path gaps() const { return records / "gaps.jsonl"; }
+  std::filesystem::path samples(const std::string& name) const { return records / "routers" / name / "samples.jsonl"; }
+  std::filesystem::path output(const std::string& name) const { return records / "routers" / name / "tallyd.log"; }
+};
+
+}  // namespace tallymesh::lab

@@ -1,0 +1,78 @@
+"""One lab over several hosts, here three loopback addresses whose wall clocks disagree."""
+import glob
+import os
+import random
+import shutil
+import subprocess
+
+import pytest
+from labs import check_run, events, routers_in, rows, scenario_file, tally, wait_until
+
+FAKETIME = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+SKEWS_S = ["+0", "-0.3", "+0.2"]
+
+
+def start(bundle, skew):
+    """With a bare environment, as on a host that has nothing but the bundle."""
+    environment = {"PATH": os.defpath, "LD_PRELOAD": FAKETIME[0], "FAKETIME": skew, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    return subprocess.Popen(["sh", bundle / "start"], env=environment)
+
+
+def second_reached(bundle):
+    beats = rows(bundle / "records/host.jsonl")
+    return beats[-1]["t"] - beats[-1]["started_at"] if beats else -1
+
+
+@pytest.fixture(scope="module")
+def played(tmp_path_factory):
+    """Host 1 dies after the verdict and rejoins with a clock that is an hour out. Host 2 is lost with its records."""
+    if not FAKETIME:
+        pytest.skip("needs libfaketime")
+    folder = tmp_path_factory.mktemp("hosts")
+    attack = {"routers": [{"stream": "acme", "hop": 2}], "action": "drop", "rate": 0.2, "cover": "lie", "customer": "acme"}
+    scenario = scenario_file(folder, duration_s=26, events=[{"at_s": 1, "attack": attack}], expect={"excluded_s": 10})
+    network = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+    places = [word for router, host in zip("abcdef", "011002") for word in ("--place", router, host)]
+    tally("lab", "bundle", scenario, "--hosts", f"{network}.1,{network}.2,{network}.3:9000", "--out", folder, *places)
+    bundles = [folder / f"host{i}" for i in range(3)]
+    hosts = [start(bundle, skew) for bundle, skew in zip(bundles, SKEWS_S)]
+    try:
+        wait_until(lambda: second_reached(bundles[1]) > 6)
+        hosts[1].kill()
+        hosts[1].wait()
+        wait_until(lambda: routers_in(bundles[1] / "work") == {})
+        hosts[1] = start(bundles[1], "-3600")
+        wait_until(lambda: second_reached(bundles[2]) > 12)
+        hosts[2].kill()
+        assert [host.wait(timeout=120) for host in hosts[:2]] == [0, 0]
+    finally:
+        for host in hosts:
+            host.kill()
+            host.wait()
+    shutil.rmtree(bundles[2])
+    tally("lab", "merge", bundles[1] / "records", bundles[0] / "records", "--out", folder / "run")
+    return scenario, folder / "run"
+
+
+def test_the_merged_records_pass_the_outside_judge(played):
+    check_run(*played)
+
+
+def test_a_dead_hosts_routers_count_as_crashed_for_as_long_as_it_was_dead(played):
+    start = rows(played[1] / "run.json", whole=True)["started_at"]
+    crashes = {tuple(f["routers"]): f for f in rows(played[1] / "faults.jsonl") if f["kind"] == "crash"}
+    assert 6 < crashes["b", "c"]["t"] - start < crashes["b", "c"]["until"] - start < 20
+    assert crashes["f",]["t"] - start > 11 and crashes["f",]["until"] is None
+
+
+def test_all_records_keep_one_time_whatever_the_wall_clocks_say(played):
+    run = played[1]
+    start = rows(run / "run.json", whole=True)["started_at"]
+    assert all(-60 < e["t"] - start < 30 for name in "abde" for e in rows(run / "routers" / name / "events.jsonl"))
+    first_harm = min(row["t"] for row in rows(run / "harm.jsonl"))
+    assert start + 1 <= first_harm < min(e["t"] for name in "abde" for e in events(run, name, "stored"))
+
+
+def test_the_rejoined_routers_still_hold_the_verdict(played):
+    status = rows(played[1] / "routers/b/status.json", whole=True)
+    assert status["uptime_s"] < 22 and any("c" in exclusion["routers"] for exclusion in status["exclusions"])
