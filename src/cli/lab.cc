@@ -1,4 +1,5 @@
 // `tally lab`: real routers on loopback or on several hosts, put through a scenario or kept up to explore.
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <iostream>
@@ -139,7 +140,7 @@ void add_down(CLI::App& group) {
 
 struct BundleChoices : Choices {
   std::vector<std::string> addresses;
-  std::vector<std::pair<std::string, lab::HostIndex>> placed;
+  std::vector<std::string> placed;
   uint16_t first_port = lab::kFirstPort;
   size_t mtu = 1500;
 
@@ -149,6 +150,15 @@ struct BundleChoices : Choices {
     throw BadInput(fmt::format("'{}' is no IP address; write 192.0.2.1, or 192.0.2.1:7000 with its first port", text));
   }
 };
+
+std::pair<std::string, lab::HostIndex> placement_in(const std::string& text) {
+  const size_t equals = text.rfind('=');
+  lab::HostIndex host = 0;
+  if (equals == std::string::npos || !absl::SimpleAtoi(text.substr(equals + 1), &host)) {
+    throw BadInput(fmt::format("'{}' places no router; write its name and a host's number, as in denver=2", text));
+  }
+  return {text.substr(0, equals), host};
+}
 
 void add_bundle(CLI::App& group) {
   auto* command =
@@ -163,11 +173,13 @@ void add_bundle(CLI::App& group) {
   command->add_option("--mtu", choices->mtu, "Between the hosts")
       ->check(CLI::Range(1280, 65000))
       ->capture_default_str();
-  command->add_option("--place", choices->placed, "Put this router on this host")->type_name("ROUTER HOST");
+  command->add_option("--place", choices->placed, "Put these routers on these hosts")
+      ->type_name("ROUTER=HOST")
+      ->delimiter(',');
   choices->add_to(*command);
   command->callback([choices] {
     for (const std::string& text : choices->addresses) choices->setup.hosts.push_back(choices->host_at(text));
-    choices->setup.placed.insert(choices->placed.begin(), choices->placed.end());
+    for (const std::string& text : choices->placed) choices->setup.placed.insert(placement_in(text));
     if (!choices->datagram_bytes) choices->datagram_bytes = lab::datagram_bytes_for(choices->mtu, choices->setup.hosts);
     const lab::Setup setup = choices->apply_to(scenario::load_scenario(choices->file));
     lab::write_bundles(setup, choices->folder);

@@ -32,8 +32,8 @@ def played(tmp_path_factory):
     attack = {"routers": [{"stream": "acme", "hop": 2}], "action": "drop", "rate": 0.2, "cover": "lie", "customer": "acme"}
     scenario = scenario_file(folder, duration_s=26, events=[{"at_s": 1, "attack": attack}], expect={"excluded_s": 10})
     network = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
-    places = [word for router, host in zip("abcdef", "011002") for word in ("--place", router, host)]
-    tally("lab", "bundle", scenario, "--hosts", f"{network}.1,{network}.2,{network}.3:9000", "--out", folder, *places)
+    tally("lab", "bundle", scenario, "--hosts", f"{network}.1,{network}.2,{network}.3:9000", "--out", folder,
+          "--place", "a=0,b=1,c=1,d=0,e=0,f=2")
     bundles = [folder / f"host{i}" for i in range(3)]
     hosts = [start(bundle, skew) for bundle, skew in zip(bundles, SKEWS_S)]
     try:
