@@ -26,6 +26,8 @@ void add_inspect_commands(CLI::App& app, int& status);
 void add_respond_commands(CLI::App& app, int& status);
 void add_web_commands(CLI::App& app, int& status);
 void add_lab_commands(CLI::App& app, int& status);
+void add_sim_commands(CLI::App& app, int& status);
+void add_sim_fuzz_command(CLI::App& group, int& status);
 void add_completion_commands(CLI::App& app, int& status);
 
 }  // namespace tallymesh::cli

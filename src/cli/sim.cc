@@ -70,6 +70,7 @@ void add_sim_commands(CLI::App& app, int& status) {
                                 "tally sim run examples/scenarios/first-drop.yaml --out run");
   group->require_subcommand(1);
   add_run(*group, status);
+  add_sim_fuzz_command(*group, status);
 }
 
 }  // namespace tallymesh::cli

@@ -10,13 +10,18 @@ namespace {
 constexpr size_t kLongestOutage = 5;
 constexpr size_t kLongestOutageUnderAttack = 30;
 
-bool has_sound_path(const Run& run, const Stream& stream, double t) {
+// Loss in four spells on end has gone on for more than 30 s.
+constexpr double kTolerableLoss = 0.02;
+constexpr size_t kSpellSeconds = 15;
+constexpr size_t kMostLossySpells = 4;
+
+bool has_sound_path(const Run& run, const Stream& stream, double from, double to) {
   const Topology& topology = run.scenario().topology;
   const std::string& ingress = topology[stream.from].name;
   Names barred = run.compromised();
-  barred.merge(run.touched(kDisturbances, t, t + 1));
-  barred.merge(run.touched({"impair", "drain"}, t, t + 1));
-  for (const auto& [id, row] : run.in_force(ingress, t + 1)) {
+  barred.merge(run.touched(kDisturbances, from, to));
+  barred.merge(run.touched({"impair", "drain"}, from, to));
+  for (const auto& [id, row] : run.in_force(ingress, to)) {
     if (is_blame(row->event)) barred.insert(row->event.routers().begin(), row->event.routers().end());
   }
   return run.reachable(ingress, barred).contains(topology[stream.to].name);
@@ -26,14 +31,14 @@ bool is_under_attack(const Run& run, double t) {
   return std::ranges::any_of(run.records().harm, [&](const HarmRow& harm) { return std::abs(harm.t - t) < 2; });
 }
 
-void check_stream(const Run& run, const Stream& stream, Check& check) {
+void check_outages(const Run& run, const Stream& stream, Check& check) {
   size_t outage = 0;
   for (const StreamRow& row : run.records().streams) {
     if (row.stream != stream.name) continue;
     if (row.damaged > 0 && run.compromised().empty()) {
       check.violations.push_back(fmt::format("{} arrived damaged at {}", stream.name, run.when(row.t)));
     }
-    outage = 2 * row.delivered < row.sent && has_sound_path(run, stream, row.t) ? outage + 1 : 0;
+    outage = 2 * row.delivered < row.sent && has_sound_path(run, stream, row.t, row.t + 1) ? outage + 1 : 0;
     if (outage > kLongestOutage && (outage > kLongestOutageUnderAttack || !is_under_attack(run, row.t))) {
       check.violations.push_back(fmt::format("{} had a sound path, yet delivered under half for {} s up to {}",
                                              stream.name, outage, run.when(row.t)));
@@ -42,11 +47,39 @@ void check_stream(const Run& run, const Stream& stream, Check& check) {
   }
 }
 
+// No excuse is free: with room to spare and a sound path at hand, a stream may not go on losing 2%.
+void check_lasting_loss(const Run& run, const Stream& stream, Check& check) {
+  StreamRow spell;
+  size_t seconds = 0;
+  size_t lossy_spells = 0;
+  for (const StreamRow& row : run.records().streams) {
+    if (row.stream != stream.name) continue;
+    spell.sent += row.sent;
+    spell.delivered += row.delivered;
+    if (++seconds % kSpellSeconds != 0) continue;
+    const bool lossy = spell.delivered <= (1 - kTolerableLoss) * spell.sent;
+    lossy_spells = lossy && has_sound_path(run, stream, row.t + 1 - kSpellSeconds, row.t + 1) ? lossy_spells + 1 : 0;
+    spell = {};
+    if (lossy_spells < kMostLossySpells) continue;
+    check.violations.push_back(fmt::format("{} had a sound path, yet kept losing 2% for {} s up to {}", stream.name,
+                                           lossy_spells * kSpellSeconds, run.when(row.t)));
+    return;
+  }
+}
+
+bool can_congest(const Scenario& scenario) {
+  const auto is_limited = [](const Link& link) { return link.capacity_bps > 0; };
+  return scenario.network.congestion_loss > 0 || std::ranges::any_of(scenario.topology.links(), is_limited);
+}
+
 }  // namespace
 
 Check delivery(const Run& run) {
   Check check{"traffic keeps flowing"};
-  for (const Stream& stream : run.scenario().traffic.streams) check_stream(run, stream, check);
+  for (const Stream& stream : run.scenario().traffic.streams) {
+check_outages(run, stream, check);
+if (!can_congest(run.scenario())) check_lasting_loss(run, stream, check);
+}
   return check;
 }
 

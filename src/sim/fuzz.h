@@ -1,0 +1,34 @@
+// Runs many random scenarios, and keeps those that break a promise.
+#pragma once
+
+#include <functional>
+
+#include "scenario/records.h"
+#include "sim/random_scenario.h"
+
+namespace tallymesh::sim {
+
+struct Trial {
+  scenario::Scenario scenario;
+  std::vector<std::string> violations;  // each after its check's name
+  bool struck = false;                  // an attacker did harm
+  bool blamed = false;                  // some router was accused or convicted
+};
+
+// Runs the scenario as read back from its own text, so that the text replays it exactly.
+Trial try_scenario(const scenario::Scenario& scenario);
+
+struct Campaign {
+  uint64_t first_seed = 1;
+  uint64_t runs = 100;
+  Mode mode = Mode::kAttacks;
+  size_t threads = 1;
+};
+
+// `on_trial` is called by one thread at a time, and ends the campaign by returning false.
+void fuzz(const Campaign& campaign, const std::function<bool(const Trial&)>& on_trial);
+
+// Of the scenario that this thread is running, for a last word if the process crashes.
+std::optional<uint64_t> seed_on_trial();
+
+}  // namespace tallymesh::sim

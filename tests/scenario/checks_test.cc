@@ -1,0 +1,121 @@
+// Each checker is shown a clean run, and then one that breaks its promise alone.
+#include "scenario/checks.h"
+
+#include <gmock/gmock.h>
+
+#include "scenario/samples.h"
+
+namespace tallymesh::scenario {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Checks : public testing::Test {
+ protected:
+  Checks() {
+    records.run = {0, 100, "sim", {"a", "b", "c", "d"}, {"b"}};
+    for (const std::string& router : records.run.routers) seal(router, 90, "none");
+    for (int second = 0; second < 100; ++second) records.streams.push_back({1.0 * second, "s", 100, 100});
+  }
+
+  pb::Event& log(const std::string& router, double t, const std::string& what, const std::string& id = "") {
+    auto& rows = records.events[router];
+    pb::Event& event = rows.insert(std::ranges::upper_bound(rows, t, {}, &EventRow::t), {t})->event;
+    event.set_event(what);
+    event.set_id(id);
+    return event;
+  }
+
+  void seal(const std::string& router, Epoch epoch, const std::string& set) {
+    pb::Event& event = log(router, epoch + 3, "epoch");
+    event.set_epoch(epoch);
+    event.set_excluded(set);
+  }
+
+  void convict(const std::string& router, double t, const std::string& culprit, const std::string& what = "excluded") {
+    pb::Event& event = log(router, t, what, "convicted:" + culprit);
+    event.set_verdict("convicted");
+    event.add_routers(culprit);
+  }
+
+  std::vector<std::string> broken() {
+    judge(plan, records);
+    std::vector<std::string> names;
+    for (const Check& check : records.report.checks) {
+      if (!check.violations.empty()) names.push_back(check.name);
+    }
+    return names;
+  }
+
+  const Plan plan{square("events: [{at_s: 20, crash: [a], for_s: 5}]")};
+  Records records;
+};
+
+TEST_F(Checks, OnlyACompromisedRouterMayBeConvicted) {
+  convict("a", 10, "b");
+  EXPECT_THAT(broken(), IsEmpty());
+  convict("a", 10, "d");
+  EXPECT_THAT(broken(), ElementsAre("no correct router is blamed"));
+}
+
+TEST_F(Checks, HarmThatLastsMustBeExcludedByAllWithinAMinute) {
+  records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}});
+  for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2});
+  convict("a", 64, "b");
+  convict("c", 64, "b");
+  convict("d", 66, "b");
+  EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
+  convict("d", 64, "b");
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checks, NothingIsAnnouncedBeforeItIsStored) {
+  log("a", 10, "announced", "x");
+  log("a", 11, "stored", "x");
+  EXPECT_THAT(broken(), ElementsAre("verdicts are durable"));
+}
+
+TEST_F(Checks, BlameIsLiftedOnlyByAPardon) {
+  convict("a", 30, "b", "readmitted");
+  EXPECT_THAT(broken(), ElementsAre("verdicts are durable"));
+  records.faults.push_back({.t = 29, .kind = "pardon", .routers = {"b"}});
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checks, ARestartedRouterRemembersBeforeItHasALink) {
+  records.faults.push_back({20, 25, "crash", {"a"}, 0});
+  convict("a", 10, "b");
+  log("a", 26, "link_up");
+  EXPECT_THAT(broken(), ElementsAre("verdicts are durable"));
+  convict("a", 25, "b");
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checks, EpochsMayDifferOnlyAcrossAPartition) {
+  seal("a", 50, "one");
+  seal("c", 50, "another");
+  EXPECT_THAT(broken(), ElementsAre("epochs agree"));
+  records.faults.push_back({40, 60, "partition", {"a"}});
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checks, ARouterThatStopsSealingIsNoticed) {
+  records.events["d"].clear();
+  EXPECT_THAT(broken(), ElementsAre("epochs agree"));
+}
+
+TEST_F(Checks, AnOutageIsExcusedOnlyWithoutASoundPath) {
+  for (int second = 50; second < 57; ++second) records.streams[second].delivered = 0;
+  EXPECT_THAT(broken(), ElementsAre("traffic keeps flowing"));
+  records.faults.push_back({50, 57, "pause", {"d"}});
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checks, AStreamMayNotGoOnLosingTwoPercent) {
+  for (StreamRow& row : records.streams) row.delivered = 98;
+  EXPECT_THAT(broken(), ElementsAre("traffic keeps flowing"));
+}
+
+}  // namespace
+}  // namespace tallymesh::scenario

@@ -1,0 +1,121 @@
+#include "sim/simulation.h"
+
+#include <gmock/gmock.h>
+
+#include "scenario/checks.h"
+#include "scenario/samples.h"
+#include "sim/disk.h"
+
+namespace tallymesh::sim {
+namespace {
+
+using scenario::Records;
+using scenario::Scenario;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Scenario light_square(const std::string& more) {
+  Scenario scenario = scenario::square(more);
+  scenario.duration = 20s;
+  scenario.traffic.pps_per_router = 200;
+  return scenario;
+}
+
+// Everything but the measured processor time and memory.
+std::string text_of(const Records& records) {
+  std::string text;
+  const auto add = [&](const auto& rows) {
+    for (const auto& row : rows) text += to_line(row);
+  };
+  add(records.faults);
+  add(records.harm);
+  add(records.streams);
+  for (const auto& [router, rows] : records.events) add(rows);
+  for (const auto& [id, evidence] : records.evidence) text += evidence.SerializeAsString();
+  for (const auto& [router, status] : records.statuses) text += status.DebugString();
+  return text;
+}
+
+std::string stormy_run(uint64_t seed, size_t threads) {
+  Scenario scenario = scenario::example("split");
+  scenario.seed = seed;
+  scenario.duration = 16s;
+  scenario.traffic.pps_per_router = 300;
+  scenario.network = scenario::example("honest-storm").network;
+  return text_of(Simulation(scenario, {.threads = threads}).finish());
+}
+
+TEST(Simulation, RecordsDependOnTheSeedAndNotOnTheThreads) {
+  const std::string alone = stormy_run(1, 1);
+  EXPECT_TRUE(alone == stormy_run(1, 3));
+  EXPECT_FALSE(alone == stormy_run(2, 1));
+}
+
+TEST(Simulation, AQuietNetworkDeliversEverythingAtThePlannedRate) {
+  const Records records = Simulation(light_square("")).finish();
+  EXPECT_TRUE(all_held(records.report));
+  ASSERT_EQ(records.streams.size(), 20);
+  for (const scenario::StreamRow& row : records.streams) EXPECT_EQ(row.delivered, 100);
+  EXPECT_NEAR(records.report.figures.at("pps_per_router"), 200 + 2 * 100 / 4.0, 10);
+}
+
+TEST(Simulation, QueuesOverflowAboutAsOftenAsTheScenarioAsks) {
+  for (const double loss : {0.01, 0.05}) {
+    Scenario scenario = scenario::example("first-drop");
+    scenario.events.clear();
+    scenario.duration = 40s;
+    scenario.traffic.pps_per_router = 2000;
+    scenario.traffic.burstiness = 3;
+    scenario.network.congestion_loss = loss;
+    EXPECT_NEAR(Simulation(scenario).finish().report.figures.at("queue_loss"), loss, loss / 2);
+  }
+}
+
+TEST(Simulation, TheCountersOfACrashedRouterAreKept) {
+  Simulation run(light_square("events: [{at_s: 15, crash: [{stream: s, hop: 1}]}]"));
+  run.run_until(16s);
+  EXPECT_EQ(run.router("b"), nullptr);
+  EXPECT_THAT(run.route_of_stream("s"), ElementsAre(scenario::kA, scenario::kD, scenario::kC));
+  EXPECT_GT(run.finish().report.routers.at("b").packets_forwarded, 15 * 100);
+}
+
+TEST(Simulation, ARouterWithACustomStageCountsAsCompromised) {
+  struct Dropper : Stage {
+    bool on_transit(Insider&, const wire::Packet& packet) override { return packet.stamp.sequence % 10 != 0; }
+  };
+  const auto in_b = [](const scenario::Plan&, RouterId router) {
+    return router == scenario::kB ? std::make_unique<Dropper>() : nullptr;
+  };
+  const Records records = Simulation(light_square(""), {.stages = in_b}).finish();
+  EXPECT_THAT(records.run.compromised, ElementsAre("b"));
+  EXPECT_FALSE(records.evidence.empty());
+}
+
+TEST(Simulation, WrittenRecordsAreJudgedAsThoseInMemory) {
+  Simulation run(light_square("events: [{at_s: 2, attack: {routers: [b], action: drop, rate: 0.1}}]"));
+  const scenario::RunFolder folder(std::filesystem::path(testing::TempDir()) / ("run" + std::to_string(getpid())));
+  folder.prepare(run.plan());
+  Records records = run.finish();
+  folder.write(records);
+  Records read = folder.read();
+  std::filesystem::remove_all(folder.harm().parent_path());
+  judge(run.plan(), read);
+  records.report.figures.erase("converged_s");
+  EXPECT_EQ(read.report.figures, records.report.figures);
+}
+
+TEST(Disk, AWriteIsLostInACrashUntilItsFsyncReturns) {
+  Simulation run(light_square(""));
+  Disk disk(scenario::Dice(1));
+  disk.write(0s, 0, "kept", "1");
+  disk.report_to(*run.router("a"), 1s);
+  disk.write(1s, 0, "lost", "2");
+  disk.lose_power(scenario::Disk::kKept);
+  disk.report_to(*run.router("a"), 2s);
+  EXPECT_THAT(disk.contents(), ElementsAre(testing::Pair("kept", "1")));
+  disk.lose_power(scenario::Disk::kOld);
+  EXPECT_THAT(disk.contents(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tallymesh::sim
