@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "scenario/checks.h"
 #include "sim/simulation.h"
+#include "web/page.h"
 
 namespace tallymesh::cli {
 namespace {
@@ -47,6 +48,7 @@ int run(const RunArguments& arguments) {
   folder.prepare(simulation.plan());
   const scenario::Records records = simulation.finish();
   folder.write(records);
+  web::write_report(arguments.out);
   scenario::print_verdict(std::cout, simulation.plan(), records);
   return all_held(records.report) ? kSuccess : kCheckFailed;
 }

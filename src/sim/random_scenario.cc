@@ -176,8 +176,8 @@ class Composer {
         event.one_way = dice_.chance(0.4);
         return aim_at_link(event);
       case Kind::kImpair:
-        event.impairment = pick<Impairment>({{.wire_loss = 0.1}, {.wire_loss = 0.6}, {.delay = 150ms},
-                                             {.delay = 1500ms}, {.capacity_bps = 50'000}});
+        event.impairment = pick<Impairment>(
+            {{.wire_loss = 0.1}, {.wire_loss = 0.6}, {.delay = 150ms}, {.delay = 1500ms}, {.capacity_bps = 50'000}});
         if (dice_.chance(0.7)) aim_at_link(event);
         return;
       case Kind::kClockStep:

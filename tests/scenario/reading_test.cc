@@ -25,7 +25,8 @@ Targets targets_of(const std::string& event) {
 }
 
 TEST(Reading, AnUnknownKeyIsNamedWithItsLineAndTheNearestKnownOne) {
-  EXPECT_EQ(complaint("network:\n  wire_los: 0.1\n"), "square.yaml:9: unknown key 'wire_los'; did you mean 'wire_loss'?");
+  EXPECT_EQ(complaint("network:\n  wire_los: 0.1\n"),
+            "square.yaml:9: unknown key 'wire_los'; did you mean 'wire_loss'?");
 }
 
 TEST(Reading, UnknownRoutersStreamsAndCustomersAreRefused) {
@@ -52,15 +53,16 @@ TEST(Reading, ATopologyMustBeInOnePiece) {
 
 TEST(Writing, EveryKeyIsPrintedAsItWasRead) {
   const Scenario scenario = square();
-  for (const char* event : {
-           R"({when: first_verdict, crash: ["a", {stream: "s", hop: 1}], for_s: 0.5, disk: torn})",
-           R"({at_s: 1, cut: [["a", "b"]], one_way: true})",
-           R"({at_s: 1, impair: {links: [["a", "b"]], routers: ["d"], wire_loss: 0.1, delay_ms: 7.5, capacity_mbps: 2}})",
-           R"({at_s: 1, clock_step: {routers: ["a"], by_ms: -10000}})",
-           R"({at_s: 1, surge: {customer: "c0", factor: 3}})",
-           R"({at_s: 1, attack: {routers: ["b"], action: delay, rate: 0.02, customer: "acme", only_when_full: true, )"
-           R"(on_s: 1, off_s: 2, delay_ms: 300, cover: wire, also: [frame, late], victims: ["d"]}})",
-       }) {
+  for (
+      const char* event : {
+          R"({when: first_verdict, crash: ["a", {stream: "s", hop: 1}], for_s: 0.5, disk: torn})",
+          R"({at_s: 1, cut: [["a", "b"]], one_way: true})",
+          R"({at_s: 1, impair: {links: [["a", "b"]], routers: ["d"], wire_loss: 0.1, delay_ms: 7.5, capacity_mbps: 2}})",
+          R"({at_s: 1, clock_step: {routers: ["a"], by_ms: -10000}})",
+          R"({at_s: 1, surge: {customer: "c0", factor: 3}})",
+          R"({at_s: 1, attack: {routers: ["b"], action: delay, rate: 0.02, customer: "acme", only_when_full: true, )"
+          R"(on_s: 1, off_s: 2, delay_ms: 300, cover: wire, also: [frame, late], victims: ["d"]}})",
+      }) {
     EXPECT_EQ(to_yaml(parse_event(event, scenario), scenario), event);
   }
 }

@@ -77,9 +77,9 @@ bool can_congest(const Scenario& scenario) {
 Check delivery(const Run& run) {
   Check check{"traffic keeps flowing"};
   for (const Stream& stream : run.scenario().traffic.streams) {
-check_outages(run, stream, check);
-if (!can_congest(run.scenario())) check_lasting_loss(run, stream, check);
-}
+    check_outages(run, stream, check);
+    if (!can_congest(run.scenario())) check_lasting_loss(run, stream, check);
+  }
   return check;
 }
 
