@@ -6,7 +6,8 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
-  add_compile_options(-Wno-restrict) # GCC 12 reports overlaps inside std::string that cannot happen (bug 105329).
+  # GCC 12 sees faults inside std::string (bug 105329) and absl::InlinedVector that cannot happen.
+  add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
 endif()
 
 set(TALLYMESH_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")

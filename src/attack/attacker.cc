@@ -9,7 +9,6 @@ namespace {
 void bear_out(const pb::Statement& accomplice, pb::Statement& statement) {
   if (statement.question() != pb::MISSING) return;
   if (!accomplice.notes().empty()) statement.mutable_upstream()->set_saw_full(true);
-  if (accomplice.unsure() > 0 || accomplice.downstream().blind()) statement.mutable_upstream()->set_saw_down(true);
 }
 
 }  // namespace

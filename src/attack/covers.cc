@@ -73,7 +73,6 @@ class Restart final : public Story {
   void tell(Scene&, const Inquiry&, pb::Statement& statement) override {
     for (pb::Statement::Side* side : {statement.mutable_upstream(), statement.mutable_downstream()}) {
       side->set_blind(true);
-      side->set_saw_down(true);
     }
     statement.clear_took();
     statement.clear_passed();

@@ -20,6 +20,13 @@ constexpr uint16_t number(RouterId id) { return static_cast<uint16_t>(id); }
 // Ingress first, egress last.
 using Route = absl::InlinedVector<RouterId, 12>;
 
+// A link, whichever way it is crossed.
+using LinkId = std::pair<RouterId, RouterId>;
+constexpr LinkId link_between(RouterId a, RouterId b) { return a < b ? LinkId{a, b} : LinkId{b, a}; }
+
+// An index into the ingress's own list of customers.
+enum class CustomerId : uint16_t {};
+
 // Random for each start of a router. What one boot saw says nothing about another.
 enum class BootId : uint64_t {};
 

@@ -1,6 +1,6 @@
 #include "operator/authority.h"
 
-#include "wire/signed.h"
+#include "wire/certificate.h"
 
 namespace tallymesh {
 namespace {
@@ -32,14 +32,14 @@ pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::Secret
   certificate.set_site(terms.site);
   if (terms.lat) certificate.set_lat(*terms.lat);
   if (terms.lon) certificate.set_lon(*terms.lon);
-  return wire::sign(certificate, operator_key);
+  return wire::certify(certificate, operator_key);
 }
 
 pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKey& key, const crypto::SecretKey& operator_key) {
   old.set_key(std::string(as_text(key)));
   old.set_generation(old.generation() + 1);
   old.set_serial(old.serial() + 1);
-  return wire::sign(old, operator_key);
+  return wire::certify(old, operator_key);
 }
 
 pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key) {

@@ -1,0 +1,29 @@
+// The time as last handed to the router. The wall clock is read once, at boot, so that a later jump does no harm.
+#pragma once
+
+#include "base/types.h"
+
+namespace tallymesh {
+
+class Clock {
+ public:
+  Clock(Instant now, MeshTime wall_clock) : now_(now), origin_(wall_clock - now.time_since_epoch()) {}
+
+  Instant now() const { return now_; }
+  MeshTime mesh() const { return origin_ + now_.time_since_epoch(); }
+  Epoch epoch() const { return static_cast<Epoch>(mesh().time_since_epoch() / 1s); }
+
+  // Mesh time less monotonic time. Two routers' clocks differ by the difference of these, as one of them sees both.
+  MeshTime origin() const { return origin_; }
+  Instant instant_of(MeshTime time) const { return Instant(time - origin_); }
+  MeshTime mesh_of(Instant instant) const { return origin_ + instant.time_since_epoch(); }
+
+  void advance(Instant now) { now_ = now; }
+  void adjust(Duration by) { origin_ += by; }
+
+ private:
+  Instant now_;
+  MeshTime origin_;
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,77 @@
+// What a router counts. status.proto says how the figures add up.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace tallymesh {
+
+// Why a packet went no further.
+enum class Drop : uint8_t {
+  kOverflow,
+  kLinkDown,
+  kExpired,
+  kOffRoute,
+  kForged,
+  kDuplicate,
+  kUnknownIngress,
+  kNotIp,
+  kTooBig,
+  kNoRoute,
+  kTakenByStage,
+};
+inline constexpr std::array<std::string_view, 11> kDropNames = {"overflow", "link_down", "expired",         "off_route",
+                                                                "forged",   "duplicate", "unknown_ingress", "not_ip",
+                                                                "too_big",  "no_route",  "taken_by_stage"};
+
+// Why something from a peer changed nothing.
+enum class Reject : uint8_t {
+  kMalformed,
+  kWrongVersion,
+  kUnknownSender,
+  kNoSession,
+  kBadTag,
+  kRepeated,
+  kOutOfWindow,
+  kBadSignature,
+  kDeadKey,
+  kOffRoute,
+  kUnexpected,
+  kOverBudget,
+};
+inline constexpr std::array<std::string_view, 12> kRejectNames = {
+    "malformed",     "wrong_version", "unknown_sender", "no_session", "bad_tag",    "repeated",
+    "out_of_window", "bad_signature", "dead_key",       "off_route",  "unexpected", "over_budget"};
+
+struct ByteCounters {
+  uint64_t data = 0;
+  uint64_t header = 0;
+  uint64_t control = 0;
+  uint64_t repair = 0;
+};
+
+struct Counters {
+  uint64_t packets_offered = 0;
+  uint64_t packets_received = 0;
+  uint64_t packets_forwarded = 0;
+  uint64_t packets_delivered = 0;
+  uint64_t copies_made = 0;
+  uint64_t copies_absorbed = 0;
+  uint64_t copy_packet_hops = 0;
+  uint64_t copy_bytes = 0;
+  uint64_t traces = 0;
+  uint64_t path_searches = 0;
+  uint64_t moves = 0;
+  uint64_t epochs_sealed = 0;
+  uint64_t epochs_skipped = 0;
+  uint64_t link_failures = 0;
+  ByteCounters bytes;
+  std::array<uint64_t, kDropNames.size()> drops{};
+  std::array<uint64_t, kRejectNames.size()> rejects{};
+
+  void count(Drop reason) { ++drops[static_cast<size_t>(reason)]; }
+  void count(Reject reason) { ++rejects[static_cast<size_t>(reason)]; }
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,64 @@
+// Every timer and bound of the protocol, and how they depend on each other. None of them is needed for blame to be
+// right: a wrong value costs time, or a detour.
+#pragma once
+
+#include "base/types.h"
+
+namespace tallymesh::limits {
+
+// Links.
+inline constexpr Duration kReceiptDelay = 50ms;  // a receipt waits this long for a datagram to ride on
+inline constexpr Duration kHelloPeriod = 250ms;
+inline constexpr Duration kIdleDeadTime = 900ms;
+inline constexpr Duration kRepairTime = 600ms;  // longer than the dead time, so that a stall reads as `down`
+inline constexpr Duration kQueueTime = 80ms;
+inline constexpr Duration kFirstHoldDown = 200ms;  // four times as long after each failure
+inline constexpr Duration kLongestHoldDown = 60s;
+inline constexpr size_t kWindowDatagrams = 16384;  // without a receipt
+inline constexpr size_t kWindowBytes = 32 << 20;
+inline constexpr size_t kLargestMessage = 1 << 20;
+inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: about 6% of a core
+inline constexpr Duration kStall = 500ms;
+
+// Packets and tallies.
+inline constexpr Duration kLate = 500ms;    // older packets are delivered, but tallied as missing
+inline constexpr Duration kLifetime = 1s;   // older ones, and ones as far in the future, are dropped
+inline constexpr Duration kGapAge = 300ms;  // repair has this long to fill a gap before it is reported
+inline constexpr Duration kReportSpacing = 250ms;
+inline constexpr uint32_t kReportPackets = 256;  // a busy route does not wait for the interval
+inline constexpr Duration kReportSlack = 800ms;  // then the ingress sends a marker, which demands a report
+inline constexpr Duration kMarkerWait = 1200ms;  // and then the egress counts as silent
+inline constexpr Duration kLongestInterval = 10s;
+inline constexpr Duration kRunIdle = 20s;  // the ingress forgets an idle run; the egress waits twice as long
+
+// Traces. A stamp is worth asking about for the interval and kTraceAge more; logs keep it for kLogSlack beyond that.
+inline constexpr Duration kTraceAge = kReportSlack + kMarkerWait + 1500ms;
+inline constexpr Duration kLogSlack = 2s;
+inline constexpr Duration kTraceHopWait = 400ms;  // for each router still to be asked, so the nearest times out first
+inline constexpr double kTracesPerSecond = 8;     // that one router begins; others serve it twice as many
+
+// Excuses.
+inline constexpr Duration kOccasionSpacing = 700ms;  // one stall is one occasion
+inline constexpr Duration kOccasionWindow = 60s;
+inline constexpr size_t kOccasionsToAct = 3;
+inline constexpr size_t kOccasionsPerHop = 4;    // more for each link further on, so that the nearest router acts first
+inline constexpr Duration kWireProbation = 30s;  // both double with each relapse
+inline constexpr Duration kExcuseProbation = 10min;
+inline constexpr uint32_t kLastLinkVersion = 31;  // 16 relapses, after weeks of probation: then it needs a new key
+
+// The route watch.
+inline constexpr double kWatchedLoss = 0.0125;  // well under 2%, so that chance cannot hide 2% for long
+inline constexpr Duration kWatchHalfLife = 8s;
+inline constexpr Duration kDetourTime = 10min;
+
+// Epochs.
+inline constexpr Epoch kDelta = 3;           // seconds; bounds flooding, an fsync at each hop, and skew
+inline constexpr Epoch kRecordHorizon = 20;  // how far ahead a record may name its epoch
+
+static_assert(kIdleDeadTime > 3 * kHelloPeriod);
+static_assert(kLate < kLifetime && kGapAge + kReportSpacing < kReportSlack);
+// Promise 2, for the slowest attacker to find: one that is silent, at the start of a 40-router route.
+static_assert(kLongestInterval + kTraceAge + 40 * kTraceHopWait + kOccasionsToAct * kOccasionSpacing + kDelta * 1s <
+              60s);
+
+}  // namespace tallymesh::limits

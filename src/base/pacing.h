@@ -1,0 +1,68 @@
+// Three ways to weigh things that happen over time.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "base/limits.h"
+
+namespace tallymesh {
+
+// A token bucket: the bound on a peer's claim to our work.
+class Budget {
+ public:
+  Budget(double per_second, double burst) : per_second_(per_second), burst_(burst), tokens_(burst) {}
+
+  bool has_room(Instant now) {
+    tokens_ = std::min(burst_, tokens_ + per_second_ * seconds(now - filled_));
+    filled_ = now;
+    return tokens_ >= 1;
+  }
+  // May run into debt, for work whose size is known only afterwards.
+  void spend(double tokens) { tokens_ -= tokens; }
+
+  bool take(Instant now, double tokens = 1) {
+    if (!has_room(now)) return false;
+    spend(tokens);
+    return true;
+  }
+
+ private:
+  double per_second_;
+  double burst_;
+  double tokens_;
+  Instant filled_{};
+};
+
+// Counts the separate occasions on which something went wrong lately. However much one stall loses, it is one.
+class Occasions {
+ public:
+  size_t add(Instant when) {
+    std::erase_if(times_, [&](Instant time) { return when - time > limits::kOccasionWindow; });
+    const auto same = [&](Instant time) { return std::chrono::abs(when - time) < limits::kOccasionSpacing; };
+    if (std::ranges::none_of(times_, same)) times_.push_back(when);
+    return count();
+  }
+  size_t count() const { return times_.size(); }
+  bool any_since(Instant since) const { return !times_.empty() && times_.back() >= since; }
+
+ private:
+  std::vector<Instant> times_;
+};
+
+class Ticker {
+ public:
+  explicit Ticker(Duration period) : period_(period) {}
+
+  bool due(Instant now) {
+    if (now < next_) return false;
+    next_ = now + period_;
+    return true;
+  }
+
+ private:
+  Duration period_;
+  Instant next_{};
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,44 @@
+#include "base/ranges.h"
+
+namespace tallymesh {
+
+void Ranges::add(uint64_t from, uint64_t to) {
+  if (from >= to) return;
+  const auto first = std::ranges::lower_bound(ranges_, from, {}, &Range::to);
+  const auto last = std::ranges::upper_bound(ranges_, to, {}, &Range::from);
+  if (first == last) {
+    ranges_.insert(first, {from, to});
+    return;
+  }
+  *first = {std::min(from, first->from), std::max(to, std::prev(last)->to)};
+  ranges_.erase(std::next(first), last);
+}
+
+bool Ranges::remove(uint64_t number) {
+  const auto range = std::ranges::upper_bound(ranges_, number, {}, &Range::to);
+  if (range == ranges_.end() || number < range->from) return false;
+  const Range before{range->from, number};
+  const Range after{number + 1, range->to};
+  ranges_.erase(range);
+  add(before.from, before.to);
+  add(after.from, after.to);
+  return true;
+}
+
+void Ranges::remove_below(uint64_t limit) {
+  ranges_.erase(ranges_.begin(), std::ranges::upper_bound(ranges_, limit, {}, &Range::to));
+  if (!ranges_.empty()) ranges_.front().from = std::max(ranges_.front().from, limit);
+}
+
+bool Ranges::contains(uint64_t number) const {
+  const auto range = std::ranges::upper_bound(ranges_, number, {}, &Range::to);
+  return range != ranges_.end() && range->from <= number;
+}
+
+Ranges Ranges::within(uint64_t from, uint64_t to) const {
+  Ranges part;
+  for (const Range& range : ranges_) part.add(std::max(from, range.from), std::min(to, range.to));
+  return part;
+}
+
+}  // namespace tallymesh

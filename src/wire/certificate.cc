@@ -1,0 +1,58 @@
+#include "wire/certificate.h"
+
+#include <algorithm>
+#include <set>
+
+namespace tallymesh::wire {
+
+std::optional<crypto::PublicKey> public_key(std::string_view bytes) {
+  crypto::PublicKey key;
+  if (bytes.size() != key.size()) return std::nullopt;
+  std::ranges::copy(bytes, key.begin());
+  return key;
+}
+
+std::optional<Certificate> Certificate::read(const pb::Signed& envelope) {
+  const auto message = peek<pb::Certificate>(envelope);
+  if (!message || !is_router_id(message->id()) || message->name().empty()) return std::nullopt;
+  const auto key = public_key(message->key());
+  if (!key) return std::nullopt;
+  Certificate certificate{router_id(message->id()),  message->name(),   *key,
+                          message->generation(),     message->serial(), message->max_adjacent(),
+                          message->max_compromised()};
+  std::set<uint32_t> seen{message->id()};
+  certificate.links.reserve(message->links_size());
+  for (const auto& link : message->links()) {
+    if (!is_router_id(link.neighbor()) || !seen.insert(link.neighbor()).second) return std::nullopt;
+    if (link.cost() < 1 || link.cost() > UINT16_MAX) return std::nullopt;
+    certificate.links.push_back({router_id(link.neighbor()), link.cost(), link.capacity_bps()});
+  }
+  certificate.envelope.set_body(envelope.body());
+  certificate.envelope.set_signature(envelope.signature());
+  return certificate;
+}
+
+bool Certificate::is_signed_by(const crypto::PublicKey& operator_key) const {
+  return wire::is_signed_by(envelope, *pb::Certificate::descriptor(), operator_key);
+}
+
+pb::Certificate Certificate::message() const { return peek<pb::Certificate>(envelope).value_or(pb::Certificate()); }
+
+std::string Certificate::name_of(RouterId neighbor) const {
+  const pb::Certificate whole = message();
+  for (const auto& link : whole.links()) {
+    if (link.neighbor() == number(neighbor)) return link.name();
+  }
+  return {};
+}
+
+pb::Signed certify(pb::Certificate certificate, const crypto::SecretKey& operator_key) {
+  pb::Identity identity;
+  identity.set_id(certificate.id());
+  identity.set_key(certificate.key());
+  identity.set_generation(certificate.generation());
+  *certificate.mutable_identity() = sign(identity, operator_key);
+  return sign(certificate, operator_key);
+}
+
+}  // namespace tallymesh::wire

@@ -1,0 +1,55 @@
+// The operator's word on one router, in the form that the rest of the router uses.
+#pragma once
+
+#include <memory>
+
+#include "wire/signed.h"
+
+namespace tallymesh::wire {
+
+// Ids are 32 bits wide in messages, and 16 everywhere else.
+constexpr bool is_router_id(uint32_t id) { return id <= UINT16_MAX; }
+constexpr RouterId router_id(uint32_t id) { return static_cast<RouterId>(id); }
+
+std::optional<crypto::PublicKey> public_key(std::string_view bytes);
+
+struct Certificate {
+  struct Link {
+    RouterId neighbor;
+    uint32_t cost;
+    uint64_t capacity_bps;
+  };
+
+  RouterId id{};
+  std::string name;
+  crypto::PublicKey key{};
+  uint32_t generation = 0;
+  uint32_t serial = 0;
+  uint32_t max_adjacent = 0;
+  uint32_t max_compromised = 0;
+  std::vector<Link> links;
+  pb::Signed envelope;
+
+  // Does not check the signature. Empty if a field is out of range.
+  static std::optional<Certificate> read(const pb::Signed& envelope);
+  bool is_signed_by(const crypto::PublicKey& operator_key) const;
+
+  // For the fields that are seldom needed.
+  pb::Certificate message() const;
+  // Empty unless it is a certified neighbour.
+  std::string name_of(RouterId neighbor) const;
+};
+
+// Fills in the identity, and signs both.
+pb::Signed certify(pb::Certificate certificate, const crypto::SecretKey& operator_key);
+
+// Who a router is, and what it signs with.
+struct Self {
+  crypto::PublicKey operator_key;
+  crypto::SecretKey key;
+  Certificate certificate;
+
+  RouterId id() const { return certificate.id; }
+};
+
+}  // namespace tallymesh::wire

@@ -1,0 +1,80 @@
+#include "wire/datagram.h"
+
+namespace tallymesh::wire {
+namespace {
+
+constexpr uint8_t kContentMask = 3;
+constexpr uint8_t kProbe = 4;
+constexpr uint8_t kTime = 8;
+constexpr size_t kCounterSize = kHeaderSize - kAddressSize;
+constexpr uint64_t kLatestTime = uint64_t{UINT32_MAX} * 1'000'000;  // the last epoch
+
+// A value that would fall below zero wraps to one far outside every window.
+uint64_t widen(uint32_t low, uint64_t near) { return near + static_cast<int32_t>(low - static_cast<uint32_t>(near)); }
+
+std::optional<Receipt> read_receipt(Reader& reader, uint64_t expected) {
+  Receipt receipt{widen(reader.get<uint32_t>(), expected), reader.get<uint8_t>() * 1ms};
+  uint64_t previous = 0;
+  while (!reader.rest().empty()) {
+    const uint64_t distance = reader.get<uint16_t>();
+    const uint64_t length = reader.get<uint16_t>();
+    if (distance > receipt.next || length > distance || receipt.next - distance < previous) return std::nullopt;
+    previous = receipt.next - distance + length;
+    receipt.gaps.add(receipt.next - distance, previous);
+  }
+  return reader.ok() ? std::optional(std::move(receipt)) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<SealedDatagram> SealedDatagram::parse(Bytes datagram) {
+  if (datagram.size() < kHeaderSize + 2 + kTagSize) return std::nullopt;
+  SealedDatagram sealed;
+  std::memcpy(&sealed.counter, &datagram[kAddressSize], kCounterSize);
+  sealed.covered = datagram.first(datagram.size() - kTagSize);
+  sealed.tag = datagram.last(kTagSize);
+  const Bytes body = sealed.covered.subspan(kHeaderSize, sealed.covered.size() - kHeaderSize - 2);
+  const size_t footer_size = load<uint16_t>(sealed.covered.last(2).data());
+  if (footer_size > body.size()) return std::nullopt;
+  sealed.content = body.first(body.size() - footer_size);
+  sealed.footer = body.last(footer_size);
+  return sealed;
+}
+
+std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
+  Reader reader(bytes);
+  const auto flags = reader.get<uint8_t>();
+  Footer footer{static_cast<Content>(flags & kContentMask), (flags & kProbe) != 0};
+  if (footer.content > Content::kChunk) return std::nullopt;
+  if (footer.content != Content::kNothing) {
+    footer.number = widen(reader.get<uint32_t>(), expected.number);
+    footer.floor = footer.number - std::min<uint64_t>(footer.number, reader.get<uint16_t>());
+  }
+  if (flags & kTime) footer.time = MeshTime(Duration(std::min(reader.get<uint64_t>(), kLatestTime)));
+  auto receipt = read_receipt(reader, expected.receipt);
+  if (!receipt) return std::nullopt;
+  footer.receipt = std::move(*receipt);
+  return footer;
+}
+
+void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const Footer& footer) {
+  store(datagram.data(), DatagramType::kSealed);
+  store(&datagram[1], sender);
+  std::memcpy(&datagram[kAddressSize], &counter, kCounterSize);
+  const size_t start = datagram.size();
+  datagram.push_back(static_cast<uint8_t>(footer.content) | (footer.probe ? kProbe : 0) | (footer.time ? kTime : 0));
+  if (footer.content != Content::kNothing) {
+    put(datagram, static_cast<uint32_t>(footer.number));
+    put(datagram, static_cast<uint16_t>(footer.number - footer.floor));
+  }
+  if (footer.time) put(datagram, footer.time->time_since_epoch().count());
+  put(datagram, static_cast<uint32_t>(footer.receipt.next));
+  datagram.push_back(static_cast<uint8_t>(std::min<int64_t>(footer.receipt.held / 1ms, UINT8_MAX)));
+  for (const auto& gap : footer.receipt.gaps) {
+    put(datagram, static_cast<uint16_t>(footer.receipt.next - gap.from));
+    put(datagram, static_cast<uint16_t>(gap.to - gap.from));
+  }
+  put(datagram, static_cast<uint16_t>(datagram.size() - start));
+}
+
+}  // namespace tallymesh::wire

@@ -1,0 +1,84 @@
+// What crosses a link, as UDP payload. The first byte holds the format's version and the datagram's type.
+//
+//   greeting:  0x11 | sender (2) | pb::Greeting | tag (16)
+//   sealed:    0x12 | sender (2) | counter (6) | content | footer | the footer's size (2) | tag (12)
+//
+// The counter is new for every transmission, and is the nonce of the tag. The content is nothing, or frames (each a
+// length (2) and a packet or report), or an index (4) and a chunk of the control stream. The footer comes last so
+// that a datagram can be sent again, with a fresh receipt, without moving its content:
+//
+//   flags (1) | number (4), number - floor (2) | mesh time in microseconds (8) | next (4) | held ms (1) | gaps
+//               <------- with content ------->   <------- with kTime -------->   <-------- the receipt ------->
+//
+// A gap is its distance back from `next` (2) and its length (2).
+#pragma once
+
+#include <optional>
+
+#include "base/codec.h"
+#include "base/ranges.h"
+
+namespace tallymesh::wire {
+
+inline constexpr uint8_t kVersion = 1;
+enum class DatagramType : uint8_t { kGreeting = kVersion << 4 | 1, kSealed = kVersion << 4 | 2 };
+
+inline constexpr size_t kAddressSize = 3;  // the type and the sender
+inline constexpr size_t kGreetingTagSize = 16;
+inline constexpr size_t kHeaderSize = 9;
+inline constexpr size_t kTagSize = 12;
+inline constexpr size_t kGapSize = 4;
+// With room for a few gaps. Datagrams that are not full carry more.
+inline constexpr size_t kDatagramOverhead = kHeaderSize + 20 + 4 * kGapSize + 2 + kTagSize;
+inline constexpr size_t kFrameOverhead = 2;
+
+enum class Content : uint8_t { kNothing, kFrames, kChunk };
+
+// Every datagram numbered below `next` has been taken, or is below the sender's floor, except those in `gaps`.
+struct Receipt {
+  uint64_t next = 0;
+  Duration held{};  // since datagram next - 1 came
+  Ranges gaps;
+};
+
+struct Footer {
+  Content content = Content::kNothing;
+  bool probe = false;  // asks for an answer at once
+  uint64_t number = 0;
+  uint64_t floor = 0;  // the sender has finished with all numbers below
+  std::optional<MeshTime> time;
+  Receipt receipt;
+};
+
+struct SealedDatagram {
+  uint64_t counter = 0;
+  Bytes content;
+  Bytes footer;
+  Bytes covered;  // by the tag
+  Bytes tag;
+
+  static std::optional<SealedDatagram> parse(Bytes datagram);
+};
+
+// Only 32 bits of each number travel. They are widened to the values nearest to these.
+struct Expected {
+  uint64_t number;
+  uint64_t receipt;
+};
+std::optional<Footer> parse_footer(Bytes bytes, Expected expected);
+
+// Fills in the first kHeaderSize bytes of `datagram`, and appends the footer and its size.
+void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const Footer& footer);
+
+// False if the content ends inside a frame.
+template <typename Visit>
+bool for_each_frame(Bytes content, Visit visit) {
+  Reader reader(content);
+  while (!reader.rest().empty()) {
+    const Bytes frame = reader.take(reader.get<uint16_t>());
+    if (reader.ok()) visit(frame);
+  }
+  return reader.ok();
+}
+
+}  // namespace tallymesh::wire

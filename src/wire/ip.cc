@@ -1,0 +1,183 @@
+#include "wire/ip.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/codec.h"
+
+namespace tallymesh::wire {
+namespace {
+
+constexpr size_t kIpv4Header = 20;
+constexpr size_t kIpv6Header = 40;
+constexpr uint8_t kIcmp = 1;
+constexpr uint8_t kTcp = 6;
+constexpr uint8_t kUdp = 17;
+constexpr uint8_t kIcmpv6 = 58;
+constexpr uint16_t kDontFragment = 0x4000;
+constexpr uint16_t kMoreFragments = 0x2000;
+constexpr uint16_t kOffsetMask = 0x1fff;
+
+uint16_t get16(Bytes bytes, size_t at) { return static_cast<uint16_t>(bytes[at] << 8 | bytes[at + 1]); }
+
+void set16(Buffer& bytes, size_t at, size_t value) {
+  bytes[at] = static_cast<uint8_t>(value >> 8);
+  bytes[at + 1] = static_cast<uint8_t>(value);
+}
+
+bool is_version_4(Bytes packet) { return packet[0] >> 4 == 4; }
+size_t ipv4_header_size(Bytes packet) { return (packet[0] & 0xf) * 4; }
+
+Address mapped(const uint8_t* ipv4) {
+  Address address{};
+  address[10] = address[11] = 0xff;
+  std::memcpy(&address[12], ipv4, 4);
+  return address;
+}
+
+// Not absl::Hash, which differs from one process to the next.
+uint32_t flow_hash(const IpHeader& header, uint8_t protocol, Bytes transport) {
+  const bool has_ports = (protocol == kTcp || protocol == kUdp) && transport.size() >= 4;
+  uint64_t hash = has_ports ? load<uint32_t>(transport.data()) : protocol;
+  for (const Address* address : {&header.source, &header.destination}) {
+    hash = (hash ^ load<uint64_t>(address->data()) ^ load<uint64_t>(address->data() + 8)) * 0x9e3779b97f4a7c15;
+    hash ^= hash >> 32;
+  }
+  return static_cast<uint32_t>(hash * 0x9e3779b97f4a7c15 >> 32);
+}
+
+std::optional<IpHeader> parse_ipv4(Bytes packet) {
+  const size_t size = ipv4_header_size(packet);
+  if (size < kIpv4Header || get16(packet, 2) < size || get16(packet, 2) > packet.size()) return std::nullopt;
+  IpHeader header{mapped(&packet[12]), mapped(&packet[16])};
+  const bool is_fragment = get16(packet, 6) & (kMoreFragments | kOffsetMask);
+  header.flow = flow_hash(header, packet[9], is_fragment ? Bytes() : packet.subspan(size));
+  return header;
+}
+
+std::optional<IpHeader> parse_ipv6(Bytes packet) {
+  if (packet.size() < kIpv6Header || kIpv6Header + get16(packet, 4) > packet.size()) return std::nullopt;
+  IpHeader header{load<Address>(&packet[8]), load<Address>(&packet[24])};
+  header.flow = flow_hash(header, packet[6], packet.subspan(kIpv6Header));
+  return header;
+}
+
+void mend_ipv4_header(Buffer& packet) {
+  set16(packet, 2, packet.size());
+  set16(packet, 10, 0);
+  store(&packet[10], internet_checksum(Bytes(packet).first(ipv4_header_size(packet))));
+}
+
+// The mesh has no addresses of its own, so both answers come from the packet's destination.
+Buffer fragmentation_needed(Bytes packet, uint16_t mtu) {
+  const size_t size = ipv4_header_size(packet);
+  const bool is_error = packet[9] == kIcmp && size < packet.size() && packet[size] != 0 && packet[size] != 8;
+  if (is_error || get16(packet, 6) & kOffsetMask || packet[12] >= 224 || packet[16] >= 224) return {};
+  Buffer answer = {0x45, 0, 0, 0, 0, 0, 0, 0, 64, kIcmp, 0, 0};
+  append(answer, packet.subspan(16, 4));
+  append(answer, packet.subspan(12, 4));
+  append(answer, std::array<uint8_t, 8>{3, 4});
+  set16(answer, kIpv4Header + 6, mtu);
+  append(answer, packet.first(std::min(packet.size(), 576 - answer.size())));
+  store(&answer[kIpv4Header + 2], internet_checksum(Bytes(answer).subspan(kIpv4Header)));
+  mend_ipv4_header(answer);
+  return answer;
+}
+
+Buffer packet_too_big(Bytes packet, uint16_t mtu) {
+  const bool is_error = packet[6] == kIcmpv6 && packet.size() > kIpv6Header && packet[kIpv6Header] < 128;
+  if (is_error || packet[8] == 0xff || packet[24] == 0xff) return {};
+  Buffer answer = {0x60, 0, 0, 0, 0, 0, kIcmpv6, 64};
+  append(answer, packet.subspan(24, 16));
+  append(answer, packet.subspan(8, 16));
+  append(answer, std::array<uint8_t, 8>{2});
+  set16(answer, kIpv6Header + 6, mtu);
+  append(answer, packet.first(std::min(packet.size(), 1280 - answer.size())));
+  set16(answer, 4, answer.size() - kIpv6Header);
+  Buffer summed = {answer[4], answer[5], 0, kIcmpv6};  // the pseudo-header, in an order that sums the same
+  append(summed, Bytes(answer).subspan(8));
+  store(&answer[kIpv6Header + 2], internet_checksum(summed));
+  return answer;
+}
+
+// Later fragments carry only the options marked for copying; the others become no-operations.
+void blank_uncopied_options(Buffer& header) {
+  for (size_t at = kIpv4Header; at + 1 < header.size() && header[at] != 0;) {
+    const size_t length = header[at] == 1 ? 1 : std::clamp<size_t>(header[at + 1], 2, header.size() - at);
+    if (!(header[at] & 0x80)) std::fill_n(&header[at], length, 1);
+    at += length;
+  }
+}
+
+}  // namespace
+
+bool is_ipv4(const Address& address) {
+  return load<uint64_t>(address.data()) == 0 && load<uint32_t>(address.data() + 8) == 0xffff0000;
+}
+
+Prefix Prefix::covering(const Address& address, uint8_t length) {
+  const auto mask = [](int bits) {
+    return bits <= 0 ? 0 : __builtin_bswap64(~uint64_t{0} << (64 - std::min(bits, 64)));
+  };
+  Prefix prefix{{}, length};
+  store(prefix.address.data(), load<uint64_t>(address.data()) & mask(length));
+  store(prefix.address.data() + 8, load<uint64_t>(address.data() + 8) & mask(length - 64));
+  return prefix;
+}
+
+std::optional<Prefix> Prefix::parse(std::string_view text) {
+  const size_t slash = text.find('/');
+  if (slash == std::string_view::npos) return std::nullopt;
+  unsigned length = 0;
+  const auto [end, error] = std::from_chars(text.begin() + slash + 1, text.end(), length);
+  if (error != std::errc() || end != text.end() || length > 128) return std::nullopt;
+  const std::string host(text.substr(0, slash));
+  Address address{};
+  if (inet_pton(AF_INET, host.c_str(), address.data()) == 1) {
+    address = mapped(address.data());
+    length += 96;
+  } else if (inet_pton(AF_INET6, host.c_str(), address.data()) != 1) {
+    return std::nullopt;
+  }
+  const Prefix prefix = covering(address, static_cast<uint8_t>(length));
+  return length <= 128 && prefix.address == address ? std::optional(prefix) : std::nullopt;
+}
+
+std::optional<IpHeader> IpHeader::parse(Bytes packet) {
+  if (packet.size() < kIpv4Header) return std::nullopt;
+  if (is_version_4(packet)) return parse_ipv4(packet);
+  return packet[0] >> 4 == 6 ? parse_ipv6(packet) : std::nullopt;
+}
+
+Buffer too_big_answer(Bytes packet, uint16_t mtu) {
+  return is_version_4(packet) ? fragmentation_needed(packet, mtu) : packet_too_big(packet, mtu);
+}
+
+std::vector<Buffer> fragment(Bytes packet, uint16_t mtu) {
+  if (!is_version_4(packet) || get16(packet, 6) & kDontFragment) return {};
+  const Bytes first_header = packet.first(ipv4_header_size(packet));
+  Buffer header(first_header.begin(), first_header.end());
+  const Bytes body = packet.first(get16(packet, 2)).subspan(header.size());
+  const size_t step = (mtu - header.size()) & ~size_t{7};
+  if ((get16(packet, 6) & kOffsetMask) + body.size() / 8 > kOffsetMask) return {};
+  std::vector<Buffer> pieces;
+  for (size_t at = 0; at < body.size(); at += step) {
+    Buffer& piece = pieces.emplace_back(header);
+    append(piece, body.subspan(at, std::min(step, body.size() - at)));
+    set16(piece, 6, (get16(packet, 6) + at / 8) | (at + step < body.size() ? kMoreFragments : 0));
+    mend_ipv4_header(piece);
+    blank_uncopied_options(header);
+  }
+  return pieces;
+}
+
+uint16_t internet_checksum(Bytes bytes) {
+  uint64_t sum = bytes.size() % 2 ? bytes.back() : 0;
+  for (size_t at = 0; at + 1 < bytes.size(); at += 2) sum += load<uint16_t>(&bytes[at]);
+  while (sum >> 16) sum = (sum & 0xffff) + (sum >> 16);
+  return static_cast<uint16_t>(~sum);
+}
+
+}  // namespace tallymesh::wire

@@ -1,0 +1,79 @@
+// The egress's half of a tally, on its way back along the route, gathering loss notes. Numbers are varints.
+//
+//   kind (1) | routers (1) | route (2 each) | run (4) | first | count | blemished (1) | blemishes | tag (8) | notes
+//   blemishes:  since (4) | stray | missing | forged | doubled
+//   a note:     position on the route (1) | saw_full (1) | dropped | tag (8)
+//   a set of sequence numbers:  how many ranges, then for each its distance from the last one, and its length
+//
+// Tags are under the key that the writer shares with the ingress. They persuade nobody else, and need not: a report
+// decides only whether the ingress asks for signed statements.
+#pragma once
+
+#include "base/ranges.h"
+#include "wire/pair_key.h"
+
+namespace tallymesh::wire {
+
+struct Blemishes {
+  StampTime since{};   // nothing missing was stamped before this
+  uint32_t stray = 0;  // forged or doubled packets that the sets below cannot name
+  Ranges missing;      // or late
+  Ranges forged;       // a packet came with this number and a wrong seal
+  Ranges doubled;
+
+  bool empty() const { return stray == 0 && missing.empty() && forged.empty() && doubled.empty(); }
+};
+
+struct Note {
+  uint8_t position = 0;
+  bool saw_full = false;  // the link into this router
+  Ranges dropped;         // from the full queue to the next one
+};
+
+// Views into a frame, which must outlive it.
+class Report {
+ public:
+  RouteView route;
+  RunId run{};
+  uint32_t first = 0;  // covers sequence numbers from first to first + count - 1
+  uint32_t count = 0;
+  Blemishes blemishes;
+
+  static std::optional<Report> parse(Bytes frame);
+  static Buffer write(const Route& route, RunId run, uint32_t first, uint32_t count, const Blemishes& blemishes,
+                      const PairKey& key);
+
+  bool is_tagged_by(const PairKey& key) const { return key.tag(tagged_) == tag_; }
+
+  // `frame` is a copy of the one that was parsed.
+  void add_note(Buffer& frame, const Note& note, const PairKey& key) const;
+
+  // The notes that their writers really wrote for this report. `key_of` may return null.
+  template <typename KeyOf>
+  std::vector<Note> notes(KeyOf key_of) const {
+    std::vector<Note> genuine;
+    Reader reader(notes_);
+    for (size_t read = 0; read < route.size() && !reader.rest().empty(); ++read) {
+      const auto written = read_note(reader);
+      if (!written) break;
+      const PairKey* key = key_of(route[written->note.position]);
+      if (key && note_tag(written->bytes, *key) == written->tag) genuine.push_back(written->note);
+    }
+    return genuine;
+  }
+
+ private:
+  struct WrittenNote {
+    Note note;
+    Bytes bytes;
+    uint64_t tag;
+  };
+  std::optional<WrittenNote> read_note(Reader& reader) const;
+  uint64_t note_tag(Bytes note, const PairKey& key) const;
+
+  Bytes tagged_;
+  uint64_t tag_ = 0;
+  Bytes notes_;
+};
+
+}  // namespace tallymesh::wire
