@@ -1,0 +1,47 @@
+// What all the links of one router share.
+#pragma once
+
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/counters.h"
+#include "base/pacing.h"
+#include "link/parcel.h"
+#include "wire/certificate.h"
+
+namespace tallymesh::link {
+
+class Listener {
+ public:
+  virtual void transmit(RouterId to, Bytes datagram) = 0;
+  // The frame's receipt will leave after this returns. Returns how many of its bytes count toward the capacity.
+  virtual size_t on_frame(RouterId from, Bytes frame) = 0;
+  // A frame that was queued, and for which no receipt will ever count.
+  virtual void on_given_up(Bytes frame) = 0;
+  virtual void on_session_opened(RouterId neighbor, bool rebooted) = 0;
+  virtual void on_link_up(RouterId neighbor) = 0;
+  virtual void on_link_down(RouterId neighbor, std::string_view why) = 0;
+  virtual bool is_dead_key(RouterId router, uint32_t generation) const = 0;
+
+ protected:
+  ~Listener() = default;
+};
+
+struct Context {
+  const wire::Self& self;
+  BootId boot;
+  const Clock& clock;
+  crypto::Random& random;
+  Counters& counters;
+  Listener& listener;
+  Duration dead_time;
+  size_t datagram_bytes;
+
+  bool caught_up = false;  // until then no link comes up, and this router's clock is not offered to others
+  BufferPool pool{};
+  Budget strangers{1000, 200};  // identities not seen before, which anyone can send and each cost a verification
+
+  size_t content_bytes() const { return datagram_bytes - wire::kDatagramOverhead; }
+};
+
+}  // namespace tallymesh::link

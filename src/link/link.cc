@@ -1,0 +1,81 @@
+#include "link/link.h"
+
+namespace tallymesh::link {
+
+std::string_view name_of(State state) {
+  constexpr std::array<std::string_view, 4> kNames = {"down", "syncing", "held", "up"};
+  return kNames[static_cast<size_t>(state)];
+}
+
+Link::Link(Context& context, const wire::Certificate::Link& terms)
+    : context_(context), terms_(terms), health_(terms.capacity_bps), greeter_(context, terms.neighbor) {}
+
+void Link::on_greeting(Bytes datagram) {
+  const auto keys = greeter_.on_greeting(datagram);
+  if (!keys) return;
+  end_session("it began a new session");
+  const BootId before = std::exchange(peer_boot_, keys->peer_boot);
+  session_ = std::make_unique<Session>(context_, terms_, *keys, health_);
+  state_ = State::kSyncing;
+  context_.listener.on_session_opened(neighbor(), before != BootId{} && before != peer_boot_);
+}
+
+void Link::on_sealed(Bytes datagram) {
+  if (!session_) return context_.counters.count(Reject::kNoSession);
+  session_->on_datagram(datagram);
+}
+
+void Link::on_synced() {
+  if (state_ == State::kSyncing) state_ = State::kHeld;
+}
+
+void Link::poll() {
+  if (!session_) return greeter_.poll();
+  if (const std::string_view why = session_->poll(); !why.empty()) return close(why);
+  if (state_ == State::kHeld && context_.caught_up && context_.clock.now() >= held_until_) {
+    state_ = State::kUp;
+    up_since_ = context_.clock.now();
+    context_.listener.on_link_up(neighbor());
+  }
+}
+
+void Link::close(std::string_view why) {
+  end_session(why);
+  greeter_.on_session_closed();
+}
+
+void Link::end_session(std::string_view why) {
+  if (!session_) return;
+  session_->abandon();
+  session_.reset();
+  if (std::exchange(state_, State::kDown) != State::kUp) return;
+  // Each 10 s of being up halves what earlier failures have built up.
+  const Instant now = context_.clock.now();
+  const Duration remembered = hold_down_ / (int64_t{1} << std::min<int64_t>((now - up_since_) / 10s, 32));
+  hold_down_ = std::clamp(4 * remembered, limits::kFirstHoldDown, limits::kLongestHoldDown);
+  held_until_ = now + hold_down_;
+  ++failures_;
+  ++context_.counters.link_failures;
+  context_.listener.on_link_down(neighbor(), why);
+}
+
+void Link::set_terms(const wire::Certificate::Link& terms) {
+  if (terms.capacity_bps != terms_.capacity_bps) {
+    close("its capacity changed");
+    health_.fullness = FullnessMeter(terms.capacity_bps);
+  }
+  terms_ = terms;
+}
+
+std::optional<Drop> Link::send_frame(RouterId origin, Bytes frame, size_t data_bytes) {
+  if (state_ != State::kUp) return Drop::kLinkDown;
+  if (!session_->push(origin, frame, data_bytes)) {
+    health_.queue_drops += data_bytes > 0;
+    health_.last_overflow = context_.clock.now();
+    return Drop::kOverflow;
+  }
+  health_.packets_sent += data_bytes > 0;
+  return std::nullopt;
+}
+
+}  // namespace tallymesh::link

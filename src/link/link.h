@@ -1,0 +1,63 @@
+// A certified link to one neighbour, through all its sessions.
+//
+//   down --handshake--> syncing --ledgers exchanged--> held --hold-down over, router caught up--> up
+//
+// Any state falls back to down. Control messages flow from syncing on; packets are sent only when up.
+#pragma once
+
+#include <memory>
+
+#include "link/session.h"
+
+namespace tallymesh::link {
+
+enum class State : uint8_t { kDown, kSyncing, kHeld, kUp };
+std::string_view name_of(State state);
+
+class Link {
+ public:
+  Link(Context& context, const wire::Certificate::Link& terms);
+
+  void on_greeting(Bytes datagram);
+  void on_sealed(Bytes datagram);
+  void on_synced();
+  void poll();
+  void close(std::string_view why);
+  // A new capacity takes a new session.
+  void set_terms(const wire::Certificate::Link& terms);
+
+  // Empty if the frame was queued; else why not. Arguments as for Queue::push.
+  std::optional<Drop> send_frame(RouterId origin, Bytes frame, size_t data_bytes);
+  bool send_message(Bytes message) { return session_ && session_->stream().write(message); }
+  bool has_room() const { return session_ && session_->stream().has_room(); }
+
+  RouterId neighbor() const { return terms_.neighbor; }
+  const wire::Certificate::Link& terms() const { return terms_; }
+  State state() const { return state_; }
+  BootId peer_boot() const { return peer_boot_; }
+  uint32_t peer_generation() const { return greeter_.peer_generation(); }
+  uint32_t failures() const { return failures_; }
+  const Health& health() const { return health_; }
+  // Null when down.
+  Session* session() const { return session_.get(); }
+  // For the public-key operations that this neighbour's messages cause.
+  Budget& work() { return work_; }
+
+ private:
+  void end_session(std::string_view why);
+
+  Context& context_;
+  State state_ = State::kDown;
+  std::unique_ptr<Session> session_;
+  wire::Certificate::Link terms_;
+  Health health_;
+  Budget work_{limits::kPublicKeyWorkPerLink, 8 * limits::kPublicKeyWorkPerLink};
+  Greeter greeter_;
+  BootId peer_boot_{};
+  uint32_t failures_ = 0;
+  Duration hold_down_{};
+  Instant held_until_{};
+  Instant up_since_{};
+};
+
+}  // namespace tallymesh::link

@@ -1,0 +1,54 @@
+#include "link/links.h"
+
+namespace tallymesh::link {
+
+void Links::follow_certificate() {
+  const auto& certified = context_.self.certificate.links;
+  for (const auto& link : links_) {
+    if (std::ranges::count(certified, link->neighbor(), &wire::Certificate::Link::neighbor) == 0) {
+      link->close("it is no longer certified");
+    }
+  }
+  std::vector<std::unique_ptr<Link>> old = std::exchange(links_, {});
+  by_neighbor_.clear();
+  for (const auto& terms : certified) {
+    const auto kept = std::ranges::find_if(old, [&](auto& link) { return link && link->neighbor() == terms.neighbor; });
+    links_.push_back(kept != old.end() ? std::move(*kept) : std::make_unique<Link>(context_, terms));
+    by_neighbor_[terms.neighbor] = links_.back().get();
+  }
+  for (const auto& terms : certified) find(terms.neighbor)->set_terms(terms);
+}
+
+void Links::on_datagram(Bytes datagram) {
+  Counters& counters = context_.counters;
+  if (datagram.size() < wire::kAddressSize) return counters.count(Reject::kMalformed);
+  if (datagram[0] >> 4 != wire::kVersion) return counters.count(Reject::kWrongVersion);
+  Link* link = find(load<RouterId>(&datagram[1]));
+  if (!link) return counters.count(Reject::kUnknownSender);
+  switch (static_cast<wire::DatagramType>(datagram[0])) {
+    case wire::DatagramType::kGreeting:
+      return link->on_greeting(datagram);
+    case wire::DatagramType::kSealed:
+      return link->on_sealed(datagram);
+  }
+  counters.count(Reject::kMalformed);
+}
+
+bool Links::send(RouterId to, const pb::Control& message) {
+  Link* link = find(to);
+  if (!link || !link->session()) return false;
+  if (filter_) {
+    pb::Control filtered = message;
+    if (!filter_(to, filtered)) return true;
+    filtered.SerializeToString(&scratch_);
+  } else {
+    message.SerializeToString(&scratch_);
+  }
+  return link->send_message(as_bytes(scratch_));
+}
+
+size_t Links::count_at_least(State state) const {
+  return std::ranges::count_if(links_, [&](const auto& link) { return link->state() >= state; });
+}
+
+}  // namespace tallymesh::link

@@ -1,0 +1,44 @@
+// All of a router's links, and the way by which the layers above talk to neighbours.
+#pragma once
+
+#include <functional>
+
+#include "link/link.h"
+
+namespace tallymesh::link {
+
+class Links {
+ public:
+  // Sees each message on its way out, and may change it, or hold it back with false.
+  using Filter = std::function<bool(RouterId to, pb::Control&)>;
+
+  explicit Links(Context context) : context_(std::move(context)) { follow_certificate(); }
+
+  // Adds and removes links to match the router's own certificate.
+  void follow_certificate();
+  void set_filter(Filter filter) { filter_ = std::move(filter); }
+  void set_caught_up() { context_.caught_up = true; }
+
+  void on_datagram(Bytes datagram);
+  // False if the link is down, or its stream is backed up.
+  bool send(RouterId to, const pb::Control& message);
+
+  // Null unless it is a certified neighbour.
+  Link* find(RouterId neighbor) const {
+    const auto link = by_neighbor_.find(neighbor);
+    return link == by_neighbor_.end() ? nullptr : link->second;
+  }
+  // In the certificate's order.
+  const std::vector<std::unique_ptr<Link>>& all() const { return links_; }
+  size_t count_at_least(State state) const;
+  bool caught_up() const { return context_.caught_up; }
+
+ private:
+  Context context_;
+  std::vector<std::unique_ptr<Link>> links_;
+  absl::flat_hash_map<RouterId, Link*> by_neighbor_;
+  Filter filter_;
+  std::string scratch_;
+};
+
+}  // namespace tallymesh::link

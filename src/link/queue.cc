@@ -1,0 +1,106 @@
+#include "link/queue.h"
+
+namespace tallymesh::link {
+namespace {
+
+constexpr Duration kParcelSpan = 5ms;  // frames due this close together share a datagram
+constexpr double kHeadroom = 1.5;      // of the queue, kept for ingresses that have little in it
+constexpr double kUrgentShare = 0.05;
+constexpr double kUrgentBytesPerSecond = 32 << 10;
+
+// A queue that overflows holds kQueueTime at full capacity, which raises the level by 20 ms. Asking for half of that
+// leaves room for jitter and repair.
+constexpr double kDrainRate = 0.75;
+constexpr double kFullLevel = (1 - kDrainRate) * seconds(limits::kQueueTime) / 2;
+constexpr Duration kSpellMemory = limits::kLongestInterval + limits::kTraceAge;
+
+}  // namespace
+
+Queue::Queue(uint64_t capacity_bps, size_t content_bytes, BufferPool& pool)
+    : bytes_per_second_(static_cast<double>(capacity_bps) / 8),
+      content_bytes_(content_bytes),
+      pool_(&pool),
+      urgent_(kUrgentBytesPerSecond + kUrgentShare * bytes_per_second_,
+              kUrgentBytesPerSecond + kUrgentShare * bytes_per_second_) {}
+
+bool Queue::push(Instant now, RouterId origin, Bytes frame, size_t data_bytes) {
+  const size_t size = wire::kFrameOverhead + frame.size();
+  std::optional<Instant> due = now;
+  if (bytes_per_second_ > 0 && (data_bytes > 0 || !urgent_.take(now, size))) {
+    due = admit(now, origin, data_bytes > 0 ? data_bytes : size);
+    if (!due) return false;
+  }
+  const bool waits = *due > now || (data_bytes > 0 && !waiting_.empty());
+  Parcel& parcel = waits ? parcel_for(waiting_, *due, size) : parcel_for(ready_, Instant::max(), size);
+  put(parcel.bytes, static_cast<uint16_t>(frame.size()));
+  append(parcel.bytes, frame);
+  parcel.data_bytes += data_bytes;
+  if (data_bytes == 0) parcel.control_bytes += size;
+  bytes_ += size;
+  return true;
+}
+
+// When the packet may leave, if there is room for it.
+std::optional<Instant> Queue::admit(Instant now, RouterId origin, uint32_t bytes) {
+  const double time = seconds(now.time_since_epoch());
+  const double wait = std::max(0.0, backlog(now));
+  if (is_full(now) && (wait >= kHeadroom * seconds(limits::kQueueTime) || !is_under_fair_share(time, origin))) {
+    return std::nullopt;
+  }
+  busy_until_ = time + wait + bytes / bytes_per_second_;
+  if (wait > seconds(limits::kQueueTime) / 2) {
+    release_shares(time);
+    shares_.push_back({busy_until_, origin, bytes});
+    queued_by_origin_[origin] += bytes;
+    queued_ += bytes;
+  }
+  return wait < seconds(kParcelSpan) ? now : now + Duration(static_cast<int64_t>(wait * 1e6));
+}
+
+bool Queue::is_under_fair_share(double now, RouterId origin) {
+  release_shares(now);
+  const auto share = queued_by_origin_.find(origin);
+  return share == queued_by_origin_.end() || 2 * share->second * queued_by_origin_.size() < queued_;
+}
+
+void Queue::release_shares(double now) {
+  for (; !shares_.empty() && shares_.front().until <= now; shares_.pop_front()) {
+    const Share& share = shares_.front();
+    queued_ -= share.bytes;
+    if ((queued_by_origin_[share.origin] -= share.bytes) == 0) queued_by_origin_.erase(share.origin);
+  }
+}
+
+Parcel& Queue::parcel_for(std::deque<Parcel>& line, Instant due, size_t frame_bytes) {
+  if (line.empty() || line.back().body().size() + frame_bytes > content_bytes_ || due - line.back().due > kParcelSpan) {
+    line.push_back({pool_->take(), wire::Content::kFrames, due});
+  }
+  return line.back();
+}
+
+std::optional<Parcel> Queue::pop(Instant now) {
+  if (ready_.empty() && (waiting_.empty() || waiting_.front().due > now)) return std::nullopt;
+  std::deque<Parcel>& line = ready_.empty() ? waiting_ : ready_;
+  Parcel parcel = std::move(line.front());
+  line.pop_front();
+  bytes_ -= parcel.body().size();
+  return parcel;
+}
+
+void FullnessMeter::add(Instant now, size_t data_bytes) {
+  if (bytes_per_second_ == 0) return;
+  level_ = std::max(0.0, level_ - kDrainRate * seconds(now - drained_));
+  const double arrived = static_cast<double>(data_bytes) / bytes_per_second_;
+  level_ = std::min(level_, seconds(limits::kQueueTime) / 2) + arrived;  // capped, to forget a long overload soon
+  drained_ = now;
+  if (level_ < kFullLevel) return;
+  if (spells_.empty() || now - spells_.back().second > limits::kQueueTime) spells_.emplace_back(now, now);
+  spells_.back().second = std::max(spells_.back().second, now + Duration(static_cast<int64_t>(arrived * 1e6)));
+  if (now - spells_.front().second > kSpellMemory) spells_.pop_front();
+}
+
+bool FullnessMeter::was_full(Instant from, Instant to) const {
+  return std::ranges::any_of(spells_, [&](const auto& spell) { return spell.first <= to && spell.second >= from; });
+}
+
+}  // namespace tallymesh::link

@@ -1,0 +1,113 @@
+#include "link/repair.h"
+
+namespace tallymesh::link {
+namespace {
+
+// Without a receipt only the oldest parcels are sent again: a stalled neighbour must not wake to everything twice.
+constexpr uint64_t kBlindRepairs = 2;
+constexpr int kMostRepairsAtOnce = 128;
+constexpr size_t kMostGaps = 2048;
+
+}  // namespace
+
+Parcel& Outbox::add(Instant now, Parcel parcel) {
+  bytes_ += parcel.bytes.size();
+  return flights_.emplace_back(Flight{std::move(parcel), now, now}).parcel;
+}
+
+bool Outbox::on_receipt(Instant now, const wire::Receipt& receipt) {
+  if (receipt.next > next()) return false;
+  if (receipt.next > receipted_ && flight(receipt.next - 1).tries == 1 && !receipt.gaps.contains(receipt.next - 1)) {
+    measure(now - flight(receipt.next - 1).first_sent - receipt.held);
+  }
+  for (; receipted_ < receipt.next; ++receipted_) missing_.push_back(receipted_);
+  for (const uint64_t number : missing_) {
+    if (number < receipt.next && !receipt.gaps.contains(number)) settle(number);
+  }
+  raise_floor();
+  return true;
+}
+
+void Outbox::repair(Instant now, const Transmit& transmit, const GiveUp& give_up) {
+  int repairs = 0;
+  // True if the parcel was given up.
+  const auto tend = [&](uint64_t number) {
+    Flight& lost = flight(number);
+    if (lost.settled) return true;
+    if (lost.parcel.content == wire::Content::kFrames &&
+        now - lost.first_sent > std::max(limits::kRepairTime, 4 * round_trip_)) {
+      give_up(lost.parcel);
+      settle(number);
+    } else if (now - lost.last_sent > patience(lost, number < receipted_) && ++repairs <= kMostRepairsAtOnce) {
+      lost.last_sent = now;
+      ++lost.tries;
+      transmit(number, lost.parcel);
+    }
+    return lost.settled;
+  };
+  for (const uint64_t number : missing_) tend(number);
+  for (uint64_t number = receipted_, waiting = 0; number < next() && waiting < kBlindRepairs; ++number) {
+    waiting += !tend(number);
+  }
+  raise_floor();
+}
+
+// Twice by the round trip, then in quick succession: losses come in bursts, which only many tries outlast.
+Duration Outbox::patience(const Flight& flight, bool reported_missing) const {
+  if (flight.tries > 2) return std::max<Duration>(round_trip_ / 8, 5ms);
+  const Duration usual = round_trip_ + 3 * variation_ + 5ms;
+  return flight.tries == 1 && !reported_missing ? usual + limits::kReceiptDelay + 20ms : usual;
+}
+
+void Outbox::settle(uint64_t number) {
+  Flight& done = flight(number);
+  if (std::exchange(done.settled, true)) return;
+  bytes_ -= done.parcel.bytes.size();
+  pool_->give(std::move(done.parcel.bytes));
+}
+
+void Outbox::raise_floor() {
+  std::erase_if(missing_, [&](uint64_t number) { return flight(number).settled; });
+  for (; !flights_.empty() && flights_.front().settled; ++floor_) flights_.pop_front();
+  receipted_ = std::max(receipted_, floor_);
+}
+
+// RFC 6298.
+void Outbox::measure(Duration sample) {
+  sample = std::clamp<Duration>(sample, 0s, limits::kLate);
+  if (!std::exchange(measured_, true)) {
+    round_trip_ = sample;
+    variation_ = sample / 4;
+  }
+  variation_ += (std::chrono::abs(sample - round_trip_) - variation_) / 4;
+  round_trip_ += (sample - round_trip_) / 8;
+}
+
+std::optional<Reject> Inbox::take(Instant now, uint64_t number, uint64_t floor) {
+  // A receipt gives a gap's distance in 16 bits.
+  if (number - floor >= 2 * limits::kWindowDatagrams || (number > next_ && number - next_ > UINT32_MAX / 4)) {
+    return Reject::kOutOfWindow;
+  }
+  gaps_.remove_below(floor);
+  if (number != next_) hurry_receipt();
+  if (number < next_) return gaps_.remove(number) ? std::nullopt : std::optional(Reject::kRepeated);
+  if (number > next_ && gaps_.size() >= kMostGaps) return Reject::kOutOfWindow;
+  gaps_.add(std::max(next_, floor), number);
+  next_ = number + 1;
+  last_taken_ = now;
+  receipt_due_ = std::min(receipt_due_, now + limits::kReceiptDelay);
+  return std::nullopt;
+}
+
+wire::Receipt Inbox::receipt(Instant now, size_t most_gaps) {
+  if (gaps_.size() <= most_gaps) {
+    receipt_due_ = Instant::max();
+    return {next_, now - last_taken_, gaps_};
+  }
+  // Stops short at the end of the last gap that fits.
+  const uint64_t next = gaps_[most_gaps - 1].to;
+  if (most_gaps >= 64) receipt_due_ = now + limits::kReceiptDelay;
+  return {next, 0s, gaps_.within(0, next)};
+}
+
+}  // namespace tallymesh::link

@@ -1,0 +1,87 @@
+// Numbering, receipts and repair for one direction of a link. Every parcel ends in one of two ways: the neighbour's
+// receipt names it, or it is given up and the router learns exactly which frames it held.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "base/counters.h"
+#include "base/limits.h"
+#include "link/parcel.h"
+
+namespace tallymesh::link {
+
+class Outbox {
+ public:
+  using Transmit = std::function<void(uint64_t number, Parcel&)>;
+  using GiveUp = std::function<void(const Parcel&)>;
+
+  explicit Outbox(BufferPool& pool) : pool_(&pool) {}
+
+  // Gives the parcel the number next(), and keeps it.
+  Parcel& add(Instant now, Parcel parcel);
+  // False if it names a number that was never sent.
+  bool on_receipt(Instant now, const wire::Receipt& receipt);
+  // Chunks of the control stream are never given up.
+  void repair(Instant now, const Transmit& transmit, const GiveUp& give_up);
+
+  uint64_t floor() const { return floor_; }
+  uint64_t next() const { return floor_ + flights_.size(); }
+  size_t bytes() const { return bytes_; }
+  size_t parcels() const { return flights_.size(); }
+  Duration round_trip() const { return round_trip_; }
+  Duration oldest_wait(Instant now) const { return flights_.empty() ? 0s : now - flights_.front().first_sent; }
+
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    for (const Flight& flight : flights_) {
+      if (!flight.settled) visit(flight.parcel);
+    }
+  }
+
+ private:
+  struct Flight {
+    Parcel parcel;
+    Instant first_sent;
+    Instant last_sent;
+    int tries = 1;
+    bool settled = false;
+  };
+
+  Flight& flight(uint64_t number) { return flights_[number - floor_]; }
+  void settle(uint64_t number);
+  void raise_floor();
+  void measure(Duration sample);
+  Duration patience(const Flight& flight, bool reported_missing) const;
+
+  BufferPool* pool_;
+  std::deque<Flight> flights_;
+  uint64_t floor_ = 0;
+  uint64_t receipted_ = 0;         // receipts have spoken of every number below
+  std::vector<uint64_t> missing_;  // the unsettled ones among them
+  size_t bytes_ = 0;
+  bool measured_ = false;
+  Duration round_trip_ = 100ms;
+  Duration variation_ = 25ms;
+};
+
+class Inbox {
+ public:
+  // Empty if the parcel is new, and now taken; else why not.
+  std::optional<Reject> take(Instant now, uint64_t number, uint64_t floor);
+
+  // The caller is about to send it.
+  wire::Receipt receipt(Instant now, size_t most_gaps);
+  bool receipt_is_due(Instant now) const { return now >= receipt_due_; }
+  void hurry_receipt() { receipt_due_ = {}; }
+
+  uint64_t next() const { return next_; }
+
+ private:
+  uint64_t next_ = 0;
+  Ranges gaps_;
+  Instant last_taken_{};
+  Instant receipt_due_ = Instant::max();
+};
+
+}  // namespace tallymesh::link

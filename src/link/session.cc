@@ -1,0 +1,209 @@
+#include "link/session.h"
+
+namespace tallymesh::link {
+namespace {
+
+constexpr Duration kOpeningGrace = 2s;  // the neighbour may not have opened its side yet
+constexpr Duration kStuck = 5s;
+constexpr size_t kMostGapsSent = 256;
+
+// Before the deadline, probes go out at first slowly and then thickly, to outlast a burst of loss.
+constexpr Duration kSlowProbing = 25ms;
+constexpr Duration kFastProbing = 3ms;
+constexpr Duration kFastProbingTime = 100ms;
+constexpr int kMostProbesAtOnce = 6;
+
+constexpr double kHeavyLoss = 0.3;
+constexpr uint64_t kLeastForHeavyLoss = 4;
+
+}  // namespace
+
+Session::Session(Context& context, const wire::Certificate::Link& link, const SessionKeys& keys, Health& health)
+    : context_(context),
+      neighbor_(link.neighbor),
+      health_(health),
+      opened_(context.clock.now()),
+      last_heard_(opened_),
+      queue_(link.capacity_bps, context.content_bytes(), context.pool),
+      outbox_(context.pool),
+      outgoing_(keys.outgoing),
+      incoming_(keys.incoming) {}
+
+void Session::on_datagram(Bytes datagram) {
+  Counters& counters = context_.counters;
+  const auto sealed = wire::SealedDatagram::parse(datagram);
+  // Content that no correct router could pass on is refused here, where it is the sender's fault.
+  if (!sealed || sealed->content.size() > context_.content_bytes()) return counters.count(Reject::kMalformed);
+  if (!incoming_.check(sealed->counter, sealed->covered, sealed->tag)) return counters.count(Reject::kBadTag);
+  const auto footer = wire::parse_footer(sealed->footer, {inbox_.next(), outbox_.next()});
+  if (!footer) return counters.count(Reject::kMalformed);
+  if (!outbox_.on_receipt(context_.clock.now(), footer->receipt)) return counters.count(Reject::kOutOfWindow);
+  ++heard_in_period_;
+  if (sealed->counter > peer_counter_) on_fresh(sealed->counter, *footer);
+  if (footer->content != wire::Content::kNothing) on_content(*footer, sealed->content);
+}
+
+// Only a datagram that cannot be a replay shows that the neighbour is alive.
+void Session::on_fresh(uint64_t counter, const wire::Footer& footer) {
+  const Instant now = context_.clock.now();
+  peer_counter_ = counter;
+  last_heard_ = now;
+  unanswered_since_.reset();
+  if (footer.time) peer_origin_ = *footer.time + round_trip() / 2 - now.time_since_epoch();
+  if (footer.probe) send_empty(false);
+  if (!loss_period_.due(now)) return;
+  const uint64_t sent = counter - std::exchange(counter_at_period_, counter);
+  const uint64_t lost = sent - std::min(sent, std::exchange(heard_in_period_, 0));
+  const bool is_heavy =
+      lost >= kLeastForHeavyLoss && static_cast<double>(lost) > kHeavyLoss * static_cast<double>(sent);
+  if (is_heavy && now - opened_ > kOpeningGrace) health_.heavy_loss.add(now);
+}
+
+void Session::on_content(const wire::Footer& footer, Bytes content) {
+  if (const auto refusal = inbox_.take(context_.clock.now(), footer.number, footer.floor)) {
+    return context_.counters.count(*refusal);
+  }
+  if (footer.content == wire::Content::kChunk) {
+    if (!stream_.on_chunk(content)) broken_ = "it overran the control stream";
+    return;
+  }
+  size_t data_bytes = 0;
+  const auto pass_on = [&](Bytes frame) { data_bytes += context_.listener.on_frame(neighbor_, frame); };
+  if (!wire::for_each_frame(content, pass_on)) context_.counters.count(Reject::kMalformed);
+  health_.fullness.add(context_.clock.now(), data_bytes);
+}
+
+std::string_view Session::poll() {
+  const Instant now = context_.clock.now();
+  if (!broken_.empty()) return broken_;
+  if (now > deadline()) return "it fell silent";
+  if (stream_.has_unsent()) send_chunks();
+  if (outbox_.parcels() > 0) {
+    if (outbox_.oldest_wait(now) > kStuck) return "its receipts stopped";
+    const auto resend = [&](uint64_t number, Parcel& parcel) {
+      ++health_.datagrams_repaired;
+      context_.counters.bytes.repair += transmit(number, parcel);
+    };
+    outbox_.repair(now, resend, [&](const Parcel& parcel) {
+      ++health_.datagrams_abandoned;
+      if (context_.clock.now() - last_heard_ < limits::kHelloPeriod) health_.given_up.add(context_.clock.now());
+      give_up(parcel);
+    });
+  }
+  while (auto parcel = queue_.pop(now)) send_new(std::move(*parcel));
+  probe_if_quiet(deadline());
+  if (inbox_.receipt_is_due(now) || now - last_sent_ >= limits::kHelloPeriod) send_empty(false);
+  return {};
+}
+
+// A link that carries something must answer quickly. An idle one is only listened to, which is far cheaper.
+Instant Session::deadline() const {
+  Instant deadline = last_heard_ + std::max(limits::kIdleDeadTime, 2 * context_.dead_time);
+  if (unanswered_since_) deadline = std::min(deadline, *unanswered_since_ + round_trip() + context_.dead_time);
+  return std::max(deadline, opened_ + (peer_counter_ == 0 ? kOpeningGrace : 0s));
+}
+
+void Session::probe_if_quiet(Instant deadline) {
+  const Instant now = context_.clock.now();
+  const bool overdue = now - last_heard_ > 2 * limits::kHelloPeriod ||
+                       (unanswered_since_ && now - *unanswered_since_ > round_trip() + 2 * limits::kReceiptDelay);
+  if (!overdue) return;
+  const bool last_chance = deadline - now < round_trip() + kFastProbingTime;
+  const int64_t probes = (now - last_probe_) / (last_chance ? kFastProbing : kSlowProbing);
+  for (int64_t sent = 0; sent < std::min<int64_t>(probes, last_chance ? kMostProbesAtOnce : 1); ++sent)
+    send_empty(true);
+  if (probes > 0) last_probe_ = now;
+}
+
+void Session::excuse(Duration pause) {
+  last_heard_ += pause;
+  opened_ += pause;
+  if (unanswered_since_) *unanswered_since_ += pause;
+}
+
+bool Session::push(RouterId origin, Bytes frame, size_t data_bytes) {
+  const bool has_window = outbox_.parcels() + queue_.parcels() < limits::kWindowDatagrams &&
+                          outbox_.bytes() + queue_.bytes() < limits::kWindowBytes;
+  return has_window && frame.size() + wire::kFrameOverhead <= context_.content_bytes() &&
+         queue_.push(context_.clock.now(), origin, frame, data_bytes);
+}
+
+void Session::send_chunks() {
+  while (!chunks_in_flight_.empty() && chunks_in_flight_.front() < outbox_.floor()) chunks_in_flight_.pop_front();
+  while (stream_.has_unsent() && chunks_in_flight_.size() < Stream::kWindow) {
+    Parcel parcel{context_.pool.take(), wire::Content::kChunk};
+    stream_.put_chunk(parcel.bytes, context_.content_bytes());
+    chunks_in_flight_.push_back(outbox_.next());
+    send_new(std::move(parcel));
+  }
+}
+
+void Session::send_new(Parcel parcel) {
+  const uint64_t number = outbox_.next();
+  Parcel& kept = outbox_.add(context_.clock.now(), std::move(parcel));
+  const size_t size = transmit(number, kept);
+  const size_t control = kept.data_bytes == 0 ? size : kept.control_bytes;
+  ByteCounters& bytes = context_.counters.bytes;
+  bytes.data += kept.data_bytes;
+  bytes.control += control;
+  bytes.header += size - control - kept.data_bytes;
+  health_.data_bytes += kept.data_bytes;
+  health_.control_bytes += control;
+}
+
+void Session::send_empty(bool probe) {
+  Buffer datagram = context_.pool.take();
+  const size_t size = transmit(datagram, {.probe = probe});
+  context_.counters.bytes.control += size;
+  health_.control_bytes += size;
+  context_.pool.give(std::move(datagram));
+}
+
+size_t Session::transmit(uint64_t number, Parcel& parcel) {
+  if (!unanswered_since_) unanswered_since_ = context_.clock.now();
+  return transmit(parcel.bytes, {.content = parcel.content, .number = number, .floor = outbox_.floor()});
+}
+
+// Leaves `datagram` as it found it. Returns the size on the wire.
+size_t Session::transmit(Buffer& datagram, wire::Footer footer) {
+  const Instant now = context_.clock.now();
+  const size_t before = datagram.size();
+  const size_t spare = context_.content_bytes() + wire::kHeaderSize - before;
+  footer.receipt = inbox_.receipt(now, std::min(kMostGapsSent, 4 + spare / wire::kGapSize));
+  if (context_.caught_up && (time_period_.due(now) || now - opened_ < 1s)) footer.time = context_.clock.mesh();
+  wire::finish_datagram(datagram, context_.self.id(), ++counter_, footer);
+  append(datagram, outgoing_(counter_, datagram));
+  context_.listener.transmit(neighbor_, datagram);
+  last_sent_ = now;
+  const size_t size = datagram.size();
+  datagram.resize(before);
+  return size;
+}
+
+void Session::give_up(const Parcel& parcel) {
+  if (parcel.content != wire::Content::kFrames) return;
+  wire::for_each_frame(parcel.body(), [&](Bytes frame) { context_.listener.on_given_up(frame); });
+}
+
+void Session::abandon() {
+  const auto visit = [&](const Parcel& parcel) { give_up(parcel); };
+  queue_.for_each(visit);
+  outbox_.for_each(visit);
+}
+
+bool Session::holds(Bytes prefix) const {
+  bool found = false;
+  const auto visit = [&](const Parcel& parcel) {
+    if (parcel.content != wire::Content::kFrames) return;
+    wire::for_each_frame(parcel.body(), [&](Bytes frame) { found |= as_text(frame).starts_with(as_text(prefix)); });
+  };
+  queue_.for_each(visit);
+  outbox_.for_each(visit);
+  return found;
+}
+
+std::optional<Duration> Session::clock_offset() const {
+  return peer_origin_ ? std::optional(*peer_origin_ - context_.clock.origin()) : std::nullopt;
+}
+
+}  // namespace tallymesh::link

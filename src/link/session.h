@@ -1,0 +1,92 @@
+// One unbroken conversation with a neighbour: from a handshake until either side falls silent. Nothing is carried
+// over to the next one, so no datagram is ever taken twice.
+#pragma once
+
+#include "crypto/fast.h"
+#include "link/greeter.h"
+#include "link/queue.h"
+#include "link/repair.h"
+#include "link/stream.h"
+
+namespace tallymesh::link {
+
+// What is known of a link, across its sessions.
+struct Health {
+  explicit Health(uint64_t capacity_bps) : fullness(capacity_bps) {}
+
+  FullnessMeter fullness;
+  Occasions given_up;    // repair failed, although the neighbour was there
+  Occasions heavy_loss;  // seconds in which the wire lost much of what it was sent
+  Instant last_overflow{};
+  uint64_t packets_sent = 0;
+  uint64_t data_bytes = 0;
+  uint64_t control_bytes = 0;
+  uint64_t datagrams_repaired = 0;
+  uint64_t datagrams_abandoned = 0;
+  uint64_t queue_drops = 0;
+};
+
+class Session {
+ public:
+  Session(Context& context, const wire::Certificate::Link& link, const SessionKeys& keys, Health& health);
+
+  void on_datagram(Bytes datagram);
+  // Sends what is due. Returns why the session is over, or nothing.
+  std::string_view poll();
+  // This router was not running for that long, so the neighbour's silence meant nothing.
+  void excuse(Duration pause);
+  // Gives up every frame that has no receipt.
+  void abandon();
+
+  // As Queue::push.
+  bool push(RouterId origin, Bytes frame, size_t data_bytes);
+  bool is_full() const { return queue_.is_full(context_.clock.now()); }
+  // Whether a frame that begins with these bytes is queued, or waiting for its receipt.
+  bool holds(Bytes prefix) const;
+
+  Stream& stream() { return stream_; }
+  Duration round_trip() const { return outbox_.round_trip(); }
+  // How far the neighbour's clock is ahead of ours.
+  std::optional<Duration> clock_offset() const;
+
+ private:
+  void on_fresh(uint64_t counter, const wire::Footer& footer);
+  void on_content(const wire::Footer& footer, Bytes content);
+  void send_chunks();
+  void send_new(Parcel parcel);
+  void send_empty(bool probe);
+  size_t transmit(Buffer& datagram, wire::Footer footer);
+  size_t transmit(uint64_t number, Parcel& parcel);
+  void give_up(const Parcel& parcel);
+  void probe_if_quiet(Instant deadline);
+  Instant deadline() const;
+
+  Context& context_;
+  RouterId neighbor_;
+  Health& health_;
+  Instant opened_;
+  Instant last_heard_;
+  Instant last_sent_{};
+  Instant last_probe_{};
+  std::optional<Instant> unanswered_since_;
+  std::string_view broken_;
+
+  Queue queue_;
+  Outbox outbox_;
+  Inbox inbox_;
+  Stream stream_;
+  std::deque<uint64_t> chunks_in_flight_;  // their numbers
+
+  crypto::Gmac outgoing_;
+  crypto::Gmac incoming_;
+  uint64_t counter_ = 0;
+  uint64_t peer_counter_ = 0;
+
+  Ticker loss_period_{1s};
+  uint64_t counter_at_period_ = 0;
+  uint64_t heard_in_period_ = 0;
+  Ticker time_period_{1s};
+  std::optional<MeshTime> peer_origin_;
+};
+
+}  // namespace tallymesh::link

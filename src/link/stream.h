@@ -1,0 +1,42 @@
+// A link's control stream: messages of any size, in order, none lost while the session lasts.
+#pragma once
+
+#include <map>
+
+#include "link/parcel.h"
+
+namespace tallymesh::link {
+
+class Stream {
+ public:
+  // False if too much is waiting already.
+  bool write(Bytes message);
+  // Bulk senders wait for this, so that a verdict never queues behind them.
+  bool has_room() const { return outgoing_.size() - sent_ < kRoom; }
+  bool has_unsent() const { return sent_ < outgoing_.size(); }
+  // Appends the next chunk, of at most `most` bytes in all.
+  void put_chunk(Buffer& out, size_t most);
+
+  // False if the neighbour has broken the stream's rules or bounds.
+  bool on_chunk(Bytes chunk);
+  bool has_unread() const { return !incoming_.empty(); }
+  // Valid until the next call of this or on_chunk.
+  std::optional<Bytes> read();
+
+  // Chunks that may be in flight.
+  static constexpr uint32_t kWindow = 64;
+
+ private:
+  static constexpr size_t kRoom = 8 << 10;
+
+  Buffer outgoing_;
+  size_t sent_ = 0;
+  uint32_t chunks_sent_ = 0;
+
+  Buffer incoming_;
+  size_t read_ = 0;
+  uint32_t chunks_taken_ = 0;
+  std::map<uint32_t, Buffer> early_;
+};
+
+}  // namespace tallymesh::link

@@ -1,0 +1,57 @@
+#include "link/timekeeper.h"
+
+namespace tallymesh::link {
+namespace {
+
+constexpr Duration kCloseEnough = 30ms;  // delays bias the samples: chasing every one would drag the whole mesh
+constexpr Duration kSlewPerPeriod = 5ms;
+constexpr Duration kFarOff = 300ms;
+constexpr int kPeriodsBeforeStep = 4;
+
+// With our own clock as one of the votes.
+Duration median(std::vector<Duration> offsets) {
+  offsets.emplace_back(0);
+  std::ranges::sort(offsets);
+  return (offsets[(offsets.size() - 1) / 2] + offsets[offsets.size() / 2]) / 2;
+}
+
+}  // namespace
+
+std::vector<Duration> Timekeeper::offsets() const {
+  std::vector<Duration> offsets;
+  for (const auto& link : links_.all()) {
+    if (const auto offset = link->session() ? link->session()->clock_offset() : std::nullopt) {
+      offsets.push_back(*offset);
+    }
+  }
+  return offsets;
+}
+
+void Timekeeper::adopt() {
+  const std::vector<Duration> all = offsets();
+  const Duration target = all.size() == 1 && links_.all().size() == 1 ? all.front() : median(all);
+  if (std::chrono::abs(target) > kFarOff && (all.size() > 1 || links_.all().size() == 1)) clock_.adjust(target);
+}
+
+bool Timekeeper::poll() {
+  if (!period_.due(clock_.now())) return false;
+  const std::vector<Duration> all = offsets();
+  const Duration target = median(all);
+  const auto is_far = [&](Duration offset) { return (target < 0s ? -offset : offset) > kFarOff; };
+  const size_t far = std::ranges::count_if(all, is_far);
+  // Faulty neighbours alone can neither step nor drag a clock, unless it has no others.
+  const auto outvote = [&](size_t votes) { return votes == all.size() || votes > self_.certificate.max_compromised; };
+  periods_far_off_ = is_far(2 * target) && outvote(far) ? periods_far_off_ + 1 : 0;
+  if (periods_far_off_ >= kPeriodsBeforeStep) {
+    periods_far_off_ = 0;
+    clock_.adjust(target);
+    return true;
+  }
+  const size_t agreeing = std::ranges::count_if(all, [&](Duration offset) { return (offset < 0s) == (target < 0s); });
+  if (std::chrono::abs(target) > kCloseEnough && outvote(agreeing)) {
+    clock_.adjust(std::clamp(target, -kSlewPerPeriod, kSlewPerPeriod));
+  }
+  return false;
+}
+
+}  // namespace tallymesh::link

@@ -1,0 +1,27 @@
+// Keeps this router's clock near its neighbours', so that a stamp's age and an epoch mean the same everywhere.
+#pragma once
+
+#include "link/links.h"
+
+namespace tallymesh::link {
+
+class Timekeeper {
+ public:
+  Timekeeper(Clock& clock, const Links& links, const wire::Self& self) : clock_(clock), links_(links), self_(self) {}
+
+  // Once, before any link comes up: a router that booted with a wrong wall clock takes its neighbours' time.
+  void adopt();
+  // Slews toward the median. True if it had to step instead, which to the rest of the router is a stall.
+  bool poll();
+
+ private:
+  std::vector<Duration> offsets() const;
+
+  Clock& clock_;
+  const Links& links_;
+  const wire::Self& self_;
+  Ticker period_{1s};
+  int periods_far_off_ = 0;
+};
+
+}  // namespace tallymesh::link
