@@ -1,0 +1,85 @@
+// The records that this router has on disk. A record goes in at one end, and comes out at the other (to routing, to
+// neighbours, to the operator) only once the disk has confirmed it.
+#pragma once
+
+#include <deque>
+
+#include "base/clock.h"
+#include "base/counters.h"
+#include "verdict/epochs.h"
+#include "verdict/excluded_set.h"
+
+namespace tallymesh::verdict {
+
+class Ledger {
+ public:
+  class Listener {
+   public:
+    virtual void store(uint64_t ticket, const std::string& key, const std::string& value) = 0;
+    // excluded() already reflects it. `from` is whoever submitted it.
+    virtual void on_durable(const Record& record, RouterId from, const ExcludedSet& before) = 0;
+    virtual void on_sealed(Epoch epoch, const std::string& digest) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  Ledger(const wire::Self& self, const Clock& clock, Counters& counters, Listener& listener)
+      : self_(self), clock_(clock), counters_(counters), listener_(listener) {}
+
+  // At boot. Returns how many entries were damaged; neighbours will supply them again.
+  size_t load(const std::map<std::string, std::string>& stored);
+
+  // Empty if the record is now being stored; else why not.
+  std::optional<Reject> submit(const pb::Record& message, RouterId from);
+  void on_stored(uint64_t ticket);
+  // Seals epochs.
+  void poll();
+
+  const ExcludedSet& excluded() const { return excluded_; }
+  const Records& records() const { return records_; }
+  // The highest version in one author's register for one link, durable or not.
+  const Record* latest_link_verdict(const std::string& register_key) const;
+  std::optional<pb::Evidence> evidence(std::string_view id) const;
+
+  // The epoch that a record made now must name.
+  Epoch next_epoch() const { return clock_.epoch() + limits::kDelta + 1; }
+  Epochs& epochs() { return epochs_; }
+
+  // For asking whether everything submitted until now is durable yet.
+  uint64_t last_ticket() const { return last_ticket_; }
+  bool is_stored(uint64_t ticket) const { return ticket <= stored_ticket_; }
+
+ private:
+  struct Pending {
+    uint64_t ticket;
+    Record record;
+    RouterId from;
+  };
+
+  bool changes_anything(const Record& record) const;
+  const Record* find(const std::string& key) const;
+  // Epochs before this are closed everywhere.
+  Epoch oldest_open() const { return clock_.epoch() - std::min(clock_.epoch(), limits::kDelta + 1); }
+  size_t f() const { return self_.certificate.max_compromised; }
+  void admit(Pending pending);
+  void seal(Epoch epoch);
+  void prune();
+
+  const wire::Self& self_;
+  const Clock& clock_;
+  Counters& counters_;
+  Listener& listener_;
+
+  Records records_;
+  ExcludedSet excluded_;
+  std::deque<Pending> pending_;
+  uint64_t last_ticket_ = 0;
+  uint64_t stored_ticket_ = 0;
+
+  Epochs epochs_;
+  ExcludedSet closed_;      // at the last epoch that came due
+  Epoch closed_until_ = 0;  // it stays as it is up to here, unless a record comes
+};
+
+}  // namespace tallymesh::verdict
