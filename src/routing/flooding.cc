@@ -1,0 +1,230 @@
+#include "routing/flooding.h"
+
+namespace tallymesh::routing {
+namespace {
+
+constexpr Duration kGoodNewsDelay = 100ms;
+constexpr Duration kGoodNewsSpacing = 600ms;
+constexpr Duration kCertificateWait = 1s;
+constexpr size_t kMostWaiting = 8192;
+constexpr size_t kLargestAdvertisement = 512;  // nearly 4,000 links
+const Budget kRelays(2, 6);                    // for each origin
+
+}  // namespace
+
+Flooding::Flooding(const wire::Self& self, const Clock& clock, Counters& counters, link::Links& links,
+                   Topology& topology, const verdict::ExcludedSet& excluded)
+    : self_(self), clock_(clock), counters_(counters), links_(links), topology_(topology), excluded_(excluded) {
+  advertise();
+}
+
+void Flooding::open(RouterId neighbor, pb::Inventory& inventory) {
+  Peer& peer = peers_[neighbor];
+  peer = {.waiting = peer.waiting};
+  for (size_t id = 0; id < topology_.size(); ++id) {
+    const Node& node = topology_.node(wire::router_id(id));
+    if (!node.certificate) continue;
+    inventory.add_routers(id);
+    inventory.add_serials(node.version.serial);
+    inventory.add_sequences(node.version.sequence);
+  }
+}
+
+void Flooding::on_inventory(RouterId from, const pb::Inventory& inventory) {
+  const int count = inventory.routers_size();
+  if (inventory.serials_size() != count || inventory.sequences_size() != count) {
+    return counters_.count(Reject::kMalformed);
+  }
+  std::vector<Version> theirs(topology_.size());
+  for (int index = 0; index < count; ++index) {
+    if (inventory.routers(index) < theirs.size()) {
+      theirs[inventory.routers(index)] = {inventory.serials(index), inventory.sequences(index)};
+    }
+  }
+  for (size_t id = 0; id < theirs.size(); ++id) {
+    if (topology_.node(wire::router_id(id)).version > theirs[id]) owe(peers_[from], wire::router_id(id));
+  }
+}
+
+void Flooding::on_advertisement(RouterId from, const pb::Signed& envelope) {
+  const auto says = wire::peek<pb::Advertisement>(envelope);
+  if (!says || !wire::is_router_id(says->router()) || envelope.ByteSizeLong() > kLargestAdvertisement) {
+    return counters_.count(Reject::kMalformed);
+  }
+  const RouterId router = wire::router_id(says->router());
+  const Node& node = topology_.node(router);
+  const Version version{says->serial(), says->sequence()};
+  if (version <= node.version) {
+    std::vector<bool>& owed = peers_[from].owed;
+    if (version == node.version && number(router) < owed.size()) owed[number(router)] = false;
+  } else if (node.certificate && version.serial == node.version.serial) {
+    accept(from, node.certificate, envelope);
+  } else if (router != self_.id()) {
+    want_certificate(from, router, envelope);
+  }
+}
+
+void Flooding::accept(RouterId from, std::shared_ptr<const wire::Certificate> certificate, const pb::Signed& envelope) {
+  const RouterId router = certificate->id;
+  if (excluded_.is_dead_key(router, certificate->generation)) return counters_.count(Reject::kDeadKey);
+  const auto says = wire::open<pb::Advertisement>(envelope, certificate->key);
+  if (!says) return counters_.count(Reject::kBadSignature);
+  if (router == self_.id()) {  // from an earlier boot, whose clock was ahead
+    sequence_ = std::max(sequence_, says->sequence());
+    return readvertise(News::kBad);
+  }
+  topology_.install(clock_.now(), std::move(certificate), *says, envelope);
+  fresh_[router] = from;
+}
+
+void Flooding::want_certificate(RouterId from, RouterId router, const pb::Signed& advertisement) {
+  Peer& peer = peers_[from];
+  if (peer.waiting >= kMostWaiting) return counters_.count(Reject::kOverBudget);
+  Wanted& wanted = wanted_[router];
+  if (const auto earlier = std::ranges::find(wanted.offers, from, &Waiting::from); earlier != wanted.offers.end()) {
+    earlier->advertisement = advertisement;
+    return;
+  }
+  wanted.offers.push_back({from, advertisement});
+  ++peer.waiting;
+  if (wanted.offers.size() == 1) ask(router, wanted);
+}
+
+void Flooding::ask(RouterId router, Wanted& wanted) {
+  pb::Control message;
+  message.set_certificate_request(number(router));
+  links_.send(wanted.offers.front().from, message);
+  wanted.ask_next = clock_.now() + kCertificateWait;
+}
+
+// Asks the neighbours in turn. One that is only slow gets its turn again; one whose session has ended does not.
+void Flooding::chase_certificates() {
+  for (auto at = wanted_.begin(); at != wanted_.end();) {
+    auto& [router, wanted] = *at;
+    if (wanted.ask_next <= clock_.now()) {
+      const link::Link* link = links_.find(wanted.offers.front().from);
+      if (link && link->session()) {
+        wanted.offers.push_back(wanted.offers.front());
+      } else {
+        --peers_[wanted.offers.front().from].waiting;
+      }
+      wanted.offers.pop_front();
+      if (!wanted.offers.empty()) ask(router, wanted);
+    }
+    at = wanted.offers.empty() ? wanted_.erase(at) : std::next(at);
+  }
+}
+
+void Flooding::on_certificate_request(RouterId from, uint32_t router) {
+  const wire::Certificate* certificate = topology_.certificate(wire::router_id(router));
+  if (!certificate) return counters_.count(Reject::kUnexpected);
+  if (!peers_[from].certificates.take(clock_.now())) return counters_.count(Reject::kOverBudget);
+  pb::Control message;
+  *message.mutable_certificate() = certificate->envelope;
+  links_.send(from, message);
+}
+
+void Flooding::on_certificate(const pb::Signed& envelope) {
+  auto read = wire::Certificate::read(envelope);
+  if (!read) return counters_.count(Reject::kMalformed);
+  const RouterId router = read->id;
+  const auto wanted = wanted_.find(router);
+  if (wanted == wanted_.end() || read->serial <= topology_.node(router).version.serial) {
+    return counters_.count(Reject::kRepeated);
+  }
+  if (!read->is_signed_by(self_.operator_key)) return counters_.count(Reject::kBadSignature);
+  const auto certificate = std::make_shared<const wire::Certificate>(std::move(*read));
+  // Offers that need yet another certificate go back to waiting.
+  const std::deque<Waiting> offers = std::move(wanted_.extract(wanted).mapped().offers);
+  for (const Waiting& offer : offers) {
+    --peers_[offer.from].waiting;
+    const auto says = wire::peek<pb::Advertisement>(offer.advertisement);
+    if (says && says->serial() == certificate->serial && says->serial() > topology_.node(router).version.serial) {
+      accept(offer.from, certificate, offer.advertisement);
+    } else {
+      on_advertisement(offer.from, offer.advertisement);
+    }
+  }
+}
+
+void Flooding::readvertise(News news) {
+  const Instant now = clock_.now();
+  const Instant when = news == News::kBad ? now : std::max(now + kGoodNewsDelay, advertised_ + kGoodNewsSpacing);
+  advertise_at_ = std::min(advertise_at_, when);
+}
+
+void Flooding::set_drained(bool drained) {
+  drained_ = drained;
+  readvertise(News::kBad);
+}
+
+// The sequence starts from the clock, so that a router needs no disk to outbid its earlier boots.
+void Flooding::advertise() {
+  sequence_ = std::max<uint64_t>(sequence_ + 1, clock_.mesh().time_since_epoch() / 1ms);
+  pb::Advertisement says;
+  says.set_router(number(self_.id()));
+  says.set_serial(self_.certificate.serial);
+  says.set_sequence(sequence_);
+  says.set_drained(drained_);
+  const auto& links = links_.all();
+  says.mutable_up()->resize((links.size() + 7) / 8);
+  for (size_t index = 0; index < links.size(); ++index) {
+    if (links[index]->state() == link::State::kUp) (*says.mutable_up())[index / 8] |= static_cast<char>(1 << index % 8);
+  }
+  auto certificate = topology_.node(self_.id()).certificate;
+  if (!certificate || certificate->serial != self_.certificate.serial) {
+    certificate = std::make_shared<const wire::Certificate>(self_.certificate);
+  }
+  topology_.install(clock_.now(), std::move(certificate), says, wire::sign(says, self_.key));
+  fresh_[self_.id()] = self_.id();
+  advertised_ = clock_.now();
+  advertise_at_ = Instant::max();
+}
+
+void Flooding::poll() {
+  if (clock_.now() >= advertise_at_) advertise();
+  chase_certificates();
+  release();
+  if (!std::exchange(any_owed_, false)) return;
+  for (auto& [neighbor, peer] : peers_) {
+    if (!peer.order.empty()) serve(neighbor, peer);
+  }
+}
+
+void Flooding::release() {
+  std::erase_if(fresh_, [&](const auto& fresh) {
+    const auto [router, source] = fresh;
+    if (!relays_.try_emplace(router, kRelays).first->second.take(clock_.now())) return false;
+    for (auto& [neighbor, peer] : peers_) {
+      if (neighbor != source) owe(peer, router);
+    }
+    return true;
+  });
+}
+
+void Flooding::owe(Peer& peer, RouterId router) {
+  peer.owed.resize(std::max(peer.owed.size(), topology_.size()));
+  if (peer.owed[number(router)] || peer.order.size() > 4 * peer.owed.size()) return;
+  peer.owed[number(router)] = true;
+  peer.order.push_back(router);
+  any_owed_ = true;
+}
+
+void Flooding::serve(RouterId neighbor, Peer& peer) {
+  const link::Link* link = links_.find(neighbor);
+  if (!link || !link->session()) {  // the next session's inventory will say what is needed
+    peer = {.waiting = peer.waiting};
+    return;
+  }
+  pb::Control message;
+  for (; !peer.order.empty() && link->has_room(); peer.order.pop_front()) {
+    const RouterId router = peer.order.front();
+    if (!peer.owed[number(router)]) continue;
+    peer.owed[number(router)] = false;
+    *message.mutable_advertisement() = topology_.node(router).advertisement;
+    links_.send(neighbor, message);
+  }
+  any_owed_ |= !peer.order.empty();
+}
+
+}  // namespace tallymesh::routing

@@ -1,0 +1,79 @@
+// Signs this router's advertisement, and spreads everyone's. Advertisements are small and pushed; certificates are
+// large and seldom change, so they are fetched from one neighbour when an advertisement needs them.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "link/links.h"
+#include "routing/topology.h"
+#include "verdict/excluded_set.h"
+
+namespace tallymesh::routing {
+
+class Flooding {
+ public:
+  Flooding(const wire::Self& self, const Clock& clock, Counters& counters, link::Links& links, Topology& topology,
+           const verdict::ExcludedSet& excluded);
+
+  // Starts afresh with this neighbour, and adds our advertisements to the inventory for it.
+  void open(RouterId neighbor, pb::Inventory& inventory);
+  void on_inventory(RouterId from, const pb::Inventory& inventory);
+  void on_advertisement(RouterId from, const pb::Signed& envelope);
+  void on_certificate_request(RouterId from, uint32_t router);
+  void on_certificate(const pb::Signed& envelope);
+
+  // Bad news goes out at once; good news waits a little for more.
+  enum class News { kBad, kGood };
+  void readvertise(News news);
+  void set_drained(bool drained);
+  bool drained() const { return drained_; }
+
+  void poll();
+
+ private:
+  // Only the latest advertisement of each router is ever owed, so no origin can crowd out another.
+  struct Peer {
+    std::deque<RouterId> order;
+    std::vector<bool> owed;
+    size_t waiting = 0;  // its advertisements that lack a certificate
+    Budget certificates{1000, 1 << 16};
+  };
+  struct Waiting {
+    RouterId from;
+    pb::Signed advertisement;
+  };
+  struct Wanted {
+    std::deque<Waiting> offers;  // the first has been asked for the certificate
+    Instant ask_next;
+  };
+
+  void accept(RouterId from, std::shared_ptr<const wire::Certificate> certificate, const pb::Signed& envelope);
+  void want_certificate(RouterId from, RouterId router, const pb::Signed& advertisement);
+  void ask(RouterId router, Wanted& wanted);
+  void chase_certificates();
+  void advertise();
+  void release();
+  void owe(Peer& peer, RouterId router);
+  void serve(RouterId neighbor, Peer& peer);
+
+  const wire::Self& self_;
+  const Clock& clock_;
+  Counters& counters_;
+  link::Links& links_;
+  Topology& topology_;
+  const verdict::ExcludedSet& excluded_;
+
+  std::map<RouterId, Peer> peers_;
+  bool any_owed_ = false;
+  std::map<RouterId, Wanted> wanted_;
+  std::map<RouterId, RouterId> fresh_;  // router, and the neighbour that has its advertisement already
+  absl::flat_hash_map<RouterId, Budget> relays_;
+
+  bool drained_ = false;
+  uint64_t sequence_ = 0;
+  Instant advertise_at_ = Instant::max();
+  Instant advertised_{};
+};
+
+}  // namespace tallymesh::routing

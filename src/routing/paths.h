@@ -1,0 +1,64 @@
+// Shortest paths. Everything that a route should avoid, for whatever reason, is a penalty on a router or a link, so
+// one search finds the best route if a clean one exists, and the least bad one if not.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/counters.h"
+#include "routing/topology.h"
+
+namespace tallymesh::routing {
+
+// Each tier outweighs any likely sum of those before it. Link costs come to at most 2^22.
+using Penalty = uint64_t;
+inline constexpr Penalty kShared = Penalty{1} << 24;    // was on a route that lost packets
+inline constexpr Penalty kHot = Penalty{1} << 25;       // a link that is overflowing
+inline constexpr Penalty kNoted = Penalty{1} << 27;     // for each percent of a customer's packets that it dropped
+inline constexpr Penalty kSuspect = Penalty{1} << 36;   // a trace ended at or near it
+inline constexpr Penalty kDoubtful = Penalty{1} << 41;  // may have just died
+inline constexpr Penalty kDrained = Penalty{1} << 45;
+inline constexpr Penalty kLossy = Penalty{1} << 49;
+inline constexpr Penalty kBarred = Penalty{1} << 56;  // never used
+
+class Avoid {
+ public:
+  // Charged for transit only: not where a route begins or ends.
+  void add(RouterId router, Penalty penalty);
+  void add(RouterId a, RouterId b, Penalty penalty);
+
+  Penalty of(RouterId router) const { return number(router) < routers_.size() ? routers_[number(router)].own : 0; }
+  Penalty of(RouterId a, RouterId b) const;
+  Penalty of(const Route& route) const;
+
+ private:
+  struct Entry {
+    Penalty own = 0;
+    bool has_links = false;  // spares the search a lookup on nearly every link
+  };
+  Entry& entry(RouterId router);
+
+  std::vector<Entry> routers_;
+  absl::flat_hash_map<LinkId, Penalty> links_;
+};
+
+class Tree {
+ public:
+  Tree() = default;
+  // With a `goal` it stops there, and knows no other route.
+  Tree(const Topology& topology, RouterId source, const Avoid& avoid, Counters& counters,
+       std::optional<RouterId> goal = std::nullopt);
+
+  // Empty if there is none, or it is too long for a stamp.
+  Route route_to(RouterId egress) const;
+  size_t reachable() const { return reachable_; }
+
+ private:
+  RouterId source_{};
+  std::vector<int32_t> previous_;  // -1 where unreached
+  size_t reachable_ = 0;
+};
+
+bool is_up(const Topology& topology, const Route& route);
+uint32_t cost_of(const Topology& topology, const Route& route);
+
+}  // namespace tallymesh::routing

@@ -1,0 +1,105 @@
+#include "routing/topology.h"
+
+#include <algorithm>
+
+#include "base/limits.h"
+
+namespace tallymesh::routing {
+
+void Topology::install(Instant now, std::shared_ptr<const wire::Certificate> certificate, const pb::Advertisement& says,
+                       const pb::Signed& envelope) {
+  std::vector<Edge> edges;
+  edges.reserve(certificate->links.size());
+  size_t highest = number(certificate->id);
+  for (const auto& link : certificate->links) {
+    const size_t index = edges.size();
+    const bool advertised = index / 8 < says.up().size() && (says.up()[index / 8] >> index % 8 & 1);
+    edges.push_back({link.neighbor, static_cast<uint16_t>(link.cost), 0, advertised, false, now});
+    highest = std::max<size_t>(highest, number(link.neighbor));
+  }
+  std::ranges::sort(edges, {}, &Edge::to);
+  nodes_.resize(std::max(nodes_.size(), highest + 1));
+
+  Node& node = nodes_[number(certificate->id)];
+  if (node.certificate != certificate || node.drained != says.drained()) ++revision_;
+  if (node.certificate && node.certificate != certificate) prefixes_.reset();
+  if (!node.certificate && prefixes_) add_prefixes(*certificate);
+  node.certificate = std::move(certificate);
+  node.advertisement.set_body(envelope.body());
+  node.advertisement.set_signature(envelope.signature());
+  node.version = {says.serial(), says.sequence()};
+  node.drained = says.drained();
+  set_edges(now, node.certificate->id, std::move(edges));
+}
+
+void Topology::withdraw_links(Instant now, RouterId router) {
+  if (!certificate(router)) return;
+  std::vector<Edge> edges = node(router).edges;
+  for (Edge& edge : edges) edge.advertised = false;
+  set_edges(now, router, std::move(edges));
+}
+
+void Topology::set_edges(Instant now, RouterId router, std::vector<Edge> edges) {
+  const std::vector<Edge> old = std::exchange(nodes_[number(router)].edges, std::move(edges));
+  for (Edge& out : nodes_[number(router)].edges) {
+    Edge* back = find_edge(out.to, router);
+    if (!back) continue;
+    out.cost = back->cost = std::max(out.certified_cost, back->certified_cost);
+    out.up = out.advertised && back->advertised;
+    if (out.up != back->up) ++revision_, back->changed = now;
+    if (!out.up && back->up && std::ranges::count(doubtful_, out.to) == 0) {
+      doubtful_.push_back(out.to);
+      doubtful_until_.push_back(now + limits::kIdleDeadTime + limits::kHelloPeriod);
+    }
+    back->up = out.up;
+    out.changed = back->changed;
+  }
+  for (const Edge& was : old) {
+    if (was.up && !edge(router, was.to)) find_edge(was.to, router)->up = false;  // no longer certified
+  }
+}
+
+void Topology::poll(Instant now) {
+  for (; !doubtful_.empty() && doubtful_until_.front() <= now; ++revision_) {
+    doubtful_.erase(doubtful_.begin());
+    doubtful_until_.erase(doubtful_until_.begin());
+  }
+}
+
+const Edge* Topology::edge(RouterId from, RouterId to) const {
+  const std::vector<Edge>& edges = node(from).edges;
+  const auto found = std::ranges::lower_bound(edges, to, {}, &Edge::to);
+  return found != edges.end() && found->to == to ? &*found : nullptr;
+}
+
+bool Topology::was_up_since(RouterId a, RouterId b, Instant since) const {
+  const Edge* link = edge(a, b);
+  return link && link->up && link->changed <= since;
+}
+
+std::string Topology::name_of(RouterId router) const {
+  if (const wire::Certificate* own = certificate(router)) return own->name;
+  for (const Node& other : nodes_) {
+    if (other.certificate && edge(other.certificate->id, router)) return other.certificate->name_of(router);
+  }
+  return "#" + std::to_string(number(router));
+}
+
+std::optional<RouterId> Topology::egress_for(const wire::Address& address) const {
+  if (!prefixes_) {
+    prefixes_.emplace();
+    for (const Node& node : nodes_) {
+      if (node.certificate) add_prefixes(*node.certificate);
+    }
+  }
+  return prefixes_->find(address);
+}
+
+void Topology::add_prefixes(const wire::Certificate& certificate) const {
+  const pb::Certificate message = certificate.message();
+  for (const std::string& text : message.prefixes()) {
+    if (const auto prefix = wire::Prefix::parse(text); prefix && prefixes_) prefixes_->insert(*prefix, certificate.id);
+  }
+}
+
+}  // namespace tallymesh::routing

@@ -1,0 +1,75 @@
+// The link-state database: every router's certificate and latest advertisement, and the graph that they make.
+#pragma once
+
+#include <compare>
+
+#include "wire/certificate.h"
+#include "wire/ip.h"
+
+namespace tallymesh::routing {
+
+struct Version {
+  uint32_t serial = 0;
+  uint64_t sequence = 0;
+  auto operator<=>(const Version&) const = default;
+};
+
+struct Edge {
+  RouterId to{};
+  uint16_t certified_cost = 0;
+  uint16_t cost = 0;        // the higher of the two ends'
+  bool advertised = false;  // by this end
+  bool up = false;          // by both
+  Instant changed{};        // when `up` last did
+};
+
+struct Node {
+  std::shared_ptr<const wire::Certificate> certificate;  // null if the router is unknown
+  pb::Signed advertisement;
+  Version version;
+  bool drained = false;
+  std::vector<Edge> edges;  // by `to`
+};
+
+class Topology {
+ public:
+  // Both are authentic, and the advertisement is for this certificate.
+  void install(Instant now, std::shared_ptr<const wire::Certificate> certificate, const pb::Advertisement& says,
+               const pb::Signed& envelope);
+  // For a router whose key is dead.
+  void withdraw_links(Instant now, RouterId router);
+
+  // One more than the highest id in any certificate.
+  size_t size() const { return nodes_.size(); }
+  const Node& node(RouterId router) const { return number(router) < nodes_.size() ? nodes_[number(router)] : unknown_; }
+  const wire::Certificate* certificate(RouterId router) const { return node(router).certificate.get(); }
+  std::string name_of(RouterId router) const;
+  const Edge* edge(RouterId from, RouterId to) const;
+
+  bool is_up(RouterId a, RouterId b) const { return was_up_since(a, b, Instant::max()); }
+  bool was_up_since(RouterId a, RouterId b, Instant since) const;
+
+  std::optional<RouterId> egress_for(const wire::Address& address) const;
+
+  // Grows whenever a path might change.
+  uint64_t revision() const { return revision_; }
+
+  // Routers that a neighbour has just lost, and that have not said so themselves. If one has died, its other
+  // neighbours find out only by sending to it, one after another; avoiding it for a moment saves those rounds.
+  const std::vector<RouterId>& doubtful() const { return doubtful_; }
+  void poll(Instant now);
+
+ private:
+  void set_edges(Instant now, RouterId router, std::vector<Edge> edges);
+  Edge* find_edge(RouterId from, RouterId to) { return const_cast<Edge*>(edge(from, to)); }
+  void add_prefixes(const wire::Certificate& certificate) const;
+
+  std::vector<Node> nodes_;
+  Node unknown_;
+  uint64_t revision_ = 0;
+  mutable std::optional<wire::PrefixTable<RouterId>> prefixes_;  // made on demand
+  std::vector<RouterId> doubtful_;
+  std::vector<Instant> doubtful_until_;
+};
+
+}  // namespace tallymesh::routing
