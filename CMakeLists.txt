@@ -11,7 +11,12 @@ tallymesh_library(base fmt::fmt absl::flat_hash_map absl::flat_hash_set absl::in
 tallymesh_library(crypto tallymesh_base PkgConfig::sodium IPSec_MB)
 tallymesh_library(wire tallymesh_crypto protobuf::libprotobuf)
 tallymesh_protobuf(wire wire/messages.proto wire/status.proto)
-tallymesh_library(router tallymesh_wire)
+tallymesh_library(link tallymesh_wire)
+tallymesh_library(verdict tallymesh_link)
+tallymesh_library(routing tallymesh_verdict)
+tallymesh_library(audit tallymesh_routing)
+tallymesh_library(forward tallymesh_audit)
+tallymesh_library(router tallymesh_forward)
 
 # Keys, certificates, configuration files and the control socket's client.
 tallymesh_library(operator tallymesh_router yaml-cpp nlohmann_json::nlohmann_json absl::strings)

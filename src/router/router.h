@@ -11,7 +11,7 @@
 
 namespace tallymesh {
 
-// poll() must come at least this often. A gap ten times as long counts as a stall.
+// poll() must come at least this often. A gap of limits::kStall counts as a stall.
 inline constexpr Duration kPollPeriod = 20ms;
 
 class Router {

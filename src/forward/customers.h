@@ -1,0 +1,34 @@
+// Whose packet it is, by its source address.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <vector>
+
+#include "wire/ip.h"
+
+namespace tallymesh::forward {
+
+class Customers {
+ public:
+  // Ids outlive this, so that what is known of a customer survives a reload.
+  void clear_prefixes() { by_prefix_ = {}; }
+
+  void add(const std::string& name, std::span<const wire::Prefix> prefixes) {
+    if (names_.size() > UINT16_MAX) return;
+    const auto [entry, is_new] = by_name_.try_emplace(name, static_cast<CustomerId>(names_.size()));
+    if (is_new) names_.push_back(name);
+    for (const wire::Prefix& prefix : prefixes) by_prefix_.insert(prefix, entry->second);
+  }
+
+  CustomerId of(const wire::Address& source) const { return by_prefix_.find(source).value_or(CustomerId{0}); }
+  const std::string& name_of(CustomerId customer) const { return names_[static_cast<size_t>(customer)]; }
+
+ private:
+  std::vector<std::string> names_{"other"};
+  absl::flat_hash_map<std::string, CustomerId> by_name_{{"other", CustomerId{0}}};
+  wire::PrefixTable<CustomerId> by_prefix_;
+};
+
+}  // namespace tallymesh::forward

@@ -1,0 +1,47 @@
+#include "router/config.h"
+
+#include <fmt/format.h>
+
+#include "forward/forwarder.h"
+
+namespace tallymesh {
+namespace {
+
+constexpr size_t kIpv6Mtu = 1280;
+constexpr size_t kLargestUdpPayload = 65507;
+
+std::string check_certificate(const RouterConfig& config) {
+  const auto certificate = wire::Certificate::read(config.certificate);
+  if (!certificate) return "the certificate is damaged";
+  if (!certificate->is_signed_by(config.operator_key) ||
+      !wire::open<pb::Identity>(certificate->message().identity(), config.operator_key)) {
+    return "the certificate was not signed by this operator's key";
+  }
+  if (certificate->key != crypto::SecretKey(config.key_seed).public_key()) {
+    return "the certificate is for another key than this router's";
+  }
+  if (certificate->serial == 0 || certificate->generation == 0) return "serials and generations count from 1";
+  if (certificate->max_adjacent < 1 || certificate->max_adjacent > 3) return "k must be 1, 2 or 3";
+  return {};
+}
+
+}  // namespace
+
+size_t customer_mtu(size_t datagram_bytes) { return forward::customer_mtu(datagram_bytes); }
+
+std::string check_config(const RouterConfig& config) {
+  const size_t smallest = kIpv6Mtu + (kLargestUdpPayload - customer_mtu(kLargestUdpPayload));
+  if (config.datagram_bytes < smallest || config.datagram_bytes > kLargestUdpPayload) {
+    return fmt::format("datagrams must hold from {} to {} bytes", smallest, kLargestUdpPayload);
+  }
+  if (config.interval < limits::kReportSpacing || config.interval > limits::kLongestInterval) {
+    return fmt::format("the interval must be from {} to {} seconds", seconds(limits::kReportSpacing),
+                       seconds(limits::kLongestInterval));
+  }
+  if (config.dead_time < 2 * limits::kReceiptDelay || config.dead_time > 2s) {
+    return fmt::format("the dead time must be from {} to 2000 ms", 2 * limits::kReceiptDelay / 1ms);
+  }
+  return check_certificate(config);
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,53 @@
+#include "router/journal.h"
+
+namespace tallymesh {
+namespace {
+
+pb::Event make(std::string_view name, std::string_view detail = {}) {
+  pb::Event event;
+  event.set_event(std::string(name));
+  event.set_detail(std::string(detail));
+  return event;
+}
+
+}  // namespace
+
+void Journal::note(std::string_view event, std::string_view detail) { host_.log(make(event, detail)); }
+
+void Journal::record(std::string_view name, const std::string& id) {
+  pb::Event event = make(name);
+  event.set_id(id);
+  host_.log(event);
+}
+
+void Journal::link(std::string_view name, RouterId neighbor, std::string_view detail) {
+  pb::Event event = make(name, detail);
+  event.add_routers(self_.certificate.name);
+  event.add_routers(topology_.name_of(neighbor));
+  host_.log(event);
+}
+
+void Journal::epoch(Epoch epoch, const std::string& digest) {
+  pb::Event event = make("epoch");
+  event.set_epoch(epoch);
+  event.set_excluded(digest);
+  host_.log(event);
+}
+
+void Journal::moved(const routing::RouteTable::Move& move, const std::string& customer) {
+  pb::Event event = make("moved", move.why);
+  event.set_customer(customer);
+  for (const RouterId router : move.from) event.add_routers(topology_.name_of(router));
+  for (const RouterId router : move.to) event.add_route(topology_.name_of(router));
+  host_.log(event);
+}
+
+void Journal::exclusion(std::string_view name, const std::string& id, const verdict::Exclusion& exclusion) {
+  pb::Event event = make(name, exclusion.detail);
+  event.set_id(id);
+  event.set_verdict(std::string(verdict::name_of(exclusion.verdict)));
+  for (const auto& router : exclusion.routers) event.add_routers(router.name);
+  host_.log(event);
+}
+
+}  // namespace tallymesh

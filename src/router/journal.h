@@ -1,0 +1,27 @@
+// Puts what the router decides into words and names, for its host's log.
+#pragma once
+
+#include "router/host.h"
+#include "routing/route_table.h"
+
+namespace tallymesh {
+
+class Journal {
+ public:
+  Journal(Host& host, const wire::Self& self, const routing::Topology& topology)
+      : host_(host), self_(self), topology_(topology) {}
+
+  void note(std::string_view event, std::string_view detail);
+  void record(std::string_view event, const std::string& id);
+  void link(std::string_view event, RouterId neighbor, std::string_view detail);
+  void epoch(Epoch epoch, const std::string& digest);
+  void moved(const routing::RouteTable::Move& move, const std::string& customer);
+  void exclusion(std::string_view event, const std::string& id, const verdict::Exclusion& exclusion);
+
+ private:
+  Host& host_;
+  const wire::Self& self_;
+  const routing::Topology& topology_;
+};
+
+}  // namespace tallymesh

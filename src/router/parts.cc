@@ -1,0 +1,266 @@
+#include "router/parts.h"
+
+#include <fmt/format.h>
+
+#include "router/seam.h"
+
+namespace tallymesh {
+namespace {
+
+constexpr Duration kNoticeablePause = 5 * kPollPeriod;
+constexpr Duration kWaitForMoreNeighbors = 1s;
+
+// Work is counted in public-key operations, of about 60 microseconds each.
+constexpr double kWorkPerPoll = 100;  // so that packets never wait long behind control messages
+constexpr double kWorkPerMessage = 0.02;
+constexpr double kWorkPerByte = 1.0 / 8192;
+constexpr double kWorkPerRecord = 0.5;
+constexpr double kWorkPerInventory = 20;
+
+double public_key_work() {
+  const crypto::Work& work = crypto::work();
+  return static_cast<double>(work.signatures + work.verifications + work.key_exchanges);
+}
+
+}  // namespace
+
+Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, Stage* stage)
+    : host(host),
+      self{config.operator_key, crypto::SecretKey(config.key_seed),
+           wire::Certificate::read(config.certificate).value_or(wire::Certificate())},
+      clock(start.now, start.wall_clock),
+      random(crypto::derive(config.key_seed, "boot", start.seed)),
+      boot(BootId{random() | 1}),
+      booted(start.now),
+      links({self, boot, clock, random, counters, *this, config.dead_time, config.datagram_bytes}),
+      timekeeper(clock, links, self),
+      ledger(self, clock, counters, *this),
+      ledger_sync(ledger, links, clock),
+      flooding(self, clock, counters, links, topology, ledger.excluded()),
+      table(self, clock, counters, topology, ledger.excluded(),
+            [this](const routing::RouteTable::Move& move) {
+              ++counters.moves;
+              journal.moved(move, move.customer ? customers.name_of(*move.customer) : "");
+            }),
+      watch(clock, random, table),
+      auditor({self, boot, clock, random, counters, links, topology, ledger, config.interval}, table, watch),
+      forwarder(auditor, table, customers, customer_mtu(config.datagram_bytes),
+                [&host](Bytes packet) { host.deliver(packet); }),
+      journal(host, self, topology),
+      seam_(stage ? std::make_unique<Seam>(*this, *stage) : nullptr) {
+  configure(config);
+  if (const size_t damaged = ledger.load(start.stored)) {
+    journal.note("alarm", fmt::format("{} damaged records were discarded; neighbours will supply them", damaged));
+  }
+  obey({}, "");
+}
+
+Router::Parts::~Parts() = default;
+
+void Router::Parts::configure(const RouterConfig& config) {
+  table.set_observe_only(config.observe_only);
+  customers.clear_prefixes();
+  for (const Customer& customer : config.customers) customers.add(customer.name, customer.prefixes);
+}
+
+void Router::Parts::follow_certificate(wire::Certificate certificate) {
+  self.certificate = std::move(certificate);
+  links.follow_certificate();
+  flooding.readvertise(routing::Flooding::News::kBad);
+}
+
+void Router::Parts::advance(Instant now) {
+  const Duration pause = now - clock.now();
+  clock.advance(now);
+  if (pause < kNoticeablePause) return;
+  for (const auto& link : links.all()) {
+    if (link->session()) link->session()->excuse(pause);
+  }
+  if (pause >= limits::kStall) on_stall(fmt::format("it did not run for {} ms", pause / 1ms));
+}
+
+// Its links may look up for a moment yet, although the neighbours have long given them up.
+void Router::Parts::on_stall(std::string_view why) {
+  ledger.epochs().suspend();
+  may_resume_at_ = clock.now() + limits::kIdleDeadTime + limits::kHelloPeriod;
+  journal.note("stalled", why);
+}
+
+void Router::Parts::poll() {
+  ledger.poll();
+  if (has_failed) return;
+  if (seam_) seam_->poll();
+  read_messages();
+  if (audits_.due(clock.now())) {
+    if (timekeeper.poll()) on_stall("its clock was stepped to its neighbours'");
+    topology.poll(clock.now());
+    forwarder.poll();
+    auditor.poll();
+    watch.poll();
+    table.poll();
+  }
+  ledger_sync.poll();
+  catch_up();
+  flooding.poll();
+  for (const auto& link : links.all()) link->poll();
+}
+
+// More than f neighbours include a correct one. With fewer it waits a little, and then makes do.
+void Router::Parts::catch_up() {
+  if (!links.caught_up()) {
+    const size_t synced = links.count_at_least(link::State::kHeld);
+    if (synced > 0 && !first_synced_) first_synced_ = clock.now();
+    const bool has_waited = synced > 0 && clock.now() - first_synced_.value_or(Instant()) >= kWaitForMoreNeighbors;
+    if (synced < links.all().size() && synced <= self.certificate.max_compromised && !has_waited) return;
+    timekeeper.adopt();
+    links.set_caught_up();
+    journal.note("caught_up", fmt::format("with {} of {} neighbours", synced, links.all().size()));
+  }
+  if (ledger.epochs().is_suspended() && clock.now() >= may_resume_at_ &&
+      (links.all().empty() || links.count_at_least(link::State::kHeld) > 0)) {
+    ledger.epochs().resume(clock.epoch());
+  }
+}
+
+// In turn, and each neighbour only within its budget: one that floods us fills its own stream, and nothing else.
+void Router::Parts::read_messages() {
+  const auto& all = links.all();
+  double work = 0;
+  for (size_t visited = 0; visited < all.size() && work < kWorkPerPoll; ++visited) {
+    link::Link& link = *all[next_reader_++ % all.size()];
+    while (link.session() && link.session()->stream().has_unread() && work < kWorkPerPoll &&
+           link.work().has_room(clock.now())) {
+      const auto bytes = link.session()->stream().read();
+      if (!bytes) break;
+      const double spent = read_message(link, *bytes);
+      link.work().spend(spent);
+      work += spent;
+    }
+  }
+}
+
+// Returns the work that it took.
+double Router::Parts::read_message(link::Link& link, Bytes bytes) {
+  const double before = public_key_work() - kWorkPerMessage - kWorkPerByte * static_cast<double>(bytes.size());
+  pb::Control message;
+  if (!wire::parse(message, bytes)) {
+    counters.count(Reject::kMalformed);
+  } else if (!seam_ || seam_->on_control_in(link.neighbor(), message)) {
+    dispatch(link.neighbor(), message);
+  }
+  return public_key_work() - before + (message.has_record() ? kWorkPerRecord : 0) +
+         (message.has_inventory() ? kWorkPerInventory : 0);
+}
+
+void Router::Parts::dispatch(RouterId from, const pb::Control& message) {
+  switch (message.kind_case()) {
+    case pb::Control::kInventory:
+      ledger_sync.on_inventory(from, message.inventory());
+      return flooding.on_inventory(from, message.inventory());
+    case pb::Control::kLedgerSent:
+      return ledger_sync.on_ledger_sent(from);
+    case pb::Control::kRecord:
+      if (const auto refusal = ledger.submit(message.record(), from)) counters.count(*refusal);
+      return;
+    case pb::Control::kAdvertisement:
+      return flooding.on_advertisement(from, message.advertisement());
+    case pb::Control::kCertificateRequest:
+      return flooding.on_certificate_request(from, message.certificate_request());
+    case pb::Control::kCertificate:
+      return flooding.on_certificate(message.certificate());
+    case pb::Control::kTrace:
+      return auditor.tracer.on_trace(from, message.trace());
+    case pb::Control::kTestimony:
+      return auditor.tracer.on_testimony(from, message.testimony());
+    case pb::Control::KIND_NOT_SET:
+      return counters.count(Reject::kMalformed);
+  }
+}
+
+void Router::Parts::on_session_opened(RouterId neighbor, bool rebooted) {
+  if (rebooted) auditor.log.on_reboot(neighbor);
+  pb::Control message;
+  ledger_sync.open(neighbor, *message.mutable_inventory());
+  flooding.open(neighbor, *message.mutable_inventory());
+  links.send(neighbor, message);
+}
+
+void Router::Parts::on_link_up(RouterId neighbor) {
+  flooding.readvertise(routing::Flooding::News::kGood);
+  journal.link("link_up", neighbor, "");
+}
+
+void Router::Parts::on_link_down(RouterId neighbor, std::string_view why) {
+  flooding.readvertise(routing::Flooding::News::kBad);
+  journal.link("link_down", neighbor, why);
+}
+
+bool Router::Parts::is_dead_key(RouterId router, uint32_t generation) const {
+  return ledger.excluded().is_dead_key(router, generation);
+}
+
+void Router::Parts::store(uint64_t ticket, const std::string& key, const std::string& value) {
+  host.store(ticket, key, value);
+}
+
+void Router::Parts::on_stored(uint64_t ticket) {
+  ledger.on_stored(ticket);
+  if (has_failed && ledger.is_stored(ledger.last_ticket())) {
+    has_failed = false;
+    journal.note("caught_up", "its disk works again");
+  }
+}
+
+void Router::Parts::on_store_failed(std::string_view why) {
+  if (std::exchange(has_failed, true)) return;
+  journal.note("alarm", fmt::format("cannot write the ledger ({}): all links are down until it can", why));
+  ledger.epochs().suspend();
+  for (const auto& link : links.all()) link->close("this router cannot write its ledger");
+  flooding.poll();
+}
+
+void Router::Parts::on_durable(const verdict::Record& record, RouterId from, const verdict::ExcludedSet& before) {
+  const std::string id = record.id();
+  journal.record("stored", id);
+  ledger_sync.announce(record, from);
+  journal.record("announced", id);
+  obey(before, id);
+  if (record.kind == verdict::Record::Kind::kPardon) disown_dead_keys(record.parties[0].id);
+}
+
+void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& stored_id) {
+  const verdict::ExcludedSet& now = ledger.excluded();
+  table.on_excluded_set_changed();
+  for (const auto& [id, exclusion] : now.all()) {
+    if (before.all().contains(id)) continue;
+    if (id != stored_id) journal.record("stored", id);  // it follows from records that are
+    auditor.inquest.on_excluded(exclusion);
+    journal.exclusion("excluded", id, exclusion);
+  }
+  for (const auto& [id, exclusion] : before.all()) {
+    const auto is_convicted = [&](const auto& router) { return now.is_convicted(router.id); };
+    if (!now.all().contains(id) && std::ranges::none_of(exclusion.routers, is_convicted)) {
+      journal.exclusion("readmitted", id, exclusion);
+    }
+  }
+}
+
+void Router::Parts::disown_dead_keys(RouterId router) {
+  const wire::Certificate* certificate = topology.certificate(router);
+  if (certificate && is_dead_key(router, certificate->generation)) {
+    topology.withdraw_links(clock.now(), router);
+    if (router == self.id())
+      journal.note("alarm", "the operator has replaced this router's key: restart with the new one");
+  }
+  link::Link* link = links.find(router);
+  if (link && is_dead_key(router, link->peer_generation())) link->close("its key was replaced");
+  table.forgive(router);
+}
+
+void Router::Parts::on_sealed(Epoch epoch, const std::string& digest) {
+  sealed_epoch = epoch;
+  sealed_set = digest;
+  journal.epoch(epoch, digest);
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,81 @@
+// The switchboard: owns every part of a router, and passes what one part announces to those that must hear it.
+#pragma once
+
+#include "forward/forwarder.h"
+#include "link/timekeeper.h"
+#include "router/journal.h"
+#include "router/router.h"
+#include "routing/flooding.h"
+#include "verdict/ledger_sync.h"
+
+namespace tallymesh {
+
+class Router::Parts final : link::Listener, verdict::Ledger::Listener {
+ public:
+  Parts(const RouterConfig& config, const Boot& boot, Host& host, Stage* stage);
+  ~Parts();
+
+  // Every input begins here.
+  void advance(Instant now);
+  void poll();
+  void on_stored(uint64_t ticket);
+  void on_store_failed(std::string_view why);
+  void configure(const RouterConfig& config);
+  void follow_certificate(wire::Certificate certificate);
+
+  Host& host;
+  wire::Self self;
+  Clock clock;
+  crypto::Random random;
+  BootId boot;
+  Instant booted;
+  Counters counters;
+  bool has_failed = false;  // it cannot write, and so could not relay a verdict: it connects nobody
+
+  link::Links links;
+  link::Timekeeper timekeeper;
+  verdict::Ledger ledger;
+  verdict::LedgerSync ledger_sync;
+  routing::Topology topology;
+  routing::Flooding flooding;
+  routing::RouteTable table;
+  routing::RouteWatch watch;
+  audit::Auditor auditor;
+  forward::Customers customers;
+  forward::Forwarder forwarder;
+  Journal journal;
+
+  Epoch sealed_epoch = 0;
+  std::string sealed_set;
+
+ private:
+  class Seam;
+
+  void transmit(RouterId to, Bytes datagram) override { host.send(to, datagram); }
+  size_t on_frame(RouterId from, Bytes frame) override { return forwarder.on_frame(from, frame); }
+  void on_given_up(Bytes frame) override { forwarder.on_given_up(frame); }
+  void on_session_opened(RouterId neighbor, bool rebooted) override;
+  void on_link_up(RouterId neighbor) override;
+  void on_link_down(RouterId neighbor, std::string_view why) override;
+  bool is_dead_key(RouterId router, uint32_t generation) const override;
+
+  void store(uint64_t ticket, const std::string& key, const std::string& value) override;
+  void on_durable(const verdict::Record& record, RouterId from, const verdict::ExcludedSet& before) override;
+  void on_sealed(Epoch epoch, const std::string& digest) override;
+
+  void read_messages();
+  double read_message(link::Link& link, Bytes bytes);
+  void dispatch(RouterId from, const pb::Control& message);
+  void obey(const verdict::ExcludedSet& before, const std::string& stored_id);
+  void disown_dead_keys(RouterId router);
+  void catch_up();
+  void on_stall(std::string_view why);
+
+  std::unique_ptr<Seam> seam_;
+  size_t next_reader_ = 0;
+  std::optional<Instant> first_synced_;
+  Instant may_resume_at_{};
+  Ticker audits_{40ms};
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,69 @@
+#include "router/router.h"
+
+#include "router/parts.h"
+
+namespace tallymesh {
+
+Router::Router(const RouterConfig& config, const Boot& boot, Host& host, Stage* stage)
+    : parts_(std::make_unique<Parts>(config, boot, host, stage)) {}
+
+Router::~Router() = default;
+
+void Router::on_datagram(Instant now, Bytes datagram) {
+  parts_->advance(now);
+  if (parts_->has_failed) return parts_->counters.count(Reject::kNoSession);
+  parts_->links.on_datagram(datagram);
+}
+
+void Router::on_packet(Instant now, Bytes packet) {
+  parts_->advance(now);
+  parts_->forwarder.on_customer_packet(packet);
+}
+
+void Router::on_stored(Instant now, uint64_t ticket) {
+  parts_->advance(now);
+  parts_->on_stored(ticket);
+}
+
+void Router::on_store_failed(Instant now, std::string_view why) {
+  parts_->advance(now);
+  parts_->on_store_failed(why);
+}
+
+void Router::poll(Instant now) {
+  parts_->advance(now);
+  parts_->poll();
+}
+
+void Router::set_drained(bool drained) { parts_->flooding.set_drained(drained); }
+
+std::string Router::submit_pardon(const pb::Signed& pardon) {
+  pb::Record record;
+  *record.mutable_pardon() = pardon;
+  const auto refusal = parts_->ledger.submit(record, parts_->self.id());
+  if (!refusal || refusal == Reject::kRepeated) return {};
+  return refusal == Reject::kBadSignature ? "the pardon was not signed by this mesh's operator"
+                                          : "the pardon is damaged";
+}
+
+std::string Router::reconfigure(const RouterConfig& config) {
+  if (std::string problem = check_config(config); !problem.empty()) return problem;
+  auto certificate = wire::Certificate::read(config.certificate).value_or(wire::Certificate());
+  const wire::Certificate& current = parts_->self.certificate;
+  if (certificate.id != current.id || certificate.key != current.key || certificate.generation != current.generation ||
+      certificate.max_compromised != current.max_compromised || config.operator_key != parts_->self.operator_key) {
+    return "a new key, id or max_compromised needs a restart";
+  }
+  if (certificate.serial < current.serial) return "the certificate is older than the one in use";
+  if (certificate.serial > current.serial) parts_->follow_certificate(std::move(certificate));
+  parts_->configure(config);
+  return {};
+}
+
+uint64_t Router::path_searches() const { return parts_->counters.path_searches; }
+
+Route Router::route_of(Bytes packet) const { return parts_->forwarder.route_of(packet); }
+
+std::optional<pb::Evidence> Router::evidence(std::string_view id) const { return parts_->ledger.evidence(id); }
+
+}  // namespace tallymesh
