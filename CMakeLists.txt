@@ -31,7 +31,7 @@ tallymesh_library(web tallymesh_incident PkgConfig::httplib)
 tallymesh_embed_page()
 
 # The operator's tool.
-tallymesh_library(cli tallymesh_web CLI11::CLI11 nlohmann_json::nlohmann_json)
+tallymesh_library(cli tallymesh_web tallymesh_sim CLI11::CLI11 nlohmann_json::nlohmann_json)
 add_executable(tally src/cli/main.cc)
 target_link_libraries(tally PRIVATE tallymesh_cli)
 target_compile_definitions(tally PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")

@@ -12,3 +12,5 @@ include(GoogleTest)
 
 tallymesh_test(core tallymesh_router)
 tallymesh_test(incident tallymesh_web)
+tallymesh_test(scenario tallymesh_scenario)
+tallymesh_test(sim tallymesh_sim)
