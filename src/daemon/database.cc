@@ -100,8 +100,10 @@ class Database::Connection {
   int check(int result) const {
     if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return result;
     const char* why = sqlite3_errmsg(handle_.get());
-    if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB) throw Damaged(why);
-    throw std::runtime_error(why);
+    for (const int passing : {SQLITE_FULL, SQLITE_IOERR, SQLITE_CANTOPEN, SQLITE_NOMEM, SQLITE_BUSY}) {
+      if (result == passing) throw std::runtime_error(why);
+    }
+    throw Damaged(why);  // not only SQLITE_CORRUPT: one wrong byte in the header makes a file read-only
   }
 
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> handle_{nullptr, sqlite3_close};

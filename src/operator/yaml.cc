@@ -11,6 +11,9 @@
 namespace tallymesh {
 namespace {
 
+// Shorter than a key, since a key file that is given by mistake reads as one value.
+constexpr size_t kLongestQuote = 40;
+
 size_t edit_distance(std::string_view a, std::string_view b) {
   std::vector<size_t> row(b.size() + 1);
   std::iota(row.begin(), row.end(), 0);
@@ -120,7 +123,8 @@ void Yaml::fail(const std::string& message) const { throw BadInput(file(), line_
 
 void Yaml::expected(const std::string& what) const {
   if (!*this) fail(fmt::format("{} is missing; it must be {}", name_, what));
-  fail(fmt::format("{} must be {}{}", name_, what, node_.IsScalar() ? ", not '" + node_.Scalar() + "'" : ""));
+  const bool quotable = node_.IsScalar() && node_.Scalar().size() <= kLongestQuote;
+  fail(fmt::format("{} must be {}{}", name_, what, quotable ? ", not '" + node_.Scalar() + "'" : ""));
 }
 
 }  // namespace tallymesh

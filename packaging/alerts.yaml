@@ -1,0 +1,73 @@
+# Prometheus rules for routers scraped under the job "tallymesh". docs/operating.md says what to do about each.
+# Every router holds every verdict, so those alerts are merged: one attacker gives one page.
+groups:
+  - name: tallymesh
+    rules:
+      - alert: TallymeshRouterConvicted
+        expr: count by (culprit) (tallymesh_convicted) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.culprit }} is convicted of harming traffic"
+          description: "Run `tally explain {{ $labels.culprit }}` on another router."
+
+      - alert: TallymeshLinkAccused
+        expr: max(tallymesh_exclusions{verdict="accused"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The ends of a link contradict each other, so one of them is lying
+          description: Run `tally show exclusions`.
+
+      - alert: TallymeshLinkLossy
+        expr: max(tallymesh_exclusions{verdict="lossy"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A link or router keeps losing packets, and is bypassed without blame
+          description: Run `tally show exclusions`.
+
+      - alert: TallymeshDiskFailing
+        expr: tallymesh_disk_failing == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk"
+          description: Free space there. A router that cannot store its ledger takes its links down until it can.
+
+      - alert: TallymeshRouterDown
+        expr: up{job="tallymesh"} == 0 or tallymesh_responsive == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: Run `journalctl -u tallyd` there.
+
+      - alert: TallymeshNotSealing
+        expr: increase(tallymesh_epochs_sealed_total[2m]) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} seals no epochs, so its excluded set may be out of date"
+          description: Run `tally show status` there.
+
+      - alert: TallymeshLinkDown
+        expr: tallymesh_link_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The link from {{ $labels.instance }} to {{ $labels.neighbor }} is down"
+          description: Run `tally show neighbors` there.
+
+      - alert: TallymeshKernelDrops
+        expr: rate(tallymesh_kernel_drops_total{reason=~".*_overflow"}[2m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot keep up with its traffic"
+          description: Give it a core of its own, or set batch_ms.
+
+      - alert: TallymeshReloadFailed
+        expr: tallymesh_config_last_reload_successful == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refused its new configuration"
+          description: Run `journalctl -u tallyd` there.

@@ -1,0 +1,55 @@
+# tallyd's configuration, with every key. `tally keygen` writes one for each router from the mesh file, so change a
+# setting there if it is to last. Relative paths start from this file's folder.
+#
+# `tallyd --check` checks it, and `systemctl reload tallyd` applies all but the keys marked "restart".
+
+# Who this router is. The certificate holds its name, links, costs, capacities and prefixes.
+operator_key: operator.pub   # restart
+key: router.key              # restart; refused unless only its owner has access
+certificate: router.cert
+
+# The UDP socket for all links. "[::]:7475" takes both IPv4 and IPv6 on every address.
+listen: 192.0.2.1:7475       # restart
+
+# Where to send: one address for each link in the certificate.
+neighbors:
+  bergen: 192.0.2.2:7475
+  tromso: 192.0.2.3:7475
+
+# The device for customers' packets. Leave it out on a router that only carries transit: it then needs no privilege.
+tun: tally0                  # restart
+
+# Prefixes that tallyd routes into that device. Leave it out to manage the kernel's routes yourself.
+routes: [10.0.0.0/8, "2001:db8::/32"]
+
+# Customers, by source address. Loss is summed for each, so that 2% of a small one is not hidden by a large one.
+customers:
+  acme: [10.1.7.0/24, "2001:db8:1:7::/64"]
+
+# Record verdicts and raise alerts, but move no traffic because of them.
+observe_only: false
+
+# Serve Prometheus's /metrics here. Off if left out. There is no authentication, so choose a management address.
+metrics: 127.0.0.1:9475      # restart
+
+# The ledger. Its disk must honour fsync. Left out, these four lie beside this file.
+state_dir: /var/lib/tallymesh                 # restart
+evidence_dir: /var/lib/tallymesh/evidence
+events: /var/log/tallymesh/events.jsonl       # restart
+control_socket: /run/tallymesh/control.sock   # restart
+
+# Of the JSON lines on standard error: debug, info, warning or error.
+log_level: info
+
+# The largest UDP payload that every link carries: the links' MTU less 28 over IPv4, or less 48 over IPv6.
+# The same at every router. It fixes the TUN device's MTU, which `tallyd --check` prints.
+datagram_bytes: 1472         # restart
+
+# How often an egress reports on a route where nothing went wrong. The same at every router.
+interval_s: 2                # restart
+
+# How long a neighbour may leave traffic unanswered, beyond the round trip, before its link is down.
+dead_time_ms: 250            # restart
+
+# 0 forwards at once. N wakes only every N ms, up to 20: each hop adds up to that delay, and uses less CPU.
+batch_ms: 0                  # restart

@@ -1,0 +1,58 @@
+#include <gmock/gmock.h>
+
+#include "daemon/event_log.h"
+#include "daemon/evidence_file.h"
+#include "temp_folder.h"
+
+namespace tallymesh {
+namespace {
+
+namespace fs = std::filesystem;
+
+pb::Event event_named(const std::string& name) {
+  pb::Event event;
+  event.set_event(name);
+  return event;
+}
+
+TEST(EventLog, DropsALineThatACrashLeftUnfinished) {
+  const TempFolder folder;
+  write_file(folder / "events.jsonl", "{\"event\":\"old\"}\n{\"event\":\"to");
+  EventLog(folder / "events.jsonl").record(event_named("stored"));
+  EXPECT_THAT(read_file(folder / "events.jsonl"),
+              testing::MatchesRegex(".\"event\":\"old\".\n.\"event\":\"stored\",\"t\":[0-9.]+.\n"));
+}
+
+TEST(EventLog, GivesAWatcherEachEventOnceAndNoEpochs) {
+  const TempFolder folder;
+  EventLog log(folder / "events.jsonl");
+  log.record(event_named("stored"));
+  const uint64_t cursor = log.since(0)["next"];
+  log.record(event_named("epoch"));
+  log.record(event_named("announced"));
+  const Json events = log.since(cursor)["events"];
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0]["event"], "announced");
+}
+
+TEST(EventLog, RaisesOneAlarmWhenTheDiskIsFull) {
+  EventLog log("/dev/full");
+  log.record(event_named("epoch"));
+  log.record(event_named("epoch"));
+  EXPECT_TRUE(log.failing());
+  EXPECT_EQ(log.alarms(), 1);
+}
+
+TEST(EvidenceFile, IsNeverOverwrittenAndNeverDoubled) {
+  const TempFolder folder;
+  pb::Evidence first;
+  first.set_format(1);
+  pb::Evidence second = first;
+  second.add_accusations();
+  for (const auto& evidence : {first, second, first, second}) save_evidence(folder.path(), "convicted:de", evidence);
+  EXPECT_EQ(read_file(folder / "convicted_de.evidence"), first.SerializeAsString());
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder.path()), {}), 2);
+}
+
+}  // namespace
+}  // namespace tallymesh

@@ -1,0 +1,153 @@
+#include "daemon/store.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "temp_folder.h"
+
+namespace tallymesh {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::IsEmpty;
+using testing::IsSubsetOf;
+
+Entries many_entries() {
+  Entries entries;
+  for (int i = 1000; i < 1400; ++i) entries["key" + std::to_string(i)] = std::string(500, static_cast<char>(i));
+  return entries;
+}
+
+void overwrite(const fs::path& file, size_t offset, size_t size) {
+  write_file(file, read_file(file).replace(offset, size, size, 'x'));
+}
+
+class DatabaseTest : public testing::Test {
+ protected:
+  void fill() { Database(folder.path()).write(many_entries()); }
+  Entries entries_after_restart() { return Database(folder.path()).entries(); }
+
+  TempFolder folder;
+  fs::path file = folder / "store.db";
+};
+
+TEST_F(DatabaseTest, KeepsBinaryEntriesAndErasesEmptyOnes) {
+  const std::string key("a\0b", 3);
+  {
+    Database database(folder.path());
+    database.write({{key, key}, {"gone", "soon"}});
+    database.write({{"gone", ""}});
+  }
+  EXPECT_EQ(entries_after_restart(), (Entries{{key, key}}));
+}
+
+TEST_F(DatabaseTest, AWriteIsInTheFilesBeforeTheDatabaseIsClosed) {
+  Database database(folder.path());
+  database.write({{"verdict", "x"}});
+  const TempFolder copy;
+  fs::copy(folder.path(), copy.path());
+  EXPECT_EQ(Database(copy.path()).entries(), (Entries{{"verdict", "x"}}));
+}
+
+TEST_F(DatabaseTest, RefusesAFolderThatAnotherHasTaken) {
+  const Database first(folder.path());
+  EXPECT_THROW(Database{folder.path()}, std::runtime_error);
+}
+
+TEST_F(DatabaseTest, SetsATornFileAsideAndKeepsWhatCanBeRead) {
+  fill();
+  fs::resize_file(file, fs::file_size(file) / 2 + 100);
+  const std::string torn = read_file(file);
+  Entries kept;
+  {
+    Database database(folder.path());
+    EXPECT_NE(database.damage(), "");
+    kept = database.entries();
+    database.write({});
+    EXPECT_EQ(database.damage(), "");
+  }
+  EXPECT_GT(kept.size(), many_entries().size() / 3);
+  EXPECT_THAT(kept, IsSubsetOf(many_entries()));
+  EXPECT_EQ(entries_after_restart(), kept);
+  EXPECT_EQ(read_file(folder / "store.db.damaged-1"), torn);
+}
+
+TEST_F(DatabaseTest, KeepsBothSidesOfABadPage) {
+  fill();
+  overwrite(file, fs::file_size(file) / 8192 * 4096, 4096);
+  EXPECT_GT(entries_after_restart().size(), many_entries().size() - 10);
+}
+
+TEST_F(DatabaseTest, CarriesOnWhereverTheFileIsCutOrSpoiled) {
+  Database(folder.path()).write({{"a", std::string(6000, 'a')}, {"b", "b"}});
+  const std::string whole = read_file(file);
+  for (size_t offset = 0; offset + 64 < whole.size(); offset += 1021) {
+    for (const bool cut : {true, false}) {
+      const TempFolder other;
+      write_file(other / "store.db", cut ? whole.substr(0, offset) : std::string(whole).replace(offset, 64, 64, 'x'));
+      Database(other.path()).write({{"new", "entry"}});
+      const Database reopened(other.path());
+      EXPECT_EQ(reopened.damage(), "") << offset;
+      EXPECT_TRUE(reopened.entries().contains("new")) << offset;
+    }
+  }
+}
+
+TEST_F(DatabaseTest, CarriesOnWhateverByteOfTheHeaderIsWrong) {
+  Database(folder.path()).write({{"a", "a"}});
+  const std::string whole = read_file(file);
+  for (size_t offset = 16; offset < 60; ++offset) {
+    const TempFolder other;
+    write_file(other / "store.db", std::string(whole).replace(offset, 1, 1, 'x'));
+    EXPECT_NO_THROW(Database(other.path()).write({{"new", "entry"}})) << offset;
+    EXPECT_TRUE(Database(other.path()).entries().contains("new")) << offset;
+  }
+}
+
+TEST_F(DatabaseTest, StartsEmptyFromAFileThatIsNoDatabase) {
+  fill();
+  overwrite(file, 0, 100);
+  EXPECT_THAT(entries_after_restart(), IsEmpty());
+}
+
+TEST_F(DatabaseTest, FinishesAReplacementThatACrashInterrupted) {
+  const TempFolder other;
+  Database(other.path()).write({{"new", "entry"}});
+  fill();
+  fs::copy(other / "store.db", folder / "store.db.new");
+  EXPECT_EQ(entries_after_restart(), (Entries{{"new", "entry"}}));
+}
+
+TEST_F(DatabaseTest, WritesEverythingAgainIfTheFileIsDeletedWhileInUse) {
+  {
+    Database database(folder.path());
+    database.write({{"first", "1"}});
+    fs::remove(file);
+    database.write({{"second", "2"}});
+  }
+  EXPECT_EQ(entries_after_restart(), (Entries{{"first", "1"}, {"second", "2"}}));
+}
+
+TEST_F(DatabaseTest, AStoreConfirmsNothingWhileWritesFailAndEverythingOnceTheyWork) {
+  std::promise<void> failed;
+  std::promise<void> stored;
+  std::atomic<int> confirmations = 0;
+  {
+    Store store(std::make_unique<Database>(folder.path()),
+                {[&](uint64_t ticket) { ++confirmations, ticket == 3 ? stored.set_value() : void(); },
+                 [&](const std::string&) { failed.set_value(); }});
+    store.fail_writes(true);
+    store.write(1, "a", "old");
+    store.write(2, "b", "kept");
+    failed.get_future().wait();
+    store.write(3, "a", "new");
+    EXPECT_EQ(confirmations, 0);
+    store.fail_writes(false);
+    stored.get_future().wait();
+  }
+  EXPECT_EQ(entries_after_restart(), (Entries{{"a", "new"}, {"b", "kept"}}));
+}
+
+}  // namespace
+}  // namespace tallymesh

@@ -1,0 +1,58 @@
+# For `promtool test rules`.
+rule_files: [../../packaging/alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy router raises nothing, and neither does a restart
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallymesh", instance="a"}', values: 1 1 0 1x10}
+      - {series: 'tallymesh_responsive{instance="a"}', values: 1x13}
+      - {series: 'tallymesh_exclusions{instance="a", verdict="accused"}', values: 0x13}
+      - {series: 'tallymesh_exclusions{instance="a", verdict="lossy"}', values: 0 1 1 0x10}
+      - {series: 'tallymesh_disk_failing{instance="a"}', values: 0x13}
+      - {series: 'tallymesh_epochs_sealed_total{instance="a"}', values: 0 60 _ 10+60x10}
+      - {series: 'tallymesh_link_up{instance="a", neighbor="b"}', values: 1 0 0 1x10}
+      - {series: 'tallymesh_kernel_drops_total{instance="a", reason="tun_overflow"}', values: 0 900x12}
+      - {series: 'tallymesh_config_last_reload_successful{instance="a"}', values: 1x13}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[12m])', eval_time: 12m, exp_samples: []}
+
+  - name: one conviction at two routers is one page, at once
+    interval: 1m
+    input_series:
+      - {series: 'tallymesh_convicted{instance="a", culprit="x"}', values: _ 1}
+      - {series: 'tallymesh_convicted{instance="b", culprit="x"}', values: _ 1}
+    alert_rule_test:
+      - {alertname: TallymeshRouterConvicted, eval_time: 0m}
+      - alertname: TallymeshRouterConvicted
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {culprit: x, severity: critical}
+            exp_annotations:
+              summary: x is convicted of harming traffic
+              description: Run `tally explain x` on another router.
+
+  - name: each lasting fault raises its own alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallymesh", instance="dead"}', values: 0x10}
+      - {series: 'tallymesh_responsive{instance="stuck"}', values: 0x10}
+      - {series: 'tallymesh_exclusions{instance="a", verdict="accused"}', values: 1x10}
+      - {series: 'tallymesh_exclusions{instance="a", verdict="lossy"}', values: 1x10}
+      - {series: 'tallymesh_disk_failing{instance="a"}', values: 1x10}
+      - {series: 'tallymesh_epochs_sealed_total{instance="a"}', values: 60x10}
+      - {series: 'tallymesh_link_up{instance="a", neighbor="b"}', values: 0x10}
+      - {series: 'tallymesh_kernel_drops_total{instance="a", reason="tun_overflow"}', values: 0+900x10}
+      - {series: 'tallymesh_config_last_reload_successful{instance="a"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TallymeshRouterDown"}', value: 2}
+          - {labels: '{alertname="TallymeshLinkAccused"}', value: 1}
+          - {labels: '{alertname="TallymeshLinkLossy"}', value: 1}
+          - {labels: '{alertname="TallymeshDiskFailing"}', value: 1}
+          - {labels: '{alertname="TallymeshNotSealing"}', value: 1}
+          - {labels: '{alertname="TallymeshLinkDown"}', value: 1}
+          - {labels: '{alertname="TallymeshKernelDrops"}', value: 1}
+          - {labels: '{alertname="TallymeshReloadFailed"}', value: 1}

@@ -1,0 +1,170 @@
+"""Plain tallyd routers, set up by `tally keygen`, each on a host of its own and joined by 1,500-byte cables."""
+import json
+import os
+import socket
+import subprocess
+import threading
+from pathlib import Path
+
+import yaml
+from namespaces import Host, eventually
+
+ROOT = Path(__file__).parents[2]
+BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")).resolve()
+
+
+def ask(path, command, **arguments):
+    folder = os.open(path.parent, os.O_PATH)  # the whole path may not fit a socket's address
+    try:
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.settimeout(10)
+            connection.connect(f"/proc/self/fd/{folder}/{path.name}")
+            connection.sendall(json.dumps({"command": command, **arguments}).encode() + b"\n")
+            return json.loads(connection.makefile().readline())
+    finally:
+        os.close(folder)
+
+
+class Router:
+    """Router N announces 10.N.0.0/16 and 2001:db8:N::/48, and its host answers at 10.N.0.1."""
+
+    def __init__(self, name, number, folder):
+        self.name, self.folder, self.host, self.process = name, folder, Host(), None
+        self.address = f"10.{number}.0.1"
+        self.prefixes = [f"10.{number}.0.0/16", f"2001:db8:{number}::/48"]
+        self.host.run(f"ip address add {self.address} dev lo")
+        self.config, self.state = folder / "tallyd.yaml", folder / "state"
+
+    def start(self):
+        with open(self.folder / "log", "a") as log:
+            self.process = self.host.start(BIN / "tallyd", "--config", self.config, stderr=log)
+        eventually(self.status, f"{self.name} to answer")
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def ask(self, command, **arguments):
+        return ask(self.folder / "control.sock", command, **arguments)
+
+    def status(self, full=False):
+        return self.ask("status", full=full)
+
+    def excluded(self):
+        return [exclusion["id"] for exclusion in self.status()["exclusions"]]
+
+    def route_to(self, other):
+        return self.ask("route_of", source=self.address, destination=other.address)["routers"]
+
+    def events(self, *kinds):
+        lines = (self.folder / "events.jsonl").read_text().split("\n")[:-1]
+        return [event for event in map(json.loads, lines) if event["event"] in kinds]
+
+
+class Mesh:
+    """`links` is like {"a-b": 1}, with costs. Those in `over_ipv6` get IPv6 addresses."""
+
+    def __init__(self, folder, links, over_ipv6=(), **settings):
+        self.folder, self.routers, self.other_hosts = folder, {}, []
+        paths = {"state_dir": "state", "events": "events.jsonl", "control_socket": "control.sock"}
+        defaults = {"evidence_dir": "evidence", "routes": ["10.0.0.0/8", "2001:db8::/32"], "log_level": "debug"}
+        self.description = {"settings": paths | defaults | settings, "routers": [], "links": []}
+        for ends, cost in links.items():
+            self.link(*ends.split("-"), cost, ends in over_ipv6)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        ended = {r.name: r.process.returncode for r in self if r.process and r.process.poll() not in (None, 0, -9)}
+        for host in self.other_hosts + [router.host for router in self]:
+            host.close()
+        assert not ended, f"routers crashed; their logs are in {self.folder}"
+
+    def __getitem__(self, name):
+        return self.routers[name]
+
+    def __iter__(self):
+        return iter(self.routers.values())
+
+    def entry(self, name):
+        return next(entry for entry in self.description["routers"] if entry["name"] == name)
+
+    def link(self, a, b, cost, ipv6=False):
+        n = len(self.description["links"]) + 1
+        addresses = [f"fd00:{n}::{end}" if ipv6 else f"198.18.{n}.{end}" for end in (1, 2)]
+        for name, address in zip((a, b), addresses):
+            if name not in self.routers:
+                router = self.routers[name] = Router(name, len(self.routers) + 1, self.folder / "routers" / name)
+                self.description["routers"].append({"name": name, "address": address, "prefixes": router.prefixes})
+        near, far = ([f"{address}/{64 if ipv6 else 24}"] for address in addresses)
+        self[a].host.cable(f"to-{b}", near, self[b].host, f"to-{a}", far)
+        self.description["links"].append({"ends": [a, b], "addresses": addresses, "cost": cost})
+
+    def keygen(self, *arguments):
+        file = self.folder / "mesh.yaml"
+        file.write_text(yaml.safe_dump(self.description))
+        command = [BIN / "tally", "keygen", "--out", self.folder, *(arguments or [file])]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def start(self):
+        self.keygen()
+        for router in self:
+            router.start()
+        self.converge()
+
+    def converge(self):
+        for router in self:
+            wanted = {"state": "running", "links_up": len(self.description["links"])}
+            eventually(lambda: wanted.items() <= router.status().items(), f"{router.name} to see every link", 60)
+
+
+class Stream:
+    """Numbered datagrams from one router's host to another's, a thousand a second, while the `with` block runs."""
+
+    def __init__(self, source, destination):
+        self.out, self.into = (r.host.socket(socket.AF_INET, socket.SOCK_DGRAM) for r in (source, destination))
+        self.out.bind((source.address, 0))
+        self.into.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        self.into.bind((destination.address, 0))
+        self.into.setblocking(False)
+        self.sent, self.arrived, self.done = 0, [], threading.Event()
+        self.thread = threading.Thread(target=self.send, daemon=True)
+
+    @staticmethod
+    def payload(number):
+        return b"%8d" % number * 50
+
+    def send(self):
+        while not self.done.wait(0.001):
+            try:
+                self.out.sendto(self.payload(self.sent), self.into.getsockname())
+            except OSError:  # the source's router is not running
+                pass
+            self.sent += 1
+            self.collect()
+
+    def collect(self):
+        try:
+            while True:
+                self.arrived.append(self.into.recv(2000))
+        except BlockingIOError:
+            return self.arrived
+
+    def flows(self, packets=300):
+        """Waits for that many more packets to arrive."""
+        goal = len(self.arrived) + packets
+        eventually(lambda: len(self.arrived) >= goal, "the stream to flow")
+
+    def assert_nothing_lost(self):
+        eventually(lambda: len(self.collect()) >= self.sent, f"all {self.sent} packets", 5)
+        assert sorted(self.arrived) == [self.payload(number) for number in range(self.sent)]
+
+    def __enter__(self):
+        self.thread.start()
+        self.flows()
+        return self
+
+    def __exit__(self, *_):
+        self.done.set()
+        self.thread.join()

@@ -1,0 +1,110 @@
+"""Captured and malformed packets, and strangers' datagrams, through three running routers."""
+import random
+import socket
+import struct
+from collections import Counter
+
+import pytest
+from namespaces import eventually, needs_root
+from plain_mesh import ROOT, Mesh
+
+pytestmark = needs_root
+CAPTURES = ROOT / "tests" / "data" / "captures"
+LINK_HEADER = {0: 4, 1: 14, 9: 4, 101: 0, 113: 16, 228: 0, 229: 0}  # by pcap's link type
+ETH_P_ALL, ETH_P_IP, ETH_P_IPV6 = 0x0003, 0x0800, 0x86DD
+
+
+def frames(path):
+    data = path.read_bytes()
+    order = "<" if data[2:4] == b"\xb2\xa1" else ">"
+    link_type, at = struct.unpack_from(order + "I", data, 20)[0] & 0xFFFF, 24
+    while at + 16 <= len(data):
+        size = struct.unpack_from(order + "I", data, at + 8)[0]
+        yield data[at + 16 : at + 16 + size][LINK_HEADER.get(link_type, 0) :]
+        at += 16 + size
+
+
+def without_padding(packet):
+    stated = struct.unpack_from("!HH", packet, 2)
+    return packet[: stated[0] or None] if packet[0] >> 4 == 4 else packet[: 40 + stated[1] if len(packet) < 60 else None]
+
+
+@pytest.fixture(scope="module")
+def mesh(tmp_path_factory):
+    """All addresses lie behind c. Packets are put straight into a's TUN device, and read from c's."""
+    with Mesh(tmp_path_factory.mktemp("mesh"), {"a-b": 1, "b-c": 1}, routes=[]) as mesh:
+        for router in mesh:  # or the kernels would add packets of their own
+            router.host.run("sysctl -qw net.ipv6.conf.default.disable_ipv6=1")
+        mesh.entry("c")["prefixes"] = ["0.0.0.0/0", "::/0"]
+        mesh.entry("a")["prefixes"] = ["203.0.113.0/24"]
+        mesh.entry("b")["prefixes"] = []
+        mesh.start()
+        mesh.mtu = int(mesh["a"].host.run("ip link show tally0").split(" mtu ")[1].split()[0])
+        mesh["a"].host.run("ip link set tally0 mtu 65535")  # so that oversize packets reach the router
+        mesh.inlet = mesh["a"].host.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
+        mesh.outlet = mesh["c"].host.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
+        mesh.outlet.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        mesh.outlet.bind(("tally0", ETH_P_ALL))
+        mesh.outlet.settimeout(10)
+        yield mesh
+        assert [event for router in mesh for event in router.events("excluded", "alarm")] == []
+
+
+def carry(mesh, packets):
+    """What comes out at c, up to a marker that is sent last."""
+    marker = struct.pack("!BBHIBBH", 0x45, 0, 36, 0, 64, 253, 0) + bytes([192, 0, 2, 1] * 2) + random.randbytes(16)
+    for packet in [*packets, marker]:
+        mesh.inlet.sendto(packet, ("tally0", ETH_P_IPV6 if packet[0] >> 4 == 6 else ETH_P_IP))
+    return list(iter(lambda: mesh.outlet.recv(1 << 17), marker))
+
+
+def counters(router):
+    return router.status()["counters"]
+
+
+@pytest.mark.parametrize("capture", sorted((CAPTURES / "wellformed").glob("*.pcap")), ids=lambda path: path.stem)
+def test_well_formed_packets_that_fit_arrive_byte_for_byte(mesh, capture):
+    packets = [without_padding(frame) for frame in frames(capture)]
+    assert packets and all(packet[0] >> 4 in (4, 6) for packet in packets)
+    fitting = [packet for packet in packets if len(packet) <= mesh.mtu]
+    assert Counter(carry(mesh, fitting)) == Counter(fitting)
+    oversize = [packet for packet in packets if mesh.mtu < len(packet) <= 65535]
+    assert all(len(piece) <= mesh.mtu for piece in carry(mesh, oversize))
+
+
+def test_a_malformed_packet_arrives_unchanged_or_is_counted_as_dropped(mesh):
+    packets = [frame for path in sorted((CAPTURES / "malformed").glob("*.pcap")) for frame in frames(path) if frame]
+    before = sum(counters(mesh["a"])["drops"].values())
+    arrived = carry(mesh, packets)
+    dropped = sum(counters(mesh["a"])["drops"].values()) - before
+    assert Counter(arrived) <= Counter(packets)
+    assert dropped > 0 and len(arrived) + dropped == len(packets)
+
+
+def test_a_strangers_datagrams_are_counted_by_reason_and_change_nothing(mesh):
+    tap = mesh["b"].host.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
+    tap.bind(("to-a", ETH_P_IP))
+    genuine = next(p[28:] for p in iter(lambda: tap.recv(2000), None) if p[9] == socket.IPPROTO_UDP)
+    dice = random.Random(1)
+    junk = [dice.randbytes(size) for size in [*range(100), 1472, 1473, 9000]]
+    cut = [genuine[:size] for size in range(len(genuine))]
+    flipped = [genuine[:i] + bytes([genuine[i] ^ 1]) + genuine[i + 1 :] for i in range(len(genuine))]
+    before, stranger = counters(mesh["b"]), mesh["a"].host.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    for datagram in junk + cut + flipped:
+        stranger.sendto(datagram, ("198.18.1.2", 7475))
+
+    def rejects():
+        return Counter(counters(mesh["b"])["rejects"]) - Counter(before["rejects"])
+
+    eventually(lambda: rejects().total() >= len(junk + cut + flipped), "every datagram to be rejected", 10)
+    assert len(rejects()) > 1
+    assert carry(mesh, []) == []
+    assert counters(mesh["b"])["link_failures"] == before["link_failures"]
+
+
+def test_a_bad_request_on_the_control_socket_is_refused_in_words(mesh):
+    assert "did you mean 'status'" in mesh["a"].ask("statsu")["error"]
+    assert "malformed" in mesh["a"].ask("drain", drained="perhaps")["error"]
+    assert "not an IP address" in mesh["a"].ask("route_of", source="here", destination="there")["error"]
+    assert "no evidence" in mesh["a"].ask("evidence", id="convicted:b")["error"]
+    assert mesh["a"].ask("pardon", pardon="0a01781201ff")["error"]

@@ -1,0 +1,142 @@
+#include "operator/keygen.h"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "operator/daemon_config.h"
+#include "operator/key_files.h"
+#include "temp_folder.h"
+#include "wire/signed.h"
+
+namespace tallymesh {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using testing::ThrowsMessage;
+
+constexpr const char* kMesh = R"(settings:
+  routes: [10.0.0.0/8]
+  customers: {acme: [10.1.0.0/24, "2001:db8:1::/48"]}
+routers:
+  - {name: a, address: 192.0.2.1, prefixes: [10.1.0.0/16]}
+  - {name: b, address: "192.0.2.2:9000"}
+  - {name: c, address: 192.0.2.3, prefixes: [10.3.0.0/16], settings: {observe_only: true}}
+links:
+  - {ends: [a, b], cost: 10, capacity_mbps: 100}
+  - {ends: [b, c]}
+)";
+
+class KeygenTest : public testing::Test {
+ protected:
+  KeygenTest() { run(kMesh); }
+
+  KeygenResult run(const std::string& mesh) {
+    write_file(folder / "mesh.yaml", mesh);
+    return keygen(folder / "mesh.yaml", folder.path());
+  }
+  fs::path home(const std::string& name) const { return folder / "routers" / name; }
+  DaemonConfig config(const std::string& name) const { return read_daemon_config(home(name) / "tallyd.yaml"); }
+  pb::Certificate certificate(const std::string& name) const {
+    return wire::peek<pb::Certificate>(config(name).router.certificate).value();
+  }
+
+  void expect_bad_mesh(const std::string& from, const std::string& to, const std::string& message) {
+    EXPECT_THAT([&] { run(absl::StrReplaceAll(kMesh, {{from, to}})); }, ThrowsMessage<BadInput>(HasSubstr(message)));
+  }
+  void expect_bad_config(const std::string& from, const std::string& to, const std::string& message) {
+    write_file(home("a") / "bad.yaml", absl::StrReplaceAll(read_file(home("a") / "tallyd.yaml"), {{from, to}}));
+    EXPECT_THAT([&] { read_daemon_config(home("a") / "bad.yaml"); },
+                ThrowsMessage<BadInput>(AllOf(HasSubstr(message), testing::ContainsRegex("bad.yaml:[0-9]+: "))));
+  }
+
+  TempFolder folder;
+};
+
+TEST_F(KeygenTest, WritesConfigurationsThatTallydReads) {
+  const DaemonConfig a = config("a");
+  EXPECT_EQ(a.listen.text(), "192.0.2.1:7475");
+  EXPECT_EQ(a.neighbors.at("b").text(), "192.0.2.2:9000");
+  EXPECT_EQ(to_text(a.router.customers.at(0).prefixes.at(1)), "2001:db8:1::/48");
+  EXPECT_EQ(certificate("a").links(0).capacity_bps(), 100'000'000);
+  EXPECT_EQ(config("b").tun, "");
+  EXPECT_TRUE(config("c").router.observe_only && !a.router.observe_only);
+}
+
+TEST_F(KeygenTest, ChangesNothingWhenRunAgain) { EXPECT_EQ(run(kMesh).unchanged, 3); }
+
+TEST_F(KeygenTest, AddingARouterTouchesOnlyItsNeighbours) {
+  const pb::Certificate before = certificate("c");
+  const KeygenResult result = run(absl::StrReplaceAll(
+      kMesh, {{"routers:\n", "routers:\n  - {name: d, address: 192.0.2.4, prefixes: [10.4.0.0/16]}\n"},
+              {"links:\n", "links:\n  - {ends: [c, d]}\n"}}));
+  EXPECT_THAT(result.created, ElementsAre("d"));
+  EXPECT_THAT(result.updated, ElementsAre("c"));
+  EXPECT_EQ(certificate("c").serial(), before.serial() + 1);
+  EXPECT_EQ(certificate("c").key(), before.key());
+  EXPECT_EQ(certificate("c").id(), before.id());
+  EXPECT_EQ(certificate("d").id(), 3);
+}
+
+TEST_F(KeygenTest, ReplacingAKeySignsAPardonAndLastsThroughTheNextRun) {
+  const pb::Certificate before = certificate("b");
+  const Replacement made = replace_key(folder.path(), "b");
+  const auto pardon = wire::open<pb::Pardon>(read_signed(made.pardon_file), read_public_key(folder / "operator.pub"));
+  EXPECT_EQ(pardon.value().generation(), 2);
+  EXPECT_EQ(pardon.value().router(), before.id());
+  EXPECT_THAT(run(kMesh).updated, IsEmpty());
+  EXPECT_EQ(certificate("b").generation(), 2);
+  EXPECT_NE(certificate("b").key(), before.key());
+}
+
+TEST_F(KeygenTest, NeverMakesASecondOperatorKey) {
+  fs::remove(folder / "operator.key");
+  EXPECT_THAT([&] { run(kMesh); }, ThrowsMessage<BadInput>(HasSubstr("put it back")));
+}
+
+TEST_F(KeygenTest, PrivateKeysAreForTheirOwnerAndRefusedOtherwise) {
+  for (const fs::path& key : {folder / "operator.key", home("a") / "router.key"}) {
+    EXPECT_EQ(fs::status(key).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  }
+  fs::permissions(home("a") / "router.key", fs::perms::group_read, fs::perm_options::add);
+  EXPECT_THAT([&] { config("a"); }, ThrowsMessage<BadInput>(HasSubstr("chmod 600")));
+}
+
+TEST_F(KeygenTest, AKeyFileInTheWrongPlaceIsNeverQuoted) {
+  const fs::path key = home("a") / "router.key";
+  EXPECT_THAT([&] { read_daemon_config(key); }, ThrowsMessage<BadInput>(Not(HasSubstr(read_file(key).substr(0, 16)))));
+}
+
+TEST_F(KeygenTest, AMistakeInTheMeshFileIsPointedAt) {
+  expect_bad_mesh("[b, c]", "[b, x]", "mesh.yaml:10: unknown router 'x'");
+  expect_bad_mesh("[b, c]", "[b, a]", "mesh.yaml:10: these two routers already have a link");
+  expect_bad_mesh("cost: 10", "cost: 0", "mesh.yaml:9: 'cost' must be a whole number from 1 to 65535, not '0'");
+  expect_bad_mesh("name: c", "name: a", "mesh.yaml:7: the router on line 5 has the same name");
+  expect_bad_mesh("name: c", "name: ../c", "mesh.yaml:7: a name is");
+  expect_bad_mesh("10.3.0.0/16", "10.3.0.1/16", "mesh.yaml:7: '10.3.0.1/16' is no prefix");
+  expect_bad_mesh("192.0.2.3", "c.example", "mesh.yaml:7: write an address and a port");
+  expect_bad_mesh("links:", "linkz:", "mesh.yaml:8: unknown key 'linkz'; did you mean 'links'?");
+  expect_bad_mesh("[a, b]", "[a, b", "not valid YAML");
+}
+
+TEST_F(KeygenTest, AMistakeInAConfigurationIsPointedAt) {
+  expect_bad_config("batch_ms: 0", "batch_ms: soon", "'batch_ms' must be a number from 0 to 20, not 'soon'");
+  expect_bad_config("batch_ms: 0", "batch_ms: 0\nbatch_ms: 1", "given twice");
+  expect_bad_config("  b: ", "  c: ", "the certificate has no link to 'c'");
+  expect_bad_config("  b: ", "#", "give its address");
+  expect_bad_config("listen:", "#", "'listen' is missing");
+  expect_bad_config("key: router.key", "key: ../b/router.key", "is for another key");
+  expect_bad_config("192.0.2.2:9000", "\"[2001:db8::2]:9000\"", "another family");
+}
+
+TEST_F(KeygenTest, ACertificateFromAnotherOperatorIsRefused) {
+  write_public_key(home("a") / "operator.pub", crypto::SecretKey(fresh_secret()).public_key());
+  EXPECT_THAT([&] { config("a"); }, ThrowsMessage<BadInput>(HasSubstr("did not sign this certificate")));
+}
+
+}  // namespace
+}  // namespace tallymesh
