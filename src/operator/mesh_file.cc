@@ -56,7 +56,9 @@ class MeshReader {
     for (const Yaml& router : root["routers"].items()) add_router(router);
     if (routers_.empty()) root["routers"].fail("list the routers under 'routers', each with a name and an address");
     for (const Yaml& link : root["links"].items()) add_link(link);
-    for (MeshRouter& router : routers_) finish(router);
+    for (size_t i = 0; const Yaml& entry : root["routers"].items()) {
+      finish(routers_[i++], root["settings"]["routes"] || entry["settings"]["routes"]);
+    }
   }
 
   std::vector<MeshRouter> routers() && { return std::move(routers_); }
@@ -127,11 +129,11 @@ class MeshReader {
     value.fail("write an IP address without a port: the port is that of the router's 'address'");
   }
 
-  void finish(MeshRouter& router) const {
+  void finish(MeshRouter& router, bool routes_given) const {
     DaemonConfig& config = router.config;
     std::ranges::sort(router.terms.links, {}, &CertificateTerms::Link::name);
     listen_for_all_neighbors(config, multihomed_.contains(router.terms.name));
-    if (config.tun.empty() || !config.routes.empty()) return;
+    if (config.tun.empty() || routes_given) return;
     for (const MeshRouter& other : routers_) {
       if (&other == &router) continue;
       for (const std::string& prefix : other.terms.prefixes) config.routes.push_back(*wire::Prefix::parse(prefix));

@@ -26,13 +26,15 @@ def eventually(condition, what, timeout=30):
 
 
 class Host:
-    def __init__(self):
+    def __init__(self, own_processes=False):
         # The holder ends when its pipe closes, so even a killed test leaves no namespace behind.
-        command = ["unshare", "--net", "--mount", "--uts", "sh", "-c", "echo && exec cat"]
+        processes = ["--pid", "--kill-child"] if own_processes else []
+        command = ["unshare", "--net", "--mount", "--uts", *processes, "sh", "-c", "echo && exec cat"]
         self.holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert self.holder.stdout.readline(), "cannot make a network namespace"
         self.children = [self.holder]
         self.enter = ["nsenter", f"--target={self.holder.pid}", "--net", "--mount", "--uts"]
+        self.enter += [f"--pid=/proc/{self.holder.pid}/ns/pid_for_children"] if own_processes else []
         self.run("ip link set lo up && sysctl -qw net.ipv6.conf.default.accept_dad=0")
 
     def run(self, script, check=True, timeout=60):
@@ -55,7 +57,8 @@ class Host:
             return thread.submit(make).result()
 
     def cable(self, device, addresses, other, other_device, other_addresses):
-        self.run(f"ip link add {device} mtu 1500 type veth peer name {other_device} mtu 1500 netns {other.holder.pid}")
+        peer = f"peer name {other_device} mtu 1500 netns {other.holder.pid}"
+        self.run(f"ip link add {device} mtu 1500 type veth {peer}")
         for host, name, assigned in ((self, device, addresses), (other, other_device, other_addresses)):
             host.run("".join(f"ip address add {a} dev {name}; " for a in assigned) + f"ip link set {name} up")
 

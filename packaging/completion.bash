@@ -1,0 +1,1 @@
+source <(tally completion)

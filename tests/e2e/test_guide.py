@@ -1,0 +1,112 @@
+"""The Debian package, and the guide of docs/operating.md followed word for word on four throwaway hosts."""
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+import yaml
+from namespaces import Host, eventually, needs_root
+from plain_mesh import BIN, ROOT
+
+HERE = Path(__file__).parent
+GUIDE = (ROOT / "docs" / "operating.md").read_text()
+UNIT = ROOT / "packaging" / "tallyd.service"
+SCP = """#!/bin/bash
+destination=${!#}; destination=${destination#root@}
+cp "${@:1:$#-1}" "/root/homes/${destination%:}"
+"""
+
+
+def output(*command, **options):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, **options).stdout
+
+
+class BareHost(Host):
+    """It has a root, a name and processes of its own, so that it can install packages."""
+
+    def __init__(self, name, scratch, home):
+        super().__init__(own_processes=True)
+        home.mkdir(parents=True, exist_ok=True)
+        self.run(f"{HERE}/bare_host.sh {scratch} {name} {home}")
+        self.run(f"cp {HERE}/systemctl_stand_in.py {scratch}/root/usr/local/bin/systemctl")
+        path = "PATH=/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+        self.enter += ["chroot", f"{scratch}/root", "env", "-i", "-C", "/root", path, "DEBIAN_FRONTEND=noninteractive"]
+        self.run(f"cat > /usr/local/bin/scp <<'END'\n{SCP}END\nchmod +x /usr/local/bin/scp")
+        self.run("rm -f /var/lib/man-db/auto-update")  # indexing every manual would take most of the test's time
+
+
+@pytest.fixture(scope="module")
+def package(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("package")
+    output("cpack", "-B", folder, cwd=BIN.parent)
+    return next(folder.glob("tallymesh_*.deb"))
+
+
+@pytest.fixture
+def hosts(tmp_path, package):
+    home, scratch, hosts = tmp_path / "laptop", tmp_path / "scratch", {"switch": Host()}
+    scratch.mkdir()
+    try:
+        hosts["laptop"] = BareHost("laptop", scratch, home)
+        shutil.copy(package, home)
+        (home / "mesh.yaml").write_text(re.search(r"```yaml\n(.*?)```", GUIDE, re.S)[1])
+        hosts["switch"].run("ip link add bridge up type bridge")
+        for router in yaml.safe_load((home / "mesh.yaml").read_text())["routers"]:
+            name = router["name"]
+            hosts[name] = BareHost(name, scratch, home / "homes" / name)
+            hosts["switch"].cable(name, [], hosts[name], "eth0", [router["address"] + "/24"])
+            hosts["switch"].run(f"ip link set {name} master bridge")
+        yield hosts
+    finally:
+        for host in hosts.values():
+            host.close()
+
+
+@needs_root
+def test_the_guide_takes_three_bare_hosts_to_a_working_mesh(hosts):
+    said = ""
+    for where, commands in re.findall(r"```sh\n# on (?:the )?(.*?)\n(.*?)```", GUIDE, re.S):
+        said += "".join(hosts[name].run(commands, timeout=300) for name in re.split(", | and ", where))
+    assert " 3 received" in said and 'tallymesh_link_up{neighbor="bergen"} 1' in said
+    eventually(lambda: "bergen" in hosts["oslo"].run("tally path oslo tromso"), "transit to return to bergen")
+    assert " 3 received" in hosts["tromso"].run("ping -c 3 -i 0.1 -w 10 10.1.0.1")
+
+    privileges = hosts["oslo"].run("cat /proc/$(cat /run/tallyd.pid)/status")
+    assert "Uid:\t0" not in privileges and f"CapEff:\t{1 << 12:016x}" in privileges  # CAP_NET_ADMIN alone
+    stranger = "setpriv --reuid nobody --regid nogroup --clear-groups"
+    assert "Permission denied" in hosts["oslo"].run(f"{stranger} tally drain", check=False)
+    assert "Permission denied" in hosts["oslo"].run(f"{stranger} cat /etc/tallymesh/router.key", check=False)
+    assert hosts["oslo"].run("systemd-analyze verify --man=no tallyd.service") == ""
+
+
+def test_the_package_holds_the_manuals_and_no_attacker(package):
+    contents = output("dpkg-deb", "--contents", package)
+    assert all(f"/{page.name}.gz" in contents for page in (ROOT / "packaging" / "man").iterdir())
+    assert "tallyd-lab" not in contents
+
+
+def test_systemd_rates_the_units_exposure_at_2_of_10_or_less():
+    output("systemd-analyze", "security", "--offline=true", "--threshold=20", UNIT)
+
+
+def test_the_example_and_the_manual_explain_every_key_that_tallyd_takes(tmp_path):
+    (tmp_path / "odd.yaml").write_text("zzzzzzzzzzzz: 1")
+    refusal = subprocess.run([BIN / "tallyd", "--check", "-c", tmp_path / "odd.yaml"], capture_output=True, text=True)
+    assert refusal.returncode == 2 and "odd.yaml:1: unknown key" in refusal.stderr
+    keys = set(refusal.stderr.split("use one of: ")[1].strip().split(", "))
+    assert keys == set(yaml.safe_load((ROOT / "packaging" / "tallyd.yaml").read_text()))
+    assert keys <= set(re.findall(r"\w+", (ROOT / "packaging" / "man" / "tallyd.yaml.5").read_text()))
+
+
+def test_the_example_configuration_passes_the_check(tmp_path):
+    (tmp_path / "mesh.yaml").write_text(re.search(r"```yaml\n(.*?)```", GUIDE, re.S)[1])
+    output(BIN / "tally", "keygen", "mesh.yaml", "--out", ".", cwd=tmp_path)
+    example = shutil.copy(ROOT / "packaging" / "tallyd.yaml", tmp_path / "routers" / "oslo")
+    assert "is valid" in output(BIN / "tallyd", "--check", "--config", example)
+
+
+def test_the_manual_lists_every_command_of_tally():
+    commands = re.findall(r"^  ([a-z]+) {2,}", output(BIN / "tally", "--help"), re.M)
+    listed = re.findall(r"^\.B ([a-z]+)$", (ROOT / "packaging" / "man" / "tally.1").read_text(), re.M)
+    assert "keygen" in commands and set(commands) <= set(listed)
