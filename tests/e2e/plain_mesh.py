@@ -1,6 +1,7 @@
 """Plain tallyd routers, set up by `tally keygen`, each on a host of its own and joined by 1,500-byte cables."""
 import json
 import os
+import signal
 import socket
 import subprocess
 import threading
@@ -43,6 +44,13 @@ class Router:
     def kill(self):
         self.process.kill()
         self.process.wait()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
 
     def ask(self, command, **arguments):
         return ask(self.folder / "control.sock", command, **arguments)

@@ -1,0 +1,63 @@
+"""The metrics and the alert rules, with a real Prometheus."""
+import json
+import re
+import socket
+import subprocess
+import urllib.request
+
+import pytest
+from labs import ROOT, rows, scenario_file, tally, wait_until
+
+RULES = ROOT / "packaging" / "alerts.yaml"
+
+
+def fetch(address, path):
+    return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{address}{path}", timeout=10).read()
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("metrics")
+    tally("lab", "up", scenario_file(folder), "--dir", folder / "lab", "--metrics")
+    yield folder / "lab"
+    tally("lab", "down", "--dir", folder / "lab")
+
+
+@pytest.fixture
+def prometheus(lab, tmp_path):
+    """Its address."""
+    scrape = {"job_name": "tallymesh", "file_sd_configs": [{"files": [str(lab / "targets.json")]}]}
+    every_second = {"scrape_interval": "1s", "evaluation_interval": "1s"}
+    config = tmp_path / "prometheus.yml"
+    config.write_text(json.dumps({"global": every_second, "rule_files": [str(RULES)], "scrape_configs": [scrape]}))
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = "%s:%d" % probe.getsockname()
+    options = [f"--config.file={config}", f"--storage.tsdb.path={tmp_path}/data", f"--web.listen-address={address}"]
+    with subprocess.Popen(["prometheus", *options], stderr=subprocess.DEVNULL) as server:
+        yield address
+        server.kill()
+
+
+def test_the_alert_rules_pass_their_tests():
+    subprocess.run(["promtool", "test", "rules", ROOT / "tests" / "data" / "alerts_test.yaml"], check=True)
+
+
+def test_the_metrics_follow_the_conventions_and_hold_all_that_the_rules_use(lab):
+    text = fetch(rows(lab / "targets.json", whole=True)[0]["targets"][0], "/metrics")
+    subprocess.run(["promtool", "check", "metrics"], input=text, check=True)
+    used = set(re.findall(r"tallymesh_\w+", RULES.read_text()))
+    assert used <= set(re.findall(r"^# TYPE (\w+)", text.decode(), re.M))
+
+
+def test_prometheus_scrapes_a_lab_and_the_alert_names_the_attacker(lab, prometheus):
+    def api(path):
+        return json.loads(fetch(prometheus, "/api/v1/" + path))["data"]
+
+    def firing():
+        return [alert["labels"] for alert in api("alerts")["alerts"] if alert["state"] == "firing"]
+
+    wait_until(lambda: len(api("query?query=tallymesh_responsive==1")["result"]) == 6)
+    assert firing() == []
+    attack = {"routers": ["b"], "action": "drop", "rate": 0.05, "customer": "acme", "cover": "none"}
+    tally("lab", "do", "--dir", lab, json.dumps({"attack": attack}))
+    wait_until(lambda: {"alertname": "TallymeshRouterConvicted", "culprit": "b", "severity": "critical"} in firing())
