@@ -1,5 +1,7 @@
 #include "daemon/evidence_file.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "operator/key_files.h"
@@ -12,7 +14,7 @@ void save_evidence(const std::filesystem::path& folder, std::string id, const pb
       id, [](char c) { return c == ':' || c == '/'; }, '_');
   const std::string bytes = evidence.SerializeAsString();
   const std::string digest = to_hex(crypto::sha256(as_bytes(bytes))).substr(0, 12);
-  for (const auto& file : {folder / (id + ".evidence"), folder / (id + "." + digest + ".evidence")}) {
+  for (const auto& file : {folder / (id + ".evidence"), folder / fmt::format("{}.{}.evidence", id, digest)}) {
     const std::string found = std::filesystem::exists(file) ? read_file(file) : "";
     if (found == bytes) return;
     if (found.empty()) return write_file(file, bytes);
