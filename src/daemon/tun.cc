@@ -104,7 +104,9 @@ void Tun::set_routes(const std::vector<wire::Prefix>& routes) {
 }
 
 Bytes Tun::read() {
-  return Bytes(packet_).first(std::max<ssize_t>(0, ::read(device_.get(), packet_.data(), packet_.size())));
+  const ssize_t size = ::read(device_.get(), packet_.data(), packet_.size());
+  if (size < 0 && errno == EBADFD) throw std::runtime_error("the device " + name_ + " was deleted; start tallyd again");
+  return Bytes(packet_).first(std::max<ssize_t>(0, size));
 }
 
 void Tun::write(Bytes packet) {

@@ -13,7 +13,7 @@ class Tun {
   // Makes these the prefixes that the kernel sends here. The routes go away with the device.
   void set_routes(const std::vector<wire::Prefix>& routes);
 
-  // Never waits: empty if there is none. Valid until the next call.
+  // Never waits: empty if there is none. Valid until the next call. Throws if the device is gone.
   Bytes read();
   void write(Bytes packet);
 

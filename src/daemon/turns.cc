@@ -44,10 +44,9 @@ void Turns::wake_by(Instant when) {
   });
 }
 
-// After an error, such as a device that was deleted, waiting would return at once for ever.
 void Turns::await(asio::posix::stream_descriptor& input) {
-  input.async_wait(asio::posix::descriptor_base::wait_read, [this, &input](std::error_code error) {
-    if (error) return;
+  input.async_wait(asio::posix::descriptor_base::wait_read, [this, &input](std::error_code cancelled) {
+    if (cancelled) return;
     take();
     await(input);
   });

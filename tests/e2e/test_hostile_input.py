@@ -102,6 +102,22 @@ def test_a_strangers_datagrams_are_counted_by_reason_and_change_nothing(mesh):
     assert counters(mesh["b"])["link_failures"] == before["link_failures"]
 
 
+def test_what_the_kernel_drops_while_a_router_is_paused_is_counted(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        mesh.start()
+        a = mesh["a"]
+        sender = a.host.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        a.pause()
+        for _ in range(20000):
+            sender.sendto(bytes(1000), (mesh["b"].address, 9))
+            sender.sendto(bytes(1000), ("198.18.1.1", 7475))
+        a.resume()
+        lost = a.status()["process"]["kernel_drops"]
+        eventually(lambda: counters(a)["packets_offered"] + lost["tun_overflow"] >= 20000, "packets to add up")
+        eventually(lambda: sum(counters(a)["rejects"].values()) + lost["udp_receive_overflow"] >= 20000, "datagrams too")
+        assert 0 < lost["tun_overflow"] < 20000 and 0 < lost["udp_receive_overflow"] < 20000
+
+
 def test_a_bad_request_on_the_control_socket_is_refused_in_words(mesh):
     assert "did you mean 'status'" in mesh["a"].ask("statsu")["error"]
     assert "malformed" in mesh["a"].ask("drain", drained="perhaps")["error"]

@@ -111,6 +111,12 @@ def test_a_second_tallyd_on_the_same_files_stops_and_disturbs_nothing(ring):
     assert ring["a"].status()["state"] == "running"
 
 
+def test_tallyd_says_so_and_stops_if_its_device_is_deleted(ring):
+    ring["a"].host.run("ip link delete tally0")
+    assert ring["a"].process.wait(10) == 3 and "tally0 was deleted" in (ring["a"].folder / "log").read_text()
+    ring["a"].start()
+
+
 def test_the_log_is_json_and_nothing_but_the_key_file_holds_the_key(ring):
     a = ring["a"]
     key = (a.folder / "router.key").read_text().strip()
