@@ -23,7 +23,9 @@ tallymesh_library(operator tallymesh_router yaml-cpp nlohmann_json::nlohmann_jso
 
 # One real router.
 tallymesh_library(daemon tallymesh_operator SQLite::SQLite3 spdlog::spdlog PkgConfig::prometheus Threads::Threads)
-target_compile_definitions(tallymesh_daemon PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(tallymesh_daemon PUBLIC TALLYMESH_VERSION="${PROJECT_VERSION}")
+add_executable(tallyd src/daemon/main.cc)
+target_link_libraries(tallyd PRIVATE tallymesh_daemon CLI11::CLI11)
 
 # What the routers say of an incident, put together; and the page that shows it.
 tallymesh_library(incident tallymesh_operator Threads::Threads)
@@ -44,6 +46,7 @@ tallymesh_library(lab tallymesh_scenario tallymesh_attack tallymesh_daemon)
 tallymesh_protobuf(lab lab/lab.proto)
 
 add_subdirectory(checker)
+add_subdirectory(packaging)
 
 enable_testing()
 add_subdirectory(tests)

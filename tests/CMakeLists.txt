@@ -11,6 +11,8 @@ endfunction()
 include(GoogleTest)
 
 tallymesh_test(core tallymesh_router)
+tallymesh_test(operator tallymesh_operator)
+tallymesh_test(daemon tallymesh_daemon)
 tallymesh_test(incident tallymesh_web)
 tallymesh_test(scenario tallymesh_scenario)
 tallymesh_test(sim tallymesh_sim)

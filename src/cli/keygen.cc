@@ -1,0 +1,49 @@
+#include "operator/keygen.h"
+
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+
+namespace tallymesh::cli {
+namespace {
+
+struct KeygenOptions {
+  std::string mesh_file;
+  std::string folder = "mesh";
+  std::string replace;
+};
+
+void make_keys(const KeygenOptions& options) {
+  const KeygenResult result = keygen(options.mesh_file, options.folder);
+  if (!result.created.empty()) fmt::print("new: {}\n", fmt::join(result.created, " "));
+  if (!result.updated.empty()) fmt::print("changed: {}\n", fmt::join(result.updated, " "));
+  if (result.unchanged > 0) fmt::print("unchanged: {} routers\n", result.unchanged);
+  if (result.created.empty() && result.updated.empty()) return;
+  fmt::print(
+      "Copy {0}/routers/NAME/* to /etc/tallymesh on each; start tallyd on the new and reload it on the changed.\n"
+      "Keep {0}/operator.key off the routers.\n",
+      options.folder);
+}
+
+void make_replacement(const KeygenOptions& options) {
+  const Replacement made = replace_key(options.folder, options.replace);
+  fmt::print("{} has a new key. Copy {}/* to it, restart its tallyd, and give any other router the pardon:\n  {}\n",
+             options.replace, made.router_folder.string(), made.pardon_file.string());
+}
+
+}  // namespace
+
+void add_keygen_commands(CLI::App& app, int&) {
+  const auto options = std::make_shared<KeygenOptions>();
+  CLI::App* command = add_command(app, "keygen", "Make or update the keys, certificates and configurations of a mesh",
+                                  "tally keygen mesh.yaml --out mesh");
+  auto* mesh = command->add_option("mesh", options->mesh_file, "The mesh file: routers, addresses, prefixes and links");
+  command->add_option("--out", options->folder, "The operator's folder; keys in it are kept")->capture_default_str();
+  command->add_option("--replace", options->replace, "Give this router a new key, and sign its pardon")->excludes(mesh);
+  command->callback([options] {
+    if (options->mesh_file.empty() && options->replace.empty()) throw CLI::RequiredError("A mesh file or --replace");
+    options->replace.empty() ? make_keys(*options) : make_replacement(*options);
+  });
+}
+
+}  // namespace tallymesh::cli
