@@ -1,0 +1,48 @@
+#!/usr/bin/python3
+"""The largest loss that a dropper can keep up under each cover. Writes docs/results/unpunished.md."""
+import itertools
+
+import runs
+
+VICTIM_PPS = 500
+DURATION_S = 255
+SETTLED_S = 135  # two minutes after the attack began
+RATES = [0.00002, 0.00005, 0.0001, 0.0002, 0.0005, 0.001, 0.005, 0.01, 0.02]
+STORIES = {cover: ({"cover": cover}, RATES) for cover in ["none", "lie", "congestion", "wire", "restart", "silence"]}
+STORIES["congestion, only when full"] = ({"cover": "congestion", "only_when_full": True}, [0.01, 0.03, 0.1, 0.3, 1.0])
+
+PREAMBLE = f"""# The largest loss that goes unpunished
+
+From `bench/unpunished.py`, in the simulator: `one-customer.yaml` with 2,000 packets/s a router, and one router that
+drops from a customer's {VICTIM_PPS} packets/s for four minutes. Drop rates from {RATES[0]:.3%} to {RATES[-1]:.0%} are
+tried (up to 100% when it strikes only while its queue is full), with {{seeds}} seeds each. The table shows the run in
+which the attacker did best in the last two minutes.
+
+"""
+
+
+def row(story, outcomes):
+    (_, rate, _), best = max(outcomes.items(), key=lambda item: item[1].harmed(SETTLED_S))
+    packets = best.harmed(SETTLED_S)
+    if packets == 0:
+        return [story, "none", 0, "-", "-"]
+    return [story, f"{packets / VICTIM_PPS / (DURATION_S - SETTLED_S):.3%}", packets, f"{rate * 100:g}%", best.verdict]
+
+
+def main():
+    parser = runs.arguments(__doc__)
+    parser.add_argument("--seeds", type=int, default=2)
+    args = parser.parse_args()
+    scenarios = {
+        (story, rate, seed): runs.one_customer(seed, DURATION_S, VICTIM_PPS, rate=rate, **attack)
+        for story, (attack, rates) in STORIES.items()
+        for rate, seed in itertools.product(rates, range(1, args.seeds + 1))
+    }
+    outcomes = runs.run_all(scenarios, args.jobs)
+    rows = [row(story, {key: o for key, o in outcomes.items() if key[0] == story}) for story in STORIES]
+    header = ["cover", "loss kept up", "packets in two minutes", "at a drop rate of", "verdict in that run"]
+    runs.publish("unpunished.md", PREAMBLE.format(seeds=args.seeds) + runs.table(header, rows))
+
+
+if __name__ == "__main__":
+    main()
