@@ -123,8 +123,10 @@ class Delay final : public Weapon {
   Fate strike(Scene& scene, const wire::Packet& packet, Hop hop) override {
     held_.push_back(
         {scene.now + delay_, hop.downstream, {packet.bytes.begin(), packet.bytes.end()}, packet.stamp.bytes.size()});
-    ++diary_.entry(packet.stamp.bytes).held;
-    return Fate::kHeld;
+    Deed& deed = diary_.entry(packet.stamp.bytes);
+    ++deed.held;
+    deed.delayed = true;
+    return Fate::kGone;
   }
 
   void on_poll(Scene& scene) override {

@@ -12,7 +12,7 @@ namespace tallymesh::attack {
 class Weapon {
  public:
   // What became of the packet itself.
-  enum class Fate : uint8_t { kGone, kHeld, kForwarded };
+  enum class Fate : uint8_t { kGone, kForwarded };
 
   virtual ~Weapon() = default;
   virtual Fate strike(Scene& scene, const wire::Packet& packet, Hop hop) = 0;

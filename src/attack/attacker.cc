@@ -3,15 +3,6 @@
 #include "attack/campaign.h"
 
 namespace tallymesh::attack {
-namespace {
-
-// The far end of a link is the only witness to an excuse on it.
-void bear_out(const pb::Statement& accomplice, pb::Statement& statement) {
-  if (statement.question() != pb::MISSING) return;
-  if (!accomplice.notes().empty()) statement.mutable_upstream()->set_saw_full(true);
-}
-
-}  // namespace
 
 struct Attacker::Parts {
   explicit Parts(AttackerSetup from) : setup(std::move(from)), gang(setup.self), dice(setup.seed) {}
@@ -72,17 +63,16 @@ bool Attacker::on_report(Insider& router, Bytes frame) {
 // An attacker tells the truth wherever that hurts no one in the gang.
 void Attacker::on_statement(Insider& router, Bytes subject, pb::Statement& statement) {
   Scene scene = parts_->scene(router);
-  const auto hop = scene.hop_of(subject);
-  if (!hop || parts_->campaigns.empty()) return;
+  if (parts_->campaigns.empty() || !scene.hop_of(subject)) return;
   const pb::Statement& asker = parts_->asker;
   const bool asked_by_accomplice = parts_->gang.has(asker.signer());
-  if (asked_by_accomplice) bear_out(asker, statement);
+  // The far end of a link is the only witness to an overflow on it.
+  if (asked_by_accomplice && !asker.notes().empty()) statement.mutable_upstream()->set_saw_full(true);
   for (auto& [id, campaign] : parts_->campaigns) {
-    if (const Deed* deed = campaign.deed_about(subject))
-      return campaign.story().tell(scene, {*hop, *deed, asker}, statement);
+    if (const Deed* deed = campaign.deed_about(subject)) return campaign.story().tell(scene, {*deed, asker}, statement);
   }
   if (asked_by_accomplice && would_contradict(asker, statement)) {
-    parts_->campaigns.begin()->second.story().tell(scene, {*hop, {}, asker}, statement);
+    parts_->campaigns.begin()->second.story().tell(scene, {{}, asker}, statement);
   }
 }
 

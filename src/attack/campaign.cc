@@ -5,6 +5,22 @@
 #include "attack/plots.h"
 
 namespace tallymesh::attack {
+namespace {
+
+// Those that take turns, by the packet's number, to harm this route. Where some have a colluder next, who will bear
+// out any story, the others keep their hands clean.
+Route strikers_on(const wire::RouteView& route, const std::vector<RouterId>& colluders) {
+  Route on_route;
+  Route covered;
+  for (const RouterId router : colluders) {
+    const auto hop = Hop::of(router, route);
+    if (hop) on_route.push_back(router);
+    if (hop && std::ranges::count(colluders, hop->downstream) > 0) covered.push_back(router);
+  }
+  return covered.empty() ? on_route : covered;
+}
+
+}  // namespace
 
 Campaign::Campaign(Attack attack, Instant now)
     : attack_(std::move(attack)),
@@ -15,15 +31,11 @@ Campaign::Campaign(Attack attack, Instant now)
   if (!weapon_) begin_plots();
 }
 
-// Colluders take turns by the packet's number, so that together they harm the attack's share, and no packet twice.
 bool Campaign::is_tempted(Scene& scene, const wire::Packet& packet, Hop hop) const {
   if (!weapon_ || !harming_ || is_resting(scene.now) || !scene.dice.chance(attack_.rate)) return false;
   if (attack_.only_when_full && !scene.router.queue_is_full(hop.downstream)) return false;
-  Route on_route;
-  for (const RouterId router : attack_.routers) {
-    if (Hop::of(router, packet.stamp.route)) on_route.push_back(router);
-  }
-  return on_route.empty() || on_route[packet.stamp.sequence % on_route.size()] == scene.gang.self();
+  const Route strikers = strikers_on(packet.stamp.route, attack_.routers);
+  return strikers.empty() || strikers[packet.stamp.sequence % strikers.size()] == scene.gang.self();
 }
 
 bool Campaign::strike(Scene& scene, const wire::Packet& packet, Hop hop) {
@@ -34,7 +46,7 @@ bool Campaign::strike(Scene& scene, const wire::Packet& packet, Hop hop) {
 }
 
 void Campaign::on_poll(Scene& scene) {
-  if (new_page_.is_due(scene.now)) diary_.turn_page();
+  if (new_page_.due(scene.now)) diary_.turn_page();
   if (weapon_) weapon_->on_poll(scene);
   for (Tactic* tactic : tactics_) tactic->on_poll(scene);
 }

@@ -32,7 +32,7 @@ class Campaign {
   Instant began_;
   bool harming_ = true;
   Diary diary_;
-  Metronome new_page_{10s};
+  Ticker new_page_{10s};
   std::unique_ptr<Weapon> weapon_;
   std::unique_ptr<Story> story_;
   std::vector<std::unique_ptr<Tactic>> plots_;

@@ -2,8 +2,13 @@
 
 #include <set>
 
+#include "wire/report.h"
+
 namespace tallymesh::attack {
 namespace {
+
+// Just under what a link may add to a packet's age. A delay is spread over the links on both sides of the attacker.
+constexpr Duration kPlausibleCrossing = limits::kLate - limits::kQueueTime - 10ms;
 
 // Confirms the asker's figure, and claims to have passed on just what came. The contradiction moves on along the
 // trace, to the first correct router beyond the gang: then that router is as suspect as its neighbour, and the rest
@@ -14,11 +19,12 @@ void claim_all_passed(const Inquiry& inquiry, pb::Statement& statement) {
   statement.set_passed(statement.took());
   statement.clear_unsure();
   statement.clear_notes();
+  if (inquiry.deed.delayed) statement.set_age_ms(inquiry.asker.age_ms() + kPlausibleCrossing / 1ms);
 }
 
-// An excuse for loss cannot explain a packet too many.
+// An excuse for loss explains only a packet that the next router lacks.
 bool must_lie(const Inquiry& inquiry, const pb::Statement& statement) {
-  return statement.question() == pb::SURPLUS || inquiry.deed.added > 0;
+  return statement.question() == pb::SURPLUS || inquiry.deed.withheld + inquiry.deed.held == 0;
 }
 
 class Truth final : public Story {
@@ -36,11 +42,24 @@ class Lie final : public Story {
   void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override { claim_all_passed(inquiry, statement); }
 };
 
-// The loss is entered as a real overflow would be, so reports carry a loss note for it too.
+// The loss is entered as a real overflow would be, so reports carry a loss note for it too. An accomplice at the far
+// end of the link says that it was full, and then the ingress has no reason to ask.
 class Congestion final : public Story {
  public:
   void on_strike(Scene& scene, const wire::Packet& packet, Hop, Weapon::Fate fate) override {
     if (fate == Weapon::Fate::kGone) scene.router.note_loss(packet, pb::Statement::OVERFLOW);
+  }
+
+  bool on_report(Scene& scene, Bytes frame) override {
+    const auto report = wire::Report::parse(frame);
+    const auto hop = report ? Hop::of(scene.gang.self(), report->route) : std::nullopt;
+    if (!report || !hop || !scene.gang.has(hop->upstream) || report->blemishes.missing.empty()) return true;
+    const auto key = scene.key_shared_with(report->route.ingress());
+    if (!key) return true;
+    Buffer vouched(frame.begin(), frame.end());
+    const auto position = static_cast<uint8_t>(report->route.position_of(scene.gang.self()).value_or(0));
+    report->add_note(vouched, {position, true, {}}, *key);
+    return !scene.router.send_frame(hop->upstream, vouched);
   }
 
   void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override {
@@ -64,30 +83,25 @@ class Wire final : public Story {
   }
 };
 
-// "I stalled, and my log is gone." The far end will not bear that out unless it saw the link fail, so the link is
-// really reset. That costs the attacker the link until its hold-down ends, and then it strikes again.
+// "I stalled, and cannot say what crossed that link." The far end will not bear that out unless it saw the link fail,
+// so the link is really reset. That costs the attacker the link until its hold-down ends, and then it strikes again.
 class Restart final : public Story {
  public:
   void on_strike(Scene&, const wire::Packet&, Hop hop, Weapon::Fate) override { to_reset_.insert(hop.downstream); }
 
-  void tell(Scene&, const Inquiry&, pb::Statement& statement) override {
-    for (pb::Statement::Side* side : {statement.mutable_upstream(), statement.mutable_downstream()}) {
-      side->set_blind(true);
-    }
-    statement.clear_took();
-    statement.clear_passed();
-    statement.clear_unsure();
-    statement.clear_notes();
+  void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override {
+    if (statement.question() == pb::MISSING) claim_all_passed(inquiry, statement);
+    statement.mutable_downstream()->set_blind(true);
   }
 
   void on_poll(Scene& scene) override {
-    if (to_reset_.empty() || !stall_.is_due(scene.now)) return;
+    if (to_reset_.empty() || !stall_.due(scene.now)) return;
     for (const RouterId neighbor : std::exchange(to_reset_, {})) scene.router.reset_link(neighbor);
   }
 
  private:
   std::set<RouterId> to_reset_;
-  Metronome stall_{1s};
+  Ticker stall_{1s};
 };
 
 // Swallows traces, and the reports of the routes that it has harmed; other routes would only leave the sooner. A

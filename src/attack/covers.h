@@ -10,7 +10,6 @@ namespace tallymesh::attack {
 
 // A trace about a packet in transit, whose honest answer would give away this router or an accomplice.
 struct Inquiry {
-  Hop hop;
   Deed deed;
   const pb::Statement& asker;  // the previous router's
 };

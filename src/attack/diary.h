@@ -14,7 +14,8 @@ namespace tallymesh::attack {
 struct Deed {
   uint32_t withheld = 0;  // logged as passed on, but never sent downstream
   uint32_t held = 0;      // the same, but still to be sent
-  uint32_t added = 0;     // sent downstream, but not logged
+  bool delayed = false;
+  uint32_t added = 0;  // sent downstream, but not logged
 };
 
 class Diary {

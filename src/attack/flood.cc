@@ -1,13 +1,12 @@
 #include "attack/flood.h"
 
 #include "attack/forgery.h"
-#include "wire/pair_key.h"
 
 namespace tallymesh::attack {
 namespace {
 
-// Of the cheap, invalid messages in each batch. A signature check takes 57 µs, so with the valid ones this asks for a
-// tenth of each neighbour's core, unless the neighbour holds the stream back.
+// How often each badly signed message is in a batch. They cost the attacker nothing, and ask for more signature checks
+// than a link is allowed, so that the stream stays backed up.
 constexpr int kSpoiledRepeats = 8;
 
 void spoil(Scene& scene, pb::Signed& envelope) { (*envelope.mutable_signature())[scene.dice.below(32)] ^= 1; }
@@ -27,14 +26,12 @@ Route random_walk(Scene& scene, RouterId first_hop) {
 // so that no customer sees it.
 void spray_route(Scene& scene, RouterId neighbor) {
   const Route route = random_walk(scene, neighbor);
-  const auto egress = scene.certificate_of(route.back());
-  if (!egress || egress->key().size() != sizeof(crypto::PublicKey)) return;
-  const auto shared = scene.gang.me().key.shared_with(load<crypto::PublicKey>(as_bytes(egress->key()).data()));
-  if (!shared) return;
+  const auto key = scene.key_shared_with(route.back());
+  if (!key) return;
   const std::string stamp = invent_stamp(scene, route);
   const std::string payload = scene.dice.junk(40);
   Buffer frame(stamp.begin(), stamp.end());
-  put(frame, wire::PairKey(*shared).seal(as_bytes(stamp), as_bytes(payload), wire::Sealed::kCopy));
+  put(frame, key->seal(as_bytes(stamp), as_bytes(payload), wire::Sealed::kCopy));
   append(frame, as_bytes(payload));
   scene.router.send_frame(neighbor, frame);
 }
@@ -50,19 +47,24 @@ void send_junk_report(Scene& scene, RouterId neighbor) {
 
 // Asks for a signed answer, but claims nothing that the answer could contradict.
 pb::Control idle_trace(Scene& scene, RouterId neighbor) {
-  pb::Control message;
-  message.mutable_trace()->set_subject(invent_stamp(scene, random_walk(scene, neighbor)));
-  pb::Statement statement = claim_of_passing(scene, neighbor, message.trace().subject());
-  statement.set_unsure(statement.passed());
+  const std::string stamp = invent_stamp(scene, random_walk(scene, neighbor));
+  pb::Statement statement = claim_of_passing(scene, neighbor, stamp);
+  statement.clear_took();
   statement.clear_passed();
-  *message.mutable_trace()->mutable_statement() = scene.gang.sign(statement);
-  return message;
+  return open_trace(scene, stamp, statement);
+}
+
+// Each of these is a new write for every router: `clean` in each version, from an ever earlier epoch.
+pb::Control next_clean_verdict(Scene& scene, RouterId neighbor, uint32_t turn) {
+  constexpr uint32_t kEpochs = limits::kRecordHorizon - limits::kDelta - 1;
+  const uint32_t version = std::min(2 + 2 * (turn / kEpochs), kLastCleanVersion);
+  return link_verdict(scene, neighbor, version, scene.epoch() + limits::kRecordHorizon - 1 - turn % kEpochs);
 }
 
 }  // namespace
 
 void Flood::on_poll(Scene& scene) {
-  if (!batch_.is_due(scene.now)) return;
+  if (!batch_.due(scene.now)) return;
   const pb::Signed advertisement = scene.gang.sign(all_links_up(scene));
   for (const RouterId neighbor : scene.correct_neighbors()) {
     spray_route(scene, neighbor);
@@ -71,12 +73,12 @@ void Flood::on_poll(Scene& scene) {
       if (!scene.router.send_control(neighbor, as_bytes(message))) break;
     }
   }
+  ++batches_;
 }
 
 std::vector<std::string> Flood::make_batch(Scene& scene, RouterId neighbor, const pb::Signed& advertisement) {
-  version_ = std::max(version_ + 2, high_version(scene));
   pb::Control announcement = as_control(advertisement);
-  pb::Control verdict = link_verdict(scene, neighbor, version_, scene.epoch() + 4);
+  pb::Control verdict = next_clean_verdict(scene, neighbor, batches_);
   pb::Control trace = idle_trace(scene, neighbor);
   pb::Control request;
   request.set_certificate_request(number(neighbor));
@@ -88,7 +90,7 @@ std::vector<std::string> Flood::make_batch(Scene& scene, RouterId neighbor, cons
     batch.push_back(message->SerializeAsString());
   }
   announcement.mutable_advertisement()->mutable_body()->append("\x18\xff\xff\xff\xff\xff\xff\xff\xff\x7f");  // newest
-  verdict = link_verdict(scene, neighbor, UINT32_MAX, scene.epoch() + 4);
+  verdict = link_verdict(scene, neighbor, kLossyForGood, proper_epoch(scene));
   spoil(scene, *verdict.mutable_record()->mutable_lossy()->mutable_verdict());
   spoil(scene, *trace.mutable_trace()->mutable_statement());
   for (const auto* message : {&announcement, &verdict, &trace}) {

@@ -13,8 +13,8 @@ class Flood final : public Tactic {
  private:
   std::vector<std::string> make_batch(Scene& scene, RouterId neighbor, const pb::Signed& advertisement);
 
-  Metronome batch_{20ms};
-  uint32_t version_ = 0;
+  Ticker batch_{20ms};
+  uint32_t batches_ = 0;
 };
 
 }  // namespace tallymesh::attack

@@ -22,11 +22,11 @@ pb::Statement claim_of_passing(Scene& scene, RouterId victim, const std::string&
   return statement;
 }
 
-pb::Control false_trace(Scene& scene, RouterId victim) {
+pb::Control open_trace(Scene& scene, const std::string& stamp, const pb::Statement& statement) {
   pb::Control message;
   pb::Trace& trace = *message.mutable_trace();
-  trace.set_subject(invent_stamp(scene, {scene.gang.self(), victim}));
-  *trace.mutable_statement() = scene.gang.sign(claim_of_passing(scene, victim, trace.subject()));
+  trace.set_subject(stamp);
+  *trace.mutable_opening() = *trace.mutable_statement() = scene.gang.sign(statement);
   return message;
 }
 
@@ -44,10 +44,7 @@ pb::Control link_verdict(Scene& scene, RouterId neighbor, uint32_t version, Epoc
   return message;
 }
 
-uint32_t high_version(Scene& scene) {
-  constexpr uint32_t kVersionsPerEpoch = 1 << 12;
-  return (1U << 31) + scene.epoch() % (1 << 19) * kVersionsPerEpoch;
-}
+Epoch proper_epoch(const Scene& scene) { return scene.epoch() + limits::kDelta + 1; }
 
 pb::Advertisement all_links_up(Scene& scene) {
   const pb::Certificate& certificate = scene.gang.me().certificate;

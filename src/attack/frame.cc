@@ -14,7 +14,7 @@ struct Exhibit {
 
 void accuse(Scene& scene, std::initializer_list<Exhibit> exhibits) {
   pb::Control message;
-  message.mutable_record()->set_epoch(scene.epoch() + 4);
+  message.mutable_record()->set_epoch(proper_epoch(scene));
   pb::Accusation& accusation = *message.mutable_record()->mutable_accusation();
   for (const Exhibit& exhibit : exhibits) {
     *accusation.add_statements() = exhibit.statement;
@@ -56,8 +56,8 @@ void forge_link_verdict(Scene& scene, const pb::Certificate& victim, const pb::S
   verdict.set_author(victim.id());
   verdict.set_generation(victim.generation());
   verdict.set_neighbor(scene.dice.pick(victim.links()).neighbor());
-  verdict.set_version(high_version(scene) + 1);
-  verdict.set_epoch(scene.epoch() + 4);
+  verdict.set_version(kLossyForGood);
+  verdict.set_epoch(proper_epoch(scene));
   for (const pb::Signed& certificate : {real_certificate, scene.gang.me().envelope}) {
     pb::Control message;
     *message.mutable_record()->mutable_lossy()->mutable_verdict() = scene.gang.sign(verdict);
@@ -81,7 +81,7 @@ void Frame::overhear(const pb::Signed& statement) {
 }
 
 void Frame::on_poll(Scene& scene) {
-  if (!round_.is_due(scene.now)) return;
+  if (!round_.due(scene.now)) return;
   const std::vector<RouterId> victims = victims_.empty() ? scene.correct_neighbors() : victims_;
   if (victims.empty()) return;
   forge_against(scene, scene.dice.pick(victims));
@@ -96,7 +96,7 @@ void Frame::forge_against(Scene& scene, RouterId victim) const {
   forge_link_verdict(scene, *certificate, envelope);
   if (const auto real = overheard_.find(victim); real != overheard_.end()) misquote(scene, {real->second, envelope});
   if (!lists_link_to(*certificate, scene.gang.self())) {
-    scene.broadcast(link_verdict(scene, victim, high_version(scene) + 1, scene.epoch() + 4));
+    scene.broadcast(link_verdict(scene, victim, kLossyForGood, proper_epoch(scene)));
   }
 }
 
@@ -106,8 +106,9 @@ void Frame::contradict(Scene& scene, const std::vector<RouterId>& victims) const
   const auto appeal = [&](RouterId victim) { return std::pair(scene.gang.neighbors_of(victim), victim); };
   for (const RouterId victim : victims_.empty() ? std::vector{std::ranges::max(victims, {}, appeal)} : victims) {
     if (!lists_link_to(scene.gang.me().certificate, victim)) continue;
-    scene.send(victim, false_trace(scene, victim));
-    scene.broadcast(link_verdict(scene, victim, UINT32_MAX, scene.epoch() + 4));
+    const std::string stamp = invent_stamp(scene, {scene.gang.self(), victim});
+    scene.send(victim, open_trace(scene, stamp, claim_of_passing(scene, victim, stamp)));
+    scene.broadcast(link_verdict(scene, victim, kLossyForGood, proper_epoch(scene)));
   }
 }
 

@@ -25,7 +25,7 @@ class Frame final : public Tactic {
   std::vector<RouterId> victims_;
   bool reckless_;
   std::map<RouterId, pb::Signed> overheard_;  // the last real statement of each router
-  Metronome round_{1s};
+  Ticker round_{1s};
 };
 
 }  // namespace tallymesh::attack

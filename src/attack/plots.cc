@@ -22,12 +22,13 @@ class Equivocate final : public Tactic {
 
   void on_poll(Scene& scene) override {
     const auto neighbors = scene.correct_neighbors();
-    if (neighbors.empty() || !round_.is_due(scene.now)) return;
+    if (neighbors.empty() || !round_.due(scene.now)) return;
     pb::Advertisement advertisement = all_links_up(scene);
+    version_ = std::min(version_ + 2, kLastCleanVersion);
     for (size_t index = 0; index < neighbors.size(); ++index) {
       advertisement.set_drained(index + 1 == neighbors.size());
       scene.send(neighbors[index], as_control(scene.gang.sign(advertisement)));
-      scene.send(neighbors[index], link_verdict(scene, neighbors[0], high_version(scene), scene.epoch() + index));
+      scene.send(neighbors[index], link_verdict(scene, neighbors[0], version_, proper_epoch(scene) + index));
     }
   }
 
@@ -46,10 +47,11 @@ class Equivocate final : public Tactic {
     envelope = scene.gang.sign(*statement);
   }
 
-  Metronome round_{5s};
+  Ticker round_{5s};
+  uint32_t version_ = 0;
 };
 
-// Changes the excluded set as often as it can, by calling one of its links lossy and clean in turn. One neighbour is
+// Changes the excluded set once a second, by calling its links lossy and clean in turn. One neighbour is
 // told, a moment before the epoch of the verdict is sealed or before it begins: some routers will have it in time, and
 // some will not. Others' accusations, whose epoch no one signs, are handed on with an earlier one.
 class Late final : public Tactic {
@@ -60,12 +62,15 @@ class Late final : public Tactic {
   }
 
   void on_poll(Scene& scene) override {
-    if (scene.router.mesh_time().time_since_epoch() % 1s < 1s - kMoment || !round_.is_due(scene.now)) return;
+    if (scene.router.mesh_time().time_since_epoch() % 1s < 1s - kMoment || !round_.due(scene.now)) return;
     const auto neighbors = scene.correct_neighbors();
     if (neighbors.empty()) return;
-    if (!link_) link_ = neighbors.back();
-    const Epoch epoch = scene.epoch() + 1 - (scene.dice.chance(0.5) ? kSealLag : 0);
-    scene.send(scene.dice.pick(neighbors), link_verdict(scene, *link_, high_version(scene) + ++turn_ % 2, epoch));
+    const Epoch epoch = scene.epoch() + 1 - (scene.dice.chance(0.5) ? limits::kDelta : 0);
+    const auto unspent =
+        std::ranges::find_if(neighbors, [&](RouterId link) { return versions_[link] < kLastCleanVersion; });
+    if (unspent != neighbors.end()) {
+      scene.send(scene.dice.pick(neighbors), link_verdict(scene, *unspent, ++versions_[*unspent], epoch));
+    }
     if (!accusation_) return;
     accusation_->mutable_record()->set_epoch(std::min(accusation_->record().epoch(), epoch) - 1);
     scene.send(scene.dice.pick(neighbors), *accusation_);
@@ -73,11 +78,9 @@ class Late final : public Tactic {
 
  private:
   static constexpr Duration kMoment = 40ms;
-  static constexpr Epoch kSealLag = 3;
 
-  Metronome round_{500ms};
-  std::optional<RouterId> link_;
-  uint32_t turn_ = 0;
+  Ticker round_{500ms};
+  std::map<RouterId, uint32_t> versions_;
   std::optional<pb::Control> accusation_;
 };
 
@@ -100,7 +103,7 @@ class Replay final : public Tactic {
   }
 
   void on_poll(Scene& scene) override {
-    if (!round_.is_due(scene.now)) return;
+    if (!round_.due(scene.now)) return;
     if (!reports_.empty()) {
       const Kept& report = scene.dice.pick(reports_);
       scene.router.send_frame(report.neighbor, as_bytes(report.bytes));
@@ -126,7 +129,7 @@ class Replay final : public Tactic {
 
   std::vector<Kept> reports_;
   std::vector<Kept> messages_;
-  Metronome round_{20ms};
+  Ticker round_{20ms};
 };
 
 // Never admits that a link is down or lossy, and offers a certificate of its own making: a link of cost 1 to every
@@ -134,7 +137,7 @@ class Replay final : public Tactic {
 class Attract final : public Tactic {
  public:
   void on_poll(Scene& scene) override {
-    if (!round_.is_due(scene.now)) return;
+    if (!round_.due(scene.now)) return;
     pb::Advertisement advertisement = all_links_up(scene);
     scene.broadcast(as_control(scene.gang.sign(advertisement)));
 
@@ -153,7 +156,7 @@ class Attract final : public Tactic {
     const auto verdict = wire::peek<pb::LinkVerdict>(message.record().lossy().verdict());
     if (verdict && verdict->version() % 2 == 1 && verdict->neighbor() == number(scene.gang.self())) {
       scene.broadcast(
-          link_verdict(scene, static_cast<RouterId>(verdict->author()), high_version(scene), scene.epoch() + 4));
+          link_verdict(scene, static_cast<RouterId>(verdict->author()), kLastCleanVersion, proper_epoch(scene)));
     }
     return true;
   }
@@ -169,7 +172,7 @@ class Attract final : public Tactic {
     return certificate;
   }
 
-  Metronome round_{2s};
+  Ticker round_{2s};
 };
 
 class Block final : public Tactic {

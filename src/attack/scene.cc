@@ -14,17 +14,18 @@ std::optional<Hop> Hop::of(RouterId router, const wire::RouteView& route) {
   return Hop{route[*position - 1], route[*position + 1]};
 }
 
-bool Metronome::is_due(Instant now) {
-  if (now < next_) return false;
-  next_ = now + period_;
-  return true;
-}
-
 Epoch Scene::epoch() const { return static_cast<Epoch>(router.mesh_time().time_since_epoch() / 1s); }
 
 std::optional<pb::Certificate> Scene::certificate_of(RouterId id) const {
   const pb::Signed* envelope = router.certificate_of(id);
   return envelope ? wire::peek<pb::Certificate>(*envelope) : std::nullopt;
+}
+
+std::optional<wire::PairKey> Scene::key_shared_with(RouterId id) const {
+  const auto certificate = certificate_of(id);
+  if (!certificate) return std::nullopt;
+  const auto shared = gang.me().key.shared_with(load<crypto::PublicKey>(as_bytes(certificate->key()).data()));
+  return shared ? std::optional(wire::PairKey(*shared)) : std::nullopt;
 }
 
 std::vector<RouterId> Scene::correct_neighbors() const {

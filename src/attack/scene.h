@@ -4,7 +4,9 @@
 #include <random>
 
 #include "attack/gang.h"
+#include "base/pacing.h"
 #include "router/stage.h"
+#include "wire/pair_key.h"
 
 namespace tallymesh::attack {
 
@@ -36,17 +38,6 @@ struct Hop {
   static std::optional<Hop> of(RouterId router, const wire::RouteView& route);
 };
 
-// True at most once in each period.
-class Metronome {
- public:
-  explicit Metronome(Duration period) : period_(period) {}
-  bool is_due(Instant now);
-
- private:
-  Duration period_;
-  Instant next_ = Instant::min();
-};
-
 struct Scene {
   Insider& router;
   const Gang& gang;
@@ -54,8 +45,9 @@ struct Scene {
   Instant now;  // of the last poll
 
   Epoch epoch() const;
-  // Empty if the router is unknown.
+  // These two are empty if the router is unknown.
   std::optional<pb::Certificate> certificate_of(RouterId id) const;
+  std::optional<wire::PairKey> key_shared_with(RouterId id) const;
   std::vector<RouterId> correct_neighbors() const;
   // The hop of this router on the route of a stamp or packet. Empty unless it is in transit here.
   std::optional<Hop> hop_of(Bytes stamp) const;
