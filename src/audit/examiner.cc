@@ -56,7 +56,9 @@ void Examiner::poll() {
 
 void Examiner::plan(RouterId egress, Examination& examination) {
   const routing::Avoid& common = table_.common();
-  for (auto& [router, suspect] : examination.suspects) {
+  for (auto& entry : examination.suspects) {
+    const RouterId router = entry.first;
+    Suspect& suspect = entry.second;  // Clang 14 cannot capture a structured binding
     const size_t spent = std::erase_if(suspect.routes, [&](const Route& route) {
       return suspect.copies_left == 0 || !routing::is_up(context_.topology, route) ||
              common.of(route) >= routing::kLossy;
