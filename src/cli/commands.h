@@ -28,6 +28,7 @@ void add_web_commands(CLI::App& app, int& status);
 void add_lab_commands(CLI::App& app, int& status);
 void add_sim_commands(CLI::App& app, int& status);
 void add_sim_fuzz_command(CLI::App& group, int& status);
+void add_topology_commands(CLI::App& app, int& status);
 void add_completion_commands(CLI::App& app, int& status);
 void add_keygen_commands(CLI::App& app, int& status);
 
