@@ -45,8 +45,16 @@ tallymesh_library(sim tallymesh_scenario tallymesh_attack Threads::Threads)
 tallymesh_library(lab tallymesh_scenario tallymesh_attack tallymesh_daemon)
 tallymesh_protobuf(lab lab/lab.proto)
 
+# Maps of real networks, in and out.
+tallymesh_library(topology tallymesh_scenario pugixml::pugixml)
+target_link_libraries(tallymesh_cli PUBLIC tallymesh_topology)
+
 add_subdirectory(checker)
 add_subdirectory(packaging)
 
 enable_testing()
-add_subdirectory(tests)
+if(TALLYMESH_SANITIZE MATCHES fuzzer)
+  add_subdirectory(tests/fuzz)
+else()
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,25 @@
+// A sealed datagram, from its outline to its footer and frames.
+#include "wire/datagram.h"
+
+#include "fuzz.h"
+
+void tallymesh::fuzz(Bytes input) {
+  const auto sealed = wire::SealedDatagram::parse(input);
+  if (!sealed) return;
+  for (const Bytes part : {sealed->content, sealed->footer, sealed->covered, sealed->tag}) touch(part);
+  wire::for_each_frame(sealed->content, touch);
+
+  const wire::Expected expected{.number = sealed->counter, .receipt = sealed->counter};
+  const auto footer = wire::parse_footer(sealed->footer, expected);
+  if (!footer) return;
+  require(footer->floor <= footer->number, "the floor is not above the number");
+  for (const auto& gap : footer->receipt.gaps) require(gap.to <= footer->receipt.next, "gaps lie below the receipt");
+
+  Buffer again(wire::kHeaderSize);
+  wire::finish_datagram(again, RouterId{}, sealed->counter, *footer);
+  again.resize(again.size() + wire::kTagSize);
+  const auto reread = wire::parse_footer(wire::SealedDatagram::parse(again).value().footer, expected).value();
+  require(reread.number == footer->number && reread.floor == footer->floor && reread.time == footer->time &&
+              reread.receipt.next == footer->receipt.next && reread.receipt.gaps.size() == footer->receipt.gaps.size(),
+          "a footer survives being written and read");
+}

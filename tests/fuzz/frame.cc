@@ -1,0 +1,47 @@
+// The two kinds of frame: stamped packets, and reports with their loss notes.
+#include "fuzz.h"
+#include "wire/report.h"
+
+namespace tallymesh {
+namespace {
+
+const wire::PairKey& key() {
+  static const wire::PairKey key(crypto::Secret{});
+  return key;
+}
+
+void walk(const wire::RouteView& route) {
+  require(route.size() >= 2 && route.size() <= wire::kMaxRoute, "a route's length is bounded");
+  const bool simple = route.is_simple();
+  for (const RouterId router : route.copy()) {
+    require(!simple || route.position_of(router), "each router of a simple route has a position");
+  }
+}
+
+void read_packet(const wire::Packet& packet) {
+  walk(packet.stamp.route);
+  require(packet.payload.size() + wire::packet_overhead(packet.stamp.route.size()) == packet.bytes.size(),
+          "a packet is its header and its payload");
+  key().check(packet);
+}
+
+void read_report(const wire::Report& report) {
+  walk(report.route);
+  for (const auto& range : report.blemishes.missing) {
+    require(range.from >= report.first && range.to - report.first <= report.count, "a report names only its own");
+  }
+  report.notes([](RouterId) { return &key(); });
+  const Buffer again =
+      wire::Report::write(report.route.copy(), report.run, report.first, report.count, report.blemishes, key());
+  require(wire::Report::parse(again).value().is_tagged_by(key()), "a report survives being written and read");
+}
+
+}  // namespace
+
+void fuzz(Bytes input) {
+  if (const auto stamp = wire::Stamp::parse(input)) touch(stamp->bytes);
+  if (const auto packet = wire::Packet::parse(input)) read_packet(*packet);
+  if (const auto report = wire::Report::parse(input)) read_report(*report);
+}
+
+}  // namespace tallymesh
