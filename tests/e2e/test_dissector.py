@@ -1,0 +1,97 @@
+"""The Wireshark dissector, on a capture of real routers with a lossy wire and a full link."""
+import os
+import random
+import shutil
+import struct
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
+BETWEEN_ROUTERS = "(tallymesh.type == 0x11 || tallymesh.type == 0x12)"
+RAW_IP = 101
+SCENARIO = """
+duration_s: 5
+topology:
+  routers: [{name: a}, {name: b}, {name: c}, {name: d}]
+  links:
+    - {ends: [a, b], cost: 1, delay_ms: 1}
+    - {ends: [b, c], cost: 1, delay_ms: 1, capacity_mbps: 0.5}
+    - {ends: [c, d], cost: 1, delay_ms: 1}
+network: {wire_loss: 0.02}
+traffic: {pps_per_router: 0, streams: [{name: acme, from: a, to: d, pps: 200, size: 400}]}
+"""
+# In a network namespace of its own, the capture holds this lab and nothing else.
+CAPTURE = """
+ip link set lo up
+dumpcap -q -i lo -f udp -w - > lab.pcapng 2> dumpcap.log & trap "kill $!; wait" EXIT
+timeout 30 sh -c 'until grep -q File: dumpcap.log; do sleep 0.1; done'
+"$0" lab run scenario.yaml --out run
+"""
+
+
+def dissect(capture, condition, *fields):
+    """A row for each datagram that matches, with a list of values for each field."""
+    with tempfile.TemporaryDirectory() as folder:
+        os.chmod(folder, 0o755)
+        script = shutil.copy(ROOT / "wireshark" / "tallymesh.lua", folder)
+        command = ["tshark", "-r", "-", "-X", f"lua_script:{script}", "-d", "udp.port==7000-7999,tallymesh"]
+        command += ["-Y", condition, "-T", "fields", *(f"-e{field}" for field in fields or ["frame.number"])]
+        user = "nobody" if os.geteuid() == 0 else None  # tshark runs no script for root
+        environment = {"PATH": os.environ["PATH"], "HOME": folder}
+        result = subprocess.run(command, input=capture, capture_output=True, user=user, env=environment)
+    assert result.returncode == 0 and b"Lua" not in result.stderr, result.stderr
+    return [[cell.split(",") for cell in line.split("\t")] for line in result.stdout.decode().splitlines()]
+
+
+def numbers_in(rows):
+    spans = (span.split("-") for (cell,) in rows for span in cell)
+    return {number for span in spans for number in range(int(span[0]), int(span[-1]) + 1)}
+
+
+@pytest.fixture(scope="module")
+def capture(tmp_path_factory):
+    if os.geteuid() != 0:
+        pytest.skip("capturing needs root")
+    folder = tmp_path_factory.mktemp("capture")
+    (folder / "scenario.yaml").write_text(SCENARIO)
+    subprocess.run(["unshare", "--net", "sh", "-ec", CAPTURE, BIN / "tally"], cwd=folder, check=True)
+    return (folder / "lab.pcapng").read_bytes()
+
+
+def test_every_datagram_between_routers_is_read_to_its_end(capture):
+    assert dissect(capture, f"{BETWEEN_ROUTERS} && (tallymesh.malformed || !tallymesh.tag)") == []
+
+
+@pytest.mark.parametrize("field", ["greeting", "chunk", "time", "gap", "count"])
+def test_each_part_of_the_protocol_is_seen(capture, field):
+    assert dissect(capture, f"{BETWEEN_ROUTERS} && tallymesh.{field}")
+
+
+def test_a_stamp_shows_its_route_and_the_customers_packet(capture):
+    rows = dissect(capture, "tallymesh.sender == 0 && ip.len == 400", "tallymesh.route", "tallymesh.sequence")
+    assert {tuple(route[:4]) for route, _ in rows} == {("0", "1", "2", "3")}
+    assert len({number for _, sequences in rows for number in sequences}) > 900
+
+
+def test_loss_notes_name_packets_that_never_left_the_full_router(capture):
+    missing = numbers_in(dissect(capture, "tallymesh.sender == 3 && tallymesh.missing", "tallymesh.missing"))
+    noted = numbers_in(dissect(capture, "tallymesh.sender == 1 && tallymesh.dropped", "tallymesh.dropped"))
+    passed = numbers_in(dissect(capture, "tallymesh.sender == 1 && tallymesh.sequence", "tallymesh.sequence"))
+    assert noted and noted <= missing and not noted & passed
+
+
+def test_damaged_datagrams_are_marked_and_never_break_the_script(capture):
+    dice, records = random.Random(1), b""
+    for (payloads,) in dissect(capture, BETWEEN_ROUTERS, "udp.payload"):
+        payload = bytearray.fromhex(payloads[0])
+        payload[dice.randrange(-min(40, len(payload)), min(40, len(payload)))] = dice.randrange(256)
+        udp = struct.pack("!4H", 7475, 7475, 8 + len(payload), 0) + payload
+        ip = struct.pack("!BxH4xBB2x8x", 0x45, 20 + len(udp), 64, 17) + udp
+        records += struct.pack("<8xII", len(ip), len(ip)) + ip
+    damaged = struct.pack("<IHH8xII", 0xA1B2C3D4, 2, 4, 65535, RAW_IP) + records
+    assert dissect(damaged, "tallymesh.malformed")
+    assert dissect(damaged, "_ws.lua.error") == []
