@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "operator/key_files.h"
 #include "router/router.h"
 #include "wire/signed.h"
@@ -20,7 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kLargestUdpPayload = 65507;
-constexpr size_t kSmallestDatagram = 576;
+constexpr size_t kIpv6Mtu = 1280;
 
 Duration read_duration(const Yaml& value, Duration unit, Duration absent, Duration least, Duration most) {
   const auto in_units = [unit](Duration duration) { return 1.0 * duration / unit; };
@@ -127,10 +128,10 @@ void read_settings(const Yaml& mapping, DaemonConfig& config) {
   if (mapping["log_level"]) config.log_level = read_log_level(mapping["log_level"]);
   config.batch = read_duration(mapping["batch_ms"], 1ms, config.batch, 0ms, kPollPeriod);
   router.observe_only = mapping["observe_only"].boolean_or(router.observe_only);
-  router.interval = read_duration(mapping["interval_s"], 1s, router.interval, 100ms, 30s);
-  router.dead_time = read_duration(mapping["dead_time_ms"], 1ms, router.dead_time, 50ms, 10s);
-  router.datagram_bytes = mapping["datagram_bytes"].integer_or(static_cast<int64_t>(router.datagram_bytes),
-                                                               kSmallestDatagram, kLargestUdpPayload);
+  router.interval = read_duration(mapping["interval_s"], 1s, router.interval, limits::kReportSpacing, limits::kLongestInterval);
+  router.dead_time = read_duration(mapping["dead_time_ms"], 1ms, router.dead_time, 2 * limits::kReceiptDelay, 2s);
+  const size_t smallest = kIpv6Mtu + kLargestUdpPayload - customer_mtu(kLargestUdpPayload);
+  router.datagram_bytes = mapping["datagram_bytes"].integer_or(router.datagram_bytes, smallest, kLargestUdpPayload);
 }
 
 DaemonConfig read_daemon_config(const fs::path& file) {

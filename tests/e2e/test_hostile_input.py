@@ -20,13 +20,16 @@ def frames(path):
     link_type, at = struct.unpack_from(order + "I", data, 20)[0] & 0xFFFF, 24
     while at + 16 <= len(data):
         size = struct.unpack_from(order + "I", data, at + 8)[0]
-        yield data[at + 16 : at + 16 + size][LINK_HEADER.get(link_type, 0) :]
+        frame = data[at + 16 : at + 16 + size]
+        vlan_tag = 4 if link_type == 1 and frame[12:14] == b"\x81\x00" else 0
+        yield frame[LINK_HEADER[link_type] + vlan_tag :]
         at += 16 + size
 
 
 def without_padding(packet):
-    stated = struct.unpack_from("!HH", packet, 2)
-    return packet[: stated[0] or None] if packet[0] >> 4 == 4 else packet[: 40 + stated[1] if len(packet) < 60 else None]
+    """Ethernet pads to 46 bytes."""
+    ipv4_length, ipv6_payload = struct.unpack_from("!HH", packet, 2)
+    return packet if len(packet) > 46 else packet[: ipv4_length if packet[0] >> 4 == 4 else 40 + ipv6_payload]
 
 
 @pytest.fixture(scope="module")

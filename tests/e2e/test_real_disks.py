@@ -120,6 +120,28 @@ def test_a_full_disk_gives_an_alarm_and_a_failed_router_until_there_is_room(mesh
         assert not c.status()["process"]["disk_failing"]
 
 
+@pytest.mark.parametrize("disk", ["kept", "spoiled", "empty"])
+def test_a_router_that_starts_on_a_full_disk_runs_and_recovers_when_there_is_room(mesh, disk):
+    d, disk_of_d = mesh["d"], mesh.folder / "disk"
+    d.host.run(f"mkdir {disk_of_d} && mount -t tmpfs -o size=2m tmpfs {disk_of_d}")
+    mesh.entry("d")["settings"] = {key: f"{disk_of_d}/{key}" for key in ("state_dir", "events", "evidence_dir")}
+    mesh.start()
+    (d.folder / "events.jsonl").touch()  # the real one is on that disk, which only d's host sees
+    convict_x(mesh)
+    await_verdict(*mesh)
+    d.kill()
+    damage = {"kept": "true", "spoiled": "shred -n 1 state_dir/*", "empty": "rm -r *"}[disk]
+    d.host.run(f"cd {disk_of_d}; {damage}; cat /dev/zero > filler", check=False)
+    d.start()
+    if disk == "kept":
+        assert d.excluded() == VERDICT
+    else:
+        eventually(lambda: d.status()["state"] == "failed", "d to fail")
+    d.host.run(f"rm {disk_of_d}/filler")
+    with Stream(d, mesh["a"]):
+        assert d.excluded() == VERDICT
+
+
 def test_a_pardon_readmits_a_router_for_good_and_the_evidence_stays(mesh):
     a, x = mesh["a"], mesh["x"]
     mesh.start()
