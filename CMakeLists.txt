@@ -33,7 +33,7 @@ tallymesh_library(web tallymesh_incident PkgConfig::httplib)
 tallymesh_embed_page()
 
 # The operator's tool.
-tallymesh_library(cli tallymesh_web tallymesh_sim CLI11::CLI11 nlohmann_json::nlohmann_json)
+tallymesh_library(cli tallymesh_web tallymesh_lab tallymesh_sim CLI11::CLI11 nlohmann_json::nlohmann_json)
 add_executable(tally src/cli/main.cc)
 target_link_libraries(tally PRIVATE tallymesh_cli)
 target_compile_definitions(tally PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")
@@ -44,6 +44,8 @@ tallymesh_library(sim tallymesh_scenario tallymesh_attack Threads::Threads)
 # Real routers put through a scenario: the launcher, and the daemon's wrapper in lab/node.
 tallymesh_library(lab tallymesh_scenario tallymesh_attack tallymesh_daemon)
 tallymesh_protobuf(lab lab/lab.proto)
+add_executable(tallyd-lab src/lab/node/main.cc)
+target_link_libraries(tallyd-lab PRIVATE tallymesh_lab)
 
 # Maps of real networks, in and out.
 tallymesh_library(topology tallymesh_scenario pugixml::pugixml)

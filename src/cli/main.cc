@@ -16,6 +16,7 @@ void add_commands(CLI::App& app, int& status) {
   add_sim_commands(app, status);
   add_keygen_commands(app, status);
   add_topology_commands(app, status);
+  add_lab_commands(app, status);
   add_completion_commands(app, status);
 }
 

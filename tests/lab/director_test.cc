@@ -103,7 +103,7 @@ TEST(Director, AnotherHostCannotBeginAnEventThatIsNotInTheScenario) {
 }
 
 TEST(Pace, FewerCoresMeanLongerBatches) {
-  const Setup setup(scenario::load_scenario(TALLYMESH_SOURCE_DIR "/examples/scenarios/one-customer.yaml"), {});
+  const lab::Setup setup(scenario::load_scenario(TALLYMESH_SOURCE_DIR "/examples/scenarios/one-customer.yaml"), {});
   EXPECT_LT(choose_batch(setup, 0, 64), choose_batch(setup, 0, 2));
 }
 

@@ -28,7 +28,7 @@ class Wires {
     Instant due;
     uint64_t order = 0;  // keeps a wire without jitter from reordering
     uint32_t buffer = 0;
-    auto operator<=>(const Held&) const = default;
+    bool operator>(const Held& other) const { return std::tie(due, order) > std::tie(other.due, other.order); }
   };
 
   void hold(Instant due, const scenario::Arrival& arrival, Bytes datagram);
