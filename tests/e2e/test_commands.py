@@ -1,0 +1,178 @@
+"""The operator's commands against running routers, and docs/incident.md's drill from the attack to the pardon."""
+import json
+import re
+import subprocess
+
+import pytest
+from labs import BIN, Lab, scenario_file, tally, wait_until
+
+SUBJECTS = ["status", "neighbors", "routes", "links", "segments", "exclusions", "drops"]
+ATTACK = {"attack": {"routers": ["b"], "action": "drop", "rate": 0.2, "customer": "acme", "cover": "lie"}}
+
+
+class Operator:
+    def __init__(self, lab):
+        self.lab = lab
+
+    def run(self, *words, check=True):
+        return tally(*words, "--lab", self.lab.folder, check=check)
+
+    def ask(self, *words):
+        return json.loads(self.run(*words, "--json", check=False).stdout)
+
+    def path(self):
+        return "".join(self.ask("path", "a", "d")["routes"][0]["routers"])
+
+    def verdicts(self):
+        return {verdict["id"]: verdict for verdict in self.ask("explain")["verdicts"] if verdict["until"] is None}
+
+
+@pytest.fixture
+def operator(tmp_path):
+    with Lab(scenario_file(tmp_path), tmp_path / "lab") as lab:
+        yield Operator(lab)
+
+
+@pytest.fixture(scope="module")
+def calm(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("calm")
+    with Lab(scenario_file(folder), folder / "lab") as lab:
+        yield Operator(lab)
+
+
+def every_command(*words):
+    yield words
+    for word in tally("complete", "--", *words, "").stdout.split():
+        yield from every_command(*words, word)
+
+
+def test_every_command_has_help_with_an_example():
+    commands = list(every_command())
+    assert ("show", "drops") in commands
+    for words in commands:
+        assert re.search(r"Example:\n  .*tally ", tally(*words, "--help").stdout), words
+
+
+@pytest.mark.parametrize("line, offered", [("sh", "show"), ("show ex", "exclusions"), ("explain --js", "--json")])
+def test_bash_completes_commands_and_options(line, offered):
+    script = f'source <("$0" completion); COMP_WORDS=("$0" {line}); COMP_CWORD={len(line.split())}; _tally "$0"; echo $COMPREPLY'
+    assert subprocess.run(["bash", "-c", script, BIN / "tally"], capture_output=True, text=True).stdout.strip() == offered
+
+
+@pytest.mark.parametrize("words, status, advice", [
+    (["show", "status", "--socket", "/nowhere/control.sock"], 3, "check that tallyd is running"),
+    (["show", "status", "--lab", "/nowhere"], 2, "tally lab up"),
+    (["show", "stats"], 2, "tally show --help"),
+    (["report", "/nowhere"], 2, "--out"),
+    (["pardon", "--file", "/nowhere/x.pardon", "--socket", "/nowhere/control.sock"], 2, "x.pardon"),
+])
+def test_a_mistake_gets_one_line_with_the_next_step(words, status, advice):
+    result = tally(*words, check=False)
+    assert (result.returncode, result.stderr.count("\n")) == (status, 1)
+    assert advice in result.stderr
+
+
+@pytest.mark.parametrize("words", [["explain", "zz"], ["path", "a", "zz"], ["drain", "zz"], ["show", "routes", "-r", "zz"]])
+def test_an_unknown_router_is_refused_by_name(calm, words):
+    result = calm.run(*words, check=False)
+    assert result.returncode == 2 and "'zz'" in result.stderr
+
+
+@pytest.mark.parametrize("subject", SUBJECTS)
+def test_each_subject_has_a_table_and_json(calm, subject):
+    assert subject in calm.ask("show", subject)
+    assert calm.run("show", subject).stdout.strip()
+
+
+def test_a_table_holds_the_values_of_its_json(calm):
+    rows = [[*link["ends"], str(link["cost"]), link["state"]] for link in calm.ask("show", "links")["links"]]
+    assert len(rows) == 8
+    assert [line.split() for line in calm.run("show", "links").stdout.splitlines()[1:]] == rows
+
+
+def test_the_lab_is_found_in_the_working_folder_or_by_the_environment(calm, monkeypatch):
+    monkeypatch.setenv("TALLY_LAB", str(calm.lab.folder))
+    monkeypatch.setenv("TALLY_ROUTER", "c")
+    assert [row["router"] for row in json.loads(tally("show", "status", "--json").stdout)["status"]] == ["c"]
+    monkeypatch.delenv("TALLY_LAB")
+    monkeypatch.chdir(calm.lab.folder.parent)
+    assert "running" in tally("show", "status").stdout
+
+
+def test_segments_are_those_of_the_routes_in_use(calm):
+    def segments():
+        return {"".join(row["segment"]) for row in calm.ask("show", "segments", "-r", "a")["segments"]}
+
+    wait_until(lambda: {"abc", "bcd", "abcd"} <= segments())
+
+
+def test_a_healthy_router_cannot_be_pardoned_by_mistake(calm):
+    assert calm.run("pardon", "c", check=False).returncode == 2
+    assert calm.run("evidence", "export", "c", check=False).returncode == 2
+    assert "No verdict names c" in calm.run("explain", "c").stdout
+
+
+def test_drops_are_counted_by_reason_and_add_up(operator):
+    operator.lab.do({"crash": ["d"]})
+    wait_until(lambda: any(row["where"] == "router" for row in operator.ask("show", "drops")["drops"]))
+    assert [row["unaccounted"] for row in operator.ask("show", "drops")["balance"]] == [0] * 5
+
+
+def test_a_drained_router_loses_its_transit_until_that_is_undone(operator):
+    operator.run("drain", "b")
+    wait_until(lambda: operator.path() == "aed")
+    operator.run("drain", "b", "--undo")
+    wait_until(lambda: operator.path() == "abcd")
+
+
+def test_a_paused_router_is_named_and_the_others_still_answer(operator):
+    operator.lab.do({"pause": ["f"]})
+    states = {row["router"]: row["state"] for row in operator.ask("show", "status")["status"]}
+    assert states == dict.fromkeys("abcde", "running") | {"f": "unreachable"}
+    assert operator.ask("explain")["not_heard"] == ["f"]
+
+
+def test_agree_fails_while_a_router_is_cut_off_from_the_news(operator):
+    operator.run("agree")
+    operator.lab.do({"partition": ["f"]})
+    operator.lab.do(ATTACK)
+    wait_until(lambda: {"excluded": [], "routers": ["f"]} in operator.ask("agree")["sets"])
+    assert operator.run("agree", check=False).returncode == 1
+
+
+def test_watch_prints_a_verdict_once_though_every_router_logs_it(operator):
+    operator.lab.do(ATTACK)
+    wait_until(lambda: operator.verdicts().get("convicted:b", {}).get("holders") == 5)
+    command = ["timeout", "60", BIN / "tally", "watch", "--recent", "--json", "--lab", operator.lab.folder]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as watch:
+        assert "watching" in watch.stderr.readline()
+        operator.lab.do({"cut": [["a", "f"]]})
+        seen = []
+        for event in map(json.loads, watch.stdout):
+            seen.append((event["event"], event.get("id") or "".join(sorted(event.get("routers", [])))))
+            if seen[-1] == ("link_down", "af"):
+                break
+        watch.terminate()
+    assert seen.count(("excluded", "convicted:b")) == 1 and seen[-1] == ("link_down", "af")
+
+
+def test_the_drill_goes_from_attack_to_verified_evidence_to_pardon(operator, tmp_path, monkeypatch):
+    operator.lab.do(ATTACK)
+    wait_until(lambda: operator.verdicts().get("convicted:b", {}).get("holders") == 5)
+    wait_until(lambda: operator.verdicts()["convicted:b"]["harm"])
+    harm = operator.verdicts()["convicted:b"]["harm"][0]
+    assert (harm["customer"], harm["routers"]) == ("acme", list("abcd")) and harm["dropped"] > 0
+    assert "b" not in harm["new_route"] and "b" not in operator.path()
+    story = operator.run("explain", "b").stdout
+    assert story.startswith("b is convicted") and "acme" in story and "a > b > c > d" in story and "b signed" in story
+    operator.run("agree")
+
+    monkeypatch.setenv("PATH", str(BIN), prepend=":")
+    monkeypatch.setenv("TALLY_LAB", str(operator.lab.folder))
+    advice = re.search(r"Verify it +(.*)", story)[1]
+    verified = subprocess.run(advice, shell=True, cwd=tmp_path, capture_output=True, text=True)
+    assert verified.returncode == 0, verified.stdout + verified.stderr
+
+    operator.run("pardon", "b")
+    wait_until(lambda: not operator.verdicts() and operator.path() == "abcd")
+    assert "b was convicted" in operator.run("explain", "b").stdout
