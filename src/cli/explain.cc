@@ -14,7 +14,6 @@ namespace {
 using incident::Accounts;
 using incident::in_words;
 using incident::Names;
-using incident::names_of;
 using incident::Story;
 
 constexpr size_t kMostRoutesTold = 5;

@@ -125,7 +125,8 @@ std::optional<pb::Status> Mesh::map_from(const Accounts& accounts) const {
 std::optional<std::string> Mesh::evidence(const std::string& id, const Accounts& accounts) const {
   std::vector<const Account*> holders_first;
   for (const Account& account : accounts.heard) holders_first.push_back(&account);
-  std::ranges::stable_partition(holders_first, [&](const Account* account) { return holds(*account, id); });
+  std::stable_partition(holders_first.begin(), holders_first.end(),
+                        [&](const Account* account) { return holds(*account, id); });
   for (const Account* account : holders_first) {
     try {
       return contact(account->name).client.evidence(id);

@@ -58,7 +58,8 @@ void add_present(std::map<std::string, Story>& stories, const pb::Status& status
 bool crosses(const Names& route, const Names& routers) {
   if (route.size() < 2 || routers.empty()) return false;
   if (routers.size() == 1) return std::count(route.begin() + 1, route.end() - 1, routers[0]) > 0;
-  return std::ranges::search(route, routers) || std::ranges::search(route, Names(routers.rbegin(), routers.rend()));
+  return std::search(route.begin(), route.end(), routers.begin(), routers.end()) != route.end() ||
+         std::search(route.begin(), route.end(), routers.rbegin(), routers.rend()) != route.end();
 }
 
 uint64_t damage(const pb::Harm& harm) { return harm.dropped() + harm.altered() + harm.invented() + harm.duplicated(); }
