@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/target.h"
 
 namespace tallymesh::cli {
 namespace {
@@ -29,6 +30,12 @@ const CLI::App& command_named_by(const CLI::App& app, const std::vector<std::str
   return *reached;
 }
 
+bool wants_router(const CLI::App& command, const std::vector<std::string>& words) {
+  if (words.empty()) return false;
+  if (words.back().starts_with('-')) return words.back() == "--router" || words.back() == "-r";
+  return command.get_option_no_throw("ROUTER") != nullptr || command.get_option_no_throw("FROM") != nullptr;
+}
+
 void print_candidates(const CLI::App& app, std::vector<std::string> words) {
   const std::string typed = words.back();
   words.pop_back();
@@ -38,6 +45,9 @@ void print_candidates(const CLI::App& app, std::vector<std::string> words) {
       for (const std::string& name : option->get_lnames()) fmt::print("--{}\n", name);
     }
     return;
+  }
+  if (wants_router(command, words)) {
+    for (const std::string& name : Target().whole_mesh().names()) fmt::print("{}\n", incident::harmless(name));
   }
   for (const CLI::App* next : listed_commands(command)) fmt::print("{}\n", next->get_name());
 }

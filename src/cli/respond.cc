@@ -20,8 +20,7 @@ using incident::Story;
 std::vector<Story> blame_on(const std::string& what, const incident::Accounts& accounts) {
   std::vector<Story> stories = incident::verdicts_in(accounts);
   std::erase_if(stories, [&](const Story& story) {
-    const bool meant = what.empty() || story.names(what) ||
-                       incident::evidence_file_name(story.id) == incident::evidence_file_name(what);
+    const bool meant = what.empty() || story.names(what) || incident::harmless(story.id) == incident::harmless(what);
     return !meant || story.until || story.verdict == "lossy";
   });
   return stories;

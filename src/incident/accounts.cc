@@ -67,10 +67,10 @@ void Accounts::set_aside_convicted() {
   });
 }
 
-std::string evidence_file_name(std::string id) {
+std::string harmless(std::string word) {
   std::ranges::replace_if(
-      id, [](unsigned char c) { return std::isalnum(c) == 0 && c != '-' && c != '.'; }, '_');
-  return id + ".evidence";
+      word, [](unsigned char c) { return std::isalnum(c) == 0 && c != '-' && c != '.'; }, '_');
+  return word;
 }
 
 Json read_json(const fs::path& file) {

@@ -57,8 +57,11 @@ struct Accounts {
   size_t witnesses() const;
 };
 
-// "convicted:de" is kept in "convicted_de.evidence". Whatever the id holds, the name is harmless in a path or a shell.
-std::string evidence_file_name(std::string id);
+// A router's word, with '_' for every character that means something in a path or to a shell.
+std::string harmless(std::string word);
+
+// "convicted:de" is kept in "convicted_de.evidence".
+inline std::string evidence_file_name(const std::string& id) { return harmless(id) + ".evidence"; }
 
 // Throws BadInput.
 Json read_json(const std::filesystem::path& file);

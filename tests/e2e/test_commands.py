@@ -42,7 +42,8 @@ def calm(tmp_path_factory):
 
 def every_command(*words):
     yield words
-    for word in tally("complete", "--", *words, "").stdout.split():
+    listing = tally(*words, "--help").stdout.partition("Subcommands:")[2].partition("\n\n")[0]
+    for word in re.findall(r"^  (\w\S*)", listing, re.M):
         yield from every_command(*words, word)
 
 
@@ -53,8 +54,9 @@ def test_every_command_has_help_with_an_example():
         assert re.search(r"Example:\n  .*tally ", tally(*words, "--help").stdout), words
 
 
-@pytest.mark.parametrize("line, offered", [("sh", "show"), ("show ex", "exclusions"), ("explain --js", "--json")])
-def test_bash_completes_commands_and_options(line, offered):
+@pytest.mark.parametrize("line, offered", [("sh", "show"), ("show ex", "exclusions"), ("explain --js", "--json"), ("drain e", "e")])
+def test_bash_completes_commands_options_and_routers(calm, monkeypatch, line, offered):
+    monkeypatch.setenv("TALLY_LAB", str(calm.lab.folder))
     script = f'source <("$0" completion); COMP_WORDS=("$0" {line}); COMP_CWORD={len(line.split())}; _tally "$0"; echo $COMPREPLY'
     assert subprocess.run(["bash", "-c", script, BIN / "tally"], capture_output=True, text=True).stdout.strip() == offered
 
