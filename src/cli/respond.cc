@@ -5,6 +5,7 @@
 #include "cli/output.h"
 #include "cli/target.h"
 #include "incident/story.h"
+#include "lab/explore.h"
 #include "operator/bad_input.h"
 #include "operator/key_files.h"
 #include "operator/keygen.h"
@@ -109,7 +110,9 @@ void pardon(const PardonRequest& request, const Target& target) {
                     "same, `tally keygen --help`",
                     request.router));
   }
-  pardon_deployed(request, inquiry.mesh());
+  if (target.lab_folder().empty()) return pardon_deployed(request, inquiry.mesh());
+  lab::improvise(target.lab_folder(), Json{{"pardon", {request.router}}}.dump());
+  print_line(request.router + " is pardoned, and restarts with a new key.");
 }
 
 void add_evidence(CLI::App& app) {

@@ -5,6 +5,7 @@
 
 #include "cli/output.h"
 #include "incident/story.h"
+#include "lab/explore.h"
 #include "operator/yaml.h"
 
 namespace tallymesh::cli {
@@ -37,7 +38,7 @@ fs::path Target::lab_folder() const {
   if (!environment("TALLY_SOCKET").empty()) return {};
   if (!environment("TALLY_LAB").empty()) return environment("TALLY_LAB");
   if (tallyd_is_installed()) return {};
-  if (fs::exists(fs::path("lab") / "routers")) return "lab";
+  if (fs::exists(fs::path(lab::kDefaultLabFolder) / "routers")) return lab::kDefaultLabFolder;
   throw BadInput("found no router to ask; start tallyd or `tally lab up`, or say where with --socket or --lab");
 }
 
@@ -50,8 +51,7 @@ incident::Mesh Target::mesh() const { return router.empty() ? whole_mesh() : who
 
 std::shared_ptr<Target> add_target(CLI::App& command) {
   auto target = std::make_shared<Target>();
-  auto* lab =
-      command.add_option("--lab", target->lab, "A lab's folder [$TALLY_LAB, or the default lab]")->type_name("DIR");
+  auto* lab = command.add_option("--lab", target->lab, "A lab's folder [$TALLY_LAB, or ./lab]")->type_name("DIR");
   command
       .add_option(
           "--socket", target->sockets,

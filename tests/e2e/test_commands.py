@@ -1,6 +1,7 @@
 """The operator's commands against running routers, and docs/incident.md's drill from the attack to the pardon."""
 import json
 import re
+import shutil
 import subprocess
 
 import pytest
@@ -178,3 +179,23 @@ def test_the_drill_goes_from_attack_to_verified_evidence_to_pardon(operator, tmp
     operator.run("pardon", "b")
     wait_until(lambda: not operator.verdicts() and operator.path() == "abcd")
     assert "b was convicted" in operator.run("explain", "b").stdout
+
+
+def test_a_deployment_is_pardoned_with_only_sockets_and_the_operators_keys(operator, tmp_path):
+    keys, home = tmp_path / "keys", operator.lab.folder / "routers"
+    shutil.copytree(operator.lab.folder, keys, ignore=shutil.ignore_patterns("*.sock", "state"))
+    socket = ["--socket", home / "e/control.sock"]
+    operator.lab.do(ATTACK | {"for_s": 10})
+    wait_until(lambda: operator.verdicts().get("convicted:b", {}).get("holders") == 5)
+    assert json.loads(tally("explain", "b", "--json", *socket).stdout)["not_heard"] == list("abcdf")
+    assert "--keys" in tally("pardon", "b", *socket, check=False).stderr
+
+    tally("pardon", "b", "--keys", keys, *socket)
+    wait_until(lambda: not operator.verdicts() and operator.ask("path", "a", "d")["routes"])
+    assert "b" not in operator.path()  # its old key is dead
+    tally("pardon", "--file", keys / "pardons/b-2.pardon", "--socket", home / "a/control.sock")
+
+    for name in ("router.key", "router.cert"):
+        shutil.copy(keys / "routers/b" / name, home / "b")
+    operator.lab.do({"crash": ["b"], "for_s": 0.1})
+    wait_until(lambda: operator.path() == "abcd")
