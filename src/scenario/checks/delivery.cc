@@ -32,15 +32,17 @@ bool is_under_attack(const Run& run, double t) {
 }
 
 void check_outages(const Run& run, const Stream& stream, Check& check) {
+  // A path is promised, but not the room on it.
+  const double least = run.can_congest() ? 0.1 : 0.5;
   size_t outage = 0;
   for (const StreamRow& row : run.records().streams) {
     if (row.stream != stream.name) continue;
     if (row.damaged > 0 && run.compromised().empty()) {
       check.violations.push_back(fmt::format("{} arrived damaged at {}", stream.name, run.when(row.t)));
     }
-    outage = 2 * row.delivered < row.sent && has_sound_path(run, stream, row.t, row.t + 1) ? outage + 1 : 0;
+    outage = row.delivered < least * row.sent && has_sound_path(run, stream, row.t, row.t + 1) ? outage + 1 : 0;
     if (outage > kLongestOutage && (outage > kLongestOutageUnderAttack || !is_under_attack(run, row.t))) {
-      check.violations.push_back(fmt::format("{} had a sound path, yet delivered under half for {} s up to {}",
+      check.violations.push_back(fmt::format("{} had a sound path, yet was out for {} s up to {}",
                                              stream.name, outage, run.when(row.t)));
       return;
     }
@@ -67,18 +69,13 @@ void check_lasting_loss(const Run& run, const Stream& stream, Check& check) {
   }
 }
 
-bool can_congest(const Scenario& scenario) {
-  const auto is_limited = [](const Link& link) { return link.capacity_bps > 0; };
-  return scenario.network.congestion_loss > 0 || std::ranges::any_of(scenario.topology.links(), is_limited);
-}
-
 }  // namespace
 
 Check delivery(const Run& run) {
   Check check{"traffic keeps flowing"};
   for (const Stream& stream : run.scenario().traffic.streams) {
     check_outages(run, stream, check);
-    if (!can_congest(run.scenario())) check_lasting_loss(run, stream, check);
+    if (!run.can_congest()) check_lasting_loss(run, stream, check);
   }
   return check;
 }

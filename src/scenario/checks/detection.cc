@@ -14,11 +14,13 @@ constexpr double kDeadlineSeconds = 60;
 // A thin stream may go this long between two harmed packets while it still loses 2%.
 constexpr double kLongestLull = 5;
 
-bool is_covered(const attack::Attack& attack) {
+bool is_covered(const Run& run, const attack::Attack& attack) {
   using attack::Action;
   const double duty = attack.on > 0s ? seconds(attack.on) / seconds(attack.on + attack.off) : 1;
   const bool loses = attack.action != Action::kDuplicate && attack.action != Action::kDelay;
-  return loses && attack.rate * duty >= kLeastRate && !attack.only_when_full;
+  // Drops that are signed for on a link that really is full are congestion, which moves traffic and excludes nothing.
+  const bool may_be_congestion = attack.cover == attack::Cover::kCongestion && run.can_congest();
+  return loses && !may_be_congestion && attack.rate * duty >= kLeastRate && !attack.only_when_full;
 }
 
 // When the first spell of harm began that went on for the promise's 30 s.
@@ -47,7 +49,7 @@ bool excluded_by(const Run& run, const std::string& router, const Names& attacke
 Check detection(const Run& run) {
   Check check{"lasting harm is excluded"};
   for (const Strike& strike : run.strikes()) {
-    if (strike.event && !is_covered(strike.event->attack)) continue;
+    if (strike.event && !is_covered(run, strike.event->attack)) continue;
     const auto began = lasting_harm(run, strike);
     if (!began || *began + kDeadlineSeconds > run.end()) continue;
     const double deadline = *began + kDeadlineSeconds;

@@ -13,6 +13,11 @@ Run::Run(const Plan& plan, const Records& records)
   }
 }
 
+bool Run::can_congest() const {
+  const auto is_limited = [](const Link& link) { return link.capacity_bps > 0; };
+  return scenario_.network.congestion_loss > 0 || std::ranges::any_of(scenario_.topology.links(), is_limited);
+}
+
 std::string Run::when(double t) const { return fmt::format("{:.2f} s", t - start()); }
 
 std::vector<std::pair<std::string, const EventRow*>> Run::logged(std::string_view event) const {

@@ -36,6 +36,7 @@ class Run {
   const Records& records() const { return records_; }
   double start() const { return records_.run.started_at; }
   double end() const { return start() + records_.run.duration_s; }
+  bool can_congest() const;
   // "12.3 s", counted from second 0.
   std::string when(double t) const;
 
