@@ -7,7 +7,6 @@
 
 #include "daemon/commands.h"
 #include "daemon/control_server.h"
-#include "daemon/evidence_file.h"
 #include "daemon/log.h"
 #include "daemon/metrics.h"
 #include "daemon/neighbors.h"
@@ -156,6 +155,7 @@ void Daemon::Loop::await_signal() {
 Instant Daemon::Loop::turn() {
   const bool socket_empty = read_socket();
   const bool tun_empty = read_tun();
+  if (store_->is_overdue(now_)) on_store_failed("the disk does not answer");
   wrapper_.before_poll(daemon_);
   router_->poll(now_);
   const Instant wanted = wrapper_.after_poll(daemon_);
@@ -190,11 +190,7 @@ bool Daemon::Loop::read_tun() {
 
 void Daemon::Loop::save_new_evidence() {
   for (const std::string& id : std::exchange(unsaved_evidence_, {})) {
-    try {
-      if (const auto evidence = router_->evidence(id)) save_evidence(config_.evidence_dir, id, *evidence);
-    } catch (const std::exception& error) {
-      log(alarm(std::string(error.what()) + "; `tally evidence export` can still get " + id));
-    }
+    if (const auto evidence = router_->evidence(id)) events_->record_evidence(config_.evidence_dir, id, *evidence);
   }
 }
 
@@ -221,14 +217,14 @@ void Daemon::Loop::log(const pb::Event& event) {
 }
 
 void Daemon::Loop::on_stored(uint64_t ticket) {
-  if (std::exchange(store_failing_, false)) write_log(LogLevel::info, {{"event", "disk_recovered"}});
+  store_failing_ = false;
   router_->on_stored(now_, ticket);
   turns_.wake_soon();
 }
 
 void Daemon::Loop::on_store_failed(const std::string& why) {
-  store_failing_ = true;
-  router_->on_store_failed(now_, "cannot write to " + config_.state_dir.string() + ": " + why);
+  if (std::exchange(store_failing_, true)) return;
+  router_->on_store_failed(now_, config_.state_dir.string() + ": " + why);
   turns_.wake_soon();
 }
 
@@ -242,7 +238,9 @@ std::string Daemon::Loop::reload() {
   try {
     events_->reopen();
     apply(read_daemon_config(config_file_));
-    write_log(LogLevel::info, {{"event", "reloaded"}});
+    pb::Event done;
+    done.set_event("reloaded");
+    log(done);
   } catch (const std::exception& error) {
     refusal = error.what();
     log(alarm("the reload failed: " + refusal));
@@ -284,6 +282,7 @@ Daemon::~Daemon() = default;
 
 void Daemon::run() {
   loop_->io_.run();
+  loop_->events_->flush();
   write_log(LogLevel::info, {{"event", "stopped"}});
 }
 

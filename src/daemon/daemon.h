@@ -1,5 +1,5 @@
 // A Router in the real world: one UDP socket, a TUN device, a disk, a clock and a control socket, on one loop thread.
-// Only the store's writes, and metrics if configured, have threads of their own.
+// Only writes to disk, and metrics if configured, have threads of their own.
 #pragma once
 
 #include <filesystem>

@@ -2,15 +2,18 @@
 
 #include <fcntl.h>
 
-#include <cstring>
+#include <asio/post.hpp>
+#include <asio/use_future.hpp>
 
 #include "base/types.h"
+#include "daemon/evidence_file.h"
 #include "daemon/log.h"
 
 namespace tallymesh {
 namespace {
 
 constexpr size_t kEventsKept = 2048;
+constexpr size_t kLongestBacklog = 16384;  // hours of a disk that hangs, in a few megabytes
 
 double unix_time() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
@@ -40,42 +43,77 @@ pb::Event alarm(const std::string& detail) {
   return event;
 }
 
-EventLog::EventLog(std::filesystem::path file) : path_(std::move(file)), boot_(std::to_string(unix_time())) {
-  reopen();
+EventLog::EventLog(std::filesystem::path file) : path_(std::move(file)), boot_(std::to_string(unix_time())) { open(); }
+
+void EventLog::record(const pb::Event& event) {
+  const double t = unix_time();
+  remember(event, t);
+  in_background([this, level = level_of(event.event()), json = event_json(event, t)] {
+    append(json_line(json));
+    write_log(level, json);
+  });
+}
+
+void EventLog::record_evidence(const std::filesystem::path& folder, const std::string& id,
+                               const pb::Evidence& evidence) {
+  in_background([=] { save_evidence(folder, id, evidence); });
 }
 
 void EventLog::reopen() {
+  in_background([this] { open(); });
+}
+
+void EventLog::flush() { asio::post(writer_, asio::use_future).wait(); }
+
+void EventLog::remember(const pb::Event& event, double t) {
+  if (event.event() == "epoch") return;  // one a second would soon push out all that matters
+  if (event.event() == "alarm") ++alarms_;
+  const std::lock_guard lock(mutex_);
+  if (recent_.size() == kEventsKept) recent_.pop_front();
+  recent_.push_back({event, t});
+  ++recorded_;
+}
+
+void EventLog::in_background(std::function<void()> work) {
+  if (backlog_ == kLongestBacklog) {
+    failing_ = true;
+    return;
+  }
+  ++backlog_;
+  asio::post(writer_, [this, work = std::move(work)] {
+    try {
+      work();
+    } catch (const std::exception& error) {
+      raise_alarm(error.what());
+    }
+    --backlog_;
+  });
+}
+
+void EventLog::open() {
   std::filesystem::create_directories(path_.parent_path());
   const std::string what = "open " + path_.string();
   file_ = Descriptor(checked(::open(path_.c_str(), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, 0644), what));
   cut_unfinished_line(file_);
 }
 
-void EventLog::record(const pb::Event& event) {
-  const double t = unix_time();
-  remember(event, t);
-  append(json_line(event_json(event, t)));
-}
-
-void EventLog::remember(const pb::Event& event, double t) {
-  write_log(level_of(event.event()), event_json(event, t));
-  if (event.event() == "epoch") return;  // one a second would soon push out all that matters
-  if (recent_.size() == kEventsKept) recent_.pop_front();
-  recent_.push_back({event, t});
-  ++recorded_;
-  if (event.event() == "alarm") ++alarms_;
-}
-
 void EventLog::append(const std::string& line) {
   errno = ENOSPC;  // a short write sets none
-  const bool was_failing = std::exchange(failing_, ::write(file_.get(), line.data(), line.size()) != std::ssize(line));
-  if (!failing_) return;
-  const std::string why = std::strerror(errno);
+  const bool written = ::write(file_.get(), line.data(), line.size()) == std::ssize(line);
+  const bool was_failing = failing_.exchange(!written);
+  if (written) return;
+  if (!was_failing) raise_alarm("cannot write " + path_.string() + ": " + std::generic_category().message(errno));
   cut_unfinished_line(file_);
-  if (!was_failing) remember(alarm("cannot write " + path_.string() + ": " + why), unix_time());
+}
+
+void EventLog::raise_alarm(const std::string& detail) {
+  const double t = unix_time();
+  remember(alarm(detail), t);
+  write_log(LogLevel::err, event_json(alarm(detail), t));
 }
 
 Json EventLog::since(uint64_t cursor) const {
+  const std::lock_guard lock(mutex_);
   const uint64_t unseen = cursor > recorded_ ? recorded_ : recorded_ - cursor;
   Json events = Json::array();
   for (size_t i = recent_.size() - std::min(unseen, recent_.size()); i < recent_.size(); ++i) {

@@ -1,22 +1,32 @@
-// Where a router's events go: to events.jsonl, to the log, and into memory for whoever is watching.
+// Where a router's events go: into memory for whoever is watching, and to events.jsonl and the log. Those two, and the
+// evidence files, are written in order by a thread of their own, or a slow disk would look like a dead link.
 #pragma once
 
+#include <asio/thread_pool.hpp>
 #include <deque>
+#include <mutex>
 
 #include "operator/files.h"
 #include "operator/json.h"
+#include "wire/messages.pb.h"
 
 namespace tallymesh {
 
 class EventLog {
  public:
   explicit EventLog(std::filesystem::path file);
+  ~EventLog() { flush(); }
 
-  // Takes the time from the host's clock. The line is with the kernel on return, so SIGKILL cannot lose it.
+  // Takes the time from the host's clock. Each line goes to the kernel by itself.
   void record(const pb::Event& event);
+
+  void record_evidence(const std::filesystem::path& folder, const std::string& id, const pb::Evidence& evidence);
 
   // After the file has been rotated.
   void reopen();
+
+  // Waits until all that was recorded is written.
+  void flush();
 
   // The reply to the `events` command.
   Json since(uint64_t cursor) const;
@@ -30,16 +40,26 @@ class EventLog {
     double t;
   };
 
-  void append(const std::string& line);
   void remember(const pb::Event& event, double t);
+  void in_background(std::function<void()> work);
+
+  // On the writer's thread.
+  void open();
+  void append(const std::string& line);
+  void raise_alarm(const std::string& detail);
 
   std::filesystem::path path_;
   Descriptor file_;
+  std::string boot_;
+
+  mutable std::mutex mutex_;  // for these two
   std::deque<Entry> recent_;
   uint64_t recorded_ = 0;
-  uint64_t alarms_ = 0;
-  std::string boot_;
-  bool failing_ = false;
+
+  std::atomic<uint64_t> alarms_ = 0;
+  std::atomic<bool> failing_ = false;
+  std::atomic<size_t> backlog_ = 0;
+  asio::thread_pool writer_{1};
 };
 
 pb::Event alarm(const std::string& detail);

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/types.h"
 #include "daemon/database.h"
 
 namespace tallymesh {
@@ -16,12 +17,15 @@ class Store {
   // Both are called on the store's thread.
   struct Callbacks {
     std::function<void(uint64_t ticket)> on_stored;
-    std::function<void(const std::string& why)> on_failed;  // once, until a write has succeeded again
+    std::function<void(const std::string& why)> on_failed;  // for each try
   };
 
   Store(std::unique_ptr<Database> database, Callbacks callbacks);
 
   void write(uint64_t ticket, const std::string& key, const std::string& value);
+
+  // Whether the disk has confirmed nothing for too long, though writes are waiting. Ask in every turn.
+  bool is_overdue(Instant now);
 
   // As if the disk were full.
   void fail_writes(bool failing);
@@ -38,6 +42,11 @@ class Store {
   std::condition_variable_any wake_;
   Entries waiting_;  // by key, so a disk that stays full costs no more memory than the store holds
   uint64_t last_ticket_ = 0;
+
+  std::atomic<uint64_t> stored_ticket_ = 0;
+  uint64_t stored_when_asked_ = 0;
+  Instant asked_;
+  Duration waited_{};
 
   std::jthread thread_;
 };

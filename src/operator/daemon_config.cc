@@ -128,7 +128,8 @@ void read_settings(const Yaml& mapping, DaemonConfig& config) {
   if (mapping["log_level"]) config.log_level = read_log_level(mapping["log_level"]);
   config.batch = read_duration(mapping["batch_ms"], 1ms, config.batch, 0ms, kPollPeriod);
   router.observe_only = mapping["observe_only"].boolean_or(router.observe_only);
-  router.interval = read_duration(mapping["interval_s"], 1s, router.interval, limits::kReportSpacing, limits::kLongestInterval);
+  router.interval =
+      read_duration(mapping["interval_s"], 1s, router.interval, limits::kReportSpacing, limits::kLongestInterval);
   router.dead_time = read_duration(mapping["dead_time_ms"], 1ms, router.dead_time, 2 * limits::kReceiptDelay, 2s);
   const size_t smallest = kIpv6Mtu + kLargestUdpPayload - customer_mtu(kLargestUdpPayload);
   router.datagram_bytes = mapping["datagram_bytes"].integer_or(router.datagram_bytes, smallest, kLargestUdpPayload);

@@ -39,6 +39,7 @@ TEST(EventLog, RaisesOneAlarmWhenTheDiskIsFull) {
   EventLog log("/dev/full");
   log.record(event_named("epoch"));
   log.record(event_named("epoch"));
+  log.flush();
   EXPECT_TRUE(log.failing());
   EXPECT_EQ(log.alarms(), 1);
 }

@@ -132,11 +132,12 @@ TEST_F(DatabaseTest, WritesEverythingAgainIfTheFileIsDeletedWhileInUse) {
 TEST_F(DatabaseTest, AStoreConfirmsNothingWhileWritesFailAndEverythingOnceTheyWork) {
   std::promise<void> failed;
   std::promise<void> stored;
+  std::once_flag first_failure;
   std::atomic<int> confirmations = 0;
   {
     Store store(std::make_unique<Database>(folder.path()),
                 {[&](uint64_t ticket) { ++confirmations, ticket == 3 ? stored.set_value() : void(); },
-                 [&](const std::string&) { failed.set_value(); }});
+                 [&](const std::string&) { std::call_once(first_failure, [&] { failed.set_value(); }); }});
     store.fail_writes(true);
     store.write(1, "a", "old");
     store.write(2, "b", "kept");
@@ -147,6 +148,18 @@ TEST_F(DatabaseTest, AStoreConfirmsNothingWhileWritesFailAndEverythingOnceTheyWo
     stored.get_future().wait();
   }
   EXPECT_EQ(entries_after_restart(), (Entries{{"a", "new"}, {"b", "kept"}}));
+}
+
+TEST_F(DatabaseTest, AWriteIsOverdueAfterTwoSecondsInWhichTheProcessRan) {
+  Store store(std::make_unique<Database>(folder.path()), {[](uint64_t) {}, [](const std::string&) {}});
+  store.fail_writes(true);
+  Instant now;
+  for (; now < Instant(5s); now += 10ms) ASSERT_FALSE(store.is_overdue(now));
+  store.write(1, "a", "a");
+  EXPECT_FALSE(store.is_overdue(now += 60s));
+  for (; now < Instant(66s); now += 10ms) ASSERT_FALSE(store.is_overdue(now));
+  for (; now < Instant(67s); now += 10ms) store.is_overdue(now);
+  EXPECT_TRUE(store.is_overdue(now));
 }
 
 }  // namespace

@@ -110,11 +110,32 @@ def test_a_full_disk_gives_an_alarm_and_a_failed_router_until_there_is_room(mesh
     convict_x(mesh)
     await_verdict(mesh["a"], mesh["b"])
     eventually(lambda: c.status()["state"] == "failed", "c to fail")
-    assert "disk is full" in c.events("alarm")[0]["detail"] and c.status()["process"]["disk_failing"]
+    assert "disk is full" in eventually(lambda: c.events("alarm"), "the alarm")[0]["detail"]
+    assert c.status()["process"]["disk_failing"]
     eventually(lambda: d.status()["reachable_routers"] == 1, "c to take its links down")
     assert c.excluded() == d.excluded() == c.events("announced") == []
 
     c.host.run(f"rm {c.state}/filler")
+    await_verdict(c, d)
+    with Stream(mesh["a"], d):
+        assert not c.status()["process"]["disk_failing"]
+
+
+def test_a_disk_that_hangs_gives_an_alarm_and_a_failed_router_until_it_answers(mesh):
+    c, d, image, disk = mesh["c"], mesh["d"], mesh.folder / "image", mesh.folder / "disk"
+    c.host.run(f"truncate -s 16M {image} && mkfs.ext4 -q {image} && mkdir {disk} && mount -o loop {image} {disk}")
+    mesh.entry("c")["settings"] = {key: f"{disk}/{key}" for key in ("state_dir", "events", "evidence_dir")}
+    mesh.start()
+    (c.folder / "events.jsonl").touch()  # the real one is on that disk, which only c's host sees
+    # It thaws when the pipe closes, even if this test is killed.
+    script = f"nsenter -m -t {c.host.holder.pid} sh -c 'fsfreeze -f {disk}; echo; cat; fsfreeze -u {disk}'"
+    with subprocess.Popen(script, shell=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True) as frost:
+        frost.stdout.readline()
+        convict_x(mesh)
+        eventually(lambda: c.status()["state"] == "failed", "c to fail")
+        assert any("does not answer" in event.get("detail", "") for event in c.ask("events")["events"])
+        eventually(lambda: d.status()["reachable_routers"] == 1, "c to take its links down")
+        assert c.excluded() == d.excluded() == []
     await_verdict(c, d)
     with Stream(mesh["a"], d):
         assert not c.status()["process"]["disk_failing"]
