@@ -14,14 +14,19 @@ install(FILES tallyd.yaml DESTINATION ${docs}/examples)
 install(FILES debian/copyright DESTINATION ${docs})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/web/third_party/ DESTINATION ${docs}/licenses FILES_MATCHING PATTERN LICENSE.*)
 
-foreach(page tally.1 tally-verify.1 tallyd.yaml.5 tallyd.8)
-  string(REGEX MATCH "[0-9]$" section ${page})
+function(install_compressed file destination)
+  cmake_path(GET file FILENAME name)
   install(CODE "
-    set(folder \$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/share/man/man${section})
+    set(folder \$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${destination})
     file(MAKE_DIRECTORY \${folder})
-    execute_process(COMMAND gzip -9nc ${CMAKE_CURRENT_SOURCE_DIR}/man/${page} OUTPUT_FILE \${folder}/${page}.gz
+    execute_process(COMMAND gzip -9nc ${CMAKE_CURRENT_SOURCE_DIR}/${file} OUTPUT_FILE \${folder}/${name}.gz
                     COMMAND_ERROR_IS_FATAL ANY)")
-endforeach()
+endfunction()
+install_compressed(man/tally.1 share/man/man1)
+install_compressed(man/tally-verify.1 share/man/man1)
+install_compressed(man/tallyd.yaml.5 share/man/man5)
+install_compressed(man/tallyd.8 share/man/man8)
+install_compressed(debian/changelog ${docs})
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
