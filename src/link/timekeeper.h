@@ -13,6 +13,8 @@ class Timekeeper {
   void adopt();
   // Slews toward the median. True if it had to step instead, which to the rest of the router is a stall.
   bool poll();
+  // The neighbours disagree with this clock, and a step is likely to follow.
+  bool is_in_doubt() const { return periods_far_off_ > 0; }
 
  private:
   std::vector<Duration> offsets() const;

@@ -116,6 +116,7 @@ void Router::Parts::catch_up() {
     links.set_caught_up();
     journal.note("caught_up", fmt::format("with {} of {} neighbours", synced, links.all().size()));
   }
+  if (timekeeper.is_in_doubt()) return ledger.epochs().suspend();  // it would seal epochs that have not yet come
   if (ledger.epochs().is_suspended() && clock.now() >= may_resume_at_ &&
       (links.all().empty() || links.count_at_least(link::State::kHeld) > 0)) {
     ledger.epochs().resume(clock.epoch());

@@ -21,13 +21,16 @@ class Epochs {
   void suspend() { first_ = UINT32_MAX; }
   bool is_suspended() const { return first_ == UINT32_MAX; }
   // It has been level with a neighbour since some time during `now`.
-  void resume(Epoch now) { first_ = now + 1; }
+  void resume(Epoch now) {
+    first_ = now + 1;
+    last_ = std::min(last_, now);  // its clock may have been stepped back
+  }
 
   struct Due {
     Epoch epoch;
     bool may_seal;
   };
-  // Each epoch is due once, if at all.
+  // Each epoch is due once, if at all, unless the clock is stepped back.
   std::optional<Due> poll(Epoch now) {
     if (now <= last_ + limits::kDelta) return std::nullopt;
     last_ = now - limits::kDelta;
