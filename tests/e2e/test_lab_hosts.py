@@ -1,5 +1,4 @@
 """One lab over several hosts, here three loopback addresses whose wall clocks disagree."""
-import glob
 import os
 import random
 import shutil
@@ -8,13 +7,26 @@ import subprocess
 import pytest
 from labs import check_run, events, routers_in, rows, scenario_file, tally, wait_until
 
-FAKETIME = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-SKEWS_S = ["+0", "-0.3", "+0.2"]
+SKEWS_MS = [0, -300, 200]
+
+# libfaketime would also shift the daemon's monotonic timers.
+SKEWED_CLOCK = """
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  int result = syscall(SYS_clock_gettime, clock, time);
+  long ns = time->tv_sec * 1000000000 + time->tv_nsec + atol(getenv("SKEW_MS")) * 1000000;
+  if (clock == CLOCK_REALTIME) *time = (struct timespec){ns / 1000000000, ns % 1000000000};
+  return result;
+}
+"""
 
 
-def start(bundle, skew):
+def start(bundle, skew_ms):
     """With a bare environment, as on a host that has nothing but the bundle."""
-    environment = {"PATH": os.defpath, "LD_PRELOAD": FAKETIME[0], "FAKETIME": skew, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    environment = {"PATH": os.defpath, "LD_PRELOAD": bundle.parent / "skew.so", "SKEW_MS": str(skew_ms)}
     return subprocess.Popen(["sh", bundle / "start"], env=environment)
 
 
@@ -26,22 +38,21 @@ def second_reached(bundle):
 @pytest.fixture(scope="module")
 def played(tmp_path_factory):
     """Host 1 dies after the verdict and rejoins with a clock that is an hour out. Host 2 is lost with its records."""
-    if not FAKETIME:
-        pytest.skip("needs libfaketime")
     folder = tmp_path_factory.mktemp("hosts")
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", folder / "skew.so"], input=SKEWED_CLOCK.encode(), check=True)
     attack = {"routers": [{"stream": "acme", "hop": 2}], "action": "drop", "rate": 0.2, "cover": "lie", "customer": "acme"}
     scenario = scenario_file(folder, duration_s=26, events=[{"at_s": 1, "attack": attack}], expect={"excluded_s": 10})
     network = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
     tally("lab", "bundle", scenario, "--hosts", f"{network}.1,{network}.2,{network}.3:9000", "--out", folder,
           "--place", "a=0,b=1,c=1,d=0,e=0,f=2")
     bundles = [folder / f"host{i}" for i in range(3)]
-    hosts = [start(bundle, skew) for bundle, skew in zip(bundles, SKEWS_S)]
+    hosts = [start(bundle, skew) for bundle, skew in zip(bundles, SKEWS_MS)]
     try:
         wait_until(lambda: second_reached(bundles[1]) > 6)
         hosts[1].kill()
         hosts[1].wait()
         wait_until(lambda: routers_in(bundles[1] / "work") == {})
-        hosts[1] = start(bundles[1], "-3600")
+        hosts[1] = start(bundles[1], -3_600_000)
         wait_until(lambda: second_reached(bundles[2]) > 12)
         hosts[2].kill()
         assert [host.wait(timeout=120) for host in hosts[:2]] == [0, 0]
