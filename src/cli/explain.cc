@@ -14,9 +14,10 @@ namespace {
 using incident::Accounts;
 using incident::in_words;
 using incident::Names;
+using incident::names_of;
 using incident::Story;
 
-constexpr size_t kMostRoutesTold = 5;
+constexpr size_t kMostRoutesTold = 3;
 constexpr size_t kMostAccusationsTold = 4;
 
 struct Request {
@@ -29,34 +30,54 @@ struct Explanation {
   Names not_heard;
 };
 
-std::string damage_text(const pb::Harm& harm) {
-  Names parts;
-  for (const auto& [count, what] : {std::pair{harm.dropped(), "dropped"},
-                                    {harm.altered(), "altered"},
-                                    {harm.invented(), "invented"},
-                                    {harm.duplicated(), "duplicated"}}) {
-    if (count > 0) parts.push_back(fmt::format("{} {}", count, what));
-  }
-  return in_words(parts);
-}
+using Harms = std::vector<pb::Harm>;
 
-void print_harm(const Story& story) {
-  if (story.harm.empty())
-    return print_paragraph("Hurt", "No ingress that was heard reports unexplained damage on a route through it.");
+Names customers_in(const Harms& harms) {
   Names customers;
-  for (const pb::Harm& harm : story.harm) {
+  for (const pb::Harm& harm : harms) {
     if (std::ranges::count(customers, harm.customer()) == 0) customers.push_back(harm.customer());
   }
-  print_paragraph(
-      "Hurt", fmt::format("{} {}.", customers.size() == 1 ? "The customer" : "The customers", in_words(customers, 12)));
-  for (const pb::Harm& harm : std::span(story.harm).first(std::min(story.harm.size(), kMostRoutesTold))) {
-    print_paragraph("", fmt::format("{}: {}, from {} for {:.1f} s", harm.customer(), damage_text(harm),
-                                    clock_text(harm.first_at()), harm.last_at() - harm.first_at()));
-    print_paragraph("", "  old path  " + route_text(harm.routers()));
-    print_paragraph("", "  path now  " + route_text(harm.new_route()));
+  return customers;
+}
+
+std::string damage_text(const Harms& harms) {
+  const std::array kinds = {std::pair{&pb::Harm::dropped, "dropped"}, std::pair{&pb::Harm::altered, "altered"},
+                            std::pair{&pb::Harm::invented, "invented"}, std::pair{&pb::Harm::duplicated, "duplicated"}};
+  Names parts;
+  for (const auto& [count_of, kind] : kinds) {
+    uint64_t packets = 0;
+    for (const pb::Harm& harm : harms) packets += (harm.*count_of)();
+    if (packets > 0) parts.push_back(fmt::format("{} packet{} {}", packets, packets == 1 ? "" : "s", kind));
   }
-  if (story.harm.size() > kMostRoutesTold) {
-    print_paragraph("", fmt::format("--json has {} more, with less damage.", story.harm.size() - kMostRoutesTold));
+  return fmt::format("{}: {}", in_words(customers_in(harms), 10), in_words(parts));
+}
+
+// Customers who took the same detour are told together. The order of the worst in each is kept.
+std::vector<Harms> by_detour(const Harms& harms) {
+  std::vector<Harms> groups;
+  std::map<std::pair<Names, Names>, size_t> places;
+  for (const pb::Harm& harm : harms) {
+    const auto [place, fresh] =
+        places.try_emplace({names_of(harm.routers()), names_of(harm.new_route())}, groups.size());
+    (fresh ? groups.emplace_back() : groups[place->second]).push_back(harm);
+  }
+  return groups;
+}
+
+void print_harm(const Harms& harms) {
+  if (harms.empty()) return print_paragraph("Hurt", "No ingress that was heard reports damage on a route through it.");
+  const double first = std::ranges::min(harms, {}, &pb::Harm::first_at).first_at();
+  const double last = std::ranges::max(harms, {}, &pb::Harm::last_at).last_at();
+  print_paragraph("Hurt",
+                  fmt::format("{}, within {:.1f} s from {}.", damage_text(harms), last - first, clock_text(first)));
+  const std::vector<Harms> detours = by_detour(harms);
+  for (size_t i = 0; i < std::min(detours.size(), kMostRoutesTold); ++i) {
+    print_paragraph(i == 0 ? "Traffic" : "", damage_text(detours[i]));
+    print_labelled("", "  old path  " + route_text(detours[i][0].routers()));
+    print_labelled("", "  path now  " + route_text(detours[i][0].new_route()));
+  }
+  if (detours.size() > kMostRoutesTold) {
+    print_paragraph("", fmt::format("--json has {} more, with less damage.", detours.size() - kMostRoutesTold));
   }
 }
 
@@ -65,12 +86,12 @@ void print_evidence(const Story& story) {
   for (const Names& statements :
        std::span(story.testimony).first(std::min(story.testimony.size(), kMostAccusationsTold))) {
     for (const std::string& words : statements)
-      print_paragraph(std::exchange(label, ""), (&words == &statements[0] ? "" : "  But ") + words);
+      print_paragraph(std::exchange(label, ""), (&words == &statements[0] ? "" : "But ") + words);
   }
   if (story.testimony.size() > kMostAccusationsTold) {
     print_paragraph("", fmt::format("There are {} more accusations.", story.testimony.size() - kMostAccusationsTold));
   }
-  if (!story.check.empty()) print_line("Verify it     " + story.check);
+  if (!story.check.empty()) print_labelled("Verify it", story.check);
 }
 
 std::string consequence(const Story& story, const Accounts& accounts) {
@@ -105,7 +126,7 @@ void print_story(const Story& story, const Accounts& accounts) {
                               clock_text(story.from), story.holders, accounts.witnesses(), story.spread - story.from));
   print_paragraph("Proven", story.proven);
   print_paragraph("Not proven", story.suspected);
-  print_harm(story);
+  print_harm(story.harm);
   print_evidence(story);
   print_paragraph("Next", next_step(story));
   print_line("");
@@ -123,11 +144,22 @@ Explanation explain(const std::string& router, const Accounts& accounts, const N
   return explanation;
 }
 
+void print_overview(const std::vector<Story>& stories) {
+  Names in_force;
+  for (const Story& story : stories) {
+    if (!story.until) in_force.push_back(story.subject() + " is " + story.verdict);
+  }
+  if (in_force.size() < 2) return;
+  print_paragraph(fmt::format("{} verdicts", in_force.size()), in_words(in_force) + ".");
+  print_line("");
+}
+
 void print(const Explanation& explanation, const std::string& router, const Accounts& accounts) {
   if (std::ranges::all_of(explanation.stories, [](const Story& story) { return story.until.has_value(); })) {
     print_line(router.empty() ? "No verdict is in force."
                               : fmt::format("No verdict names {} or any of its links.", router));
   }
+  print_overview(explanation.stories);
   for (const Story& story : explanation.stories) print_story(story, accounts);
   if (!explanation.not_heard.empty()) {
     print_paragraph("Not heard",

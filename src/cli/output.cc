@@ -64,6 +64,10 @@ void print_warning(std::string_view text) {
   fmt::print(stderr, "tally: {}\n", printable(text));
 }
 
+void print_labelled(std::string_view label, std::string_view text) {
+  print_line(fmt::format("{:{}}{}", label, kMargin, text));
+}
+
 void print_paragraph(std::string_view label, std::string_view text) {
   std::string line = fmt::format("{:{}}", label, kMargin - 1);
   for (const std::string& word : std::vector<std::string>(absl::StrSplit(std::string(text), ' '))) {

@@ -21,7 +21,8 @@ void print_json(const Json& json);
 // Some of what routers say is an attacker's text. These keep its control characters from the terminal.
 void print_line(std::string_view text);
 void print_warning(std::string_view text);
-// Wrapped to the width of a page, with the label in the margin.
+// With the label in the margin: on one line, or wrapped to the width of a page.
+void print_labelled(std::string_view label, std::string_view text);
 void print_paragraph(std::string_view label, std::string_view text);
 
 std::string route_text(const Json& routers);

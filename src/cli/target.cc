@@ -44,7 +44,10 @@ fs::path Target::lab_folder() const {
 
 incident::Mesh Target::whole_mesh() const {
   const fs::path folder = lab_folder();
-  return folder.empty() ? incident::Mesh::of_sockets(socket_paths(sockets)) : incident::Mesh::of_lab(folder);
+  auto mesh = folder.empty() ? incident::Mesh::of_sockets(socket_paths(sockets)) : incident::Mesh::of_lab(folder);
+  if (!lab.empty()) mesh.options = " --lab " + lab;
+  for (const std::string& socket : sockets) mesh.options += " --socket " + socket;
+  return mesh;
 }
 
 incident::Mesh Target::mesh() const { return router.empty() ? whole_mesh() : whole_mesh().only(router); }

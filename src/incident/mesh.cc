@@ -177,7 +177,8 @@ std::optional<Exhibit> Inquiry::exhibit(const std::string& id) {
     Exhibit& exhibit = exhibits_[id];
     if (const auto bytes = mesh_.evidence(id, accounts_); bytes && exhibit.evidence.ParseFromString(*bytes)) {
       const std::string file = evidence_file_name(id);
-      exhibit.check = fmt::format("tally evidence export {} && {}", harmless(id), mesh_.verify_command(file));
+      exhibit.check =
+          fmt::format("tally evidence export {}{} && {}", harmless(id), mesh_.options, mesh_.verify_command(file));
     }
   }
   const Exhibit& known = exhibits_[id];

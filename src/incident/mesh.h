@@ -45,6 +45,8 @@ class Mesh {
   // The command that verifies this file.
   std::string verify_command(const std::string& file) const;
 
+  std::string options;  // what another `tally` command needs to reach the same routers, with a space before it
+
  private:
   std::vector<Contact> contacts_;
   std::filesystem::path operator_key_;

@@ -76,6 +76,18 @@ std::vector<pb::Harm> harm_through(const Names& routers, const Accounts& account
   return found;
 }
 
+void point_out_common_ends(std::vector<Story>& stories) {
+  const auto counts = [](const Story& story) { return story.verdict == "accused" && !story.until && !story.doubtful; };
+  std::map<std::string, int> links;
+  for (const Story& story : stories) {
+    for (const std::string& end : story.routers) links[end] += counts(story);
+  }
+  for (Story& story : stories) {
+    const std::string &one = story.routers.front(), &other = story.routers.back();
+    if (counts(story) && links[one] != links[other]) story.likelier = links[one] > links[other] ? one : other;
+  }
+}
+
 auto rank(const Story& story) {
   const int mildness = story.verdict == "convicted" ? 0 : story.verdict == "accused" ? 1 : 2;
   return std::tuple(story.until.has_value(), story.doubtful, mildness, story.from);
@@ -110,6 +122,10 @@ void word_accusation(Story& story, const std::optional<Exhibit>& exhibit) {
                                        in_words(story.routers))
                          : std::string(kNoEvidence);
   story.suspected = "Which of the two lies. One may well be innocent: this verdict is against the link alone.";
+  if (!story.likelier.empty()) {
+    story.suspected +=
+        fmt::format(" Suspect {} first: it is an end of more accused links than the other.", story.likelier);
+  }
 }
 
 void word_lossy(Story& story) {
@@ -136,6 +152,7 @@ std::vector<Story> verdicts_in(const Accounts& accounts) {
     story.doubtful = !story.until && 2 * story.holders <= accounts.witnesses();
     if (!story.routers.empty()) stories.push_back(std::move(story));
   }
+  point_out_common_ends(stories);
   std::ranges::stable_sort(stories, {}, rank);
   return stories;
 }
@@ -169,6 +186,7 @@ Json story_json(const Story& story) {
           {"until", story.until ? Json(*story.until) : Json()},
           {"holders", story.holders},
           {"doubtful", story.doubtful},
+          {"likelier", story.likelier},
           {"harm", harm},
           {"proven", story.proven},
           {"suspected", story.suspected},

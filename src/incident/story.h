@@ -16,6 +16,7 @@ struct Story {
   std::optional<double> until;  // when the last gave it up, if none holds it now
   size_t holders = 0;
   bool doubtful = false;       // in force, but not at most of the routers that were heard
+  std::string likelier;        // of an accused link's ends, the one in more accusations: a hint, and no proof
   std::vector<pb::Harm> harm;  // on routes through it, the worst first
 
   std::string proven;

@@ -171,7 +171,6 @@ def test_the_drill_goes_from_attack_to_verified_evidence_to_pardon(operator, tmp
     operator.run("agree")
 
     monkeypatch.setenv("PATH", str(BIN), prepend=":")
-    monkeypatch.setenv("TALLY_LAB", str(operator.lab.folder))
     advice = re.search(r"Verify it +(.*)", story)[1]
     verified = subprocess.run(advice, shell=True, cwd=tmp_path, capture_output=True, text=True)
     assert verified.returncode == 0, verified.stdout + verified.stderr

@@ -91,6 +91,18 @@ TEST(Story, ClaimsNoProofWithoutEvidence) {
   EXPECT_THAT(story.proven, HasSubstr("Nothing can be shown"));
 }
 
+TEST(Story, PointsAtTheEndThatAccusedLinksShare) {
+  const auto accused = [](const std::string& one, const std::string& other) {
+    return Json{{"id", one + other}, {"verdict", "accused"}, {"routers", Names{one, other}}};
+  };
+  Names likelier;
+  for (const Story& story :
+       verdicts_in(accounts_of({account("a", {accused("a", "x"), accused("c", "d"), accused("x", "b")})}))) {
+    likelier.push_back(story.likelier);
+  }
+  EXPECT_THAT(likelier, ElementsAre("x", "", "x"));
+}
+
 TEST(Accounts, OfAConvictedRouterAreNotBelieved) {
   const Accounts accounts = accounts_of(
       {account("a", holding(kConvictedX)), account("b", holding(kConvictedX)), account("x", holding(kConvictedA))});
