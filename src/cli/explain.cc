@@ -68,8 +68,8 @@ void print_harm(const Harms& harms) {
   if (harms.empty()) return print_paragraph("Hurt", "No ingress that was heard reports damage on a route through it.");
   const double first = std::ranges::min(harms, {}, &pb::Harm::first_at).first_at();
   const double last = std::ranges::max(harms, {}, &pb::Harm::last_at).last_at();
-  print_paragraph("Hurt",
-                  fmt::format("{}, within {:.1f} s from {}.", damage_text(harms), last - first, clock_text(first)));
+  print_paragraph(
+      "Hurt", fmt::format("{}, noticed within {:.1f} s from {}.", damage_text(harms), last - first, clock_text(first)));
   const std::vector<Harms> detours = by_detour(harms);
   for (size_t i = 0; i < std::min(detours.size(), kMostRoutesTold); ++i) {
     print_paragraph(i == 0 ? "Traffic" : "", damage_text(detours[i]));
@@ -118,7 +118,8 @@ void print_story(const Story& story, const Accounts& accounts) {
     return print_line(fmt::format("{} was {} from {} until {}.", subject, story.verdict, clock_text(story.from),
                                   clock_text(*story.until)));
   }
-  print_line(fmt::format("{} is {}. {}", subject, story.verdict, consequence(story, accounts)));
+  print_line(story.doubtful ? fmt::format("{} is said to be {}, but not by most routers.", subject, story.verdict)
+                            : fmt::format("{} is {}. {}", subject, story.verdict, consequence(story, accounts)));
   print_line("");
   if (story.doubtful) print_paragraph("Careful", doubt_about(story, accounts));
   print_paragraph("Since",
@@ -128,7 +129,7 @@ void print_story(const Story& story, const Accounts& accounts) {
   print_paragraph("Not proven", story.suspected);
   print_harm(story.harm);
   print_evidence(story);
-  print_paragraph("Next", next_step(story));
+  if (!story.doubtful) print_paragraph("Next", next_step(story));
   print_line("");
 }
 
@@ -147,7 +148,8 @@ Explanation explain(const std::string& router, const Accounts& accounts, const N
 void print_overview(const std::vector<Story>& stories) {
   Names in_force;
   for (const Story& story : stories) {
-    if (!story.until) in_force.push_back(story.subject() + " is " + story.verdict);
+    if (!story.until)
+      in_force.push_back(story.subject() + (story.doubtful ? " is said to be " : " is ") + story.verdict);
   }
   if (in_force.size() < 2) return;
   print_paragraph(fmt::format("{} verdicts", in_force.size()), in_words(in_force) + ".");

@@ -24,7 +24,7 @@ struct Ends {
 };
 
 int path(const Ends& ends, const Target& target) {
-  const Json status = target.whole_mesh().contact(ends.from).client.status(true);
+  const Json status = target.whole_mesh().contact(ends.from).status(true);
   Names known;
   for (const Json& router : status.at("routers")) known.push_back(router.at("name"));
   require_router(ends.to, known);

@@ -164,7 +164,7 @@ struct Subject {
 
 Answers ask(const incident::Mesh& mesh, Needs needs) {
   if (needs != Needs::kOneMap) {
-    return mesh.ask([&](const incident::Contact& router) { return router.client.status(needs == Needs::kFullStatus); });
+    return mesh.ask([&](const incident::Contact& router) { return router.status(needs == Needs::kFullStatus); });
   }
   incident::Inquiry inquiry(mesh);
   const incident::Accounts& accounts = inquiry.gather();

@@ -56,12 +56,13 @@ void Accounts::set_aside_convicted() {
     if (!account.status) continue;
     for (const pb::Exclusion& exclusion : account.status->exclusions()) {
       if (exclusion.verdict() != "convicted" || exclusion.routers().empty()) continue;
-      if (exclusion.routers(0) != account.name) convicted_by[exclusion.routers(0)].insert(account.name);
+      convicted_by[exclusion.routers(0)].insert(account.name);
     }
   }
   const size_t everyone = witnesses();
   std::erase_if(heard, [&](const Account& account) {
-    const bool convicted = 2 * convicted_by[account.name].size() >= std::max<size_t>(everyone, 1);
+    const std::set<std::string>& judges = convicted_by[account.name];
+    const bool convicted = everyone > 1 && (judges.contains(account.name) || 2 * judges.size() > everyone);
     if (convicted) set_aside.push_back(account.name);
     return convicted;
   });

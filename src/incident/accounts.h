@@ -52,7 +52,8 @@ struct Accounts {
   Names set_aside;  // not believed: the convicted, or in a run's records the compromised
   std::function<std::optional<Exhibit>(const std::string& id)> exhibit;
 
-  // Takes out the accounts of routers that most of the others hold convicted.
+  // Takes out the accounts of routers that most hold convicted, or that say so themselves: a pardon cuts off the old
+  // key before it can hear the news, so that router goes on reporting a verdict that has ended.
   void set_aside_convicted();
   size_t witnesses() const;
 };

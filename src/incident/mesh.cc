@@ -27,10 +27,16 @@ void in_parallel(size_t count, const std::function<void(size_t)>& work) {
   }
 }
 
+pb::Status status_in(const Json& reply) {
+  pb::Status status;
+  if (!from_json(reply, status)) throw ControlError("its status is malformed");
+  return status;
+}
+
 std::string name_behind(const ControlClient& client, const fs::path& socket) {
   try {
-    return client.status().value("name", socket.string());
-  } catch (const ControlError&) {
+    return status_in(client.status()).name();
+  } catch (const std::exception&) {
     return socket;
   }
 }
@@ -40,6 +46,14 @@ bool holds(const Account& account, const std::string& id) {
 }
 
 }  // namespace
+
+Json Contact::status(bool full) const {
+  const Json reply = client.status(full);
+  Json status = to_json(status_in(reply));
+  status["process"] = reply.at("process");
+  status["process"]["kernel_drops"] = reply.at("process").at("kernel_drops").get<std::map<std::string, uint64_t>>();
+  return status;
+}
 
 Mesh Mesh::of_lab(const fs::path& folder) {
   if (!fs::is_directory(folder / "routers"))
@@ -114,8 +128,8 @@ std::optional<pb::Status> Mesh::map_from(const Accounts& accounts) const {
                            [](const Account* a) { return a->status->reachable_routers(); });
   for (const Account* account : best_informed) {
     try {
-      if (pb::Status full; from_json(contact(account->name).client.status(true), full)) return full;
-    } catch (const ControlError&) {
+      return status_in(contact(account->name).client.status(true));
+    } catch (const std::exception&) {
       continue;
     }
   }
@@ -130,7 +144,7 @@ std::optional<std::string> Mesh::evidence(const std::string& id, const Accounts&
   for (const Account* account : holders_first) {
     try {
       return contact(account->name).client.evidence(id);
-    } catch (const ControlError&) {
+    } catch (const std::exception&) {
       continue;
     }
   }
@@ -150,14 +164,18 @@ Json EventCursors::read_on(const Contact& contact) {
   Json reply = contact.client.events(cursor.next);
   if (cursor.next != 0 && reply.at("boot") != cursor.boot) reply = contact.client.events(0);
   cursor = {reply.at("boot"), reply.at("next")};
-  return reply.at("events");
+  Json events = Json::array();
+  for (const Json& line : reply.at("events")) {
+    if (pb::Event event; from_json(line, event)) events.push_back(event_json(event, line.at("t")));
+  }
+  return events;
 }
 
 const Accounts& Inquiry::gather() {
   for (const Contact& contact : mesh_.contacts()) remembered_[contact.name].name = contact.name;
   Answers all = mesh_.ask([&](const Contact& contact) {
     Account& account = remembered_.at(contact.name);
-    if (!from_json(contact.client.status(), account.status.emplace())) throw ControlError("its status is malformed");
+    account.status = status_in(contact.client.status());
     for (const Json& event : cursors_.read_on(contact)) account.add_event(event);
     const size_t surplus = account.events.size() - std::min(account.events.size(), kMostEventsRemembered);
     account.events.erase(account.events.begin(), account.events.begin() + surplus);

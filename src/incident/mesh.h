@@ -12,6 +12,9 @@ namespace tallymesh::incident {
 struct Contact {
   std::string name;
   ControlClient client;
+
+  // Whatever the router sent, this has every key of a status, each of the right type. Throws if it cannot.
+  Json status(bool full) const;
 };
 
 struct Answers {
@@ -56,7 +59,7 @@ class Mesh {
 class EventCursors {
  public:
   explicit EventCursors(const Mesh& mesh);
-  // Safe from several threads, for different routers.
+  // Well-formed events only. Safe from several threads, for different routers.
   Json read_on(const Contact& contact);
 
  private:

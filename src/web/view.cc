@@ -5,6 +5,7 @@
 #include <set>
 
 #include "incident/story.h"
+#include "operator/yaml.h"
 
 namespace tallymesh::web {
 namespace {
@@ -167,7 +168,7 @@ Json view_of_run(const fs::path& run_folder) {
   const Json topology = incident::read_json(run_folder / "topology.json");
   const double start = run.at("started_at");
   Json view = view_of_accounts(accounts, start + run.at("duration_s").get<double>());
-  view.update({{"title", run.value("name", fs::canonical(run_folder).filename().string())},
+  view.update({{"title", Yaml::load(run_folder / "scenario.yaml")["name"].text_or("run")},
                {"mode", run.at("mode")},
                {"start", start},
                {"routers", topology.at("routers")}});

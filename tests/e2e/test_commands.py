@@ -2,7 +2,9 @@
 import json
 import re
 import shutil
+import socketserver
 import subprocess
+import threading
 
 import pytest
 from labs import BIN, Lab, scenario_file, tally, wait_until
@@ -52,7 +54,7 @@ def test_every_command_has_help_with_an_example():
     commands = list(every_command())
     assert ("show", "drops") in commands
     for words in commands:
-        assert re.search(r"Example:\n  .*tally ", tally(*words, "--help").stdout), words
+        assert re.search(r"(?s)Example:\n.*tally ", tally(*words, "--help").stdout), words
 
 
 @pytest.mark.parametrize("line, offered", [("sh", "show"), ("show ex", "exclusions"), ("explain --js", "--json"), ("drain e", "e")])
@@ -113,6 +115,40 @@ def test_a_healthy_router_cannot_be_pardoned_by_mistake(calm):
     assert calm.run("pardon", "c", check=False).returncode == 2
     assert calm.run("evidence", "export", "c", check=False).returncode == 2
     assert "No verdict names c" in calm.run("explain", "c").stdout
+
+
+@pytest.fixture
+def liar(tmp_path_factory):
+    """A control socket that gives one answer, which the test sets, to every question."""
+    class Answer(socketserver.StreamRequestHandler):
+        def handle(self):
+            self.rfile.readline()
+            self.wfile.write(json.dumps(self.server.answer).encode() + b"\n")
+
+    with socketserver.UnixStreamServer(str(tmp_path_factory.mktemp("x") / "s"), Answer) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield server
+        server.shutdown()
+
+
+def beside(liar, calm, *words):
+    honest = [f"--socket={calm.lab.folder}/routers/{name}/control.sock" for name in "ac"]
+    return tally(*words, f"--socket={liar.server_address}", *honest).stdout
+
+
+@pytest.mark.parametrize("answer", [[], {"name": "x"}, {"name": "x", "neighbors": 7}, {"error": 7}])
+def test_a_router_that_talks_nonsense_costs_only_its_own_answer(calm, liar, answer):
+    liar.answer = answer
+    assert beside(liar, calm, "show", "status").count("running") == 2
+    assert "No verdict" in beside(liar, calm, "explain")
+
+
+def test_one_routers_false_verdict_is_doubted_and_cannot_reach_the_terminal(calm, liar):
+    verdict = {"id": "convicted:c", "verdict": "convicted", "routers": ["c"], "detail": "\x1b[2J"}
+    liar.answer = {"name": "x", "exclusions": [verdict], "process": {"kernel_drops": {}}, "events": [], "boot": "", "next": 0}
+    story = beside(liar, calm, "explain", "c")
+    assert story.startswith("c is said to be convicted, but not by most") and "Nothing can be shown" in story
+    assert "?[2J" in beside(liar, calm, "show", "exclusions")
 
 
 def test_drops_are_counted_by_reason_and_add_up(operator):

@@ -110,6 +110,10 @@ TEST(Accounts, OfAConvictedRouterAreNotBelieved) {
   EXPECT_EQ(verdicts_in(accounts).size(), 1);
 }
 
+TEST(Accounts, OfAPardonedRouterDoNotKeepItsConvictionAlive) {
+  EXPECT_THAT(verdicts_in(accounts_of({account("a", {}), account("x", holding(kConvictedX))})), IsEmpty());
+}
+
 TEST(Accounts, OfOneLiarSilenceNoOneAndAreDoubted) {
   const Accounts accounts = accounts_of({account("a", {}), account("b", {}), account("x", holding(kConvictedA))});
   EXPECT_THAT(accounts.set_aside, IsEmpty());

@@ -43,7 +43,7 @@ function figuresOf({totals, strikes, mode, answering, silent}) {
     strikes.length > 0 && [span(d3.max(strikes, strike => strike.until - strike.from)), 'longest harm'],
     strikes.length > 0 && [count(d3.sum(strikes, strike => strike.packets)), 'packets harmed'],
     totals.packets_offered > 0 && [percent(totals.packets_delivered / totals.packets_offered), 'delivered'],
-    totals.data_bytes > 0 && [percent(totals.control_bytes / totals.data_bytes), 'control bytes'],
+    totals.data_bytes > 0 && [percent(totals.control_bytes / totals.data_bytes), 'control, of data bytes'],
   ].filter(Boolean);
 }
 

@@ -3,7 +3,7 @@ const MOST_ROUTERS_FOR_DOWN_LINKS = 24;
 
 // Everything that is wrong at time t, mildest first, so that the worst is drawn on top.
 function troublesAt(view, t) {
-  const verdicts = view.verdicts.map(verdict => ({...verdict, state: verdict.verdict}));
+  const verdicts = view.verdicts.filter(verdict => !verdict.doubtful).map(verdict => ({...verdict, state: verdict.verdict}));
   return d3.sort([...view.troubles, ...verdicts].filter(spell => holdsAt(spell, t)), spell => severity(spell.state));
 }
 

@@ -21,7 +21,7 @@ function stepsOf(view, verdict) {
   const first = (items, time) => d3.min(items, time);
   const steps = [
     strikes.length ? [first(strikes, strike => strike.from), 'First harmful packet']
-                   : [first(verdict.harm, harm => harm.first_at), 'First damage that an ingress knows of'],
+                   : [first(verdict.harm, harm => harm.first_at), 'An ingress first learns of damage'],
     [d3.max(strikes, strike => strike.until), `Last harmful packet, of ${count(d3.sum(strikes, strike => strike.packets))}`],
     [first(movesFor(view, verdict), move => move.from), 'Traffic starts to move'],
     [first(accusations, other => other.from), 'First link accused'],
@@ -79,7 +79,7 @@ function Verdicts({view, selected, onSelect, ...story}) {
     ${view.verdicts.map(verdict => html`
       <div key=${verdict.id} class="verdict ${verdict.verdict} ${inForce(verdict) ? '' : 'ended'}" data-id=${verdict.id}>
         <button aria-expanded=${verdict === selected} onClick=${() => onSelect(verdict === selected ? null : verdict.id)}>
-          <span class="badge">${verdict.verdict}</span><b>${nameOf(verdict.routers)}</b>
+          <span class="badge">${verdict.verdict}${verdict.doubtful && '?'}</span><b>${nameOf(verdict.routers)}</b>
           <span class="soft">${timeLabel(view, verdict.from)}${inForce(verdict) ? '' : ` to ${timeLabel(view, verdict.until)}`}</span>
         </button>
         ${verdict === selected && html`<${Story} ...${{view, verdict, ...story}} />`}
