@@ -14,6 +14,9 @@ set(TALLYMESH_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize 
 if(TALLYMESH_SANITIZE)
   add_compile_options(-fsanitize=${TALLYMESH_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${TALLYMESH_SANITIZE})
+  if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+    add_compile_options(-Wno-tsan) # It cannot see the fences in Asio, which also takes locks that it can.
+  endif()
 endif()
 
 find_program(CCACHE ccache)
