@@ -114,6 +114,10 @@ std::string next_step(const Story& story) {
 void print_story(const Story& story, const Accounts& accounts) {
   std::string subject = story.subject();
   if (story.routers.size() > 1) subject[0] = 'T';
+  if (!story.narrowed_to.empty()) {
+    return print_line(fmt::format("{} was accused at {}, which led to {}'s conviction.", subject,
+                                  clock_text(story.from), story.narrowed_to));
+  }
   if (story.until) {
     return print_line(fmt::format("{} was {} from {} until {}.", subject, story.verdict, clock_text(story.from),
                                   clock_text(*story.until)));

@@ -10,6 +10,8 @@
 namespace tallymesh::incident {
 namespace {
 
+constexpr double kEndUnknown = 0;
+
 // One router's latest spell of excluding one thing.
 struct Holding {
   const pb::Event* cause = nullptr;
@@ -39,7 +41,7 @@ void add_history(std::map<std::string, Story>& stories, const Account& account) 
     Story& story = story_of(stories, *holding.cause, holding.from);
     story.from = std::min(story.from, holding.from);
     story.spread = std::max(story.spread, holding.from);
-    story.until = std::max(story.until.value_or(0), holding.until.value_or(holding.from));
+    story.until = std::max(story.until.value_or(kEndUnknown), holding.until.value_or(kEndUnknown));
     ++story.holders;
   }
 }
@@ -52,6 +54,17 @@ void add_present(std::map<std::string, Story>& stories, const pb::Status& status
     story.until.reset();
     story.detail = exclusion.detail();
     ++story.holders;
+  }
+}
+
+// An accusation that a conviction replaces is not readmitted, so no event says when it ended.
+void infer_end(Story& story, const std::map<std::string, Story>& stories) {
+  story.until = story.spread;
+  for (const auto& [id, other] : stories) {
+    if (story.verdict != "accused" || other.verdict != "convicted" || other.routers.empty()) continue;
+    if (!story.names(other.routers[0]) || other.spread < story.from) continue;
+    story.narrowed_to = other.routers[0];
+    story.until = std::max(story.spread, other.spread);
   }
 }
 
@@ -122,6 +135,8 @@ void word_accusation(Story& story, const std::optional<Exhibit>& exhibit) {
                                        in_words(story.routers))
                          : std::string(kNoEvidence);
   story.suspected = "Which of the two lies. One may well be innocent: this verdict is against the link alone.";
+  if (!story.narrowed_to.empty())
+    story.suspected = fmt::format("Which of the two lies. Later evidence convicted {}.", story.narrowed_to);
   if (!story.likelier.empty()) {
     story.suspected +=
         fmt::format(" Suspect {} first: it is an end of more accused links than the other.", story.likelier);
@@ -150,7 +165,8 @@ std::vector<Story> verdicts_in(const Accounts& accounts) {
   std::vector<Story> stories;
   for (auto& [id, story] : by_id) {
     story.doubtful = !story.until && 2 * story.holders <= accounts.witnesses();
-    if (!story.routers.empty()) stories.push_back(std::move(story));
+    if (story.until == kEndUnknown) infer_end(story, by_id);
+    if (!story.routers.empty()) stories.push_back(story);
   }
   point_out_common_ends(stories);
   std::ranges::stable_sort(stories, {}, rank);
@@ -187,6 +203,7 @@ Json story_json(const Story& story) {
           {"holders", story.holders},
           {"doubtful", story.doubtful},
           {"likelier", story.likelier},
+          {"narrowed_to", story.narrowed_to},
           {"harm", harm},
           {"proven", story.proven},
           {"suspected", story.suspected},

@@ -14,6 +14,7 @@ struct Story {
   double from = 0;              // when the first router excluded it
   double spread = 0;            // when the last did
   std::optional<double> until;  // when the last gave it up, if none holds it now
+  std::string narrowed_to;      // the router whose conviction replaced this accusation
   size_t holders = 0;
   bool doubtful = false;       // in force, but not at most of the routers that were heard
   std::string likelier;        // of an accused link's ends, the one in more accusations: a hint, and no proof

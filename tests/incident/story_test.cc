@@ -72,6 +72,14 @@ TEST(Story, ThatEndedComesAfterMilderOnesInForce) {
   EXPECT_EQ(stories[1].until, 15);
 }
 
+TEST(Story, OfAnAccusationLastsUntilTheConvictionThatReplacesIt) {
+  const Json accused = {{"id", "accused:a:x"}, {"verdict", "accused"}, {"routers", Names{"a", "x"}}};
+  const List events = {event("excluded", accused, 10), event("excluded", kConvictedX, 12)};
+  const Story story = verdicts_in(accounts_of({account("a", holding(kConvictedX), events)})).at(1);
+  EXPECT_EQ(story.until, 12);
+  EXPECT_EQ(story.narrowed_to, "x");
+}
+
 TEST(Story, OfAConvictionListsOnlyTransitHarmWorstFirst) {
   const List all = {harm("small", {"a", "x", "b"}, 1), harm("elsewhere", {"a", "c", "b"}, 5),
                     harm("ends_there", {"a", "c", "x"}, 5), harm("large", {"a", "c", "x", "b"}, 9)};

@@ -33,7 +33,7 @@ function Lane({lane, y, x, end, onSelect}) {
   const label = lane.label.length > 29 ? `${lane.label.slice(0, 28)}…` : lane.label;
   return html`<g class="lane ${lane.kind} ${lane.verdict ? 'clickable' : ''}" transform="translate(0,${y})"
                  onClick=${() => lane.verdict && onSelect(lane.verdict)}>
-    <title>${lane.label}</title><text y="14">${label}</text>${bars(lane.held ?? [], 'held')}${bars(lane.bars, '')}
+    <title>${lane.label}${lane.verdict && ': solid until the last router has it'}</title><text y="14">${label}</text>${bars(lane.held ?? [], 'held')}${bars(lane.bars, '')}
   </g>`;
 }
 

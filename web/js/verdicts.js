@@ -27,7 +27,7 @@ function stepsOf(view, verdict) {
     [first(accusations, other => other.from), 'First link accused'],
     [verdict.from, `First router holds it ${verdict.verdict}`],
     [verdict.spread, `${verdict.holders} of ${plural(view.witnesses, 'router')} exclude it`],
-    [verdict.until, 'Verdict ends'],
+    [verdict.until, verdict.narrowed_to ? `Replaced by the conviction of ${verdict.narrowed_to}` : 'Verdict ends'],
   ];
   return d3.sort(steps.filter(([t]) => t != null).map(([t, text]) => ({t, text})), step => step.t);
 }
