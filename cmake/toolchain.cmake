@@ -16,6 +16,7 @@ if(TALLYMESH_SANITIZE)
   add_link_options(-fsanitize=${TALLYMESH_SANITIZE})
   if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
     add_compile_options(-Wno-tsan) # It cannot see the fences in Asio, which also takes locks that it can.
+    add_compile_options(-U__SANITIZE_THREAD__) # Or protobuf's headers lay out maps unlike its library.
   endif()
 endif()
 
