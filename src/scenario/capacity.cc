@@ -15,6 +15,10 @@ constexpr int kBisections = 14;
 
 // A queue must hold two of the largest packets, or they could never cross.
 constexpr double kSmallestQueuePackets = 2;
+// The stream itself, and as much again for the copies that examine its old route.
+constexpr double kStreamsOnADetour = 2;
+// Where few packets meet a tight link, the scenario gets less loss than it asks, rather than one link that is useless.
+constexpr double kFewestTightCrossings = 0.25;
 
 double gaussian(Dice& dice) { return std::sqrt(2 * dice.exponential()) * std::cos(2 * M_PI * dice.unit()); }
 
@@ -110,37 +114,46 @@ class TrafficShape {
   double burst_variance_ = 0;  // of one ingress's rate, over the square of its mean
 };
 
-// Only the busier half of the links is tight, so those must lose the whole share between them.
-double loss_on_each_link(const Scenario& scenario, const Load& load) {
-  std::vector<double> rates;
-  for (const LinkLoad& link : load.links) {
-    if (link.background_pps > 0) rates.push_back(2 * link.background_pps);
+// The median loaded link, or more where streams are large beside it: a detour is no use if it cannot carry one.
+double smallest_capacity(const Scenario& scenario, std::vector<double> capacities) {
+  size_t largest_packet = std::ranges::max(packet_sizes(scenario));
+  double largest_stream_bps = 0;
+  for (const Stream& stream : scenario.traffic.streams) {
+    largest_packet = std::max(largest_packet, stream.size);
+    largest_stream_bps = std::max(largest_stream_bps, 8 * stream.pps * stream.size * stream.burstiness);
   }
-  std::ranges::sort(rates);
-  const double tight_crossings = std::accumulate(rates.begin() + rates.size() / 2, rates.end(), 0.0);
-  const double loss = scenario.network.congestion_loss;
-  return tight_crossings > 0 ? std::min(loss * load.offered_pps / tight_crossings, 0.5) : loss;
-}
-
-uint64_t smallest_capacity(const Scenario& scenario, std::vector<uint64_t> capacities) {
-  size_t largest = std::ranges::max(packet_sizes(scenario));
-  for (const Stream& stream : scenario.traffic.streams) largest = std::max(largest, stream.size);
-  const auto usable = static_cast<uint64_t>(kSmallestQueuePackets * 8 * largest / kQueueSeconds);
   std::erase(capacities, 0);
+  if (capacities.empty()) return 0;
   std::ranges::sort(capacities);
-  return capacities.empty() ? 0 : std::max(usable, capacities[capacities.size() / 2]);
+  return std::max({capacities[capacities.size() / 2], kStreamsOnADetour * largest_stream_bps,
+                   kSmallestQueuePackets * 8 * largest_packet / kQueueSeconds});
 }
 
-std::vector<uint64_t> sized_for_loss(const Scenario& scenario, const Load& load) {
+std::vector<double> capacities_that_lose(double loss, const Scenario& scenario, const Load& load) {
   const TrafficShape shape(scenario);
-  QueueModel model(loss_on_each_link(scenario, load));
-  std::vector<uint64_t> capacities;
+  QueueModel model(loss);
+  std::vector<double> capacities;
   for (const LinkLoad& link : load.links) {
     const double mean = shape.mean_bps(link);
-    capacities.push_back(mean > 0 ? std::llround(mean * model.headroom(shape.roughness(link))) : 0);
+    capacities.push_back(mean > 0 ? mean * model.headroom(shape.roughness(link)) : 0);
   }
-  const uint64_t smallest = smallest_capacity(scenario, capacities);
-  for (uint64_t& capacity : capacities) capacity = std::max(capacity, smallest);
+  return capacities;
+}
+
+// A first guess shows which links will be tight. Those must then lose the whole share between them.
+std::vector<uint64_t> sized_for_loss(const Scenario& scenario, const Load& load) {
+  const double loss = scenario.network.congestion_loss;
+  const std::vector<double> guess = capacities_that_lose(loss, scenario, load);
+  const double guessed_smallest = smallest_capacity(scenario, guess);
+  double tight_pps = 0;
+  for (size_t i = 0; i < guess.size(); ++i) {
+    if (guess[i] >= guessed_smallest) tight_pps += 2 * load.links[i].background_pps;
+  }
+  const double crossings = tight_pps > 0 ? std::max(tight_pps / load.offered_pps, kFewestTightCrossings) : 1;
+  const std::vector<double> sized = capacities_that_lose(std::min(loss / crossings, 0.5), scenario, load);
+  const double smallest = smallest_capacity(scenario, sized);
+  std::vector<uint64_t> capacities;
+  for (const double capacity : sized) capacities.push_back(std::llround(std::max(capacity, smallest)));
   return capacities;
 }
 
