@@ -19,6 +19,9 @@ constexpr double kSmallestQueuePackets = 2;
 constexpr double kStreamsOnADetour = 2;
 // Where few packets meet a tight link, the scenario gets less loss than it asks, rather than one link that is useless.
 constexpr double kFewestTightCrossings = 0.25;
+// One tight link smooths the traffic for the next, so n in a row lose as much as n to this power would if they were
+// independent. Measured: see journal/simulator.md.
+constexpr double kIndependence = 0.25;
 
 double gaussian(Dice& dice) { return std::sqrt(2 * dice.exponential()) * std::cos(2 * M_PI * dice.unit()); }
 
@@ -150,7 +153,8 @@ std::vector<uint64_t> sized_for_loss(const Scenario& scenario, const Load& load)
     if (guess[i] >= guessed_smallest) tight_pps += 2 * load.links[i].background_pps;
   }
   const double crossings = tight_pps > 0 ? std::max(tight_pps / load.offered_pps, kFewestTightCrossings) : 1;
-  const std::vector<double> sized = capacities_that_lose(std::min(loss / crossings, 0.5), scenario, load);
+  const double independent = std::min(crossings, std::pow(crossings, kIndependence));
+  const std::vector<double> sized = capacities_that_lose(std::min(loss / independent, 0.5), scenario, load);
   const double smallest = smallest_capacity(scenario, sized);
   std::vector<uint64_t> capacities;
   for (const double capacity : sized) capacities.push_back(std::llround(std::max(capacity, smallest)));
