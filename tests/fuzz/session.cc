@@ -1,0 +1,93 @@
+// A link's session with a neighbour that holds the key, and sends any numbers, receipts, clocks and chunks it likes.
+// A Stage sits above all that, so hostile_neighbor.cc cannot reach it.
+#include "link/session.h"
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "fuzz.h"
+
+namespace tallymesh {
+namespace {
+
+constexpr size_t kDatagramBytes = 600;
+
+class Victim final : link::Listener {
+ public:
+  explicit Victim(Bytes script) : script_(script.data(), script.size()) {}
+
+  void play() {
+    while (script_.remaining_bytes() > 0) {
+      const auto moves = script_.ConsumeIntegral<uint8_t>();
+      if (moves & 1) session_.on_datagram(forge());
+      if (moves & 2) session_.push(script_.PickValueInArray({RouterId{0}, RouterId{2}}), filler(), 100);
+      if (moves & 4) session_.stream().write(filler());
+      clock_.advance(clock_.now() + (moves >> 3) * 1ms);
+      while (const auto message = session_.stream().read()) touch(*message);
+      session_.clock_offset();
+      if (!session_.poll().empty()) break;
+    }
+    session_.abandon();
+  }
+
+ private:
+  Buffer filler() { return Buffer(1 + 2 * script_.ConsumeIntegral<uint8_t>()); }
+
+  // Mostly near the numbers in use, where the interesting mistakes are.
+  uint64_t number() {
+    return script_.ConsumeBool() ? script_.ConsumeIntegral<uint8_t>() : script_.ConsumeIntegral<uint32_t>();
+  }
+
+  wire::Footer footer() {
+    wire::Footer footer{static_cast<wire::Content>(script_.ConsumeIntegralInRange(0, 2)), script_.ConsumeBool(),
+                        number()};
+    footer.floor = footer.number - number();
+    if (script_.ConsumeBool()) footer.time = MeshTime(Duration(script_.ConsumeIntegral<int64_t>()));
+    footer.receipt = {number(), script_.ConsumeIntegral<uint8_t>() * 1ms};
+    for (uint64_t from = 0; script_.ConsumeBool();) {
+      const uint64_t start = from + script_.ConsumeIntegral<uint8_t>();
+      from = start + 1 + script_.ConsumeIntegral<uint8_t>();
+      footer.receipt.gaps.add(start, from);
+    }
+    return footer;
+  }
+
+  Buffer forge() {
+    Buffer datagram(wire::kHeaderSize);
+    append(datagram, script_.ConsumeBytes<uint8_t>(script_.ConsumeIntegralInRange(0, 40)));
+    const uint64_t counter = number();
+    wire::finish_datagram(datagram, RouterId{1}, counter, footer());
+    append(datagram, key_(counter, datagram));
+    return datagram;
+  }
+
+  void transmit(RouterId, Bytes datagram) override {
+    require(datagram.size() <= kDatagramBytes, "no datagram is too large for the link");
+  }
+  size_t on_frame(RouterId, Bytes frame) override {
+    touch(frame);
+    return frame.size();
+  }
+  void on_given_up(Bytes frame) override { touch(frame); }
+  void on_session_opened(RouterId, bool) override {}
+  void on_link_up(RouterId) override {}
+  void on_link_down(RouterId, std::string_view) override {}
+  bool is_dead_key(RouterId, uint32_t) const override { return false; }
+
+  static inline const wire::Self self_{{}, crypto::SecretKey(crypto::Secret{}), {}};
+  static constexpr wire::Certificate::Link kLink{RouterId{1}, 1, 1'000'000};
+
+  FuzzedDataProvider script_;
+  Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
+  crypto::Random random_{crypto::Secret{}};
+  crypto::Gmac key_{crypto::Secret{}};
+  Counters counters_;
+  link::Context context_{self_, BootId{1}, clock_, random_, counters_, *this, 250ms, kDatagramBytes, true};
+  link::Health health_{kLink.capacity_bps};
+  link::Session session_{context_, kLink, link::SessionKeys{}, health_};
+};
+
+}  // namespace
+
+void fuzz(Bytes input) { Victim(input).play(); }
+
+}  // namespace tallymesh
