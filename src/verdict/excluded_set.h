@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "verdict/record.h"
 
@@ -12,7 +13,7 @@ std::string_view name_of(Verdict verdict);
 
 struct Exclusion {
   Verdict verdict{};
-  std::vector<Record::Party> routers;  // one router, or a link's ends
+  std::vector<Record::Party> routers;  // a segment, in path order
   Epoch epoch = 0;
   std::string detail;
   std::vector<std::string> grounds;  // the keys of the records that it rests on
@@ -28,25 +29,15 @@ class ExcludedSet {
 
   // By id.
   const std::map<std::string, Exclusion>& all() const { return exclusions_; }
-  // The gravest one. A router is given as a link to itself.
-  std::optional<Verdict> verdict_on(LinkId link) const;
-  bool is_convicted(RouterId router) const { return verdict_on({router, router}) == Verdict::kConvicted; }
-  // Whether anything at all is held against this link or one of its ends.
-  bool touches(RouterId a, RouterId b) const;
-  // Whether the route crosses an accused link, or a convicted router in transit.
+  // Whether the route holds an accused segment.
   bool bars(const Route& route) const;
   bool is_dead_key(RouterId router, uint32_t generation) const;
   // Of the sorted ids.
   std::string digest() const;
 
  private:
-  void add_convictions(const std::vector<const Record*>& accusations, size_t f);
-  void add_lossy(const std::map<std::string, const Record*>& registers, size_t f);
-  void add(Exclusion exclusion);
-  void add(Verdict verdict, const Record& record);
-
   std::map<std::string, Exclusion> exclusions_;
-  std::map<LinkId, Verdict> worst_;
+  std::set<Route> segments_;
   std::map<RouterId, uint32_t> generations_;
 };
 
