@@ -14,11 +14,7 @@ tallymesh_protobuf(wire wire/messages.proto wire/status.proto)
 tallymesh_library(link tallymesh_wire)
 tallymesh_library(verdict tallymesh_link)
 tallymesh_library(routing tallymesh_verdict)
-find_package(OpenSSL REQUIRED)
-tallymesh_library(audit tallymesh_routing OpenSSL::Crypto)
-set(TALLYMESH_ALLOWED_LOSS 0.02 CACHE STRING "The share of its packets that a segment may lose in an interval")
-set_source_files_properties(src/audit/threshold.cc PROPERTIES
-                            COMPILE_DEFINITIONS TALLYMESH_ALLOWED_LOSS=${TALLYMESH_ALLOWED_LOSS})
+tallymesh_library(audit tallymesh_routing)
 tallymesh_library(forward tallymesh_audit)
 tallymesh_library(router tallymesh_forward)
 

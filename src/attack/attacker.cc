@@ -92,12 +92,6 @@ bool Attacker::on_control_out(Insider& router, RouterId to, pb::Control& message
   return parts_->all_allow([&](Tactic& tactic) { return tactic.on_control_out(scene, to, message); });
 }
 
-// A threshold asks for no excuses, so every cover comes to the same lie.
-bool Attacker::covers_for(RouterId router) const {
-  const auto hides = [](const auto& entry) { return entry.second.attack().cover != Cover::kNone; };
-  return parts_->gang.has(router) && std::ranges::any_of(parts_->campaigns, hides);
-}
-
 void Attacker::on_poll(Insider& router, Instant now) {
   parts_->now = now;
   Scene scene = parts_->scene(router);

@@ -44,7 +44,6 @@ class Attacker final : public Stage {
   bool on_control_in(Insider& router, RouterId from, pb::Control& message) override;
   bool on_control_out(Insider& router, RouterId to, pb::Control& message) override;
   void on_poll(Insider& router, Instant now) override;
-  bool covers_for(RouterId router) const override;
 
  private:
   struct Parts;

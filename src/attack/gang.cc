@@ -14,9 +14,9 @@ bool Gang::is_hurt_by(const pb::Record& record) const {
     const auto verdict = wire::peek<pb::LinkVerdict>(record.lossy().verdict());
     return verdict && verdict->version() % 2 == 1 && (has(verdict->author()) || has(verdict->neighbor()));
   }
-  return std::ranges::any_of(record.accusation().certificates(), [&](const pb::Signed& envelope) {
-    const auto certificate = wire::peek<pb::Certificate>(envelope);
-    return certificate && has(certificate->id());
+  return std::ranges::any_of(record.accusation().statements(), [&](const pb::Signed& envelope) {
+    const auto statement = wire::peek<pb::Statement>(envelope);
+    return statement && has(statement->signer());
   });
 }
 

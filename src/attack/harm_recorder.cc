@@ -39,7 +39,7 @@ bool HarmRecorder::is_a_customers(const wire::Packet& packet) {
     if (!shared) return false;
     key = pair_keys_.emplace(seeds, wire::PairKey(*shared)).first;
   }
-  return key->second.check(packet) != wire::Sealed::kCopy;
+  return key->second.check(packet) == wire::Sealed::kReal;
 }
 
 }  // namespace tallymesh::attack

@@ -1,17 +1,44 @@
-// Path-segment validation, as in Fatih (Mizrak, Cheng, Marzullo and Savage, 2005): sets, exchange and threshold.
+// The parts of the audit, joined. A packet meets the first four; the rest wake only when a tally does not balance.
 #pragma once
 
-#include "audit/exchange.h"
+#include "audit/egress_tallies.h"
+#include "audit/inquest.h"
+#include "audit/loss_notes.h"
 
 namespace tallymesh::audit {
 
 struct Auditor {
-  explicit Auditor(const Context& shared) : context(shared), sets(context), exchange(context, sets) {}
+  Auditor(Context shared, routing::RouteTable& table, routing::RouteWatch& watch)
+      : context(std::move(shared)),
+        log(context.clock, context.random.secret(), context.trace_age() + limits::kLogSlack),
+        ingress(context, watch, inquest),
+        egress(context),
+        notes(context),
+        excuses(context),
+        tracer(context, log, excuses, [this](auto&&... trouble) { inquest.on_trouble(trouble...); }),
+        examiner(context, table),
+        inquest(context, tracer, table, examiner) {}
   Auditor(const Auditor&) = delete;
 
+  // The tallies are polled by the forwarder, which sends their markers and reports.
+  void poll() {
+    log.poll();
+    notes.poll();
+    tracer.poll();
+    excuses.poll();
+    inquest.poll();
+    examiner.poll();
+  }
+
   Context context;
-  FingerprintSets sets;
-  Exchange exchange;
+  PacketLog log;
+  IngressTallies ingress;
+  EgressTallies egress;
+  LossNotes notes;
+  Excuses excuses;
+  Tracer tracer;
+  Examiner examiner;
+  Inquest inquest;
 };
 
 }  // namespace tallymesh::audit

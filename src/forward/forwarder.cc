@@ -1,14 +1,22 @@
 #include "forward/forwarder.h"
 
 namespace tallymesh::forward {
+namespace {
 
-Forwarder::Forwarder(audit::Auditor& auditor, routing::RouteTable& table, size_t mtu,
+using Fate = audit::PacketLog::Fate;
+
+routing::Quarter quarter_of(const wire::IpHeader& header) { return header.flow % routing::kQuarters; }
+
+}  // namespace
+
+Forwarder::Forwarder(audit::Auditor& auditor, routing::RouteTable& table, const Customers& customers, size_t mtu,
                      std::function<void(Bytes)> deliver)
     : auditor_(auditor),
       context_(auditor.context),
       counters_(context_.counters),
       self_(context_.self.id()),
       table_(table),
+      customers_(customers),
       mtu_(mtu),
       deliver_(std::move(deliver)) {}
 
@@ -23,8 +31,13 @@ void Forwarder::on_customer_packet(Bytes packet) {
     ++counters_.packets_delivered;
     return deliver_(packet);
   }
-  const Route& route = table_.route(*egress);
-  route.empty() ? counters_.count(Drop::kNoRoute) : originate(route, packet);
+  const audit::Sender sender{customers_.of(header->source), quarter_of(*header)};
+  const Route& route = table_.route(*egress, sender.customer, sender.quarter);
+  if (route.empty()) return counters_.count(Drop::kNoRoute);
+  originate(route, packet, sender);
+  auditor_.examiner.copy(*egress, sender.customer, [&](const Route& through) {
+    originate(through, packet, {sender.customer, sender.quarter, true});
+  });
 }
 
 void Forwarder::on_oversize(Bytes packet) {
@@ -40,59 +53,116 @@ void Forwarder::on_oversize(Bytes packet) {
   for (const Buffer& piece : pieces) on_customer_packet(piece);
 }
 
-void Forwarder::originate(const Route& route, Bytes payload) {
+void Forwarder::originate(const Route& route, Bytes payload, audit::Sender sender) {
+  if (sender.is_copy) {
+    ++counters_.copies_made;
+    counters_.copy_packet_hops += route.size() - 1;
+    counters_.copy_bytes += payload.size() * (route.size() - 1);
+  }
+  const wire::PairKey* key = context_.keys.key_for(route.back());
+  if (!key) return counters_.count(Drop::kNoRoute);
   frame_.clear();
-  wire::Stamp::put(frame_, route, {}, sequence_++, wire::stamp_time(context_.clock.mesh()));
-  put(frame_, uint64_t{0});  // this judge needs no seal
+  auditor_.ingress.stamp(frame_, route, sender);
+  put(frame_, key->seal(frame_, payload, sender.is_copy ? wire::Sealed::kCopy : wire::Sealed::kReal));
   append(frame_, payload);
-  if (const auto packet = wire::Packet::parse(frame_)) pass_on(*packet, 0, audit::FingerprintSets::digest_of(*packet));
+  if (const auto packet = wire::Packet::parse(frame_)) {
+    auditor_.log.took(self_, *packet);
+    pass_on(*packet, route[1]);
+  }
 }
 
 size_t Forwarder::on_frame(RouterId from, Bytes frame) {
   const auto packet = wire::Packet::parse(frame);
-  packet ? on_packet(from, *packet) : counters_.count(Reject::kMalformed);
+  packet ? on_packet(from, *packet) : on_report(from, frame);
   return packet && !packet->payload.empty() ? packet->payload.size() : frame.size();
 }
 
+// Whatever a correct predecessor may send is logged before anything else can happen to it: it has our receipt.
 void Forwarder::on_packet(RouterId from, const wire::Packet& packet) {
   ++counters_.packets_received;
   const wire::RouteView& route = packet.stamp.route;
   const size_t position = route.position_of(self_).value_or(0);
   if (position == 0 || route[position - 1] != from) return counters_.count(Drop::kOffRoute);
-  const MeshTime now = context_.clock.mesh();
-  if (std::chrono::abs(now - wire::nearest(packet.stamp.time, now)) > limits::kLifetime) {
-    return counters_.count(Drop::kExpired);
-  }
-  const crypto::Digest digest = audit::FingerprintSets::digest_of(packet);
-  auditor_.sets.received(packet, position, digest);
-  if (position + 1 == route.size()) {
-    ++counters_.packets_delivered;
-    return deliver_(packet.payload);
-  }
-  if (on_transit_ && !on_transit_(packet)) return counters_.count(Drop::kTakenByStage);
-  pass_on(packet, position, digest);
+  const Duration age = auditor_.log.took(from, packet);
+  if (std::chrono::abs(age) > limits::kLifetime) return drop(packet, Drop::kExpired, Fate::kExpired);
+  if (position + 1 == route.size()) return arrive(packet, age);
+  if (hooks_.on_transit && !hooks_.on_transit(packet)) return counters_.count(Drop::kTakenByStage);
+  pass_on(packet, route[position + 1]);
 }
 
-// What the first router of a segment drops from its own queue never entered the segment.
-void Forwarder::pass_on(const wire::Packet& packet, size_t position, const crypto::Digest& digest) {
-  link::Link* link = context_.links.find(packet.stamp.route[position + 1]);
+void Forwarder::pass_on(const wire::Packet& packet, RouterId next) {
+  link::Link* link = context_.links.find(next);
   const auto refusal =
       link ? link->send_frame(packet.stamp.route.ingress(), packet.bytes, packet.payload.size()) : Drop::kLinkDown;
-  if (refusal) return counters_.count(*refusal);
+  if (refusal) return drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
   ++counters_.packets_forwarded;
-  auditor_.sets.sent(packet, position, digest);
 }
 
-void Forwarder::claim_sent(const wire::Packet& packet) {
-  if (const auto position = packet.stamp.route.position_of(self_)) {
-    auditor_.sets.sent(packet, *position, audit::FingerprintSets::digest_of(packet));
+void Forwarder::arrive(const wire::Packet& packet, Duration age) {
+  const wire::PairKey* key = context_.keys.key_for(packet.stamp.route.ingress());
+  if (!key) return drop(packet, Drop::kUnknownIngress, Fate::kUnroutable);
+  const wire::Sealed sealed = key->check(packet);
+  if (sealed == wire::Sealed::kForged) {
+    counters_.count(Drop::kForged);
+    auditor_.egress.on_forged(packet.stamp);
+    auditor_.inquest.on_surplus(packet);
+  } else if (!auditor_.egress.on_packet(packet, age)) {
+    counters_.count(Drop::kDuplicate);
+    auditor_.inquest.on_surplus(packet);
+  } else if (sealed == wire::Sealed::kCopy) {
+    ++counters_.copies_absorbed;
+  } else {
+    ++counters_.packets_delivered;
+    deliver_(packet.payload);
   }
+}
+
+void Forwarder::drop(const wire::Packet& packet, Drop reason, Fate fate) {
+  counters_.count(reason);
+  note_loss(packet, fate);
+}
+
+void Forwarder::note_loss(const wire::Packet& packet, Fate fate) {
+  const auto position = packet.stamp.route.position_of(self_);
+  if (!position) return;
+  auditor_.log.lost(packet.stamp.route[*position == 0 ? 0 : *position - 1], packet, fate);
+  if (fate == Fate::kOverflow) auditor_.notes.on_overflow(packet.stamp);
+}
+
+void Forwarder::on_given_up(Bytes frame) {
+  if (const auto packet = wire::Packet::parse(frame)) note_loss(*packet, Fate::kUnsure);
+}
+
+// `from` is empty for a report that this router has just written.
+void Forwarder::on_report(std::optional<RouterId> from, Bytes frame) {
+  const auto report = wire::Report::parse(frame);
+  if (!report) return counters_.count(Reject::kMalformed);
+  const wire::RouteView& route = report->route;
+  const auto position = route.position_of(self_);
+  if (!position || (from && (*position + 1 == route.size() || route[*position + 1] != *from))) {
+    return counters_.count(Reject::kOffRoute);
+  }
+  if (from && *position > 0 && hooks_.on_report && !hooks_.on_report(frame)) return;
+  const Buffer annotated = auditor_.notes.annotate(*report, frame, *position);
+  if (*position == 0) {
+    const auto whole = annotated.empty() ? std::nullopt : wire::Report::parse(annotated);
+    return auditor_.ingress.on_report(whole ? *whole : *report);
+  }
+  link::Link* link = context_.links.find(route[*position - 1]);
+  const bool note_fits = !annotated.empty() && annotated.size() <= mtu_;
+  if (link) link->send_frame(route.egress(), note_fits ? Bytes(annotated) : frame, 0);
 }
 
 Route Forwarder::route_of(Bytes packet) {
   const auto header = wire::IpHeader::parse(packet);
   const auto egress = header ? context_.topology.egress_for(header->destination) : std::nullopt;
-  return egress ? table_.route(*egress) : Route();
+  if (!header || !egress) return {};
+  return table_.route(*egress, customers_.of(header->source), quarter_of(*header));
+}
+
+void Forwarder::poll() {
+  auditor_.egress.poll([&](Bytes report) { on_report(std::nullopt, report); });
+  for (const Route& route : auditor_.ingress.poll()) originate(route, {}, {.is_copy = true});
 }
 
 }  // namespace tallymesh::forward

@@ -1,14 +1,13 @@
-// A packet's way through one router.
+// A packet's way through one router, and a report's way back.
 //
-//   customer -> route -> stamp -------------------------+-> queue for the next link -> fingerprint as sent
-//   neighbour -> predecessor? -> fingerprint as received -+-> customer
+//   customer -> route -> stamp and seal -> log -+-> queue for the next link
+//   neighbour -> is it the predecessor? -> log -+-> check the seal -> tally -> customer
 #pragma once
 
 #include <functional>
 
 #include "audit/auditor.h"
 #include "forward/customers.h"
-#include "routing/route_table.h"
 
 namespace tallymesh::forward {
 
@@ -19,34 +18,47 @@ constexpr size_t customer_mtu(size_t datagram_bytes) {
 
 class Forwarder {
  public:
-  Forwarder(audit::Auditor& auditor, routing::RouteTable& table, size_t mtu, std::function<void(Bytes)> deliver);
+  // Both return false for something that they have taken over.
+  struct Hooks {
+    std::function<bool(const wire::Packet&)> on_transit;
+    std::function<bool(Bytes)> on_report;
+  };
 
-  // It returns false for a packet that it has taken over.
-  void set_on_transit(std::function<bool(const wire::Packet&)> hook) { on_transit_ = std::move(hook); }
+  Forwarder(audit::Auditor& auditor, routing::RouteTable& table, const Customers& customers, size_t mtu,
+            std::function<void(Bytes)> deliver);
+
+  void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
   void on_customer_packet(Bytes packet);
   // As link::Listener's.
   size_t on_frame(RouterId from, Bytes frame);
+  void on_given_up(Bytes frame);
 
-  // Enters a packet in this router's sets as if it had been sent on.
-  void claim_sent(const wire::Packet& packet);
+  // Enters a logged packet's loss wherever it must be owned up to.
+  void note_loss(const wire::Packet& packet, audit::PacketLog::Fate fate);
+
   Route route_of(Bytes packet);
+  // Sends the tallies' reports and markers.
+  void poll();
 
  private:
   void on_oversize(Bytes packet);
-  void originate(const Route& route, Bytes payload);
+  void originate(const Route& route, Bytes payload, audit::Sender sender);
   void on_packet(RouterId from, const wire::Packet& packet);
-  void pass_on(const wire::Packet& packet, size_t position, const crypto::Digest& digest);
+  void pass_on(const wire::Packet& packet, RouterId next);
+  void arrive(const wire::Packet& packet, Duration age);
+  void drop(const wire::Packet& packet, Drop reason, audit::PacketLog::Fate fate);
+  void on_report(std::optional<RouterId> from, Bytes frame);
 
   audit::Auditor& auditor_;
   audit::Context& context_;
   Counters& counters_;
   RouterId self_;
   routing::RouteTable& table_;
+  const Customers& customers_;
   size_t mtu_;
   std::function<void(Bytes)> deliver_;
-  std::function<bool(const wire::Packet&)> on_transit_;
-  uint32_t sequence_ = 0;
+  Hooks hooks_;
   Budget icmp_{1000, 100};
   Buffer frame_;
 };

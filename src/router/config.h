@@ -23,8 +23,8 @@ struct RouterConfig {
   pb::Signed certificate;  // names this router, its links and its prefixes
   std::vector<Customer> customers;
 
-  // How often the ends of a segment compare their sets. The same everywhere.
-  Duration interval = 5s;
+  // The longest that an egress waits before it reports on a route where nothing went wrong. The same everywhere.
+  Duration interval = 2s;
   // How long a neighbour may leave traffic unanswered, beyond the round trip, before its link is down.
   Duration dead_time = 250ms;
   // The largest UDP payload that every link carries. Packets for one neighbour share a datagram. The same everywhere.

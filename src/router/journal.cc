@@ -34,6 +34,14 @@ void Journal::epoch(Epoch epoch, const std::string& digest) {
   host_.log(event);
 }
 
+void Journal::moved(const routing::RouteTable::Move& move, const std::string& customer) {
+  pb::Event event = make("moved", move.why);
+  event.set_customer(customer);
+  for (const RouterId router : move.from) event.add_routers(topology_.name_of(router));
+  for (const RouterId router : move.to) event.add_route(topology_.name_of(router));
+  host_.log(event);
+}
+
 void Journal::exclusion(std::string_view name, const std::string& id, const verdict::Exclusion& exclusion) {
   pb::Event event = make(name, exclusion.detail);
   event.set_id(id);

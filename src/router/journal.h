@@ -15,7 +15,7 @@ class Journal {
   void record(std::string_view event, const std::string& id);
   void link(std::string_view event, RouterId neighbor, std::string_view detail);
   void epoch(Epoch epoch, const std::string& digest);
-
+  void moved(const routing::RouteTable::Move& move, const std::string& customer);
   void exclusion(std::string_view event, const std::string& id, const verdict::Exclusion& exclusion);
 
  private:

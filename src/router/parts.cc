@@ -37,9 +37,15 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
       ledger(self, clock, counters, *this),
       ledger_sync(ledger, links, clock),
       flooding(self, clock, counters, links, topology, ledger.excluded()),
-      table(self, clock, counters, topology, ledger.excluded()),
-      auditor({self, clock, counters, links, topology, ledger, config.interval}),
-      forwarder(auditor, table, customer_mtu(config.datagram_bytes), [&host](Bytes packet) { host.deliver(packet); }),
+      table(self, clock, counters, topology, ledger.excluded(),
+            [this](const routing::RouteTable::Move& move) {
+              ++counters.moves;
+              journal.moved(move, move.customer ? customers.name_of(*move.customer) : "");
+            }),
+      watch(clock, random, table),
+      auditor({self, boot, clock, random, counters, links, topology, ledger, config.interval}, table, watch),
+      forwarder(auditor, table, customers, customer_mtu(config.datagram_bytes),
+                [&host](Bytes packet) { host.deliver(packet); }),
       journal(host, self, topology),
       seam_(stage ? std::make_unique<Seam>(*this, *stage) : nullptr) {
   configure(config);
@@ -88,11 +94,14 @@ void Router::Parts::poll() {
   if (audits_.due(clock.now())) {
     if (timekeeper.poll()) on_stall("its clock was stepped to its neighbours'");
     topology.poll(clock.now());
+    forwarder.poll();
+    auditor.poll();
+    watch.poll();
+    table.poll();
   }
   ledger_sync.poll();
   catch_up();
   flooding.poll();
-  auditor.exchange.poll();
   for (const auto& link : links.all()) link->poll();
 }
 
@@ -160,16 +169,17 @@ void Router::Parts::dispatch(RouterId from, const pb::Control& message) {
       return flooding.on_certificate_request(from, message.certificate_request());
     case pb::Control::kCertificate:
       return flooding.on_certificate(message.certificate());
-    case pb::Control::kPiece:
-      return auditor.exchange.on_piece(from, message.piece());
     case pb::Control::kTrace:
+      return auditor.tracer.on_trace(from, message.trace());
     case pb::Control::kTestimony:
+      return auditor.tracer.on_testimony(from, message.testimony());
     case pb::Control::KIND_NOT_SET:
       return counters.count(Reject::kMalformed);
   }
 }
 
-void Router::Parts::on_session_opened(RouterId neighbor, bool /*rebooted*/) {
+void Router::Parts::on_session_opened(RouterId neighbor, bool rebooted) {
+  if (rebooted) auditor.log.on_reboot(neighbor);
   pb::Control message;
   ledger_sync.open(neighbor, *message.mutable_inventory());
   flooding.open(neighbor, *message.mutable_inventory());
@@ -225,10 +235,14 @@ void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& 
   for (const auto& [id, exclusion] : now.all()) {
     if (before.all().contains(id)) continue;
     if (id != stored_id) journal.record("stored", id);  // it follows from records that are
+    auditor.inquest.on_excluded(exclusion);
     journal.exclusion("excluded", id, exclusion);
   }
   for (const auto& [id, exclusion] : before.all()) {
-    if (!now.all().contains(id)) journal.exclusion("readmitted", id, exclusion);
+    const auto is_convicted = [&](const auto& router) { return now.is_convicted(router.id); };
+    if (!now.all().contains(id) && std::ranges::none_of(exclusion.routers, is_convicted)) {
+      journal.exclusion("readmitted", id, exclusion);
+    }
   }
 }
 
@@ -241,6 +255,7 @@ void Router::Parts::disown_dead_keys(RouterId router) {
   }
   link::Link* link = links.find(router);
   if (link && is_dead_key(router, link->peer_generation())) link->close("its key was replaced");
+  table.forgive(router);
 }
 
 void Router::Parts::on_sealed(Epoch epoch, const std::string& digest) {

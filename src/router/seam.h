@@ -8,12 +8,10 @@ namespace tallymesh {
 class Router::Parts::Seam final : Insider {
  public:
   Seam(Parts& parts, Stage& stage) : parts_(parts), stage_(stage) {
-    parts.forwarder.set_on_transit([this](const wire::Packet& packet) {
-      const bool goes_on = stage_.on_transit(*this, packet);
-      if (!goes_on && stage_.covers_for(parts_.self.id())) parts_.forwarder.claim_sent(packet);
-      return goes_on;
-    });
-    parts.auditor.exchange.set_covers_for([this](RouterId router) { return stage_.covers_for(router); });
+    parts.forwarder.set_hooks({[this](const wire::Packet& packet) { return stage_.on_transit(*this, packet); },
+                               [this](Bytes frame) { return stage_.on_report(*this, frame); }});
+    parts.auditor.tracer.set_edit(
+        [this](Bytes subject, pb::Statement& says) { stage_.on_statement(*this, subject, says); });
     parts.links.set_filter(
         [this](RouterId to, pb::Control& message) { return stage_.on_control_out(*this, to, message); });
   }
@@ -32,15 +30,15 @@ class Router::Parts::Seam final : Insider {
     link::Link* link = parts_.links.find(neighbor);
     const auto packet = wire::Packet::parse(frame);
     const RouterId origin = packet ? packet->stamp.route.ingress() : parts_.self.id();
-    const bool sent = link && !link->send_frame(origin, frame, packet ? packet->payload.size() : 0);
-    if (sent && packet && !stage_.covers_for(parts_.self.id())) parts_.forwarder.claim_sent(*packet);
-    return sent;
+    return link && !link->send_frame(origin, frame, packet ? packet->payload.size() : 0);
   }
   bool send_control(RouterId neighbor, Bytes message) override {
     link::Link* link = parts_.links.find(neighbor);
     return link && link->send_message(message);
   }
-  void note_loss(const wire::Packet&, pb::Statement::Reason) override {}
+  void note_loss(const wire::Packet& packet, pb::Statement::Reason reason) override {
+    parts_.forwarder.note_loss(packet, static_cast<audit::PacketLog::Fate>(reason));
+  }
   // At the next poll, as the session may be in the middle of a datagram now.
   void reset_link(RouterId neighbor) override { resets_.push_back(neighbor); }
 

@@ -44,8 +44,6 @@ class Stage {
   virtual bool on_control_in(Insider&, RouterId /*from*/, pb::Control&) { return true; }
   virtual bool on_control_out(Insider&, RouterId /*to*/, pb::Control&) { return true; }
   virtual void on_poll(Insider&, Instant) {}
-  // Whether this router's summaries should say that `router`, which may be itself, forwarded everything intact.
-  virtual bool covers_for(RouterId /*router*/) const { return false; }
 };
 
 }  // namespace tallymesh

@@ -44,6 +44,16 @@ void describe(const verdict::Exclusion& exclusion, pb::Exclusion& out) {
   out.set_detail(exclusion.detail);
 }
 
+void describe(const audit::Inquest::Harm& harm, const Clock& clock, pb::Harm& out) {
+  const auto packets = [&](audit::Damage::Kind kind) { return harm.packets[static_cast<size_t>(kind)]; };
+  out.set_dropped(packets(audit::Damage::Kind::kDropped));
+  out.set_altered(packets(audit::Damage::Kind::kAltered));
+  out.set_invented(packets(audit::Damage::Kind::kInvented));
+  out.set_duplicated(packets(audit::Damage::Kind::kDuplicated));
+  out.set_first_at(unix_seconds(clock, harm.first));
+  out.set_last_at(unix_seconds(clock, harm.last));
+}
+
 void describe(const routing::Node& node, pb::KnownRouter& out) {
   const pb::Certificate certificate = node.certificate->message();
   out.set_name(certificate.name());
@@ -54,6 +64,15 @@ void describe(const routing::Node& node, pb::KnownRouter& out) {
   out.set_site(certificate.site());
   if (certificate.has_lat()) out.set_lat(certificate.lat());
   if (certificate.has_lon()) out.set_lon(certificate.lon());
+}
+
+void describe(const audit::IngressTallies::Totals& totals, pb::Tally& out) {
+  out.set_sent(totals.sent);
+  out.set_arrived(totals.arrived);
+  out.set_noted(totals.noted);
+  out.set_unexplained(totals.unexplained);
+  out.set_pending(totals.sent - totals.arrived - totals.noted - totals.unexplained);
+  out.set_copies(totals.copies);
 }
 
 // Each link once, even if only one of its ends is known.
@@ -67,17 +86,22 @@ void for_each_link(const routing::Topology& topology, Visit visit) {
   }
 }
 
-void add_map(const routing::Topology& topology, pb::Status& status) {
+void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excluded, const routing::RouteWatch& watch,
+             pb::Status& status) {
   for (size_t id = 0; id < topology.size(); ++id) {
     if (const routing::Node& node = topology.node(wire::router_id(id)); node.certificate)
       describe(node, *status.add_routers());
   }
   for_each_link(topology, [&](RouterId router, const routing::Edge& edge) {
     const LinkId link = link_between(router, edge.to);
+    const auto verdict = excluded.verdict_on(link);
     pb::KnownLink& out = *status.add_links();
     name_all(topology, {link.first, link.second}, *out.mutable_ends());
     out.set_cost(std::max(edge.cost, edge.certified_cost));
-    out.set_state(edge.up ? "up" : "down");
+    out.set_state(verdict              ? std::string(verdict::name_of(*verdict))
+                  : !edge.up           ? "down"
+                  : watch.is_hot(link) ? "congested"
+                                       : "up");
   });
 }
 
@@ -143,17 +167,31 @@ pb::Status Router::status(Detail detail) const {
     describe(exclusion, *status.add_exclusions());
     status.mutable_exclusions()->rbegin()->set_id(id);
   }
+  for (const auto& [route, known] : parts.auditor.inquest.cases()) {
+    if (!known.is_confirmed) continue;
+    for (const auto& [customer, harm] : known.victims) {
+      pb::Harm& out = *status.add_harm();
+      describe(harm, parts.clock, out);
+      out.set_customer(parts.customers.name_of(customer));
+      name_all(topology, route, *out.mutable_routers());
+      name_all(topology, parts.table.route(route.back(), customer, harm.quarter), *out.mutable_new_route());
+    }
+  }
   if (detail == Detail::kBrief) return status;
 
-  add_map(topology, status);
-  for (size_t id = 0; id < topology.size(); ++id) {
-    const RouterId egress = wire::router_id(id);
-    if (egress == own.id || !topology.certificate(egress)) continue;
+  add_map(topology, parts.ledger.excluded(), parts.watch, status);
+  for (const auto& entry : parts.table.entries()) {
     pb::RouteEntry& out = *status.add_routes();
-    out.set_egress(topology.name_of(egress));
-    name_all(topology, parts.table.route(egress), *out.mutable_routers());
-    out.set_cost(routing::cost_of(topology, parts.table.route(egress)));
+    out.set_egress(topology.name_of(entry.egress));
+    if (entry.customer) out.set_customer(parts.customers.name_of(*entry.customer));
+    name_all(topology, entry.route, *out.mutable_routers());
+    out.set_cost(routing::cost_of(topology, entry.route));
+    out.set_reason(entry.why);
   }
+  parts.auditor.ingress.for_each([&](const Route& route, const audit::IngressTallies::Totals& totals) {
+    describe(totals, *status.add_tallies());
+    name_all(topology, route, *status.mutable_tallies()->rbegin()->mutable_routers());
+  });
   return status;
 }
 

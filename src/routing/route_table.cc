@@ -1,62 +1,68 @@
 #include "routing/route_table.h"
 
-#include <queue>
-
-#include "wire/packet.h"
-
 namespace tallymesh::routing {
 namespace {
 
 constexpr Duration kRefreshSpacing = 20ms;  // a neighbour that flaps its links cannot buy a search for each packet
-constexpr size_t kWaysIn = 4;
+constexpr size_t kMostIncidents = 8;
+
+void add_incident(Avoid& avoid, const Incident& incident) {
+  for (const RouterId router : incident.route) avoid.add(router, incident.shared);
+  for (const RouterId suspect : incident.suspects) avoid.add(suspect, incident.weight);
+  // The ends of a route cannot be avoided, but the links by which it left and arrived can.
+  const Route& route = incident.route;
+  const bool ingress_is_suspect = std::ranges::count(incident.suspects, route.front()) > 0;
+  if (route.size() == 2 || (route.size() > 2 && ingress_is_suspect)) avoid.add(route[0], route[1], incident.weight);
+}
 
 }  // namespace
 
-const Route& RouteTable::route(RouterId egress) {
+RouteTable::RouteTable(const wire::Self& self, const Clock& clock, Counters& counters, const Topology& topology,
+                       const verdict::ExcludedSet& excluded, std::function<void(const Move&)> on_move)
+    : self_(self),
+      clock_(clock),
+      counters_(counters),
+      topology_(topology),
+      excluded_(excluded),
+      on_move_(std::move(on_move)) {}
+
+const Route& RouteTable::route(RouterId egress, CustomerId customer, Quarter quarter) {
   refresh();
-  const auto [entry, is_new] = routes_.try_emplace(egress);
-  if (is_new) entry->second = find(egress);
-  return entry->second;
+  Destination& destination = destinations_[egress];
+  const auto lane = destination.lanes.find(customer);
+  if (lane == destination.lanes.end()) return route(egress, destination);
+  std::optional<Choice>& choice = lane->second.choices[quarter];
+  if (!choice) return route(egress, destination);
+  if (still_serves(*choice)) return choice->route;
+  if (!lane_searches_.take(clock_.now())) return route(egress, destination);
+  choose(*choice, egress, avoiding(destination, &lane->second));
+  return choice->route.empty() ? route(egress, destination) : choice->route;
 }
 
-Route RouteTable::find(RouterId egress) {
-  Route shortest = tree_.route_to(egress);
-  if (observe_only_ || !excluded_.bars(shortest)) return shortest;
-  if (detours_.empty()) detours_ = search_around_segments();
-  return detours_[number(egress)].empty() ? search_without_suspects(egress) : detours_[number(egress)];
+const Route& RouteTable::route(RouterId egress, Destination& destination) {
+  Choice& choice = destination.choice;
+  if (choice.revision == revision_) return choice.route;
+  if (!destination.incidents.empty() && !still_serves(choice)) choose(choice, egress, avoiding(destination, nullptr));
+  if (destination.incidents.empty() || choice.route.empty()) choice = {tree_.route_to(egress), revision_};
+  return choice.route;
 }
 
-// The exact problem is NP-hard. This is Dijkstra's algorithm, except that each router may be reached a few times.
-std::vector<Route> RouteTable::search_around_segments() const {
-  ++counters_.path_searches;
-  std::vector<Route> best(topology_.size());
-  std::vector<size_t> visits(topology_.size());
-  using Reached = std::pair<Penalty, Route>;
-  std::priority_queue<Reached, std::vector<Reached>, std::greater<>> frontier;
-  frontier.emplace(0, Route{self_.id()});
-  while (!frontier.empty()) {
-    auto [so_far, route] = frontier.top();
-    frontier.pop();
-    const RouterId router = route.back();
-    if (visits[number(router)] == kWaysIn || excluded_.bars(route)) continue;
-    if (visits[number(router)]++ == 0) best[number(router)] = route;
-    if (route.size() == wire::kMaxRoute) continue;
-    for (const Edge& edge : topology_.node(router).edges) {
-      if (!edge.up || visits[number(edge.to)] == kWaysIn || std::ranges::count(route, edge.to) > 0) continue;
-      route.push_back(edge.to);
-      frontier.emplace(so_far + edge.cost + (router == self_.id() ? 0 : common_.of(router)), route);
-      route.pop_back();
-    }
-  }
-  return best;
+bool RouteTable::still_serves(Choice& choice) const {
+  if (choice.revision == revision_) return true;
+  if (!choice.settled || !is_up(topology_, choice.route) || common_.of(choice.route) > 0) return false;
+  choice.revision = revision_;
+  return true;
 }
 
-Route RouteTable::search_without_suspects(RouterId egress) const {
-  Avoid avoid = common_;
-  for (const auto& [id, exclusion] : excluded_.all()) {
-    for (const auto& router : exclusion.routers) avoid.add(router.id, kBarred);
-  }
-  return Tree(topology_, self_.id(), avoid, counters_, egress).route_to(egress);
+// A route that had to pass a suspect is looked at again whenever the topology changes.
+void RouteTable::choose(Choice& choice, RouterId egress, const Avoid& avoid) const {
+  choice.route = search(self_.id(), egress, avoid);
+  choice.revision = revision_;
+  choice.settled = avoid.of(choice.route) < kNoted;
+}
+
+Route RouteTable::search(RouterId from, RouterId to, const Avoid& avoid) const {
+  return Tree(topology_, from, avoid, counters_, to).route_to(to);
 }
 
 void RouteTable::refresh() {
@@ -64,19 +70,160 @@ void RouteTable::refresh() {
   if (topology_revision_ && clock_.now() - refreshed_ < kRefreshSpacing) return;
   topology_revision_ = topology_.revision();
   refreshed_ = clock_.now();
+  ++revision_;
   common_ = {};
   for (const RouterId router : topology_.doubtful()) common_.add(router, kDoubtful);
   for (size_t id = 0; id < topology_.size(); ++id) {
     if (topology_.node(wire::router_id(id)).drained) common_.add(wire::router_id(id), kDrained);
   }
+  for (const auto& [id, exclusion] : excluded_.all()) {
+    if (observe_only_) break;
+    const Penalty penalty = exclusion.verdict == verdict::Verdict::kLossy ? kLossy : kBarred;
+    const auto& routers = exclusion.routers;
+    routers.size() == 1 ? common_.add(routers[0].id, penalty) : common_.add(routers[0].id, routers[1].id, penalty);
+  }
   tree_ = Tree(topology_, self_.id(), common_, counters_);
-  detours_.clear();
-  routes_.clear();
+}
+
+const Avoid& RouteTable::common() {
+  refresh();
+  return common_;
+}
+
+Avoid RouteTable::avoiding(const Destination& destination, const Lane* lane) const {
+  Avoid avoid = common_;
+  for (const Incident& incident : destination.incidents) add_incident(avoid, incident);
+  if (!lane) return avoid;
+  for (const Incident& incident : lane->incidents) add_incident(avoid, incident);
+  return avoid;
+}
+
+void RouteTable::shun(Incident incident) {
+  if (observe_only_) return;
+  refresh();
+  const RouterId egress = incident.route.back();
+  Destination& destination = destinations_[egress];
+  const Route before = route(egress, destination);
+  const std::string why = incident.why;
+  remember(destination.incidents, std::move(incident));
+  reconsider(destination);
+  if (route(egress, destination) != before) on_move_({before, destination.choice.route, std::nullopt, why});
+}
+
+bool RouteTable::move(CustomerId customer, std::span<const Quarter> quarters, Incident incident,
+                      std::span<const LinkId> hot) {
+  if (observe_only_) return false;
+  refresh();
+  const Route from = incident.route;
+  Destination& destination = destinations_[from.back()];
+  Lane& lane = destination.lanes[customer];
+  const std::string why = incident.why;
+  remember(lane.incidents, std::move(incident));
+  Avoid avoid = avoiding(destination, &lane);
+  for (const auto& [a, b] : hot) avoid.add(a, b, kHot);
+  Choice better;
+  choose(better, from.back(), avoid);
+  if (better.route.empty() || avoid.of(better.route) >= avoid.of(from)) return false;
+  for (const Quarter quarter : quarters) lane.choices[quarter] = better;
+  on_move_({from, better.route, customer, why});
+  return true;
+}
+
+// More on the same route adds to what is known. Each other incident that is still remembered doubles the time.
+void RouteTable::remember(std::vector<Incident>& incidents, Incident incident) const {
+  if (const auto same = std::ranges::find(incidents, incident.route, &Incident::route); same != incidents.end()) {
+    for (const RouterId suspect : same->suspects) {
+      if (std::ranges::count(incident.suspects, suspect) == 0) incident.suspects.push_back(suspect);
+    }
+    incident.weight = std::max(incident.weight, same->weight);
+    incident.shared = std::max(incident.shared, same->shared);
+    incidents.erase(same);
+  }
+  if (incidents.size() == kMostIncidents) incidents.erase(incidents.begin());
+  incident.until = clock_.now() + limits::kDetourTime * (1 << incidents.size());
+  incidents.push_back(std::move(incident));
+}
+
+void RouteTable::reconsider(Destination& destination) {
+  destination.choice.invalidate();
+  for (auto& [customer, lane] : destination.lanes) {
+    for (std::optional<Choice>& choice : lane.choices) {
+      if (choice) choice->invalidate();
+    }
+  }
+}
+
+// Once a router on the route is convicted, only those that could have been its accomplices remain suspect.
+bool RouteTable::narrow(std::vector<Incident>& incidents) const {
+  bool narrowed = false;
+  const ptrdiff_t reach = std::max<ptrdiff_t>(self_.certificate.max_adjacent, 1) - 1;
+  for (Incident& incident : incidents) {
+    const Route& route = incident.route;
+    const auto culprit = std::find_if(route.begin() + 1, route.end() - 1,
+                                      [&](RouterId router) { return excluded_.is_convicted(router); });
+    if (culprit == route.end() - 1 || incident.shared == 0) continue;
+    if (incident.suspects.empty()) incident.suspects.assign(route.begin() + 1, route.end() - 1);
+    // A trace that ended elsewhere on the route is not explained by this conviction.
+    if (std::ranges::count(incident.suspects, *culprit) == 0) continue;
+    std::erase_if(incident.suspects,
+                  [&](RouterId one) { return std::abs(std::ranges::find(route, one) - culprit) > reach; });
+    incident.shared = 0;
+    narrowed = true;
+  }
+  return narrowed;
+}
+
+void RouteTable::on_excluded_set_changed() {
+  topology_revision_.reset();
+  for (auto& [egress, destination] : destinations_) {
+    if (narrow(destination.incidents)) reconsider(destination);
+  }
+}
+
+void RouteTable::set_observe_only(bool observe_only) {
+  if (std::exchange(observe_only_, observe_only) == observe_only) return;
+  topology_revision_.reset();
+  destinations_.clear();
+}
+
+void RouteTable::forgive(RouterId router) {
+  forget([&](const Incident& incident) { return std::ranges::count(incident.route, router) > 0; });
+}
+
+void RouteTable::poll() {
+  if (expiry_.due(clock_.now())) forget([&](const Incident& incident) { return incident.until <= clock_.now(); });
+}
+
+void RouteTable::forget(const std::function<bool(const Incident&)>& is_over) {
+  for (auto& [egress, destination] : destinations_) {
+    if (std::erase_if(destination.incidents, is_over) > 0) reconsider(destination);
+    for (auto& [customer, lane] : destination.lanes) std::erase_if(lane.incidents, is_over);
+    std::erase_if(destination.lanes, [](const auto& lane) { return lane.second.incidents.empty(); });
+  }
 }
 
 size_t RouteTable::reachable() {
   refresh();
   return tree_.reachable();
+}
+
+std::vector<RouteTable::Entry> RouteTable::entries() {
+  refresh();
+  std::vector<Entry> entries;
+  for (size_t id = 0; id < topology_.size(); ++id) {
+    const RouterId egress = wire::router_id(id);
+    if (egress == self_.id() || !topology_.certificate(egress)) continue;
+    Destination& destination = destinations_[egress];
+    const std::string why = destination.incidents.empty() ? "" : destination.incidents.back().why;
+    entries.push_back({egress, std::nullopt, route(egress, destination), why});
+    for (const auto& [customer, lane] : destination.lanes) {
+      for (const std::optional<Choice>& choice : lane.choices) {
+        if (!choice || choice->route.empty() || choice->route == entries.back().route) continue;
+        entries.push_back({egress, customer, choice->route, lane.incidents.back().why});
+      }
+    }
+  }
+  return entries;
 }
 
 }  // namespace tallymesh::routing

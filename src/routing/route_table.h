@@ -1,45 +1,117 @@
-// Which route an ingress gives each packet: a short one that holds no accused segment.
+// Which route an ingress gives each packet: the shortest that the excluded set allows, unless this ingress has its
+// own reasons to go another way. Those reasons are private, and need no proof, as they move only its own traffic.
 #pragma once
 
+#include <functional>
+#include <map>
+
 #include "base/clock.h"
+#include "base/pacing.h"
 #include "routing/paths.h"
 #include "verdict/excluded_set.h"
 
 namespace tallymesh::routing {
 
+// Flows are moved a quarter at a time.
+inline constexpr size_t kQuarters = 4;
+using Quarter = uint8_t;
+
+// Why traffic left a route, and so what its next one should stay away from.
+struct Incident {
+  Route route;
+  std::vector<RouterId> suspects;
+  Penalty weight = kSuspect;  // for each suspect
+  Penalty shared = kShared;   // for the route's other routers
+  std::string why;
+  Instant until{};
+};
+
 class RouteTable {
  public:
+  struct Move {
+    const Route& from;
+    const Route& to;
+    std::optional<CustomerId> customer;
+    const std::string& why;
+  };
+  struct Entry {
+    RouterId egress;
+    std::optional<CustomerId> customer;
+    Route route;
+    std::string why;
+  };
+
   RouteTable(const wire::Self& self, const Clock& clock, Counters& counters, const Topology& topology,
-             const verdict::ExcludedSet& excluded)
-      : self_(self), clock_(clock), counters_(counters), topology_(topology), excluded_(excluded) {}
+             const verdict::ExcludedSet& excluded, std::function<void(const Move&)> on_move);
 
   // Empty if there is none. Valid until the next call of anything here.
-  const Route& route(RouterId egress);
+  const Route& route(RouterId egress, CustomerId customer, Quarter quarter);
 
-  void on_excluded_set_changed() { topology_revision_.reset(); }
-  void set_observe_only(bool observe_only) { observe_only_ = observe_only, topology_revision_.reset(); }
+  void on_excluded_set_changed();
+  // After a pardon: forgets the incidents on routes through this router.
+  void forgive(RouterId router);
+  void set_observe_only(bool observe_only);
   bool observe_only() const { return observe_only_; }
+
+  // Takes all traffic for the route's egress away from it.
+  void shun(Incident incident);
+  // Takes these quarters of one customer's flows away from it, if a route exists that `hot` and all incidents like
+  // better. Returns whether one did.
+  bool move(CustomerId customer, std::span<const Quarter> quarters, Incident incident, std::span<const LinkId> hot);
+
+  // What every route must heed: verdicts, and routers that are drained or doubtful.
+  const Avoid& common();
+  Route search(RouterId from, RouterId to, const Avoid& avoid) const;
+
   size_t reachable();
+  std::vector<Entry> entries();
+  void poll();
 
  private:
+  // A route that was searched for on its own is kept while it works: only `common` routes follow every change.
+  struct Choice {
+    Route route;
+    uint64_t revision = 0;
+    bool settled = false;  // it went around nothing that will pass
+
+    void invalidate() { revision = 0, settled = false; }
+  };
+  struct Lane {
+    std::vector<Incident> incidents;
+    std::array<std::optional<Choice>, kQuarters> choices;
+  };
+  struct Destination {
+    Choice choice;
+    std::vector<Incident> incidents;
+    std::map<CustomerId, Lane> lanes;
+  };
+
   void refresh();
-  Route find(RouterId egress);
-  std::vector<Route> search_around_segments() const;
-  Route search_without_suspects(RouterId egress) const;
+  const Route& route(RouterId egress, Destination& destination);
+  bool still_serves(Choice& choice) const;
+  void choose(Choice& choice, RouterId egress, const Avoid& avoid) const;
+  Avoid avoiding(const Destination& destination, const Lane* lane) const;
+  void remember(std::vector<Incident>& incidents, Incident incident) const;
+  bool narrow(std::vector<Incident>& incidents) const;
+  void forget(const std::function<bool(const Incident&)>& is_over);
+  static void reconsider(Destination& destination);
 
   const wire::Self& self_;
   const Clock& clock_;
   Counters& counters_;
   const Topology& topology_;
   const verdict::ExcludedSet& excluded_;
+  std::function<void(const Move&)> on_move_;
   bool observe_only_ = false;
 
+  uint64_t revision_ = 1;
   std::optional<uint64_t> topology_revision_;
   Instant refreshed_{};
   Avoid common_;
   Tree tree_;
-  std::vector<Route> detours_;  // by egress; made on demand
-  absl::flat_hash_map<RouterId, Route> routes_;
+  absl::flat_hash_map<RouterId, Destination> destinations_;
+  Budget lane_searches_{200, 200};
+  Ticker expiry_{10s};
 };
 
 }  // namespace tallymesh::routing

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "verdict/record.h"
 
@@ -13,7 +12,7 @@ std::string_view name_of(Verdict verdict);
 
 struct Exclusion {
   Verdict verdict{};
-  std::vector<Record::Party> routers;  // a segment, in path order
+  std::vector<Record::Party> routers;  // one router, or a link's ends
   Epoch epoch = 0;
   std::string detail;
   std::vector<std::string> grounds;  // the keys of the records that it rests on
@@ -29,15 +28,25 @@ class ExcludedSet {
 
   // By id.
   const std::map<std::string, Exclusion>& all() const { return exclusions_; }
-  // Whether the route holds an accused segment.
+  // The gravest one. A router is given as a link to itself.
+  std::optional<Verdict> verdict_on(LinkId link) const;
+  bool is_convicted(RouterId router) const { return verdict_on({router, router}) == Verdict::kConvicted; }
+  // Whether anything at all is held against this link or one of its ends.
+  bool touches(RouterId a, RouterId b) const;
+  // Whether the route crosses an accused link, or a convicted router in transit.
   bool bars(const Route& route) const;
   bool is_dead_key(RouterId router, uint32_t generation) const;
   // Of the sorted ids.
   std::string digest() const;
 
  private:
+  void add_convictions(const std::vector<const Record*>& accusations, size_t f);
+  void add_lossy(const std::map<std::string, const Record*>& registers, size_t f);
+  void add(Exclusion exclusion);
+  void add(Verdict verdict, const Record& record);
+
   std::map<std::string, Exclusion> exclusions_;
-  std::set<Route> segments_;
+  std::map<LinkId, Verdict> worst_;
   std::map<RouterId, uint32_t> generations_;
 };
 

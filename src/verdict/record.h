@@ -7,9 +7,10 @@ namespace tallymesh::verdict {
 
 struct Record {
   enum class Kind : uint8_t {
-    kSegment,      // parties: its routers, in path order
-    kLinkVerdict,  // the author, then its neighbour (whose generation is not known)
-    kPardon,       // the router, with its new generation
+    kSelfContradiction,  // parties: the router
+    kContradiction,      // the link's ends, upstream first
+    kLinkVerdict,        // the author, then its neighbour (whose generation is not known)
+    kPardon,             // the router, with its new generation
   };
   struct Party {
     RouterId id;
@@ -28,7 +29,7 @@ struct Record {
   static std::optional<Record> read(const pb::Record& message);
   bool is_authentic(const crypto::PublicKey& operator_key) const;
 
-  bool is_accusation() const { return kind == Kind::kSegment; }
+  bool is_accusation() const { return kind == Kind::kSelfContradiction || kind == Kind::kContradiction; }
   bool says_lossy() const { return kind == Kind::kLinkVerdict && version % 2 == 1; }
 
   // Records with one key say the same, so the ledger keeps one of them.
@@ -41,7 +42,7 @@ struct Record {
 // What all versions of one author's verdict on one link have at the start of their keys.
 std::string register_key(RouterId author, uint32_t generation, RouterId neighbor);
 
-// "accused:de:at": the verdict, then the routers' names in path order.
+// "accused:de:at": the verdict, then the routers' names by rising id.
 std::string exclusion_id(std::string_view verdict, std::vector<Record::Party> parties);
 
 }  // namespace tallymesh::verdict

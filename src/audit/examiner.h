@@ -1,0 +1,63 @@
+// Cross-examination. Once a victim's traffic has left a suspect, copies of it keep going through that suspect by way
+// of different neighbours. An attacker that goes on is contradicted by each of them; one that stops has stopped.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "audit/context.h"
+#include "routing/route_table.h"
+
+namespace tallymesh::audit {
+
+class Examiner {
+ public:
+  Examiner(Context& context, routing::RouteTable& table) : context_(context), table_(table) {}
+
+  // Begins or widens the examination for the route's egress. Copies also follow the route itself, until something on
+  // it is excluded.
+  void examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects);
+  // Trouble was found at these routers, so more copies through them are worth their cost.
+  void encourage(std::span<const RouterId> routers);
+
+  // Calls `send` with each route that a copy of this packet should take.
+  template <typename Send>
+  void copy(RouterId egress, CustomerId customer, Send send) {
+    const auto found = examinations_.find(egress);
+    if (found == examinations_.end() || !found->second.victims.contains(customer)) return;
+    for (auto& [router, suspect] : found->second.suspects) {
+      for (size_t sent = 0; sent < suspect.routes.size() && suspect.take_copy(context_.clock.now()); ++sent) {
+        send(suspect.routes[suspect.turn++ % suspect.routes.size()]);
+      }
+    }
+  }
+
+  void poll();
+
+ private:
+  struct Suspect {
+    Suspect();
+    bool take_copy(Instant now);
+
+    std::vector<Route> routes;
+    size_t turn = 0;
+    int64_t copies_left;
+    Budget rate;
+    Instant next_search{};
+  };
+  struct Examination {
+    std::set<CustomerId> victims;
+    std::map<RouterId, Suspect> suspects;  // under our own id: the routes that the victims left
+    Instant until;
+  };
+
+  void plan(RouterId egress, Examination& examination);
+  void add_routes(RouterId egress, const Examination& examination, RouterId router, Suspect& suspect);
+  Route join(RouterId from, RouterId through, RouterId to, routing::Avoid avoid) const;
+
+  Context& context_;
+  routing::RouteTable& table_;
+  std::map<RouterId, Examination> examinations_;  // by egress
+};
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,77 @@
+#include "audit/excuses.h"
+
+namespace tallymesh::audit {
+namespace {
+
+constexpr std::string_view kBadWire = "the wire loses too much to repair";
+constexpr size_t kHeavyLossSeconds = 8;  // bursts can spoil a few seconds of a link that is sound
+constexpr size_t kMostRemembered = 4096;
+
+}  // namespace
+
+// If the nearer routers are correct, they have seen every occasion that we have, and act first. If they do not, they
+// are accomplices: at most k in a row.
+void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std::string_view why) {
+  const size_t links_beyond = path.size() - 2;
+  if (links_beyond > context_.self.certificate.max_adjacent) return;
+  const std::pair key{path[1], link_between(path[links_beyond], path.back())};
+  if (context_.is_excluded(path)) {
+    occasions_.erase(key);
+  } else if (occasions_.size() < kMostRemembered &&
+             occasions_[key].add(occasion) >= limits::kOccasionsToAct + links_beyond * limits::kOccasionsPerHop) {
+    occasions_.erase(key);
+    declare(path[1], true, why);
+  }
+}
+
+void Excuses::poll() {
+  const Instant now = context_.clock.now();
+  if (!period_.due(now) || !context_.links.caught_up()) return;
+  std::erase_if(occasions_, [&](const auto& entry) { return !entry.second.any_since(now - limits::kOccasionWindow); });
+  for (const auto& link : context_.links.all()) watch_wire(*link);
+}
+
+void Excuses::watch_wire(const link::Link& link) {
+  const link::Health& health = link.health();
+  const auto faulted_within = [&](Duration period, const Occasions& faults) {
+    return faults.any_since(context_.clock.now() - period);
+  };
+  if ((faulted_within(1s, health.given_up) && health.given_up.count() >= limits::kOccasionsToAct) ||
+      (faulted_within(1s, health.heavy_loss) && health.heavy_loss.count() >= kHeavyLossSeconds)) {
+    return declare(link.neighbor(), true, kBadWire);
+  }
+  const verdict::Record* verdict = context_.ledger.records().empty() ? nullptr : latest(link.neighbor());
+  if (!verdict || !verdict->says_lossy() || link.state() != link::State::kUp) return;
+  // An idle wire still shows its faults. A router that made excuses shows nothing while it gets no traffic.
+  const Duration first = verdict->detail == kBadWire ? limits::kWireProbation : limits::kExcuseProbation;
+  const Duration probation = first * (int64_t{1} << verdict->version / 2);
+  if (context_.clock.mesh() > MeshTime(verdict->epoch * 1s) + probation &&
+      !faulted_within(probation, health.given_up) && !faulted_within(probation, health.heavy_loss)) {
+    declare(link.neighbor(), false, "it passed its probation");
+  }
+}
+
+const verdict::Record* Excuses::latest(RouterId neighbor) const {
+  const wire::Certificate& own = context_.self.certificate;
+  return context_.ledger.latest_link_verdict(verdict::register_key(own.id, own.generation, neighbor));
+}
+
+void Excuses::declare(RouterId neighbor, bool lossy, std::string_view why) {
+  const verdict::Record* last = latest(neighbor);
+  const uint32_t version = (last ? last->version : 0) + 1;
+  if ((version % 2 == 1) != lossy || version > limits::kLastLinkVersion) return;
+  const wire::Self& self = context_.self;
+  pb::LinkVerdict verdict;
+  verdict.set_author(number(self.id()));
+  verdict.set_generation(self.certificate.generation);
+  verdict.set_neighbor(number(neighbor));
+  verdict.set_version(version);
+  verdict.set_epoch(context_.ledger.next_epoch());
+  verdict.set_reason(std::string(why));
+  pb::Record record;
+  *record.mutable_lossy()->mutable_verdict() = wire::sign(verdict, self.key);
+  *record.mutable_lossy()->mutable_certificate() = self.certificate.envelope;
+  context_.ledger.submit(record, self.id());
+}
+
+}  // namespace tallymesh::audit

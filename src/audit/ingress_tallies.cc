@@ -1,0 +1,184 @@
+#include "audit/ingress_tallies.h"
+
+namespace tallymesh::audit {
+namespace {
+
+using Fate = routing::Outcome::Fate;
+
+constexpr uint32_t kLastSequence = 1U << 31;  // then the route begins a new run
+
+// Where on the route a queue dropped this packet, if the far end of that link saw it full.
+std::optional<uint8_t> congested_at(uint32_t sequence, std::span<const wire::Note> notes) {
+  for (const wire::Note& note : notes) {
+    const auto vouches = [&](const wire::Note& next) { return next.position == note.position + 1 && next.saw_full; };
+    if (note.dropped.contains(sequence) && std::ranges::any_of(notes, vouches)) return note.position;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+IngressTallies::IngressTallies(Context& context, routing::RouteWatch& watch, Listener& listener)
+    : context_(context), watch_(watch), listener_(listener), next_run_(static_cast<uint32_t>(context.random())) {}
+
+IngressTallies::Run& IngressTallies::run_for(const Route& route) {
+  const auto [found, is_new] = index_.try_emplace(route, runs_.size());
+  if (is_new) runs_.emplace_back();
+  Run& run = runs_[found->second];
+  if (is_new || run.first >= kLastSequence) run = {.id = wire::RunId{next_run_++}, .route = route};
+  return run;
+}
+
+void IngressTallies::stamp(Buffer& frame, const Route& route, Sender sender) {
+  Run& run = run_for(route);
+  const wire::StampTime time = wire::stamp_time(context_.clock.mesh());
+  wire::Stamp::put(frame, route, run.id, run.next(), time);
+  run.last_sent = context_.clock.now();
+  if (run.pending.empty()) run.check_at = run.last_sent + limits::kReportSlack;
+  run.pending.push_back({time, sender.customer, sender.quarter, sender.is_copy, false});
+  ++run.totals.sent;
+  run.totals.copies = sender.is_copy;
+}
+
+void IngressTallies::on_report(const wire::Report& report) {
+  const auto found = index_.find(report.route.copy());
+  if (found == index_.end() || runs_[found->second].id != report.run)
+    return context_.counters.count(Reject::kUnexpected);
+  const wire::PairKey* key = context_.keys.key_for(report.route.egress());
+  if (!key || !report.is_tagged_by(*key)) return context_.counters.count(Reject::kBadTag);
+  Run& run = runs_[found->second];
+  const auto notes = report.notes([&](RouterId writer) { return context_.keys.key_for(writer); });
+  if (!report.blemishes.empty()) report_surplus(run, report);
+  const uint64_t until = std::min<uint64_t>(uint64_t{report.first} + report.count, run.next());
+  for (uint32_t sequence = std::max(report.first, run.first); sequence < until; ++sequence) {
+    Sent& sent = run.pending[sequence - run.first];
+    if (sent.settled) continue;
+    if (!report.blemishes.missing.empty() && report.blemishes.missing.contains(sequence)) {
+      settle_missing(run, sequence, &report, notes);
+    } else {
+      ++run.totals.arrived;
+      settle(run, sent, Fate::kArrived);
+    }
+  }
+  finish_settling(run);
+}
+
+void IngressTallies::report_surplus(const Run& run, const wire::Report& report) {
+  const auto each_pending = [&](const Ranges& set, auto visit) {
+    for (const auto& range : set.within(run.first, run.next())) {
+      for (uint64_t sequence = range.from; sequence < range.to; ++sequence) {
+        if (!run.pending[sequence - run.first].settled) visit(sequence);
+      }
+    }
+  };
+  const wire::Blemishes& blemishes = report.blemishes;
+  each_pending(blemishes.doubled, [&](uint32_t sequence) { damage(run, sequence, Damage::Kind::kDuplicated); });
+  each_pending(blemishes.forged, [&](uint32_t sequence) {
+    if (!blemishes.missing.contains(sequence)) damage(run, sequence, Damage::Kind::kInvented);
+  });
+  // A report that settles nothing new may be a replay.
+  if (blemishes.stray > 0 && report.first >= run.first && report.first < run.next()) {
+    damage(run, report.first, Damage::Kind::kInvented, blemishes.stray);
+  }
+}
+
+void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Report* report,
+                                    std::span<const wire::Note> notes) {
+  Sent& sent = run.pending[sequence - run.first];
+  const bool altered = report && report->blemishes.forged.contains(sequence);
+  const auto dropped_at = altered ? std::nullopt : congested_at(sequence, notes);
+  if (dropped_at && *dropped_at + 1U < run.route.size()) {
+    ++run.totals.noted;
+    return settle(run, sent, Fate::kCongestion, *dropped_at);
+  }
+  if (!altered && was_broken(run.route, sent_at(sent))) {
+    ++run.totals.noted;
+  } else {
+    ++run.totals.unexplained;
+    damage(run, sequence, altered ? Damage::Kind::kAltered : Damage::Kind::kDropped);
+  }
+  settle(run, sent, Fate::kLost);
+}
+
+void IngressTallies::settle(Run& run, Sent& sent, Fate fate, uint8_t dropped_at) {
+  sent.settled = true;
+  if (!sent.is_copy) outcomes_.push_back({sent.customer, sent.quarter, fate, dropped_at});
+  run.check_at = {};
+}
+
+void IngressTallies::damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count) {
+  const Sent& sent = run.pending[sequence - run.first];
+  listener_.on_damage(run.route,
+                      {kind, {sent.customer, sent.quarter, sent.is_copy}, run.id, sequence, sent.time, count});
+}
+
+void IngressTallies::finish_settling(Run& run) {
+  const auto unsettled = std::ranges::find_if(run.pending, [](const Sent& sent) { return !sent.settled; });
+  run.first += unsettled - run.pending.begin();
+  run.pending.erase(run.pending.begin(), unsettled);
+  if (run.marker && run.marker->first < run.first) run.marker.reset();
+  watch_.observe(run.route, outcomes_);
+  outcomes_.clear();
+}
+
+std::vector<Route> IngressTallies::poll() {
+  const Instant now = context_.clock.now();
+  std::vector<Route> markers;
+  for (size_t index = 0; index < runs_.size(); ++index) {
+    Run& run = runs_[index];
+    if (now < run.check_at) continue;
+    if (!run.pending.empty()) {
+      if (needs_marker(run)) markers.push_back(run.route);
+    } else if (run.check_at = run.last_sent + limits::kRunIdle; now >= run.check_at) {
+      close(index--);
+    }
+  }
+  return markers;
+}
+
+// The egress cannot see a gap at the end of a run, so overdue packets are first followed by a marker.
+bool IngressTallies::needs_marker(Run& run) {
+  const Instant now = context_.clock.now();
+  if (run.marker) {
+    if (now >= run.marker->second + limits::kMarkerWait) give_up(run, run.marker->first);
+    return false;
+  }
+  Instant expected = sent_at(run.pending.front()) + context_.interval;
+  if (run.pending.size() > limits::kReportPackets) {
+    expected = std::min(expected, sent_at(run.pending[limits::kReportPackets]));
+  }
+  run.check_at = std::min(expected, now) + limits::kReportSlack;
+  if (now < expected + limits::kReportSlack) return false;
+  run.marker = {run.next(), now};
+  return true;
+}
+
+void IngressTallies::give_up(Run& run, uint32_t through) {
+  const bool marker_answered = through < run.next() && run.pending[through - run.first].settled;
+  const bool is_silent = !marker_answered && !was_broken(run.route, sent_at(run.pending.front()));
+  // Newest first: of several that went unanswered, the one to ask about is the one that logs will hold longest.
+  for (uint32_t sequence = std::min(through + 1, run.next()); sequence-- > run.first;) {
+    if (!run.pending[sequence - run.first].settled) settle_missing(run, sequence, nullptr, {});
+  }
+  run.marker.reset();
+  finish_settling(run);
+  if (is_silent) listener_.on_silence(run.route);
+}
+
+Instant IngressTallies::sent_at(const Sent& sent) const {
+  return context_.clock.instant_of(wire::nearest(sent.time, context_.clock.mesh()));
+}
+
+bool IngressTallies::was_broken(const Route& route, Instant since) const {
+  const auto was_down = [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, since); };
+  return std::ranges::adjacent_find(route, was_down) != route.end();
+}
+
+void IngressTallies::close(size_t index) {
+  index_[runs_.back().route] = index;
+  index_.erase(runs_[index].route);
+  std::swap(runs_[index], runs_.back());
+  runs_.pop_back();
+}
+
+}  // namespace tallymesh::audit

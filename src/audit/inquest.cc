@@ -1,0 +1,124 @@
+#include "audit/inquest.h"
+
+namespace tallymesh::audit {
+namespace {
+
+constexpr size_t kMostCases = 2048;
+constexpr size_t kMostVictims = 256;
+constexpr Duration kUnconfirmedMemory = 20s;
+constexpr Duration kConfirmedMemory = 24h;
+constexpr Duration kTraceSpacing = limits::kOccasionSpacing + 100ms;  // on one route: closer ones would count as one
+
+}  // namespace
+
+void Inquest::on_damage(const Route& route, const Damage& damage) {
+  if (cases_.size() >= kMostCases && !cases_.contains(route)) {
+    const auto by_worth = [](const auto& entry) {
+      return std::pair(entry.second.is_confirmed, entry.second.last_damage);
+    };
+    cases_.erase(std::ranges::min_element(cases_, {}, by_worth));
+  }
+  Case& known = cases_[route];
+  const Instant now = known.last_damage = context_.clock.now();
+  if (!damage.sender.is_copy &&
+      (known.victims.size() < kMostVictims || known.victims.contains(damage.sender.customer))) {
+    Harm& harm = known.victims.try_emplace(damage.sender.customer, Harm{.first = now}).first->second;
+    harm.packets[static_cast<size_t>(damage.kind)] += damage.count;
+    harm.last = now;
+    harm.quarter = damage.sender.quarter;
+  }
+  if (damage.kind != Damage::Kind::kDropped) {  // never happens between correct routers; the egress is asking where
+    react(route, known, std::nullopt, "packets came forged, altered or twice");
+  } else if (!known.to_trace || damage.sequence > known.to_trace->sequence) {
+    known.to_trace = damage;
+  }
+}
+
+void Inquest::on_silence(const Route& route) {
+  if (const auto found = cases_.find(route); found != cases_.end()) {
+    react(route, found->second, std::nullopt, "the egress's reports stopped");
+  }
+}
+
+void Inquest::on_trouble(const Route& route, size_t hop, std::string_view why) {
+  examiner_.encourage(std::span(route).subspan(hop, 2));
+  if (const auto found = cases_.find(route); found != cases_.end()) react(route, found->second, hop, why);
+}
+
+// Another router's trace may have found what harmed our traffic.
+void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
+  const RouterId a = exclusion.routers.front().id;
+  const RouterId b = exclusion.routers.back().id;
+  examiner_.encourage(std::array{a, b});
+  for (auto& [route, known] : cases_) {
+    if (context_.clock.now() - known.last_damage > kUnconfirmedMemory) continue;
+    for (size_t hop = 0; hop + 1 < route.size(); ++hop) {
+      if (a == b && route[hop] == a && hop > 0) known.is_confirmed = true;
+      if (link_between(route[hop], route[hop + 1]) == link_between(a, b)) react(route, known, hop, exclusion.detail);
+    }
+  }
+}
+
+void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why) {
+  const Instant now = context_.clock.now();
+  const bool is_news = hop && hop != known.located;
+  if (known.victims.empty() || (now < known.next_reaction && !is_news)) return;
+  known.is_confirmed = true;
+  known.next_reaction = now + kUnconfirmedMemory;
+  std::vector<RouterId> suspects;
+  if (hop) {
+    known.located = hop;
+    // Up to k routers in a row can agree on where the trouble shall seem to lie.
+    const size_t reach = std::max<size_t>(context_.self.certificate.max_adjacent, 1) - 1;
+    const size_t first = *hop == 0 ? 0 : std::max(*hop - std::min(*hop, reach), size_t{1});
+    suspects.assign(route.begin() + first, route.begin() + std::min(*hop + 2 + reach, route.size() - 1));
+  }
+  std::vector<CustomerId> victims;
+  victims.reserve(known.victims.size());
+  for (const auto& [customer, harm] : known.victims) victims.push_back(customer);
+  examiner_.examine(route, victims, suspects);
+  table_.shun({route, std::move(suspects), routing::kSuspect, routing::kShared, std::string(why)});
+}
+
+// A route is never used again once it is accused or convicted. A lossy one may be, and may still hide a liar.
+bool Inquest::is_settled(const Route& route) const { return context_.ledger.excluded().bars(route); }
+
+void Inquest::on_surplus(const wire::Packet& packet) {
+  const Instant now = context_.clock.now();
+  const Route route = packet.stamp.route.copy();
+  if (surplus_asked_.contains(route) || is_settled(route) || !surplus_traces_.take(now)) return;
+  surplus_asked_[route] = now;
+  tracer_.ask(pb::SURPLUS, packet.bytes);
+}
+
+void Inquest::poll() {
+  const Instant now = context_.clock.now();
+  std::erase_if(surplus_asked_, [&](const auto& asked) { return now - asked.second > kTraceSpacing; });
+  std::erase_if(cases_, [&](const auto& entry) {
+    return now - entry.second.last_damage > (entry.second.is_confirmed ? kConfirmedMemory : kUnconfirmedMemory);
+  });
+  // The route that has waited longest goes first.
+  while (missing_traces_.has_room(now)) {
+    const auto turn = [](const auto& entry) {
+      return entry.second.to_trace ? entry.second.next_trace : Instant::max();
+    };
+    const auto next = std::ranges::min_element(cases_, {}, turn);
+    if (next == cases_.end() || turn(*next) > now) return;
+    trace(next->first, next->second);
+  }
+}
+
+void Inquest::trace(const Route& route, Case& known) {
+  if (!known.to_trace) return;
+  const Damage damage = *known.to_trace;
+  known.to_trace.reset();
+  const MeshTime now = context_.clock.mesh();
+  if (is_settled(route) || now - wire::nearest(damage.time, now) > context_.trace_age()) return;
+  known.next_trace = context_.clock.now() + kTraceSpacing;
+  missing_traces_.spend(1);
+  Buffer stamp;
+  wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time);
+  tracer_.ask(pb::MISSING, stamp);
+}
+
+}  // namespace tallymesh::audit

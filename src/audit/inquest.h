@@ -1,0 +1,61 @@
+// What the two ends of a route do about damage that nobody has explained: ask, get the traffic out of harm's way,
+// cross-examine, and keep the record of who was hurt.
+#pragma once
+
+#include <map>
+
+#include "audit/examiner.h"
+#include "audit/ingress_tallies.h"
+#include "audit/tracer.h"
+
+namespace tallymesh::audit {
+
+class Inquest final : public IngressTallies::Listener {
+ public:
+  struct Harm {
+    std::array<uint64_t, 4> packets{};  // by Damage::Kind
+    Instant first{};
+    Instant last{};
+    routing::Quarter quarter = 0;
+  };
+  struct Case {
+    std::map<CustomerId, Harm> victims;
+    bool is_confirmed = false;  // until then it may be nothing: packets that came late, or a report that was lost
+    Instant last_damage{};
+    Instant next_trace{};
+    Instant next_reaction{};
+    std::optional<Damage> to_trace;
+    std::optional<size_t> located;  // the hop last reacted to
+  };
+
+  Inquest(Context& context, Tracer& tracer, routing::RouteTable& table, Examiner& examiner)
+      : context_(context), tracer_(tracer), table_(table), examiner_(examiner) {}
+
+  // At the ingress.
+  void on_damage(const Route& route, const Damage& damage) override;
+  void on_silence(const Route& route) override;
+  void on_trouble(const Route& route, size_t hop, std::string_view why);
+  void on_excluded(const verdict::Exclusion& exclusion);
+
+  // At the egress: a packet came forged, or twice.
+  void on_surplus(const wire::Packet& packet);
+
+  void poll();
+  const std::map<Route, Case>& cases() const { return cases_; }
+
+ private:
+  void react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why);
+  void trace(const Route& route, Case& known);
+  bool is_settled(const Route& route) const;
+
+  Context& context_;
+  Tracer& tracer_;
+  routing::RouteTable& table_;
+  Examiner& examiner_;
+  std::map<Route, Case> cases_;
+  std::map<Route, Instant> surplus_asked_;
+  Budget missing_traces_{limits::kTracesPerSecond, 2 * limits::kTracesPerSecond};
+  Budget surplus_traces_{limits::kTracesPerSecond / 2, limits::kTracesPerSecond};
+};
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,58 @@
+#include "audit/judge.h"
+
+#include "base/limits.h"
+
+namespace tallymesh::audit {
+namespace {
+
+using verdict::Statement;
+
+constexpr Duration kLongestCrossing = limits::kLate - limits::kQueueTime;  // of one link, with queue, repair and skew
+
+// Why the packet ended at `up`, although `down` cannot bear it out.
+std::string_view excuse_for_loss(const Statement& up, const Statement& down) {
+  const Duration age = up.says.age_ms() * 1ms;
+  if (up.says.unsure() > 0) return "packets are lost on the wire, beyond repair";
+  if (up.noted(pb::Statement::OVERFLOW) > 0 && !down.says.upstream().saw_full()) {
+    return "its queue drops packets while the link is not full";
+  }
+  if (up.noted(pb::Statement::UNROUTABLE) > 0) return "packets are dropped as unroutable while the link is up";
+  if (up.noted(pb::Statement::EXPIRED) > 0 && up.says.took() == 1 && age > 0s && age < limits::kLifetime - 50ms) {
+    return "packets are dropped as expired before their time";
+  }
+  return up.says.delivered() > 0 ? "packets are delivered before their egress" : "";
+}
+
+std::string_view excuse_between(const Statement& earlier, const Statement& later) {
+  if (!verdict::are_comparable(earlier, later)) return "one end cannot remember packets, as if it had restarted";
+  if (earlier.says.question() == pb::SURPLUS) return "";
+  if (later.says.took() == 0) return excuse_for_loss(earlier, later);
+  const bool is_timed = earlier.says.took() == 1 && later.says.took() == 1 && earlier.says.age_ms() > 0;
+  const Duration crossing = (int64_t{later.says.age_ms()} - earlier.says.age_ms()) * 1ms;
+  return is_timed && crossing > kLongestCrossing ? "packets are held up" : "";
+}
+
+}  // namespace
+
+bool leads_on(const pb::Statement& statement) { return statement.took() > 0 || statement.upstream().blind(); }
+
+Findings judge(std::span<const Statement> statements, std::span<const RouterId> trail,
+               const std::function<bool(RouterId, RouterId)>& is_steady) {
+  Findings findings;
+  for (size_t hop = 0; hop < statements.size(); ++hop) {
+    const Statement& here = statements[hop];
+    const bool has_next = hop + 1 < statements.size();
+    if (!verdict::adds_up(here)) findings.accusations.push_back(statements.subspan(hop, 1));
+    if (has_next && verdict::contradict(here, statements[hop + 1])) {
+      findings.accusations.push_back(statements.subspan(hop, 2));
+    } else if (hop + 1 < trail.size() && is_steady(trail[hop], trail[hop + 1])) {
+      std::string_view why;
+      if (has_next) why = excuse_between(here, statements[hop + 1]);
+      if (!has_next && leads_on(here.says)) why = "traces go unanswered";
+      if (!why.empty()) findings.excuses.push_back({hop, why, !has_next && here.says.busy()});
+    }
+  }
+  return findings;
+}
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,57 @@
+#include "audit/loss_notes.h"
+
+namespace tallymesh::audit {
+namespace {
+
+// Beyond these a drop goes without a note. That costs a trace, in which the packet log still accounts for it.
+constexpr size_t kMostRanges = 1 << 16;
+constexpr size_t kMostRangesPerRun = 1 << 12;
+
+constexpr Duration kSkew = 150ms;
+
+}  // namespace
+
+void LossNotes::on_overflow(const wire::Stamp& stamp) {
+  if (ranges_ >= kMostRanges) return;
+  Dropped& dropped = dropped_[Key{stamp.route.copy(), stamp.run}];
+  if (dropped.sequences.size() >= kMostRangesPerRun) return;
+  dropped.sequences.add(stamp.sequence);
+  dropped.last = context_.clock.now();
+  ++ranges_;
+}
+
+Buffer LossNotes::annotate(const wire::Report& report, Bytes frame, size_t position) {
+  if (report.blemishes.missing.empty()) return {};
+  const Clock& clock = context_.clock;
+  const link::Link* upstream = position > 0 ? context_.links.find(report.route[position - 1]) : nullptr;
+  const Instant since = clock.instant_of(wire::nearest(report.blemishes.since, clock.mesh())) - kSkew;
+  const wire::Note note{static_cast<uint8_t>(position),
+                        upstream && upstream->health().fullness.was_full(since, clock.now()), take_dropped(report)};
+  if (!note.saw_full && note.dropped.empty()) return {};
+  const wire::PairKey* key = context_.keys.key_for(report.route.ingress());
+  if (!key) return {};
+  Buffer annotated(frame.begin(), frame.end());
+  report.add_note(annotated, note, *key);
+  return annotated;
+}
+
+Ranges LossNotes::take_dropped(const wire::Report& report) {
+  const auto found = dropped_.find(Key{report.route.copy(), report.run});
+  if (found == dropped_.end()) return {};
+  Ranges& sequences = found->second.sequences;
+  const uint64_t until = uint64_t{report.first} + report.count;
+  Ranges covered = sequences.within(report.first, until);
+  // Reports may overtake each other, so those before this one's are left for a while.
+  sequences.remove_below(report.first - std::min<uint32_t>(report.first, 16 * limits::kReportPackets));
+  return covered;
+}
+
+void LossNotes::poll() {
+  if (!sweeps_.due(context_.clock.now())) return;
+  absl::erase_if(dropped_,
+                 [&](const auto& run) { return context_.clock.now() - run.second.last > context_.trace_age(); });
+  ranges_ = 0;
+  for (const auto& [key, dropped] : dropped_) ranges_ += dropped.sequences.size();
+}
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,38 @@
+// What a router adds to a passing report: the missing packets that its own queue dropped, and whether it saw the link
+// before it full. Together, a note and its far end's word are what makes a loss normal.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "audit/context.h"
+#include "wire/report.h"
+
+namespace tallymesh::audit {
+
+class LossNotes {
+ public:
+  explicit LossNotes(Context& context) : context_(context) {}
+
+  void on_overflow(const wire::Stamp& stamp);
+
+  // Empty if this router has nothing to add; else the whole new frame.
+  Buffer annotate(const wire::Report& report, Bytes frame, size_t position);
+
+  void poll();
+
+ private:
+  struct Dropped {
+    Ranges sequences;
+    Instant last;
+  };
+  using Key = std::pair<Route, wire::RunId>;
+
+  Ranges take_dropped(const wire::Report& report);
+
+  Context& context_;
+  absl::flat_hash_map<Key, Dropped> dropped_;
+  size_t ranges_ = 0;
+  Ticker sweeps_{1s};
+};
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,80 @@
+// What this router did with each packet of the last few seconds: all that it needs to answer a trace truthfully.
+//
+// A packet costs one append of 16 bytes. The two fingerprints are under a key that never leaves the router, so a fast
+// universal hash is enough: nobody can aim at a collision. Passing a packet on is not logged; everything else is.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "base/clock.h"
+#include "crypto/fast.h"
+#include "wire/messages.pb.h"
+#include "wire/packet.h"
+
+namespace tallymesh::audit {
+
+class PacketLog {
+ public:
+  // The first three are those of pb::Statement::Reason.
+  enum class Fate : uint8_t { kOverflow, kUnroutable, kExpired, kUnsure };
+
+  struct Account {
+    bool blind = false;  // the log cannot tell, and all counts are 0
+    uint32_t took = 0;
+    std::array<uint32_t, 4> fates{};
+    uint32_t age_ms = 0;  // as in pb::Statement
+
+    uint32_t others() const { return took - fates[0] - fates[1] - fates[2] - fates[3]; }
+  };
+
+  PacketLog(const Clock& clock, const crypto::Secret& key, Duration memory);
+
+  // `from` is the packet's predecessor on its route, or this router at the ingress. Returns the stamp's age.
+  Duration took(RouterId from, const wire::Packet& packet);
+  void lost(RouterId from, const wire::Packet& packet, Fate fate);
+
+  // Of the packets with this stamp, or of those that equal this one.
+  Account account(RouterId from, const wire::Stamp& stamp) const;
+  Account account(RouterId from, const wire::Packet& packet) const;
+
+  // What crossed a link before the neighbour's reboot is in our log, and not in its.
+  void on_reboot(RouterId neighbor);
+  bool is_blind_to(RouterId neighbor, const wire::Stamp& stamp) const;
+
+  void poll();
+
+ private:
+  using Second = int64_t;
+  struct Entry {
+    uint64_t stamp;
+    uint64_t packet : 56;
+    uint64_t detail : 8;  // the age of a packet that was taken, or the fate of one that was lost
+  };
+  // One neighbour's packets, stamped in one second.
+  struct Page {
+    std::vector<Entry> took;
+    std::vector<Entry> lost;
+    bool overflowed = false;
+  };
+  using PageKey = std::pair<Second, RouterId>;
+
+  Second second_of(const wire::Stamp& stamp) const;
+  Second newest() const;
+  Entry entry_for(const wire::Packet& packet, uint8_t detail) const;
+  template <typename Matches>
+  Account count(RouterId from, const wire::Stamp& stamp, Matches matches) const;
+
+  const Clock& clock_;
+  crypto::UniversalHash hash_;
+  Duration memory_;
+  std::map<PageKey, Page> pages_;
+  PageKey last_key_{};
+  Page* last_page_ = nullptr;  // packets come in runs from one neighbour
+  Second oldest_ = 0;          // never falls, even if the clock does
+  Second newest_logged_ = 0;
+  absl::flat_hash_map<RouterId, Second> blind_through_;
+};
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,161 @@
+#include "audit/tracer.h"
+
+namespace tallymesh::audit {
+namespace {
+
+using verdict::Statement;
+
+// A neighbour's reboot blinds a log to stamps up to 3 s ahead, so a link is steady only well after that.
+constexpr Duration kSettling = 5s;
+const Budget kPerAsker(2 * limits::kTracesPerSecond, 6 * limits::kTracesPerSecond);
+
+}  // namespace
+
+void Tracer::ask(pb::Question question, Bytes bytes) {
+  const auto subject = Subject::read(question, bytes, context_.self.id());
+  if (!subject || subject->hop != 0) return;
+  ++context_.counters.traces;
+  answer(*subject, std::nullopt, nullptr);
+}
+
+void Tracer::on_trace(RouterId from, const pb::Trace& trace) {
+  const auto subject = Subject::read(trace.question(), as_bytes(trace.subject()), context_.self.id());
+  if (!subject || subject->bytes.size() > UINT16_MAX) return context_.counters.count(Reject::kMalformed);
+  if (subject->hop == 0 || subject->trail[subject->hop - 1] != from) return context_.counters.count(Reject::kOffRoute);
+  const crypto::Digest digest = crypto::sha256(subject->bytes);
+  const auto is_about_it = [&](const std::optional<Statement>& statement) {
+    return statement && statement->says.question() == subject->question && statement->says.subject() == as_text(digest);
+  };
+  auto previous = believe(trace.statement(), from);
+  if (!is_about_it(previous) || !is_about_it(believe(trace.opening(), subject->trail.front()))) {
+    return context_.counters.count(Reject::kBadSignature);
+  }
+  answer(*subject, std::move(previous), &trace.opening());
+}
+
+std::optional<Statement> Tracer::believe(const pb::Signed& envelope, RouterId signer) const {
+  const wire::Certificate* certificate = context_.topology.certificate(signer);
+  auto statement = Statement::read(envelope);
+  return certificate && statement && statement->is_signed_by(*certificate) ? statement : std::nullopt;
+}
+
+bool Tracer::may_pass_on(const pb::Signed& opening, RouterId asker) {
+  const Instant now = context_.clock.now();
+  const std::string digest = wire::digest_of(opening);
+  if (served_.contains(digest) || !askers_.try_emplace(asker, kPerAsker).first->second.take(now)) return false;
+  served_[digest] = now;
+  return true;
+}
+
+void Tracer::answer(const Subject& subject, std::optional<Statement> previous, const pb::Signed* opening) {
+  const Clock& clock = context_.clock;
+  const Instant stamped = clock.instant_of(wire::nearest(subject.stamp.time, clock.mesh()));
+  const Duration age = clock.now() - stamped;
+  const bool is_recent = age > -limits::kLifetime && age < context_.trace_age() + limits::kLogSlack / 2;
+
+  pb::Statement says = testify(context_, log_, subject, previous ? &*previous : nullptr);
+  const bool has_next = subject.hop + 1 < subject.trail.size();
+  if (has_next && leads_on(says) && opening && !(is_recent && may_pass_on(*opening, subject.trail.front()))) {
+    says.set_busy(true);
+  }
+  if (edit_) edit_(subject.bytes, says);
+
+  Open open{subject.trail,
+            subject.hop,
+            {},
+            stamped + says.age_ms() * 1ms,
+            is_recent,
+            clock.now() + limits::kTraceHopWait * (subject.trail.size() - 1 - subject.hop)};
+  if (previous) open.statements.push_back(std::move(*previous));
+  const Statement& own = open.statements.emplace_back(Statement{says, wire::sign(says, context_.self.key)});
+  if (!has_next || !leads_on(says) || says.busy()) return conclude(open);
+
+  pb::Control message;
+  pb::Trace& trace = *message.mutable_trace();
+  trace.set_question(subject.question);
+  trace.set_subject(std::string(as_text(subject.bytes)));
+  *trace.mutable_statement() = own.envelope;
+  *trace.mutable_opening() = opening ? Statement::read(*opening).value_or(own).envelope : own.envelope;
+  if (!context_.links.send(subject.trail[subject.hop + 1], message)) return conclude(open);
+  std::string digest = wire::digest_of(own.envelope);
+  open_.emplace(std::move(digest), std::move(open));
+}
+
+// The chain is cut before the first bad statement: invalid is missing, and counts as silence.
+void Tracer::on_testimony(RouterId from, const pb::Testimony& testimony) {
+  const auto found = open_.find(testimony.after());
+  if (found == open_.end() || found->second.trail[found->second.hop + 1] != from) {
+    return context_.counters.count(Reject::kUnexpected);
+  }
+  Open open = std::move(open_.extract(found).mapped());
+  for (const pb::Signed& envelope : testimony.statements()) {
+    const size_t place = open.statements.size();
+    auto statement = place < open.signers().size() ? believe(envelope, open.signers()[place]) : std::nullopt;
+    if (!statement || !verdict::follows(open.statements.back(), *statement)) {
+      context_.counters.count(Reject::kBadSignature);
+      break;
+    }
+    open.statements.push_back(std::move(*statement));
+  }
+  conclude(open);
+}
+
+void Tracer::poll() {
+  const Instant now = context_.clock.now();
+  std::erase_if(served_, [&](const auto& entry) { return now - entry.second > 2 * context_.trace_age(); });
+  std::erase_if(open_, [&](const auto& entry) {
+    if (entry.second.deadline <= now) conclude(entry.second);
+    return entry.second.deadline <= now;
+  });
+}
+
+void Tracer::conclude(const Open& open) {
+  const Findings findings = judge(open.statements, open.signers(), [&](RouterId a, RouterId b) {
+    return context_.topology.was_up_since(a, b, open.occasion - kSettling);
+  });
+  for (const auto& statements : findings.accusations) accuse(statements);
+  if (open.is_recent) hold_excuses(open, findings);
+  if (open.hop == 0) return tell_asker(open, findings);
+  pb::Control message;
+  pb::Testimony& testimony = *message.mutable_testimony();
+  testimony.set_after(wire::digest_of(open.statements.front().envelope));
+  for (const Statement& statement : std::span(open.statements).subspan(1)) {
+    *testimony.add_statements() = statement.envelope;
+  }
+  context_.links.send(open.trail[open.hop - 1], message);
+}
+
+void Tracer::accuse(std::span<const Statement> statements) {
+  pb::Record record;
+  record.set_epoch(context_.ledger.next_epoch());
+  for (const Statement& statement : statements) {
+    *record.mutable_accusation()->add_statements() = statement.envelope;
+    *record.mutable_accusation()->add_certificates() = context_.topology.certificate(statement.signer())->envelope;
+  }
+  context_.ledger.submit(record, context_.self.id());
+}
+
+// Against the link that the question came by, and against the next link for the first excuse beyond it.
+void Tracer::hold_excuses(const Open& open, const Findings& findings) {
+  const auto signers = open.signers();
+  for (const Excuse& excuse : findings.excuses) {
+    if (excuse.may_be_provoked) return;
+    if (excuse.hop < open.own()) {
+      excuses_.hold_against(std::array{signers[1], signers[0]}, open.occasion, excuse.why);
+    } else {
+      return excuses_.hold_against(signers.subspan(open.own(), excuse.hop - open.own() + 2), open.occasion, excuse.why);
+    }
+  }
+}
+
+void Tracer::tell_asker(const Open& open, const Findings& findings) const {
+  if (open.statements.front().says.question() != pb::MISSING) return;
+  if (!findings.accusations.empty()) {
+    const size_t hop = findings.accusations.front().data() - open.statements.data();
+    on_trouble_(open.trail, std::min(hop, open.trail.size() - 2), "signed statements contradict each other");
+  } else if (!findings.excuses.empty()) {
+    on_trouble_(open.trail, findings.excuses.front().hop, findings.excuses.front().why);
+  }
+}
+
+}  // namespace tallymesh::audit

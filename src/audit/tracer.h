@@ -1,0 +1,64 @@
+// Follows one packet along its route. The question goes out hop by hop, each router signing after the one before; the
+// statements come back the same way, and every router that they pass judges them.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "audit/excuses.h"
+#include "audit/judge.h"
+#include "audit/witness.h"
+
+namespace tallymesh::audit {
+
+class Tracer {
+ public:
+  // For the asker: trouble lies on the link from route[hop], or at one of its ends.
+  using OnTrouble = std::function<void(const Route& route, size_t hop, std::string_view why)>;
+  using Edit = std::function<void(Bytes subject, pb::Statement&)>;
+
+  Tracer(Context& context, const PacketLog& log, Excuses& excuses, OnTrouble on_trouble)
+      : context_(context), log_(log), excuses_(excuses), on_trouble_(std::move(on_trouble)) {}
+
+  // Sees each statement before it is signed.
+  void set_edit(Edit edit) { edit_ = std::move(edit); }
+
+  // The caller keeps to limits::kTracesPerSecond.
+  void ask(pb::Question question, Bytes subject);
+
+  void on_trace(RouterId from, const pb::Trace& trace);
+  void on_testimony(RouterId from, const pb::Testimony& testimony);
+  void poll();
+
+ private:
+  struct Open {
+    Route trail;
+    size_t hop;
+    std::vector<verdict::Statement> statements;  // the previous router's unless we asked, ours, then those beyond
+    Instant occasion;                            // when the packet was here
+    bool is_recent;
+    Instant deadline;
+
+    size_t own() const { return hop > 0 ? 1 : 0; }
+    std::span<const RouterId> signers() const { return std::span(trail).subspan(hop - own()); }
+  };
+
+  std::optional<verdict::Statement> believe(const pb::Signed& envelope, RouterId signer) const;
+  bool may_pass_on(const pb::Signed& opening, RouterId asker);
+  void answer(const Subject& subject, std::optional<verdict::Statement> previous, const pb::Signed* opening);
+  void conclude(const Open& open);
+  void accuse(std::span<const verdict::Statement> statements);
+  void hold_excuses(const Open& open, const Findings& findings);
+  void tell_asker(const Open& open, const Findings& findings) const;
+
+  Context& context_;
+  const PacketLog& log_;
+  Excuses& excuses_;
+  OnTrouble on_trouble_;
+  Edit edit_;
+  std::map<std::string, Open> open_;       // by the digest of our statement
+  std::map<std::string, Instant> served_;  // openings, which an attacker could replay to spend the asker's budget
+  std::map<RouterId, Budget> askers_;
+};
+
+}  // namespace tallymesh::audit
