@@ -9,6 +9,7 @@ using Kind = scenario::Event::Kind;
 
 constexpr Duration kOrdersPeriod = 10ms;
 constexpr Duration kNewsPeriod = 50ms;
+constexpr Duration kCensusPerRouter = 1ms;  // counting a large mesh's links often would itself delay convergence
 constexpr Duration kSamplePeriod = 1s;
 constexpr Duration kTrafficPeriod = 1ms;  // for a daemon that does not batch
 
@@ -147,7 +148,8 @@ void Node::tell_news(double now) {
     *note.mutable_route() = route;
     launcher_.send(note);
   }
-  if (converged_ || started_at_ != 0 || !has_converged()) return;
+  if (converged_ || started_at_ != 0) return;
+  if (!is_due(next_census_, now, kCensusPerRouter * setup_.topology().size()) || !has_converged()) return;
   note.set_converged(converged_ = true);
   launcher_.send(note);
 }

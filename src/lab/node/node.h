@@ -55,6 +55,7 @@ class Node final : public Wrapper {
   bool converged_ = false;
   double next_orders_ = 0;
   double next_news_ = 0;
+  double next_census_ = 0;
   double next_sample_ = 0;
 };
 
