@@ -22,6 +22,7 @@ struct Auditor {
 
   // The tallies are polled by the forwarder, which sends their markers and reports.
   void poll() {
+    context.keys.prepare();
     log.poll();
     notes.poll();
     tracer.poll();

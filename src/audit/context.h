@@ -26,7 +26,22 @@ class Keyring {
     return entry.key.get();
   }
 
+  // Agrees on a few keys ahead of their first packet. Left to the packets, a large mesh's key exchanges all fall into
+  // one turn, which is then long enough to look like a failure.
+  void prepare() {
+    if (!self_.certificate.has_prefixes) return;
+    const uint64_t enough = crypto::work().key_exchanges + kPreparedAtOnce;
+    for (size_t looked = 0; looked < kLookedAtOnce && crypto::work().key_exchanges < enough; ++looked) {
+      next_ = next_ + 1 < topology_.size() ? next_ + 1 : 0;
+      const wire::Certificate* certificate = topology_.certificate(wire::router_id(next_));
+      if (certificate && certificate->has_prefixes) key_for(certificate->id);
+    }
+  }
+
  private:
+  static constexpr uint64_t kPreparedAtOnce = 4;
+  static constexpr size_t kLookedAtOnce = 32;
+
   struct Entry {
     std::shared_ptr<const wire::Certificate> certificate;
     std::unique_ptr<wire::PairKey> key;
@@ -34,6 +49,7 @@ class Keyring {
   const wire::Self& self_;
   const routing::Topology& topology_;
   std::vector<Entry> entries_;
+  size_t next_ = 0;
 };
 
 struct Context {

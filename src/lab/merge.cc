@@ -189,9 +189,9 @@ bool merge(const MergeOptions& options, std::ostream& out) {
   run.write(info);
   write_rows(run.faults(), faults);
   write_rows(run.streams(), stream_rows(shares, info.started_at));
-  run.write(report_of(shares, info, folders));
 
   scenario::Records records = run.read();
+  records.report = report_of(shares, info, folders);
   const bool held = judge(setup.plan(), records);
   run.write(records.report);
   print_verdict(out, setup.plan(), records);

@@ -17,9 +17,14 @@ std::optional<Certificate> Certificate::read(const pb::Signed& envelope) {
   if (!message || !is_router_id(message->id()) || message->name().empty()) return std::nullopt;
   const auto key = public_key(message->key());
   if (!key) return std::nullopt;
-  Certificate certificate{router_id(message->id()),  message->name(),   *key,
-                          message->generation(),     message->serial(), message->max_adjacent(),
-                          message->max_compromised()};
+  Certificate certificate{router_id(message->id()),
+                          message->name(),
+                          *key,
+                          message->generation(),
+                          message->serial(),
+                          message->max_adjacent(),
+                          message->max_compromised(),
+                          !message->prefixes().empty()};
   std::set<uint32_t> seen{message->id()};
   certificate.links.reserve(message->links_size());
   for (const auto& link : message->links()) {

@@ -27,6 +27,7 @@ struct Certificate {
   uint32_t serial = 0;
   uint32_t max_adjacent = 0;
   uint32_t max_compromised = 0;
+  bool has_prefixes = false;
   std::vector<Link> links;
   pb::Signed envelope;
 
