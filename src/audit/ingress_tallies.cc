@@ -37,7 +37,6 @@ void IngressTallies::stamp(Buffer& frame, const Route& route, Sender sender) {
   if (run.pending.empty()) run.check_at = run.last_sent + limits::kReportSlack;
   run.pending.push_back({time, sender.customer, sender.quarter, sender.is_copy, false});
   ++run.totals.sent;
-  run.allowance.on_sent(run.last_sent);
   run.totals.copies = sender.is_copy;
 }
 
@@ -92,8 +91,7 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Rep
     ++run.totals.noted;
     return settle(run, sent, Fate::kCongestion, *dropped_at);
   }
-  if (!altered &&
-      (was_broken(run.route, sent_at(sent)) || (report && run.allowance.covers_loss(run.route.size() - 1)))) {
+  if (!altered && was_broken(run.route, sent_at(sent))) {
     ++run.totals.noted;
   } else {
     ++run.totals.unexplained;

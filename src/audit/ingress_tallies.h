@@ -6,7 +6,6 @@
 
 #include <deque>
 
-#include "audit/allowance.h"
 #include "audit/context.h"
 #include "routing/route_watch.h"
 #include "wire/report.h"
@@ -77,7 +76,6 @@ class IngressTallies {
     uint32_t first = 0;  // the number of pending[0]
     std::vector<Sent> pending;
     Totals totals;
-    Allowance allowance;
     Route route;
     std::optional<std::pair<uint32_t, Instant>> marker;  // its number, and when it was sent
 

@@ -34,13 +34,11 @@ void Outbox::repair(Instant now, const Transmit& transmit, const GiveUp& give_up
   const auto tend = [&](uint64_t number) {
     Flight& lost = flight(number);
     if (lost.settled) return true;
-    const bool is_frames = lost.parcel.content == wire::Content::kFrames;
-    const Duration wait = number < receipted_ ? patience(lost, true) : std::max(limits::kRepairTime, 4 * round_trip_);
-    if (is_frames && now - lost.first_sent > wait) {
+    if (lost.parcel.content == wire::Content::kFrames &&
+        now - lost.first_sent > std::max(limits::kRepairTime, 4 * round_trip_)) {
       give_up(lost.parcel);
       settle(number);
-    } else if (!is_frames && now - lost.last_sent > patience(lost, number < receipted_) &&
-               ++repairs <= kMostRepairsAtOnce) {
+    } else if (now - lost.last_sent > patience(lost, number < receipted_) && ++repairs <= kMostRepairsAtOnce) {
       lost.last_sent = now;
       ++lost.tries;
       transmit(number, lost.parcel);

@@ -86,6 +86,7 @@ std::string_view Session::poll() {
     };
     outbox_.repair(now, resend, [&](const Parcel& parcel) {
       ++health_.datagrams_abandoned;
+      if (context_.clock.now() - last_heard_ < limits::kHelloPeriod) health_.given_up.add(context_.clock.now());
       give_up(parcel);
     });
   }
