@@ -52,6 +52,7 @@ tallymesh_library(topology tallymesh_scenario pugixml::pugixml)
 target_link_libraries(tallymesh_cli PUBLIC tallymesh_topology)
 
 add_subdirectory(checker)
+add_subdirectory(bench/native)
 add_subdirectory(packaging)
 
 enable_testing()

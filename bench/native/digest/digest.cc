@@ -1,0 +1,59 @@
+// What each way of fingerprinting costs for one packet, with the header that it has at five hops.
+#include <benchmark/benchmark.h>
+#include <sodium.h>
+
+#include "sha256.h"
+#include "wire/pair_key.h"
+
+namespace tallymesh::bench {
+namespace {
+
+constexpr size_t kHeader = wire::packet_overhead(6);
+constexpr size_t kStamp = kHeader - sizeof(wire::Packet::seal);
+constexpr crypto::Secret kKey{1, 2, 3};
+
+template <typename Hash>
+void time(benchmark::State& state, const Hash& hash) {
+  if (sodium_init() < 0) return state.SkipWithError("libsodium cannot start");
+  Buffer frame(kHeader + state.range(0), 7);
+  for ([[maybe_unused]] auto pass : state) {
+    benchmark::DoNotOptimize(frame.data());
+    benchmark::DoNotOptimize(hash(frame));
+  }
+}
+
+crypto::Digest blake2b(Bytes frame) {
+  crypto::Digest digest;
+  crypto_generichash(digest.data(), digest.size(), frame.data(), frame.size(), nullptr, 0);
+  return digest;
+}
+
+// Of the stamp and of the whole packet, as audit::PacketLog takes them.
+void ghash_both_fingerprints(benchmark::State& state) {
+  time(state, [hash = crypto::UniversalHash(kKey)](Bytes frame) {
+    return hash(frame.subspan(kStamp), hash(frame.first(kStamp)));
+  });
+}
+
+void seal_ghash_then_siphash(benchmark::State& state) {
+  time(state, [key = wire::PairKey(kKey)](Bytes frame) {
+    return key.seal(frame.first(kStamp), frame.subspan(kHeader), wire::Sealed::kReal);
+  });
+}
+
+void sha256_openssl(benchmark::State& state) { time(state, fast_sha256); }
+void sha256_libsodium(benchmark::State& state) { time(state, crypto::sha256); }
+void blake2b_libsodium(benchmark::State& state) { time(state, blake2b); }
+void siphash_libsodium(benchmark::State& state) { time(state, crypto::ShortMac(kKey)); }
+
+void sizes(benchmark::internal::Benchmark* benchmark) { benchmark->Arg(64)->Arg(400)->Arg(1400); }
+
+BENCHMARK(sha256_openssl)->Apply(sizes);
+BENCHMARK(sha256_libsodium)->Apply(sizes);
+BENCHMARK(blake2b_libsodium)->Apply(sizes);
+BENCHMARK(siphash_libsodium)->Apply(sizes);
+BENCHMARK(ghash_both_fingerprints)->Apply(sizes);
+BENCHMARK(seal_ghash_then_siphash)->Apply(sizes);
+
+}  // namespace
+}  // namespace tallymesh::bench

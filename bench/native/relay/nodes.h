@@ -1,0 +1,36 @@
+// A star: node 0 is the relay, and each pair of a source (odd) and a sink (the next) hangs from it.
+#pragma once
+
+#include <filesystem>
+
+#include "operator/endpoint.h"
+#include "relay/traffic.h"
+
+namespace tallymesh::bench {
+
+struct Place {
+  const Options& options;
+  size_t index;
+  std::vector<Endpoint> endpoints;  // of all nodes
+  Traffic* traffic;                 // null at the relay
+
+  bool is_source() const { return index % 2 == 1; }
+  Duration batch() const { return Duration(static_cast<int64_t>(1000 * options.batch_ms)); }
+  std::vector<size_t> neighbors() const;
+};
+
+class Node {
+ public:
+  virtual ~Node() = default;
+  virtual void run() = 0;
+  // From any thread.
+  virtual void stop() = 0;
+};
+
+// tallyd's own Daemon. At the relay nothing wraps it.
+std::unique_ptr<Node> make_router(const Place& place, const std::filesystem::path& folder);
+
+// The same socket, turns and shared datagrams, and nothing else: no stamp, tag, receipt, queue or log.
+std::unique_ptr<Node> make_bare(const Place& place);
+
+}  // namespace tallymesh::bench
