@@ -42,8 +42,8 @@ void check_outages(const Run& run, const Stream& stream, Check& check) {
     }
     outage = row.delivered < least * row.sent && has_sound_path(run, stream, row.t, row.t + 1) ? outage + 1 : 0;
     if (outage > kLongestOutage && (outage > kLongestOutageUnderAttack || !is_under_attack(run, row.t))) {
-      check.violations.push_back(fmt::format("{} had a sound path, yet was out for {} s up to {}",
-                                             stream.name, outage, run.when(row.t)));
+      check.violations.push_back(
+          fmt::format("{} had a sound path, yet was out for {} s up to {}", stream.name, outage, run.when(row.t)));
       return;
     }
   }

@@ -14,13 +14,24 @@ constexpr double kDeadlineSeconds = 60;
 // A thin stream may go this long between two harmed packets while it still loses 2%.
 constexpr double kLongestLull = 5;
 
+// The records do not say whose packets were harmed. A compromised ingress or egress need not complain of its own.
+bool may_hit_only_accomplices(const Run& run, const attack::Attack& attack) {
+  const Traffic& traffic = run.scenario().traffic;
+  if (attack.customer.empty() && traffic.pps_per_router > 0) return false;
+  return std::ranges::any_of(traffic.streams, [&](const Stream& stream) {
+    return (attack.customer.empty() || attack.customer == stream.customer) &&
+           meets(run.compromised(), run.scenario().topology.names(std::array{stream.from, stream.to}));
+  });
+}
+
 bool is_covered(const Run& run, const attack::Attack& attack) {
   using attack::Action;
   const double duty = attack.on > 0s ? seconds(attack.on) / seconds(attack.on + attack.off) : 1;
   const bool loses = attack.action != Action::kDuplicate && attack.action != Action::kDelay;
   // Drops that are signed for on a link that really is full are congestion, which moves traffic and excludes nothing.
   const bool may_be_congestion = attack.cover == attack::Cover::kCongestion && run.can_congest();
-  return loses && !may_be_congestion && attack.rate * duty >= kLeastRate && !attack.only_when_full;
+  return loses && !may_be_congestion && attack.rate * duty >= kLeastRate && !attack.only_when_full &&
+         !may_hit_only_accomplices(run, attack);
 }
 
 // When the first spell of harm began that went on for the promise's 30 s.
