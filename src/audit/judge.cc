@@ -7,7 +7,8 @@ namespace {
 
 using verdict::Statement;
 
-constexpr Duration kLongestCrossing = limits::kLate - limits::kQueueTime;  // of one link, with queue, repair and skew
+// Of one link. A correct one may queue a packet and then repair it several times; clocks take the rest.
+constexpr Duration kLongestCrossing = limits::kRepairTime + limits::kQueueTime;
 
 // Why the packet ended at `up`, although `down` cannot bear it out.
 std::string_view excuse_for_loss(const Statement& up, const Statement& down) {

@@ -89,8 +89,6 @@ class Composer {
                          .corrupt = pick({0.0, 0.0, 0.002}),
                          .datagram_bytes = pick<size_t>({1472, 9000}),
                          .batch = pick<Duration>({5ms, 10ms, 10ms, 20ms})};
-    // Between clocks this far apart, a full queue looks like a delay. That may cost a `lossy`, which is no blame.
-    if (scenario_.network.clock_skew > 50ms) scenario_.expect["honest_lossy"] = topology_.links().size();
   }
 
   void draw_traffic() {

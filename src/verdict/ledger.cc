@@ -52,8 +52,18 @@ bool Ledger::changes_anything(const Record& record) const {
   if (closed_.is_dead_key(first.id, first.generation)) return false;
   if (record.is_accusation()) return !closed_.is_dead_key(last.id, last.generation);
   if (record.kind != Record::Kind::kLinkVerdict) return true;
-  const Record* latest = latest_link_verdict(record.register_key());
-  return !latest || latest->version < record.version || latest->epoch > std::max(record.epoch, oldest_open());
+  return !is_outranked(record);
+}
+
+// By any higher version, not only the latest: else every new version would let all the pruned ones be replayed.
+bool Ledger::is_outranked(const Record& verdict) const {
+  const std::string register_key = verdict.register_key();
+  const Epoch first_open = std::max(verdict.epoch, oldest_open());
+  for (auto at = records_.upper_bound(verdict.key()); at != records_.end(); ++at) {
+    if (!at->first.starts_with(register_key)) break;
+    if (at->second.epoch <= first_open) return true;
+  }
+  return false;
 }
 
 const Record* Ledger::find(const std::string& key) const {
