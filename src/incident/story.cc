@@ -103,7 +103,7 @@ void point_out_common_ends(std::vector<Story>& stories) {
 
 auto rank(const Story& story) {
   const int mildness = story.verdict == "convicted" ? 0 : story.verdict == "accused" ? 1 : 2;
-  return std::tuple(story.until.has_value(), story.doubtful, mildness, story.from);
+  return std::tuple(story.until.has_value(), story.doubtful, mildness, story.routers.size(), story.from);
 }
 
 constexpr std::string_view kNoEvidence = "Nothing can be shown, as no router handed over the evidence.";
@@ -144,7 +144,8 @@ void word_accusation(Story& story, const std::optional<Exhibit>& exhibit) {
 }
 
 void word_lossy(Story& story) {
-  story.proven = fmt::format("No wrongdoing. It keeps losing packets, and not to congestion ({}).", story.detail);
+  story.proven =
+      fmt::format("Only that it is reported to keep losing packets, and not to congestion ({}).", story.detail);
   story.suspected = "The cause. A failing wire and an attacker who imitates one look alike, so no one is blamed.";
 }
 

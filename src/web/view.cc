@@ -18,7 +18,8 @@ using incident::names_of;
 
 // These keep the page small and quick however long and stormy the run was.
 constexpr size_t kMostVerdicts = 200;
-constexpr size_t kMostMoves = 3000;
+constexpr size_t kMostMoves = 1500;  // of each kind
+constexpr size_t kMostHarm = 8;      // for each verdict
 
 constexpr double kLeastLiveWindow = 120;  // seconds
 constexpr double kLeadIn = 10;            // seconds shown before the first verdict
@@ -47,22 +48,36 @@ void add_congestion(Json& troubles, const Account& account, double end) {
   }
 }
 
-Json moves_in(const Accounts& accounts) {
+// Too many are thinned evenly, so that the timeline does not seem to fall calm where the list was cut.
+void add_moves(Json& rows, const Accounts& accounts, bool for_one_customer) {
   std::vector<const incident::TimedEvent*> moves;
   for (const Account& account : accounts.heard) {
     for (const incident::TimedEvent& timed : account.events) {
-      if (timed.event.event() == "moved") moves.push_back(&timed);
+      if (timed.event.event() == "moved" && timed.event.customer().empty() != for_one_customer) moves.push_back(&timed);
     }
   }
-  // A move for one customer is a flight from harm, and the others mostly follow congestion.
-  std::ranges::stable_sort(moves, {},
-                           [](const auto* move) { return std::pair(move->event.customer().empty(), move->t); });
-  moves.resize(std::min(moves.size(), kMostMoves));
-  Json rows = Json::array();
-  for (const auto* move : moves) {
-    rows.push_back({{"from", move->t}, {"routers", move->event.routers()}, {"new_route", move->event.route()}});
+  std::ranges::sort(moves, {}, &incident::TimedEvent::t);
+  for (size_t i = 0; i < moves.size(); i += 1 + moves.size() / kMostMoves) {
+    rows.push_back(
+        {{"from", moves[i]->t}, {"routers", moves[i]->event.routers()}, {"new_route", moves[i]->event.route()}});
   }
+}
+
+// The few that flee from harm must not be thinned out among the many that follow congestion.
+Json moves_in(const Accounts& accounts) {
+  Json rows = Json::array();
+  for (const bool for_one_customer : {true, false}) add_moves(rows, accounts, for_one_customer);
   return rows;
+}
+
+Json verdict_json(incident::Story story) {
+  const size_t hidden = story.harm.size() - std::min(story.harm.size(), kMostHarm);
+  const Json noticed =
+      story.harm.empty() ? Json() : Json(std::ranges::min(story.harm, {}, &pb::Harm::first_at).first_at());
+  story.harm.resize(story.harm.size() - hidden);
+  Json verdict = incident::story_json(story);
+  verdict.update({{"more_harm", hidden}, {"noticed", noticed}});
+  return verdict;
 }
 
 Json view_of_accounts(const Accounts& accounts, double end) {
@@ -75,7 +90,7 @@ Json view_of_accounts(const Accounts& accounts, double end) {
   stories.resize(std::min(stories.size(), kMostVerdicts));
   for (incident::Story& story : stories) {
     incident::tell(story, accounts);
-    view["verdicts"].push_back(incident::story_json(story));
+    view["verdicts"].push_back(verdict_json(story));
     if (story.doubtful) view["notices"].push_back(incident::doubt_about(story, accounts));
   }
   for (const Account& account : accounts.heard) {

@@ -3,7 +3,7 @@
 const WORLD = JSON.parse(document.getElementById('world').textContent);
 const COUNTRIES = topojson.feature(WORLD, WORLD.objects.countries);
 const MOST_LABELS = 130;
-const MARGIN = {x: 100, top: 52, bottom: 66};
+const MARGIN = {x: 100, top: 64, bottom: 66};
 
 function placesOf(view) {
   const groups = d3.group(view.routers, router => router.site ? `site ${router.site}` : router.name);

@@ -11,7 +11,7 @@ function notableRouters(troubles, routes) {
   const routersOf = spells => spells.flatMap(spell => spell.routers);
   const down = routersOf(troubles.filter(spell => spell.state === 'down'));
   const alone = routersOf(troubles.filter(spell => spell.routers.length === 1));
-  const judged = routersOf(troubles.filter(spell => spell.verdict));
+  const judged = routersOf(troubles.filter(spell => spell.verdict && !spell.routers.some(name => alone.includes(name))));
   const ends = routes.flatMap(route => route.length ? [route[0], route.at(-1)] : []);
   return new Set([...alone, ...judged, ...ends, ...(down.length <= MOST_ROUTERS_FOR_DOWN_LINKS ? down : [])]);
 }
@@ -34,13 +34,20 @@ function sceneOf(view, layout, opened, troubles, routes) {
       Object.assign(node, {state: spell.state, verdict: spell.id, importance: 2 + severity(spell.state)});
     }
   }
-  const lines = bundle(view.links, nodeOf);
+  // A router that stands out from a closed site leaves its ordinary links with the site.
+  const siteNodes = new Map(nodes.filter(node => node.isSite && !opened.has(node.place.id)).map(node => [node.place, node]));
+  const homeOf = new Map(Array.from(nodeOf, ([name, node]) => [name, siteNodes.get(node.place) ?? node]));
+  const lines = bundle(view.links, homeOf);
+  for (const name of notable) {
+    const ends = [nodeOf.get(name), homeOf.get(name)];
+    if (ends[0] !== ends[1]) lines.set(bundleKey(ends), {ends, links: 1});
+  }
   for (const {ends: [a, b]} of lines.values()) {
     a.neighbors.push(b);
     b.neighbors.push(a);
   }
   const marks = d3.groups(troubles.filter(spell => spell.routers.length > 1), spell => spell.state).flatMap(
-      ([state, spells]) => Array.from(bundle(spells.flatMap(spell => d3.pairs(spell.routers)), nodeOf),
+      ([state, spells]) => Array.from(bundle(spells.flatMap(spell => d3.pairs(spell.routers)), state === 'congested' ? homeOf : nodeOf),
           ([key, line]) => ({...line, state, of: lines.get(key)?.links ?? line.links})));
   return {nodes, nodeOf, lines: [...lines.values()], marks};
 }

@@ -1,5 +1,4 @@
 // The verdicts, and for the open one the four answers: who, how sure, whom it hurt, and where traffic went.
-const MOST_HARM_ROWS = 6;
 // A move is put down to a verdict if it left the verdict's routers at about that time.
 const NEAR_S = 60;
 
@@ -12,19 +11,18 @@ function movesFor(view, verdict) {
 
 // The rows of harm, each with its old and new path; where no ingress reports harm, the first move.
 function detoursOf(view, verdict) {
-  return verdict.harm.length ? verdict.harm.slice(0, MOST_HARM_ROWS) : movesFor(view, verdict).slice(0, 1);
+  return verdict.harm.length ? verdict.harm : movesFor(view, verdict).slice(0, 1);
 }
 
 function stepsOf(view, verdict) {
   const strikes = view.strikes.filter(strike => verdict.routers.includes(strike.router));
   const accusations = view.verdicts.filter(other => other !== verdict && other.verdict === 'accused' && touches(other.routers, verdict));
-  const first = (items, time) => d3.min(items, time);
   const steps = [
-    strikes.length ? [first(strikes, strike => strike.from), 'First harmful packet']
-                   : [first(verdict.harm, harm => harm.first_at), 'An ingress first learns of damage'],
+    strikes.length ? [d3.min(strikes, strike => strike.from), 'First harmful packet']
+                   : [verdict.noticed, 'An ingress first learns of damage'],
     [d3.max(strikes, strike => strike.until), `Last harmful packet, of ${count(d3.sum(strikes, strike => strike.packets))}`],
-    [first(movesFor(view, verdict), move => move.from), 'Traffic starts to move'],
-    [first(accusations, other => other.from), 'First link accused'],
+    [d3.min(movesFor(view, verdict), move => move.from), 'Traffic starts to move'],
+    [d3.min(accusations, other => other.from), 'First link accused'],
     [verdict.from, `First router holds it ${verdict.verdict}`],
     [verdict.spread, `${verdict.holders} of ${plural(view.witnesses, 'router')} exclude it`],
     [verdict.until, verdict.narrowed_to ? `Replaced by the conviction of ${verdict.narrowed_to}` : 'Verdict ends'],
@@ -35,14 +33,13 @@ function stepsOf(view, verdict) {
 function Harm({verdict, detours, detour, onDetour}) {
   if (!verdict.harm.length) return html`<p class="soft">No ingress reports unexplained damage on a route through it.</p>`;
   const kinds = ['dropped', 'altered', 'invented', 'duplicated'].filter(kind => verdict.harm.some(harm => harm[kind] > 0));
-  const hidden = verdict.harm.length - detours.length;
   return html`<table class="hurt">
     <tr><th>customer</th><th>route</th>${kinds.map(kind => html`<th>${kind}</th>`)}</tr>
     ${detours.map((harm, i) => html`<tr class="pick ${harm === detour ? 'picked' : ''}" onClick=${() => onDetour(i)}>
       <td>${harm.customer}</td><td>${harm.routers[0]} → ${harm.routers.at(-1)}</td>
       ${kinds.map(kind => html`<td>${count(harm[kind])}</td>`)}</tr>`)}
   </table>
-  ${hidden > 0 && html`<p class="soft">and ${count(hidden)} more, with less damage</p>`}`;
+  ${verdict.more_harm > 0 && html`<p class="soft">and ${count(verdict.more_harm)} more with less damage: see tally explain --json</p>`}`;
 }
 
 function Paths({verdict, detour}) {
