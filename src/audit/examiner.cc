@@ -77,9 +77,9 @@ void Examiner::add_routes(RouterId egress, const Examination& examination, Route
   };
   while (suspect.routes.size() <= context_.self.certificate.max_compromised) {
     routing::Avoid avoid = table_.common();
-    for (const auto& [other, unused] : examination.suspects) avoid.add(other, routing::kNoted);
+    for (const auto& [other, unused] : examination.suspects) avoid.add(other, routing::kShared);
     for (const Route& route : suspect.routes) {
-      avoid.add(router, neighbors_on(route).first, routing::kShared);
+      avoid.add(router, neighbors_on(route).first, routing::kPercent);
       avoid.add(router, neighbors_on(route).second, routing::kSuspect);
     }
     Route route = join(context_.self.id(), router, egress, avoid);

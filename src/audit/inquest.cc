@@ -77,7 +77,7 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   victims.reserve(known.victims.size());
   for (const auto& [customer, harm] : known.victims) victims.push_back(customer);
   examiner_.examine(route, victims, suspects);
-  table_.shun({route, std::move(suspects), routing::kSuspect, routing::kShared, std::string(why)});
+  table_.shun({route, std::move(suspects), std::string(why)});
 }
 
 // A route is never used again once it is accused or convicted. A lossy one may be, and may still hide a liar.

@@ -100,7 +100,7 @@ void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excl
     out.set_cost(std::max(edge.cost, edge.certified_cost));
     out.set_state(verdict              ? std::string(verdict::name_of(*verdict))
                   : !edge.up           ? "down"
-                  : watch.is_hot(link) ? "congested"
+                  : watch.is_congested(link) ? "congested"
                                        : "up");
   });
 }

@@ -11,13 +11,12 @@ namespace tallymesh::routing {
 
 // Each tier outweighs any likely sum of those before it. Link costs come to at most 2^22.
 using Penalty = uint64_t;
-inline constexpr Penalty kShared = Penalty{1} << 24;    // was on a route that lost packets
-inline constexpr Penalty kHot = Penalty{1} << 25;       // a link that is overflowing
-inline constexpr Penalty kNoted = Penalty{1} << 27;     // for each percent of a customer's packets that it dropped
-inline constexpr Penalty kSuspect = Penalty{1} << 36;   // a trace ended at or near it
-inline constexpr Penalty kDoubtful = Penalty{1} << 41;  // may have just died
-inline constexpr Penalty kDrained = Penalty{1} << 45;
-inline constexpr Penalty kLossy = Penalty{1} << 49;
+inline constexpr Penalty kPercent = Penalty{1} << 24;   // for each percent of packets that it is known to drop
+inline constexpr Penalty kShared = Penalty{1} << 32;    // was on a route that lost packets
+inline constexpr Penalty kSuspect = Penalty{1} << 37;   // a trace ended at or near it
+inline constexpr Penalty kDoubtful = Penalty{1} << 42;  // may have just died
+inline constexpr Penalty kDrained = Penalty{1} << 46;
+inline constexpr Penalty kLossy = Penalty{1} << 50;
 inline constexpr Penalty kBarred = Penalty{1} << 56;  // never used
 
 class Avoid {
@@ -25,8 +24,11 @@ class Avoid {
   // Charged for transit only: not where a route begins or ends.
   void add(RouterId router, Penalty penalty);
   void add(RouterId a, RouterId b, Penalty penalty);
+  void add_to_every_router(Penalty penalty) { every_ += penalty; }
 
-  Penalty of(RouterId router) const { return number(router) < routers_.size() ? routers_[number(router)].own : 0; }
+  Penalty of(RouterId router) const {
+    return every_ + (number(router) < routers_.size() ? routers_[number(router)].own : 0);
+  }
   Penalty of(RouterId a, RouterId b) const;
   Penalty of(const Route& route) const;
 
@@ -37,6 +39,7 @@ class Avoid {
   };
   Entry& entry(RouterId router);
 
+  Penalty every_ = 0;
   std::vector<Entry> routers_;
   absl::flat_hash_map<LinkId, Penalty> links_;
 };

@@ -7,12 +7,10 @@ constexpr Duration kRefreshSpacing = 20ms;  // a neighbour that flaps its links 
 constexpr size_t kMostIncidents = 8;
 
 void add_incident(Avoid& avoid, const Incident& incident) {
-  for (const RouterId router : incident.route) avoid.add(router, incident.shared);
-  for (const RouterId suspect : incident.suspects) avoid.add(suspect, incident.weight);
-  // The ends of a route cannot be avoided, but the links by which it left and arrived can.
   const Route& route = incident.route;
-  const bool ingress_is_suspect = std::ranges::count(incident.suspects, route.front()) > 0;
-  if (route.size() == 2 || (route.size() > 2 && ingress_is_suspect)) avoid.add(route[0], route[1], incident.weight);
+  for (const RouterId router : route) avoid.add(router, incident.is_explained ? 0 : kShared);
+  for (const RouterId suspect : incident.suspects) avoid.add(suspect, kSuspect);
+  if (route.size() == 2) avoid.add(route[0], route[1], kSuspect);
 }
 
 }  // namespace
@@ -30,26 +28,27 @@ const Route& RouteTable::route(RouterId egress, CustomerId customer, Quarter qua
   refresh();
   Destination& destination = destinations_[egress];
   const auto lane = destination.lanes.find(customer);
-  if (lane == destination.lanes.end()) return route(egress, destination);
-  std::optional<Choice>& choice = lane->second.choices[quarter];
-  if (!choice) return route(egress, destination);
-  if (still_serves(*choice)) return choice->route;
-  if (!lane_searches_.take(clock_.now())) return route(egress, destination);
-  choose(*choice, egress, avoiding(destination, &lane->second));
-  return choice->route.empty() ? route(egress, destination) : choice->route;
+  const bool has_own = lane != destination.lanes.end() && still_serves(lane->second[quarter]);
+  return has_own ? lane->second[quarter].route : route(egress, destination);
+}
+
+const Route& RouteTable::usual_route(RouterId egress) {
+  refresh();
+  return route(egress, destinations_[egress]);
 }
 
 const Route& RouteTable::route(RouterId egress, Destination& destination) {
   Choice& choice = destination.choice;
   if (choice.revision == revision_) return choice.route;
-  if (!destination.incidents.empty() && !still_serves(choice)) choose(choice, egress, avoiding(destination, nullptr));
+  if (!destination.incidents.empty() && !still_serves(choice)) choose(choice, egress, avoiding(egress));
   if (destination.incidents.empty() || choice.route.empty()) choice = {tree_.route_to(egress), revision_};
   return choice.route;
 }
 
 bool RouteTable::still_serves(Choice& choice) const {
   if (choice.revision == revision_) return true;
-  if (!choice.settled || !is_up(topology_, choice.route) || common_.of(choice.route) > 0) return false;
+  // Doubt passes in a second, and is no reason to go back to a route that was left.
+  if (!choice.settled || !is_up(topology_, choice.route) || common_.of(choice.route) >= kDrained) return false;
   choice.revision = revision_;
   return true;
 }
@@ -58,7 +57,7 @@ bool RouteTable::still_serves(Choice& choice) const {
 void RouteTable::choose(Choice& choice, RouterId egress, const Avoid& avoid) const {
   choice.route = search(self_.id(), egress, avoid);
   choice.revision = revision_;
-  choice.settled = avoid.of(choice.route) < kNoted;
+  choice.settled = avoid.of(choice.route) < kSuspect;
 }
 
 Route RouteTable::search(RouterId from, RouterId to, const Avoid& avoid) const {
@@ -90,11 +89,9 @@ const Avoid& RouteTable::common() {
   return common_;
 }
 
-Avoid RouteTable::avoiding(const Destination& destination, const Lane* lane) const {
-  Avoid avoid = common_;
-  for (const Incident& incident : destination.incidents) add_incident(avoid, incident);
-  if (!lane) return avoid;
-  for (const Incident& incident : lane->incidents) add_incident(avoid, incident);
+Avoid RouteTable::avoiding(RouterId egress) {
+  Avoid avoid = common();
+  for (const Incident& incident : destinations_[egress].incidents) add_incident(avoid, incident);
   return avoid;
 }
 
@@ -105,28 +102,19 @@ void RouteTable::shun(Incident incident) {
   Destination& destination = destinations_[egress];
   const Route before = route(egress, destination);
   const std::string why = incident.why;
+  // A customer's own route may pass the same routers, so the watch must find it anew.
+  destination.lanes.clear();
   remember(destination.incidents, std::move(incident));
-  reconsider(destination);
+  destination.choice.invalidate();
   if (route(egress, destination) != before) on_move_({before, destination.choice.route, std::nullopt, why});
 }
 
-bool RouteTable::move(CustomerId customer, std::span<const Quarter> quarters, Incident incident,
-                      std::span<const LinkId> hot) {
-  if (observe_only_) return false;
-  refresh();
-  const Route from = incident.route;
-  Destination& destination = destinations_[from.back()];
-  Lane& lane = destination.lanes[customer];
-  const std::string why = incident.why;
-  remember(lane.incidents, std::move(incident));
-  Avoid avoid = avoiding(destination, &lane);
-  for (const auto& [a, b] : hot) avoid.add(a, b, kHot);
-  Choice better;
-  choose(better, from.back(), avoid);
-  if (better.route.empty() || avoid.of(better.route) >= avoid.of(from)) return false;
-  for (const Quarter quarter : quarters) lane.choices[quarter] = better;
-  on_move_({from, better.route, customer, why});
-  return true;
+void RouteTable::assign(RouterId egress, CustomerId customer, Quarter quarter, Route route) {
+  auto& lanes = destinations_[egress].lanes;
+  Lane& lane = lanes[customer];
+  const bool settled = !route.empty();
+  lane[quarter] = {std::move(route), 0, settled};
+  if (std::ranges::none_of(lane, &Choice::settled)) lanes.erase(customer);
 }
 
 // More on the same route adds to what is known. Each other incident that is still remembered doubles the time.
@@ -135,22 +123,11 @@ void RouteTable::remember(std::vector<Incident>& incidents, Incident incident) c
     for (const RouterId suspect : same->suspects) {
       if (std::ranges::count(incident.suspects, suspect) == 0) incident.suspects.push_back(suspect);
     }
-    incident.weight = std::max(incident.weight, same->weight);
-    incident.shared = std::max(incident.shared, same->shared);
     incidents.erase(same);
   }
   if (incidents.size() == kMostIncidents) incidents.erase(incidents.begin());
   incident.until = clock_.now() + limits::kDetourTime * (1 << incidents.size());
   incidents.push_back(std::move(incident));
-}
-
-void RouteTable::reconsider(Destination& destination) {
-  destination.choice.invalidate();
-  for (auto& [customer, lane] : destination.lanes) {
-    for (std::optional<Choice>& choice : lane.choices) {
-      if (choice) choice->invalidate();
-    }
-  }
 }
 
 // Once a router on the route is convicted, only those that could have been its accomplices remain suspect.
@@ -161,13 +138,13 @@ bool RouteTable::narrow(std::vector<Incident>& incidents) const {
     const Route& route = incident.route;
     const auto culprit = std::find_if(route.begin() + 1, route.end() - 1,
                                       [&](RouterId router) { return excluded_.is_convicted(router); });
-    if (culprit == route.end() - 1 || incident.shared == 0) continue;
+    if (culprit == route.end() - 1 || incident.is_explained) continue;
     if (incident.suspects.empty()) incident.suspects.assign(route.begin() + 1, route.end() - 1);
     // A trace that ended elsewhere on the route is not explained by this conviction.
     if (std::ranges::count(incident.suspects, *culprit) == 0) continue;
     std::erase_if(incident.suspects,
                   [&](RouterId one) { return std::abs(std::ranges::find(route, one) - culprit) > reach; });
-    incident.shared = 0;
+    incident.is_explained = true;
     narrowed = true;
   }
   return narrowed;
@@ -176,7 +153,7 @@ bool RouteTable::narrow(std::vector<Incident>& incidents) const {
 void RouteTable::on_excluded_set_changed() {
   topology_revision_.reset();
   for (auto& [egress, destination] : destinations_) {
-    if (narrow(destination.incidents)) reconsider(destination);
+    if (narrow(destination.incidents)) destination.choice.invalidate();
   }
 }
 
@@ -196,9 +173,7 @@ void RouteTable::poll() {
 
 void RouteTable::forget(const std::function<bool(const Incident&)>& is_over) {
   for (auto& [egress, destination] : destinations_) {
-    if (std::erase_if(destination.incidents, is_over) > 0) reconsider(destination);
-    for (auto& [customer, lane] : destination.lanes) std::erase_if(lane.incidents, is_over);
-    std::erase_if(destination.lanes, [](const auto& lane) { return lane.second.incidents.empty(); });
+    if (std::erase_if(destination.incidents, is_over) > 0) destination.choice.invalidate();
   }
 }
 
@@ -216,10 +191,10 @@ std::vector<RouteTable::Entry> RouteTable::entries() {
     Destination& destination = destinations_[egress];
     const std::string why = destination.incidents.empty() ? "" : destination.incidents.back().why;
     entries.push_back({egress, std::nullopt, route(egress, destination), why});
-    for (const auto& [customer, lane] : destination.lanes) {
-      for (const std::optional<Choice>& choice : lane.choices) {
-        if (!choice || choice->route.empty() || choice->route == entries.back().route) continue;
-        entries.push_back({egress, customer, choice->route, lane.incidents.back().why});
+    for (auto& [customer, lane] : destination.lanes) {
+      for (Choice& choice : lane) {
+        if (!still_serves(choice) || (entries.back().customer == customer && entries.back().route == choice.route)) continue;
+        entries.push_back({egress, customer, choice.route, "the usual route kept losing its packets"});
       }
     }
   }

@@ -20,9 +20,8 @@ using Quarter = uint8_t;
 struct Incident {
   Route route;
   std::vector<RouterId> suspects;
-  Penalty weight = kSuspect;  // for each suspect
-  Penalty shared = kShared;   // for the route's other routers
   std::string why;
+  bool is_explained = false;  // by a conviction, so that the route's other routers are cleared
   Instant until{};
 };
 
@@ -55,9 +54,14 @@ class RouteTable {
 
   // Takes all traffic for the route's egress away from it.
   void shun(Incident incident);
-  // Takes these quarters of one customer's flows away from it, if a route exists that `hot` and all incidents like
-  // better. Returns whether one did.
-  bool move(CustomerId customer, std::span<const Quarter> quarters, Incident incident, std::span<const LinkId> hot);
+
+  // The route for all traffic to this egress that has not been moved.
+  const Route& usual_route(RouterId egress);
+  // What a route to this egress must heed: common(), and the incidents.
+  Avoid avoiding(RouterId egress);
+  // Gives a quarter of one customer's flows a route of its own, until that fails. An empty one takes it back.
+  void assign(RouterId egress, CustomerId customer, Quarter quarter, Route route);
+  void announce(const Move& move) const { on_move_(move); }
 
   // What every route must heed: verdicts, and routers that are drained or doubtful.
   const Avoid& common();
@@ -76,10 +80,7 @@ class RouteTable {
 
     void invalidate() { revision = 0, settled = false; }
   };
-  struct Lane {
-    std::vector<Incident> incidents;
-    std::array<std::optional<Choice>, kQuarters> choices;
-  };
+  using Lane = std::array<Choice, kQuarters>;  // one customer's own routes, where not empty
   struct Destination {
     Choice choice;
     std::vector<Incident> incidents;
@@ -90,11 +91,9 @@ class RouteTable {
   const Route& route(RouterId egress, Destination& destination);
   bool still_serves(Choice& choice) const;
   void choose(Choice& choice, RouterId egress, const Avoid& avoid) const;
-  Avoid avoiding(const Destination& destination, const Lane* lane) const;
   void remember(std::vector<Incident>& incidents, Incident incident) const;
   bool narrow(std::vector<Incident>& incidents) const;
   void forget(const std::function<bool(const Incident&)>& is_over);
-  static void reconsider(Destination& destination);
 
   const wire::Self& self_;
   const Clock& clock_;
@@ -110,7 +109,6 @@ class RouteTable {
   Avoid common_;
   Tree tree_;
   absl::flat_hash_map<RouterId, Destination> destinations_;
-  Budget lane_searches_{200, 200};
   Ticker expiry_{10s};
 };
 

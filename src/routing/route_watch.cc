@@ -2,114 +2,174 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
-
 namespace tallymesh::routing {
 namespace {
 
 constexpr size_t kMostAccounts = 1 << 16;
-constexpr size_t kMovesAtOnce = 3;  // each is a path search; the customers that lose most go first
-constexpr Duration kHotTime = 5s;
-constexpr Duration kMoveSpacing = 500ms;  // and as much again at random, so that ingresses do not move in step
-constexpr Penalty kMostPercent = 16;
+constexpr size_t kSearchesAtOnce = 2;  // the customers that lose most go first
+constexpr Duration kCongestionMemory = 5s;
+constexpr Duration kMoveSpacing = 1s;  // and as much again at random, so that ingresses do not move in step
+constexpr Duration kCongestionPatience = 4s;  // bursts pass by themselves
+
+constexpr double kMovableShare = 0.005;  // of an ingress's traffic, each time that it looks
+constexpr double kHopLoss = 0.002;       // what a longer route costs others, for each router
+constexpr double kMuchBetter = 0.5;
 
 }  // namespace
 
 void RouteWatch::observe(const Route& route, std::span<const Outcome> outcomes) {
+  const Instant now = clock_.now();
+  links_.on_sent(now, route, outcomes.size());
+  all_.fade(now);
+  all_.sent += static_cast<float>(outcomes.size());
   const auto is_loss = [](const Outcome& outcome) { return outcome.fate != Outcome::Fate::kArrived; };
   if (!routes_.contains(route) && std::ranges::none_of(outcomes, is_loss)) return;
-  Accounts& accounts = routes_[route];
+  auto& accounts = routes_[route];
   for (const Outcome& outcome : outcomes) {
     if (is_loss(outcome) && accounts_ < kMostAccounts) accounts_ += accounts.try_emplace(outcome.customer).second;
   }
   for (const Outcome& outcome : outcomes) {
+    if (outcome.fate == Outcome::Fate::kCongestion) {
+      links_.on_overflow(now, link_between(route[outcome.dropped_at], route[outcome.dropped_at + 1]));
+    }
     const auto found = accounts.find(outcome.customer);
     if (found == accounts.end()) continue;
     Account& account = found->second;
-    if (account.faded != clock_.now()) fade(account);
-    account.sent += 1;
+    account.lost_to_congestion *= account.loss.fade(now);
+    account.loss.sent += 1;
     account.quarters |= 1 << outcome.quarter;
     if (is_loss(outcome)) charge(route, outcome, account);
   }
 }
 
-void RouteWatch::fade(Account& account) const {
-  const Duration elapsed = clock_.now() - std::exchange(account.faded, clock_.now());
-  const auto factor = static_cast<float>(std::exp2(-seconds(elapsed) / seconds(limits::kWatchHalfLife)));
-  account.sent *= factor;
-  account.lost *= factor;
-  account.lost_to_congestion *= factor;
-}
-
 void RouteWatch::charge(const Route& route, const Outcome& outcome, Account& account) {
   const Instant now = clock_.now();
-  account.lost += 1;
+  account.loss.lost += 1;
   if (outcome.fate == Outcome::Fate::kCongestion) {
     account.lost_to_congestion += 1;
     account.droppers |= uint64_t{1} << outcome.dropped_at;
-    hot_[link_between(route[outcome.dropped_at], route[outcome.dropped_at + 1])] = now;
   }
-  if (now - account.last_loss < limits::kOccasionSpacing) return;
-  account.last_loss = now;
+  if (account.occasions == 0 && account.is_congestion()) account.next_try = now + kCongestionPatience;
+  if (now - account.last_occasion < limits::kOccasionSpacing) return;
+  account.last_occasion = now;
   account.occasions = std::min<size_t>(account.occasions + 1, limits::kOccasionsToAct);
   if (account.occasions == limits::kOccasionsToAct && now >= account.next_try) {
-    candidates_.push_back({account.lost, route, outcome.customer});
+    candidates_.push_back({account.loss.lost, route, outcome.customer});
   }
 }
 
 void RouteWatch::poll() {
   if (sweeps_.due(clock_.now())) forget();
   if (!moves_.due(clock_.now())) return;
+  movable_ = std::min(movable_ + kMovableShare * all_.sent, 4 * kMovableShare * all_.sent);
   std::ranges::stable_sort(candidates_, std::greater(), &Candidate::lost);
-  size_t tries = 0;
+  size_t searches = 0;
   for (const Candidate& candidate : std::exchange(candidates_, {})) {
     Account& account = routes_[candidate.route][candidate.customer];
-    if (account.lost <= limits::kWatchedLoss * account.sent || account.quarters == 0) continue;
-    try_move(candidate, account);
-    if (++tries == kMovesAtOnce) break;
+    if (account.loss.rate() > limits::kWatchedLoss && !table_.observe_only()) searches += consider(candidate, account);
+    if (searches == kSearchesAtOnce) break;
   }
 }
 
-// Congestion moves one quarter of the flows, away from the routers that dropped them. Any other loss has no known
-// place, and moves them all to a route that shares as little as possible.
-void RouteWatch::try_move(const Candidate& candidate, Account& account) {
-  const Route& route = candidate.route;
-  const double rate = account.lost / account.sent;
-  const bool congestion = 2 * account.lost_to_congestion > account.lost;
-  Incident incident{route,
-                    {},
-                    kNoted * std::min(kMostPercent, static_cast<Penalty>(100 * rate) + 1),
-                    0,
-                    fmt::format("it lost {:.1f}%{}", 100 * rate, congestion ? " to congestion" : "")};
-  for (size_t position = 0; position + 1 < route.size(); ++position) {
-    if (congestion ? account.droppers >> position & 1 : position > 0) incident.suspects.push_back(route[position]);
+// Returns whether it took a search.
+bool RouteWatch::consider(const Candidate& candidate, Account& account) {
+  const auto& [lost, route, customer] = candidate;
+  const RouterId egress = route.back();
+  const double rate = account.loss.rate();
+  const bool is_usual = route == table_.usual_route(egress);
+  const auto known = detours_.find({egress, customer});
+  const bool has_failed = !is_usual && known != detours_.end() && rate > known->second.tolerated;
+  std::vector<Quarter> quarters = quarters_on(candidate, account);
+  if (quarters.empty() || (account.is_congestion() && movable_ <= 0 && !has_failed)) return false;
+
+  Detour& detour = detours_[{egress, customer}];
+  detour.until = clock_.now() + limits::kDetourTime;
+  if (is_usual) detour.tolerated = account.is_congestion() ? kMuchBetter * rate : rate;
+  const Route better = find_better(route, account, detour);
+  pause(account, better.empty());
+  if (better.empty() && !has_failed) return true;
+  if (has_failed && routes_.contains(table_.usual_route(egress))) {
+    auto& usual = routes_[table_.usual_route(egress)];
+    if (usual.contains(customer)) pause(usual[customer], true);
   }
+  // Only congestion grows with the load, so only that is left a quarter at a time.
+  if (account.is_congestion() && !has_failed) {
+    movable_ -= account.loss.sent / static_cast<double>(quarters.size());
+    quarters = {quarters[random_.below(quarters.size())]};
+  }
+  for (const Quarter quarter : quarters) table_.assign(egress, customer, quarter, better);
+  table_.announce({route, better.empty() ? table_.usual_route(egress) : better, customer,
+                   fmt::format("it lost {:.1f}%{}", 100 * rate, account.is_congestion() ? " to congestion" : "")});
+  return true;
+}
+
+std::vector<Quarter> RouteWatch::quarters_on(const Candidate& candidate, const Account& account) {
   std::vector<Quarter> quarters;
   for (Quarter quarter = 0; quarter < kQuarters; ++quarter) {
-    const bool is_here = table_.route(route.back(), candidate.customer, quarter) == route;
-    if (is_here && (!congestion || account.quarters >> quarter & 1)) quarters.push_back(quarter);
+    if ((!account.is_congestion() || account.quarters >> quarter & 1) &&
+        table_.route(candidate.route.back(), candidate.customer, quarter) == candidate.route) {
+      quarters.push_back(quarter);
+    }
   }
-  if (quarters.empty()) return;
-  if (congestion) quarters = {quarters[random_.below(quarters.size())]};
-  std::vector<LinkId> hot;
-  hot.reserve(hot_.size());
-  for (const auto& [link, when] : hot_) hot.push_back(link);
-  const bool moved = table_.move(candidate.customer, quarters, std::move(incident), hot);
-  account.failed_tries = moved ? 0 : std::min(account.failed_tries + 1, 4);
+  return quarters;
+}
+
+// Empty unless some route promises to lose much less. The routers that dropped this customer are avoided, and not
+// just their links: one that picks on a customer has other links to do it on.
+Route RouteWatch::find_better(const Route& route, const Account& account, Detour& detour) {
+  const double rate = account.loss.rate();
+  std::vector<RouterId> droppers;
+  for (size_t position = 1; position + 1 < route.size(); ++position) {
+    if (!account.is_congestion() || account.droppers >> position & 1) droppers.push_back(route[position]);
+  }
+  for (const RouterId dropper : droppers) detour.droppers[dropper] = rate;
+  const Avoid heeded = table_.avoiding(route.back());
+  Avoid losses;
+  Avoid both = heeded;
+  for (Avoid* avoid : {&losses, &both}) {
+    links_.add_to(*avoid);
+    avoid->add_to_every_router(penalty_for(kHopLoss));
+    for (const auto& [dropper, lost] : detour.droppers) avoid->add(dropper, penalty_for(lost));
+    if (route.size() == 2) avoid->add(route[0], route[1], penalty_for(rate));
+  }
+  const Route found = table_.search(route.front(), route.back(), both);
+  if (found.empty() || found == route || heeded.of(found) > heeded.of(route)) return {};
+  // Loss of no known place could be at any of the routers, so a route that shares fewer of them is better.
+  if (!account.is_congestion()) return losses.of(found) < losses.of(route) ? found : Route();
+  const Penalty unavoidable = penalty_for(kHopLoss) * (route.size() - 2);
+  return losses.of(found) < unavoidable + penalty_for(std::min(kMuchBetter * rate, detour.tolerated)) ? found : Route();
+}
+
+void RouteWatch::pause(Account& account, bool failed) {
+  if (failed) account.failed_tries = std::min(account.failed_tries + 1, 3);
   const Duration pause = kMoveSpacing * (1 << account.failed_tries);
   account.next_try = clock_.now() + pause + Duration(random_.below(pause.count()));
 }
 
+bool RouteWatch::is_congested(LinkId link) const {
+  return links_.overflowed_since(link, clock_.now() - kCongestionMemory);
+}
+
+bool RouteWatch::is_congested(const Route& route) const {
+  const auto overflows = [&](RouterId a, RouterId b) { return is_congested(link_between(a, b)); };
+  return std::ranges::adjacent_find(route, overflows) != route.end();
+}
+
 void RouteWatch::forget() {
   const Instant now = clock_.now();
-  std::erase_if(hot_, [&](const auto& link) { return now - link.second > kHotTime; });
+  links_.forget(now);
+  std::erase_if(detours_, [&](const auto& entry) {
+    if (entry.second.until > now) return false;
+    for (Quarter quarter = 0; quarter < kQuarters; ++quarter) table_.assign(entry.first.first, entry.first.second, quarter, {});
+    return true;
+  });
+  const auto is_stale = [&](const auto& entry) { return now - entry.second.last_occasion > limits::kOccasionWindow; };
   accounts_ = 0;
-  for (auto route = routes_.begin(); route != routes_.end();) {
-    absl::erase_if(route->second,
-                   [&](const auto& entry) { return now - entry.second.last_loss > limits::kOccasionWindow; });
-    accounts_ += route->second.size();
-    route->second.empty() ? routes_.erase(route++) : void(++route);
+  for (auto& [route, accounts] : routes_) {
+    absl::erase_if(accounts, is_stale);
+    accounts_ += accounts.size();
   }
+  absl::erase_if(routes_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 }  // namespace tallymesh::routing

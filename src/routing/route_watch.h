@@ -1,10 +1,15 @@
 // The backstop for every excuse. It sums each customer's loss on each route, whatever the cause and whoever signed
-// for it, and moves the customer once that nears 2%. It is also how load leaves a congested link, so it is damped.
+// for it, and moves the customer once that nears 2%.
+//
+// It is also how load leaves a congested link. A detour is longer, so it adds load, and ingresses that all flee at
+// once bring the mesh down. So a move is a trial: small, only toward links that look much better, and taken back
+// unless it proves so.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include "crypto/keys.h"
+#include "routing/link_losses.h"
 #include "routing/route_table.h"
 
 namespace tallymesh::routing {
@@ -26,42 +31,54 @@ class RouteWatch {
   void observe(const Route& route, std::span<const Outcome> outcomes);
   void poll();
 
-  bool is_hot(LinkId link) const { return hot_.contains(link); }
+  bool is_congested(LinkId link) const;
+  bool is_congested(const Route& route) const;
 
  private:
-  // Opened by a customer's first loss on a route. Counts fade with limits::kWatchHalfLife.
+  // Opened by a customer's first loss on a route.
   struct Account {
-    float sent = 0;
-    float lost = 0;
+    LossRate loss;
     float lost_to_congestion = 0;
     uint64_t droppers = 0;  // a bit for each position on the route
-    Instant faded{};
-    Instant last_loss{};
+    Instant last_occasion{};
     Instant next_try{};
     uint8_t occasions = 0;
     uint8_t failed_tries = 0;
     uint8_t quarters = 0;  // a bit for each one seen
+
+    bool is_congestion() const { return 2 * lost_to_congestion > loss.lost; }
   };
-  using Accounts = absl::flat_hash_map<CustomerId, Account>;
+  // Why one customer's flows to one egress are not on the usual route.
+  struct Detour {
+    std::map<RouterId, double> droppers;  // and the rate that the customer lost there
+    double tolerated = 0;                 // a detour that loses more is no better
+    Instant until{};
+  };
   struct Candidate {
     float lost;
     Route route;
     CustomerId customer;
   };
+  using Lane = std::pair<RouterId, CustomerId>;
 
-  void fade(Account& account) const;
   void charge(const Route& route, const Outcome& outcome, Account& account);
-  void try_move(const Candidate& candidate, Account& account);
+  bool consider(const Candidate& candidate, Account& account);
+  std::vector<Quarter> quarters_on(const Candidate& candidate, const Account& account);
+  Route find_better(const Route& route, const Account& account, Detour& detour);
+  void pause(Account& account, bool failed);
   void forget();
 
   const Clock& clock_;
   crypto::Random& random_;
   RouteTable& table_;
-  absl::flat_hash_map<Route, Accounts> routes_;
+  absl::flat_hash_map<Route, absl::flat_hash_map<CustomerId, Account>> routes_;
   size_t accounts_ = 0;
-  std::map<LinkId, Instant> hot_;  // and when it last overflowed
+  std::map<Lane, Detour> detours_;
+  LinkLosses links_;
+  LossRate all_;
+  double movable_ = 0;  // packets, in the measure of LossRate::sent, that congestion may displace now
   std::vector<Candidate> candidates_;
-  Ticker moves_{200ms};
+  Ticker moves_{250ms};
   Ticker sweeps_{2s};
 };
 
