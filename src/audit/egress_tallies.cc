@@ -5,7 +5,10 @@ namespace {
 
 constexpr size_t kMostRunsPerIngress = 256;
 constexpr size_t kMostGaps = 1 << 14;
-constexpr size_t kMostRangesReported = 64;  // leaves room for the loss notes in the smallest datagram
+// A set is this many ranges or this many bits at most, which leaves room for the loss notes in the smallest datagram.
+constexpr size_t kMostRangesReported = 32;
+constexpr uint64_t kMostBitsReported = 1024;
+constexpr uint64_t kPacketsWorthAReport = 100;
 constexpr size_t kMostRangesKept = 1024;
 constexpr int kMostReportsAtOnce = 16;
 
@@ -41,7 +44,7 @@ bool EgressTallies::on_packet(const wire::Packet& packet, Duration age) {
     run.absent.add(run.next, stamp.sequence);
   }
   if (stamp.sequence >= run.next) run.next = uint64_t{stamp.sequence} + 1, run.last_stamp = stamp.time;
-  if (age > limits::kLate && stamp.sequence >= run.reported) blemish(run, run.blemishes.missing, stamp.sequence);
+  if (age > limits::kLate && stamp.sequence >= run.reported) blemish(run, run.blemishes.late, stamp.sequence);
   run.is_asked |= packet.payload.empty();
   return true;
 }
@@ -55,7 +58,7 @@ void EgressTallies::on_forged(const wire::Stamp& stamp) {
 void EgressTallies::blemish(Run& run, Ranges& set, uint64_t sequence) {
   if (sequence >= run.reported && sequence < run.next + limits::kReportPackets && set.size() < kMostRangesKept) {
     set.add(sequence);
-  } else if (&set != &run.blemishes.missing && run.blemishes.stray < UINT32_MAX) {
+  } else if (&set != &run.blemishes.late && run.blemishes.stray < UINT32_MAX) {
     ++run.blemishes.stray;
   }
 }
@@ -88,25 +91,30 @@ uint64_t EgressTallies::reportable(const Run& run) const {
   return run.next;
 }
 
-bool EgressTallies::is_due(const Run& run, uint64_t until) const {
+// A first loss is reported at once. A thin route that keeps losing waits, or its reports would outweigh its packets.
+bool EgressTallies::is_due(Run& run, uint64_t until) const {
+  const Instant now = context_.clock.now();
   if (run.blemishes.stray > 0) return true;
   if (until == run.reported) return false;
-  const auto reaches = [&](const Ranges& set) { return !set.empty() && !set.within(run.reported, until).empty(); };
-  return run.is_asked || run.next - run.reported >= limits::kReportPackets ||
-         context_.clock.now() - run.unreported_since >= context_.interval || reaches(run.absent) ||
-         reaches(run.blemishes.missing) || reaches(run.blemishes.forged) || reaches(run.blemishes.doubled);
+  if (run.is_asked || run.next - run.reported >= limits::kReportPackets || now - run.unreported_since >= context_.interval) {
+    return true;
+  }
+  const auto reaches = [&](const Ranges* set) { return !set->empty() && !set->within(run.reported, until).empty(); };
+  return (reaches(&run.absent) || std::ranges::any_of(run.blemishes.sets(), reaches)) &&
+         (until - run.reported >= kPacketsWorthAReport || run.early_reports.take(now));
 }
 
 Buffer EgressTallies::report(Run& run, uint64_t until) {
-  wire::Blemishes told{run.last_stamp, std::exchange(run.blemishes.stray, 0), run.blemishes.missing,
-                       run.blemishes.forged, run.blemishes.doubled};
-  for (const auto& range : run.absent.within(run.reported, until)) told.missing.add(range.from, range.to);
-  const std::array sets = {&told.missing, &told.forged, &told.doubled};
-  for (const Ranges* set : sets) {
-    if (set->size() > kMostRangesReported) until = std::min(until, (*set)[kMostRangesReported].from);
+  wire::Blemishes told = run.blemishes;
+  told.since = run.last_stamp;
+  told.missing = run.absent.within(run.reported, until);
+  for (const Ranges* set : told.sets()) {
+    if (set->size() <= kMostRangesReported) continue;
+    until = std::min(until, std::max((*set)[kMostRangesReported].from, run.reported + kMostBitsReported));
   }
-  for (Ranges* set : sets) *set = set->within(run.reported, until);
-  for (Ranges* set : {&run.blemishes.missing, &run.blemishes.forged, &run.blemishes.doubled}) set->remove_below(until);
+  for (Ranges* set : told.sets()) *set = set->within(run.reported, until);
+  for (Ranges* set : run.blemishes.sets()) set->remove_below(until);
+  run.blemishes.stray = 0;
   if (!told.missing.empty()) {
     const auto gap = std::ranges::upper_bound(run.gaps, told.missing[0].from, {}, &Gap::to);
     if (gap != run.gaps.end()) told.since = gap->since;

@@ -39,7 +39,8 @@ class EgressTallies {
     Route route;
     std::vector<Gap> gaps;  // as they opened, until their packets have expired
     Ranges absent;
-    wire::Blemishes blemishes;  // `missing` holds only the late ones
+    wire::Blemishes blemishes;  // but for the missing, which are in `absent`
+    Budget early_reports{0.2, 2};
   };
   using Key = std::pair<RouterId, wire::RunId>;
 
@@ -47,7 +48,7 @@ class EgressTallies {
   Run* open(const wire::Stamp& stamp);
   static void blemish(Run& run, Ranges& set, uint64_t sequence);
   uint64_t reportable(const Run& run) const;
-  bool is_due(const Run& run, uint64_t until) const;
+  bool is_due(Run& run, uint64_t until) const;
   Buffer report(Run& run, uint64_t until);
   void forget_old_gaps(Run& run) const;
   void close(size_t index);

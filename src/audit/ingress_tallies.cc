@@ -49,12 +49,16 @@ void IngressTallies::on_report(const wire::Report& report) {
   Run& run = runs_[found->second];
   const auto notes = report.notes([&](RouterId writer) { return context_.keys.key_for(writer); });
   if (!report.blemishes.empty()) report_surplus(run, report);
+  // Full queues make packets late without anyone being at fault.
+  const bool is_congested = !report.blemishes.late.empty() && (!notes.empty() || watch_.is_congested(run.route));
   const uint64_t until = std::min<uint64_t>(uint64_t{report.first} + report.count, run.next());
   for (uint32_t sequence = std::max(report.first, run.first); sequence < until; ++sequence) {
     Sent& sent = run.pending[sequence - run.first];
     if (sent.settled) continue;
     if (!report.blemishes.missing.empty() && report.blemishes.missing.contains(sequence)) {
       settle_missing(run, sequence, &report, notes);
+    } else if (!report.blemishes.late.empty() && report.blemishes.late.contains(sequence) && !is_congested) {
+      settle_missing(run, sequence, nullptr, {});
     } else {
       ++run.totals.arrived;
       settle(run, sent, Fate::kArrived);

@@ -27,11 +27,13 @@ Buffer LossNotes::annotate(const wire::Report& report, Bytes frame, size_t posit
   const Instant since = clock.instant_of(wire::nearest(report.blemishes.since, clock.mesh())) - kSkew;
   const wire::Note note{static_cast<uint8_t>(position),
                         upstream && upstream->health().fullness.was_full(since, clock.now()), take_dropped(report)};
-  if (!note.saw_full && note.dropped.empty()) return {};
-  const wire::PairKey* key = context_.keys.key_for(report.route.ingress());
-  if (!key) return {};
-  Buffer annotated(frame.begin(), frame.end());
-  report.add_note(annotated, note, *key);
+  // The next router's word is needed only beside our own note.
+  const size_t needless = note.dropped.empty() ? report.trailing_vouch(position + 1) : 0;
+  const bool has_note = note.saw_full || !note.dropped.empty();
+  const wire::PairKey* key = has_note ? context_.keys.key_for(report.route.ingress()) : nullptr;
+  if (!key && needless == 0) return {};
+  Buffer annotated(frame.begin(), frame.end() - static_cast<ptrdiff_t>(needless));
+  if (key) report.add_note(annotated, note, *key);
   return annotated;
 }
 

@@ -15,7 +15,7 @@ class LossNotes {
 
   void on_overflow(const wire::Stamp& stamp);
 
-  // Empty if this router has nothing to add; else the whole new frame.
+  // Empty if this router has nothing to change; else the whole new frame.
   Buffer annotate(const wire::Report& report, Bytes frame, size_t position);
 
   void poll();

@@ -1,5 +1,7 @@
 #include "link/queue.h"
 
+#include "wire/packet.h"
+
 namespace tallymesh::link {
 namespace {
 
@@ -30,7 +32,9 @@ bool Queue::push(Instant now, RouterId origin, Bytes frame, size_t data_bytes) {
     due = admit(now, origin, data_bytes > 0 ? data_bytes : size);
     if (!due) return false;
   }
-  const bool waits = *due > now || (data_bytes > 0 && !waiting_.empty());
+  // A marker keeps its place: one that overtook the queue would show the egress gaps that are not there.
+  const bool is_packet = !frame.empty() && frame[0] == static_cast<uint8_t>(wire::FrameKind::kPacket);
+  const bool waits = *due > now || (is_packet && !waiting_.empty());
   Parcel& parcel = waits ? parcel_for(waiting_, *due, size) : parcel_for(ready_, Instant::max(), size);
   put(parcel.bytes, static_cast<uint16_t>(frame.size()));
   append(parcel.bytes, frame);

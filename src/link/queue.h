@@ -15,8 +15,8 @@ class Queue {
  public:
   Queue(uint64_t capacity_bps, size_t content_bytes, BufferPool& pool);
 
-  // `data_bytes` of the frame are a customer's. A frame with none goes ahead of the queue, within a budget; beyond
-  // that it waits like data. False if the queue is full.
+  // `data_bytes` of the frame are a customer's. A frame with none is neither shaped nor dropped, within a budget;
+  // beyond that it counts as data. False if the queue is full.
   bool push(Instant now, RouterId origin, Bytes frame, size_t data_bytes);
 
   // The next parcel that is due by then.

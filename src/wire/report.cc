@@ -3,24 +3,46 @@
 namespace tallymesh::wire {
 namespace {
 
-void put_ranges(Buffer& out, const Ranges& ranges, uint64_t from) {
-  put_varint(out, ranges.size());
-  for (const auto& range : ranges) {
-    put_varint(out, range.from - from);
+constexpr uint8_t kHasStray = 1 << 4;
+constexpr uint8_t kSawFull = 1;
+constexpr uint8_t kDroppedSome = 2;
+constexpr uint8_t kDroppedAll = 4;
+
+// Under heavy loss the bitmap wins, so no loss costs more than a bit for each packet.
+void put_set(Buffer& out, const Ranges& set, uint64_t first) {
+  const size_t bitmap_bytes = (std::prev(set.end())->to - first + 7) / 8;
+  if (bitmap_bytes < 2 * set.size()) {
+    put_varint(out, 2 * bitmap_bytes + 1);
+    const size_t start = out.size();
+    out.resize(start + bitmap_bytes);
+    for (const auto& range : set) {
+      for (uint64_t bit = range.from - first; bit < range.to - first; ++bit) out[start + bit / 8] |= 1 << bit % 8;
+    }
+    return;
+  }
+  put_varint(out, 2 * set.size());
+  for (const auto& range : set) {
+    put_varint(out, range.from - first);
     put_varint(out, range.to - range.from);
-    from = range.to;
+    first = range.to;
   }
 }
 
-bool read_ranges(Reader& reader, Ranges& ranges, uint64_t from, uint64_t count) {
-  const uint64_t limit = from + count;
-  for (uint32_t left = reader.varint(); left > 0 && reader.ok(); --left) {
-    const uint64_t start = from + reader.varint();
-    from = start + reader.varint();
-    if (from > limit) return false;
-    ranges.add(start, from);
+bool read_set(Reader& reader, Ranges& set, uint64_t first, uint64_t count) {
+  const uint32_t form = reader.varint();
+  if (form % 2 == 1) {
+    const Bytes bitmap = reader.take(form / 2);
+    for (size_t bit = 0; bit < 8 * bitmap.size(); ++bit) {
+      if (bitmap[bit / 8] >> bit % 8 & 1) set.add(first + bit);
+    }
   }
-  return reader.ok();
+  uint64_t end = first;
+  for (uint32_t left = form % 2 == 1 ? 0 : form / 2; left > 0 && reader.ok(); --left) {
+    const uint64_t start = end + reader.varint();
+    end = start + reader.varint();
+    set.add(start, end);
+  }
+  return reader.ok() && !set.empty() && std::prev(set.end())->to <= first + count;
 }
 
 }  // namespace
@@ -34,14 +56,13 @@ std::optional<Report> Report::parse(Bytes frame) {
   report.run = reader.get<RunId>();
   report.first = reader.varint();
   report.count = reader.varint();
-  if (reader.get<uint8_t>() != 0) {
-    Blemishes& blemishes = report.blemishes;
-    blemishes.since = reader.get<StampTime>();
-    blemishes.stray = reader.varint();
-    for (Ranges* ranges : {&blemishes.missing, &blemishes.forged, &blemishes.doubled}) {
-      if (!read_ranges(reader, *ranges, report.first, report.count)) return std::nullopt;
-    }
+  const auto present = reader.get<uint8_t>();
+  Blemishes& blemishes = report.blemishes;
+  for (int bit = 0; Ranges* set : blemishes.sets()) {
+    if (present >> bit++ & 1 && !read_set(reader, *set, report.first, report.count)) return std::nullopt;
   }
+  if (present & kHasStray) blemishes.stray = reader.varint();
+  if (!blemishes.missing.empty()) blemishes.since = reader.get<StampTime>();
   report.tagged_ = frame.first(frame.size() - reader.rest().size());
   report.tag_ = reader.get<uint64_t>();
   report.notes_ = reader.rest();
@@ -56,14 +77,14 @@ Buffer Report::write(const Route& route, RunId run, uint32_t first, uint32_t cou
   put(frame, run);
   put_varint(frame, first);
   put_varint(frame, count);
-  frame.push_back(!blemishes.empty());
-  if (!blemishes.empty()) {
-    put(frame, blemishes.since);
-    put_varint(frame, blemishes.stray);
-    for (const Ranges* ranges : {&blemishes.missing, &blemishes.forged, &blemishes.doubled}) {
-      put_ranges(frame, *ranges, first);
-    }
+  const size_t present = frame.size();
+  frame.push_back(blemishes.stray > 0 ? kHasStray : 0);
+  for (int bit = 0; const Ranges* set : blemishes.sets()) {
+    frame[present] |= !set->empty() << bit++;
+    if (!set->empty()) put_set(frame, *set, first);
   }
+  if (blemishes.stray > 0) put_varint(frame, blemishes.stray);
+  if (!blemishes.missing.empty()) put(frame, blemishes.since);
   put(frame, key.tag(frame));
   return frame;
 }
@@ -71,15 +92,28 @@ Buffer Report::write(const Route& route, RunId run, uint32_t first, uint32_t cou
 void Report::add_note(Buffer& frame, const Note& note, const PairKey& key) const {
   const size_t start = frame.size();
   frame.push_back(note.position);
-  frame.push_back(note.saw_full);
-  put_ranges(frame, note.dropped, first);
+  const uint8_t dropped = note.dropped.empty() ? 0 : note.dropped == blemishes.missing ? kDroppedAll : kDroppedSome;
+  frame.push_back(dropped | (note.saw_full ? kSawFull : 0));
+  if (dropped == kDroppedSome) put_set(frame, note.dropped, first);
   put(frame, note_tag(Bytes(frame).subspan(start), key));
+}
+
+size_t Report::trailing_vouch(size_t position) const {
+  constexpr size_t kSize = 2 + sizeof tag_;
+  Reader reader(notes_);
+  for (size_t read = 0; read < route.size() && reader.rest().size() > kSize; ++read) read_note(reader);
+  const Bytes last = reader.rest();
+  return last.size() == kSize && last[0] == position && last[1] == kSawFull ? kSize : 0;
 }
 
 std::optional<Report::WrittenNote> Report::read_note(Reader& reader) const {
   const Bytes start = reader.rest();
-  Note note{reader.get<uint8_t>(), reader.get<uint8_t>() != 0};
-  if (note.position >= route.size() || !read_ranges(reader, note.dropped, first, count)) return std::nullopt;
+  Note note{reader.get<uint8_t>()};
+  const auto flags = reader.get<uint8_t>();
+  note.saw_full = flags & kSawFull;
+  if (note.position >= route.size()) return std::nullopt;
+  if (flags & kDroppedSome && !read_set(reader, note.dropped, first, count)) return std::nullopt;
+  if (flags & kDroppedAll) note.dropped = blemishes.missing;
   const Bytes bytes = start.first(start.size() - reader.rest().size());
   const auto tag = reader.get<uint64_t>();
   return reader.ok() ? std::optional(WrittenNote{std::move(note), bytes, tag}) : std::nullopt;

@@ -1,9 +1,11 @@
 // The egress's half of a tally, on its way back along the route, gathering loss notes. Numbers are varints.
 //
-//   kind (1) | routers (1) | route (2 each) | run (4) | first | count | blemished (1) | blemishes | tag (8) | notes
-//   blemishes:  since (4) | stray | missing | forged | doubled
-//   a note:     position on the route (1) | saw_full (1) | dropped | tag (8)
-//   a set of sequence numbers:  how many ranges, then for each its distance from the last one, and its length
+//   kind (1) | routers (1) | route (2 each) | run (4) | first | count | blemishes | tag (8) | notes
+//   blemishes:  a bit for each that follows (1) | missing | late | forged | doubled | stray | since (4, with missing)
+//   a note:     position on the route (1) | flags (1) | dropped, if some but not all of the missing | tag (8)
+//   a set of sequence numbers, in the shorter of two forms:
+//     2 x how many ranges, then for each its distance from the last one, and its length
+//     2 x how many bytes + 1, then a bit for each number from `first`
 //
 // Tags are under the key that the writer shares with the ingress. They persuade nobody else, and need not: a report
 // decides only whether the ingress asks for signed statements.
@@ -17,11 +19,14 @@ namespace tallymesh::wire {
 struct Blemishes {
   StampTime since{};   // nothing missing was stamped before this
   uint32_t stray = 0;  // forged or doubled packets that the sets below cannot name
-  Ranges missing;      // or late
-  Ranges forged;       // a packet came with this number and a wrong seal
+  Ranges missing;
+  Ranges late;
+  Ranges forged;  // a packet came with this number and a wrong seal
   Ranges doubled;
 
-  bool empty() const { return stray == 0 && missing.empty() && forged.empty() && doubled.empty(); }
+  std::array<Ranges*, 4> sets() { return {&missing, &late, &forged, &doubled}; }
+  std::array<const Ranges*, 4> sets() const { return {&missing, &late, &forged, &doubled}; }
+  bool empty() const { return stray == 0 && std::ranges::all_of(sets(), &Ranges::empty); }
 };
 
 struct Note {
@@ -47,6 +52,9 @@ class Report {
 
   // `frame` is a copy of the one that was parsed.
   void add_note(Buffer& frame, const Note& note, const PairKey& key) const;
+
+  // The size of the last note, if it only says that the router at this position saw its link full; else 0.
+  size_t trailing_vouch(size_t position) const;
 
   // The notes that their writers really wrote for this report. `key_of` may return null.
   template <typename KeyOf>
