@@ -5,7 +5,7 @@ namespace {
 
 using Fate = routing::Outcome::Fate;
 
-constexpr uint32_t kLastSequence = 1U << 31;  // then the route begins a new run
+constexpr uint32_t kLastSequence = 1U << 30;  // then the route begins a new run
 
 // Where on the route a queue dropped this packet, if the far end of that link saw it full.
 std::optional<uint8_t> congested_at(uint32_t sequence, std::span<const wire::Note> notes) {
@@ -32,10 +32,10 @@ IngressTallies::Run& IngressTallies::run_for(const Route& route) {
 void IngressTallies::stamp(Buffer& frame, const Route& route, Sender sender) {
   Run& run = run_for(route);
   const wire::StampTime time = wire::stamp_time(context_.clock.mesh());
-  wire::Stamp::put(frame, route, run.id, run.next(), time);
+  wire::Stamp::put(frame, route, run.id, run.next(), time, sender.ongoing);
   run.last_sent = context_.clock.now();
   if (run.pending.empty()) run.check_at = run.last_sent + limits::kReportSlack;
-  run.pending.push_back({time, sender.customer, sender.quarter, sender.is_copy, false});
+  run.pending.push_back({time, sender.customer, sender.quarter, sender.is_copy, sender.ongoing, false});
   ++run.totals.sent;
   run.totals.copies = sender.is_copy;
 }
@@ -113,7 +113,7 @@ void IngressTallies::settle(Run& run, Sent& sent, Fate fate, uint8_t dropped_at)
 void IngressTallies::damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count) {
   const Sent& sent = run.pending[sequence - run.first];
   listener_.on_damage(run.route,
-                      {kind, {sent.customer, sent.quarter, sent.is_copy}, run.id, sequence, sent.time, count});
+                      {kind, {sent.customer, sent.quarter, sent.is_copy, sent.ongoing}, run.id, sequence, sent.time, count});
 }
 
 void IngressTallies::finish_settling(Run& run) {

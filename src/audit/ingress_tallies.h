@@ -17,6 +17,7 @@ struct Sender {
   CustomerId customer{};
   routing::Quarter quarter = 0;
   bool is_copy = false;  // or a marker: an empty packet that makes the egress report
+  bool ongoing = false;
 };
 
 struct Damage {
@@ -67,6 +68,7 @@ class IngressTallies {
     CustomerId customer;
     routing::Quarter quarter : 2;
     bool is_copy : 1;
+    bool ongoing : 1;
     bool settled : 1;
   };
   struct Run {

@@ -117,7 +117,7 @@ void Inquest::trace(const Route& route, Case& known) {
   known.next_trace = context_.clock.now() + kTraceSpacing;
   missing_traces_.spend(1);
   Buffer stamp;
-  wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time);
+  wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ongoing);
   tracer_.ask(pb::MISSING, stamp);
 }
 

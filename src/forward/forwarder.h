@@ -8,6 +8,7 @@
 
 #include "audit/auditor.h"
 #include "forward/customers.h"
+#include "forward/flow_filter.h"
 
 namespace tallymesh::forward {
 
@@ -59,6 +60,7 @@ class Forwarder {
   size_t mtu_;
   std::function<void(Bytes)> deliver_;
   Hooks hooks_;
+  FlowFilter flows_;
   Budget icmp_{1000, 100};
   Buffer frame_;
 };

@@ -67,7 +67,7 @@ void Link::set_terms(const wire::Certificate::Link& terms) {
   terms_ = terms;
 }
 
-std::optional<Drop> Link::send_frame(RouterId origin, Bytes frame, size_t data_bytes) {
+std::optional<Drop> Link::send_frame(Origin origin, Bytes frame, size_t data_bytes) {
   if (state_ != State::kUp) return Drop::kLinkDown;
   if (!session_->push(origin, frame, data_bytes)) {
     health_.queue_drops += data_bytes > 0;

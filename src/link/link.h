@@ -27,7 +27,7 @@ class Link {
   void set_terms(const wire::Certificate::Link& terms);
 
   // Empty if the frame was queued; else why not. Arguments as for Queue::push.
-  std::optional<Drop> send_frame(RouterId origin, Bytes frame, size_t data_bytes);
+  std::optional<Drop> send_frame(Origin origin, Bytes frame, size_t data_bytes);
   bool send_message(Bytes message) { return session_ && session_->stream().write(message); }
   bool has_room() const { return session_ && session_->stream().has_room(); }
 

@@ -6,7 +6,11 @@ namespace tallymesh::link {
 namespace {
 
 constexpr Duration kParcelSpan = 5ms;  // frames due this close together share a datagram
-constexpr double kHeadroom = 1.5;      // of the queue, kept for ingresses that have little in it
+// Dynamic thresholds (Choudhury and Hahne): an origin may hold a multiple of the room that is still free. One alone
+// fills kQueueTime; several that want more than there is end up with equal shares.
+constexpr double kWholeQueue = 1.5 * seconds(limits::kQueueTime);
+constexpr double kShareOfFree = 2;
+constexpr double kOngoingWeight = 4;
 constexpr double kUrgentShare = 0.05;
 constexpr double kUrgentBytesPerSecond = 32 << 10;
 
@@ -25,7 +29,7 @@ Queue::Queue(uint64_t capacity_bps, size_t content_bytes, BufferPool& pool)
       urgent_(kUrgentBytesPerSecond + kUrgentShare * bytes_per_second_,
               kUrgentBytesPerSecond + kUrgentShare * bytes_per_second_) {}
 
-bool Queue::push(Instant now, RouterId origin, Bytes frame, size_t data_bytes) {
+bool Queue::push(Instant now, Origin origin, Bytes frame, size_t data_bytes) {
   const size_t size = wire::kFrameOverhead + frame.size();
   std::optional<Instant> due = now;
   if (bytes_per_second_ > 0 && (data_bytes > 0 || !urgent_.take(now, size))) {
@@ -45,33 +49,30 @@ bool Queue::push(Instant now, RouterId origin, Bytes frame, size_t data_bytes) {
 }
 
 // When the packet may leave, if there is room for it.
-std::optional<Instant> Queue::admit(Instant now, RouterId origin, uint32_t bytes) {
+std::optional<Instant> Queue::admit(Instant now, Origin origin, uint32_t bytes) {
   const double time = seconds(now.time_since_epoch());
   const double wait = std::max(0.0, backlog(now));
-  if (is_full(now) && (wait >= kHeadroom * seconds(limits::kQueueTime) || !is_under_fair_share(time, origin))) {
-    return std::nullopt;
-  }
+  const bool is_contended = wait > seconds(limits::kQueueTime) / 4;
+  if (is_contended) release_shares(time);
+  if (is_full(now) && has_had_its_share(origin, wait)) return std::nullopt;
   busy_until_ = time + wait + bytes / bytes_per_second_;
-  if (wait > seconds(limits::kQueueTime) / 2) {
-    release_shares(time);
+  if (is_contended) {
     shares_.push_back({busy_until_, origin, bytes});
-    queued_by_origin_[origin] += bytes;
-    queued_ += bytes;
+    queued_by_origin_[origin.key()] += bytes;
   }
   return wait < seconds(kParcelSpan) ? now : now + Duration(static_cast<int64_t>(wait * 1e6));
 }
 
-bool Queue::is_under_fair_share(double now, RouterId origin) {
-  release_shares(now);
-  const auto share = queued_by_origin_.find(origin);
-  return share == queued_by_origin_.end() || 2 * share->second * queued_by_origin_.size() < queued_;
+bool Queue::has_had_its_share(Origin origin, double wait) const {
+  const auto share = queued_by_origin_.find(origin.key());
+  const double held = share == queued_by_origin_.end() ? 0 : static_cast<double>(share->second) / bytes_per_second_;
+  return held >= (kWholeQueue - wait) * kShareOfFree * (origin.ongoing ? kOngoingWeight : 1);
 }
 
 void Queue::release_shares(double now) {
   for (; !shares_.empty() && shares_.front().until <= now; shares_.pop_front()) {
     const Share& share = shares_.front();
-    queued_ -= share.bytes;
-    if ((queued_by_origin_[share.origin] -= share.bytes) == 0) queued_by_origin_.erase(share.origin);
+    if ((queued_by_origin_[share.origin.key()] -= share.bytes) == 0) queued_by_origin_.erase(share.origin.key());
   }
 }
 

@@ -11,13 +11,21 @@
 
 namespace tallymesh::link {
 
+// What a queue is fair between: ingresses, with each one's ongoing flows apart from its new ones.
+struct Origin {
+  RouterId router;
+  bool ongoing = false;
+
+  uint32_t key() const { return 2 * number(router) + ongoing; }
+};
+
 class Queue {
  public:
   Queue(uint64_t capacity_bps, size_t content_bytes, BufferPool& pool);
 
   // `data_bytes` of the frame are a customer's. A frame with none is neither shaped nor dropped, within a budget;
   // beyond that it counts as data. False if the queue is full.
-  bool push(Instant now, RouterId origin, Bytes frame, size_t data_bytes);
+  bool push(Instant now, Origin origin, Bytes frame, size_t data_bytes);
 
   // The next parcel that is due by then.
   std::optional<Parcel> pop(Instant now);
@@ -35,13 +43,13 @@ class Queue {
  private:
   struct Share {
     double until;
-    RouterId origin;
+    Origin origin;
     uint32_t bytes;
   };
 
   double backlog(Instant now) const { return busy_until_ - seconds(now.time_since_epoch()); }
-  std::optional<Instant> admit(Instant now, RouterId origin, uint32_t bytes);
-  bool is_under_fair_share(double now, RouterId origin);
+  std::optional<Instant> admit(Instant now, Origin origin, uint32_t bytes);
+  bool has_had_its_share(Origin origin, double wait) const;
   void release_shares(double now);
   Parcel& parcel_for(std::deque<Parcel>& line, Instant due, size_t frame_bytes);
 
@@ -54,8 +62,7 @@ class Queue {
   std::deque<Parcel> waiting_;
   size_t bytes_ = 0;
   std::deque<Share> shares_;
-  absl::flat_hash_map<RouterId, uint64_t> queued_by_origin_;
-  uint64_t queued_ = 0;
+  absl::flat_hash_map<uint32_t, uint64_t> queued_by_origin_;
 };
 
 // Remembers when a link arrived at close to its capacity for long enough to have filled a queue.

@@ -121,7 +121,7 @@ void Session::excuse(Duration pause) {
   if (unanswered_since_) *unanswered_since_ += pause;
 }
 
-bool Session::push(RouterId origin, Bytes frame, size_t data_bytes) {
+bool Session::push(Origin origin, Bytes frame, size_t data_bytes) {
   const bool has_window = outbox_.parcels() + queue_.parcels() < limits::kWindowDatagrams &&
                           outbox_.bytes() + queue_.bytes() < limits::kWindowBytes;
   return has_window && frame.size() + wire::kFrameOverhead <= context_.content_bytes() &&

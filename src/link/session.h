@@ -39,7 +39,7 @@ class Session {
   void abandon();
 
   // As Queue::push.
-  bool push(RouterId origin, Bytes frame, size_t data_bytes);
+  bool push(Origin origin, Bytes frame, size_t data_bytes);
   bool is_full() const { return queue_.is_full(context_.clock.now()); }
   // Whether a frame that begins with these bytes is queued, or waiting for its receipt.
   bool holds(Bytes prefix) const;

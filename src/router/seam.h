@@ -29,7 +29,8 @@ class Router::Parts::Seam final : Insider {
   bool send_frame(RouterId neighbor, Bytes frame) override {
     link::Link* link = parts_.links.find(neighbor);
     const auto packet = wire::Packet::parse(frame);
-    const RouterId origin = packet ? packet->stamp.route.ingress() : parts_.self.id();
+    const link::Origin origin =
+        packet ? link::Origin{packet->stamp.route.ingress(), packet->stamp.ongoing} : link::Origin{parts_.self.id()};
     return link && !link->send_frame(origin, frame, packet ? packet->payload.size() : 0);
   }
   bool send_control(RouterId neighbor, Bytes message) override {

@@ -1,6 +1,11 @@
 #include "wire/packet.h"
 
 namespace tallymesh::wire {
+namespace {
+
+constexpr uint32_t kOngoing = 1U << 31;
+
+}  // namespace
 
 std::optional<RouteView> RouteView::read(Reader& frame, FrameKind expected) {
   const auto kind = frame.get<FrameKind>();
@@ -51,11 +56,14 @@ std::optional<Stamp> Stamp::parse(Bytes bytes) {
   if (!route) return std::nullopt;
   Stamp stamp{*route, reader.get<RunId>(), reader.get<uint32_t>(), reader.get<StampTime>()};
   if (!reader.ok()) return std::nullopt;
+  stamp.ongoing = stamp.sequence & kOngoing;
+  stamp.sequence &= ~kOngoing;
   stamp.bytes = bytes.first(bytes.size() - reader.rest().size());
   return stamp;
 }
 
-void Stamp::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time) {
+void Stamp::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time, bool ongoing) {
+  if (ongoing) sequence |= kOngoing;
   put_route(frame, FrameKind::kPacket, route);
   tallymesh::put(frame, std::array{static_cast<uint32_t>(run), sequence, static_cast<uint32_t>(time)});
 }

@@ -2,6 +2,8 @@
 //
 //   kind (1) | routers (1) | route (2 each) | run (4) | sequence (4) | time (4) | seal (8) | the IP packet
 //   <------------------------------ the stamp ------------------------------->
+//
+// The top bit of the sequence word is no part of the number: it marks a packet of an ongoing flow.
 #pragma once
 
 #include <optional>
@@ -54,11 +56,12 @@ struct Stamp {
   RunId run{};
   uint32_t sequence = 0;
   StampTime time{};
+  bool ongoing = false;
   Bytes bytes;
 
   // Reads a stamp from the start of `bytes`.
   static std::optional<Stamp> parse(Bytes bytes);
-  static void put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time);
+  static void put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time, bool ongoing = false);
 };
 
 // Views into a frame, which must outlive it.
