@@ -96,7 +96,8 @@ bool EgressTallies::is_due(Run& run, uint64_t until) const {
   const Instant now = context_.clock.now();
   if (run.blemishes.stray > 0) return true;
   if (until == run.reported) return false;
-  if (run.is_asked || run.next - run.reported >= limits::kReportPackets || now - run.unreported_since >= context_.interval) {
+  if (run.is_asked || run.next - run.reported >= limits::kReportPackets ||
+      now - run.unreported_since >= context_.interval) {
     return true;
   }
   const auto reaches = [&](const Ranges* set) { return !set->empty() && !set->within(run.reported, until).empty(); };

@@ -6,7 +6,10 @@ namespace {
 // For each suspect. 1,500 copies expect 30 strikes from a 2% attacker; most suspects are innocent, and get no more.
 constexpr int64_t kFirstCopies = 1500;
 constexpr int64_t kMoreCopies = 5000;
+constexpr int64_t kCopiesAfterConviction = 300;  // for the others: enough to show an accomplice
 constexpr double kCopiesPerSecond = 400;
+constexpr double kShareOfCapacity = 0.25;
+constexpr double kTypicalPacketBits = 8 * 400;
 constexpr Duration kLongest = 3min;
 constexpr Duration kSearchPause = 2s;
 constexpr size_t kMostExaminations = 4;
@@ -42,6 +45,17 @@ void Examiner::encourage(std::span<const RouterId> routers) {
     for (auto& [router, suspect] : examination.suspects) {
       // The first finding only made it a suspect.
       if (std::ranges::count(routers, router) > 0 && suspect.turn > 0) suspect.copies_left = kMoreCopies;
+    }
+  }
+}
+
+void Examiner::on_conviction(RouterId culprit) {
+  for (auto& [egress, examination] : examinations_) {
+    if (!examination.suspects.contains(culprit)) continue;
+    for (auto& [router, suspect] : examination.suspects) {
+      if (!context_.ledger.excluded().is_in_accusation(router)) {
+        suspect.copies_left = std::min(suspect.copies_left, kCopiesAfterConviction);
+      }
     }
   }
 }
@@ -89,7 +103,18 @@ void Examiner::add_routes(RouterId egress, const Examination& examination, Route
     }
     if (route.empty() || std::ranges::count(suspect.routes, neighbors_on(route), neighbors_on) > 0) return;
     suspect.routes.push_back(std::move(route));
+    suspect.rate = copy_rate(suspect.routes);
   }
+}
+
+// Copies must not become the congestion that hides the next strike.
+Budget Examiner::copy_rate(std::span<const Route> routes) const {
+  double rate = kCopiesPerSecond;
+  for (const Route& route : routes) {
+    const auto capacity = static_cast<double>(routing::capacity_of(context_.topology, route));
+    rate = std::min(rate, static_cast<double>(routes.size()) * kShareOfCapacity * capacity / kTypicalPacketBits);
+  }
+  return {rate, std::max(rate / 20, 2.0)};
 }
 
 Route Examiner::join(RouterId from, RouterId through, RouterId to, routing::Avoid avoid) const {

@@ -20,6 +20,8 @@ class Examiner {
   // Trouble was found at these routers, so more copies through them are worth their cost.
   void encourage(std::span<const RouterId> routers);
 
+  void on_conviction(RouterId culprit);
+
   // Calls `send` with each route that a copy of this packet should take.
   template <typename Send>
   void copy(RouterId egress, CustomerId customer, Send send) {
@@ -53,6 +55,7 @@ class Examiner {
 
   void plan(RouterId egress, Examination& examination);
   void add_routes(RouterId egress, const Examination& examination, RouterId router, Suspect& suspect);
+  Budget copy_rate(std::span<const Route> routes) const;
   Route join(RouterId from, RouterId through, RouterId to, routing::Avoid avoid) const;
 
   Context& context_;

@@ -50,7 +50,8 @@ void IngressTallies::on_report(const wire::Report& report) {
   const auto notes = report.notes([&](RouterId writer) { return context_.keys.key_for(writer); });
   if (!report.blemishes.empty()) report_surplus(run, report);
   // Full queues make packets late without anyone being at fault.
-  const bool is_congested = !report.blemishes.late.empty() && (!notes.empty() || watch_.is_congested(run.route));
+  const bool is_congested = !report.blemishes.late.empty() && !notes.empty();
+  run.patience = is_congested ? limits::kLifetime : 0s;
   const uint64_t until = std::min<uint64_t>(uint64_t{report.first} + report.count, run.next());
   for (uint32_t sequence = std::max(report.first, run.first); sequence < until; ++sequence) {
     Sent& sent = run.pending[sequence - run.first];
@@ -112,8 +113,8 @@ void IngressTallies::settle(Run& run, Sent& sent, Fate fate, uint8_t dropped_at)
 
 void IngressTallies::damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count) {
   const Sent& sent = run.pending[sequence - run.first];
-  listener_.on_damage(run.route,
-                      {kind, {sent.customer, sent.quarter, sent.is_copy, sent.ongoing}, run.id, sequence, sent.time, count});
+  listener_.on_damage(
+      run.route, {kind, {sent.customer, sent.quarter, sent.is_copy, sent.ongoing}, run.id, sequence, sent.time, count});
 }
 
 void IngressTallies::finish_settling(Run& run) {
@@ -144,16 +145,18 @@ std::vector<Route> IngressTallies::poll() {
 bool IngressTallies::needs_marker(Run& run) {
   const Instant now = context_.clock.now();
   if (run.marker) {
-    if (now >= run.marker->second + limits::kMarkerWait) give_up(run, run.marker->first);
+    if (now >= run.marker->second + limits::kMarkerWait + run.patience) give_up(run, run.marker->first);
     return false;
   }
   Instant expected = sent_at(run.pending.front()) + context_.interval;
   if (run.pending.size() > limits::kReportPackets) {
     expected = std::min(expected, sent_at(run.pending[limits::kReportPackets]));
   }
+  expected += run.patience / 2;
   run.check_at = std::min(expected, now) + limits::kReportSlack;
   if (now < expected + limits::kReportSlack) return false;
   run.marker = {run.next(), now};
+  if (watch_.is_congested(run.route)) run.patience = std::max(run.patience, limits::kLifetime / 2);
   return true;
 }
 

@@ -49,7 +49,7 @@ void Inquest::on_trouble(const Route& route, size_t hop, std::string_view why) {
 void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
   const RouterId a = exclusion.routers.front().id;
   const RouterId b = exclusion.routers.back().id;
-  examiner_.encourage(std::array{a, b});
+  a == b ? examiner_.on_conviction(a) : examiner_.encourage(std::array{a, b});
   for (auto& [route, known] : cases_) {
     if (context_.clock.now() - known.last_damage > kUnconfirmedMemory) continue;
     for (size_t hop = 0; hop + 1 < route.size(); ++hop) {

@@ -21,14 +21,19 @@ void LossNotes::on_overflow(const wire::Stamp& stamp) {
 }
 
 Buffer LossNotes::annotate(const wire::Report& report, Bytes frame, size_t position) {
-  if (report.blemishes.missing.empty()) return {};
+  const wire::Blemishes& blemishes = report.blemishes;
+  // One full link is enough to excuse lateness.
+  if (blemishes.missing.empty() && (blemishes.late.empty() || report.has_notes())) return {};
   const Clock& clock = context_.clock;
   const link::Link* upstream = position > 0 ? context_.links.find(report.route[position - 1]) : nullptr;
-  const Instant since = clock.instant_of(wire::nearest(report.blemishes.since, clock.mesh())) - kSkew;
+  const Instant since = blemishes.missing.empty() ? clock.now() - context_.interval - limits::kLifetime
+                                                  : clock.instant_of(wire::nearest(blemishes.since, clock.mesh()));
   const wire::Note note{static_cast<uint8_t>(position),
-                        upstream && upstream->health().fullness.was_full(since, clock.now()), take_dropped(report)};
+                        upstream && upstream->health().fullness.was_full(since - kSkew, clock.now()),
+                        take_dropped(report)};
   // The next router's word is needed only beside our own note.
-  const size_t needless = note.dropped.empty() ? report.trailing_vouch(position + 1) : 0;
+  const bool needs_vouch = !note.dropped.empty() || (!blemishes.late.empty() && !note.saw_full);
+  const size_t needless = needs_vouch ? 0 : report.trailing_vouch(position + 1);
   const bool has_note = note.saw_full || !note.dropped.empty();
   const wire::PairKey* key = has_note ? context_.keys.key_for(report.route.ingress()) : nullptr;
   if (!key && needless == 0) return {};

@@ -31,7 +31,8 @@ void Forwarder::on_customer_packet(Bytes packet) {
     ++counters_.packets_delivered;
     return deliver_(packet);
   }
-  const audit::Sender sender{customers_.of(header->source), quarter_of(*header), false, flows_.is_ongoing(header->flow)};
+  const audit::Sender sender{customers_.of(header->source), quarter_of(*header), false,
+                             flows_.is_ongoing(header->flow)};
   const Route& route = table_.route(*egress, sender.customer, sender.quarter);
   if (route.empty()) return counters_.count(Drop::kNoRoute);
   originate(route, packet, sender);
@@ -93,7 +94,8 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet) {
 void Forwarder::pass_on(const wire::Packet& packet, RouterId next) {
   link::Link* link = context_.links.find(next);
   const auto refusal =
-      link ? link->send_frame({packet.stamp.route.ingress(), packet.stamp.ongoing}, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
+      link ? link->send_frame({packet.stamp.route.ingress(), packet.stamp.ongoing}, packet.bytes, packet.payload.size())
+           : Drop::kLinkDown;
   if (refusal) return drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
   ++counters_.packets_forwarded;
 }

@@ -6,11 +6,7 @@ namespace tallymesh::link {
 namespace {
 
 constexpr Duration kParcelSpan = 5ms;  // frames due this close together share a datagram
-// Dynamic thresholds (Choudhury and Hahne): an origin may hold a multiple of the room that is still free. One alone
-// fills kQueueTime; several that want more than there is end up with equal shares.
-constexpr double kWholeQueue = 1.5 * seconds(limits::kQueueTime);
-constexpr double kShareOfFree = 2;
-constexpr double kOngoingWeight = 4;
+constexpr double kHeadroom = 1.5;      // of the queue, for origins that hold less than their share of it
 constexpr double kUrgentShare = 0.05;
 constexpr double kUrgentBytesPerSecond = 32 << 10;
 
@@ -54,25 +50,28 @@ std::optional<Instant> Queue::admit(Instant now, Origin origin, uint32_t bytes) 
   const double wait = std::max(0.0, backlog(now));
   const bool is_contended = wait > seconds(limits::kQueueTime) / 4;
   if (is_contended) release_shares(time);
-  if (is_full(now) && has_had_its_share(origin, wait)) return std::nullopt;
+  if (is_full(now) && (wait >= kHeadroom * seconds(limits::kQueueTime) || has_its_share(origin))) return std::nullopt;
   busy_until_ = time + wait + bytes / bytes_per_second_;
   if (is_contended) {
     shares_.push_back({busy_until_, origin, bytes});
-    queued_by_origin_[origin.key()] += bytes;
+    if ((queued_by_origin_[origin.key()] += bytes) == bytes) total_weight_ += origin.weight();
   }
   return wait < seconds(kParcelSpan) ? now : now + Duration(static_cast<int64_t>(wait * 1e6));
 }
 
-bool Queue::has_had_its_share(Origin origin, double wait) const {
-  const auto share = queued_by_origin_.find(origin.key());
-  const double held = share == queued_by_origin_.end() ? 0 : static_cast<double>(share->second) / bytes_per_second_;
-  return held >= (kWholeQueue - wait) * kShareOfFree * (origin.ongoing ? kOngoingWeight : 1);
+bool Queue::has_its_share(Origin origin) const {
+  const auto held = queued_by_origin_.find(origin.key());
+  const double whole = seconds(limits::kQueueTime) * bytes_per_second_;
+  return held != queued_by_origin_.end() &&
+         static_cast<double>(held->second * total_weight_) >= whole * origin.weight();
 }
 
 void Queue::release_shares(double now) {
   for (; !shares_.empty() && shares_.front().until <= now; shares_.pop_front()) {
     const Share& share = shares_.front();
-    if ((queued_by_origin_[share.origin.key()] -= share.bytes) == 0) queued_by_origin_.erase(share.origin.key());
+    if ((queued_by_origin_[share.origin.key()] -= share.bytes) > 0) continue;
+    queued_by_origin_.erase(share.origin.key());
+    total_weight_ -= share.origin.weight();
   }
 }
 

@@ -17,6 +17,8 @@ struct Origin {
   bool ongoing = false;
 
   uint32_t key() const { return 2 * number(router) + ongoing; }
+  // New flows get their due as long as the mean flow has this many packets.
+  uint32_t weight() const { return ongoing ? 16 : 1; }
 };
 
 class Queue {
@@ -49,7 +51,7 @@ class Queue {
 
   double backlog(Instant now) const { return busy_until_ - seconds(now.time_since_epoch()); }
   std::optional<Instant> admit(Instant now, Origin origin, uint32_t bytes);
-  bool has_had_its_share(Origin origin, double wait) const;
+  bool has_its_share(Origin origin) const;
   void release_shares(double now);
   Parcel& parcel_for(std::deque<Parcel>& line, Instant due, size_t frame_bytes);
 
@@ -63,6 +65,7 @@ class Queue {
   size_t bytes_ = 0;
   std::deque<Share> shares_;
   absl::flat_hash_map<uint32_t, uint64_t> queued_by_origin_;
+  uint64_t total_weight_ = 0;  // of those origins
 };
 
 // Remembers when a link arrived at close to its capacity for long enough to have filled a queue.

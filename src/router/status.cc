@@ -98,10 +98,10 @@ void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excl
     pb::KnownLink& out = *status.add_links();
     name_all(topology, {link.first, link.second}, *out.mutable_ends());
     out.set_cost(std::max(edge.cost, edge.certified_cost));
-    out.set_state(verdict              ? std::string(verdict::name_of(*verdict))
-                  : !edge.up           ? "down"
+    out.set_state(verdict                    ? std::string(verdict::name_of(*verdict))
+                  : !edge.up                 ? "down"
                   : watch.is_congested(link) ? "congested"
-                                       : "up");
+                                             : "up");
   });
 }
 

@@ -62,6 +62,8 @@ class Tree {
 };
 
 bool is_up(const Topology& topology, const Route& route);
+// Of its narrowest link.
+uint64_t capacity_of(const Topology& topology, const Route& route);
 uint32_t cost_of(const Topology& topology, const Route& route);
 
 }  // namespace tallymesh::routing

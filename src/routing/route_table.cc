@@ -193,7 +193,8 @@ std::vector<RouteTable::Entry> RouteTable::entries() {
     entries.push_back({egress, std::nullopt, route(egress, destination), why});
     for (auto& [customer, lane] : destination.lanes) {
       for (Choice& choice : lane) {
-        if (!still_serves(choice) || (entries.back().customer == customer && entries.back().route == choice.route)) continue;
+        if (!still_serves(choice) || (entries.back().customer == customer && entries.back().route == choice.route))
+          continue;
         entries.push_back({egress, customer, choice.route, "the usual route kept losing its packets"});
       }
     }

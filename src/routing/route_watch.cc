@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kMostAccounts = 1 << 16;
 constexpr size_t kSearchesAtOnce = 2;  // the customers that lose most go first
 constexpr Duration kCongestionMemory = 5s;
-constexpr Duration kMoveSpacing = 1s;  // and as much again at random, so that ingresses do not move in step
+constexpr Duration kMoveSpacing = 1s;         // and as much again at random, so that ingresses do not move in step
 constexpr Duration kCongestionPatience = 4s;  // bursts pass by themselves
 
 constexpr double kMovableShare = 0.005;  // of an ingress's traffic, each time that it looks
@@ -160,7 +160,8 @@ void RouteWatch::forget() {
   links_.forget(now);
   std::erase_if(detours_, [&](const auto& entry) {
     if (entry.second.until > now) return false;
-    for (Quarter quarter = 0; quarter < kQuarters; ++quarter) table_.assign(entry.first.first, entry.first.second, quarter, {});
+    for (Quarter quarter = 0; quarter < kQuarters; ++quarter)
+      table_.assign(entry.first.first, entry.first.second, quarter, {});
     return true;
   });
   const auto is_stale = [&](const auto& entry) { return now - entry.second.last_occasion > limits::kOccasionWindow; };

@@ -119,6 +119,12 @@ bool ExcludedSet::touches(RouterId a, RouterId b) const {
   return worst_.contains(link_between(a, b)) || worst_.contains({a, a}) || worst_.contains({b, b});
 }
 
+bool ExcludedSet::is_in_accusation(RouterId router) const {
+  return std::ranges::any_of(worst_, [&](const auto& link) {
+    return link.second == Verdict::kAccused && (link.first.first == router || link.first.second == router);
+  });
+}
+
 bool ExcludedSet::bars(const Route& route) const {
   for (size_t hop = 0; hop + 1 < route.size(); ++hop) {
     if (verdict_on(link_between(route[hop], route[hop + 1])) == Verdict::kAccused ||

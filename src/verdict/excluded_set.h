@@ -33,6 +33,8 @@ class ExcludedSet {
   bool is_convicted(RouterId router) const { return verdict_on({router, router}) == Verdict::kConvicted; }
   // Whether anything at all is held against this link or one of its ends.
   bool touches(RouterId a, RouterId b) const;
+  // Whether it is an end of an accused link.
+  bool is_in_accusation(RouterId router) const;
   // Whether the route crosses an accused link, or a convicted router in transit.
   bool bars(const Route& route) const;
   bool is_dead_key(RouterId router, uint32_t generation) const;

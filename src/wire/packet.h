@@ -61,7 +61,8 @@ struct Stamp {
 
   // Reads a stamp from the start of `bytes`.
   static std::optional<Stamp> parse(Bytes bytes);
-  static void put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time, bool ongoing = false);
+  static void put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time,
+                  bool ongoing = false);
 };
 
 // Views into a frame, which must outlive it.

@@ -58,7 +58,7 @@ std::optional<Report> Report::parse(Bytes frame) {
   report.count = reader.varint();
   const auto present = reader.get<uint8_t>();
   Blemishes& blemishes = report.blemishes;
-  for (int bit = 0; Ranges* set : blemishes.sets()) {
+  for (int bit = 0; Ranges * set : blemishes.sets()) {
     if (present >> bit++ & 1 && !read_set(reader, *set, report.first, report.count)) return std::nullopt;
   }
   if (present & kHasStray) blemishes.stray = reader.varint();

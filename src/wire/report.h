@@ -53,6 +53,7 @@ class Report {
   // `frame` is a copy of the one that was parsed.
   void add_note(Buffer& frame, const Note& note, const PairKey& key) const;
 
+  bool has_notes() const { return !notes_.empty(); }
   // The size of the last note, if it only says that the router at this position saw its link full; else 0.
   size_t trailing_vouch(size_t position) const;
 
