@@ -65,7 +65,8 @@ class Router:
         return self.ask("route_of", source=self.address, destination=other.address)["routers"]
 
     def events(self, *kinds):
-        lines = (self.folder / "events.jsonl").read_text().split("\n")[:-1]
+        file = self.folder / yaml.safe_load(self.config.read_text())["events"]
+        lines = Path(f"/proc/{self.host.holder.pid}/root{file}").read_text().split("\n")[:-1]  # as its host sees it
         return [event for event in map(json.loads, lines) if event["event"] in kinds]
 
 

@@ -67,6 +67,23 @@ def test_a_router_is_added_by_reloading_only_its_neighbours(ring):
     assert [event for router in ring for event in router.events("link_down", "alarm")] == []
 
 
+def test_a_reload_changes_a_cost_and_removes_a_router(ring):
+    with Stream(ring["a"], ring["c"]) as stream:
+        ring.description["links"][0]["cost"] = 9
+        ring.keygen()
+        assert ring["a"].ask("reload") == ring["b"].ask("reload") == {}
+        eventually(lambda: ring["a"].route_to(ring["c"]) == list("aedc"), "traffic to take the cheaper way")
+        stream.flows()
+        ring["b"].kill()
+        ring.description["routers"].remove(ring.entry("b"))
+        del ring.description["links"][:2]
+        assert ring.keygen().startswith("changed: a c\n")
+        assert ring["a"].ask("reload") == ring["c"].ask("reload") == {}
+        stream.flows()
+    stream.assert_nothing_lost()
+    assert [neighbor["name"] for neighbor in ring["a"].status()["neighbors"]] == ["e"]
+
+
 def test_a_reload_changes_the_kernels_routes_and_reopens_the_events_file(ring):
     a = ring["a"]
     (a.folder / "events.jsonl").rename(a.folder / "events.jsonl.1")

@@ -1,0 +1,72 @@
+"""Real file systems that fill up or hang under a running router, just as a verdict needs them."""
+import subprocess
+from pathlib import Path
+
+import pytest
+from conviction import VERDICT, await_verdict, convict_x, mesh  # noqa: F401 (a fixture)
+from namespaces import eventually, needs_root
+from plain_mesh import Stream
+
+pytestmark = needs_root
+
+
+def test_a_full_disk_gives_an_alarm_and_a_failed_router_until_there_is_room(mesh):
+    c, d = mesh["c"], mesh["d"]
+    c.host.run(f"mkdir -p {c.state} && mount -t tmpfs -o size=2m tmpfs {c.state}")
+    mesh.start()
+    c.host.run(f"cat /dev/zero > {c.state}/filler", check=False)
+    convict_x(mesh)
+    await_verdict(mesh["a"], mesh["b"])
+    eventually(lambda: c.status()["state"] == "failed", "c to fail")
+    assert "disk is full" in eventually(lambda: c.events("alarm"), "the alarm")[0]["detail"]
+    assert c.status()["process"]["disk_failing"]
+    eventually(lambda: d.status()["reachable_routers"] == 1, "c to take its links down")
+    assert c.excluded() == d.excluded() == c.events("announced") == []
+
+    c.host.run(f"rm {c.state}/filler")
+    await_verdict(c, d)
+    with Stream(mesh["a"], d):
+        assert not c.status()["process"]["disk_failing"]
+
+
+def test_a_disk_that_hangs_gives_an_alarm_and_a_failed_router_until_it_answers(mesh):
+    c, d, image, disk = mesh["c"], mesh["d"], mesh.folder / "image", mesh.folder / "disk"
+    if not Path("/dev/loop-control").exists():
+        pytest.skip("there are no loop devices")
+    c.host.run(f"truncate -s 16M {image} && mkfs.ext4 -q {image} && mkdir {disk} && mount -o loop {image} {disk}")
+    mesh.entry("c")["settings"] = {key: f"{disk}/{key}" for key in ("state_dir", "events", "evidence_dir")}
+    mesh.start()
+    # It thaws when the pipe closes, even if this test is killed.
+    script = f"nsenter -m -t {c.host.holder.pid} sh -c 'fsfreeze -f {disk}; echo; cat; fsfreeze -u {disk}'"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(script, shell=True, start_new_session=True, **pipes) as frost:
+        frost.stdout.readline()
+        convict_x(mesh)
+        eventually(lambda: c.status()["state"] == "failed", "c to fail")
+        assert any("does not answer" in event.get("detail", "") for event in c.ask("events")["events"])
+        eventually(lambda: d.status()["reachable_routers"] == 1, "c to take its links down")
+        assert c.excluded() == d.excluded() == []
+    await_verdict(c, d)
+    with Stream(mesh["a"], d):
+        assert not c.status()["process"]["disk_failing"]
+
+
+@pytest.mark.parametrize("disk", ["kept", "spoiled", "empty"])
+def test_a_router_that_starts_on_a_full_disk_runs_and_recovers_when_there_is_room(mesh, disk):
+    d, disk_of_d = mesh["d"], mesh.folder / "disk"
+    d.host.run(f"mkdir {disk_of_d} && mount -t tmpfs -o size=2m tmpfs {disk_of_d}")
+    mesh.entry("d")["settings"] = {key: f"{disk_of_d}/{key}" for key in ("state_dir", "events", "evidence_dir")}
+    mesh.start()
+    convict_x(mesh)
+    await_verdict(*mesh)
+    d.kill()
+    damage = {"kept": "true", "spoiled": "shred -n 1 state_dir/*", "empty": "rm -r *"}[disk]
+    d.host.run(f"cd {disk_of_d}; {damage}; cat /dev/zero > filler", check=False)
+    d.start()
+    if disk == "kept":
+        assert d.excluded() == VERDICT
+    else:
+        eventually(lambda: d.status()["state"] == "failed", "d to fail")
+    d.host.run(f"rm {disk_of_d}/filler")
+    with Stream(d, mesh["a"]):
+        assert d.excluded() == VERDICT
