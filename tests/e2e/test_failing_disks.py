@@ -1,4 +1,4 @@
-"""Real file systems that fill up or hang under a running router, just as a verdict needs them."""
+"""Real file systems that lose power, fill up or hang under a running router, just as a verdict needs them."""
 import subprocess
 from pathlib import Path
 
@@ -8,6 +8,30 @@ from namespaces import eventually, needs_root
 from plain_mesh import Stream
 
 pytestmark = needs_root
+
+
+def put_on_ext4(mesh, router):
+    """Gives the router a file system of its own. Returns the image, and where it is mounted."""
+    if not Path("/dev/loop-control").exists():
+        pytest.skip("there are no loop devices")
+    image, disk = mesh.folder / "image", mesh.folder / "disk"
+    router.host.run(f"truncate -s 16M {image}; mkfs.ext4 -q {image}; mkdir {disk}; mount -o loop {image} {disk}")
+    mesh.entry(router.name)["settings"] = {key: f"{disk}/{key}" for key in ("state_dir", "events", "evidence_dir")}
+    return image, disk
+
+
+def test_a_verdict_that_a_neighbour_has_heard_survives_a_loss_of_power(mesh):
+    c = mesh["c"]
+    image, disk = put_on_ext4(mesh, c)
+    mesh.start()
+    convict_x(mesh)
+    await_verdict(mesh["d"])  # only c can have told it
+    for router in mesh:
+        router.kill()
+    # The image holds only what reached the device, and nothing that was still in the file system's cache.
+    c.host.run(f"cp {image} {image}.cut; umount {disk}; mount -o loop {image}.cut {disk}")
+    c.start()
+    assert c.excluded() == VERDICT
 
 
 def test_a_full_disk_gives_an_alarm_and_a_failed_router_until_there_is_room(mesh):
@@ -30,11 +54,8 @@ def test_a_full_disk_gives_an_alarm_and_a_failed_router_until_there_is_room(mesh
 
 
 def test_a_disk_that_hangs_gives_an_alarm_and_a_failed_router_until_it_answers(mesh):
-    c, d, image, disk = mesh["c"], mesh["d"], mesh.folder / "image", mesh.folder / "disk"
-    if not Path("/dev/loop-control").exists():
-        pytest.skip("there are no loop devices")
-    c.host.run(f"truncate -s 16M {image} && mkfs.ext4 -q {image} && mkdir {disk} && mount -o loop {image} {disk}")
-    mesh.entry("c")["settings"] = {key: f"{disk}/{key}" for key in ("state_dir", "events", "evidence_dir")}
+    c, d = mesh["c"], mesh["d"]
+    _, disk = put_on_ext4(mesh, c)
     mesh.start()
     # It thaws when the pipe closes, even if this test is killed.
     script = f"nsenter -m -t {c.host.holder.pid} sh -c 'fsfreeze -f {disk}; echo; cat; fsfreeze -u {disk}'"

@@ -117,7 +117,7 @@ def test_what_the_kernel_drops_while_a_router_is_paused_is_counted(tmp_path):
         a.resume()
         lost = a.status()["process"]["kernel_drops"]
         eventually(lambda: counters(a)["packets_offered"] + lost["tun_overflow"] >= 20000, "packets to add up")
-        eventually(lambda: sum(counters(a)["rejects"].values()) + lost["udp_receive_overflow"] >= 20000, "datagrams too")
+        eventually(lambda: sum(counters(a)["rejects"].values()) + lost["udp_receive_overflow"] >= 20000, "datagrams")
         assert 0 < lost["tun_overflow"] < 20000 and 0 < lost["udp_receive_overflow"] < 20000
 
 

@@ -12,7 +12,8 @@ RULES = ROOT / "packaging" / "alerts.yaml"
 
 
 def fetch(address, path):
-    return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{address}{path}", timeout=10).read()
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    return direct.open(f"http://{address}{path}", timeout=10).read()
 
 
 @pytest.fixture(scope="module")
