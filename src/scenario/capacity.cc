@@ -46,7 +46,6 @@ struct Noise {
 struct Roughness {
   double slow = 0;
   double fast = 0;
-  auto operator<=>(const Roughness&) const = default;
 };
 
 class QueueModel {
@@ -56,9 +55,9 @@ class QueueModel {
   // Capacity over mean load. Links that are nearly alike share one answer.
   double headroom(Roughness roughness) {
     const auto rounded = [](double value) { return std::exp2(std::round(8 * std::log2(value + 1e-4)) / 8); };
-    const Roughness key{rounded(roughness.slow), rounded(roughness.fast)};
+    const std::pair key{rounded(roughness.slow), rounded(roughness.fast)};
     const auto [entry, fresh] = answers_.try_emplace(key);
-    if (fresh) entry->second = solve(key);
+    if (fresh) entry->second = solve({key.first, key.second});
     return entry->second;
   }
 
@@ -88,7 +87,7 @@ class QueueModel {
 
   double loss_;
   Noise noise_;
-  std::map<Roughness, double> answers_;
+  std::map<std::pair<double, double>, double> answers_;
 };
 
 class TrafficShape {
@@ -157,6 +156,7 @@ std::vector<uint64_t> sized_for_loss(const Scenario& scenario, const Load& load)
   const std::vector<double> sized = capacities_that_lose(std::min(loss / independent, 0.5), scenario, load);
   const double smallest = smallest_capacity(scenario, sized);
   std::vector<uint64_t> capacities;
+  capacities.reserve(sized.size());
   for (const double capacity : sized) capacities.push_back(std::llround(std::max(capacity, smallest)));
   return capacities;
 }

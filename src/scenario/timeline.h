@@ -10,7 +10,7 @@ namespace tallymesh::scenario {
 struct Direction {
   RouterId from{};
   RouterId to{};
-  auto operator<=>(const Direction&) const = default;
+  bool operator==(const Direction&) const = default;
 };
 
 // An event with its selectors resolved.

@@ -20,6 +20,7 @@ std::string quote(const std::string& text) { return nlohmann::json(text).dump();
 
 std::string list(const auto& items, const auto& print) {
   std::vector<std::string> texts;
+  texts.reserve(items.size());
   for (const auto& item : items) texts.emplace_back(print(item));
   return fmt::format("[{}]", fmt::join(texts, ", "));
 }
