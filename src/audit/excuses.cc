@@ -14,7 +14,7 @@ constexpr size_t kMostRemembered = 4096;
 void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std::string_view why) {
   const size_t links_beyond = path.size() - 2;
   if (links_beyond > context_.self.certificate.max_adjacent) return;
-  const std::pair key{path[1], link_between(path[links_beyond], path.back())};
+  const Route key(path.begin(), path.end());  // whole: the nearer routers must not split what we add up
   if (context_.is_excluded(path)) {
     occasions_.erase(key);
   } else if (occasions_.size() < kMostRemembered &&

@@ -22,7 +22,7 @@ class Excuses {
   void declare(RouterId neighbor, bool lossy, std::string_view why);
 
   Context& context_;
-  std::map<std::pair<RouterId, LinkId>, Occasions> occasions_;  // by our neighbour, and the link excused
+  std::map<Route, Occasions> occasions_;  // by the path to the link excused
   Ticker period_{500ms};
 };
 
