@@ -72,6 +72,9 @@ void RouteTable::refresh() {
   ++revision_;
   common_ = {};
   for (const RouterId router : topology_.doubtful()) common_.add(router, kDoubtful);
+  for (const auto& [a, b] : topology_.flaps().to_avoid(self_.certificate.max_compromised)) {
+    a == b ? common_.add(a, kSuspect) : common_.add(a, b, kSuspect);
+  }
   for (size_t id = 0; id < topology_.size(); ++id) {
     if (topology_.node(wire::router_id(id)).drained) common_.add(wire::router_id(id), kDrained);
   }

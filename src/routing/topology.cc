@@ -47,6 +47,7 @@ void Topology::set_edges(Instant now, RouterId router, std::vector<Edge> edges) 
     out.cost = back->cost = std::max(out.certified_cost, back->certified_cost);
     out.up = out.advertised && back->advertised;
     if (out.up != back->up) ++revision_, back->changed = now;
+    if (!out.up && back->up) flaps_.on_failure(now, link_between(router, out.to));
     if (!out.up && back->up && std::ranges::count(doubtful_, out.to) == 0) {
       doubtful_.push_back(out.to);
       doubtful_until_.push_back(now + limits::kIdleDeadTime + limits::kHelloPeriod);
@@ -60,6 +61,7 @@ void Topology::set_edges(Instant now, RouterId router, std::vector<Edge> edges) 
 }
 
 void Topology::poll(Instant now) {
+  if (flaps_.poll(now)) ++revision_;
   for (; !doubtful_.empty() && doubtful_until_.front() <= now; ++revision_) {
     doubtful_.erase(doubtful_.begin());
     doubtful_until_.erase(doubtful_until_.begin());

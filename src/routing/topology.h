@@ -3,6 +3,7 @@
 
 #include <compare>
 
+#include "routing/flaps.h"
 #include "wire/certificate.h"
 #include "wire/ip.h"
 
@@ -57,6 +58,7 @@ class Topology {
   // Routers that a neighbour has just lost, and that have not said so themselves. If one has died, its other
   // neighbours find out only by sending to it, one after another; avoiding it for a moment saves those rounds.
   const std::vector<RouterId>& doubtful() const { return doubtful_; }
+  const Flaps& flaps() const { return flaps_; }
   void poll(Instant now);
 
  private:
@@ -70,6 +72,7 @@ class Topology {
   mutable std::optional<wire::PrefixTable<RouterId>> prefixes_;  // made on demand
   std::vector<RouterId> doubtful_;
   std::vector<Instant> doubtful_until_;
+  Flaps flaps_;
 };
 
 }  // namespace tallymesh::routing

@@ -1,0 +1,45 @@
+// Links that keep going down. A failed link needs no excuse for what it lost, so an attacker that fails its link after
+// each strike would never be asked a question. It earns no verdict, as a crash must not, but routes stop trusting it.
+#pragma once
+
+#include <map>
+
+#include "base/pacing.h"
+
+namespace tallymesh::routing {
+
+class Flaps {
+ public:
+  void on_failure(Instant now, LinkId link) {
+    if (failures_[link].add(now) < limits::kOccasionsToAct && !until_.contains(link)) return;
+    until_[link] = now + limits::kDetourTime;
+  }
+
+  // True if a link was forgiven.
+  bool poll(Instant now) {
+    if (!sweeps_.due(now)) return false;
+    std::erase_if(failures_, [&](const auto& link) { return !link.second.any_since(now - limits::kOccasionWindow); });
+    return std::erase_if(until_, [&](const auto& link) { return link.second <= now; }) > 0;
+  }
+
+  // The flapping links; and, as a link to itself, each router with more than `f` of them, which its neighbours alone
+  // cannot have brought about.
+  std::vector<LinkId> to_avoid(size_t f) const {
+    std::vector<LinkId> links;
+    std::map<RouterId, size_t> counts;
+    for (const auto& [link, until] : until_) {
+      links.push_back(link);
+      for (const RouterId end : {link.first, link.second}) {
+        if (counts[end]++ == f) links.emplace_back(end, end);
+      }
+    }
+    return links;
+  }
+
+ private:
+  std::map<LinkId, Occasions> failures_;
+  std::map<LinkId, Instant> until_;
+  Ticker sweeps_{5s};
+};
+
+}  // namespace tallymesh::routing
