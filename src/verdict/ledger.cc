@@ -99,10 +99,21 @@ void Ledger::on_stored(uint64_t ticket) {
 void Ledger::admit(Pending pending) {
   const std::string key = pending.record.key();
   const Record& record = records_[key] = std::move(pending.record);
-  epochs_.on_record(record.epoch, clock_.epoch());
+  if (!is_moot(record)) epochs_.on_record(record.epoch, clock_.epoch());
   closed_until_ = 0;
   const ExcludedSet before = std::exchange(excluded_, ExcludedSet(records_, f()));
   listener_.on_durable(record, pending.from, before);
+}
+
+// A convicted router's verdicts on its links are in no excluded set, so it cannot use them to have epochs skipped.
+// Routers that seal an epoch agree on its convictions: those rest on records that are never moot.
+bool Ledger::is_moot(const Record& record) const {
+  const RouterId author = record.parties.front().id;
+  if (record.kind != Record::Kind::kLinkVerdict || !excluded_.is_convicted(author)) return false;
+  for (Epoch epoch = std::max(record.epoch, oldest_open()); epoch <= clock_.epoch(); ++epoch) {
+    if (!ExcludedSet(records_, f(), epoch).is_convicted(author)) return false;
+  }
+  return true;
 }
 
 void Ledger::poll() {
@@ -112,7 +123,9 @@ void Ledger::poll() {
     prune();
     closed_ = ExcludedSet(records_, f(), due->epoch - 1);
   }
-  const auto is_awaited = [&](const Pending& pending) { return pending.record.epoch <= due->epoch; };
+  const auto is_awaited = [&](const Pending& pending) {
+    return pending.record.epoch <= due->epoch && !is_moot(pending.record);
+  };
   if (due->may_seal && std::ranges::none_of(pending_, is_awaited)) {
     seal(due->epoch);
   } else {

@@ -59,6 +59,7 @@ class Ledger {
 
   bool changes_anything(const Record& record) const;
   bool is_outranked(const Record& verdict) const;
+  bool is_moot(const Record& record) const;
   const Record* find(const std::string& key) const;
   // Epochs before this are closed everywhere.
   Epoch oldest_open() const { return clock_.epoch() - std::min(clock_.epoch(), limits::kDelta + 1); }
