@@ -24,10 +24,21 @@ void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std
   }
 }
 
+bool Excuses::is_beyond_provoking(RouterId maker, RouterId asker) {
+  auto& askers = put_off_[maker];
+  const size_t times = askers[asker].add(context_.clock.now());
+  const size_t witnesses = std::ranges::count_if(askers, [&](const auto& one) { return one.second.count() >= times; });
+  return witnesses > context_.self.certificate.max_compromised;
+}
+
 void Excuses::poll() {
   const Instant now = context_.clock.now();
   if (!period_.due(now) || !context_.links.caught_up()) return;
   std::erase_if(occasions_, [&](const auto& entry) { return !entry.second.any_since(now - limits::kOccasionWindow); });
+  for (auto& [maker, askers] : put_off_) {
+    std::erase_if(askers, [&](const auto& asker) { return !asker.second.any_since(now - limits::kOccasionWindow); });
+  }
+  std::erase_if(put_off_, [](const auto& maker) { return maker.second.empty(); });
   for (const auto& link : context_.links.all()) watch_wire(*link);
 }
 

@@ -14,6 +14,9 @@ class Excuses {
 
   // `path` leads from this router to the far end of the link that the excuse was made for.
   void hold_against(std::span<const RouterId> path, Instant occasion, std::string_view why);
+  // For an excuse that a faulty asker can draw from a correct router, such as "busy". True if f other askers have
+  // lately been given it as often by that router: then they cannot all be faulty.
+  bool is_beyond_provoking(RouterId maker, RouterId asker);
   void poll();
 
  private:
@@ -22,7 +25,8 @@ class Excuses {
   void declare(RouterId neighbor, bool lossy, std::string_view why);
 
   Context& context_;
-  std::map<Route, Occasions> occasions_;  // by the path to the link excused
+  std::map<std::pair<RouterId, LinkId>, Occasions> occasions_;  // by our neighbour, and the link excused
+  std::map<RouterId, std::map<RouterId, Occasions>> put_off_;   // by who made the excuse, and who asked
   Ticker period_{500ms};
 };
 

@@ -27,11 +27,21 @@ void Inquest::on_damage(const Route& route, const Damage& damage) {
     harm.last = now;
     harm.quarter = damage.sender.quarter;
   }
+  if (const auto hop = accused_hop(route)) react(route, known, hop, "a link on it was accused");
   if (damage.kind != Damage::Kind::kDropped) {  // never happens between correct routers; the egress is asking where
     react(route, known, std::nullopt, "packets came forged, altered or twice");
   } else if (!known.to_trace || damage.sequence > known.to_trace->sequence) {
     known.to_trace = damage;
   }
+}
+
+// The egress's own trace is often quicker than its report, so the verdict may come before the damage is known here.
+std::optional<size_t> Inquest::accused_hop(const Route& route) const {
+  const auto is_accused = [&](RouterId a, RouterId b) {
+    return context_.ledger.excluded().verdict_on(link_between(a, b)) == verdict::Verdict::kAccused;
+  };
+  const auto link = std::ranges::adjacent_find(route, is_accused);
+  return link == route.end() ? std::nullopt : std::optional<size_t>(link - route.begin());
 }
 
 void Inquest::on_silence(const Route& route) {

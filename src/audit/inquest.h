@@ -46,6 +46,7 @@ class Inquest final : public IngressTallies::Listener {
  private:
   void react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why);
   void trace(const Route& route, Case& known);
+  std::optional<size_t> accused_hop(const Route& route) const;
   bool is_settled(const Route& route) const;
 
   Context& context_;

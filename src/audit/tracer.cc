@@ -139,7 +139,7 @@ void Tracer::accuse(std::span<const Statement> statements) {
 void Tracer::hold_excuses(const Open& open, const Findings& findings) {
   const auto signers = open.signers();
   for (const Excuse& excuse : findings.excuses) {
-    if (excuse.may_be_provoked) return;
+    if (excuse.may_be_provoked && !excuses_.is_beyond_provoking(signers[excuse.hop], open.trail.front())) return;
     if (excuse.hop < open.own()) {
       excuses_.hold_against(std::array{signers[1], signers[0]}, open.occasion, excuse.why);
     } else {
