@@ -51,9 +51,10 @@ class Equivocate final : public Tactic {
   uint32_t version_ = 0;
 };
 
-// Changes the excluded set once a second, by calling its links lossy and clean in turn. One neighbour is
-// told, a moment before the epoch of the verdict is sealed or before it begins: some routers will have it in time, and
-// some will not. Others' accusations, whose epoch no one signs, are handed on with an earlier one.
+// Tries to split an epoch. It calls its links lossy and clean in turn, and tells one neighbour, a moment before the
+// verdict's epoch begins or is sealed: some routers will have it in time, and some will not. Others' accusations, whose
+// epoch no one signs, are handed on with an earlier one. Only epochs that are sealed can be split, so the whole gang
+// waits between releases until routers seal again.
 class Late final : public Tactic {
  public:
   bool on_control_in(Scene&, RouterId, const pb::Control& message) override {
@@ -62,7 +63,7 @@ class Late final : public Tactic {
   }
 
   void on_poll(Scene& scene) override {
-    if (scene.router.mesh_time().time_since_epoch() % 1s < 1s - kMoment || !round_.due(scene.now)) return;
+    if (scene.router.mesh_time().time_since_epoch() % kPeriod < kPeriod - kMoment || !round_.due(scene.now)) return;
     const auto neighbors = scene.correct_neighbors();
     if (neighbors.empty()) return;
     const Epoch epoch = scene.epoch() + 1 - (scene.dice.chance(0.5) ? limits::kDelta : 0);
@@ -77,6 +78,7 @@ class Late final : public Tactic {
   }
 
  private:
+  static constexpr Duration kPeriod = 2 * (limits::kDelta + 1) * 1s;
   static constexpr Duration kMoment = 40ms;
 
   Ticker round_{500ms};
