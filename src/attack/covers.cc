@@ -8,7 +8,7 @@ namespace tallymesh::attack {
 namespace {
 
 // Just under what a link may add to a packet's age. A delay is spread over the links on both sides of the attacker.
-constexpr Duration kPlausibleCrossing = limits::kLate - limits::kQueueTime - 10ms;
+constexpr Duration kPlausibleCrossing = limits::kLongestCrossing - 10ms;
 
 // Confirms the asker's figure, and claims to have passed on just what came. The contradiction moves on along the
 // trace, to the first correct router beyond the gang: then that router is as suspect as its neighbour, and the rest

@@ -14,14 +14,25 @@ constexpr size_t kMostRemembered = 4096;
 void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std::string_view why) {
   const size_t links_beyond = path.size() - 2;
   if (links_beyond > context_.self.certificate.max_adjacent) return;
-  const Route key(path.begin(), path.end());  // whole: the nearer routers must not split what we add up
-  if (context_.is_excluded(path)) {
-    occasions_.erase(key);
-  } else if (occasions_.size() < kMostRemembered &&
-             occasions_[key].add(occasion) >= limits::kOccasionsToAct + links_beyond * limits::kOccasionsPerHop) {
-    occasions_.erase(key);
-    declare(path[1], true, why);
-  }
+  const Route key(path.begin(), path.end());
+  if (context_.is_excluded(path) || (grievances_.size() >= kMostRemembered && !grievances_.contains(key))) return;
+  const Occasions none(limits::kOccasionSpacing + links_beyond * limits::kSpacingPerHop, limits::kOccasionWindow);
+  Grievance& grievance = grievances_.try_emplace(key, Grievance{none}).first->second;
+  grievance.why = why;
+  // One to spare, in case a nearer router had restarted or did not yet know the link to be up.
+  if (grievance.occasions.add(occasion) < limits::kOccasionsToAct + (links_beyond > 0 ? 1 : 0)) return;
+  const Duration patience = links_beyond * limits::kPatiencePerHop;
+  grievance.act_at = std::min(grievance.act_at, context_.clock.now() + patience);
+}
+
+void Excuses::act_on_grievances() {
+  const Instant now = context_.clock.now();
+  std::erase_if(grievances_, [&](const auto& entry) {
+    const auto& [path, grievance] = entry;
+    if (context_.is_excluded(path)) return true;
+    if (grievance.act_at <= now) declare(path[1], true, grievance.why);
+    return grievance.act_at <= now || !grievance.occasions.any_since(now - limits::kOccasionWindow);
+  });
 }
 
 bool Excuses::is_beyond_provoking(RouterId maker, RouterId asker) {
@@ -33,8 +44,9 @@ bool Excuses::is_beyond_provoking(RouterId maker, RouterId asker) {
 
 void Excuses::poll() {
   const Instant now = context_.clock.now();
-  if (!period_.due(now) || !context_.links.caught_up()) return;
-  std::erase_if(occasions_, [&](const auto& entry) { return !entry.second.any_since(now - limits::kOccasionWindow); });
+  if (!context_.links.caught_up()) return;
+  act_on_grievances();
+  if (!period_.due(now)) return;
   for (auto& [maker, askers] : put_off_) {
     std::erase_if(askers, [&](const auto& asker) { return !asker.second.any_since(now - limits::kOccasionWindow); });
   }

@@ -12,7 +12,7 @@ class Excuses {
  public:
   explicit Excuses(Context& context) : context_(context) {}
 
-  // `path` leads from this router to the far end of the link that the excuse was made for.
+  // `path` leads from this router to the far end of the link that the excuse was made for. `why` is a literal.
   void hold_against(std::span<const RouterId> path, Instant occasion, std::string_view why);
   // For an excuse that a faulty asker can draw from a correct router, such as "busy". True if f other askers have
   // lately been given it as often by that router: then they cannot all be faulty.
@@ -20,13 +20,21 @@ class Excuses {
   void poll();
 
  private:
+  struct Grievance {
+    Occasions occasions;
+    std::string_view why;
+    Instant act_at = Instant::max();
+  };
+
+  void act_on_grievances();
   const verdict::Record* latest(RouterId neighbor) const;
   void watch_wire(const link::Link& link);
   void declare(RouterId neighbor, bool lossy, std::string_view why);
 
   Context& context_;
-  std::map<std::pair<RouterId, LinkId>, Occasions> occasions_;  // by our neighbour, and the link excused
-  std::map<RouterId, std::map<RouterId, Occasions>> put_off_;   // by who made the excuse, and who asked
+  // By the whole path: were two paths to one link counted together here, the router where they part would count less.
+  std::map<Route, Grievance> grievances_;
+  std::map<RouterId, std::map<RouterId, Occasions>> put_off_;  // by who made the excuse, and who asked
   Ticker period_{500ms};
 };
 

@@ -96,8 +96,9 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Rep
     ++run.totals.noted;
     return settle(run, sent, Fate::kCongestion, *dropped_at);
   }
-  if (!altered && was_broken(run.route, sent_at(sent))) {
+  if (const auto hop = broken_hop(run.route, sent_at(sent)); hop && !altered) {
     ++run.totals.noted;
+    if (!sent.is_copy) listener_.on_break(run.route, *hop, sent_at(sent));
   } else {
     ++run.totals.unexplained;
     damage(run, sequence, altered ? Damage::Kind::kAltered : Damage::Kind::kDropped);
@@ -162,7 +163,7 @@ bool IngressTallies::needs_marker(Run& run) {
 
 void IngressTallies::give_up(Run& run, uint32_t through) {
   const bool marker_answered = through < run.next() && run.pending[through - run.first].settled;
-  const bool is_silent = !marker_answered && !was_broken(run.route, sent_at(run.pending.front()));
+  const bool is_silent = !marker_answered && !broken_hop(run.route, sent_at(run.pending.front()));
   // Newest first: of several that went unanswered, the one to ask about is the one that logs will hold longest.
   for (uint32_t sequence = std::min(through + 1, run.next()); sequence-- > run.first;) {
     if (!run.pending[sequence - run.first].settled) settle_missing(run, sequence, nullptr, {});
@@ -176,9 +177,10 @@ Instant IngressTallies::sent_at(const Sent& sent) const {
   return context_.clock.instant_of(wire::nearest(sent.time, context_.clock.mesh()));
 }
 
-bool IngressTallies::was_broken(const Route& route, Instant since) const {
+std::optional<size_t> IngressTallies::broken_hop(const Route& route, Instant since) const {
   const auto was_down = [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, since); };
-  return std::ranges::adjacent_find(route, was_down) != route.end();
+  const auto link = std::ranges::adjacent_find(route, was_down);
+  return link == route.end() ? std::nullopt : std::optional<size_t>(link - route.begin());
 }
 
 void IngressTallies::close(size_t index) {

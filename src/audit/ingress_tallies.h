@@ -37,6 +37,8 @@ class IngressTallies {
     virtual void on_damage(const Route& route, const Damage& damage) = 0;
     // Not even a marker drew a report, although all the route's links stayed up.
     virtual void on_silence(const Route& route) = 0;
+    // A customer's packet, sent at that time, was lost while the link from route[hop] was down.
+    virtual void on_break(const Route& route, size_t hop, Instant sent) = 0;
 
    protected:
     ~Listener() = default;
@@ -94,7 +96,8 @@ class IngressTallies {
   bool needs_marker(Run& run);
   void give_up(Run& run, uint32_t through);
   Instant sent_at(const Sent& sent) const;
-  bool was_broken(const Route& route, Instant since) const;
+  // The first link that has been down since then.
+  std::optional<size_t> broken_hop(const Route& route, Instant since) const;
   void close(size_t index);
 
   Context& context_;

@@ -8,6 +8,22 @@ constexpr size_t kMostVictims = 256;
 constexpr Duration kUnconfirmedMemory = 20s;
 constexpr Duration kConfirmedMemory = 24h;
 constexpr Duration kTraceSpacing = limits::kOccasionSpacing + 100ms;  // on one route: closer ones would count as one
+constexpr Duration kSeparateOccasions = 1200ms;                       // at any router on the route
+constexpr size_t kMostToTrace = 3;
+constexpr Duration kBreakWindow = 15s;  // honest failures on the way to one egress are further apart
+
+// Of losses close together, the newest is the one that logs will hold longest.
+void keep_for_tracing(std::vector<Damage>& kept, const Damage& damage) {
+  const auto is_close = [&](const Damage& other) {
+    const auto apart = static_cast<int32_t>(static_cast<uint32_t>(damage.time) - static_cast<uint32_t>(other.time));
+    return std::chrono::abs(apart * 1ms) < kSeparateOccasions;
+  };
+  if (const auto close = std::ranges::find_if(kept, is_close); close == kept.end()) {
+    if (kept.size() < kMostToTrace) kept.push_back(damage);
+  } else if (damage.sequence > close->sequence) {
+    *close = damage;
+  }
+}
 
 }  // namespace
 
@@ -30,8 +46,8 @@ void Inquest::on_damage(const Route& route, const Damage& damage) {
   if (const auto hop = accused_hop(route)) react(route, known, hop, "a link on it was accused");
   if (damage.kind != Damage::Kind::kDropped) {  // never happens between correct routers; the egress is asking where
     react(route, known, std::nullopt, "packets came forged, altered or twice");
-  } else if (!known.to_trace || damage.sequence > known.to_trace->sequence) {
-    known.to_trace = damage;
+  } else {
+    keep_for_tracing(known.to_trace, damage);
   }
 }
 
@@ -48,6 +64,14 @@ void Inquest::on_silence(const Route& route) {
   if (const auto found = cases_.find(route); found != cases_.end()) {
     react(route, found->second, std::nullopt, "the egress's reports stopped");
   }
+}
+
+// A link that is down needs no excuse, and traffic goes round it, often through the same router. One that fails a
+// link after each strike is left only by remembering the failures.
+void Inquest::on_break(const Route& route, size_t hop, Instant sent) {
+  Occasions& breaks = breaks_.try_emplace(route.back(), limits::kOccasionSpacing, kBreakWindow).first->second;
+  if (breaks.any_since(sent - limits::kOccasionSpacing) || breaks.add(sent) < limits::kOccasionsToAct) return;
+  table_.shun({route, suspects_near(route, hop), "links on the way keep failing"});
 }
 
 void Inquest::on_trouble(const Route& route, size_t hop, std::string_view why) {
@@ -75,19 +99,20 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   if (known.victims.empty() || (now < known.next_reaction && !is_news)) return;
   known.is_confirmed = true;
   known.next_reaction = now + kUnconfirmedMemory;
-  std::vector<RouterId> suspects;
-  if (hop) {
-    known.located = hop;
-    // Up to k routers in a row can agree on where the trouble shall seem to lie.
-    const size_t reach = std::max<size_t>(context_.self.certificate.max_adjacent, 1) - 1;
-    const size_t first = *hop == 0 ? 0 : std::max(*hop - std::min(*hop, reach), size_t{1});
-    suspects.assign(route.begin() + first, route.begin() + std::min(*hop + 2 + reach, route.size() - 1));
-  }
+  if (hop) known.located = hop;
+  std::vector<RouterId> suspects = hop ? suspects_near(route, *hop) : std::vector<RouterId>();
   std::vector<CustomerId> victims;
   victims.reserve(known.victims.size());
   for (const auto& [customer, harm] : known.victims) victims.push_back(customer);
   examiner_.examine(route, victims, suspects);
   table_.shun({route, std::move(suspects), std::string(why)});
+}
+
+// Up to k routers in a row can agree on where the trouble shall seem to lie.
+std::vector<RouterId> Inquest::suspects_near(const Route& route, size_t hop) const {
+  const size_t reach = std::max<size_t>(context_.self.certificate.max_adjacent, 1) - 1;
+  const size_t first = hop == 0 ? 0 : std::max(hop - std::min(hop, reach), size_t{1});
+  return {route.begin() + first, route.begin() + std::min(hop + 2 + reach, route.size() - 1)};
 }
 
 // A route is never used again once it is accused or convicted. A lossy one may be, and may still hide a liar.
@@ -110,7 +135,7 @@ void Inquest::poll() {
   // The route that has waited longest goes first.
   while (missing_traces_.has_room(now)) {
     const auto turn = [](const auto& entry) {
-      return entry.second.to_trace ? entry.second.next_trace : Instant::max();
+      return entry.second.to_trace.empty() ? Instant::max() : entry.second.next_trace;
     };
     const auto next = std::ranges::min_element(cases_, {}, turn);
     if (next == cases_.end() || turn(*next) > now) return;
@@ -119,9 +144,9 @@ void Inquest::poll() {
 }
 
 void Inquest::trace(const Route& route, Case& known) {
-  if (!known.to_trace) return;
-  const Damage damage = *known.to_trace;
-  known.to_trace.reset();
+  const auto oldest = std::ranges::min_element(known.to_trace, {}, &Damage::sequence);
+  const Damage damage = *oldest;
+  known.to_trace.erase(oldest);
   const MeshTime now = context_.clock.mesh();
   if (is_settled(route) || now - wire::nearest(damage.time, now) > context_.trace_age()) return;
   known.next_trace = context_.clock.now() + kTraceSpacing;

@@ -24,7 +24,7 @@ class Inquest final : public IngressTallies::Listener {
     Instant last_damage{};
     Instant next_trace{};
     Instant next_reaction{};
-    std::optional<Damage> to_trace;
+    std::vector<Damage> to_trace;   // far enough apart to count as separate occasions
     std::optional<size_t> located;  // the hop last reacted to
   };
 
@@ -34,6 +34,7 @@ class Inquest final : public IngressTallies::Listener {
   // At the ingress.
   void on_damage(const Route& route, const Damage& damage) override;
   void on_silence(const Route& route) override;
+  void on_break(const Route& route, size_t hop, Instant sent) override;
   void on_trouble(const Route& route, size_t hop, std::string_view why);
   void on_excluded(const verdict::Exclusion& exclusion);
 
@@ -45,6 +46,7 @@ class Inquest final : public IngressTallies::Listener {
 
  private:
   void react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why);
+  std::vector<RouterId> suspects_near(const Route& route, size_t hop) const;
   void trace(const Route& route, Case& known);
   std::optional<size_t> accused_hop(const Route& route) const;
   bool is_settled(const Route& route) const;
@@ -54,6 +56,7 @@ class Inquest final : public IngressTallies::Listener {
   routing::RouteTable& table_;
   Examiner& examiner_;
   std::map<Route, Case> cases_;
+  std::map<RouterId, Occasions> breaks_;  // by egress
   std::map<Route, Instant> surplus_asked_;
   Budget missing_traces_{limits::kTracesPerSecond, 2 * limits::kTracesPerSecond};
   Budget surplus_traces_{limits::kTracesPerSecond / 2, limits::kTracesPerSecond};

@@ -7,9 +7,6 @@ namespace {
 
 using verdict::Statement;
 
-// Of one link. A correct one may queue a packet and then repair it several times; clocks take the rest.
-constexpr Duration kLongestCrossing = limits::kRepairTime + limits::kQueueTime;
-
 // Why the packet ended at `up`, although `down` cannot bear it out.
 std::string_view excuse_for_loss(const Statement& up, const Statement& down) {
   const Duration age = up.says.age_ms() * 1ms;
@@ -31,7 +28,7 @@ std::string_view excuse_between(const Statement& earlier, const Statement& later
   // An age of 0 stands for a stamp from the future, so the crossing can only have been longer than it seems.
   const bool is_timed = earlier.says.took() == 1 && later.says.took() == 1;
   const Duration crossing = (int64_t{later.says.age_ms()} - earlier.says.age_ms()) * 1ms;
-  return is_timed && crossing > kLongestCrossing ? "packets are held up" : "";
+  return is_timed && crossing > limits::kLongestCrossing ? "packets are held up" : "";
 }
 
 }  // namespace

@@ -38,10 +38,15 @@ inline constexpr Duration kTraceHopWait = 400ms;  // for each router still to be
 inline constexpr double kTracesPerSecond = 8;     // that one router begins; others serve it twice as many
 
 // Excuses.
+// Of one link. A correct one may queue a packet and then repair it several times; clocks take the rest.
+inline constexpr Duration kLongestCrossing = kRepairTime + kQueueTime;
 inline constexpr Duration kOccasionSpacing = 700ms;  // one stall is one occasion
 inline constexpr Duration kOccasionWindow = 60s;
 inline constexpr size_t kOccasionsToAct = 3;
-inline constexpr size_t kOccasionsPerHop = 4;    // more for each link further on, so that the nearest router acts first
+// For each link further on. A router that is further from an excuse counts more coarsely than a queue can blur, so it
+// never counts more than a nearer one; and it waits for the nearer one to act.
+inline constexpr Duration kSpacingPerHop = 150ms;
+inline constexpr Duration kPatiencePerHop = 750ms;
 inline constexpr Duration kWireProbation = 30s;  // both double with each relapse
 inline constexpr Duration kExcuseProbation = 10min;
 inline constexpr uint32_t kLastLinkVersion = 31;  // 16 relapses, after weeks of probation: then it needs a new key

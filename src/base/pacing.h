@@ -37,9 +37,12 @@ class Budget {
 // Counts the separate occasions on which something went wrong lately. However much one stall loses, it is one.
 class Occasions {
  public:
+  Occasions() = default;
+  Occasions(Duration spacing, Duration window) : spacing_(spacing), window_(window) {}
+
   size_t add(Instant when) {
-    std::erase_if(times_, [&](Instant time) { return when - time > limits::kOccasionWindow; });
-    const auto same = [&](Instant time) { return std::chrono::abs(when - time) < limits::kOccasionSpacing; };
+    std::erase_if(times_, [&](Instant time) { return when - time > window_; });
+    const auto same = [&](Instant time) { return std::chrono::abs(when - time) < spacing_; };
     if (std::ranges::none_of(times_, same)) times_.push_back(when);
     return count();
   }
@@ -47,6 +50,8 @@ class Occasions {
   bool any_since(Instant since) const { return !times_.empty() && times_.back() >= since; }
 
  private:
+  Duration spacing_ = limits::kOccasionSpacing;
+  Duration window_ = limits::kOccasionWindow;
   std::vector<Instant> times_;
 };
 
