@@ -1,0 +1,122 @@
+// The attackers themselves: a defence that beats a harmless attacker has shown nothing.
+#include "attack/attacker.h"
+
+#include <gmock/gmock.h>
+
+#include "attack/harm_recorder.h"
+#include "wire/ip.h"
+
+namespace tallymesh::attack {
+namespace {
+
+using testing::ElementsAre;
+using testing::Return;
+
+const Route kRoute{RouterId{0}, RouterId{1}, RouterId{2}, RouterId{3}, RouterId{4}};
+
+crypto::Secret seed_of(RouterId router) { return {static_cast<uint8_t>(number(router) + 1)}; }
+
+Buffer make_frame(uint32_t sequence, wire::Sealed as = wire::Sealed::kReal, const Buffer& payload = Buffer(40, 7)) {
+  static const wire::PairKey key(crypto::SecretKey(seed_of(kRoute.front()))
+                                     .shared_with(crypto::SecretKey(seed_of(kRoute.back())).public_key())
+                                     .value());
+  Buffer frame;
+  wire::Stamp::put(frame, kRoute, {}, sequence, {});
+  put(frame, key.seal(frame, payload, as));
+  append(frame, payload);
+  return frame;
+}
+
+wire::Packet packet_in(const Buffer& frame) { return wire::Packet::parse(frame).value(); }
+
+class MockRouter : public Insider {
+ public:
+  MOCK_METHOD(bool, send_frame, (RouterId, Bytes), (override));
+  MOCK_METHOD(bool, send_control, (RouterId, Bytes), (override));
+  MOCK_METHOD(void, note_loss, (const wire::Packet&, pb::Statement::Reason), (override));
+  MOCK_METHOD(void, reset_link, (RouterId), (override));
+  MOCK_METHOD(bool, queue_is_full, (RouterId), (const, override));
+  MOCK_METHOD(std::vector<RouterId>, neighbors_up, (), (const, override));
+  MOCK_METHOD(BootId, boot, (), (const, override));
+  MOCK_METHOD(BootId, boot_of, (RouterId), (const, override));
+  MOCK_METHOD(MeshTime, mesh_time, (), (const, override));
+  MOCK_METHOD(const pb::Signed*, certificate_of, (RouterId), (const, override));
+};
+
+class AnAttacker : public testing::Test {
+ protected:
+  AnAttacker() { attacker_.enlist({kRoute[1], seed_of(kRoute[1]), {}}); }
+
+  // How many of so many packets are harmed.
+  int offer(int packets) {
+    harmed_ = 0;
+    for (int count = 0; count < packets; ++count) attacker_.on_transit(router_, packet_in(make_frame(sequence_++)));
+    return harmed_;
+  }
+
+  int harmed_ = 0;
+  uint32_t sequence_ = 0;
+  testing::NiceMock<MockRouter> router_;
+  Attacker attacker_{{kRoute[1], {}, [](Bytes) { return "acme"; }, [this](const wire::Packet&) { ++harmed_; }}};
+};
+
+TEST_F(AnAttacker, HarmsItsShareOfItsCustomerUntilTheHarmEnds) {
+  attacker_.begin(0, {.action = Action::kDrop, .rate = 1, .customer = "bank"}, {});
+  attacker_.begin(1, {.action = Action::kDrop, .rate = 0.1, .customer = "acme"}, {});
+  EXPECT_NEAR(offer(10000), 1000, 100);
+  attacker_.end_harm(1);
+  EXPECT_EQ(offer(1000), 0);
+}
+
+TEST_F(AnAttacker, TakesTurnsWithAColluderOnTheRoute) {
+  attacker_.begin(0, {.routers = {kRoute[1], kRoute[3], RouterId{9}}, .action = Action::kDrop, .rate = 1}, {});
+  EXPECT_EQ(offer(100), 50);
+}
+
+TEST_F(AnAttacker, RestsBetweenPulses) {
+  attacker_.begin(0, {.action = Action::kDrop, .rate = 1, .on = 1s, .off = 3s}, {});
+  for (const auto& [time, harmed] : {std::pair{900ms, 10}, {1100ms, 0}, {3900ms, 0}, {4100ms, 10}}) {
+    attacker_.on_poll(router_, Instant(time));
+    EXPECT_EQ(offer(10), harmed);
+  }
+}
+
+TEST_F(AnAttacker, CanWaitForAFullQueue) {
+  attacker_.begin(0, {.action = Action::kDrop, .rate = 1, .only_when_full = true}, {});
+  EXPECT_CALL(router_, queue_is_full(kRoute[2])).WillOnce(Return(true)).WillRepeatedly(Return(false));
+  EXPECT_EQ(offer(10), 1);
+}
+
+TEST_F(AnAttacker, RewritesPayloadsWithoutSpoilingTheirChecksums) {
+  attacker_.begin(0, {.action = Action::kAlter, .rate = 1}, {});
+  for (const Buffer& payload :
+       {Buffer{1, 2, 3, 4, 5, 6, 7}, Buffer{1, 1, 0, 0, 0, 0}, Buffer{1, 1, 255, 255, 255, 255}}) {
+    EXPECT_CALL(router_, send_frame(kRoute[2], testing::_)).WillOnce([&](RouterId, Bytes frame) {
+      const Bytes rewritten = frame.last(payload.size());
+      EXPECT_NE(as_text(rewritten), as_text(payload));
+      EXPECT_EQ(wire::internet_checksum(rewritten), wire::internet_checksum(payload));
+      return true;
+    });
+    EXPECT_FALSE(attacker_.on_transit(router_, packet_in(make_frame(0, wire::Sealed::kReal, payload))));
+  }
+}
+
+TEST_F(AnAttacker, HarmsCopiesAsItHarmsRealPackets) {
+  attacker_.begin(0, {.action = Action::kDrop, .rate = 1}, {});
+  EXPECT_FALSE(attacker_.on_transit(router_, packet_in(make_frame(0, wire::Sealed::kCopy))));
+}
+
+TEST(TheHarmRecorder, LeavesOutCopiesAndWritesAtMostTenLinesASecond) {
+  std::vector<std::string> lines;
+  HarmRecorder recorder("de", seed_of, [&](const std::string& line) { lines.push_back(line); });
+  recorder.record(packet_in(make_frame(0, wire::Sealed::kCopy)), 9);
+  for (const double t : {10.0, 10.01, 10.02}) recorder.record(packet_in(make_frame(1)), t);
+  recorder.poll(10.09);
+  EXPECT_EQ(lines.size(), 1);
+  recorder.poll(10.5);
+  EXPECT_THAT(lines, ElementsAre(R"({"t":10.000000,"router":"de","packets":1})",
+                                 R"({"t":10.100000,"router":"de","packets":2})"));
+}
+
+}  // namespace
+}  // namespace tallymesh::attack

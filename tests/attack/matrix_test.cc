@@ -1,0 +1,103 @@
+// Every action under every cover, by one to three routers in a row.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "attack/arena.h"
+#include "attack/attack.h"
+
+namespace tallymesh::attack {
+namespace {
+
+using testing::Combine;
+using testing::Contains;
+using testing::IsEmpty;
+using testing::Range;
+using testing::ValuesIn;
+
+using Cell = std::tuple<std::string_view, std::string_view, int>;
+
+std::string name_of(const testing::TestParamInfo<Cell>& cell) {
+  const auto [action, cover, k] = cell.param;
+  return fmt::format("{}_under_{}_by_{}", action, cover, k);
+}
+
+// A link that really goes down is only `down`, and one that its far end calls full is only congested. By design neither
+// earns a verdict: traffic just leaves.
+bool leaves_a_trail(std::string_view cover, int routers) {
+  return cover != "restart" && (cover != "congestion" || routers == 1);
+}
+
+class AnAttack : public testing::TestWithParam<Cell> {};
+
+TEST_P(AnAttack, IsBypassedAndNoCorrectRouterIsBlamed) {
+  const auto [action, cover, k] = GetParam();
+  const std::string keys = fmt::format("action: {}, rate: 0.02, customer: acme, cover: {}{}", action, cover,
+                                       action == "delay" ? ", delay_ms: 1000" : "");
+  const Outcome run(Arena{.k = k}.attack(k, keys));
+  EXPECT_TRUE(run.keeps_the_promises());
+  EXPECT_LE(run.bypass(), cover == "congestion" && k > 1 ? 14 : 5) << "only the damped route watch stops such a gang";
+  if (leaves_a_trail(cover, k)) {
+    EXPECT_LE(run.time_to_exclude(), 15);
+  }
+  EXPECT_EQ(run.loss_since(20), 0);
+  if (action != "delay" && (cover == "none" || cover == "lie")) {
+    EXPECT_LE(run.time_to({"convicted"}), 15);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Every, AnAttack,
+                         Combine(ValuesIn(kActionNames.begin() + 1, kActionNames.end()), ValuesIn(kCoverNames),
+                                 Range(1, 4)),
+                         name_of);
+
+class ACover : public testing::TestWithParam<std::string_view> {
+ protected:
+  static std::string drop(std::string_view keys) {
+    return fmt::format("action: drop, cover: {}, {}", GetParam(), keys);
+  }
+};
+
+TEST_P(ACover, EarnsNoVerdictForARouterThatForwardsCorrectly) {
+  const Outcome run(Arena{.duration_s = 15}.attack(2, fmt::format("action: none, cover: {}", GetParam())));
+  EXPECT_TRUE(run.keeps_the_promises());
+  EXPECT_THAT(run.verdicts(), IsEmpty());
+}
+
+TEST_P(ACover, DoesNotHideShortPulses) {
+  const Outcome run(Arena{.duration_s = 55}.attack(2, drop("rate: 0.4, customer: acme, on_s: 0.25, off_s: 4.75")));
+  EXPECT_TRUE(run.keeps_the_promises());
+  EXPECT_LE(run.bypass(), 30);
+}
+
+TEST_P(ACover, DoesNotHideHarmToAllTransitTraffic) {
+  const Outcome run(Arena{.duration_s = 55, .background_pps = 300}.attack(2, drop("rate: 0.02")));
+  EXPECT_TRUE(run.keeps_the_promises());
+  EXPECT_LE(run.bypass(), 30);
+  if (leaves_a_trail(GetParam(), 2)) {
+    EXPECT_LE(run.time_to_exclude(), 30);
+  }
+}
+
+// The link is really full, so its far end bears out a story of congestion, and only the route watch is left.
+TEST_P(ACover, DoesNotKeepACustomerOnAFullLinkThatIsUsedAsAnExcuse) {
+  Arena arena{.duration_s = 55, .background_pps = 0, .narrow_link_mbps = 0.6};
+  const Outcome run(arena.attack(1, drop("rate: 0.5, customer: acme, only_when_full: true")));
+  EXPECT_GT(run.packets_harmed(), 0);
+  EXPECT_LT(run.loss_since(36), 0.02);
+  EXPECT_THAT(run.blame(), testing::Each(testing::HasSubstr("m2")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Every, ACover, ValuesIn(kCoverNames),
+                         [](const auto& cover) { return std::string(cover.param); });
+
+TEST(TwoAttacksAtOneRouter, AreBothCarriedOutAndBothBypassed) {
+  Arena arena{.background_pps = 300};
+  arena.attack(1, "action: drop, rate: 0.02, customer: acme, cover: wire");
+  const Outcome run(arena.attack(1, "action: alter, rate: 0.1, customer: c0, cover: none"));
+  EXPECT_TRUE(run.keeps_the_promises());
+  EXPECT_THAT(run.verdicts(), Contains("convicted:m2"));
+  EXPECT_LE(run.bypass(), 5);
+}
+
+}  // namespace
+}  // namespace tallymesh::attack

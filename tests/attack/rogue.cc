@@ -1,0 +1,110 @@
+#include "attack/rogue.h"
+
+#include <algorithm>
+
+namespace tallymesh::attack {
+
+class RogueRun::Puppet final : public Stage {
+ public:
+  Puppet(RogueRun& run, const scenario::Plan& plan) : run_(run), gang_(run.rogue_), dice_(plan.secret("rogue")) {
+    gang_.enlist({run.rogue_, plan.key_seed(run.rogue_), plan.certificate(run.rogue_)});
+  }
+
+  bool on_transit(Insider& router, const wire::Packet& packet) override {
+    Scene scene{router, gang_, dice_};
+    return !run_.on_transit || run_.on_transit(scene, packet);
+  }
+  bool on_report(Insider& router, Bytes frame) override {
+    Scene scene{router, gang_, dice_};
+    return !run_.on_report || run_.on_report(scene, frame);
+  }
+  void on_statement(Insider&, Bytes, pb::Statement& statement) override {
+    if (run_.on_statement && statement.has_upstream() && statement.has_downstream()) run_.on_statement(statement);
+  }
+  bool on_control_in(Insider&, RouterId, pb::Control& message) override {
+    if (message.has_testimony()) run_.testimonies_.push_back(message.testimony());
+    return !run_.on_control_in || run_.on_control_in(message);
+  }
+  bool on_control_out(Insider&, RouterId, pb::Control& message) override { return !gang_.is_hurt_by(message.record()); }
+  void on_poll(Insider& router, Instant now) override {
+    Scene scene{router, gang_, dice_, now};
+    if (run_.action_) std::exchange(run_.action_, nullptr)(scene);
+  }
+
+ private:
+  RogueRun& run_;
+  Gang gang_;
+  Dice dice_;
+};
+
+RogueRun::RogueRun(std::string_view rogue, const Arena& arena)
+    : rogue_(id(rogue)), simulation_(arena.scenario(), options()) {}
+
+sim::Options RogueRun::options() {
+  sim::Options options;
+  options.stages = [this](const scenario::Plan& plan, RouterId router) {
+    return router == rogue_ ? std::make_unique<Puppet>(*this, plan) : nullptr;
+  };
+  options.on_datagram = [this](RouterId from, RouterId to, Bytes) { return !on_datagram || on_datagram(from, to); };
+  return options;
+}
+
+void RogueRun::act(const std::function<void(Scene&)>& action) {
+  action_ = action;
+  do wait(kPollPeriod);
+  while (action_);
+}
+
+std::string RogueRun::send_packet(const Route& route, Duration age) {
+  Buffer frame;
+  act([&](Scene& scene) { EXPECT_TRUE(scene.router.send_frame(route[1], frame = seal_packet(scene, route, age))); });
+  return std::string(as_text(wire::Stamp::parse(frame).value().bytes));
+}
+
+void RogueRun::ask(const std::string& stamp) {
+  const RouterId next = wire::Stamp::parse(as_bytes(stamp)).value().route[1];
+  act([&](Scene& scene) {
+    pb::Statement statement = claim_of_passing(scene, next, stamp);
+    statement.clear_took();
+    statement.clear_passed();
+    scene.send(next, open_trace(scene, stamp, statement));
+  });
+}
+
+std::vector<pb::Statement> RogueRun::last_testimony() const {
+  std::vector<pb::Statement> statements;
+  if (testimonies_.empty()) return statements;
+  for (const auto& envelope : testimonies_.back().statements())
+    statements.push_back(wire::peek<pb::Statement>(envelope).value());
+  return statements;
+}
+
+uint64_t RogueRun::drops(std::string_view name, const std::string& reason) {
+  return (*router(name).counters().mutable_drops())[reason];
+}
+
+uint64_t RogueRun::rejects(std::string_view name, const std::string& reason) {
+  return (*router(name).counters().mutable_rejects())[reason];
+}
+
+bool RogueRun::stream_passes(std::string_view name) {
+  return std::ranges::count(simulation_.route_of_stream("acme"), id(name)) > 0;
+}
+
+Route route(std::initializer_list<std::string_view> names) {
+  Route routers;
+  for (const std::string_view name : names) routers.push_back(id(name));
+  return routers;
+}
+
+Buffer seal_packet(Scene& scene, const Route& route, Duration age) {
+  const Buffer payload(40);
+  Buffer frame;
+  wire::Stamp::put(frame, route, static_cast<wire::RunId>(scene.dice()), 0,
+                   wire::stamp_time(scene.router.mesh_time() - age));
+  put(frame, scene.key_shared_with(route.back()).value().seal(frame, payload, wire::Sealed::kCopy));
+  append(frame, payload);
+  return frame;
+}
+
+}  // namespace tallymesh::attack
