@@ -30,8 +30,8 @@ def links(run):
 def costs(run):
     routers, totals, duration = run.report["routers"].values(), run.report["totals"], run.info["duration_s"]
     all_links = list(links(run))
-    loaded = sorted(link for link in all_links if link[1] >= statistics.mean(data for _, data, _ in all_links))
-    worst = max(loaded, key=lambda link: link[0] / link[1])
+    mean_load = statistics.mean(data for _, data, _ in all_links)
+    worst = max((link for link in all_links if link[1] >= mean_load), key=lambda link: link[0] / link[1])
     return {
         "cold start, s": run.report["figures"]["converged_s"],
         "median router, MB": statistics.median(r["max_rss_mb"] for r in routers),
