@@ -174,7 +174,7 @@ bool Daemon::Loop::read_socket() {
       bytes += datagram.size() + kDatagramOverhead;
       if (wrapper_.on_receive(neighbors_.at(from), datagram)) router_->on_datagram(now_, datagram);
     }
-    if (batch.size() < UdpSocket::kBatch) return true;
+    if (batch.size() < socket_.received_at_once()) return true;
   }
   return false;
 }

@@ -9,6 +9,10 @@ namespace {
 
 constexpr size_t kIpv4Offset = sizeof(wire::Address) - sizeof(in_addr);
 
+// Both keep the buffers small enough to stay in the cache. To copy a larger datagram costs more than its system call.
+constexpr size_t kLargestCopied = 1500;
+constexpr size_t kReceivedBytes = 48 << 10;
+
 bool set_option(const Descriptor& socket, int level, int option, int value) {
   return ::setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
 }
@@ -34,8 +38,9 @@ UdpSocket::UdpSocket(const Endpoint& listen, size_t datagram_bytes)
       slot_bytes_(datagram_bytes + 1),
       socket_(checked(::socket(ipv4_ ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                       "open a UDP socket")),
+      received_at_once_(std::clamp<size_t>(kReceivedBytes / slot_bytes_, 2, kBatch)),
       in_(slot_bytes_),
-      out_(slot_bytes_) {
+      out_(kLargestCopied) {
   if (!ipv4_) set_option(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   enlarge_buffer(socket_, SO_RCVBUFFORCE, SO_RCVBUF);
   enlarge_buffer(socket_, SO_SNDBUFFORCE, SO_SNDBUF);
@@ -45,7 +50,7 @@ UdpSocket::UdpSocket(const Endpoint& listen, size_t datagram_bytes)
 }
 
 std::span<const UdpSocket::Datagram> UdpSocket::receive() {
-  const size_t count = std::max(0, ::recvmmsg(socket_.get(), in_.headers.data(), kBatch, 0, nullptr));
+  const size_t count = std::max(0, ::recvmmsg(socket_.get(), in_.headers.data(), received_at_once_, 0, nullptr));
   for (size_t i = 0; i < count; ++i) {
     received_[i] = {{in_.slot(i), in_.headers[i].msg_len}, endpoint_of(in_.addresses[i])};
   }
@@ -57,10 +62,12 @@ void UdpSocket::send(const Endpoint& to, Bytes datagram) {
     ++send_errors_;
     return;
   }
-  std::ranges::copy(datagram, out_.slot(queued_));
-  out_.vectors[queued_].iov_len = datagram.size();
+  const bool at_once = datagram.size() > kLargestCopied;
+  uint8_t* bytes = at_once ? const_cast<uint8_t*>(datagram.data()) : &out_.memory[queued_bytes_];
+  if (!at_once) queued_bytes_ += datagram.size(), std::ranges::copy(datagram, bytes);
+  out_.vectors[queued_] = {bytes, datagram.size()};
   out_.addresses[queued_] = address_of(to);
-  if (++queued_ == kBatch) flush();
+  if (++queued_ == kBatch || at_once) flush();
 }
 
 void UdpSocket::flush() {
@@ -69,7 +76,7 @@ void UdpSocket::flush() {
     if (sent <= 0) ++(errno == EAGAIN || errno == ENOBUFS ? send_overflows_ : send_errors_);
     next += std::max(sent, 1);  // one unreachable neighbour must not hold up the others
   }
-  queued_ = 0;
+  queued_ = queued_bytes_ = 0;
 }
 
 void UdpSocket::count_drops(KernelDrops& drops) const {

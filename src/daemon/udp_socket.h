@@ -28,11 +28,12 @@ class UdpSocket {
 
   UdpSocket(const Endpoint& listen, size_t datagram_bytes);
 
-  // Never waits. Fewer than kBatch means that the socket is empty. Valid until the next call. An oversize datagram
-  // is cut to one byte more than the limit.
+  // Never waits. Fewer than received_at_once() means that the socket is empty. Valid until the next call. An oversize
+  // datagram is cut to one byte more than the limit.
   std::span<const Datagram> receive();
+  size_t received_at_once() const { return received_at_once_; }
 
-  // Copies the datagram, and sends it by the next flush. What the kernel refuses is counted, and left to link repair.
+  // Sends the datagram now, or a copy by the next flush. What the kernel refuses is counted, and left to link repair.
   void send(const Endpoint& to, Bytes datagram);
   void flush();
 
@@ -63,9 +64,11 @@ class UdpSocket {
   bool ipv4_;
   size_t slot_bytes_;
   Descriptor socket_;
+  size_t received_at_once_;
   Batch in_;
   Batch out_;
   size_t queued_ = 0;
+  size_t queued_bytes_ = 0;
   std::array<Datagram, kBatch> received_{};
   uint64_t send_overflows_ = 0;
   uint64_t send_errors_ = 0;

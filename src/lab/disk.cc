@@ -43,7 +43,7 @@ Disk::Disk(const Setup& setup, const Folders& folders, RouterId router)
       folder_(folders.router(setup.name_of(router))),
       evidence_(fs::relative(folders.records / "evidence", folder_)) {}
 
-void Disk::install(uint32_t generation, Duration batch) const {
+void Disk::install(uint32_t generation, Pace pace) const {
   DaemonConfig config;
   config.router = setup_.plan().config(router_, generation);
   config.listen = setup_.link_port(router_);
@@ -54,7 +54,8 @@ void Disk::install(uint32_t generation, Duration batch) const {
   config.events = "/dev/null";  // the recorder writes them, by the lab's clock
   config.evidence_dir = evidence_;
   config.metrics = setup_.metrics_port(router_);
-  config.batch = batch;
+  config.batch = pace.batch;
+  config.router.dead_time = pace.dead_time;
   write_daemon_config(folder_, config);
 }
 

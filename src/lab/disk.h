@@ -1,7 +1,7 @@
 // A router's folder: what the lab installs there, and what it does to the state of one that has crashed.
 #pragma once
 
-#include "lab/setup.h"
+#include "lab/pace.h"
 
 namespace tallymesh::lab {
 
@@ -10,7 +10,7 @@ class Disk {
   Disk(const Setup& setup, const Folders& folders, RouterId router);
 
   // Writes the configuration, keys and certificate.
-  void install(uint32_t generation, Duration batch) const;
+  void install(uint32_t generation, Pace pace) const;
 
   // Keeps the state as it is now, for scenario::Disk::kOld.
   void remember() const;

@@ -20,12 +20,11 @@ std::filesystem::path router_program() {
 
 }  // namespace
 
-Fleet::Fleet(const Setup& setup, const Folders& folders, HostIndex host, LabClock clock, Duration batch,
-             Listeners listeners)
+Fleet::Fleet(const Setup& setup, const Folders& folders, HostIndex host, LabClock clock, Pace pace, Listeners listeners)
     : setup_(setup),
       folders_(folders),
       clock_(clock),
-      batch_(batch),
+      pace_(pace),
       listeners_(std::move(listeners)),
       joined_at_(clock.now()),
       lines_(checked(epoll_create1(EPOLL_CLOEXEC), "watch the routers")) {
@@ -87,7 +86,7 @@ void Fleet::tend() {
 }
 
 void Fleet::start(RouterId id, Member& member) {
-  if (member.installed != member.generation) member.disk.install(member.installed = member.generation, batch_);
+  if (member.installed != member.generation) member.disk.install(member.installed = member.generation, pace_);
   const std::string& name = setup_.name_of(id);
   const std::vector<std::string> command{router_program(), folders_.work, folders_.records, name};
   member.running = std::make_unique<Running>(command, folders_.output(name), Line::pair());

@@ -19,8 +19,7 @@ class Fleet {
     std::function<void(RouterId, const std::string& how)> on_death;  // one that no cue asked for
   };
 
-  Fleet(const Setup& setup, const Folders& folders, HostIndex host, LabClock clock, Duration batch,
-        Listeners listeners);
+  Fleet(const Setup& setup, const Folders& folders, HostIndex host, LabClock clock, Pace pace, Listeners listeners);
   ~Fleet();
 
   void start_at(double time) { started_at_ = time; }
@@ -67,7 +66,7 @@ class Fleet {
   const Setup& setup_;
   Folders folders_;
   LabClock clock_;
-  Duration batch_;
+  Pace pace_;
   Listeners listeners_;
   double joined_at_;
   double started_at_ = 0;

@@ -60,6 +60,8 @@ Launcher::Launcher(const Setup& setup, const Folders& folders, LaunchOptions opt
       director_(setup, options_.host),
       peers_(setup, options_.host, director_) {
   raise_descriptor_limit();
+  // Huge pages for the routers' heaps: with many processes on a core, every turn begins with a cold TLB.
+  setenv("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1", 0);
   prepare_folders();
   if (memo_) director_.learn(memo_->facts());
   if (options_.exploring) desk_.emplace(folders_.desk());
@@ -94,14 +96,17 @@ void Launcher::play() {
   clock_ = agree_on_time();
   born_ = clock_.now();
   if (is_over()) throw BadInput(folders_.work, "this run is over; merge its records, or play it anew in empty folders");
-  const Duration batch = setup_.batch().value_or(choose_batch(setup_, options_.host, usable_cores()));
+  const Pace pace = choose_pace(setup_, options_.host, usable_cores());
   fleet_.emplace(
-      setup_, folders_, options_.host, clock_, batch,
+      setup_, folders_, options_.host, clock_, pace,
       Fleet::Listeners{std::bind_front(&Launcher::on_note, this), std::bind_front(&Launcher::on_death, this)});
   progress_.say(born_,
                 fmt::format("starting {} routers at {}, which send {}-byte datagrams every {:g} ms",
                             setup_.routers_of(options_.host).size(), to_text(setup_.beacon_port(options_.host).address),
-                            setup_.scenario().network.datagram_bytes, 1000 * seconds(batch)));
+                            setup_.scenario().network.datagram_bytes, 1000 * seconds(pace.batch)));
+  if (pace.dead_time != setup_.scenario().protocol.dead_time.value_or(RouterConfig().dead_time)) {
+    progress_.say(born_, fmt::format("so many share a core that their dead time is {} ms", pace.dead_time / 1ms));
+  }
   converge();
   begin();
   while (!is_over()) step();

@@ -9,7 +9,14 @@ namespace tallymesh::lab {
 // The cores that this process may use.
 unsigned usable_cores();
 
-// The shortest period at which wake-ups and datagrams take no more than a fair share of the cores.
-Duration choose_batch(const Setup& setup, HostIndex host, unsigned cores);
+struct Pace {
+  // The shortest period at which wake-ups and datagrams take no more than a small share of the cores.
+  Duration batch{};
+  // The routers' own, unless so many share a core that waiting for it could pass for silence.
+  Duration dead_time{};
+};
+
+// What the scenario or the command line fixes is left as it is.
+Pace choose_pace(const Setup& setup, HostIndex host, unsigned cores);
 
 }  // namespace tallymesh::lab

@@ -4,7 +4,9 @@ namespace tallymesh::routing {
 namespace {
 
 constexpr Duration kGoodNewsDelay = 100ms;
+// Every router verifies every advertisement, so good news that keeps coming, as in a cold start, is spaced ever wider.
 constexpr Duration kGoodNewsSpacing = 600ms;
+constexpr Duration kWidestSpacing = 4 * kGoodNewsSpacing;
 constexpr Duration kCertificateWait = 1s;
 constexpr size_t kMostWaiting = 8192;
 constexpr size_t kLargestAdvertisement = 512;  // nearly 4,000 links
@@ -149,8 +151,13 @@ void Flooding::on_certificate(const pb::Signed& envelope) {
 
 void Flooding::readvertise(News news) {
   const Instant now = clock_.now();
-  const Instant when = news == News::kBad ? now : std::max(now + kGoodNewsDelay, advertised_ + kGoodNewsSpacing);
-  advertise_at_ = std::min(advertise_at_, when);
+  if (news == News::kBad) {
+    advertise_at_ = now;
+  } else if (advertise_at_ == Instant::max()) {
+    const bool keeps_coming = now - good_news_at_ < kWidestSpacing;
+    spacing_ = keeps_coming ? std::min(2 * spacing_, kWidestSpacing) : kGoodNewsSpacing;
+    advertise_at_ = good_news_at_ = std::max(now + kGoodNewsDelay, advertised_ + spacing_);
+  }
 }
 
 void Flooding::set_drained(bool drained) {

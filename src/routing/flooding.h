@@ -74,6 +74,8 @@ class Flooding {
   uint64_t sequence_ = 0;
   Instant advertise_at_ = Instant::max();
   Instant advertised_{};
+  Instant good_news_at_ = Instant{} - 1h;
+  Duration spacing_{};
 };
 
 }  // namespace tallymesh::routing

@@ -104,7 +104,13 @@ TEST(Director, AnotherHostCannotBeginAnEventThatIsNotInTheScenario) {
 
 TEST(Pace, FewerCoresMeanLongerBatches) {
   const lab::Setup setup(scenario::load_scenario(TALLYMESH_SOURCE_DIR "/examples/scenarios/one-customer.yaml"), {});
-  EXPECT_LT(choose_batch(setup, 0, 64), choose_batch(setup, 0, 2));
+  EXPECT_LT(choose_pace(setup, 0, 64).batch, choose_pace(setup, 0, 2).batch);
+}
+
+TEST(Pace, OnlyACrowdedMachineGetsALongerDeadTime) {
+  const lab::Setup setup(scenario::load_scenario(TALLYMESH_SOURCE_DIR "/examples/scenarios/one-customer.yaml"), {});
+  EXPECT_EQ(choose_pace(setup, 0, 8).dead_time, RouterConfig().dead_time);
+  EXPECT_GT(choose_pace(setup, 0, 2).dead_time, RouterConfig().dead_time);
 }
 
 }  // namespace
