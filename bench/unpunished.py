@@ -7,15 +7,20 @@ import runs
 VICTIM_PPS = 500
 DURATION_S = 255
 SETTLED_S = 135  # two minutes after the attack began
-RATES = [0.00002, 0.00005, 0.0001, 0.0002, 0.0005, 0.001, 0.005, 0.01, 0.02]
-STORIES = {cover: ({"cover": cover}, RATES) for cover in ["none", "lie", "congestion", "wire", "restart", "silence"]}
-STORIES["congestion, only when full"] = ({"cover": "congestion", "only_when_full": True}, [0.01, 0.03, 0.1, 0.3, 1.0])
+RATES = [0.00002, 0.00005, 0.0001, 0.0003, 0.001, 0.005, 0.01, 0.015, 0.02]
+COVERS = ["none", "lie", "congestion", "wire", "restart", "silence"]
+PAIR = [{"stream": "acme", "hop": 2}, {"stream": "acme", "hop": 3}]
+STORIES = {
+    **{cover: ({"cover": cover}, RATES) for cover in COVERS},
+    "congestion, only when full": ({"cover": "congestion", "only_when_full": True}, [0.03, 0.1, 0.3, 1.0]),
+    **{f"{cover}, two colluders": ({"cover": cover, "routers": PAIR}, RATES) for cover in COVERS[2:]},
+}
 
 PREAMBLE = f"""# The largest loss that goes unpunished
 
-From `bench/unpunished.py`, in the simulator: `one-customer.yaml` with 2,000 packets/s a router, and one router that
+From `bench/unpunished.py`, in the simulator: `one-customer.yaml` with 2,000 packets/s a router, and an attacker that
 drops from a customer's {VICTIM_PPS} packets/s for four minutes. Drop rates from {RATES[0]:.3%} to {RATES[-1]:.0%} are
-tried (up to 100% when it strikes only while its queue is full), with {{seeds}} seeds each. The table shows the run in
+tried (up to 100% when it strikes only while its queue is full), with {{seeds}} seed(s) each. The table shows the run in
 which the attacker did best in the last two minutes.
 
 """
@@ -31,7 +36,7 @@ def row(story, outcomes):
 
 def main():
     parser = runs.arguments(__doc__)
-    parser.add_argument("--seeds", type=int, default=2)
+    parser.add_argument("--seeds", type=int, default=1)
     args = parser.parse_args()
     scenarios = {
         (story, rate, seed): runs.one_customer(seed, DURATION_S, VICTIM_PPS, rate=rate, **attack)
