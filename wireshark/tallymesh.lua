@@ -9,7 +9,9 @@ local PORT, GREETING, SEALED = 7475, 0x11, 0x12
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local NOTHING, FRAMES, CHUNK = 0, 1, 2
 local PACKET, REPORT = 1, 2
-local HAS_TIME = 8
+local HAS_TIME, HAS_STRAY, DROPPED_SOME, DROPPED_ALL = 3, 4, 1, 2 -- bit numbers
+
+local function has(flags, number) return bit.band(flags, bit.lshift(1, number)) ~= 0 end
 
 local fields = {}
 local function field(name, kind, label, ...)
@@ -33,7 +35,8 @@ field("control", "bytes", "Control bytes")
 field("frame", "uint8", "Frame", base.DEC, {[PACKET] = "packet", [REPORT] = "report"})
 field("route", "uint16", "Router")
 field("run", "uint32", "Run", base.HEX)
-field("sequence", "uint32", "Sequence")
+field("sequence", "uint32", "Sequence", base.DEC, nil, 0x7fffffff)
+field("ongoing", "bool", "Of an ongoing flow", 32, nil, 0x80000000)
 field("stamped", "uint32", "Stamped (ms)")
 field("seal", "bytes", "Seal")
 field("first", "uint32", "First sequence")
@@ -41,10 +44,11 @@ field("count", "uint32", "Count")
 field("since", "uint32", "Since (ms)")
 field("stray", "uint32", "Stray")
 field("missing", "string", "Missing")
+field("late", "string", "Late")
 field("forged", "string", "Forged")
 field("doubled", "string", "Doubled")
 field("note", "uint8", "Loss note from position")
-field("saw_full", "bool", "Saw the link full")
+field("saw_full", "bool", "Saw the link full", 8, nil, 1)
 field("dropped", "string", "Dropped from a full queue")
 tallymesh.fields = fields
 
@@ -95,12 +99,33 @@ local function span(from, length)
   return string.format(length == 1 and "%.0f" or "%.0f-%.0f", from, from + length - 1)
 end
 
-function Reader:show_ranges(tree, name, from)
-  for _ = 1, self:varint() do
-    local start, distance, length = self.at, self:varint(), self:varint()
-    tree:add(fields[name], self:since(start), span(from + distance, length))
+function Reader:ranges(count, from)
+  local spans = {}
+  for _ = 1, count do
+    local distance, length = self:varint(), self:varint()
+    spans[#spans + 1] = span(from + distance, length)
     from = from + distance + length
   end
+  return spans
+end
+
+function Reader:bitmap(size, first)
+  local spans = {}
+  for byte = 0, size - 1 do
+    local bits = self:take(1):uint()
+    for number = 0, 7 do
+      if has(bits, number) then spans[#spans + 1] = span(first + 8 * byte + number, 1) end
+    end
+  end
+  return spans
+end
+
+function Reader:show_set(tree, name, first)
+  local start, form = self.at, self:varint()
+  local read = form % 2 == 1 and self.bitmap or self.ranges
+  local text = table.concat(read(self, math.floor(form / 2), first), ",")
+  tree:add(fields[name], self:since(start), text)
+  return text
 end
 
 local function show_route(frame, tree)
@@ -115,7 +140,8 @@ end
 local ip = Dissector.get("ip") -- it hands version 6 on by itself
 
 local function show_packet(frame, tree, pinfo)
-  local sequence = frame:show(tree, "sequence", 4)
+  local sequence = frame:show(tree, "sequence", 4) % 2 ^ 31
+  tree:add_le(fields.ongoing, frame:since(frame.at - 4))
   frame:show(tree, "stamped", 4)
   frame:show(tree, "seal", 8)
   if frame:left() == 0 then return "marker" end
@@ -123,23 +149,26 @@ local function show_packet(frame, tree, pinfo)
   return string.format("#%.0f", sequence)
 end
 
+local function show_note(frame, tree, first, missing)
+  local _, note = frame:show(tree, "note", 1)
+  local flags = frame:show(note, "saw_full", 1)
+  if has(flags, DROPPED_ALL) then note:add(fields.dropped, frame:since(frame.at - 1), missing or "") end
+  if has(flags, DROPPED_SOME) then frame:show_set(note, "dropped", first) end
+  frame:show(note, "tag", 8)
+end
+
 local function show_report(frame, tree)
   local first = frame:show_varint(tree, "first")
   local count = frame:show_varint(tree, "count")
-  local blemished = frame:take(1):uint() ~= 0
-  if blemished then
-    frame:show(tree, "since", 4)
-    frame:show_varint(tree, "stray")
-    for _, name in ipairs({"missing", "forged", "doubled"}) do frame:show_ranges(tree, name, first) end
+  local present, sets = frame:take(1):uint(), {}
+  for number, name in ipairs({"missing", "late", "forged", "doubled"}) do
+    if has(present, number - 1) then sets[name] = frame:show_set(tree, name, first) end
   end
+  if has(present, HAS_STRAY) then frame:show_varint(tree, "stray") end
+  if sets.missing then frame:show(tree, "since", 4) end
   frame:show(tree, "tag", 8)
-  while frame:left() > 0 do
-    local _, note = frame:show(tree, "note", 1)
-    frame:show(note, "saw_full", 1)
-    frame:show_ranges(note, "dropped", first)
-    frame:show(note, "tag", 8)
-  end
-  return string.format("%s report on %.0f", blemished and "BLEMISHED" or "clean", count)
+  while frame:left() > 0 do show_note(frame, tree, first, sets.missing) end
+  return string.format("%s report on %.0f", present == 0 and "clean" or "BLEMISHED", count)
 end
 
 local function show_frames(content, tree, pinfo)
@@ -173,7 +202,7 @@ local function show_footer(footer, tree)
     footer:show(tree, "number", 4)
     footer:show(tree, "floor", 2)
   end
-  if bit.band(flags:uint(), HAS_TIME) ~= 0 then show_time(footer, tree) end
+  if has(flags:uint(), HAS_TIME) then show_time(footer, tree) end
   local receipt = footer:show(tree, "receipt", 4)
   footer:show(tree, "held", 1)
   while footer:left() > 0 do
