@@ -24,6 +24,8 @@ tallymesh_library(operator tallymesh_router yaml-cpp nlohmann_json::nlohmann_jso
 # One real router.
 tallymesh_library(daemon tallymesh_operator SQLite::SQLite3 spdlog::spdlog PkgConfig::prometheus Threads::Threads)
 target_compile_definitions(tallymesh_daemon PUBLIC TALLYMESH_VERSION="${PROJECT_VERSION}")
+# Asio picks its allocator by which headers came first, so one file would free() what another got from new.
+target_compile_definitions(tallymesh_daemon PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 add_executable(tallyd src/daemon/main.cc)
 target_link_libraries(tallyd PRIVATE tallymesh_daemon CLI11::CLI11)
 
