@@ -49,6 +49,13 @@ std::optional<double> lasting_harm(const Run& run, const Strike& strike) {
   return std::nullopt;
 }
 
+// Attackers in a row make one faulty segment, and excluding any part of it excludes the segment.
+Names with_accomplices(const Run& run, const Names& attackers) {
+  Names row;
+  for (const std::string& attacker : attackers) row.merge(run.reachable(attacker, run.correct()));
+  return row;
+}
+
 bool excluded_by(const Run& run, const std::string& router, const Names& attackers, double deadline) {
   return std::ranges::any_of(run.events(router), [&](const EventRow& row) {
     return row.t <= deadline && row.event.event() == "excluded" && meets(attackers, row.event.routers());
@@ -67,7 +74,8 @@ Check detection(const Run& run) {
     // Where attackers or faults cut the correct routers apart, only the witnesses' island need know, and the records
     // do not show which that is.
     const auto islands = run.sound_islands(*began + kHarmSeconds, deadline);
-    const auto knows = [&](const std::string& router) { return excluded_by(run, router, strike.routers, deadline); };
+    const Names segment = with_accomplices(run, strike.routers);
+    const auto knows = [&](const std::string& router) { return excluded_by(run, router, segment, deadline); };
     const auto all_know = [&](const Names& island) { return std::ranges::all_of(island, knows); };
     if (islands.empty() || std::ranges::any_of(islands, all_know)) continue;
     check.violations.push_back(fmt::format("{} did harm for 30 s from {}, and 60 s later was not excluded everywhere",
