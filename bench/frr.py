@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Puts FRR's OSPF with BFD beside Tallymesh, and prints the table of docs/results/frr.md. Needs root.
+"""Puts FRR's OSPF with BFD beside Tallymesh. Prints the table of docs/results/frr.md, and needs root.
 
 One stream crosses west - near - east, with a dearer way round by far. Then `near` crashes, drops 2% of what it
 forwards, or drops all of it while it keeps its hellos. The figure is the number of the stream's packets lost.
@@ -34,6 +34,7 @@ FAULTS = {
 
 def send(seconds):
     wire, start = socket.socket(type=socket.SOCK_DGRAM), time.monotonic()
+    print("sending", flush=True)
     for number in range(PPS * seconds):
         time.sleep(max(0, start + number / PPS - time.monotonic()))
         wire.sendto(number.to_bytes(4, "big").ljust(SIZE - 28), SINK)
@@ -41,7 +42,7 @@ def send(seconds):
 
 def receive(seconds):
     """Prints how many packets of each second are missing."""
-    wire, arrived, deadline = socket.socket(type=socket.SOCK_DGRAM), set(), time.monotonic() + seconds + 2
+    wire, arrived, deadline = socket.socket(type=socket.SOCK_DGRAM), set(), time.monotonic() + seconds + 4
     wire.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
     wire.bind(SINK)
     wire.settimeout(0.2)
@@ -82,7 +83,7 @@ def lost_by_frr(fault, bfd_ms):
         nodes = build_frr(network, bfd_ms)
         sink = nodes["sink"].spawn(sys.executable, __file__, "--receive", seconds, stdout=subprocess.PIPE)
         sink.stdout.readline()
-        nodes["source"].spawn(sys.executable, __file__, "--send", seconds)
+        nodes["source"].spawn(sys.executable, __file__, "--send", seconds, stdout=subprocess.PIPE).stdout.readline()
         time.sleep(BEFORE_S)
         chains = " ".join(f"chain on_{hook} {{ type filter hook {hook} priority 0; {rule}; }};" for hook in hooks)
         nodes["near"].run("nft", f"table ip fault {{ {chains} }}")
