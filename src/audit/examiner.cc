@@ -8,8 +8,7 @@ constexpr int64_t kFirstCopies = 1500;
 constexpr int64_t kMoreCopies = 5000;
 constexpr int64_t kCopiesAfterConviction = 300;  // for the others: enough to show an accomplice
 constexpr double kCopiesPerSecond = 400;
-constexpr double kShareOfCapacity = 0.25;
-constexpr double kTypicalPacketBits = 8 * 400;
+constexpr double kShareOfCapacity = 0.3;
 constexpr Duration kLongest = 3min;
 constexpr Duration kSearchPause = 2s;
 constexpr size_t kMostExaminations = 4;
@@ -19,9 +18,43 @@ constexpr size_t kMostRoutesLeft = 4;
 
 Examiner::Suspect::Suspect() : copies_left(kFirstCopies), rate(kCopiesPerSecond, kCopiesPerSecond / 20) {}
 
-bool Examiner::Suspect::take_copy(Instant now) {
-  if (copies_left == 0 || !rate.take(now)) return false;
-  --copies_left;
+std::span<const Route* const> Examiner::copies(RouterId egress, CustomerId customer, size_t bytes) {
+  const auto found = examinations_.find(egress);
+  if (found == examinations_.end() || !found->second.victims.contains(customer)) return {};
+  copies_.clear();
+  // Suspects share links, so they take turns at going first.
+  auto& suspects = found->second.suspects;
+  const auto first = std::next(suspects.begin(), static_cast<ptrdiff_t>(found->second.turn % suspects.size()));
+  for (auto at = first; at != suspects.end(); ++at) copy_through(at->second, bytes);
+  for (auto at = suspects.begin(); at != first; ++at) copy_through(at->second, bytes);
+  found->second.turn += !copies_.empty();
+  return copies_;
+}
+
+void Examiner::copy_through(Suspect& suspect, size_t bytes) {
+  const size_t first = suspect.turn;
+  for (size_t tried = 0; tried < suspect.routes.size(); ++tried) {
+    const Route& route = suspect.routes[(first + tried) % suspect.routes.size()];
+    if (suspect.copies_left == 0 || !suspect.rate.has_room(context_.clock.now())) return;
+    if (!take_room(route, bytes)) continue;
+    suspect.rate.spend(1);
+    --suspect.copies_left;
+    ++suspect.turn;
+    copies_.push_back(&route);
+  }
+}
+
+// Copies must not crowd out the victim, nor become the congestion that hides the next strike.
+bool Examiner::take_room(const Route& route, size_t bytes) {
+  absl::InlinedVector<Budget*, 12> budgets;
+  for (size_t hop = 1; hop < route.size(); ++hop) {
+    const uint64_t capacity = routing::capacity_of(context_.topology, route[hop - 1], route[hop]);
+    if (capacity == 0) continue;
+    const double share = kShareOfCapacity * static_cast<double>(capacity) / 8;
+    budgets.push_back(&room_.try_emplace(link_between(route[hop - 1], route[hop]), share, share / 10).first->second);
+    if (!budgets.back()->has_room(context_.clock.now())) return false;
+  }
+  for (Budget* budget : budgets) budget->spend(static_cast<double>(bytes));
   return true;
 }
 
@@ -61,6 +94,7 @@ void Examiner::on_conviction(RouterId culprit) {
 }
 
 void Examiner::poll() {
+  if (examinations_.empty()) room_.clear();
   for (auto& [egress, examination] : examinations_) plan(egress, examination);
   std::erase_if(examinations_, [&](const auto& entry) {
     const auto is_done = [](const auto& suspect) { return suspect.second.routes.empty(); };
@@ -103,18 +137,7 @@ void Examiner::add_routes(RouterId egress, const Examination& examination, Route
     }
     if (route.empty() || std::ranges::count(suspect.routes, neighbors_on(route), neighbors_on) > 0) return;
     suspect.routes.push_back(std::move(route));
-    suspect.rate = copy_rate(suspect.routes);
   }
-}
-
-// Copies must not become the congestion that hides the next strike.
-Budget Examiner::copy_rate(std::span<const Route> routes) const {
-  double rate = kCopiesPerSecond;
-  for (const Route& route : routes) {
-    const auto capacity = static_cast<double>(routing::capacity_of(context_.topology, route));
-    rate = std::min(rate, static_cast<double>(routes.size()) * kShareOfCapacity * capacity / kTypicalPacketBits);
-  }
-  return {rate, std::max(rate / 20, 2.0)};
 }
 
 Route Examiner::join(RouterId from, RouterId through, RouterId to, routing::Avoid avoid) const {

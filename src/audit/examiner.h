@@ -22,24 +22,14 @@ class Examiner {
 
   void on_conviction(RouterId culprit);
 
-  // Calls `send` with each route that a copy of this packet should take.
-  template <typename Send>
-  void copy(RouterId egress, CustomerId customer, Send send) {
-    const auto found = examinations_.find(egress);
-    if (found == examinations_.end() || !found->second.victims.contains(customer)) return;
-    for (auto& [router, suspect] : found->second.suspects) {
-      for (size_t sent = 0; sent < suspect.routes.size() && suspect.take_copy(context_.clock.now()); ++sent) {
-        send(suspect.routes[suspect.turn++ % suspect.routes.size()]);
-      }
-    }
-  }
+  // The routes that copies of this packet should take. Valid until the next call of anything here.
+  std::span<const Route* const> copies(RouterId egress, CustomerId customer, size_t bytes);
 
   void poll();
 
  private:
   struct Suspect {
     Suspect();
-    bool take_copy(Instant now);
 
     std::vector<Route> routes;
     size_t turn = 0;
@@ -51,16 +41,20 @@ class Examiner {
     std::set<CustomerId> victims;
     std::map<RouterId, Suspect> suspects;  // under our own id: the routes that the victims left
     Instant until;
+    size_t turn = 0;
   };
 
   void plan(RouterId egress, Examination& examination);
   void add_routes(RouterId egress, const Examination& examination, RouterId router, Suspect& suspect);
-  Budget copy_rate(std::span<const Route> routes) const;
+  void copy_through(Suspect& suspect, size_t bytes);
+  bool take_room(const Route& route, size_t bytes);
   Route join(RouterId from, RouterId through, RouterId to, routing::Avoid avoid) const;
 
   Context& context_;
   routing::RouteTable& table_;
   std::map<RouterId, Examination> examinations_;  // by egress
+  std::map<LinkId, Budget> room_;                 // in bytes
+  std::vector<const Route*> copies_;
 };
 
 }  // namespace tallymesh::audit

@@ -36,9 +36,9 @@ void Forwarder::on_customer_packet(Bytes packet) {
   const Route& route = table_.route(*egress, sender.customer, sender.quarter);
   if (route.empty()) return counters_.count(Drop::kNoRoute);
   originate(route, packet, sender);
-  auditor_.examiner.copy(*egress, sender.customer, [&](const Route& through) {
-    originate(through, packet, {sender.customer, sender.quarter, true, sender.ongoing});
-  });
+  for (const Route* through : auditor_.examiner.copies(*egress, sender.customer, packet.size())) {
+    originate(*through, packet, {sender.customer, sender.quarter, true, sender.ongoing});
+  }
 }
 
 void Forwarder::on_oversize(Bytes packet) {

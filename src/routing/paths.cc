@@ -82,14 +82,10 @@ bool is_up(const Topology& topology, const Route& route) {
   return !route.empty() && std::ranges::adjacent_find(route, is_down) == route.end();
 }
 
-uint64_t capacity_of(const Topology& topology, const Route& route) {
-  uint64_t narrowest = UINT64_MAX;
-  for (size_t hop = 1; hop < route.size(); ++hop) {
-    for (const auto& link : topology.certificate(route[hop - 1])->links) {
-      if (link.neighbor == route[hop] && link.capacity_bps > 0) narrowest = std::min(narrowest, link.capacity_bps);
-    }
-  }
-  return narrowest;
+uint64_t capacity_of(const Topology& topology, RouterId from, RouterId to) {
+  const auto& links = topology.certificate(from)->links;
+  const auto link = std::ranges::find(links, to, &wire::Certificate::Link::neighbor);
+  return link == links.end() ? 0 : link->capacity_bps;
 }
 
 uint32_t cost_of(const Topology& topology, const Route& route) {

@@ -62,8 +62,8 @@ class Tree {
 };
 
 bool is_up(const Topology& topology, const Route& route);
-// Of its narrowest link.
-uint64_t capacity_of(const Topology& topology, const Route& route);
+// In bits a second; 0 if the link never congests.
+uint64_t capacity_of(const Topology& topology, RouterId from, RouterId to);
 uint32_t cost_of(const Topology& topology, const Route& route);
 
 }  // namespace tallymesh::routing
