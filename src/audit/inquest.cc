@@ -1,5 +1,7 @@
 #include "audit/inquest.h"
 
+#include <numeric>
+
 namespace tallymesh::audit {
 namespace {
 
@@ -154,6 +156,20 @@ void Inquest::trace(const Route& route, Case& known) {
   Buffer stamp;
   wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ongoing);
   tracer_.ask(pb::MISSING, stamp);
+}
+
+std::vector<std::tuple<Route, CustomerId, Inquest::Harm>> Inquest::worst_harm(size_t most) const {
+  std::vector<std::tuple<Route, CustomerId, Harm>> all;
+  for (const auto& [route, known] : cases_) {
+    if (!known.is_confirmed) continue;
+    for (const auto& [customer, harm] : known.victims) all.emplace_back(route, customer, harm);
+  }
+  std::ranges::stable_sort(all, std::greater(), [](const auto& entry) {
+    const auto& packets = std::get<Harm>(entry).packets;
+    return std::accumulate(packets.begin(), packets.end(), uint64_t{0});
+  });
+  all.resize(std::min(all.size(), most));
+  return all;
 }
 
 }  // namespace tallymesh::audit

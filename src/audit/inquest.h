@@ -42,7 +42,8 @@ class Inquest final : public IngressTallies::Listener {
   void on_surplus(const wire::Packet& packet);
 
   void poll();
-  const std::map<Route, Case>& cases() const { return cases_; }
+  // In confirmed cases, most packets first.
+  std::vector<std::tuple<Route, CustomerId, Harm>> worst_harm(size_t most) const;
 
  private:
   void react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why);

@@ -7,6 +7,7 @@ namespace {
 using Names = google::protobuf::RepeatedPtrField<std::string>;
 
 constexpr Duration kCongestionMemory = 2s;
+constexpr size_t kMostHarmShown = 256;
 
 void name_all(const routing::Topology& topology, const Route& route, Names& names) {
   for (const RouterId router : route) names.Add(topology.name_of(router));
@@ -167,15 +168,12 @@ pb::Status Router::status(Detail detail) const {
     describe(exclusion, *status.add_exclusions());
     status.mutable_exclusions()->rbegin()->set_id(id);
   }
-  for (const auto& [route, known] : parts.auditor.inquest.cases()) {
-    if (!known.is_confirmed) continue;
-    for (const auto& [customer, harm] : known.victims) {
-      pb::Harm& out = *status.add_harm();
-      describe(harm, parts.clock, out);
-      out.set_customer(parts.customers.name_of(customer));
-      name_all(topology, route, *out.mutable_routers());
-      name_all(topology, parts.table.route(route.back(), customer, harm.quarter), *out.mutable_new_route());
-    }
+  for (const auto& [route, customer, harm] : parts.auditor.inquest.worst_harm(kMostHarmShown)) {
+    pb::Harm& out = *status.add_harm();
+    describe(harm, parts.clock, out);
+    out.set_customer(parts.customers.name_of(customer));
+    name_all(topology, route, *out.mutable_routers());
+    name_all(topology, parts.table.route(route.back(), customer, harm.quarter), *out.mutable_new_route());
   }
   if (detail == Detail::kBrief) return status;
 
