@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::string_view kBadWire = "the wire loses too much to repair";
 constexpr size_t kHeavyLossSeconds = 8;  // bursts can spoil a few seconds of a link that is sound
+constexpr Duration kLevel = limits::kDelta * 1s;
 constexpr size_t kMostRemembered = 4096;
 
 }  // namespace
@@ -23,6 +24,19 @@ void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std
   if (grievance.occasions.add(occasion) < limits::kOccasionsToAct + (links_beyond > 0 ? 1 : 0)) return;
   const Duration patience = links_beyond * limits::kPatiencePerHop;
   grievance.act_at = std::min(grievance.act_at, context_.clock.now() + patience);
+}
+
+void Excuses::on_link_verdict(const verdict::Record& record) {
+  const RouterId author = record.parties.front().id;
+  const Instant now = context_.clock.now();
+  // Over a link that was up, a correct author's verdict comes directly, and in time.
+  if (record.epoch > context_.clock.epoch() ||
+      !context_.topology.was_up_since(context_.self.id(), author, now - kLevel)) {
+    return;
+  }
+  Occasions& occasions = late_verdicts_[author];
+  if (occasions.add(now) >= limits::kOccasionsToAct)
+    declare(author, true, "its verdicts come too late to be agreed on");
 }
 
 void Excuses::act_on_grievances() {

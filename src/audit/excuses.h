@@ -17,6 +17,9 @@ class Excuses {
   // For an excuse that a faulty asker can draw from a correct router, such as "busy". True if f other askers have
   // lately been given it as often by that router: then they cannot all be faulty.
   bool is_beyond_provoking(RouterId maker, RouterId asker);
+  // A neighbour whose verdicts keep coming late is spoiling epochs. Once we call its link lossy, its own word on
+  // that link makes no difference.
+  void on_link_verdict(const verdict::Record& record);
   void poll();
 
  private:
@@ -35,6 +38,7 @@ class Excuses {
   // By the whole path: were two paths to one link counted together here, the router where they part would count less.
   std::map<Route, Grievance> grievances_;
   std::map<RouterId, std::map<RouterId, Occasions>> put_off_;  // by who made the excuse, and who asked
+  std::map<RouterId, Occasions> late_verdicts_;                // by neighbour
   Ticker period_{500ms};
 };
 

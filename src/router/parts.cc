@@ -35,7 +35,7 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
       links({self, boot, clock, random, counters, *this, config.dead_time, config.datagram_bytes}),
       timekeeper(clock, links, self),
       ledger(self, clock, counters, *this),
-      ledger_sync(ledger, links, clock),
+      ledger_sync(ledger, links, clock, counters, [this](RouterId router) { return topology.certificate(router); }),
       flooding(self, clock, counters, links, topology, ledger.excluded()),
       table(self, clock, counters, topology, ledger.excluded(),
             [this](const routing::RouteTable::Move& move) {
@@ -150,7 +150,7 @@ double Router::Parts::read_message(link::Link& link, Bytes bytes) {
     dispatch(link.neighbor(), message);
   }
   return public_key_work() - before + (message.has_record() ? kWorkPerRecord : 0) +
-         (message.has_inventory() ? kWorkPerInventory : 0);
+         (message.has_inventory() || message.has_record_request() ? kWorkPerInventory : 0);
 }
 
 void Router::Parts::dispatch(RouterId from, const pb::Control& message) {
@@ -161,8 +161,9 @@ void Router::Parts::dispatch(RouterId from, const pb::Control& message) {
     case pb::Control::kLedgerSent:
       return ledger_sync.on_ledger_sent(from);
     case pb::Control::kRecord:
-      if (const auto refusal = ledger.submit(message.record(), from)) counters.count(*refusal);
-      return;
+      return ledger_sync.on_record(from, message);
+    case pb::Control::kRecordRequest:
+      return ledger_sync.on_record_request(from, message.record_request());
     case pb::Control::kAdvertisement:
       return flooding.on_advertisement(from, message.advertisement());
     case pb::Control::kCertificateRequest:
@@ -226,6 +227,7 @@ void Router::Parts::on_durable(const verdict::Record& record, RouterId from, con
   ledger_sync.announce(record, from);
   journal.record("announced", id);
   obey(before, id);
+  if (record.kind == verdict::Record::Kind::kLinkVerdict) auditor.excuses.on_link_verdict(record);
   if (record.kind == verdict::Record::Kind::kPardon) disown_dead_keys(record.parties[0].id);
 }
 

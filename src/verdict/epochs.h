@@ -2,19 +2,22 @@
 // routers that seal T at T + delta, and got nothing for T after T, hold the same set. model/ checks this rule.
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
+#include <vector>
 
 #include "base/limits.h"
+#include "verdict/record.h"
 
 namespace tallymesh::verdict {
 
 class Epochs {
  public:
-  // A record that counts from `epoch` became durable during `now`.
-  void on_record(Epoch epoch, Epoch now) {
-    for (Epoch late = std::max(epoch, now - std::min(now, limits::kDelta + 1)); late <= now; ++late)
-      spoiled_.insert(late);
+  // The record became durable during `now`.
+  void on_record(const Record& record, Epoch now) {
+    for (Epoch late = std::max(record.epoch, now - std::min(now, limits::kDelta + 1)); late <= now; ++late) {
+      late_[late].push_back(record.gist());
+    }
   }
 
   // The router may have missed something: it seals nothing until resume().
@@ -29,20 +32,21 @@ class Epochs {
   struct Due {
     Epoch epoch;
     bool may_seal;
+    std::vector<Record> late;  // they count for it, and came after it
   };
   // Each epoch is due once, if at all, unless the clock is stepped back.
   std::optional<Due> poll(Epoch now) {
     if (now <= last_ + limits::kDelta) return std::nullopt;
     last_ = now - limits::kDelta;
-    const bool may_seal = last_ >= first_ && !spoiled_.contains(last_);
-    spoiled_.erase(spoiled_.begin(), spoiled_.upper_bound(last_));
-    return Due{last_, may_seal};
+    Due due{last_, last_ >= first_, std::move(late_[last_])};
+    late_.erase(late_.begin(), late_.upper_bound(last_));
+    return due;
   }
 
  private:
   Epoch first_ = UINT32_MAX;
   Epoch last_ = 0;
-  std::set<Epoch> spoiled_;
+  std::map<Epoch, std::vector<Record>> late_;
 };
 
 }  // namespace tallymesh::verdict

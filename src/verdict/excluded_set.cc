@@ -52,7 +52,7 @@ std::string_view name_of(Verdict verdict) {
   return kNames[static_cast<size_t>(verdict)];
 }
 
-ExcludedSet::ExcludedSet(const Records& records, size_t f, Epoch epoch) {
+ExcludedSet::ExcludedSet(const Records& records, size_t f, Epoch epoch, std::span<const Record> supposed) {
   for (const auto& [key, record] : records) {
     if (record.epoch > epoch || record.kind != Record::Kind::kPardon) continue;
     uint32_t& generation = generations_[record.parties[0].id];
@@ -66,6 +66,7 @@ ExcludedSet::ExcludedSet(const Records& records, size_t f, Epoch epoch) {
     if (record.is_accusation() && !is_dead(record.parties.back())) accusations.push_back(&record);
     if (record.kind == Record::Kind::kLinkVerdict) registers[record.register_key()] = &record;  // keys sort by version
   }
+  for (const Record& record : supposed) registers[record.register_key()] = &record;
   add_convictions(accusations, f);
   for (const Record* record : accusations) add(Verdict::kAccused, *record);
   add_lossy(registers, f);
@@ -141,7 +142,11 @@ bool ExcludedSet::is_dead_key(RouterId router, uint32_t generation) const {
 
 std::string ExcludedSet::digest() const {
   std::string ids;
-  for (const auto& [id, exclusion] : exclusions_) ids += id + "\n";
+  const auto is_lossy = [&](const Record::Party& end) { return verdict_on({end.id, end.id}) == Verdict::kLossy; };
+  for (const auto& [id, exclusion] : exclusions_) {
+    const bool is_lossy_link = exclusion.verdict == Verdict::kLossy && exclusion.routers.size() == 2;
+    if (!is_lossy_link || std::ranges::none_of(exclusion.routers, is_lossy)) ids += id + "\n";
+  }
   const crypto::Digest digest = crypto::sha256(as_bytes(ids));
   return fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + 16, ""));
 }

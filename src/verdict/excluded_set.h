@@ -23,8 +23,8 @@ using Records = std::map<std::string, Record>;  // by key
 class ExcludedSet {
  public:
   ExcludedSet() = default;
-  // From the records that count for `epoch`.
-  ExcludedSet(const Records& records, size_t f, Epoch epoch = UINT32_MAX);
+  // From the records that count for `epoch`. Link verdicts in `supposed` stand in for all others of their registers.
+  ExcludedSet(const Records& records, size_t f, Epoch epoch = UINT32_MAX, std::span<const Record> supposed = {});
 
   // By id.
   const std::map<std::string, Exclusion>& all() const { return exclusions_; }
@@ -38,7 +38,7 @@ class ExcludedSet {
   // Whether the route crosses an accused link, or a convicted router in transit.
   bool bars(const Route& route) const;
   bool is_dead_key(RouterId router, uint32_t generation) const;
-  // Of the sorted ids.
+  // Of the sorted ids, less the lossy links of routers that are lossy as a whole.
   std::string digest() const;
 
  private:

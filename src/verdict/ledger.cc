@@ -74,6 +74,11 @@ const Record* Ledger::find(const std::string& key) const {
   return record == records_.end() ? nullptr : &record->second;
 }
 
+bool Ledger::holds(const std::string& key, Epoch epoch) const {
+  const Record* same = find(key);
+  return same && same->epoch <= epoch;
+}
+
 const Record* Ledger::latest_link_verdict(const std::string& register_key) const {
   const Record* latest = nullptr;
   for (auto at = records_.lower_bound(register_key); at != records_.end() && at->first.starts_with(register_key);
@@ -99,35 +104,22 @@ void Ledger::on_stored(uint64_t ticket) {
 void Ledger::admit(Pending pending) {
   const std::string key = pending.record.key();
   const Record& record = records_[key] = std::move(pending.record);
-  if (!is_moot(record)) epochs_.on_record(record.epoch, clock_.epoch());
-  closed_until_ = 0;
+  epochs_.on_record(record, clock_.epoch());
+  changes_at_ = 0;
   const ExcludedSet before = std::exchange(excluded_, ExcludedSet(records_, f()));
   listener_.on_durable(record, pending.from, before);
 }
 
-// A convicted router's verdicts on its links are in no excluded set, so it cannot use them to have epochs skipped.
-// Routers that seal an epoch agree on its convictions: those rest on records that are never moot.
-bool Ledger::is_moot(const Record& record) const {
-  const RouterId author = record.parties.front().id;
-  if (record.kind != Record::Kind::kLinkVerdict || !excluded_.is_convicted(author)) return false;
-  for (Epoch epoch = std::max(record.epoch, oldest_open()); epoch <= clock_.epoch(); ++epoch) {
-    if (!ExcludedSet(records_, f(), epoch).is_convicted(author)) return false;
-  }
-  return true;
-}
-
 void Ledger::poll() {
-  const auto due = epochs_.poll(clock_.epoch());
+  auto due = epochs_.poll(clock_.epoch());
   if (!due) return;
-  if (due->epoch >= closed_until_) {
-    prune();
-    closed_ = ExcludedSet(records_, f(), due->epoch - 1);
+  if (due->epoch >= changes_at_) recompute(due->epoch);
+  for (const Pending& pending : pending_) {
+    if (pending.record.epoch <= due->epoch) due->late.push_back(pending.record.gist());
   }
-  const auto is_awaited = [&](const Pending& pending) {
-    return pending.record.epoch <= due->epoch && !is_moot(pending.record);
-  };
-  if (due->may_seal && std::ranges::none_of(pending_, is_awaited)) {
-    seal(due->epoch);
+  if (due->may_seal && is_beyond_doubt(due->epoch, std::move(due->late))) {
+    ++counters_.epochs_sealed;
+    listener_.on_sealed(due->epoch, due_digest_);
   } else {
     ++counters_.epochs_skipped;
   }
@@ -136,15 +128,26 @@ void Ledger::poll() {
   }
 }
 
-void Ledger::seal(Epoch epoch) {
-  ++counters_.epochs_sealed;
-  if (epoch < closed_until_) return listener_.on_sealed(epoch, closed_.digest());
-  listener_.on_sealed(epoch, ExcludedSet(records_, f(), epoch).digest());
-  Epoch next_change = UINT32_MAX;
+void Ledger::recompute(Epoch due) {
+  prune();
+  closed_ = ExcludedSet(records_, f(), due - 1);
+  due_digest_ = ExcludedSet(records_, f(), due).digest();
+  changes_at_ = UINT32_MAX;
   for (const auto& [key, record] : records_) {
-    if (record.epoch >= epoch - 1) next_change = std::min(next_change, record.epoch);
+    if (record.epoch >= due) changes_at_ = std::min(changes_at_, record.epoch);
   }
-  closed_until_ = next_change;
+}
+
+// A router can sign late verdicts on its own links at will, and must not be able to stop all sealing that way. So
+// they do not spoil an epoch whose set is the same whatever their registers say. Two routers that both seal it still
+// agree: each register is either the same at both, or makes no difference to one of them.
+bool Ledger::is_beyond_doubt(Epoch epoch, std::vector<Record> late) const {
+  if (late.empty()) return true;
+  if (std::ranges::count(late, Record::Kind::kLinkVerdict, &Record::kind) != std::ssize(late)) return false;
+  return std::ranges::all_of(std::array{1U, 2U}, [&](uint32_t lossy_or_clean) {
+    for (Record& record : late) record.version = lossy_or_clean;
+    return ExcludedSet(records_, f(), epoch, late).digest() == due_digest_;
+  });
 }
 
 // Only link verdicts that a later version has replaced for good. Evidence is never erased, not even after a pardon.

@@ -38,6 +38,8 @@ class Ledger {
 
   const ExcludedSet& excluded() const { return excluded_; }
   const Records& records() const { return records_; }
+  // Whether a record with this key, and no later an epoch, is here or on its way to the disk.
+  bool holds(const std::string& key, Epoch epoch) const;
   // The highest version in one author's register for one link, durable or not.
   const Record* latest_link_verdict(const std::string& register_key) const;
   std::optional<pb::Evidence> evidence(std::string_view id) const;
@@ -59,13 +61,13 @@ class Ledger {
 
   bool changes_anything(const Record& record) const;
   bool is_outranked(const Record& verdict) const;
-  bool is_moot(const Record& record) const;
   const Record* find(const std::string& key) const;
   // Epochs before this are closed everywhere.
   Epoch oldest_open() const { return clock_.epoch() - std::min(clock_.epoch(), limits::kDelta + 1); }
   size_t f() const { return self_.certificate.max_compromised; }
   void admit(Pending pending);
-  void seal(Epoch epoch);
+  void recompute(Epoch due);
+  bool is_beyond_doubt(Epoch epoch, std::vector<Record> late) const;
   void prune();
 
   const wire::Self& self_;
@@ -80,8 +82,9 @@ class Ledger {
   uint64_t stored_ticket_ = 0;
 
   Epochs epochs_;
-  ExcludedSet closed_;      // at the last epoch that came due
-  Epoch closed_until_ = 0;  // it stays as it is up to here, unless a record comes
+  ExcludedSet closed_;  // at the last epoch that is closed everywhere
+  std::string due_digest_;
+  Epoch changes_at_ = 0;  // both stay as they are until this epoch is due, unless a record comes
 };
 
 }  // namespace tallymesh::verdict

@@ -9,6 +9,14 @@ uint64_t summary(const std::string& key, const Record& record) {
   return load<uint64_t>(crypto::sha256(as_bytes(key + "@" + std::to_string(record.epoch))).data());
 }
 
+void abridge(const Record& record, pb::Control& message) {
+  message.set_abridged(record.key());
+  pb::Record& abridged = *message.mutable_record();
+  abridged.set_epoch(record.epoch);
+  if (abridged.has_accusation()) abridged.mutable_accusation()->clear_certificates();
+  if (abridged.has_lossy()) abridged.mutable_lossy()->clear_certificate();
+}
+
 }  // namespace
 
 void LedgerSync::open(RouterId neighbor, pb::Inventory& inventory) {
@@ -20,16 +28,53 @@ void LedgerSync::on_inventory(RouterId from, const pb::Inventory& inventory) {
   const absl::flat_hash_set<uint64_t> theirs(inventory.records().begin(), inventory.records().end());
   Peer& peer = busy_[from];
   for (const auto& [key, record] : ledger_.records()) {
-    if (!theirs.contains(summary(key, record))) peer.owed.insert(key);
+    if (!theirs.contains(summary(key, record))) peer.owed[key] = Form::kWhole;
   }
   peer.owes_end_mark = true;
 }
 
 void LedgerSync::on_ledger_sent(RouterId from) { busy_[from].level_at = ledger_.last_ticket(); }
 
+void LedgerSync::on_record(RouterId from, const pb::Control& message) {
+  if (ledger_.holds(message.abridged(), message.record().epoch())) return counters_.count(Reject::kRepeated);
+  if (const auto record = message.abridged().empty() ? message.record() : complete(message.record())) {
+    if (const auto refusal = ledger_.submit(*record, from)) counters_.count(*refusal);
+    return;
+  }
+  pb::Control request;
+  request.set_record_request(message.abridged());
+  links_.send(from, request);
+}
+
+std::optional<pb::Record> LedgerSync::complete(pb::Record record) const {
+  const auto attach = [&](uint32_t signer, uint32_t generation, pb::Signed& place) {
+    const wire::Certificate* certificate = certificate_of_(wire::router_id(signer));
+    if (certificate && certificate->generation == generation) place = certificate->envelope;
+    return !place.body().empty();
+  };
+  if (record.has_lossy()) {
+    const auto verdict = wire::peek<pb::LinkVerdict>(record.lossy().verdict());
+    if (!verdict || !attach(verdict->author(), verdict->generation(), *record.mutable_lossy()->mutable_certificate())) {
+      return std::nullopt;
+    }
+  }
+  for (int index = 0; index < std::min(record.accusation().statements_size(), 2); ++index) {
+    const auto says = wire::peek<pb::Statement>(record.accusation().statements(index));
+    if (!says || !attach(says->signer(), says->generation(), *record.mutable_accusation()->add_certificates())) {
+      return std::nullopt;
+    }
+  }
+  return Record::read(record) ? std::optional(std::move(record)) : std::nullopt;
+}
+
+void LedgerSync::on_record_request(RouterId from, const std::string& key) {
+  if (ledger_.records().contains(key)) busy_[from].owed[key] = Form::kWhole;
+}
+
 void LedgerSync::announce(const Record& record, RouterId except) {
   for (const auto& link : links_.all()) {
-    if (link->session() && link->neighbor() != except) busy_[link->neighbor()].owed.insert(record.key());
+    if (link->session() && link->neighbor() != except)
+      busy_[link->neighbor()].owed.try_emplace(record.key(), Form::kAbridged);
   }
   // A record at the edge of the horizon may be just beyond a neighbour's, so it is offered again when it is not.
   constexpr Epoch kWellWithin = limits::kRecordHorizon / 2;
@@ -39,7 +84,7 @@ void LedgerSync::announce(const Record& record, RouterId except) {
 void LedgerSync::poll() {
   while (!repeats_.empty() && repeats_.begin()->first <= clock_.epoch()) {
     const std::string key = repeats_.extract(repeats_.begin()).value().second;
-    for (const auto& link : links_.all()) busy_[link->neighbor()].owed.insert(key);
+    for (const auto& link : links_.all()) busy_[link->neighbor()].owed[key] = Form::kWhole;
   }
   for (auto peer = busy_.begin(); peer != busy_.end();) {
     link::Link* link = links_.find(peer->first);
@@ -49,14 +94,18 @@ void LedgerSync::poll() {
 
 // True if more remains to be done.
 bool LedgerSync::serve(link::Link& link, Peer& peer) {
-  pb::Control message;
   while (!peer.owed.empty() && link.has_room()) {
-    const auto record = ledger_.records().find(peer.owed.extract(peer.owed.begin()).value());
+    const auto owed = peer.owed.extract(peer.owed.begin());
+    const auto record = ledger_.records().find(owed.key());
     if (record == ledger_.records().end()) continue;
+    pb::Control message;
     *message.mutable_record() = record->second.message;
+    // While the link is syncing, its end mark must not overtake a request for the whole record.
+    if (owed.mapped() == Form::kAbridged && link.state() != link::State::kSyncing) abridge(record->second, message);
     links_.send(link.neighbor(), message);
   }
   if (peer.owed.empty() && peer.owes_end_mark) {
+    pb::Control message;
     message.set_ledger_sent(true);
     peer.owes_end_mark = !links_.send(link.neighbor(), message);
   }

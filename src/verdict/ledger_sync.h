@@ -10,28 +10,42 @@ namespace tallymesh::verdict {
 
 class LedgerSync {
  public:
-  LedgerSync(Ledger& ledger, link::Links& links, const Clock& clock) : ledger_(ledger), links_(links), clock_(clock) {}
+  // Returns null for a router that is not known.
+  using CertificateOf = std::function<const wire::Certificate*(RouterId)>;
+
+  LedgerSync(Ledger& ledger, link::Links& links, const Clock& clock, Counters& counters, CertificateOf certificate_of)
+      : ledger_(ledger),
+        links_(links),
+        clock_(clock),
+        counters_(counters),
+        certificate_of_(std::move(certificate_of)) {}
 
   // Starts afresh with this neighbour, and adds our records to the inventory for it.
   void open(RouterId neighbor, pb::Inventory& inventory);
   void on_inventory(RouterId from, const pb::Inventory& inventory);
   void on_ledger_sent(RouterId from);
+  void on_record(RouterId from, const pb::Control& message);
+  void on_record_request(RouterId from, const std::string& key);
 
   void announce(const Record& record, RouterId except);
   void poll();
 
  private:
+  enum class Form : uint8_t { kAbridged, kWhole };
   struct Peer {
-    std::set<std::string> owed;  // keys: a record that changes while it waits is sent once
+    std::map<std::string, Form> owed;  // by key: a record that changes while it waits is sent once
     bool owes_end_mark = false;
     std::optional<uint64_t> level_at;  // the ticket that makes all of its ledger durable here
   };
 
+  std::optional<pb::Record> complete(pb::Record record) const;
   bool serve(link::Link& link, Peer& peer);
 
   Ledger& ledger_;
   link::Links& links_;
   const Clock& clock_;
+  Counters& counters_;
+  CertificateOf certificate_of_;
   std::map<RouterId, Peer> busy_;  // peers with something still to do
   std::set<std::pair<Epoch, std::string>> repeats_;
 };

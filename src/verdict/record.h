@@ -29,6 +29,8 @@ struct Record {
   static std::optional<Record> read(const pb::Record& message);
   bool is_authentic(const crypto::PublicKey& operator_key) const;
 
+  // What it says, without the proof.
+  Record gist() const { return {kind, parties, version, epoch}; }
   bool is_accusation() const { return kind == Kind::kSelfContradiction || kind == Kind::kContradiction; }
   bool says_lossy() const { return kind == Kind::kLinkVerdict && version % 2 == 1; }
 
