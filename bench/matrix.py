@@ -12,7 +12,7 @@ DELAY_MS = 1000
 
 PREAMBLE = """# Action by cover
 
-From `bench/matrix.py`, in the simulator: `one-customer.yaml` (GEANT, 1% congestion, 0.2% wire loss) with 2,000
+From `bench/matrix.py`, in the simulator: `one-customer.yaml` (GEANT, 1% congestion, 0.2% wire loss) with 1,000
 packets/s a router. The attack harms 2% of a customer's 500 packets/s; `delay` holds each for a second.
 
 Each cell is the worst of {seeds} seeds: the weakest verdict; seconds from the first harmful packet to the last
@@ -40,7 +40,7 @@ def cell(outcomes):
 
 def main():
     parser = runs.arguments(__doc__)
-    parser.add_argument("--seeds", type=int, default=3)
+    parser.add_argument("--seeds", type=int, default=2)
     args = parser.parse_args()
     seeds = range(1, args.seeds + 1)
     keys = itertools.product(GANGS, ACTIONS, COVERS, seeds)

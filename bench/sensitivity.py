@@ -10,7 +10,7 @@ import matplotlib.pyplot as plt
 import baseline
 import runs
 
-DURATION_S = 135
+DURATION_S = 105
 ATTACK_S = DURATION_S - 15
 SWEEPS = {
     "victim's packets/s, 2% dropped": {pps: {"victim_pps": pps} for pps in [5, 15, 50, 150, 500, 1500, 5000]},
@@ -22,7 +22,7 @@ LINES = [(OURS, "none"), (OURS, "lie"), (OURS, "wire"), (OURS, "congestion"), (T
 
 PREAMBLE = f"""# Time to bypass, against the victim's rate and the drop rate
 
-From `bench/sensitivity.py`, in the simulator: `one-customer.yaml` with 2,000 packets/s a router. Seconds from the
+From `bench/sensitivity.py`, in the simulator: `one-customer.yaml` with 1,000 packets/s a router. Seconds from the
 first harmful packet until the attacker harms no more *and* every correct router has excluded something that holds it;
 the worst of {{seeds}} seeds. Where only the harm ended, that time is in brackets. "Never" is not within the
 {ATTACK_S} s of the run.
@@ -82,7 +82,7 @@ def plot(points):
 
 def main():
     parser = runs.arguments(__doc__)
-    parser.add_argument("--seeds", type=int, default=3)
+    parser.add_argument("--seeds", type=int, default=2)
     args = parser.parse_args()
     points = measure(args.seeds, args.jobs)
 

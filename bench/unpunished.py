@@ -5,8 +5,8 @@ import itertools
 import runs
 
 VICTIM_PPS = 500
-DURATION_S = 255
-SETTLED_S = 135  # two minutes after the attack began
+DURATION_S = 195
+SETTLED_S = 75  # a minute after the attack began
 RATES = [0.00002, 0.00005, 0.0001, 0.0003, 0.001, 0.005, 0.01, 0.015, 0.02]
 COVERS = ["none", "lie", "congestion", "wire", "restart", "silence"]
 PAIR = [{"stream": "acme", "hop": 2}, {"stream": "acme", "hop": 3}]
@@ -18,8 +18,8 @@ STORIES = {
 
 PREAMBLE = f"""# The largest loss that goes unpunished
 
-From `bench/unpunished.py`, in the simulator: `one-customer.yaml` with 2,000 packets/s a router, and an attacker that
-drops from a customer's {VICTIM_PPS} packets/s for four minutes. Drop rates from {RATES[0]:.3%} to {RATES[-1]:.0%} are
+From `bench/unpunished.py`, in the simulator: `one-customer.yaml` with 1,000 packets/s a router, and an attacker that
+drops from a customer's {VICTIM_PPS} packets/s for three minutes. Drop rates from {RATES[0]:.3%} to {RATES[-1]:.0%} are
 tried (up to 100% when it strikes only while its queue is full), with {{seeds}} seed(s) each. The table shows the run in
 which the attacker did best in the last two minutes.
 
