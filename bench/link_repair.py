@@ -23,7 +23,7 @@ From `bench/link_repair.py`, in the simulator: `one-customer.yaml` with 2,000 pa
 
 
 def scenario(seed, loss=0.002, burst=1, rate=None):
-    made = runs.one_customer(seed, DURATION_S, VICTIM_PPS, cover="wire", rate=rate)
+    made = runs.one_customer(seed, DURATION_S, VICTIM_PPS, 2000, cover="wire", rate=rate)
     made["network"].update(congestion_loss=0, wire_loss=loss, wire_loss_burst=burst)
     return made if rate else {**made, "events": []}
 
