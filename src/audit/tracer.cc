@@ -7,6 +7,8 @@ using verdict::Statement;
 
 // A neighbour's reboot blinds a log to stamps up to 3 s ahead, so a link is steady only well after that.
 constexpr Duration kSettling = 5s;
+constexpr Duration kSettleWait = limits::kTraceHopWait / 2;
+constexpr size_t kMostWaiting = 64;
 const Budget kPerAsker(2 * limits::kTracesPerSecond, 6 * limits::kTracesPerSecond);
 
 }  // namespace
@@ -30,7 +32,26 @@ void Tracer::on_trace(RouterId from, const pb::Trace& trace) {
   if (!is_about_it(previous) || !is_about_it(believe(trace.opening(), subject->trail.front()))) {
     return context_.counters.count(Reject::kBadSignature);
   }
-  answer(*subject, std::move(previous), &trace.opening());
+  if (!previous) return;
+  if (is_in_flight(context_, *subject) && waiting_.size() < kMostWaiting) {
+    waiting_.push_back({trace.subject(), std::move(*previous), trace.opening(), context_.clock.now() + kSettleWait});
+  } else {
+    answer(*subject, std::move(previous), &trace.opening());
+  }
+}
+
+// A packet that was held up on its way here may be in our queue just as the question comes. Answering "busy" at once
+// would let whoever held it up make us look evasive.
+void Tracer::answer_waiting() {
+  for (Waiting& waiting : std::exchange(waiting_, {})) {
+    const auto subject = Subject::read(pb::MISSING, as_bytes(waiting.subject), context_.self.id());
+    if (!subject) continue;
+    if (context_.clock.now() < waiting.until && is_in_flight(context_, *subject)) {
+      waiting_.push_back(std::move(waiting));
+    } else {
+      answer(*subject, std::move(waiting.previous), &waiting.opening);
+    }
+  }
 }
 
 std::optional<Statement> Tracer::believe(const pb::Signed& envelope, RouterId signer) const {
@@ -101,6 +122,7 @@ void Tracer::on_testimony(RouterId from, const pb::Testimony& testimony) {
 }
 
 void Tracer::poll() {
+  answer_waiting();
   const Instant now = context_.clock.now();
   std::erase_if(served_, [&](const auto& entry) { return now - entry.second > 2 * context_.trace_age(); });
   std::erase_if(open_, [&](const auto& entry) {

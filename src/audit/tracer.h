@@ -43,6 +43,14 @@ class Tracer {
     std::span<const RouterId> signers() const { return std::span(trail).subspan(hop - own()); }
   };
 
+  struct Waiting {
+    std::string subject;
+    verdict::Statement previous;
+    pb::Signed opening;
+    Instant until;
+  };
+
+  void answer_waiting();
   std::optional<verdict::Statement> believe(const pb::Signed& envelope, RouterId signer) const;
   bool may_pass_on(const pb::Signed& opening, RouterId asker);
   void answer(const Subject& subject, std::optional<verdict::Statement> previous, const pb::Signed* opening);
@@ -59,6 +67,7 @@ class Tracer {
   std::map<std::string, Open> open_;       // by the digest of our statement
   std::map<std::string, Instant> served_;  // openings, which an attacker could replay to spend the asker's budget
   std::map<RouterId, Budget> askers_;
+  std::vector<Waiting> waiting_;
 };
 
 }  // namespace tallymesh::audit

@@ -49,6 +49,12 @@ std::optional<Subject> Subject::read(pb::Question question, Bytes bytes, RouterI
   return subject;
 }
 
+bool is_in_flight(const Context& context, const Subject& subject) {
+  if (subject.question != pb::MISSING || subject.hop + 1 == subject.trail.size()) return false;
+  const link::Link* link = context.links.find(subject.trail[subject.hop + 1]);
+  return link && link->session() && link->session()->holds(subject.bytes);
+}
+
 pb::Statement testify(const Context& context, const PacketLog& log, const Subject& subject,
                       const verdict::Statement* previous) {
   const wire::RouteView& route = subject.stamp.route;

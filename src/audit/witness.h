@@ -20,6 +20,9 @@ struct Subject {
   static std::optional<Subject> read(pb::Question question, Bytes bytes, RouterId router);
 };
 
+// Whether a packet that a MISSING question asks about is still in our queue, or waiting for its receipt.
+bool is_in_flight(const Context& context, const Subject& subject);
+
 // `previous` is the statement that came with the question, if any.
 pb::Statement testify(const Context& context, const PacketLog& log, const Subject& subject,
                       const verdict::Statement* previous);

@@ -34,7 +34,7 @@ inline constexpr Duration kRunIdle = 20s;  // the ingress forgets an idle run; t
 // Traces. A stamp is worth asking about for the interval and kTraceAge more; logs keep it for kLogSlack beyond that.
 inline constexpr Duration kTraceAge = kReportSlack + kMarkerWait + 1500ms;
 inline constexpr Duration kLogSlack = 2s;
-inline constexpr Duration kTraceHopWait = 400ms;  // for each router still to be asked, so the nearest times out first
+inline constexpr Duration kTraceHopWait = 500ms;  // for each router still to be asked, so the nearest times out first
 inline constexpr double kTracesPerSecond = 8;     // that one router begins; others serve it twice as many
 
 // Excuses.

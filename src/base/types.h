@@ -26,6 +26,7 @@ constexpr LinkId link_between(RouterId a, RouterId b) { return a < b ? LinkId{a,
 
 // An index into the ingress's own list of customers.
 enum class CustomerId : uint16_t {};
+inline constexpr CustomerId kAllCustomers{UINT16_MAX};
 
 // Random for each start of a router. What one boot saw says nothing about another.
 enum class BootId : uint64_t {};

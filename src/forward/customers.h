@@ -16,14 +16,16 @@ class Customers {
   void clear_prefixes() { by_prefix_ = {}; }
 
   void add(const std::string& name, std::span<const wire::Prefix> prefixes) {
-    if (names_.size() > UINT16_MAX) return;
+    if (static_cast<CustomerId>(names_.size()) == kAllCustomers) return;
     const auto [entry, is_new] = by_name_.try_emplace(name, static_cast<CustomerId>(names_.size()));
     if (is_new) names_.push_back(name);
     for (const wire::Prefix& prefix : prefixes) by_prefix_.insert(prefix, entry->second);
   }
 
   CustomerId of(const wire::Address& source) const { return by_prefix_.find(source).value_or(CustomerId{0}); }
-  const std::string& name_of(CustomerId customer) const { return names_[static_cast<size_t>(customer)]; }
+  std::string name_of(CustomerId customer) const {
+    return customer == kAllCustomers ? "" : names_[static_cast<size_t>(customer)];
+  }
 
  private:
   std::vector<std::string> names_{"other"};

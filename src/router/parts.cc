@@ -40,7 +40,7 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
       table(self, clock, counters, topology, ledger.excluded(),
             [this](const routing::RouteTable::Move& move) {
               ++counters.moves;
-              journal.moved(move, move.customer ? customers.name_of(*move.customer) : "");
+              journal.moved(move, customers.name_of(move.customer));
             }),
       watch(clock, random, table),
       auditor({self, boot, clock, random, counters, links, topology, ledger, config.interval}, table, watch),

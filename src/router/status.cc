@@ -181,7 +181,7 @@ pb::Status Router::status(Detail detail) const {
   for (const auto& entry : parts.table.entries()) {
     pb::RouteEntry& out = *status.add_routes();
     out.set_egress(topology.name_of(entry.egress));
-    if (entry.customer) out.set_customer(parts.customers.name_of(*entry.customer));
+    out.set_customer(parts.customers.name_of(entry.customer));
     name_all(topology, entry.route, *out.mutable_routers());
     out.set_cost(routing::cost_of(topology, entry.route));
     out.set_reason(entry.why);

@@ -27,9 +27,11 @@ RouteTable::RouteTable(const wire::Self& self, const Clock& clock, Counters& cou
 const Route& RouteTable::route(RouterId egress, CustomerId customer, Quarter quarter) {
   refresh();
   Destination& destination = destinations_[egress];
-  const auto lane = destination.lanes.find(customer);
-  const bool has_own = lane != destination.lanes.end() && still_serves(lane->second[quarter]);
-  return has_own ? lane->second[quarter].route : route(egress, destination);
+  for (const CustomerId whose : {customer, kAllCustomers}) {
+    const auto lane = destination.lanes.find(whose);
+    if (lane != destination.lanes.end() && still_serves(lane->second[quarter])) return lane->second[quarter].route;
+  }
+  return route(egress, destination);
 }
 
 const Route& RouteTable::usual_route(RouterId egress) {
@@ -109,7 +111,7 @@ void RouteTable::shun(Incident incident) {
   destination.lanes.clear();
   remember(destination.incidents, std::move(incident));
   destination.choice.invalidate();
-  if (route(egress, destination) != before) on_move_({before, destination.choice.route, std::nullopt, why});
+  if (route(egress, destination) != before) on_move_({before, destination.choice.route, kAllCustomers, why});
 }
 
 void RouteTable::assign(RouterId egress, CustomerId customer, Quarter quarter, Route route) {
@@ -193,7 +195,7 @@ std::vector<RouteTable::Entry> RouteTable::entries() {
     if (egress == self_.id() || !topology_.certificate(egress)) continue;
     Destination& destination = destinations_[egress];
     const std::string why = destination.incidents.empty() ? "" : destination.incidents.back().why;
-    entries.push_back({egress, std::nullopt, route(egress, destination), why});
+    entries.push_back({egress, kAllCustomers, route(egress, destination), why});
     for (auto& [customer, lane] : destination.lanes) {
       for (Choice& choice : lane) {
         if (!still_serves(choice) || (entries.back().customer == customer && entries.back().route == choice.route))

@@ -30,12 +30,12 @@ class RouteTable {
   struct Move {
     const Route& from;
     const Route& to;
-    std::optional<CustomerId> customer;
+    CustomerId customer;
     const std::string& why;
   };
   struct Entry {
     RouterId egress;
-    std::optional<CustomerId> customer;
+    CustomerId customer;
     Route route;
     std::string why;
   };

@@ -28,22 +28,24 @@ void RouteWatch::observe(const Route& route, std::span<const Outcome> outcomes) 
   for (const Outcome& outcome : outcomes) {
     if (is_loss(outcome) && accounts_ < kMostAccounts) accounts_ += accounts.try_emplace(outcome.customer).second;
   }
+  // Customers too small to show 2% each may show it together.
+  Account& everyone = accounts[kAllCustomers];
   for (const Outcome& outcome : outcomes) {
     if (outcome.fate == Outcome::Fate::kCongestion) {
       links_.on_overflow(now, link_between(route[outcome.dropped_at], route[outcome.dropped_at + 1]));
     }
-    const auto found = accounts.find(outcome.customer);
-    if (found == accounts.end()) continue;
-    Account& account = found->second;
-    account.lost_to_congestion *= account.loss.fade(now);
-    account.loss.sent += 1;
-    account.quarters |= 1 << outcome.quarter;
-    if (is_loss(outcome)) charge(route, outcome, account);
+    enter(route, kAllCustomers, outcome, everyone);
+    if (const auto own = accounts.find(outcome.customer); own != accounts.end())
+      enter(route, own->first, outcome, own->second);
   }
 }
 
-void RouteWatch::charge(const Route& route, const Outcome& outcome, Account& account) {
+void RouteWatch::enter(const Route& route, CustomerId customer, const Outcome& outcome, Account& account) {
   const Instant now = clock_.now();
+  account.lost_to_congestion *= account.loss.fade(now);
+  account.loss.sent += 1;
+  account.quarters |= 1 << outcome.quarter;
+  if (outcome.fate == Outcome::Fate::kArrived) return;
   account.loss.lost += 1;
   if (outcome.fate == Outcome::Fate::kCongestion) {
     account.lost_to_congestion += 1;
@@ -54,7 +56,7 @@ void RouteWatch::charge(const Route& route, const Outcome& outcome, Account& acc
   account.last_occasion = now;
   account.occasions = std::min<size_t>(account.occasions + 1, limits::kOccasionsToAct);
   if (account.occasions == limits::kOccasionsToAct && now >= account.next_try) {
-    candidates_.push_back({account.loss.lost, route, outcome.customer});
+    candidates_.push_back({account.loss.lost, route, customer});
   }
 }
 

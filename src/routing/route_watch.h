@@ -35,7 +35,7 @@ class RouteWatch {
   bool is_congested(const Route& route) const;
 
  private:
-  // Opened by a customer's first loss on a route.
+  // Opened by the first loss on a route: one for each customer, and one for all.
   struct Account {
     LossRate loss;
     float lost_to_congestion = 0;
@@ -61,7 +61,7 @@ class RouteWatch {
   };
   using Lane = std::pair<RouterId, CustomerId>;
 
-  void charge(const Route& route, const Outcome& outcome, Account& account);
+  void enter(const Route& route, CustomerId customer, const Outcome& outcome, Account& account);
   bool consider(const Candidate& candidate, Account& account);
   std::vector<Quarter> quarters_on(const Candidate& candidate, const Account& account);
   Route find_better(const Route& route, const Account& account, Detour& detour);
