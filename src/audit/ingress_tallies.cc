@@ -92,7 +92,8 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Rep
   Sent& sent = run.pending[sequence - run.first];
   const bool altered = report && report->blemishes.forged.contains(sequence);
   const auto dropped_at = altered ? std::nullopt : congested_at(sequence, notes);
-  if (dropped_at && *dropped_at + 1U < run.route.size()) {
+  if (dropped_at && *dropped_at + 1U < run.route.size() &&
+      routing::capacity_of(context_.topology, run.route[*dropped_at], run.route[*dropped_at + 1]) > 0) {
     ++run.totals.noted;
     return settle(run, sent, Fate::kCongestion, *dropped_at);
   }

@@ -8,10 +8,10 @@ namespace {
 using verdict::Statement;
 
 // Why the packet ended at `up`, although `down` cannot bear it out.
-std::string_view excuse_for_loss(const Statement& up, const Statement& down) {
+std::string_view excuse_for_loss(const Statement& up, const Statement& down, LinkFacts facts) {
   const Duration age = up.says.age_ms() * 1ms;
   if (up.says.unsure() > 0) return "packets are lost on the wire, beyond repair";
-  if (up.noted(pb::Statement::OVERFLOW) > 0 && !down.says.upstream().saw_full()) {
+  if (up.noted(pb::Statement::OVERFLOW) > 0 && !(facts.can_congest && down.says.upstream().saw_full())) {
     return "its queue drops packets while the link is not full";
   }
   if (up.noted(pb::Statement::UNROUTABLE) > 0) return "packets are dropped as unroutable while the link is up";
@@ -21,10 +21,10 @@ std::string_view excuse_for_loss(const Statement& up, const Statement& down) {
   return up.says.delivered() > 0 ? "packets are delivered before their egress" : "";
 }
 
-std::string_view excuse_between(const Statement& earlier, const Statement& later) {
+std::string_view excuse_between(const Statement& earlier, const Statement& later, LinkFacts facts) {
   if (!verdict::are_comparable(earlier, later)) return "one end cannot remember packets, as if it had restarted";
   if (earlier.says.question() == pb::SURPLUS) return "";
-  if (later.says.took() == 0) return excuse_for_loss(earlier, later);
+  if (later.says.took() == 0) return excuse_for_loss(earlier, later, facts);
   // An age of 0 stands for a stamp from the future, so the crossing can only have been longer than it seems.
   const bool is_timed = earlier.says.took() == 1 && later.says.took() == 1;
   const Duration crossing = (int64_t{later.says.age_ms()} - earlier.says.age_ms()) * 1ms;
@@ -36,17 +36,18 @@ std::string_view excuse_between(const Statement& earlier, const Statement& later
 bool leads_on(const pb::Statement& statement) { return statement.took() > 0 || statement.upstream().blind(); }
 
 Findings judge(std::span<const Statement> statements, std::span<const RouterId> trail,
-               const std::function<bool(RouterId, RouterId)>& is_steady) {
+               const std::function<LinkFacts(RouterId, RouterId)>& facts_of) {
   Findings findings;
   for (size_t hop = 0; hop < statements.size(); ++hop) {
     const Statement& here = statements[hop];
     const bool has_next = hop + 1 < statements.size();
+    const LinkFacts facts = hop + 1 < trail.size() ? facts_of(trail[hop], trail[hop + 1]) : LinkFacts{};
     if (!verdict::adds_up(here)) findings.accusations.push_back(statements.subspan(hop, 1));
     if (has_next && verdict::contradict(here, statements[hop + 1])) {
       findings.accusations.push_back(statements.subspan(hop, 2));
-    } else if (hop + 1 < trail.size() && is_steady(trail[hop], trail[hop + 1])) {
+    } else if (facts.is_steady) {
       std::string_view why;
-      if (has_next) why = excuse_between(here, statements[hop + 1]);
+      if (has_next) why = excuse_between(here, statements[hop + 1], facts);
       if (!has_next && leads_on(here.says)) why = "traces go unanswered";
       if (!why.empty()) findings.excuses.push_back({hop, why, !has_next && here.says.busy()});
     }

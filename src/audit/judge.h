@@ -24,9 +24,14 @@ struct Findings {
 // Whether the signer must pass the question on.
 bool leads_on(const pb::Statement& statement);
 
-// `statements[i]` is by `trail[i]`, and follows the one before; the trail may go on beyond them. `is_steady` says
-// whether a link has been up since well before the packet was sent: if not, it is simply down, and needs no excuse.
+// What everyone knows of a link, without its ends' word.
+struct LinkFacts {
+  bool is_steady;    // up since well before the packet was sent; if not, it is simply down, and needs no excuse
+  bool can_congest;  // by its certificate
+};
+
+// `statements[i]` is by `trail[i]`, and follows the one before; the trail may go on beyond them.
 Findings judge(std::span<const verdict::Statement> statements, std::span<const RouterId> trail,
-               const std::function<bool(RouterId, RouterId)>& is_steady);
+               const std::function<LinkFacts(RouterId, RouterId)>& facts_of);
 
 }  // namespace tallymesh::audit

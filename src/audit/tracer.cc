@@ -1,5 +1,7 @@
 #include "audit/tracer.h"
 
+#include "routing/paths.h"
+
 namespace tallymesh::audit {
 namespace {
 
@@ -133,7 +135,8 @@ void Tracer::poll() {
 
 void Tracer::conclude(const Open& open) {
   const Findings findings = judge(open.statements, open.signers(), [&](RouterId a, RouterId b) {
-    return context_.topology.was_up_since(a, b, open.occasion - kSettling);
+    return LinkFacts{context_.topology.was_up_since(a, b, open.occasion - kSettling),
+                     routing::capacity_of(context_.topology, a, b) > 0};
   });
   for (const auto& statements : findings.accusations) accuse(statements);
   if (open.is_recent) hold_excuses(open, findings);

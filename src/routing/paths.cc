@@ -83,6 +83,7 @@ bool is_up(const Topology& topology, const Route& route) {
 }
 
 uint64_t capacity_of(const Topology& topology, RouterId from, RouterId to) {
+  if (!topology.certificate(from)) return 0;
   const auto& links = topology.certificate(from)->links;
   const auto link = std::ranges::find(links, to, &wire::Certificate::Link::neighbor);
   return link == links.end() ? 0 : link->capacity_bps;
