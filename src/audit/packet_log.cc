@@ -8,10 +8,17 @@ namespace tallymesh::audit {
 namespace {
 
 constexpr size_t kMostPerPage = 1 << 22;  // more than one core forwards in a second
+constexpr size_t kMostBlindRanges = 32;
 constexpr Duration kAgeUnit = 8ms;
 constexpr Duration kFuture = 250ms;  // more than skew explains
 
 uint8_t age_code(Duration age) { return age < -kFuture ? 0 : std::clamp<int64_t>(age / kAgeUnit, 1, UINT8_MAX); }
+
+// Stays small by closing its first gap: being blind to more is always safe.
+void mark(Ranges& seconds, int64_t second) {
+  seconds.add(std::max<int64_t>(second, 0));
+  if (seconds.size() > kMostBlindRanges) seconds.add(seconds[0].to, seconds[1].from);
+}
 
 }  // namespace
 
@@ -21,6 +28,8 @@ PacketLog::PacketLog(const Clock& clock, const crypto::Secret& key, Duration mem
 PacketLog::Second PacketLog::second_of(const wire::Stamp& stamp) const {
   return wire::nearest(stamp.time, clock_.mesh()).time_since_epoch() / 1s;
 }
+
+PacketLog::Second PacketLog::oldest() const { return (clock_.mesh() - memory_).time_since_epoch() / 1s; }
 
 // A correct neighbour forwards nothing that is more than the lifetime ahead of its own clock.
 PacketLog::Second PacketLog::newest() const { return (clock_.mesh() + 2 * limits::kLifetime).time_since_epoch() / 1s; }
@@ -36,12 +45,10 @@ Duration PacketLog::took(RouterId from, const wire::Packet& packet) {
   const Duration age = clock_.mesh() - stamped;
   const PageKey key{stamped.time_since_epoch() / 1s, from};
   if (!last_page_ || key != last_key_) {
-    if (key.first < oldest_) return age;
-    if (key.first > newest()) {  // taken but not logged, so we must never deny it
-      blind_through_[from] = std::max(blind_through_[from], key.first);
+    if (key.first < oldest() || key.first > newest()) {  // taken but not logged, so we must never deny it
+      mark(blind_[from], key.first);
       return age;
     }
-    newest_logged_ = std::max(newest_logged_, key.first);
     last_page_ = &pages_[last_key_ = key];
   }
   last_page_->overflowed |= last_page_->took.size() == kMostPerPage;
@@ -83,20 +90,26 @@ PacketLog::Account PacketLog::count(RouterId from, const wire::Stamp& stamp, Mat
   return account;
 }
 
-void PacketLog::on_reboot(RouterId neighbor) { blind_through_[neighbor] = newest_logged_; }
+void PacketLog::on_reboot(RouterId neighbor) {
+  Ranges& blind = blind_[neighbor] = {};
+  for (const auto& [key, page] : pages_) mark(blind, key.first);
+}
 
 bool PacketLog::is_blind_to(RouterId neighbor, const wire::Stamp& stamp) const {
-  const Second second = second_of(stamp);
-  const auto blind = blind_through_.find(neighbor);
-  return second < oldest_ || (blind != blind_through_.end() && second <= blind->second);
+  const Second second = std::max<Second>(second_of(stamp), 0);
+  const auto blind = blind_.find(neighbor);
+  return second < oldest() || second > newest() || forgotten_.contains(second) ||
+         (blind != blind_.end() && blind->second.contains(second));
 }
 
 void PacketLog::poll() {
-  oldest_ = std::max(oldest_, (clock_.mesh() - memory_).time_since_epoch() / 1s);
-  while (!pages_.empty() && pages_.begin()->first.first < oldest_) {
-    pages_.erase(pages_.begin());
+  const auto forget = [&](auto page) {
+    mark(forgotten_, page->first.first);
+    pages_.erase(page);
     last_page_ = nullptr;
-  }
+  };
+  while (!pages_.empty() && pages_.begin()->first.first < oldest()) forget(pages_.begin());
+  while (!pages_.empty() && pages_.rbegin()->first.first > newest()) forget(std::prev(pages_.end()));
 }
 
 }  // namespace tallymesh::audit

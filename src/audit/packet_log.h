@@ -9,6 +9,7 @@
 #include <map>
 
 #include "base/clock.h"
+#include "base/ranges.h"
 #include "crypto/fast.h"
 #include "wire/messages.pb.h"
 #include "wire/packet.h"
@@ -61,6 +62,7 @@ class PacketLog {
   using PageKey = std::pair<Second, RouterId>;
 
   Second second_of(const wire::Stamp& stamp) const;
+  Second oldest() const;
   Second newest() const;
   Entry entry_for(const wire::Packet& packet, uint8_t detail) const;
   template <typename Matches>
@@ -72,9 +74,9 @@ class PacketLog {
   std::map<PageKey, Page> pages_;
   PageKey last_key_{};
   Page* last_page_ = nullptr;  // packets come in runs from one neighbour
-  Second oldest_ = 0;          // never falls, even if the clock does
-  Second newest_logged_ = 0;
-  absl::flat_hash_map<RouterId, Second> blind_through_;
+  // Exact seconds, not "all before": a clock that was an hour ahead must not leave the log blind for that hour.
+  Ranges forgotten_;
+  absl::flat_hash_map<RouterId, Ranges> blind_;
 };
 
 }  // namespace tallymesh::audit
