@@ -18,7 +18,7 @@ import yaml
 
 COMMIT = "17c73d645ca1c77d66b60f55831573eea986c603"
 PROGRAMS = ["tally", "tallyd", "tallyd-lab", "tally_verify"]
-THRESHOLDS = [0.02, 0.1, 0.3]  # the first is the yardstick's own
+THRESHOLDS = [0.02, 0.05, 0.1]  # the first is the yardstick's own
 
 
 def build_commit(commit, name, variant, options=()):

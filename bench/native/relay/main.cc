@@ -1,12 +1,14 @@
 // One measurement of one relay on one core, over loopback. Prints a JSON object; bench/relay.py makes the tables.
 #include <fmt/core.h>
-#include <pthread.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
 
 #include <CLI/CLI.hpp>
-#include <deque>
+#include <csignal>
+#include <numeric>
 #include <thread>
 
+#include "operator/files.h"
 #include "operator/json.h"
 #include "relay/nodes.h"
 #include "temp_folder.h"
@@ -29,57 +31,63 @@ void pin(bool is_relay) {
   sched_setaffinity(0, sizeof cores, &cores);
 }
 
+// Processes and not threads: intel-ipsec-mb writes to one global word in every call, and threads would fight over it.
 class Star {
  public:
   explicit Star(const Options& options) {
     std::vector<Endpoint> endpoints;
-    for (size_t node = 0; node <= 2 * options.pairs; ++node) {  // an address of its own, so that runs never clash
-      endpoints.push_back(
-          Endpoint::parse(fmt::format("127.254.{}.{}:{}", getpid() >> 8 & 255, getpid() & 255, 7000 + node)).value());
+    const std::string address = fmt::format("127.254.{}.{}", getpid() >> 8 & 255, getpid() & 255);  // ours alone
+    for (size_t node = 0; node <= 2 * options.pairs; ++node) {
+      endpoints.push_back(Endpoint::parse(fmt::format("{}:{}", address, 7000 + node)).value());
     }
-    for (size_t index = options.direct ? 1 : 0; index < endpoints.size(); ++index) {
-      if (index % 2 == 1) traffic_.emplace_back(options, index + 1);
-      const Place place{options, index, endpoints, index > 0 ? &traffic_.back() : nullptr};
-      start(place,
-            *nodes_.emplace_back(options.relay == "bare" ? make_bare(place) : make_router(place, folder_.path())));
+    if (!options.direct) start({options, 0, endpoints, nullptr});
+    for (size_t sink = 2; sink < endpoints.size(); sink += 2) {
+      Traffic traffic(options, sink, *arrivals_.emplace_back(&Arrivals::in_shared_memory()));
+      for (const size_t end : {sink - 1, sink}) start({options, end, endpoints, &traffic});
     }
   }
-  ~Star() { stop(); }
-
-  void stop() {
-    for (const auto& node : nodes_) node->stop();
-    threads_.clear();
+  Star(const Star&) = delete;
+  ~Star() {
+    for (const pid_t child : children_) kill(child, SIGKILL), waitpid(child, nullptr, 0);
   }
 
-  uint64_t received() const {
-    return std::transform_reduce(traffic_.begin(), traffic_.end(), uint64_t{0}, std::plus(),
-                                 std::mem_fn(&Traffic::received));
+  double received() const {
+    double sum = 0;
+    for (const Arrivals* arrivals : arrivals_) sum += static_cast<double>(arrivals->packets);
+    return sum;
   }
 
-  double relay_cpu_s() {
+  double relay_cpu_s() const {
     clockid_t clock{};
     timespec time{};
-    pthread_getcpuclockid(threads_.front().native_handle(), &clock);
+    clock_getcpuclockid(children_.front(), &clock);
     clock_gettime(clock, &time);
     return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
   }
 
-  std::deque<Traffic>& traffic() { return traffic_; }
+  void forget_delays() { std::ranges::fill(arrivals_.front()->by_delay_us, 0); }
+
+  size_t delay_us(double percentile) const {
+    const auto& counts = arrivals_.front()->by_delay_us;
+    std::vector<double> up_to(counts.begin(), counts.end());
+    std::partial_sum(up_to.begin(), up_to.end(), up_to.begin());
+    return std::ranges::lower_bound(up_to, up_to.back() * percentile / 100) - up_to.begin();
+  }
 
  private:
-  void start(const Place& place, Node& node) {
-    threads_.emplace_back([&node, is_relay = place.index == 0, is_source = place.is_source()] {
-      pthread_setname_np(pthread_self(), is_relay ? "transit" : is_source ? "ingress" : "egress");
-      if (is_source) prctl(PR_SET_TIMERSLACK, 1);
-      pin(is_relay);
-      node.run();
-    });
+  void start(const Place& place) {
+    if (children_.emplace_back(checked(fork(), "start a node")) != 0) return;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    prctl(PR_SET_NAME, place.index == 0 ? "transit" : place.is_source() ? "ingress" : "egress");
+    if (place.is_source()) prctl(PR_SET_TIMERSLACK, 1);
+    pin(place.index == 0);
+    (place.options.relay == "bare" ? make_bare(place) : make_router(place, folder_.path()))->run();
+    _exit(0);
   }
 
   TempFolder folder_;
-  std::deque<Traffic> traffic_;
-  std::vector<std::unique_ptr<Node>> nodes_;
-  std::vector<std::jthread> threads_;
+  std::vector<Arrivals*> arrivals_;
+  std::vector<pid_t> children_;
 };
 
 Json measure(const Options& options) {
@@ -88,18 +96,14 @@ Json measure(const Options& options) {
     if (read_clock() > until) throw std::runtime_error("no packet came through");
   }
   std::this_thread::sleep_for(kWarmUp);
-  star.traffic().front().start_timing();
+  star.forget_delays();
   const auto [began, received, cpu_s] = std::tuple(read_clock(), star.received(), star.relay_cpu_s());
   std::this_thread::sleep_for(std::chrono::duration<double>(options.seconds));
   const double elapsed = seconds(read_clock() - began);
-  Json result = {{"packets_per_s", static_cast<double>(star.received() - received) / elapsed},
-                 {"busy", (star.relay_cpu_s() - cpu_s) / elapsed}};
-  star.stop();
-  std::vector<double> delays = star.traffic().front().delays();
-  std::ranges::sort(delays);
-  if (!delays.empty())
-    result["p50_us"] = delays[delays.size() / 2], result["p99_us"] = delays[delays.size() * 99 / 100];
-  return result;
+  return {{"packets_per_s", (star.received() - received) / elapsed},
+          {"busy", (star.relay_cpu_s() - cpu_s) / elapsed},
+          {"p50_us", star.delay_us(50)},
+          {"p99_us", star.delay_us(99)}};
 }
 
 }  // namespace

@@ -36,7 +36,6 @@ class RouterNode final : public Node, Wrapper {
                 place.traffic ? static_cast<Wrapper*>(this) : nullptr) {}
 
   void run() override { daemon_.run(); }
-  void stop() override { daemon_.stop(); }
 
  private:
   void before_poll(Daemon& daemon) override {
@@ -65,7 +64,6 @@ class BareNode final : public Node {
   }
 
   void run() override { io_.run(); }
-  void stop() override { io_.stop(); }
 
  private:
   Instant turn() {

@@ -23,8 +23,6 @@ class Node {
  public:
   virtual ~Node() = default;
   virtual void run() = 0;
-  // From any thread.
-  virtual void stop() = 0;
 };
 
 // tallyd's own Daemon. At the relay nothing wraps it.

@@ -1,4 +1,4 @@
-// The packets of one source and sink, which live in different threads and are the same for both kinds of relay.
+// The packets of one source and sink, the same for both kinds of relay.
 #pragma once
 
 #include <atomic>
@@ -19,19 +19,22 @@ struct Options {
   double seconds = 3;
 };
 
+// What the sink's process shows to the source's and to the benchmark's.
+struct Arrivals {
+  std::atomic<uint64_t> packets = 0;
+  std::array<std::atomic<uint32_t>, 1 << 16> by_delay_us{};  // only at a fixed rate
+
+  static Arrivals& in_shared_memory();
+};
+
 class Traffic {
  public:
-  Traffic(const Options& options, uint8_t sink);
+  Traffic(const Options& options, uint8_t sink, Arrivals& arrivals);
 
-  // In the source's thread: offers what is due, and says when to come again.
+  // In the source's process: offers what is due, and says when to come again.
   Instant send(const std::function<void(Bytes)>& offer);
   // In the sink's.
   void receive(Bytes packet);
-
-  uint64_t received() const { return received_; }
-  void start_timing() { is_timing_ = true; }
-  // In microseconds. Only once the sink has stopped.
-  const std::vector<double>& delays() const { return delays_; }
 
  private:
   uint64_t due(Instant now);
@@ -44,9 +47,7 @@ class Traffic {
   uint64_t sent_ = 0;
   uint64_t written_off_ = 0;
   uint64_t last_received_ = 0;
-  alignas(64) std::atomic<uint64_t> received_ = 0;
-  std::atomic<bool> is_timing_ = false;
-  std::vector<double> delays_;
+  Arrivals& arrivals_;
 };
 
 // Sink N owns 10.0.N.0/24.
