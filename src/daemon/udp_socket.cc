@@ -64,7 +64,9 @@ void UdpSocket::send(const Endpoint& to, Bytes datagram) {
   }
   const bool at_once = datagram.size() > kLargestCopied;
   uint8_t* bytes = at_once ? const_cast<uint8_t*>(datagram.data()) : &out_.memory[queued_bytes_];
-  if (!at_once) queued_bytes_ += datagram.size(), std::ranges::copy(datagram, bytes);
+  if (!at_once)
+    queued_bytes_ += datagram.size(),
+        std::copy_n(datagram.data(), datagram.size(), bytes);  // GCC 12's ranges::copy goes byte by byte
   out_.vectors[queued_] = {bytes, datagram.size()};
   out_.addresses[queued_] = address_of(to);
   if (++queued_ == kBatch || at_once) flush();
