@@ -7,7 +7,8 @@
 namespace tallymesh::limits {
 
 // Links.
-inline constexpr Duration kReceiptDelay = 50ms;  // a receipt waits this long for a datagram to ride on
+inline constexpr Duration kReceiptDelay = 50ms;    // a receipt waits this long for a datagram to ride on
+inline constexpr uint64_t kReceiptDatagrams = 64;  // or for this many, so that what the sender keeps stays in its cache
 inline constexpr Duration kHelloPeriod = 250ms;
 inline constexpr Duration kIdleDeadTime = 900ms;
 inline constexpr Duration kRepairTime = 600ms;  // longer than the dead time, so that a stall reads as `down`

@@ -36,8 +36,7 @@ bool Queue::push(Instant now, Origin origin, Bytes frame, size_t data_bytes) {
   const bool is_packet = !frame.empty() && frame[0] == static_cast<uint8_t>(wire::FrameKind::kPacket);
   const bool waits = *due > now || (is_packet && !waiting_.empty());
   Parcel& parcel = waits ? parcel_for(waiting_, *due, size) : parcel_for(ready_, Instant::max(), size);
-  put(parcel.bytes, static_cast<uint16_t>(frame.size()));
-  append(parcel.bytes, frame);
+  wire::put_frame(parcel.bytes, frame);
   parcel.data_bytes += data_bytes;
   if (data_bytes == 0) parcel.control_bytes += size;
   bytes_ += size;

@@ -89,7 +89,7 @@ std::optional<Reject> Inbox::take(Instant now, uint64_t number, uint64_t floor) 
     return Reject::kOutOfWindow;
   }
   gaps_.remove_below(floor);
-  if (number != next_) hurry_receipt();
+  if (number != next_ || number - receipted_ >= limits::kReceiptDatagrams) hurry_receipt();
   if (number < next_) return gaps_.remove(number) ? std::nullopt : std::optional(Reject::kRepeated);
   if (number > next_ && gaps_.size() >= kMostGaps) return Reject::kOutOfWindow;
   gaps_.add(std::max(next_, floor), number);
@@ -100,6 +100,7 @@ std::optional<Reject> Inbox::take(Instant now, uint64_t number, uint64_t floor) 
 }
 
 wire::Receipt Inbox::receipt(Instant now, size_t most_gaps) {
+  receipted_ = next_;
   if (gaps_.size() <= most_gaps) {
     receipt_due_ = Instant::max();
     return {next_, now - last_taken_, gaps_};

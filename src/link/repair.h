@@ -79,6 +79,7 @@ class Inbox {
 
  private:
   uint64_t next_ = 0;
+  uint64_t receipted_ = 0;  // next_, when the last receipt left
   Ranges gaps_;
   Instant last_taken_{};
   Instant receipt_due_ = Instant::max();

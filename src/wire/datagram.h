@@ -70,6 +70,12 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected);
 // Fills in the first kHeaderSize bytes of `datagram`, and appends the footer and its size.
 void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const Footer& footer);
 
+inline void put_frame(Buffer& content, Bytes frame) {
+  content.push_back(static_cast<uint8_t>(frame.size()));
+  content.push_back(static_cast<uint8_t>(frame.size() >> 8));
+  append(content, frame);
+}
+
 // False if the content ends inside a frame.
 template <typename Visit>
 bool for_each_frame(Bytes content, Visit visit) {

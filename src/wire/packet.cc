@@ -5,23 +5,31 @@ namespace {
 
 constexpr uint32_t kOngoing = 1U << 31;
 
+// Returns the route's bytes, or none. They come back in registers, which an optional would not.
+Bytes read_route(Reader& frame, FrameKind expected) {
+  const auto kind = frame.get<FrameKind>();
+  const size_t routers = frame.get<uint8_t>();
+  const Bytes route = frame.take(routers * sizeof(RouterId));
+  return frame.ok() && kind == expected && routers >= 2 && routers <= kMaxRoute ? route : Bytes();
+}
+
+bool read_stamp(Bytes bytes, Stamp& stamp) {
+  Reader reader(bytes);
+  stamp.route = RouteView(read_route(reader, FrameKind::kPacket));
+  stamp.run = reader.get<RunId>();
+  const auto sequence = reader.get<uint32_t>();
+  stamp.sequence = sequence & ~kOngoing;
+  stamp.ongoing = sequence & kOngoing;
+  stamp.time = reader.get<StampTime>();
+  stamp.bytes = bytes.first(bytes.size() - reader.rest().size());
+  return reader.ok() && stamp.route.size() > 0;
+}
+
 }  // namespace
 
 std::optional<RouteView> RouteView::read(Reader& frame, FrameKind expected) {
-  const auto kind = frame.get<FrameKind>();
-  const size_t routers = frame.get<uint8_t>();
-  const RouteView route(frame.take(routers * sizeof(RouterId)));
-  if (!frame.ok() || kind != expected || routers < 2 || routers > kMaxRoute) return std::nullopt;
-  return route;
-}
-
-std::optional<size_t> RouteView::position_of(RouterId router) const {
-  size_t found = 0;
-  size_t times = 0;
-  for (size_t position = 0; position < size(); ++position) {
-    if ((*this)[position] == router) found = position, ++times;
-  }
-  return times == 1 ? std::optional(found) : std::nullopt;
+  const Bytes route = read_route(frame, expected);
+  return route.empty() ? std::nullopt : std::optional(RouteView(route));
 }
 
 bool RouteView::is_simple() const {
@@ -51,15 +59,8 @@ MeshTime nearest(StampTime time, MeshTime now) {
 }
 
 std::optional<Stamp> Stamp::parse(Bytes bytes) {
-  Reader reader(bytes);
-  const auto route = RouteView::read(reader, FrameKind::kPacket);
-  if (!route) return std::nullopt;
-  Stamp stamp{*route, reader.get<RunId>(), reader.get<uint32_t>(), reader.get<StampTime>()};
-  if (!reader.ok()) return std::nullopt;
-  stamp.ongoing = stamp.sequence & kOngoing;
-  stamp.sequence &= ~kOngoing;
-  stamp.bytes = bytes.first(bytes.size() - reader.rest().size());
-  return stamp;
+  Stamp stamp;
+  return read_stamp(bytes, stamp) ? std::optional(stamp) : std::nullopt;
 }
 
 void Stamp::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time, bool ongoing) {
@@ -68,13 +69,17 @@ void Stamp::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence,
   tallymesh::put(frame, std::array{static_cast<uint32_t>(run), sequence, static_cast<uint32_t>(time)});
 }
 
+// Filled in where the caller will find it: copying so many fresh fields stalls the processor for longer than parsing.
 std::optional<Packet> Packet::parse(Bytes frame) {
-  const auto stamp = Stamp::parse(frame);
-  if (!stamp) return std::nullopt;
-  Reader reader(frame.subspan(stamp->bytes.size()));
-  const auto seal = reader.get<uint64_t>();
-  if (!reader.ok()) return std::nullopt;
-  return Packet{*stamp, seal, reader.rest(), frame};
+  std::optional<Packet> packet(std::in_place);
+  if (read_stamp(frame, packet->stamp) && frame.size() >= packet->stamp.bytes.size() + sizeof(seal)) {
+    packet->seal = load<uint64_t>(&frame[packet->stamp.bytes.size()]);
+    packet->payload = frame.subspan(packet->stamp.bytes.size() + sizeof(seal));
+    packet->bytes = frame;
+  } else {
+    packet.reset();
+  }
+  return packet;
 }
 
 }  // namespace tallymesh::wire

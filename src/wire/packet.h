@@ -36,7 +36,14 @@ class RouteView {
   Bytes bytes() const { return bytes_; }
 
   // Empty unless the router is there exactly once.
-  std::optional<size_t> position_of(RouterId router) const;
+  std::optional<size_t> position_of(RouterId router) const {
+    size_t found = 0;
+    size_t times = 0;
+    for (size_t position = 0; position < size(); ++position) {
+      if ((*this)[position] == router) found = position, ++times;
+    }
+    return times == 1 ? std::optional(found) : std::nullopt;
+  }
   bool is_simple() const;
   Route copy() const;
 

@@ -85,8 +85,7 @@ class BareNode final : public Node {
 
   void queue(size_t next, Bytes packet) {
     if (filling_[next].size() + wire::kFrameOverhead + packet.size() > place_.options.datagram_bytes) send(next);
-    put(filling_[next], static_cast<uint16_t>(packet.size()));
-    append(filling_[next], packet);
+    wire::put_frame(filling_[next], packet);
   }
 
   void send(size_t next) {
