@@ -64,9 +64,10 @@ void UdpSocket::send(const Endpoint& to, Bytes datagram) {
   }
   const bool at_once = datagram.size() > kLargestCopied;
   uint8_t* bytes = at_once ? const_cast<uint8_t*>(datagram.data()) : &out_.memory[queued_bytes_];
-  if (!at_once)
-    queued_bytes_ += datagram.size(),
-        std::copy_n(datagram.data(), datagram.size(), bytes);  // GCC 12's ranges::copy goes byte by byte
+  if (!at_once) {
+    std::copy_n(datagram.data(), datagram.size(), bytes);  // GCC 12's ranges::copy goes byte by byte
+    queued_bytes_ += datagram.size();
+  }
   out_.vectors[queued_] = {bytes, datagram.size()};
   out_.addresses[queued_] = address_of(to);
   if (++queued_ == kBatch || at_once) flush();
