@@ -9,8 +9,8 @@ struct gcm_key_data;
 
 namespace tallymesh::crypto {
 
-// GHASH under a secret key: a universal hash. Inputs that differ collide with negligible probability, but only as
-// long as no output is revealed: compare outputs privately, or pass them through a ShortMac.
+// GHASH under a uniformly random, secret key: a universal hash. Inputs that differ collide with negligible probability,
+// but only as long as no output is revealed: compare outputs privately, or pass them through a ShortMac.
 class UniversalHash {
  public:
   using Value = std::array<uint64_t, 2>;

@@ -1,0 +1,76 @@
+#include "audit/packet_log.h"
+
+#include <gtest/gtest.h>
+
+namespace tallymesh::audit {
+namespace {
+
+constexpr RouterId kUpstream{1};
+
+class APacketLog : public testing::Test {
+ protected:
+  wire::Packet packet(uint32_t sequence, Duration ahead = 0s, uint8_t content = 0) {
+    Buffer& frame = frames_.emplace_back();
+    wire::Stamp::put(frame, {kUpstream, RouterId{2}, RouterId{3}}, wire::RunId{1}, sequence,
+                     wire::stamp_time(clock_.mesh() + ahead));
+    frame.resize(frame.size() + 100, content);
+    return wire::Packet::parse(frame).value();
+  }
+  void wait(Duration time) {
+    clock_.advance(clock_.now() + time);
+    log_.poll();
+  }
+
+  Clock clock_{Instant(1h), MeshTime(1'800'000'000s)};
+  PacketLog log_{clock_, crypto::Random({1}).secret(), 8s};
+  std::vector<Buffer> frames_;
+};
+
+TEST_F(APacketLog, CountsTwinsAndTellsAnAlteredPacketFromItsOriginal) {
+  log_.took(kUpstream, packet(1));
+  log_.took(kUpstream, packet(1));
+  log_.took(kUpstream, packet(1, 0s, 7));
+  log_.lost(kUpstream, packet(1), PacketLog::Fate::kOverflow);
+  EXPECT_EQ(log_.account(kUpstream, packet(1).stamp).took, 3);
+  EXPECT_EQ(log_.account(kUpstream, packet(1).stamp).others(), 2);
+  EXPECT_EQ(log_.account(kUpstream, packet(1)).took, 2);
+  EXPECT_EQ(log_.account(kUpstream, packet(2).stamp).took, 0);
+  EXPECT_FALSE(log_.account(kUpstream, packet(2).stamp).blind);
+}
+
+TEST_F(APacketLog, NeverDeniesAPacketThatItTookWhateverItsStampAndTheClockDo) {
+  std::vector<wire::Packet> taken;
+  for (const Duration step : {0s, 1s, 20s, -3600s, 1s, 3600s, -15s, 5s}) {
+    clock_.adjust(step);
+    for (const Duration ahead : {-3600s, -20s, -8s, -1s, 0s, 2s, 3s, 20s, 3600s}) {
+      log_.took(kUpstream, taken.emplace_back(packet(taken.size(), ahead)));
+    }
+    wait(1s);
+    for (const wire::Packet& one : taken) {
+      const auto account = log_.account(kUpstream, one.stamp);
+      ASSERT_TRUE(account.blind || account.took == 1) << one.stamp.sequence;
+    }
+  }
+}
+
+TEST_F(APacketLog, SeesAgainAtOnceWhenAClockThatWasAheadIsSetRight) {
+  clock_.adjust(1h);
+  log_.took(kUpstream, packet(1));
+  wait(20s);
+  clock_.adjust(-1h);
+  wait(1s);
+  log_.took(kUpstream, packet(2));
+  EXPECT_EQ(log_.account(kUpstream, packet(2).stamp).took, 1);
+}
+
+TEST_F(APacketLog, SaysNothingOfWhatCrossedALinkBeforeTheNeighbourRebooted) {
+  const wire::Packet before = packet(1);
+  log_.took(kUpstream, before);
+  log_.on_reboot(kUpstream);
+  wait(2s);
+  EXPECT_TRUE(log_.is_blind_to(kUpstream, before.stamp));
+  EXPECT_FALSE(log_.is_blind_to(kUpstream, packet(2).stamp));
+}
+
+}  // namespace
+}  // namespace tallymesh::audit

@@ -1,0 +1,90 @@
+#include "link/repair.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+#include <set>
+
+namespace tallymesh::link {
+namespace {
+
+// One direction of a link, over a wire that loses, reorders and duplicates both datagrams and receipts.
+class BadWire {
+ public:
+  BadWire(double loss, unsigned seed) : lose_(loss), random_(seed) {}
+
+  void run(int parcels) {
+    for (int tick = 0; tick < parcels + 3000; ++tick) {
+      now_ += 1ms;
+      if (tick < parcels) send(outbox_.next(), outbox_.add(now_, parcel_named(outbox_.next())));
+      outbox_.repair(
+          now_, [&](uint64_t number, Parcel& parcel) { send(number, parcel); },
+          [&](const Parcel& parcel) { given_up.insert(load<uint64_t>(parcel.body().data())); });
+      if (inbox_.receipt_is_due(now_))
+        carry([this, receipt = inbox_.receipt(now_, 4)] { outbox_.on_receipt(now_, receipt); });
+      while (!in_flight_.empty() && in_flight_.begin()->first <= now_)
+        in_flight_.extract(in_flight_.begin()).mapped()();
+    }
+  }
+  size_t unsettled() const { return outbox_.parcels(); }
+
+  std::multiset<uint64_t> taken;
+  std::set<uint64_t> given_up;
+
+ private:
+  Parcel parcel_named(uint64_t name) {
+    Parcel parcel{pool_.take()};
+    put(parcel.bytes, name);
+    return parcel;
+  }
+  void send(uint64_t /*number*/, const Parcel& parcel) {
+    carry([this, number = load<uint64_t>(parcel.body().data()), floor = outbox_.floor()] {
+      if (!inbox_.take(now_, number, floor)) taken.insert(number);
+    });
+  }
+  void carry(const std::function<void()>& arrive) {
+    for (int copy = 0; copy < (random_() % 20 == 0 ? 2 : 1); ++copy) {
+      if (!lose_(random_)) in_flight_.emplace(now_ + 5ms + random_() % 10 * 1ms, arrive);
+    }
+  }
+
+  std::bernoulli_distribution lose_;
+  std::mt19937 random_;
+  Instant now_{1h};
+  BufferPool pool_;
+  Outbox outbox_{pool_};
+  Inbox inbox_;
+  std::multimap<Instant, std::function<void()>> in_flight_;
+};
+
+TEST(Repair, AWireThatLosesOnePacketInTwentyLosesNothing) {
+  BadWire wire(0.05, 1);
+  wire.run(5000);
+  EXPECT_EQ(wire.taken.size(), 5000);
+  EXPECT_TRUE(wire.given_up.empty());
+}
+
+// Were this false, two correct neighbours could contradict each other.
+TEST(Repair, WhateverTheLossAParcelIsTakenAtMostOnceAndOtherwiseGivenUp) {
+  size_t given_up = 0;
+  for (const double loss : {0.3, 0.6, 0.9, 0.99}) {
+    BadWire wire(loss, 2);
+    wire.run(3000);
+    EXPECT_EQ(wire.unsettled(), 0);
+    for (uint64_t number = 0; number < 3000; ++number) {
+      ASSERT_LE(wire.taken.count(number), 1);
+      ASSERT_TRUE(wire.taken.contains(number) || wire.given_up.contains(number)) << number << " at " << loss;
+    }
+    given_up += wire.given_up.size();
+  }
+  EXPECT_GT(given_up, 0);
+}
+
+TEST(Repair, AReceiptForWhatWasNeverSentIsRefused) {
+  BufferPool pool;
+  EXPECT_FALSE(Outbox(pool).on_receipt({}, {.next = 1}));
+}
+
+}  // namespace
+}  // namespace tallymesh::link

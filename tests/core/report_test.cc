@@ -1,0 +1,48 @@
+#include "wire/report.h"
+
+#include <gtest/gtest.h>
+
+namespace tallymesh::wire {
+namespace {
+
+const Route kRoute{RouterId{1}, RouterId{2}, RouterId{3}, RouterId{4}};
+const PairKey kEgress({4});
+const PairKey kSecond({2});
+const PairKey kThird({3});
+
+const PairKey* key_of(RouterId router) { return router == RouterId{2} ? &kSecond : &kThird; }
+
+Blemishes missing_every(uint64_t step) {
+  Blemishes blemishes;
+  for (uint64_t sequence = 1000; sequence < 1800; sequence += step) blemishes.missing.add(sequence);
+  return blemishes;
+}
+
+TEST(Report, NamesEveryMissingPacketInAtMostABitForEachSent) {
+  for (const uint64_t step : {1, 2, 7, 50, 900}) {
+    const Buffer frame = Report::write(kRoute, RunId{9}, 1000, 800, missing_every(step), kEgress);
+    const Report report = Report::parse(frame).value();
+    EXPECT_TRUE(report.is_tagged_by(kEgress));
+    EXPECT_EQ(report.blemishes.missing, missing_every(step).missing);
+    EXPECT_LE(frame.size(), 40 + 800 / 8);
+  }
+}
+
+TEST(Report, ARouterCannotWriteANoteInAnothersNameOrMoveOneToAnotherReport) {
+  const Buffer first = Report::write(kRoute, RunId{9}, 1000, 800, missing_every(50), kEgress);
+  const Report report = Report::parse(first).value();
+  Buffer noted = first;
+  report.add_note(noted, {2, true, report.blemishes.missing}, kThird);
+  report.add_note(noted, {1, false, report.blemishes.missing}, kThird);
+  const auto notes = Report::parse(noted).value().notes(key_of);
+  ASSERT_EQ(notes.size(), 1);
+  EXPECT_EQ(notes[0].position, 2);
+  EXPECT_EQ(notes[0].dropped, report.blemishes.missing);
+
+  Buffer other = Report::write(kRoute, RunId{10}, 1000, 800, missing_every(50), kEgress);
+  append(other, Bytes(noted).subspan(first.size()));
+  EXPECT_TRUE(Report::parse(other).value().notes(key_of).empty());
+}
+
+}  // namespace
+}  // namespace tallymesh::wire
