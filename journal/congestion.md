@@ -1,0 +1,54 @@
+# Displaced traffic, full queues and what they cost in control bytes
+
+## The problem
+
+The first version caught every attacker and then failed three scenarios. The lab sizes every link to its load, so when
+GEANT's hub is convicted, several times a link's capacity lands on it. In `one-customer.yaml` 47% of all packets were then lost,
+the victim's stream delivered under half for seconds on end, and control traffic was 3.8% of the data.
+
+All figures are from the simulator with the file's seed. The short runs are the same files cut to 27-35 s.
+
+## Moves
+
+| | `one-customer` moves | `cascade` moves | `cascade` stream |
+|---|---|---|---|
+| Leave any route that loses 1.25%, for whatever avoids the most | 26,669 | 138,326 | under half for 84 s |
+| **A move is a trial** | 5,640 | 10,989 in 35 s | no outage |
+
+The first design sent one-hop flows over seven hops, which is how telephone networks used to collapse. Now an ingress
+keeps each link's measured loss, charges each extra hop as 0.2% loss, moves at most 2% of its traffic a second, and takes
+a move back unless it halves the loss. (The `cascade` row also includes the queue below, and a change to the lab's
+smallest link size.)
+
+**Our wrong guess:** that the moves caused the 47%. With them damped it was still 47%. The links across the cut that
+the hub used to bridge simply lack the capacity. No router can mend that, and the README says so.
+
+## Who gets a full link
+
+The victim, just moved away from an attacker, should not be the one who pays.
+
+| queue | victim's delivery, `one-customer` | a stream in `honest-storm`, while a hub is paused |
+|---|---|---|
+| Drop-tail, with headroom for ingresses that hold very little | 10% | 6% |
+| Dynamic thresholds; ongoing flows count four times | 42% for a second, then all | 20% |
+| The same, sixteen times, in a shorter queue | 78%, then all | 10% |
+| **A guaranteed share of the queue for each ingress; ongoing flows count sixteen times** | all scenarios hold | 65% for a second, then 96% |
+
+Dynamic thresholds are elegant, and failed because batches arrive together: the free room that they share out was zero
+by the time that the stream's packets came.
+
+Fairness between ingresses alone cannot save a stream from its own ingress's background, nearly all of which is new
+flows. So the ingress marks packets of flows that it has seen before (a 32 kB table, whatever the number of flows), and
+queues keep the two apart. In real traffic most packets are of ongoing flows, and the weight leaves new ones their due.
+A faulty ingress can mark everything, and so take at most one such share.
+
+## Control bytes under heavy loss
+
+| change, in order | `one-customer` control share |
+|---|---|
+| first version | 3.8% |
+| bitmaps where shorter than ranges; a far end's word dropped unless a note needs it; thin routes wait to report | 1.1% |
+| late packets on full links no longer traced (5,853 traces in 70 s became 18 in 35 s); copies paced and cut after a conviction | 0.43% |
+
+Copies count as control traffic. At first they were 95 MB of a 35 s run, most of it through innocent suspects.
+They also crowded the victim off its new route (`excuses.yaml`: 25% delivered for 4 s), so they are now limited to 30% of each link.
