@@ -10,6 +10,8 @@ import statistics
 import subprocess
 import sys
 import tempfile
+from collections import Counter
+from itertools import pairwise
 from pathlib import Path
 
 from lab_runs import EXAMPLES, ROOT, Run, run_lab
@@ -27,6 +29,19 @@ def links(run):
                    f"{router} > {link['name']}")
 
 
+def busiest_second(run):
+    cores = Counter()
+    for router in run.info["routers"]:
+        for before, after in pairwise(run.rows(f"routers/{router}/samples.jsonl")):
+            if after["born"] == before["born"] and after["t"] - before["t"] > 0.5:
+                used = after["totals"]["cpu_s"] - before["totals"]["cpu_s"]
+                cores[router, round(after["t"] - run.info["started_at"])] = used / (after["t"] - before["t"])
+    by_second = Counter()
+    for (_, second), used in cores.items():
+        by_second[second] += used
+    return max(by_second.values())
+
+
 def costs(run):
     routers, totals, duration = run.report["routers"].values(), run.report["totals"], run.info["duration_s"]
     all_links = list(links(run))
@@ -37,6 +52,7 @@ def costs(run):
         "median router, MB": statistics.median(r["max_rss_mb"] for r in routers),
         "largest router, MB": totals["max_rss_mb"],
         "cores used": totals["cpu_s"] / duration,
+        "cores used in the busiest second": busiest_second(run),
         "CPU for each packet and hop, us": 1e6 * totals["cpu_s"] / totals["packets_forwarded"],
         "busiest router, packets/s": max(r["packets_forwarded"] for r in routers) / duration,
         "busiest router, cores": max(r["cpu_s"] for r in routers) / duration,

@@ -43,7 +43,7 @@ Disk::Disk(const Setup& setup, const Folders& folders, RouterId router)
       folder_(folders.router(setup.name_of(router))),
       evidence_(fs::relative(folders.records / "evidence", folder_)) {}
 
-void Disk::install(uint32_t generation, Pace pace) const {
+void Disk::install(uint32_t generation, const Pace& pace) const {
   DaemonConfig config;
   config.router = setup_.plan().config(router_, generation);
   config.listen = setup_.link_port(router_);

@@ -10,7 +10,7 @@ class Disk {
   Disk(const Setup& setup, const Folders& folders, RouterId router);
 
   // Writes the configuration, keys and certificate.
-  void install(uint32_t generation, Pace pace) const;
+  void install(uint32_t generation, const Pace& pace) const;
 
   // Keeps the state as it is now, for scenario::Disk::kOld.
   void remember() const;

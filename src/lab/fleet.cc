@@ -24,7 +24,7 @@ Fleet::Fleet(const Setup& setup, const Folders& folders, HostIndex host, LabCloc
     : setup_(setup),
       folders_(folders),
       clock_(clock),
-      pace_(pace),
+      pace_(std::move(pace)),
       listeners_(std::move(listeners)),
       joined_at_(clock.now()),
       lines_(checked(epoll_create1(EPOLL_CLOEXEC), "watch the routers")) {
@@ -90,6 +90,7 @@ void Fleet::start(RouterId id, Member& member) {
   const std::string& name = setup_.name_of(id);
   const std::vector<std::string> command{router_program(), folders_.work, folders_.records, name};
   member.running = std::make_unique<Running>(command, folders_.output(name), Line::pair());
+  if (pace_.niceness.contains(id)) member.running->process.be_nicer(pace_.niceness.at(id));
   epoll_event interest{.events = EPOLLIN, .data = {.u32 = number(id)}};
   checked(epoll_ctl(lines_.get(), EPOLL_CTL_ADD, member.running->line.descriptor(), &interest), "watch " + name);
 }

@@ -2,25 +2,31 @@
 
 #include <sched.h>
 
+#include <cmath>
+
 #include "router/router.h"
+#include "scenario/load.h"
 
 namespace tallymesh::lab {
 namespace {
 
 constexpr double kWakeUpSeconds = 20e-6;
 constexpr double kDatagramSeconds = 7e-6;  // to send and to receive
+constexpr double kPacketSeconds = 1.2e-6;
 constexpr double kShareOfCores = 0.05;
 
 constexpr size_t kCrowded = 8;  // routers a core
 constexpr Duration kWaitPerRouter = 40ms;
 
+double seconds_per_turn(const Setup& setup, RouterId router) {
+  return kWakeUpSeconds + kDatagramSeconds * setup.topology().links_of(router).size();
+}
+
 Duration choose_batch(const Setup& setup, HostIndex host, unsigned cores) {
-  double seconds_per_turn = 0;
-  for (const RouterId router : setup.routers_of(host)) {
-    seconds_per_turn += kWakeUpSeconds + kDatagramSeconds * setup.topology().links_of(router).size();
-  }
+  double turn = 0;
+  for (const RouterId router : setup.routers_of(host)) turn += seconds_per_turn(setup, router);
   for (const Duration batch : {1ms, 2ms, 5ms, 10ms}) {
-    if (seconds_per_turn / seconds(batch) <= kShareOfCores * cores) return batch;
+    if (turn / seconds(batch) <= kShareOfCores * cores) return batch;
   }
   return kPollPeriod;
 }
@@ -28,6 +34,22 @@ Duration choose_batch(const Setup& setup, HostIndex host, unsigned cores) {
 Duration choose_dead_time(size_t routers_per_core) {
   if (routers_per_core < kCrowded) return RouterConfig().dead_time;
   return std::min<Duration>(kWaitPerRouter * routers_per_core, 1s);
+}
+
+// Each step of niceness takes a fifth off a process's share.
+std::map<RouterId, int> share_by_load(const Setup& setup, std::span<const RouterId> routers) {
+  const scenario::Load load = scenario::expected_load(setup.scenario(), setup.plan().popularity());
+  std::map<RouterId, double> needs;
+  double most = 0;
+  for (const RouterId router : routers) {
+    double& need = needs[router] = seconds_per_turn(setup, router) / seconds(kPollPeriod);
+    for (const size_t link : setup.topology().links_of(router))
+      need += kPacketSeconds * load.links[link].background_pps;
+    most = std::max(most, need);
+  }
+  std::map<RouterId, int> niceness;
+  for (const auto& [router, need] : needs) niceness[router] = std::lround(std::log(most / need) / std::log(1.25));
+  return niceness;
 }
 
 }  // namespace
@@ -38,8 +60,11 @@ unsigned usable_cores() {
 }
 
 Pace choose_pace(const Setup& setup, HostIndex host, unsigned cores) {
-  return {setup.batch().value_or(choose_batch(setup, host, cores)),
-          setup.scenario().protocol.dead_time.value_or(choose_dead_time(setup.routers_of(host).size() / cores))};
+  const std::vector<RouterId> routers = setup.routers_of(host);
+  Pace pace{setup.batch().value_or(choose_batch(setup, host, cores)),
+            setup.scenario().protocol.dead_time.value_or(choose_dead_time(routers.size() / cores))};
+  if (routers.size() / cores >= kCrowded) pace.niceness = share_by_load(setup, routers);
+  return pace;
 }
 
 }  // namespace tallymesh::lab

@@ -14,6 +14,8 @@ struct Pace {
   Duration batch{};
   // The routers' own, unless so many share a core that waiting for it could pass for silence.
   Duration dead_time{};
+  // On a crowded machine, by router: as for nice(1). With equal shares of the CPU the hubs would starve first.
+  std::map<RouterId, int> niceness;
 };
 
 // What the scenario or the command line fixes is left as it is.

@@ -54,6 +54,8 @@ void Process::signal(int number) const {
   if (pid_ > 0) kill(pid_, number);
 }
 
+void Process::be_nicer(int by) const { setpriority(PRIO_PROCESS, pid_, getpriority(PRIO_PROCESS, 0) + by); }
+
 std::optional<std::string> Process::wait() {
   int status = 0;
   while (waitpid(pid_, &status, 0) < 0 && errno == EINTR) continue;

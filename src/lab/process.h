@@ -22,6 +22,8 @@ class Process {
   Process& operator=(const Process&) = delete;
 
   void signal(int number) const;
+  // Threads that the child starts later inherit it.
+  void be_nicer(int by) const;
 
   // Blocks until it has ended. Says how, unless it was with status 0.
   std::optional<std::string> wait();
