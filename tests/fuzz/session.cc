@@ -19,7 +19,7 @@ class Victim final : link::Listener {
     while (script_.remaining_bytes() > 0) {
       const auto moves = script_.ConsumeIntegral<uint8_t>();
       if (moves & 1) session_.on_datagram(forge());
-      if (moves & 2) session_.push(script_.PickValueInArray({RouterId{0}, RouterId{2}}), filler(), 100);
+      if (moves & 2) session_.push({static_cast<RouterId>(moves % 3), script_.ConsumeBool()}, filler(), 100);
       if (moves & 4) session_.stream().write(filler());
       clock_.advance(clock_.now() + (moves >> 3) * 1ms);
       while (const auto message = session_.stream().read()) touch(*message);
