@@ -30,6 +30,13 @@ The last two look like harmless economies, and are the reason why the model was 
 - *Skip only on change.* A late `clean` changes nothing for a router that has not seen `lossy` yet, and then makes it
   refuse `lossy`. A router two hops away seals with `lossy` before `clean` reaches it.
 
+**Late link verdicts.** A router can sign late verdicts on its own links at will, and in simulation that stopped all
+sealing. So the ledger makes one exception: late link verdicts do not spoil an epoch whose set is the same whether their
+registers all say `lossy` or all say `clean`, as when their author is excluded as a whole anyway. That is not
+*skip only on change*, which looks at what the late records say; this looks at all that their registers could say.
+[model/late_verdicts.pml](../model/late_verdicts.pml) tries every history of three registers at two routers, taking the
+flooding bound as given. The exception holds. Testing the late registers one at a time, or only for `lossy`, gives two sets.
+
 **What failed.** The first model began Δ before the epoch and let flooding take any step at any time. With two faults
 its search did not end within a minute. Both features are redundant, since the attacker can deliver anything
 itself. Without them, and with one fault, it had 10 million states.

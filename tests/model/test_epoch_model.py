@@ -5,15 +5,15 @@ from pathlib import Path
 
 import pytest
 
-MODEL = Path(__file__).parents[2] / "model" / "epochs.pml"
+MODELS = Path(__file__).parents[2] / "model"
 
 
-def search(folder, *switches):
+def search(folder, *switches, model="epochs.pml"):
     def run(*command):
         return subprocess.run(command, cwd=folder, check=True, capture_output=True, text=True).stdout
 
-    (folder / MODEL.name).write_text(MODEL.read_text())
-    run("spin", *(f"-D{switch}" for switch in switches), "-a", MODEL.name)
+    (folder / model).write_text((MODELS / model).read_text())
+    run("spin", *(f"-D{switch}" for switch in switches), "-a", model)
     run("gcc", "-O2", "-w", "-DSAFETY", "-o", "pan", "pan.c")
     return run("./pan")
 
@@ -21,7 +21,8 @@ def search(folder, *switches):
 def assert_holds(report):
     assert "errors: 0" in report
     assert "Search not completed" not in report and "max search depth too small" not in report
-    assert re.search(r"unreached in proctype events\n.*-end-.*\n\s*\(1 of", report), "every event must have happened"
+    unreached = re.findall(r"\.pml:\d+, state \d+, (.*)", report)
+    assert set(unreached) <= {'"-end-"'}, "a step that never happens proves nothing"
 
 
 def test_connected_routers_never_seal_different_sets(tmp_path):
@@ -39,3 +40,12 @@ def test_routers_seal_different_sets_under_a_weaker_rule(tmp_path, weakening):
 
 def test_epochs_are_skipped_if_authors_name_them_too_late(tmp_path):
     assert "assertion violated" in search(tmp_path, "PEACE", "NO_LEAD")
+
+
+def test_late_link_verdicts_that_make_no_difference_need_not_spoil_an_epoch(tmp_path):
+    assert_holds(search(tmp_path, model="late_verdicts.pml"))
+
+
+@pytest.mark.parametrize("weakening", ["ONE_AT_A_TIME", "LOSSY_ONLY"])
+def test_a_looser_test_of_no_difference_splits_an_epoch(tmp_path, weakening):
+    assert "assertion violated" in search(tmp_path, weakening, model="late_verdicts.pml")
