@@ -43,7 +43,7 @@ init {
     :: final1 < LAST_VERSION -> final1++
     :: break
     od;
-    d_step {
+    atomic {
       lossy[0] = lossy[0] | (final0 & 1) << link;
       lossy[1] = lossy[1] | (final1 & 1) << link;
       late[0] = late[0] | (final0 != early0) << link;
