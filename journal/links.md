@@ -26,5 +26,5 @@ Anything flooded on Harrowgate is sent about 18,000 times, so its size matters m
 | Advertisements | carry their certificates | about 100 bytes; the certificate is fetched once, from one neighbour |
 | Records | carry their certificates: up to 4 kB, or 72 MB a flood | about 500 bytes; the receiver puts the certificates back, or asks |
 
-The last row was a surprise. We had thought of verdicts as rare, and so as free, until `excuses.yaml` spent 23 MB/s on
-control, more than the whole budget at twenty times its traffic.
+The last row we had missed. We had thought of verdicts as rare, and so as free, until we multiplied it out: the thirty
+or so accusations of `harrowgate.yaml` would alone have spent the whole run's budget, which is about 1.6 GB.
