@@ -158,6 +158,12 @@ bool IngressTallies::needs_marker(Run& run) {
   run.check_at = std::min(expected, now) + limits::kReportSlack;
   if (now < expected + limits::kReportSlack) return false;
   run.marker = {run.next(), now};
+  // So many cannot be the last few of a run: something may be swallowing them all, and a trace does no harm.
+  if (run.pending.size() > limits::kReportPackets / 8 && !broken_hop(run.route, sent_at(run.pending.front()))) {
+    const auto old_enough = [&](const Sent& sent) { return now - sent_at(sent) >= limits::kReportSlack; };
+    const size_t old = std::ranges::partition_point(run.pending, old_enough) - run.pending.begin();
+    if (old > 0 && !run.pending[old - 1].settled) damage(run, run.first + old - 1, Damage::Kind::kDropped, 0);
+  }
   if (watch_.is_congested(run.route)) run.patience = std::max(run.patience, limits::kLifetime / 2);
   return true;
 }

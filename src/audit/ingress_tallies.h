@@ -27,7 +27,7 @@ struct Damage {
   wire::RunId run;
   uint32_t sequence;
   wire::StampTime time;
-  uint32_t count = 1;
+  uint32_t count = 1;  // 0 for a packet that is only overdue
 };
 
 class IngressTallies {

@@ -22,9 +22,10 @@ inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: a
 inline constexpr Duration kStall = 500ms;
 
 // Packets and tallies.
-inline constexpr Duration kLate = 500ms;    // older packets are delivered, but tallied as missing
-inline constexpr Duration kLifetime = 1s;   // older ones, and ones as far in the future, are dropped
-inline constexpr Duration kGapAge = 300ms;  // repair has this long to fill a gap before it is reported
+inline constexpr Duration kLate = 500ms;         // older packets are delivered, but tallied as missing
+inline constexpr Duration kLifetime = 1s;        // older ones, and ones as far in the future, are dropped
+inline constexpr Duration kLargestSkew = 750ms;  // between neighbours; beyond it their link is not used
+inline constexpr Duration kGapAge = 300ms;       // repair has this long to fill a gap before it is reported
 inline constexpr Duration kReportSpacing = 250ms;
 inline constexpr uint32_t kReportPackets = 256;  // a busy route does not wait for the interval
 inline constexpr Duration kReportSlack = 800ms;  // then the ingress sends a marker, which demands a report
@@ -62,7 +63,7 @@ inline constexpr Epoch kDelta = 3;           // seconds; bounds flooding, an fsy
 inline constexpr Epoch kRecordHorizon = 20;  // how far ahead a record may name its epoch
 
 static_assert(kIdleDeadTime > 3 * kHelloPeriod);
-static_assert(kLate < kLifetime && kGapAge + kReportSpacing < kReportSlack);
+static_assert(kLate < kLargestSkew && kLargestSkew < kLifetime && kGapAge + kReportSpacing < kReportSlack);
 // Promise 2, for the slowest attacker to find: one that is silent, at the start of a 40-router route.
 static_assert(kLongestInterval + kTraceAge + 40 * kTraceHopWait + kOccasionsToAct * kOccasionSpacing + kDelta * 1s <
               60s);

@@ -212,7 +212,7 @@ void Daemon::Loop::store(uint64_t ticket, const std::string& key, const std::str
 
 void Daemon::Loop::log(const pb::Event& event) {
   events_->record(event);
-  if (event.event() == "excluded" && event.verdict() != "lossy") unsaved_evidence_.push_back(event.id());
+  if (event.event() == "stored") unsaved_evidence_.push_back(event.id());
   wrapper_.on_event(event);
 }
 

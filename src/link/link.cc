@@ -32,11 +32,16 @@ void Link::on_synced() {
 void Link::poll() {
   if (!session_) return greeter_.poll();
   if (const std::string_view why = session_->poll(); !why.empty()) return close(why);
-  if (state_ == State::kHeld && context_.caught_up && context_.clock.now() >= held_until_) {
+  if (state_ == State::kHeld && context_.caught_up && context_.clock.now() >= held_until_ && clocks_agree()) {
     state_ = State::kUp;
     up_since_ = context_.clock.now();
     context_.listener.on_link_up(neighbor());
   }
+}
+
+bool Link::clocks_agree() const {
+  const auto offset = session_ ? session_->clock_offset() : std::nullopt;
+  return offset && std::chrono::abs(*offset) < limits::kLargestSkew;
 }
 
 void Link::close(std::string_view why) {

@@ -1,6 +1,6 @@
 // A certified link to one neighbour, through all its sessions.
 //
-//   down --handshake--> syncing --ledgers exchanged--> held --hold-down over, router caught up--> up
+//   down --handshake--> syncing --ledgers exchanged--> held --hold-down over, caught up, clocks agree--> up
 //
 // Any state falls back to down. Control messages flow from syncing on; packets are sent only when up.
 #pragma once
@@ -34,6 +34,8 @@ class Link {
   RouterId neighbor() const { return terms_.neighbor; }
   const wire::Certificate::Link& terms() const { return terms_; }
   State state() const { return state_; }
+  // If not, each end would drop the other's packets as expired.
+  bool clocks_agree() const;
   BootId peer_boot() const { return peer_boot_; }
   uint32_t peer_generation() const { return greeter_.peer_generation(); }
   uint32_t failures() const { return failures_; }

@@ -170,7 +170,8 @@ size_t Session::transmit(Buffer& datagram, wire::Footer footer) {
   const size_t before = datagram.size();
   const size_t spare = context_.content_bytes() + wire::kHeaderSize - before;
   footer.receipt = inbox_.receipt(now, std::min(kMostGapsSent, 4 + spare / wire::kGapSize));
-  if (context_.caught_up && (time_period_.due(now) || now - opened_ < 1s)) footer.time = context_.clock.mesh();
+  if (context_.caught_up && (time_period_.due(now) || now - opened_ < 1s || !peer_origin_))
+    footer.time = context_.clock.mesh();
   wire::finish_datagram(datagram, context_.self.id(), ++counter_, footer);
   append(datagram, outgoing_(counter_, datagram));
   context_.listener.transmit(neighbor_, datagram);

@@ -7,6 +7,7 @@ constexpr Duration kCloseEnough = 30ms;  // delays bias the samples: chasing eve
 constexpr Duration kSlewPerPeriod = 5ms;
 constexpr Duration kFarOff = 300ms;
 constexpr int kPeriodsBeforeStep = 4;
+constexpr int kPeriodsBeforeClosing = 3;
 
 // With our own clock as one of the votes.
 Duration median(std::vector<Duration> offsets) {
@@ -33,15 +34,33 @@ void Timekeeper::adopt() {
   if (std::chrono::abs(target) > kFarOff && (all.size() > 1 || links_.all().size() == 1)) clock_.adjust(target);
 }
 
+// Not on one sample, which may have waited in a socket during a stall.
+void Timekeeper::close_links_that_disagree() {
+  for (const auto& link : links_.all()) {
+    if (link->state() < State::kHeld || !link->session()->clock_offset() || link->clocks_agree()) {
+      periods_apart_.erase(link->neighbor());
+    } else if (++periods_apart_[link->neighbor()] == kPeriodsBeforeClosing) {
+      on_disagreement_(link->neighbor(), link->session()->clock_offset().value_or(0s));
+      if (link->state() == State::kUp) link->close("its clock is too far from ours");
+    }
+  }
+}
+
 bool Timekeeper::poll() {
   if (!period_.due(clock_.now())) return false;
   const std::vector<Duration> all = offsets();
+  close_links_that_disagree();
   const Duration target = median(all);
   const auto is_far = [&](Duration offset) { return (target < 0s ? -offset : offset) > kFarOff; };
   const size_t far = std::ranges::count_if(all, is_far);
   // Faulty neighbours alone can neither step nor drag a clock, unless it has no others.
   const auto outvote = [&](size_t votes) { return votes == all.size() || votes > self_.certificate.max_compromised; };
-  periods_far_off_ = is_far(2 * target) && outvote(far) ? periods_far_off_ + 1 : 0;
+  // Or unless it has been apart from most of them ever since it booted, when it would have taken their word anyway.
+  const size_t never_agreed = std::ranges::count_if(links_.all(), [](const auto& link) {
+    return link->state() == State::kHeld && link->failures() == 0 && link->session()->clock_offset() &&
+           !link->clocks_agree();
+  });
+  periods_far_off_ = is_far(2 * target) && (outvote(far) || 2 * never_agreed > all.size()) ? periods_far_off_ + 1 : 0;
   if (periods_far_off_ >= kPeriodsBeforeStep) {
     periods_far_off_ = 0;
     clock_.adjust(target);

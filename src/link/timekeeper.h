@@ -7,7 +7,10 @@ namespace tallymesh::link {
 
 class Timekeeper {
  public:
-  Timekeeper(Clock& clock, const Links& links, const wire::Self& self) : clock_(clock), links_(links), self_(self) {}
+  using OnDisagreement = std::function<void(RouterId neighbor, Duration offset)>;
+
+  Timekeeper(Clock& clock, Links& links, const wire::Self& self, OnDisagreement on_disagreement)
+      : clock_(clock), links_(links), self_(self), on_disagreement_(std::move(on_disagreement)) {}
 
   // Once, before any link comes up: a router that booted with a wrong wall clock takes its neighbours' time.
   void adopt();
@@ -18,10 +21,13 @@ class Timekeeper {
 
  private:
   std::vector<Duration> offsets() const;
+  void close_links_that_disagree();
 
   Clock& clock_;
-  const Links& links_;
+  Links& links_;
   const wire::Self& self_;
+  OnDisagreement on_disagreement_;
+  std::map<RouterId, int> periods_apart_;
   Ticker period_{1s};
   int periods_far_off_ = 0;
 };

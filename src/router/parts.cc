@@ -33,7 +33,13 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
       boot(BootId{random() | 1}),
       booted(start.now),
       links({self, boot, clock, random, counters, *this, config.dead_time, config.datagram_bytes}),
-      timekeeper(clock, links, self),
+      timekeeper(clock, links, self,
+                 [this](RouterId neighbor, Duration offset) {
+                   journal.note(
+                       "alarm",
+                       fmt::format("the clock of {} is {:+.1f} s from ours: that link is not used until they agree",
+                                   topology.name_of(neighbor), seconds(offset)));
+                 }),
       ledger(self, clock, counters, *this),
       ledger_sync(ledger, links, clock, counters, [this](RouterId router) { return topology.certificate(router); }),
       flooding(self, clock, counters, links, topology, ledger.excluded()),

@@ -122,7 +122,7 @@ class Simulation::World {
     if (!router) return;
     records.statuses[name(id)] = router->status(Router::Detail::kBrief);
     for (const auto& [t, event] : records.events[name(id)]) {
-      if (is_compromised(id) || event.event() != "excluded" || records.evidence.contains(event.id())) continue;
+      if (is_compromised(id) || event.event() != "stored" || records.evidence.contains(event.id())) continue;
       if (auto evidence = router->evidence(event.id())) records.evidence[event.id()] = std::move(*evidence);
     }
   }
