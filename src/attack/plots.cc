@@ -51,10 +51,10 @@ class Equivocate final : public Tactic {
   uint32_t version_ = 0;
 };
 
-// Tries to split an epoch. It calls its links lossy and clean in turn, and tells one neighbour, a moment before the
-// verdict's epoch begins or is sealed: some routers will have it in time, and some will not. Others' accusations, whose
-// epoch no one signs, are handed on with an earlier one. Only epochs that are sealed can be split, so the whole gang
-// waits between releases until routers seal again.
+// Tries to split an epoch, or to have all of them skipped. Once a second it calls a link lossy or clean, and tells one
+// neighbour, a moment before the verdict's epoch begins or is sealed: some routers will have it in time, and some will
+// not. Links to accomplices come first, as their far ends will not complain. Others' accusations, whose epoch no one
+// signs, are handed on with an earlier one.
 class Late final : public Tactic {
  public:
   bool on_control_in(Scene&, RouterId, const pb::Control& message) override {
@@ -63,13 +63,15 @@ class Late final : public Tactic {
   }
 
   void on_poll(Scene& scene) override {
-    if (scene.router.mesh_time().time_since_epoch() % kPeriod < kPeriod - kMoment || !round_.due(scene.now)) return;
+    if (scene.router.mesh_time().time_since_epoch() % 1s < 1s - kMoment || !round_.due(scene.now)) return;
     const auto neighbors = scene.correct_neighbors();
     if (neighbors.empty()) return;
     const Epoch epoch = scene.epoch() + 1 - (scene.dice.chance(0.5) ? limits::kDelta : 0);
+    auto links = scene.router.neighbors_up();
+    std::ranges::stable_partition(links, [&](RouterId link) { return scene.gang.has(link); });
     const auto unspent =
-        std::ranges::find_if(neighbors, [&](RouterId link) { return versions_[link] < kLastCleanVersion; });
-    if (unspent != neighbors.end()) {
+        std::ranges::find_if(links, [&](RouterId link) { return versions_[link] < kLastCleanVersion; });
+    if (unspent != links.end()) {
       scene.send(scene.dice.pick(neighbors), link_verdict(scene, *unspent, ++versions_[*unspent], epoch));
     }
     if (!accusation_) return;
@@ -78,7 +80,6 @@ class Late final : public Tactic {
   }
 
  private:
-  static constexpr Duration kPeriod = 2 * (limits::kDelta + 1) * 1s;
   static constexpr Duration kMoment = 40ms;
 
   Ticker round_{500ms};

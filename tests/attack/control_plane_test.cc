@@ -21,7 +21,7 @@ class APlot : public testing::TestWithParam<std::string_view> {
   static void expect_a_working_mesh(const Outcome& run) {
     EXPECT_TRUE(run.keeps_the_promises());
     EXPECT_EQ(run.failures_of_correct_links(), 0);
-    EXPECT_GE(run.epochs_sealed_since(15), 20 * 3 / 8) << "a late record spoils 4 epochs, and with skew a fifth";
+    EXPECT_GE(run.epochs_sealed_since(15), 10);
     for (const auto& [router, status] : run.records().statuses)
       EXPECT_LE(status.ledger_records(), kMostRecords) << router;
   }

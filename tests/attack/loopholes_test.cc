@@ -89,13 +89,13 @@ TEST(AConvictedRouterThatIsAlwaysLate, HasNoEpochSkipped) {
   EXPECT_GE(outcome.epochs_sealed_since(10), 15);
 }
 
-// This attacker wins for a while: see journal/attackers.md.
-TEST(AnUnconvictedRouterThatIsAlwaysLate, StopsTheSealingOnlyUntilItsVersionsRunOut) {
-  RogueRun run("n1", {.duration_s = 50});
-  spoil_epochs(run, "m1", 49);
+TEST(AnUnconvictedRouterThatIsAlwaysLate, StopsTheSealingOnlyUntilItsNeighboursCallItLossy) {
+  RogueRun run("n1", {.duration_s = 30});
+  spoil_epochs(run, "m1", 29);
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
-  EXPECT_GE(outcome.epochs_sealed_since(limits::kLastLinkVersion + limits::kDelta + 1), 14);
+  EXPECT_THAT(outcome.verdicts(), Contains("lossy:n1"));
+  EXPECT_GE(outcome.epochs_sealed_since(15), 14);
 }
 
 }  // namespace
