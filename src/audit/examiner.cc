@@ -8,6 +8,7 @@ constexpr int64_t kFirstCopies = 1500;
 constexpr int64_t kMoreCopies = 5000;
 constexpr int64_t kCopiesAfterConviction = 300;  // for the others: enough to show an accomplice
 constexpr double kCopiesPerSecond = 400;
+constexpr size_t kCopiesPerPacket = 3;  // on each route, so that a thin victim does not make a slow examination
 constexpr double kShareOfCapacity = 0.3;
 constexpr Duration kLongest = 3min;
 constexpr Duration kSearchPause = 2s;
@@ -33,7 +34,7 @@ std::span<const Route* const> Examiner::copies(RouterId egress, CustomerId custo
 
 void Examiner::copy_through(Suspect& suspect, size_t bytes) {
   const size_t first = suspect.turn;
-  for (size_t tried = 0; tried < suspect.routes.size(); ++tried) {
+  for (size_t tried = 0; tried < kCopiesPerPacket * suspect.routes.size(); ++tried) {
     const Route& route = suspect.routes[(first + tried) % suspect.routes.size()];
     if (suspect.copies_left == 0 || !suspect.rate.has_room(context_.clock.now())) return;
     if (!take_room(route, bytes)) continue;
