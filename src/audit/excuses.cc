@@ -17,13 +17,21 @@ void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std
   if (links_beyond > context_.self.certificate.max_adjacent) return;
   const Route key(path.begin(), path.end());
   if (context_.is_excluded(path) || (grievances_.size() >= kMostRemembered && !grievances_.contains(key))) return;
+  if (!were_nearer_routers_up(path, occasion - limits::kSettling)) return;
   const Occasions none(limits::kOccasionSpacing + links_beyond * limits::kSpacingPerHop, limits::kOccasionWindow);
   Grievance& grievance = grievances_.try_emplace(key, Grievance{none}).first->second;
   grievance.why = why;
-  // One to spare, in case a nearer router had restarted or did not yet know the link to be up.
+  // One to spare, in case a nearer router did not yet know the link to be up.
   if (grievance.occasions.add(occasion) < limits::kOccasionsToAct + (links_beyond > 0 ? 1 : 0)) return;
   const Duration patience = links_beyond * limits::kPatiencePerHop;
   grievance.act_at = std::min(grievance.act_at, context_.clock.now() + patience);
+}
+
+// One that was away has missed occasions, or its verdict has not reached us: that it has not acted then means nothing.
+bool Excuses::were_nearer_routers_up(std::span<const RouterId> path, Instant since) const {
+  const auto nearer = path.first(path.size() - 1);
+  const auto was_down = [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, since); };
+  return std::ranges::adjacent_find(nearer, was_down) == nearer.end();
 }
 
 void Excuses::on_link_verdict(const verdict::Record& record) {
@@ -43,7 +51,8 @@ void Excuses::act_on_grievances() {
   const Instant now = context_.clock.now();
   std::erase_if(grievances_, [&](const auto& entry) {
     const auto& [path, grievance] = entry;
-    if (context_.is_excluded(path)) return true;
+    if (context_.is_excluded(path) || !were_nearer_routers_up(path, now)) return true;
+    if (grievance.act_at < now - limits::kStall) return true;  // we stalled, and have not heard who acted meanwhile
     if (grievance.act_at <= now) declare(path[1], true, grievance.why);
     return grievance.act_at <= now || !grievance.occasions.any_since(now - limits::kOccasionWindow);
   });

@@ -30,6 +30,7 @@ class Excuses {
   };
 
   void act_on_grievances();
+  bool were_nearer_routers_up(std::span<const RouterId> path, Instant since) const;
   const verdict::Record* latest(RouterId neighbor) const;
   void watch_wire(const link::Link& link);
   void declare(RouterId neighbor, bool lossy, std::string_view why);

@@ -7,8 +7,6 @@ namespace {
 
 using verdict::Statement;
 
-// A neighbour's reboot blinds a log to stamps up to 3 s ahead, so a link is steady only well after that.
-constexpr Duration kSettling = 5s;
 constexpr Duration kSettleWait = limits::kTraceHopWait / 2;
 constexpr size_t kMostWaiting = 64;
 const Budget kPerAsker(2 * limits::kTracesPerSecond, 6 * limits::kTracesPerSecond);
@@ -26,6 +24,8 @@ void Tracer::on_trace(RouterId from, const pb::Trace& trace) {
   const auto subject = Subject::read(trace.question(), as_bytes(trace.subject()), context_.self.id());
   if (!subject || subject->bytes.size() > UINT16_MAX) return context_.counters.count(Reject::kMalformed);
   if (subject->hop == 0 || subject->trail[subject->hop - 1] != from) return context_.counters.count(Reject::kOffRoute);
+  // A correct neighbour asks once. To answer a replay "busy" would count against us as if its asker had been put off.
+  if (served_.contains(wire::digest_of(trace.opening()))) return context_.counters.count(Reject::kRepeated);
   const crypto::Digest digest = crypto::sha256(subject->bytes);
   const auto is_about_it = [&](const std::optional<Statement>& statement) {
     return statement && statement->says.question() == subject->question && statement->says.subject() == as_text(digest);
@@ -135,7 +135,7 @@ void Tracer::poll() {
 
 void Tracer::conclude(const Open& open) {
   const Findings findings = judge(open.statements, open.signers(), [&](RouterId a, RouterId b) {
-    return LinkFacts{context_.topology.was_up_since(a, b, open.occasion - kSettling),
+    return LinkFacts{context_.topology.was_up_since(a, b, open.occasion - limits::kSettling),
                      routing::capacity_of(context_.topology, a, b) > 0};
   });
   for (const auto& statements : findings.accusations) accuse(statements);

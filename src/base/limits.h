@@ -40,6 +40,8 @@ inline constexpr Duration kTraceHopWait = 500ms;  // for each router still to be
 inline constexpr double kTracesPerSecond = 8;     // that one router begins; others serve it twice as many
 
 // Excuses.
+// A neighbour's reboot blinds a log to stamps up to 3 s ahead, so a link is steady only well after that.
+inline constexpr Duration kSettling = 5s;
 // Of one link. A correct one may queue a packet and then repair it several times; clocks take the rest.
 inline constexpr Duration kLongestCrossing = kRepairTime + kQueueTime;
 inline constexpr Duration kOccasionSpacing = 700ms;  // one stall is one occasion

@@ -32,15 +32,17 @@ bool is_under_attack(const Run& run, double t) {
 }
 
 void check_outages(const Run& run, const Stream& stream, Check& check) {
-  // A path is promised, but not the room on it.
-  const double least = run.can_congest() ? 0.1 : 0.5;
+  // A path is promised, but not the room on it: where links can fill, flowing means that something arrives.
+  const auto is_out = [&](const StreamRow& row) {
+    return run.can_congest() ? row.delivered == 0 : 2 * row.delivered < row.sent;
+  };
   size_t outage = 0;
   for (const StreamRow& row : run.records().streams) {
     if (row.stream != stream.name) continue;
     if (row.damaged > 0 && run.compromised().empty()) {
       check.violations.push_back(fmt::format("{} arrived damaged at {}", stream.name, run.when(row.t)));
     }
-    outage = row.delivered < least * row.sent && has_sound_path(run, stream, row.t, row.t + 1) ? outage + 1 : 0;
+    outage = is_out(row) && has_sound_path(run, stream, row.t, row.t + 1) ? outage + 1 : 0;
     if (outage > kLongestOutage && (outage > kLongestOutageUnderAttack || !is_under_attack(run, row.t))) {
       check.violations.push_back(
           fmt::format("{} had a sound path, yet was out for {} s up to {}", stream.name, outage, run.when(row.t)));

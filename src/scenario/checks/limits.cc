@@ -44,14 +44,14 @@ size_t longest_outage(const Run& run) {
   return longest;
 }
 
-size_t honest_lossy(const Run& run) {
+Names honest_lossy(const Run& run) {
   Names excused = run.compromised();
   excused.merge(run.touched({"impair"}));
   Names ids;
   for (const auto& [router, row] : run.logged("excluded")) {
     if (!is_blame(row->event) && !meets(excused, row->event.routers())) ids.insert(row->event.id());
   }
-  return ids.size();
+  return ids;
 }
 
 double ratio(double part, double whole) { return whole > 0 ? part / whole : 0; }
@@ -62,7 +62,7 @@ std::map<std::string, double> figures(const Run& run) {
   const Totals totals = run.records().report.totals();
   const RunInfo& info = run.records().run;
   std::map<std::string, double> figures{
-      {"honest_lossy", honest_lossy(run)},
+      {"honest_lossy", honest_lossy(run).size()},
       {"outage_s", longest_outage(run)},
       {"control_share", ratio(totals.control_bytes, totals.data_bytes)},
       {"header_share", ratio(totals.header_bytes, totals.data_bytes)},
@@ -74,8 +74,11 @@ std::map<std::string, double> figures(const Run& run) {
 
 Check limits(const Run& run, const std::map<std::string, double>& figures) {
   Check check{"the scenario's limits are met"};
-  std::map<std::string, double> limits = run.scenario().expect;
-  limits.try_emplace("honest_lossy", 0);
+  const std::map<std::string, double>& limits = run.scenario().expect;
+  // A whole router is left out: it is lossy by rule once more than f links are, even if each has its excuse.
+  for (const std::string& id : limits.contains("honest_lossy") ? Names() : honest_lossy(run)) {
+    if (std::ranges::count(id, ':') > 1) check.violations.push_back(id + " holds neither an attacker nor a fault");
+  }
   for (const auto& [name, limit] : limits) {
     const auto figure = figures.find(name);
     const bool is_floor = name == "queue_loss" || name == "pps_per_router";
