@@ -1,0 +1,77 @@
+"""Promise 4, and the rule that a router which was away catches up before it seals or forwards."""
+
+from collections import defaultdict
+from itertools import combinations
+
+from record import DELTA_S, STOPS, covers, is_blame
+
+# No document bounds the wait for a seal. A boot and a late record cost Δ each; this leaves room for several.
+SEALING_LIMIT_S = 5 * DELTA_S
+# Events are dated when they are written, and by a clock that hosts share only to within half a round trip.
+DATING_ERROR_S = 0.1
+
+
+def routers_in_one_partition_seal_the_same_set(run):
+    seals = defaultdict(list)
+    for router, event in run.events("epoch"):
+        seals[event["epoch"]].append((router, event["excluded"], event["t"]))
+    for epoch, sealed in sorted(seals.items()):
+        yield next(filter(None, (disagreement(run, epoch, *pair) for pair in combinations(sealed, 2))), None)
+
+
+def disagreement(run, epoch, one, other):
+    (a, set_a, t_a), (b, set_b, t_b) = one, other
+    if set_a == set_b or b not in run.reachable(a, min(t_a, t_b) - DELTA_S, max(t_a, t_b), run.compromised):
+        return None
+    return f"{a} at {run.at(t_a)} and {b} at {run.at(t_b)} sealed different sets for epoch {epoch}"
+
+
+def every_partition_goes_on_sealing(run):
+    for router, lives in run.lives.items():
+        times = [event["t"] for life in lives for event in life.all("epoch")]
+        for begin in range(int(run.start), int(run.end) - SEALING_LIMIT_S, DELTA_S):
+            end = begin + SEALING_LIMIT_S
+            if len(run.reachable(router, begin, end, run.compromised)) > 1:
+                sealed = any(begin <= t <= end for t in times)
+                yield None if sealed else f"{router} sealed nothing from {run.at(begin)} to {run.at(end)}"
+
+
+def a_router_that_was_away_waits_before_it_seals(run):
+    for life in run.all_lives():
+        if seal := life.first("epoch"):
+            synchronised = [event["t"] for event in life.all("caught_up") + life.all("link_up")]
+            waited = life.first("caught_up") and life.first("caught_up")["t"] <= seal["t"]
+            waited = waited and seal["t"] - min(synchronised) >= DELTA_S - DATING_ERROR_S
+            yield None if waited else f"{life.router} sealed at {run.at(seal['t'])}, too soon after its start"
+    for router, lives in run.lives.items():
+        for pause in run.faults_of(router, ["pause"]):
+            # A pause is known only to within the time that it took to inflict: allow a second for that.
+            begin, end = pause.t + 1, pause.until - 1 + DELTA_S
+            early = [event["t"] for life in lives for event in life.all("epoch") if begin < event["t"] < end]
+            yield f"{router} sealed at {run.at(early[0])}, too soon after a pause" if early else None
+
+
+def a_link_comes_up_only_after_catching_up(run):
+    """Whatever blame the neighbour held a while before, the router holds when it calls the link up."""
+    for router, event in run.events("link_up"):
+        neighbour, t = event["routers"][1], event["t"]
+        if neighbour in run.compromised or any(f.touches(t - 1, t) for f in run.faults_of(neighbour, STOPS)):
+            continue
+        mine = run.held(router, t)
+        for verdict in sorted(filter(is_blame, run.held(neighbour, t - 1))):
+            problem = f"{router} called its link to {neighbour} up at {run.at(t)} without {verdict}"
+            yield None if covers(mine, verdict) else problem
+
+
+def a_router_with_a_bad_disk_catches_up_before_it_seals_or_forwards(run):
+    """It must hold again the blame that it held, if it can reach a router that still does."""
+    for router, lives in run.lives.items():
+        for before, life in zip(lives, lives[1:]):
+            firsts = [event for kind in ("link_up", "epoch") if (event := life.first(kind))]
+            for event in firsts if life.after.disk != "kept" else []:
+                t = event["t"]
+                others = run.reachable(router, life.after.until + DATING_ERROR_S, t, run.compromised) - {router}
+                for verdict in sorted(filter(is_blame, before.held())):
+                    if any(covers(run.held(other, t), verdict) for other in others):
+                        problem = f"{router}'s first {event['event']}, at {run.at(t)}, came without {verdict}"
+                        yield None if covers(life.held(t), verdict) else problem

@@ -1,0 +1,23 @@
+# Attackers that do more than lie, under three times the load, and hosts that boot with a wrong clock. See README.md.
+name: promise-audit-hostile
+seed: 7
+duration_s: 110
+topology: mesh.yaml
+protocol: {k: 2, max_compromised: 3}
+traffic:
+  pps_per_router: 6000
+  streams:
+    - {name: acme, from: a0, to: a3, pps: 300}
+    - {name: bolt, from: c1, to: d3, pps: 300}
+    - {name: core, from: b5, to: b2, pps: 300}
+    - {name: back, from: d3, to: d0, pps: 200, size: 1200}
+    - {name: east, from: c2, to: c5, pps: 200}
+    - {name: west, from: d4, to: d1, pps: 200, size: 1200}
+    - {name: over, from: b0, to: c2, pps: 200}
+    - {name: near, from: c3, to: c5, pps: 200}
+    - {name: home, from: a4, to: c4, pps: 200}
+events:
+  - at_s: 5
+    attack: {routers: [{stream: acme, hop: 1}], action: misroute, rate: 0.02, customer: acme, cover: lie,
+             also: [frame, equivocate, late, replay, flood, block]}
+  - {at_s: 15, attack: {routers: [{stream: west, hop: 2}], action: drop, rate: 0.02, customer: west, cover: silence}}

@@ -1,0 +1,87 @@
+# Four routers for each of six hosts: the digit in a name is its host. Any two hosts may fail and leave the rest connected.
+routers:
+  - {name: a0}
+  - {name: b0}
+  - {name: c0}
+  - {name: d0}
+  - {name: a1}
+  - {name: b1}
+  - {name: c1}
+  - {name: d1}
+  - {name: a2}
+  - {name: b2}
+  - {name: c2}
+  - {name: d2}
+  - {name: a3}
+  - {name: b3}
+  - {name: c3}
+  - {name: d3}
+  - {name: a4}
+  - {name: b4}
+  - {name: c4}
+  - {name: d4}
+  - {name: a5}
+  - {name: b5}
+  - {name: c5}
+  - {name: d5}
+links:
+  - {ends: [a0, b0], cost: 10, delay_ms: 0.1}
+  - {ends: [a0, a1], cost: 20, delay_ms: 0.1}
+  - {ends: [b0, c0], cost: 11, delay_ms: 0.1}
+  - {ends: [b0, b1], cost: 25, delay_ms: 0.1}
+  - {ends: [c0, d0], cost: 12, delay_ms: 0.1}
+  - {ends: [c0, c1], cost: 23, delay_ms: 0.1}
+  - {ends: [d0, a0], cost: 13, delay_ms: 0.1}
+  - {ends: [d0, d1], cost: 21, delay_ms: 0.1}
+  - {ends: [a0, c2], cost: 55, delay_ms: 0.1}
+  - {ends: [b0, d3], cost: 80, delay_ms: 0.1}
+  - {ends: [a1, b1], cost: 10, delay_ms: 0.1}
+  - {ends: [a1, a2], cost: 23, delay_ms: 0.1}
+  - {ends: [b1, c1], cost: 11, delay_ms: 0.1}
+  - {ends: [b1, b2], cost: 21, delay_ms: 0.1}
+  - {ends: [c1, d1], cost: 12, delay_ms: 0.1}
+  - {ends: [c1, c2], cost: 26, delay_ms: 0.1}
+  - {ends: [d1, a1], cost: 13, delay_ms: 0.1}
+  - {ends: [d1, d2], cost: 24, delay_ms: 0.1}
+  - {ends: [a1, c3], cost: 56, delay_ms: 0.1}
+  - {ends: [b1, d4], cost: 81, delay_ms: 0.1}
+  - {ends: [a2, b2], cost: 10, delay_ms: 0.1}
+  - {ends: [a2, a3], cost: 26, delay_ms: 0.1}
+  - {ends: [b2, c2], cost: 11, delay_ms: 0.1}
+  - {ends: [b2, b3], cost: 24, delay_ms: 0.1}
+  - {ends: [c2, d2], cost: 12, delay_ms: 0.1}
+  - {ends: [c2, c3], cost: 22, delay_ms: 0.1}
+  - {ends: [d2, a2], cost: 13, delay_ms: 0.1}
+  - {ends: [d2, d3], cost: 20, delay_ms: 0.1}
+  - {ends: [a2, c4], cost: 57, delay_ms: 0.1}
+  - {ends: [b2, d5], cost: 82, delay_ms: 0.1}
+  - {ends: [a3, b3], cost: 10, delay_ms: 0.1}
+  - {ends: [a3, a4], cost: 22, delay_ms: 0.1}
+  - {ends: [b3, c3], cost: 11, delay_ms: 0.1}
+  - {ends: [b3, b4], cost: 20, delay_ms: 0.1}
+  - {ends: [c3, d3], cost: 12, delay_ms: 0.1}
+  - {ends: [c3, c4], cost: 25, delay_ms: 0.1}
+  - {ends: [d3, a3], cost: 13, delay_ms: 0.1}
+  - {ends: [d3, d4], cost: 23, delay_ms: 0.1}
+  - {ends: [a3, c5], cost: 58, delay_ms: 0.1}
+  - {ends: [b3, d0], cost: 83, delay_ms: 0.1}
+  - {ends: [a4, b4], cost: 10, delay_ms: 0.1}
+  - {ends: [a4, a5], cost: 25, delay_ms: 0.1}
+  - {ends: [b4, c4], cost: 11, delay_ms: 0.1}
+  - {ends: [b4, b5], cost: 23, delay_ms: 0.1}
+  - {ends: [c4, d4], cost: 12, delay_ms: 0.1}
+  - {ends: [c4, c5], cost: 21, delay_ms: 0.1}
+  - {ends: [d4, a4], cost: 13, delay_ms: 0.1}
+  - {ends: [d4, d5], cost: 26, delay_ms: 0.1}
+  - {ends: [a4, c0], cost: 59, delay_ms: 0.1}
+  - {ends: [b4, d1], cost: 84, delay_ms: 0.1}
+  - {ends: [a5, b5], cost: 10, delay_ms: 0.1}
+  - {ends: [a5, a0], cost: 21, delay_ms: 0.1}
+  - {ends: [b5, c5], cost: 11, delay_ms: 0.1}
+  - {ends: [b5, b0], cost: 26, delay_ms: 0.1}
+  - {ends: [c5, d5], cost: 12, delay_ms: 0.1}
+  - {ends: [c5, c0], cost: 24, delay_ms: 0.1}
+  - {ends: [d5, a5], cost: 13, delay_ms: 0.1}
+  - {ends: [d5, d0], cost: 22, delay_ms: 0.1}
+  - {ends: [a5, c1], cost: 60, delay_ms: 0.1}
+  - {ends: [b5, d2], cost: 85, delay_ms: 0.1}

@@ -1,0 +1,142 @@
+"""A run's raw records and the faults inflicted on it, read as docs/scenarios.md and docs/lab.md describe them.
+
+The run's own checks and figures are never read: the audit recomputes what it needs.
+"""
+
+import json
+import math
+from dataclasses import dataclass
+from pathlib import Path
+
+import yaml
+
+DELTA_S = 3  # docs/protocol.md, "Epochs"
+DEATHS = ("crash", "power_loss")
+STOPS = DEATHS + ("pause", "disk_full")
+BLAME = ("accused", "convicted")
+
+
+def read_lines(path):
+    return [json.loads(line) for line in Path(path).read_text().splitlines()]
+
+
+def is_blame(verdict_id):
+    return verdict_id.split(":")[0] in BLAME
+
+
+def named_in(verdict_id):
+    return set(verdict_id.split(":")[1:])
+
+
+def covers(held, verdict_id):
+    """A conviction replaces the accusations on that router's links."""
+    return verdict_id in held or any(f"convicted:{name}" in held for name in named_in(verdict_id))
+
+
+@dataclass(frozen=True)
+class Fault:
+    t: float
+    until: float
+    kind: str
+    routers: frozenset
+    disk: str = "kept"
+
+    def touches(self, begin, end):
+        return self.t <= end and begin <= self.until
+
+    def breaks(self, a, b):
+        """A link that works one way only is of no use either."""
+        if self.kind == "partition":
+            return (a in self.routers) != (b in self.routers)
+        if self.kind == "cut":
+            return {a, b} <= self.routers
+        return self.kind in STOPS and bool({a, b} & self.routers)
+
+
+@dataclass
+class Life:
+    """One router from a start to its death. `after` is the fault that ended the life before."""
+
+    router: str
+    after: Fault | None
+    events: list
+
+    def all(self, kind):
+        return [event for event in self.events if event["event"] == kind]
+
+    def first(self, kind):
+        return next(iter(self.all(kind)), None)
+
+    def held(self, t=math.inf):
+        held = set()
+        for event in self.events:
+            if event["t"] <= t and event["event"] == "excluded":
+                held.add(event["id"])
+            if event["t"] <= t and event["event"] == "readmitted":
+                held.discard(event["id"])
+        return held
+
+
+def make_fault(row, disk, placement=()):
+    routers = set(row.get("routers", [])).union(*(placement[host] for host in row.get("hosts", [])))
+    return Fault(row["t"], row.get("until") or math.inf, row["kind"], frozenset(routers), disk)
+
+
+class Run:
+    def __init__(self, folder, inflicted=(), placement=()):
+        self.folder = Path(folder)
+        about = json.loads((self.folder / "run.json").read_text())
+        self.start = about["started_at"]
+        self.end = self.start + about["duration_s"]
+        self.compromised = set(about["compromised"])
+        self.correct = [name for name in about["routers"] if name not in self.compromised]
+        self.scenario = yaml.safe_load((self.folder / "scenario.yaml").read_text())
+        self.links = [link["ends"] for link in json.loads((self.folder / "topology.json").read_text())["links"]]
+        self.harm = self.lines("harm.jsonl")
+        self.faults = self.scripted_faults() + [make_fault(row, row.get("disk", "kept"), placement) for row in inflicted]
+        self.lives = {name: self.read_lives(name) for name in self.correct}
+
+    def lines(self, name):
+        return read_lines(self.folder / name)
+
+    def scripted_faults(self):
+        """What `merge` inferred about dead hosts is left out, so that a death that nobody inflicted excuses nothing."""
+        events = self.scenario.get("events", [])
+        rows = [row for row in self.lines("faults.jsonl") if 0 <= row.get("event", -1) < len(events)]
+        return [make_fault(row, events[row["event"]].get("disk", "kept")) for row in rows]
+
+    def read_lives(self, name):
+        events = self.lines(f"routers/{name}/events.jsonl")
+        deaths = sorted((f for f in self.faults_of(name, DEATHS) if f.until < self.end), key=lambda f: f.until)
+        edges = [-math.inf] + [death.until for death in deaths] + [math.inf]
+        return [
+            Life(name, after, [event for event in events if begin <= event["t"] < end])
+            for after, begin, end in zip([None] + deaths, edges, edges[1:])
+        ]
+
+    def faults_of(self, name, kinds):
+        return [fault for fault in self.faults if fault.kind in kinds and name in fault.routers]
+
+    def all_lives(self):
+        return [life for lives in self.lives.values() for life in lives]
+
+    def events(self, *kinds):
+        return [(life.router, event) for life in self.all_lives() for kind in kinds for event in life.all(kind)]
+
+    def held(self, name, t):
+        return [life for life in self.lives[name] if not life.after or life.after.until <= t][-1].held(t)
+
+    def is_up(self, name, begin, end):
+        return not any(fault.touches(begin, end) for fault in self.faults_of(name, STOPS))
+
+    def reachable(self, name, begin, end, avoiding):
+        """The routers joined to this one by links that work from begin to end."""
+        faults = [fault for fault in self.faults if fault.touches(begin, end)]
+        links = [set(ends) for ends in self.links if not any(fault.breaks(*ends) for fault in faults)]
+        found = {name}
+        while more := {end for ends in links if ends & found for end in ends} - found - avoiding:
+            found |= more
+        return found
+
+    def at(self, t):
+        return f"{t - self.start:.2f} s"

@@ -1,0 +1,87 @@
+"""Promise 5, judged by what the streams' endpoints sent and received."""
+
+import math
+
+from record import DEATHS, is_blame, named_in
+from verdicts import first_seen
+
+LOSS_LIMIT = 0.02  # what promise 2 calls harm
+# Promise 5 names no time. This is the longest outage that examples/scenarios/split.yaml allows.
+RECOVERY_S = 3
+FLIGHT_S = 0.5  # a fault also takes the packets that were sent just before it
+
+
+def harmed_near(run, t):
+    return sum(row["packets"] for row in run.harm if t - 1 <= row["t"] <= t + 2)
+
+
+def most_sent(run, stream, row):
+    """A host that dies takes its last counts with it. For that second, only the stream's rate bounds what it sent."""
+    died = any(row["t"] - 1 < death.t < row["t"] + 2 for death in run.faults_of(stream["from"], DEATHS))
+    return max(row["sent"], stream["pps"]) if died else row["sent"]
+
+
+def clients_get_only_what_was_sent(run):
+    streams = {stream["name"]: stream for stream in run.scenario["traffic"]["streams"]}
+    for row in run.lines("streams.jsonl"):
+        sound = row["delivered"] <= most_sent(run, streams[row["stream"]], row) and row["damaged"] <= harmed_near(run, row["t"])
+        yield None if sound else f"{row['stream']} at {run.at(row['t'])}: {counts(row)}"
+
+
+def counts(row):
+    return f"sent {row['sent']}, delivered {row['delivered']}, damaged {row['damaged']}"
+
+
+def has_path(run, stream, begin, end, blamed):
+    suspects = set().union(*(named_in(verdict) for verdict, t in blamed.items() if t <= end))
+    ends = {stream["from"], stream["to"]}
+    return not ends & run.compromised and stream["to"] in run.reachable(stream["from"], begin, end, suspects - ends)
+
+
+def first_blamed(run):
+    return {verdict: t for verdict, t in first_seen(run).items() if is_blame(verdict)}
+
+
+def gaps_with_a_path(run):
+    """The receivers' silences, in seconds, during which a path existed all along."""
+    streams, blamed = {stream["name"]: stream for stream in run.scenario["traffic"]["streams"]}, first_blamed(run)
+    gaps = run.lines("gaps.jsonl") if (run.folder / "gaps.jsonl").exists() else []
+    return [g["until"] - g["t"] for g in gaps if has_path(run, streams[g["stream"]], g["t"], g["until"], blamed)]
+
+
+def seconds_with_a_path(run):
+    """Each stream's seconds in which a path of unsuspected routers existed, with the endpoints' row if they wrote one."""
+    blamed = first_blamed(run)
+    rows = {(row["stream"], round(row["t"] - run.start)): row for row in run.lines("streams.jsonl")}
+    for stream in run.scenario["traffic"]["streams"]:
+        for second in range(math.ceil(stream.get("start_s", 0)), int(stream.get("stop_s", run.end - run.start + 0.001))):
+            t = run.start + second
+            if has_path(run, stream, t, t + 1 + FLIGHT_S, blamed):
+                yield stream["name"], t, rows.get((stream["name"], second))
+
+
+def is_recovering(run, t):
+    faults = [fault for fault in run.faults if fault.kind not in ("attack", "clock_step")]
+    return any(t - RECOVERY_S < edge < t + 1 + FLIGHT_S for fault in faults for edge in (fault.t, fault.until))
+
+
+def traffic_flows_whenever_a_path_exists(run):
+    for stream, t, row in seconds_with_a_path(run):
+        if is_recovering(run, t):
+            continue
+        if not row or not row["sent"]:
+            yield f"{stream} at {run.at(t)}: the endpoints recorded nothing"
+            continue
+        lost = row["sent"] - row["delivered"] - harmed_near(run, t)
+        yield None if lost < LOSS_LIMIT * row["sent"] else f"{stream} at {run.at(t)}: {counts(row)}"
+
+
+def no_outage_outlasts_recovery(run):
+    """Faults that follow one another must not add up to an excuse."""
+    outages = {}
+    for stream, t, row in seconds_with_a_path(run):
+        is_out = not row or row["delivered"] <= row["sent"] / 2
+        last, length = outages.get(stream, (t, 0))
+        length = (length if t - last < 1.5 else 0) + 1 if is_out else 0
+        outages[stream] = (t, length)
+        yield f"{stream} had been out for {length} s at {run.at(t + 1)}" if length > RECOVERY_S else None

@@ -1,0 +1,130 @@
+"""Promises 1 to 3: who is blamed, how soon, and that blame is durable and provable.
+
+A check yields one entry for each case that it examined: None if the promise held, or else what went wrong.
+"""
+
+import json
+import subprocess
+
+from record import covers, is_blame, named_in
+
+EXCLUSION_LIMIT_S = 60
+LASTING_HARM_S = 30
+
+
+def first_seen(run):
+    seen = {}
+    for _, event in sorted(run.events("stored", "announced", "excluded"), key=lambda pair: pair[1]["t"]):
+        seen.setdefault(event["id"], event["t"])
+    return seen
+
+
+def no_correct_router_is_blamed(run):
+    for verdict, t in first_seen(run).items():
+        if is_blame(verdict):
+            yield None if named_in(verdict) & run.compromised else f"{verdict} at {run.at(t)} holds no attacker"
+
+
+def honest_faults_are_only_failed_links(run):
+    impaired = {name for fault in run.faults if fault.kind == "impair" for name in fault.routers}
+    for verdict, t in first_seen(run).items():
+        earned = is_blame(verdict) or named_in(verdict) & (run.compromised | impaired)
+        yield None if earned else f"{verdict} at {run.at(t)} holds no attacker and no bad wire"
+
+
+def harm_spans(run):
+    times = {name: [row["t"] for row in run.harm if row["router"] == name] for name in sorted(run.compromised)}
+    return {name: (min(ts), max(ts)) for name, ts in times.items() if ts}
+
+
+def excluded_at(run, router, attacker):
+    events = [event for life in run.lives[router] for event in life.all("excluded")]
+    return min((event["t"] for event in events if attacker in event["routers"]), default=None)
+
+
+def harm_ends_and_is_excluded_within_a_minute(run):
+    for attacker, (first, last) in harm_spans(run).items():
+        yield None if last - first <= EXCLUSION_LIMIT_S else f"{attacker} harmed for {last - first:.1f} s"
+        times = {router: excluded_at(run, router, attacker) for router in run.correct}
+        finders = [router for router in run.correct if times[router] is not None]
+        if not finders and last - first < LASTING_HARM_S:
+            continue
+        deadline = min(first + EXCLUSION_LIMIT_S, run.end)
+        origin = min(finders, key=times.get, default=attacker)
+        for router in connected_at_some_time(run, origin, first, deadline):
+            in_time = times[router] is not None and times[router] <= deadline
+            yield None if in_time else f"{router} had not excluded {attacker} by {run.at(deadline)}"
+
+
+def connected_at_some_time(run, origin, begin, end):
+    """For ten seconds on end, which is ample for a flood."""
+    spells = (run.reachable(origin, t, t + 10, run.compromised) for t in range(int(begin), int(end) - 9))
+    return sorted(set().union(*spells) - run.compromised)
+
+
+def verdicts_are_stored_before_they_are_announced_or_obeyed(run):
+    for router, lives in run.lives.items():
+        stored = set()
+        for life in lives:
+            if life.after and life.after.disk == "empty":
+                stored = set()
+            for event in life.events:
+                if event["event"] == "stored":
+                    stored.add(event["id"])
+                elif event["event"] in ("announced", "excluded"):
+                    problem = f"{router} {event['event']} {event['id']} at {run.at(event['t'])} before storing it"
+                    yield None if event["id"] in stored else problem
+
+
+def verdicts_survive_on_the_routers_own_disk(run):
+    """What a router learns again from a neighbour does not count, so it must be in force before any link is up."""
+    for router, lives in run.lives.items():
+        for before, life in zip(lives, lives[1:]):
+            if life.after.disk != "kept":
+                continue
+            owed = before.held() | {event["id"] for event in before.all("stored")}
+            loaded = loaded_from_disk(life)
+            for verdict in sorted(filter(is_blame, owed)):
+                problem = f"{router} came back from the {life.after.kind} at {run.at(life.after.t)} without {verdict}"
+                yield None if covers(loaded, verdict) else problem
+
+
+def loaded_from_disk(life):
+    loaded = set()
+    for event in life.events:
+        if event["event"] in ("link_up", "caught_up"):
+            break
+        if event["event"] == "excluded":
+            loaded.add(event["id"])
+    return loaded
+
+
+def blame_is_lifted_only_by_a_pardon(run):
+    for life in run.all_lives():
+        for event in filter(lambda event: is_blame(event["id"]), life.all("excluded")):
+            verdict = event["id"]
+            pardoned = any(run.faults_of(name, ["pardon"]) for name in named_in(verdict))
+            lifted = [e["t"] for e in life.all("readmitted") if e["id"] == verdict and not covers(life.held(e["t"] + 0.01), verdict)]
+            yield f"{life.router} lifted {verdict} at {run.at(lifted[0])}" if lifted and not pardoned else None
+
+
+def all_end_with_every_verdict(run):
+    owed = [v for v, t in first_seen(run).items() if is_blame(v) and t < run.end - 10]
+    owed = [v for v in owed if not any(run.faults_of(name, ["pardon"]) for name in named_in(v))]
+    parts = [run.reachable(router, run.end - 10, run.end, run.compromised) for router in run.correct]
+    for router in sorted(max(parts, key=len)):
+        for verdict in owed:
+            yield None if covers(run.held(router, run.end), verdict) else f"{router} ended without {verdict}"
+
+
+def evidence_is_verified_from_outside(run, verifier):
+    for verdict in filter(is_blame, first_seen(run)):
+        file = run.folder / "evidence" / (verdict.replace(":", "_") + ".evidence")
+        command = [verifier, "--json", "--key", run.folder / "operator.pub", file]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if result.returncode != 0:
+            yield f"{verdict}: {(result.stdout + result.stderr).strip()}"
+            continue
+        proof = json.loads(result.stdout)
+        matches = verdict.startswith(proof["verdict"]) and set(proof["routers"]) == named_in(verdict)
+        yield None if matches else f"the evidence for {verdict} proves {proof['verdict']} {proof['routers']}"

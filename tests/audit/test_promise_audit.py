@@ -1,0 +1,128 @@
+"""The promise audit passes a sound record, and each of its checks fails on a record doctored to break that promise."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+CHECK = Path(__file__).resolve().parents[2] / "audit/check"
+START, DURATION = 1000, 100
+CORRECT = ["a", "b", "c"]
+LINKS = [["a", "b"], ["b", "c"], ["a", "x"], ["x", "c"]]
+VERDICT = {"id": "convicted:x", "verdict": "convicted", "routers": ["x"]}
+# tally-verify has tests of its own. Here a file holds the answer to give, and an empty one is invalid.
+VERIFIER = '#!/bin/sh\ntest -s "$4" && cat "$4"\n'
+
+
+class Record:
+    """x attacks at second 10 and is convicted at 11. b loses power at 30, and c its disk at 50, each for 2 s."""
+
+    def __init__(self):
+        self.events = {name: [] for name in CORRECT}
+        self.harm = [{"t": START + 10, "router": "x", "packets": 1}]
+        self.streams = [{"t": START + s, "stream": "s", "sent": 100, "delivered": 100, "damaged": 0} for s in range(DURATION)]
+        self.evidence = json.dumps(VERDICT)
+        self.faults = [
+            {"t": START + 30, "until": START + 32, "kind": "power_loss", "routers": ["b"]},
+            {"t": START + 50, "until": START + 52, "kind": "crash", "routers": ["c"], "disk": "empty"},
+        ]
+        for name, away in (("a", ()), ("b", range(30, 37)), ("c", range(50, 57))):
+            self.add(name, 0, "caught_up")
+            self.learn(name, 11, VERDICT)
+            for second in set(range(4, DURATION)) - set(away):
+                self.add(name, second, "epoch", epoch=second, excluded="x" if second > 17 else "")
+        for name, neighbour, second in (("b", "a", 32.5), ("c", "b", 52.5)):
+            self.learn(name, second, VERDICT)
+            self.add(name, second + 0.1, "caught_up")
+            self.add(name, second + 0.1, "link_up", routers=[name, neighbour])
+
+    def add(self, router, second, event, **fields):
+        self.events[router].append({"t": START + second, "event": event, **fields})
+
+    def learn(self, router, second, verdict):
+        for event in ("stored", "announced", "excluded"):
+            self.add(router, second, event, **verdict)
+
+    def change(self, router, kind, begin, end, **fields):
+        for event in self.events[router]:
+            if event["event"] == kind and begin <= event["t"] - START <= end:
+                event.update(fields)
+
+    def erase(self, router, kind, begin, end):
+        self.change(router, kind, begin, end, event="erased")
+
+    def deliver(self, seconds, **counts):
+        for second in seconds:
+            self.streams[second].update(counts)
+
+    def files(self):
+        streams = [{"name": "s", "from": "a", "to": "c", "pps": 100}]
+        return {
+            "run.json": [{"started_at": START, "duration_s": DURATION, "routers": CORRECT + ["x"], "compromised": ["x"]}],
+            "scenario.yaml": [{"traffic": {"streams": streams}}],
+            "topology.json": [{"links": [{"ends": ends} for ends in LINKS]}],
+            "faults.jsonl": [],
+            "inflicted.jsonl": self.faults,
+            "harm.jsonl": self.harm,
+            "streams.jsonl": self.streams,
+            **{f"routers/{name}/events.jsonl": sorted(rows, key=lambda row: row["t"]) for name, rows in self.events.items()},
+        }
+
+    def audit(self, folder):
+        texts = {name: "".join(json.dumps(row) + "\n" for row in rows) for name, rows in self.files().items()}
+        for name, text in {**texts, "evidence/convicted_x.evidence": self.evidence, "verifier": VERIFIER}.items():
+            (folder / name).parent.mkdir(parents=True, exist_ok=True)
+            (folder / name).write_text(text)
+        (folder / "verifier").chmod(0o755)
+        command = [CHECK, folder, "--faults", folder / "inflicted.jsonl", "--verifier", folder / "verifier"]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+DOCTORED = [
+    ("no correct router is blamed", lambda r: r.learn("a", 20, {"id": "accused:a:b", "routers": ["a", "b"]})),
+    ("honest faults are only failed links", lambda r: r.learn("a", 33, {"id": "lossy:a:b", "routers": ["a", "b"]})),
+    ("harm ends and is excluded", lambda r: r.harm.append({"t": START + 71, "router": "x", "packets": 1})),
+    ("harm ends and is excluded", lambda r: r.change("a", "excluded", 11, 11, t=START + 71)),
+    ("verdicts are stored before", lambda r: r.change("a", "stored", 11, 11, t=START + 11.01)),
+    ("verdicts are stored before", lambda r: r.erase("c", "stored", 52, 53)),
+    ("verdicts survive", lambda r: r.change("b", "excluded", 32, 33, t=START + 32.7)),
+    ("evidence is verified", lambda r: setattr(r, "evidence", "")),
+    ("evidence is verified", lambda r: setattr(r, "evidence", json.dumps({**VERDICT, "routers": ["b"]}))),
+    ("routers in one partition", lambda r: r.change("a", "epoch", 70, 70, excluded="other")),
+    ("every partition goes on sealing", lambda r: r.erase("a", "epoch", 70, 90)),
+    ("a router that was away", lambda r: r.add("b", 34, "epoch", epoch=34, excluded="x")),
+    ("a router that was away", lambda r: r.faults.append({"t": START + 70, "until": START + 75, "kind": "pause", "routers": ["a"]})),
+    ("a link comes up only after", lambda r: r.add("c", 52.2, "link_up", routers=["c", "b"])),
+    ("a router with a bad disk", lambda r: r.change("c", "excluded", 52, 53, t=START + 60)),
+    ("blame is lifted only", lambda r: r.add("a", 80, "readmitted", **VERDICT)),
+    ("all end with every verdict", lambda r: r.erase("c", "excluded", 52, 53)),
+    ("clients get only what was sent", lambda r: r.deliver([70], damaged=1)),
+    ("clients get only what was sent", lambda r: r.deliver([70], delivered=101)),
+    ("traffic flows", lambda r: r.deliver([70], delivered=98)),
+    ("traffic flows", lambda r: r.streams.pop(70)),
+    ("no outage outlasts", lambda r: r.deliver(range(53, 57), delivered=0)),
+]
+
+
+def test_a_sound_record_passes_and_tries_every_check(tmp_path):
+    result = Record().audit(tmp_path)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert "untried" not in result.stdout
+
+
+@pytest.mark.parametrize("check, doctor", DOCTORED, ids=[check for check, _ in DOCTORED])
+def test_a_doctored_record_fails(tmp_path, check, doctor):
+    record = Record()
+    doctor(record)
+    result = record.audit(tmp_path)
+    assert result.returncode == 1
+    assert any(line.startswith("BROKEN") and check in line for line in result.stdout.splitlines()), result.stdout
+
+
+def test_a_partition_excuses_different_sets_and_lost_traffic(tmp_path):
+    record = Record()
+    record.faults.append({"t": START + 65, "until": START + 75, "kind": "partition", "routers": ["a"]})
+    record.change("a", "epoch", 70, 70, excluded="other")
+    record.deliver(range(65, 75), delivered=0)
+    assert record.audit(tmp_path).returncode == 0
