@@ -72,8 +72,15 @@ def run(scenario, mode="sim", tally=TALLY):
 
 def run_all(scenarios, jobs, **how):
     """Takes {key: scenario} and gives {key: Outcome}."""
+
+    def run_one(key):
+        outcome = run(scenarios[key], **how)
+        shown = dict.fromkeys(["bypass_s", "excluded_s", *outcome.misses])
+        print(key, "missed" if outcome.misses else "holds", *(f"{n}={outcome[n]:.4g}" for n in shown), file=sys.stderr)
+        return outcome
+
     with ThreadPoolExecutor(jobs) as pool:
-        return dict(zip(scenarios, pool.map(lambda scenario: run(scenario, **how), scenarios.values())))
+        return dict(zip(scenarios, pool.map(run_one, scenarios)))
 
 
 def read_outcome(file, out, status):
