@@ -25,7 +25,10 @@ class RogueRun::Puppet final : public Stage {
     if (message.has_testimony()) run_.testimonies_.push_back(message.testimony());
     return !run_.on_control_in || run_.on_control_in(message);
   }
-  bool on_control_out(Insider&, RouterId, pb::Control& message) override { return !gang_.is_hurt_by(message.record()); }
+  bool on_control_out(Insider&, RouterId, pb::Control& message) override {
+    if (run_.on_control_out) run_.on_control_out(message);
+    return !gang_.is_hurt_by(message.record());
+  }
   void on_poll(Insider& router, Instant now) override {
     Scene scene{router, gang_, dice_, now};
     if (run_.action_) std::exchange(run_.action_, nullptr)(scene);

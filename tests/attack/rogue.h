@@ -15,6 +15,7 @@ class RogueRun {
   std::function<bool(Scene&, Bytes)> on_report;
   std::function<void(pb::Statement&)> on_statement;
   std::function<bool(const pb::Control&)> on_control_in;
+  std::function<void(pb::Control&)> on_control_out;
   std::function<bool(RouterId from, RouterId to)> on_datagram;
 
   // Lets the rogue act once, and 20 ms pass.

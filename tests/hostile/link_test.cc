@@ -1,0 +1,130 @@
+// The two facts that blame rests on, attacked below the reach of a Stage: a receipt means that the neighbour took the
+// frame, and one boot id means one unbroken log.
+#include <gmock/gmock.h>
+
+#include "link/links.h"
+#include "operator/authority.h"
+
+namespace tallymesh {
+namespace {
+
+constexpr RouterId kUpstream{0};
+constexpr RouterId kDownstream{1};
+
+struct Who {
+  RouterId id;
+  uint32_t generation = 1;
+  BootId boot{1};
+};
+
+wire::Certificate certificate(Who who, const crypto::SecretKey& key, const crypto::SecretKey& operator_key) {
+  CertificateTerms terms{.id = who.id, .name = "r" + std::to_string(number(who.id)), .key = key.public_key()};
+  terms.links.push_back({who.id == kUpstream ? kDownstream : kUpstream, "other", 1});
+  pb::Certificate message = wire::peek<pb::Certificate>(issue_certificate(terms, operator_key)).value();
+  message.set_generation(who.generation);
+  return wire::Certificate::read(wire::certify(message, operator_key)).value();
+}
+
+wire::Self self_of(Who who) {
+  const crypto::SecretKey operator_key(crypto::Secret{});
+  const crypto::SecretKey key(crypto::Secret{1, static_cast<uint8_t>(who.id), static_cast<uint8_t>(who.generation)});
+  return {operator_key.public_key(), key, certificate(who, key, operator_key)};
+}
+
+// The link layer of a router with one neighbour.
+class End final : link::Listener {
+ public:
+  End(const Clock& clock, Who who)
+      : self(self_of(who)),
+        random_(crypto::Secret{2, static_cast<uint8_t>(who.id), static_cast<uint8_t>(who.generation),
+                               static_cast<uint8_t>(who.boot)}),
+        links({self, who.boot, clock, random_, counters, *this, 250ms, 1400, true}) {}
+
+  link::Link& link() const { return *links.all().front(); }
+  void deliver_to(End& other) {
+    for (const Buffer& datagram : std::exchange(sent, {})) other.links.on_datagram(datagram);
+  }
+
+  wire::Self self;
+  Counters counters;
+  std::vector<Buffer> sent;
+  std::vector<bool> rebooted;  // for each session
+
+ private:
+  void transmit(RouterId, Bytes datagram) override { sent.emplace_back(datagram.begin(), datagram.end()); }
+  size_t on_frame(RouterId, Bytes frame) override { return frame.size(); }
+  void on_given_up(Bytes) override {}
+  void on_session_opened(RouterId, bool has_rebooted) override { rebooted.push_back(has_rebooted); }
+  void on_link_up(RouterId) override {}
+  void on_link_down(RouterId, std::string_view) override {}
+  bool is_dead_key(RouterId, uint32_t) const override { return false; }
+
+  crypto::Random random_;
+
+ public:
+  link::Links links;
+};
+
+class TwoEnds : public testing::Test {
+ protected:
+  void exchange(End& downstream, int rounds = 20, Duration pause = 20ms) {
+    for (int round = 0; round < rounds; ++round) {
+      clock_.advance(clock_.now() + pause);
+      for (End* end : {&upstream_, &downstream}) end->link().poll();
+      upstream_.deliver_to(downstream);
+      downstream.deliver_to(upstream_);
+    }
+  }
+
+  Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
+  End upstream_{clock_, {kUpstream}};
+};
+
+// Greetings show the boot id. Else the thief could give receipts for the router that has just replaced its key.
+TEST_F(TwoEnds, AThiefOfTheOldKeyDoesNotPassForTheSameBootAsTheNewKey) {
+  End thief(clock_, {kDownstream, 1, BootId{7}});
+  exchange(thief);
+  End owner(clock_, {kDownstream, 2, BootId{7}});
+  exchange(owner);
+  EXPECT_THAT(upstream_.rebooted, testing::ElementsAre(false, true));
+}
+
+TEST_F(TwoEnds, AThiefOfTheOldKeyCannotSaveItsSessionByShowingTheNewIdentity) {
+  End thief(clock_, {kDownstream, 1});
+  exchange(thief);
+  End owner(clock_, {kDownstream, 2});
+  owner.link().poll();
+  owner.deliver_to(upstream_);
+  EXPECT_EQ(upstream_.link().peer_generation(), 1);
+}
+
+TEST_F(TwoEnds, ARebootIsNoticedAlthoughTheLinkWasUncertifiedMeanwhile) {
+  End before(clock_, {kDownstream, 1, BootId{7}});
+  exchange(before);
+  const auto terms = std::exchange(upstream_.self.certificate.links, {});
+  upstream_.links.follow_certificate();
+  upstream_.self.certificate.links = terms;
+  upstream_.links.follow_certificate();
+  End after(clock_, {kDownstream, 1, BootId{8}});
+  exchange(after);
+  EXPECT_THAT(upstream_.rebooted, testing::ElementsAre(false, true));
+}
+
+// Only 32 bits of a number travel. So in a long session a taped receipt would one day speak for new datagrams, which
+// whoever holds the tape could then drop.
+TEST_F(TwoEnds, ATapedDatagramIsRefusedLongBeforeItsNumbersComeRound) {
+  End downstream(clock_, {kDownstream});
+  exchange(downstream);
+  clock_.advance(clock_.now() + limits::kHelloPeriod);
+  downstream.link().poll();
+  const Buffer taped = downstream.sent.at(0);
+  exchange(downstream, 1 << 16, limits::kHelloPeriod);
+  ASSERT_EQ(upstream_.rebooted.size(), 1);
+  const auto refused = [&] { return upstream_.counters.rejects[static_cast<size_t>(Reject::kOutOfWindow)]; };
+  const uint64_t before = refused();
+  upstream_.links.on_datagram(taped);
+  EXPECT_EQ(refused(), before + 1);
+}
+
+}  // namespace
+}  // namespace tallymesh
