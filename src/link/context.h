@@ -1,6 +1,7 @@
 // What all the links of one router share.
 #pragma once
 
+#include <map>
 #include <string_view>
 
 #include "base/clock.h"
@@ -10,6 +11,14 @@
 #include "wire/certificate.h"
 
 namespace tallymesh::link {
+
+// One unbroken log. The key belongs to it, as the thief of an old key can copy the boot id from a greeting.
+struct Incarnation {
+  BootId boot{};
+  uint32_t generation = 0;
+
+  bool operator==(const Incarnation&) const = default;
+};
 
 class Listener {
  public:
@@ -39,6 +48,7 @@ struct Context {
 
   bool caught_up = false;  // until then no link comes up, and this router's clock is not offered to others
   BufferPool pool{};
+  std::map<RouterId, Incarnation> last_met{};  // outlives a link that is taken out of the certificate and put back
   Budget strangers{1000, 200};  // identities not seen before, which anyone can send and each cost a verification
 
   size_t content_bytes() const { return datagram_bytes - wire::kDatagramOverhead; }

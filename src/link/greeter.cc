@@ -46,7 +46,10 @@ std::optional<SessionKeys> Greeter::on_greeting(Bytes datagram) {
   }
   // The neighbour cannot tag a greeting before it has heard who we are. Tell it, and believe nothing.
   if (greeting.nonce() != 0) context_.counters.count(Reject::kBadTag);
-  if (greeting.nonce() == 0 && answers_.take(context_.clock.now())) greet({offer_, 0}, false);
+  // Anyone can send this, so it must not draw a fresh offer: a neighbour that took one up would end a live session.
+  if (greeting.nonce() == 0 && introductions_.take(context_.clock.now())) {
+    greet(session_.value_or(Nonces{offer_, 0}), session_.has_value());
+  }
   return std::nullopt;
 }
 
@@ -66,6 +69,7 @@ bool Greeter::recognise(const pb::Signed& identity) {
   const auto shared = key ? context_.self.key.shared_with(*key) : std::nullopt;
   if (!shared) return refuse(Reject::kMalformed);
   peer_ = {identity.body(), claim->generation(), *shared};
+  next_greeting_ = {};
   return true;
 }
 
@@ -83,7 +87,7 @@ std::optional<SessionKeys> Greeter::answer(const pb::Greeting& greeting) {
   session_ = nonces;
   if (!greeting.done()) greet(nonces, true);
   return SessionKeys{session_key(context_.self.id(), nonces), session_key(neighbor_, {nonces.theirs, nonces.mine}),
-                     BootId{greeting.boot()}};
+                     Incarnation{BootId{greeting.boot()}, peer_->generation}};
 }
 
 // A neighbour that has a new key, and so cannot check our tag, still learns our identity from this, and answers.

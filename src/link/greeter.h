@@ -9,7 +9,7 @@ namespace tallymesh::link {
 struct SessionKeys {
   crypto::Secret outgoing;
   crypto::Secret incoming;
-  BootId peer_boot;
+  Incarnation peer;
 };
 
 class Greeter {
@@ -21,8 +21,6 @@ class Greeter {
   // Returns keys if the greeting opens a new session, which replaces any other.
   std::optional<SessionKeys> on_greeting(Bytes datagram);
   void on_session_closed();
-
-  uint32_t peer_generation() const { return peer_ ? peer_->generation : 0; }
 
  private:
   struct Peer {
@@ -47,6 +45,7 @@ class Greeter {
   uint64_t offer_;  // this side's nonce for the next session
   std::optional<Nonces> session_;
   Budget answers_{50, 10};
+  Budget introductions_{50, 10};  // apart, since they answer greetings that need no key
   Instant next_greeting_{};
   Duration pause_{};
 };

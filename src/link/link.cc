@@ -14,10 +14,11 @@ void Link::on_greeting(Bytes datagram) {
   const auto keys = greeter_.on_greeting(datagram);
   if (!keys) return;
   end_session("it began a new session");
-  const BootId before = std::exchange(peer_boot_, keys->peer_boot);
+  peer_ = keys->peer;
+  const Incarnation before = std::exchange(context_.last_met[neighbor()], peer_);
   session_ = std::make_unique<Session>(context_, terms_, *keys, health_);
   state_ = State::kSyncing;
-  context_.listener.on_session_opened(neighbor(), before != BootId{} && before != peer_boot_);
+  context_.listener.on_session_opened(neighbor(), before != Incarnation{} && before != peer_);
 }
 
 void Link::on_sealed(Bytes datagram) {

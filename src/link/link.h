@@ -36,8 +36,9 @@ class Link {
   State state() const { return state_; }
   // If not, each end would drop the other's packets as expired.
   bool clocks_agree() const;
-  BootId peer_boot() const { return peer_boot_; }
-  uint32_t peer_generation() const { return greeter_.peer_generation(); }
+  bool was_up_since(Instant since) const { return state_ == State::kUp && up_since_ <= since; }
+  BootId peer_boot() const { return peer_.boot; }
+  uint32_t peer_generation() const { return peer_.generation; }
   uint32_t failures() const { return failures_; }
   const Health& health() const { return health_; }
   // Null when down.
@@ -55,7 +56,7 @@ class Link {
   Health health_;
   Budget work_{limits::kPublicKeyWorkPerLink, 8 * limits::kPublicKeyWorkPerLink};
   Greeter greeter_;
-  BootId peer_boot_{};
+  Incarnation peer_;  // of the last session
   uint32_t failures_ = 0;
   Duration hold_down_{};
   Instant held_until_{};

@@ -6,6 +6,10 @@ namespace {
 constexpr Duration kOpeningGrace = 2s;  // the neighbour may not have opened its side yet
 constexpr Duration kStuck = 5s;
 constexpr size_t kMostGapsSent = 256;
+// Numbers travel as 32 bits, so a taped datagram would one day speak for new ones, and forge a receipt. Each datagram
+// of the neighbour's lets the numbers advance by a window at most.
+constexpr uint64_t kMostOvertaken = 2 * limits::kWindowDatagrams;
+static_assert(kMostOvertaken * limits::kWindowDatagrams < uint64_t{1} << 31);
 
 // Before the deadline, probes go out at first slowly and then thickly, to outlast a burst of loss.
 constexpr Duration kSlowProbing = 25ms;
@@ -35,6 +39,7 @@ void Session::on_datagram(Bytes datagram) {
   // Content that no correct router could pass on is refused here, where it is the sender's fault.
   if (!sealed || sealed->content.size() > context_.content_bytes()) return counters.count(Reject::kMalformed);
   if (!incoming_.check(sealed->counter, sealed->covered, sealed->tag)) return counters.count(Reject::kBadTag);
+  if (sealed->counter + kMostOvertaken < peer_counter_) return counters.count(Reject::kOutOfWindow);
   const auto footer = wire::parse_footer(sealed->footer, {inbox_.next(), outbox_.next()});
   if (!footer) return counters.count(Reject::kMalformed);
   if (!outbox_.on_receipt(context_.clock.now(), footer->receipt)) return counters.count(Reject::kOutOfWindow);
