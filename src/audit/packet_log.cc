@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMostPerPage = 1 << 22;  // more than one core forwards in a second
 constexpr size_t kMostBlindRanges = 32;
+constexpr PacketLog::Account kVoid{.blind = true, .is_void = true};
 constexpr Duration kAgeUnit = 8ms;
 constexpr Duration kFuture = 250ms;  // more than skew explains
 
@@ -40,25 +41,24 @@ PacketLog::Entry PacketLog::entry_for(const wire::Packet& packet, uint8_t detail
   return {stamp[0], (whole[0] ^ packet.bytes.size()) & (~uint64_t{0} >> 8), detail};
 }
 
-Duration PacketLog::took(RouterId from, const wire::Packet& packet) {
+PacketLog::Taken PacketLog::took(RouterId from, const wire::Packet& packet) {
   const MeshTime stamped = wire::nearest(packet.stamp.time, clock_.mesh());
   const Duration age = clock_.mesh() - stamped;
   const PageKey key{stamped.time_since_epoch() / 1s, from};
   if (!last_page_ || key != last_key_) {
-    if (key.first < oldest() || key.first > newest()) {  // taken but not logged, so we must never deny it
-      mark(blind_[from], key.first);
-      return age;
-    }
-    last_page_ = &pages_[last_key_ = key];
+    last_page_ = key.first < oldest() || key.first > newest() ? nullptr : &pages_[last_key_ = key];
   }
-  last_page_->overflowed |= last_page_->took.size() == kMostPerPage;
-  if (!last_page_->overflowed) last_page_->took.push_back(entry_for(packet, age_code(age)));
-  return age;
+  if (!last_page_ || last_page_->took.size() == kMostPerPage) {  // taken but not logged, so we must never deny it
+    mark(blind_[from], key.first);
+    return {age, false};
+  }
+  last_page_->took.push_back(entry_for(packet, age_code(age)));
+  return {age, true};
 }
 
 void PacketLog::lost(RouterId from, const wire::Packet& packet, Fate fate) {
   const auto page = pages_.find({second_of(packet.stamp), from});
-  if (page == pages_.end() || page->second.overflowed) return;
+  if (page == pages_.end()) return;
   page->second.lost.push_back(entry_for(packet, static_cast<uint8_t>(fate)));
 }
 
@@ -74,17 +74,16 @@ PacketLog::Account PacketLog::account(RouterId from, const wire::Packet& packet)
 
 template <typename Matches>
 PacketLog::Account PacketLog::count(RouterId from, const wire::Stamp& stamp, Matches matches) const {
-  if (is_blind_to(from, stamp)) return {.blind = true};
+  if (is_forgotten(second_of(stamp))) return kVoid;
   const auto page = pages_.find({second_of(stamp), from});
-  if (page == pages_.end()) return {};
-  if (page->second.overflowed) return {.blind = true};
-  Account account;
+  Account account{.blind = is_blind_to(from, stamp)};
+  if (page == pages_.end()) return account;
   for (const Entry& entry : page->second.took) {
     if (matches(entry) && account.took++ == 0) account.age_ms = entry.detail * kAgeUnit / 1ms;
   }
   for (const Entry& entry : page->second.lost) {
     if (!matches(entry)) continue;
-    if (account.others() == 0) return {.blind = true};  // figures that do not add up would convict us
+    if (account.others() == 0) return kVoid;  // figures that do not add up would convict us
     ++account.fates[entry.detail];
   }
   return account;
@@ -98,8 +97,11 @@ void PacketLog::on_reboot(RouterId neighbor) {
 bool PacketLog::is_blind_to(RouterId neighbor, const wire::Stamp& stamp) const {
   const Second second = std::max<Second>(second_of(stamp), 0);
   const auto blind = blind_.find(neighbor);
-  return second < oldest() || second > newest() || forgotten_.contains(second) ||
-         (blind != blind_.end() && blind->second.contains(second));
+  return is_forgotten(second) || (blind != blind_.end() && blind->second.contains(second));
+}
+
+bool PacketLog::is_forgotten(Second second) const {
+  return second < oldest() || second > newest() || forgotten_.contains(std::max<Second>(second, 0));
 }
 
 void PacketLog::poll() {

@@ -22,7 +22,10 @@ class PacketLog {
   enum class Fate : uint8_t { kOverflow, kUnroutable, kExpired, kUnsure };
 
   struct Account {
-    bool blind = false;  // the log cannot tell, and all counts are 0
+    bool blind = false;  // the counts prove nothing about the link that the packets came by
+    // Nor about the next one, and all are 0. No neighbour can cause this, or it could make us look forgetful to
+    // another.
+    bool is_void = false;
     uint32_t took = 0;
     std::array<uint32_t, 4> fates{};
     uint32_t age_ms = 0;  // as in pb::Statement
@@ -32,8 +35,13 @@ class PacketLog {
 
   PacketLog(const Clock& clock, const crypto::Secret& key, Duration memory);
 
-  // `from` is the packet's predecessor on its route, or this router at the ingress. Returns the stamp's age.
-  Duration took(RouterId from, const wire::Packet& packet);
+  struct Taken {
+    Duration age;    // of the stamp
+    bool is_logged;  // if not, the packet must be dropped, and not entered as lost
+  };
+
+  // `from` is the packet's predecessor on its route, or this router at the ingress.
+  Taken took(RouterId from, const wire::Packet& packet);
   void lost(RouterId from, const wire::Packet& packet, Fate fate);
 
   // Of the packets with this stamp, or of those that equal this one.
@@ -57,13 +65,13 @@ class PacketLog {
   struct Page {
     std::vector<Entry> took;
     std::vector<Entry> lost;
-    bool overflowed = false;
   };
   using PageKey = std::pair<Second, RouterId>;
 
   Second second_of(const wire::Stamp& stamp) const;
   Second oldest() const;
   Second newest() const;
+  bool is_forgotten(Second second) const;
   Entry entry_for(const wire::Packet& packet, uint8_t detail) const;
   template <typename Matches>
   Account count(RouterId from, const wire::Stamp& stamp, Matches matches) const;

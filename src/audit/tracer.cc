@@ -77,6 +77,8 @@ void Tracer::answer(const Subject& subject, std::optional<Statement> previous, c
   const bool is_recent = age > -limits::kLifetime && age < context_.trace_age() + limits::kLogSlack / 2;
 
   pb::Statement says = testify(context_, log_, subject, previous ? &*previous : nullptr);
+  const bool is_replay = opening && served_.contains(wire::digest_of(*opening));
+  const bool is_plain = !is_replay && age < context_.trace_age() && says.took() == 1;
   const bool has_next = subject.hop + 1 < subject.trail.size();
   if (has_next && leads_on(says) && opening && !(is_recent && may_pass_on(*opening, subject.trail.front()))) {
     says.set_busy(true);
@@ -88,6 +90,7 @@ void Tracer::answer(const Subject& subject, std::optional<Statement> previous, c
             {},
             stamped + says.age_ms() * 1ms,
             is_recent,
+            is_plain,
             clock.now() + limits::kTraceHopWait * (subject.trail.size() - 1 - subject.hop)};
   if (previous) open.statements.push_back(std::move(*previous));
   const Statement& own = open.statements.emplace_back(Statement{says, wire::sign(says, context_.self.key)});
@@ -133,9 +136,15 @@ void Tracer::poll() {
   });
 }
 
+// The routers behind us expect us to act on our next link, so its far end cannot talk us out of what we see.
+bool Tracer::is_steady_since(RouterId a, RouterId b, Instant since) const {
+  const link::Link* own = a == context_.self.id() ? context_.links.find(b) : nullptr;
+  return (own && own->was_up_since(since)) || context_.topology.is_steady_since(a, b, since);
+}
+
 void Tracer::conclude(const Open& open) {
   const Findings findings = judge(open.statements, open.signers(), [&](RouterId a, RouterId b) {
-    return LinkFacts{context_.topology.was_up_since(a, b, open.occasion - limits::kSettling),
+    return LinkFacts{is_steady_since(a, b, open.occasion - limits::kSettling),
                      routing::capacity_of(context_.topology, a, b) > 0};
   });
   for (const auto& statements : findings.accusations) accuse(statements);
@@ -164,6 +173,8 @@ void Tracer::accuse(std::span<const Statement> statements) {
 void Tracer::hold_excuses(const Open& open, const Findings& findings) {
   const auto signers = open.signers();
   for (const Excuse& excuse : findings.excuses) {
+    // One faulty router on the way could otherwise provoke it in the names of many correct askers.
+    if (excuse.may_be_provoked && !open.is_plain) return;
     if (excuse.may_be_provoked && !excuses_.is_beyond_provoking(signers[excuse.hop], open.trail.front())) return;
     if (excuse.hop < open.own()) {
       excuses_.hold_against(std::array{signers[1], signers[0]}, open.occasion, excuse.why);

@@ -37,6 +37,7 @@ class Tracer {
     std::vector<verdict::Statement> statements;  // the previous router's unless we asked, ours, then those beyond
     Instant occasion;                            // when the packet was here
     bool is_recent;
+    bool is_plain;  // as a correct asker's question comes through correct routers: once, in time, about one packet
     Instant deadline;
 
     size_t own() const { return hop > 0 ? 1 : 0; }
@@ -54,6 +55,7 @@ class Tracer {
   std::optional<verdict::Statement> believe(const pb::Signed& envelope, RouterId signer) const;
   bool may_pass_on(const pb::Signed& opening, RouterId asker);
   void answer(const Subject& subject, std::optional<verdict::Statement> previous, const pb::Signed* opening);
+  bool is_steady_since(RouterId a, RouterId b, Instant since) const;
   void conclude(const Open& open);
   void accuse(std::span<const verdict::Statement> statements);
   void hold_excuses(const Open& open, const Findings& findings);

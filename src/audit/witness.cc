@@ -79,7 +79,7 @@ pb::Statement testify(const Context& context, const PacketLog& log, const Subjec
     return statement;
   }
   const RouterId to = route[position + 1];
-  describe(context, to, account.blind || log.is_blind_to(to, subject.stamp), *statement.mutable_downstream());
+  describe(context, to, account.is_void || log.is_blind_to(to, subject.stamp), *statement.mutable_downstream());
   const link::Link* link = context.links.find(to);
   if (account.others() > 0 && link && link->session() && link->session()->holds(subject.bytes)) {
     statement.set_unsure(statement.unsure() + account.others());

@@ -67,7 +67,7 @@ void Forwarder::originate(const Route& route, Bytes payload, audit::Sender sende
   put(frame_, key->seal(frame_, payload, sender.is_copy ? wire::Sealed::kCopy : wire::Sealed::kReal));
   append(frame_, payload);
   if (const auto packet = wire::Packet::parse(frame_)) {
-    auditor_.log.took(self_, *packet);
+    if (!auditor_.log.took(self_, *packet).is_logged) return counters_.count(Drop::kOverflow);
     pass_on(*packet, route[1]);
   }
 }
@@ -84,8 +84,10 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet) {
   const wire::RouteView& route = packet.stamp.route;
   const size_t position = route.position_of(self_).value_or(0);
   if (position == 0 || route[position - 1] != from) return counters_.count(Drop::kOffRoute);
-  const Duration age = auditor_.log.took(from, packet);
-  if (std::chrono::abs(age) > limits::kLifetime) return drop(packet, Drop::kExpired, Fate::kExpired);
+  const auto [age, is_logged] = auditor_.log.took(from, packet);
+  const bool has_expired = std::chrono::abs(age) > limits::kLifetime;
+  if (!is_logged) return counters_.count(has_expired ? Drop::kExpired : Drop::kOverflow);
+  if (has_expired) return drop(packet, Drop::kExpired, Fate::kExpired);
   if (position + 1 == route.size()) return arrive(packet, age);
   if (hooks_.on_transit && !hooks_.on_transit(packet)) return counters_.count(Drop::kTakenByStage);
   pass_on(packet, route[position + 1]);

@@ -15,6 +15,8 @@ class Flaps {
     until_[link] = now + limits::kDetourTime;
   }
 
+  bool contains(LinkId link) const { return until_.contains(link); }
+
   // True if a link was forgiven.
   bool poll(Instant now) {
     if (!sweeps_.due(now)) return false;

@@ -28,6 +28,7 @@ void Topology::install(Instant now, std::shared_ptr<const wire::Certificate> cer
   node.advertisement.set_body(envelope.body());
   node.advertisement.set_signature(envelope.signature());
   node.version = {says.serial(), says.sequence()};
+  node.renewed = now;
   node.drained = says.drained();
   set_edges(now, node.certificate->id, std::move(edges));
 }
@@ -48,7 +49,9 @@ void Topology::set_edges(Instant now, RouterId router, std::vector<Edge> edges) 
     out.up = out.advertised && back->advertised;
     if (out.up != back->up) ++revision_, back->changed = now;
     if (!out.up && back->up) flaps_.on_failure(now, link_between(router, out.to));
-    if (!out.up && back->up && std::ranges::count(doubtful_, out.to) == 0) {
+    // A link that keeps failing says nothing about its far end: else a router could keep all ways round it in doubt.
+    if (!out.up && back->up && !flaps_.contains(link_between(router, out.to)) &&
+        std::ranges::count(doubtful_, out.to) == 0) {
       doubtful_.push_back(out.to);
       doubtful_until_.push_back(now + limits::kIdleDeadTime + limits::kHelloPeriod);
     }
@@ -77,6 +80,10 @@ const Edge* Topology::edge(RouterId from, RouterId to) const {
 bool Topology::was_up_since(RouterId a, RouterId b, Instant since) const {
   const Edge* link = edge(a, b);
   return link && link->up && link->changed <= since;
+}
+
+bool Topology::is_steady_since(RouterId a, RouterId b, Instant since) const {
+  return was_up_since(a, b, since) || (is_up(a, b) && std::min(node(a).renewed, node(b).renewed) <= since);
 }
 
 std::string Topology::name_of(RouterId router) const {

@@ -28,6 +28,7 @@ struct Node {
   std::shared_ptr<const wire::Certificate> certificate;  // null if the router is unknown
   pb::Signed advertisement;
   Version version;
+  Instant renewed{};  // when the advertisement came
   bool drained = false;
   std::vector<Edge> edges;  // by `to`
 };
@@ -49,6 +50,9 @@ class Topology {
 
   bool is_up(RouterId a, RouterId b) const { return was_up_since(a, b, Instant::max()); }
   bool was_up_since(RouterId a, RouterId b, Instant since) const;
+  // The same, but for a link that is up again both ends must have spoken. One end alone could show a short failure to
+  // some routers and not to others, as only its last word is relayed.
+  bool is_steady_since(RouterId a, RouterId b, Instant since) const;
 
   std::optional<RouterId> egress_for(const wire::Address& address) const;
 

@@ -161,7 +161,7 @@ TEST(AFlickererThatPutsTheSilenceOnItsFarSide, IsStillTheOneCalledLossy) {
   }
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
-  EXPECT_THAT(outcome.verdicts(), testing::Contains("lossy:m2:m3"));
+  EXPECT_THAT(outcome.verdicts(), testing::Contains("lossy:m3:m4"));
 }
 
 TEST(ABursterThatOverflowsAFarQueueForAnInstant, IsBorneOutByTheFarEnd) {

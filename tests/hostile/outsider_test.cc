@@ -50,8 +50,7 @@ TEST(AnOutsiderThatReplaysAndReflectsAllThatALinkEverCarried, ChangesNothing) {
     if (link_between(from, to) == link_between(id("m2"), id("m3"))) tape.emplace_back(datagram.begin(), datagram.end());
     return true;
   };
-  sim::Simulation run(Arena{.duration_s = 12, .events = {"{at_s: 1, crash: [m3], for_s: 2}"}}.scenario(),
-                      options);
+  sim::Simulation run(Arena{.duration_s = 12, .events = {"{at_s: 1, crash: [m3], for_s: 2}"}}.scenario(), options);
   run.run_until(6s);
   const uint64_t failures = run.router("m2")->counters().link_failures();
   for (const Buffer& datagram : std::vector(tape)) {
