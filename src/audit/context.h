@@ -67,6 +67,12 @@ struct Context {
   // For how long a stamp is worth asking about.
   Duration trace_age() const { return interval + limits::kTraceAge; }
 
+  // Routers behind us expect us to act on our next link, so its far end cannot talk us out of what we see ourselves.
+  bool is_steady_since(RouterId a, RouterId b, Instant since) const {
+    const link::Link* own = a == self.id() ? links.find(b) : nullptr;
+    return (own && own->was_up_since(since)) || topology.is_steady_since(a, b, since);
+  }
+
   // Whether anything is held against a link or a transit router of the route, so that its losses are no news.
   bool is_excluded(std::span<const RouterId> route) const {
     const auto touches = [&](RouterId a, RouterId b) { return ledger.excluded().touches(a, b); };

@@ -30,7 +30,7 @@ void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std
 // One that was away has missed occasions, or its verdict has not reached us: that it has not acted then means nothing.
 bool Excuses::were_nearer_routers_up(std::span<const RouterId> path, Instant since) const {
   const auto nearer = path.first(path.size() - 1);
-  const auto was_down = [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, since); };
+  const auto was_down = [&](RouterId a, RouterId b) { return !context_.is_steady_since(a, b, since); };
   return std::ranges::adjacent_find(nearer, was_down) == nearer.end();
 }
 

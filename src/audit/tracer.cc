@@ -136,15 +136,9 @@ void Tracer::poll() {
   });
 }
 
-// The routers behind us expect us to act on our next link, so its far end cannot talk us out of what we see.
-bool Tracer::is_steady_since(RouterId a, RouterId b, Instant since) const {
-  const link::Link* own = a == context_.self.id() ? context_.links.find(b) : nullptr;
-  return (own && own->was_up_since(since)) || context_.topology.is_steady_since(a, b, since);
-}
-
 void Tracer::conclude(const Open& open) {
   const Findings findings = judge(open.statements, open.signers(), [&](RouterId a, RouterId b) {
-    return LinkFacts{is_steady_since(a, b, open.occasion - limits::kSettling),
+    return LinkFacts{context_.is_steady_since(a, b, open.occasion - limits::kSettling),
                      routing::capacity_of(context_.topology, a, b) > 0};
   });
   for (const auto& statements : findings.accusations) accuse(statements);

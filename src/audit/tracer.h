@@ -55,7 +55,6 @@ class Tracer {
   std::optional<verdict::Statement> believe(const pb::Signed& envelope, RouterId signer) const;
   bool may_pass_on(const pb::Signed& opening, RouterId asker);
   void answer(const Subject& subject, std::optional<verdict::Statement> previous, const pb::Signed* opening);
-  bool is_steady_since(RouterId a, RouterId b, Instant since) const;
   void conclude(const Open& open);
   void accuse(std::span<const verdict::Statement> statements);
   void hold_excuses(const Open& open, const Findings& findings);

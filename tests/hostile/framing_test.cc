@@ -19,7 +19,12 @@ TEST(AnArchivistThatStampsAndAsksAtTheEdgesOfEveryMemory, FramesNobody) {
     }
   }
   for (size_t turn = 0; turn < 170; ++turn) {
-    run.ask(stamps[7 * turn % stamps.size()]);
+    run.act([&](Scene& scene) {
+      const std::string& stamp = stamps[7 * turn % stamps.size()];
+      pb::Statement claim = claim_of_passing(scene, kFarRoute[1], stamp);
+      claim.set_age_ms(turn);  // so that no question is a replay
+      scene.send(kFarRoute[1], open_trace(scene, stamp, claim));
+    });
     run.wait(50ms);
   }
   EXPECT_GT(run.testimonies().size(), 100);
