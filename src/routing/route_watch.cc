@@ -67,10 +67,21 @@ void RouteWatch::poll() {
   std::ranges::stable_sort(candidates_, std::greater(), &Candidate::lost);
   size_t searches = 0;
   for (const Candidate& candidate : std::exchange(candidates_, {})) {
+    if (candidate.customer == kAllCustomers && is_mostly_one_customers(candidate)) continue;
     Account& account = routes_[candidate.route][candidate.customer];
     if (account.loss.rate() > limits::kWatchedLoss && !table_.observe_only()) searches += consider(candidate, account);
     if (searches == kSearchesAtOnce) break;
   }
+}
+
+// Then that customer's own account must act. Moving random quarters of everyone would use up what may be moved, and
+// could miss the victim three times.
+bool RouteWatch::is_mostly_one_customers(const Candidate& everyone) {
+  return std::ranges::any_of(routes_[everyone.route], [&](auto& entry) {
+    auto& [customer, account] = entry;
+    account.lost_to_congestion *= account.loss.fade(clock_.now());
+    return customer != kAllCustomers && 2 * account.loss.lost > everyone.lost;
+  });
 }
 
 // Returns whether it took a search.

@@ -62,6 +62,7 @@ class RouteWatch {
   using Lane = std::pair<RouterId, CustomerId>;
 
   void enter(const Route& route, CustomerId customer, const Outcome& outcome, Account& account);
+  bool is_mostly_one_customers(const Candidate& everyone);
   bool consider(const Candidate& candidate, Account& account);
   std::vector<Quarter> quarters_on(const Candidate& candidate, const Account& account);
   Route find_better(const Route& route, const Account& account, Detour& detour);
