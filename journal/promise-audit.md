@@ -1,0 +1,84 @@
+# The promise audit
+
+Written by someone who had read the documents and none of the code. The checker and the timetable of faults are in
+[audit/](../audit/README.md). Its tests doctor a record in 22 ways, at least one for each of its 16 checks.
+
+**Result at 261b1ee: promises 2 and 3 held. Promises 1 and 5, and sealing, broke in one case:** every host boots at
+once, and one has a clock that is 30 s ahead. No correct router was ever accused or convicted, and no epoch was split.
+
+## The runs
+
+Six virtual machines of two cores in three sites, 24 routers, 60 links, MTU 1,500, round trips of 20 to 40 ms, 0.5% to 1%
+loss each way between sites, clocks off by up to 200 ms. Nine streams sent 2,100 packets/s, over a background of 2,000
+a router (6,000 in run 3). Their network is tunnelled, and their speeds vary, so the times are only a guide.
+
+| run | commit | scenario | outcome |
+|---|---|---|---|
+| 1 | d406dd3 | `scenario.yaml`; the faults came 7 s late, and the total power loss 21 s after the verdict | findings 1 and 2 |
+| 2 | ffb85a5 | `scenario.yaml`, with the wrong clock put right before the total power loss | finding 3 and an unexplained loss |
+| 3 | e1eeffe | `hostile.yaml` | all held |
+| 4 | 261b1ee | as run 2, emptying only the routers' state | all held |
+| 5 | 261b1ee | `scenario.yaml` as in the README: run 4 with the clock left wrong, as in run 1 | findings 4 and 5 |
+
+## The promises
+
+Figures are wrong cases / cases examined.
+
+| promise | how it was checked | run 3 | run 4 | run 5 |
+|---|---|---|---|---|
+| 1. A correct router is never excluded as malicious | every accusation and conviction holds an attacker | 0/2 | 0/10 | 0/10 |
+| 1. Crashed, paused or cut-off routers are only failed links | nor is anything `lossy` without an attacker in it | 0/14 | 0/10 | **16/26** |
+| 2. Harm is excluded within 60 s | each attacker's last harm; each connected router's first exclusion | 0/46 | 0/66 | 0/66 |
+| 3. Disk, then wire | `stored` precedes `announced` and `excluded` | 0/21,760 | 0/451 | 0/1,125 |
+| 3. Verdicts survive; what was confirmed is never lost | after a kill or power loss, all blame is in force before any link is up. Power was cut within half a second of a verdict, once at one host and once at all | 0/16 | 0/213 | 0/213 |
+| 3. An outsider can verify | `tally-verify` accepts a file for each, and proves the same routers | 0/2 | 0/10 | 0/10 |
+| 4. A partition agrees on each epoch | digests of every pair connected through correct routers for the Δ before | 0/111 | 0/189 | 0/190 |
+| 4. Each side goes on sealing | a seal in every 15 s with a neighbour | 0/632 | 0/1,041 | **20/1,041** |
+| A router that was away catches up before it seals | no seal until Δ after it synchronised, or after a pause | 0/34 | 0/54 | 0/54 |
+| A link is up only once ledgers are exchanged | at `link_up`, it holds the blame that the neighbour held | 0/53 | 0/490 | 0/534 |
+| An old, torn or empty disk catches up before it forwards | at its first link and first seal, it holds its old blame | untried | 0/46 | 0/46 |
+| 4. Never reversed | no blame is lifted without a pardon | 0/60 | 0/259 | 0/259 |
+| 4. After healing, all hold the union | at the end | 0/44 | 0/210 | 0/210 |
+| Faults cost time, never a right answer | clients get nothing damaged, and no more than was sent | 0/982 | 0/1,659 | 0/1,656 |
+| 5. Traffic flows whenever a path of unsuspected routers exists | under 2% lost in each such second, from 3 s after any fault begins or ends | 0/810 | 0/750 | **96/779** |
+| 5. The same, however close the faults | never out for over 3 s | 0/951 | 0/1,389 | **92/1,389** |
+
+The documents give no time for promise 5 or for sealing: the 3 s and 15 s are the audit's, set before it saw a real run.
+
+In runs 4 and 5 harm ended within 0.47 s, and every router had excluded the attacker within 0.48 s. For the attacker
+inside a partition, the far side did so once it healed, 19.5 s on. A failure in transit silenced a receiver for at most
+0.36 s. In run 3, under three times the load, it was 0.54 s; the silent attacker harmed for 2.4 s and was excluded in 6.6 s.
+
+## Findings
+
+1. **A router that booted with a wrong clock was a black hole with its links up.** Six of nine streams delivered next
+   to nothing for the 4 s that remained, two of them merely in transit. Since e02b298 a host that boots 30 s ahead or
+   an hour behind joins a running mesh at once (run 3), but see 4 and 5.
+2. **The accusation that tipped a conviction was announced, but had no evidence file.** Mended in e02b298.
+3. **`start` with an emptied `--work` deletes the host's earlier records in `--out`.** That is a fault of the lab. It took
+   a minute of one host's records, so three checks failed on run 2 for want of them.
+4. **When all boot at once, a host that is 30 s ahead stays cut off for 24 s.** Its routers raise a clear alarm, and step
+   their clocks six times, 4 s apart. The four streams that end there delivered nothing meanwhile.
+5. **Nine seconds later, all four of its correct routers were `lossy`**, for "one end cannot remember packets".
+
+Unexplained: in run 2 the four links between two hosts fell silent for a moment, with no fault near, and a stream lost
+133 packets. A plain UDP probe, added for run 4, saw the machines' own network stall three times for 0.3 to 0.5 s. That
+is the likely cause, but run 2 had no probe.
+
+`tally lab merge` said that every promise held in runs 1 and 2, and that traffic kept flowing in run 5. Its check of
+promise 5 is weaker than this one.
+
+One check was changed after it failed. A host that dies loses its last half second of counts, so in run 1 five seconds
+showed more delivered than sent. For the second of a sender's death, the bound is now the stream's rate.
+
+## What could not be checked
+
+- That `stored` means synced. The order of events is the router's own word; power was cut tenths of a second after
+  a verdict, never between the write and the announcement.
+- Single packets. The endpoints belong to the lab, compare the bytes themselves, and record only counts for each second.
+  Background traffic has no endpoints.
+- Plain `tallyd` with a TUN device: the lab runs `tallyd-lab`.
+- What a router answers on its control socket while it catches up.
+- Promise 5 in the 3 s around any fault, beyond the limit on outages; with so many faults that is nearly half of the seconds.
+- Not inflicted: congestion, colluding neighbours, the other covers, a full disk, pardons, drains, reloads, a host lost
+  for good. Nor were the claims of the operator's guide tried. There was no README yet.
