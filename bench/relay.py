@@ -5,6 +5,7 @@ Needs a quiet machine with 8 cores, and for the share root and perf. Exits with 
 """
 import argparse
 import json
+import os
 import re
 import statistics
 import subprocess
@@ -17,6 +18,7 @@ import runs
 
 LEAST_RATE = 0.5
 MOST_SHARE = 0.25
+LEAST_BUSY = 0.8  # or something other than the relay set the rate
 PPS = 20000
 SIZES = {"64": [64], "IMIX": [40] * 7 + [576] * 4 + [1400], "1,400": [1400]}
 DATAGRAMS = [1572, 8972]  # the first is about the least that holds a 1,400-byte packet on the longest route
@@ -32,7 +34,8 @@ packet into the datagram for its next hop. IMIX is 7:4:1 of 40, 576 and 1,400 by
 ## Packets a second
 
 The two take turns, {repeats} times each: the median, and the range. Sources keep a window of packets in flight, so none
-is lost; "busy" is how much of its core the relay used. The target is {least:.0%}.
+is lost; "busy" is how much of its core the relay used. The target is {least:.0%}. A row is void if a relay was
+left idle, as on a busy machine. The load average was {load:.0f}, on {cores} cores.
 
 """
 
@@ -50,21 +53,24 @@ def spread(results):
     return f"{statistics.median(rates):,.0f} ({min(rates):,.0f} to {max(rates):,.0f})"
 
 
+def judged(is_met):
+    return "met" if is_met else "missed"
+
+
 def rate_row(sizes, datagram, repeats):
     options = ["--pairs", PAIRS, "--datagram-bytes", datagram, "--seconds", 2]
     bare, router = zip(*([measure(relay, sizes, *options) for relay in ("bare", "router")] for _ in range(repeats)))
     ratio = median(router, "packets_per_s") / median(bare, "packets_per_s")
-    busy = f"{median(bare, 'busy'):.0%}, {median(router, 'busy'):.0%}"
-    return ratio >= LEAST_RATE, [sizes, datagram, spread(bare), spread(router), f"{ratio:.0%}", busy]
+    busy = [median(bare, "busy"), median(router, "busy")]
+    verdict = judged(ratio >= LEAST_RATE) if min(busy) >= LEAST_BUSY else "void"
+    return [sizes, datagram, spread(bare), spread(router), f"{ratio:.0%}", "{:.0%}, {:.0%}".format(*busy), verdict]
 
 
-def delay_row(sizes):
-    options = ["--pps", PPS, "--datagram-bytes", DATAGRAMS[0], "--seconds", 3]
-    row = [sizes]
-    for relay in ("bare", "router"):
-        through, direct = measure(relay, sizes, *options), measure(relay, sizes, *options, "--direct")
-        row += [f"{through[figure] - direct[figure]:.0f}" for figure in ("p50_us", "p99_us")]
-    return row
+def delay_row(sizes, relay, repeats):
+    options = ["--pps", PPS, "--datagram-bytes", DATAGRAMS[0], "--seconds", 1]
+    through, direct = zip(*([measure(relay, sizes, *options, *way) for way in ([], ["--direct"])] for _ in range(repeats)))
+    pairs = [(median(through, figure), median(direct, figure)) for figure in ("p50_us", "p99_us")]
+    return [sizes, relay, *(f"{longer - shorter:.0f} ({longer:.0f} - {shorter:.0f})" for longer, shorter in pairs)]
 
 
 def samples(batch_ms):
@@ -87,7 +93,7 @@ def share_rows(batch_ms):
         auditing[thread] += any(map(AUDITING.search, functions))
     for role in ("ingress", "transit", "egress"):
         share = auditing[role] / taken[role]
-        yield share <= MOST_SHARE, [batch_ms or "none", role, taken[role], f"{share:.1%}"]
+        yield [batch_ms or "none", role, taken[role], f"{share:.1%}", judged(share <= MOST_SHARE)]
 
 
 def main():
@@ -95,23 +101,20 @@ def main():
     parser.add_argument("--repeats", type=int, default=3)
     args = parser.parse_args()
     rates = [rate_row(sizes, datagram, args.repeats) for datagram in DATAGRAMS for sizes in SIZES]
-    delays = [delay_row(sizes) for sizes in SIZES]
+    delays = [delay_row(sizes, relay, args.repeats) for sizes in SIZES for relay in ("bare", "router")]
     shares = [row for batch_ms in (0, 5) for row in share_rows(batch_ms)]
-
-    def table(header, judged):
-        return runs.table([*header, "target"], [[*row, "met" if is_met else "missed"] for is_met, row in judged])
-
     runs.publish("relay.md", (
-        PREAMBLE.format(processor=programs.processor(), repeats=args.repeats, least=LEAST_RATE)
-        + table(["packets", "datagrams", "bare, thousands", "router, thousands", "router / bare", "busy"], rates)
+        PREAMBLE.format(processor=programs.processor(), repeats=args.repeats, least=LEAST_RATE,
+                        load=os.getloadavg()[0], cores=os.cpu_count())
+        + runs.table(["packets", "datagrams", "bare, thousands", "router, thousands", "router / bare", "busy", "target"], rates)
         + f"\n## Delay added\n\nMicroseconds at {PPS:,} packets/s with no batching timer: the percentile of the delay "
         "from source to sink through the relay, less the same percentile without it.\n\n"
-        + runs.table(["packets", "bare p50", "bare p99", "router p50", "router p99"], delays)
+        + runs.table(["packets", "relay", "p50", "p99"], delays)
         + f"\n## Auditing's share of CPU\n\nAt {PPS:,} IMIX packets/s, by `perf record -e cpu-clock`, kernel included: "
         "the samples with the packet log, a tally, a report, a seal or the route watch on the stack. The ends have no "
         f"TUN device here, which makes their share look larger. The target is {MOST_SHARE:.0%}.\n\n"
-        + table(["batch_ms", "role", "samples", "auditing"], shares)))
-    return not all(is_met for is_met, _ in rates + shares)
+        + runs.table(["batch_ms", "role", "samples", "auditing", "target"], shares)))
+    return any(row[-1] != "met" for row in rates + shares)
 
 
 if __name__ == "__main__":

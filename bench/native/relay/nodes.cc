@@ -103,6 +103,13 @@ class BareNode final : public Node {
 
 }  // namespace
 
+// Waking a sleeping sink is charged to the relay, and a faster sink sleeps more. So at full rate the ends go by a
+// clock.
+Duration Place::batch() const {
+  if (traffic && options.packets_per_second == 0) return 100us;
+  return Duration(static_cast<int64_t>(1000 * options.batch_ms));
+}
+
 std::vector<size_t> Place::neighbors() const {
   if (index > 0) return {!options.direct ? 0 : is_source() ? index + 1 : index - 1};
   std::vector<size_t> all;

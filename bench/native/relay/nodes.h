@@ -15,7 +15,7 @@ struct Place {
   Traffic* traffic;                 // null at the relay
 
   bool is_source() const { return index % 2 == 1; }
-  Duration batch() const { return Duration(static_cast<int64_t>(1000 * options.batch_ms)); }
+  Duration batch() const;
   std::vector<size_t> neighbors() const;
 };
 
