@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """One router on one core beside a bare UDP relay, and auditing's share of its CPU. Writes docs/results/relay.md.
 
-Needs a quiet machine with 8 cores, and for the share root and perf. Exits with 1 if a target is missed.
+Needs 8 cores, and for the share root and perf. On a busy machine, run it under `chrt -f 1`.
+Exits with 1 if a target is missed.
 """
 import argparse
 import json
