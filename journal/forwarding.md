@@ -1,0 +1,35 @@
+# One router on one core
+
+The target is half the packets a second of a bare UDP relay with the same socket and batching, and a quarter of the CPU
+at most for auditing. `scripts/bench relay` measures both ([tables](../docs/results/relay.md)).
+
+| router / bare relay | 64 bytes | IMIX | 1,400 bytes |
+|---|---|---|---|
+| 1,572-byte datagrams | **42%** (1.8 million packets/s) | 53% | 77% |
+| 8,972-byte datagrams | **26%** (3.2 million) | 58% | 69% |
+
+At 20,000 packets/s auditing takes 1 to 4% of a transit router's CPU, and at most 17% at an egress. A router adds 31 to
+62 µs at the median and about 100 µs at p99, which on this busy machine cannot be told from the bare relay's.
+
+**Small packets miss the target.** With its 28-byte header, 16 of them share a datagram where the bare relay fits 23.
+The kernel is two thirds of the router's time and charges by the datagram, so a router that did nothing else would reach
+about 70%. With large datagrams the bare relay spends 80 ns a packet, and our two fingerprints alone take half of that.
+
+## What the profile found
+
+Together these took a 64-byte packet from about 690 ns to 540 ns, in alternating runs:
+
+- GCC 12's `std::ranges::copy` copied each outgoing datagram byte by byte.
+- A parsed stamp was built in one place and copied to another, and the copy waited for the stores before it.
+- That wait only moved to the next such load, for the stores were to cold memory: at a million packets a second, 50 ms
+  of datagrams await their receipt, more than the cache or the buffer pool holds. A receipt now also leaves after 64
+  datagrams, and `malloc` and the stall left the profile.
+
+Passing GHASH its state in one aligned store gained nothing that we could measure, and was dropped.
+
+## Wrong measurements
+
+- With all nodes as threads of one process, GHASH seemed seven times dearer than it is ([why](digest.md)).
+- The router once beat the bare relay, at 121%. Waking a sleeping sink is charged to the sender, and the bare sink, being
+  faster, slept more. Now the ends go by a clock.
+- On a busy machine the sources starve and any ratio can come out. A row is now void unless both relays were busy.
