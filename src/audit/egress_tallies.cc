@@ -102,7 +102,9 @@ bool EgressTallies::is_due(Run& run, uint64_t until) const {
   }
   const auto reaches = [&](const Ranges* set) { return !set->empty() && !set->within(run.reported, until).empty(); };
   return (reaches(&run.absent) || std::ranges::any_of(run.blemishes.sets(), reaches)) &&
-         (until - run.reported >= kPacketsWorthAReport || run.early_reports.take(now));
+         ((until - run.reported >= kPacketsWorthAReport &&
+           wire::is_light(run.absent.within(run.reported, until), until - run.reported)) ||
+          run.early_reports.take(now));
 }
 
 Buffer EgressTallies::report(Run& run, uint64_t until) {

@@ -51,6 +51,7 @@ void IngressTallies::on_report(const wire::Report& report) {
   if (!report.blemishes.empty()) report_surplus(run, report);
   // Full queues make packets late without anyone being at fault.
   const bool is_congested = !report.blemishes.late.empty() && !notes.empty();
+  run.was_sound = report.blemishes.late.empty() && wire::is_light(report.blemishes.missing, report.count);
   run.patience = is_congested ? limits::kLifetime : 0s;
   const uint64_t until = std::min<uint64_t>(uint64_t{report.first} + report.count, run.next());
   for (uint32_t sequence = std::max(report.first, run.first); sequence < until; ++sequence) {
@@ -159,7 +160,8 @@ bool IngressTallies::needs_marker(Run& run) {
   if (now < expected + limits::kReportSlack) return false;
   run.marker = {run.next(), now};
   // So many cannot be the last few of a run: something may be swallowing them all, and a trace does no harm.
-  if (run.pending.size() > limits::kReportPackets / 8 && !broken_hop(run.route, sent_at(run.pending.front()))) {
+  if (std::exchange(run.was_sound, false) && run.pending.size() > limits::kReportPackets / 8 &&
+      !broken_hop(run.route, sent_at(run.pending.front()))) {
     const auto old_enough = [&](const Sent& sent) { return now - sent_at(sent) >= limits::kReportSlack; };
     const size_t old = std::ranges::partition_point(run.pending, old_enough) - run.pending.begin();
     if (old > 0 && !run.pending[old - 1].settled) damage(run, run.first + old - 1, Damage::Kind::kDropped, 0);

@@ -76,7 +76,8 @@ class IngressTallies {
   struct Run {
     Instant check_at = Instant::max();
     Instant last_sent{};
-    Duration patience{};  // more, while full queues are making its packets late
+    Duration patience{};     // more, while full queues are making its packets late
+    bool was_sound = false;  // by its last report
     wire::RunId id{};
     uint32_t first = 0;  // the number of pending[0]
     std::vector<Sent> pending;

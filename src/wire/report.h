@@ -29,6 +29,13 @@ struct Blemishes {
   bool empty() const { return stray == 0 && std::ranges::all_of(sets(), &Ranges::empty); }
 };
 
+// Whether few enough are missing that one more could be news. Beyond that a route is simply overloaded.
+inline bool is_light(const Ranges& missing, uint64_t sent) {
+  uint64_t count = 0;
+  for (const auto& range : missing) count += range.to - range.from;
+  return 10 * count <= sent;
+}
+
 struct Note {
   uint8_t position = 0;
   bool saw_full = false;  // the link into this router
