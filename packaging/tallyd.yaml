@@ -46,7 +46,7 @@ log_level: info
 datagram_bytes: 1472         # restart
 
 # How often an egress reports on a route where nothing went wrong. The same at every router.
-interval_s: 2                # restart
+interval_s: 3                # restart
 
 # How long a neighbour may leave traffic unanswered, beyond the round trip, before its link is down.
 dead_time_ms: 250            # restart

@@ -6,8 +6,8 @@ namespace {
 // For each suspect. 1,500 copies expect 30 strikes from a 2% attacker; most suspects are innocent, and get no more.
 constexpr int64_t kFirstCopies = 1500;
 constexpr int64_t kMoreCopies = 5000;
-constexpr int64_t kCopiesAfterConviction = 300;  // for the others: enough to show an accomplice
-constexpr double kCopiesPerSecond = 400;
+constexpr int64_t kCopiesAfterConviction = 200;  // for the others: enough to show an accomplice
+constexpr double kCopiesPerSecond = 250;
 constexpr size_t kCopiesPerPacket = 3;  // on each route, so that a thin victim does not make a slow examination
 constexpr double kShareOfCapacity = 0.3;
 constexpr Duration kLongest = 3min;

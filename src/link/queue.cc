@@ -35,7 +35,12 @@ bool Queue::push(Instant now, Origin origin, Bytes frame, size_t data_bytes) {
   // A marker keeps its place: one that overtook the queue would show the egress gaps that are not there.
   const bool is_packet = !frame.empty() && frame[0] == static_cast<uint8_t>(wire::FrameKind::kPacket);
   const bool waits = *due > now || (is_packet && !waiting_.empty());
-  Parcel& parcel = waits ? parcel_for(waiting_, *due, size) : parcel_for(ready_, Instant::max(), size);
+  // A report rides with the data that is about to leave, rather than in a datagram of its own.
+  const bool rides = !waits && !waiting_.empty() && waiting_.front().due <= now + 2 * kParcelSpan &&
+                     waiting_.front().body().size() + size <= content_bytes_;
+  Parcel& parcel = rides   ? waiting_.front()
+                   : waits ? parcel_for(waiting_, *due, size)
+                           : parcel_for(ready_, Instant::max(), size);
   wire::put_frame(parcel.bytes, frame);
   parcel.data_bytes += data_bytes;
   if (data_bytes == 0) parcel.control_bytes += size;

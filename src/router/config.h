@@ -24,7 +24,7 @@ struct RouterConfig {
   std::vector<Customer> customers;
 
   // The longest that an egress waits before it reports on a route where nothing went wrong. The same everywhere.
-  Duration interval = 2s;
+  Duration interval = 3s;
   // How long a neighbour may leave traffic unanswered, beyond the round trip, before its link is down.
   Duration dead_time = 250ms;
   // The largest UDP payload that every link carries. Packets for one neighbour share a datagram. The same everywhere.
