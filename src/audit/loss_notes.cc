@@ -48,8 +48,11 @@ Ranges LossNotes::take_dropped(const wire::Report& report) {
   Ranges& sequences = found->second.sequences;
   const uint64_t until = uint64_t{report.first} + report.count;
   Ranges covered = sequences.within(report.first, until);
-  // Reports may overtake each other, so those before this one's are left for a while.
-  sequences.remove_below(report.first - std::min<uint32_t>(report.first, 16 * limits::kReportPackets));
+  // Reports may overtake each other, so drops before this one's are left for a while.
+  const uint32_t overtaken = report.first - std::min<uint32_t>(report.first, 4 * limits::kReportPackets);
+  const Ranges earlier = sequences.within(overtaken, report.first);
+  sequences.remove_below(until);
+  for (const auto& range : earlier) sequences.add(range.from, range.to);
   return covered;
 }
 

@@ -50,8 +50,13 @@ void RouteWatch::enter(const Route& route, CustomerId customer, const Outcome& o
   if (outcome.fate == Outcome::Fate::kCongestion) {
     account.lost_to_congestion += 1;
     account.droppers |= uint64_t{1} << outcome.dropped_at;
+  } else if (const Duration quiet = now - account.last_other_loss; quiet >= limits::kOccasionSpacing) {
+    const size_t earlier = quiet > limits::kOccasionWindow ? 0 : account.other_occasions;
+    account.other_occasions = std::min(earlier + 1, limits::kOccasionsToAct);
+    account.last_other_loss = now;
   }
-  if (account.occasions == 0 && account.is_congestion()) account.next_try = now + kCongestionPatience;
+  if (account.occasions == 0 && outcome.fate == Outcome::Fate::kCongestion)
+    account.next_try = now + kCongestionPatience;
   if (now - account.last_occasion < limits::kOccasionSpacing) return;
   account.last_occasion = now;
   account.occasions = std::min<size_t>(account.occasions + 1, limits::kOccasionsToAct);
@@ -69,7 +74,8 @@ void RouteWatch::poll() {
   for (const Candidate& candidate : std::exchange(candidates_, {})) {
     if (candidate.customer == kAllCustomers && is_mostly_one_customers(candidate)) continue;
     Account& account = routes_[candidate.route][candidate.customer];
-    if (account.loss.rate() > limits::kWatchedLoss && !table_.observe_only()) searches += consider(candidate, account);
+    if (account.quarters != 0 && account.rate() > limits::kWatchedLoss && !table_.observe_only())
+      searches += consider(candidate, account);
     if (searches == kSearchesAtOnce) break;
   }
 }
@@ -88,7 +94,7 @@ bool RouteWatch::is_mostly_one_customers(const Candidate& everyone) {
 bool RouteWatch::consider(const Candidate& candidate, Account& account) {
   const auto& [lost, route, customer] = candidate;
   const RouterId egress = route.back();
-  const double rate = account.loss.rate();
+  const double rate = account.rate();
   const bool is_usual = route == table_.usual_route(egress);
   const auto known = detours_.find({egress, customer});
   const bool has_failed = !is_usual && known != detours_.end() && rate > known->second.tolerated;
@@ -130,7 +136,7 @@ std::vector<Quarter> RouteWatch::quarters_on(const Candidate& candidate, const A
 // Empty unless some route promises to lose much less. The routers that dropped this customer are avoided, and not
 // just their links: one that picks on a customer has other links to do it on.
 Route RouteWatch::find_better(const Route& route, const Account& account, Detour& detour) {
-  const double rate = account.loss.rate();
+  const double rate = account.rate();
   std::vector<RouterId> droppers;
   for (size_t position = 1; position + 1 < route.size(); ++position) {
     if (!account.is_congestion() || account.droppers >> position & 1) droppers.push_back(route[position]);

@@ -43,10 +43,15 @@ class RouteWatch {
     Instant last_occasion{};
     Instant next_try{};
     uint8_t occasions = 0;
+    Instant last_other_loss{};
+    uint8_t other_occasions = 0;  // of loss that is not congestion
     uint8_t failed_tries = 0;
     uint8_t quarters = 0;  // a bit for each one seen
 
-    bool is_congestion() const { return 2 * lost_to_congestion > loss.lost; }
+    // One crash on the way loses a great deal, once, and is no reason to leave the route afterwards.
+    bool has_other_loss() const { return other_occasions >= limits::kOccasionsToAct; }
+    bool is_congestion() const { return !has_other_loss() || 2 * lost_to_congestion > loss.lost; }
+    double rate() const { return has_other_loss() ? loss.rate() : lost_to_congestion / loss.sent; }
   };
   // Why one customer's flows to one egress are not on the usual route.
   struct Detour {
