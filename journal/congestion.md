@@ -16,7 +16,7 @@ All figures are from the simulator with the file's seed. The short runs are the 
 | **A move is a trial** | 5,640 | 10,989 in 35 s | no outage |
 
 The first design sent one-hop flows over seven hops, which is how telephone networks used to collapse. Now an ingress
-keeps each link's measured loss, charges each extra hop as 0.2% loss, moves at most 2% of its traffic a second, and takes
+keeps each link's measured loss, charges each extra hop a tenth of the loss that it is fleeing, moves at most 2% of its traffic a second, and takes
 a move back unless it halves the loss. (The `cascade` row also includes the queue below, and a change to the lab's
 smallest link size.)
 

@@ -54,7 +54,7 @@ class Keyring {
 
 struct Context {
   const wire::Self& self;
-  BootId boot;
+  const BootId& boot;
   const Clock& clock;
   crypto::Random& random;
   Counters& counters;

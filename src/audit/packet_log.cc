@@ -104,6 +104,13 @@ bool PacketLog::is_forgotten(Second second) const {
   return second < oldest() || second > newest() || forgotten_.contains(std::max<Second>(second, 0));
 }
 
+void PacketLog::clear() {
+  pages_.clear();
+  last_page_ = nullptr;
+  forgotten_ = {};
+  blind_.clear();
+}
+
 void PacketLog::poll() {
   const auto forget = [&](auto page) {
     mark(forgotten_, page->first.first);

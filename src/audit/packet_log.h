@@ -52,6 +52,8 @@ class PacketLog {
   void on_reboot(RouterId neighbor);
   bool is_blind_to(RouterId neighbor, const wire::Stamp& stamp) const;
 
+  // Only together with a new boot id.
+  void clear();
   void poll();
 
  private:

@@ -38,7 +38,7 @@ class Listener {
 
 struct Context {
   const wire::Self& self;
-  BootId boot;
+  const BootId& boot;
   const Clock& clock;
   crypto::Random& random;
   Counters& counters;

@@ -46,8 +46,8 @@ void Timekeeper::close_links_that_disagree() {
   }
 }
 
-bool Timekeeper::poll() {
-  if (!period_.due(clock_.now())) return false;
+Timekeeper::Change Timekeeper::poll() {
+  if (!period_.due(clock_.now())) return Change::kNone;
   const std::vector<Duration> all = offsets();
   close_links_that_disagree();
   const Duration target = median(all);
@@ -61,16 +61,20 @@ bool Timekeeper::poll() {
            !link->clocks_agree();
   });
   periods_far_off_ = is_far(2 * target) && (outvote(far) || 2 * never_agreed > all.size()) ? periods_far_off_ + 1 : 0;
-  if (periods_far_off_ >= kPeriodsBeforeStep) {
-    periods_far_off_ = 0;
-    clock_.adjust(target);
-    return true;
+  if (periods_far_off_ >= kPeriodsBeforeStep || (periods_far_off_ > 0 && periods_since_step_ < kPeriodsToSettle)) {
+    periods_since_step_ = 0;
+    // Where the votes are even, the median is half way. The side that is ahead goes all the way, so that they meet.
+    const Duration farthest = std::ranges::min(all);
+    clock_.adjust(target < 0s && all.size() % 2 == 1 && 2 * far == all.size() + 1 ? std::max(2 * target, farthest)
+                                                                                  : target);
+    return Change::kStepped;
   }
+  if (periods_since_step_ < kPeriodsToSettle && ++periods_since_step_ == kPeriodsToSettle) return Change::kSettled;
   const size_t agreeing = std::ranges::count_if(all, [&](Duration offset) { return (offset < 0s) == (target < 0s); });
   if (std::chrono::abs(target) > kCloseEnough && outvote(agreeing)) {
     clock_.adjust(std::clamp(target, -kSlewPerPeriod, kSlewPerPeriod));
   }
-  return false;
+  return Change::kNone;
 }
 
 }  // namespace tallymesh::link

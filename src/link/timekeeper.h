@@ -14,8 +14,9 @@ class Timekeeper {
 
   // Once, before any link comes up: a router that booted with a wrong wall clock takes its neighbours' time.
   void adopt();
-  // Slews toward the median. True if it had to step instead, which to the rest of the router is a stall.
-  bool poll();
+  // Slews toward the median. If it must step instead, that may take several steps, and then it has settled.
+  enum class Change : uint8_t { kNone, kStepped, kSettled };
+  Change poll();
   // The neighbours disagree with this clock, and a step is likely to follow.
   bool is_in_doubt() const { return periods_far_off_ > 0; }
 
@@ -30,6 +31,8 @@ class Timekeeper {
   std::map<RouterId, int> periods_apart_;
   Ticker period_{1s};
   int periods_far_off_ = 0;
+  static constexpr int kPeriodsToSettle = 2;
+  int periods_since_step_ = kPeriodsToSettle;
 };
 
 }  // namespace tallymesh::link

@@ -92,13 +92,23 @@ void Router::Parts::on_stall(std::string_view why) {
   journal.note("stalled", why);
 }
 
+// After a step the log is blind to seconds that are yet to come. It begins anew, under a new boot id.
+void Router::Parts::keep_time() {
+  const auto change = timekeeper.poll();
+  if (change == link::Timekeeper::Change::kStepped) on_stall("its clock was stepped to its neighbours'");
+  if (change != link::Timekeeper::Change::kSettled) return;
+  for (const auto& link : links.all()) link->close("this router's clock was stepped");
+  boot = BootId{random() | 1};
+  auditor.log.clear();
+}
+
 void Router::Parts::poll() {
   ledger.poll();
   if (has_failed) return;
   if (seam_) seam_->poll();
   read_messages();
   if (audits_.due(clock.now())) {
-    if (timekeeper.poll()) on_stall("its clock was stepped to its neighbours'");
+    keep_time();
     topology.poll(clock.now());
     forwarder.poll();
     auditor.poll();

@@ -68,6 +68,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   void dispatch(RouterId from, const pb::Control& message);
   void obey(const verdict::ExcludedSet& before, const std::string& stored_id);
   void disown_dead_keys(RouterId router);
+  void keep_time();
   void catch_up();
   void on_stall(std::string_view why);
 

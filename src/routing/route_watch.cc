@@ -12,7 +12,7 @@ constexpr Duration kMoveSpacing = 1s;         // and as much again at random, so
 constexpr Duration kCongestionPatience = 4s;  // bursts pass by themselves
 
 constexpr double kMovableShare = 0.005;  // of an ingress's traffic, each time that it looks
-constexpr double kHopLoss = 0.002;       // what a longer route costs others, for each router
+constexpr double kHopCost = 0.1;         // of the loss that is being fled, for each router: a longer route loads others
 constexpr double kMuchBetter = 0.5;
 
 }  // namespace
@@ -147,7 +147,7 @@ Route RouteWatch::find_better(const Route& route, const Account& account, Detour
   Avoid both = heeded;
   for (Avoid* avoid : {&losses, &both}) {
     links_.add_to(*avoid);
-    avoid->add_to_every_router(penalty_for(kHopLoss));
+    avoid->add_to_every_router(penalty_for(kHopCost * rate));
     for (const auto& [dropper, lost] : detour.droppers) avoid->add(dropper, penalty_for(lost));
     if (route.size() == 2) avoid->add(route[0], route[1], penalty_for(rate));
   }
@@ -155,7 +155,7 @@ Route RouteWatch::find_better(const Route& route, const Account& account, Detour
   if (found.empty() || found == route || heeded.of(found) > heeded.of(route)) return {};
   // Loss of no known place could be at any of the routers, so a route that shares fewer of them is better.
   if (!account.is_congestion()) return losses.of(found) < losses.of(route) ? found : Route();
-  const Penalty unavoidable = penalty_for(kHopLoss) * (route.size() - 2);
+  const Penalty unavoidable = penalty_for(kHopCost * rate) * (route.size() - 2);
   return losses.of(found) < unavoidable + penalty_for(std::min(kMuchBetter * rate, detour.tolerated)) ? found : Route();
 }
 
