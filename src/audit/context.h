@@ -54,7 +54,6 @@ class Keyring {
 
 struct Context {
   const wire::Self& self;
-  const BootId& boot;
   const Clock& clock;
   crypto::Random& random;
   Counters& counters;

@@ -65,7 +65,7 @@ pb::Statement testify(const Context& context, const PacketLog& log, const Subjec
   pb::Statement statement;
   statement.set_signer(number(context.self.id()));
   statement.set_generation(context.self.certificate.generation);
-  statement.set_boot(static_cast<uint64_t>(context.boot));
+  statement.set_boot(static_cast<uint64_t>(context.self.boot));
   statement.set_question(subject.question);
   statement.set_subject(std::string(as_text(crypto::sha256(subject.bytes))));
   if (previous) statement.set_after(wire::digest_of(previous->envelope));

@@ -38,7 +38,6 @@ class Listener {
 
 struct Context {
   const wire::Self& self;
-  const BootId& boot;
   const Clock& clock;
   crypto::Random& random;
   Counters& counters;

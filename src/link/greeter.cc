@@ -95,7 +95,7 @@ void Greeter::greet(Nonces nonces, bool done) {
   pb::Greeting greeting;
   *greeting.mutable_identity() = identity_;
   if (peer_) {
-    greeting.set_boot(static_cast<uint64_t>(context_.boot));
+    greeting.set_boot(static_cast<uint64_t>(context_.self.boot));
     greeting.set_nonce(nonces.mine);
     greeting.set_echo(nonces.theirs);
     greeting.set_done(done);

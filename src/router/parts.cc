@@ -30,9 +30,8 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
            wire::Certificate::read(config.certificate).value_or(wire::Certificate())},
       clock(start.now, start.wall_clock),
       random(crypto::derive(config.key_seed, "boot", start.seed)),
-      boot(BootId{random() | 1}),
       booted(start.now),
-      links({self, boot, clock, random, counters, *this, config.dead_time, config.datagram_bytes}),
+      links({self, clock, random, counters, *this, config.dead_time, config.datagram_bytes}),
       timekeeper(clock, links, self,
                  [this](RouterId neighbor, Duration offset) {
                    journal.note(
@@ -49,11 +48,12 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
               journal.moved(move, customers.name_of(move.customer));
             }),
       watch(clock, random, table),
-      auditor({self, boot, clock, random, counters, links, topology, ledger, config.interval}, table, watch),
+      auditor({self, clock, random, counters, links, topology, ledger, config.interval}, table, watch),
       forwarder(auditor, table, customers, customer_mtu(config.datagram_bytes),
                 [&host](Bytes packet) { host.deliver(packet); }),
       journal(host, self, topology),
       seam_(stage ? std::make_unique<Seam>(*this, *stage) : nullptr) {
+  self.boot = BootId{random() | 1};
   configure(config);
   if (const size_t damaged = ledger.load(start.stored)) {
     journal.note("alarm", fmt::format("{} damaged records were discarded; neighbours will supply them", damaged));
@@ -98,7 +98,7 @@ void Router::Parts::keep_time() {
   if (change == link::Timekeeper::Change::kStepped) on_stall("its clock was stepped to its neighbours'");
   if (change != link::Timekeeper::Change::kSettled) return;
   for (const auto& link : links.all()) link->close("this router's clock was stepped");
-  boot = BootId{random() | 1};
+  self.boot = BootId{random() | 1};
   auditor.log.clear();
 }
 

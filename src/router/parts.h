@@ -27,7 +27,6 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   wire::Self self;
   Clock clock;
   crypto::Random random;
-  BootId boot;
   Instant booted;
   Counters counters;
   bool has_failed = false;  // it cannot write, and so could not relay a verdict: it connects nobody

@@ -54,7 +54,7 @@ class Router::Parts::Seam final : Insider {
     }
     return neighbors;
   }
-  BootId boot() const override { return parts_.boot; }
+  BootId boot() const override { return parts_.self.boot; }
   BootId boot_of(RouterId neighbor) const override {
     const link::Link* link = parts_.links.find(neighbor);
     return link ? link->peer_boot() : BootId{};

@@ -49,6 +49,7 @@ struct Self {
   crypto::PublicKey operator_key;
   crypto::SecretKey key;
   Certificate certificate;
+  BootId boot{};
 
   RouterId id() const { return certificate.id; }
 };

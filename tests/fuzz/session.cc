@@ -81,8 +81,7 @@ class Victim final : link::Listener {
   crypto::Random random_{crypto::Secret{}};
   crypto::Gmac key_{crypto::Secret{}};
   Counters counters_;
-  BootId boot_{1};
-  link::Context context_{self_, boot_, clock_, random_, counters_, *this, 250ms, kDatagramBytes, true};
+  link::Context context_{self_, clock_, random_, counters_, *this, 250ms, kDatagramBytes, true};
   link::Health health_{kLink.capacity_bps};
   link::Session session_{context_, kLink, link::SessionKeys{}, health_};
 };

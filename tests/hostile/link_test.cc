@@ -28,7 +28,7 @@ wire::Certificate certificate(Who who, const crypto::SecretKey& key, const crypt
 wire::Self self_of(Who who) {
   const crypto::SecretKey operator_key(crypto::Secret{});
   const crypto::SecretKey key(crypto::Secret{1, static_cast<uint8_t>(who.id), static_cast<uint8_t>(who.generation)});
-  return {operator_key.public_key(), key, certificate(who, key, operator_key)};
+  return {operator_key.public_key(), key, certificate(who, key, operator_key), who.boot};
 }
 
 // The link layer of a router with one neighbour.
@@ -38,7 +38,7 @@ class End final : link::Listener {
       : self(self_of(who)),
         random_(crypto::Secret{2, static_cast<uint8_t>(who.id), static_cast<uint8_t>(who.generation),
                                static_cast<uint8_t>(who.boot)}),
-        links({self, who.boot, clock, random_, counters, *this, 250ms, 1400, true}) {}
+        links({self, clock, random_, counters, *this, 250ms, 1400, true}) {}
 
   link::Link& link() const { return *links.all().front(); }
   void deliver_to(End& other) {

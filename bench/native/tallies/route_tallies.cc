@@ -25,9 +25,9 @@ struct Node final : link::Listener, verdict::Ledger::Listener {
   Node(wire::Self identity, const Clock& clock, const routing::Topology& topology)
       : self(std::move(identity)),
         random(seed_of(number(self.id()))),
-        links({self, boot, clock, random, counters, *this, 250ms, 1472}),
+        links({self, clock, random, counters, *this, 250ms, 1472}),
         ledger(self, clock, counters, *this),
-        context{self, boot, clock, random, counters, links, topology, ledger, kInterval},
+        context{self, clock, random, counters, links, topology, ledger, kInterval},
         log(clock, random.secret(), context.trace_age() + limits::kLogSlack),
         notes(context) {}
 
@@ -43,7 +43,6 @@ struct Node final : link::Listener, verdict::Ledger::Listener {
   void on_sealed(Epoch, const std::string&) override {}
 
   wire::Self self;
-  BootId boot{1};
   crypto::Random random;
   Counters counters;
   link::Links links;
