@@ -12,7 +12,7 @@ constexpr size_t kMostRemembered = 4096;
 
 // If the nearer routers are correct, they have seen every occasion that we have, and act first. If they do not, they
 // are accomplices: at most k in a row.
-void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std::string_view why) {
+void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std::string_view why, Duration waited) {
   const size_t links_beyond = path.size() - 2;
   if (links_beyond > context_.self.certificate.max_adjacent) return;
   const Route key(path.begin(), path.end());
@@ -23,7 +23,8 @@ void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std
   grievance.why = why;
   // One to spare, in case a nearer router did not yet know the link to be up.
   if (grievance.occasions.add(occasion) < limits::kOccasionsToAct + (links_beyond > 0 ? 1 : 0)) return;
-  const Duration patience = links_beyond * limits::kPatiencePerHop;
+  const Duration patience =
+      std::max<Duration>(limits::kPatiencePerHop * static_cast<int64_t>(links_beyond) - waited, 0s);
   grievance.act_at = std::min(grievance.act_at, context_.clock.now() + patience);
 }
 

@@ -13,7 +13,8 @@ class Excuses {
   explicit Excuses(Context& context) : context_(context) {}
 
   // `path` leads from this router to the far end of the link that the excuse was made for. `why` is a literal.
-  void hold_against(std::span<const RouterId> path, Instant occasion, std::string_view why);
+  // The routers behind this one may have known of it for `waited`.
+  void hold_against(std::span<const RouterId> path, Instant occasion, std::string_view why, Duration waited = 0s);
   // For an excuse that a faulty asker can draw from a correct router, such as "busy". True if f other askers have
   // lately been given it as often by that router: then they cannot all be faulty.
   bool is_beyond_provoking(RouterId maker, RouterId asker);

@@ -123,7 +123,8 @@ bool Inquest::is_settled(const Route& route) const { return context_.ledger.excl
 void Inquest::on_surplus(const wire::Packet& packet) {
   const Instant now = context_.clock.now();
   const Route route = packet.stamp.route.copy();
-  if (surplus_asked_.contains(route) || is_settled(route) || !surplus_traces_.take(now)) return;
+  if (surplus_asked_.contains(route) || is_settled(route)) return;
+  if (!surplus_traces_.take(now, limits::traces_worth(route.size()))) return;
   surplus_asked_[route] = now;
   tracer_.ask(pb::SURPLUS, packet.bytes);
 }
@@ -152,7 +153,7 @@ void Inquest::trace(const Route& route, Case& known) {
   const MeshTime now = context_.clock.mesh();
   if (is_settled(route) || now - wire::nearest(damage.time, now) > context_.trace_age()) return;
   known.next_trace = context_.clock.now() + kTraceSpacing;
-  missing_traces_.spend(1);
+  missing_traces_.spend(limits::traces_worth(route.size()));
   Buffer stamp;
   wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ongoing);
   tracer_.ask(pb::MISSING, stamp);

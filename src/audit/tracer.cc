@@ -8,6 +8,8 @@ namespace {
 using verdict::Statement;
 
 constexpr Duration kSettleWait = limits::kTraceHopWait / 2;
+constexpr Duration kRelayTime = 1s;  // by then a neighbour has had any advertisement that we hold
+static_assert(kRelayTime < 2 * limits::kPatiencePerHop);
 constexpr size_t kMostWaiting = 64;
 const Budget kPerAsker(2 * limits::kTracesPerSecond, 6 * limits::kTracesPerSecond);
 
@@ -62,10 +64,11 @@ std::optional<Statement> Tracer::believe(const pb::Signed& envelope, RouterId si
   return certificate && statement && statement->is_signed_by(*certificate) ? statement : std::nullopt;
 }
 
-bool Tracer::may_pass_on(const pb::Signed& opening, RouterId asker) {
+bool Tracer::may_pass_on(const pb::Signed& opening, const Route& trail) {
   const Instant now = context_.clock.now();
   const std::string digest = wire::digest_of(opening);
-  if (served_.contains(digest) || !askers_.try_emplace(asker, kPerAsker).first->second.take(now)) return false;
+  Budget& budget = askers_.try_emplace(trail.front(), kPerAsker).first->second;
+  if (served_.contains(digest) || !budget.take(now, limits::traces_worth(trail.size()))) return false;
   served_[digest] = now;
   return true;
 }
@@ -80,7 +83,7 @@ void Tracer::answer(const Subject& subject, std::optional<Statement> previous, c
   const bool is_replay = opening && served_.contains(wire::digest_of(*opening));
   const bool is_plain = !is_replay && age < context_.trace_age() && says.took() == 1;
   const bool has_next = subject.hop + 1 < subject.trail.size();
-  if (has_next && leads_on(says) && opening && !(is_recent && may_pass_on(*opening, subject.trail.front()))) {
+  if (has_next && leads_on(says) && opening && !(is_recent && may_pass_on(*opening, subject.trail))) {
     says.set_busy(true);
   }
   if (edit_) edit_(subject.bytes, says);
@@ -128,6 +131,7 @@ void Tracer::on_testimony(RouterId from, const pb::Testimony& testimony) {
 
 void Tracer::poll() {
   answer_waiting();
+  reconsider();
   const Instant now = context_.clock.now();
   std::erase_if(served_, [&](const auto& entry) { return now - entry.second > 2 * context_.trace_age(); });
   std::erase_if(open_, [&](const auto& entry) {
@@ -136,13 +140,33 @@ void Tracer::poll() {
   });
 }
 
-void Tracer::conclude(const Open& open) {
-  const Findings findings = judge(open.statements, open.signers(), [&](RouterId a, RouterId b) {
-    return LinkFacts{context_.is_steady_since(a, b, open.occasion - limits::kSettling),
+// A link that has been up at any moment since the trace was concluded does not count as down.
+Findings Tracer::judge_as_of(const Open& open, Instant concluded) const {
+  const Instant since = open.occasion - limits::kSettling;
+  return judge(open.statements, open.signers(), [&](RouterId a, RouterId b) {
+    return LinkFacts{context_.is_steady_since(a, b, since) || context_.topology.has_flickered(a, b, concluded, since),
                      routing::capacity_of(context_.topology, a, b) > 0};
   });
+}
+
+// A router can say that its link is down just while we judge, and take it back before we have relayed it. Those behind
+// us would then count an excuse that we let pass, and take us for its accomplice.
+void Tracer::reconsider() {
+  for (; !excused_.empty() && excused_.front().first + kRelayTime <= context_.clock.now(); excused_.pop_front()) {
+    const auto& [concluded, open] = excused_.front();
+    hold_excuses(open, judge_as_of(open, concluded), kRelayTime);
+  }
+}
+
+void Tracer::conclude(const Open& open) {
+  const Findings findings = judge_as_of(open, Instant::max());
   for (const auto& statements : findings.accusations) accuse(statements);
   if (open.is_recent) hold_excuses(open, findings);
+  const auto signers = open.signers();
+  const auto is_down = [&](RouterId a, RouterId b) { return !context_.topology.is_up(a, b); };
+  if (open.is_recent && std::ranges::adjacent_find(signers, is_down) != signers.end()) {
+    excused_.emplace_back(context_.clock.now(), open);
+  }
   if (open.hop == 0) return tell_asker(open, findings);
   pb::Control message;
   pb::Testimony& testimony = *message.mutable_testimony();
@@ -164,7 +188,7 @@ void Tracer::accuse(std::span<const Statement> statements) {
 }
 
 // Against the link that the question came by, and against the next link for the first excuse beyond it.
-void Tracer::hold_excuses(const Open& open, const Findings& findings) {
+void Tracer::hold_excuses(const Open& open, const Findings& findings, Duration waited) {
   const auto signers = open.signers();
   for (const Excuse& excuse : findings.excuses) {
     // One faulty router on the way could otherwise provoke it in the names of many correct askers.
@@ -173,7 +197,8 @@ void Tracer::hold_excuses(const Open& open, const Findings& findings) {
     if (excuse.hop < open.own()) {
       excuses_.hold_against(std::array{signers[1], signers[0]}, open.occasion, excuse.why);
     } else {
-      return excuses_.hold_against(signers.subspan(open.own(), excuse.hop - open.own() + 2), open.occasion, excuse.why);
+      return excuses_.hold_against(signers.subspan(open.own(), excuse.hop - open.own() + 2), open.occasion, excuse.why,
+                                   waited);
     }
   }
 }

@@ -2,6 +2,7 @@
 // statements come back the same way, and every router that they pass judges them.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -53,11 +54,13 @@ class Tracer {
 
   void answer_waiting();
   std::optional<verdict::Statement> believe(const pb::Signed& envelope, RouterId signer) const;
-  bool may_pass_on(const pb::Signed& opening, RouterId asker);
+  bool may_pass_on(const pb::Signed& opening, const Route& trail);
   void answer(const Subject& subject, std::optional<verdict::Statement> previous, const pb::Signed* opening);
   void conclude(const Open& open);
+  Findings judge_as_of(const Open& open, Instant concluded) const;
+  void reconsider();
   void accuse(std::span<const verdict::Statement> statements);
-  void hold_excuses(const Open& open, const Findings& findings);
+  void hold_excuses(const Open& open, const Findings& findings, Duration waited = 0s);
   void tell_asker(const Open& open, const Findings& findings) const;
 
   Context& context_;
@@ -69,6 +72,7 @@ class Tracer {
   std::map<std::string, Instant> served_;  // openings, which an attacker could replay to spend the asker's budget
   std::map<RouterId, Budget> askers_;
   std::vector<Waiting> waiting_;
+  std::deque<std::pair<Instant, Open>> excused_;  // concluded at that time, while a link on the trail was down
 };
 
 }  // namespace tallymesh::audit

@@ -86,6 +86,11 @@ bool Topology::is_steady_since(RouterId a, RouterId b, Instant since) const {
   return was_up_since(a, b, since) || (is_up(a, b) && std::min(node(a).renewed, node(b).renewed) <= since);
 }
 
+bool Topology::has_flickered(RouterId a, RouterId b, Instant from, Instant since) const {
+  const Edge* link = edge(a, b);
+  return link && link->changed > from && std::min(node(a).renewed, node(b).renewed) <= since;
+}
+
 std::string Topology::name_of(RouterId router) const {
   if (const wire::Certificate* own = certificate(router)) return own->name;
   for (const Node& other : nodes_) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "attack/rogue.h"
+#include "wire/certificate.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -127,14 +128,20 @@ TEST(AProvocateur, GainsNothingByHoldingEachTraceUntilTheNextRouterButOneFindsIt
   EXPECT_TRUE(Provocateur().run(dawdle).keeps_the_promises());
 }
 
-// The rogue's advertisement says that all its links are down, and the next that they are up.
-void flicker(Scene& scene) {
+// Tells a neighbour that all the rogue's links are down, and then that they are up. `nth` counts within one poll.
+void flicker_at(Scene& scene, RouterId neighbor, const pb::Control& meanwhile = {}, uint64_t nth = 0) {
   pb::Advertisement up = all_links_up(scene);
   pb::Advertisement down = up;
   down.clear_up();
+  down.set_sequence(up.sequence() + 2 * nth);
   up.set_sequence(down.sequence() + 1);
-  scene.broadcast(as_control(scene.gang.sign(down)));
-  scene.broadcast(as_control(scene.gang.sign(up)));
+  for (const auto& message : {as_control(scene.gang.sign(down)), meanwhile, as_control(scene.gang.sign(up))}) {
+    scene.send(neighbor, message);
+  }
+}
+
+void flicker(Scene& scene) {
+  for (const RouterId neighbor : scene.router.neighbors_up()) flicker_at(scene, neighbor);
 }
 
 // Its neighbours see its links go down and up in one breath, and relay only the last word. So they would excuse what
@@ -167,6 +174,28 @@ TEST(AFlickererThatPutsTheSilenceOnItsFarSide, IsStillTheOneCalledLossy) {
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
   EXPECT_THAT(outcome.verdicts(), testing::Contains("lossy:m3:m4"));
+}
+
+TEST(AFlickererWhoseFarLinkIsDownJustWhileItsTestimonyIsJudged, IsStillTheOneCalledLossy) {
+  RogueRun run("m3", {.duration_s = 24, .background_pps = 300});
+  run.wait(kAttackTime);
+  std::vector<pb::Control> held;
+  run.on_transit = [](Scene& scene, const wire::Packet&) { return !scene.dice.chance(0.05); };
+  run.on_control_out = [&](pb::Control& message) {
+    if (message.has_testimony()) held.push_back(message);
+    if (message.has_testimony() || message.has_trace() || message.has_record()) message.Clear();
+  };
+  for (int turn = 0; turn < 700; ++turn) {
+    run.act([&](Scene& scene) {
+      for (uint64_t nth = 0; const pb::Control& testimony : std::exchange(held, {})) {
+        const auto says = wire::peek<pb::Statement>(testimony.testimony().statements(0)).value();
+        flicker_at(scene, wire::router_id(says.upstream().router()), testimony, nth++);
+      }
+    });
+  }
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_THAT(outcome.verdicts(), testing::Contains("lossy:m3"));
 }
 
 TEST(ABursterThatOverflowsAFarQueueForAnInstant, IsBorneOutByTheFarEnd) {

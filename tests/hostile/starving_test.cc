@@ -1,4 +1,4 @@
-// Attackers that want a customer's packets to stay lost, or a router to run out of something.
+// Attackers that want a customer's packets to stay lost, an epoch to split, or a router to run out of something.
 #include <gmock/gmock.h>
 
 #include "attack/rogue.h"
@@ -142,6 +142,43 @@ TEST(AHogThatFillsACorrectLinkWithReports, IsEscaped) {
     for (int copy = 0; copy < 30; ++copy) scene.router.send_frame(id("m2"), report);
   });
   expect_the_victim_safe(run, 36);
+}
+
+// Each router verifies all the statements that come back, out of the budget of the correct link that they come by.
+TEST(AWindbagThatAsksAlongTheLongestRoute, TakesASmallShareOfACorrectLinksWork) {
+  RogueRun run("n1", {.duration_s = 14, .background_pps = 0});
+  const Route tour = route({"n1", "n0", "m0", "s0", "s1", "m1", "m2", "s2", "s3", "m3", "n2",
+                            "n3", "n4", "m4", "s4", "s5", "m5", "n5", "n6", "m6", "s6"});
+  const auto statements_after = [&](Duration time) {
+    for (int turn = 0; turn < time / (2 * kPollPeriod); ++turn) run.ask(run.send_packet(tour));
+    double statements = 0;
+    for (const pb::Testimony& testimony : run.testimonies()) statements += testimony.statements_size() - 1;
+    return statements;
+  };
+  const double burst = statements_after(6s);
+  const double per_second = (statements_after(2s) - burst) / 2;
+  EXPECT_GT(per_second, 0);
+  EXPECT_LT(per_second, limits::kPublicKeyWorkPerLink / 6);
+}
+
+TEST(ASplitterThatTellsOneNeighbourAtATimeAtTheEdgesOfTheEpochWindow, SplitsNoEpoch) {
+  RogueRun run("m3", {.duration_s = 45, .background_pps = 0});
+  for (uint32_t version = 1; version <= 12; ++version) {
+    for (const int ahead : {21, 20, 4, static_cast<int>(version % 5) - 3}) {
+      run.act([&](Scene& scene) {
+        pb::Control message = link_verdict(scene, id(version % 3 ? "m2" : "m4"), version, scene.epoch() + ahead);
+        if (version % 4 == 0) {
+          message.set_abridged("link/of/somebody/else");
+          message.mutable_record()->mutable_lossy()->clear_certificate();
+        }
+        scene.send(scene.dice.pick(scene.router.neighbors_up()), message);
+      });
+      run.wait(400ms + version * 30ms);
+    }
+  }
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_GE(outcome.epochs_sealed_since(0), 10);
 }
 
 TEST(APhantomThatAdvertisesUnknownRoutersAndSerials, DelaysNeitherARestartNorAnEpoch) {
