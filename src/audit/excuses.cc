@@ -7,6 +7,15 @@ constexpr std::string_view kBadWire = "the wire loses too much to repair";
 constexpr size_t kHeavyLossSeconds = 8;  // bursts can spoil a few seconds of a link that is sound
 constexpr Duration kLevel = limits::kDelta * 1s;
 constexpr size_t kMostRemembered = 4096;
+constexpr Duration kTimeGrain = 25ms;
+
+// Whatever their order of arrival. Counted as they come, one in the middle would hide two, and a nearer router, which
+// sees more, could count less.
+size_t most_apart(const std::set<Instant>& times, Duration spacing) {
+  size_t count = 0;
+  for (auto time = times.begin(); time != times.end(); time = times.lower_bound(*time + spacing)) ++count;
+  return count;
+}
 
 }  // namespace
 
@@ -18,11 +27,14 @@ void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std
   const Route key(path.begin(), path.end());
   if (context_.is_excluded(path) || (grievances_.size() >= kMostRemembered && !grievances_.contains(key))) return;
   if (!were_nearer_routers_up(path, occasion - limits::kSettling)) return;
-  const Occasions none(limits::kOccasionSpacing + links_beyond * limits::kSpacingPerHop, limits::kOccasionWindow);
-  Grievance& grievance = grievances_.try_emplace(key, Grievance{none}).first->second;
+  Grievance& grievance = grievances_[key];
+  std::set<Instant>& times = grievance.times;
+  times.insert(occasion - occasion.time_since_epoch() % kTimeGrain);
+  times.erase(times.begin(), times.lower_bound(*times.rbegin() - limits::kOccasionWindow));
+  const size_t occasions = most_apart(times, limits::kOccasionSpacing + links_beyond * limits::kSpacingPerHop);
   grievance.why = why;
   // One to spare, in case a nearer router did not yet know the link to be up.
-  if (grievance.occasions.add(occasion) < limits::kOccasionsToAct + (links_beyond > 0 ? 1 : 0)) return;
+  if (occasions < limits::kOccasionsToAct + (links_beyond > 0 ? 1 : 0)) return;
   const Duration patience =
       std::max<Duration>(limits::kPatiencePerHop * static_cast<int64_t>(links_beyond) - waited, 0s);
   grievance.act_at = std::min(grievance.act_at, context_.clock.now() + patience);
@@ -55,7 +67,7 @@ void Excuses::act_on_grievances() {
     if (context_.is_excluded(path) || !were_nearer_routers_up(path, now)) return true;
     if (grievance.act_at < now - limits::kStall) return true;  // we stalled, and have not heard who acted meanwhile
     if (grievance.act_at <= now) declare(path[1], true, grievance.why);
-    return grievance.act_at <= now || !grievance.occasions.any_since(now - limits::kOccasionWindow);
+    return grievance.act_at <= now || *grievance.times.rbegin() < now - limits::kOccasionWindow;
   });
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "audit/context.h"
 
@@ -25,7 +26,7 @@ class Excuses {
 
  private:
   struct Grievance {
-    Occasions occasions;
+    std::set<Instant> times;  // never empty
     std::string_view why;
     Instant act_at = Instant::max();
   };

@@ -80,6 +80,8 @@ void Tracer::answer(const Subject& subject, std::optional<Statement> previous, c
   const bool is_recent = age > -limits::kLifetime && age < context_.trace_age() + limits::kLogSlack / 2;
 
   pb::Statement says = testify(context_, log_, subject, previous ? &*previous : nullptr);
+  // Or a second question about one stamp would pass for a replay, and the silence that it gets for an excuse.
+  if (!previous) says.set_after(std::to_string(context_.counters.traces));
   const bool is_replay = opening && served_.contains(wire::digest_of(*opening));
   const bool is_plain = !is_replay && age < context_.trace_age() && says.took() == 1;
   const bool has_next = subject.hop + 1 < subject.trail.size();
