@@ -1,0 +1,77 @@
+# A hostile review
+
+A reviewer who had not written the router listed attackers from `docs/protocol.md`, `docs/evidence.md` and the wire
+headers, then read the core and built them, with the variants that the code suggested. All are in
+[tests/hostile](../tests/hostile). Each ran once, with one seed, in the 21-router arena: "held" shows no more than that.
+
+## The attackers
+
+| attacker | aim | before | now |
+|---|---|---|---|
+| outsider greets in a neighbour's name | take a link down | **any link, with no key** | held |
+| outsider replays a link's whole tape | the same | **2 failures, 0.8% lost** | held |
+| blinder: stamps from last week and the next 49 hours | a correct link lossy | **won** | held |
+| provocateur replays other askers' traces (f = 1) | the same | **won** | held |
+| provocateur keeps packets in flight; or holds traces until too old | the same | held | held |
+| flickerer: down and up in one breath (two kinds) | the same | **10 correct links lossy, none of its own** | only its own |
+| flickerer: down just while its testimony is judged | the same | **won, even after the first fix** | only its own |
+| steerer casts doubt on every way round it, and says `busy` | keep 2% lost | **2.5% lost to the end of the run** | under 0.2% from 8 s on |
+| windbag asks along 21 routers | spend a correct link's work | **about 300 of 1,000 verifications/s** | under 167 |
+| archivist stamps and asks at every edge of time | a correct link accused | held | held |
+| burster overflows a far queue for an instant | a correct link lossy | held | held |
+| parrot replays clean reports; truncator cuts testimony; decoys spend the egress's traces | keep 2% lost | held | held |
+| ventriloquist forges the victim's run from another route | move the victim | held | held |
+| hog fills a correct link with forged ingresses, or with reports | starve the victim | escaped | escaped |
+| phantom routers, serials and abridged records | delay a restart or an epoch | held | held |
+| splitter tells one neighbour at a time, at the edges of the window | split an epoch | held | held |
+
+A clock dragger was on the list and was not built: a stage cannot reach a datagram's footer.
+
+## What was wrong
+
+- **Greetings.** An untagged greeting drew a well-tagged offer, which the real neighbour took up, ending the live
+  session. It now draws the live session's own nonces.
+- **Blindness** to one neighbour blanked both sides of a statement, so the next router saw an excuse. A packet that
+  cannot be logged is now never passed on, and the figures for the next link stand.
+- **`busy`** counted after more than f askers, but one router on their common way can provoke it for them all. It now
+  counts only for a question that comes once, in time, about one packet.
+- **Steadiness.** "Nobody nearer has acted, so they are accomplices" needs the nearer router to count whatever a further
+  one does. Only the last advertisement is relayed, so an attacker could show a failure to its neighbour alone. Now a
+  router judges its own next link by what it sees; a link that is up again is excused only if both ends have spoken; and
+  an excuse on a link that is down is judged again after 1 s. The same premise failed in two more ways while I mended
+  this: the second judgement lost the race against the router behind, and occasions that were counted as they came gave
+  the nearer router fewer. Each of my first three fixes looked complete.
+- **Doubt** outweighs suspicion in routing, and a router could renew it for ever. A flapping link now casts none.
+- **Long traces** now count as several against their asker.
+- The fuzzer then showed an ingress asking twice about one stamp, and holding the silence that a replay gets against a
+  correct neighbour. Each opening is now distinct.
+
+## Could two correct routers contradict each other?
+
+I read `statement.cc`, `witness.cc`, `packet_log.cc`, `repair.cc` and the session around them. No timing, loss or
+ordinary restart does it. Three rare ways did. Each is mended, and tested at the link layer, not through to an accusation:
+
+1. Numbers travel as 32 bits. A datagram taped 2^32 numbers earlier in one session passed as a receipt for new ones,
+   which the taper could then drop. Datagrams that 32,768 others have overtaken are now refused.
+2. The thief of an old key could copy the new key's boot id from a greeting, and give receipts in its name until the
+   neighbour heard of the new key. A new generation now counts as a reboot.
+3. A link that left the certificate and came back forgot its neighbour's boot, and so missed a reboot in between.
+
+## Limits that remain
+
+These are argued from the code. None was run.
+
+- **A router that is rolled back with its memory**, as from a snapshot of a running virtual machine, keeps its boot id
+  and lacks packets that it gave receipts for. It can be accused. Restart `tallyd` after such a restore.
+- **`lossy` on a correct link is harder to get, not impossible.** Both ends of a link can flicker together, or one can
+  wait until its far end advertises for another reason. The link must lie within k links of the attacker, and no one is
+  blamed.
+- **Nothing polices what a neighbour sends.** It can fill a correct link under many ingresses' names, even once
+  convicted. A victim escapes one full link, but not an attacker that follows it.
+- **The log costs what a neighbour likes to send**: 16 to 32 bytes a packet, for up to 4 million packets for each second
+  that it remembers. Each trace searches one such second, and the search is not charged to the neighbour's budget.
+- **Traces share a link's work budget.** Each faulty asker can take about 160 of its 1,000 verifications a second, so
+  from f = 6 they could delay verdicts on a correct link.
+- **An outsider who sprays** new identities, or taped greetings, shares a budget with the real neighbour. It can slow a
+  link that is coming up, though not end one that is up.
+- **`busy` toward at most f askers** moves their traffic, and is never excluded.
