@@ -50,11 +50,10 @@ bool Excuses::were_nearer_routers_up(std::span<const RouterId> path, Instant sin
 void Excuses::on_link_verdict(const verdict::Record& record) {
   const RouterId author = record.parties.front().id;
   const Instant now = context_.clock.now();
-  // Over a link that was up, a correct author's verdict comes directly, and in time.
-  if (record.epoch > context_.clock.epoch() ||
-      !context_.topology.was_up_since(context_.self.id(), author, now - kLevel)) {
-    return;
-  }
+  // In an open session, even on a link that is held down, a correct author's verdict comes directly and in time.
+  const link::Link* link = context_.links.find(author);
+  const bool in_session = link && link->session() && link->session()->opened() <= now - kLevel;
+  if (record.epoch > context_.clock.epoch() || !in_session) return;
   Occasions& occasions = late_verdicts_[author];
   if (occasions.add(now) >= limits::kOccasionsToAct)
     declare(author, true, "its verdicts come too late to be agreed on");

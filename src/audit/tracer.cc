@@ -26,8 +26,6 @@ void Tracer::on_trace(RouterId from, const pb::Trace& trace) {
   const auto subject = Subject::read(trace.question(), as_bytes(trace.subject()), context_.self.id());
   if (!subject || subject->bytes.size() > UINT16_MAX) return context_.counters.count(Reject::kMalformed);
   if (subject->hop == 0 || subject->trail[subject->hop - 1] != from) return context_.counters.count(Reject::kOffRoute);
-  // A correct neighbour asks once. To answer a replay "busy" would count against us as if its asker had been put off.
-  if (served_.contains(wire::digest_of(trace.opening()))) return context_.counters.count(Reject::kRepeated);
   const crypto::Digest digest = crypto::sha256(subject->bytes);
   const auto is_about_it = [&](const std::optional<Statement>& statement) {
     return statement && statement->says.question() == subject->question && statement->says.subject() == as_text(digest);

@@ -45,6 +45,7 @@ class Session {
   bool holds(Bytes prefix) const;
 
   Stream& stream() { return stream_; }
+  Instant opened() const { return opened_; }
   Duration round_trip() const { return outbox_.round_trip(); }
   // How far the neighbour's clock is ahead of ours.
   std::optional<Duration> clock_offset() const;

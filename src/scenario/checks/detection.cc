@@ -74,6 +74,8 @@ Check detection(const Run& run) {
     // Where attackers or faults cut the correct routers apart, only the witnesses' island need know, and the records
     // do not show which that is.
     const auto islands = run.sound_islands(*began + kHarmSeconds, deadline);
+    // A link that really goes down earns no verdict. Its traffic must leave it, but only if there is another way.
+    if (strike.event && strike.event->attack.cover == attack::Cover::kRestart && islands.size() > 1) continue;
     const Names segment = with_accomplices(run, strike.routers);
     const auto knows = [&](const std::string& router) { return excluded_by(run, router, segment, deadline); };
     const auto all_know = [&](const Names& island) { return std::ranges::all_of(island, knows); };

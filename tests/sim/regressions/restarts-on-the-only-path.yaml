@@ -1,4 +1,4 @@
-# A hub reset a link after each strike for over a minute.
+# A hub that is the only way resets a link after each strike. That is a failed link, and no exclusion is owed.
 name: "fuzz-11469"
 seed: 11469
 duration_s: 80
