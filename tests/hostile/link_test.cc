@@ -110,6 +110,19 @@ TEST_F(TwoEnds, ARebootIsNoticedAlthoughTheLinkWasUncertifiedMeanwhile) {
   EXPECT_THAT(upstream_.rebooted, testing::ElementsAre(false, true));
 }
 
+// A router takes a new boot id without restarting once its clock has been stepped.
+TEST_F(TwoEnds, AGreetingHeldBackFromBeforeANewBootIdOpensNoLastingSession) {
+  End downstream(clock_, {kDownstream, 1, BootId{7}});
+  downstream.link().poll();
+  downstream.deliver_to(upstream_);
+  upstream_.deliver_to(downstream);
+  downstream.link().close("its clock was stepped");
+  downstream.self.boot = BootId{8};
+  downstream.deliver_to(upstream_);
+  exchange(downstream, 200);
+  EXPECT_EQ(upstream_.link().peer_boot(), BootId{8});
+}
+
 // Only 32 bits of a number travel. So in a long session a taped receipt would one day speak for new datagrams, which
 // whoever holds the tape could then drop.
 TEST_F(TwoEnds, ATapedDatagramIsRefusedLongBeforeItsNumbersComeRound) {
