@@ -57,9 +57,12 @@ ordinary restart does it. Three rare ways did. Each is mended, and tested at the
    neighbour heard of the new key. A new generation now counts as a reboot.
 3. A link that left the certificate and came back forgot its neighbour's boot, and so missed a reboot in between.
 
+A handshake in progress could also outlive a change of boot id after a clock step. That made statements incomparable,
+not contradictory, and the handshake is now withdrawn.
+
 ## Limits that remain
 
-These are argued from the code. None was run.
+All but the last are argued from the code, and were not run.
 
 - **A router that is rolled back with its memory**, as from a snapshot of a running virtual machine, keeps its boot id
   and lacks packets that it gave receipts for. It can be accused. Restart `tallyd` after such a restore.
@@ -75,3 +78,5 @@ These are argued from the code. None was run.
 - **An outsider who sprays** new identities, or taped greetings, shares a budget with the real neighbour. It can slow a
   link that is coming up, though not end one that is up.
 - **`busy` toward at most f askers** moves their traffic, and is never excluded.
+- **A router that resets a link after each strike, on the only path there is, gets no verdict.** This one was run:
+  `restarts-on-the-only-path.yaml` passes its check only while the harm has lulls of over 5 s.
