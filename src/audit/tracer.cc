@@ -135,7 +135,8 @@ void Tracer::poll() {
   const Instant now = context_.clock.now();
   std::erase_if(served_, [&](const auto& entry) { return now - entry.second > 2 * context_.trace_age(); });
   std::erase_if(open_, [&](const auto& entry) {
-    if (entry.second.deadline <= now) conclude(entry.second);
+    // If the deadline passed while this router was stalled, the silence may have been its own.
+    if (entry.second.deadline <= now && now - entry.second.deadline < limits::kStall) conclude(entry.second);
     return entry.second.deadline <= now;
   });
 }
