@@ -18,6 +18,10 @@ tallymesh_test(incident tallymesh_web)
 tallymesh_test(scenario tallymesh_scenario)
 tallymesh_test(sim tallymesh_sim)
 tallymesh_test(lab tallymesh_lab)
-tallymesh_test(attack tallymesh_sim)
-tallymesh_test(hostile tallymesh_sim tallymesh_operator)
-target_sources(test_hostile PRIVATE attack/arena.cc attack/rogue.cc)
+
+# These are most of the suite's time, and run on one thread, where ThreadSanitizer has nothing to find.
+if(NOT TALLYMESH_SANITIZE STREQUAL thread)
+  tallymesh_test(attack tallymesh_sim)
+  tallymesh_test(hostile tallymesh_sim tallymesh_operator)
+  target_sources(test_hostile PRIVATE attack/arena.cc attack/rogue.cc)
+endif()
