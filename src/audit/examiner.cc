@@ -12,6 +12,7 @@ constexpr size_t kCopiesPerPacket = 3;  // on each route, so that a thin victim 
 constexpr double kShareOfCapacity = 0.3;
 constexpr Duration kLongest = 3min;
 constexpr Duration kSearchPause = 2s;
+constexpr Duration kPatience = 3 * kSearchPause;  // without any route, in case that is a passing failure
 constexpr size_t kMostExaminations = 4;
 constexpr size_t kMostRoutesLeft = 4;
 
@@ -66,6 +67,7 @@ void Examiner::examine(const Route& route, std::span<const CustomerId> victims, 
   const auto [found, is_new] = examinations_.try_emplace(route.back());
   Examination& examination = found->second;
   if (is_new) examination.until = context_.clock.now() + kLongest;
+  examination.last_routed = context_.clock.now();
   examination.victims.insert(victims.begin(), victims.end());
   std::vector<Route>& left = examination.suspects[route.front()].routes;
   if (left.size() < kMostRoutesLeft && std::ranges::count(left, route) == 0) left.push_back(route);
@@ -98,8 +100,7 @@ void Examiner::poll() {
   if (examinations_.empty()) room_.clear();
   for (auto& [egress, examination] : examinations_) plan(egress, examination);
   std::erase_if(examinations_, [&](const auto& entry) {
-    const auto is_done = [](const auto& suspect) { return suspect.second.routes.empty(); };
-    return context_.clock.now() > entry.second.until || std::ranges::all_of(entry.second.suspects, is_done);
+    return context_.clock.now() > std::min(entry.second.until, entry.second.last_routed + kPatience);
   });
 }
 
@@ -115,6 +116,8 @@ void Examiner::plan(RouterId egress, Examination& examination) {
     if (router == context_.self.id() || suspect.copies_left == 0 || common.of(router) >= routing::kLossy) continue;
     if (spent > 0 || context_.clock.now() >= suspect.next_search) add_routes(egress, examination, router, suspect);
   }
+  const auto has_routes = [](const auto& suspect) { return !suspect.second.routes.empty(); };
+  if (std::ranges::any_of(examination.suspects, has_routes)) examination.last_routed = context_.clock.now();
 }
 
 // f + 1 routes that differ in how they enter or leave the suspect, and that pass no other suspect if they can.

@@ -41,6 +41,7 @@ class Examiner {
     std::set<CustomerId> victims;
     std::map<RouterId, Suspect> suspects;  // under our own id: the routes that the victims left
     Instant until;
+    Instant last_routed;
     size_t turn = 0;
   };
 

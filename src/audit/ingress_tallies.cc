@@ -98,7 +98,9 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Rep
     ++run.totals.noted;
     return settle(run, sent, Fate::kCongestion, *dropped_at);
   }
-  if (const auto hop = broken_hop(run.route, sent_at(sent)); hop && !altered) {
+  // On a route that has been found to hold a liar, a failed link explains nothing: it may have taken the report.
+  if (const auto hop = broken_hop(run.route, sent_at(sent));
+      hop && !altered && !context_.ledger.excluded().bars(run.route)) {
     ++run.totals.noted;
     if (!sent.is_copy) listener_.on_break(run.route, *hop, sent_at(sent));
   } else {
