@@ -93,7 +93,8 @@ class Run:
         self.scenario = yaml.safe_load((self.folder / "scenario.yaml").read_text())
         self.links = [link["ends"] for link in json.loads((self.folder / "topology.json").read_text())["links"]]
         self.harm = self.lines("harm.jsonl")
-        self.faults = self.scripted_faults() + [make_fault(row, row.get("disk", "kept"), placement) for row in inflicted]
+        self.inflicted = [make_fault(row, row.get("disk", "kept"), placement) for row in inflicted]
+        self.faults = self.scripted_faults() + self.inflicted
         self.lives = {name: self.read_lives(name) for name in self.correct}
 
     def lines(self, name):
@@ -104,6 +105,12 @@ class Run:
         events = self.scenario.get("events", [])
         rows = [row for row in self.lines("faults.jsonl") if 0 <= row.get("event", -1) < len(events)]
         return [make_fault(row, events[row["event"]].get("disk", "kept")) for row in rows]
+
+    def last_counts(self, name):
+        """When this router's host last wrote its counts before each death that was inflicted on it."""
+        absences = [make_fault(row, "kept") for row in self.lines("faults.jsonl") if "event" not in row]
+        deaths = [death for death in self.inflicted if death.kind in DEATHS and name in death.routers]
+        return [a.t for a in absences if name in a.routers and any(death.touches(a.t, a.until) for death in deaths)]
 
     def read_lives(self, name):
         events = self.lines(f"routers/{name}/events.jsonl")

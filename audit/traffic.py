@@ -2,29 +2,33 @@
 
 import math
 
-from record import DEATHS, is_blame, named_in
+from record import is_blame, named_in
 from verdicts import first_seen
 
 LOSS_LIMIT = 0.02  # what promise 2 calls harm
 # Promise 5 names no time. This is the longest outage that examples/scenarios/split.yaml allows.
 RECOVERY_S = 3
 FLIGHT_S = 0.5  # a fault also takes the packets that were sent just before it
+UNCOUNTED_S = 0.55  # a host writes its counts every half second, and may be a little late
 
 
 def harmed_near(run, t):
     return sum(row["packets"] for row in run.harm if t - 1 <= row["t"] <= t + 2)
 
 
-def most_sent(run, stream, row):
-    """A host that dies takes its last counts with it. For that second, only the stream's rate bounds what it sent."""
-    died = any(row["t"] - 1 < death.t < row["t"] + 2 for death in run.faults_of(stream["from"], DEATHS))
-    return max(row["sent"], stream["pps"]) if died else row["sent"]
+def most_sent(stream, row, last_counts):
+    """A host that dies has sent, but not counted, at most what fell due before it would next have written its counts."""
+    peak = stream["pps"] * stream.get("burstiness", 1)
+    due = [math.ceil(peak * min(1, t + UNCOUNTED_S - row["t"])) for t in last_counts if t < row["t"] + 1]
+    return max([row["sent"], *due])
 
 
 def clients_get_only_what_was_sent(run):
     streams = {stream["name"]: stream for stream in run.scenario["traffic"]["streams"]}
+    last_counts = {name: run.last_counts(stream["from"]) for name, stream in streams.items()}
     for row in run.lines("streams.jsonl"):
-        sound = row["delivered"] <= most_sent(run, streams[row["stream"]], row) and row["damaged"] <= harmed_near(run, row["t"])
+        most = most_sent(streams[row["stream"]], row, last_counts[row["stream"]])
+        sound = row["delivered"] <= most and row["damaged"] <= harmed_near(run, row["t"])
         yield None if sound else f"{row['stream']} at {run.at(row['t'])}: {counts(row)}"
 
 

@@ -69,7 +69,12 @@ is the likely cause, but run 2 had no probe.
 promise 5 is weaker than this one.
 
 One check was changed after it failed. A host that dies loses its last half second of counts, so in run 1 five seconds
-showed more delivered than sent. For the second of a sender's death, the bound is now the stream's rate.
+showed more delivered than sent. For the second of a sender's death, the bound became the stream's rate.
+
+A second reader found that too loose. It excused three seconds, up to a rate that the endpoints cannot exceed, and also
+for a scripted crash, which loses no counts. Now only a death inflicted on the host excuses anything, and only the packets
+that fell due in the 0.55 s after its last counts. That holds on the records of runs 1, 4 and 5 (0 of 4,877 seconds),
+taking the deaths from `merge`. One gap is left: `merge` drops a second for which no `sent` was recorded at all.
 
 ## What could not be checked
 

@@ -23,6 +23,7 @@ class Record:
         self.harm = [{"t": START + 10, "router": "x", "packets": 1}]
         self.streams = [{"t": START + s, "stream": "s", "sent": 100, "delivered": 100, "damaged": 0} for s in range(DURATION)]
         self.evidence = json.dumps(VERDICT)
+        self.absences = []
         self.faults = [
             {"t": START + 30, "until": START + 32, "kind": "power_loss", "routers": ["b"]},
             {"t": START + 50, "until": START + 52, "kind": "crash", "routers": ["c"], "disk": "empty"},
@@ -62,7 +63,7 @@ class Record:
             "run.json": [{"started_at": START, "duration_s": DURATION, "routers": CORRECT + ["x"], "compromised": ["x"]}],
             "scenario.yaml": [{"traffic": {"streams": streams}}],
             "topology.json": [{"links": [{"ends": ends} for ends in LINKS]}],
-            "faults.jsonl": [],
+            "faults.jsonl": self.absences,
             "inflicted.jsonl": self.faults,
             "harm.jsonl": self.harm,
             "streams.jsonl": self.streams,
@@ -126,3 +127,23 @@ def test_a_partition_excuses_different_sets_and_lost_traffic(tmp_path):
     record.change("a", "epoch", 70, 70, excluded="other")
     record.deliver(range(65, 75), delivered=0)
     assert record.audit(tmp_path).returncode == 0
+
+
+@pytest.mark.parametrize(
+    "inflicted, second, sent, delivered, holds",
+    [
+        (True, 70, 20, 70, True),
+        (True, 70, 20, 80, False),
+        (True, 69, 99, 100, False),
+        (True, 71, 1, 2, False),
+        (False, 70, 20, 70, False),
+    ],
+)
+def test_a_senders_death_excuses_only_the_half_second_after_its_last_counts(tmp_path, inflicted, second, sent, delivered, holds):
+    record = Record()
+    record.absences.append({"t": START + 70.2, "until": START + 72, "kind": "crash", "routers": ["a"]})
+    if inflicted:
+        record.faults.append({"t": START + 70.6, "until": START + 72, "kind": "power_loss", "routers": ["a"]})
+    record.deliver([second], sent=sent, delivered=delivered)
+    line = next(line for line in record.audit(tmp_path).stdout.splitlines() if "clients get only what was sent" in line)
+    assert line.startswith("held" if holds else "BROKEN")

@@ -38,6 +38,28 @@ TEST_F(APacketLog, CountsTwinsAndTellsAnAlteredPacketFromItsOriginal) {
   EXPECT_FALSE(log_.account(kUpstream, packet(2).stamp).blind);
 }
 
+// GHASH is only as good as its key is random: a literal such as {1} leaves most bits out of a truncated value.
+TEST_F(APacketLog, NoticesEveryFlippedBitAndAddedZeroUnderAnyRandomKey) {
+  const wire::Packet original = packet(1);
+  std::vector<Buffer> variants(original.bytes.size() * 8, Buffer(original.bytes.begin(), original.bytes.end()));
+  for (size_t bit = 0; bit < variants.size(); ++bit) variants[bit][bit / 8] ^= 1U << bit % 8;
+  variants.emplace_back(original.bytes.begin(), original.bytes.end()).push_back(0);
+
+  crypto::Random random({2});
+  for (int key = 0; key < 32; ++key) {
+    PacketLog log(clock_, random.secret(), 8s);
+    log.took(kUpstream, original);
+    ASSERT_EQ(log.account(kUpstream, original).took, 1);
+    for (const Buffer& bytes : variants) {
+      const auto variant = wire::Packet::parse(bytes);
+      if (!variant) continue;
+      ASSERT_EQ(log.account(kUpstream, *variant).took, 0);
+      ASSERT_EQ(log.account(kUpstream, variant->stamp).took,
+                std::ranges::equal(variant->stamp.bytes, original.stamp.bytes));
+    }
+  }
+}
+
 TEST_F(APacketLog, NeverDeniesAPacketThatItTookWhateverItsStampAndTheClockDo) {
   std::vector<wire::Packet> taken;
   for (const Duration step : {0s, 1s, 20s, -3600s, 1s, 3600s, -15s, 5s}) {
