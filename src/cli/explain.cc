@@ -64,6 +64,14 @@ std::vector<Harms> by_detour(const Harms& harms) {
   return groups;
 }
 
+void print_detour(const pb::Harm& harm) {
+  if (names_of(harm.routers()) == names_of(harm.new_route())) {
+    return print_labelled("", "  NOT MOVED  " + route_text(harm.routers()));
+  }
+  print_labelled("", "  old path  " + route_text(harm.routers()));
+  print_labelled("", "  path now  " + route_text(harm.new_route()));
+}
+
 void print_harm(const Harms& harms) {
   if (harms.empty()) return print_paragraph("Hurt", "No ingress that was heard reports damage on a route through it.");
   const double first = std::ranges::min(harms, {}, &pb::Harm::first_at).first_at();
@@ -73,8 +81,7 @@ void print_harm(const Harms& harms) {
   const std::vector<Harms> detours = by_detour(harms);
   for (size_t i = 0; i < std::min(detours.size(), kMostRoutesTold); ++i) {
     print_paragraph(i == 0 ? "Traffic" : "", damage_text(detours[i]));
-    print_labelled("", "  old path  " + route_text(detours[i][0].routers()));
-    print_labelled("", "  path now  " + route_text(detours[i][0].new_route()));
+    print_detour(detours[i][0]);
   }
   if (detours.size() > kMostRoutesTold) {
     print_paragraph("", fmt::format("--json has {} more, with less damage.", detours.size() - kMostRoutesTold));
@@ -94,12 +101,14 @@ void print_evidence(const Story& story) {
   if (!story.check.empty()) print_labelled("Verify it", story.check);
 }
 
-std::string consequence(const Story& story, const Accounts& accounts) {
-  const auto observes = [](const incident::Account& account) {
+bool any_only_observe(const Accounts& accounts) {
+  return std::ranges::any_of(accounts.heard, [](const incident::Account& account) {
     return account.status && account.status->observe_only();
-  };
-  if (std::ranges::any_of(accounts.heard, observes))
-    return "Routers in observe-only mode still send traffic through it.";
+  });
+}
+
+std::string consequence(const Story& story, const Accounts& accounts) {
+  if (any_only_observe(accounts)) return "Routers in observe-only mode still send traffic through it.";
   if (story.verdict == "convicted") return "No transit traffic crosses it.";
   return story.verdict == "accused" ? "No traffic crosses it." : "It is used only where there is no other path.";
 }
@@ -109,6 +118,14 @@ std::string next_step(const Story& story) {
     return "Check the wire and both ends. The verdict ends by itself after a clean probation.";
   if (story.verdict == "accused") return "Inspect both routers. Reinstall the one at fault, then `tally pardon` it.";
   return fmt::format("Verify the evidence, reinstall {0}, then run `tally pardon {0}`.", story.routers[0]);
+}
+
+constexpr std::string_view kEnforce = "The harm can go on until you turn observe_only off and reload the routers. ";
+
+std::string spread_text(const Story& story, const Accounts& accounts) {
+  if (accounts.witnesses() == 1) return "Only one router was heard.";
+  return fmt::format("Held by {} of the {} routers heard, the last {:.2f} s after the first.", story.holders,
+                     accounts.witnesses(), story.spread - story.from);
 }
 
 void print_story(const Story& story, const Accounts& accounts) {
@@ -126,14 +143,13 @@ void print_story(const Story& story, const Accounts& accounts) {
                             : fmt::format("{} is {}. {}", subject, story.verdict, consequence(story, accounts)));
   print_line("");
   if (story.doubtful) print_paragraph("Careful", doubt_about(story, accounts));
-  print_paragraph("Since",
-                  fmt::format("{}. Held by {} of the {} routers heard, the last {:.2f} s after the first.",
-                              clock_text(story.from), story.holders, accounts.witnesses(), story.spread - story.from));
+  print_paragraph("Since", fmt::format("{}. {}", clock_text(story.from), spread_text(story, accounts)));
   print_paragraph("Proven", story.proven);
   print_paragraph("Not proven", story.suspected);
   print_harm(story.harm);
   print_evidence(story);
-  if (!story.doubtful) print_paragraph("Next", next_step(story));
+  if (!story.doubtful)
+    print_paragraph("Next", std::string(any_only_observe(accounts) ? kEnforce : "") + next_step(story));
   print_line("");
 }
 

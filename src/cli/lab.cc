@@ -83,6 +83,8 @@ void print_guide(const lab::Setup& setup, const fs::path& folder) {
   }
   if (setup.metrics_port(RouterId{})) fmt::print("  Metrics are at the targets of {}/targets.json.\n", folder.string());
   fmt::print("  Start a fault:  tally lab do{} '{{crash: [{}], for_s: 5}}'\n", option, setup.name_of(RouterId{}));
+  const std::string lab_option = option.empty() ? "" : " --lab " + folder.string();
+  fmt::print("  Look at it:     tally explain{0}, tally web{0}\n", lab_option);
   fmt::print("  End it all:     tally lab down{}\n", option);
 }
 
@@ -104,6 +106,7 @@ void add_up(CLI::App& group, int& status) {
   command->add_option("file", choices->file, "A scenario or a topology")->required();
   add_folder_option(*command, choices->folder);
   const auto* events = command->add_flag("--events")->description("Play the scenario's events too");
+  command->add_flag("--observe-only", choices->setup.observe_only, "Routers record verdicts, but move no traffic");
   choices->add_to(*command);
   command->callback([choices, events, &status] {
     scenario::Scenario scenario = lab::scenario_to_explore(choices->file);

@@ -23,6 +23,9 @@ std::string environment(const char* name) {
 // The folder is open to tallyd's user only, so to others the socket's absence and its presence look alike.
 bool tallyd_is_installed() { return fs::exists(fs::path(kInstalledSocket).parent_path()); }
 
+// A lab clears its folder when it starts, and writes run.json when it ends.
+bool has_ended(const fs::path& lab_folder) { return fs::exists(lab_folder / "run.json"); }
+
 std::vector<fs::path> socket_paths(const std::vector<std::string>& given) {
   if (!given.empty()) return {given.begin(), given.end()};
   const std::vector<std::string> listed = absl::StrSplit(environment("TALLY_SOCKET"), ':', absl::SkipEmpty());
@@ -44,6 +47,10 @@ fs::path Target::lab_folder() const {
 
 incident::Mesh Target::whole_mesh() const {
   const fs::path folder = lab_folder();
+  if (!folder.empty() && has_ended(folder)) {
+    throw Unreachable(
+        fmt::format("the lab in {0} has ended; `tally explain --run {0}` reads its records", folder.string()));
+  }
   auto mesh = folder.empty() ? incident::Mesh::of_sockets(socket_paths(sockets)) : incident::Mesh::of_lab(folder);
   if (!lab.empty()) mesh.options = " --lab " + lab;
   for (const std::string& socket : sockets) mesh.options += " --socket " + socket;

@@ -56,6 +56,7 @@ void Disk::install(uint32_t generation, const Pace& pace) const {
   config.metrics = setup_.metrics_port(router_);
   config.batch = pace.batch;
   config.router.dead_time = pace.dead_time;
+  config.router.observe_only = setup_.observe_only();
   write_daemon_config(folder_, config);
 }
 

@@ -30,12 +30,11 @@ void Progress::note_exclusion(double now, RouterId router, const std::string& id
 }
 
 void Progress::note_traffic(double now, Endpoints::Sum added) {
-  since_summary_.sent += added.sent;
-  since_summary_.delivered += added.delivered;
+  total_.sent += added.sent;
+  total_.delivered += added.delivered;
   if (now < next_summary_) return;
   next_summary_ += summary_period();
-  const Endpoints::Sum sum = std::exchange(since_summary_, {});
-  say(now, fmt::format("streams sent {} packets and received {}", sum.sent, sum.delivered));
+  say(now, fmt::format("so far streams sent {} packets, and {} have arrived", total_.sent, total_.delivered));
 }
 
 double Progress::summary_period() const { return std::clamp(seconds(setup_.scenario().duration) / 6, 5.0, 60.0); }

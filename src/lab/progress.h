@@ -27,7 +27,7 @@ class Progress {
   const Setup& setup_;
   double started_at_ = 0;
   double next_summary_ = 0;
-  Endpoints::Sum since_summary_;
+  Endpoints::Sum total_;
   std::set<std::string> exclusions_;
 };
 

@@ -21,6 +21,7 @@ Setup::Setup(scenario::Scenario scenario, const SetupOptions& options) : plan_(s
   saved_.set_secret(std::string(as_text(fresh_secret())));
   saved_.set_batch_ms(options.batch_ms.value_or(-1));
   saved_.set_metrics(options.metrics);
+  saved_.set_observe_only(options.observe_only);
   first_ports_ = options.hosts.empty() ? std::vector{private_loopback()} : options.hosts;
   for (const Endpoint& host : first_ports_) saved_.add_hosts(host.text());
   place(options.placed);

@@ -19,6 +19,7 @@ struct SetupOptions {
   std::map<std::string, HostIndex> placed;  // by name; the others are shared out in the topology's order
   std::optional<double> batch_ms;
   bool metrics = false;
+  bool observe_only = false;
 };
 
 class Setup {
@@ -35,6 +36,7 @@ class Setup {
   const std::string& name_of(RouterId router) const { return topology()[router].name; }
   const std::string& secret() const { return saved_.secret(); }
   std::optional<Duration> batch() const;
+  bool observe_only() const { return saved_.observe_only(); }
 
   HostIndex hosts() const { return saved_.hosts_size(); }
   HostIndex host_of(RouterId router) const { return saved_.placement(number(router)); }

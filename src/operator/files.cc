@@ -37,7 +37,9 @@ std::string read_file(const std::filesystem::path& file) {
 void write_file(const std::filesystem::path& file, std::string_view contents, WriteOptions options) {
   const std::string what = "write " + file.string();
   const auto folder = std::filesystem::absolute(file).parent_path();
-  std::filesystem::create_directories(folder);
+  std::error_code error;
+  std::filesystem::create_directories(folder, error);
+  if (error) throw std::system_error(error, "cannot " + what);
   std::string draft = folder / ("." + file.filename().string() + ".XXXXXX");
   const Descriptor out(checked(::mkostemp(draft.data(), O_CLOEXEC), what));  // mode 0600 from the start
   try {

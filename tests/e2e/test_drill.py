@@ -1,0 +1,15 @@
+"""What a new operator tripped over in the drill of docs/incident.md."""
+from labs import Lab, scenario_file, tally, wait_until
+
+
+def test_a_lab_that_only_observes_says_that_traffic_has_not_moved_and_later_that_it_has_ended(tmp_path):
+    lab = Lab(scenario_file(tmp_path), tmp_path / "lab")
+    tally("lab", "up", lab.file, "--dir", lab.folder, "--observe-only")
+    try:
+        lab.do({"attack": {"routers": ["b"], "action": "drop", "rate": 0.1, "customer": "acme", "cover": "lie"}})
+        wait_until(lambda: "The link b - c is accused" in tally("explain", "--lab", lab.folder).stdout)
+        story = tally("explain", "--lab", lab.folder).stdout
+        assert "NOT MOVED  a > b > c > d" in story and "observe_only" in story
+    finally:
+        lab.down()
+    assert f"tally explain --run {lab.folder}" in tally("explain", "--lab", lab.folder, check=False).stderr
