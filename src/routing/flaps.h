@@ -11,8 +11,13 @@ namespace tallymesh::routing {
 class Flaps {
  public:
   void on_failure(Instant now, LinkId link) {
-    if (failures_[link].add(now) < limits::kOccasionsToAct && !until_.contains(link)) return;
-    until_[link] = now + limits::kDetourTime;
+    const size_t failures = failures_[link].add(now);
+    // A bad minute at its two ends can fail a sound link three times, and the detour may have no room.
+    if (failures == limits::kOccasionsToAct && !until_.contains(link)) {
+      until_[link] = now + kFirstTime;
+    } else if (failures > limits::kOccasionsToAct || until_.contains(link)) {
+      until_[link] = now + limits::kDetourTime;
+    }
   }
 
   bool contains(LinkId link) const { return until_.contains(link); }
@@ -39,9 +44,11 @@ class Flaps {
   }
 
  private:
+  static constexpr Duration kFirstTime = 3s;
+
   std::map<LinkId, Occasions> failures_;
   std::map<LinkId, Instant> until_;
-  Ticker sweeps_{5s};
+  Ticker sweeps_{1s};
 };
 
 }  // namespace tallymesh::routing

@@ -34,7 +34,7 @@ Exclusion conviction(RouterId culprit, const std::vector<const Record*>& accusat
     std::ranges::stable_sort(grounds, {}, &Record::epoch);
     grounds.resize(f + 1);
     exclusion.detail =
-        fmt::format("{} of its neighbours contradict it, and at most {} routers are compromised", by_accuser.size(), f);
+        fmt::format("{} of its neighbours contradict it, and at most {} can be compromised", by_accuser.size(), f);
   } else {
     exclusion.detail = fmt::format("no {} routers explain all the accusations without it", f);
   }
