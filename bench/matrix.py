@@ -15,7 +15,7 @@ PREAMBLE = """# Action by cover
 From `bench/matrix.py`, in the simulator: `one-customer.yaml` (GEANT, 1% congestion, 0.2% wire loss) with 1,000
 packets/s a router. The attack harms 2% of a customer's 500 packets/s; `delay` holds each for a second.
 
-Each cell is the worst of {seeds} seeds: the weakest verdict; seconds from the first harmful packet to the last
+Each cell is the worst of {seeds} seed(s): the weakest verdict; seconds from the first harmful packet to the last
 (bypass), until every correct router has excluded something that holds an attacker, and until each has named one;
 and the packets harmed. A time that is left out never came.
 

@@ -24,8 +24,12 @@ PREAMBLE = f"""# Time to bypass, against the victim's rate and the drop rate
 
 From `bench/sensitivity.py`, in the simulator: `one-customer.yaml` with 1,000 packets/s a router. Seconds from the
 first harmful packet until the attacker harms no more *and* every correct router has excluded something that holds it;
-the worst of {{seeds}} seeds. Where only the harm ended, that time is in brackets. "Never" is not within the
+the worst of {{seeds}} seed(s). Where only the harm ended, that time is in brackets. "Never" is not within the
 {ATTACK_S} s of the run.
+
+The lines for `none` and `lie` coincide. Under `congestion` the far end of the busy link bears the excuse out, so the
+victim is moved without a verdict. The threshold judge also excludes correct segments here, and some of its times are
+luck.
 
 ![Time to bypass](sensitivity.svg)
 
