@@ -14,6 +14,7 @@ constexpr Duration kCongestionPatience = 4s;  // bursts pass by themselves
 constexpr double kMovableShare = 0.005;  // of an ingress's traffic, each time that it looks
 constexpr double kHopCost = 0.1;         // of the loss that is being fled, for each router: a longer route loads others
 constexpr double kMuchBetter = 0.5;
+constexpr double kHopeless = 0.9;
 
 }  // namespace
 
@@ -103,7 +104,8 @@ bool RouteWatch::consider(const Candidate& candidate, Account& account) {
 
   Detour& detour = detours_[{egress, customer}];
   detour.until = clock_.now() + limits::kDetourTime;
-  if (is_usual) detour.tolerated = account.is_congestion() ? kMuchBetter * rate : rate;
+  if (is_usual)
+    detour.tolerated = account.is_congestion() && rate <= kHopeless ? kMuchBetter * rate : std::min(rate, kHopeless);
   const Route better = find_better(route, account, detour);
   pause(account, better.empty());
   if (better.empty() && !has_failed) return true;
@@ -142,7 +144,10 @@ Route RouteWatch::find_better(const Route& route, const Account& account, Detour
     if (!account.is_congestion() || account.droppers >> position & 1) droppers.push_back(route[position]);
   }
   for (const RouterId dropper : droppers) detour.droppers[dropper] = rate;
-  const Avoid heeded = table_.avoiding(route.back());
+  // A route that delivers next to nothing is worse than any suspicion, and a detour need not be much better.
+  const bool is_hopeless = rate > kHopeless;
+  Avoid heeded = table_.avoiding(route.back());
+  for (const RouterId dropper : droppers) heeded.add(dropper, is_hopeless ? kDoubtful : 0);
   Avoid losses;
   Avoid both = heeded;
   for (Avoid* avoid : {&losses, &both}) {
@@ -154,7 +159,7 @@ Route RouteWatch::find_better(const Route& route, const Account& account, Detour
   const Route found = table_.search(route.front(), route.back(), both);
   if (found.empty() || found == route || heeded.of(found) > heeded.of(route)) return {};
   // Loss of no known place could be at any of the routers, so a route that shares fewer of them is better.
-  if (!account.is_congestion()) return losses.of(found) < losses.of(route) ? found : Route();
+  if (is_hopeless || !account.is_congestion()) return losses.of(found) < losses.of(route) ? found : Route();
   const Penalty unavoidable = penalty_for(kHopCost * rate) * (route.size() - 2);
   return losses.of(found) < unavoidable + penalty_for(std::min(kMuchBetter * rate, detour.tolerated)) ? found : Route();
 }
