@@ -21,8 +21,10 @@ PERIOD_S = 5
 ENDS = [("be", "hu"), ("pt", "pl"), ("is", "it"), ("lt", "gr")]
 
 
-def scenario_with(crashes):
+def scenario_with(crashes, congested):
     scenario = yaml.safe_load((EXAMPLES / "scenarios/one-customer.yaml").read_text())
+    if not congested:
+        del scenario["network"]["congestion_loss"]
     streams = [{"name": f"{a}-{b}", "customer": f"{a}-{b}", "from": a, "to": b, "pps": 1000} for a, b in ENDS]
     scenario["traffic"]["streams"] = streams
     events = [{"at_s": PERIOD_S * (i + 1), "for_s": 2,
@@ -51,11 +53,12 @@ def outages(run):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--crashes", type=int, default=20)
+    parser.add_argument("--ample-links", action="store_true", help="the same load, but no detour has full queues")
     parser.add_argument("--out", type=Path, help="keep the run records here")
     arguments, lab_options = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as scratch:
         scenario = Path(scratch) / "crashes.json"
-        scenario.write_text(json.dumps(scenario_with(arguments.crashes)))
+        scenario.write_text(json.dumps(scenario_with(arguments.crashes, not arguments.ample_links)))
         run = run_lab(scenario, arguments.out or Path(scratch) / "run", *lab_options)
         measured, false_failures = list(outages(run)), run.false_link_failures()
     for router, outage in measured:
