@@ -89,8 +89,8 @@ void Fleet::start(RouterId id, Member& member) {
   if (member.installed != member.generation) member.disk.install(member.installed = member.generation, pace_);
   const std::string& name = setup_.name_of(id);
   const std::vector<std::string> command{router_program(), folders_.work, folders_.records, name};
-  member.running = std::make_unique<Running>(command, folders_.output(name), Line::pair());
-  if (pace_.niceness.contains(id)) member.running->process.be_nicer(pace_.niceness.at(id));
+  const auto niceness = pace_.niceness.contains(id) ? std::optional(pace_.niceness.at(id)) : std::nullopt;
+  member.running = std::make_unique<Running>(command, folders_.output(name), Line::pair(), niceness);
   epoll_event interest{.events = EPOLLIN, .data = {.u32 = number(id)}};
   checked(epoll_ctl(lines_.get(), EPOLL_CTL_ADD, member.running->line.descriptor(), &interest), "watch " + name);
 }

@@ -36,8 +36,8 @@ class Fleet {
 
  private:
   struct Running {
-    Running(const std::vector<std::string>& command, const std::filesystem::path& log, std::pair<Line, Line> ends)
-        : process(command, log, ends.second.descriptor()), line(std::move(ends.first)) {}
+    Running(const std::vector<std::string>& command, const std::filesystem::path& log, std::pair<Line, Line> ends, std::optional<int> niceness)
+        : process(command, log, ends.second.descriptor(), niceness), line(std::move(ends.first)) {}
     Process process;
     Line line;
     bool briefed = false;

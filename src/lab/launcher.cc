@@ -93,10 +93,10 @@ void Launcher::prepare_folders() const {
 }
 
 void Launcher::play() {
+  const Pace pace = choose_pace(setup_, options_.host, usable_cores());
   clock_ = agree_on_time();
   born_ = clock_.now();
   if (is_over()) throw BadInput(folders_.work, "this run is over; merge its records, or play it anew in empty folders");
-  const Pace pace = choose_pace(setup_, options_.host, usable_cores());
   fleet_.emplace(
       setup_, folders_, options_.host, clock_, pace,
       Fleet::Listeners{std::bind_front(&Launcher::on_note, this), std::bind_front(&Launcher::on_death, this)});

@@ -7,6 +7,10 @@ constexpr Duration kGoodNewsDelay = 100ms;
 // Every router verifies every advertisement, so good news that keeps coming, as in a cold start, is spaced ever wider.
 constexpr Duration kGoodNewsSpacing = 600ms;
 constexpr Duration kWidestSpacing = 4 * kGoodNewsSpacing;
+// For the same reason a router with many links waits, when it starts, while more of them keep coming up.
+constexpr size_t kManyLinks = 8;
+constexpr Duration kWaitForMoreLinks = 500ms;
+constexpr Duration kLongestFirstWait = 4s;
 constexpr Duration kCertificateWait = 1s;
 constexpr size_t kMostWaiting = 8192;
 constexpr size_t kLargestAdvertisement = 512;  // nearly 4,000 links
@@ -18,6 +22,10 @@ Flooding::Flooding(const wire::Self& self, const Clock& clock, Counters& counter
                    Topology& topology, const verdict::ExcludedSet& excluded)
     : self_(self), clock_(clock), counters_(counters), links_(links), topology_(topology), excluded_(excluded) {
   advertise();
+  // With no link up yet, this one only lets the others fetch our certificate a little sooner. In a dense mesh, where
+  // they would each get it over dozens of links, that is not worth it.
+  is_unheard_ = self.certificate.links.size() >= kManyLinks;
+  if (is_unheard_) fresh_.clear();
 }
 
 void Flooding::open(RouterId neighbor, pb::Inventory& inventory) {
@@ -44,6 +52,7 @@ void Flooding::on_inventory(RouterId from, const pb::Inventory& inventory) {
     }
   }
   for (size_t id = 0; id < theirs.size(); ++id) {
+    if (is_unheard_ && id == number(self_.id())) continue;
     if (topology_.node(wire::router_id(id)).version > theirs[id]) owe(peers_[from], wire::router_id(id));
   }
 }
@@ -153,6 +162,11 @@ void Flooding::readvertise(News news) {
   const Instant now = clock_.now();
   if (news == News::kBad) {
     advertise_at_ = now;
+    is_unheard_ = false;
+  } else if (is_unheard_) {
+    const bool expects_more = links_.count_at_least(link::State::kUp) < links_.all().size();
+    const Instant settled = now + (expects_more ? kWaitForMoreLinks : kGoodNewsDelay);
+    advertise_at_ = std::clamp(settled, advertised_ + kGoodNewsSpacing, advertised_ + kLongestFirstWait);
   } else if (advertise_at_ == Instant::max()) {
     const bool keeps_coming = now - good_news_at_ < kWidestSpacing;
     spacing_ = keeps_coming ? std::min(2 * spacing_, kWidestSpacing) : kGoodNewsSpacing;
@@ -161,8 +175,7 @@ void Flooding::readvertise(News news) {
 }
 
 void Flooding::set_drained(bool drained) {
-  drained_ = drained;
-  readvertise(News::kBad);
+  if (std::exchange(drained_, drained) != drained) readvertise(News::kBad);
 }
 
 // The sequence starts from the clock, so that a router needs no disk to outbid its earlier boots.
@@ -185,6 +198,7 @@ void Flooding::advertise() {
   topology_.install(clock_.now(), std::move(certificate), says, wire::sign(says, self_.key));
   fresh_[self_.id()] = self_.id();
   advertised_ = clock_.now();
+  is_unheard_ = false;
   advertise_at_ = Instant::max();
 }
 

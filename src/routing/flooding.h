@@ -71,6 +71,7 @@ class Flooding {
   absl::flat_hash_map<RouterId, Budget> relays_;
 
   bool drained_ = false;
+  bool is_unheard_ = false;  // nothing has been advertised to others since the boot
   uint64_t sequence_ = 0;
   Instant advertise_at_ = Instant::max();
   Instant advertised_{};
