@@ -36,7 +36,8 @@ class Fleet {
 
  private:
   struct Running {
-    Running(const std::vector<std::string>& command, const std::filesystem::path& log, std::pair<Line, Line> ends, std::optional<int> niceness)
+    Running(const std::vector<std::string>& command, const std::filesystem::path& log, std::pair<Line, Line> ends,
+            std::optional<int> niceness)
         : process(command, log, ends.second.descriptor(), niceness), line(std::move(ends.first)) {}
     Process process;
     Line line;

@@ -36,7 +36,8 @@ namespace {
 
 }  // namespace
 
-Process::Process(const std::vector<std::string>& command, const std::filesystem::path& log, int inherited, std::optional<int> niceness) {
+Process::Process(const std::vector<std::string>& command, const std::filesystem::path& log, int inherited,
+                 std::optional<int> niceness) {
   std::vector<char*> argv;
   argv.reserve(command.size() + 1);
   for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));
