@@ -29,6 +29,8 @@ which the attacker did best in the last two minutes.
 def row(story, outcomes):
     (_, rate, _), best = max(outcomes.items(), key=lambda item: item[1].harmed(SETTLED_S))
     packets = best.harmed(SETTLED_S)
+    if not any(outcome.harm for outcome in outcomes.values()):
+        return [story, "not measured: it never struck", 0, "-", "-"]
     if packets == 0:
         return [story, "none", 0, "-", "-"]
     return [story, f"{packets / VICTIM_PPS / (DURATION_S - SETTLED_S):.3%}", packets, f"{rate * 100:g}%", best.verdict]

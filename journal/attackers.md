@@ -29,6 +29,6 @@ or convicted. These got away with something else.
   near its capacity, the loss notes are borne out and no trace is made. Up to 1.25% of a customer's packets can be
   dropped for good; [1.0% was measured](../docs/results/unpunished.md). Above that the customer is moved, but there is
   no verdict.
-- **`restart`** is left, but never excluded. Two strikes a minute on a link stay under both memories.
+- **A dropper under `restart`** is left, but never excluded. Two strikes a minute on a link stay under both memories.
 - **"Busy" to at most `f` ingresses.** They move their traffic, and there is no verdict.
 - **A delay under half a second** is not noticed at all.
