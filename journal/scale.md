@@ -1,0 +1,47 @@
+# Harrowgate on one machine
+
+640 processes on 32 cores. `scripts/bench harrowgate [--pps 10000]` repeats it, in about 105 s a seed.
+
+One machine carries the full 20,000 packets/s a router with no wrong verdict, but with no slack, and the scenario's
+limits on outage and control bytes were missed: [the figures](../docs/results/harrowgate-lab.md).
+
+## The bottlenecks, as they were found
+
+Unless it says EPYC, a figure is from a 32-core Xeon that was shared with compilers, and from one run.
+
+1. **It never converged.** Three minutes, with about 3,000 link failures every 10 s. The lab was getting 42% of the
+   machine, and one in 20 of a core is too little to answer in 250 ms. Each false failure is two advertisements that 640
+   routers verify, which causes the next. The lab's own test for convergence, which counted 9,000 links in every router
+   every 50 ms, was in the profile too. With that slowed, and the CPU to itself: 12.2 s.
+2. **It collapsed at the first packet.** Each ingress made up to 319 key exchanges in one turn. They are now made ahead,
+   four at a time.
+3. **A turn costs more than its packets.** At 5,000 packets/s the mesh took 13.9 cores and at 10,000 only 17.9, so
+   about 10 cores go on waking up. No function has over 8% of the profile: 20 routers share a core, and each turn begins
+   with cold caches. Huge pages for the heap made it 16.4. See also [batching.md](batching.md).
+4. **At 20,000 it collapsed again**, with 4,460 false link failures in 12 s. From eight routers a core on, the lab now
+   lengthens the dead time, to 800 ms here. So a crash costs more in such a lab than it would in a real network.
+5. **That was not enough: the hubs starved.** The busiest router needs half a core, and a saturated scheduler gives it
+   a twentieth. Sockets overflowed, repair failed, links were called `lossy`, and then path searches took 16% of the
+   CPU. Routers are now niced by their expected load. The next run, on the EPYC, held.
+6. **The cold start is signatures.** libsodium was nearly half of the routers' time. Every advertisement is verified 640
+   times, and each router sent several: an empty one, and then one whenever more links had come up. Spacing them ever
+   wider did not help measurably. Now a router with many links sends no empty one, and waits while links keep coming up.
+   EPYC: 18.5 to 26.3 s before, 11.9 to 15.8 s after (six runs each, on two machines that forwarded equally fast).
+7. **What is left is not CPU.** Streams that were moved off an attacker lose 20 to 56% on full detours. We suspect that the
+   new flows of many ingresses, each within its share, use up a queue's headroom. Our one trial of a separate headroom
+   for ongoing flows collapsed on a busy machine and told us nothing.
+
+## No slack at 20,000
+
+The busiest second takes 31.2 to 31.7 of the 32 cores, and overload feeds itself: late packets are traced, traces go
+unanswered, links are called `lossy`, and every router searches for new paths. In an earlier series on an EPYC, three of four runs
+at 20,000 (each with another setting, see batching.md) went that way within seconds of the attacks, and the fourth had
+one `lossy` link. For the same reason a lab of eight or more routers a core needs a machine with nothing else to do.
+For slack at the full rate, use two machines.
+
+## Wrong guesses
+
+- That the kernel's UDP path would be the limit. On the EPYC the two largest entries were GHASH and GMAC,
+  17% together; copying to and from sockets was 5%.
+- That leaving out the empty advertisement was free for every router. In a small mesh it lets certificates travel while
+  the links come up, and without it the start took 0.1 s longer.
