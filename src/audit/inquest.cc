@@ -97,16 +97,19 @@ void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
 
 void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why) {
   const Instant now = context_.clock.now();
-  const bool is_news = hop && hop != known.located;
+  // A mere excuse may be a fault's. Copies along the route itself settle that, before any are spent on suspects.
+  const bool is_proven = hop && context_.is_excluded(route);
+  const bool is_news = hop && (hop != known.located || is_proven != known.is_proven);
   if (known.victims.empty() || (now < known.next_reaction && !is_news)) return;
   known.is_confirmed = true;
   known.next_reaction = now + kUnconfirmedMemory;
   if (hop) known.located = hop;
+  if (hop) known.is_proven = is_proven;
   std::vector<RouterId> suspects = hop ? suspects_near(route, *hop) : std::vector<RouterId>();
   std::vector<CustomerId> victims;
   victims.reserve(known.victims.size());
   for (const auto& [customer, harm] : known.victims) victims.push_back(customer);
-  examiner_.examine(route, victims, suspects);
+  examiner_.examine(route, victims, is_proven ? suspects : std::vector<RouterId>());
   table_.shun({route, std::move(suspects), std::string(why)});
 }
 

@@ -30,6 +30,13 @@ Penalty Avoid::of(RouterId a, RouterId b) const {
   return link == links_.end() ? 0 : link->second;
 }
 
+Penalty Avoid::scattered(RouterId from, const Edge& edge) const {
+  if (scatter_ == 0) return 0;
+  uint64_t mixed = (seed_ << 32 | uint64_t{number(from)} << 16 | number(edge.to)) * 0x9e3779b97f4a7c15;
+  mixed = (mixed ^ mixed >> 32) * 0x9e3779b97f4a7c15;
+  return edge.cost * (mixed >> 56) * scatter_ >> 16;
+}
+
 Penalty Avoid::of(const Route& route) const {
   Penalty sum = 0;
   for (size_t hop = 1; hop < route.size(); ++hop) {
@@ -58,7 +65,7 @@ Tree::Tree(const Topology& topology, RouterId source, const Avoid& avoid, Counte
     for (const Edge& edge : topology.node(router).edges) {
       Penalty& best = distance[number(edge.to)];
       if (!edge.up || leaving + edge.cost > best) continue;
-      const Penalty offer = leaving + edge.cost + avoid.of(router, edge.to);
+      const Penalty offer = leaving + edge.cost + avoid.scattered(router, edge) + avoid.of(router, edge.to);
       int32_t& previous = previous_[number(edge.to)];
       if (offer < best) frontier.emplace(offer, edge.to);
       if (offer < best || (offer == best && number(router) < previous)) best = offer, previous = number(router);

@@ -24,6 +24,9 @@ class Avoid {
   // Charged for transit only: not where a route begins or ends.
   void add(RouterId router, Penalty penalty);
   void add(RouterId a, RouterId b, Penalty penalty);
+  // Makes each link dearer by its own random share, up to `most` of its cost.
+  void scatter(uint64_t seed, double most) { seed_ = seed, scatter_ = static_cast<uint32_t>(most * 256); }
+  Penalty scattered(RouterId from, const Edge& edge) const;
   void add_to_every_router(Penalty penalty) { every_ += penalty; }
 
   Penalty of(RouterId router) const {
@@ -39,6 +42,8 @@ class Avoid {
   };
   Entry& entry(RouterId router);
 
+  uint64_t seed_ = 0;
+  uint32_t scatter_ = 0;
   Penalty every_ = 0;
   std::vector<Entry> routers_;
   absl::flat_hash_map<LinkId, Penalty> links_;

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kRefreshSpacing = 20ms;  // a neighbour that flaps its links cannot buy a search for each packet
 constexpr size_t kMostIncidents = 8;
+constexpr size_t kScatterGroups = 7;  // of egresses, each with a search of its own
+constexpr double kScatter = 1.5;
 
 void add_incident(Avoid& avoid, const Incident& incident) {
   const Route& route = incident.route;
@@ -43,8 +45,23 @@ const Route& RouteTable::route(RouterId egress, Destination& destination) {
   Choice& choice = destination.choice;
   if (choice.revision == revision_) return choice.route;
   if (!destination.incidents.empty() && !still_serves(choice)) choose(choice, egress, avoiding(egress));
-  if (destination.incidents.empty() || choice.route.empty()) choice = {tree_.route_to(egress), revision_};
+  if (destination.incidents.empty() || choice.route.empty()) choice = {common_route(egress), revision_};
   return choice.route;
+}
+
+// Were every ingress to take the next shortest route, all that an excluded hub carried would land on a few links.
+Route RouteTable::common_route(RouterId egress) {
+  if (excluded_.all().empty() || observe_only_) return tree_.route_to(egress);
+  if (!unhindered_) unhindered_.emplace(topology_, self_.id(), Avoid(), counters_);
+  if (common_.of(unhindered_->route_to(egress)) < kLossy) return tree_.route_to(egress);
+  const size_t group = number(egress) % kScatterGroups;
+  if (!scattered_.contains(group)) {
+    Avoid avoid = common_;
+    avoid.scatter(group << 16 | number(self_.id()), kScatter);
+    scattered_.try_emplace(group, topology_, self_.id(), avoid, counters_);
+  }
+  const Route route = scattered_[group].route_to(egress);
+  return route.empty() ? tree_.route_to(egress) : route;
 }
 
 bool RouteTable::still_serves(Choice& choice) const {
@@ -87,6 +104,8 @@ void RouteTable::refresh() {
     routers.size() == 1 ? common_.add(routers[0].id, penalty) : common_.add(routers[0].id, routers[1].id, penalty);
   }
   tree_ = Tree(topology_, self_.id(), common_, counters_);
+  unhindered_.reset();
+  scattered_.clear();
 }
 
 const Avoid& RouteTable::common() {

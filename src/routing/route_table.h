@@ -89,6 +89,7 @@ class RouteTable {
 
   void refresh();
   const Route& route(RouterId egress, Destination& destination);
+  Route common_route(RouterId egress);
   bool still_serves(Choice& choice) const;
   void choose(Choice& choice, RouterId egress, const Avoid& avoid) const;
   void remember(std::vector<Incident>& incidents, Incident incident) const;
@@ -108,6 +109,8 @@ class RouteTable {
   Instant refreshed_{};
   Avoid common_;
   Tree tree_;
+  std::optional<Tree> unhindered_;    // were nothing excluded; this and the next are made on demand
+  std::map<size_t, Tree> scattered_;  // by group of egresses
   absl::flat_hash_map<RouterId, Destination> destinations_;
   Ticker expiry_{10s};
 };
