@@ -6,7 +6,10 @@ namespace tallymesh::link {
 namespace {
 
 constexpr Duration kParcelSpan = 5ms;  // frames due this close together share a datagram
-constexpr double kHeadroom = 1.5;      // of the queue, for origins that hold less than their share of it
+// Of the queue, for origins that hold less than their share of it. On a thin link, one packet from each of many
+// ingresses fills any room, so ongoing flows have some of their own.
+constexpr double kHeadroom = 1.3;
+constexpr double kOngoingHeadroom = 1.6;
 constexpr double kUrgentShare = 0.05;
 constexpr double kUrgentBytesPerSecond = 32 << 10;
 
@@ -54,7 +57,9 @@ std::optional<Instant> Queue::admit(Instant now, Origin origin, uint32_t bytes) 
   const double wait = std::max(0.0, backlog(now));
   const bool is_contended = wait > seconds(limits::kQueueTime) / 4;
   if (is_contended) release_shares(time);
-  if (is_full(now) && (wait >= kHeadroom * seconds(limits::kQueueTime) || has_its_share(origin))) return std::nullopt;
+  if (is_full(now) &&
+      (wait >= (origin.ongoing ? kOngoingHeadroom : kHeadroom) * seconds(limits::kQueueTime) || has_its_share(origin)))
+    return std::nullopt;
   busy_until_ = time + wait + bytes / bytes_per_second_;
   if (is_contended) {
     shares_.push_back({busy_until_, origin, bytes});

@@ -11,11 +11,10 @@ namespace tallymesh::routing {
 class Flaps {
  public:
   void on_failure(Instant now, LinkId link) {
-    const size_t failures = failures_[link].add(now);
+    Failures& failures = failures_[link];
+    const bool in_quick_succession = failures.quick.add(now) >= limits::kOccasionsToAct;
     // A bad minute at its two ends can fail a sound link three times, and the detour may have no room.
-    if (failures == limits::kOccasionsToAct && !until_.contains(link)) {
-      until_[link] = now + kFirstTime;
-    } else if (failures > limits::kOccasionsToAct || until_.contains(link)) {
+    if (failures.all.add(now) > limits::kOccasionsToAct || in_quick_succession || until_.contains(link)) {
       until_[link] = now + limits::kDetourTime;
     }
   }
@@ -25,7 +24,8 @@ class Flaps {
   // True if a link was forgiven.
   bool poll(Instant now) {
     if (!sweeps_.due(now)) return false;
-    std::erase_if(failures_, [&](const auto& link) { return !link.second.any_since(now - limits::kOccasionWindow); });
+    std::erase_if(failures_,
+                  [&](const auto& link) { return !link.second.all.any_since(now - limits::kOccasionWindow); });
     return std::erase_if(until_, [&](const auto& link) { return link.second <= now; }) > 0;
   }
 
@@ -44,9 +44,12 @@ class Flaps {
   }
 
  private:
-  static constexpr Duration kFirstTime = 3s;
+  struct Failures {
+    Occasions all;
+    Occasions quick{limits::kOccasionSpacing, 15s};
+  };
 
-  std::map<LinkId, Occasions> failures_;
+  std::map<LinkId, Failures> failures_;
   std::map<LinkId, Instant> until_;
   Ticker sweeps_{1s};
 };
