@@ -14,7 +14,6 @@ constexpr Duration kCongestionPatience = 4s;  // bursts pass by themselves
 constexpr double kMovableShare = 0.005;  // of an ingress's traffic, each time that it looks
 constexpr double kHopCost = 0.1;         // of the loss that is being fled, for each router: a longer route loads others
 constexpr double kMuchBetter = 0.5;
-constexpr double kHopeless = 0.9;
 
 }  // namespace
 
@@ -46,6 +45,7 @@ void RouteWatch::enter(const Route& route, CustomerId customer, const Outcome& o
   account.lost_to_congestion *= account.loss.fade(now);
   account.loss.sent += 1;
   account.quarters |= 1 << outcome.quarter;
+  account.lost_in_a_row = outcome.fate == Outcome::Fate::kArrived ? 0 : account.lost_in_a_row + 1;
   if (outcome.fate == Outcome::Fate::kArrived) return;
   account.loss.lost += 1;
   if (outcome.fate == Outcome::Fate::kCongestion) {
@@ -104,8 +104,7 @@ bool RouteWatch::consider(const Candidate& candidate, Account& account) {
 
   Detour& detour = detours_[{egress, customer}];
   detour.until = clock_.now() + limits::kDetourTime;
-  if (is_usual)
-    detour.tolerated = account.is_congestion() && rate <= kHopeless ? kMuchBetter * rate : std::min(rate, kHopeless);
+  if (is_usual) detour.tolerated = account.is_congestion() && !account.is_hopeless() ? kMuchBetter * rate : rate;
   const Route better = find_better(route, account, detour);
   pause(account, better.empty());
   if (better.empty() && !has_failed) return true;
@@ -145,7 +144,7 @@ Route RouteWatch::find_better(const Route& route, const Account& account, Detour
   }
   for (const RouterId dropper : droppers) detour.droppers[dropper] = rate;
   // A route that delivers next to nothing is worse than any suspicion, and a detour need not be much better.
-  const bool is_hopeless = rate > kHopeless;
+  const bool is_hopeless = account.is_hopeless();
   Avoid heeded = table_.avoiding(route.back());
   for (const RouterId dropper : droppers) heeded.add(dropper, is_hopeless ? kDoubtful : 0);
   Avoid losses;

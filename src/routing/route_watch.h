@@ -40,6 +40,7 @@ class RouteWatch {
     LossRate loss;
     float lost_to_congestion = 0;
     uint64_t droppers = 0;  // a bit for each position on the route
+    uint32_t lost_in_a_row = 0;
     Instant last_occasion{};
     Instant next_try{};
     uint8_t occasions = 0;
@@ -51,6 +52,8 @@ class RouteWatch {
     // One crash on the way loses a great deal, once, and is no reason to leave the route afterwards.
     bool has_other_loss() const { return other_occasions >= limits::kOccasionsToAct; }
     bool is_congestion() const { return !has_other_loss() || 2 * lost_to_congestion > loss.lost; }
+    // A fair queue, however full, lets some through.
+    bool is_hopeless() const { return lost_in_a_row >= 100 && rate() > 0.5; }
     double rate() const { return has_other_loss() ? loss.rate() : lost_to_congestion / loss.sent; }
   };
   // Why one customer's flows to one egress are not on the usual route.
