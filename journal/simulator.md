@@ -48,3 +48,15 @@ No link is smaller than the median loaded one. That was not enough: at 1,000 pac
 loaded link carries 21 packets/s, so a stream of 200 that was moved lost over half for 6 s of a 10 s run with no
 attacker. Every link now also has room for twice the largest stream. Adding that to the median, instead of taking the
 larger of the two, left too few tight links.
+
+## Speed
+
+`harrowgate.yaml` at its full rate took 636 s on 14 threads of a shared machine: 4,193 core-seconds and 7.8 GB (commit
+ffb85a5). It was not timed on 32 idle cores. [Growth](../docs/results/growth.md) has 160, 640 and 2,560 routers at a
+tenth of that rate.
+
+The run of 2,560 routers (commit a58ab6d) bypassed its attacker in 1.05 s and blamed no one else, but **failed**: 20
+verdicts of `lossy` held neither an attacker nor a fault, the stream delivered under half for 6 s, and control traffic
+was 12% of the data. The 19 that one router's log explains all say "traces go unanswered". A guess, not checked: queues
+lost 13% of all packets, routes are long, and the traces outran the links' budget for signatures. The CPU figures there
+were taken on an overloaded machine, and are rough.

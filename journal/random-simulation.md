@@ -1,0 +1,68 @@
+# Random simulation
+
+`tally sim fuzz` draws 4 to 12 routers, a load, up to `f` attackers with at most `k` in a row, and up to five faults,
+and runs 80 s, in which every fault ends early. `--no-attack` runs 240 s with up to 24 faults. One checker for each
+promise (`src/scenario/checks`) reads only the run's records, so the lab is judged by the same code. A sixth fails a run
+in which a link is called `lossy` that holds neither an attacker nor a fault. That is no promise, and it found the most.
+
+## Results
+
+| command | commit | outcome |
+|---|---|---|
+| `tally sim fuzz --seed 200000 --runs 10000` | e76e902 | 1,771 router-hours; harm in 6,710 runs, blame in 3,555; **1 failed** |
+| `tally sim fuzz --no-attack --seed 1000 --runs 2000` | 634dffd | 1,078 router-hours; no blame; none failed |
+
+The first 4,000 of those seeds had been run before, and four of them led to mends, so only the other 6,000 were fresh.
+
+The failure is seed 209107, and is still open. The attacker is the only way to one router, which therefore never hears
+of a verdict. The other two correct routers exclude the attacker's link after 13 s, but both were touched by a fault, so
+the checker for promise 2 asks only the one that is cut off. That looks like the checker's mistake, not the router's.
+
+No run of any campaign, from the first on, blamed a correct router or split an epoch.
+
+## What it found
+
+The scenarios are in `tests/sim/regressions`, each with a line on what went wrong. They are kept whole, but a later
+change of timing can make one miss the moment that it once hit.
+
+| what went wrong | mended by |
+|---|---|
+| A router that booted an hour ahead sealed nothing for an hour once its clock was stepped back | the epoch counter follows the step; a disputed clock seals nothing |
+| A long link that queued and repaired packets was `lossy` for holding them up | a link is allowed its repair time |
+| Excuses for one link that came by two paths were added up, so a router acted before its correct neighbour | they are counted by the whole path |
+| A neighbour that had restarted had counted fewer excuses, and so looked like an accomplice | no excuse is held through a router that was away |
+| A router woke from a pause, and acted on old grievances and timed-out traces | both are dropped after a stall |
+| Replayed traces made a correct router say `busy` to many askers | a replay's `busy` is not counted. The first mend, ignoring replays, was wrong: correct askers do ask twice |
+| Each new link verdict let all the pruned ones be replayed | any higher version refuses them |
+| Late link verdicts stopped all sealing, in 7% of runs | neighbours overrule such an author, on held-down links too |
+| Moves and copies turned 5% of congestion into over 80% | see the route watch and cross-examination |
+
+## Where the checkers asked too much
+
+Each of these failed a run first, and was then judged to be no promise. They are holes in what the checkers can see.
+
+- A path is promised, not its capacity. Where links can fill, a stream is out only if nothing at all arrives.
+- No exclusion is owed for drops that pass as congestion where links can fill, for harm that only a compromised
+  endpoint could report, or for a router that really resets its links and is the only way.
+- Excluding the first of several attackers in a row excludes their segment.
+- A whole router that is `lossy` only because more than `f` of its links are, each with cause, is by the rules.
+- **Two neighbouring attackers can keep routers from sealing**, with late verdicts on the link between them, until that
+  link's versions run out. Routing and agreement are not affected. Sealing is not demanded of such runs.
+
+## The checkers can fail
+
+`scripts/planted-bugs` plants each patch of `tests/sim/planted` in a scratch copy, and fuzzes from seed 1 until the
+expected check fails on a seed that passes without the bug. When the patches were written:
+
+| bug | caught by | seed |
+|---|---|---|
+| a packet without a receipt counts as passed on | no correct router is blamed | 381 |
+| statements are compared across a restart | no correct router is blamed | 74 |
+| no excuse is ever held | lasting harm is excluded | 2 |
+| a record counts as durable before its fsync | verdicts are durable | 455 |
+| the ledger is not read at boot | verdicts are durable | 73 |
+| an epoch is sealed despite a late record | epochs agree | 1 |
+| a failed link never returns | traffic keeps flowing | 2 |
+
+The early fsync is invisible in the order of `stored` and `announced`. Only a crash in the next few milliseconds shows
+it, which is why a quarter of the faults strike at the first verdict.
