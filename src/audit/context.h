@@ -72,10 +72,9 @@ struct Context {
     return (own && own->was_up_since(since)) || topology.is_steady_since(a, b, since);
   }
 
-  // Whether anything is held against a link or a transit router of the route, so that its losses are no news.
+  // Whether anything is held against a link or a router of the route, so that its losses are no news.
   bool is_excluded(std::span<const RouterId> route) const {
-    const auto touches = [&](RouterId a, RouterId b) { return ledger.excluded().touches(a, b); };
-    return std::ranges::adjacent_find(route, touches) != route.end();
+    return any_hop(route, [&](RouterId a, RouterId b) { return ledger.excluded().touches(a, b); });
   }
 };
 

@@ -31,7 +31,8 @@ EgressTallies::Run* EgressTallies::open(const wire::Stamp& stamp) {
 bool EgressTallies::on_packet(const wire::Packet& packet, Duration age) {
   const wire::Stamp& stamp = packet.stamp;
   Run* found = find(stamp);
-  if (!found && !(found = open(stamp))) return true;
+  if (!found) found = open(stamp);
+  if (!found) return true;
   Run& run = *found;
   const Instant now = context_.clock.now();
   if (stamp.sequence < run.next && !run.absent.remove(stamp.sequence)) {
@@ -43,7 +44,10 @@ bool EgressTallies::on_packet(const wire::Packet& packet, Duration age) {
     run.gaps.push_back({run.next, stamp.sequence, now, run.last_stamp});
     run.absent.add(run.next, stamp.sequence);
   }
-  if (stamp.sequence >= run.next) run.next = uint64_t{stamp.sequence} + 1, run.last_stamp = stamp.time;
+  if (stamp.sequence >= run.next) {
+    run.next = uint64_t{stamp.sequence} + 1;
+    run.last_stamp = stamp.time;
+  }
   if (age > limits::kLate && stamp.sequence >= run.reported) blemish(run, run.blemishes.late, stamp.sequence);
   run.is_asked |= packet.payload.empty();
   return true;
@@ -101,10 +105,10 @@ bool EgressTallies::is_due(Run& run, uint64_t until) const {
     return true;
   }
   const auto reaches = [&](const Ranges* set) { return !set->empty() && !set->within(run.reported, until).empty(); };
-  return (reaches(&run.absent) || std::ranges::any_of(run.blemishes.sets(), reaches)) &&
-         ((until - run.reported >= kPacketsWorthAReport &&
-           wire::is_light(run.absent.within(run.reported, until), until - run.reported)) ||
-          run.early_reports.take(now));
+  if (!reaches(&run.absent) && std::ranges::none_of(run.blemishes.sets(), reaches)) return false;
+  const uint64_t packets = until - run.reported;
+  if (packets >= kPacketsWorthAReport && wire::is_light(run.absent.within(run.reported, until), packets)) return true;
+  return run.early_reports.take(now);
 }
 
 Buffer EgressTallies::report(Run& run, uint64_t until) {

@@ -4,8 +4,8 @@ namespace tallymesh::audit {
 namespace {
 
 constexpr std::string_view kBadWire = "the wire loses too much to repair";
-constexpr size_t kHeavyLossSeconds = 8;  // bursts can spoil a few seconds of a link that is sound
-constexpr Duration kLevel = limits::kDelta * 1s;
+constexpr size_t kHeavyLossSeconds = 8;                // bursts can spoil a few seconds of a link that is sound
+constexpr Duration kTimeToSync = limits::kDelta * 1s;  // for a new session to bring the verdicts that were missed
 constexpr size_t kMostRemembered = 4096;
 constexpr Duration kTimeGrain = 25ms;
 
@@ -43,8 +43,7 @@ void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std
 // One that was away has missed occasions, or its verdict has not reached us: that it has not acted then means nothing.
 bool Excuses::were_nearer_routers_up(std::span<const RouterId> path, Instant since) const {
   const auto nearer = path.first(path.size() - 1);
-  const auto was_down = [&](RouterId a, RouterId b) { return !context_.is_steady_since(a, b, since); };
-  return std::ranges::adjacent_find(nearer, was_down) == nearer.end();
+  return !any_hop(nearer, [&](RouterId a, RouterId b) { return !context_.is_steady_since(a, b, since); });
 }
 
 void Excuses::on_link_verdict(const verdict::Record& record) {
@@ -52,11 +51,12 @@ void Excuses::on_link_verdict(const verdict::Record& record) {
   const Instant now = context_.clock.now();
   // In an open session, even on a link that is held down, a correct author's verdict comes directly and in time.
   const link::Link* link = context_.links.find(author);
-  const bool in_session = link && link->session() && link->session()->opened() <= now - kLevel;
+  const bool in_session = link && link->session() && link->session()->opened() <= now - kTimeToSync;
   if (record.epoch > context_.clock.epoch() || !in_session) return;
   Occasions& occasions = late_verdicts_[author];
-  if (occasions.add(now) >= limits::kOccasionsToAct)
+  if (occasions.add(now) >= limits::kOccasionsToAct) {
     declare(author, true, "its verdicts come too late to be agreed on");
+  }
 }
 
 void Excuses::act_on_grievances() {

@@ -42,8 +42,9 @@ void IngressTallies::stamp(Buffer& frame, const Route& route, Sender sender) {
 
 void IngressTallies::on_report(const wire::Report& report) {
   const auto found = index_.find(report.route.copy());
-  if (found == index_.end() || runs_[found->second].id != report.run)
+  if (found == index_.end() || runs_[found->second].id != report.run) {
     return context_.counters.count(Reject::kUnexpected);
+  }
   const wire::PairKey* key = context_.keys.key_for(report.route.egress());
   if (!key || !report.is_tagged_by(*key)) return context_.counters.count(Reject::kBadTag);
   Run& run = runs_[found->second];
@@ -126,7 +127,7 @@ void IngressTallies::finish_settling(Run& run) {
   const auto unsettled = std::ranges::find_if(run.pending, [](const Sent& sent) { return !sent.settled; });
   run.first += unsettled - run.pending.begin();
   run.pending.erase(run.pending.begin(), unsettled);
-  if (run.marker && run.marker->first < run.first) run.marker.reset();
+  if (run.marker && run.marker->sequence < run.first) run.marker.reset();
   watch_.observe(run.route, outcomes_);
   outcomes_.clear();
 }
@@ -139,8 +140,9 @@ std::vector<Route> IngressTallies::poll() {
     if (now < run.check_at) continue;
     if (!run.pending.empty()) {
       if (needs_marker(run)) markers.push_back(run.route);
-    } else if (run.check_at = run.last_sent + limits::kRunIdle; now >= run.check_at) {
-      close(index--);
+    } else {
+      run.check_at = run.last_sent + limits::kRunIdle;
+      if (now >= run.check_at) close(index--);
     }
   }
   return markers;
@@ -150,7 +152,7 @@ std::vector<Route> IngressTallies::poll() {
 bool IngressTallies::needs_marker(Run& run) {
   const Instant now = context_.clock.now();
   if (run.marker) {
-    if (now >= run.marker->second + limits::kMarkerWait + run.patience) give_up(run, run.marker->first);
+    if (now >= run.marker->sent + limits::kMarkerWait + run.patience) give_up(run, run.marker->sequence);
     return false;
   }
   Instant expected = sent_at(run.pending.front()) + context_.interval;
@@ -161,15 +163,18 @@ bool IngressTallies::needs_marker(Run& run) {
   run.check_at = std::min(expected, now) + limits::kReportSlack;
   if (now < expected + limits::kReportSlack) return false;
   run.marker = {run.next(), now};
-  // So many cannot be the last few of a run: something may be swallowing them all, and a trace does no harm.
-  if (std::exchange(run.was_sound, false) && run.pending.size() > limits::kReportPackets / 8 &&
-      !broken_hop(run.route, sent_at(run.pending.front()))) {
-    const auto old_enough = [&](const Sent& sent) { return now - sent_at(sent) >= limits::kReportSlack; };
-    const size_t old = std::ranges::partition_point(run.pending, old_enough) - run.pending.begin();
-    if (old > 0 && !run.pending[old - 1].settled) damage(run, run.first + old - 1, Damage::Kind::kDropped, 0);
-  }
+  if (std::exchange(run.was_sound, false)) trace_overdue(run);
   if (watch_.is_congested(run.route)) run.patience = std::max(run.patience, limits::kLifetime / 2);
   return true;
+}
+
+// Many overdue packets cannot be the last few of a run: something may be swallowing them all, and a trace does no harm.
+void IngressTallies::trace_overdue(const Run& run) {
+  if (run.pending.size() <= limits::kReportPackets / 8 || broken_hop(run.route, sent_at(run.pending.front()))) return;
+  const Instant now = context_.clock.now();
+  const auto old_enough = [&](const Sent& sent) { return now - sent_at(sent) >= limits::kReportSlack; };
+  const size_t old = std::ranges::partition_point(run.pending, old_enough) - run.pending.begin();
+  if (old > 0 && !run.pending[old - 1].settled) damage(run, run.first + old - 1, Damage::Kind::kDropped, 0);
 }
 
 void IngressTallies::give_up(Run& run, uint32_t through) {
@@ -189,9 +194,7 @@ Instant IngressTallies::sent_at(const Sent& sent) const {
 }
 
 std::optional<size_t> IngressTallies::broken_hop(const Route& route, Instant since) const {
-  const auto was_down = [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, since); };
-  const auto link = std::ranges::adjacent_find(route, was_down);
-  return link == route.end() ? std::nullopt : std::optional<size_t>(link - route.begin());
+  return find_hop(route, [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, since); });
 }
 
 void IngressTallies::close(size_t index) {

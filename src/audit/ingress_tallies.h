@@ -4,8 +4,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
-
 #include "audit/context.h"
 #include "routing/route_watch.h"
 #include "wire/report.h"
@@ -73,6 +71,10 @@ class IngressTallies {
     bool ongoing : 1;
     bool settled : 1;
   };
+  struct Marker {
+    uint32_t sequence;
+    Instant sent;
+  };
   struct Run {
     Instant check_at = Instant::max();
     Instant last_sent{};
@@ -83,7 +85,7 @@ class IngressTallies {
     std::vector<Sent> pending;
     Totals totals;
     Route route;
-    std::optional<std::pair<uint32_t, Instant>> marker;  // its number, and when it was sent
+    std::optional<Marker> marker;
 
     uint32_t next() const { return first + pending.size(); }
   };
@@ -95,6 +97,7 @@ class IngressTallies {
   void damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count = 1);
   void finish_settling(Run& run);
   bool needs_marker(Run& run);
+  void trace_overdue(const Run& run);
   void give_up(Run& run, uint32_t through);
   Instant sent_at(const Sent& sent) const;
   // The first link that has been down since then.

@@ -55,11 +55,7 @@ void Inquest::on_damage(const Route& route, const Damage& damage) {
 
 // The egress's own trace is often quicker than its report, so the verdict may come before the damage is known here.
 std::optional<size_t> Inquest::accused_hop(const Route& route) const {
-  const auto is_accused = [&](RouterId a, RouterId b) {
-    return context_.ledger.excluded().verdict_on(link_between(a, b)) == verdict::Verdict::kAccused;
-  };
-  const auto link = std::ranges::adjacent_find(route, is_accused);
-  return link == route.end() ? std::nullopt : std::optional<size_t>(link - route.begin());
+  return find_hop(route, [&](RouterId a, RouterId b) { return context_.ledger.excluded().is_accused(a, b); });
 }
 
 void Inquest::on_silence(const Route& route) {
@@ -121,12 +117,12 @@ std::vector<RouterId> Inquest::suspects_near(const Route& route, size_t hop) con
 }
 
 // A route is never used again once it is accused or convicted. A lossy one may be, and may still hide a liar.
-bool Inquest::is_settled(const Route& route) const { return context_.ledger.excluded().bars(route); }
+bool Inquest::is_barred(const Route& route) const { return context_.ledger.excluded().bars(route); }
 
 void Inquest::on_surplus(const wire::Packet& packet) {
   const Instant now = context_.clock.now();
   const Route route = packet.stamp.route.copy();
-  if (surplus_asked_.contains(route) || is_settled(route)) return;
+  if (surplus_asked_.contains(route) || is_barred(route)) return;
   if (!surplus_traces_.take(now, limits::traces_worth(route.size()))) return;
   surplus_asked_[route] = now;
   tracer_.ask(pb::SURPLUS, packet.bytes);
@@ -154,7 +150,7 @@ void Inquest::trace(const Route& route, Case& known) {
   const Damage damage = *oldest;
   known.to_trace.erase(oldest);
   const MeshTime now = context_.clock.mesh();
-  if (is_settled(route) || now - wire::nearest(damage.time, now) > context_.trace_age()) return;
+  if (is_barred(route) || now - wire::nearest(damage.time, now) > context_.trace_age()) return;
   known.next_trace = context_.clock.now() + kTraceSpacing;
   missing_traces_.spend(limits::traces_worth(route.size()));
   Buffer stamp;

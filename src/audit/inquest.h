@@ -51,7 +51,7 @@ class Inquest final : public IngressTallies::Listener {
   std::vector<RouterId> suspects_near(const Route& route, size_t hop) const;
   void trace(const Route& route, Case& known);
   std::optional<size_t> accused_hop(const Route& route) const;
-  bool is_settled(const Route& route) const;
+  bool is_barred(const Route& route) const;
 
   Context& context_;
   Tracer& tracer_;

@@ -12,7 +12,7 @@ namespace tallymesh::audit {
 struct Excuse {
   size_t hop;  // the link from trail[hop] to trail[hop + 1]
   std::string_view why;
-  bool may_be_provoked = false;  // by a faulty asker, so that only the asker itself may act on it
+  bool may_be_provoked = false;  // by a faulty asker, so that it counts only once many askers have had it
 };
 
 struct Findings {

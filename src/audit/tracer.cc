@@ -88,17 +88,20 @@ void Tracer::answer(const Subject& subject, std::optional<Statement> previous, c
   }
   if (edit_) edit_(subject.bytes, says);
 
-  Open open{subject.trail,
-            subject.hop,
-            {},
-            stamped + says.age_ms() * 1ms,
-            is_recent,
-            is_plain,
-            clock.now() + limits::kTraceHopWait * (subject.trail.size() - 1 - subject.hop)};
+  Open open{.trail = subject.trail,
+            .hop = subject.hop,
+            .occasion = stamped + says.age_ms() * 1ms,
+            .is_recent = is_recent,
+            .is_plain = is_plain,
+            .deadline = clock.now() + limits::kTraceHopWait * (subject.trail.size() - 1 - subject.hop)};
   if (previous) open.statements.push_back(std::move(*previous));
-  const Statement& own = open.statements.emplace_back(Statement{says, wire::sign(says, context_.self.key)});
+  open.statements.push_back({says, wire::sign(says, context_.self.key)});
   if (!has_next || !leads_on(says) || says.busy()) return conclude(open);
+  pass_on(subject, std::move(open), opening);
+}
 
+void Tracer::pass_on(const Subject& subject, Open open, const pb::Signed* opening) {
+  const Statement& own = open.statements.back();
   pb::Control message;
   pb::Trace& trace = *message.mutable_trace();
   trace.set_question(subject.question);
@@ -163,11 +166,8 @@ void Tracer::conclude(const Open& open) {
   const Findings findings = judge_as_of(open, Instant::max());
   for (const auto& statements : findings.accusations) accuse(statements);
   if (open.is_recent) hold_excuses(open, findings);
-  const auto signers = open.signers();
   const auto is_down = [&](RouterId a, RouterId b) { return !context_.topology.is_up(a, b); };
-  if (open.is_recent && std::ranges::adjacent_find(signers, is_down) != signers.end()) {
-    excused_.emplace_back(context_.clock.now(), open);
-  }
+  if (open.is_recent && any_hop(open.signers(), is_down)) excused_.emplace_back(context_.clock.now(), open);
   if (open.hop == 0) return tell_asker(open, findings);
   pb::Control message;
   pb::Testimony& testimony = *message.mutable_testimony();

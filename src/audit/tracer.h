@@ -56,6 +56,7 @@ class Tracer {
   std::optional<verdict::Statement> believe(const pb::Signed& envelope, RouterId signer) const;
   bool may_pass_on(const pb::Signed& opening, const Route& trail);
   void answer(const Subject& subject, std::optional<verdict::Statement> previous, const pb::Signed* opening);
+  void pass_on(const Subject& subject, Open open, const pb::Signed* opening);
   void conclude(const Open& open);
   Findings judge_as_of(const Open& open, Instant concluded) const;
   void reconsider();

@@ -26,6 +26,12 @@ void enter(const PacketLog::Account& account, pb::Statement& statement) {
   }
 }
 
+// Whether the subject is in our queue to that neighbour, or waiting for its receipt.
+bool is_held_for(const Context& context, RouterId neighbor, const Subject& subject) {
+  const link::Link* link = context.links.find(neighbor);
+  return link && link->session() && link->session()->holds(subject.bytes);
+}
+
 bool saw_full(const Context& context, const Subject& subject, const verdict::Statement& upstream) {
   const link::Link* link = context.links.find(upstream.signer());
   const MeshTime stamped = wire::nearest(subject.stamp.time, context.clock.mesh());
@@ -41,9 +47,9 @@ std::optional<Subject> Subject::read(pb::Question question, Bytes bytes, RouterI
   const auto stamp = wire::Stamp::parse(bytes);
   if (!stamp || !stamp->route.is_simple() || !stamp->route.position_of(router)) return std::nullopt;
   Subject subject{question, bytes, *stamp, wire::Packet::parse(bytes), stamp->route.copy()};
-  if (question == pb::MISSING ? bytes.size() != stamp->bytes.size() : question != pb::SURPLUS || !subject.packet) {
-    return std::nullopt;
-  }
+  const bool is_bare_stamp = bytes.size() == stamp->bytes.size();
+  const bool fits_question = (question == pb::MISSING && is_bare_stamp) || (question == pb::SURPLUS && subject.packet);
+  if (!fits_question) return std::nullopt;
   if (question == pb::SURPLUS) std::ranges::reverse(subject.trail);
   subject.hop = std::ranges::find(subject.trail, router) - subject.trail.begin();
   return subject;
@@ -51,8 +57,7 @@ std::optional<Subject> Subject::read(pb::Question question, Bytes bytes, RouterI
 
 bool is_in_flight(const Context& context, const Subject& subject) {
   if (subject.question != pb::MISSING || subject.hop + 1 == subject.trail.size()) return false;
-  const link::Link* link = context.links.find(subject.trail[subject.hop + 1]);
-  return link && link->session() && link->session()->holds(subject.bytes);
+  return is_held_for(context, subject.trail[subject.hop + 1], subject);
 }
 
 pb::Statement testify(const Context& context, const PacketLog& log, const Subject& subject,
@@ -80,8 +85,7 @@ pb::Statement testify(const Context& context, const PacketLog& log, const Subjec
   }
   const RouterId to = route[position + 1];
   describe(context, to, account.is_void || log.is_blind_to(to, subject.stamp), *statement.mutable_downstream());
-  const link::Link* link = context.links.find(to);
-  if (account.others() > 0 && link && link->session() && link->session()->holds(subject.bytes)) {
+  if (account.others() > 0 && is_held_for(context, to, subject)) {
     statement.set_unsure(statement.unsure() + account.others());
     statement.set_busy(subject.question == pb::MISSING);  // it may yet arrive, so the link must not be judged
   } else {

@@ -1,5 +1,5 @@
-// Every timer and bound of the protocol, and how they depend on each other. None of them is needed for blame to be
-// right: a wrong value costs time, or a detour.
+// The timers and bounds that parts of the protocol share, and how they depend on each other. None of them is needed for
+// blame to be right: a wrong value costs time, or a detour.
 #pragma once
 
 #include "base/types.h"
@@ -11,6 +11,8 @@ inline constexpr Duration kReceiptDelay = 50ms;    // a receipt waits this long 
 inline constexpr uint64_t kReceiptDatagrams = 64;  // or for this many, so that what the sender keeps stays in its cache
 inline constexpr Duration kHelloPeriod = 250ms;
 inline constexpr Duration kIdleDeadTime = 900ms;
+// By then every neighbour of a dead router has given it up, even over an idle link.
+inline constexpr Duration kDeathKnown = kIdleDeadTime + kHelloPeriod;
 inline constexpr Duration kRepairTime = 600ms;  // longer than the dead time, so that a stall reads as `down`
 inline constexpr Duration kQueueTime = 80ms;
 inline constexpr Duration kFirstHoldDown = 200ms;  // four times as long after each failure
@@ -22,7 +24,7 @@ inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: a
 inline constexpr Duration kStall = 500ms;
 
 // Packets and tallies.
-inline constexpr Duration kLate = 500ms;         // older packets are delivered, but tallied as missing
+inline constexpr Duration kLate = 500ms;         // older packets are delivered, but reported as late
 inline constexpr Duration kLifetime = 1s;        // older ones, and ones as far in the future, are dropped
 inline constexpr Duration kLargestSkew = 750ms;  // between neighbours; beyond it their link is not used
 inline constexpr Duration kGapAge = 300ms;       // repair has this long to fill a gap before it is reported

@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -23,6 +24,20 @@ using Route = absl::InlinedVector<RouterId, 12>;
 // A link, whichever way it is crossed.
 using LinkId = std::pair<RouterId, RouterId>;
 constexpr LinkId link_between(RouterId a, RouterId b) { return a < b ? LinkId{a, b} : LinkId{b, a}; }
+
+// The first hop for which `test(route[hop], route[hop + 1])` holds.
+template <typename Test>
+std::optional<size_t> find_hop(std::span<const RouterId> route, Test test) {
+  for (size_t hop = 0; hop + 1 < route.size(); ++hop) {
+    if (test(route[hop], route[hop + 1])) return hop;
+  }
+  return std::nullopt;
+}
+
+template <typename Test>
+bool any_hop(std::span<const RouterId> route, Test test) {
+  return find_hop(route, test).has_value();
+}
 
 // An index into the ingress's own list of customers.
 enum class CustomerId : uint16_t {};

@@ -41,7 +41,7 @@ void Link::poll() {
 }
 
 bool Link::clocks_agree() const {
-  const auto offset = session_ ? session_->clock_offset() : std::nullopt;
+  const auto offset = clock_offset();
   return offset && std::chrono::abs(*offset) < limits::kLargestSkew;
 }
 

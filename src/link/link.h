@@ -36,6 +36,8 @@ class Link {
   State state() const { return state_; }
   // If not, each end would drop the other's packets as expired.
   bool clocks_agree() const;
+  // As Session's; empty when down.
+  std::optional<Duration> clock_offset() const { return session_ ? session_->clock_offset() : std::nullopt; }
   bool was_up_since(Instant since) const { return state_ == State::kUp && up_since_ <= since; }
   BootId peer_boot() const { return peer_.boot; }
   uint32_t peer_generation() const { return peer_.generation; }

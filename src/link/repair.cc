@@ -30,7 +30,7 @@ bool Outbox::on_receipt(Instant now, const wire::Receipt& receipt) {
 
 void Outbox::repair(Instant now, const Transmit& transmit, const GiveUp& give_up) {
   int repairs = 0;
-  // True if the parcel was given up.
+  // True if the parcel needs nothing more.
   const auto tend = [&](uint64_t number) {
     Flight& lost = flight(number);
     if (lost.settled) return true;
@@ -89,7 +89,7 @@ std::optional<Reject> Inbox::take(Instant now, uint64_t number, uint64_t floor) 
     return Reject::kOutOfWindow;
   }
   gaps_.remove_below(floor);
-  if (number != next_ || number - receipted_ >= limits::kReceiptDatagrams) hurry_receipt();
+  if (number != next_ || number - receipted_ >= limits::kReceiptDatagrams) receipt_due_ = {};
   if (number < next_) return gaps_.remove(number) ? std::nullopt : std::optional(Reject::kRepeated);
   if (number > next_ && gaps_.size() >= kMostGaps) return Reject::kOutOfWindow;
   gaps_.add(std::max(next_, floor), number);

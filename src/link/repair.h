@@ -73,7 +73,6 @@ class Inbox {
   // The caller is about to send it.
   wire::Receipt receipt(Instant now, size_t most_gaps);
   bool receipt_is_due(Instant now) const { return now >= receipt_due_; }
-  void hurry_receipt() { receipt_due_ = {}; }
 
   uint64_t next() const { return next_; }
 

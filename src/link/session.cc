@@ -115,12 +115,12 @@ void Session::probe_if_quiet(Instant deadline) {
   if (!overdue) return;
   const bool last_chance = deadline - now < round_trip() + kFastProbingTime;
   const int64_t probes = (now - last_probe_) / (last_chance ? kFastProbing : kSlowProbing);
-  for (int64_t sent = 0; sent < std::min<int64_t>(probes, last_chance ? kMostProbesAtOnce : 1); ++sent)
-    send_empty(true);
+  const int64_t most = last_chance ? kMostProbesAtOnce : 1;
+  for (int64_t sent = 0; sent < std::min(probes, most); ++sent) send_empty(true);
   if (probes > 0) last_probe_ = now;
 }
 
-void Session::excuse(Duration pause) {
+void Session::on_pause(Duration pause) {
   last_heard_ += pause;
   opened_ += pause;
   if (unanswered_since_) *unanswered_since_ += pause;
@@ -175,8 +175,9 @@ size_t Session::transmit(Buffer& datagram, wire::Footer footer) {
   const size_t before = datagram.size();
   const size_t spare = context_.content_bytes() + wire::kHeaderSize - before;
   footer.receipt = inbox_.receipt(now, std::min(kMostGapsSent, 4 + spare / wire::kGapSize));
-  if (context_.caught_up && (time_period_.due(now) || now - opened_ < 1s || !peer_origin_))
+  if (context_.caught_up && (time_period_.due(now) || now - opened_ < 1s || !peer_origin_)) {
     footer.time = context_.clock.mesh();
+  }
   wire::finish_datagram(datagram, context_.self.id(), ++counter_, footer);
   append(datagram, outgoing_(counter_, datagram));
   context_.listener.transmit(neighbor_, datagram);

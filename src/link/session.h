@@ -34,7 +34,7 @@ class Session {
   // Sends what is due. Returns why the session is over, or nothing.
   std::string_view poll();
   // This router was not running for that long, so the neighbour's silence meant nothing.
-  void excuse(Duration pause);
+  void on_pause(Duration pause);
   // Gives up every frame that has no receipt.
   void abandon();
 

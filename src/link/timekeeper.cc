@@ -21,9 +21,7 @@ Duration median(std::vector<Duration> offsets) {
 std::vector<Duration> Timekeeper::offsets() const {
   std::vector<Duration> offsets;
   for (const auto& link : links_.all()) {
-    if (const auto offset = link->session() ? link->session()->clock_offset() : std::nullopt) {
-      offsets.push_back(*offset);
-    }
+    if (const auto offset = link->clock_offset()) offsets.push_back(*offset);
   }
   return offsets;
 }
@@ -37,10 +35,10 @@ void Timekeeper::adopt() {
 // Not on one sample, which may have waited in a socket during a stall.
 void Timekeeper::close_links_that_disagree() {
   for (const auto& link : links_.all()) {
-    if (link->state() < State::kHeld || !link->session()->clock_offset() || link->clocks_agree()) {
+    if (link->state() < State::kHeld || !link->clock_offset() || link->clocks_agree()) {
       periods_apart_.erase(link->neighbor());
     } else if (++periods_apart_[link->neighbor()] == kPeriodsBeforeClosing) {
-      on_disagreement_(link->neighbor(), link->session()->clock_offset().value_or(0s));
+      on_disagreement_(link->neighbor(), link->clock_offset().value_or(0s));
       if (link->state() == State::kUp) link->close("its clock is too far from ours");
     }
   }
@@ -57,16 +55,14 @@ Timekeeper::Change Timekeeper::poll() {
   const auto outvote = [&](size_t votes) { return votes == all.size() || votes > self_.certificate.max_compromised; };
   // Or unless it has been apart from most of them ever since it booted, when it would have taken their word anyway.
   const size_t never_agreed = std::ranges::count_if(links_.all(), [](const auto& link) {
-    return link->state() == State::kHeld && link->failures() == 0 && link->session()->clock_offset() &&
-           !link->clocks_agree();
+    return link->state() == State::kHeld && link->failures() == 0 && link->clock_offset() && !link->clocks_agree();
   });
   periods_far_off_ = is_far(2 * target) && (outvote(far) || 2 * never_agreed > all.size()) ? periods_far_off_ + 1 : 0;
   if (periods_far_off_ >= kPeriodsBeforeStep || (periods_far_off_ > 0 && periods_since_step_ < kPeriodsToSettle)) {
     periods_since_step_ = 0;
     // Where the votes are even, the median is half way. The side that is ahead goes all the way, so that they meet.
-    const Duration farthest = std::ranges::min(all);
-    clock_.adjust(target < 0s && all.size() % 2 == 1 && 2 * far == all.size() + 1 ? std::max(2 * target, farthest)
-                                                                                  : target);
+    const bool is_tied = 2 * far == all.size() + 1;
+    clock_.adjust(is_tied && target < 0s ? std::max(2 * target, std::ranges::min(all)) : target);
     return Change::kStepped;
   }
   if (periods_since_step_ < kPeriodsToSettle && ++periods_since_step_ == kPeriodsToSettle) return Change::kSettled;

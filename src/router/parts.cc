@@ -80,7 +80,7 @@ void Router::Parts::advance(Instant now) {
   clock.advance(now);
   if (pause < kNoticeablePause) return;
   for (const auto& link : links.all()) {
-    if (link->session()) link->session()->excuse(pause);
+    if (link->session()) link->session()->on_pause(pause);
   }
   if (pause >= limits::kStall) on_stall(fmt::format("it did not run for {} ms", pause / 1ms));
 }
@@ -88,7 +88,7 @@ void Router::Parts::advance(Instant now) {
 // Its links may look up for a moment yet, although the neighbours have long given them up.
 void Router::Parts::on_stall(std::string_view why) {
   ledger.epochs().suspend();
-  may_resume_at_ = clock.now() + limits::kIdleDeadTime + limits::kHelloPeriod;
+  may_resume_at_ = clock.now() + limits::kDeathKnown;
   journal.note("stalled", why);
 }
 
@@ -252,7 +252,7 @@ void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& 
   table.on_excluded_set_changed();
   for (const auto& [id, exclusion] : now.all()) {
     if (before.all().contains(id)) continue;
-    if (id != stored_id) journal.record("stored", id);  // it follows from records that are
+    if (id != stored_id) journal.record("stored", id);  // it follows from records that are stored
     auditor.inquest.on_excluded(exclusion);
     journal.exclusion("excluded", id, exclusion);
   }
@@ -268,8 +268,9 @@ void Router::Parts::disown_dead_keys(RouterId router) {
   const wire::Certificate* certificate = topology.certificate(router);
   if (certificate && is_dead_key(router, certificate->generation)) {
     topology.withdraw_links(clock.now(), router);
-    if (router == self.id())
+    if (router == self.id()) {
       journal.note("alarm", "the operator has replaced this router's key: restart with the new one");
+    }
   }
   link::Link* link = links.find(router);
   if (link && is_dead_key(router, link->peer_generation())) link->close("its key was replaced");

@@ -38,7 +38,8 @@ void describe(const link::Link& link, Instant now, pb::Neighbor& out) {
   out.set_queue_drops(health.queue_drops);
 }
 
-void describe(const verdict::Exclusion& exclusion, pb::Exclusion& out) {
+void describe(const std::string& id, const verdict::Exclusion& exclusion, pb::Exclusion& out) {
+  out.set_id(id);
   out.set_verdict(std::string(verdict::name_of(exclusion.verdict)));
   for (const auto& router : exclusion.routers) out.add_routers(router.name);
   out.set_epoch(exclusion.epoch);
@@ -90,8 +91,8 @@ void for_each_link(const routing::Topology& topology, Visit visit) {
 void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excluded, const routing::RouteWatch& watch,
              pb::Status& status) {
   for (size_t id = 0; id < topology.size(); ++id) {
-    if (const routing::Node& node = topology.node(wire::router_id(id)); node.certificate)
-      describe(node, *status.add_routers());
+    const routing::Node& node = topology.node(wire::router_id(id));
+    if (node.certificate) describe(node, *status.add_routers());
   }
   for_each_link(topology, [&](RouterId router, const routing::Edge& edge) {
     const LinkId link = link_between(router, edge.to);
@@ -103,6 +104,34 @@ void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excl
                   : !edge.up                 ? "down"
                   : watch.is_congested(link) ? "congested"
                                              : "up");
+  });
+}
+
+void add_neighbors(const routing::Topology& topology, const link::Links& links, Instant now, pb::Status& status) {
+  for (const auto& link : links.all()) {
+    pb::Neighbor& out = *status.add_neighbors();
+    out.set_name(topology.name_of(link->neighbor()));
+    describe(*link, now, out);
+  }
+}
+
+void add_routes(const routing::Topology& topology, routing::RouteTable& table, const forward::Customers& customers,
+                pb::Status& status) {
+  for (const auto& entry : table.entries()) {
+    pb::RouteEntry& out = *status.add_routes();
+    out.set_egress(topology.name_of(entry.egress));
+    out.set_customer(customers.name_of(entry.customer));
+    name_all(topology, entry.route, *out.mutable_routers());
+    out.set_cost(routing::cost_of(topology, entry.route));
+    out.set_reason(entry.why);
+  }
+}
+
+void add_tallies(const routing::Topology& topology, const audit::IngressTallies& tallies, pb::Status& status) {
+  tallies.for_each([&](const Route& route, const audit::IngressTallies::Totals& totals) {
+    pb::Tally& out = *status.add_tallies();
+    describe(totals, out);
+    name_all(topology, route, *out.mutable_routers());
   });
 }
 
@@ -160,14 +189,8 @@ pb::Status Router::status(Detail detail) const {
                 [&](RouterId, const routing::Edge& edge) { status.set_links_up(status.links_up() + edge.up); });
   status.set_ledger_records(parts.ledger.records().size());
   *status.mutable_counters() = counters();
-  for (const auto& link : parts.links.all()) {
-    describe(*link, parts.clock.now(), *status.add_neighbors());
-    status.mutable_neighbors()->rbegin()->set_name(topology.name_of(link->neighbor()));
-  }
-  for (const auto& [id, exclusion] : parts.ledger.excluded().all()) {
-    describe(exclusion, *status.add_exclusions());
-    status.mutable_exclusions()->rbegin()->set_id(id);
-  }
+  add_neighbors(topology, parts.links, parts.clock.now(), status);
+  for (const auto& [id, exclusion] : parts.ledger.excluded().all()) describe(id, exclusion, *status.add_exclusions());
   for (const auto& [route, customer, harm] : parts.auditor.inquest.worst_harm(kMostHarmShown)) {
     pb::Harm& out = *status.add_harm();
     describe(harm, parts.clock, out);
@@ -178,18 +201,8 @@ pb::Status Router::status(Detail detail) const {
   if (detail == Detail::kBrief) return status;
 
   add_map(topology, parts.ledger.excluded(), parts.watch, status);
-  for (const auto& entry : parts.table.entries()) {
-    pb::RouteEntry& out = *status.add_routes();
-    out.set_egress(topology.name_of(entry.egress));
-    out.set_customer(parts.customers.name_of(entry.customer));
-    name_all(topology, entry.route, *out.mutable_routers());
-    out.set_cost(routing::cost_of(topology, entry.route));
-    out.set_reason(entry.why);
-  }
-  parts.auditor.ingress.for_each([&](const Route& route, const audit::IngressTallies::Totals& totals) {
-    describe(totals, *status.add_tallies());
-    name_all(topology, route, *status.mutable_tallies()->rbegin()->mutable_routers());
-  });
+  add_routes(topology, parts.table, parts.customers, status);
+  add_tallies(topology, parts.auditor.ingress, status);
   return status;
 }
 

@@ -68,7 +68,10 @@ Tree::Tree(const Topology& topology, RouterId source, const Avoid& avoid, Counte
       const Penalty offer = leaving + edge.cost + avoid.scattered(router, edge) + avoid.of(router, edge.to);
       int32_t& previous = previous_[number(edge.to)];
       if (offer < best) frontier.emplace(offer, edge.to);
-      if (offer < best || (offer == best && number(router) < previous)) best = offer, previous = number(router);
+      if (offer < best || (offer == best && number(router) < previous)) {
+        best = offer;
+        previous = number(router);
+      }
     }
   }
 }
@@ -86,7 +89,7 @@ Route Tree::route_to(RouterId egress) const {
 
 bool is_up(const Topology& topology, const Route& route) {
   const auto is_down = [&](RouterId a, RouterId b) { return !topology.is_up(a, b); };
-  return !route.empty() && std::ranges::adjacent_find(route, is_down) == route.end();
+  return !route.empty() && !any_hop(route, is_down);
 }
 
 uint64_t capacity_of(const Topology& topology, RouterId from, RouterId to) {

@@ -15,6 +15,14 @@ void add_incident(Avoid& avoid, const Incident& incident) {
   if (route.size() == 2) avoid.add(route[0], route[1], kSuspect);
 }
 
+void add_verdicts(Avoid& avoid, const verdict::ExcludedSet& excluded) {
+  for (const auto& [id, exclusion] : excluded.all()) {
+    const Penalty penalty = exclusion.verdict == verdict::Verdict::kLossy ? kLossy : kBarred;
+    const auto& routers = exclusion.routers;
+    routers.size() == 1 ? avoid.add(routers[0].id, penalty) : avoid.add(routers[0].id, routers[1].id, penalty);
+  }
+}
+
 }  // namespace
 
 RouteTable::RouteTable(const wire::Self& self, const Clock& clock, Counters& counters, const Topology& topology,
@@ -97,12 +105,7 @@ void RouteTable::refresh() {
   for (size_t id = 0; id < topology_.size(); ++id) {
     if (topology_.node(wire::router_id(id)).drained) common_.add(wire::router_id(id), kDrained);
   }
-  for (const auto& [id, exclusion] : excluded_.all()) {
-    if (observe_only_) break;
-    const Penalty penalty = exclusion.verdict == verdict::Verdict::kLossy ? kLossy : kBarred;
-    const auto& routers = exclusion.routers;
-    routers.size() == 1 ? common_.add(routers[0].id, penalty) : common_.add(routers[0].id, routers[1].id, penalty);
-  }
+  if (!observe_only_) add_verdicts(common_, excluded_);
   tree_ = Tree(topology_, self_.id(), common_, counters_);
   unhindered_.reset();
   scattered_.clear();
@@ -217,8 +220,8 @@ std::vector<RouteTable::Entry> RouteTable::entries() {
     entries.push_back({egress, kAllCustomers, route(egress, destination), why});
     for (auto& [customer, lane] : destination.lanes) {
       for (Choice& choice : lane) {
-        if (!still_serves(choice) || (entries.back().customer == customer && entries.back().route == choice.route))
-          continue;
+        const bool is_listed = entries.back().customer == customer && entries.back().route == choice.route;
+        if (!still_serves(choice) || is_listed) continue;
         entries.push_back({egress, customer, choice.route, "the usual route kept losing its packets"});
       }
     }

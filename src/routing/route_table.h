@@ -63,7 +63,7 @@ class RouteTable {
   void assign(RouterId egress, CustomerId customer, Quarter quarter, Route route);
   void announce(const Move& move) const { on_move_(move); }
 
-  // What every route must heed: verdicts, and routers that are drained or doubtful.
+  // What every route must heed: verdicts, links that flap, and routers that are drained or doubtful.
   const Avoid& common();
   Route search(RouterId from, RouterId to, const Avoid& avoid) const;
 
@@ -78,7 +78,10 @@ class RouteTable {
     uint64_t revision = 0;
     bool settled = false;  // it went around nothing that will pass
 
-    void invalidate() { revision = 0, settled = false; }
+    void invalidate() {
+      revision = 0;
+      settled = false;
+    }
   };
   using Lane = std::array<Choice, kQuarters>;  // one customer's own routes, where not empty
   struct Destination {

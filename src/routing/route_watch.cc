@@ -35,14 +35,15 @@ void RouteWatch::observe(const Route& route, std::span<const Outcome> outcomes) 
       links_.on_overflow(now, link_between(route[outcome.dropped_at], route[outcome.dropped_at + 1]));
     }
     enter(route, kAllCustomers, outcome, everyone);
-    if (const auto own = accounts.find(outcome.customer); own != accounts.end())
+    if (const auto own = accounts.find(outcome.customer); own != accounts.end()) {
       enter(route, own->first, outcome, own->second);
+    }
   }
 }
 
 void RouteWatch::enter(const Route& route, CustomerId customer, const Outcome& outcome, Account& account) {
   const Instant now = clock_.now();
-  account.lost_to_congestion *= account.loss.fade(now);
+  account.fade(now);
   account.loss.sent += 1;
   account.quarters |= 1 << outcome.quarter;
   account.lost_in_a_row = outcome.fate == Outcome::Fate::kArrived ? 0 : account.lost_in_a_row + 1;
@@ -56,8 +57,9 @@ void RouteWatch::enter(const Route& route, CustomerId customer, const Outcome& o
     account.other_occasions = std::min(earlier + 1, limits::kOccasionsToAct);
     account.last_other_loss = now;
   }
-  if (account.occasions == 0 && outcome.fate == Outcome::Fate::kCongestion)
+  if (account.occasions == 0 && outcome.fate == Outcome::Fate::kCongestion) {
     account.next_try = now + kCongestionPatience;
+  }
   if (now - account.last_occasion < limits::kOccasionSpacing) return;
   account.last_occasion = now;
   account.occasions = std::min<size_t>(account.occasions + 1, limits::kOccasionsToAct);
@@ -75,8 +77,9 @@ void RouteWatch::poll() {
   for (const Candidate& candidate : std::exchange(candidates_, {})) {
     if (candidate.customer == kAllCustomers && is_mostly_one_customers(candidate)) continue;
     Account& account = routes_[candidate.route][candidate.customer];
-    if (account.quarters != 0 && account.rate() > limits::kWatchedLoss && !table_.observe_only())
+    if (account.quarters != 0 && account.rate() > limits::kWatchedLoss && !table_.observe_only()) {
       searches += consider(candidate, account);
+    }
     if (searches == kSearchesAtOnce) break;
   }
 }
@@ -86,7 +89,7 @@ void RouteWatch::poll() {
 bool RouteWatch::is_mostly_one_customers(const Candidate& everyone) {
   return std::ranges::any_of(routes_[everyone.route], [&](auto& entry) {
     auto& [customer, account] = entry;
-    account.lost_to_congestion *= account.loss.fade(clock_.now());
+    account.fade(clock_.now());
     return customer != kAllCustomers && 2 * account.loss.lost > everyone.lost;
   });
 }
@@ -174,8 +177,7 @@ bool RouteWatch::is_congested(LinkId link) const {
 }
 
 bool RouteWatch::is_congested(const Route& route) const {
-  const auto overflows = [&](RouterId a, RouterId b) { return is_congested(link_between(a, b)); };
-  return std::ranges::adjacent_find(route, overflows) != route.end();
+  return any_hop(route, [&](RouterId a, RouterId b) { return is_congested(link_between(a, b)); });
 }
 
 void RouteWatch::forget() {
@@ -183,8 +185,8 @@ void RouteWatch::forget() {
   links_.forget(now);
   std::erase_if(detours_, [&](const auto& entry) {
     if (entry.second.until > now) return false;
-    for (Quarter quarter = 0; quarter < kQuarters; ++quarter)
-      table_.assign(entry.first.first, entry.first.second, quarter, {});
+    const auto [egress, customer] = entry.first;
+    for (Quarter quarter = 0; quarter < kQuarters; ++quarter) table_.assign(egress, customer, quarter, {});
     return true;
   });
   const auto is_stale = [&](const auto& entry) { return now - entry.second.last_occasion > limits::kOccasionWindow; };

@@ -49,6 +49,7 @@ class RouteWatch {
     uint8_t failed_tries = 0;
     uint8_t quarters = 0;  // a bit for each one seen
 
+    void fade(Instant now) { lost_to_congestion *= loss.fade(now); }
     // One crash on the way loses a great deal, once, and is no reason to leave the route afterwards.
     bool has_other_loss() const { return other_occasions >= limits::kOccasionsToAct; }
     bool is_congestion() const { return !has_other_loss() || 2 * lost_to_congestion > loss.lost; }
@@ -67,7 +68,6 @@ class RouteWatch {
     Route route;
     CustomerId customer;
   };
-  using Lane = std::pair<RouterId, CustomerId>;
 
   void enter(const Route& route, CustomerId customer, const Outcome& outcome, Account& account);
   bool is_mostly_one_customers(const Candidate& everyone);
@@ -82,7 +82,7 @@ class RouteWatch {
   RouteTable& table_;
   absl::flat_hash_map<Route, absl::flat_hash_map<CustomerId, Account>> routes_;
   size_t accounts_ = 0;
-  std::map<Lane, Detour> detours_;
+  std::map<std::pair<RouterId, CustomerId>, Detour> detours_;  // by egress and customer
   LinkLosses links_;
   LossRate all_;
   double movable_ = 0;  // packets, in the measure of LossRate::sent, that congestion may displace now

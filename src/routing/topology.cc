@@ -47,13 +47,10 @@ void Topology::set_edges(Instant now, RouterId router, std::vector<Edge> edges) 
     if (!back) continue;
     out.cost = back->cost = std::max(out.certified_cost, back->certified_cost);
     out.up = out.advertised && back->advertised;
-    if (out.up != back->up) ++revision_, back->changed = now;
-    if (!out.up && back->up) flaps_.on_failure(now, link_between(router, out.to));
-    // A link that keeps failing says nothing about its far end: else a router could keep all ways round it in doubt.
-    if (!out.up && back->up && !flaps_.contains(link_between(router, out.to)) &&
-        std::ranges::count(doubtful_, out.to) == 0) {
-      doubtful_.push_back(out.to);
-      doubtful_until_.push_back(now + limits::kIdleDeadTime + limits::kHelloPeriod);
+    if (out.up != back->up) {
+      ++revision_;
+      back->changed = now;
+      if (!out.up) on_failure(now, router, out.to);
     }
     back->up = out.up;
     out.changed = back->changed;
@@ -61,6 +58,15 @@ void Topology::set_edges(Instant now, RouterId router, std::vector<Edge> edges) 
   for (const Edge& was : old) {
     if (was.up && !edge(router, was.to)) find_edge(was.to, router)->up = false;  // no longer certified
   }
+}
+
+void Topology::on_failure(Instant now, RouterId router, RouterId far_end) {
+  const LinkId link = link_between(router, far_end);
+  flaps_.on_failure(now, link);
+  // A link that keeps failing says nothing about its far end: else a router could keep all ways round it in doubt.
+  if (flaps_.contains(link) || std::ranges::count(doubtful_, far_end) > 0) return;
+  doubtful_.push_back(far_end);
+  doubtful_until_.push_back(now + limits::kDeathKnown);
 }
 
 void Topology::poll(Instant now) {

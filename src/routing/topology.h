@@ -69,6 +69,7 @@ class Topology {
 
  private:
   void set_edges(Instant now, RouterId router, std::vector<Edge> edges);
+  void on_failure(Instant now, RouterId router, RouterId far_end);
   Edge* find_edge(RouterId from, RouterId to) { return const_cast<Edge*>(edge(from, to)); }
   void add_prefixes(const wire::Certificate& certificate) const;
 

@@ -128,9 +128,7 @@ bool ExcludedSet::is_in_accusation(RouterId router) const {
 
 bool ExcludedSet::bars(const Route& route) const {
   for (size_t hop = 0; hop + 1 < route.size(); ++hop) {
-    if (verdict_on(link_between(route[hop], route[hop + 1])) == Verdict::kAccused ||
-        (hop > 0 && is_convicted(route[hop])))
-      return true;
+    if (is_accused(route[hop], route[hop + 1]) || (hop > 0 && is_convicted(route[hop]))) return true;
   }
   return false;
 }

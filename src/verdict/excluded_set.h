@@ -31,6 +31,7 @@ class ExcludedSet {
   // The gravest one. A router is given as a link to itself.
   std::optional<Verdict> verdict_on(LinkId link) const;
   bool is_convicted(RouterId router) const { return verdict_on({router, router}) == Verdict::kConvicted; }
+  bool is_accused(RouterId a, RouterId b) const { return verdict_on(link_between(a, b)) == Verdict::kAccused; }
   // Whether anything at all is held against this link or one of its ends.
   bool touches(RouterId a, RouterId b) const;
   // Whether it is an end of an accused link.

@@ -73,8 +73,9 @@ void LedgerSync::on_record_request(RouterId from, const std::string& key) {
 
 void LedgerSync::announce(const Record& record, RouterId except) {
   for (const auto& link : links_.all()) {
-    if (link->session() && link->neighbor() != except)
+    if (link->session() && link->neighbor() != except) {
       busy_[link->neighbor()].owed.try_emplace(record.key(), Form::kAbridged);
+    }
   }
   // A record at the edge of the horizon may be just beyond a neighbour's, so it is offered again when it is not.
   constexpr Epoch kWellWithin = limits::kRecordHorizon / 2;
