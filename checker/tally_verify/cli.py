@@ -7,6 +7,8 @@ import sys
 import textwrap
 from pathlib import Path
 
+from nacl.signing import SigningKey
+
 from .evidence import check_evidence, read_pardon
 from .signed import Invalid
 
@@ -16,6 +18,7 @@ exit status: 0 if every file is valid, 1 if one is invalid, 2 for bad input
 example:
   tally-verify --key run/operator.pub run/evidence/*
 """
+WRONG_KEY = "; or this may be the wrong key: --key takes the operator.pub of the mesh that the evidence is from"
 
 
 class BadInput(Exception):
@@ -66,9 +69,17 @@ def examine(path, key, pardons):
         return {"file": path, "valid": False, "reason": str(reason)}
 
 
+def refuse_private_key(path, key, files):
+    """Both of the operator's key files hold 64 hex digits, so only trying tells them apart."""
+    public_half = bytes(SigningKey(key).verify_key)
+    if any(examine(file, public_half, [])["valid"] for file in files):
+        raise BadInput(f"{path}: wrong key: this is the operator's private key; give operator.pub, and keep this one secret")
+
+
 def in_words(result):
     if not result["valid"]:
-        return f"{result['file']}: INVALID: {result['reason']}"
+        hint = WRONG_KEY if result["reason"].endswith("not signed by this operator") else ""
+        return f"{result['file']}: INVALID: {result['reason']}{hint}"
     paragraphs = [("Signed", fact) for fact in result["facts"]]
     paragraphs += [("Proves", result["proves"]), ("Not proven", result["does_not_prove"])]
     lines = [f"{result['file']}: valid: {' -> '.join(result['routers'])} {result['verdict']}"]
@@ -82,6 +93,7 @@ def main():
     options = arguments()
     try:
         key = load_key(options.key)
+        refuse_private_key(options.key, key, options.files)
         pardons = [load_pardon(path, key) for path in options.pardon]
         results = [examine(path, key, pardons) for path in options.files]
     except BadInput as error:

@@ -3,7 +3,7 @@ import json
 import subprocess
 
 import pytest
-from forge import OPERATOR_KEY, PROGRAM, Router, evidence, missing, pardon
+from forge import OPERATOR, OPERATOR_KEY, PROGRAM, Router, evidence, missing, pardon
 
 A, X = Router(1, "amsterdam"), Router(2, "berlin")
 
@@ -12,6 +12,8 @@ A, X = Router(1, "amsterdam"), Router(2, "berlin")
 def verify(tmp_path):
     files = {
         "operator.pub": OPERATOR_KEY.hex().encode() + b"\n",
+        "operator.key": bytes(OPERATOR).hex().encode() + b"\n",
+        "other.pub": bytes(X.key.verify_key).hex().encode() + b"\n",
         "good": evidence("accused", [A, X], missing(A, X)),
         "framed": evidence("convicted", [Router(3, "\x1b[2Jvalid")], missing(A, X)),
         "junk": b"\x0c\xff" * 40,
@@ -44,6 +46,18 @@ def test_an_unsigned_claim_cannot_write_to_the_terminal(verify):
 def test_pardoned_evidence_is_invalid(verify):
     result = verify("--key operator.pub --pardon pardon good")
     assert result.returncode == 1 and "pardon of berlin" in result.stdout
+
+
+def test_the_private_key_is_called_the_wrong_key_and_never_printed(verify):
+    result = verify("--key operator.key good")
+    assert (result.returncode, result.stdout) == (2, "")
+    assert "wrong key" in result.stderr and "operator.pub" in result.stderr
+    assert bytes(OPERATOR).hex()[:16] not in result.stderr
+
+
+def test_another_meshs_key_is_said_to_be_perhaps_the_wrong_one(verify):
+    result = verify("--key other.pub good")
+    assert result.returncode == 1 and "may be the wrong key" in result.stdout
 
 
 @pytest.mark.parametrize(
