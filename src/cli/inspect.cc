@@ -75,6 +75,7 @@ void print_agreement(const Json& camps, const std::set<uint32_t>& disputed, cons
       print_line(fmt::format("  {}: {}", in_words(camp["routers"]), in_words(camp["excluded"], 20)));
   }
   for (const uint32_t epoch : disputed) print_line(fmt::format("Epoch {} was sealed with different sets.", epoch));
+  if (!accounts.silent.empty()) print_line("Not every router answered, so agreement is not shown.");
   if (!accounts.set_aside.empty()) print_line("Not counted, as convicted: " + in_words(accounts.set_aside) + ".");
 }
 
@@ -87,7 +88,7 @@ int agree(const Target& target) {
   }
   const Json camps = camps_in(accounts);
   const std::set<uint32_t> disputed = disputed_epochs(accounts);
-  const bool agreed = camps.size() == 1 && disputed.empty();
+  const bool agreed = camps.size() == 1 && disputed.empty() && accounts.silent.empty();
   if (target.json) {
     print_json({{"agree", agreed},
                 {"sets", camps},
@@ -185,8 +186,8 @@ void add_path(CLI::App& app, int& status) {
 }
 
 void add_agree(CLI::App& app, int& status) {
-  CLI::App* command =
-      add_command(app, "agree", "Check that all routers exclude the same; exit status 1 if not", "tally agree");
+  CLI::App* command = add_command(
+      app, "agree", "Check that all routers answer and exclude the same; exit status 1 if not", "tally agree");
   const auto target = add_target(*command);
   command->add_flag("--json", target->json, "Print JSON");
   command->callback([=, &status] { status = agree(*target); });

@@ -171,6 +171,13 @@ def test_a_paused_router_is_named_and_the_others_still_answer(operator):
     assert operator.ask("explain")["not_heard"] == ["f"]
 
 
+def test_agree_fails_while_a_router_is_silent(operator):
+    operator.run("agree")
+    operator.lab.do({"pause": ["f"]})
+    result = operator.run("agree", check=False)
+    assert result.returncode == 1 and "Not every router answered" in result.stdout
+
+
 def test_agree_fails_while_a_router_is_cut_off_from_the_news(operator):
     operator.run("agree")
     operator.lab.do({"partition": ["f"]})
