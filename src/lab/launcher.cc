@@ -41,10 +41,15 @@ Descriptor catch_signals() {
   return Descriptor(checked(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "catch signals"));
 }
 
-std::optional<pb::Memo> read_memo(const Folders& folders, const Setup& setup) {
+std::optional<pb::Memo> read_memo(const fs::path& file, const Setup& setup) {
   pb::Memo memo;
-  if (!fs::exists(folders.memo()) || !memo.ParseFromString(read_file(folders.memo()))) return std::nullopt;
+  if (!fs::exists(file) || !memo.ParseFromString(read_file(file))) return std::nullopt;
   return memo.secret() == setup.secret() ? std::optional(memo) : std::nullopt;
+}
+
+std::optional<pb::Memo> find_memo(const Folders& folders, const Setup& setup) {
+  const auto memo = read_memo(folders.memo(), setup);
+  return memo ? memo : read_memo(folders.spare_memo(), setup);
 }
 
 }  // namespace
@@ -55,7 +60,7 @@ Launcher::Launcher(const Setup& setup, const Folders& folders, LaunchOptions opt
       options_(std::move(options)),
       lock_(lock_folder(folders_.work)),
       signals_(catch_signals()),
-      memo_(read_memo(folders_, setup)),
+      memo_(find_memo(folders_, setup)),
       progress_(out, setup),
       director_(setup, options_.host),
       peers_(setup, options_.host, director_) {
@@ -65,7 +70,6 @@ Launcher::Launcher(const Setup& setup, const Folders& folders, LaunchOptions opt
   prepare_folders();
   if (memo_) director_.learn(memo_->facts());
   if (options_.exploring) desk_.emplace(folders_.desk());
-  faults_.emplace(scenario::RunFolder(folders_.records).faults());
   beats_.emplace(folders_.beats());
 }
 
@@ -76,14 +80,13 @@ void Launcher::prepare_folders() const {
     throw BadInput(folders_.work,
                    "this holds routers that are no lab's, and they would be lost; choose another folder");
   }
-  if (!memo_) fs::remove_all(folders_.work / "routers");
+  if (!read_memo(folders_.memo(), setup_)) fs::remove_all(folders_.work / "routers");
   if (memo_ && fs::exists(folders_.beats())) {
     mend_logs(folders_.records);
   } else {
     for (const fs::path& log : {folders_.beats(), folders_.counts(), folders_.gaps()}) fs::remove(log);
     records.prepare(setup_.plan());
   }
-  write_file(records.faults(), "");  // all past cues will be played again
   for (const RouterId router : setup_.routers_of(options_.host)) {
     fs::create_directories(records.router(setup_.name_of(router)));
   }
@@ -97,6 +100,9 @@ void Launcher::play() {
   clock_ = agree_on_time();
   born_ = clock_.now();
   if (is_over()) throw BadInput(folders_.work, "this run is over; merge its records, or play it anew in empty folders");
+  const fs::path faults = scenario::RunFolder(folders_.records).faults();
+  write_file(faults, "");  // all past cues will be played again
+  faults_.emplace(faults);
   fleet_.emplace(
       setup_, folders_, options_.host, clock_, pace,
       Fleet::Listeners{std::bind_front(&Launcher::on_note, this), std::bind_front(&Launcher::on_death, this)});
@@ -236,12 +242,14 @@ void Launcher::serve_requests() {
 void Launcher::keep_memo() {
   const pb::Facts& facts = director_.facts();
   if (setup_.hosts() == 1 || !director_.started_at()) return;
-  if (memo_ && memo_->facts().decisions_size() == facts.decisions_size()) return;
+  if (std::exchange(decisions_kept_, facts.decisions_size()) == facts.decisions_size()) return;
   memo_.emplace();
   memo_->set_secret(setup_.secret());
   memo_->set_wall_clock_ahead_s(wall_clock_now() - clock_.now());
   *memo_->mutable_facts() = facts;
-  write_file(folders_.memo(), memo_->SerializeAsString(), {.durable = true});
+  for (const fs::path& file : {folders_.spare_memo(), folders_.memo()}) {
+    write_file(file, memo_->SerializeAsString(), {.durable = true});
+  }
 }
 
 void Launcher::beat(bool finished) {

@@ -49,6 +49,7 @@ class Launcher {
   Descriptor lock_;
   Descriptor signals_;
   std::optional<pb::Memo> memo_;
+  std::optional<int> decisions_kept_;  // in the memos that this life has written
   Progress progress_;
   Director director_;
   Peers peers_;

@@ -95,7 +95,8 @@ std::vector<scenario::StreamRow> stream_rows(const std::vector<Share>& shares, d
   }
   std::vector<scenario::StreamRow> rows;
   for (const auto& [key, sum] : sums) {
-    if (sum.sent > 0) rows.push_back(sum);
+    // A sender's counts may be lost with its host, and what arrived must still be judged.
+    if (sum.sent > 0 || sum.delivered > 0 || sum.damaged > 0) rows.push_back(sum);
   }
   return rows;
 }

@@ -73,6 +73,8 @@ struct Folders {
   std::filesystem::path router(const std::string& name) const { return work / "routers" / name; }
   std::filesystem::path config(const std::string& name) const { return router(name) / "tallyd.yaml"; }
 
+  // So that a host whose work folder was emptied still knows its records to be of this run.
+  std::filesystem::path spare_memo() const { return records / "lab.memo"; }
   std::filesystem::path beats() const { return records / "host.jsonl"; }
   std::filesystem::path counts() const { return records / "endpoints.jsonl"; }
   std::filesystem::path gaps() const { return records / "gaps.jsonl"; }

@@ -1,4 +1,5 @@
 """One lab over several hosts, here three loopback addresses whose wall clocks disagree."""
+import json
 import os
 import random
 import shutil
@@ -87,3 +88,54 @@ def test_all_records_keep_one_time_whatever_the_wall_clocks_say(played):
 def test_the_rejoined_routers_still_hold_the_verdict(played):
     status = rows(played[1] / "routers/b/status.json", whole=True)
     assert status["uptime_s"] < 22 and any("c" in exclusion["routers"] for exclusion in status["exclusions"])
+
+
+@pytest.fixture(scope="module")
+def emptied(tmp_path_factory):
+    """Host 1 dies, and rejoins with its records but an empty work folder. Gives the bundles and its earlier beats."""
+    folder = tmp_path_factory.mktemp("emptied")
+    scenario = scenario_file(folder, duration_s=12, events=[{"at_s": 1, "crash": ["f"], "for_s": 1}], expect={})
+    network = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+    tally("lab", "bundle", scenario, "--hosts", f"{network}.1,{network}.2", "--out", folder,
+          "--place", "a=0,b=0,c=0,d=0,e=0,f=1")
+    bundles = [folder / "host0", folder / "host1"]
+    hosts = [subprocess.Popen(["sh", bundle / "start"]) for bundle in bundles]
+    try:
+        wait_until(lambda: second_reached(bundles[1]) > 3)
+        hosts[1].kill()
+        hosts[1].wait()
+        wait_until(lambda: routers_in(bundles[1] / "work") == {})
+        earlier = rows(bundles[1] / "records/host.jsonl")
+        shutil.rmtree(bundles[1] / "work")
+        hosts[1] = subprocess.Popen(["sh", bundles[1] / "start"])
+        assert [host.wait(timeout=120) for host in hosts] == [0, 0]
+    finally:
+        for host in hosts:
+            host.kill()
+            host.wait()
+    return bundles, earlier
+
+
+def test_a_host_with_an_emptied_work_folder_keeps_its_earlier_records(emptied):
+    bundles, earlier = emptied
+    beats = rows(bundles[1] / "records/host.jsonl")
+    assert beats[: len(earlier)] == earlier and beats[-1]["finished"]
+
+
+def test_starting_a_finished_run_again_is_refused_and_loses_no_records(emptied):
+    bundle = emptied[0][1]
+    logs = {log: rows(log) for log in (bundle / "records").rglob("*.jsonl")}
+    assert logs[bundle / "records/faults.jsonl"]
+    shutil.rmtree(bundle / "work")
+    assert subprocess.run(["sh", bundle / "start"], timeout=120).returncode == 2
+    assert {log: rows(log) for log in logs} == logs
+
+
+def test_merge_keeps_what_arrived_in_a_second_whose_sender_left_no_count(emptied, tmp_path):
+    shares = [shutil.copytree(bundle / "records", tmp_path / bundle.name) for bundle in emptied[0]]
+    counts = [row for row in rows(shares[0] / "endpoints.jsonl") if row["second"] != 2]
+    counts.append({"second": 2, "stream": "acme", "delivered": 5, "damaged": 1})
+    (shares[0] / "endpoints.jsonl").write_text("".join(json.dumps(row) + "\n" for row in counts))
+    assert tally("lab", "merge", *shares, "--out", tmp_path / "run", check=False).returncode == 1
+    uncounted = [row for row in rows(tmp_path / "run/streams.jsonl") if row["sent"] == 0]
+    assert [(row["delivered"], row["damaged"]) for row in uncounted] == [(5, 1)]

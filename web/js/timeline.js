@@ -40,7 +40,7 @@ function Lane({lane, y, x, end, onSelect}) {
 // The scale runs from the worst second to 100%: a loss of 2% would not show on a scale from 0.
 function DeliveryPlot({stream, y, x}) {
   const seconds = stream.seconds.filter(second => second.sent > 0);
-  const share = second => Math.min(1, second.delivered / second.sent);
+  const share = second => Math.min(1, second.delivered / Math.max(1, second.sent));
   const floor = Math.min(0.98, Math.floor((d3.min(seconds, share) ?? 1) * 100) / 100);
   const height = d3.scaleLinear([floor, 1], [PLOT - 8, 8]);
   const steps = seconds.flatMap(second => [[x(second.t), height(share(second))], [x(second.t + 1), height(share(second))]]);
