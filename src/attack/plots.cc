@@ -68,7 +68,7 @@ class Late final : public Tactic {
     if (neighbors.empty()) return;
     const Epoch epoch = scene.epoch() + 1 - (scene.dice.chance(0.5) ? limits::kDelta : 0);
     auto links = scene.router.neighbors_up();
-    std::ranges::stable_partition(links, [&](RouterId link) { return scene.gang.has(link); });
+    std::stable_partition(links.begin(), links.end(), [&](RouterId link) { return scene.gang.has(link); });
     const auto unspent =
         std::ranges::find_if(links, [&](RouterId link) { return versions_[link] < kLastCleanVersion; });
     if (unspent != links.end()) {
