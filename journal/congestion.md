@@ -23,6 +23,23 @@ smallest link size.)
 **Our wrong guess:** that the moves caused the 47%. With them damped it was still 47%. The links across the cut that
 the hub used to bridge simply lack the capacity. No router can mend that, and the README says so.
 
+A hop first cost a fixed 0.2%. Against 70% loss that was nothing, and ingresses chose detours of 14 to 17 hops, on which
+packets expired and set off examinations. Later we let any route that lost 90% go anywhere, and the long detours were
+back: control rose from 0.37% to 0.55% in the lab. A route is now hopeless only after 100 losses in a row.
+
+## Scattering
+
+On Harrowgate there is room, seven parallel routers' worth, and still 12% of all packets were lost once five hubs were
+convicted: every ingress took the same next-shortest route. Now a displaced route is found with each link's cost raised
+by a random share, different for each ingress. At 5,000 packets/s a router, 28 s:
+
+| costs raised by up to | none | 5% | 15% | 40% | 100% | 300% |
+|---|---|---|---|---|---|---|
+| lost in queues | 12.0% | 10.6% | 9.3% | 7.9% | 7.6% | 7.1% |
+
+That was with one draw for each ingress. We took 150%, with seven draws, each for a seventh of the egresses. It changes
+nothing on GEANT and Sprint, which have no parallel paths to scatter over. It costs displaced traffic some delay.
+
 ## Who gets a full link
 
 The victim, just moved away from an attacker, should not be the one who pays.
@@ -32,7 +49,7 @@ The victim, just moved away from an attacker, should not be the one who pays.
 | Drop-tail, with headroom for ingresses that hold very little | 10% | 6% |
 | Dynamic thresholds; ongoing flows count four times | 42% for a second, then all | 20% |
 | The same, sixteen times, in a shorter queue | 78%, then all | 10% |
-| **A guaranteed share of the queue for each ingress; ongoing flows count sixteen times** | all scenarios hold | 65% for a second, then 96% |
+| **A guaranteed share of the queue for each ingress; ongoing flows count sixteen times** | no second under half | 65% for a second, then 96% |
 
 Dynamic thresholds are elegant, and failed because batches arrive together: the free room that they share out was zero
 by the time that the stream's packets came.

@@ -39,6 +39,19 @@ at 20,000 (each with another setting, see batching.md) went that way within seco
 one `lossy` link. For the same reason a lab of eight or more routers a core needs a machine with nothing else to do.
 For slack at the full rate, use two machines.
 
+## On sixteen machines
+
+Sixteen virtual machines of 8 cores, 40 routers each, joined by tunnels (commit 81d71c2). At 20,000 packets/s the
+machines were saturated: within 3 s links were being called `lossy`, in the end about 1,900 of them. At 4,000, one
+machine and its 40 routers lost power 19 s in, during two attacks:
+
+| wrongly blamed or `lossy` | epochs in dispute | slowest bypass | slowest exclusion | longest gap in a stream |
+|---|---|---|---|---|
+| 0 | 0 | 1.16 s | 1.09 s | 0.58 s |
+
+One of the four attacks was never named. Its victim's report was lost with the machine, so the ingress never examined
+the suspect. A failed link no longer explains a loss on a route that is accused; that run has not been repeated.
+
 ## Wrong guesses
 
 - That the kernel's UDP path would be the limit. On the EPYC the two largest entries were GHASH and GMAC,

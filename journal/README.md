@@ -1,0 +1,31 @@
+# The journal
+
+One page for each decision: the problem, what was tried, the numbers, and what we got wrong. A page's figures are from
+the time of its decision; [the README](../README.md#results) has the latest.
+
+| catching attackers | |
+|---|---|
+| [traces.md](traces.md) | Tally each route and trace one packet, in place of signed summaries for each segment. **Start here** |
+| [baseline.md](baseline.md) | The published judge, with its loss threshold, and what it gets wrong |
+| [tallies.md](tallies.md) | Sequence numbers against keyed sums, full sets and sketches |
+| [digest.md](digest.md) | A private fingerprint in place of SHA-256 |
+| [link-repair.md](link-repair.md) | Repairing the wire's losses, against allowing for them |
+| [epochs.md](epochs.md) | Agreement without a quorum, and its model |
+| [attackers.md](attackers.md) | Which attackers won at first, and what changed |
+
+| carrying traffic | |
+|---|---|
+| [congestion.md](congestion.md) | Displaced traffic, fair queues, and control bytes under loss |
+| [links.md](links.md) | Liveness and flooding on 9,000 links |
+| [forwarding.md](forwarding.md), [batching.md](batching.md) | One router on one core, and how packets share datagrams |
+| [scale.md](scale.md) | 640 routers on one machine and on sixteen, bottleneck by bottleneck |
+| [line-rate.md](line-rate.md) | What 100 Gbit/s would need |
+| [daemon.md](daemon.md) | When to wake, and what to believe of a disk |
+
+| finding out whether it works | |
+|---|---|
+| [promise-audit.md](promise-audit.md) | The promises, checked from outside on real machines |
+| [hostile-review.md](hostile-review.md) | Attacks designed from the protocol alone |
+| [random-simulation.md](random-simulation.md), [fuzzing.md](fuzzing.md) | Random scenarios, planted bugs, and hostile bytes |
+| [simulator.md](simulator.md), [lab.md](lab.md) | The two ways to run a scenario |
+| [operator-view.md](operator-view.md), [incident-drill.md](incident-drill.md) | What the operator sees, and a newcomer's drill |
