@@ -70,6 +70,18 @@ TEST_F(Checks, HarmThatLastsMustBeExcludedByAllWithinAMinute) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checks, DisturbedWitnessesSpeakOnlyForRoutersThatAttackersCutOff) {
+  records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}});
+  records.faults.push_back({40, 41, "pause", {"a"}});
+  for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2});
+  records.run.compromised = {"b", "d"};
+  EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
+  convict("a", 20, "b");
+  EXPECT_THAT(broken(), IsEmpty());
+  records.run.compromised = {"b"};
+  EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
+}
+
 TEST_F(Checks, NothingIsAnnouncedBeforeItIsStored) {
   log("a", 10, "announced", "x");
   log("a", 11, "stored", "x");

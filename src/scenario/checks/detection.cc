@@ -56,6 +56,13 @@ Names with_accomplices(const Run& run, const Names& attackers) {
   return row;
 }
 
+// The correct routers, disturbed or not, in groups that reach each other without crossing an attacker.
+std::set<Names> groups_between_attackers(const Run& run) {
+  std::set<Names> groups;
+  for (const std::string& router : run.correct()) groups.insert(run.reachable(router, run.compromised()));
+  return groups;
+}
+
 bool excluded_by(const Run& run, const std::string& router, const Names& attackers, double deadline) {
   return std::ranges::any_of(run.events(router), [&](const EventRow& row) {
     return row.t <= deadline && row.event.event() == "excluded" && meets(attackers, row.event.routers());
@@ -80,6 +87,8 @@ Check detection(const Run& run) {
     const auto knows = [&](const std::string& router) { return excluded_by(run, router, segment, deadline); };
     const auto all_know = [&](const Names& island) { return std::ranges::all_of(island, knows); };
     if (islands.empty() || std::ranges::any_of(islands, all_know)) continue;
+    // Faults may have touched all the witnesses. They count all the same, but then none of them is excused.
+    if (std::ranges::any_of(groups_between_attackers(run), all_know)) continue;
     check.violations.push_back(fmt::format("{} did harm for 30 s from {}, and 60 s later was not excluded everywhere",
                                            fmt::join(strike.routers, " and "), run.when(*began)));
   }
