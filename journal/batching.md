@@ -18,6 +18,21 @@ it expects wake-ups and datagrams to cost a twentieth of the cores: on 32 cores 
 20 ms for Harrowgate. Nothing longer is possible, because the router's timers need a poll every 20 ms. `tallyd` itself
 does not wait at all unless it is told to.
 
+## The interval
+
+How long an egress may wait to report on a route where nothing is wrong. Harrowgate in the simulator, at 5,000 packets/s
+a router with no attacker, 20 s, one run each:
+
+| interval | 1 s | 2 s | **3 s** | 5 s |
+|---|---|---|---|---|
+| control bytes | 1.22% | 0.80% | 0.62% | 0.45% |
+| CPU, s | 219 | 224 | 220 | 221 |
+| memory a router, MB | 5.6 | 5.7 | 5.8 | 6.1 |
+
+A gap is reported after 0.3 s and a busy route every 256 packets, so the interval hardly enters the time to catch an
+attacker. It is added to that time only where a thin route falls wholly silent. 3 s is the shortest with which the full-rate
+scenarios kept some margin under 0.5%.
+
 ## What else was tried on Harrowgate
 
 At 20,000 packets/s on a quiet EPYC, one run each; cores in use before the first attack, sampled every 3 s.
