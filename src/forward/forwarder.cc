@@ -35,7 +35,7 @@ void Forwarder::on_customer_packet(Bytes packet) {
                              flows_.is_ongoing(header->flow)};
   const Route& route = table_.route(*egress, sender.customer, sender.quarter);
   if (route.empty()) return counters_.count(Drop::kNoRoute);
-  originate(route, packet, sender);
+  originate(sender.ongoing ? spillways_.steer(route, packet.size()) : route, packet, sender);
   for (const Route* through : auditor_.examiner.copies(*egress, sender.customer, packet.size())) {
     originate(*through, packet, {sender.customer, sender.quarter, true, sender.ongoing});
   }
@@ -165,6 +165,7 @@ Route Forwarder::route_of(Bytes packet) {
 }
 
 void Forwarder::poll() {
+  spillways_.poll();
   auditor_.egress.poll([&](Bytes report) { on_report(std::nullopt, report); });
   for (const Route& route : auditor_.ingress.poll()) originate(route, {}, {.is_copy = true});
 }

@@ -9,6 +9,7 @@
 #include "audit/auditor.h"
 #include "forward/customers.h"
 #include "forward/flow_filter.h"
+#include "routing/spillways.h"
 
 namespace tallymesh::forward {
 
@@ -61,6 +62,7 @@ class Forwarder {
   std::function<void(Bytes)> deliver_;
   Hooks hooks_;
   FlowFilter flows_;
+  routing::Spillways spillways_{context_.clock, context_.topology, table_};
   Budget icmp_{1000, 100};
   Buffer frame_;
 };

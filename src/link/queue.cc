@@ -68,9 +68,11 @@ std::optional<Instant> Queue::admit(Instant now, Origin origin, uint32_t bytes) 
   return wait < seconds(kParcelSpan) ? now : now + Duration(static_cast<int64_t>(wait * 1e6));
 }
 
-bool Queue::has_its_share(Origin origin) const {
+// The share is drawn anew for each packet: were it sharp, the flow that comes first in every batch would take it all.
+bool Queue::has_its_share(Origin origin) {
   const auto held = queued_by_origin_.find(origin.key());
-  const double whole = seconds(limits::kQueueTime) * bytes_per_second_;
+  const double whole =
+      std::uniform_real_distribution(1.0, 1.6)(dice_) * seconds(limits::kQueueTime) * bytes_per_second_;
   return held != queued_by_origin_.end() &&
          static_cast<double>(held->second * total_weight_) >= whole * origin.weight();
 }

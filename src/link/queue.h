@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <random>
 
 #include "base/pacing.h"
 #include "link/parcel.h"
@@ -51,7 +52,7 @@ class Queue {
 
   double backlog(Instant now) const { return busy_until_ - seconds(now.time_since_epoch()); }
   std::optional<Instant> admit(Instant now, Origin origin, uint32_t bytes);
-  bool has_its_share(Origin origin) const;
+  bool has_its_share(Origin origin);
   void release_shares(double now);
   Parcel& parcel_for(std::deque<Parcel>& line, Instant due, size_t frame_bytes);
 
@@ -63,6 +64,7 @@ class Queue {
   std::deque<Parcel> ready_;
   std::deque<Parcel> waiting_;
   size_t bytes_ = 0;
+  std::minstd_rand dice_;  // predictable, which is enough to break a rhythm
   std::deque<Share> shares_;
   absl::flat_hash_map<uint32_t, uint64_t> queued_by_origin_;
   uint64_t total_weight_ = 0;  // of those origins

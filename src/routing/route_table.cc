@@ -57,11 +57,16 @@ const Route& RouteTable::route(RouterId egress, Destination& destination) {
   return choice.route;
 }
 
+Route RouteTable::unhindered_route(RouterId egress) {
+  refresh();
+  if (!unhindered_) unhindered_.emplace(topology_, self_.id(), Avoid(), counters_);
+  return unhindered_->route_to(egress);
+}
+
 // Were every ingress to take the next shortest route, all that an excluded hub carried would land on a few links.
 Route RouteTable::common_route(RouterId egress) {
   if (excluded_.all().empty() || observe_only_) return tree_.route_to(egress);
-  if (!unhindered_) unhindered_.emplace(topology_, self_.id(), Avoid(), counters_);
-  if (common_.of(unhindered_->route_to(egress)) < kLossy) return tree_.route_to(egress);
+  if (common_.of(unhindered_route(egress)) < kLossy) return tree_.route_to(egress);
   const size_t group = number(egress) % kScatterGroups;
   if (!scattered_.contains(group)) {
     Avoid avoid = common_;

@@ -57,6 +57,8 @@ class RouteTable {
 
   // The route for all traffic to this egress that has not been moved.
   const Route& usual_route(RouterId egress);
+  // The shortest, were there nothing to avoid.
+  Route unhindered_route(RouterId egress);
   // What a route to this egress must heed: common(), and the incidents.
   Avoid avoiding(RouterId egress);
   // Gives a quarter of one customer's flows a route of its own, until that fails. An empty one takes it back.

@@ -15,8 +15,6 @@ constexpr int kBisections = 14;
 
 // A queue must hold two of the largest packets, or they could never cross.
 constexpr double kSmallestQueuePackets = 2;
-// The stream itself, and as much again for the copies that examine its old route.
-constexpr double kStreamsOnADetour = 2;
 // Where few packets meet a tight link, the scenario gets less loss than it asks, rather than one link that is useless.
 constexpr double kFewestTightCrossings = 0.25;
 // One tight link smooths the traffic for the next, so n in a row lose as much as n to this power would if they were
@@ -116,19 +114,16 @@ class TrafficShape {
   double burst_variance_ = 0;  // of one ingress's rate, over the square of its mean
 };
 
-// The median loaded link, or more where streams are large beside it: a detour is no use if it cannot carry one.
+// The median loaded link.
 double smallest_capacity(const Scenario& scenario, std::vector<double> capacities) {
   size_t largest_packet = std::ranges::max(packet_sizes(scenario));
-  double largest_stream_bps = 0;
   for (const Stream& stream : scenario.traffic.streams) {
     largest_packet = std::max(largest_packet, stream.size);
-    largest_stream_bps = std::max(largest_stream_bps, 8 * stream.pps * stream.size * stream.burstiness);
   }
   std::erase(capacities, 0);
   if (capacities.empty()) return 0;
   std::ranges::sort(capacities);
-  return std::max({capacities[capacities.size() / 2], kStreamsOnADetour * largest_stream_bps,
-                   kSmallestQueuePackets * 8 * largest_packet / kQueueSeconds});
+  return std::max({capacities[capacities.size() / 2], kSmallestQueuePackets * 8 * largest_packet / kQueueSeconds});
 }
 
 std::vector<double> capacities_that_lose(double loss, const Scenario& scenario, const Load& load) {
