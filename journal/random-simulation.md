@@ -10,6 +10,8 @@ in which a link is called `lossy` that holds neither an attacker nor a fault. Th
 | command | commit | outcome |
 |---|---|---|
 | `tally sim fuzz --seed 200000 --runs 10000` | e76e902 | 1,771 router-hours; harm in 6,710 runs, blame in 3,555; **1 failed** |
+| five times `tally sim fuzz --runs 2000`, fresh seeds | f496ff0 | 1,781 router-hours; no wrong blame, no split epoch; **2 failed** promise 2 (seeds 2214913146 and 1451832711: attackers on the only path, who reset their links or block verdicts) |
+| `tally sim fuzz --no-attack --seed 3338649289 --runs 2000` | f496ff0 | 1,071 router-hours; no blame; **2 failed** promise 5 with 6 s outages (seeds 3338649481 and 3338650833; not diagnosed) |
 | `tally sim fuzz --no-attack --seed 1000 --runs 2000` | 634dffd | 1,078 router-hours; no blame; none failed |
 
 The first 4,000 of those seeds had been run before, and four of them led to mends, so only the other 6,000 were fresh.
@@ -53,7 +55,8 @@ Each of these failed a run first, and was then judged to be no promise. They are
 
 By a reviewer who wrote none of this, from the promises as written and from the regressions, run again with some of the
 changes undone. **Several changes are not as strict as what they replaced**, so "1 failed" above is by the looser checks.
-The weaknesses named here are not mended.
+Two have been acted on since: the room for streams is gone, and the starved stream now gets a fifth
+([congestion.md](congestion.md#the-smallest-link)). The rest are not mended, and the checks are still the looser ones.
 
 | change | verdict |
 |---|---|

@@ -47,7 +47,8 @@ share of packets lost, with the route watch off, when each link is sized to lose
 No link is smaller than the median loaded one. That was not enough: at 1,000 packets/s a router, Harrowgate's median
 loaded link carries 21 packets/s, so a stream of 200 that was moved lost over half for 6 s of a 10 s run with no
 attacker. Every link now also has room for twice the largest stream. Adding that to the median, instead of taking the
-larger of the two, left too few tight links.
+larger of the two, left too few tight links. That floor made the scenarios easier, and was later taken back:
+[congestion.md](congestion.md#the-smallest-link).
 
 ## Speed
 
