@@ -3,8 +3,9 @@
 Written by someone who had read the documents and none of the code. The checker and the timetable of faults are in
 [audit/](../audit/README.md). Its tests doctor a record in 22 ways, at least one for each of its 16 checks.
 
-**Result at 261b1ee: promises 2 and 3 held. Promises 1 and 5, and sealing, broke in one case:** every host boots at
-once, and one has a clock that is 30 s ahead. No correct router was ever accused or convicted, and no epoch was split.
+**Result at afaf531: promises 1 to 4 held. Promise 5 still breaks** for some seconds when every host boots at once and
+one has a clock that is 30 s ahead: see [the repeat](#the-repeat). At 261b1ee that case also broke promise 1 and sealing.
+In no run was a correct router accused or convicted, or an epoch split.
 
 ## The runs
 
@@ -87,3 +88,57 @@ taking the deaths from `merge`. One gap is left: `merge` drops a second for whic
 - Promise 5 in the 3 s around any fault, beyond the limit on outages; with so many faults that is nearly half of the seconds.
 - Not inflicted: congestion, colluding neighbours, the other covers, a full disk, pardons, drains, reloads, a host lost
   for good. Nor were the claims of the operator's guide tried. There was no README yet.
+
+## The repeat
+
+By a second outsider, after the mends, on six machines set up as before and with the checks unchanged. The total power
+loss came site by site, within a second. Run 8 was made because the core had been tidied since run 6. No run is left out.
+
+| | run 6 | run 7 | run 8 |
+|---|---|---|---|
+| commit | f496ff0 | f496ff0 | afaf531 |
+| scenario and faults | as run 5 | as run 3 | as run 5 |
+| 1. No correct router is blamed | 0/10 | 0/2 | 0/10 |
+| 1. Honest faults are only failed links | 0/10 | 0/18 | 0/10 |
+| 2. Harm is excluded within 60 s | 0/66 | 0/46 | 0/66 |
+| 3. Disk, then wire | 0/443 | 0/19,828 | 0/446 |
+| 3. Verdicts survive | 0/213 | 0/16 | 0/213 |
+| 3. An outsider can verify | 0/10 | 0/2 | 0/10 |
+| 4. A partition agrees | 0/189 | 0/112 | 0/189 |
+| 4. Each side goes on sealing | 0/1,034 | 0/632 | 0/1,034 |
+| Catches up before it seals | 0/54 | 0/34 | 0/54 |
+| A link is up only once ledgers are exchanged | 0/465 | 0/53 | 0/570 |
+| A bad disk catches up | 0/38 | untried | 0/38 |
+| 4. Never reversed | 0/255 | 0/60 | 0/255 |
+| 4. All hold the union | 0/210 | 0/44 | 0/210 |
+| Clients get only what was sent | 0/1,651 | 0/981 | 0/1,651 |
+| 5. Traffic flows | **1/695** | 0/810 | **20/695** |
+| 5. Never out for over 3 s | 0/1,230 | 0/951 | **7/1,227** |
+
+In runs 6 and 8 harm ended within 0.56 s, and every connected router had excluded the attacker within 0.55 s. In run 7
+the silent attacker harmed for 2.1 s and was excluded in 6.6 s. The probe saw no short stall of the network. Finding 5 did
+not recur.
+
+6. **Finding 4 is only partly mended.** In run 6 the host that was 30 s ahead had its links up half a second after its
+   routers began. In run 8 one of its routers went half way, 15 s from everyone, and another not at all. Both stepped
+   their clocks 4 s later, and again 2 s after that. Three streams were out until 6 s after the start, and again for 2.5 s.
+   One run of each cannot tell whether timing or the tidying made the difference. Open.
+7. **A host that restarts cut off carries traffic 3.1 s after `start`**, and the audit allows 3 s. In runs 6 and 8 a
+   stream within it lost 18 and 15 packets past the limit. The routers' first event comes after 1.9 s, and their links
+   1.1 s later. Runs 4 and 5 were as slow, but their restart fell a little later in its second. Open.
+
+`tally lab merge` said that every promise held in all three.
+
+### The README's claims
+
+| claim | |
+|---|---|
+| Promises 1 to 4 | checked, and held. Promise 2 only under the covers `lie` and `silence`; under `restart` [it can break](attack-tests-review.md) |
+| Promise 5 | checked: findings 6 and 7 |
+| Finds, names and routes around routers that drop, alter or misroute | checked. The attacker that misrouted and lied in many ways was accused and `lossy`, but not convicted |
+| Anyone can check a contradiction with the operator's public key | checked |
+| An accusation names a link; one that says nothing gets `lossy` links | checked |
+| Correct neighbours never contradict each other, whatever the load, clocks or restarts | checked up to 6,000 packets/s a router, but not with full queues |
+| A short delay is not detected | in the simulator: 0.35 s went unseen and 0.4 s took 10 s to exclude. The README said 0.3 s, and now says 0.4 s |
+| One that blames its wire gets `lossy` links; one that restarts gets no verdict | in the simulator only |
+| `scripts/demo` and `scripts/test`, the figures in `docs/results`, the 1.25% and the 45%, epochs held up, snapshots, an empty disk among faulty neighbours, 40 routers a route, the MTU | not checked |
