@@ -26,10 +26,12 @@ std::vector<Duration> Timekeeper::offsets() const {
   return offsets;
 }
 
-void Timekeeper::adopt() {
+bool Timekeeper::adopt() {
   const std::vector<Duration> all = offsets();
   const Duration target = all.size() == 1 && links_.all().size() == 1 ? all.front() : median(all);
-  if (std::chrono::abs(target) > kFarOff && (all.size() > 1 || links_.all().size() == 1)) clock_.adjust(target);
+  const bool is_wrong = std::chrono::abs(target) > kFarOff && (all.size() > 1 || links_.all().size() == 1);
+  if (is_wrong) clock_.adjust(target);
+  return is_wrong;
 }
 
 // Not on one sample, which may have waited in a socket during a stall.

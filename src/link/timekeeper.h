@@ -13,7 +13,8 @@ class Timekeeper {
       : clock_(clock), links_(links), self_(self), on_disagreement_(std::move(on_disagreement)) {}
 
   // Once, before any link comes up: a router that booted with a wrong wall clock takes its neighbours' time.
-  void adopt();
+  // True if it did.
+  bool adopt();
   // Slews toward the median. If it must step instead, that may take several steps, and then it has settled.
   enum class Change : uint8_t { kNone, kStepped, kSettled };
   Change poll();

@@ -128,7 +128,10 @@ void Router::Parts::catch_up() {
     if (synced > 0 && !first_synced_) first_synced_ = clock.now();
     const bool has_waited = synced > 0 && clock.now() - first_synced_.value_or(Instant()) >= kWaitForMoreNeighbors;
     if (synced < links.all().size() && synced <= self.certificate.max_compromised && !has_waited) return;
-    timekeeper.adopt();
+    if (timekeeper.adopt()) {  // by the wrong time it may have refused records as too far ahead
+      for (const auto& link : links.all()) link->close("this router's clock was set");
+      return;
+    }
     links.set_caught_up();
     journal.note("caught_up", fmt::format("with {} of {} neighbours", synced, links.all().size()));
   }

@@ -21,6 +21,14 @@ class Flaps {
 
   bool contains(LinkId link) const { return until_.contains(link); }
 
+  // Even once, in the last minute.
+  std::vector<LinkId> failed_lately() const {
+    std::vector<LinkId> links;
+    links.reserve(failures_.size());
+    for (const auto& [link, failures] : failures_) links.push_back(link);
+    return links;
+  }
+
   // True if a link was forgiven.
   bool poll(Instant now) {
     if (!sweeps_.due(now)) return false;
