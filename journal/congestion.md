@@ -63,17 +63,21 @@ A faulty ingress can mark everything, and so take at most one such share.
 
 The lab first gave no link less than the median loaded one. In `excuses.yaml` and `cascade.yaml` that can be less than one
 stream sends, so a stream that was moved could not get half through on any router's account. We raised the floor to
-twice the largest stream. **That changed the load after those scenarios had failed, and they pass only with it.** With
-the first rule, commit f496ff0 gives:
+twice the largest stream, and the scenarios passed. That was a change of the load after a failure, and a reviewer
+rightly called it an easier test. So the floor is gone, and the routers changed instead.
 
-| | bypass | seconds under half (limit) |
+| seconds in a row under half | `excuses` (limit 3) | `cascade` (limit 2) |
 |---|---|---|
-| `excuses`, two seeds | 3.9 s, 2.9 s | **36, 101** (3) |
-| `cascade` | 0.8 s | **5** (2) |
-| `one-customer`, `honest-storm`, `colluding-rewrite` | hold | 0 |
+| one route for each flow, with the raised floor | 0 | 0 |
+| one route for each flow | **36, 101** | **5** |
+| **spillways**: a flow too large for its detour takes turns on up to four routes | 2 at worst | 0 |
 
-Routers know each link's capacity, and do not yet use it to choose a detour, nor split one flow over several. A real
-network with such thin links would want both.
+Spillways reorder packets, so they open only on a detour whose certified capacity is too small. Their extra routes are
+traced like any other, but the route watch does not move traffic off them. The watch also still knows nothing of
+capacity, and sometimes trades 2% of loss for 20% before it moves on.
+
+Thin links also showed that a sharp share of the queue goes wholly to whichever flow comes first in each batch: one
+stream got 4%. With the share drawn anew for each packet it gets 20%.
 
 ## Control bytes under heavy loss
 
