@@ -21,7 +21,7 @@ class Flaps {
 
   bool contains(LinkId link) const { return until_.contains(link); }
 
-  // Even once, in the last minute.
+  // Even once, for as long as a detour lasts.
   std::vector<LinkId> failed_lately() const {
     std::vector<LinkId> links;
     links.reserve(failures_.size());
@@ -32,8 +32,7 @@ class Flaps {
   // True if a link was forgiven.
   bool poll(Instant now) {
     if (!sweeps_.due(now)) return false;
-    std::erase_if(failures_,
-                  [&](const auto& link) { return !link.second.all.any_since(now - limits::kOccasionWindow); });
+    std::erase_if(failures_, [&](const auto& link) { return !link.second.all.any_since(now - limits::kDetourTime); });
     return std::erase_if(until_, [&](const auto& link) { return link.second <= now; }) > 0;
   }
 
