@@ -125,7 +125,7 @@ Avoid RouteTable::avoiding(RouterId egress) {
   Avoid avoid = common();
   // A detour is a free choice, so it need not go back to where a link has just failed.
   for (const auto& [a, b] : topology_.flaps().failed_lately()) {
-    for (const RouterId end : {a, b}) avoid.add(end, kPercent);
+    for (const RouterId end : {a, b}) avoid.add(end, 20 * kPercent);
   }
   for (const Incident& incident : destinations_[egress].incidents) add_incident(avoid, incident);
   return avoid;

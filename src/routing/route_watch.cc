@@ -159,7 +159,7 @@ Route RouteWatch::find_better(const Route& route, const Account& account, Detour
     if (route.size() == 2) avoid->add(route[0], route[1], penalty_for(rate));
   }
   const Route found = table_.search(route.front(), route.back(), both);
-  if (found.empty() || found == route || heeded.of(found) > heeded.of(route)) return {};
+  if (found.empty() || found == route || heeded.of(found) / kShared > heeded.of(route) / kShared) return {};
   // Loss of no known place could be at any of the routers, so a route that shares fewer of them is better.
   if (is_hopeless || !account.is_congestion()) return losses.of(found) < losses.of(route) ? found : Route();
   const Penalty unavoidable = penalty_for(kHopCost * rate) * (route.size() - 2);
