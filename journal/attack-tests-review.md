@@ -17,3 +17,5 @@ the change undone (at f496ff0; the attacks at 0.5 s at afaf531). No test was edi
 and `check-run` reports a miss. No better path exists, so the rule on excuses holds; promise 2 does not, nor does much of
 promise 5, since the hub stays unsuspected. `streams-in-step.yaml` misses likewise, and
 [has another path](random-simulation.md).
+
+Both limits for colluding `congestion` have since been restored.

@@ -21,11 +21,8 @@ std::string name_of(const testing::TestParamInfo<Cell>& cell) {
   return fmt::format("{}_under_{}_by_{}", action, cover, k);
 }
 
-// A link that really goes down is only `down`, and one that its far end calls full is only congested. By design neither
-// earns a verdict: traffic just leaves.
-bool leaves_a_trail(std::string_view cover, int routers) {
-  return cover != "restart" && (cover != "congestion" || routers == 1);
-}
+// A link that really goes down is only `down`, and earns no verdict: traffic just leaves.
+bool leaves_a_trail(std::string_view cover) { return cover != "restart"; }
 
 class AnAttack : public testing::TestWithParam<Cell> {};
 
@@ -35,8 +32,8 @@ TEST_P(AnAttack, IsBypassedAndNoCorrectRouterIsBlamed) {
                                        action == "delay" ? ", delay_ms: 1000" : "");
   const Outcome run(Arena{.k = k}.attack(k, keys));
   EXPECT_TRUE(run.keeps_the_promises());
-  EXPECT_LE(run.bypass(), cover == "congestion" && k > 1 ? 14 : 5) << "only the damped route watch stops such a gang";
-  if (leaves_a_trail(cover, k)) {
+  EXPECT_LE(run.bypass(), 5);
+  if (leaves_a_trail(cover)) {
     EXPECT_LE(run.time_to_exclude(), 15);
   }
   EXPECT_EQ(run.loss_since(20), 0);
@@ -73,7 +70,7 @@ TEST_P(ACover, DoesNotHideHarmToAllTransitTraffic) {
   const Outcome run(Arena{.duration_s = 55, .background_pps = 300}.attack(2, drop("rate: 0.02")));
   EXPECT_TRUE(run.keeps_the_promises());
   EXPECT_LE(run.bypass(), 30);
-  if (leaves_a_trail(GetParam(), 2)) {
+  if (leaves_a_trail(GetParam())) {
     EXPECT_LE(run.time_to_exclude(), 30);
   }
 }
