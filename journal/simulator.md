@@ -17,6 +17,25 @@ itself is not charged, so the simulator cannot show a router that is short of CP
 
 `cpu_s` and `max_rss_mb` in `report.json` are measured, and are the only values that differ between two runs.
 
+## A run that did not repeat
+
+One seed of `split.yaml` gave either of two runs, on one thread too. There were two suspects, and each was mended alone:
+
+| build | failures of `RecordsDependOnTheSeedAndNotOnTheThreads` |
+|---|---|
+| as it was | 2 of 16 |
+| a message's work no longer rounded by the thread's earlier total | 8 of 16 |
+| the route watch no longer fades the accounts that it only looks at | 0 of 16 |
+
+The watch asked whether any one customer had most of a route's loss. It faded each account as it went, and stopped at the
+first that had. The answer was the same in any order, but which accounts had been faded followed from a hash table's
+addresses. Switching address randomisation off had not cured it, which had led us away from hash tables; but routers
+take their turns by measured time, so the heap differs even then.
+
+The rounding was mended as well. `HashMap` now offers no order but that of its keys, and an architecture test keeps
+other hash tables out of all that the simulator runs. After that the test passed 48 times of 48, and 300 random
+scenarios each gave the same records twice (`tally sim fuzz --twice`, of which the test suite runs a sample).
+
 ## Traffic
 
 Each customer at each ingress sends at its peak for half a second, or not at all. Whether it does is a hash of the

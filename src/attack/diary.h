@@ -1,11 +1,10 @@
 // A liar needs a good memory: what an attacker really did with each packet, for as long as anyone may ask.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <string>
 #include <utility>
 
+#include "base/hash_map.h"
 #include "base/types.h"
 
 namespace tallymesh::attack {
@@ -38,8 +37,8 @@ class Diary {
   void turn_page() { older_ = std::exchange(newer_, {}); }
 
  private:
-  absl::flat_hash_map<std::string, Deed> newer_;
-  absl::flat_hash_map<std::string, Deed> older_;
+  HashMap<std::string, Deed> newer_;
+  HashMap<std::string, Deed> older_;
 };
 
 }  // namespace tallymesh::attack

@@ -1,11 +1,10 @@
 // The egress's half of each tally: which sequence numbers have come intact by each route.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <functional>
 
 #include "audit/context.h"
+#include "base/hash_map.h"
 #include "wire/report.h"
 
 namespace tallymesh::audit {
@@ -54,8 +53,8 @@ class EgressTallies {
 
   Context& context_;
   std::vector<Run> runs_;  // a vector, so that reports leave in the same order in every simulation
-  absl::flat_hash_map<Key, size_t> index_;
-  absl::flat_hash_map<RouterId, size_t> runs_by_ingress_;
+  HashMap<Key, size_t> index_;
+  HashMap<RouterId, size_t> runs_by_ingress_;
 };
 
 }  // namespace tallymesh::audit

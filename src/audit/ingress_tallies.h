@@ -2,9 +2,8 @@
 // unexplained.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "audit/context.h"
+#include "base/hash_map.h"
 #include "routing/route_watch.h"
 #include "wire/report.h"
 
@@ -108,7 +107,7 @@ class IngressTallies {
   routing::RouteWatch& watch_;
   Listener& listener_;
   std::vector<Run> runs_;
-  absl::flat_hash_map<Route, size_t> index_;
+  HashMap<Route, size_t> index_;
   uint32_t next_run_;
   std::vector<routing::Outcome> outcomes_;
 };

@@ -58,10 +58,9 @@ Ranges LossNotes::take_dropped(const wire::Report& report) {
 
 void LossNotes::poll() {
   if (!sweeps_.due(context_.clock.now())) return;
-  absl::erase_if(dropped_,
-                 [&](const auto& run) { return context_.clock.now() - run.second.last > context_.trace_age(); });
+  dropped_.erase_if([&](const auto& run) { return context_.clock.now() - run.second.last > context_.trace_age(); });
   ranges_ = 0;
-  for (const auto& [key, dropped] : dropped_) ranges_ += dropped.sequences.size();
+  for (const auto& [key, dropped] : dropped_.in_order()) ranges_ += dropped.sequences.size();
 }
 
 }  // namespace tallymesh::audit

@@ -2,9 +2,8 @@
 // before it full. Together, a note and its far end's word are what makes a loss normal.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "audit/context.h"
+#include "base/hash_map.h"
 #include "wire/report.h"
 
 namespace tallymesh::audit {
@@ -30,7 +29,7 @@ class LossNotes {
   Ranges take_dropped(const wire::Report& report);
 
   Context& context_;
-  absl::flat_hash_map<Key, Dropped> dropped_;
+  HashMap<Key, Dropped> dropped_;
   size_t ranges_ = 0;
   Ticker sweeps_{1s};
 };

@@ -4,11 +4,10 @@
 // universal hash is enough: nobody can aim at a collision. Passing a packet on is not logged; everything else is.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <map>
 
 #include "base/clock.h"
+#include "base/hash_map.h"
 #include "base/ranges.h"
 #include "crypto/fast.h"
 #include "wire/messages.pb.h"
@@ -86,7 +85,7 @@ class PacketLog {
   Page* last_page_ = nullptr;  // packets come in runs from one neighbour
   // Exact seconds, not "all before": a clock that was an hour ahead must not leave the log blind for that hour.
   Ranges forgotten_;
-  absl::flat_hash_map<RouterId, Ranges> blind_;
+  HashMap<RouterId, Ranges> blind_;
 };
 
 }  // namespace tallymesh::audit

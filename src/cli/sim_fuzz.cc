@@ -102,6 +102,7 @@ void add_sim_fuzz_command(CLI::App& group, int& status) {
   command->add_option("--threads", campaign.threads, "How many to run at once")->check(CLI::Range(1, 1024));
   command->add_option("--out", arguments->out, "Write failing scenarios into this folder instead of printing them");
   command->add_flag("--no-attack", arguments->no_attack, "Longer runs with faults only, in which all blame is wrong");
+  command->add_flag("--twice", campaign.twice, "Run each scenario again, and fail if its records differ");
   command->add_flag("--keep-going", arguments->keep_going, "Do not stop at the first failure");
   command->add_flag("--print", arguments->print, "Print the seed's scenario and run nothing");
   command->callback([arguments, &status] { status = fuzz(*arguments); });

@@ -1,11 +1,10 @@
 // Whose packet it is, by its source address.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <string>
 #include <vector>
 
+#include "base/hash_map.h"
 #include "wire/ip.h"
 
 namespace tallymesh::forward {
@@ -29,7 +28,7 @@ class Customers {
 
  private:
   std::vector<std::string> names_{"other"};
-  absl::flat_hash_map<std::string, CustomerId> by_name_{{"other", CustomerId{0}}};
+  HashMap<std::string, CustomerId> by_name_{{"other", CustomerId{0}}};
   wire::PrefixTable<CustomerId> by_prefix_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "base/hash_map.h"
 #include "link/link.h"
 
 namespace tallymesh::link {
@@ -36,7 +37,7 @@ class Links {
  private:
   Context context_;
   std::vector<std::unique_ptr<Link>> links_;
-  absl::flat_hash_map<RouterId, Link*> by_neighbor_;
+  HashMap<RouterId, Link*> by_neighbor_;
   Filter filter_;
   std::string scratch_;
 };

@@ -2,11 +2,10 @@
 // Its counterpart at the far end, the FullnessMeter, is why "my queue overflowed" is not a free excuse.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 #include <random>
 
+#include "base/hash_map.h"
 #include "base/pacing.h"
 #include "link/parcel.h"
 
@@ -66,7 +65,7 @@ class Queue {
   size_t bytes_ = 0;
   std::minstd_rand dice_;  // predictable, which is enough to break a rhythm
   std::deque<Share> shares_;
-  absl::flat_hash_map<uint32_t, uint64_t> queued_by_origin_;
+  HashMap<uint32_t, uint64_t> queued_by_origin_;
   uint64_t total_weight_ = 0;  // of those origins
 };
 

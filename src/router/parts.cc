@@ -17,9 +17,10 @@ constexpr double kWorkPerByte = 1.0 / 8192;
 constexpr double kWorkPerRecord = 0.5;
 constexpr double kWorkPerInventory = 20;
 
-double public_key_work() {
+// Whole, since it includes the work of whatever ran on this thread before: a fraction would be rounded by that.
+uint64_t public_key_work() {
   const crypto::Work& work = crypto::work();
-  return static_cast<double>(work.signatures + work.verifications + work.key_exchanges);
+  return work.signatures + work.verifications + work.key_exchanges;
 }
 
 }  // namespace
@@ -161,14 +162,15 @@ void Router::Parts::read_messages() {
 
 // Returns the work that it took.
 double Router::Parts::read_message(link::Link& link, Bytes bytes) {
-  const double before = public_key_work() - kWorkPerMessage - kWorkPerByte * static_cast<double>(bytes.size());
+  const uint64_t before = public_key_work();
   pb::Control message;
   if (!wire::parse(message, bytes)) {
     counters.count(Reject::kMalformed);
   } else if (!seam_ || seam_->on_control_in(link.neighbor(), message)) {
     dispatch(link.neighbor(), message);
   }
-  return public_key_work() - before + (message.has_record() ? kWorkPerRecord : 0) +
+  return static_cast<double>(public_key_work() - before) + kWorkPerMessage +
+         kWorkPerByte * static_cast<double>(bytes.size()) + (message.has_record() ? kWorkPerRecord : 0) +
          (message.has_inventory() || message.has_record_request() ? kWorkPerInventory : 0);
 }
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "base/hash_map.h"
 #include "link/links.h"
 #include "routing/topology.h"
 #include "verdict/excluded_set.h"
@@ -68,7 +69,7 @@ class Flooding {
   bool any_owed_ = false;
   std::map<RouterId, Wanted> wanted_;
   std::map<RouterId, RouterId> fresh_;  // router, and the neighbour that has its advertisement already
-  absl::flat_hash_map<RouterId, Budget> relays_;
+  HashMap<RouterId, Budget> relays_;
 
   bool drained_ = false;
   bool is_unheard_ = false;  // nothing has been advertised to others since the boot

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/hash_map.h"
 #include "base/limits.h"
 #include "routing/paths.h"
 
@@ -46,7 +47,7 @@ class LinkLosses {
 
   // A link that traffic has left keeps its last rate for a while: nothing has shown it to be better.
   void forget(Instant now) {
-    absl::erase_if(links_, [&](const auto& link) { return now - link.second.loss.faded > limits::kOccasionWindow; });
+    links_.erase_if([&](const auto& link) { return now - link.second.loss.faded > limits::kOccasionWindow; });
   }
 
   bool overflowed_since(LinkId id, Instant since) const {
@@ -55,7 +56,7 @@ class LinkLosses {
   }
 
   void add_to(Avoid& avoid) const {
-    for (const auto& [id, link] : links_) {
+    for (const auto& [id, link] : links_.in_order()) {
       if (link.loss.lost > 0) avoid.add(id.first, id.second, penalty_for(link.loss.rate()));
     }
   }
@@ -65,7 +66,7 @@ class LinkLosses {
     LossRate loss;
     Instant last_overflow{};
   };
-  absl::flat_hash_map<LinkId, Link> links_;
+  HashMap<LinkId, Link> links_;
 };
 
 }  // namespace tallymesh::routing

@@ -2,9 +2,8 @@
 // one search finds the best route if a clean one exists, and the least bad one if not.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "base/counters.h"
+#include "base/hash_map.h"
 #include "routing/topology.h"
 
 namespace tallymesh::routing {
@@ -46,7 +45,7 @@ class Avoid {
   uint32_t scatter_ = 0;
   Penalty every_ = 0;
   std::vector<Entry> routers_;
-  absl::flat_hash_map<LinkId, Penalty> links_;
+  HashMap<LinkId, Penalty> links_;
 };
 
 class Tree {

@@ -188,7 +188,7 @@ bool RouteTable::narrow(std::vector<Incident>& incidents) const {
 
 void RouteTable::on_excluded_set_changed() {
   topology_revision_.reset();
-  for (auto& [egress, destination] : destinations_) {
+  for (auto& [egress, destination] : destinations_.in_order()) {
     if (narrow(destination.incidents)) destination.choice.invalidate();
   }
 }
@@ -208,7 +208,7 @@ void RouteTable::poll() {
 }
 
 void RouteTable::forget(const std::function<bool(const Incident&)>& is_over) {
-  for (auto& [egress, destination] : destinations_) {
+  for (auto& [egress, destination] : destinations_.in_order()) {
     if (std::erase_if(destination.incidents, is_over) > 0) destination.choice.invalidate();
   }
 }

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/clock.h"
+#include "base/hash_map.h"
 #include "base/pacing.h"
 #include "routing/paths.h"
 #include "verdict/excluded_set.h"
@@ -116,7 +117,7 @@ class RouteTable {
   Tree tree_;
   std::optional<Tree> unhindered_;    // were nothing excluded; this and the next are made on demand
   std::map<size_t, Tree> scattered_;  // by group of egresses
-  absl::flat_hash_map<RouterId, Destination> destinations_;
+  HashMap<RouterId, Destination> destinations_;
   Ticker expiry_{10s};
 };
 

@@ -87,10 +87,10 @@ void RouteWatch::poll() {
 // Then that customer's own account must act. Moving random quarters of everyone would use up what may be moved, and
 // could miss the victim three times.
 bool RouteWatch::is_mostly_one_customers(const Candidate& everyone) {
-  return std::ranges::any_of(routes_[everyone.route], [&](auto& entry) {
-    auto& [customer, account] = entry;
-    account.fade(clock_.now());
-    return customer != kAllCustomers && 2 * account.loss.lost > everyone.lost;
+  return std::ranges::any_of(routes_[everyone.route].in_order(), [&](const auto& entry) {
+    LossRate loss = entry.second.loss;
+    loss.fade(clock_.now());
+    return entry.first != kAllCustomers && 2 * loss.lost > everyone.lost;
   });
 }
 
@@ -191,11 +191,11 @@ void RouteWatch::forget() {
   });
   const auto is_stale = [&](const auto& entry) { return now - entry.second.last_occasion > limits::kOccasionWindow; };
   accounts_ = 0;
-  for (auto& [route, accounts] : routes_) {
-    absl::erase_if(accounts, is_stale);
+  for (auto& [route, accounts] : routes_.in_order()) {
+    accounts.erase_if(is_stale);
     accounts_ += accounts.size();
   }
-  absl::erase_if(routes_, [](const auto& entry) { return entry.second.empty(); });
+  routes_.erase_if([](const auto& entry) { return entry.second.empty(); });
 }
 
 }  // namespace tallymesh::routing

@@ -6,8 +6,7 @@
 // unless it proves so.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include "base/hash_map.h"
 #include "crypto/keys.h"
 #include "routing/link_losses.h"
 #include "routing/route_table.h"
@@ -80,7 +79,7 @@ class RouteWatch {
   const Clock& clock_;
   crypto::Random& random_;
   RouteTable& table_;
-  absl::flat_hash_map<Route, absl::flat_hash_map<CustomerId, Account>> routes_;
+  HashMap<Route, HashMap<CustomerId, Account>> routes_;
   size_t accounts_ = 0;
   std::map<std::pair<RouterId, CustomerId>, Detour> detours_;  // by egress and customer
   LinkLosses links_;

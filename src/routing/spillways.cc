@@ -25,8 +25,8 @@ const Route& Spillways::steer(const Route& route, size_t bytes) {
 void Spillways::poll() {
   if (clock_.now() - polled_ < kPeriod) return;
   const double elapsed = seconds(clock_.now() - std::exchange(polled_, clock_.now()));
-  absl::erase_if(loads_, [](const auto& entry) { return entry.second.bytes == 0; });
-  for (auto& [route, load] : loads_) {
+  loads_.erase_if([](const auto& entry) { return entry.second.bytes == 0; });
+  for (auto& [route, load] : loads_.in_order()) {
     const double needed_bps = kMargin * 8 * static_cast<double>(std::exchange(load.bytes, 0)) / elapsed;
     const bool is_too_thin = needed_bps > narrowest(route) && !table_.observe_only();
     load.ways = is_too_thin ? find_ways(route, needed_bps) : std::vector<Way>();

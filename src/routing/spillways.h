@@ -2,6 +2,7 @@
 // packets take turns on a few routes side by side. That reorders them, which is better than losing most of them.
 #pragma once
 
+#include "base/hash_map.h"
 #include "routing/route_table.h"
 
 namespace tallymesh::routing {
@@ -32,7 +33,7 @@ class Spillways {
   const Clock& clock_;
   const Topology& topology_;
   RouteTable& table_;
-  absl::flat_hash_map<Route, Load> loads_;
+  HashMap<Route, Load> loads_;
   Instant polled_{};
 };
 

@@ -16,13 +16,17 @@ struct Trial {
 };
 
 // Runs the scenario as read back from its own text, so that the text replays it exactly.
-Trial try_scenario(const scenario::Scenario& scenario);
+Trial try_scenario(const scenario::Scenario& scenario, bool twice = false);
+
+// All of the records that must repeat: everything but the measured processor time and memory.
+std::string transcript_of(const scenario::Records& records);
 
 struct Campaign {
   uint64_t first_seed = 1;
   uint64_t runs = 100;
   Mode mode = Mode::kAttacks;
   size_t threads = 1;
+  bool twice = false;  // each scenario must then give the same records again
 };
 
 // `on_trial` is called by one thread at a time, and ends the campaign by returning false.

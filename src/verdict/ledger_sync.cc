@@ -1,6 +1,6 @@
 #include "verdict/ledger_sync.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <algorithm>
 
 namespace tallymesh::verdict {
 namespace {
@@ -25,10 +25,11 @@ void LedgerSync::open(RouterId neighbor, pb::Inventory& inventory) {
 }
 
 void LedgerSync::on_inventory(RouterId from, const pb::Inventory& inventory) {
-  const absl::flat_hash_set<uint64_t> theirs(inventory.records().begin(), inventory.records().end());
+  std::vector<uint64_t> theirs(inventory.records().begin(), inventory.records().end());
+  std::ranges::sort(theirs);
   Peer& peer = busy_[from];
   for (const auto& [key, record] : ledger_.records()) {
-    if (!theirs.contains(summary(key, record))) peer.owed[key] = Form::kWhole;
+    if (!std::ranges::binary_search(theirs, summary(key, record))) peer.owed[key] = Form::kWhole;
   }
   peer.owes_end_mark = true;
 }

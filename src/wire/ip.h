@@ -1,13 +1,12 @@
 // As much of IP as a router at the edge needs: addresses, prefixes, flows and the ICMP answer to an oversize packet.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
 #include <optional>
 #include <set>
 #include <string>
 
+#include "base/hash_map.h"
 #include "base/types.h"
 
 namespace tallymesh::wire {
@@ -54,7 +53,7 @@ class PrefixTable {
   }
 
  private:
-  absl::flat_hash_map<Prefix, Value> entries_;
+  HashMap<Prefix, Value> entries_;
   std::set<uint8_t, std::greater<>> lengths_;
 };
 

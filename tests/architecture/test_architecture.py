@@ -74,6 +74,12 @@ def test_the_same_check_finds_the_daemons_clock_and_sockets():
     assert "socket" in found and "clock" in found
 
 
+def test_nothing_that_the_simulator_runs_can_walk_a_hash_table_in_its_own_order():
+    sources = (path for folder in [*CORE, "attack", "scenario", "sim"] for path in (ROOT / "src" / folder).rglob("*.*"))
+    unordered = re.compile(r"(flat|node)_hash_(map|set)|unordered_(multi)?(map|set)|(absl::Hash(Of)?|std::hash)[<(]")
+    assert [path.name for path in sources if unordered.search(path.read_text())] == ["hash_map.h"]
+
+
 def test_tallyd_holds_no_code_of_the_lab_or_its_attackers():
     assert lab_code_in("tallyd") == set()
     assert lab_code_in("tallyd-lab") != set()

@@ -25,6 +25,14 @@ TEST(Fuzz, AFreshSampleWithAttackersBreaksNoPromise) { expect_no_failure(Mode::k
 
 TEST(Fuzz, AFreshSampleWithoutAttackersBlamesNoOne) { expect_no_failure(Mode::kSoak, 3); }
 
+TEST(Fuzz, AFreshSampleGivesTheSameRecordsTwice) {
+  const Campaign campaign{std::random_device()(), 2 * threads(), Mode::kAttacks, threads(), true};
+  fuzz(campaign, [](const Trial& trial) {
+    EXPECT_THAT(trial.violations, Not(Contains(testing::StartsWith("the simulator")))) << to_yaml(trial.scenario);
+    return true;
+  });
+}
+
 // Whole scenarios are kept, because a seed means something else once the generator changes.
 TEST(Fuzz, EveryScenarioThatEverFailedNowHolds) {
   const std::filesystem::directory_iterator folder(TALLYMESH_SOURCE_DIR "/tests/sim/regressions");

@@ -5,6 +5,7 @@
 #include "scenario/checks.h"
 #include "scenario/samples.h"
 #include "sim/disk.h"
+#include "sim/fuzz.h"
 
 namespace tallymesh::sim {
 namespace {
@@ -21,28 +22,13 @@ Scenario light_square(const std::string& more) {
   return scenario;
 }
 
-// Everything but the measured processor time and memory.
-std::string text_of(const Records& records) {
-  std::string text;
-  const auto add = [&](const auto& rows) {
-    for (const auto& row : rows) text += to_line(row);
-  };
-  add(records.faults);
-  add(records.harm);
-  add(records.streams);
-  for (const auto& [router, rows] : records.events) add(rows);
-  for (const auto& [id, evidence] : records.evidence) text += evidence.SerializeAsString();
-  for (const auto& [router, status] : records.statuses) text += status.DebugString();
-  return text;
-}
-
 std::string stormy_run(uint64_t seed, size_t threads) {
   Scenario scenario = scenario::example("split");
   scenario.seed = seed;
   scenario.duration = 16s;
   scenario.traffic.pps_per_router = 300;
   scenario.network = scenario::example("honest-storm").network;
-  return text_of(Simulation(scenario, {.threads = threads}).finish());
+  return transcript_of(Simulation(scenario, {.threads = threads}).finish());
 }
 
 TEST(Simulation, RecordsDependOnTheSeedAndNotOnTheThreads) {
