@@ -46,17 +46,16 @@ bool Excuses::were_nearer_routers_up(std::span<const RouterId> path, Instant sin
   return !any_hop(nearer, [&](RouterId a, RouterId b) { return !context_.is_steady_since(a, b, since); });
 }
 
-void Excuses::on_link_verdict(const verdict::Record& record) {
+bool Excuses::on_link_verdict(const verdict::Record& record) {
   const RouterId author = record.parties.front().id;
   const Instant now = context_.clock.now();
   // In an open session, even on a link that is held down, a correct author's verdict comes directly and in time.
   const link::Link* link = context_.links.find(author);
   const bool in_session = link && link->session() && link->session()->opened() <= now - kTimeToSync;
-  if (record.epoch > context_.clock.epoch() || !in_session) return;
-  Occasions& occasions = late_verdicts_[author];
-  if (occasions.add(now) >= limits::kOccasionsToAct) {
-    declare(author, true, "its verdicts come too late to be agreed on");
-  }
+  if (record.epoch > context_.clock.epoch() || !in_session) return false;
+  if (late_verdicts_[author].add(now) < limits::kOccasionsToAct) return false;
+  declare(author, true, "its verdicts come too late to be agreed on");
+  return true;
 }
 
 void Excuses::act_on_grievances() {

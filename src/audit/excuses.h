@@ -20,8 +20,8 @@ class Excuses {
   // lately been given it as often by that router: then they cannot all be faulty.
   bool is_beyond_provoking(RouterId maker, RouterId asker);
   // A neighbour whose verdicts keep coming late is spoiling epochs. Once we call its link lossy, its own word on
-  // that link makes no difference.
-  void on_link_verdict(const verdict::Record& record);
+  // that link makes no difference. True if the record's author is such a neighbour.
+  bool on_link_verdict(const verdict::Record& record);
   void poll();
 
  private:

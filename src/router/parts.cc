@@ -248,7 +248,9 @@ void Router::Parts::on_durable(const verdict::Record& record, RouterId from, con
   ledger_sync.announce(record, from);
   journal.record("announced", id);
   obey(before, id);
-  if (record.kind == verdict::Record::Kind::kLinkVerdict) auditor.excuses.on_link_verdict(record);
+  if (record.kind == verdict::Record::Kind::kLinkVerdict && auditor.excuses.on_link_verdict(record)) {
+    ledger_sync.distrust(record.parties[0].id);
+  }
   if (record.kind == verdict::Record::Kind::kPardon) disown_dead_keys(record.parties[0].id);
 }
 

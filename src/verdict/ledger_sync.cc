@@ -5,6 +5,8 @@
 namespace tallymesh::verdict {
 namespace {
 
+constexpr size_t kMostPutOff = 256;
+
 uint64_t summary(const std::string& key, const Record& record) {
   return load<uint64_t>(crypto::sha256(as_bytes(key + "@" + std::to_string(record.epoch))).data());
 }
@@ -39,12 +41,38 @@ void LedgerSync::on_ledger_sent(RouterId from) { busy_[from].level_at = ledger_.
 void LedgerSync::on_record(RouterId from, const pb::Control& message) {
   if (ledger_.holds(message.abridged(), message.record().epoch())) return counters_.count(Reject::kRepeated);
   if (const auto record = message.abridged().empty() ? message.record() : complete(message.record())) {
+    if (put_off(from, *record)) return counters_.count(Reject::kOutOfWindow);
     if (const auto refusal = ledger_.submit(*record, from)) counters_.count(*refusal);
     return;
   }
-  pb::Control request;
-  request.set_record_request(message.abridged());
-  links_.send(from, request);
+  request(from, message.abridged());
+}
+
+void LedgerSync::request(RouterId neighbor, const std::string& key) {
+  pb::Control message;
+  message.set_record_request(key);
+  links_.send(neighbor, message);
+}
+
+void LedgerSync::distrust(RouterId neighbor) {
+  distrusted_.try_emplace(neighbor, Distrust{clock_.now() + limits::kOccasionWindow});
+}
+
+bool LedgerSync::put_off(RouterId from, const pb::Record& message) {
+  const auto distrust = distrusted_.find(from);
+  if (distrust == distrusted_.end() || !message.has_lossy()) return false;
+  const auto record = Record::read(message);
+  if (!record || record->epoch >= clock_.epoch() + limits::kDelta) return false;
+  if (distrust->second.put_off.size() < kMostPutOff) distrust->second.put_off.insert(record->key());
+  return true;
+}
+
+void LedgerSync::end_distrust() {
+  std::erase_if(distrusted_, [&](const auto& entry) {
+    if (entry.second.until > clock_.now()) return false;
+    for (const std::string& key : entry.second.put_off) request(entry.first, key);
+    return true;
+  });
 }
 
 std::optional<pb::Record> LedgerSync::complete(pb::Record record) const {
@@ -84,6 +112,7 @@ void LedgerSync::announce(const Record& record, RouterId except) {
 }
 
 void LedgerSync::poll() {
+  end_distrust();
   while (!repeats_.empty() && repeats_.begin()->first <= clock_.epoch()) {
     const std::string key = repeats_.extract(repeats_.begin()).value().second;
     for (const auto& link : links_.all()) busy_[link->neighbor()].owed[key] = Form::kWhole;

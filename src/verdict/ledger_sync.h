@@ -27,6 +27,10 @@ class LedgerSync {
   void on_record(RouterId from, const pb::Control& message);
   void on_record_request(RouterId from, const std::string& key);
 
+  // For a neighbour that has shown itself faulty by its own late verdicts. Agreement is owed only across correct
+  // routers, so for a while we take no link verdict from it that could come too late for anyone.
+  void distrust(RouterId neighbor);
+
   void announce(const Record& record, RouterId except);
   void poll();
 
@@ -38,6 +42,14 @@ class LedgerSync {
     std::optional<uint64_t> level_at;  // the ticket that makes all of its ledger durable here
   };
 
+  struct Distrust {
+    Instant until;
+    std::set<std::string> put_off;  // keys, to ask for again in case it was only slow
+  };
+
+  void request(RouterId neighbor, const std::string& key);
+  bool put_off(RouterId from, const pb::Record& message);
+  void end_distrust();
   std::optional<pb::Record> complete(pb::Record record) const;
   bool serve(link::Link& link, Peer& peer);
 
@@ -47,6 +59,7 @@ class LedgerSync {
   Counters& counters_;
   CertificateOf certificate_of_;
   std::map<RouterId, Peer> busy_;  // peers with something still to do
+  std::map<RouterId, Distrust> distrusted_;
   std::set<std::pair<Epoch, std::string>> repeats_;
 };
 

@@ -57,20 +57,8 @@ void check_epoch(const Run& run, Epoch epoch, const Seals& seals, Check& check) 
   }
 }
 
-// Late verdicts on a link between two attackers spoil epochs until its versions run out, as no correct end can overrule
-// them. That delays sealing, which the promise allows.
-bool may_be_kept_from_sealing(const Run& run) {
-  const auto is_late = [](const Event& event) {
-    return std::ranges::count(event.attack.also, attack::Also::kLate) > 0;
-  };
-  const auto has_accomplice = [&](const std::string& router) {
-    return run.reachable(router, run.correct()).size() > 1;
-  };
-  return std::ranges::any_of(run.scenario().events, is_late) && std::ranges::any_of(run.compromised(), has_accomplice);
-}
-
 void check_sealing(const Run& run, Check& check) {
-  if (run.records().run.duration_s < kSealingSeconds || may_be_kept_from_sealing(run)) return;
+  if (run.records().run.duration_s < kSealingSeconds) return;
   const double since = run.end() - kSealingSeconds;
   const auto seals = [&](const EventRow& row) { return row.t > since && row.event.event() == "epoch"; };
   for (const Names& island : run.sound_islands(since, run.end())) {
