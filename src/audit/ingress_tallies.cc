@@ -113,7 +113,7 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Rep
 
 void IngressTallies::settle(Run& run, Sent& sent, Fate fate, uint8_t dropped_at) {
   sent.settled = true;
-  if (!sent.is_copy) outcomes_.push_back({sent.customer, sent.quarter, fate, dropped_at});
+  if (!sent.is_copy) outcomes_.push_back({sent.customer, sent.quarter, fate, dropped_at, sent.ongoing});
   run.check_at = {};
 }
 

@@ -105,7 +105,7 @@ void RouteTable::refresh() {
   common_ = {};
   for (const RouterId router : topology_.doubtful()) common_.add(router, kDoubtful);
   for (const auto& [a, b] : topology_.flaps().to_avoid(self_.certificate.max_compromised)) {
-    a == b ? common_.add(a, kSuspect) : common_.add(a, b, kSuspect);
+    a == b ? common_.add(a, kDrained) : common_.add(a, b, kDrained);
   }
   for (size_t id = 0; id < topology_.size(); ++id) {
     if (topology_.node(wire::router_id(id)).drained) common_.add(wire::router_id(id), kDrained);
@@ -121,11 +121,11 @@ const Avoid& RouteTable::common() {
   return common_;
 }
 
-Avoid RouteTable::avoiding(RouterId egress) {
+Avoid RouteTable::avoiding(RouterId egress, Penalty for_failures) {
   Avoid avoid = common();
   // A detour is a free choice, so it need not go back to where a link has just failed.
   for (const auto& [a, b] : topology_.flaps().failed_lately()) {
-    for (const RouterId end : {a, b}) avoid.add(end, 20 * kPercent);
+    for (const RouterId end : {a, b}) avoid.add(end, for_failures);
   }
   for (const Incident& incident : destinations_[egress].incidents) add_incident(avoid, incident);
   return avoid;

@@ -60,8 +60,8 @@ class RouteTable {
   const Route& usual_route(RouterId egress);
   // The shortest, were there nothing to avoid.
   Route unhindered_route(RouterId egress);
-  // What a route to this egress must heed: common(), and the incidents.
-  Avoid avoiding(RouterId egress);
+  // What a route to this egress must heed: common(), the incidents, and the ends of links that failed lately.
+  Avoid avoiding(RouterId egress, Penalty for_failures = 20 * kPercent);
   // Gives a quarter of one customer's flows a route of its own, until that fails. An empty one takes it back.
   void assign(RouterId egress, CustomerId customer, Quarter quarter, Route route);
   void announce(const Move& move) const { on_move_(move); }

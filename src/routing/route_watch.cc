@@ -19,7 +19,9 @@ constexpr double kMuchBetter = 0.5;
 
 void RouteWatch::observe(const Route& route, std::span<const Outcome> outcomes) {
   const Instant now = clock_.now();
-  links_.on_sent(now, route, outcomes.size());
+  const size_t ongoing = std::ranges::count(outcomes, true, &Outcome::ongoing);
+  if (ongoing < outcomes.size()) links_[0].on_sent(now, route, outcomes.size() - ongoing);
+  if (ongoing > 0) links_[1].on_sent(now, route, ongoing);
   all_.fade(now);
   all_.sent += static_cast<float>(outcomes.size());
   const auto is_loss = [](const Outcome& outcome) { return outcome.fate != Outcome::Fate::kArrived; };
@@ -32,7 +34,7 @@ void RouteWatch::observe(const Route& route, std::span<const Outcome> outcomes) 
   Account& everyone = accounts[kAllCustomers];
   for (const Outcome& outcome : outcomes) {
     if (outcome.fate == Outcome::Fate::kCongestion) {
-      links_.on_overflow(now, link_between(route[outcome.dropped_at], route[outcome.dropped_at + 1]));
+      links_[outcome.ongoing].on_overflow(now, link_between(route[outcome.dropped_at], route[outcome.dropped_at + 1]));
     }
     enter(route, kAllCustomers, outcome, everyone);
     if (const auto own = accounts.find(outcome.customer); own != accounts.end()) {
@@ -49,6 +51,7 @@ void RouteWatch::enter(const Route& route, CustomerId customer, const Outcome& o
   account.lost_in_a_row = outcome.fate == Outcome::Fate::kArrived ? 0 : account.lost_in_a_row + 1;
   if (outcome.fate == Outcome::Fate::kArrived) return;
   account.loss.lost += 1;
+  if (outcome.ongoing) account.ongoing_lost += 1;
   if (outcome.fate == Outcome::Fate::kCongestion) {
     account.lost_to_congestion += 1;
     account.droppers |= uint64_t{1} << outcome.dropped_at;
@@ -148,13 +151,15 @@ Route RouteWatch::find_better(const Route& route, const Account& account, Detour
   for (const RouterId dropper : droppers) detour.droppers[dropper] = rate;
   // A route that delivers next to nothing is worse than any suspicion, and a detour need not be much better.
   const bool is_hopeless = account.is_hopeless();
-  Avoid heeded = table_.avoiding(route.back());
+  Avoid heeded = account.is_congestion() ? table_.avoiding(route.back(), 0) : table_.avoiding(route.back());
   for (const RouterId dropper : droppers) heeded.add(dropper, is_hopeless ? kDoubtful : 0);
+  // The longer an ongoing flow has waited, the longer a way round it may take.
+  const Penalty each_hop = penalty_for(kHopCost * rate) / (account.is_ongoing() ? 1 + account.failed_tries : 1);
   Avoid losses;
   Avoid both = heeded;
   for (Avoid* avoid : {&losses, &both}) {
-    links_.add_to(*avoid);
-    avoid->add_to_every_router(penalty_for(kHopCost * rate));
+    links_[account.is_ongoing()].add_to(*avoid);
+    avoid->add_to_every_router(each_hop);
     for (const auto& [dropper, lost] : detour.droppers) avoid->add(dropper, penalty_for(lost));
     if (route.size() == 2) avoid->add(route[0], route[1], penalty_for(rate));
   }
@@ -162,7 +167,7 @@ Route RouteWatch::find_better(const Route& route, const Account& account, Detour
   if (found.empty() || found == route || heeded.of(found) / kShared > heeded.of(route) / kShared) return {};
   // Loss of no known place could be at any of the routers, so a route that shares fewer of them is better.
   if (is_hopeless || !account.is_congestion()) return losses.of(found) < losses.of(route) ? found : Route();
-  const Penalty unavoidable = penalty_for(kHopCost * rate) * (route.size() - 2);
+  const Penalty unavoidable = each_hop * (route.size() - 2);
   return losses.of(found) < unavoidable + penalty_for(std::min(kMuchBetter * rate, detour.tolerated)) ? found : Route();
 }
 
@@ -173,7 +178,8 @@ void RouteWatch::pause(Account& account, bool failed) {
 }
 
 bool RouteWatch::is_congested(LinkId link) const {
-  return links_.overflowed_since(link, clock_.now() - kCongestionMemory);
+  const Instant since = clock_.now() - kCongestionMemory;
+  return links_[0].overflowed_since(link, since) || links_[1].overflowed_since(link, since);
 }
 
 bool RouteWatch::is_congested(const Route& route) const {
@@ -182,7 +188,7 @@ bool RouteWatch::is_congested(const Route& route) const {
 
 void RouteWatch::forget() {
   const Instant now = clock_.now();
-  links_.forget(now);
+  for (LinkLosses& links : links_) links.forget(now);
   std::erase_if(detours_, [&](const auto& entry) {
     if (entry.second.until > now) return false;
     const auto [egress, customer] = entry.first;

@@ -20,6 +20,7 @@ struct Outcome {
   Quarter quarter;
   Fate fate;
   uint8_t dropped_at;  // for kCongestion: the position on the route
+  bool ongoing = false;
 };
 
 class RouteWatch {
@@ -38,6 +39,7 @@ class RouteWatch {
   struct Account {
     LossRate loss;
     float lost_to_congestion = 0;
+    float ongoing_lost = 0;
     uint64_t droppers = 0;  // a bit for each position on the route
     uint32_t lost_in_a_row = 0;
     Instant last_occasion{};
@@ -48,7 +50,12 @@ class RouteWatch {
     uint8_t failed_tries = 0;
     uint8_t quarters = 0;  // a bit for each one seen
 
-    void fade(Instant now) { lost_to_congestion *= loss.fade(now); }
+    void fade(Instant now) {
+      const float factor = loss.fade(now);
+      lost_to_congestion *= factor;
+      ongoing_lost *= factor;
+    }
+    bool is_ongoing() const { return 2 * ongoing_lost > loss.lost; }
     // One crash on the way loses a great deal, once, and is no reason to leave the route afterwards.
     bool has_other_loss() const { return other_occasions >= limits::kOccasionsToAct; }
     bool is_congestion() const { return !has_other_loss() || 2 * lost_to_congestion > loss.lost; }
@@ -82,7 +89,8 @@ class RouteWatch {
   HashMap<Route, HashMap<CustomerId, Account>> routes_;
   size_t accounts_ = 0;
   std::map<std::pair<RouterId, CustomerId>, Detour> detours_;  // by egress and customer
-  LinkLosses links_;
+  // Of new flows, and of ongoing ones: a link that turns many of the first away may still have room for the second.
+  std::array<LinkLosses, 2> links_;
   LossRate all_;
   double movable_ = 0;  // packets, in the measure of LossRate::sent, that congestion may displace now
   std::vector<Candidate> candidates_;
