@@ -14,6 +14,7 @@ HarmRecorder::HarmRecorder(const std::string& router_name, KeySeedOf key_seed_of
 void HarmRecorder::record(const wire::Packet& packet, double now) {
   if (!is_a_customers(packet)) return;
   ++unwritten_;
+  if (routes_.size() < kMostRoutes) routes_.insert(packet.stamp.route.copy());
   last_harm_ = now;
   poll(now);
 }
@@ -25,7 +26,8 @@ void HarmRecorder::poll(double now) {
 void HarmRecorder::flush() {
   if (unwritten_ == 0) return;
   const double t = std::max(last_harm_, next_line_);
-  write_line_(fmt::format(R"({{"t":{:.6f},"router":{},"packets":{}}})", t, quoted_name_, unwritten_));
+  write_line_(fmt::format(R"({{"t":{:.6f},"router":{},"packets":{},"routes":{}}})", t, quoted_name_, unwritten_,
+                          nlohmann::json(std::exchange(routes_, {})).dump()));
   unwritten_ = 0;
   next_line_ = t + kLineGapSeconds;
 }

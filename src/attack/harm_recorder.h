@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "wire/pair_key.h"
@@ -13,6 +14,7 @@ namespace tallymesh::attack {
 class HarmRecorder {
  public:
   static constexpr double kLineGapSeconds = 0.1;
+  static constexpr size_t kMostRoutes = 16;  // in one line
 
   // The seed of the key that a router holds now.
   using KeySeedOf = std::function<crypto::Secret(RouterId)>;
@@ -37,6 +39,7 @@ class HarmRecorder {
   WriteLine write_line_;
   std::map<std::pair<crypto::Secret, crypto::Secret>, wire::PairKey> pair_keys_;
   uint64_t unwritten_ = 0;
+  std::set<Route> routes_;  // of those packets
   double last_harm_ = 0;
   double next_line_ = 0;
 };

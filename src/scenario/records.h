@@ -28,6 +28,7 @@ struct HarmRow {
   double t = 0;
   std::string router;
   uint64_t packets = 0;
+  std::vector<Route> routes;  // that those packets were on
 };
 
 struct StreamRow {

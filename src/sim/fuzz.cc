@@ -1,10 +1,17 @@
 #include "sim/fuzz.h"
 
+#include <fmt/format.h>
+
+#include "scenario/checks/run.h"
 #include "sim/simulation.h"
 #include "sim/workers.h"
 
 namespace tallymesh::sim {
 namespace {
+
+constexpr Duration kLastingLoss = 30s;
+constexpr double kTolerableLoss = 0.02;
+constexpr double kMuchLess = 0.25;
 
 thread_local std::optional<uint64_t> current_seed;
 
@@ -14,6 +21,60 @@ void note_outcome(const scenario::Records& records, Trial& trial) {
   }
   trial.struck = !records.harm.empty();
   trial.blamed = !records.evidence.empty();
+}
+
+// In the last kLastingLoss of the run.
+double final_loss(const scenario::Records& records, const std::string& stream) {
+  const double since = records.run.started_at + records.run.duration_s - seconds(kLastingLoss);
+  double sent = 0;
+  double delivered = 0;
+  for (const scenario::StreamRow& row : records.streams) {
+    if (row.stream != stream || row.t < since) continue;
+    sent += static_cast<double>(row.sent);
+    delivered += static_cast<double>(row.delivered);
+  }
+  return sent > 0 ? 1 - delivered / sent : 0;
+}
+
+// The same run, had the operator known the attackers and drained them from the start.
+scenario::Scenario with_hindsight(scenario::Scenario scenario) {
+  using Kind = scenario::Event::Kind;
+  scenario::Event drain{.kind = Kind::kDrain, .at = 0s};
+  std::erase_if(scenario.events, [](const scenario::Event& event) {
+    return event.kind == Kind::kDrain || event.kind == Kind::kPardon || event.kind == Kind::kCrash;
+  });
+  for (scenario::Event& event : scenario.events) {
+    if (event.kind != Kind::kAttack) continue;
+    event.attack.also.clear();
+    drain.routers.insert(drain.routers.end(), event.routers.begin(), event.routers.end());
+  }
+  scenario.events.push_back(drain);
+  return scenario;
+}
+
+// No excuse is free: traffic that keeps losing 2% is moved if a better path exists. Where links can fill, records do
+// not show whether one does, but a second run can.
+void check_with_hindsight(const scenario::checks::Run& run, Trial& trial) {
+  const scenario::Records& records = run.records();
+  const double end = run.end();
+  std::optional<scenario::Records> control;
+  for (const scenario::Stream& stream : trial.scenario.traffic.streams) {
+    const auto hits_it = [&](const scenario::HarmRow& harm) {
+      return harm.t > end - seconds(kLastingLoss) / 3 && std::ranges::any_of(harm.routes, [&](const Route& route) {
+               return route.front() == stream.from && route.back() == stream.to;
+             });
+    };
+    const double loss = final_loss(records, stream.name);
+    if (loss < kTolerableLoss || std::ranges::none_of(records.harm, hits_it)) continue;
+    const auto ends = trial.scenario.topology.names(std::array{stream.from, stream.to});
+    if (!run.has_sound_path(ends[0], ends[1], end - seconds(kLastingLoss), end)) continue;
+    if (!control) control = Simulation(with_hindsight(trial.scenario)).finish();
+    const double otherwise = final_loss(*control, stream.name);
+    if (otherwise > kMuchLess * loss) continue;
+    trial.violations.push_back(
+        fmt::format("no excuse is free: {} still lost {:.1f}% through an attacker, and could have lost {:.1f}%",
+                    stream.name, 100 * loss, 100 * otherwise));
+  }
 }
 
 }  // namespace
@@ -39,6 +100,7 @@ Trial try_scenario(const scenario::Scenario& scenario, bool twice) {
     const auto run = [&] { return Simulation(scenario::parse_scenario(to_yaml(scenario))).finish(); };
     const scenario::Records records = run();
     note_outcome(records, trial);
+    check_with_hindsight({scenario, records}, trial);
     if (twice && transcript_of(records) != transcript_of(run())) {
       trial.violations.emplace_back("the simulator: a second run gave other records");
     }

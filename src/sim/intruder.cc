@@ -14,7 +14,7 @@ std::string_view customer_name(const scenario::Plan& plan, Bytes packet) {
 
 scenario::HarmRow harm_row(const std::string& line) {
   const Json json = Json::parse(line);
-  return {json.at("t"), json.at("router"), json.at("packets")};
+  return {json.at("t"), json.at("router"), json.at("packets"), json.at("routes")};
 }
 
 }  // namespace

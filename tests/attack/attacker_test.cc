@@ -114,8 +114,8 @@ TEST(TheHarmRecorder, LeavesOutCopiesAndWritesAtMostTenLinesASecond) {
   recorder.poll(10.09);
   EXPECT_EQ(lines.size(), 1);
   recorder.poll(10.5);
-  EXPECT_THAT(lines, ElementsAre(R"({"t":10.000000,"router":"de","packets":1})",
-                                 R"({"t":10.100000,"router":"de","packets":2})"));
+  EXPECT_THAT(lines, ElementsAre(R"({"t":10.000000,"router":"de","packets":1,"routes":[[0,1,2,3,4]]})",
+                                 R"({"t":10.100000,"router":"de","packets":2,"routes":[[0,1,2,3,4]]})"));
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ class Checks : public testing::Test {
     return names;
   }
 
-  const Plan plan{square("events: [{at_s: 20, crash: [a], for_s: 5}]")};
+  Plan plan{square("events: [{at_s: 20, crash: [a], for_s: 5}]")};
   Records records;
 };
 
@@ -61,7 +61,7 @@ TEST_F(Checks, OnlyACompromisedRouterMayBeConvicted) {
 
 TEST_F(Checks, HarmThatLastsMustBeExcludedByAllWithinAMinute) {
   records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}});
-  for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2});
+  for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2, {{kA, kB, kC}}});
   convict("a", 64, "b");
   convict("c", 64, "b");
   convict("d", 66, "b");
@@ -73,13 +73,32 @@ TEST_F(Checks, HarmThatLastsMustBeExcludedByAllWithinAMinute) {
 TEST_F(Checks, DisturbedWitnessesSpeakOnlyForRoutersThatAttackersCutOff) {
   records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}});
   records.faults.push_back({40, 41, "pause", {"a"}});
-  for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2});
+  for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2, {{kA, kB, kC}}});
   records.run.compromised = {"b", "d"};
   EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
   convict("a", 20, "b");
   EXPECT_THAT(broken(), IsEmpty());
   records.run.compromised = {"b"};
   EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
+}
+
+TEST_F(Checks, AnAttackerThatResetsItsLinksMustLoseWhateverTrafficHasAnotherWay) {
+  plan = Plan(square("events: [{at_s: 5, attack: {routers: [b], action: drop, rate: 0.02, cover: restart}}]"));
+  records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}, .event = 0});
+  for (int second = 5; second < 45; second += 7) records.harm.push_back({1.0 * second, "b", 1, {{kA, kB, kC}}});
+  EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
+  records.run.compromised = {"b", "d"};
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checks, CongestionExcusesOnlyAnAttackerWhoseQueuesOverflowed) {
+  plan = Plan(square(R"(network: {congestion_loss: 0.01}
+events: [{at_s: 5, attack: {routers: [b], action: drop, rate: 0.02, cover: congestion}}])"));
+  records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}, .event = 0});
+  for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2, {{kA, kB, kC}}});
+  EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
+  records.report.routers["b"].queue_drops = 1;
+  EXPECT_THAT(broken(), IsEmpty());
 }
 
 TEST_F(Checks, NothingIsAnnouncedBeforeItIsStored) {

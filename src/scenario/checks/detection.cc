@@ -1,5 +1,8 @@
 // Promise 2: a segment that drops or alters 2% of its traffic for 30 s is excluded by every connected correct router
 // within 60 s. An attack that is bypassed sooner has lost its traffic, and nothing more is owed.
+//
+// The rules give no verdict for a link that really is down or really is full. An attacker that hides there is owed
+// something else: its victims must leave it.
 #include <fmt/format.h>
 
 #include "scenario/checks/run.h"
@@ -11,37 +14,37 @@ constexpr double kLeastRate = 0.02;
 constexpr size_t kHarmSeconds = 30;
 constexpr double kDeadlineSeconds = 60;
 
-// A thin stream may go this long between two harmed packets while it still loses 2%.
-constexpr double kLongestLull = 5;
+// Longer than a link's hold-down, and than a thin stream goes between two harmed packets while it loses 2%.
+constexpr double kLongestLull = 10;
 
-// The records do not say whose packets were harmed. A compromised ingress or egress need not complain of its own.
-bool may_hit_only_accomplices(const Run& run, const attack::Attack& attack) {
-  const Traffic& traffic = run.scenario().traffic;
-  if (attack.customer.empty() && traffic.pps_per_router > 0) return false;
-  return std::ranges::any_of(traffic.streams, [&](const Stream& stream) {
-    return (attack.customer.empty() || attack.customer == stream.customer) &&
-           meets(run.compromised(), run.scenario().topology.names(std::array{stream.from, stream.to}));
-  });
+// When each route between correct ends was harmed. A compromised ingress or egress need not complain of its own loss.
+using Harm = std::map<Route, std::set<double>>;
+
+Harm harm_by(const Run& run, const Strike& strike) {
+  Harm harm;
+  for (const HarmRow& row : run.records().harm) {
+    if (!strike.routers.contains(row.router)) continue;
+    for (const Route& route : row.routes) {
+      const auto ends = run.scenario().topology.names(std::array{route.front(), route.back()});
+      if (!meets(run.compromised(), ends)) harm[route].insert(row.t);
+    }
+  }
+  return harm;
 }
 
-bool is_covered(const Run& run, const attack::Attack& attack) {
+bool is_covered(const attack::Attack& attack) {
   using attack::Action;
   const double duty = attack.on > 0s ? seconds(attack.on) / seconds(attack.on + attack.off) : 1;
   const bool loses = attack.action != Action::kDuplicate && attack.action != Action::kDelay;
-  // Drops that are signed for on a link that really is full are congestion, which moves traffic and excludes nothing.
-  const bool may_be_congestion = attack.cover == attack::Cover::kCongestion && run.can_congest();
-  return loses && !may_be_congestion && attack.rate * duty >= kLeastRate && !attack.only_when_full &&
-         !may_hit_only_accomplices(run, attack);
+  return loses && attack.rate * duty >= kLeastRate && !attack.only_when_full;
 }
 
 // When the first spell of harm began that went on for the promise's 30 s.
-std::optional<double> lasting_harm(const Run& run, const Strike& strike) {
+std::optional<double> lasting_harm(const Harm& harm) {
   std::set<double> times;
-  for (const HarmRow& harm : run.records().harm) {
-    if (strike.routers.contains(harm.router)) times.insert(harm.t);
-  }
-  double began = strike.first;
-  double latest = strike.first;
+  for (const auto& [route, own] : harm) times.insert(own.begin(), own.end());
+  double began = -kNever;
+  double latest = -kNever;
   for (const double t : times) {
     if (t - std::exchange(latest, t) > kLongestLull) began = t;
     if (t - began >= kHarmSeconds) return began;
@@ -56,6 +59,18 @@ Names with_accomplices(const Run& run, const Names& attackers) {
   return row;
 }
 
+// The attackers that every harmed route passes before it comes to these. No question gets beyond them unless they let
+// it, so to the ingress the stretch from there on is one faulty segment.
+Names screening(const Run& run, const Harm& harm, const Names& attackers) {
+  Names screens = run.compromised();
+  for (const auto& [route, times] : harm) {
+    const auto names = run.scenario().topology.names(route);
+    const auto first = std::ranges::find_if(names, [&](const std::string& name) { return attackers.contains(name); });
+    std::erase_if(screens, [&](const std::string& other) { return std::find(names.begin(), first, other) == first; });
+  }
+  return screens;
+}
+
 // The correct routers, disturbed or not, in groups that reach each other without crossing an attacker.
 std::set<Names> groups_between_attackers(const Run& run) {
   std::set<Names> groups;
@@ -63,10 +78,51 @@ std::set<Names> groups_between_attackers(const Run& run) {
   return groups;
 }
 
-bool excluded_by(const Run& run, const std::string& router, const Names& attackers, double deadline) {
-  return std::ranges::any_of(run.events(router), [&](const EventRow& row) {
-    return row.t <= deadline && row.event.event() == "excluded" && meets(attackers, row.event.routers());
-  });
+bool is_excluded_in_time(const Run& run, const Names& segment, double began) {
+  const double deadline = began + kDeadlineSeconds;
+  const auto knows = [&](const std::string& router) {
+    return std::ranges::any_of(run.events(router), [&](const EventRow& row) {
+      return row.t <= deadline && row.event.event() == "excluded" && meets(segment, row.event.routers());
+    });
+  };
+  const auto all_know = [&](const Names& island) { return std::ranges::all_of(island, knows); };
+  // Where attackers or faults cut the correct routers apart, only the witnesses' island need know, and the records
+  // do not show which that is.
+  const auto islands = run.sound_islands(began + kHarmSeconds, deadline);
+  // Faults may have touched all the witnesses. They count all the same, but then none of them is excused.
+  return islands.empty() || std::ranges::any_of(islands, all_know) ||
+         std::ranges::any_of(groups_between_attackers(run), all_know);
+}
+
+// Its own queues really overflowed, or an accomplice can say that they did. Whether its victims had a better path
+// takes a second run to tell: see sim/fuzz.cc.
+bool hides_in_congestion(const Run& run, const Strike& strike) {
+  const auto has_overflowed = [&](const std::string& router) {
+    const auto totals = run.records().report.routers.find(router);
+    return totals != run.records().report.routers.end() && totals->second.queue_drops > 0;
+  };
+  const auto has_accomplice = [&](const std::string& router) { return with_accomplices(run, {router}).size() > 1; };
+  return strike.event && strike.event->attack.cover == attack::Cover::kCongestion && run.can_congest() &&
+         (std::ranges::any_of(strike.routers, has_overflowed) || std::ranges::any_of(strike.routers, has_accomplice));
+}
+
+bool hides_in_failures(const Strike& strike) {
+  return strike.event && strike.event->attack.cover == attack::Cover::kRestart;
+}
+
+void check_victims_left(const Run& run, const Strike& strike, const Harm& harm, Check& check) {
+  std::map<std::vector<std::string>, Harm> by_ends;
+  for (const auto& [route, times] : harm) {
+    by_ends[run.scenario().topology.names(std::array{route.front(), route.back()})][route] = times;
+  }
+  for (auto& [ends, own] : by_ends) {
+    const auto has_no_other_way = [&, &ends = ends](double t) { return !run.has_sound_path(ends[0], ends[1], t, t); };
+    for (auto& [route, times] : own) std::erase_if(times, has_no_other_way);
+    const auto began = lasting_harm(own);
+    if (!began) continue;
+    check.violations.push_back(fmt::format("{} harmed traffic from {} to {} for 30 s from {}, with another way at hand",
+                                           fmt::join(strike.routers, " and "), ends[0], ends[1], run.when(*began)));
+  }
 }
 
 }  // namespace
@@ -74,21 +130,17 @@ bool excluded_by(const Run& run, const std::string& router, const Names& attacke
 Check detection(const Run& run) {
   Check check{"lasting harm is excluded"};
   for (const Strike& strike : run.strikes()) {
-    if (strike.event && !is_covered(run, strike.event->attack)) continue;
-    const auto began = lasting_harm(run, strike);
-    if (!began || *began + kDeadlineSeconds > run.end()) continue;
-    const double deadline = *began + kDeadlineSeconds;
-    // Where attackers or faults cut the correct routers apart, only the witnesses' island need know, and the records
-    // do not show which that is.
-    const auto islands = run.sound_islands(*began + kHarmSeconds, deadline);
-    // A link that really goes down earns no verdict. Its traffic must leave it, but only if there is another way.
-    if (strike.event && strike.event->attack.cover == attack::Cover::kRestart && islands.size() > 1) continue;
-    const Names segment = with_accomplices(run, strike.routers);
-    const auto knows = [&](const std::string& router) { return excluded_by(run, router, segment, deadline); };
-    const auto all_know = [&](const Names& island) { return std::ranges::all_of(island, knows); };
-    if (islands.empty() || std::ranges::any_of(islands, all_know)) continue;
-    // Faults may have touched all the witnesses. They count all the same, but then none of them is excused.
-    if (std::ranges::any_of(groups_between_attackers(run), all_know)) continue;
+    if ((strike.event && !is_covered(strike.event->attack)) || hides_in_congestion(run, strike)) continue;
+    const Harm harm = harm_by(run, strike);
+    const auto began = lasting_harm(harm);
+    if (!began) continue;
+    if (hides_in_failures(strike)) {
+      check_victims_left(run, strike, harm, check);
+      continue;
+    }
+    Names segment = with_accomplices(run, strike.routers);
+    segment.merge(screening(run, harm, strike.routers));
+    if (*began + kDeadlineSeconds > run.end() || is_excluded_in_time(run, segment, *began)) continue;
     check.violations.push_back(fmt::format("{} did harm for 30 s from {}, and 60 s later was not excluded everywhere",
                                            fmt::join(strike.routers, " and "), run.when(*began)));
   }

@@ -4,8 +4,10 @@
 
 namespace tallymesh::scenario::checks {
 
-Run::Run(const Plan& plan, const Records& records)
-    : scenario_(plan.scenario()),
+Run::Run(const Plan& plan, const Records& records) : Run(plan.scenario(), records) {}
+
+Run::Run(const Scenario& scenario, const Records& records)
+    : scenario_(scenario),
       records_(records),
       compromised_(records.run.compromised.begin(), records.run.compromised.end()) {
   for (const std::string& router : records.run.routers) {
@@ -88,6 +90,16 @@ std::vector<Names> Run::sound_islands(double from, double to) const {
     barred.insert(islands.back().begin(), islands.back().end());
   }
   return islands;
+}
+
+bool Run::has_sound_path(const std::string& ingress, const std::string& egress, double from, double to) const {
+  Names barred = compromised_;
+  barred.merge(touched(kDisturbances, from, to));
+  barred.merge(touched({"impair", "drain"}, from, to));
+  for (const auto& [id, row] : in_force(ingress, to)) {
+    if (is_blame(row->event)) barred.insert(row->event.routers().begin(), row->event.routers().end());
+  }
+  return reachable(ingress, barred).contains(egress);
 }
 
 std::vector<Strike> Run::strikes() const {

@@ -31,6 +31,7 @@ struct Strike {
 class Run {
  public:
   Run(const Plan& plan, const Records& records);
+  Run(const Scenario& scenario, const Records& records);
 
   const Scenario& scenario() const { return scenario_; }
   const Records& records() const { return records_; }
@@ -59,6 +60,9 @@ class Run {
   Names reachable(const std::string& from, const Names& barred) const;
   // The correct routers that nothing disturbed or impaired from `from` to `to`, in groups that reach each other.
   std::vector<Names> sound_islands(double from, double to) const;
+
+  // Through no router that is compromised, blamed by the ingress, or touched by a fault in that time.
+  bool has_sound_path(const std::string& ingress, const std::string& egress, double from, double to) const;
 
   std::vector<Strike> strikes() const;
 
