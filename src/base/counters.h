@@ -19,11 +19,12 @@ enum class Drop : uint8_t {
   kNotIp,
   kTooBig,
   kNoRoute,
+  kShed,
   kTakenByStage,
 };
-inline constexpr std::array<std::string_view, 11> kDropNames = {"overflow", "link_down", "expired",         "off_route",
-                                                                "forged",   "duplicate", "unknown_ingress", "not_ip",
-                                                                "too_big",  "no_route",  "taken_by_stage"};
+inline constexpr std::array<std::string_view, 12> kDropNames = {
+    "overflow",        "link_down", "expired", "off_route", "forged", "duplicate",
+    "unknown_ingress", "not_ip",    "too_big", "no_route",  "shed",   "taken_by_stage"};
 
 // Why something from a peer changed nothing.
 enum class Reject : uint8_t {

@@ -2,6 +2,8 @@
 // blame to be right: a wrong value costs time, or a detour.
 #pragma once
 
+#include <algorithm>
+
 #include "base/types.h"
 
 namespace tallymesh::limits {
@@ -13,7 +15,9 @@ inline constexpr Duration kHelloPeriod = 250ms;
 inline constexpr Duration kIdleDeadTime = 900ms;
 // By then every neighbour of a dead router has given it up, even over an idle link.
 inline constexpr Duration kDeathKnown = kIdleDeadTime + kHelloPeriod;
-inline constexpr Duration kRepairTime = 600ms;  // longer than the dead time, so that a stall reads as `down`
+inline constexpr Duration kRepairTime = 600ms;
+// Longer than the dead time, whatever that is set to, so that a stall reads as `down` and not as a bad wire.
+constexpr Duration repair_time(Duration dead_time) { return std::max<Duration>(kRepairTime, dead_time + 350ms); }
 inline constexpr Duration kQueueTime = 80ms;
 inline constexpr Duration kFirstHoldDown = 200ms;  // four times as long after each failure
 inline constexpr Duration kLongestHoldDown = 6s;   // beyond that, routes avoid it unless it is the only way
@@ -22,6 +26,8 @@ inline constexpr size_t kWindowBytes = 32 << 20;
 inline constexpr size_t kLargestMessage = 1 << 20;
 inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: about 6% of a core
 inline constexpr Duration kStall = 500ms;
+// Between polls. A router that keeps lagging by more sheds load, and what it reads after twice that is stale.
+inline constexpr Duration kBearableLag = 50ms;
 
 // Packets and tallies.
 inline constexpr Duration kLate = 500ms;         // older packets are delivered, but reported as late

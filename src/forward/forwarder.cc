@@ -31,8 +31,9 @@ void Forwarder::on_customer_packet(Bytes packet) {
     ++counters_.packets_delivered;
     return deliver_(packet);
   }
-  const audit::Sender sender{customers_.of(header->source), quarter_of(*header), false,
-                             flows_.is_ongoing(header->flow)};
+  const bool ongoing = flows_.is_ongoing(header->flow);
+  if (!intake_.admits(context_.clock.now(), ongoing)) return counters_.count(Drop::kShed);
+  const audit::Sender sender{customers_.of(header->source), quarter_of(*header), false, ongoing};
   const Route& route = table_.route(*egress, sender.customer, sender.quarter);
   if (route.empty()) return counters_.count(Drop::kNoRoute);
   originate(sender.ongoing ? spillways_.steer(route, packet.size()) : route, packet, sender);

@@ -9,6 +9,7 @@
 #include "audit/auditor.h"
 #include "forward/customers.h"
 #include "forward/flow_filter.h"
+#include "forward/intake.h"
 #include "routing/spillways.h"
 
 namespace tallymesh::forward {
@@ -40,6 +41,7 @@ class Forwarder {
   void note_loss(const wire::Packet& packet, audit::PacketLog::Fate fate);
 
   Route route_of(Bytes packet);
+  Intake& intake() { return intake_; }
   // Sends the tallies' reports and markers.
   void poll();
 
@@ -62,6 +64,7 @@ class Forwarder {
   std::function<void(Bytes)> deliver_;
   Hooks hooks_;
   FlowFilter flows_;
+  Intake intake_{context_.clock.now()};
   routing::Spillways spillways_{context_.clock, context_.topology, table_};
   Budget icmp_{1000, 100};
   Buffer frame_;

@@ -80,7 +80,7 @@ void Fleet::tend() {
   // A router waits for its briefing, so the first to start do not slow the launching of the rest.
   for (auto& [id, member] : members_) {
     if (member.running && !member.running->briefed) brief(id, *member.running);
-    if (member.running) update(*member.running);
+    if (member.running) update(id, *member.running);
   }
   hear();
 }
@@ -89,8 +89,7 @@ void Fleet::start(RouterId id, Member& member) {
   if (member.installed != member.generation) member.disk.install(member.installed = member.generation, pace_);
   const std::string& name = setup_.name_of(id);
   const std::vector<std::string> command{router_program(), folders_.work, folders_.records, name};
-  const auto niceness = pace_.niceness.contains(id) ? std::optional(pace_.niceness.at(id)) : std::nullopt;
-  member.running = std::make_unique<Running>(command, folders_.output(name), Line::pair(), niceness);
+  member.running = std::make_unique<Running>(command, folders_.output(name), Line::pair(), !pace_.niceness.empty());
   epoll_event interest{.events = EPOLLIN, .data = {.u32 = number(id)}};
   checked(epoll_ctl(lines_.get(), EPOLL_CTL_ADD, member.running->line.descriptor(), &interest), "watch " + name);
 }
@@ -108,7 +107,11 @@ void Fleet::brief(RouterId id, Running& running) const {
   running.cues_told = history_.size();
 }
 
-void Fleet::update(Running& running) const {
+void Fleet::update(RouterId id, Running& running) const {
+  // Not before the traffic starts: in a cold start every router has the same signatures to verify.
+  if (started_at_ != 0 && !pace_.niceness.empty() && !std::exchange(running.niced, true)) {
+    running.process.set_niceness(pace_.niceness.at(id));
+  }
   if (!running.told_start && started_at_ != 0) {
     pb::Order order;
     order.set_started_at(started_at_);

@@ -37,12 +37,13 @@ class Fleet {
  private:
   struct Running {
     Running(const std::vector<std::string>& command, const std::filesystem::path& log, std::pair<Line, Line> ends,
-            std::optional<int> niceness)
-        : process(command, log, ends.second.descriptor(), niceness), line(std::move(ends.first)) {}
+            bool shares_session)
+        : process(command, log, ends.second.descriptor(), shares_session), line(std::move(ends.first)) {}
     Process process;
     Line line;
     bool briefed = false;
     bool told_start = false;
+    bool niced = false;
     size_t cues_told = 0;
   };
 
@@ -60,7 +61,7 @@ class Fleet {
   void stop(Member& member);
   void start(RouterId id, Member& member);
   void brief(RouterId id, Running& running) const;
-  void update(Running& running) const;
+  void update(RouterId id, Running& running) const;
   void hear();
   void hear(RouterId id, Member& member);
 

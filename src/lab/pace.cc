@@ -41,10 +41,17 @@ std::map<RouterId, int> share_by_load(const Setup& setup, std::span<const Router
   const scenario::Load load = scenario::expected_load(setup.scenario(), setup.plan().popularity());
   std::map<RouterId, double> needs;
   double most = 0;
+  double all = 0;
   for (const RouterId router : routers) {
     double& need = needs[router] = seconds_per_turn(setup, router) / seconds(kPollPeriod);
     for (const size_t link : setup.topology().links_of(router))
       need += kPacketSeconds * load.links[link].background_pps;
+    all += need;
+  }
+  const auto env = [](const char* n, double d) { return getenv(n) ? atof(getenv(n)) : d; };
+  for (auto& [router, need] : needs) {
+    need = std::max(need, env("FLOOR", 1) * all / static_cast<double>(routers.size()));
+    if (setup.plan().offered_pps(router) == 0) need *= env("CORE", 2);
     most = std::max(most, need);
   }
   std::map<RouterId, int> niceness;

@@ -16,11 +16,10 @@ namespace tallymesh::lab {
 namespace {
 
 // Runs in the child of a program with threads, so it must not allocate or lock.
-[[noreturn]] void become(char* const* argv, const char* log, int inherited, std::optional<int> niceness, pid_t parent) {
+[[noreturn]] void become(char* const* argv, const char* log, int inherited, bool shares_session, pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
-  niceness ? setpgid(0, 0) : setsid();  // either way, Ctrl-C is for the launcher alone
-  std::ignore = nice(niceness.value_or(0));
+  shares_session ? setpgid(0, 0) : setsid();  // either way, Ctrl-C is for the launcher alone
   const int output = open(log, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
   dup2(output, STDOUT_FILENO);
   dup2(output, STDERR_FILENO);
@@ -37,14 +36,14 @@ namespace {
 }  // namespace
 
 Process::Process(const std::vector<std::string>& command, const std::filesystem::path& log, int inherited,
-                 std::optional<int> niceness) {
+                 bool shares_session) {
   std::vector<char*> argv;
   argv.reserve(command.size() + 1);
   for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));
   argv.push_back(nullptr);
   const pid_t parent = getpid();
   pid_ = fork();
-  if (pid_ == 0) become(argv.data(), log.c_str(), inherited, niceness, parent);
+  if (pid_ == 0) become(argv.data(), log.c_str(), inherited, shares_session, parent);
   if (pid_ < 0) throw std::system_error(errno, std::generic_category(), "cannot start " + command[0]);
 }
 
@@ -55,6 +54,10 @@ Process::~Process() {
 
 void Process::signal(int number) const {
   if (pid_ > 0) kill(pid_, number);
+}
+
+void Process::set_niceness(int niceness) const {
+  if (pid_ > 0) setpriority(PRIO_PROCESS, pid_, getpriority(PRIO_PROCESS, 0) + niceness);
 }
 
 std::optional<std::string> Process::wait() {

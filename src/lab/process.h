@@ -16,15 +16,17 @@ class Process {
   static constexpr int kInheritedFd = 3;
 
   // Appends the child's output to `log`. The kernel kills the child when the calling *thread* ends.
-  // Linux shares the CPU between sessions first, and heeds niceness only within one. So a child without a niceness
+  // Linux shares the CPU between sessions first, and heeds niceness only within one. So a child that is to have no niceness
   // gets a session of its own, as a service would, and need not wait behind whatever else the machine is doing.
   Process(const std::vector<std::string>& command, const std::filesystem::path& log, int inherited,
-          std::optional<int> niceness);
+          bool shares_session);
   ~Process();
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
 
   void signal(int number) const;
+  // As nice(1), but for its main thread only.
+  void set_niceness(int niceness) const;
 
   // Blocks until it has ended. Says how, unless it was with status 0.
   std::optional<std::string> wait();

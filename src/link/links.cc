@@ -34,6 +34,11 @@ void Links::on_datagram(Bytes datagram) {
   counters.count(Reject::kMalformed);
 }
 
+void Links::poll() {
+  for (const auto& link : links_) link->poll();
+  context_.polled = context_.clock.now();
+}
+
 bool Links::send(RouterId to, const pb::Control& message) {
   Link* link = find(to);
   if (!link || !link->session()) return false;

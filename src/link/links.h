@@ -21,6 +21,7 @@ class Links {
   void set_caught_up() { context_.caught_up = true; }
 
   void on_datagram(Bytes datagram);
+  void poll();
   // False if the link is down, or its stream is backed up.
   bool send(RouterId to, const pb::Control& message);
 

@@ -35,7 +35,7 @@ void Outbox::repair(Instant now, const Transmit& transmit, const GiveUp& give_up
     Flight& lost = flight(number);
     if (lost.settled) return true;
     if (lost.parcel.content == wire::Content::kFrames &&
-        now - lost.first_sent > std::max(limits::kRepairTime, 4 * round_trip_)) {
+        now - lost.first_sent > std::max(repair_time_, 4 * round_trip_)) {
       give_up(lost.parcel);
       settle(number);
     } else if (now - lost.last_sent > patience(lost, number < receipted_) && ++repairs <= kMostRepairsAtOnce) {

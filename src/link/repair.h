@@ -16,7 +16,7 @@ class Outbox {
   using Transmit = std::function<void(uint64_t number, Parcel&)>;
   using GiveUp = std::function<void(const Parcel&)>;
 
-  explicit Outbox(BufferPool& pool) : pool_(&pool) {}
+  explicit Outbox(BufferPool& pool, Duration repair_time = limits::kRepairTime) : pool_(&pool), repair_time_(repair_time) {}
 
   // Gives the parcel the number next(), and keeps it.
   Parcel& add(Instant now, Parcel parcel);
@@ -55,6 +55,7 @@ class Outbox {
   Duration patience(const Flight& flight, bool reported_missing) const;
 
   BufferPool* pool_;
+  Duration repair_time_;
   std::deque<Flight> flights_;
   uint64_t floor_ = 0;
   uint64_t receipted_ = 0;         // receipts have spoken of every number below

@@ -29,7 +29,7 @@ Session::Session(Context& context, const wire::Certificate::Link& link, const Se
       opened_(context.clock.now()),
       last_heard_(opened_),
       queue_(link.capacity_bps, context.content_bytes(), context.pool),
-      outbox_(context.pool),
+      outbox_(context.pool, limits::repair_time(context.dead_time)),
       outgoing_(keys.outgoing),
       incoming_(keys.incoming) {}
 
@@ -54,14 +54,17 @@ void Session::on_fresh(uint64_t counter, const wire::Footer& footer) {
   peer_counter_ = counter;
   last_heard_ = now;
   unanswered_since_.reset();
-  if (footer.time) peer_origin_ = *footer.time + round_trip() / 2 - now.time_since_epoch();
+  if (footer.time && (!peer_origin_ || !context_.is_behind())) {
+    peer_origin_ = *footer.time + round_trip() / 2 - now.time_since_epoch();
+  }
+  was_behind_in_period_ |= context_.is_behind();
   if (footer.probe) send_empty(false);
   if (!loss_period_.due(now)) return;
   const uint64_t sent = counter - std::exchange(counter_at_period_, counter);
   const uint64_t lost = sent - std::min(sent, std::exchange(heard_in_period_, 0));
   const bool is_heavy =
       lost >= kLeastForHeavyLoss && static_cast<double>(lost) > kHeavyLoss * static_cast<double>(sent);
-  if (is_heavy && now - opened_ > kOpeningGrace) health_.heavy_loss.add(now);
+  if (!std::exchange(was_behind_in_period_, false) && is_heavy && now - opened_ > kOpeningGrace) health_.heavy_loss.add(now);
 }
 
 void Session::on_content(const wire::Footer& footer, Bytes content) {

@@ -86,6 +86,7 @@ class Session {
   Ticker loss_period_{1s};
   uint64_t counter_at_period_ = 0;
   uint64_t heard_in_period_ = 0;
+  bool was_behind_in_period_ = false;
   Ticker time_period_{1s};
   std::optional<MeshTime> peer_origin_;
 };

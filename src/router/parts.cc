@@ -104,6 +104,7 @@ void Router::Parts::keep_time() {
 }
 
 void Router::Parts::poll() {
+  forwarder.intake().on_poll(clock.now());
   ledger.poll();
   if (has_failed) return;
   if (seam_) seam_->poll();
@@ -119,7 +120,7 @@ void Router::Parts::poll() {
   ledger_sync.poll();
   catch_up();
   flooding.poll();
-  for (const auto& link : links.all()) link->poll();
+  links.poll();
 }
 
 // More than f neighbours include a correct one. With fewer it waits a little, and then makes do.
