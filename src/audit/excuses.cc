@@ -114,6 +114,7 @@ const verdict::Record* Excuses::latest(RouterId neighbor) const {
 }
 
 void Excuses::declare(RouterId neighbor, bool lossy, std::string_view why) {
+  if (context_.links.strain().is_overloaded()) return;
   const verdict::Record* last = latest(neighbor);
   const uint32_t version = (last ? last->version : 0) + 1;
   if ((version % 2 == 1) != lossy || version > limits::kLastLinkVersion) return;

@@ -152,7 +152,8 @@ void Inquest::trace(const Route& route, Case& known) {
   const MeshTime now = context_.clock.mesh();
   if (is_barred(route) || now - wire::nearest(damage.time, now) > context_.trace_age()) return;
   known.next_trace = context_.clock.now() + kTraceSpacing;
-  missing_traces_.spend(limits::traces_worth(route.size()));
+  missing_traces_.spend(limits::traces_worth(route.size()) *
+                        (context_.links.strain().is_overloaded() ? limits::kOverloadPatience : 1));
   Buffer stamp;
   wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ongoing);
   tracer_.ask(pb::MISSING, stamp);

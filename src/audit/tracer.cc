@@ -147,10 +147,13 @@ void Tracer::poll() {
 // A link that has been up at any moment since the trace was concluded does not count as down.
 Findings Tracer::judge_as_of(const Open& open, Instant concluded) const {
   const Instant since = open.occasion - limits::kSettling;
-  return judge(open.statements, open.signers(), [&](RouterId a, RouterId b) {
+  Findings findings = judge(open.statements, open.signers(), [&](RouterId a, RouterId b) {
     return LinkFacts{context_.is_steady_since(a, b, since) || context_.topology.has_flickered(a, b, concluded, since),
                      routing::capacity_of(context_.topology, a, b) > 0};
   });
+  // Contradictions count whatever the load.
+  if (context_.links.strain().was_overloaded_since(open.occasion - limits::kOverloadMemory)) findings.excuses.clear();
+  return findings;
 }
 
 // A router can say that its link is down just while we judge, and take it back before we have relayed it. Those behind

@@ -26,8 +26,13 @@ inline constexpr size_t kWindowBytes = 32 << 20;
 inline constexpr size_t kLargestMessage = 1 << 20;
 inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: about 6% of a core
 inline constexpr Duration kStall = 500ms;
-// Between polls. A router that keeps lagging by more sheds load, and what it reads after twice that is stale.
-inline constexpr Duration kBearableLag = 50ms;
+
+// Overload: see link/strain.h.
+inline constexpr Duration kBearableLag = 30ms;  // from one poll to the next
+inline constexpr Duration kStaleInput = 100ms;
+inline constexpr Duration kOverloadMemory = 2s;
+inline constexpr int kOverloadPatience = 4;      // times the dead time, and times the pause between traces
+inline constexpr Duration kOverloadDelta = 10s;  // what a verdict may then take to cross the mesh
 
 // Packets and tallies.
 inline constexpr Duration kLate = 500ms;         // older packets are delivered, but reported as late

@@ -32,7 +32,8 @@ void Forwarder::on_customer_packet(Bytes packet) {
     return deliver_(packet);
   }
   const bool ongoing = flows_.is_ongoing(header->flow);
-  if (!intake_.admits(context_.clock.now(), ongoing)) return counters_.count(Drop::kShed);
+  if (!intake_.admits(context_.clock.now(), context_.links.strain().share(), ongoing))
+    return counters_.count(Drop::kShed);
   const audit::Sender sender{customers_.of(header->source), quarter_of(*header), false, ongoing};
   const Route& route = table_.route(*egress, sender.customer, sender.quarter);
   if (route.empty()) return counters_.count(Drop::kNoRoute);

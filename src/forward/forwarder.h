@@ -41,7 +41,6 @@ class Forwarder {
   void note_loss(const wire::Packet& packet, audit::PacketLog::Fate fate);
 
   Route route_of(Bytes packet);
-  Intake& intake() { return intake_; }
   // Sends the tallies' reports and markers.
   void poll();
 
@@ -64,7 +63,7 @@ class Forwarder {
   std::function<void(Bytes)> deliver_;
   Hooks hooks_;
   FlowFilter flows_;
-  Intake intake_{context_.clock.now()};
+  Intake intake_;
   routing::Spillways spillways_{context_.clock, context_.topology, table_};
   Budget icmp_{1000, 100};
   Buffer frame_;

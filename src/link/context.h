@@ -8,6 +8,7 @@
 #include "base/counters.h"
 #include "base/pacing.h"
 #include "link/parcel.h"
+#include "link/strain.h"
 #include "wire/certificate.h"
 
 namespace tallymesh::link {
@@ -46,13 +47,11 @@ struct Context {
   size_t datagram_bytes;
 
   bool caught_up = false;  // until then no link comes up, and this router's clock is not offered to others
-  Instant polled{};        // the socket was empty then
+  Strain strain{clock};
   BufferPool pool{};
   std::map<RouterId, Incarnation> last_met{};  // outlives a link that is taken out of the certificate and put back
   Budget strangers{1000, 200};  // identities not seen before, which anyone can send and each cost a verification
 
-  // What is read now may have waited in the socket, or been crowded out of it, through no fault of the wire.
-  bool is_behind() const { return clock.now() - polled > 2 * limits::kBearableLag; }
   size_t content_bytes() const { return datagram_bytes - wire::kDatagramOverhead; }
 };
 

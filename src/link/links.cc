@@ -34,9 +34,14 @@ void Links::on_datagram(Bytes datagram) {
   counters.count(Reject::kMalformed);
 }
 
-void Links::poll() {
-  for (const auto& link : links_) link->poll();
-  context_.polled = context_.clock.now();
+void Links::weigh_strain() {
+  Strain::Heard heard;
+  for (const auto& link : links_) {
+    const wire::Load load = link->session() ? link->session()->peer_load() : wire::Load::kEasy;
+    heard.lagging += load == wire::Load::kLagging;
+    heard.strained += load != wire::Load::kEasy;
+  }
+  context_.strain.on_poll(heard, context_.self.certificate.max_compromised);
 }
 
 bool Links::send(RouterId to, const pb::Control& message) {

@@ -21,7 +21,9 @@ class Links {
   void set_caught_up() { context_.caught_up = true; }
 
   void on_datagram(Bytes datagram);
-  void poll();
+  // Before anything else in a poll.
+  void weigh_strain();
+  const Strain& strain() const { return context_.strain; }
   // False if the link is down, or its stream is backed up.
   bool send(RouterId to, const pb::Control& message);
 

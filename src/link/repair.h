@@ -16,7 +16,8 @@ class Outbox {
   using Transmit = std::function<void(uint64_t number, Parcel&)>;
   using GiveUp = std::function<void(const Parcel&)>;
 
-  explicit Outbox(BufferPool& pool, Duration repair_time = limits::kRepairTime) : pool_(&pool), repair_time_(repair_time) {}
+  explicit Outbox(BufferPool& pool, Duration repair_time = limits::kRepairTime)
+      : pool_(&pool), repair_time_(repair_time) {}
 
   // Gives the parcel the number next(), and keeps it.
   Parcel& add(Instant now, Parcel parcel);

@@ -54,17 +54,19 @@ void Session::on_fresh(uint64_t counter, const wire::Footer& footer) {
   peer_counter_ = counter;
   last_heard_ = now;
   unanswered_since_.reset();
-  if (footer.time && (!peer_origin_ || !context_.is_behind())) {
+  peer_load_ = footer.load;
+  if (footer.time && (!peer_origin_ || !context_.strain.is_input_stale())) {
     peer_origin_ = *footer.time + round_trip() / 2 - now.time_since_epoch();
   }
-  was_behind_in_period_ |= context_.is_behind();
+  was_stale_in_period_ |= context_.strain.is_input_stale();
   if (footer.probe) send_empty(false);
   if (!loss_period_.due(now)) return;
   const uint64_t sent = counter - std::exchange(counter_at_period_, counter);
   const uint64_t lost = sent - std::min(sent, std::exchange(heard_in_period_, 0));
   const bool is_heavy =
       lost >= kLeastForHeavyLoss && static_cast<double>(lost) > kHeavyLoss * static_cast<double>(sent);
-  if (!std::exchange(was_behind_in_period_, false) && is_heavy && now - opened_ > kOpeningGrace) health_.heavy_loss.add(now);
+  if (!std::exchange(was_stale_in_period_, false) && is_heavy && now - opened_ > kOpeningGrace)
+    health_.heavy_loss.add(now);
 }
 
 void Session::on_content(const wire::Footer& footer, Bytes content) {
@@ -87,14 +89,14 @@ std::string_view Session::poll() {
   if (now > deadline()) return "it fell silent";
   if (stream_.has_unsent()) send_chunks();
   if (outbox_.parcels() > 0) {
-    if (outbox_.oldest_wait(now) > kStuck) return "its receipts stopped";
+    if (outbox_.oldest_wait(now) > patience() * kStuck) return "its receipts stopped";
     const auto resend = [&](uint64_t number, Parcel& parcel) {
       ++health_.datagrams_repaired;
       context_.counters.bytes.repair += transmit(number, parcel);
     };
     outbox_.repair(now, resend, [&](const Parcel& parcel) {
       ++health_.datagrams_abandoned;
-      if (context_.clock.now() - last_heard_ < limits::kHelloPeriod) health_.given_up.add(context_.clock.now());
+      if (now - last_heard_ < limits::kHelloPeriod && !context_.strain.is_overloaded()) health_.given_up.add(now);
       give_up(parcel);
     });
   }
@@ -106,8 +108,9 @@ std::string_view Session::poll() {
 
 // A link that carries something must answer quickly. An idle one is only listened to, which is far cheaper.
 Instant Session::deadline() const {
-  Instant deadline = last_heard_ + std::max(limits::kIdleDeadTime, 2 * context_.dead_time);
-  if (unanswered_since_) deadline = std::min(deadline, *unanswered_since_ + round_trip() + context_.dead_time);
+  Instant deadline = last_heard_ + patience() * std::max(limits::kIdleDeadTime, 2 * context_.dead_time);
+  if (unanswered_since_)
+    deadline = std::min(deadline, *unanswered_since_ + round_trip() + patience() * context_.dead_time);
   return std::max(deadline, opened_ + (peer_counter_ == 0 ? kOpeningGrace : 0s));
 }
 
@@ -177,6 +180,7 @@ size_t Session::transmit(Buffer& datagram, wire::Footer footer) {
   const Instant now = context_.clock.now();
   const size_t before = datagram.size();
   const size_t spare = context_.content_bytes() + wire::kHeaderSize - before;
+  footer.load = context_.strain.load();
   footer.receipt = inbox_.receipt(now, std::min(kMostGapsSent, 4 + spare / wire::kGapSize));
   if (context_.caught_up && (time_period_.due(now) || now - opened_ < 1s || !peer_origin_)) {
     footer.time = context_.clock.mesh();

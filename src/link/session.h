@@ -47,6 +47,7 @@ class Session {
   Stream& stream() { return stream_; }
   Instant opened() const { return opened_; }
   Duration round_trip() const { return outbox_.round_trip(); }
+  wire::Load peer_load() const { return peer_load_; }
   // How far the neighbour's clock is ahead of ours.
   std::optional<Duration> clock_offset() const;
 
@@ -61,6 +62,7 @@ class Session {
   void give_up(const Parcel& parcel);
   void probe_if_quiet(Instant deadline);
   Instant deadline() const;
+  int patience() const { return context_.strain.is_overloaded() ? limits::kOverloadPatience : 1; }
 
   Context& context_;
   RouterId neighbor_;
@@ -71,6 +73,7 @@ class Session {
   Instant last_probe_{};
   std::optional<Instant> unanswered_since_;
   std::string_view broken_;
+  wire::Load peer_load_ = wire::Load::kEasy;
 
   Queue queue_;
   Outbox outbox_;
@@ -86,7 +89,7 @@ class Session {
   Ticker loss_period_{1s};
   uint64_t counter_at_period_ = 0;
   uint64_t heard_in_period_ = 0;
-  bool was_behind_in_period_ = false;
+  bool was_stale_in_period_ = false;
   Ticker time_period_{1s};
   std::optional<MeshTime> peer_origin_;
 };

@@ -104,7 +104,7 @@ void Router::Parts::keep_time() {
 }
 
 void Router::Parts::poll() {
-  forwarder.intake().on_poll(clock.now());
+  links.weigh_strain();
   ledger.poll();
   if (has_failed) return;
   if (seam_) seam_->poll();
@@ -120,7 +120,7 @@ void Router::Parts::poll() {
   ledger_sync.poll();
   catch_up();
   flooding.poll();
-  links.poll();
+  for (const auto& link : links.all()) link->poll();
 }
 
 // More than f neighbours include a correct one. With fewer it waits a little, and then makes do.
@@ -138,6 +138,9 @@ void Router::Parts::catch_up() {
     journal.note("caught_up", fmt::format("with {} of {} neighbours", synced, links.all().size()));
   }
   if (timekeeper.is_in_doubt()) return ledger.epochs().suspend();  // it would seal epochs that have not yet come
+  // Others may not have the latest verdict yet, and would seal the same epochs without it.
+  if (links.strain().is_overloaded() && clock.now() < last_record_ + limits::kOverloadDelta)
+    return ledger.epochs().suspend();
   if (ledger.epochs().is_suspended() && clock.now() >= may_resume_at_ &&
       (links.all().empty() || links.count_at_least(link::State::kHeld) > 0)) {
     ledger.epochs().resume(clock.epoch());
@@ -245,6 +248,7 @@ void Router::Parts::on_store_failed(std::string_view why) {
 
 void Router::Parts::on_durable(const verdict::Record& record, RouterId from, const verdict::ExcludedSet& before) {
   const std::string id = record.id();
+  last_record_ = clock.now();
   journal.record("stored", id);
   ledger_sync.announce(record, from);
   journal.record("announced", id);

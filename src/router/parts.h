@@ -75,6 +75,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   size_t next_reader_ = 0;
   std::optional<Instant> first_synced_;
   Instant may_resume_at_{};
+  Instant last_record_ = Instant::min();
   Ticker audits_{40ms};
 };
 

@@ -6,6 +6,8 @@ namespace {
 constexpr uint8_t kContentMask = 3;
 constexpr uint8_t kProbe = 4;
 constexpr uint8_t kTime = 8;
+constexpr int kLoadShift = 4;
+constexpr uint8_t kLoadMask = 3;
 constexpr size_t kCounterSize = kHeaderSize - kAddressSize;
 constexpr uint64_t kLatestTime = uint64_t{UINT32_MAX} * 1'000'000;  // the last epoch
 
@@ -45,7 +47,8 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
   Reader reader(bytes);
   const auto flags = reader.get<uint8_t>();
   Footer footer{static_cast<Content>(flags & kContentMask), (flags & kProbe) != 0};
-  if (footer.content > Content::kChunk) return std::nullopt;
+  footer.load = static_cast<Load>(flags >> kLoadShift & kLoadMask);
+  if (footer.content > Content::kChunk || footer.load > Load::kLagging) return std::nullopt;
   if (footer.content != Content::kNothing) {
     footer.number = widen(reader.get<uint32_t>(), expected.number);
     footer.floor = footer.number - std::min<uint64_t>(footer.number, reader.get<uint16_t>());
@@ -62,7 +65,8 @@ void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const 
   store(&datagram[1], sender);
   std::memcpy(&datagram[kAddressSize], &counter, kCounterSize);
   const size_t start = datagram.size();
-  datagram.push_back(static_cast<uint8_t>(footer.content) | (footer.probe ? kProbe : 0) | (footer.time ? kTime : 0));
+  datagram.push_back(static_cast<uint8_t>(footer.content) | (footer.probe ? kProbe : 0) | (footer.time ? kTime : 0) |
+                     static_cast<uint8_t>(footer.load) << kLoadShift);
   if (footer.content != Content::kNothing) {
     put(datagram, static_cast<uint32_t>(footer.number));
     put(datagram, static_cast<uint16_t>(footer.number - footer.floor));

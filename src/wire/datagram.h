@@ -34,6 +34,9 @@ inline constexpr size_t kFrameOverhead = 2;
 
 enum class Content : uint8_t { kNothing, kFrames, kChunk };
 
+// What the sender says of its processor: see link/strain.h.
+enum class Load : uint8_t { kEasy, kSeesOverload, kLagging };
+
 // Every datagram numbered below `next` has been taken, or is below the sender's floor, except those in `gaps`.
 struct Receipt {
   uint64_t next = 0;
@@ -48,6 +51,7 @@ struct Footer {
   uint64_t floor = 0;  // the sender has finished with all numbers below
   std::optional<MeshTime> time;
   Receipt receipt;
+  Load load = Load::kEasy;
 };
 
 struct SealedDatagram {

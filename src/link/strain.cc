@@ -1,0 +1,26 @@
+#include "link/strain.h"
+
+#include <utility>
+
+namespace tallymesh::link {
+namespace {
+
+constexpr Duration kResponseTime = 1s;  // from everything to nothing, or back
+// With what is in hand, this lets two pauses cost nothing, however long they are.
+constexpr Duration kLongestCounted = 200ms;
+
+}  // namespace
+
+void Strain::on_poll(Heard heard, size_t f) {
+  // The share settles where half of the time passes in waits that are longer than is bearable.
+  const Duration lag = std::min(clock_.now() - std::exchange(polled_, clock_.now()), kLongestCounted);
+  const double step = seconds(lag) / seconds(kResponseTime);
+  share_ = std::clamp(share_ + (lag > limits::kBearableLag ? -step : step), 0.0, kMostInHand);
+
+  // Hearsay is acted on but not passed on, or an overload would keep itself alive.
+  const bool lags = share_ < 1;
+  load_ = lags ? wire::Load::kLagging : heard.lagging > f ? wire::Load::kSeesOverload : wire::Load::kEasy;
+  if (heard.strained + lags > f) overloaded_at_ = clock_.now();
+}
+
+}  // namespace tallymesh::link
