@@ -17,6 +17,8 @@ constexpr double kShareOfCores = 0.05;
 
 constexpr size_t kCrowded = 8;  // routers a core
 constexpr Duration kWaitPerRouter = 40ms;
+constexpr double kLeastShare = 0.5;   // of the mean: a detour can make an idle router busy
+constexpr double kTransitFavour = 3;  // only routers with customers can shed load, so they must be the first to lag
 
 double seconds_per_turn(const Setup& setup, RouterId router) {
   return kWakeUpSeconds + kDatagramSeconds * setup.topology().links_of(router).size();
@@ -48,10 +50,9 @@ std::map<RouterId, int> share_by_load(const Setup& setup, std::span<const Router
       need += kPacketSeconds * load.links[link].background_pps;
     all += need;
   }
-  const auto env = [](const char* n, double d) { return getenv(n) ? atof(getenv(n)) : d; };
   for (auto& [router, need] : needs) {
-    need = std::max(need, env("FLOOR", 1) * all / static_cast<double>(routers.size()));
-    if (setup.plan().offered_pps(router) == 0) need *= env("CORE", 2);
+    need = std::max(need, kLeastShare * all / static_cast<double>(routers.size()));
+    if (setup.plan().offered_pps(router) == 0) need *= kTransitFavour;
     most = std::max(most, need);
   }
   std::map<RouterId, int> niceness;

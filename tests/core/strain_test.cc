@@ -1,0 +1,58 @@
+#include "link/strain.h"
+
+#include <gtest/gtest.h>
+
+namespace tallymesh::link {
+namespace {
+
+constexpr size_t kF = 2;
+
+class AStrain : public testing::Test {
+ protected:
+  void poll_after(Duration lag, Strain::Heard heard = {}) {
+    clock_.advance(clock_.now() + lag);
+    strain_.on_poll(heard, kF);
+  }
+
+  Clock clock_{Instant(1h), MeshTime()};
+  Strain strain_{clock_};
+};
+
+TEST_F(AStrain, ShedsNothingForTwoPauses) {
+  poll_after(10s);
+  poll_after(10s);
+  EXPECT_EQ(strain_.share(), 1);
+  EXPECT_EQ(strain_.load(), wire::Load::kEasy);
+}
+
+// Each turn lasts as long as the work that came in during the one before.
+TEST_F(AStrain, SettlesAtWhatTheProcessorCanCarry) {
+  constexpr double kOverload = 2;
+  Duration lag = 20ms;
+  double carried = 0;
+  while (clock_.now() < Instant(1h + 60s)) {
+    poll_after(lag);
+    const double work = kOverload * strain_.share() * std::min(seconds(lag), 0.1);
+    carried += work;
+    lag = std::max<Duration>(20ms, Duration(static_cast<int64_t>(1e6 * work)));
+    ASSERT_LT(lag, limits::kStall);
+  }
+  EXPECT_GT(carried, 0.85 * 60);
+}
+
+TEST_F(AStrain, BelievesInAnOverloadOnlyOnTheWordOfMoreThanF) {
+  poll_after(20ms, {.lagging = kF, .strained = kF});
+  EXPECT_FALSE(strain_.is_overloaded());
+  poll_after(20ms, {.lagging = kF + 1, .strained = kF + 1});
+  EXPECT_TRUE(strain_.is_overloaded());
+  EXPECT_EQ(strain_.load(), wire::Load::kSeesOverload);
+}
+
+TEST_F(AStrain, DoesNotPassOnHearsay) {
+  poll_after(20ms, {.lagging = 0, .strained = kF + 1});
+  EXPECT_TRUE(strain_.is_overloaded());
+  EXPECT_EQ(strain_.load(), wire::Load::kEasy);
+}
+
+}  // namespace
+}  // namespace tallymesh::link

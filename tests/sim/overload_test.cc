@@ -1,0 +1,92 @@
+// A machine with too few cores, as its routers feel it: each runs for a moment, and then waits for a long turn.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "scenario/dice.h"
+#include "sim/simulation.h"
+
+namespace tallymesh::sim {
+namespace {
+
+using scenario::Records;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr int kRouters = 16;
+constexpr Duration kRecovered = 32s;
+
+// A ring in which each router has four neighbours.
+scenario::Scenario ring(const std::string& events) {
+  std::string routers;
+  std::string links;
+  for (int router = 0; router < kRouters; ++router) {
+    routers += fmt::format("{{name: r{}}},", router);
+    for (const int step : {1, 2}) {
+      links += fmt::format("{{ends: [r{}, r{}], cost: 1, delay_ms: 2}},", router, (router + step) % kRouters);
+    }
+  }
+  return scenario::parse_scenario(fmt::format(R"(
+duration_s: 45
+topology: {{routers: [{}], links: [{}]}}
+protocol: {{k: 1, max_compromised: 2}}
+traffic: {{pps_per_router: 1000, new_flows: 1, streams: [{{name: s, customer: acme, from: r0, to: r8, pps: 200}}]}}
+events: [{}])",
+                                              routers, links, events));
+}
+
+// From second 5 to second 25. The waits grow to their longest within the first four.
+std::string starve(int routers, double longest_wait_s) {
+  scenario::Dice dice(1);
+  std::string events;
+  for (int router = 0; router < routers; ++router) {
+    for (double at = 5, wait = 0; at < 25; at += wait + 0.01) {
+      wait = dice.between(0.04, std::min(0.2 * (at - 4), longest_wait_s));
+      events += fmt::format("{{at_s: {:.3f}, pause: [r{}], for_s: {:.3f}}},", at, router, wait);
+    }
+  }
+  return events;
+}
+
+std::set<std::string> ids_of(const Records& records, std::string_view kind) {
+  std::set<std::string> ids;
+  for (const auto& [router, rows] : records.events) {
+    for (const auto& [time, event] : rows) {
+      if (event.event() == kind) ids.insert(event.id().empty() ? router : event.id());
+    }
+  }
+  return ids;
+}
+
+uint64_t shed_by(Simulation& run, std::string_view router) { return run.router(router)->counters().drops().at("shed"); }
+
+TEST(AMeshThatIsShortOfProcessors, FailsNoLinkCallsNoneLossyAndRecovers) {
+  Simulation run(ring(starve(kRouters, 0.8)));
+  run.run_until(kRecovered);
+  const uint64_t shed = shed_by(run, "r0");
+  EXPECT_GT(shed, 0);
+  run.run_until(44s);
+  EXPECT_EQ(shed_by(run, "r0"), shed);
+
+  const Records records = run.finish();
+  EXPECT_THAT(ids_of(records, "link_down"), IsEmpty());
+  EXPECT_THAT(ids_of(records, "excluded"), IsEmpty());
+  EXPECT_EQ(ids_of(records, "epoch").size(), kRouters);
+  for (const auto& row : std::span(records.streams).subspan(kRecovered / 1s)) EXPECT_EQ(row.delivered, row.sent);
+}
+
+TEST(AMeshThatIsShortOfProcessors, StillConvictsALiar) {
+  const std::string attack =
+      "{at_s: 10, attack: {routers: [{stream: s, hop: 2}], action: drop, rate: 0.05, cover: none}}";
+  Simulation run(ring(starve(kRouters, 0.2) + attack));
+  run.run_until(20s);
+  EXPECT_THAT(run.router("r0")->status(Router::Detail::kBrief).exclusions(), testing::SizeIs(1));
+  const Records records = run.finish();
+  EXPECT_THAT(ids_of(records, "excluded"), ElementsAre("convicted:" + records.run.compromised.at(0)));
+}
+
+TEST(NoMoreThanFRoutersThatLag, GetNoAllowance) {
+  EXPECT_THAT(ids_of(Simulation(ring(starve(2, 0.8))).finish(), "link_down"), testing::Contains("r2"));
+}
+
+}  // namespace
+}  // namespace tallymesh::sim
