@@ -179,6 +179,7 @@ void add_bundle(CLI::App& group) {
   command->add_option("--place", choices->placed, "Put these routers on these hosts")
       ->type_name("ROUTER=HOST")
       ->delimiter(',');
+  command->add_flag("--place-by-load", choices->setup.by_load, "Let as little traffic as can be cross between hosts");
   choices->add_to(*command);
   command->callback([choices] {
     for (const std::string& text : choices->addresses) choices->setup.hosts.push_back(choices->host_at(text));
@@ -186,8 +187,10 @@ void add_bundle(CLI::App& group) {
     if (!choices->datagram_bytes) choices->datagram_bytes = lab::datagram_bytes_for(choices->mtu, choices->setup.hosts);
     const lab::Setup setup = choices->apply_to(scenario::load_scenario(choices->file));
     lab::write_bundles(setup, choices->folder);
+    const std::vector<lab::HostLoad> loads = setup.loads();
     for (lab::HostIndex host = 0; host < setup.hosts(); ++host) {
-      fmt::print("{}/host{} for {}: {}\n", choices->folder.string(), host, setup.beacon_port(host).text(),
+      fmt::print("{}/host{} for {}, sending the others about {:.0f} packets/s: {}\n", choices->folder.string(), host,
+                 setup.beacon_port(host).text(), loads[host].crossing_pps,
                  fmt::join(setup.topology().names(setup.routers_of(host)), " "));
     }
     fmt::print("Copy each to its host and run `sh start` in it. Then fetch the `records` for `tally lab merge`.\n");

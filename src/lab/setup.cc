@@ -24,7 +24,7 @@ Setup::Setup(scenario::Scenario scenario, const SetupOptions& options) : plan_(s
   saved_.set_observe_only(options.observe_only);
   first_ports_ = options.hosts.empty() ? std::vector{private_loopback()} : options.hosts;
   for (const Endpoint& host : first_ports_) saved_.add_hosts(host.text());
-  place(options.placed);
+  place(options);
   rank_routers();
   for (HostIndex host = 0; host < hosts(); ++host) {
     if (first_ports_[host].port + 2 + 2 * routers_of(host).size() > UINT16_MAX) {
@@ -39,9 +39,10 @@ Setup::Setup(pb::Setup saved) : plan_(scenario::Plan::load(saved.plan())), saved
   rank_routers();
 }
 
-void Setup::place(const std::map<std::string, HostIndex>& placed) {
+void Setup::place(const SetupOptions& options) {
   for (const RouterId router : topology().ids()) saved_.add_placement(number(router) * hosts() / topology().size());
-  for (const auto& [name, host] : placed) {
+  if (options.by_load) std::ranges::copy(place_by_load(plan_, hosts()), saved_.mutable_placement()->begin());
+  for (const auto& [name, host] : options.placed) {
     const auto router = topology().find(name);
     if (!router) throw BadInput(fmt::format("cannot place '{}': the topology has no such router", name));
     if (host >= hosts()) throw BadInput(fmt::format("cannot place '{}': hosts are 0 to {}", name, hosts() - 1));

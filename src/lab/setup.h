@@ -3,12 +3,11 @@
 #pragma once
 
 #include "lab/lab.pb.h"
+#include "lab/placement.h"
 #include "operator/endpoint.h"
 #include "scenario/plan.h"
 
 namespace tallymesh::lab {
-
-using HostIndex = uint32_t;
 
 inline constexpr uint16_t kFirstPort = 7000;
 
@@ -17,6 +16,7 @@ struct SetupOptions {
   // that labs never compete for ports, not even while a router is dead.
   std::vector<Endpoint> hosts;
   std::map<std::string, HostIndex> placed;  // by name; the others are shared out in the topology's order
+  bool by_load = false;                     // or by place_by_load
   std::optional<double> batch_ms;
   bool metrics = false;
   bool observe_only = false;
@@ -41,6 +41,9 @@ class Setup {
   HostIndex hosts() const { return saved_.hosts_size(); }
   HostIndex host_of(RouterId router) const { return saved_.placement(number(router)); }
   std::vector<RouterId> routers_of(HostIndex host) const;
+  std::vector<HostLoad> loads() const {
+    return host_loads(plan_, {saved_.placement().data(), topology().size()}, hosts());
+  }
 
   // A host takes two UDP ports, and two more for each of its routers.
   Endpoint beacon_port(HostIndex host) const { return port(host, 0); }
@@ -52,7 +55,7 @@ class Setup {
 
  private:
   explicit Setup(pb::Setup saved);
-  void place(const std::map<std::string, HostIndex>& placed);
+  void place(const SetupOptions& options);
   void rank_routers();
   Endpoint port(HostIndex host, size_t offset) const;
 
