@@ -73,8 +73,8 @@ All but the last are argued from the code, and were not run.
   convicted. A victim escapes one full link, but not an attacker that follows it.
 - **The log costs what a neighbour likes to send**: 16 to 32 bytes a packet, for up to 4 million packets for each second
   that it remembers. Each trace searches one such second, and the search is not charged to the neighbour's budget.
-- **Traces share a link's work budget.** Each faulty asker can take about 160 of its 1,000 verifications a second, so
-  from f = 6 they could delay verdicts on a correct link.
+- **Each faulty asker can take about 160 verifications a second** of every router on a route. That used to come out of
+  a correct link's budget, until [honest askers overran it too](growth.md).
 - **An outsider who sprays** new identities, or taped greetings, shares a budget with the real neighbour. It can slow a
   link that is coming up, though not end one that is up.
 - **`busy` toward at most f askers** moves their traffic, and is never excluded.

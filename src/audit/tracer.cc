@@ -22,24 +22,28 @@ void Tracer::ask(pb::Question question, Bytes bytes) {
   answer(*subject, std::nullopt, nullptr);
 }
 
-void Tracer::on_trace(RouterId from, const pb::Trace& trace) {
+bool Tracer::on_trace(RouterId from, const pb::Trace& trace) {
   const auto subject = Subject::read(trace.question(), as_bytes(trace.subject()), context_.self.id());
-  if (!subject || subject->bytes.size() > UINT16_MAX) return context_.counters.count(Reject::kMalformed);
-  if (subject->hop == 0 || subject->trail[subject->hop - 1] != from) return context_.counters.count(Reject::kOffRoute);
+  if (!subject || subject->bytes.size() > UINT16_MAX) return reject(Reject::kMalformed);
+  if (subject->hop == 0 || subject->trail[subject->hop - 1] != from) return reject(Reject::kOffRoute);
   const crypto::Digest digest = crypto::sha256(subject->bytes);
   const auto is_about_it = [&](const std::optional<Statement>& statement) {
     return statement && statement->says.question() == subject->question && statement->says.subject() == as_text(digest);
   };
   auto previous = believe(trace.statement(), from);
-  if (!is_about_it(previous) || !is_about_it(believe(trace.opening(), subject->trail.front()))) {
-    return context_.counters.count(Reject::kBadSignature);
+  if (!previous || !is_about_it(previous) || !is_about_it(believe(trace.opening(), subject->trail.front()))) {
+    return reject(Reject::kBadSignature);
   }
-  if (!previous) return;
-  if (is_in_flight(context_, *subject) && waiting_.size() < kMostWaiting) {
-    waiting_.push_back({trace.subject(), std::move(*previous), trace.opening(), context_.clock.now() + kSettleWait});
-  } else {
-    answer(*subject, std::move(previous), &trace.opening());
+  if (!is_in_flight(context_, *subject) || waiting_.size() >= kMostWaiting) {
+    return answer(*subject, std::move(previous), &trace.opening());
   }
+  waiting_.push_back({trace.subject(), std::move(*previous), trace.opening(), context_.clock.now() + kSettleWait});
+  return false;
+}
+
+bool Tracer::reject(Reject reason) {
+  context_.counters.count(reason);
+  return false;
 }
 
 // A packet that was held up on its way here may be in our queue just as the question comes. Answering "busy" at once
@@ -62,7 +66,7 @@ std::optional<Statement> Tracer::believe(const pb::Signed& envelope, RouterId si
   return certificate && statement && statement->is_signed_by(*certificate) ? statement : std::nullopt;
 }
 
-bool Tracer::may_pass_on(const pb::Signed& opening, const Route& trail) {
+bool Tracer::charge_asker(const pb::Signed& opening, const Route& trail) {
   const Instant now = context_.clock.now();
   const std::string digest = wire::digest_of(opening);
   Budget& budget = askers_.try_emplace(trail.front(), kPerAsker).first->second;
@@ -71,7 +75,7 @@ bool Tracer::may_pass_on(const pb::Signed& opening, const Route& trail) {
   return true;
 }
 
-void Tracer::answer(const Subject& subject, std::optional<Statement> previous, const pb::Signed* opening) {
+bool Tracer::answer(const Subject& subject, std::optional<Statement> previous, const pb::Signed* opening) {
   const Clock& clock = context_.clock;
   const Instant stamped = clock.instant_of(wire::nearest(subject.stamp.time, clock.mesh()));
   const Duration age = clock.now() - stamped;
@@ -83,9 +87,8 @@ void Tracer::answer(const Subject& subject, std::optional<Statement> previous, c
   const bool is_replay = opening && served_.contains(wire::digest_of(*opening));
   const bool is_plain = !is_replay && age < context_.trace_age() && says.took() == 1;
   const bool has_next = subject.hop + 1 < subject.trail.size();
-  if (has_next && leads_on(says) && opening && !(is_recent && may_pass_on(*opening, subject.trail))) {
-    says.set_busy(true);
-  }
+  const bool is_paid_for = !opening || (is_recent && charge_asker(*opening, subject.trail));
+  if (has_next && leads_on(says) && !is_paid_for) says.set_busy(true);
   if (edit_) edit_(subject.bytes, says);
 
   Open open{.trail = subject.trail,
@@ -96,8 +99,8 @@ void Tracer::answer(const Subject& subject, std::optional<Statement> previous, c
             .deadline = clock.now() + limits::kTraceHopWait * (subject.trail.size() - 1 - subject.hop)};
   if (previous) open.statements.push_back(std::move(*previous));
   open.statements.push_back({says, wire::sign(says, context_.self.key)});
-  if (!has_next || !leads_on(says) || says.busy()) return conclude(open);
-  pass_on(subject, std::move(open), opening);
+  has_next&& leads_on(says) && !says.busy() ? pass_on(subject, std::move(open), opening) : conclude(open);
+  return is_paid_for;
 }
 
 void Tracer::pass_on(const Subject& subject, Open open, const pb::Signed* opening) {
@@ -114,10 +117,10 @@ void Tracer::pass_on(const Subject& subject, Open open, const pb::Signed* openin
 }
 
 // The chain is cut before the first bad statement: invalid is missing, and counts as silence.
-void Tracer::on_testimony(RouterId from, const pb::Testimony& testimony) {
+bool Tracer::on_testimony(RouterId from, const pb::Testimony& testimony) {
   const auto found = open_.find(testimony.after());
   if (found == open_.end() || found->second.trail[found->second.hop + 1] != from) {
-    return context_.counters.count(Reject::kUnexpected);
+    return reject(Reject::kUnexpected);
   }
   Open open = std::move(open_.extract(found).mapped());
   for (const pb::Signed& envelope : testimony.statements()) {
@@ -130,6 +133,7 @@ void Tracer::on_testimony(RouterId from, const pb::Testimony& testimony) {
     open.statements.push_back(std::move(*statement));
   }
   conclude(open);
+  return true;
 }
 
 void Tracer::poll() {

@@ -27,8 +27,10 @@ class Tracer {
   // The caller keeps to limits::kTracesPerSecond.
   void ask(pb::Question question, Bytes subject);
 
-  void on_trace(RouterId from, const pb::Trace& trace);
-  void on_testimony(RouterId from, const pb::Testimony& testimony);
+  // Both return whether the asker's budget has paid for the work. The link must not pay as well: a correct neighbour
+  // relays for any number of askers, and if its messages had to wait, it would seem not to answer.
+  bool on_trace(RouterId from, const pb::Trace& trace);
+  bool on_testimony(RouterId from, const pb::Testimony& testimony);
   void poll();
 
  private:
@@ -54,8 +56,9 @@ class Tracer {
 
   void answer_waiting();
   std::optional<verdict::Statement> believe(const pb::Signed& envelope, RouterId signer) const;
-  bool may_pass_on(const pb::Signed& opening, const Route& trail);
-  void answer(const Subject& subject, std::optional<verdict::Statement> previous, const pb::Signed* opening);
+  bool reject(Reject reason);
+  bool charge_asker(const pb::Signed& opening, const Route& trail);
+  bool answer(const Subject& subject, std::optional<verdict::Statement> previous, const pb::Signed* opening);
   void pass_on(const Subject& subject, Open open, const pb::Signed* opening);
   void conclude(const Open& open);
   Findings judge_as_of(const Open& open, Instant concluded) const;

@@ -51,7 +51,7 @@ inline constexpr Duration kTraceAge = kReportSlack + kMarkerWait + 1500ms;
 inline constexpr Duration kLogSlack = 2s;
 inline constexpr Duration kTraceHopWait = 500ms;  // for each router still to be asked, so the nearest times out first
 inline constexpr double kTracesPerSecond = 8;     // that one router begins; others serve it twice as many
-// A long trace counts as several: its statements are verified out of the work budget of each link that they come by.
+// A long trace counts as several: every router on its way verifies all the statements that come back.
 constexpr double traces_worth(size_t routers) { return routers <= 10 ? 1 : static_cast<double>(routers) / 10; }
 
 // Excuses.

@@ -157,9 +157,7 @@ void Router::Parts::read_messages() {
            link.work().has_room(clock.now())) {
       const auto bytes = link.session()->stream().read();
       if (!bytes) break;
-      const double spent = read_message(link, *bytes);
-      link.work().spend(spent);
-      work += spent;
+      work += read_message(link, *bytes);
     }
   }
 }
@@ -168,40 +166,54 @@ void Router::Parts::read_messages() {
 double Router::Parts::read_message(link::Link& link, Bytes bytes) {
   const uint64_t before = public_key_work();
   pb::Control message;
+  bool asker_pays = false;
   if (!wire::parse(message, bytes)) {
     counters.count(Reject::kMalformed);
   } else if (!seam_ || seam_->on_control_in(link.neighbor(), message)) {
-    dispatch(link.neighbor(), message);
+    asker_pays = dispatch(link.neighbor(), message);
   }
-  return static_cast<double>(public_key_work() - before) + kWorkPerMessage +
-         kWorkPerByte * static_cast<double>(bytes.size()) + (message.has_record() ? kWorkPerRecord : 0) +
-         (message.has_inventory() || message.has_record_request() ? kWorkPerInventory : 0);
+  const auto signatures = static_cast<double>(public_key_work() - before);
+  const double handling = kWorkPerMessage + kWorkPerByte * static_cast<double>(bytes.size()) +
+                          (message.has_record() ? kWorkPerRecord : 0) +
+                          (message.has_inventory() || message.has_record_request() ? kWorkPerInventory : 0);
+  link.work().spend(handling + (asker_pays ? 0 : signatures));
+  return handling + signatures;
 }
 
-void Router::Parts::dispatch(RouterId from, const pb::Control& message) {
+// Returns whether it was part of a trace that its asker has paid for.
+bool Router::Parts::dispatch(RouterId from, const pb::Control& message) {
   switch (message.kind_case()) {
     case pb::Control::kInventory:
       ledger_sync.on_inventory(from, message.inventory());
-      return flooding.on_inventory(from, message.inventory());
+      flooding.on_inventory(from, message.inventory());
+      break;
     case pb::Control::kLedgerSent:
-      return ledger_sync.on_ledger_sent(from);
+      ledger_sync.on_ledger_sent(from);
+      break;
     case pb::Control::kRecord:
-      return ledger_sync.on_record(from, message);
+      ledger_sync.on_record(from, message);
+      break;
     case pb::Control::kRecordRequest:
-      return ledger_sync.on_record_request(from, message.record_request());
+      ledger_sync.on_record_request(from, message.record_request());
+      break;
     case pb::Control::kAdvertisement:
-      return flooding.on_advertisement(from, message.advertisement());
+      flooding.on_advertisement(from, message.advertisement());
+      break;
     case pb::Control::kCertificateRequest:
-      return flooding.on_certificate_request(from, message.certificate_request());
+      flooding.on_certificate_request(from, message.certificate_request());
+      break;
     case pb::Control::kCertificate:
-      return flooding.on_certificate(message.certificate());
+      flooding.on_certificate(message.certificate());
+      break;
     case pb::Control::kTrace:
       return auditor.tracer.on_trace(from, message.trace());
     case pb::Control::kTestimony:
       return auditor.tracer.on_testimony(from, message.testimony());
     case pb::Control::KIND_NOT_SET:
-      return counters.count(Reject::kMalformed);
+      counters.count(Reject::kMalformed);
+      break;
   }
+  return false;
 }
 
 void Router::Parts::on_session_opened(RouterId neighbor, bool rebooted) {

@@ -64,7 +64,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
 
   void read_messages();
   double read_message(link::Link& link, Bytes bytes);
-  void dispatch(RouterId from, const pb::Control& message);
+  bool dispatch(RouterId from, const pb::Control& message);
   void obey(const verdict::ExcludedSet& before, const std::string& stored_id);
   void disown_dead_keys(RouterId router);
   void keep_time();
