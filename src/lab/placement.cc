@@ -10,6 +10,7 @@ namespace {
 
 constexpr double kIdleLinkPps = 100;  // its datagrams cost as much, and it may become a detour
 constexpr double kMostWork = 1.2;     // of a host, over the mean
+constexpr double kOverwork = 2;       // beyond that, each packet counts as this many that cross
 
 constexpr size_t kTriesPerRouter = 20000;
 constexpr double kHottest = 20;  // as a share of the strain, times the number of routers
@@ -33,9 +34,6 @@ class Hosts {
 
   const std::vector<HostIndex>& placement() const { return placement_; }
   const std::vector<HostLoad>& loads() const { return loads_; }
-  bool has_room(HostIndex host, RouterId router) const {
-    return loads_[host].work + work_[number(router)] <= most_work_;
-  }
 
   // Returns where it was.
   HostIndex move(RouterId router, HostIndex to) {
@@ -48,7 +46,10 @@ class Hosts {
   // Mostly the busiest host's crossing traffic. Were it that alone, no move between the others would count.
   double strain() const {
     double sum = 0;
-    for (const HostLoad& load : loads_) sum += load.crossing_pps * load.crossing_pps * load.crossing_pps;
+    for (const HostLoad& load : loads_) {
+      const double burden = load.crossing_pps + kOverwork * std::max(0.0, load.work - most_work_);
+      sum += burden * burden * burden;
+    }
     return std::cbrt(sum);
   }
 
@@ -86,7 +87,6 @@ std::vector<HostIndex> place_by_load(const scenario::Plan& plan, HostIndex hosts
   for (size_t tried = 0; tried < tries; ++tried, heat *= cooling) {
     const auto router = static_cast<RouterId>(dice.below(routers));
     const auto to = static_cast<HostIndex>(dice.below(hosts));
-    if (!state.has_room(to, router)) continue;
     const double bearable = state.strain() * (1 + heat * dice.exponential());
     const HostIndex from = state.move(router, to);
     if (state.strain() > bearable) state.move(router, from);
