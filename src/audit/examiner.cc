@@ -85,6 +85,13 @@ void Examiner::encourage(std::span<const RouterId> routers) {
   }
 }
 
+void Examiner::keep_copying(const Route& route) {
+  const auto examination = examinations_.find(route.back());
+  if (examination == examinations_.end()) return;
+  Suspect& left = examination->second.suspects[route.front()];
+  if (std::ranges::count(left.routes, route) > 0) left.copies_left = std::max(left.copies_left, kFirstCopies);
+}
+
 void Examiner::on_conviction(RouterId culprit) {
   for (auto& [egress, examination] : examinations_) {
     if (!examination.suspects.contains(culprit)) continue;

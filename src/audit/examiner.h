@@ -19,6 +19,8 @@ class Examiner {
   void examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects);
   // Trouble was found at these routers, so more copies through them are worth their cost.
   void encourage(std::span<const RouterId> routers);
+  // The same for a route that victims have left.
+  void keep_copying(const Route& route);
 
   void on_conviction(RouterId culprit);
 

@@ -100,10 +100,8 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Rep
     return settle(run, sent, Fate::kCongestion, *dropped_at);
   }
   // On a route that has been found to hold a liar, a failed link explains nothing: it may have taken the report.
-  if (const auto hop = broken_hop(run.route, sent_at(sent));
-      hop && !altered && !context_.ledger.excluded().bars(run.route)) {
+  if (broken_hop(run.route, sent_at(sent)) && !altered && !context_.ledger.excluded().bars(run.route)) {
     ++run.totals.noted;
-    if (!sent.is_copy) listener_.on_break(run.route, *hop, sent_at(sent));
   } else {
     ++run.totals.unexplained;
     damage(run, sequence, altered ? Damage::Kind::kAltered : Damage::Kind::kDropped);
@@ -134,6 +132,7 @@ void IngressTallies::finish_settling(Run& run) {
 
 std::vector<Route> IngressTallies::poll() {
   const Instant now = context_.clock.now();
+  notice_breaks();
   std::vector<Route> markers;
   for (size_t index = 0; index < runs_.size(); ++index) {
     Run& run = runs_[index];
@@ -146,6 +145,20 @@ std::vector<Route> IngressTallies::poll() {
     }
   }
   return markers;
+}
+
+// At once: the report on what was lost cannot come back over a link that is down.
+void IngressTallies::notice_breaks() {
+  const Instant since = std::exchange(seen_at_, context_.clock.now());
+  if (std::exchange(seen_revision_, context_.topology.revision()) == context_.topology.revision()) return;
+  const auto has_failed = [&](RouterId a, RouterId b) {
+    const routing::Edge* link = context_.topology.edge(a, b);
+    return link && !link->up && link->changed > since;
+  };
+  for (const Run& run : runs_) {
+    if (run.pending.empty() || run.totals.copies || run.last_sent < since - limits::kLifetime) continue;
+    if (const auto hop = find_hop(run.route, has_failed)) listener_.on_break(run.route, *hop);
+  }
 }
 
 // The egress cannot see a gap at the end of a run, so overdue packets are first followed by a marker.
@@ -180,8 +193,7 @@ void IngressTallies::trace_overdue(const Run& run) {
 void IngressTallies::give_up(Run& run, uint32_t through) {
   const bool marker_answered = through < run.next() && run.pending[through - run.first].settled;
   const bool is_silent = !marker_answered && !broken_hop(run.route, sent_at(run.pending.front()));
-  // Newest first: of several that went unanswered, the one to ask about is the one that logs will hold longest.
-  for (uint32_t sequence = std::min(through + 1, run.next()); sequence-- > run.first;) {
+  for (uint32_t sequence = run.first; sequence < std::min(through + 1, run.next()); ++sequence) {
     if (!run.pending[sequence - run.first].settled) settle_missing(run, sequence, nullptr, {});
   }
   run.marker.reset();

@@ -34,8 +34,8 @@ class IngressTallies {
     virtual void on_damage(const Route& route, const Damage& damage) = 0;
     // Not even a marker drew a report, although all the route's links stayed up.
     virtual void on_silence(const Route& route) = 0;
-    // A customer's packet, sent at that time, was lost while the link from route[hop] was down.
-    virtual void on_break(const Route& route, size_t hop, Instant sent) = 0;
+    // The link from route[hop] has failed under our customers' packets.
+    virtual void on_break(const Route& route, size_t hop) = 0;
 
    protected:
     ~Listener() = default;
@@ -95,6 +95,7 @@ class IngressTallies {
   void report_surplus(const Run& run, const wire::Report& report);
   void damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count = 1);
   void finish_settling(Run& run);
+  void notice_breaks();
   bool needs_marker(Run& run);
   void trace_overdue(const Run& run);
   void give_up(Run& run, uint32_t through);
@@ -109,6 +110,8 @@ class IngressTallies {
   std::vector<Run> runs_;
   HashMap<Route, size_t> index_;
   uint32_t next_run_;
+  uint64_t seen_revision_ = 0;  // of the topology
+  Instant seen_at_{};
   std::vector<routing::Outcome> outcomes_;
 };
 

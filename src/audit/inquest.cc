@@ -9,25 +9,24 @@ constexpr size_t kMostCases = 2048;
 constexpr size_t kMostVictims = 256;
 constexpr Duration kUnconfirmedMemory = 20s;
 constexpr Duration kConfirmedMemory = 24h;
-constexpr Duration kTraceSpacing = limits::kOccasionSpacing + 100ms;  // on one route: closer ones would count as one
-constexpr Duration kSeparateOccasions = 1200ms;                       // at any router on the route
-constexpr size_t kMostToTrace = 3;
+constexpr Duration kTraceSpacing = 200ms;  // on one route: the first answer usually makes the others needless
+constexpr size_t kTracesPerOccasion = 3;
+constexpr Duration kSurplusSpacing = limits::kOccasionSpacing / 2;
+constexpr size_t kMostToTrace = 8;
 constexpr Duration kBreakWindow = 15s;  // honest failures on the way to one egress are further apart
 
-// Of losses close together, the newest is the one that logs will hold longest.
-void keep_for_tracing(std::vector<Damage>& kept, const Damage& damage) {
-  const auto is_close = [&](const Damage& other) {
-    const auto apart = static_cast<int32_t>(static_cast<uint32_t>(damage.time) - static_cast<uint32_t>(other.time));
-    return std::chrono::abs(apart * 1ms) < kSeparateOccasions;
-  };
-  if (const auto close = std::ranges::find_if(kept, is_close); close == kept.end()) {
-    if (kept.size() < kMostToTrace) kept.push_back(damage);
-  } else if (damage.sequence > close->sequence) {
-    *close = damage;
-  }
+Duration between(wire::StampTime a, wire::StampTime b) {
+  return std::chrono::abs(static_cast<int32_t>(static_cast<uint32_t>(a) - static_cast<uint32_t>(b)) * 1ms);
 }
 
 }  // namespace
+
+std::vector<CustomerId> Inquest::Case::customers() const {
+  std::vector<CustomerId> all;
+  all.reserve(victims.size());
+  for (const auto& [customer, harm] : victims) all.push_back(customer);
+  return all;
+}
 
 void Inquest::on_damage(const Route& route, const Damage& damage) {
   if (cases_.size() >= kMostCases && !cases_.contains(route)) {
@@ -49,8 +48,28 @@ void Inquest::on_damage(const Route& route, const Damage& damage) {
   if (damage.kind != Damage::Kind::kDropped) {  // never happens between correct routers; the egress is asking where
     react(route, known, std::nullopt, "packets came forged, altered or twice");
   } else {
-    keep_for_tracing(known.to_trace, damage);
+    keep_for_tracing(known, damage);
   }
+}
+
+// Only losses that will count as separate occasions at every router that may have to act, and the earliest of those.
+// More while excuses are being counted: colluders take turns to make them, and each link has its own count.
+void Inquest::keep_for_tracing(Case& known, const Damage& damage) const {
+  Duration apart = limits::kOccasionSpacing + limits::kSpacingPerHop * context_.self.certificate.max_adjacent + 50ms;
+  if (known.is_confirmed && !known.is_proven) apart /= kTracesPerOccasion;
+  const auto is_close = [&](wire::StampTime other) { return between(damage.time, other) < apart; };
+  if (std::ranges::any_of(known.traced, is_close)) return;
+  const auto close = std::ranges::find_if(known.to_trace, is_close, &Damage::time);
+  if (close == known.to_trace.end()) {
+    if (known.to_trace.size() < kMostToTrace) known.to_trace.push_back(damage);
+  } else if (damage.sequence > close->sequence && age_of(*close) > context_.trace_age() - 1s) {
+    *close = damage;  // logs will hold it longer
+  }
+}
+
+Duration Inquest::age_of(const Damage& damage) const {
+  const MeshTime now = context_.clock.mesh();
+  return now - wire::nearest(damage.time, now);
 }
 
 // The egress's own trace is often quicker than its report, so the verdict may come before the damage is known here.
@@ -66,14 +85,16 @@ void Inquest::on_silence(const Route& route) {
 
 // A link that is down needs no excuse, and traffic goes round it, often through the same router. One that fails a
 // link after each strike is left only by remembering the failures.
-void Inquest::on_break(const Route& route, size_t hop, Instant sent) {
+void Inquest::on_break(const Route& route, size_t hop) {
+  const Instant now = context_.clock.now();
   Occasions& breaks = breaks_.try_emplace(route.back(), limits::kOccasionSpacing, kBreakWindow).first->second;
-  if (breaks.any_since(sent - limits::kOccasionSpacing) || breaks.add(sent) < limits::kOccasionsToAct) return;
+  if (breaks.any_since(now - limits::kOccasionSpacing) || breaks.add(now) < limits::kOccasionsToAct) return;
   table_.shun({route, suspects_near(route, hop), "links on the way keep failing"});
 }
 
 void Inquest::on_trouble(const Route& route, size_t hop, std::string_view why) {
   examiner_.encourage(std::span(route).subspan(hop, 2));
+  examiner_.keep_copying(route);
   if (const auto found = cases_.find(route); found != cases_.end()) react(route, found->second, hop, why);
 }
 
@@ -102,10 +123,7 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   if (hop) known.located = hop;
   if (hop) known.is_proven = is_proven;
   std::vector<RouterId> suspects = hop ? suspects_near(route, *hop) : std::vector<RouterId>();
-  std::vector<CustomerId> victims;
-  victims.reserve(known.victims.size());
-  for (const auto& [customer, harm] : known.victims) victims.push_back(customer);
-  examiner_.examine(route, victims, is_proven ? suspects : std::vector<RouterId>());
+  examiner_.examine(route, known.customers(), is_proven ? suspects : std::vector<RouterId>());
   table_.shun({route, std::move(suspects), std::string(why)});
 }
 
@@ -130,7 +148,7 @@ void Inquest::on_surplus(const wire::Packet& packet) {
 
 void Inquest::poll() {
   const Instant now = context_.clock.now();
-  std::erase_if(surplus_asked_, [&](const auto& asked) { return now - asked.second > kTraceSpacing; });
+  std::erase_if(surplus_asked_, [&](const auto& asked) { return now - asked.second > kSurplusSpacing; });
   std::erase_if(cases_, [&](const auto& entry) {
     return now - entry.second.last_damage > (entry.second.is_confirmed ? kConfirmedMemory : kUnconfirmedMemory);
   });
@@ -149,14 +167,25 @@ void Inquest::trace(const Route& route, Case& known) {
   const auto oldest = std::ranges::min_element(known.to_trace, {}, &Damage::sequence);
   const Damage damage = *oldest;
   known.to_trace.erase(oldest);
-  const MeshTime now = context_.clock.mesh();
-  if (is_barred(route) || now - wire::nearest(damage.time, now) > context_.trace_age()) return;
+  if (is_barred(route) || age_of(damage) > context_.trace_age()) return;
+  if (known.traced.size() == kMostToTrace) known.traced.erase(known.traced.begin());
+  known.traced.push_back(damage.time);
   known.next_trace = context_.clock.now() + kTraceSpacing;
   missing_traces_.spend(limits::traces_worth(route.size()) *
                         (context_.links.strain().is_overloaded() ? limits::kOverloadPatience : 1));
   Buffer stamp;
   wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ongoing);
   tracer_.ask(pb::MISSING, stamp);
+  if (!is_young(route) || ++known.traces_while_young < 2) return;
+  examiner_.examine(route, known.customers(), {});
+  examiner_.keep_copying(route);
+}
+
+// No excuse is held against a link that has just come up. The victims may have left by the time that one would be, so
+// only copies can still show it.
+bool Inquest::is_young(const Route& route) const {
+  const Instant since = context_.clock.now() - limits::kSettling - context_.interval;
+  return any_hop(route, [&](RouterId a, RouterId b) { return !context_.is_steady_since(a, b, since); });
 }
 
 std::vector<std::tuple<Route, CustomerId, Inquest::Harm>> Inquest::worst_harm(size_t most) const {

@@ -25,8 +25,12 @@ class Inquest final : public IngressTallies::Listener {
     Instant last_damage{};
     Instant next_trace{};
     Instant next_reaction{};
-    std::vector<Damage> to_trace;   // far enough apart to count as separate occasions
-    std::optional<size_t> located;  // the hop last reacted to
+    std::vector<Damage> to_trace;         // far enough apart to count as separate occasions
+    std::vector<wire::StampTime> traced;  // the last few
+    std::optional<size_t> located;        // the hop last reacted to
+    size_t traces_while_young = 0;
+
+    std::vector<CustomerId> customers() const;
   };
 
   Inquest(Context& context, Tracer& tracer, routing::RouteTable& table, Examiner& examiner)
@@ -35,7 +39,7 @@ class Inquest final : public IngressTallies::Listener {
   // At the ingress.
   void on_damage(const Route& route, const Damage& damage) override;
   void on_silence(const Route& route) override;
-  void on_break(const Route& route, size_t hop, Instant sent) override;
+  void on_break(const Route& route, size_t hop) override;
   void on_trouble(const Route& route, size_t hop, std::string_view why);
   void on_excluded(const verdict::Exclusion& exclusion);
 
@@ -49,8 +53,11 @@ class Inquest final : public IngressTallies::Listener {
  private:
   void react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why);
   std::vector<RouterId> suspects_near(const Route& route, size_t hop) const;
+  void keep_for_tracing(Case& known, const Damage& damage) const;
+  Duration age_of(const Damage& damage) const;
   void trace(const Route& route, Case& known);
   std::optional<size_t> accused_hop(const Route& route) const;
+  bool is_young(const Route& route) const;
   bool is_barred(const Route& route) const;
 
   Context& context_;

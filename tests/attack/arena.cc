@@ -36,7 +36,7 @@ std::string topology(double narrow_link_mbps) {
 
 Arena& Arena::attack(int routers, const std::string& keys) {
   const std::vector<std::string> row{"m2", "m3", "m4"};
-  events.push_back(fmt::format("{{at_s: {}, attack: {{routers: [{}], {}}}}}", seconds(kAttackTime),
+  events.push_back(fmt::format("{{at_s: {}, attack: {{routers: [{}], {}}}}}", seconds(attack_time),
                                fmt::join(row.begin(), row.begin() + routers, ", "), keys));
   return *this;
 }

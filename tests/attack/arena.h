@@ -22,6 +22,7 @@ inline constexpr Duration kAttackTime = 6s;  // no excuse is held against a link
 struct Arena {
   int k = 2;
   int f = 3;
+  Duration attack_time = kAttackTime;
   int duration_s = 35;
   int victim_pps = 200;
   int background_pps = 50;
@@ -29,7 +30,7 @@ struct Arena {
   std::string network = "clock_skew_ms: 50, wire_loss: 0.002";
   std::vector<std::string> events;
 
-  // Adds an attack at kAttackTime by `routers` in a row, from m2 on.
+  // Adds an attack at attack_time by `routers` in a row, from m2 on.
   Arena& attack(int routers, const std::string& keys);
   scenario::Scenario scenario() const;
 };

@@ -1,4 +1,4 @@
-// Every action under every cover, by one to three routers in a row.
+// Every action under every cover, by one to three routers in a row, on links that have just come up and on old ones.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -12,13 +12,14 @@ using testing::Combine;
 using testing::Contains;
 using testing::IsEmpty;
 using testing::Range;
+using testing::Values;
 using testing::ValuesIn;
 
-using Cell = std::tuple<std::string_view, std::string_view, int>;
+using Cell = std::tuple<std::string_view, std::string_view, int, int>;
 
 std::string name_of(const testing::TestParamInfo<Cell>& cell) {
-  const auto [action, cover, k] = cell.param;
-  return fmt::format("{}_under_{}_by_{}", action, cover, k);
+  const auto [action, cover, k, start_ms] = cell.param;
+  return fmt::format("{}_under_{}_by_{}_from_{}_ms", action, cover, k, start_ms);
 }
 
 // A link that really goes down is only `down`, and earns no verdict: traffic just leaves.
@@ -27,10 +28,10 @@ bool leaves_a_trail(std::string_view cover) { return cover != "restart"; }
 class AnAttack : public testing::TestWithParam<Cell> {};
 
 TEST_P(AnAttack, IsBypassedAndNoCorrectRouterIsBlamed) {
-  const auto [action, cover, k] = GetParam();
+  const auto [action, cover, k, start_ms] = GetParam();
   const std::string keys = fmt::format("action: {}, rate: 0.02, customer: acme, cover: {}{}", action, cover,
                                        action == "delay" ? ", delay_ms: 1000" : "");
-  const Outcome run(Arena{.k = k}.attack(k, keys));
+  const Outcome run(Arena{.k = k, .attack_time = start_ms * 1ms}.attack(k, keys));
   EXPECT_TRUE(run.keeps_the_promises());
   EXPECT_LE(run.bypass(), 5);
   if (leaves_a_trail(cover)) {
@@ -44,7 +45,7 @@ TEST_P(AnAttack, IsBypassedAndNoCorrectRouterIsBlamed) {
 
 INSTANTIATE_TEST_SUITE_P(Every, AnAttack,
                          Combine(ValuesIn(kActionNames.begin() + 1, kActionNames.end()), ValuesIn(kCoverNames),
-                                 Range(1, 4)),
+                                 Range(1, 4), Values(500, 3000, 6000)),
                          name_of);
 
 class ACover : public testing::TestWithParam<std::string_view> {
