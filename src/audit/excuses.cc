@@ -97,9 +97,6 @@ void Excuses::watch_wire(const link::Link& link) {
       (faulted_within(1s, health.heavy_loss) && health.heavy_loss.count() >= kHeavyLossSeconds)) {
     return declare(link.neighbor(), true, kBadWire);
   }
-  if (context_.topology.flaps().contains(link_between(context_.self.id(), link.neighbor()))) {
-    return declare(link.neighbor(), true, "it keeps failing");
-  }
   const verdict::Record* verdict = context_.ledger.records().empty() ? nullptr : latest(link.neighbor());
   if (!verdict || !verdict->says_lossy() || link.state() != link::State::kUp) return;
   // An idle wire still shows its faults. A router that made excuses shows nothing while it gets no traffic.
