@@ -10,54 +10,38 @@ namespace tallymesh::routing {
 
 class Flaps {
  public:
-  void on_failure(Instant now, LinkId link) {
-    Failures& failures = failures_[link];
-    const bool in_quick_succession = failures.quick.add(now) >= limits::kOccasionsToAct;
-    // A bad minute at its two ends can fail a sound link three times, and the detour may have no room.
-    if (failures.all.add(now) > limits::kOccasionsToAct || in_quick_succession || until_.contains(link)) {
-      until_[link] = now + limits::kDetourTime;
-    }
-  }
+  void on_failure(Instant now, LinkId link);
 
   bool contains(LinkId link) const { return until_.contains(link); }
 
   // Even once, for as long as a detour lasts.
-  std::vector<LinkId> failed_lately() const {
-    std::vector<LinkId> links;
-    links.reserve(failures_.size());
-    for (const auto& [link, failures] : failures_) links.push_back(link);
-    return links;
-  }
+  std::vector<LinkId> failed_lately() const;
 
   // True if a link was forgiven.
-  bool poll(Instant now) {
-    if (!sweeps_.due(now)) return false;
-    std::erase_if(failures_, [&](const auto& link) { return !link.second.all.any_since(now - limits::kDetourTime); });
-    return std::erase_if(until_, [&](const auto& link) { return link.second <= now; }) > 0;
-  }
+  bool poll(Instant now);
 
-  // The flapping links; and, as a link to itself, each router with more than `f` of them, which its neighbours alone
-  // cannot have brought about.
-  std::vector<LinkId> to_avoid(size_t f) const {
-    std::vector<LinkId> links;
-    std::map<RouterId, size_t> counts;
-    for (const auto& [link, until] : until_) {
-      links.push_back(link);
-      for (const RouterId end : {link.first, link.second}) {
-        if (counts[end]++ == f) links.emplace_back(end, end);
-      }
-    }
-    return links;
-  }
+  // The flapping links; and, as a link to itself, each router with so many that its `f` worst neighbours cannot have
+  // brought it about.
+  std::vector<LinkId> to_avoid(size_t f) const;
 
  private:
+  static constexpr Duration kQuick = 15s;
+
   struct Failures {
     Occasions all;
-    Occasions quick{limits::kOccasionSpacing, 15s};
+    Occasions quick{limits::kOccasionSpacing, kQuick};
+  };
+  // Of a router that spreads its failures over its links, so that none of them flaps.
+  struct Unrest {
+    Occasions failures{limits::kDeathKnown, kQuick};  // a crash is one
+    std::map<RouterId, Instant> repeats;              // by neighbour: when that link failed yet again
+    size_t most_links = 0;                            // that did so at once, while failures kept coming
+    Instant until{};
   };
 
   std::map<LinkId, Failures> failures_;
   std::map<LinkId, Instant> until_;
+  std::map<RouterId, Unrest> unrest_;
   Ticker sweeps_{1s};
 };
 
