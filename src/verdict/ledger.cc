@@ -5,7 +5,8 @@
 namespace tallymesh::verdict {
 namespace {
 
-// Written every few seconds and never read: a disk that has filled up is found before a verdict needs it.
+// The spent epochs. They are written every few seconds, so a disk that has filled up is found before a verdict needs
+// it.
 constexpr std::string_view kPulseKey = "pulse";
 constexpr Epoch kPulsePeriod = 4;
 
@@ -23,6 +24,9 @@ size_t Ledger::load(const std::map<std::string, std::string>& stored) {
       ++damaged;
       listener_.store(++last_ticket_, key, "");
     }
+  }
+  if (const auto pulse = stored.find(std::string(kPulseKey)); pulse != stored.end()) {
+    spent_ = SpentEpochs::decode(pulse->second);
   }
   excluded_ = ExcludedSet(records_, f());
   return damaged;
@@ -113,18 +117,23 @@ void Ledger::admit(Pending pending) {
 void Ledger::poll() {
   auto due = epochs_.poll(clock_.epoch());
   if (!due) return;
-  if (due->epoch >= changes_at_) recompute(due->epoch);
+  const bool went_back = due->epoch < std::exchange(last_due_, due->epoch);
+  if (due->epoch >= changes_at_ || went_back) recompute(due->epoch);
   for (const Pending& pending : pending_) {
     if (pending.record.epoch <= due->epoch) due->late.push_back(pending.record.gist());
   }
-  if (due->may_seal && is_beyond_doubt(due->epoch, std::move(due->late))) {
+  const bool is_fresh = due->may_seal && !spent_.contains(due->epoch);
+  if (is_fresh) spent_.add(due->epoch);
+  if (is_fresh && is_beyond_doubt(due->epoch, std::move(due->late))) {
     ++counters_.epochs_sealed;
     listener_.on_sealed(due->epoch, due_digest_);
   } else {
     ++counters_.epochs_skipped;
   }
-  if (due->epoch % kPulsePeriod == number(self_.id()) % kPulsePeriod && is_stored(last_ticket_)) {
-    listener_.store(++last_ticket_, std::string(kPulseKey), std::to_string(due->epoch));
+  is_pulse_owed_ |= due->epoch % kPulsePeriod == number(self_.id()) % kPulsePeriod;
+  if (is_pulse_owed_ && is_stored(last_ticket_)) {
+    is_pulse_owed_ = false;
+    listener_.store(++last_ticket_, std::string(kPulseKey), spent_.encode(due->epoch, kPulsePeriod));
   }
 }
 

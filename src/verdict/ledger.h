@@ -8,6 +8,7 @@
 #include "base/counters.h"
 #include "verdict/epochs.h"
 #include "verdict/excluded_set.h"
+#include "verdict/spent_epochs.h"
 
 namespace tallymesh::verdict {
 
@@ -82,6 +83,9 @@ class Ledger {
   uint64_t stored_ticket_ = 0;
 
   Epochs epochs_;
+  SpentEpochs spent_;
+  Epoch last_due_ = 0;
+  bool is_pulse_owed_ = false;
   ExcludedSet closed_;  // at the last epoch that is closed everywhere
   std::string due_digest_;
   Epoch changes_at_ = 0;  // both stay as they are until this epoch is due, unless a record comes

@@ -89,6 +89,10 @@ class Keeper final : Ledger::Listener {
       ledger.poll();
     }
   }
+  void step_clock(Duration by) {
+    clock_.adjust(by);
+    ledger.epochs().resume(clock_.epoch());
+  }
   std::vector<std::string> ids() const {
     std::vector<std::string> ids;
     for (const auto& [id, exclusion] : ledger.excluded().all()) ids.push_back(id);
@@ -166,6 +170,39 @@ TEST(Ledger, SkipsEpochsForALateVerdictUnlessItMakesNoDifference) {
     keeper.run(10);
     EXPECT_EQ(keeper.sealed.size(), other_end_has_spoken ? 17 : 17 - limits::kDelta);
   }
+}
+
+TEST(Ledger, SealsNoEpochTwiceThoughItsClockGoesBackOrItRestarts) {
+  Keeper keeper;
+  keeper.step_clock(0s);
+  for (int second = 0; second < 20; ++second) {
+    keeper.ledger.on_stored(keeper.ledger.last_ticket());
+    keeper.run(1);
+  }
+  const Epoch last = keeper.sealed.rbegin()->first;
+  Keeper restarted;
+  restarted.ledger.load(keeper.disk);
+  restarted.step_clock(0s);
+  keeper.sealed.clear();
+  keeper.step_clock(-20s);
+  for (Keeper* one : {&keeper, &restarted}) {
+    one->run(30);
+    ASSERT_FALSE(one->sealed.empty());
+    EXPECT_GT(one->sealed.begin()->first, last);
+  }
+}
+
+TEST(Ledger, SealsOnAfterAClockThatWasAnHourAheadIsPutRight) {
+  Keeper keeper;
+  keeper.step_clock(1h);
+  keeper.keep(accusation(1, 2, kNow + 3604));
+  keeper.run(20);
+  const std::string ahead = keeper.sealed.rbegin()->second;
+  keeper.sealed.clear();
+  keeper.step_clock(-1h);
+  keeper.run(10);
+  ASSERT_FALSE(keeper.sealed.empty());
+  EXPECT_NE(keeper.sealed.begin()->second, ahead);
 }
 
 TEST(Ledger, LoadsWhatIsSoundFromADamagedDiskAndKeepsOneVersionOfEachLink) {
