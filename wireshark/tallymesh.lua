@@ -9,7 +9,7 @@ local PORT, GREETING, SEALED = 7475, 0x11, 0x12
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local NOTHING, FRAMES, CHUNK = 0, 1, 2
 local PACKET, REPORT = 1, 2
-local HAS_TIME, HAS_STRAY, DROPPED_SOME, DROPPED_ALL = 3, 4, 1, 2 -- bit numbers
+local HAS_TIME, HAS_LAG, HAS_STRAY, DROPPED_SOME, DROPPED_ALL = 3, 6, 4, 1, 2 -- bit numbers
 
 local function has(flags, number) return bit.band(flags, bit.lshift(1, number)) ~= 0 end
 
@@ -25,9 +25,11 @@ field("tag", "bytes", "Tag")
 field("content", "uint8", "Content", base.DEC, {[NOTHING] = "nothing", [FRAMES] = "frames", [CHUNK] = "control"}, 3)
 field("probe", "bool", "Probe", 8, nil, 4)
 field("load", "uint8", "Load", base.DEC, {[0] = "easy", "sees an overload", "lagging"}, 0x30)
+field("caught_up", "bool", "Sender has caught up", 8, nil, 0x80)
 field("number", "uint32", "Number")
 field("floor", "uint16", "Floor, below the number by")
 field("time", "absolute_time", "Mesh time", base.UTC)
+field("lag", "int64", "Lag of the last time heard (µs)")
 field("receipt", "uint32", "Receipt for all before")
 field("held", "uint8", "Held (ms)")
 field("gap", "string", "Except")
@@ -200,11 +202,13 @@ local function show_footer(footer, tree)
   tree:add(fields.content, flags)
   tree:add(fields.probe, flags)
   tree:add(fields.load, flags)
+  tree:add(fields.caught_up, flags)
   if content ~= NOTHING then
     footer:show(tree, "number", 4)
     footer:show(tree, "floor", 2)
   end
   if has(flags:uint(), HAS_TIME) then show_time(footer, tree) end
+  if has(flags:uint(), HAS_LAG) then footer:show(tree, "lag", 8) end
   local receipt = footer:show(tree, "receipt", 4)
   footer:show(tree, "held", 1)
   while footer:left() > 0 do

@@ -13,8 +13,6 @@ class Clock {
   MeshTime mesh() const { return origin_ + now_.time_since_epoch(); }
   Epoch epoch() const { return static_cast<Epoch>(mesh().time_since_epoch() / 1s); }
 
-  // Mesh time less monotonic time. Two routers' clocks differ by the difference of these, as one of them sees both.
-  MeshTime origin() const { return origin_; }
   Instant instant_of(MeshTime time) const { return Instant(time - origin_); }
   MeshTime mesh_of(Instant instant) const { return origin_ + instant.time_since_epoch(); }
 
@@ -23,7 +21,7 @@ class Clock {
 
  private:
   Instant now_;
-  MeshTime origin_;
+  MeshTime origin_;  // mesh time less monotonic time
 };
 
 }  // namespace tallymesh

@@ -19,9 +19,10 @@ inline constexpr Duration kRepairTime = 600ms;
 // Longer than the dead time, whatever that is set to, so that a stall reads as `down` and not as a bad wire.
 constexpr Duration repair_time(Duration dead_time) { return std::max<Duration>(kRepairTime, dead_time + 350ms); }
 inline constexpr Duration kQueueTime = 80ms;
-inline constexpr Duration kFirstHoldDown = 200ms;  // four times as long after each failure
-inline constexpr Duration kLongestHoldDown = 6s;   // beyond that, routes avoid it unless it is the only way
-inline constexpr size_t kWindowDatagrams = 16384;  // without a receipt
+inline constexpr Duration kFirstHoldDown = 200ms;   // four times as long after each failure
+inline constexpr Duration kLongestHoldDown = 6s;    // beyond that, routes avoid it unless it is the only way
+inline constexpr Duration kHoldDownOfOnlyWay = 1s;  // of a link that joins two islands
+inline constexpr size_t kWindowDatagrams = 16384;   // without a receipt
 inline constexpr size_t kWindowBytes = 32 << 20;
 inline constexpr size_t kLargestMessage = 1 << 20;
 inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: about 6% of a core
@@ -35,9 +36,10 @@ inline constexpr int kOverloadPatience = 4;      // times the dead time, and tim
 inline constexpr Duration kOverloadDelta = 10s;  // what a verdict may then take to cross the mesh
 
 // Packets and tallies.
-inline constexpr Duration kLate = 500ms;         // older packets are delivered, but reported as late
-inline constexpr Duration kLifetime = 1s;        // older ones, and ones as far in the future, are dropped
-inline constexpr Duration kLargestSkew = 750ms;  // between neighbours; beyond it their link is not used
+inline constexpr Duration kLate = 500ms;    // older packets are delivered, but reported as late
+inline constexpr Duration kLifetime = 1s;   // older ones, and ones as far in the future, are dropped
+inline constexpr Duration kFarOff = 400ms;  // clocks further apart could pass for a slow link, so it does not come up
+inline constexpr Duration kLargestSkew = 750ms;  // with the delay, between neighbours whose link is used
 inline constexpr Duration kGapAge = 300ms;       // repair has this long to fill a gap before it is reported
 inline constexpr Duration kReportSpacing = 250ms;
 inline constexpr uint32_t kReportPackets = 256;  // a busy route does not wait for the interval

@@ -46,7 +46,7 @@ struct Context {
   Duration dead_time;
   size_t datagram_bytes;
 
-  bool caught_up = false;  // until then no link comes up, and this router's clock is not offered to others
+  bool caught_up = false;  // until then no link comes up, and running routers do not heed this one's clock
   Strain strain{clock};
   BufferPool pool{};
   std::map<RouterId, Incarnation> last_met{};  // outlives a link that is taken out of the certificate and put back

@@ -21,6 +21,7 @@ class Greeter {
   // Returns keys if the greeting opens a new session, which replaces any other.
   std::optional<SessionKeys> on_greeting(Bytes datagram);
   void on_session_closed();
+  bool knows_peer() const { return peer_.has_value(); }
 
  private:
   struct Peer {

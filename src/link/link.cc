@@ -40,9 +40,14 @@ void Link::poll() {
   }
 }
 
+bool Link::is_held_long() const {
+  const Instant now = context_.clock.now();
+  return state_ == State::kHeld && now < held_until_ && now >= held_until_ - hold_down_ + limits::kHoldDownOfOnlyWay;
+}
+
 bool Link::clocks_agree() const {
-  const auto offset = clock_offset();
-  return offset && std::chrono::abs(*offset) < limits::kLargestSkew;
+  const auto reading = clock_reading();
+  return reading && reading->is_caught_up && reading->is_usable() && !reading->is_beyond(limits::kFarOff);
 }
 
 void Link::close(std::string_view why) {

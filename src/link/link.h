@@ -22,6 +22,9 @@ class Link {
   void on_sealed(Bytes datagram);
   void on_synced();
   void poll();
+  // It waits only for its hold-down, and has done so for as long as the only way may be held.
+  bool is_held_long() const;
+  void end_hold_down() { held_until_ = {}; }
   void close(std::string_view why);
   // A new capacity takes a new session.
   void set_terms(const wire::Certificate::Link& terms);
@@ -34,10 +37,12 @@ class Link {
   RouterId neighbor() const { return terms_.neighbor; }
   const wire::Certificate::Link& terms() const { return terms_; }
   State state() const { return state_; }
-  // If not, each end would drop the other's packets as expired.
+  // The neighbour has caught up, and its clock is near enough to ours for the link to come up.
   bool clocks_agree() const;
   // As Session's; empty when down.
-  std::optional<Duration> clock_offset() const { return session_ ? session_->clock_offset() : std::nullopt; }
+  std::optional<ClockReading> clock_reading() const { return session_ ? session_->clock_reading() : std::nullopt; }
+  // The neighbour has been heard from since this router started.
+  bool has_answered() const { return greeter_.knows_peer(); }
   bool was_up_since(Instant since) const { return state_ == State::kUp && up_since_ <= since; }
   BootId peer_boot() const { return peer_.boot; }
   uint32_t peer_generation() const { return peer_.generation; }

@@ -55,9 +55,9 @@ void Session::on_fresh(uint64_t counter, const wire::Footer& footer) {
   last_heard_ = now;
   unanswered_since_.reset();
   peer_load_ = footer.load;
-  if (footer.time && (!peer_origin_ || !context_.strain.is_input_stale())) {
-    peer_origin_ = *footer.time + round_trip() / 2 - now.time_since_epoch();
-  }
+  if (footer.time && (!lag_in_ || !context_.strain.is_input_stale())) lag_in_ = context_.clock.mesh() - *footer.time;
+  if (footer.lag) lag_out_ = footer.lag;
+  is_peer_caught_up_ = footer.is_caught_up;
   was_stale_in_period_ |= context_.strain.is_input_stale();
   if (footer.probe) send_empty(false);
   if (!loss_period_.due(now)) return;
@@ -102,7 +102,8 @@ std::string_view Session::poll() {
   }
   while (auto parcel = queue_.pop(now)) send_new(std::move(*parcel));
   probe_if_quiet(deadline());
-  if (inbox_.receipt_is_due(now) || now - last_sent_ >= limits::kHelloPeriod) send_empty(false);
+  const bool has_news = has_told_caught_up_ != context_.caught_up;
+  if (has_news || inbox_.receipt_is_due(now) || now - last_sent_ >= limits::kHelloPeriod) send_empty(false);
   return {};
 }
 
@@ -179,12 +180,11 @@ size_t Session::transmit(uint64_t number, Parcel& parcel) {
 size_t Session::transmit(Buffer& datagram, wire::Footer footer) {
   const Instant now = context_.clock.now();
   const size_t before = datagram.size();
-  const size_t spare = context_.content_bytes() + wire::kHeaderSize - before;
   footer.load = context_.strain.load();
-  footer.receipt = inbox_.receipt(now, std::min(kMostGapsSent, 4 + spare / wire::kGapSize));
-  if (context_.caught_up && (time_period_.due(now) || now - opened_ < 1s || !peer_origin_)) {
-    footer.time = context_.clock.mesh();
-  }
+  tell_time(footer);
+  const size_t room =
+      context_.content_bytes() + wire::kHeaderSize - before + 4 * wire::kGapSize - (footer.lag ? wire::kLagSize : 0);
+  footer.receipt = inbox_.receipt(now, std::min(kMostGapsSent, room / wire::kGapSize));
   wire::finish_datagram(datagram, context_.self.id(), ++counter_, footer);
   append(datagram, outgoing_(counter_, datagram));
   context_.listener.transmit(neighbor_, datagram);
@@ -192,6 +192,14 @@ size_t Session::transmit(Buffer& datagram, wire::Footer footer) {
   const size_t size = datagram.size();
   datagram.resize(before);
   return size;
+}
+
+void Session::tell_time(wire::Footer& footer) {
+  const Instant now = context_.clock.now();
+  footer.is_caught_up = has_told_caught_up_ = context_.caught_up;
+  if (!time_period_.due(now) && now - opened_ >= 1s && lag_out_) return;
+  footer.time = context_.clock.mesh();
+  footer.lag = lag_in_;
 }
 
 void Session::give_up(const Parcel& parcel) {
@@ -216,8 +224,10 @@ bool Session::holds(Bytes prefix) const {
   return found;
 }
 
-std::optional<Duration> Session::clock_offset() const {
-  return peer_origin_ ? std::optional(*peer_origin_ - context_.clock.origin()) : std::nullopt;
+// Slewing can make the lags seem to add up to a little less than nothing, and so can a liar.
+std::optional<ClockReading> Session::clock_reading() const {
+  if (!lag_in_ || !lag_out_) return std::nullopt;
+  return ClockReading{-*lag_in_, std::max(*lag_out_, -*lag_in_), is_peer_caught_up_};
 }
 
 }  // namespace tallymesh::link

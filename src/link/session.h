@@ -3,6 +3,7 @@
 #pragma once
 
 #include "crypto/fast.h"
+#include "link/clock_reading.h"
 #include "link/greeter.h"
 #include "link/queue.h"
 #include "link/repair.h"
@@ -48,8 +49,8 @@ class Session {
   Instant opened() const { return opened_; }
   Duration round_trip() const { return outbox_.round_trip(); }
   wire::Load peer_load() const { return peer_load_; }
-  // How far the neighbour's clock is ahead of ours.
-  std::optional<Duration> clock_offset() const;
+  // Empty until each end has heard the other's time.
+  std::optional<ClockReading> clock_reading() const;
 
  private:
   void on_fresh(uint64_t counter, const wire::Footer& footer);
@@ -59,6 +60,7 @@ class Session {
   void send_empty(bool probe);
   size_t transmit(Buffer& datagram, wire::Footer footer);
   size_t transmit(uint64_t number, Parcel& parcel);
+  void tell_time(wire::Footer& footer);
   void give_up(const Parcel& parcel);
   void probe_if_quiet(Instant deadline);
   Instant deadline() const;
@@ -91,7 +93,10 @@ class Session {
   uint64_t heard_in_period_ = 0;
   bool was_stale_in_period_ = false;
   Ticker time_period_{1s};
-  std::optional<MeshTime> peer_origin_;
+  std::optional<Duration> lag_in_;
+  std::optional<Duration> lag_out_;
+  bool is_peer_caught_up_ = false;
+  bool has_told_caught_up_ = false;
 };
 
 }  // namespace tallymesh::link

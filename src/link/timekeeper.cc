@@ -3,11 +3,18 @@
 namespace tallymesh::link {
 namespace {
 
+using Claim = Challenge::Claim;
+
 constexpr Duration kCloseEnough = 30ms;  // delays bias the samples: chasing every one would drag the whole mesh
 constexpr Duration kSlewPerPeriod = 5ms;
-constexpr Duration kFarOff = 300ms;
-constexpr int kPeriodsBeforeStep = 4;
+constexpr Duration kTooFarOff = limits::kFarOff + 100ms;  // for a link that is already up
 constexpr int kPeriodsBeforeClosing = 3;
+
+constexpr Duration kPatience = 200ms;  // for advertisements that are on their way
+constexpr Duration kPatienceInATie = 1500ms;
+constexpr Duration kPatienceWithinAnIsland = 4s;  // some of its links work, and a step would take them down
+// A liar that is the only way to a larger island can call one step after another, so each doubles the patience.
+constexpr Duration kStepMemory = 10min;
 
 // With our own clock as one of the votes.
 Duration median(std::vector<Duration> offsets) {
@@ -18,61 +25,90 @@ Duration median(std::vector<Duration> offsets) {
 
 }  // namespace
 
-std::vector<Duration> Timekeeper::offsets() const {
-  std::vector<Duration> offsets;
-  for (const auto& link : links_.all()) {
-    if (const auto offset = link->clock_offset()) offsets.push_back(*offset);
+void Timekeeper::poll() {
+  if (!period_.due(clock_.now())) return;
+  close_links_that_disagree();
+  if (links_.caught_up()) slew();
+  if (recent_steps_ > 0 && clock_.now() >= forget_step_at_) {
+    --recent_steps_;
+    forget_step_at_ = clock_.now() + kStepMemory;
   }
-  return offsets;
 }
 
-bool Timekeeper::adopt() {
-  const std::vector<Duration> all = offsets();
-  const Duration target = all.size() == 1 && links_.all().size() == 1 ? all.front() : median(all);
-  const bool is_wrong = std::chrono::abs(target) > kFarOff && (all.size() > 1 || links_.all().size() == 1);
-  if (is_wrong) clock_.adjust(target);
-  return is_wrong;
+// Routers that are starting have a say only among themselves. A slow link may have nothing to say.
+std::optional<ClockVote> Timekeeper::vote_of(const Link& link) const {
+  const auto reading = link.clock_reading();
+  if (!reading || (links_.caught_up() && !reading->is_caught_up)) return std::nullopt;
+  const bool is_apart = link.state() != State::kUp && reading->is_beyond(limits::kFarOff);
+  if (!is_apart && !reading->is_usable()) return std::nullopt;
+  return ClockVote{reading->offset(), is_apart, reading->is_caught_up, {}};
+}
+
+void Timekeeper::slew() {
+  std::vector<Duration> all;
+  for (const auto& link : links_.all()) {
+    const auto reading = link->clock_reading();
+    if (reading && reading->is_caught_up && reading->is_usable()) all.push_back(reading->offset());
+  }
+  const Duration target = median(all);
+  const size_t agreeing = std::ranges::count_if(all, [&](Duration offset) { return (offset < 0s) == (target < 0s); });
+  // Faulty neighbours alone cannot drag a clock, unless it has no others.
+  const bool is_credible = agreeing == all.size() || agreeing > self_.certificate.max_compromised;
+  if (std::chrono::abs(target) > kCloseEnough && is_credible) {
+    clock_.adjust(std::clamp(target, -kSlewPerPeriod, kSlewPerPeriod));
+  }
 }
 
 // Not on one sample, which may have waited in a socket during a stall.
 void Timekeeper::close_links_that_disagree() {
   for (const auto& link : links_.all()) {
-    if (link->state() < State::kHeld || !link->clock_offset() || link->clocks_agree()) {
+    const auto reading = link->clock_reading();
+    if (link->state() < State::kHeld || !reading || (reading->is_usable() && !reading->is_beyond(kTooFarOff))) {
       periods_apart_.erase(link->neighbor());
     } else if (++periods_apart_[link->neighbor()] == kPeriodsBeforeClosing) {
-      on_disagreement_(link->neighbor(), link->clock_offset().value_or(0s));
-      if (link->state() == State::kUp) link->close("its clock is too far from ours");
+      const bool is_clock = reading->is_beyond(limits::kFarOff);
+      if (is_clock) on_disagreement_(link->neighbor(), reading->offset());
+      if (link->state() == State::kUp) link->close(is_clock ? "its clock is too far from ours" : "it is too slow");
     }
   }
 }
 
-Timekeeper::Change Timekeeper::poll() {
-  if (!period_.due(clock_.now())) return Change::kNone;
-  const std::vector<Duration> all = offsets();
-  close_links_that_disagree();
-  const Duration target = median(all);
-  const auto is_far = [&](Duration offset) { return (target < 0s ? -offset : offset) > kFarOff; };
-  const size_t far = std::ranges::count_if(all, is_far);
-  // Faulty neighbours alone can neither step nor drag a clock, unless it has no others.
-  const auto outvote = [&](size_t votes) { return votes == all.size() || votes > self_.certificate.max_compromised; };
-  // Or unless it has been apart from most of them ever since it booted, when it would have taken their word anyway.
-  const size_t never_agreed = std::ranges::count_if(links_.all(), [](const auto& link) {
-    return link->state() == State::kHeld && link->failures() == 0 && link->clock_offset() && !link->clocks_agree();
-  });
-  periods_far_off_ = is_far(2 * target) && (outvote(far) || 2 * never_agreed > all.size()) ? periods_far_off_ + 1 : 0;
-  if (periods_far_off_ >= kPeriodsBeforeStep || (periods_far_off_ > 0 && periods_since_step_ < kPeriodsToSettle)) {
-    periods_since_step_ = 0;
-    // Where the votes are even, the median is half way. The side that is ahead goes all the way, so that they meet.
-    const bool is_tied = 2 * far == all.size() + 1;
-    clock_.adjust(is_tied && target < 0s ? std::max(2 * target, std::ranges::min(all)) : target);
-    return Change::kStepped;
+std::optional<Challenge> Timekeeper::find_challenge() const {
+  std::vector<RouterId> voters;
+  std::vector<ClockVote> votes;
+  for (const auto& link : links_.all()) {
+    if (const auto vote = vote_of(*link)) {
+      voters.push_back(link->neighbor());
+      votes.push_back(*vote);
+    }
   }
-  if (periods_since_step_ < kPeriodsToSettle && ++periods_since_step_ == kPeriodsToSettle) return Change::kSettled;
-  const size_t agreeing = std::ranges::count_if(all, [&](Duration offset) { return (offset < 0s) == (target < 0s); });
-  if (std::chrono::abs(target) > kCloseEnough && outvote(agreeing)) {
-    clock_.adjust(std::clamp(target, -kSlewPerPeriod, kSlewPerPeriod));
+  if (std::ranges::none_of(votes, &ClockVote::is_apart)) return std::nullopt;
+  voters.push_back(self_.id());
+  const std::vector<Island> islands = find_islands_(voters);
+  for (size_t i = 0; i < votes.size(); ++i) votes[i].island = islands[i];
+  return strongest_challenge({islands.back(), links_.caught_up(), self_.certificate.max_compromised}, votes);
+}
+
+Duration Timekeeper::patience(Claim claim) const {
+  const Duration growing = kPatience * ((int64_t{1} << recent_steps_) - 1);
+  if (claim == Claim::kTieBreak) return growing + kPatienceInATie;
+  if (!links_.caught_up()) return growing;  // it has nothing to lose
+  return growing + (claim == Claim::kMajority ? kPatienceWithinAnIsland : kPatience);
+}
+
+std::optional<Duration> Timekeeper::hold_vote() {
+  const auto challenge = find_challenge();
+  if (!challenge) {
+    challenged_since_.reset();
+    return std::nullopt;
   }
-  return Change::kNone;
+  const Instant now = clock_.now();
+  if (std::exchange(claim_, challenge->claim) != challenge->claim || !challenged_since_) challenged_since_ = now;
+  if (claim_ == Claim::kDoubt || now - *challenged_since_ < patience(claim_)) return std::nullopt;
+  challenged_since_.reset();
+  ++recent_steps_;
+  forget_step_at_ = now + kStepMemory;
+  return challenge->offset;
 }
 
 }  // namespace tallymesh::link

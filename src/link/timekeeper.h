@@ -1,6 +1,8 @@
 // Keeps this router's clock near its neighbours', so that a stamp's age and an epoch mean the same everywhere.
+// Small differences are slewed away. A large one takes a step, after which every link must begin anew.
 #pragma once
 
+#include "link/clock_vote.h"
 #include "link/links.h"
 
 namespace tallymesh::link {
@@ -8,32 +10,41 @@ namespace tallymesh::link {
 class Timekeeper {
  public:
   using OnDisagreement = std::function<void(RouterId neighbor, Duration offset)>;
+  // Of each of these routers.
+  using FindIslands = std::function<std::vector<Island>(std::span<const RouterId>)>;
 
-  Timekeeper(Clock& clock, Links& links, const wire::Self& self, OnDisagreement on_disagreement)
-      : clock_(clock), links_(links), self_(self), on_disagreement_(std::move(on_disagreement)) {}
+  Timekeeper(Clock& clock, Links& links, const wire::Self& self, FindIslands find_islands,
+             OnDisagreement on_disagreement)
+      : clock_(clock),
+        links_(links),
+        self_(self),
+        find_islands_(std::move(find_islands)),
+        on_disagreement_(std::move(on_disagreement)) {}
 
-  // Once, before any link comes up: a router that booted with a wrong wall clock takes its neighbours' time.
-  // True if it did.
-  bool adopt();
-  // Slews toward the median. If it must step instead, that may take several steps, and then it has settled.
-  enum class Change : uint8_t { kNone, kStepped, kSettled };
-  Change poll();
-  // The neighbours disagree with this clock, and a step is likely to follow.
-  bool is_in_doubt() const { return periods_far_off_ > 0; }
+  void poll();
+  // Counts the neighbours' votes. Returns the step that the clock must take, if one is due.
+  std::optional<Duration> hold_vote();
+  // The last vote found another time as good as ours, and a step may follow.
+  bool is_in_doubt() const { return challenged_since_.has_value(); }
 
  private:
-  std::vector<Duration> offsets() const;
+  std::optional<ClockVote> vote_of(const Link& link) const;
+  std::optional<Challenge> find_challenge() const;
+  Duration patience(Challenge::Claim claim) const;
+  void slew();
   void close_links_that_disagree();
 
   Clock& clock_;
   Links& links_;
   const wire::Self& self_;
+  FindIslands find_islands_;
   OnDisagreement on_disagreement_;
   std::map<RouterId, int> periods_apart_;
   Ticker period_{1s};
-  int periods_far_off_ = 0;
-  static constexpr int kPeriodsToSettle = 2;
-  int periods_since_step_ = kPeriodsToSettle;
+  std::optional<Instant> challenged_since_;
+  Challenge::Claim claim_{};
+  int recent_steps_ = 0;
+  Instant forget_step_at_{};
 };
 
 }  // namespace tallymesh::link

@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 
 #include "router/seam.h"
+#include "routing/islands.h"
 
 namespace tallymesh {
 namespace {
 
 constexpr Duration kNoticeablePause = 5 * kPollPeriod;
-constexpr Duration kWaitForMoreNeighbors = 1s;
+// Once a router that is starting has one neighbour's ledger.
+constexpr Duration kWaitForSilentNeighbors = 300ms;  // they have been greeted four times by then
+constexpr Duration kWaitForSlowNeighbors = 1s;
 
 // Work is counted in public-key operations, of about 60 microseconds each.
 constexpr double kWorkPerPoll = 100;  // so that packets never wait long behind control messages
@@ -33,13 +36,13 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
       random(crypto::derive(config.key_seed, "boot", start.seed)),
       booted(start.now),
       links({self, clock, random, counters, *this, config.dead_time, config.datagram_bytes}),
-      timekeeper(clock, links, self,
-                 [this](RouterId neighbor, Duration offset) {
-                   journal.note(
-                       "alarm",
-                       fmt::format("the clock of {} is {:+.1f} s from ours: that link is not used until they agree",
-                                   topology.name_of(neighbor), seconds(offset)));
-                 }),
+      timekeeper(
+          clock, links, self, [this](std::span<const RouterId> routers) { return islands_of(topology, routers); },
+          [this](RouterId neighbor, Duration offset) {
+            journal.note("alarm",
+                         fmt::format("the clock of {} is {:+.1f} s from ours: that link is not used until they agree",
+                                     topology.name_of(neighbor), seconds(offset)));
+          }),
       ledger(self, clock, counters, *this),
       ledger_sync(ledger, links, clock, counters, [this](RouterId router) { return topology.certificate(router); }),
       flooding(self, clock, counters, links, topology, ledger.excluded()),
@@ -93,14 +96,35 @@ void Router::Parts::on_stall(std::string_view why) {
   journal.note("stalled", why);
 }
 
-// After a step the log is blind to seconds that are yet to come. It begins anew, under a new boot id.
-void Router::Parts::keep_time() {
-  const auto change = timekeeper.poll();
-  if (change == link::Timekeeper::Change::kStepped) on_stall("its clock was stepped to its neighbours'");
-  if (change != link::Timekeeper::Change::kSettled) return;
+// The log would be blind to seconds that are yet to come, so it begins anew, under a new boot id. And by the wrong time
+// records may have been refused as too far ahead, so the ledgers are compared again.
+void Router::Parts::step_clock(Duration by) {
   for (const auto& link : links.all()) link->close("this router's clock was stepped");
+  clock.adjust(by);
   self.boot = BootId{random() | 1};
   auditor.log.clear();
+  first_synced_.reset();
+  const std::string why = fmt::format("its clock was stepped by {:+.1f} s, to its neighbours'", seconds(by));
+  links.caught_up() ? on_stall(why) : journal.note("alarm", why);
+}
+
+void Router::Parts::keep_time() {
+  timekeeper.poll();
+  if (!links.caught_up()) return;
+  if (const auto step = timekeeper.hold_vote()) step_clock(*step);
+}
+
+// A hold-down keeps traffic on better ways. Where there is no other, it would only add to the outage.
+void Router::Parts::release_only_ways() {
+  std::vector<RouterId> routers{self.id()};
+  for (const auto& link : links.all()) {
+    if (link->is_held_long()) routers.push_back(link->neighbor());
+  }
+  if (routers.size() == 1) return;
+  const std::vector<link::Island> islands = islands_of(topology, routers);
+  for (size_t i = 1; i < routers.size(); ++i) {
+    if (islands[i].lowest != islands[0].lowest) links.find(routers[i])->end_hold_down();
+  }
 }
 
 void Router::Parts::poll() {
@@ -117,6 +141,7 @@ void Router::Parts::poll() {
     watch.poll();
     table.poll();
   }
+  if (releases_.due(clock.now())) release_only_ways();
   ledger_sync.poll();
   catch_up();
   flooding.poll();
@@ -124,16 +149,22 @@ void Router::Parts::poll() {
 }
 
 // More than f neighbours include a correct one. With fewer it waits a little, and then makes do.
+bool Router::Parts::has_heard_enough() {
+  const size_t synced = links.count_at_least(link::State::kHeld);
+  if (synced > 0 && !first_synced_) first_synced_ = clock.now();
+  if (synced == links.all().size() || synced > self.certificate.max_compromised) return true;
+  const size_t answered = std::ranges::count_if(links.all(), &link::Link::has_answered);
+  return synced > 0 && has_waited(answered > synced ? kWaitForSlowNeighbors : kWaitForSilentNeighbors);
+}
+
+bool Router::Parts::has_waited(Duration wait) const { return first_synced_ && clock.now() - *first_synced_ >= wait; }
+
 void Router::Parts::catch_up() {
   if (!links.caught_up()) {
+    if (!has_heard_enough()) return;
+    if (const auto step = timekeeper.hold_vote()) return step_clock(*step);
+    if (timekeeper.is_in_doubt() && !has_waited(kWaitForSlowNeighbors)) return;
     const size_t synced = links.count_at_least(link::State::kHeld);
-    if (synced > 0 && !first_synced_) first_synced_ = clock.now();
-    const bool has_waited = synced > 0 && clock.now() - first_synced_.value_or(Instant()) >= kWaitForMoreNeighbors;
-    if (synced < links.all().size() && synced <= self.certificate.max_compromised && !has_waited) return;
-    if (timekeeper.adopt()) {  // by the wrong time it may have refused records as too far ahead
-      for (const auto& link : links.all()) link->close("this router's clock was set");
-      return;
-    }
     links.set_caught_up();
     journal.note("caught_up", fmt::format("with {} of {} neighbours", synced, links.all().size()));
   }

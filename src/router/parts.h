@@ -68,7 +68,11 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   void obey(const verdict::ExcludedSet& before, const std::string& stored_id);
   void disown_dead_keys(RouterId router);
   void keep_time();
+  void step_clock(Duration by);
+  bool has_heard_enough();
+  bool has_waited(Duration wait) const;
   void catch_up();
+  void release_only_ways();
   void on_stall(std::string_view why);
 
   std::unique_ptr<Seam> seam_;
@@ -77,6 +81,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   Instant may_resume_at_{};
   Instant last_record_ = Instant::min();
   Ticker audits_{40ms};
+  Ticker releases_{200ms};
 };
 
 }  // namespace tallymesh

@@ -26,7 +26,7 @@ void describe(const link::Link& link, Instant now, pb::Neighbor& out) {
   out.set_capacity_bps(link.terms().capacity_bps);
   if (const link::Session* session = link.session()) {
     out.set_rtt_ms(1000 * seconds(session->round_trip()));
-    out.set_clock_offset_ms(1000 * seconds(session->clock_offset().value_or(0s)));
+    out.set_clock_offset_ms(1000 * seconds(session->clock_reading().value_or(link::ClockReading()).offset()));
   }
   out.set_congested(is_congested(link, now));
   out.set_failures(link.failures());

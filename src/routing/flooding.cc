@@ -7,6 +7,7 @@ constexpr Duration kGoodNewsDelay = 100ms;
 // Every router verifies every advertisement, so good news that keeps coming, as in a cold start, is spaced ever wider.
 constexpr Duration kGoodNewsSpacing = 600ms;
 constexpr Duration kWidestSpacing = 4 * kGoodNewsSpacing;
+constexpr Duration kSpacingPerRouter = 10ms;  // a small mesh can afford to hear of it sooner
 // For the same reason a router with many links waits, when it starts, while more of them keep coming up.
 constexpr size_t kManyLinks = 8;
 constexpr Duration kWaitForMoreLinks = 500ms;
@@ -169,7 +170,9 @@ void Flooding::readvertise(News news) {
     advertise_at_ = std::clamp(settled, advertised_ + kGoodNewsSpacing, advertised_ + kLongestFirstWait);
   } else if (advertise_at_ == Instant::max()) {
     const bool keeps_coming = now - good_news_at_ < kWidestSpacing;
-    spacing_ = keeps_coming ? std::min(2 * spacing_, kWidestSpacing) : kGoodNewsSpacing;
+    const Duration widest =
+        std::clamp<Duration>(kSpacingPerRouter * topology_.size(), kGoodNewsSpacing, kWidestSpacing);
+    spacing_ = keeps_coming ? std::min(2 * spacing_, widest) : kGoodNewsSpacing;
     advertise_at_ = good_news_at_ = std::max(now + kGoodNewsDelay, advertised_ + spacing_);
   }
 }

@@ -38,6 +38,7 @@ class Composer {
       for (size_t attacks = pick({0, 1, 1, 1, 2, 2, 3}); attacks > 0; --attacks) draw_attack();
     }
     for (size_t faults = dice_.below(mode_ == Mode::kSoak ? 25 : 6); faults > 0; --faults) draw_fault();
+    while (mode_ == Mode::kSoak && dice_.chance(0.3)) draw_boot_with_a_wrong_clock();
     return scenario_;
   }
 
@@ -162,6 +163,26 @@ class Composer {
     if (!compromised_.empty() && dice_.chance(0.25)) event.at.reset();
     draw_details(event);
     scenario_.events.push_back(event);
+  }
+
+  // A router reads its wall clock only when it boots, so a step that meets no boot tries nothing. Neighbours share a
+  // wrong time when they share a host or a time server.
+  void draw_boot_with_a_wrong_clock() {
+    const RouterId centre = any_router();
+    Event step{.kind = Kind::kClockStep,
+               .at = time(0s, scenario_.duration - kCalm - kLongestFault),
+               .lasts = 5s,
+               .routers = {{centre}},
+               .step = pick<Duration>({-1h, -30s, -1s, -500ms, 500ms, 1s, 30s, 1h})};
+    for (const RouterId neighbor : topology_.neighbors(centre)) {
+      if (dice_.chance(0.6)) step.routers.push_back({neighbor});
+    }
+    Event crash{.kind = Kind::kCrash, .at = step.at, .lasts = time(10ms, 3s), .routers = step.routers};
+    if (dice_.chance(0.5)) {
+      crash.routers.resize(1);
+      add_routers(crash, 1);
+    }
+    scenario_.events.insert(scenario_.events.end(), {step, crash});
   }
 
   void draw_details(Event& event) {

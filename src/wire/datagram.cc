@@ -8,8 +8,11 @@ constexpr uint8_t kProbe = 4;
 constexpr uint8_t kTime = 8;
 constexpr int kLoadShift = 4;
 constexpr uint8_t kLoadMask = 3;
+constexpr uint8_t kLag = 64;
+constexpr uint8_t kCaughtUp = 128;
 constexpr size_t kCounterSize = kHeaderSize - kAddressSize;
 constexpr uint64_t kLatestTime = uint64_t{UINT32_MAX} * 1'000'000;  // the last epoch
+constexpr int64_t kLargestLag = kLatestTime;
 
 // A value that would fall below zero wraps to one far outside every window.
 uint64_t widen(uint32_t low, uint64_t near) { return near + static_cast<int32_t>(low - static_cast<uint32_t>(near)); }
@@ -54,6 +57,8 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
     footer.floor = footer.number - std::min<uint64_t>(footer.number, reader.get<uint16_t>());
   }
   if (flags & kTime) footer.time = MeshTime(Duration(std::min(reader.get<uint64_t>(), kLatestTime)));
+  if (flags & kLag) footer.lag = Duration(std::clamp(reader.get<int64_t>(), -kLargestLag, kLargestLag));
+  footer.is_caught_up = (flags & kCaughtUp) != 0;
   auto receipt = read_receipt(reader, expected.receipt);
   if (!receipt) return std::nullopt;
   footer.receipt = std::move(*receipt);
@@ -66,12 +71,14 @@ void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const 
   std::memcpy(&datagram[kAddressSize], &counter, kCounterSize);
   const size_t start = datagram.size();
   datagram.push_back(static_cast<uint8_t>(footer.content) | (footer.probe ? kProbe : 0) | (footer.time ? kTime : 0) |
-                     static_cast<uint8_t>(footer.load) << kLoadShift);
+                     static_cast<uint8_t>(footer.load) << kLoadShift | (footer.lag ? kLag : 0) |
+                     (footer.is_caught_up ? kCaughtUp : 0));
   if (footer.content != Content::kNothing) {
     put(datagram, static_cast<uint32_t>(footer.number));
     put(datagram, static_cast<uint16_t>(footer.number - footer.floor));
   }
   if (footer.time) put(datagram, footer.time->time_since_epoch().count());
+  if (footer.lag) put(datagram, footer.lag->count());
   put(datagram, static_cast<uint32_t>(footer.receipt.next));
   datagram.push_back(static_cast<uint8_t>(std::min<int64_t>(footer.receipt.held / 1ms, UINT8_MAX)));
   for (const auto& gap : footer.receipt.gaps) {

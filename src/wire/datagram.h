@@ -7,9 +7,10 @@
 // length (2) and a packet or report), or an index (4) and a chunk of the control stream. The footer comes last so
 // that a datagram can be sent again, with a fresh receipt, without moving its content:
 //
-//   flags (1) | number (4), number - floor (2) | mesh time in microseconds (8) | next (4) | held ms (1) | gaps
-//               <------- with content ------->   <------- with kTime -------->   <-------- the receipt ------->
+//   flags (1) | number (4), number - floor (2) | mesh time (8) | lag (8) | next (4) | held ms (1) | gaps
+//               <------- with content ------->   <-- each if flagged -->   <-------- the receipt ------->
 //
+// Times are in microseconds. The lag is how old the last mesh time that came the other way seemed on arrival.
 // A gap is its distance back from `next` (2) and its length (2).
 #pragma once
 
@@ -28,6 +29,7 @@ inline constexpr size_t kGreetingTagSize = 16;
 inline constexpr size_t kHeaderSize = 9;
 inline constexpr size_t kTagSize = 12;
 inline constexpr size_t kGapSize = 4;
+inline constexpr size_t kLagSize = 8;  // it takes the room of two gaps
 // With room for a few gaps. Datagrams that are not full carry more.
 inline constexpr size_t kDatagramOverhead = kHeaderSize + 20 + 4 * kGapSize + 2 + kTagSize;
 inline constexpr size_t kFrameOverhead = 2;
@@ -52,6 +54,8 @@ struct Footer {
   std::optional<MeshTime> time;
   Receipt receipt;
   Load load = Load::kEasy;
+  std::optional<Duration> lag;
+  bool is_caught_up = false;  // the sender
 };
 
 struct SealedDatagram {

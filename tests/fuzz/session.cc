@@ -23,7 +23,7 @@ class Victim final : link::Listener {
       if (moves & 4) session_.stream().write(filler());
       clock_.advance(clock_.now() + (moves >> 3) * 1ms);
       while (const auto message = session_.stream().read()) touch(*message);
-      session_.clock_offset();
+      session_.clock_reading();
       if (!session_.poll().empty()) break;
     }
     session_.abandon();
@@ -41,6 +41,7 @@ class Victim final : link::Listener {
     wire::Footer footer{static_cast<wire::Content>(script_.ConsumeIntegralInRange(0, 2)), script_.ConsumeBool(),
                         number()};
     footer.floor = footer.number - number();
+    if (script_.ConsumeBool()) footer.lag = Duration(script_.ConsumeIntegral<int64_t>());
     if (script_.ConsumeBool()) footer.time = MeshTime(Duration(script_.ConsumeIntegral<int64_t>()));
     footer.receipt = {number(), script_.ConsumeIntegral<uint8_t>() * 1ms};
     for (uint64_t from = 0; script_.ConsumeBool();) {

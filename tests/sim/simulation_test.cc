@@ -66,6 +66,12 @@ TEST(Simulation, TheCountersOfACrashedRouterAreKept) {
   EXPECT_GT(run.finish().report.routers.at("b").packets_forwarded, 15 * 100);
 }
 
+TEST(Simulation, ASiteThatRestartsCutOffDoesNotWaitLongForItsSilentNeighbours) {
+  Simulation run(light_square("events: [{at_s: 1, partition: [a, b], for_s: 10}, {at_s: 1, crash: [a, b], for_s: 1}]"));
+  run.run_until(2700ms);
+  EXPECT_EQ(run.router("a")->status(Router::Detail::kBrief).links_up(), 1);
+}
+
 TEST(Simulation, ARouterWithACustomStageCountsAsCompromised) {
   struct Dropper : Stage {
     bool on_transit(Insider&, const wire::Packet& packet) override { return packet.stamp.sequence % 10 != 0; }

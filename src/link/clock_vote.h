@@ -1,0 +1,46 @@
+// Whose clock gives way, when neighbours are far apart.
+//
+// A majority of neighbours cannot settle that: a site whose routers are mostly linked to each other would keep its
+// wrong time for ever. But clocks that disagree keep their links down, which cuts the mesh into islands that everyone
+// can see, since advertisements still cross. So the smaller island gives way, from its shore inward.
+#pragma once
+
+#include "base/limits.h"
+
+namespace tallymesh::link {
+
+// The routers that are joined to one by links that are up.
+struct Island {
+  RouterId lowest;
+  size_t size;
+};
+
+struct ClockVote {
+  Duration offset;
+  bool is_apart;  // too far from our clock for the link to come up
+  bool is_caught_up;
+  Island island;
+};
+
+struct Voter {
+  Island island;
+  bool is_caught_up;
+  size_t max_compromised;
+};
+
+// Another time that has at least as good a claim as our own.
+struct Challenge {
+  enum class Claim : uint8_t {
+    kDoubt,     // as good, or may prove better, but it is not for this router to move
+    kTieBreak,  // as good, and the later of the two: a step back costs epochs
+    kMajority,  // of the neighbours, within one island
+    kLargerIsland,
+  };
+  Claim claim;
+  size_t backing;  // routers
+  Duration offset;
+};
+
+std::optional<Challenge> strongest_challenge(const Voter& voter, std::span<const ClockVote> votes);
+
+}  // namespace tallymesh::link
