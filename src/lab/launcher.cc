@@ -20,8 +20,10 @@ namespace fs = std::filesystem;
 
 constexpr Duration kStepPeriod = 2ms;
 constexpr Duration kTimeToConverge = 180s;
-constexpr Duration kNotice = 500ms;   // from deciding on second 0, so that every router has heard of it
-constexpr Duration kTimeToLand = 1s;  // for the last packets
+constexpr Duration kAskingTime = 1500ms;
+constexpr Duration kAskingTimeOnRejoining = 500ms;  // its customers are waiting
+constexpr Duration kNotice = 500ms;                 // from deciding on second 0, so that every router has heard of it
+constexpr Duration kTimeToLand = 1s;                // for the last packets
 
 Descriptor lock_folder(const fs::path& folder) {
   fs::create_directories(folder);
@@ -97,8 +99,10 @@ void Launcher::prepare_folders() const {
 
 void Launcher::play() {
   const Pace pace = choose_pace(setup_, options_.host, usable_cores());
+  const Duration launched = monotonic_now();
   clock_ = agree_on_time();
   born_ = clock_.now();
+  launched_ = born_ - seconds(monotonic_now() - launched);
   if (is_over()) throw BadInput(folders_.work, "this run is over; merge its records, or play it anew in empty folders");
   const fs::path faults = scenario::RunFolder(folders_.records).faults();
   write_file(faults, "");  // all past cues will be played again
@@ -126,7 +130,7 @@ void Launcher::play() {
 LabClock Launcher::agree_on_time() {
   if (setup_.hosts() == 1) return LabClock::showing(wall_clock_now() - (memo_ ? memo_->wall_clock_ahead_s() : 0));
   for (const Duration deadline = monotonic_now() + kTimeToConverge; monotonic_now() < deadline;) {
-    if (const auto clock = peers_.ask_time()) return *clock;
+    if (const auto clock = peers_.ask_time(memo_ ? kAskingTimeOnRejoining : kAskingTime)) return *clock;
     if (memo_) return LabClock::showing(wall_clock_now() - memo_->wall_clock_ahead_s());
     if (options_.host == 0) return LabClock::showing(wall_clock_now());
     check_interruption();
@@ -259,7 +263,7 @@ void Launcher::beat(bool finished) {
   progress_.note_traffic(now, endpoints_->record());
   beats_->write_row(Beat{.t = now,
                          .host = options_.host,
-                         .born = born_,
+                         .born = launched_,
                          .started_at = director_.facts().started_at(),
                          .converged_s = converged_s_.value_or(0),
                          .last_heard = peers_.last_heard(),

@@ -57,7 +57,8 @@ class Launcher {
   std::optional<Line> taking_down_;  // whoever asked; they learn from its closing that all is over
 
   LabClock clock_{{}};
-  double born_ = 0;
+  double launched_ = 0;
+  double born_ = 0;  // once it knew the time
   double next_beat_ = 0;
   std::optional<double> converged_s_;
   std::set<RouterId> unconverged_;

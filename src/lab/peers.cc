@@ -6,7 +6,6 @@ namespace tallymesh::lab {
 namespace {
 
 constexpr Duration kBeaconPeriod = 100ms;
-constexpr Duration kAskingTime = 1500ms;
 
 }  // namespace
 
@@ -18,11 +17,11 @@ Peers::Peers(const Setup& setup, HostIndex host, Director& director)
       mac_(crypto::sha256(as_bytes(setup.secret()))),
       last_heard_(setup.hosts()) {}
 
-std::optional<LabClock> Peers::ask_time() {
+std::optional<LabClock> Peers::ask_time(Duration patience) {
   std::optional<LabClock> clock;
   Duration quickest = Duration::max();
   const Duration began = monotonic_now();
-  for (Duration next_question = began; monotonic_now() < began + kAskingTime;) {
+  for (Duration next_question = began; monotonic_now() < began + patience;) {
     if (monotonic_now() >= next_question) {
       pb::Beacon question;
       question.set_asks_time(monotonic_now().count());

@@ -13,8 +13,8 @@ class Peers {
  public:
   Peers(const Setup& setup, HostIndex host, Director& director);
 
-  // Asks those that have the lab's clock for about a second, and believes the quickest answer. Empty if none came.
-  std::optional<LabClock> ask_time();
+  // Asks those that have the lab's clock for that long, and believes the quickest answer. Empty if none came.
+  std::optional<LabClock> ask_time(Duration patience);
 
   // Hears beacons, and sends this host's when it is due or has news.
   void exchange(const LabClock& clock, bool converged);

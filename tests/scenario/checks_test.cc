@@ -143,6 +143,23 @@ TEST_F(Checks, AnOutageIsExcusedOnlyWithoutASoundPath) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checks, AnOutageMayOutlastItsFaultByThreeSecondsOnly) {
+  records.faults.push_back({50, 53, "crash", {"a", "c", "d"}});
+  for (int second = 50; second < 57; ++second) records.streams[second].delivered = 0;
+  EXPECT_THAT(broken(), IsEmpty());
+  records.streams[57].delivered = 0;
+  EXPECT_THAT(broken(), ElementsAre("traffic keeps flowing"));
+}
+
+TEST_F(Checks, LossFarFromAnyFaultCountsOnEachSideOfAPartition) {
+  records.run.compromised.clear();
+  records.faults.push_back({50, 70, "partition", {"a", "b", "c"}});
+  records.streams[51].delivered = 90;
+  EXPECT_THAT(broken(), IsEmpty());
+  records.streams[54].delivered = 90;
+  EXPECT_THAT(broken(), ElementsAre("traffic keeps flowing"));
+}
+
 TEST_F(Checks, AStreamMayNotGoOnLosingTwoPercent) {
   for (StreamRow& row : records.streams) row.delivered = 98;
   EXPECT_THAT(broken(), ElementsAre("traffic keeps flowing"));

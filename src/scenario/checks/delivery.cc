@@ -79,6 +79,7 @@ Check delivery(const Run& run) {
     check_outages(run, stream, check);
     if (!run.can_congest()) check_lasting_loss(run, stream, check);
   }
+  check_recovery(run, check);
   return check;
 }
 

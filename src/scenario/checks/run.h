@@ -87,6 +87,9 @@ Check agreement(const Run& run);
 Check delivery(const Run& run);
 Check limits(const Run& run, const std::map<std::string, double>& figures);
 
+// The part of delivery() that looks close to the faults.
+void check_recovery(const Run& run, Check& check);
+
 // What scripts/check-run measures, under the same names.
 std::map<std::string, double> figures(const Run& run);
 
