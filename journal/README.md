@@ -17,6 +17,7 @@ the time of its decision; [the README](../README.md#results) has the latest.
 |---|---|
 | [congestion.md](congestion.md) | Displaced traffic, fair queues, and control bytes under loss |
 | [links.md](links.md) | Liveness and flooding on 9,000 links |
+| [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns |
 | [forwarding.md](forwarding.md), [batching.md](batching.md) | One router on one core, and how packets share datagrams |
 | [scale.md](scale.md) | 640 routers on one machine and on sixteen, bottleneck by bottleneck |
 | [line-rate.md](line-rate.md) | What 100 Gbit/s would need |

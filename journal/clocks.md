@@ -1,0 +1,56 @@
+# Whose clock gives way, and how soon a link returns
+
+Stamps expire and epochs are seconds, so neighbours must agree on the time. [The audit](promise-audit.md) saw a site cut
+off for 8 s when it booted 30 s ahead, and two random simulations had outages after a link had been slow.
+
+## What was wrong
+
+- **A router followed the median of its neighbours.** Any group whose members each have most of their neighbours inside
+  it then keeps its own time for ever. The audit's mesh only tied, three against three. With fully meshed sites the wrong
+  one never came back, in any run. We had taken the 8 s for slowness, and it was a deadlock that happened to resolve.
+- **A reading was the neighbour's time plus half a round trip**, which is capped at 0.5 s. A wire that took 1.5 s one way
+  looked like a clock, routers stepped to it, and three of them were then such a group.
+
+## What replaced it
+
+Each end tells the lag that it sees, so a reading is an interval that holds the truth. And the vote is weighed by
+islands, which the link-state database shows for free. [The protocol](../docs/protocol.md#clocks) has the rule.
+
+Seconds of traffic that the worst stream lost, median and worst of 40 runs. There are six sites of four routers, whose
+clocks are off by up to 200 ms; a wrong one is off by 1 s to an hour. "Never" is to the end of the run, 32 s on.
+
+| | the median (6bc53ca) | islands | and sooner advertisements (5af1149) |
+|---|---|---|---|
+| the audit's mesh: all boot, one site wrong | 5.6, 17.7 | 1.5, 2.1 | 1.0, 1.5 |
+| two sites wrong | 10.5, never | 1.9, 3.8 | 1.3, 1.6 |
+| one site boots wrong | 1.1, 1.2 | 1.1, 1.2 | 1.1, 1.2 |
+| it boots wrong and cut off, and is reconnected | 5.6, 19.1 | 1.0, 1.0 | 1.0, 1.0 |
+| fully meshed sites: all boot, one site wrong | never | 2.1, 2.3 | 1.5, 1.6 |
+| two sites wrong | never | 2.4, 6.9 | 1.7, **3.3** |
+| one site boots wrong | never | 0.7, 1.1 | 0.7, 1.1 |
+| it boots wrong and cut off, and is reconnected | never | 1.0, 1.1 | 1.0, 1.1 |
+| within a site that boots cut off, with a right clock | 1.2, 1.2 | 0.6, 0.6 | 0.6, 0.6 |
+
+Good news was spaced up to 2.4 s apart, which 640 routers need and 24 do not; the spacing now follows the mesh's size.
+The last row is the wait for more ledgers: 1 s if a neighbour has answered, and now 0.3 s if none has.
+
+Not built: following the latest clock, which always converges but lets one liar step the whole mesh; and a median of
+all routers, which needs a flood from each whenever anyone claims a dispute.
+
+## What the fuzzer then found
+
+It had seldom let a wrong clock meet a boot. Once it did, and judged promise 5 as closely as the audit:
+
+| | mended by |
+|---|---|
+| Five routers booted 30 s behind and won. The rest sealed the same epochs again, with a set left over from later ones | no epoch is sealed twice, and the disk remembers which were. A tie now goes to the later clock |
+| Groups stayed 0.5 s apart with their links up, and sound links were `lossy` for holding packets up | a link comes up only within 0.4 s, so the islands settle that too. It had been 0.75 s |
+| A link that was the only way sat out a hold-down of up to 6 s: 4 runs in 400 | between two islands it ends after 1 s |
+
+## What is left
+
+- The larger island wins, right or wrong, and the first site to boot is the largest. After a step back, sealing rests
+  until the spent seconds have passed. A router that has lost its disk does not know which those are.
+- Each ring of a losing island waits for the last one's advertisements, so a deep island takes longer.
+- A faulty router that is the only way to a larger island can make those behind it step. Each time takes twice as long.
+- A router whose correct neighbours are all away follows a liar, and may then stay with it in a tie.
