@@ -27,6 +27,7 @@ void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std
   const Route key(path.begin(), path.end());
   if (context_.is_excluded(path) || (grievances_.size() >= kMostRemembered && !grievances_.contains(key))) return;
   if (!were_nearer_routers_up(path, occasion - limits::kSettling)) return;
+  if (links_beyond > 1 && may_have_hidden_a_failure(path.last(2), occasion - limits::kSettling)) return;
   Grievance& grievance = grievances_[key];
   std::set<Instant>& times = grievance.times;
   times.insert(occasion - occasion.time_since_epoch() % kTimeGrain);
@@ -38,6 +39,11 @@ void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std
   const Duration patience =
       std::max<Duration>(limits::kPatiencePerHop * static_cast<int64_t>(links_beyond) - waited, 0s);
   grievance.act_at = std::min(grievance.act_at, context_.clock.now() + patience);
+}
+
+// Only a router's last word is relayed, so two faulty ends can show their link down to a nearer router and not to us.
+bool Excuses::may_have_hidden_a_failure(std::span<const RouterId> ends, Instant since) const {
+  return std::ranges::all_of(ends, [&](RouterId end) { return context_.topology.node(end).renewed > since; });
 }
 
 // One that was away has missed occasions, or its verdict has not reached us: that it has not acted then means nothing.

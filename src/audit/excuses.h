@@ -32,6 +32,7 @@ class Excuses {
   };
 
   void act_on_grievances();
+  bool may_have_hidden_a_failure(std::span<const RouterId> ends, Instant since) const;
   bool were_nearer_routers_up(std::span<const RouterId> path, Instant since) const;
   const verdict::Record* latest(RouterId neighbor) const;
   void watch_wire(const link::Link& link);
