@@ -102,6 +102,9 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Rep
   // On a route that has been found to hold a liar, a failed link explains nothing: it may have taken the report.
   if (broken_hop(run.route, sent_at(sent)) && !altered && !context_.ledger.excluded().bars(run.route)) {
     ++run.totals.noted;
+    const auto was_away = [&](RouterId end) { return context_.topology.was_cut_off_since(end, sent_at(sent)); };
+    // No route would have done better, so the route watch does not hear of it.
+    if (was_away(run.route.front()) || was_away(run.route.back())) return settle(run, sent, std::nullopt);
   } else {
     ++run.totals.unexplained;
     damage(run, sequence, altered ? Damage::Kind::kAltered : Damage::Kind::kDropped);
@@ -109,9 +112,9 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Rep
   settle(run, sent, Fate::kLost);
 }
 
-void IngressTallies::settle(Run& run, Sent& sent, Fate fate, uint8_t dropped_at) {
+void IngressTallies::settle(Run& run, Sent& sent, std::optional<Fate> fate, uint8_t dropped_at) {
   sent.settled = true;
-  if (!sent.is_copy) outcomes_.push_back({sent.customer, sent.quarter, fate, dropped_at, sent.ongoing});
+  if (fate && !sent.is_copy) outcomes_.push_back({sent.customer, sent.quarter, *fate, dropped_at, sent.ongoing});
   run.check_at = {};
 }
 

@@ -91,7 +91,7 @@ class IngressTallies {
 
   Run& run_for(const Route& route);
   void settle_missing(Run& run, uint32_t sequence, const wire::Report* report, std::span<const wire::Note> notes);
-  void settle(Run& run, Sent& sent, routing::Outcome::Fate fate, uint8_t dropped_at = 0);
+  void settle(Run& run, Sent& sent, std::optional<routing::Outcome::Fate> fate, uint8_t dropped_at = 0);
   void report_surplus(const Run& run, const wire::Report& report);
   void damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count = 1);
   void finish_settling(Run& run);

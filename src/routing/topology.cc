@@ -92,6 +92,10 @@ bool Topology::is_steady_since(RouterId a, RouterId b, Instant since) const {
   return was_up_since(a, b, since) || (is_up(a, b) && std::min(node(a).renewed, node(b).renewed) <= since);
 }
 
+bool Topology::was_cut_off_since(RouterId router, Instant since) const {
+  return std::ranges::none_of(node(router).edges, [&](const Edge& link) { return link.up && link.changed <= since; });
+}
+
 bool Topology::has_flickered(RouterId a, RouterId b, Instant from, Instant since) const {
   const Edge* link = edge(a, b);
   return link && link->changed > from && std::min(node(a).renewed, node(b).renewed) <= since;

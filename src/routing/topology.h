@@ -53,6 +53,8 @@ class Topology {
   // The same, but for a link that is up again both ends must have spoken. One end alone could show a short failure to
   // some routers and not to others, as only its last word is relayed.
   bool is_steady_since(RouterId a, RouterId b, Instant since) const;
+  // None of its links has been up all that time.
+  bool was_cut_off_since(RouterId router, Instant since) const;
   // It changed after `from`, on the word of one end: the other has said nothing since `since`.
   bool has_flickered(RouterId a, RouterId b, Instant from, Instant since) const;
 
