@@ -11,6 +11,7 @@ the time of its decision; [the README](../README.md#results) has the latest.
 | [digest.md](digest.md) | A private fingerprint in place of SHA-256 |
 | [link-repair.md](link-repair.md) | Repairing the wire's losses, against allowing for them |
 | [epochs.md](epochs.md) | Agreement without a quorum, and its model |
+| [imitation.md](imitation.md) | Attackers that hide in failing, full or young links |
 | [attackers.md](attackers.md) | Which attackers won at first, and what changed |
 
 | carrying traffic | |

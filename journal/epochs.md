@@ -45,3 +45,15 @@ itself. Without them, and with one fault, it had 10 million states.
 bounds flooding, fsync and skew, and also the time until a router that woke up hears from a *correct* neighbour. And it
 shows safety only under attack: an attacker with a supply of valid late records can make routers skip epochs. Routing
 does not wait for epochs, so that delays no bypass.
+
+## Late verdicts, again
+
+The exception above helps only once an author is excluded as a whole, or overruled on that very link. Between two
+accomplices, or with at most `f` correct neighbours, it could go on: about 1 random simulation in 1,500 sealed nothing
+for 20 s. Agreement is owed only across correct routers, and three late verdicts in an open session show that their author
+is not one. So its neighbours now take no late link verdict from it for a minute, and then ask for what they put off, in
+case it was only slow.
+
+An attacker that has an accomplice hand its verdicts on is not stopped by this, as a correct router would relay them
+too. It can still spoil up to four epochs with each of a register's 31 versions. We found no rule that ends that without
+letting a liar freeze a correct router's verdicts: a signed epoch can always be backdated.

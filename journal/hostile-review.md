@@ -79,4 +79,4 @@ All but the last are argued from the code, and were not run.
   link that is coming up, though not end one that is up.
 - **`busy` toward at most f askers** moves their traffic, and is never excluded.
 - **A router that resets a link after each strike, on the only path there is, gets no verdict.** This one was run:
-  `restarts-on-the-only-path.yaml` passes only because [its check excuses it](attack-tests-review.md).
+  `restarts-on-the-only-path.yaml`. [A verdict for it would fall on crashing routers too](imitation.md).
