@@ -30,7 +30,7 @@ void Greeter::poll() {
 
 void Greeter::on_session_closed() {
   // A handshake in progress may have named a boot id that is now given up.
-  if (!session_) offer_ = context_.random() | 1;
+  offer_ = context_.random() | 1;
   session_.reset();
   pause_ = {};
 }

@@ -10,8 +10,8 @@ constexpr Duration kSlewPerPeriod = 5ms;
 constexpr Duration kTooFarOff = limits::kFarOff + 100ms;  // for a link that is already up
 constexpr int kPeriodsBeforeClosing = 3;
 
-constexpr Duration kPatience = 200ms;  // for advertisements that are on their way
-constexpr Duration kPatienceInATie = 1500ms;
+constexpr Duration kPatience = 200ms;             // for advertisements that are on their way
+constexpr Duration kPatienceInATie = 600ms;       // for those that may break it
 constexpr Duration kPatienceWithinAnIsland = 4s;  // some of its links work, and a step would take them down
 // A liar that is the only way to a larger island can call one step after another, so each doubles the patience.
 constexpr Duration kStepMemory = 10min;

@@ -170,9 +170,9 @@ void Flooding::readvertise(News news) {
     advertise_at_ = std::clamp(settled, advertised_ + kGoodNewsSpacing, advertised_ + kLongestFirstWait);
   } else if (advertise_at_ == Instant::max()) {
     const bool keeps_coming = now - good_news_at_ < kWidestSpacing;
-    const Duration widest =
-        std::clamp<Duration>(kSpacingPerRouter * topology_.size(), kGoodNewsSpacing, kWidestSpacing);
-    spacing_ = keeps_coming ? std::min(2 * spacing_, widest) : kGoodNewsSpacing;
+    const Duration affordable = kSpacingPerRouter * topology_.size();
+    spacing_ = keeps_coming ? std::min(2 * spacing_, std::clamp(affordable, kGoodNewsSpacing, kWidestSpacing))
+                            : std::clamp(affordable, kGoodNewsDelay, kGoodNewsSpacing);
     advertise_at_ = good_news_at_ = std::max(now + kGoodNewsDelay, advertised_ + spacing_);
   }
 }

@@ -123,6 +123,21 @@ TEST_F(TwoEnds, AGreetingHeldBackFromBeforeANewBootIdOpensNoLastingSession) {
   EXPECT_EQ(upstream_.link().peer_boot(), BootId{8});
 }
 
+TEST_F(TwoEnds, NorDoesOneThatWasAnsweredFromWithinASession) {
+  End downstream(clock_, {kDownstream, 1, BootId{7}});
+  exchange(downstream);
+  upstream_.link().close("its clock was stepped");
+  clock_.advance(clock_.now() + 100ms);
+  upstream_.link().poll();
+  upstream_.deliver_to(downstream);
+  downstream.link().close("its clock was stepped");
+  downstream.self.boot = BootId{8};
+  downstream.deliver_to(upstream_);
+  upstream_.deliver_to(downstream);
+  exchange(downstream, 200);
+  EXPECT_EQ(upstream_.link().peer_boot(), BootId{8});
+}
+
 // Only 32 bits of a number travel. So in a long session a taped receipt would one day speak for new datagrams, which
 // whoever holds the tape could then drop.
 TEST_F(TwoEnds, ATapedDatagramIsRefusedLongBeforeItsNumbersComeRound) {

@@ -55,6 +55,16 @@ bool is_recovering(const Run& run, double t) {
   });
 }
 
+// A scenario's bursts of loss have no longest length, and the rare one that outlasts a link's probes is a fault too.
+bool has_lost_a_link_to_a_burst(const Run& run, double t) {
+  const Network& network = run.scenario().network;
+  if (network.wire_loss == 0 || network.wire_loss_burst <= 1) return false;
+  return std::ranges::any_of(run.logged("link_down"), [&](const auto& entry) {
+    const EventRow& row = *entry.second;
+    return row.event.detail() == "it fell silent" && t - 1 < row.t && row.t < t + 1 + kFlightSeconds;
+  });
+}
+
 // What an attacker does has promise 2's time.
 bool is_under_attack(const Run& run, double t) {
   return std::ranges::any_of(run.records().harm, [&](const HarmRow& harm) { return std::abs(harm.t - t) < 3; });
@@ -74,7 +84,8 @@ std::optional<std::string> first_failure(const Run& run, const Stream& stream) {
     if (static_cast<double>(outage) > kRecoverySeconds) {
       return fmt::format("{} had a path, yet was out for {} s up to {}", stream.name, outage, run.when(row.t + 1));
     }
-    if (is_owed && !run.can_congest() && is_all_harm_recorded(run) && !is_recovering(run, row.t)) {
+    if (is_owed && !run.can_congest() && is_all_harm_recorded(run) && !is_recovering(run, row.t) &&
+        !has_lost_a_link_to_a_burst(run, row.t)) {
       return fmt::format("{} had a path and no fault was near, yet lost {} of {} packets at {}", stream.name,
                          row.sent - row.delivered, row.sent, run.when(row.t));
     }
