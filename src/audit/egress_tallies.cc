@@ -11,6 +11,13 @@ constexpr uint64_t kMostBitsReported = 1024;
 constexpr uint64_t kPacketsWorthAReport = 100;
 constexpr size_t kMostRangesKept = 1024;
 constexpr int kMostReportsAtOnce = 16;
+constexpr uint64_t kLeastHeavyLoss = 4;
+
+bool is_heavy(const Ranges& missing, uint64_t sent) {
+  uint64_t lost = 0;
+  for (const auto& range : missing) lost += range.to - range.from;
+  return lost >= kLeastHeavyLoss && static_cast<double>(lost) > limits::kHeavyLoss * static_cast<double>(sent);
+}
 
 }  // namespace
 
@@ -25,7 +32,8 @@ EgressTallies::Run* EgressTallies::open(const wire::Stamp& stamp) {
   ++count;
   index_[Key{stamp.route.ingress(), stamp.run}] = runs_.size();
   const auto unknown = wire::stamp_time(context_.clock.mesh() - context_.trace_age());
-  return &runs_.emplace_back(Run{.last_stamp = unknown, .id = stamp.run, .route = stamp.route.copy()});
+  return &runs_.emplace_back(
+      Run{.last_stamp = unknown, .ongoing = stamp.ongoing, .id = stamp.run, .route = stamp.route.copy()});
 }
 
 bool EgressTallies::on_packet(const wire::Packet& packet, Duration age) {
@@ -95,7 +103,8 @@ uint64_t EgressTallies::reportable(const Run& run) const {
   return run.next;
 }
 
-// A first loss is reported at once. A thin route that keeps losing waits, or its reports would outweigh its packets.
+// A first loss is reported at once. A thin route that keeps losing waits, or its reports would outweigh its packets;
+// but not if ongoing flows are losing heavily, as their ingress is looking for room.
 bool EgressTallies::is_due(Run& run, uint64_t until) const {
   const Instant now = context_.clock.now();
   if (run.blemishes.stray > 0) return true;
@@ -107,7 +116,9 @@ bool EgressTallies::is_due(Run& run, uint64_t until) const {
   const auto reaches = [&](const Ranges* set) { return !set->empty() && !set->within(run.reported, until).empty(); };
   if (!reaches(&run.absent) && std::ranges::none_of(run.blemishes.sets(), reaches)) return false;
   const uint64_t packets = until - run.reported;
-  if (packets >= kPacketsWorthAReport && wire::is_light(run.absent.within(run.reported, until), packets)) return true;
+  const Ranges missing = run.absent.within(run.reported, until);
+  if (packets >= kPacketsWorthAReport && wire::is_light(missing, packets)) return true;
+  if (run.ongoing && is_heavy(missing, packets) && now - run.last_report >= 2 * limits::kReportSpacing) return true;
   return run.early_reports.take(now);
 }
 

@@ -31,6 +31,7 @@ class EgressTallies {
     uint64_t next = 0;
     wire::StampTime last_stamp{};
     bool is_asked = false;
+    bool ongoing = false;
     Instant unreported_since{};
     Instant last_report{};
     wire::RunId id{};

@@ -21,33 +21,39 @@ std::optional<uint8_t> congested_at(uint32_t sequence, std::span<const wire::Not
 IngressTallies::IngressTallies(Context& context, routing::RouteWatch& watch, Listener& listener)
     : context_(context), watch_(watch), listener_(listener), next_run_(static_cast<uint32_t>(context.random())) {}
 
-IngressTallies::Run& IngressTallies::run_for(const Route& route) {
-  const auto [found, is_new] = index_.try_emplace(route, runs_.size());
+IngressTallies::Run& IngressTallies::run_for(const Route& route, bool ongoing) {
+  const auto [found, is_new] = indexes_[ongoing].try_emplace(route, runs_.size());
   if (is_new) runs_.emplace_back();
   Run& run = runs_[found->second];
-  if (is_new || run.first >= kLastSequence) run = {.id = wire::RunId{next_run_++}, .route = route};
+  if (is_new || run.first >= kLastSequence) run = {.ongoing = ongoing, .id = wire::RunId{next_run_++}, .route = route};
   return run;
 }
 
+IngressTallies::Run* IngressTallies::find(const Route& route, wire::RunId id) {
+  for (auto& index : indexes_) {
+    const auto found = index.find(route);
+    if (found != index.end() && runs_[found->second].id == id) return &runs_[found->second];
+  }
+  return nullptr;
+}
+
 void IngressTallies::stamp(Buffer& frame, const Route& route, Sender sender) {
-  Run& run = run_for(route);
+  Run& run = run_for(route, sender.ongoing);
   const wire::StampTime time = wire::stamp_time(context_.clock.mesh());
   wire::Stamp::put(frame, route, run.id, run.next(), time, sender.ongoing);
   run.last_sent = context_.clock.now();
   if (run.pending.empty()) run.check_at = run.last_sent + limits::kReportSlack;
-  run.pending.push_back({time, sender.customer, sender.quarter, sender.is_copy, sender.ongoing, false});
+  run.pending.push_back({time, sender.customer, sender.quarter, sender.is_copy, false});
   ++run.totals.sent;
   run.totals.copies = sender.is_copy;
 }
 
 void IngressTallies::on_report(const wire::Report& report) {
-  const auto found = index_.find(report.route.copy());
-  if (found == index_.end() || runs_[found->second].id != report.run) {
-    return context_.counters.count(Reject::kUnexpected);
-  }
+  Run* found = find(report.route.copy(), report.run);
+  if (!found) return context_.counters.count(Reject::kUnexpected);
   const wire::PairKey* key = context_.keys.key_for(report.route.egress());
   if (!key || !report.is_tagged_by(*key)) return context_.counters.count(Reject::kBadTag);
-  Run& run = runs_[found->second];
+  Run& run = *found;
   const auto notes = report.notes([&](RouterId writer) { return context_.keys.key_for(writer); });
   if (!report.blemishes.empty()) report_surplus(run, report);
   // Full queues make packets late without anyone being at fault.
@@ -114,14 +120,14 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Rep
 
 void IngressTallies::settle(Run& run, Sent& sent, std::optional<Fate> fate, uint8_t dropped_at) {
   sent.settled = true;
-  if (fate && !sent.is_copy) outcomes_.push_back({sent.customer, sent.quarter, *fate, dropped_at, sent.ongoing});
+  if (fate && !sent.is_copy) outcomes_.push_back({sent.time, sent.customer, sent.quarter, *fate, dropped_at});
   run.check_at = {};
 }
 
 void IngressTallies::damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count) {
   const Sent& sent = run.pending[sequence - run.first];
   listener_.on_damage(
-      run.route, {kind, {sent.customer, sent.quarter, sent.is_copy, sent.ongoing}, run.id, sequence, sent.time, count});
+      run.route, {kind, {sent.customer, sent.quarter, sent.is_copy, run.ongoing}, run.id, sequence, sent.time, count});
 }
 
 void IngressTallies::finish_settling(Run& run) {
@@ -133,15 +139,15 @@ void IngressTallies::finish_settling(Run& run) {
   outcomes_.clear();
 }
 
-std::vector<Route> IngressTallies::poll() {
+std::vector<std::pair<Route, bool>> IngressTallies::poll() {
   const Instant now = context_.clock.now();
   notice_breaks();
-  std::vector<Route> markers;
+  std::vector<std::pair<Route, bool>> markers;
   for (size_t index = 0; index < runs_.size(); ++index) {
     Run& run = runs_[index];
     if (now < run.check_at) continue;
     if (!run.pending.empty()) {
-      if (needs_marker(run)) markers.push_back(run.route);
+      if (needs_marker(run)) markers.emplace_back(run.route, run.ongoing);
     } else {
       run.check_at = run.last_sent + limits::kRunIdle;
       if (now >= run.check_at) close(index--);
@@ -213,8 +219,8 @@ std::optional<size_t> IngressTallies::broken_hop(const Route& route, Instant sin
 }
 
 void IngressTallies::close(size_t index) {
-  index_[runs_.back().route] = index;
-  index_.erase(runs_[index].route);
+  indexes_[runs_.back().ongoing][runs_.back().route] = index;
+  indexes_[runs_[index].ongoing].erase(runs_[index].route);
   std::swap(runs_[index], runs_.back());
   runs_.pop_back();
 }

@@ -53,8 +53,8 @@ class IngressTallies {
   // Appends the stamp for the next packet on this route.
   void stamp(Buffer& frame, const Route& route, Sender sender);
   void on_report(const wire::Report& report);
-  // Returns the routes that need a marker.
-  std::vector<Route> poll();
+  // Returns the runs that need a marker: each one's route, and whether it is of ongoing flows.
+  std::vector<std::pair<Route, bool>> poll();
 
   template <typename Visit>
   void for_each(Visit visit) const {
@@ -65,9 +65,8 @@ class IngressTallies {
   struct Sent {
     wire::StampTime time;
     CustomerId customer;
-    routing::Quarter quarter : 2;
+    routing::Quarter quarter : 3;
     bool is_copy : 1;
-    bool ongoing : 1;
     bool settled : 1;
   };
   struct Marker {
@@ -79,6 +78,7 @@ class IngressTallies {
     Instant last_sent{};
     Duration patience{};     // more, while full queues are making its packets late
     bool was_sound = false;  // by its last report
+    bool ongoing = false;
     wire::RunId id{};
     uint32_t first = 0;  // the number of pending[0]
     std::vector<Sent> pending;
@@ -89,7 +89,8 @@ class IngressTallies {
     uint32_t next() const { return first + pending.size(); }
   };
 
-  Run& run_for(const Route& route);
+  Run& run_for(const Route& route, bool ongoing);
+  Run* find(const Route& route, wire::RunId id);
   void settle_missing(Run& run, uint32_t sequence, const wire::Report* report, std::span<const wire::Note> notes);
   void settle(Run& run, Sent& sent, std::optional<routing::Outcome::Fate> fate, uint8_t dropped_at = 0);
   void report_surplus(const Run& run, const wire::Report& report);
@@ -108,7 +109,8 @@ class IngressTallies {
   routing::RouteWatch& watch_;
   Listener& listener_;
   std::vector<Run> runs_;
-  HashMap<Route, size_t> index_;
+  // New flows, and ongoing ones. They overtake each other in queues, which within one run would look like gaps.
+  std::array<HashMap<Route, size_t>, 2> indexes_;
   uint32_t next_run_;
   uint64_t seen_revision_ = 0;  // of the topology
   Instant seen_at_{};

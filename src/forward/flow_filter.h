@@ -13,7 +13,7 @@ class FlowFilter {
   bool is_ongoing(uint32_t flow) {
     uint32_t& slot = slots_[flow / kCredits % kSlots];
     const uint32_t credit = slot % kCredits;
-    const bool is_known = slot / kCredits == flow / kCredits;
+    const bool is_known = knows(flow);
     if (is_known) {
       slot += credit + 1 < kCredits;
     } else {
@@ -21,6 +21,8 @@ class FlowFilter {
     }
     return is_known;
   }
+
+  bool knows(uint32_t flow) const { return slots_[flow / kCredits % kSlots] / kCredits == flow / kCredits; }
 
  private:
   static constexpr uint32_t kSlots = 8192;

@@ -5,17 +5,16 @@ namespace {
 
 using Fate = audit::PacketLog::Fate;
 
-routing::Quarter quarter_of(const wire::IpHeader& header) { return header.flow % routing::kQuarters; }
-
 }  // namespace
 
-Forwarder::Forwarder(audit::Auditor& auditor, routing::RouteTable& table, const Customers& customers, size_t mtu,
-                     std::function<void(Bytes)> deliver)
+Forwarder::Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routing::Spillways& spillways,
+                     const Customers& customers, size_t mtu, std::function<void(Bytes)> deliver)
     : auditor_(auditor),
       context_(auditor.context),
       counters_(context_.counters),
       self_(context_.self.id()),
       table_(table),
+      spillways_(spillways),
       customers_(customers),
       mtu_(mtu),
       deliver_(std::move(deliver)) {}
@@ -34,7 +33,7 @@ void Forwarder::on_customer_packet(Bytes packet) {
   const bool ongoing = flows_.is_ongoing(header->flow);
   if (!intake_.admits(context_.clock.now(), context_.links.strain().share(), ongoing))
     return counters_.count(Drop::kShed);
-  const audit::Sender sender{customers_.of(header->source), quarter_of(*header), false, ongoing};
+  const audit::Sender sender{customers_.of(header->source), routing::quarter_of(header->flow, ongoing), false, ongoing};
   const Route& route = table_.route(*egress, sender.customer, sender.quarter);
   if (route.empty()) return counters_.count(Drop::kNoRoute);
   originate(sender.ongoing ? spillways_.steer(route, packet.size()) : route, packet, sender);
@@ -100,8 +99,7 @@ void Forwarder::pass_on(const wire::Packet& packet, RouterId next) {
   const auto refusal =
       link ? link->send_frame({packet.stamp.route.ingress(), packet.stamp.ongoing}, packet.bytes, packet.payload.size())
            : Drop::kLinkDown;
-  if (refusal) return drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
-  ++counters_.packets_forwarded;
+  if (refusal) drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
 }
 
 void Forwarder::arrive(const wire::Packet& packet, Duration age) {
@@ -139,6 +137,10 @@ void Forwarder::on_given_up(Bytes frame) {
   if (const auto packet = wire::Packet::parse(frame)) note_loss(*packet, Fate::kUnsure);
 }
 
+void Forwarder::on_overflow(Bytes frame) {
+  if (const auto packet = wire::Packet::parse(frame)) drop(*packet, Drop::kOverflow, Fate::kOverflow);
+}
+
 // `from` is empty for a report that this router has just written.
 void Forwarder::on_report(std::optional<RouterId> from, Bytes frame) {
   const auto report = wire::Report::parse(frame);
@@ -163,13 +165,15 @@ Route Forwarder::route_of(Bytes packet) {
   const auto header = wire::IpHeader::parse(packet);
   const auto egress = header ? context_.topology.egress_for(header->destination) : std::nullopt;
   if (!header || !egress) return {};
-  return table_.route(*egress, customers_.of(header->source), quarter_of(*header));
+  return table_.route(*egress, customers_.of(header->source),
+                      routing::quarter_of(header->flow, flows_.knows(header->flow)));
 }
 
 void Forwarder::poll() {
-  spillways_.poll();
   auditor_.egress.poll([&](Bytes report) { on_report(std::nullopt, report); });
-  for (const Route& route : auditor_.ingress.poll()) originate(route, {}, {.is_copy = true});
+  for (const auto& [route, ongoing] : auditor_.ingress.poll()) {
+    originate(route, {}, {.is_copy = true, .ongoing = ongoing});
+  }
 }
 
 }  // namespace tallymesh::forward

@@ -27,8 +27,8 @@ class Forwarder {
     std::function<bool(Bytes)> on_report;
   };
 
-  Forwarder(audit::Auditor& auditor, routing::RouteTable& table, const Customers& customers, size_t mtu,
-            std::function<void(Bytes)> deliver);
+  Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routing::Spillways& spillways,
+            const Customers& customers, size_t mtu, std::function<void(Bytes)> deliver);
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
@@ -36,6 +36,7 @@ class Forwarder {
   // As link::Listener's.
   size_t on_frame(RouterId from, Bytes frame);
   void on_given_up(Bytes frame);
+  void on_overflow(Bytes frame);
 
   // Enters a logged packet's loss wherever it must be owned up to.
   void note_loss(const wire::Packet& packet, audit::PacketLog::Fate fate);
@@ -58,13 +59,13 @@ class Forwarder {
   Counters& counters_;
   RouterId self_;
   routing::RouteTable& table_;
+  routing::Spillways& spillways_;
   const Customers& customers_;
   size_t mtu_;
   std::function<void(Bytes)> deliver_;
   Hooks hooks_;
   FlowFilter flows_;
   Intake intake_;
-  routing::Spillways spillways_{context_.clock, context_.topology, table_};
   Budget icmp_{1000, 100};
   Buffer frame_;
 };

@@ -28,6 +28,8 @@ class Listener {
   virtual size_t on_frame(RouterId from, Bytes frame) = 0;
   // A frame that was queued, and for which no receipt will ever count.
   virtual void on_given_up(Bytes frame) = 0;
+  // A frame that was queued, and has been dropped to make room.
+  virtual void on_overflow(Bytes frame) = 0;
   virtual void on_session_opened(RouterId neighbor, bool rebooted) = 0;
   virtual void on_link_up(RouterId neighbor) = 0;
   virtual void on_link_down(RouterId neighbor, std::string_view why) = 0;

@@ -85,7 +85,6 @@ std::optional<Drop> Link::send_frame(Origin origin, Bytes frame, size_t data_byt
     health_.last_overflow = context_.clock.now();
     return Drop::kOverflow;
   }
-  health_.packets_sent += data_bytes > 0;
   return std::nullopt;
 }
 

@@ -1,6 +1,7 @@
 // A datagram's content, from when its first frame is queued until its receipt comes.
 #pragma once
 
+#include "base/codec.h"
 #include "wire/datagram.h"
 
 namespace tallymesh::link {
@@ -9,10 +10,17 @@ struct Parcel {
   Buffer bytes;  // room for the header, then the content
   wire::Content content = wire::Content::kFrames;
   Instant due{};
+  uint32_t packets = 0;
   uint32_t data_bytes = 0;  // customers'
   uint32_t control_bytes = 0;
 
   Bytes body() const { return Bytes(bytes).subspan(wire::kHeaderSize); }
+  void take_in(const Parcel& other) {
+    append(bytes, other.body());
+    packets += other.packets;
+    data_bytes += other.data_bytes;
+    control_bytes += other.control_bytes;
+  }
 };
 
 // Reuses parcels' memory, most recent first: that is the memory still in the cache.

@@ -6,10 +6,8 @@ namespace tallymesh::link {
 namespace {
 
 constexpr Duration kParcelSpan = 5ms;  // frames due this close together share a datagram
-// Of the queue, for origins that hold less than their share of it. On a thin link, one packet from each of many
-// ingresses fills any room, so ongoing flows have some of their own.
-constexpr double kHeadroom = 1.3;
-constexpr double kOngoingHeadroom = 1.6;
+// A backlog as short as one batch is not worth being fair about, so it goes straight into parcels.
+constexpr double kLongestCommitted = seconds(limits::kQueueTime) / 4;
 constexpr double kUrgentShare = 0.05;
 constexpr double kUrgentBytesPerSecond = 32 << 10;
 
@@ -19,71 +17,69 @@ constexpr double kDrainRate = 0.75;
 constexpr double kFullLevel = (1 - kDrainRate) * seconds(limits::kQueueTime) / 2;
 constexpr Duration kSpellMemory = limits::kLongestInterval + limits::kTraceAge;
 
+Duration from_seconds(double time) { return Duration(static_cast<int64_t>(time * 1e6)); }
+
 }  // namespace
 
-Queue::Queue(uint64_t capacity_bps, size_t content_bytes, BufferPool& pool)
+Queue::Queue(uint64_t capacity_bps, size_t content_bytes, BufferPool& pool,
+             std::function<void(const FairLines::Waiting&)> on_overflow)
     : bytes_per_second_(static_cast<double>(capacity_bps) / 8),
       content_bytes_(content_bytes),
       pool_(&pool),
+      on_overflow_(std::move(on_overflow)),
       urgent_(kUrgentBytesPerSecond + kUrgentShare * bytes_per_second_,
               kUrgentBytesPerSecond + kUrgentShare * bytes_per_second_) {}
 
-bool Queue::push(Instant now, Origin origin, Bytes frame, size_t data_bytes) {
+void Queue::push(Instant now, Origin origin, Bytes frame, size_t data_bytes) {
   const size_t size = wire::kFrameOverhead + frame.size();
-  std::optional<Instant> due = now;
-  if (bytes_per_second_ > 0 && (data_bytes > 0 || !urgent_.take(now, size))) {
-    due = admit(now, origin, data_bytes > 0 ? data_bytes : size);
-    if (!due) return false;
+  bytes_ += size;
+  if (bytes_per_second_ == 0) return commit(now, frame, data_bytes, 0);
+  serve_lines(now);
+  const size_t load = data_bytes > 0 || urgent_.take(now, size) ? data_bytes : size;
+  const bool waits = load > 0 ? committed(now) > kLongestCommitted : wire::is_packet(frame) && lines_.has_line(origin);
+  if (!waits) return commit(now, frame, data_bytes, load);
+  lines_.add(now, origin, frame, data_bytes, load);
+  if (load > 0) make_room(now, load);
+}
+
+void Queue::serve_lines(Instant now) {
+  while (!lines_.empty() && committed(now) <= kLongestCommitted) {
+    // The link went on working between two calls, so the frame's time may lie in the past.
+    const Instant then = now + from_seconds(std::min(0.0, committed(now)));
+    const FairLines::Waiting& next = lines_.serve(now);
+    commit(then, next.frame, next.data_bytes, next.load);
+  }
+  if (committed(now) < 0) lines_.forgive();
+}
+
+void Queue::make_room(Instant now, size_t newest_load) {
+  while (lines_.load() > 0 && backlog(now) - time_for(newest_load) >= seconds(limits::kQueueTime)) {
+    const FairLines::Waiting& dropped = lines_.drop();
+    bytes_ -= wire::kFrameOverhead + dropped.frame.size();
+    on_overflow_(dropped);
+  }
+}
+
+void Queue::commit(Instant now, Bytes frame, size_t data_bytes, size_t load) {
+  const size_t size = wire::kFrameOverhead + frame.size();
+  Instant due = now;
+  if (load > 0) {
+    const double wait = std::max(0.0, committed(now));
+    busy_until_ = seconds(now.time_since_epoch()) + wait + time_for(load);
+    if (wait >= seconds(kParcelSpan)) due += from_seconds(wait);
   }
   // A marker keeps its place: one that overtook the queue would show the egress gaps that are not there.
-  const bool is_packet = !frame.empty() && frame[0] == static_cast<uint8_t>(wire::FrameKind::kPacket);
-  const bool waits = *due > now || (is_packet && !waiting_.empty());
+  const bool waits = due > now || (wire::is_packet(frame) && !waiting_.empty());
   // A report rides with the data that is about to leave, rather than in a datagram of its own.
   const bool rides = !waits && !waiting_.empty() && waiting_.front().due <= now + 2 * kParcelSpan &&
                      waiting_.front().body().size() + size <= content_bytes_;
   Parcel& parcel = rides   ? waiting_.front()
-                   : waits ? parcel_for(waiting_, *due, size)
+                   : waits ? parcel_for(waiting_, due, size)
                            : parcel_for(ready_, Instant::max(), size);
   wire::put_frame(parcel.bytes, frame);
+  parcel.packets += wire::is_packet(frame);
   parcel.data_bytes += data_bytes;
   if (data_bytes == 0) parcel.control_bytes += size;
-  bytes_ += size;
-  return true;
-}
-
-// When the packet may leave, if there is room for it.
-std::optional<Instant> Queue::admit(Instant now, Origin origin, uint32_t bytes) {
-  const double time = seconds(now.time_since_epoch());
-  const double wait = std::max(0.0, backlog(now));
-  const bool is_contended = wait > seconds(limits::kQueueTime) / 4;
-  if (is_contended) release_shares(time);
-  if (is_full(now) &&
-      (wait >= (origin.ongoing ? kOngoingHeadroom : kHeadroom) * seconds(limits::kQueueTime) || has_its_share(origin)))
-    return std::nullopt;
-  busy_until_ = time + wait + bytes / bytes_per_second_;
-  if (is_contended) {
-    shares_.push_back({busy_until_, origin, bytes});
-    if ((queued_by_origin_[origin.key()] += bytes) == bytes) total_weight_ += origin.weight();
-  }
-  return wait < seconds(kParcelSpan) ? now : now + Duration(static_cast<int64_t>(wait * 1e6));
-}
-
-// The share is drawn anew for each packet: were it sharp, the flow that comes first in every batch would take it all.
-bool Queue::has_its_share(Origin origin) {
-  const auto held = queued_by_origin_.find(origin.key());
-  const double whole =
-      std::uniform_real_distribution(1.0, 1.6)(dice_) * seconds(limits::kQueueTime) * bytes_per_second_;
-  return held != queued_by_origin_.end() &&
-         static_cast<double>(held->second * total_weight_) >= whole * origin.weight();
-}
-
-void Queue::release_shares(double now) {
-  for (; !shares_.empty() && shares_.front().until <= now; shares_.pop_front()) {
-    const Share& share = shares_.front();
-    if ((queued_by_origin_[share.origin.key()] -= share.bytes) > 0) continue;
-    queued_by_origin_.erase(share.origin.key());
-    total_weight_ -= share.origin.weight();
-  }
 }
 
 Parcel& Queue::parcel_for(std::deque<Parcel>& line, Instant due, size_t frame_bytes) {
@@ -94,10 +90,18 @@ Parcel& Queue::parcel_for(std::deque<Parcel>& line, Instant due, size_t frame_by
 }
 
 std::optional<Parcel> Queue::pop(Instant now) {
+  if (!lines_.empty()) serve_lines(now);
   if (ready_.empty() && (waiting_.empty() || waiting_.front().due > now)) return std::nullopt;
   std::deque<Parcel>& line = ready_.empty() ? waiting_ : ready_;
   Parcel parcel = std::move(line.front());
   line.pop_front();
+  // A router that polls seldom finds several due at once, and a datagram costs more than a copy.
+  for (; !waiting_.empty() && waiting_.front().due <= now; waiting_.pop_front()) {
+    Parcel& next = waiting_.front();
+    if (parcel.body().size() + next.body().size() > content_bytes_ || !ready_.empty()) break;
+    parcel.take_in(next);
+    pool_->give(std::move(next.bytes));
+  }
   bytes_ -= parcel.body().size();
   return parcel;
 }
@@ -110,7 +114,7 @@ void FullnessMeter::add(Instant now, size_t data_bytes) {
   drained_ = now;
   if (level_ < kFullLevel) return;
   if (spells_.empty() || now - spells_.back().second > limits::kQueueTime) spells_.emplace_back(now, now);
-  spells_.back().second = std::max(spells_.back().second, now + Duration(static_cast<int64_t>(arrived * 1e6)));
+  spells_.back().second = std::max(spells_.back().second, now + from_seconds(arrived));
   if (now - spells_.front().second > kSpellMemory) spells_.pop_front();
 }
 

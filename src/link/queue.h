@@ -3,31 +3,21 @@
 #pragma once
 
 #include <deque>
-#include <random>
 
-#include "base/hash_map.h"
-#include "base/pacing.h"
+#include "link/fair_lines.h"
 #include "link/parcel.h"
 
 namespace tallymesh::link {
 
-// What a queue is fair between: ingresses, with each one's ongoing flows apart from its new ones.
-struct Origin {
-  RouterId router;
-  bool ongoing = false;
-
-  uint32_t key() const { return 2 * number(router) + ongoing; }
-  // New flows get their due as long as the mean flow has this many packets.
-  uint32_t weight() const { return ongoing ? 16 : 1; }
-};
-
 class Queue {
  public:
-  Queue(uint64_t capacity_bps, size_t content_bytes, BufferPool& pool);
+  // `on_overflow` is given each frame that is dropped to make room: during a push, but perhaps of an earlier one.
+  Queue(uint64_t capacity_bps, size_t content_bytes, BufferPool& pool,
+        std::function<void(const FairLines::Waiting&)> on_overflow);
 
   // `data_bytes` of the frame are a customer's. A frame with none is neither shaped nor dropped, within a budget;
-  // beyond that it counts as data. False if the queue is full.
-  bool push(Instant now, Origin origin, Bytes frame, size_t data_bytes);
+  // beyond that it counts as data. Only the frames of one origin keep their order.
+  void push(Instant now, Origin origin, Bytes frame, size_t data_bytes);
 
   // The next parcel that is due by then.
   std::optional<Parcel> pop(Instant now);
@@ -37,36 +27,33 @@ class Queue {
   size_t parcels() const { return ready_.size() + waiting_.size(); }
 
   template <typename Visit>
-  void for_each(Visit visit) const {
-    for (const Parcel& parcel : ready_) visit(parcel);
-    for (const Parcel& parcel : waiting_) visit(parcel);
+  void for_each_frame(Visit visit) const {
+    for (const Parcel& parcel : ready_) wire::for_each_frame(parcel.body(), visit);
+    for (const Parcel& parcel : waiting_) wire::for_each_frame(parcel.body(), visit);
+    lines_.for_each(visit);
   }
 
  private:
-  struct Share {
-    double until;
-    Origin origin;
-    uint32_t bytes;
-  };
+  // Both in seconds at full capacity: what has its place in a parcel, and that with the lines.
+  double committed(Instant now) const { return busy_until_ - seconds(now.time_since_epoch()); }
+  double backlog(Instant now) const { return committed(now) + time_for(lines_.load()); }
+  double time_for(uint64_t load) const { return load == 0 ? 0 : static_cast<double>(load) / bytes_per_second_; }
 
-  double backlog(Instant now) const { return busy_until_ - seconds(now.time_since_epoch()); }
-  std::optional<Instant> admit(Instant now, Origin origin, uint32_t bytes);
-  bool has_its_share(Origin origin);
-  void release_shares(double now);
+  void serve_lines(Instant now);
+  void make_room(Instant now, size_t newest_load);
+  void commit(Instant now, Bytes frame, size_t data_bytes, size_t load);
   Parcel& parcel_for(std::deque<Parcel>& line, Instant due, size_t frame_bytes);
 
   double bytes_per_second_;  // 0: no limit
   size_t content_bytes_;
   BufferPool* pool_;
+  std::function<void(const FairLines::Waiting&)> on_overflow_;
   Budget urgent_;
   double busy_until_ = 0;  // seconds: Duration is too coarse for one packet on a fast link
   std::deque<Parcel> ready_;
   std::deque<Parcel> waiting_;
+  FairLines lines_;
   size_t bytes_ = 0;
-  std::minstd_rand dice_;  // predictable, which is enough to break a rhythm
-  std::deque<Share> shares_;
-  HashMap<uint32_t, uint64_t> queued_by_origin_;
-  uint64_t total_weight_ = 0;  // of those origins
 };
 
 // Remembers when a link arrived at close to its capacity for long enough to have filled a queue.

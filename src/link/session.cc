@@ -1,5 +1,7 @@
 #include "link/session.h"
 
+#include "wire/packet.h"
+
 namespace tallymesh::link {
 namespace {
 
@@ -28,7 +30,8 @@ Session::Session(Context& context, const wire::Certificate::Link& link, const Se
       health_(health),
       opened_(context.clock.now()),
       last_heard_(opened_),
-      queue_(link.capacity_bps, context.content_bytes(), context.pool),
+      queue_(link.capacity_bps, context.content_bytes(), context.pool,
+             [this](const FairLines::Waiting& dropped) { on_overflow(dropped); }),
       outbox_(context.pool, limits::repair_time(context.dead_time)),
       outgoing_(keys.outgoing),
       incoming_(keys.incoming) {}
@@ -136,8 +139,15 @@ void Session::on_pause(Duration pause) {
 bool Session::push(Origin origin, Bytes frame, size_t data_bytes) {
   const bool has_window = outbox_.parcels() + queue_.parcels() < limits::kWindowDatagrams &&
                           outbox_.bytes() + queue_.bytes() < limits::kWindowBytes;
-  return has_window && frame.size() + wire::kFrameOverhead <= context_.content_bytes() &&
-         queue_.push(context_.clock.now(), origin, frame, data_bytes);
+  if (!has_window || frame.size() + wire::kFrameOverhead > context_.content_bytes()) return false;
+  queue_.push(context_.clock.now(), origin, frame, data_bytes);
+  return true;
+}
+
+void Session::on_overflow(const FairLines::Waiting& dropped) {
+  health_.queue_drops += dropped.data_bytes > 0;
+  health_.last_overflow = context_.clock.now();
+  context_.listener.on_overflow(dropped.frame);
 }
 
 void Session::send_chunks() {
@@ -159,6 +169,8 @@ void Session::send_new(Parcel parcel) {
   bytes.data += kept.data_bytes;
   bytes.control += control;
   bytes.header += size - control - kept.data_bytes;
+  context_.counters.packets_forwarded += kept.packets;
+  health_.packets_sent += kept.packets;
   health_.data_bytes += kept.data_bytes;
   health_.control_bytes += control;
 }
@@ -208,19 +220,20 @@ void Session::give_up(const Parcel& parcel) {
 }
 
 void Session::abandon() {
-  const auto visit = [&](const Parcel& parcel) { give_up(parcel); };
-  queue_.for_each(visit);
-  outbox_.for_each(visit);
+  queue_.for_each_frame([&](Bytes frame) {
+    if (wire::is_packet(frame)) context_.counters.count(Drop::kLinkDown);
+    context_.listener.on_given_up(frame);
+  });
+  outbox_.for_each([&](const Parcel& parcel) { give_up(parcel); });
 }
 
 bool Session::holds(Bytes prefix) const {
   bool found = false;
-  const auto visit = [&](const Parcel& parcel) {
-    if (parcel.content != wire::Content::kFrames) return;
-    wire::for_each_frame(parcel.body(), [&](Bytes frame) { found |= as_text(frame).starts_with(as_text(prefix)); });
-  };
-  queue_.for_each(visit);
-  outbox_.for_each(visit);
+  const auto compare = [&](Bytes frame) { found |= as_text(frame).starts_with(as_text(prefix)); };
+  queue_.for_each_frame(compare);
+  outbox_.for_each([&](const Parcel& parcel) {
+    if (parcel.content == wire::Content::kFrames) wire::for_each_frame(parcel.body(), compare);
+  });
   return found;
 }
 

@@ -39,7 +39,7 @@ class Session {
   // Gives up every frame that has no receipt.
   void abandon();
 
-  // As Queue::push.
+  // As Queue::push. False if the frame is refused: it is too large, or too much is waiting for a receipt.
   bool push(Origin origin, Bytes frame, size_t data_bytes);
   bool is_full() const { return queue_.is_full(context_.clock.now()); }
   // Whether a frame that begins with these bytes is queued, or waiting for its receipt.
@@ -55,6 +55,7 @@ class Session {
  private:
   void on_fresh(uint64_t counter, const wire::Footer& footer);
   void on_content(const wire::Footer& footer, Bytes content);
+  void on_overflow(const FairLines::Waiting& dropped);
   void send_chunks();
   void send_new(Parcel parcel);
   void send_empty(bool probe);

@@ -53,7 +53,7 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
             }),
       watch(clock, random, table),
       auditor({self, clock, random, counters, links, topology, ledger, config.interval}, table, watch),
-      forwarder(auditor, table, customers, customer_mtu(config.datagram_bytes),
+      forwarder(auditor, table, watch.spillways(), customers, customer_mtu(config.datagram_bytes),
                 [&host](Bytes packet) { host.deliver(packet); }),
       journal(host, self, topology),
       seam_(stage ? std::make_unique<Seam>(*this, *stage) : nullptr) {

@@ -53,6 +53,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   void transmit(RouterId to, Bytes datagram) override { host.send(to, datagram); }
   size_t on_frame(RouterId from, Bytes frame) override { return forwarder.on_frame(from, frame); }
   void on_given_up(Bytes frame) override { forwarder.on_given_up(frame); }
+  void on_overflow(Bytes frame) override { forwarder.on_overflow(frame); }
   void on_session_opened(RouterId neighbor, bool rebooted) override;
   void on_link_up(RouterId neighbor) override;
   void on_link_down(RouterId neighbor, std::string_view why) override;

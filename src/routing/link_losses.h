@@ -17,18 +17,16 @@ struct LossRate {
   Instant faded{};
 
   // Returns the factor, for other counts that must fade along.
-  float fade(Instant now) {
-    if (now - faded < limits::kWatchHalfLife / 32) return 1;
+  float fade(Instant now, Duration half_life = limits::kWatchHalfLife) {
+    if (now - faded < half_life / 32) return 1;
     const Duration elapsed = now - std::exchange(faded, now);
-    const auto factor = static_cast<float>(std::exp2(-seconds(elapsed) / seconds(limits::kWatchHalfLife)));
+    const auto factor = static_cast<float>(std::exp2(-seconds(elapsed) / seconds(half_life)));
     sent *= factor;
     lost *= factor;
     return factor;
   }
   double rate() const { return sent > 0 ? lost / sent : 0; }
 };
-
-inline Penalty penalty_for(double loss_rate) { return static_cast<Penalty>(100 * loss_rate * kPercent); }
 
 class LinkLosses {
  public:

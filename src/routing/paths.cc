@@ -1,6 +1,7 @@
 #include "routing/paths.h"
 
 #include <algorithm>
+#include <limits>
 #include <queue>
 
 #include "wire/packet.h"
@@ -30,11 +31,19 @@ Penalty Avoid::of(RouterId a, RouterId b) const {
   return link == links_.end() ? 0 : link->second;
 }
 
-Penalty Avoid::scattered(RouterId from, const Edge& edge) const {
-  if (scatter_ == 0) return 0;
+void Avoid::soften(Penalty tier, Penalty most) {
+  const auto cut = [&](Penalty& penalty) { penalty = penalty < tier ? std::min(penalty, most) : penalty; };
+  for (Entry& router : routers_) cut(router.own);
+  for (auto& [link, penalty] : links_.in_order()) cut(penalty);
+}
+
+Penalty Avoid::surcharge(RouterId from, const Edge& edge) const {
+  const bool is_thin = edge.capacity_bps > 0 && edge.capacity_bps < needed_bps_;
+  const Penalty thinness = is_thin ? penalty_for(1 - edge.capacity_bps / needed_bps_) : 0;
+  if (scatter_ == 0) return thinness;
   uint64_t mixed = (seed_ << 32 | uint64_t{number(from)} << 16 | number(edge.to)) * 0x9e3779b97f4a7c15;
   mixed = (mixed ^ mixed >> 32) * 0x9e3779b97f4a7c15;
-  return edge.cost * (mixed >> 56) * scatter_ >> 16;
+  return thinness + (edge.cost * (mixed >> 56) * scatter_ >> 16);
 }
 
 Penalty Avoid::of(const Route& route) const {
@@ -65,7 +74,7 @@ Tree::Tree(const Topology& topology, RouterId source, const Avoid& avoid, Counte
     for (const Edge& edge : topology.node(router).edges) {
       Penalty& best = distance[number(edge.to)];
       if (!edge.up || leaving + edge.cost > best) continue;
-      const Penalty offer = leaving + edge.cost + avoid.scattered(router, edge) + avoid.of(router, edge.to);
+      const Penalty offer = leaving + edge.cost + avoid.surcharge(router, edge) + avoid.of(router, edge.to);
       int32_t& previous = previous_[number(edge.to)];
       if (offer < best) frontier.emplace(offer, edge.to);
       if (offer < best || (offer == best && number(router) < previous)) {
@@ -97,6 +106,15 @@ uint64_t capacity_of(const Topology& topology, RouterId from, RouterId to) {
   const auto& links = topology.certificate(from)->links;
   const auto link = std::ranges::find(links, to, &wire::Certificate::Link::neighbor);
   return link == links.end() ? 0 : link->capacity_bps;
+}
+
+double narrowest(const Topology& topology, const Route& route) {
+  double least = std::numeric_limits<double>::infinity();
+  for (size_t hop = 1; hop < route.size(); ++hop) {
+    const Edge* edge = topology.edge(route[hop - 1], route[hop]);
+    if (edge && edge->capacity_bps > 0) least = std::min<double>(least, edge->capacity_bps);
+  }
+  return least;
 }
 
 uint32_t cost_of(const Topology& topology, const Route& route) {

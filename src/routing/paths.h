@@ -14,9 +14,12 @@ inline constexpr Penalty kPercent = Penalty{1} << 24;   // for each percent of p
 inline constexpr Penalty kShared = Penalty{1} << 32;    // was on a route that lost packets
 inline constexpr Penalty kSuspect = Penalty{1} << 37;   // a trace ended at or near it
 inline constexpr Penalty kDoubtful = Penalty{1} << 42;  // may have just died
-inline constexpr Penalty kDrained = Penalty{1} << 46;
-inline constexpr Penalty kLossy = Penalty{1} << 50;
+inline constexpr Penalty kFlapping = Penalty{1} << 45;
+inline constexpr Penalty kDrained = Penalty{1} << 48;
+inline constexpr Penalty kLossy = Penalty{1} << 51;
 inline constexpr Penalty kBarred = Penalty{1} << 56;  // never used
+
+inline Penalty penalty_for(double loss_rate) { return static_cast<Penalty>(100 * loss_rate * kPercent); }
 
 class Avoid {
  public:
@@ -25,8 +28,13 @@ class Avoid {
   void add(RouterId a, RouterId b, Penalty penalty);
   // Makes each link dearer by its own random share, up to `most` of its cost.
   void scatter(uint64_t seed, double most) { seed_ = seed, scatter_ = static_cast<uint32_t>(most * 256); }
-  Penalty scattered(RouterId from, const Edge& edge) const;
+  // Charges each link that is certified for less with the share of this load that it would lose.
+  void need(double bps) { needed_bps_ = bps; }
+  // What scatter() and need() charge. It guides a search, and is no part of of().
+  Penalty surcharge(RouterId from, const Edge& edge) const;
   void add_to_every_router(Penalty penalty) { every_ += penalty; }
+  // Cuts every penalty that is below `tier` down to `most`.
+  void soften(Penalty tier, Penalty most);
 
   Penalty of(RouterId router) const {
     return every_ + (number(router) < routers_.size() ? routers_[number(router)].own : 0);
@@ -43,6 +51,7 @@ class Avoid {
 
   uint64_t seed_ = 0;
   uint32_t scatter_ = 0;
+  double needed_bps_ = 0;
   Penalty every_ = 0;
   std::vector<Entry> routers_;
   HashMap<LinkId, Penalty> links_;
@@ -68,6 +77,8 @@ class Tree {
 bool is_up(const Topology& topology, const Route& route);
 // In bits a second; 0 if the link never congests.
 uint64_t capacity_of(const Topology& topology, RouterId from, RouterId to);
+// The least capacity on the route; infinite if none of its links congests.
+double narrowest(const Topology& topology, const Route& route);
 uint32_t cost_of(const Topology& topology, const Route& route);
 
 }  // namespace tallymesh::routing

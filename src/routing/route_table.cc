@@ -15,6 +15,10 @@ void add_incident(Avoid& avoid, const Incident& incident) {
   if (route.size() == 2) avoid.add(route[0], route[1], kSuspect);
 }
 
+bool overlap(const Route& a, const Route& b) {
+  return a == b || (a.size() > 2 && std::find_first_of(a.begin() + 1, a.end() - 1, b.begin(), b.end()) != a.end() - 1);
+}
+
 void add_verdicts(Avoid& avoid, const verdict::ExcludedSet& excluded) {
   for (const auto& [id, exclusion] : excluded.all()) {
     const Penalty penalty = exclusion.verdict == verdict::Verdict::kLossy ? kLossy : kBarred;
@@ -80,7 +84,7 @@ Route RouteTable::common_route(RouterId egress) {
 bool RouteTable::still_serves(Choice& choice) const {
   if (choice.revision == revision_) return true;
   // Doubt passes in a second, and is no reason to go back to a route that was left.
-  if (!choice.settled || !is_up(topology_, choice.route) || common_.of(choice.route) >= kDrained) return false;
+  if (!choice.settled || !is_up(topology_, choice.route) || common_.of(choice.route) >= kFlapping) return false;
   choice.revision = revision_;
   return true;
 }
@@ -105,7 +109,7 @@ void RouteTable::refresh() {
   common_ = {};
   for (const RouterId router : topology_.doubtful()) common_.add(router, kDoubtful);
   for (const auto& [a, b] : topology_.flaps().to_avoid(self_.certificate.max_compromised)) {
-    a == b ? common_.add(a, kDrained) : common_.add(a, b, kDrained);
+    a == b ? common_.add(a, kFlapping) : common_.add(a, b, kFlapping);
   }
   for (size_t id = 0; id < topology_.size(); ++id) {
     if (topology_.node(wire::router_id(id)).drained) common_.add(wire::router_id(id), kDrained);
@@ -138,8 +142,14 @@ void RouteTable::shun(Incident incident) {
   Destination& destination = destinations_[egress];
   const Route before = route(egress, destination);
   const std::string why = incident.why;
-  // A customer's own route may pass the same routers, so the watch must find it anew.
-  destination.lanes.clear();
+  // The watch must find anew each customer's own route that passes the same routers.
+  for (auto& [customer, lane] : destination.lanes) {
+    for (Choice& own : lane) {
+      if (overlap(own.route, incident.route)) own = {};
+    }
+  }
+  std::erase_if(destination.lanes,
+                [](const auto& lane) { return std::ranges::none_of(lane.second, &Choice::settled); });
   remember(destination.incidents, std::move(incident));
   destination.choice.invalidate();
   if (route(egress, destination) != before) on_move_({before, destination.choice.route, kAllCustomers, why});
@@ -151,6 +161,20 @@ void RouteTable::assign(RouterId egress, CustomerId customer, Quarter quarter, R
   const bool settled = !route.empty();
   lane[quarter] = {std::move(route), 0, settled};
   if (std::ranges::none_of(lane, &Choice::settled)) lanes.erase(customer);
+}
+
+std::vector<CustomerId> RouteTable::redirect(const Route& from, const Route& to) {
+  std::vector<CustomerId> customers{kAllCustomers};
+  for (const auto& [customer, lane] : destinations_[to.back()].lanes) customers.push_back(customer);
+  std::vector<CustomerId> moved;
+  for (const CustomerId customer : customers) {
+    for (uint32_t flow = 0; flow < 4; ++flow) {
+      if (route(to.back(), customer, quarter_of(flow, true)) != from) continue;
+      assign(to.back(), customer, quarter_of(flow, true), to);
+      if (moved.empty() || moved.back() != customer) moved.push_back(customer);
+    }
+  }
+  return moved;
 }
 
 // More on the same route adds to what is known. Each other incident that is still remembered doubles the time.

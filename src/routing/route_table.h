@@ -13,9 +13,11 @@
 
 namespace tallymesh::routing {
 
-// Flows are moved a quarter at a time.
-inline constexpr size_t kQuarters = 4;
+// Flows are moved a quarter at a time. New flows and ongoing ones fare differently in queues, so each have their four.
+inline constexpr size_t kQuarters = 8;
 using Quarter = uint8_t;
+constexpr bool is_ongoing(Quarter quarter) { return quarter >= 4; }
+constexpr Quarter quarter_of(uint32_t flow, bool ongoing) { return flow % 4 + (ongoing ? 4 : 0); }
 
 // Why traffic left a route, and so what its next one should stay away from.
 struct Incident {
@@ -64,12 +66,15 @@ class RouteTable {
   Avoid avoiding(RouterId egress, Penalty for_failures = 20 * kPercent);
   // Gives a quarter of one customer's flows a route of its own, until that fails. An empty one takes it back.
   void assign(RouterId egress, CustomerId customer, Quarter quarter, Route route);
+  // Does that for all the ongoing flows on one route. Returns whose they are.
+  std::vector<CustomerId> redirect(const Route& from, const Route& to);
   void announce(const Move& move) const { on_move_(move); }
 
   // What every route must heed: verdicts, links that flap, and routers that are drained or doubtful.
   const Avoid& common();
   Route search(RouterId from, RouterId to, const Avoid& avoid) const;
 
+  const Topology& topology() const { return topology_; }
   size_t reachable();
   std::vector<Entry> entries();
   void poll();

@@ -19,9 +19,10 @@ constexpr double kMuchBetter = 0.5;
 
 void RouteWatch::observe(const Route& route, std::span<const Outcome> outcomes) {
   const Instant now = clock_.now();
-  const size_t ongoing = std::ranges::count(outcomes, true, &Outcome::ongoing);
-  if (ongoing < outcomes.size()) links_[0].on_sent(now, route, outcomes.size() - ongoing);
-  if (ongoing > 0) links_[1].on_sent(now, route, ongoing);
+  if (outcomes.empty()) return;
+  const bool ongoing = is_ongoing(outcomes[0].quarter);
+  if (ongoing) spillways_.observe(route, outcomes);
+  links_[ongoing].on_sent(now, route, outcomes.size());
   all_.fade(now);
   all_.sent += static_cast<float>(outcomes.size());
   const auto is_loss = [](const Outcome& outcome) { return outcome.fate != Outcome::Fate::kArrived; };
@@ -34,7 +35,7 @@ void RouteWatch::observe(const Route& route, std::span<const Outcome> outcomes) 
   Account& everyone = accounts[kAllCustomers];
   for (const Outcome& outcome : outcomes) {
     if (outcome.fate == Outcome::Fate::kCongestion) {
-      links_[outcome.ongoing].on_overflow(now, link_between(route[outcome.dropped_at], route[outcome.dropped_at + 1]));
+      links_[ongoing].on_overflow(now, link_between(route[outcome.dropped_at], route[outcome.dropped_at + 1]));
     }
     enter(route, kAllCustomers, outcome, everyone);
     if (const auto own = accounts.find(outcome.customer); own != accounts.end()) {
@@ -47,11 +48,11 @@ void RouteWatch::enter(const Route& route, CustomerId customer, const Outcome& o
   const Instant now = clock_.now();
   account.fade(now);
   account.loss.sent += 1;
-  account.quarters |= 1 << outcome.quarter;
   account.lost_in_a_row = outcome.fate == Outcome::Fate::kArrived ? 0 : account.lost_in_a_row + 1;
   if (outcome.fate == Outcome::Fate::kArrived) return;
+  account.quarters |= 1 << outcome.quarter;
   account.loss.lost += 1;
-  if (outcome.ongoing) account.ongoing_lost += 1;
+  if (is_ongoing(outcome.quarter)) account.ongoing_lost += 1;
   if (outcome.fate == Outcome::Fate::kCongestion) {
     account.lost_to_congestion += 1;
     account.droppers |= uint64_t{1} << outcome.dropped_at;
@@ -73,6 +74,7 @@ void RouteWatch::enter(const Route& route, CustomerId customer, const Outcome& o
 
 void RouteWatch::poll() {
   if (sweeps_.due(clock_.now())) forget();
+  for (const Spillways::Relief& relief : spillways_.poll()) relieve(relief);
   if (!moves_.due(clock_.now())) return;
   movable_ = std::min(movable_ + kMovableShare * all_.sent, 4 * kMovableShare * all_.sent);
   std::ranges::stable_sort(candidates_, std::greater(), &Candidate::lost);
@@ -120,8 +122,10 @@ bool RouteWatch::consider(const Candidate& candidate, Account& account) {
   }
   // Only congestion grows with the load, so only that is left a quarter at a time.
   if (account.is_congestion() && !has_failed) {
-    movable_ -= account.loss.sent / static_cast<double>(quarters.size());
-    quarters = {quarters[random_.below(quarters.size())]};
+    const Quarter drawn = quarters[random_.below(quarters.size())];
+    const double each = account.loss.sent / static_cast<double>(quarters.size());
+    std::erase_if(quarters, [&](Quarter other) { return quarter_of(other, false) != quarter_of(drawn, false); });
+    movable_ -= each * static_cast<double>(quarters.size());
   }
   for (const Quarter quarter : quarters) table_.assign(egress, customer, quarter, better);
   table_.announce({route, better.empty() ? table_.usual_route(egress) : better, customer,
@@ -163,12 +167,22 @@ Route RouteWatch::find_better(const Route& route, const Account& account, Detour
     for (const auto& [dropper, lost] : detour.droppers) avoid->add(dropper, penalty_for(lost));
     if (route.size() == 2) avoid->add(route[0], route[1], penalty_for(rate));
   }
+  if (account.is_ongoing()) both.need(spillways_.bps_on(route));
   const Route found = table_.search(route.front(), route.back(), both);
   if (found.empty() || found == route || heeded.of(found) / kShared > heeded.of(route) / kShared) return {};
   // Loss of no known place could be at any of the routers, so a route that shares fewer of them is better.
   if (is_hopeless || !account.is_congestion()) return losses.of(found) < losses.of(route) ? found : Route();
   const Penalty unavoidable = each_hop * (route.size() - 2);
   return losses.of(found) < unavoidable + penalty_for(std::min(kMuchBetter * rate, detour.tolerated)) ? found : Route();
+}
+
+void RouteWatch::relieve(const Spillways::Relief& relief) {
+  for (const CustomerId customer : table_.redirect(relief.from, relief.to)) {
+    Detour& detour = detours_[{relief.to.back(), customer}];
+    detour.until = clock_.now() + limits::kDetourTime;
+    detour.tolerated = std::max(detour.tolerated, limits::kHeavyLoss);
+    table_.announce({relief.from, relief.to, customer, "it had too little room"});
+  }
 }
 
 void RouteWatch::pause(Account& account, bool failed) {

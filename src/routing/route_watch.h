@@ -9,27 +9,19 @@
 #include "base/hash_map.h"
 #include "crypto/keys.h"
 #include "routing/link_losses.h"
-#include "routing/route_table.h"
+#include "routing/spillways.h"
 
 namespace tallymesh::routing {
-
-// What became of one packet.
-struct Outcome {
-  enum class Fate : uint8_t { kArrived, kCongestion, kLost };
-  CustomerId customer;
-  Quarter quarter;
-  Fate fate;
-  uint8_t dropped_at;  // for kCongestion: the position on the route
-  bool ongoing = false;
-};
 
 class RouteWatch {
  public:
   RouteWatch(const Clock& clock, crypto::Random& random, RouteTable& table)
-      : clock_(clock), random_(random), table_(table) {}
+      : clock_(clock), random_(random), table_(table), spillways_(clock, table.topology(), table) {}
 
+  // The outcomes are of one run, so all of new flows or all of ongoing ones.
   void observe(const Route& route, std::span<const Outcome> outcomes);
   void poll();
+  Spillways& spillways() { return spillways_; }
 
   bool is_congested(LinkId link) const;
   bool is_congested(const Route& route) const;
@@ -48,7 +40,7 @@ class RouteWatch {
     Instant last_other_loss{};
     uint8_t other_occasions = 0;  // of loss that is not congestion
     uint8_t failed_tries = 0;
-    uint8_t quarters = 0;  // a bit for each one seen
+    uint8_t quarters = 0;  // a bit for each one that has lost a packet
 
     void fade(Instant now) {
       const float factor = loss.fade(now);
@@ -80,12 +72,14 @@ class RouteWatch {
   bool consider(const Candidate& candidate, Account& account);
   std::vector<Quarter> quarters_on(const Candidate& candidate, const Account& account);
   Route find_better(const Route& route, const Account& account, Detour& detour);
+  void relieve(const Spillways::Relief& relief);
   void pause(Account& account, bool failed);
   void forget();
 
   const Clock& clock_;
   crypto::Random& random_;
   RouteTable& table_;
+  Spillways spillways_;
   HashMap<Route, HashMap<CustomerId, Account>> routes_;
   size_t accounts_ = 0;
   std::map<std::pair<RouterId, CustomerId>, Detour> detours_;  // by egress and customer

@@ -1,40 +1,40 @@
-// A detour may be thinner than the flows that were moved onto it, and one flow cannot be moved in parts. Then its
-// packets take turns on a few routes side by side. That reorders them, which is better than losing most of them.
+// First aid for ongoing flows whose route cannot carry them. The route watch takes many seconds, and cannot move one
+// flow in parts. So while a detour is certified too thin, or any route loses heavily to congestion, their packets
+// take turns on a few routes side by side. That reorders them, which is better than losing most of them.
 #pragma once
 
-#include "base/hash_map.h"
-#include "routing/route_table.h"
+#include "routing/spill.h"
 
 namespace tallymesh::routing {
 
 class Spillways {
  public:
+  // Flows that would do better on `to` alone.
+  struct Relief {
+    Route from;
+    Route to;
+  };
+
   Spillways(const Clock& clock, const Topology& topology, RouteTable& table)
       : clock_(clock), topology_(topology), table_(table) {}
 
   // For a packet of an ongoing flow that the table sends by `route`. Valid until the next call of anything here.
   const Route& steer(const Route& route, size_t bytes);
-  void poll();
+  void observe(const Route& route, std::span<const Outcome> outcomes);
+  std::vector<Relief> poll();
+
+  // Of the ongoing flows that the table sends by this route.
+  double bps_on(const Route& route) const;
 
  private:
-  struct Way {
-    Route route;
-    double capacity_bps;
-    double busy = 0;  // seconds' worth that it has been given
-  };
-  struct Load {
-    uint64_t bytes = 0;  // since the last poll
-    std::vector<Way> ways;
-  };
-
-  std::vector<Way> find_ways(const Route& route, double needed_bps);
-  double narrowest(const Route& route) const;
+  void add_ways(std::vector<Spill*> wanting);
 
   const Clock& clock_;
   const Topology& topology_;
   RouteTable& table_;
-  HashMap<Route, Load> loads_;
-  Instant polled_{};
+  HashMap<RouterId, std::vector<Spill>> spills_;  // by egress
+  Burnt burnt_;
+  Ticker polls_{250ms};
 };
 
 }  // namespace tallymesh::routing

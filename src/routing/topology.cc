@@ -14,7 +14,8 @@ void Topology::install(Instant now, std::shared_ptr<const wire::Certificate> cer
   for (const auto& link : certificate->links) {
     const size_t index = edges.size();
     const bool advertised = index / 8 < says.up().size() && (says.up()[index / 8] >> index % 8 & 1);
-    edges.push_back({link.neighbor, static_cast<uint16_t>(link.cost), 0, advertised, false, now});
+    edges.push_back({link.neighbor, static_cast<uint16_t>(link.cost), 0, advertised, false,
+                     static_cast<float>(link.capacity_bps), now});
     highest = std::max<size_t>(highest, number(link.neighbor));
   }
   std::ranges::sort(edges, {}, &Edge::to);

@@ -21,6 +21,7 @@ struct Edge {
   uint16_t cost = 0;        // the higher of the two ends'
   bool advertised = false;  // by this end
   bool up = false;          // by both
+  float capacity_bps = 0;   // as certified; 0 if it never congests
   Instant changed{};        // when `up` last did
 };
 

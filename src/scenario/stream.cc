@@ -66,20 +66,16 @@ Buffer sample_packet(const Plan& plan, size_t stream) {
 StreamSender::StreamSender(const Plan& plan, size_t stream)
     : customer_(customer_at(plan, stream)),
       key_(plan.dice("stream", stream)()),
-      dice_(key_),
       burstiness_(stream_at(plan, stream).burstiness),
       gap_us_(1e6 / (stream_at(plan, stream).pps * burstiness_)),
-      slot_us_(stream_at(plan, stream).start.count()),
+      due_us_(stream_at(plan, stream).start.count()),
       stop_us_(std::min(stream_at(plan, stream).stop.value_or(Duration::max()), plan.scenario().duration).count()),
       packet_(sample_packet(plan, stream)) {}
 
-// Each packet leaves at a random point of its own slot. Two streams in step would always meet a full queue in the same
-// order, and one of them would bear all the loss.
 Bytes StreamSender::next(Duration now) {
-  while (slot_us_ + offset_ * gap_us_ <= static_cast<double>(now.count()) && slot_us_ < stop_us_) {
-    const Duration due(static_cast<int64_t>(slot_us_));
-    slot_us_ += gap_us_;
-    offset_ = dice_.unit();
+  while (due_us_ <= static_cast<double>(now.count()) && due_us_ < stop_us_) {
+    const Duration due(static_cast<int64_t>(due_us_));
+    due_us_ += gap_us_;
     if (!is_bursting(key_, burstiness_, due)) continue;
     write_payload(packet_, label_for(key_, sequence_++, due / 1s));
     count(sent_, due / 1s);

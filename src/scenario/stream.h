@@ -26,12 +26,10 @@ class StreamSender {
  private:
   CustomerId customer_;
   uint64_t key_;
-  Dice dice_;
   double burstiness_;
   double gap_us_;
-  double slot_us_;
+  double due_us_;
   double stop_us_;
-  double offset_ = 0;  // into the next slot, as a share of it
   uint32_t sequence_ = 0;
   Buffer packet_;
   std::vector<uint64_t> sent_;

@@ -15,6 +15,8 @@ namespace tallymesh::wire {
 // The first byte of every frame. Both kinds go on with a route.
 enum class FrameKind : uint8_t { kPacket = 1, kReport = 2 };
 
+inline bool is_packet(Bytes frame) { return !frame.empty() && frame[0] == static_cast<uint8_t>(FrameKind::kPacket); }
+
 inline constexpr size_t kMaxRoute = 40;
 
 // One ingress's use of one route, within which it numbers its packets from 0. Starts at random with each boot.

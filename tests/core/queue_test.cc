@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
+
 namespace tallymesh::link {
 namespace {
 
@@ -11,24 +13,37 @@ constexpr uint64_t kCapacity = 2000 * kPacket * 8;  // 2,000 packets a second
 struct Source {
   Origin origin;
   int per_second;
-  int admitted = 0;
+  size_t bytes = kPacket;
+  int passed = 0;
+  Duration longest_wait{};
 };
 
 // Offers five seconds of traffic. Returns whether the far end saw the link full around every drop.
-bool offer(std::span<Source> sources, FullnessMeter& meter) {
+bool offer(std::span<Source> sources, FullnessMeter& meter, uint64_t capacity_bps = kCapacity) {
   BufferPool pool;
-  Queue queue(kCapacity, 9000, pool);
-  const Buffer frame(kPacket, 1);
-  std::vector<Instant> drops;
   Instant now{1h};
-  for (int tick = 0; tick < 5000; ++tick) {
+  std::vector<Instant> drops;
+  Queue queue(capacity_bps, 9000, pool, [&](const auto&) { drops.push_back(now); });
+  const auto arrive = [&](Bytes frame) {
+    Source& source = sources[frame[1]];
+    ++source.passed;
+    source.longest_wait = std::max(source.longest_wait, now - load<Instant>(&frame[2]));
+  };
+  for (int tick = 0; tick < 5200; ++tick) {
     now += 1ms;
-    for (Source& source : sources) {
+    for (size_t index = 0; index < sources.size() && tick < 5000; ++index) {
+      const Source& source = sources[index];
+      Buffer frame(source.bytes, 1);
+      frame[1] = index;
+      store(&frame[2], now);
       for (int due = (tick + 1) * source.per_second / 1000 - tick * source.per_second / 1000; due > 0; --due) {
-        queue.push(now, source.origin, frame, kPacket) ? void(++source.admitted) : drops.push_back(now);
+        queue.push(now, source.origin, frame, frame.size());
       }
     }
-    while (const auto parcel = queue.pop(now)) meter.add(now, parcel->data_bytes);
+    while (const auto parcel = queue.pop(now)) {
+      meter.add(now, parcel->data_bytes);
+      wire::for_each_frame(parcel->body(), arrive);
+    }
   }
   return std::ranges::all_of(drops, [&](Instant drop) { return meter.was_full(drop, drop + limits::kQueueTime); });
 }
@@ -37,14 +52,14 @@ TEST(Queue, SendsNoMoreThanTheCapacityAndTheFarEndSeesWhy) {
   std::array sources{Source{{RouterId{1}}, 3000}};
   FullnessMeter meter(kCapacity);
   EXPECT_TRUE(offer(sources, meter));
-  EXPECT_NEAR(sources[0].admitted, 5 * 2000, 250);
+  EXPECT_NEAR(sources[0].passed, 5 * 2000, 250);
 }
 
 TEST(Queue, AHalfEmptyLinkIsNeverSeenFull) {
   std::array sources{Source{{RouterId{1}}, 1000}};
   FullnessMeter meter(kCapacity);
   offer(sources, meter);
-  EXPECT_EQ(sources[0].admitted, 5000);
+  EXPECT_EQ(sources[0].passed, 5000);
   EXPECT_FALSE(meter.was_full(Instant(), Instant::max()));
 }
 
@@ -52,14 +67,38 @@ TEST(Queue, AFloodFromOneIngressCostsAModestOneNothing) {
   std::array sources{Source{{RouterId{1}}, 20000}, Source{{RouterId{2}}, 500}};
   FullnessMeter meter(kCapacity);
   offer(sources, meter);
-  EXPECT_EQ(sources[1].admitted, 5 * 500);
+  EXPECT_EQ(sources[1].passed, 5 * 500);
 }
 
 TEST(Queue, AStormOfNewFlowsDoesNotStarveTheOngoingOnesOfTheSameIngress) {
   std::array sources{Source{{RouterId{1}, false}, 20000}, Source{{RouterId{1}, true}, 1000}};
   FullnessMeter meter(kCapacity);
   offer(sources, meter);
-  EXPECT_EQ(sources[1].admitted, 5 * 1000);
+  EXPECT_EQ(sources[1].passed, 5 * 1000);
+}
+
+TEST(Queue, AnOngoingFlowDoesNotWaitBehindAStormOfNewOnes) {
+  std::array sources{Source{{RouterId{1}, false}, 20000}, Source{{RouterId{1}, true}, 500}};
+  FullnessMeter meter(kCapacity);
+  offer(sources, meter);
+  EXPECT_LT(sources[1].longest_wait, limits::kQueueTime / 3);
+  EXPECT_LT(sources[0].longest_wait, 2 * limits::kQueueTime);
+}
+
+TEST(Queue, TwoSteadyFlowsOfOneIngressLoseAlike) {
+  std::array sources{Source{{RouterId{1}, true}, 50}, Source{{RouterId{1}, true}, 50}};
+  FullnessMeter meter(50 * kPacket * 8);
+  offer(sources, meter, 50 * kPacket * 8);
+  EXPECT_NEAR(sources[0].passed, 125, 25);
+  EXPECT_NEAR(sources[1].passed, 125, 25);
+}
+
+TEST(Queue, LargePacketsGetTheirShareOfALinkThatHoldsOnlyTwo) {
+  std::vector<Source> sources{Source{{RouterId{0}, true}, 50}};
+  for (uint16_t router = 1; router < 5; ++router) sources.push_back({{RouterId{router}, true}, 100, kPacket / 5});
+  FullnessMeter meter(25 * kPacket * 8);
+  offer(sources, meter, 25 * kPacket * 8);
+  EXPECT_NEAR(sources[0].passed, 5 * 25 / 5, 5);
 }
 
 }  // namespace

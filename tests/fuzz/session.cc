@@ -68,6 +68,7 @@ class Victim final : link::Listener {
     touch(frame);
     return frame.size();
   }
+  void on_overflow(Bytes frame) override { touch(frame); }
   void on_given_up(Bytes frame) override { touch(frame); }
   void on_session_opened(RouterId, bool) override {}
   void on_link_up(RouterId) override {}

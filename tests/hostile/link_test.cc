@@ -53,6 +53,7 @@ class End final : link::Listener {
  private:
   void transmit(RouterId, Bytes datagram) override { sent.emplace_back(datagram.begin(), datagram.end()); }
   size_t on_frame(RouterId, Bytes frame) override { return frame.size(); }
+  void on_overflow(Bytes) override {}
   void on_given_up(Bytes) override {}
   void on_session_opened(RouterId, bool has_rebooted) override { rebooted.push_back(has_rebooted); }
   void on_link_up(RouterId) override {}

@@ -33,6 +33,7 @@ struct Node final : link::Listener, verdict::Ledger::Listener {
 
   void transmit(RouterId, Bytes) override {}
   size_t on_frame(RouterId, Bytes) override { return 0; }
+  void on_overflow(Bytes) override {}
   void on_given_up(Bytes) override {}
   void on_session_opened(RouterId, bool) override {}
   void on_link_up(RouterId) override {}
@@ -81,7 +82,7 @@ class RouteTallies final : public Scheme, audit::IngressTallies::Listener {
     clock_.advance(kStart + now);
     if (!polls_.due(clock_.now())) return;
     egress_.poll([&](Bytes report) { send_back(Buffer(report.begin(), report.end())); });
-    for ([[maybe_unused]] const Route& marker : ingress_.poll()) {
+    for ([[maybe_unused]] const auto& marker : ingress_.poll()) {
       costs.bytes += (kRouters - 1) * wire::packet_overhead(kRouters);
       carry({}, Fate::kArrives);
     }

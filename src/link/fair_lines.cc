@@ -1,0 +1,71 @@
+#include "link/fair_lines.h"
+
+namespace tallymesh::link {
+namespace {
+
+// The frame to drop is drawn from the first few of its line. Were it always the first or the last, of two flows in
+// step one would bear all the loss.
+constexpr size_t kDropCandidates = 4;
+
+}  // namespace
+
+void FairLines::add(Instant now, Origin origin, Bytes frame, size_t data_bytes, size_t load) {
+  Line& line = line_of(origin);
+  if (spare_.empty()) spare_.emplace_back();
+  line.frames.splice(line.frames.end(), spare_, spare_.begin());
+  Waiting& waiting = line.frames.back();
+  waiting.frame.assign(frame.begin(), frame.end());
+  waiting.data_bytes = data_bytes;
+  waiting.load = load;
+  waiting.since = now;
+  line.since = line.frames.front().since;
+  line.last_turn = line.first_turn + line.load * origin.price();
+  line.load += load;
+  load_ += load;
+}
+
+FairLines::Line& FairLines::line_of(Origin origin) {
+  if (const auto line = std::ranges::find(lines_, origin, &Line::origin); line != lines_.end()) return *line;
+  return lines_.emplace_back(Line{origin, std::max(turn_, next_turns_[origin.key()])});
+}
+
+// A frame that has waited for a whole queue's time goes out of turn, which bounds the delay. Its line still pays.
+const FairLines::Waiting& FairLines::serve(Instant now) {
+  Line& fairest = *std::ranges::min_element(lines_, {}, &Line::first_turn);
+  Line& oldest = *std::ranges::min_element(lines_, {}, &Line::since);
+  turn_ = fairest.first_turn;
+  Line& line = now - oldest.since > limits::kQueueTime ? oldest : fairest;
+  line.first_turn += line.frames.front().load * line.origin.price();
+  return remove(line, line.frames.begin());
+}
+
+const FairLines::Waiting& FairLines::drop() {
+  const auto claim = [](const Line& line) { return line.load > 0 ? line.last_turn + 1 : 0; };
+  Line& line = *std::ranges::max_element(lines_, {}, claim);
+  auto victim = line.frames.end();
+  size_t candidates = 0;
+  for (auto at = line.frames.begin(); at != line.frames.end() && candidates < kDropCandidates; ++at) {
+    if (at->load > 0 && dice_() % ++candidates == 0) victim = at;
+  }
+  return remove(line, victim);
+}
+
+const FairLines::Waiting& FairLines::remove(Line& line, Frames::iterator which) {
+  spare_.splice(spare_.begin(), line.frames, which);
+  line.load -= which->load;
+  load_ -= which->load;
+  if (line.frames.empty()) {
+    next_turns_[line.origin.key()] = line.first_turn;
+    lines_.erase(lines_.begin() + (&line - lines_.data()));
+  } else {
+    line.since = line.frames.front().since;
+    line.last_turn = line.first_turn + (line.load - line.frames.back().load) * line.origin.price();
+  }
+  return *which;
+}
+
+void FairLines::forgive() {
+  if (!next_turns_.empty()) next_turns_.clear();
+}
+
+}  // namespace tallymesh::link
