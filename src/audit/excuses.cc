@@ -66,10 +66,11 @@ bool Excuses::on_link_verdict(const verdict::Record& record) {
 
 void Excuses::act_on_grievances() {
   const Instant now = context_.clock.now();
+  const bool has_stalled = now - std::exchange(looked_at_, now) >= limits::kStall;
   std::erase_if(grievances_, [&](const auto& entry) {
     const auto& [path, grievance] = entry;
     if (context_.is_excluded(path) || !were_nearer_routers_up(path, now)) return true;
-    if (grievance.act_at < now - limits::kStall) return true;  // we stalled, and have not heard who acted meanwhile
+    if (has_stalled && grievance.act_at != Instant::max()) return true;  // we have not heard who acted meanwhile
     if (grievance.act_at <= now) declare(path[1], true, grievance.why);
     return grievance.act_at <= now || *grievance.times.rbegin() < now - limits::kOccasionWindow;
   });

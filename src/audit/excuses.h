@@ -43,6 +43,7 @@ class Excuses {
   std::map<Route, Grievance> grievances_;
   std::map<RouterId, std::map<RouterId, Occasions>> put_off_;  // by who made the excuse, and who asked
   std::map<RouterId, Occasions> late_verdicts_;                // by neighbour
+  Instant looked_at_{};
   Ticker period_{500ms};
 };
 
