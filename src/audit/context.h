@@ -15,14 +15,10 @@ class Keyring {
 
   // Null if the router's certificate has not come yet.
   const wire::PairKey* key_for(RouterId router) {
-    const wire::Certificate* certificate = topology_.certificate(router);
-    if (!certificate) return nullptr;
+    if (number(router) >= topology_.size()) return nullptr;
     entries_.resize(topology_.size());
     Entry& entry = entries_[number(router)];
-    if (entry.certificate.get() != certificate) {
-      const auto shared = self_.key.shared_with(certificate->key);
-      entry = {topology_.node(router).certificate, shared ? std::make_unique<wire::PairKey>(*shared) : nullptr};
-    }
+    if (std::exchange(entry.revision, topology_.revision()) != topology_.revision()) renew(entry, router);
     return entry.key.get();
   }
 
@@ -45,7 +41,16 @@ class Keyring {
   struct Entry {
     std::shared_ptr<const wire::Certificate> certificate;
     std::unique_ptr<wire::PairKey> key;
+    uint64_t revision = 0;  // of the topology, when the certificate was last compared
   };
+
+  void renew(Entry& entry, RouterId router) const {
+    const auto& certificate = topology_.node(router).certificate;
+    if (entry.certificate == certificate) return;
+    const auto shared = self_.key.shared_with(certificate->key);
+    entry.certificate = certificate;
+    entry.key = shared ? std::make_unique<wire::PairKey>(*shared) : nullptr;
+  }
   const wire::Self& self_;
   const routing::Topology& topology_;
   std::vector<Entry> entries_;

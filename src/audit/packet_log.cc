@@ -41,18 +41,26 @@ PacketLog::Entry PacketLog::entry_for(const wire::Packet& packet, uint8_t detail
   return {stamp[0], (whole[0] ^ packet.bytes.size()) & (~uint64_t{0} >> 8), detail};
 }
 
+// A new page expects a little more than the one before it held, so that it is seldom copied as it grows.
+PacketLog::Page* PacketLog::open_page(PageKey key) {
+  if (key.first < oldest() || key.first > newest()) return nullptr;
+  const auto [page, is_new] = pages_.try_emplace(key);
+  const auto before = is_new ? pages_.find({key.first - 1, key.second}) : pages_.end();
+  if (before != pages_.end()) page->second.took.reserve(before->second.took.size() * 5 / 4);
+  return &page->second;
+}
+
 PacketLog::Taken PacketLog::took(RouterId from, const wire::Packet& packet) {
   const MeshTime stamped = wire::nearest(packet.stamp.time, clock_.mesh());
   const Duration age = clock_.mesh() - stamped;
   const PageKey key{stamped.time_since_epoch() / 1s, from};
-  if (!last_page_ || key != last_key_) {
-    last_page_ = key.first < oldest() || key.first > newest() ? nullptr : &pages_[last_key_ = key];
-  }
-  if (!last_page_ || last_page_->took.size() == kMostPerPage) {  // taken but not logged, so we must never deny it
+  Recent& recent = recent_[(2 * number(from) + key.first) % recent_.size()];
+  if (!recent.page || recent.key != key) recent = {key, open_page(key)};
+  if (!recent.page || recent.page->took.size() == kMostPerPage) {  // taken but not logged, so we must never deny it
     mark(blind_[from], key.first);
     return {age, false};
   }
-  last_page_->took.push_back(entry_for(packet, age_code(age)));
+  recent.page->took.push_back(entry_for(packet, age_code(age)));
   return {age, true};
 }
 
@@ -106,7 +114,7 @@ bool PacketLog::is_forgotten(Second second) const {
 
 void PacketLog::clear() {
   pages_.clear();
-  last_page_ = nullptr;
+  recent_ = {};
   forgotten_ = {};
   blind_.clear();
 }
@@ -115,7 +123,7 @@ void PacketLog::poll() {
   const auto forget = [&](auto page) {
     mark(forgotten_, page->first.first);
     pages_.erase(page);
-    last_page_ = nullptr;
+    recent_ = {};
   };
   while (!pages_.empty() && pages_.begin()->first.first < oldest()) forget(pages_.begin());
   while (!pages_.empty() && pages_.rbegin()->first.first > newest()) forget(std::prev(pages_.end()));

@@ -68,11 +68,17 @@ class PacketLog {
     std::vector<Entry> lost;
   };
   using PageKey = std::pair<Second, RouterId>;
+  struct Recent {
+    PageKey key;
+    Page* page = nullptr;
+  };
 
   Second second_of(const wire::Stamp& stamp) const;
   Second oldest() const;
   Second newest() const;
   bool is_forgotten(Second second) const;
+  // Null for a second that is not logged.
+  Page* open_page(PageKey key);
   Entry entry_for(const wire::Packet& packet, uint8_t detail) const;
   template <typename Matches>
   Account count(RouterId from, const wire::Stamp& stamp, Matches matches) const;
@@ -81,8 +87,7 @@ class PacketLog {
   crypto::UniversalHash hash_;
   Duration memory_;
   std::map<PageKey, Page> pages_;
-  PageKey last_key_{};
-  Page* last_page_ = nullptr;  // packets come in runs from one neighbour
+  std::array<Recent, 128> recent_;  // a search of the map costs a cache miss at each of its levels
   // Exact seconds, not "all before": a clock that was an hour ahead must not leave the log blind for that hour.
   Ranges forgotten_;
   HashMap<RouterId, Ranges> blind_;

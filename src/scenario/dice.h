@@ -1,6 +1,7 @@
 // Cheap, repeatable randomness for traffic and faults. It is no secret: routers use crypto::Random.
 #pragma once
 
+#include <array>
 #include <cmath>
 #include <cstdint>
 #include <span>
@@ -42,7 +43,17 @@ class WeightedChoice {
   size_t operator()(Dice& dice) const {
     const uint64_t roll = dice();
     const size_t column = ((roll >> 32) * columns_.size()) >> 32;
-    return static_cast<uint32_t>(roll) < columns_[column].keep ? column : columns_[column].alias;
+    const std::array<size_t, 2> choices{columns_[column].alias, column};  // a branch could not be predicted
+    return choices[static_cast<uint32_t>(roll) < columns_[column].keep];
+  }
+
+  // Before this many draws. Where routers share a core the table is cold, and to fetch it whole costs a few misses.
+  void expect(double draws) const {
+    constexpr size_t kColumnsPerLine = 64 / sizeof(Column);
+    if (draws * kColumnsPerLine * kColumnsPerLine < static_cast<double>(columns_.size())) return;
+    for (size_t column = 0; column < columns_.size(); column += kColumnsPerLine) {
+      [[maybe_unused]] const volatile uint32_t touched = columns_[column].keep;
+    }
   }
 
  private:

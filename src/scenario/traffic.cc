@@ -64,6 +64,12 @@ Bytes Background::next(Duration now) {
   return {};
 }
 
+void Background::expect(Duration now) const {
+  const double candidates = (static_cast<double>(now.count()) - due_us_) / mean_gap_us_;
+  customers_.expect(candidates);
+  egresses_.expect(candidates / burstiness_);
+}
+
 void Background::skip_to(Duration now) {
   due_us_ = std::max(due_us_, static_cast<double>(now.count()) + mean_gap_us_ * dice_.exponential());
 }

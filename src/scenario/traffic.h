@@ -20,6 +20,9 @@ class Background {
 
   // The next IP packet that is due by `now`, valid until the next call. Empty if there is none.
   Bytes next(Duration now);
+  // Makes the calls of next(now) quicker, and changes nothing.
+  void expect(Duration now) const;
+
   // Forgets what fell due while the router was dead or paused.
   void skip_to(Duration now);
   // Multiplies a customer's rate. The inverse undoes it.

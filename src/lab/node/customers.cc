@@ -32,6 +32,7 @@ void Customers::offer_background(Daemon& daemon, Duration elapsed) {
   if (!has_background_) return;
   if (elapsed - std::exchange(offered_until_, elapsed) > kLongestBacklog)
     background_.skip_to(elapsed - kLongestBacklog);
+  background_.expect(elapsed);
   for (Bytes packet; !(packet = background_.next(elapsed)).empty();) daemon.offer(packet);
 }
 
