@@ -15,12 +15,6 @@ struct Parcel {
   uint32_t control_bytes = 0;
 
   Bytes body() const { return Bytes(bytes).subspan(wire::kHeaderSize); }
-  void take_in(const Parcel& other) {
-    append(bytes, other.body());
-    packets += other.packets;
-    data_bytes += other.data_bytes;
-    control_bytes += other.control_bytes;
-  }
 };
 
 // Reuses parcels' memory, most recent first: that is the memory still in the cache.

@@ -5,7 +5,6 @@
 namespace tallymesh::link {
 namespace {
 
-constexpr Duration kParcelSpan = 5ms;  // frames due this close together share a datagram
 // A backlog as short as one batch is not worth being fair about, so it goes straight into parcels.
 constexpr double kLongestCommitted = seconds(limits::kQueueTime) / 4;
 constexpr double kUrgentShare = 0.05;
@@ -66,12 +65,12 @@ void Queue::commit(Instant now, Bytes frame, size_t data_bytes, size_t load) {
   if (load > 0) {
     const double wait = std::max(0.0, committed(now));
     busy_until_ = seconds(now.time_since_epoch()) + wait + time_for(load);
-    if (wait >= seconds(kParcelSpan)) due += from_seconds(wait);
+    if (wait >= seconds(span_)) due += from_seconds(wait);
   }
   // A marker keeps its place: one that overtook the queue would show the egress gaps that are not there.
   const bool waits = due > now || (wire::is_packet(frame) && !waiting_.empty());
   // A report rides with the data that is about to leave, rather than in a datagram of its own.
-  const bool rides = !waits && !waiting_.empty() && waiting_.front().due <= now + 2 * kParcelSpan &&
+  const bool rides = !waits && !waiting_.empty() && waiting_.front().due <= now + 2 * span_ &&
                      waiting_.front().body().size() + size <= content_bytes_;
   Parcel& parcel = rides   ? waiting_.front()
                    : waits ? parcel_for(waiting_, due, size)
@@ -83,25 +82,20 @@ void Queue::commit(Instant now, Bytes frame, size_t data_bytes, size_t load) {
 }
 
 Parcel& Queue::parcel_for(std::deque<Parcel>& line, Instant due, size_t frame_bytes) {
-  if (line.empty() || line.back().body().size() + frame_bytes > content_bytes_ || due - line.back().due > kParcelSpan) {
+  if (line.empty() || line.back().body().size() + frame_bytes > content_bytes_ || due - line.back().due > span_) {
     line.push_back({pool_->take(), wire::Content::kFrames, due});
   }
   return line.back();
 }
 
 std::optional<Parcel> Queue::pop(Instant now) {
+  if (now > popped_) span_ = std::clamp(now - popped_, kShortestSpan, limits::kQueueTime / 4);
+  popped_ = now;
   if (!lines_.empty()) serve_lines(now);
   if (ready_.empty() && (waiting_.empty() || waiting_.front().due > now)) return std::nullopt;
   std::deque<Parcel>& line = ready_.empty() ? waiting_ : ready_;
   Parcel parcel = std::move(line.front());
   line.pop_front();
-  // A router that polls seldom finds several due at once, and a datagram costs more than a copy.
-  for (; !waiting_.empty() && waiting_.front().due <= now; waiting_.pop_front()) {
-    Parcel& next = waiting_.front();
-    if (parcel.body().size() + next.body().size() > content_bytes_ || !ready_.empty()) break;
-    parcel.take_in(next);
-    pool_->give(std::move(next.bytes));
-  }
   bytes_ -= parcel.body().size();
   return parcel;
 }

@@ -34,6 +34,8 @@ class Queue {
   }
 
  private:
+  static constexpr Duration kShortestSpan = 5ms;
+
   // Both in seconds at full capacity: what has its place in a parcel, and that with the lines.
   double committed(Instant now) const { return busy_until_ - seconds(now.time_since_epoch()); }
   double backlog(Instant now) const { return committed(now) + time_for(lines_.load()); }
@@ -49,6 +51,10 @@ class Queue {
   BufferPool* pool_;
   std::function<void(const FairLines::Waiting&)> on_overflow_;
   Budget urgent_;
+  // Frames due this close together share a datagram: all that fall due before the next poll, if it is as late as the
+  // last.
+  Duration span_ = kShortestSpan;
+  Instant popped_ = Instant::max();
   double busy_until_ = 0;  // seconds: Duration is too coarse for one packet on a fast link
   std::deque<Parcel> ready_;
   std::deque<Parcel> waiting_;
