@@ -27,6 +27,7 @@ class Examiner {
   // The routes that copies of this packet should take. Valid until the next call of anything here.
   std::span<const Route* const> copies(RouterId egress, CustomerId customer, size_t bytes);
 
+  bool is_examining(RouterId egress) const { return examinations_.contains(egress); }
   void poll();
 
  private:

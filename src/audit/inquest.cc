@@ -78,6 +78,7 @@ std::optional<size_t> Inquest::accused_hop(const Route& route) const {
 }
 
 void Inquest::on_silence(const Route& route) {
+  if (context_.links.strain().is_overloaded()) return;
   if (const auto found = cases_.find(route); found != cases_.end()) {
     react(route, found->second, std::nullopt, "the egress's reports stopped");
   }
@@ -152,10 +153,14 @@ void Inquest::poll() {
   std::erase_if(cases_, [&](const auto& entry) {
     return now - entry.second.last_damage > (entry.second.is_confirmed ? kConfirmedMemory : kUnconfirmedMemory);
   });
-  // The route that has waited longest goes first.
+  // The route that has waited longest goes first. In an overload so many wait that an examination would never end.
+  const bool copies_first = context_.links.strain().is_overloaded();
   while (missing_traces_.has_room(now)) {
-    const auto turn = [](const auto& entry) {
-      return entry.second.to_trace.empty() ? Instant::max() : entry.second.next_trace;
+    const auto turn = [&](const auto& entry) {
+      const Case& known = entry.second;
+      if (known.to_trace.empty()) return Instant::max();
+      const bool is_urgent = copies_first && known.to_trace.front().sender.is_copy && known.next_trace <= now;
+      return is_urgent && examiner_.is_examining(entry.first.back()) ? Instant::min() : known.next_trace;
     };
     const auto next = std::ranges::min_element(cases_, {}, turn);
     if (next == cases_.end() || turn(*next) > now) return;

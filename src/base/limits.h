@@ -29,7 +29,8 @@ inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: a
 inline constexpr Duration kStall = 500ms;
 
 // Overload: see link/strain.h.
-inline constexpr Duration kBearableLag = 30ms;  // from one poll to the next
+inline constexpr Duration kEasyLag = 30ms;      // from one poll to the next
+inline constexpr Duration kBearableLag = 45ms;  // longer turns are cheaper for each packet, so shedding begins later
 inline constexpr Duration kStaleInput = 100ms;
 inline constexpr Duration kOverloadMemory = 2s;
 inline constexpr int kOverloadPatience = 4;      // times the dead time, and times the pause between traces

@@ -12,13 +12,16 @@ constexpr Duration kLongestCounted = 200ms;
 }  // namespace
 
 void Strain::on_poll(Heard heard, size_t f) {
-  // The share settles where half of the time passes in waits that are longer than is bearable.
   const Duration lag = std::min(clock_.now() - std::exchange(polled_, clock_.now()), kLongestCounted);
-  const double step = seconds(lag) / seconds(kResponseTime);
-  share_ = std::clamp(share_ + (lag > limits::kBearableLag ? -step : step), 0.0, kMostInHand);
+  // Each settles where half of the time passes in waits that are longer than its limit.
+  const auto follow = [&](double& level, Duration limit) {
+    level = std::clamp(level + seconds(lag > limit ? -lag : lag) / seconds(kResponseTime), 0.0, kMostInHand);
+  };
+  follow(ease_, limits::kEasyLag);
+  follow(share_, limits::kBearableLag);
 
   // Hearsay is acted on but not passed on, or an overload would keep itself alive.
-  const bool lags = share_ < 1;
+  const bool lags = ease_ < 1;
   load_ = lags ? wire::Load::kLagging : heard.lagging > f ? wire::Load::kSeesOverload : wire::Load::kEasy;
   if (heard.strained + lags > f) overloaded_at_ = clock_.now();
 }

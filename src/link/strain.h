@@ -39,6 +39,7 @@ class Strain {
 
   const Clock& clock_;
   Instant polled_;
+  double ease_ = kMostInHand;  // it lags while this is under 1
   double share_ = kMostInHand;
   wire::Load load_ = wire::Load::kEasy;
   Instant overloaded_at_ = Instant::min();

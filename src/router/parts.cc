@@ -127,8 +127,16 @@ void Router::Parts::release_only_ways() {
   }
 }
 
-void Router::Parts::poll() {
+void Router::Parts::weigh_strain() {
   links.weigh_strain();
+  const bool is_overloaded = links.strain().is_overloaded();
+  if (std::exchange(was_overloaded_, is_overloaded) == is_overloaded) return;
+  is_overloaded ? journal.note("overloaded", "more than f routers are short of CPU: no link is called lossy meanwhile")
+                : journal.note("relieved", "routers keep up again");
+}
+
+void Router::Parts::poll() {
+  weigh_strain();
   ledger.poll();
   if (has_failed) return;
   if (seam_) seam_->poll();

@@ -69,6 +69,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   void obey(const verdict::ExcludedSet& before, const std::string& stored_id);
   void disown_dead_keys(RouterId router);
   void keep_time();
+  void weigh_strain();
   void step_clock(Duration by);
   bool has_heard_enough();
   bool has_waited(Duration wait) const;
@@ -80,6 +81,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   size_t next_reader_ = 0;
   std::optional<Instant> first_synced_;
   Instant may_resume_at_{};
+  bool was_overloaded_ = false;
   Instant last_record_ = Instant::min();
   Ticker audits_{40ms};
   Ticker releases_{200ms};
