@@ -55,3 +55,11 @@ only in the file system's cache. The verdict is there; with `synchronous=OFF` it
 
 A full status of 640 routers and 9,000 links is 770 kB, and making its JSON holds the loop for 26 ms. That is well
 within the dead time, but a client that polls it hard slows its router.
+
+## Under systemd
+
+The tests start `tallyd` through a stand-in for `systemctl`, without the unit's sandbox. So the package was once
+installed in a fresh Debian 12 root, booted with `systemd-nspawn` (systemd 252), with a second router in a network namespace.
+`tallyd` ran as its own user with `CAP_NET_ADMIN` alone, a read-only root and the system call filter, made its TUN device
+and carried pings. It was restarted after SIGKILL, a bad file failed `reload` and left it running, and a bad file at
+start was not retried. Nothing needed changing. `DevicePolicy` was not put to the test: the container had the device cgroup read-only.

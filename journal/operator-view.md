@@ -42,5 +42,9 @@ Headless Chromium without a GPU, on a busy machine, one run each:
 | 640 routers, 9,000 links, 40 sites | 0.3 s | 17 ms (23) |
 | 315 routers without sites or coordinates | 1.0 s | 20 ms (64) |
 
-With the machine's load average at 270, the last two took about 60 ms a frame. The live page has not been tried at 640
-routers: it asks each of them once a second.
+With the machine's load average at 270, the last two took about 60 ms a frame.
+
+The live page was tried on 638 control sockets that replayed a simulated Harrowgate with five convictions, not on real
+processes. `tally web` took 0.5 s, nearly one core-second and 300 MB for each view of 0.6 MB; the page loaded in 2.3 s, and
+its worst frame took 60 ms. One thing was wrong: it dated an incident from a move that congestion had caused 10 s before
+any damage.

@@ -102,6 +102,13 @@ def test_the_map_follows_the_timeline_and_a_click_opens_a_verdict(page, tmp_path
     wait_until(lambda: not page.names(".node.convicted, .node.down"))
 
 
+def test_a_move_from_before_any_damage_is_not_put_down_to_the_verdict(page, tmp_path):
+    page.open(report_of(tmp_path, "abilene", {"from": "seattle", "to": "new-york"})[0])
+    moves = [{"from": t, "routers": ["a", "hub", "b"], "new_route": ["a", "b"]} for t in (90, 100)]
+    verdict = {"routers": ["hub"], "noticed": 100, "from": 102}
+    assert page.driver.execute_script("return movesFor(...arguments)", {"moves": moves}, verdict) == moves[1:]
+
+
 def test_640_routers_collapse_into_sites_and_the_culprit_stands_out(page, tmp_path):
     report, culprit = report_of(tmp_path, "harrowgate", {"from": "san-e6", "to": "dtw-e7"}, seconds=3)
     page.open(report)

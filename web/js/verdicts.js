@@ -1,12 +1,15 @@
 // The verdicts, and for the open one the four answers: who, how sure, whom it hurt, and where traffic went.
 // A move is put down to a verdict if it left the verdict's routers at about that time.
 const NEAR_S = 60;
+const SKEW_S = 0.25;
 
 const touches = (route, verdict) => verdict.routers.every(name => route.includes(name));
 
 function movesFor(view, verdict) {
-  return view.moves.filter(move => Math.abs(move.from - verdict.from) < NEAR_S && touches(move.routers, verdict) &&
-                                   !touches(move.new_route, verdict));
+  // In a large mesh some traffic is always leaving any hub, for congestion.
+  const earliest = verdict.noticed == null ? -Infinity : Math.min(verdict.noticed, verdict.from) - SKEW_S;
+  return view.moves.filter(move => move.from > earliest && Math.abs(move.from - verdict.from) < NEAR_S &&
+                                   touches(move.routers, verdict) && !touches(move.new_route, verdict));
 }
 
 // The rows of harm, each with its old and new path; where no ingress reports harm, the first move.
