@@ -19,19 +19,20 @@ islands, which the link-state database shows for free. [The protocol](../docs/pr
 Seconds of traffic that the worst stream lost, median and worst of 40 runs. There are six sites of four routers, whose
 clocks are off by up to 200 ms; a wrong one is off by 1 s to an hour. "Never" is to the end of the run, 32 s on.
 
-| | the median (6bc53ca) | islands | and sooner advertisements (5af1149) |
-|---|---|---|---|
-| the audit's mesh: all boot, one site wrong | 5.6, 17.7 | 1.5, 2.1 | 1.0, 1.5 |
-| two sites wrong | 10.5, never | 1.9, 3.8 | 1.3, 1.6 |
-| one site boots wrong | 1.1, 1.2 | 1.1, 1.2 | 1.1, 1.2 |
-| it boots wrong and cut off, and is reconnected | 5.6, 19.1 | 1.0, 1.0 | 1.0, 1.0 |
-| fully meshed sites: all boot, one site wrong | never | 2.1, 2.3 | 1.5, 1.6 |
-| two sites wrong | never | 2.4, 6.9 | 1.7, **3.3** |
-| one site boots wrong | never | 0.7, 1.1 | 0.7, 1.1 |
-| it boots wrong and cut off, and is reconnected | never | 1.0, 1.1 | 1.0, 1.1 |
-| within a site that boots cut off, with a right clock | 1.2, 1.2 | 0.6, 0.6 | 0.6, 0.6 |
+| | the median (6bc53ca) | islands | and sooner advertisements (5af1149) | and sooner still (1b70963) |
+|---|---|---|---|---|
+| the audit's mesh: all boot, one site wrong | 5.6, 17.7 | 1.5, 2.1 | 1.0, 1.5 | 0.9, 1.1 |
+| two sites wrong | 10.5, never | 1.9, 3.8 | 1.3, 1.6 | 1.0, 1.3 |
+| one site boots wrong | 1.1, 1.2 | 1.1, 1.2 | 1.1, 1.2 | 1.1, 1.2 |
+| it boots wrong and cut off, and is reconnected | 5.6, 19.1 | 1.0, 1.0 | 1.0, 1.0 | 0.7, 0.8 |
+| fully meshed sites: all boot, one site wrong | never | 2.1, 2.3 | 1.5, 1.6 | 1.0, 1.3 |
+| two sites wrong | never | 2.4, 6.9 | 1.7, 3.3 | 1.2, 2.7 |
+| one site boots wrong | never | 0.7, 1.1 | 0.7, 1.1 | 0.4, 1.2 |
+| it boots wrong and cut off, and is reconnected | never | 1.0, 1.1 | 1.0, 1.1 | 0.8, 0.9 |
+| within a site that boots cut off, with a right clock | 1.2, 1.2 | 0.6, 0.6 | 0.6, 0.6 | 0.4, 0.5 |
 
-Good news was spaced up to 2.4 s apart, which 640 routers need and 24 do not; the spacing now follows the mesh's size.
+Good news was spaced 0.6 to 2.4 s apart, which 640 routers need and 24 do not. First the upper bound came to follow the
+mesh's size, and then the lower one. As twelve real processes, a meshed site 30 s ahead cost 1.2 s in each of two runs.
 The last row is the wait for more ledgers: 1 s if a neighbour has answered, and now 0.3 s if none has.
 
 Not built: following the latest clock, which always converges but lets one liar step the whole mesh; and a median of
@@ -46,6 +47,10 @@ It had seldom let a wrong clock meet a boot. Once it did, and judged promise 5 a
 | Five routers booted 30 s behind and won. The rest sealed the same epochs again, with a set left over from later ones | no epoch is sealed twice, and the disk remembers which were. A tie now goes to the later clock |
 | Groups stayed 0.5 s apart with their links up, and sound links were `lossy` for holding packets up | a link comes up only within 0.4 s, so the islands settle that too. It had been 0.75 s |
 | A link that was the only way sat out a hold-down of up to 6 s: 4 runs in 400 | between two islands it ends after 1 s |
+| A greeting from before a step opened a session under the old boot id. No statement across that link was comparable again, and it became `lossy` | closing a link always withdraws its handshake |
+| A losing island gave way at 0.85 s a ring, after 1.5 s in a tie: 5 runs in 3,000 took over 3 s | the last column above, and 0.6 s in a tie |
+
+At 1b70963, `tally sim fuzz --no-attack --seed 7000000 --runs 3000` (1,606 router-hours) had no failure.
 
 ## What is left
 

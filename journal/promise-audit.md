@@ -122,12 +122,20 @@ not recur.
 6. **Finding 4 is only partly mended.** In run 6 the host that was 30 s ahead had its links up half a second after its
    routers began. In run 8 one of its routers went half way, 15 s from everyone, and another not at all. Both stepped
    their clocks 4 s later, and again 2 s after that. Three streams were out until 6 s after the start, and again for 2.5 s.
-   One run of each cannot tell whether timing or the tidying made the difference. Open.
+   One run of each cannot tell whether timing or the tidying made the difference. [Since mended](clocks.md) in the simulator.
 7. **A host that restarts cut off carries traffic 3.1 s after `start`**, and the audit allows 3 s. In runs 6 and 8 a
    stream within it lost 18 and 15 packets past the limit. The routers' first event comes after 1.9 s, and their links
-   1.1 s later. Runs 4 and 5 were as slow, but their restart fell a little later in its second. Open.
+   1.1 s later. Runs 4 and 5 were as slow, but their restart fell a little later in its second. Since then the
+   launcher's wait has been cut by 1 s, and the routers' by 0.7 s.
 
-`tally lab merge` said that every promise held in all three.
+`tally lab merge` said that every promise held in all three. It wrote off any router that a fault had touched in the last
+10 s, and allowed 5 s more. Since 5af1149 it also applies this audit's two rules, in the simulator too. On the records of
+the eight runs it then failed 1, 2, 5 and 8, as the audit does. It passed run 6, because those records date a restart from
+1.5 s after `start`; they no longer do. Where links can fill, it still counts only seconds in which nothing arrives.
+
+That check was changed once after it failed. In 2 of 3,000 simulations a burst of the scenario's own wire loss outlasted a
+link's probes, and cost part of a second with no recorded fault near. Such a second is now excused from the 2%, but
+still counts toward an outage.
 
 ### The README's claims
 

@@ -11,8 +11,8 @@ in which a link is called `lossy` that holds neither an attacker nor a fault. Th
 |---|---|---|
 | `tally sim fuzz --seed 200000 --runs 10000` | e76e902 | 1,771 router-hours; harm in 6,710 runs, blame in 3,555; **1 failed** |
 | five times `tally sim fuzz --runs 2000`, fresh seeds | f496ff0 | 1,781 router-hours; no wrong blame, no split epoch; **2 failed** promise 2 (seeds 2214913146 and 1451832711: attackers on the only path, who reset their links or block verdicts) |
-| `tally sim fuzz --no-attack --seed 3338649289 --runs 2000` | f496ff0 | 1,071 router-hours; no blame; **2 failed** promise 5 with 6 s outages (seeds 3338649481 and 3338650833; not diagnosed) |
-| eleven times `tally sim fuzz --runs 910`, with the lab's links thin again | db224f4 | no wrong blame; **7 failed**. One split epochs, and is mended (`caught-up-by-a-wrong-clock`). Open: 563136483, 2182862054, 3461986695, 1113063668 (promise 2), 563136327 (no sealing), 702478024 (a sound link `lossy`); and from other samples 701609 (promise 2) and 1990450136 (no sealing) |
+| `tally sim fuzz --no-attack --seed 3338649289 --runs 2000` | f496ff0 | 1,071 router-hours; no blame; **2 failed** promise 5 with 6 s outages (seeds 3338649481 and 3338650833; [since mended](clocks.md)) |
+| eleven times `tally sim fuzz --runs 910`, with the lab's links thin again | db224f4 | no wrong blame; **7 failed**. One split epochs, and is mended (`caught-up-by-a-wrong-clock`). Open: 563136483, 2182862054, 3461986695, 1113063668 (promise 2), 563136327 (no sealing), 702478024 (a sound link `lossy`; since mended); and from other samples 701609 (promise 2) and 1990450136 (no sealing) |
 | `tally sim fuzz --no-attack --seed 1000 --runs 2000` | 634dffd | 1,078 router-hours; no blame; none failed |
 
 The first 4,000 of those seeds had been run before, and four of them led to mends, so only the other 6,000 were fresh.
@@ -39,6 +39,7 @@ change of timing can make one miss the moment that it once hit.
 | Each new link verdict let all the pruned ones be replayed | any higher version refuses them |
 | Late link verdicts stopped all sealing, in 7% of runs | neighbours overrule such an author, on held-down links too |
 | Moves and copies turned 5% of congestion into over 80% | see the route watch and cross-examination |
+| Two attackers kept advertising their link, and a router two links away took its correct neighbour for their accomplice | so far off, no excuse is held if both ends have spoken lately: they could have shown the nearer router a failure |
 
 ## Where the checkers asked too much
 
