@@ -22,7 +22,9 @@ LIMITS = {"cold start, s": 15, "median router, MB": 64, "largest router, MB": 25
 
 def links(run):
     """(control bytes a second, data bytes a second, name) for each direction of each link, over its sender's life."""
-    for router in run.info["routers"]:
+    crashed = {router for fault in run.faults if fault["kind"] == "crash" and not fault["until"]
+               for router in fault["routers"]}
+    for router in sorted(set(run.info["routers"]) - crashed):
         status = run.document(f"routers/{router}/status.json")
         for link in status["neighbors"]:
             yield (link["control_bytes"] / status["uptime_s"], link["data_bytes"] / status["uptime_s"],

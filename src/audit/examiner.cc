@@ -60,14 +60,24 @@ bool Examiner::take_room(const Route& route, size_t bytes) {
   return true;
 }
 
-void Examiner::examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects) {
-  if (table_.observe_only() || (examinations_.size() == kMostExaminations && !examinations_.contains(route.back()))) {
-    return;
-  }
+// One fault can open many examinations, and those of thin victims last for minutes. They must not shield a liar.
+bool Examiner::make_room(int weight) {
+  if (examinations_.size() < kMostExaminations) return true;
+  const auto weakest = std::ranges::min_element(examinations_, {}, [](const auto& one) { return one.second.weight; });
+  if (weakest->second.weight >= weight) return false;
+  examinations_.erase(weakest);
+  return true;
+}
+
+void Examiner::examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects,
+                       bool saw_malice) {
+  const int weight = (saw_malice ? 2 : 0) + (suspects.empty() ? 0 : 1);
+  if (table_.observe_only() || !(examinations_.contains(route.back()) || make_room(weight))) return;
   const auto [found, is_new] = examinations_.try_emplace(route.back());
   Examination& examination = found->second;
   if (is_new) examination.until = context_.clock.now() + kLongest;
   examination.last_routed = context_.clock.now();
+  examination.weight = std::max(examination.weight, weight);
   examination.victims.insert(victims.begin(), victims.end());
   std::vector<Route>& left = examination.suspects[route.front()].routes;
   if (left.size() < kMostRoutesLeft && std::ranges::count(left, route) == 0) left.push_back(route);

@@ -15,8 +15,9 @@ class Examiner {
   Examiner(Context& context, routing::RouteTable& table) : context_(context), table_(table) {}
 
   // Begins or widens the examination for the route's egress. Copies also follow the route itself, until something on
-  // it is excluded.
-  void examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects);
+  // it is excluded. `saw_malice`: these victims met with something that no fault can cause.
+  void examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects,
+               bool saw_malice = false);
   // Trouble was found at these routers, so more copies through them are worth their cost.
   void encourage(std::span<const RouterId> routers);
   // The same for a route that victims have left.
@@ -46,8 +47,10 @@ class Examiner {
     Instant until;
     Instant last_routed;
     size_t turn = 0;
+    int weight = 0;  // of its grounds
   };
 
+  bool make_room(int weight);
   void plan(RouterId egress, Examination& examination);
   void add_routes(RouterId egress, const Examination& examination, RouterId router, Suspect& suspect);
   void copy_through(Suspect& suspect, size_t bytes);

@@ -64,9 +64,22 @@ bool Excuses::on_link_verdict(const verdict::Record& record) {
   return true;
 }
 
+// A router that lags, or has a long dead time, can keep a link up for seconds after its far end has died. That is a
+// failure and no excuse. The occasions stay counted, as they do at the routers behind us.
+bool Excuses::close_if_dead(RouterId neighbor) {
+  link::Link* link = context_.links.find(neighbor);
+  if (!link || !link->session() || context_.clock.now() - link->session()->heard() < limits::kIdleDeadTime)
+    return false;
+  link->close("it fell silent");
+  return true;
+}
+
 void Excuses::act_on_grievances() {
   const Instant now = context_.clock.now();
   const bool has_stalled = now - std::exchange(looked_at_, now) >= limits::kStall;
+  for (auto& [path, grievance] : grievances_) {
+    if (grievance.act_at <= now && path.size() == 2 && close_if_dead(path[1])) grievance.act_at = Instant::max();
+  }
   std::erase_if(grievances_, [&](const auto& entry) {
     const auto& [path, grievance] = entry;
     if (context_.is_excluded(path) || !were_nearer_routers_up(path, now)) return true;

@@ -31,6 +31,7 @@ class Excuses {
     Instant act_at = Instant::max();
   };
 
+  bool close_if_dead(RouterId neighbor);
   void act_on_grievances();
   bool may_have_hidden_a_failure(std::span<const RouterId> ends, Instant since) const;
   bool were_nearer_routers_up(std::span<const RouterId> path, Instant since) const;

@@ -44,6 +44,7 @@ void Inquest::on_damage(const Route& route, const Damage& damage) {
     harm.last = now;
     harm.quarter = damage.sender.quarter;
   }
+  known.saw_malice |= damage.kind != Damage::Kind::kDropped;
   if (const auto hop = accused_hop(route)) react(route, known, hop, "a link on it was accused");
   if (damage.kind != Damage::Kind::kDropped) {  // never happens between correct routers; the egress is asking where
     react(route, known, std::nullopt, "packets came forged, altered or twice");
@@ -96,7 +97,11 @@ void Inquest::on_break(const Route& route, size_t hop) {
 void Inquest::on_trouble(const Route& route, size_t hop, std::string_view why) {
   examiner_.encourage(std::span(route).subspan(hop, 2));
   examiner_.keep_copying(route);
-  if (const auto found = cases_.find(route); found != cases_.end()) react(route, found->second, hop, why);
+  const auto found = cases_.find(route);
+  if (found == cases_.end()) return;
+  Case& known = found->second;
+  if (why == kContradiction && !std::exchange(known.saw_malice, true)) known.next_reaction = {};
+  react(route, known, hop, why);
 }
 
 // Another router's trace may have found what harmed our traffic.
@@ -124,7 +129,7 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   if (hop) known.located = hop;
   if (hop) known.is_proven = is_proven;
   std::vector<RouterId> suspects = hop ? suspects_near(route, *hop) : std::vector<RouterId>();
-  examiner_.examine(route, known.customers(), is_proven ? suspects : std::vector<RouterId>());
+  examiner_.examine(route, known.customers(), is_proven ? suspects : std::vector<RouterId>(), known.saw_malice);
   table_.shun({route, std::move(suspects), std::string(why)});
 }
 

@@ -22,6 +22,7 @@ class Inquest final : public IngressTallies::Listener {
     std::map<CustomerId, Harm> victims;
     bool is_confirmed = false;  // until then it may be nothing: packets that came late, or a report that was lost
     bool is_proven = false;     // something on the route has been excluded
+    bool saw_malice = false;    // packets were forged, or our own trace found a contradiction
     Instant last_damage{};
     Instant next_trace{};
     Instant next_reaction{};

@@ -215,7 +215,7 @@ void Tracer::tell_asker(const Open& open, const Findings& findings) const {
   if (open.statements.front().says.question() != pb::MISSING) return;
   if (!findings.accusations.empty()) {
     const size_t hop = findings.accusations.front().data() - open.statements.data();
-    on_trouble_(open.trail, std::min(hop, open.trail.size() - 2), "signed statements contradict each other");
+    on_trouble_(open.trail, std::min(hop, open.trail.size() - 2), kContradiction);
   } else if (!findings.excuses.empty()) {
     on_trouble_(open.trail, findings.excuses.front().hop, findings.excuses.front().why);
   }

@@ -12,6 +12,8 @@
 
 namespace tallymesh::audit {
 
+inline constexpr std::string_view kContradiction = "signed statements contradict each other";
+
 class Tracer {
  public:
   // For the asker: trouble lies on the link from route[hop], or at one of its ends.

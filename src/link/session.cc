@@ -55,7 +55,7 @@ void Session::on_datagram(Bytes datagram) {
 void Session::on_fresh(uint64_t counter, const wire::Footer& footer) {
   const Instant now = context_.clock.now();
   peer_counter_ = counter;
-  last_heard_ = now;
+  last_heard_ = heard_ = now;
   unanswered_since_.reset();
   peer_load_ = footer.load;
   if (footer.time && (!lag_in_ || !context_.strain.is_input_stale())) lag_in_ = context_.clock.mesh() - *footer.time;

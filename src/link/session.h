@@ -47,6 +47,7 @@ class Session {
 
   Stream& stream() { return stream_; }
   Instant opened() const { return opened_; }
+  Instant heard() const { return heard_; }
   Duration round_trip() const { return outbox_.round_trip(); }
   wire::Load peer_load() const { return peer_load_; }
   // Empty until each end has heard the other's time.
@@ -71,7 +72,8 @@ class Session {
   RouterId neighbor_;
   Health& health_;
   Instant opened_;
-  Instant last_heard_;
+  Instant last_heard_;  // put forward by our own pauses
+  Instant heard_ = opened_;
   Instant last_sent_{};
   Instant last_probe_{};
   std::optional<Instant> unanswered_since_;

@@ -46,5 +46,45 @@ TEST(ManyAskers, DoNotMakeASoundLinkSeemSilent) {
   EXPECT_EQ(records.report.figures.at("honest_lossy"), 0);
 }
 
+// An ingress and five egresses, with three hubs between them. Only the fifth stream is more than a trickle.
+scenario::Scenario five_streams(const std::string& rest) {
+  Map map;
+  std::vector<std::string> streams;
+  for (const char* name : {"in", "e0", "e1", "e2", "e3", "e4"}) map.add(name, true);
+  for (int hub = 0; hub < 3; ++hub) {
+    for (const char* row : {"a", "b", "c"}) map.add(fmt::format("{}{}", row, hub), false);
+  }
+  for (int hub = 0; hub < 3; ++hub) {
+    const std::string terms = fmt::format("cost: {}, delay_ms: 1", 1 + hub);
+    map.link("in", fmt::format("a{}", hub), terms);
+    for (int other = 0; other < 3; ++other) {
+      for (const char* row : {"a", "c"}) map.link(fmt::format("{}{}", row, other), fmt::format("b{}", hub), terms);
+    }
+    for (int egress = 0; egress < 5; ++egress) map.link(fmt::format("c{}", hub), fmt::format("e{}", egress), terms);
+  }
+  streams.reserve(5);
+  for (int egress = 0; egress < 5; ++egress) {
+    streams.push_back(
+        fmt::format("{{name: s{0}, customer: s{0}, from: in, to: e{0}, pps: {1}}}", egress, egress < 4 ? 3 : 300));
+  }
+  return map.with(fmt::format("traffic: {{pps_per_router: 0, streams: [{}]}}\n{}", fmt::join(streams, ", "), rest));
+}
+
+TEST(ExaminationsThatAFaultBegan, DoNotKeepALiarFromBeingNamed) {
+  Simulation run(five_streams(R"(duration_s: 35
+protocol: {k: 1, max_compromised: 2, dead_time_ms: 2000}
+events:
+  - {at_s: 10, pause: [e0, e1, e2, e3], for_s: 1.5}
+  - {at_s: 18, attack: {routers: [{stream: s4, hop: 2}], action: drop, rate: 0.02, customer: s4, cover: lie}})"));
+  EXPECT_LT(run.finish().report.figures.at("named_s"), 10);
+}
+
+TEST(ACrashThatIsNoticedLate, IsAFailedLinkAndNoVerdict) {
+  Simulation run(five_streams(R"(duration_s: 25
+protocol: {k: 1, max_compromised: 2, dead_time_ms: 9000}
+events: [{at_s: 10, crash: [a0]}])"));
+  EXPECT_EQ(run.finish().report.figures.at("honest_lossy"), 0);
+}
+
 }  // namespace
 }  // namespace tallymesh::sim
