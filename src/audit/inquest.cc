@@ -79,7 +79,6 @@ std::optional<size_t> Inquest::accused_hop(const Route& route) const {
 }
 
 void Inquest::on_silence(const Route& route) {
-  if (context_.links.strain().is_overloaded()) return;
   if (const auto found = cases_.find(route); found != cases_.end()) {
     react(route, found->second, std::nullopt, "the egress's reports stopped");
   }
@@ -119,6 +118,8 @@ void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
 }
 
 void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why) {
+  // An overload loses packets on every route, and would have every ingress examine every suspect.
+  if (context_.links.strain().is_overloaded() && !known.saw_malice) return;
   const Instant now = context_.clock.now();
   // A mere excuse may be a fault's. Copies along the route itself settle that, before any are spent on suspects.
   const bool is_proven = hop && context_.is_excluded(route);
@@ -186,7 +187,7 @@ void Inquest::trace(const Route& route, Case& known) {
   Buffer stamp;
   wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ongoing);
   tracer_.ask(pb::MISSING, stamp);
-  if (!is_young(route) || ++known.traces_while_young < 2) return;
+  if (context_.links.strain().is_overloaded() || !is_young(route) || ++known.traces_while_young < 2) return;
   examiner_.examine(route, known.customers(), {});
   examiner_.keep_copying(route);
 }

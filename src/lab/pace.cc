@@ -13,12 +13,15 @@ namespace {
 constexpr double kWakeUpSeconds = 20e-6;
 constexpr double kDatagramSeconds = 7e-6;  // to send and to receive
 constexpr double kPacketSeconds = 1.2e-6;
+constexpr double kEndsSeconds = 1.5e-6;  // to make and stamp one packet, and to deliver another
 constexpr double kShareOfCores = 0.05;
 
 constexpr size_t kCrowded = 8;  // routers a core
 constexpr Duration kWaitPerRouter = 40ms;
-constexpr double kLeastShare = 0.5;   // of the mean: a detour can make an idle router busy
-constexpr double kTransitFavour = 3;  // only routers with customers can shed load, so they must be the first to lag
+constexpr double kLeastShare = 0.5;  // of the mean: a detour can make an idle router busy
+// Small routers with customers must be the first to lag. The others have no load to shed, or need most of a core.
+constexpr double kFavour = 3;
+constexpr double kLargeShare = 0.15;  // of a core
 
 double seconds_per_turn(const Setup& setup, RouterId router) {
   return kWakeUpSeconds + kDatagramSeconds * setup.topology().links_of(router).size();
@@ -48,11 +51,12 @@ std::map<RouterId, int> share_by_load(const Setup& setup, std::span<const Router
     double& need = needs[router] = seconds_per_turn(setup, router) / seconds(kPollPeriod);
     for (const size_t link : setup.topology().links_of(router))
       need += kPacketSeconds * load.links[link].background_pps;
+    need += kEndsSeconds * setup.plan().offered_pps(router);
     all += need;
   }
   for (auto& [router, need] : needs) {
     need = std::max(need, kLeastShare * all / static_cast<double>(routers.size()));
-    if (setup.plan().offered_pps(router) == 0) need *= kTransitFavour;
+    if (setup.plan().offered_pps(router) == 0 || need > kLargeShare) need *= kFavour;
     most = std::max(most, need);
   }
   std::map<RouterId, int> niceness;
