@@ -8,9 +8,11 @@ using Fate = routing::Outcome::Fate;
 constexpr uint32_t kLastSequence = 1U << 30;  // then the route begins a new run
 
 // Where on the route a queue dropped this packet, if the far end of that link saw it full.
-std::optional<uint8_t> congested_at(uint32_t sequence, std::span<const wire::Note> notes) {
+std::optional<uint8_t> congested_at(uint32_t sequence, bool ongoing, std::span<const wire::Note> notes) {
   for (const wire::Note& note : notes) {
-    const auto vouches = [&](const wire::Note& next) { return next.position == note.position + 1 && next.saw_full; };
+    const auto vouches = [&](const wire::Note& next) {
+      return next.position == note.position + 1 && (ongoing ? next.saw_full_of_ongoing : next.saw_full);
+    };
     if (note.dropped.contains(sequence) && std::ranges::any_of(notes, vouches)) return note.position;
   }
   return std::nullopt;
@@ -100,7 +102,7 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Rep
                                     std::span<const wire::Note> notes) {
   Sent& sent = run.pending[sequence - run.first];
   const bool altered = report && report->blemishes.forged.contains(sequence);
-  const auto dropped_at = altered ? std::nullopt : congested_at(sequence, notes);
+  const auto dropped_at = altered ? std::nullopt : congested_at(sequence, run.ongoing, notes);
   if (dropped_at && *dropped_at + 1U < run.route.size() &&
       routing::capacity_of(context_.topology, run.route[*dropped_at], run.route[*dropped_at + 1]) > 0) {
     ++run.totals.noted;

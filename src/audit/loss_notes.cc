@@ -28,9 +28,10 @@ Buffer LossNotes::annotate(const wire::Report& report, Bytes frame, size_t posit
   const link::Link* upstream = position > 0 ? context_.links.find(report.route[position - 1]) : nullptr;
   const Instant since = blemishes.missing.empty() ? clock.now() - context_.interval - limits::kLifetime
                                                   : clock.instant_of(wire::nearest(blemishes.since, clock.mesh()));
-  const wire::Note note{static_cast<uint8_t>(position),
-                        upstream && upstream->health().fullness.was_full(since - kSkew, clock.now()),
-                        take_dropped(report)};
+  const auto saw_full = [&](bool ongoing) {
+    return upstream && upstream->health().fullness.was_full(since - kSkew, clock.now(), ongoing);
+  };
+  const wire::Note note{static_cast<uint8_t>(position), saw_full(false), take_dropped(report), saw_full(true)};
   // The next router's word is needed only beside our own note.
   const bool needs_vouch = !note.dropped.empty() || (!blemishes.late.empty() && !note.saw_full);
   const size_t needless = needs_vouch ? 0 : report.trailing_vouch(position + 1);

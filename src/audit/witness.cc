@@ -38,7 +38,8 @@ bool saw_full(const Context& context, const Subject& subject, const verdict::Sta
   const Instant dropped = context.clock.instant_of(stamped) + upstream.says.age_ms() * 1ms;
   // Of a stamp from the future, or of several packets under one stamp, the moment of the drop is not known.
   const Duration doubt = upstream.says.took() == 1 && upstream.says.age_ms() > 0 ? 0s : 2 * limits::kLifetime;
-  return link && link->health().fullness.was_full(dropped - kFullBefore - doubt, dropped + kFullAfter + doubt);
+  return link && link->health().fullness.was_full(dropped - kFullBefore - doubt, dropped + kFullAfter + doubt,
+                                                  subject.stamp.ongoing);
 }
 
 }  // namespace

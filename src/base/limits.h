@@ -19,10 +19,11 @@ inline constexpr Duration kRepairTime = 600ms;
 // Longer than the dead time, whatever that is set to, so that a stall reads as `down` and not as a bad wire.
 constexpr Duration repair_time(Duration dead_time) { return std::max<Duration>(kRepairTime, dead_time + 350ms); }
 inline constexpr Duration kQueueTime = 80ms;
-inline constexpr Duration kFirstHoldDown = 200ms;   // four times as long after each failure
-inline constexpr Duration kLongestHoldDown = 6s;    // beyond that, routes avoid it unless it is the only way
-inline constexpr Duration kHoldDownOfOnlyWay = 1s;  // of a link that joins two islands
-inline constexpr size_t kWindowDatagrams = 16384;   // without a receipt
+inline constexpr Duration kOngoingReserve = kQueueTime / 2;  // ongoing flows lose nothing while they hold less
+inline constexpr Duration kFirstHoldDown = 200ms;            // four times as long after each failure
+inline constexpr Duration kLongestHoldDown = 6s;             // beyond that, routes avoid it unless it is the only way
+inline constexpr Duration kHoldDownOfOnlyWay = 1s;           // of a link that joins two islands
+inline constexpr size_t kWindowDatagrams = 16384;            // without a receipt
 inline constexpr size_t kWindowBytes = 32 << 20;
 inline constexpr size_t kLargestMessage = 1 << 20;
 inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: about 6% of a core

@@ -22,6 +22,7 @@ void FairLines::add(Instant now, Origin origin, Bytes frame, size_t data_bytes, 
   line.last_turn = line.first_turn + line.load * origin.price();
   line.load += load;
   load_ += load;
+  if (origin.ongoing) ongoing_load_ += load;
 }
 
 FairLines::Line& FairLines::line_of(Origin origin) {
@@ -39,21 +40,33 @@ const FairLines::Waiting& FairLines::serve(Instant now) {
   return remove(line, line.frames.begin());
 }
 
-const FairLines::Waiting& FairLines::drop() {
-  const auto claim = [](const Line& line) { return line.load > 0 ? line.last_turn + 1 : 0; };
-  Line& line = *std::ranges::max_element(lines_, {}, claim);
+const FairLines::Waiting* FairLines::drop(uint64_t reserve) {
+  for (const bool spares_ongoing : {false, true}) {
+    const auto claim = [&](const Line& line) {
+      return line.load == 0 || (spares_ongoing && line.origin.ongoing) ? 0 : line.last_turn + 1;
+    };
+    const auto line = std::ranges::max_element(lines_, {}, claim);
+    if (line == lines_.end() || claim(*line) == 0) break;
+    const auto victim = draw(*line);
+    if (!line->origin.ongoing || ongoing_load_ - victim->load >= reserve) return &remove(*line, victim);
+  }
+  return nullptr;
+}
+
+FairLines::Frames::iterator FairLines::draw(Line& line) {
   auto victim = line.frames.end();
   size_t candidates = 0;
   for (auto at = line.frames.begin(); at != line.frames.end() && candidates < kDropCandidates; ++at) {
     if (at->load > 0 && dice_() % ++candidates == 0) victim = at;
   }
-  return remove(line, victim);
+  return victim;
 }
 
 const FairLines::Waiting& FairLines::remove(Line& line, Frames::iterator which) {
   spare_.splice(spare_.begin(), line.frames, which);
   line.load -= which->load;
   load_ -= which->load;
+  if (line.origin.ongoing) ongoing_load_ -= which->load;
   if (line.frames.empty()) {
     next_turns_[line.origin.key()] = line.first_turn;
     lines_.erase(lines_.begin() + (&line - lines_.data()));

@@ -32,9 +32,10 @@ class FairLines {
   };
 
   void add(Instant now, Origin origin, Bytes frame, size_t data_bytes, size_t load);
-  // Both need a frame with some load to be waiting. What they return is valid until the next call.
+  // What these two return is valid until the next call. The first needs a frame to be waiting.
   const Waiting& serve(Instant now);
-  const Waiting& drop();
+  // Never leaves ongoing flows with less load than their `reserve`. Null if nothing can be dropped.
+  const Waiting* drop(uint64_t reserve);
   // The link has room for everyone again, so no one owes anything.
   void forgive();
 
@@ -62,11 +63,13 @@ class FairLines {
   };
 
   Line& line_of(Origin origin);
+  Frames::iterator draw(Line& line);
   const Waiting& remove(Line& line, Frames::iterator which);
 
   std::vector<Line> lines_;  // none is empty
   Frames spare_;
   uint64_t load_ = 0;
+  uint64_t ongoing_load_ = 0;
   uint64_t turn_ = 0;
   HashMap<uint32_t, uint64_t> next_turns_;  // of origins whose lines have emptied
   std::minstd_rand dice_;                   // predictable, which is enough to break a rhythm

@@ -10,12 +10,6 @@ constexpr double kLongestCommitted = seconds(limits::kQueueTime) / 4;
 constexpr double kUrgentShare = 0.05;
 constexpr double kUrgentBytesPerSecond = 32 << 10;
 
-// A queue that overflows holds kQueueTime at full capacity, which raises the level by 20 ms. Asking for half of that
-// leaves room for jitter and repair.
-constexpr double kDrainRate = 0.75;
-constexpr double kFullLevel = (1 - kDrainRate) * seconds(limits::kQueueTime) / 2;
-constexpr Duration kSpellMemory = limits::kLongestInterval + limits::kTraceAge;
-
 Duration from_seconds(double time) { return Duration(static_cast<int64_t>(time * 1e6)); }
 
 }  // namespace
@@ -52,10 +46,12 @@ void Queue::serve_lines(Instant now) {
 }
 
 void Queue::make_room(Instant now, size_t newest_load) {
-  while (lines_.load() > 0 && backlog(now) - time_for(newest_load) >= seconds(limits::kQueueTime)) {
-    const FairLines::Waiting& dropped = lines_.drop();
-    bytes_ -= wire::kFrameOverhead + dropped.frame.size();
-    on_overflow_(dropped);
+  const auto reserve = static_cast<uint64_t>(seconds(limits::kOngoingReserve) * bytes_per_second_);
+  while (backlog(now) - time_for(newest_load) >= seconds(limits::kQueueTime)) {
+    const FairLines::Waiting* dropped = lines_.drop(reserve);
+    if (!dropped) return;
+    bytes_ -= wire::kFrameOverhead + dropped->frame.size();
+    on_overflow_(*dropped);
   }
 }
 
@@ -98,22 +94,6 @@ std::optional<Parcel> Queue::pop(Instant now) {
   line.pop_front();
   bytes_ -= parcel.body().size();
   return parcel;
-}
-
-void FullnessMeter::add(Instant now, size_t data_bytes) {
-  if (bytes_per_second_ == 0) return;
-  level_ = std::max(0.0, level_ - kDrainRate * seconds(now - drained_));
-  const double arrived = static_cast<double>(data_bytes) / bytes_per_second_;
-  level_ = std::min(level_, seconds(limits::kQueueTime) / 2) + arrived;  // capped, to forget a long overload soon
-  drained_ = now;
-  if (level_ < kFullLevel) return;
-  if (spells_.empty() || now - spells_.back().second > limits::kQueueTime) spells_.emplace_back(now, now);
-  spells_.back().second = std::max(spells_.back().second, now + from_seconds(arrived));
-  if (now - spells_.front().second > kSpellMemory) spells_.pop_front();
-}
-
-bool FullnessMeter::was_full(Instant from, Instant to) const {
-  return std::ranges::any_of(spells_, [&](const auto& spell) { return spell.first <= to && spell.second >= from; });
 }
 
 }  // namespace tallymesh::link

@@ -62,19 +62,4 @@ class Queue {
   size_t bytes_ = 0;
 };
 
-// Remembers when a link arrived at close to its capacity for long enough to have filled a queue.
-class FullnessMeter {
- public:
-  explicit FullnessMeter(uint64_t capacity_bps) : bytes_per_second_(static_cast<double>(capacity_bps) / 8) {}
-
-  void add(Instant now, size_t data_bytes);
-  bool was_full(Instant from, Instant to) const;
-
- private:
-  double bytes_per_second_;
-  double level_ = 0;  // in seconds at full capacity
-  Instant drained_{};
-  std::deque<std::pair<Instant, Instant>> spells_;
-};
-
 }  // namespace tallymesh::link

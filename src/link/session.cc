@@ -81,9 +81,14 @@ void Session::on_content(const wire::Footer& footer, Bytes content) {
     return;
   }
   size_t data_bytes = 0;
-  const auto pass_on = [&](Bytes frame) { data_bytes += context_.listener.on_frame(neighbor_, frame); };
+  size_t ongoing_bytes = 0;
+  const auto pass_on = [&](Bytes frame) {
+    const size_t bytes = context_.listener.on_frame(neighbor_, frame);
+    data_bytes += bytes;
+    if (wire::is_ongoing(frame)) ongoing_bytes += bytes;
+  };
   if (!wire::for_each_frame(content, pass_on)) context_.counters.count(Reject::kMalformed);
-  health_.fullness.add(context_.clock.now(), data_bytes);
+  health_.fullness.add(context_.clock.now(), data_bytes, ongoing_bytes);
 }
 
 std::string_view Session::poll() {

@@ -4,6 +4,7 @@
 
 #include "crypto/fast.h"
 #include "link/clock_reading.h"
+#include "link/fullness.h"
 #include "link/greeter.h"
 #include "link/queue.h"
 #include "link/repair.h"

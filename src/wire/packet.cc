@@ -3,8 +3,6 @@
 namespace tallymesh::wire {
 namespace {
 
-constexpr uint32_t kOngoing = 1U << 31;
-
 // Returns the route's bytes, or none. They come back in registers, which an optional would not.
 Bytes read_route(Reader& frame, FrameKind expected) {
   const auto kind = frame.get<FrameKind>();

@@ -22,6 +22,15 @@ inline constexpr size_t kMaxRoute = 40;
 // One ingress's use of one route, within which it numbers its packets from 0. Starts at random with each boot.
 enum class RunId : uint32_t {};
 
+inline constexpr uint32_t kOngoing = 1U << 31;
+
+// Without parsing the rest.
+inline bool is_ongoing(Bytes frame) {
+  if (!is_packet(frame) || frame.size() < 2) return false;
+  const size_t sequence_at = 2 + frame[1] * sizeof(RouterId) + sizeof(RunId);
+  return frame.size() >= sequence_at + sizeof(uint32_t) && (load<uint32_t>(frame.data() + sequence_at) & kOngoing);
+}
+
 // A route, where it lies in a frame.
 class RouteView {
  public:

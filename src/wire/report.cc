@@ -7,6 +7,7 @@ constexpr uint8_t kHasStray = 1 << 4;
 constexpr uint8_t kSawFull = 1;
 constexpr uint8_t kDroppedSome = 2;
 constexpr uint8_t kDroppedAll = 4;
+constexpr uint8_t kSawFullOfOngoing = 8;
 
 // Under heavy loss the bitmap wins, so no loss costs more than a bit for each packet.
 void put_set(Buffer& out, const Ranges& set, uint64_t first) {
@@ -93,7 +94,7 @@ void Report::add_note(Buffer& frame, const Note& note, const PairKey& key) const
   const size_t start = frame.size();
   frame.push_back(note.position);
   const uint8_t dropped = note.dropped.empty() ? 0 : note.dropped == blemishes.missing ? kDroppedAll : kDroppedSome;
-  frame.push_back(dropped | (note.saw_full ? kSawFull : 0));
+  frame.push_back(dropped | (note.saw_full ? kSawFull : 0) | (note.saw_full_of_ongoing ? kSawFullOfOngoing : 0));
   if (dropped == kDroppedSome) put_set(frame, note.dropped, first);
   put(frame, note_tag(Bytes(frame).subspan(start), key));
 }
@@ -103,7 +104,7 @@ size_t Report::trailing_vouch(size_t position) const {
   Reader reader(notes_);
   for (size_t read = 0; read < route.size() && reader.rest().size() > kSize; ++read) read_note(reader);
   const Bytes last = reader.rest();
-  return last.size() == kSize && last[0] == position && last[1] == kSawFull ? kSize : 0;
+  return last.size() == kSize && last[0] == position && (last[1] & ~kSawFullOfOngoing) == kSawFull ? kSize : 0;
 }
 
 std::optional<Report::WrittenNote> Report::read_note(Reader& reader) const {
@@ -111,6 +112,7 @@ std::optional<Report::WrittenNote> Report::read_note(Reader& reader) const {
   Note note{reader.get<uint8_t>()};
   const auto flags = reader.get<uint8_t>();
   note.saw_full = flags & kSawFull;
+  note.saw_full_of_ongoing = flags & kSawFullOfOngoing;
   if (note.position >= route.size()) return std::nullopt;
   if (flags & kDroppedSome && !read_set(reader, note.dropped, first, count)) return std::nullopt;
   if (flags & kDroppedAll) note.dropped = blemishes.missing;

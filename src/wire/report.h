@@ -40,6 +40,7 @@ struct Note {
   uint8_t position = 0;
   bool saw_full = false;  // the link into this router
   Ranges dropped;         // from the full queue to the next one
+  bool saw_full_of_ongoing = false;
 };
 
 // Views into a frame, which must outlive it.

@@ -104,7 +104,7 @@ class RouteTallies final : public Scheme, audit::IngressTallies::Listener {
   }
 
   void arrive(const wire::Packet& packet) {
-    fullness_.add(clock_.now(), packet.payload.size());
+    fullness_.add(clock_.now(), packet.payload.size(), 0);
     for (size_t at = kMiddle + 1; at < kRouters; ++at) nodes_[at]->log.took(kRoute[at - 1], packet);
     if (nodes_.back()->context.keys.key_for(kRoute[0])->check(packet) == wire::Sealed::kForged) {
       egress_.on_forged(packet.stamp);
