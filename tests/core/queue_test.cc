@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "link/fullness.h"
 
 namespace tallymesh::link {
 namespace {
@@ -22,11 +23,14 @@ struct Source {
 bool offer(std::span<Source> sources, FullnessMeter& meter, uint64_t capacity_bps = kCapacity) {
   BufferPool pool;
   Instant now{1h};
-  std::vector<Instant> drops;
-  Queue queue(capacity_bps, 9000, pool, [&](const auto&) { drops.push_back(now); });
+  std::vector<std::pair<Instant, bool>> drops;  // and whether of an ongoing flow
+  size_t ongoing_bytes = 0;
+  Queue queue(capacity_bps, 9000, pool,
+              [&](const auto& dropped) { drops.emplace_back(now, sources[dropped.frame[1]].origin.ongoing); });
   const auto arrive = [&](Bytes frame) {
     Source& source = sources[frame[1]];
     ++source.passed;
+    if (source.origin.ongoing) ongoing_bytes += frame.size();
     source.longest_wait = std::max(source.longest_wait, now - load<Instant>(&frame[2]));
   };
   for (int tick = 0; tick < 5200; ++tick) {
@@ -41,11 +45,13 @@ bool offer(std::span<Source> sources, FullnessMeter& meter, uint64_t capacity_bp
       }
     }
     while (const auto parcel = queue.pop(now)) {
-      meter.add(now, parcel->data_bytes);
       wire::for_each_frame(parcel->body(), arrive);
+      meter.add(now, parcel->data_bytes, std::exchange(ongoing_bytes, 0));
     }
   }
-  return std::ranges::all_of(drops, [&](Instant drop) { return meter.was_full(drop, drop + limits::kQueueTime); });
+  return std::ranges::all_of(drops, [&](const auto& drop) {
+    return meter.was_full(drop.first, drop.first + limits::kQueueTime, drop.second);
+  });
 }
 
 TEST(Queue, SendsNoMoreThanTheCapacityAndTheFarEndSeesWhy) {
@@ -60,7 +66,7 @@ TEST(Queue, AHalfEmptyLinkIsNeverSeenFull) {
   FullnessMeter meter(kCapacity);
   offer(sources, meter);
   EXPECT_EQ(sources[0].passed, 5000);
-  EXPECT_FALSE(meter.was_full(Instant(), Instant::max()));
+  EXPECT_FALSE(meter.was_full(Instant(), Instant::max(), false));
 }
 
 TEST(Queue, AFloodFromOneIngressCostsAModestOneNothing) {
@@ -75,6 +81,23 @@ TEST(Queue, AStormOfNewFlowsDoesNotStarveTheOngoingOnesOfTheSameIngress) {
   FullnessMeter meter(kCapacity);
   offer(sources, meter);
   EXPECT_EQ(sources[1].passed, 5 * 1000);
+}
+
+TEST(Queue, NewFlowsThatFillALinkAreNoExcuseForDroppingAThinOngoingOne) {
+  std::vector<Source> sources{Source{{RouterId{0}, true}, 150}};
+  for (uint16_t router = 1; router < 250; ++router) sources.push_back({{RouterId{router}, false}, 20});
+  FullnessMeter meter(kCapacity);
+  EXPECT_TRUE(offer(sources, meter));
+  EXPECT_EQ(sources[0].passed, 5 * 150);
+  EXPECT_FALSE(meter.was_full(Instant(), Instant::max(), true));
+}
+
+TEST(Queue, TheFarEndSeesWhyOngoingFlowsLoseToManyNewOnes) {
+  std::vector<Source> sources{Source{{RouterId{0}, true}, 1500}};
+  for (uint16_t router = 1; router < 250; ++router) sources.push_back({{RouterId{router}, false}, 20});
+  FullnessMeter meter(kCapacity);
+  EXPECT_TRUE(offer(sources, meter));
+  EXPECT_LT(sources[0].passed, 5 * 1500);
 }
 
 TEST(Queue, AnOngoingFlowDoesNotWaitBehindAStormOfNewOnes) {
