@@ -159,12 +159,19 @@ Route RouteWatch::find_better(const Route& route, const Account& account, Detour
   for (const RouterId dropper : droppers) heeded.add(dropper, is_hopeless ? kDoubtful : 0);
   // The longer an ongoing flow has waited, the longer a way round it may take.
   const Penalty each_hop = penalty_for(kHopCost * rate) / (account.is_ongoing() ? 1 + account.failed_tries : 1);
+  // What dropped everyone's packets will drop this customer's too.
+  std::map<RouterId, double> known = detour.droppers;
+  if (const auto common = detours_.find({route.back(), kAllCustomers}); common != detours_.end()) {
+    for (const auto& [dropper, lost] : common->second.droppers) {
+      if (lost > limits::kHeavyLoss) known.try_emplace(dropper, lost);
+    }
+  }
   Avoid losses;
   Avoid both = heeded;
   for (Avoid* avoid : {&losses, &both}) {
     links_[account.is_ongoing()].add_to(*avoid);
     avoid->add_to_every_router(each_hop);
-    for (const auto& [dropper, lost] : detour.droppers) avoid->add(dropper, penalty_for(lost));
+    for (const auto& [dropper, lost] : known) avoid->add(dropper, penalty_for(lost));
     if (route.size() == 2) avoid->add(route[0], route[1], penalty_for(rate));
   }
   if (account.is_ongoing()) both.need(spillways_.bps_on(route));
