@@ -50,3 +50,22 @@ That showed that occasions came more slowly than they had to. The ingress kept t
 was often too close to the last one to count. It now keeps the earliest that will count. Three silent colluders are
 excluded after 8.4 s, not 10.3. Tracing *only* those made colluders that take turns at a wire's excuse slower to exclude,
 9.3 s against 6.0, as each link has its own count; so a confirmed case is traced three times as densely.
+
+## A promise that the far end can check
+
+The small random meshes had hidden how common the congestion excuse is. On Abilene and GEANT with links sized to lose 1 to
+3%, nearly every busy link is "seen full" in any second, so one router that dropped a stream's packets was only ever left
+by the route watch, in 4 to 17 s or never.
+
+But a fair queue would not have dropped a thin ongoing flow at all. We made that a rule that can be checked: ongoing flows
+lose nothing while they hold less than half the queue, and the far end keeps a second gauge for them alone. Of 31 random
+attacks under `congestion` in such meshes:
+
+| | never left | left within 1 s | no verdict |
+|---|---|---|---|
+| one gauge | 5 | 7 | 15 |
+| **two** | 2 | 17 | 8 |
+
+It does nothing against an accomplice at the far end, or where ongoing flows take over an eighth of the link, which an
+attacker could arrange with traffic of its own. Those are still the route watch's. It has a cost: a `lossy` link is left by
+everyone, and in these meshes that often took queue loss from a few percent to 20 or 40.

@@ -11,10 +11,11 @@ HarmRecorder::HarmRecorder(const std::string& router_name, KeySeedOf key_seed_of
       key_seed_of_(std::move(key_seed_of)),
       write_line_(std::move(write_line)) {}
 
-void HarmRecorder::record(const wire::Packet& packet, double now) {
+void HarmRecorder::record(const wire::Packet& packet, std::string_view customer, double now) {
   if (!is_a_customers(packet)) return;
   ++unwritten_;
-  if (routes_.size() < kMostRoutes) routes_.insert(packet.stamp.route.copy());
+  if (routes_.size() < kMostListed) routes_.insert(packet.stamp.route.copy());
+  if (customers_.size() < kMostListed) customers_.emplace(customer);
   last_harm_ = now;
   poll(now);
 }
@@ -26,8 +27,9 @@ void HarmRecorder::poll(double now) {
 void HarmRecorder::flush() {
   if (unwritten_ == 0) return;
   const double t = std::max(last_harm_, next_line_);
-  write_line_(fmt::format(R"({{"t":{:.6f},"router":{},"packets":{},"routes":{}}})", t, quoted_name_, unwritten_,
-                          nlohmann::json(std::exchange(routes_, {})).dump()));
+  write_line_(fmt::format(R"({{"t":{:.6f},"router":{},"packets":{},"routes":{},"customers":{}}})", t, quoted_name_,
+                          unwritten_, nlohmann::json(std::exchange(routes_, {})).dump(),
+                          nlohmann::json(std::exchange(customers_, {})).dump()));
   unwritten_ = 0;
   next_line_ = t + kLineGapSeconds;
 }

@@ -14,7 +14,7 @@ namespace tallymesh::attack {
 class HarmRecorder {
  public:
   static constexpr double kLineGapSeconds = 0.1;
-  static constexpr size_t kMostRoutes = 16;  // in one line
+  static constexpr size_t kMostListed = 16;  // routes, and customers, in one line
 
   // The seed of the key that a router holds now.
   using KeySeedOf = std::function<crypto::Secret(RouterId)>;
@@ -25,7 +25,7 @@ class HarmRecorder {
 
   // Times are Unix seconds by the true clock. Harm after a quiet spell is written at once, so the first line has the
   // time of the first harmful packet. No line is dated before a packet that it counts.
-  void record(const wire::Packet& packet, double now);
+  void record(const wire::Packet& packet, std::string_view customer, double now);
   // Writes what has waited long enough. Call it often.
   void poll(double now);
   // Writes what is left, when the run ends or the router is about to.
@@ -40,6 +40,7 @@ class HarmRecorder {
   std::map<std::pair<crypto::Secret, crypto::Secret>, wire::PairKey> pair_keys_;
   uint64_t unwritten_ = 0;
   std::set<Route> routes_;  // of those packets
+  std::set<std::string> customers_;
   double last_harm_ = 0;
   double next_line_ = 0;
 };

@@ -9,7 +9,7 @@
 namespace tallymesh::scenario {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, started_at, duration_s, mode, routers, compromised)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HarmRow, t, router, packets, routes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HarmRow, t, router, packets, routes, customers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamRow, t, stream, sent, delivered, damaged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Check, name, violations)
 

@@ -29,6 +29,7 @@ struct HarmRow {
   std::string router;
   uint64_t packets = 0;
   std::vector<Route> routes;  // that those packets were on
+  std::vector<std::string> customers;
 };
 
 struct StreamRow {

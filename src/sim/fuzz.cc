@@ -60,9 +60,7 @@ void check_with_hindsight(const scenario::checks::Run& run, Trial& trial) {
   std::optional<scenario::Records> control;
   for (const scenario::Stream& stream : trial.scenario.traffic.streams) {
     const auto hits_it = [&](const scenario::HarmRow& harm) {
-      return harm.t > end - seconds(kLastingLoss) / 3 && std::ranges::any_of(harm.routes, [&](const Route& route) {
-               return route.front() == stream.from && route.back() == stream.to;
-             });
+      return harm.t > end - seconds(kLastingLoss) / 3 && std::ranges::count(harm.customers, stream.customer) > 0;
     };
     const double loss = final_loss(records, stream.name);
     if (loss < kTolerableLoss || std::ranges::none_of(records.harm, hits_it)) continue;

@@ -14,7 +14,7 @@ std::string_view customer_name(const scenario::Plan& plan, Bytes packet) {
 
 scenario::HarmRow harm_row(const std::string& line) {
   const Json json = Json::parse(line);
-  return {json.at("t"), json.at("router"), json.at("packets"), json.at("routes")};
+  return {json.at("t"), json.at("router"), json.at("packets"), json.at("routes"), json.at("customers")};
 }
 
 }  // namespace
@@ -26,7 +26,10 @@ Intruder::Intruder(const scenario::Plan& plan, RouterId router, const std::vecto
       attacker_({.self = router,
                  .seed = plan.secret("attacker", number(router)),
                  .customer_of = [&](Bytes packet) { return customer_name(plan, packet); },
-                 .on_harm = [this](const wire::Packet& packet) { recorder_.record(packet, now_); }}) {}
+                 .on_harm =
+                     [this, &plan](const wire::Packet& packet) {
+                       recorder_.record(packet, customer_name(plan, packet.payload), now_);
+                     }}) {}
 
 void Intruder::set_time(Duration now) {
   now_ = unix_seconds(now);

@@ -109,13 +109,14 @@ TEST_F(AnAttacker, HarmsCopiesAsItHarmsRealPackets) {
 TEST(TheHarmRecorder, LeavesOutCopiesAndWritesAtMostTenLinesASecond) {
   std::vector<std::string> lines;
   HarmRecorder recorder("de", seed_of, [&](const std::string& line) { lines.push_back(line); });
-  recorder.record(packet_in(make_frame(0, wire::Sealed::kCopy)), 9);
-  for (const double t : {10.0, 10.01, 10.02}) recorder.record(packet_in(make_frame(1)), t);
+  recorder.record(packet_in(make_frame(0, wire::Sealed::kCopy)), "acme", 9);
+  for (const double t : {10.0, 10.01, 10.02}) recorder.record(packet_in(make_frame(1)), "acme", t);
   recorder.poll(10.09);
   EXPECT_EQ(lines.size(), 1);
   recorder.poll(10.5);
-  EXPECT_THAT(lines, ElementsAre(R"({"t":10.000000,"router":"de","packets":1,"routes":[[0,1,2,3,4]]})",
-                                 R"({"t":10.100000,"router":"de","packets":2,"routes":[[0,1,2,3,4]]})"));
+  EXPECT_THAT(lines,
+              ElementsAre(R"({"t":10.000000,"router":"de","packets":1,"routes":[[0,1,2,3,4]],"customers":["acme"]})",
+                          R"({"t":10.100000,"router":"de","packets":2,"routes":[[0,1,2,3,4]],"customers":["acme"]})"));
 }
 
 }  // namespace

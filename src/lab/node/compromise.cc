@@ -16,7 +16,10 @@ Compromise::Compromise(const scenario::Plan& plan, RouterId self, LabClock clock
       attacker_({.self = self,
                  .seed = plan.secret("attacker", number(self)),
                  .customer_of = [this](Bytes packet) { return customer_of(packet); },
-                 .on_harm = [this](const wire::Packet& packet) { harm_.record(packet, clock_.now()); }}) {}
+                 .on_harm =
+                     [this](const wire::Packet& packet) {
+                       harm_.record(packet, customer_of(packet.payload), clock_.now());
+                     }}) {}
 
 void Compromise::apply(const Cue& cue) {
   if (cue.is(Kind::kPardon) && cue.begins) {
