@@ -5,15 +5,9 @@
 #include <ranges>
 
 namespace tallymesh::scenario {
-namespace {
-
-struct Tree {
-  std::vector<RouterId> nearest_first;
-  std::vector<size_t> last_link;  // by router
-};
 
 // Of equally cheap paths, the one whose last hop comes from the lower id wins, as in the routers.
-Tree shortest_paths(const Topology& topology, RouterId root) {
+Tree shortest_paths(const Topology& topology, RouterId root, const Surcharge& surcharge) {
   Tree tree{.last_link = std::vector<size_t>(topology.size())};
   std::vector<std::pair<uint64_t, RouterId>> best(topology.size(), {UINT64_MAX, RouterId{}});
   std::priority_queue<std::pair<uint64_t, RouterId>, std::vector<std::pair<uint64_t, RouterId>>, std::greater<>> open;
@@ -25,7 +19,7 @@ Tree shortest_paths(const Topology& topology, RouterId root) {
     tree.nearest_first.push_back(router);
     for (const size_t link : topology.links_of(router)) {
       const RouterId next = topology.links()[link].far_end(router);
-      const std::pair offer{cost + topology.links()[link].cost, router};
+      const std::pair offer{cost + topology.links()[link].cost + (surcharge ? surcharge(router, next) : 0), router};
       if (offer >= best[number(next)]) continue;
       if (offer.first < best[number(next)].first) open.emplace(offer.first, next);
       best[number(next)] = offer;
@@ -34,6 +28,8 @@ Tree shortest_paths(const Topology& topology, RouterId root) {
   }
   return tree;
 }
+
+namespace {
 
 using BothWays = std::array<LinkLoad, 2>;
 

@@ -2,6 +2,8 @@
 // as it asks.
 #pragma once
 
+#include <functional>
+
 #include "scenario/scenario.h"
 
 namespace tallymesh::scenario {
@@ -23,6 +25,13 @@ struct Load {
 Load expected_load(const Scenario& scenario, std::span<const double> popularity);
 
 std::vector<uint64_t> link_capacities(const Scenario& scenario, const Load& load);
+
+struct Tree {
+  std::vector<RouterId> nearest_first;
+  std::vector<size_t> last_link;  // by router
+};
+using Surcharge = std::function<uint64_t(RouterId from, RouterId to)>;
+Tree shortest_paths(const Topology& topology, RouterId root, const Surcharge& surcharge = {});
 
 // The path that routers take while nothing is wrong.
 Route shortest_path(const Topology& topology, RouterId from, RouterId to);

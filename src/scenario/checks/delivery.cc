@@ -1,7 +1,7 @@
 // Promise 5: traffic between correct endpoints keeps flowing whenever a path made only of unsuspected routers exists.
 #include <fmt/format.h>
 
-#include "scenario/checks/run.h"
+#include "scenario/checks/fair_share.h"
 
 namespace tallymesh::scenario::checks {
 namespace {
@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kLongestOutage = 5;
 constexpr size_t kLongestOutageUnderAttack = 30;
 
+// A stream that gets just its fair share on average gets less in half of all seconds.
+constexpr double kOwedOfFairShare = 2.0 / 3;
+
 // Loss in four spells on end has gone on for more than 30 s.
 constexpr double kTolerableLoss = 0.02;
 constexpr size_t kSpellSeconds = 15;
@@ -17,32 +20,28 @@ constexpr size_t kMostLossySpells = 4;
 
 bool has_sound_path(const Run& run, const Stream& stream, double from, double to) {
   const Topology& topology = run.scenario().topology;
-  const std::string& ingress = topology[stream.from].name;
-  Names barred = run.compromised();
-  barred.merge(run.touched(kDisturbances, from, to));
-  barred.merge(run.touched({"impair", "drain"}, from, to));
-  for (const auto& [id, row] : run.in_force(ingress, to)) {
-    if (is_blame(row->event)) barred.insert(row->event.routers().begin(), row->event.routers().end());
-  }
-  return run.reachable(ingress, barred).contains(topology[stream.to].name);
+  return run.has_sound_path(topology[stream.from].name, topology[stream.to].name, from, to);
+}
+
+// Under half arrives, although a sound path had room for more.
+bool is_out(const Plan& plan, const Run& run, const Stream& stream, const StreamRow& row) {
+  if (2 * row.delivered >= row.sent || !has_sound_path(run, stream, row.t, row.t + 1)) return false;
+  const double owed = kOwedOfFairShare * fair_share(plan, run, stream, row.t);
+  return static_cast<double>(row.delivered) < owed * static_cast<double>(row.sent);
 }
 
 bool is_under_attack(const Run& run, double t) {
   return std::ranges::any_of(run.records().harm, [&](const HarmRow& harm) { return std::abs(harm.t - t) < 2; });
 }
 
-void check_outages(const Run& run, const Stream& stream, Check& check) {
-  // A path is promised, but not the room on it: where links can fill, flowing means that something arrives.
-  const auto is_out = [&](const StreamRow& row) {
-    return run.can_congest() ? row.delivered == 0 : 2 * row.delivered < row.sent;
-  };
+void check_outages(const Plan& plan, const Run& run, const Stream& stream, Check& check) {
   size_t outage = 0;
   for (const StreamRow& row : run.records().streams) {
     if (row.stream != stream.name) continue;
     if (row.damaged > 0 && run.compromised().empty()) {
       check.violations.push_back(fmt::format("{} arrived damaged at {}", stream.name, run.when(row.t)));
     }
-    outage = is_out(row) && has_sound_path(run, stream, row.t, row.t + 1) ? outage + 1 : 0;
+    outage = is_out(plan, run, stream, row) ? outage + 1 : 0;
     if (outage > kLongestOutage && (outage > kLongestOutageUnderAttack || !is_under_attack(run, row.t))) {
       check.violations.push_back(
           fmt::format("{} had a sound path, yet was out for {} s up to {}", stream.name, outage, run.when(row.t)));
@@ -73,10 +72,10 @@ void check_lasting_loss(const Run& run, const Stream& stream, Check& check) {
 
 }  // namespace
 
-Check delivery(const Run& run) {
+Check delivery(const Plan& plan, const Run& run) {
   Check check{"traffic keeps flowing"};
   for (const Stream& stream : run.scenario().traffic.streams) {
-    check_outages(run, stream, check);
+    check_outages(plan, run, stream, check);
     if (!run.can_congest()) check_lasting_loss(run, stream, check);
   }
   check_recovery(run, check);

@@ -92,14 +92,18 @@ std::vector<Names> Run::sound_islands(double from, double to) const {
   return islands;
 }
 
-bool Run::has_sound_path(const std::string& ingress, const std::string& egress, double from, double to) const {
+Names Run::unsound(const std::string& ingress, double from, double to) const {
   Names barred = compromised_;
   barred.merge(touched(kDisturbances, from, to));
   barred.merge(touched({"impair", "drain"}, from, to));
   for (const auto& [id, row] : in_force(ingress, to)) {
     if (is_blame(row->event)) barred.insert(row->event.routers().begin(), row->event.routers().end());
   }
-  return reachable(ingress, barred).contains(egress);
+  return barred;
+}
+
+bool Run::has_sound_path(const std::string& ingress, const std::string& egress, double from, double to) const {
+  return reachable(ingress, unsound(ingress, from, to)).contains(egress);
 }
 
 std::vector<Strike> Run::strikes() const {

@@ -61,7 +61,8 @@ class Run {
   // The correct routers that nothing disturbed or impaired from `from` to `to`, in groups that reach each other.
   std::vector<Names> sound_islands(double from, double to) const;
 
-  // Through no router that is compromised, blamed by the ingress, or touched by a fault in that time.
+  // The routers that are compromised, blamed by the ingress, or touched by a fault in that time.
+  Names unsound(const std::string& ingress, double from, double to) const;
   bool has_sound_path(const std::string& ingress, const std::string& egress, double from, double to) const;
 
   std::vector<Strike> strikes() const;
@@ -84,7 +85,7 @@ Check blame(const Run& run);
 Check detection(const Run& run);
 Check durability(const Run& run);
 Check agreement(const Run& run);
-Check delivery(const Run& run);
+Check delivery(const Plan& plan, const Run& run);
 Check limits(const Run& run, const std::map<std::string, double>& figures);
 
 // The part of delivery() that looks close to the faults.
