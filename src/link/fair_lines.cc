@@ -3,9 +3,7 @@
 namespace tallymesh::link {
 namespace {
 
-// The frame to drop is drawn from the first few of its line. Were it always the first or the last, of two flows in
-// step one would bear all the loss.
-constexpr size_t kDropCandidates = 4;
+constexpr size_t kMostRivals = 8;
 
 }  // namespace
 
@@ -36,6 +34,7 @@ const FairLines::Waiting& FairLines::serve(Instant now) {
   Line& oldest = *std::ranges::min_element(lines_, {}, &Line::since);
   turn_ = fairest.first_turn;
   Line& line = now - oldest.since > limits::kQueueTime ? oldest : fairest;
+  line.drops = 0;
   line.first_turn += line.frames.front().load * line.origin.price();
   return remove(line, line.frames.begin());
 }
@@ -48,18 +47,24 @@ const FairLines::Waiting* FairLines::drop(uint64_t reserve) {
     const auto line = std::ranges::max_element(lines_, {}, claim);
     if (line == lines_.end() || claim(*line) == 0) break;
     const auto victim = draw(*line);
-    if (!line->origin.ongoing || ongoing_load_ - victim->load >= reserve) return &remove(*line, victim);
+    if (line->origin.ongoing && ongoing_load_ - victim->load < reserve) continue;
+    ++line->drops;
+    return &remove(*line, victim);
   }
   return nullptr;
 }
 
+// Were it always the last frame that goes, of flows in step the last would bear all the loss. So it draws lots with
+// those that came with it, or else with the one before, at odds that leave all since the last service the same chance.
 FairLines::Frames::iterator FairLines::draw(Line& line) {
-  auto victim = line.frames.end();
-  size_t candidates = 0;
-  for (auto at = line.frames.begin(); at != line.frames.end() && candidates < kDropCandidates; ++at) {
-    if (at->load > 0 && dice_() % ++candidates == 0) victim = at;
+  absl::InlinedVector<Frames::iterator, kMostRivals> last;
+  for (auto at = line.frames.end(); at != line.frames.begin() && last.size() < kMostRivals;) {
+    if ((--at)->load == 0) continue;
+    if (last.size() >= 2 && at->since != last[0]->since) break;
+    last.push_back(at);
   }
-  return victim;
+  const size_t lot = dice_() % (last.size() + line.drops);
+  return last[lot < last.size() ? lot : 0];
 }
 
 const FairLines::Waiting& FairLines::remove(Line& line, Frames::iterator which) {

@@ -59,6 +59,7 @@ class FairLines {
     uint64_t last_turn = 0;
     Instant since{};  // of its first frame
     uint64_t load = 0;
+    size_t drops = 0;  // since it was last served
     Frames frames;
   };
 

@@ -7,6 +7,7 @@ namespace {
 
 // A backlog as short as one batch is not worth being fair about, so it goes straight into parcels.
 constexpr double kLongestCommitted = seconds(limits::kQueueTime) / 4;
+constexpr double kLongestBacklog = 1.6 * seconds(limits::kQueueTime);
 constexpr double kUrgentShare = 0.05;
 constexpr double kUrgentBytesPerSecond = 32 << 10;
 
@@ -45,13 +46,14 @@ void Queue::serve_lines(Instant now) {
   if (committed(now) < 0) lines_.forgive();
 }
 
+// One frame for another, whatever their sizes: else a large one would cost many small ones, or the other way round.
 void Queue::make_room(Instant now, size_t newest_load) {
+  if (backlog(now) - time_for(newest_load) < seconds(limits::kQueueTime)) return;
   const auto reserve = static_cast<uint64_t>(seconds(limits::kOngoingReserve) * bytes_per_second_);
-  while (backlog(now) - time_for(newest_load) >= seconds(limits::kQueueTime)) {
-    const FairLines::Waiting* dropped = lines_.drop(reserve);
-    if (!dropped) return;
+  while (const FairLines::Waiting* dropped = lines_.drop(reserve)) {
     bytes_ -= wire::kFrameOverhead + dropped->frame.size();
     on_overflow_(*dropped);
+    if (backlog(now) < kLongestBacklog) return;
   }
 }
 

@@ -108,12 +108,13 @@ TEST(Queue, AnOngoingFlowDoesNotWaitBehindAStormOfNewOnes) {
   EXPECT_LT(sources[0].longest_wait, 2 * limits::kQueueTime);
 }
 
-TEST(Queue, TwoSteadyFlowsOfOneIngressLoseAlike) {
-  std::array sources{Source{{RouterId{1}, true}, 50}, Source{{RouterId{1}, true}, 50}};
-  FullnessMeter meter(50 * kPacket * 8);
-  offer(sources, meter, 50 * kPacket * 8);
-  EXPECT_NEAR(sources[0].passed, 125, 25);
-  EXPECT_NEAR(sources[1].passed, 125, 25);
+TEST(Queue, SteadyFlowsOfOneIngressLoseAlike) {
+  for (const int flows : {2, 3, 4}) {
+    std::vector sources(flows, Source{{RouterId{1}, true}, 100});
+    FullnessMeter meter(100 * kPacket * 8);
+    offer(sources, meter, 100 * kPacket * 8);
+    for (const Source& source : sources) EXPECT_NEAR(source.passed, 500.0 / flows, 100.0 / flows);
+  }
 }
 
 TEST(Queue, LargePacketsGetTheirShareOfALinkThatHoldsOnlyTwo) {

@@ -87,7 +87,7 @@ class Fluid {
            static_cast<double>(sizes.size());
   }
 
-  // What it sends to each router, but for the stream in question.
+  // What it sends to each router.
   std::vector<Demand> demands_of(RouterId ingress) const {
     const std::vector<double>& popularity = plan_.popularity();
     const double new_flows = run_.scenario().traffic.new_flows;
@@ -99,7 +99,7 @@ class Fluid {
       demands.push_back({bps * (1 - new_flows), bps * new_flows});
     }
     for (const Stream& other : run_.scenario().traffic.streams) {
-      if (other.from == ingress && other.name != stream_.name) demands[number(other.to)].ongoing += bps_of(other);
+      if (other.from == ingress) demands[number(other.to)].ongoing += bps_of(other);
     }
     return demands;
   }
@@ -109,6 +109,7 @@ class Fluid {
       return (from != ingress && is_unsound(from)) || is_excluded(from, to) ? kLastResort : 0;
     });
     std::vector<Demand> beyond = demands_of(ingress);
+    if (ingress == stream_.from) own_bps_ = std::exchange(beyond[number(stream_.to)].ongoing, 0);
     for (size_t i = tree.nearest_first.size() - 1; i > 0; --i) {
       const RouterId router = tree.nearest_first[i];
       const RouterId before = topology_.links()[tree.last_link[number(router)]].far_end(router);
@@ -122,7 +123,7 @@ class Fluid {
     const auto capacity = static_cast<double>(plan_.capacity_bps(link));
     if (capacity == 0) return 1;
     Demands demands = links_.contains({from, to}) ? links_.at({from, to}) : Demands();
-    demands[stream_.from].ongoing += bps_of(stream_);
+    demands[stream_.from].ongoing += own_bps_;
     return share_of(stream_.from, demands, capacity);
   }
 
@@ -149,6 +150,7 @@ class Fluid {
   const Stream& stream_;
   double t_;
   Names unsound_;
+  double own_bps_ = 0;  // the stream, and the ongoing flows between the same routers, which have as good a claim
   std::set<Names> excluded_;
   std::map<std::pair<RouterId, RouterId>, Demands> links_;
 };
