@@ -16,6 +16,8 @@ constexpr int kBisections = 30;
 struct Demand {
   double ongoing = 0;
   double fresh = 0;
+
+  void operator+=(const Demand& more) { ongoing += more.ongoing, fresh += more.fresh; }
 };
 using Demands = std::map<RouterId, Demand>;
 
@@ -106,16 +108,20 @@ class Fluid {
 
   void add_ingress(RouterId ingress) {
     const Tree tree = shortest_paths(topology_, ingress, [&](RouterId from, RouterId to) {
-      return (from != ingress && is_unsound(from)) || is_excluded(from, to) ? kLastResort : 0;
+      return is_unsound(from) || is_excluded(from, to) ? kLastResort : 0;
     });
     std::vector<Demand> beyond = demands_of(ingress);
     if (ingress == stream_.from) own_bps_ = std::exchange(beyond[number(stream_.to)].ongoing, 0);
+    const Names reached = run_.reachable(topology_[ingress].name, unsound_);
+    for (const RouterId egress : topology_.ids()) {
+      const auto is_reached = [&](RouterId router) { return reached.contains(topology_[router].name); };
+      if (egress == ingress || std::ranges::any_of(topology_.neighbors(egress), is_reached)) continue;
+      stray_[ingress] += std::exchange(beyond[number(egress)], {});
+    }
     for (size_t i = tree.nearest_first.size() - 1; i > 0; --i) {
       const RouterId router = tree.nearest_first[i];
       const RouterId before = topology_.links()[tree.last_link[number(router)]].far_end(router);
-      const Demand& demand = links_[{before, router}][ingress] = beyond[number(router)];
-      beyond[number(before)].ongoing += demand.ongoing;
-      beyond[number(before)].fresh += demand.fresh;
+      beyond[number(before)] += links_[{before, router}][ingress] = beyond[number(router)];
     }
   }
 
@@ -123,6 +129,7 @@ class Fluid {
     const auto capacity = static_cast<double>(plan_.capacity_bps(link));
     if (capacity == 0) return 1;
     Demands demands = links_.contains({from, to}) ? links_.at({from, to}) : Demands();
+    for (const auto& [ingress, demand] : stray_) demands[ingress] += demand;
     demands[stream_.from].ongoing += own_bps_;
     return share_of(stream_.from, demands, capacity);
   }
@@ -151,6 +158,7 @@ class Fluid {
   double t_;
   Names unsound_;
   double own_bps_ = 0;  // the stream, and the ongoing flows between the same routers, which have as good a claim
+  Demands stray_;       // what has no sound path, and so may turn up on any link
   std::set<Names> excluded_;
   std::map<std::pair<RouterId, RouterId>, Demands> links_;
 };
