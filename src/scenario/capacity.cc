@@ -59,6 +59,11 @@ class QueueModel {
     return entry->second;
   }
 
+  // Of a link with that headroom, over the loss that links are sized for.
+  double tightness(Roughness roughness, double headroom) const {
+    return std::min(overflow(roughness, headroom) / loss_, 1.0);
+  }
+
  private:
   double solve(Roughness roughness) const {
     double low = 0.4;
@@ -137,17 +142,30 @@ std::vector<double> capacities_that_lose(double loss, const Scenario& scenario, 
   return capacities;
 }
 
+// A link is as large both ways, so one that is sized for a stream has room to spare on the way back.
+double tightness_back(const TrafficShape& shape, const QueueModel& model, LinkLoad link, double capacity) {
+  if (link.stream_back_bps == link.stream_bps) return 1;
+  link.stream_bps = link.stream_back_bps;
+  return link.background_pps > 0 ? model.tightness(shape.roughness(link), capacity / shape.mean_bps(link)) : 0;
+}
+
 // A first guess shows which links will be tight. Those must then lose the whole share between them.
 std::vector<uint64_t> sized_for_loss(const Scenario& scenario, const Load& load) {
   const double loss = scenario.network.congestion_loss;
   const std::vector<double> guess = capacities_that_lose(loss, scenario, load);
   const double guessed_smallest = smallest_capacity(scenario, guess);
+  const TrafficShape shape(scenario);
+  const QueueModel model(loss);
   double tight_pps = 0;
+  double losing_pps = 0;
   for (size_t i = 0; i < guess.size(); ++i) {
-    if (guess[i] >= guessed_smallest) tight_pps += 2 * load.links[i].background_pps;
+    if (guess[i] < guessed_smallest) continue;
+    tight_pps += 2 * load.links[i].background_pps;
+    losing_pps += (1 + tightness_back(shape, model, load.links[i], guess[i])) * load.links[i].background_pps;
   }
   const double crossings = tight_pps > 0 ? std::max(tight_pps / load.offered_pps, kFewestTightCrossings) : 1;
-  const double independent = std::min(crossings, std::pow(crossings, kIndependence));
+  const double losing = tight_pps > 0 ? losing_pps / tight_pps : 1;
+  const double independent = losing * std::min(crossings, std::pow(crossings, kIndependence));
   const std::vector<double> sized = capacities_that_lose(std::min(loss / independent, 0.5), scenario, load);
   const double smallest = smallest_capacity(scenario, sized);
   std::vector<uint64_t> capacities;

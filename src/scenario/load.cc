@@ -80,7 +80,8 @@ Load expected_load(const Scenario& scenario, std::span<const double> popularity)
   for (const auto& [there, back] : loads) {
     load.links.push_back({.background_pps = std::max(there.background_pps, back.background_pps) * scale,
                           .squared_pps = std::max(there.squared_pps, back.squared_pps) * scale * scale,
-                          .stream_bps = std::max(there.stream_bps, back.stream_bps)});
+                          .stream_bps = std::max(there.stream_bps, back.stream_bps),
+                          .stream_back_bps = std::min(there.stream_bps, back.stream_bps)});
   }
   return load;
 }

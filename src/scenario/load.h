@@ -13,6 +13,7 @@ struct LinkLoad {
   double background_pps = 0;
   double squared_pps = 0;  // the sum over ingresses of the square of each one's part: they burst independently
   double stream_bps = 0;
+  double stream_back_bps = 0;  // in the other direction
 };
 
 struct Load {

@@ -49,7 +49,6 @@ TEST(Simulation, QueuesOverflowAboutAsOftenAsTheScenarioAsks) {
   for (const double loss : {0.01, 0.05}) {
     Scenario scenario = scenario::example("first-drop");
     scenario.events.clear();
-    scenario.traffic.streams.clear();  // one as large as this would set the size of most links
     scenario.duration = 40s;
     scenario.traffic.pps_per_router = 2000;
     scenario.traffic.burstiness = 3;
