@@ -22,7 +22,8 @@ class Queue {
   // The next parcel that is due by then.
   std::optional<Parcel> pop(Instant now);
 
-  bool is_full(Instant now) const { return backlog(now) >= seconds(limits::kQueueTime); }
+  // Between two batches it drains a little, however much is being turned away.
+  bool is_full(Instant now) const { return backlog(now) >= 0.75 * seconds(limits::kQueueTime); }
   size_t bytes() const { return bytes_; }
   size_t parcels() const { return ready_.size() + waiting_.size(); }
 

@@ -26,6 +26,7 @@ struct Arena {
   int duration_s = 35;
   int victim_pps = 200;
   int background_pps = 50;
+  double new_flows = 1;
   double narrow_link_mbps = 0;  // the capacity from m2 to m3, if any; the stream is 0.64 Mbit/s at 200 packets/s
   std::string network = "clock_skew_ms: 50, wire_loss: 0.002";
   std::vector<std::string> events;

@@ -76,13 +76,25 @@ TEST_P(ACover, DoesNotHideHarmToAllTransitTraffic) {
   }
 }
 
-// The link is really full, so its far end bears out a story of congestion, and only the route watch is left.
+// Other ongoing flows overfill the link, so its far end bears out a story of congestion, and only the route watch and
+// the spillways are left.
 TEST_P(ACover, DoesNotKeepACustomerOnAFullLinkThatIsUsedAsAnExcuse) {
-  Arena arena{.duration_s = 55, .background_pps = 0, .narrow_link_mbps = 0.6};
-  const Outcome run(arena.attack(1, drop("rate: 0.5, customer: acme, only_when_full: true")));
-  EXPECT_GT(run.packets_harmed(), 0);
-  EXPECT_LT(run.loss_since(36), 0.02);
-  EXPECT_THAT(run.blame(), testing::Each(testing::HasSubstr("m2")));
+  for (const double rate : {0.05, 0.5}) {
+    Arena arena{.attack_time = 1s,
+                .duration_s = 50,
+                .victim_pps = 100,
+                .background_pps = 900,
+                .new_flows = 0,
+                .narrow_link_mbps = 3};
+    const Outcome run(arena.attack(1, drop(fmt::format("rate: {}, customer: acme, only_when_full: true", rate))));
+    EXPECT_TRUE(run.keeps_the_promises());
+    // Other covers give it away at once, and all traffic leaves.
+    const bool lasts = GetParam() == "congestion";
+    EXPECT_GT(run.records().report.routers.at("m2").queue_drops, lasts ? 1000 : 0);
+    EXPECT_GT(run.packets_harmed(), lasts ? rate * arena.victim_pps : 0);
+    EXPECT_LT(run.loss_since(31), 0.02);
+    EXPECT_THAT(run.blame(), testing::Each(testing::HasSubstr("m2")));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Every, ACover, ValuesIn(kCoverNames),
