@@ -174,7 +174,8 @@ Route RouteWatch::find_better(const Route& route, const Account& account, Detour
     for (const auto& [dropper, lost] : known) avoid->add(dropper, penalty_for(lost));
     if (route.size() == 2) avoid->add(route[0], route[1], penalty_for(rate));
   }
-  if (account.is_ongoing()) both.need(spillways_.bps_on(route));
+  // A route with room for them all comes first. Failing that, spillways make do with thin ones.
+  if (account.is_ongoing() && account.failed_tries == 0) both.need(spillways_.bps_on(route));
   const Route found = table_.search(route.front(), route.back(), both);
   if (found.empty() || found == route || heeded.of(found) / kShared > heeded.of(route) / kShared) return {};
   // Loss of no known place could be at any of the routers, so a route that shares fewer of them is better.
