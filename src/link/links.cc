@@ -41,7 +41,7 @@ void Links::weigh_strain() {
     heard.lagging += load == wire::Load::kLagging;
     heard.strained += load != wire::Load::kEasy;
   }
-  context_.strain.on_poll(heard, context_.self.certificate.max_compromised);
+  context_.strain.on_poll(heard, context_.self.certificate.max_compromised, context_.counters.packets_offered);
 }
 
 bool Links::send(RouterId to, const pb::Control& message) {

@@ -23,7 +23,7 @@ class Strain {
     size_t strained = 0;
   };
   // Once for each poll, when all input has been read.
-  void on_poll(Heard heard, size_t f);
+  void on_poll(Heard heard, size_t f, uint64_t packets_offered);
 
   // How much of its customers' traffic it can take on, from 0 to 1.
   double share() const { return std::min(share_, 1.0); }
@@ -40,6 +40,7 @@ class Strain {
   const Clock& clock_;
   Instant polled_;
   double ease_ = kMostInHand;  // it lags while this is under 1
+  uint64_t offered_ = 0;
   double share_ = kMostInHand;
   wire::Load load_ = wire::Load::kEasy;
   Instant overloaded_at_ = Instant::min();

@@ -11,11 +11,13 @@ class AStrain : public testing::Test {
  protected:
   void poll_after(Duration lag, Strain::Heard heard = {}) {
     clock_.advance(clock_.now() + lag);
-    strain_.on_poll(heard, kF);
+    strain_.on_poll(heard, kF, offered_ += offered_per_poll_);
   }
 
   Clock clock_{Instant(1h), MeshTime()};
   Strain strain_{clock_};
+  uint64_t offered_per_poll_ = 1;
+  uint64_t offered_ = 0;
 };
 
 TEST_F(AStrain, ShedsNothingForTwoPauses) {
@@ -23,6 +25,13 @@ TEST_F(AStrain, ShedsNothingForTwoPauses) {
   poll_after(10s);
   EXPECT_EQ(strain_.share(), 1);
   EXPECT_EQ(strain_.load(), wire::Load::kEasy);
+}
+
+TEST_F(AStrain, ShedsNothingForALagThatNoCustomerCaused) {
+  offered_per_poll_ = 0;
+  for (int poll = 0; poll < 100; ++poll) poll_after(100ms);
+  EXPECT_EQ(strain_.share(), 1);
+  EXPECT_EQ(strain_.load(), wire::Load::kLagging);
 }
 
 // Each turn lasts as long as the work that came in during the one before.
