@@ -30,7 +30,9 @@ void Queue::push(Instant now, Origin origin, Bytes frame, size_t data_bytes) {
   if (bytes_per_second_ == 0) return commit(now, frame, data_bytes, 0);
   serve_lines(now);
   const size_t load = data_bytes > 0 || urgent_.take(now, size) ? data_bytes : size;
-  const bool waits = load > 0 ? committed(now) > kLongestCommitted : wire::is_packet(frame) && lines_.has_line(origin);
+  // Long batches come unevenly, and a wait in the lines costs a copy: so it takes two of them to begin one.
+  const double longest = lines_.empty() ? std::max(kLongestCommitted, seconds(2 * span_)) : kLongestCommitted;
+  const bool waits = load > 0 ? committed(now) > longest : wire::is_packet(frame) && lines_.has_line(origin);
   if (!waits) return commit(now, frame, data_bytes, load);
   lines_.add(now, origin, frame, data_bytes, load);
   if (load > 0) make_room(now, load);
