@@ -39,8 +39,9 @@ class Checks : public testing::Test {
     event.add_routers(culprit);
   }
 
-  std::vector<std::string> broken() {
-    judge(plan, records);
+  std::vector<std::string> broken() { return broken(plan); }
+  std::vector<std::string> broken(const Plan& judged) {
+    judge(judged, records);
     std::vector<std::string> names;
     for (const Check& check : records.report.checks) {
       if (!check.violations.empty()) names.push_back(check.name);
@@ -158,6 +159,26 @@ TEST_F(Checks, LossFarFromAnyFaultCountsOnEachSideOfAPartition) {
   EXPECT_THAT(broken(), IsEmpty());
   records.streams[54].delivered = 90;
   EXPECT_THAT(broken(), ElementsAre("traffic keeps flowing"));
+}
+
+// The stream is 0.32 Mbit/s, and b, on the short way, is compromised.
+TEST_F(Checks, OnThinLinksAStreamIsOwedHalfOrMostOfItsFairShare) {
+  const auto is_out = [&](uint64_t sound_bps, uint64_t delivered) {
+    Scenario scenario = square();
+    scenario.traffic.pps_per_router = 0;
+    scenario.topology = {};
+    for (const char* name : {"a", "b", "c", "d"}) scenario.topology.add_router({.name = name});
+    for (const RouterId end : {kA, kC}) {
+      scenario.topology.add_link({.ends = {end, kB}, .cost = 1});
+      scenario.topology.add_link({.ends = {end, kD}, .cost = 5, .capacity_bps = sound_bps});
+    }
+    for (StreamRow& row : records.streams) row.delivered = delivered;
+    return !broken(Plan(scenario)).empty();
+  };
+  EXPECT_TRUE(is_out(320'000, 49));
+  EXPECT_FALSE(is_out(320'000, 51));
+  EXPECT_TRUE(is_out(96'000, 19));
+  EXPECT_FALSE(is_out(96'000, 21));
 }
 
 TEST_F(Checks, AStreamMayNotGoOnLosingTwoPercent) {

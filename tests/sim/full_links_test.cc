@@ -1,0 +1,66 @@
+// What ongoing flows get where links are too thin for all that is offered.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "scenario/addresses.h"
+#include "sim/simulation.h"
+
+namespace tallymesh::sim {
+namespace {
+
+// A stream of 0.32 Mbit/s from a to c: by b is the short way, and by d1 to d5 the long one.
+scenario::Scenario ring(double short_mbps, double long_mbps, int background_pps, std::string_view events = "") {
+  std::string links;
+  const auto link = [&](std::string_view a, std::string_view b, double mbps) {
+    links += fmt::format("{{ends: [{}, {}], cost: 1, delay_ms: 2, capacity_mbps: {}}},", a, b, mbps);
+  };
+  link("a", "b", short_mbps);
+  link("b", "c", short_mbps);
+  const std::array long_way{"a", "d1", "d2", "d3", "d4", "d5", "c"};
+  for (size_t hop = 1; hop < long_way.size(); ++hop) link(long_way[hop - 1], long_way[hop], long_mbps);
+  return scenario::parse_scenario(fmt::format(R"(
+duration_s: 15
+topology:
+  routers: [{{name: a}}, {{name: b}}, {{name: c}}, {{name: d1}}, {{name: d2}}, {{name: d3}}, {{name: d4}}, {{name: d5}}]
+  links: [{}]
+traffic:
+  pps_per_router: {}
+  zipf: 0
+  streams: [{{name: s, customer: acme, from: a, to: c, pps: 100}}]
+events: [{}]
+)",
+                                              links, background_pps, events));
+}
+
+uint64_t least_delivered_from(size_t second, const scenario::Records& records) {
+  return std::ranges::min(std::span(records.streams).subspan(second), {}, &scenario::StreamRow::delivered).delivered;
+}
+
+TEST(AFlowThatItsRouteCannotCarry, IsOnARoomyOneWithinTwoSecondsAndStaysThere) {
+  Simulation run(ring(0.1, 10, 0));
+  run.run_until(14s);
+  EXPECT_EQ(run.route_of_stream("s").size(), 7);
+  EXPECT_GT(least_delivered_from(2, run.finish()), 75);
+}
+
+TEST(AFlowThatNoRouteCanCarry, IsSpreadOverTwo) {
+  EXPECT_GT(least_delivered_from(3, Simulation(ring(0.16, 0.16, 0)).finish()), 75);
+}
+
+TEST(AFlowWhoseTransitRouterCrashes, ReturnsWithinHalfASecondThoughEveryLinkOfTheDetourIsFull) {
+  const Simulation* running = nullptr;
+  Duration last{};
+  Duration longest_silence{};
+  const auto note = [&](RouterId, Bytes packet) {
+    if (!running || !scenario::stream_of(packet)) return;
+    longest_silence = std::max(longest_silence, running->now() - std::exchange(last, running->now()));
+  };
+  Simulation run(ring(100, 1, 2000, "{at_s: 3, crash: [b]}"), {.on_delivery = note});
+  running = &run;
+  EXPECT_GT(run.finish().report.figures.at("queue_loss"), 0.3);
+  EXPECT_GT(last, 14s);
+  EXPECT_LT(longest_silence, 500ms);
+}
+
+}  // namespace
+}  // namespace tallymesh::sim
