@@ -16,8 +16,9 @@ class Process {
   static constexpr int kInheritedFd = 3;
 
   // Appends the child's output to `log`. The kernel kills the child when the calling *thread* ends.
-  // Linux shares the CPU between sessions first, and heeds niceness only within one. So a child that is to have no niceness
-  // gets a session of its own, as a service would, and need not wait behind whatever else the machine is doing.
+  // Linux shares the CPU between sessions first, and heeds niceness only within one. So a child that is to have no
+  // niceness gets a session of its own, as a service would, and need not wait behind whatever else the machine is
+  // doing.
   Process(const std::vector<std::string>& command, const std::filesystem::path& log, int inherited,
           bool shares_session);
   ~Process();

@@ -92,7 +92,7 @@ TEST_F(Checks, AnAttackerThatResetsItsLinksMustLoseWhateverTrafficHasAnotherWay)
   EXPECT_THAT(broken(), IsEmpty());
 }
 
-TEST_F(Checks, CongestionExcusesOnlyAnAttackerWhoseQueuesOverflowed) {
+TEST_F(Checks, CongestionDoesNotExcuseAnAttackerWhoseLinksAreIdle) {
   plan = Plan(square(R"(network: {congestion_loss: 0.01}
 events: [{at_s: 5, attack: {routers: [b], action: drop, rate: 0.02, cover: congestion}}])"));
   records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}, .event = 0});

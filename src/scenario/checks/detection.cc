@@ -13,6 +13,7 @@ namespace {
 constexpr double kLeastRate = 0.02;
 constexpr size_t kHarmSeconds = 30;
 constexpr double kDeadlineSeconds = 60;
+constexpr double kNearlyFull = 0.75;
 
 // Longer than a link's hold-down, and than a thin stream goes between two harmed packets while it loses 2%.
 constexpr double kLongestLull = 10;
@@ -94,16 +95,28 @@ bool is_excluded_in_time(const Run& run, const Names& segment, double began) {
          std::ranges::any_of(groups_between_attackers(run), all_know);
 }
 
-// Its own queues really overflowed, or an accomplice can say that they did. Whether its victims had a better path
-// takes a second run to tell: see sim/fuzz.cc.
-bool hides_in_congestion(const Run& run, const Strike& strike) {
-  const auto has_overflowed = [&](const std::string& router) {
-    const auto totals = run.records().report.routers.find(router);
-    return totals != run.records().report.routers.end() && totals->second.queue_drops > 0;
+// Its queues overflowed, or its bursts would come near the capacity of one of its links.
+bool can_be_seen_full(const Plan& plan, const Run& run, const std::string& name) {
+  const auto totals = run.records().report.routers.find(name);
+  const auto router = plan.topology().find(name);
+  if (totals == run.records().report.routers.end() || !router) return false;
+  const double peak_bps = 8 * static_cast<double>(totals->second.data_bytes) / run.records().run.duration_s *
+                          run.scenario().traffic.burstiness;
+  const auto is_within_reach = [&](RouterId neighbor) {
+    const uint64_t capacity = plan.capacity_bps(plan.topology().link_between(*router, neighbor).value_or(0));
+    return capacity > 0 && peak_bps >= kNearlyFull * static_cast<double>(capacity);
   };
-  const auto has_accomplice = [&](const std::string& router) { return with_accomplices(run, {router}).size() > 1; };
+  return totals->second.queue_drops > 0 || std::ranges::any_of(plan.topology().neighbors(*router), is_within_reach);
+}
+
+// A far end may see its link full, or be an accomplice who says so. Whether its victims had a better path takes a
+// second run to tell: see sim/fuzz.cc.
+bool hides_in_congestion(const Plan& plan, const Run& run, const Strike& strike) {
+  const auto is_borne_out = [&](const std::string& router) {
+    return can_be_seen_full(plan, run, router) || with_accomplices(run, {router}).size() > 1;
+  };
   return strike.event && strike.event->attack.cover == attack::Cover::kCongestion && run.can_congest() &&
-         (std::ranges::any_of(strike.routers, has_overflowed) || std::ranges::any_of(strike.routers, has_accomplice));
+         std::ranges::any_of(strike.routers, is_borne_out);
 }
 
 bool hides_in_failures(const Strike& strike) {
@@ -127,10 +140,10 @@ void check_victims_left(const Run& run, const Strike& strike, const Harm& harm, 
 
 }  // namespace
 
-Check detection(const Run& run) {
+Check detection(const Plan& plan, const Run& run) {
   Check check{"lasting harm is excluded"};
   for (const Strike& strike : run.strikes()) {
-    if ((strike.event && !is_covered(strike.event->attack)) || hides_in_congestion(run, strike)) continue;
+    if ((strike.event && !is_covered(strike.event->attack)) || hides_in_congestion(plan, run, strike)) continue;
     const Harm harm = harm_by(run, strike);
     const auto began = lasting_harm(harm);
     if (!began) continue;

@@ -65,6 +65,14 @@ bool has_lost_a_link_to_a_burst(const Run& run, double t) {
   });
 }
 
+// An attacker can lose packets by failing its own links, of which harm.jsonl says nothing.
+bool has_lost_a_link_to_an_attacker(const Run& run, double t) {
+  return std::ranges::any_of(run.logged("link_down"), [&](const auto& entry) {
+    const EventRow& row = *entry.second;
+    return std::abs(row.t - t) < 2 && meets(run.compromised(), row.event.routers());
+  });
+}
+
 // What an attacker does has promise 2's time.
 bool is_under_attack(const Run& run, double t) {
   return std::ranges::any_of(run.records().harm, [&](const HarmRow& harm) { return std::abs(harm.t - t) < 3; });
@@ -85,7 +93,7 @@ std::optional<std::string> first_failure(const Run& run, const Stream& stream) {
       return fmt::format("{} had a path, yet was out for {} s up to {}", stream.name, outage, run.when(row.t + 1));
     }
     if (is_owed && !run.can_congest() && is_all_harm_recorded(run) && !is_recovering(run, row.t) &&
-        !has_lost_a_link_to_a_burst(run, row.t)) {
+        !has_lost_a_link_to_a_burst(run, row.t) && !has_lost_a_link_to_an_attacker(run, row.t)) {
       return fmt::format("{} had a path and no fault was near, yet lost {} of {} packets at {}", stream.name,
                          row.sent - row.delivered, row.sent, run.when(row.t));
     }
