@@ -94,11 +94,16 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet) {
   pass_on(packet, route[position + 1]);
 }
 
+// Only the egress can tell a forged stamp. Names that are made up must not each get a share of a queue, and a line to
+// search for every packet.
+RouterId Forwarder::known_or_none(RouterId router) const {
+  return wire::router_id(std::min<size_t>(number(router), context_.topology.size()));
+}
+
 void Forwarder::pass_on(const wire::Packet& packet, RouterId next) {
   link::Link* link = context_.links.find(next);
-  const auto refusal =
-      link ? link->send_frame({packet.stamp.route.ingress(), packet.stamp.ongoing}, packet.bytes, packet.payload.size())
-           : Drop::kLinkDown;
+  const link::Origin origin{known_or_none(packet.stamp.route.ingress()), packet.stamp.ongoing};
+  const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
   if (refusal) drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
 }
 
@@ -158,7 +163,7 @@ void Forwarder::on_report(std::optional<RouterId> from, Bytes frame) {
   }
   link::Link* link = context_.links.find(route[*position - 1]);
   const bool note_fits = !annotated.empty() && annotated.size() <= mtu_;
-  if (link) link->send_frame({route.egress()}, note_fits ? Bytes(annotated) : frame, 0);
+  if (link) link->send_frame({known_or_none(route.egress())}, note_fits ? Bytes(annotated) : frame, 0);
 }
 
 Route Forwarder::route_of(Bytes packet) {

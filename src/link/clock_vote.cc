@@ -13,13 +13,14 @@ struct Camp {
   std::vector<Duration> offsets;
   std::map<RouterId, size_t> islands;  // their sizes
   bool any_caught_up = false;
+  size_t credible = 0;  // neighbours that nothing is held against
 
   void add(const ClockVote& vote) {
     offsets.push_back(vote.offset);
     islands[vote.island.lowest] = vote.island.size;
     any_caught_up |= vote.is_caught_up;
+    credible += !vote.is_excluded;
   }
-  size_t neighbors() const { return offsets.size(); }
   size_t backing() const {
     size_t routers = 0;
     for (const auto& [lowest, size] : islands) routers += size;
@@ -43,11 +44,11 @@ Camp camp_around(Duration centre, std::span<const ClockVote> votes) {
 }
 
 // Within one island someone lies, or the news is stale, or the clocks have only drifted. Faulty neighbours alone
-// cannot step a clock there, unless it has no others.
+// cannot step a clock there, unless it has no others. One that has lured a router to a false time, while it had no
+// other link, cannot get its packets delivered: so it is soon excluded, and must lose its hold then.
 std::optional<Claim> claim_by_majority(const Voter& voter, const Camp& own, const Camp& rival) {
-  const bool has_majority = rival.neighbors() > own.neighbors() + 1;
-  const bool is_credible = rival.neighbors() > voter.max_compromised || own.neighbors() == 0;
-  return has_majority && is_credible ? std::optional(Claim::kMajority) : std::nullopt;
+  const size_t to_outnumber = own.credible == 0 ? 0 : std::max(own.credible + 1, voter.max_compromised);
+  return rival.credible > to_outnumber ? std::optional(Claim::kMajority) : std::nullopt;
 }
 
 std::optional<Claim> claim_by_size(const Camp& own, const Camp& rival, bool is_later) {

@@ -20,6 +20,7 @@ struct ClockVote {
   bool is_apart;  // too far from our clock for the link to come up
   bool is_caught_up;
   Island island;
+  bool is_excluded = false;  // something is held against it, or against its link
 };
 
 struct Voter {

@@ -1,6 +1,7 @@
 // What all the links of one router share.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string_view>
 
@@ -10,6 +11,7 @@
 #include "link/parcel.h"
 #include "link/strain.h"
 #include "wire/certificate.h"
+#include "wire/datagram.h"
 
 namespace tallymesh::link {
 
@@ -39,6 +41,8 @@ class Listener {
   ~Listener() = default;
 };
 
+using FooterEdit = std::function<void(RouterId to, wire::Footer&)>;
+
 struct Context {
   const wire::Self& self;
   const Clock& clock;
@@ -53,6 +57,7 @@ struct Context {
   BufferPool pool{};
   std::map<RouterId, Incarnation> last_met{};  // outlives a link that is taken out of the certificate and put back
   Budget strangers{1000, 200};  // identities not seen before, which anyone can send and each cost a verification
+  FooterEdit edit_footer{};     // only a Stage sets it
 
   size_t content_bytes() const { return datagram_bytes - wire::kDatagramOverhead; }
 };

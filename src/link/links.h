@@ -18,6 +18,7 @@ class Links {
   // Adds and removes links to match the router's own certificate.
   void follow_certificate();
   void set_filter(Filter filter) { filter_ = std::move(filter); }
+  void set_footer_edit(FooterEdit edit) { context_.edit_footer = std::move(edit); }
   void set_caught_up() { context_.caught_up = true; }
 
   void on_datagram(Bytes datagram);

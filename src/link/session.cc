@@ -199,6 +199,7 @@ size_t Session::transmit(Buffer& datagram, wire::Footer footer) {
   const size_t before = datagram.size();
   footer.load = context_.strain.load();
   tell_time(footer);
+  if (context_.edit_footer) context_.edit_footer(neighbor_, footer);
   const size_t room =
       context_.content_bytes() + wire::kHeaderSize - before + 4 * wire::kGapSize - (footer.lag ? wire::kLagSize : 0);
   footer.receipt = inbox_.receipt(now, std::min(kMostGapsSent, room / wire::kGapSize));

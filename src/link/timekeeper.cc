@@ -41,7 +41,7 @@ std::optional<ClockVote> Timekeeper::vote_of(const Link& link) const {
   if (!reading || (links_.caught_up() && !reading->is_caught_up)) return std::nullopt;
   const bool is_apart = link.state() != State::kUp && reading->is_beyond(limits::kFarOff);
   if (!is_apart && !reading->is_usable()) return std::nullopt;
-  return ClockVote{reading->offset(), is_apart, reading->is_caught_up, {}};
+  return ClockVote{reading->offset(), is_apart, reading->is_caught_up, {}, is_excluded_(link.neighbor())};
 }
 
 void Timekeeper::slew() {

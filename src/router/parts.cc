@@ -38,6 +38,7 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
       links({self, clock, random, counters, *this, config.dead_time, config.datagram_bytes}),
       timekeeper(
           clock, links, self, [this](std::span<const RouterId> routers) { return islands_of(topology, routers); },
+          [this](RouterId neighbor) { return ledger.excluded().touches(self.id(), neighbor); },
           [this](RouterId neighbor, Duration offset) {
             journal.note("alarm",
                          fmt::format("the clock of {} is {:+.1f} s from ours: that link is not used until they agree",

@@ -14,6 +14,7 @@ class Router::Parts::Seam final : Insider {
         [this](Bytes subject, pb::Statement& says) { stage_.on_statement(*this, subject, says); });
     parts.links.set_filter(
         [this](RouterId to, pb::Control& message) { return stage_.on_control_out(*this, to, message); });
+    parts.links.set_footer_edit([this](RouterId to, wire::Footer& footer) { stage_.on_footer(to, footer); });
   }
 
   bool on_control_in(RouterId from, pb::Control& message) { return stage_.on_control_in(*this, from, message); }

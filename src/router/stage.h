@@ -1,6 +1,7 @@
 // A seam for the lab: code that sits inside a router, sees what passes and may take it over. tallyd installs none.
 #pragma once
 
+#include "wire/datagram.h"
 #include "wire/messages.pb.h"
 #include "wire/packet.h"
 
@@ -43,6 +44,8 @@ class Stage {
   virtual void on_statement(Insider&, Bytes /*subject*/, pb::Statement&) {}
   virtual bool on_control_in(Insider&, RouterId /*from*/, pb::Control&) { return true; }
   virtual bool on_control_out(Insider&, RouterId /*to*/, pb::Control&) { return true; }
+  // What a datagram will say of this router's clock and load.
+  virtual void on_footer(RouterId /*to*/, wire::Footer&) {}
   virtual void on_poll(Insider&, Instant) {}
 };
 

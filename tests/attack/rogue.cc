@@ -6,8 +6,9 @@ namespace tallymesh::attack {
 
 class RogueRun::Puppet final : public Stage {
  public:
-  Puppet(RogueRun& run, const scenario::Plan& plan) : run_(run), gang_(run.rogue_), dice_(plan.secret("rogue")) {
-    gang_.enlist({run.rogue_, plan.key_seed(run.rogue_), plan.certificate(run.rogue_)});
+  Puppet(RogueRun& run, const scenario::Plan& plan, RouterId self)
+      : run_(run), gang_(self), dice_(plan.secret("rogue")) {
+    for (const RouterId rogue : run.rogues_) gang_.enlist({rogue, plan.key_seed(rogue), plan.certificate(rogue)});
   }
 
   bool on_transit(Insider& router, const wire::Packet& packet) override {
@@ -29,9 +30,13 @@ class RogueRun::Puppet final : public Stage {
     if (run_.on_control_out) run_.on_control_out(message);
     return !gang_.is_hurt_by(message.record());
   }
+  void on_footer(RouterId to, wire::Footer& footer) override {
+    if (run_.on_footer) run_.on_footer(to, footer);
+  }
   void on_poll(Insider& router, Instant now) override {
     Scene scene{router, gang_, dice_, now};
-    if (run_.action_) std::exchange(run_.action_, nullptr)(scene);
+    if (run_.on_poll) run_.on_poll(scene);
+    if (run_.action_ && gang_.self() == run_.rogues_.front()) std::exchange(run_.action_, nullptr)(scene);
   }
 
  private:
@@ -40,13 +45,13 @@ class RogueRun::Puppet final : public Stage {
   Dice dice_;
 };
 
-RogueRun::RogueRun(std::string_view rogue, const Arena& arena)
-    : rogue_(id(rogue)), simulation_(arena.scenario(), options()) {}
+RogueRun::RogueRun(Route rogues, scenario::Scenario scenario)
+    : rogues_(std::move(rogues)), simulation_(std::move(scenario), options()) {}
 
 sim::Options RogueRun::options() {
   sim::Options options;
   options.stages = [this](const scenario::Plan& plan, RouterId router) {
-    return router == rogue_ ? std::make_unique<Puppet>(*this, plan) : nullptr;
+    return std::ranges::count(rogues_, router) > 0 ? std::make_unique<Puppet>(*this, plan, router) : nullptr;
   };
   options.on_datagram = [this](RouterId from, RouterId to, Bytes) { return !on_datagram || on_datagram(from, to); };
   return options;

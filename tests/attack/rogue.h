@@ -1,4 +1,4 @@
-// The arena with one compromised router that a test works by hand, for attacks that the scenario format does not list.
+// The arena with compromised routers that a test works by hand, for attacks that the scenario format does not list.
 #pragma once
 
 #include "attack/arena.h"
@@ -8,7 +8,9 @@ namespace tallymesh::attack {
 
 class RogueRun {
  public:
-  RogueRun(std::string_view rogue, const Arena& arena);
+  RogueRun(std::string_view rogue, const Arena& arena) : RogueRun({id(rogue)}, arena.scenario()) {}
+  // All have the same hooks, and the first one acts.
+  RogueRun(Route rogues, scenario::Scenario scenario);
 
   // Any of these may be set, at any time. They mean what Stage's hooks and sim::Options::on_datagram mean.
   std::function<bool(Scene&, const wire::Packet&)> on_transit;
@@ -16,6 +18,8 @@ class RogueRun {
   std::function<void(pb::Statement&)> on_statement;
   std::function<bool(const pb::Control&)> on_control_in;
   std::function<void(pb::Control&)> on_control_out;
+  std::function<void(Scene&)> on_poll;
+  std::function<void(RouterId to, wire::Footer&)> on_footer;
   std::function<bool(RouterId from, RouterId to)> on_datagram;
 
   // Lets the rogue act once, and 20 ms pass.
@@ -40,7 +44,7 @@ class RogueRun {
   class Puppet;
   sim::Options options();
 
-  RouterId rogue_;
+  Route rogues_;
   std::function<void(Scene&)> action_;
   std::vector<pb::Testimony> testimonies_;
   sim::Simulation simulation_;

@@ -1,0 +1,161 @@
+// Attackers that claim the allowances made for honest trouble: overload, failing links, late verdicts and fair queues.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "attack/rogue.h"
+#include "wire/certificate.h"
+
+namespace tallymesh::attack {
+namespace {
+
+using testing::Contains;
+using testing::IsEmpty;
+
+void drop_in_silence(RogueRun& run) {
+  run.on_transit = [](Scene& scene, const wire::Packet&) { return !scene.dice.chance(0.05); };
+  run.on_control_in = [](const pb::Control& message) { return !message.has_trace(); };
+}
+
+// Waits of 40 ms: the router lags, but sheds nothing.
+std::vector<std::string> lag(std::string_view router, int from_s, int to_s) {
+  std::vector<std::string> events;
+  for (int ms = 1000 * from_s; ms < 1000 * to_s; ms += 45) {
+    events.push_back(fmt::format("{{at_s: {}, pause: [{}], for_s: 0.035}}", ms / 1000.0, router));
+  }
+  return events;
+}
+
+TEST(AMalingererThatSaysItLags, OverloadsNobodyAndIsCalledLossy) {
+  for (const wire::Load load : {wire::Load::kLagging, wire::Load::kSeesOverload}) {
+    RogueRun run("m3", {.f = 1, .duration_s = 20, .background_pps = 300});
+    run.on_footer = [&](RouterId, wire::Footer& footer) { footer.load = load; };
+    run.wait(kAttackTime);
+    drop_in_silence(run);
+    run.wait(13s);
+    EXPECT_EQ(run.drops("m2", "shed"), 0);
+    const Outcome outcome = run.finish();
+    EXPECT_TRUE(outcome.keeps_the_promises());
+    EXPECT_THAT(outcome.events("overloaded"), IsEmpty());
+    EXPECT_THAT(outcome.verdicts(), Contains("lossy:m3"));
+  }
+}
+
+// With n2, which does lag, it makes m2 take the mesh for overloaded. m1 has no reason to, and takes m2 for an
+// accomplice: that correct link is called lossy, which is a known limit.
+TEST(AMalingererBesideARouterThatDoesLag, IsLeftAndGetsNobodyBlamed) {
+  RogueRun run("m3", {.f = 1, .duration_s = 24, .background_pps = 0, .events = lag("n2", 2, 24)});
+  run.on_footer = [](RouterId, wire::Footer& footer) { footer.load = wire::Load::kLagging; };
+  run.wait(kAttackTime);
+  drop_in_silence(run);
+  const Outcome outcome = run.finish();
+  EXPECT_THAT(outcome.events("overloaded"), testing::Not(IsEmpty()));
+  EXPECT_THAT(outcome.blame(), IsEmpty());
+  EXPECT_LT(outcome.loss_since(14), 0.002);
+}
+
+// The silence seems to fall between m3 and m4, two links beyond m1, and both ends keep advertising. So m1 cannot know
+// whether they showed m2 a failure, and there is no verdict, which is a known limit.
+TEST(ThreeInARowThatKeepAdvertising, AreLeft) {
+  RogueRun run(route({"m2", "m3", "m4"}), Arena{.k = 3, .duration_s = 40}.scenario());
+  std::map<RouterId, Instant> next_advertisement;
+  run.on_poll = [&](Scene& scene) {
+    if (scene.now < next_advertisement[scene.gang.self()]) return;
+    next_advertisement[scene.gang.self()] = scene.now + 2s;
+    scene.broadcast(as_control(scene.gang.sign(all_links_up(scene))));
+  };
+  run.wait(kAttackTime);
+  run.on_transit = [](Scene& scene, const wire::Packet& packet) {
+    const bool is_victims = packet.stamp.route.ingress() == id("m0") && packet.stamp.route.egress() == id("m6");
+    return scene.gang.self() != id("m3") || !is_victims || !scene.dice.chance(0.03);
+  };
+  run.on_control_out = [](pb::Control& message) {
+    const auto says = wire::peek<pb::Statement>(message.trace().statement());
+    if (message.has_trace() && says.value().signer() == number(id("m3"))) message.Clear();
+  };
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_LT(outcome.loss_since(12), 0.002);
+}
+
+// With all its links down it is an island, so their hold-downs stay short.
+TEST(AFlapperThatKeepsResettingAllItsLinks, MovesNoTrafficOffItsNeighbours) {
+  RogueRun run("n2", {.f = 1, .duration_s = 30});
+  run.wait(kAttackTime);
+  for (int turn = 0; turn < 16; ++turn) {
+    run.act([](Scene& scene) {
+      for (const RouterId neighbor : scene.router.neighbors_up()) scene.router.reset_link(neighbor);
+    });
+    run.wait(1400ms);
+  }
+  EXPECT_TRUE(run.stream_passes("m2") && run.stream_passes("m3"));
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_EQ(outcome.loss_since(0), 0);
+}
+
+// m2 comes to distrust it and m4 does not, so a late verdict that both are handed is put off by one and taken by the
+// other.
+TEST(ASplitterThatOnlyOneNeighbourDistrusts, SplitsNoEpoch) {
+  RogueRun run("m3", {.duration_s = 80, .background_pps = 0});
+  run.wait(kAttackTime);
+  for (uint32_t turn = 0; turn < 30; ++turn) {
+    run.act([&](Scene& scene) {
+      const Epoch epoch = scene.epoch() + (turn < 3 ? -1 : static_cast<int>(turn % 7) - 3);
+      const pb::Control verdict = link_verdict(scene, id(turn % 2 ? "n3" : "s3"), turn / 2 + 1, epoch);
+      scene.send(id("m2"), verdict);
+      if (turn % 3 == 1) scene.send(id("m4"), verdict);
+    });
+    run.wait(930ms);
+  }
+  run.wait(1s);
+  EXPECT_GT(run.rejects("m2", "out_of_window"), 0);
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_GE(outcome.epochs_sealed_since(40), 30);
+}
+
+// Each name that it makes up would have its own line in the queue of the narrow link, and its own share.
+TEST(AHogThatMakesUpIngresses, GetsOneShareForThemAll) {
+  RogueRun run("n2", {.duration_s = 12, .background_pps = 0, .narrow_link_mbps = 2});
+  run.wait(kAttackTime);
+  for (int turn = 0; turn < 250; ++turn) {
+    run.act([](Scene& scene) {
+      for (int packet = 0; packet < 300; ++packet) {
+        const Route made_up{wire::router_id(100 + scene.dice.below(60000)), id("n2"), id("m2"), id("m3"), id("s6")};
+        Buffer frame;
+        wire::Stamp::put(frame, made_up, {}, 0, wire::stamp_time(scene.router.mesh_time()), true);
+        append(frame, as_bytes(scene.dice.junk(sizeof(uint64_t) + 40)));
+        scene.router.send_frame(id("m2"), frame);
+      }
+    });
+  }
+  EXPECT_GT(run.drops("m2", "overflow"), 1000);
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_LT(outcome.loss_since(0), 0.002);
+}
+
+// It fills the victim's link in the victim's name, so that the victim takes the next best way, through itself.
+TEST(AnImpostorThatDrivesTheVictimToItself, IsLeft) {
+  RogueRun run("n2", {.duration_s = 60, .background_pps = 0, .narrow_link_mbps = 2});
+  run.wait(kAttackTime);
+  drop_in_silence(run);
+  for (int turn = 0; turn < 2650; ++turn) {
+    run.act([](Scene& scene) {
+      for (int packet = 0; packet < 30; ++packet) {
+        Buffer frame;
+        wire::Stamp::put(frame, route({"m0", "n2", "m2", "m3", "s6"}), {}, 0,
+                         wire::stamp_time(scene.router.mesh_time()), true);
+        append(frame, as_bytes(scene.dice.junk(sizeof(uint64_t) + 400)));
+        scene.router.send_frame(id("m2"), frame);
+      }
+    });
+  }
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_GT(outcome.loss_since(0), 0);
+  EXPECT_LT(outcome.loss_since(seconds(kAttackTime)), 0.02);
+}
+
+}  // namespace
+}  // namespace tallymesh::attack

@@ -1,0 +1,60 @@
+// Attackers that lie about the time. See journal/hostile-review.md.
+#include <gmock/gmock.h>
+
+#include "attack/rogue.h"
+
+namespace tallymesh::attack {
+namespace {
+
+// Shows the victims a clock that is off, and everyone else the true one. It says that all its links are up, so whoever
+// follows it seems to belong to the largest island.
+void show_two_faces(RogueRun& run, const Route& victims, Duration error, Duration time) {
+  run.on_footer = [=](RouterId to, wire::Footer& footer) {
+    if (std::ranges::count(victims, to) == 0) return;
+    if (footer.time) *footer.time += error;
+    if (footer.lag) *footer.lag += error;
+  };
+  run.on_control_out = [](pb::Control& message) {
+    if (message.has_advertisement()) message.Clear();
+  };
+  for (int turn = 0; turn < time / 500ms; ++turn) {
+    run.act([](Scene& scene) { scene.broadcast(as_control(scene.gang.sign(all_links_up(scene)))); });
+    run.wait(480ms);
+  }
+}
+
+class ATwoFacedClock : public testing::TestWithParam<int> {
+ protected:
+  const Duration error_ = GetParam() * 1s;
+};
+
+TEST_P(ATwoFacedClock, StepsNoRouterThatHasACorrectNeighbour) {
+  RogueRun run("m1", {.duration_s = 24});
+  run.wait(2s);
+  show_two_faces(run, route({"m0", "n0", "s0", "n1", "s1"}), error_, 21s);
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_THAT(outcome.events("stalled"), testing::IsEmpty());
+  EXPECT_GE(outcome.epochs_sealed_since(14), 9);
+  EXPECT_LT(outcome.loss_since(12), 0.002);
+}
+
+// It takes a verdict to free the router, so its traffic is out for longer than a fault would cost: a known limit.
+TEST_P(ATwoFacedClock, DoesNotKeepARouterThatFollowedItWhileItHadNoOtherNeighbour) {
+  RogueRun run("m1", {.duration_s = 50, .events = {"{at_s: 3, cut: [[m0, n0], [m0, s0]], for_s: 7}"}});
+  run.wait(2s);
+  show_two_faces(run, route({"m0"}), error_, 47s);
+  const Outcome outcome = run.finish();
+  EXPECT_THAT(outcome.events("stalled"), testing::SizeIs(2)) << "one step there, and one back";
+  EXPECT_LT(outcome.loss_since(24), 0.002);
+  EXPECT_GE(outcome.epochs_sealed_since(40), 9);
+  for (const std::string& verdict : outcome.verdicts()) EXPECT_THAT(verdict, testing::HasSubstr(":m1"));
+  for (const scenario::Check& check : outcome.records().report.checks) {
+    EXPECT_TRUE(check.violations.empty() || check.name == "traffic keeps flowing") << check.name;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(BySeconds, ATwoFacedClock, testing::Values(-3600, -5, 5, 3600));
+
+}  // namespace
+}  // namespace tallymesh::attack
