@@ -8,27 +8,36 @@ namespace {
 
 using Claim = Challenge::Claim;
 
+struct Islands {
+  std::map<RouterId, size_t> sizes;
+
+  void add(Island island) { sizes[island.lowest] = island.size; }
+  size_t routers() const {
+    size_t routers = 0;
+    for (const auto& [lowest, size] : sizes) routers += size;
+    return routers;
+  }
+  bool meets(const Islands& other) const {
+    return std::ranges::any_of(sizes, [&](const auto& island) { return other.sizes.contains(island.first); });
+  }
+};
+
 // The neighbours that keep about the same time.
 struct Camp {
   std::vector<Duration> offsets;
-  std::map<RouterId, size_t> islands;  // their sizes
+  Islands islands;
+  Islands sound_islands;
   bool any_caught_up = false;
-  size_t credible = 0;  // neighbours that nothing is held against
 
   void add(const ClockVote& vote) {
     offsets.push_back(vote.offset);
-    islands[vote.island.lowest] = vote.island.size;
+    islands.add(vote.island);
+    if (vote.sound_island) sound_islands.add(*vote.sound_island);
     any_caught_up |= vote.is_caught_up;
-    credible += !vote.is_excluded;
   }
-  size_t backing() const {
-    size_t routers = 0;
-    for (const auto& [lowest, size] : islands) routers += size;
-    return routers;
-  }
-  bool meets(const Camp& other) const {
-    return std::ranges::any_of(islands, [&](const auto& island) { return other.islands.contains(island.first); });
-  }
+  size_t neighbors() const { return offsets.size(); }
+  size_t backing() const { return islands.routers(); }
+  bool meets(const Camp& other) const { return islands.meets(other.islands); }
   Duration median() {
     std::ranges::sort(offsets);
     return offsets[offsets.size() / 2];
@@ -44,11 +53,14 @@ Camp camp_around(Duration centre, std::span<const ClockVote> votes) {
 }
 
 // Within one island someone lies, or the news is stale, or the clocks have only drifted. Faulty neighbours alone
-// cannot step a clock there, unless it has no others. One that has lured a router to a false time, while it had no
-// other link, cannot get its packets delivered: so it is soon excluded, and must lose its hold then.
+// cannot step a clock there, unless it has no others.
 std::optional<Claim> claim_by_majority(const Voter& voter, const Camp& own, const Camp& rival) {
-  const size_t to_outnumber = own.credible == 0 ? 0 : std::max(own.credible + 1, voter.max_compromised);
-  return rival.credible > to_outnumber ? std::optional(Claim::kMajority) : std::nullopt;
+  const bool has_majority = rival.neighbors() > own.neighbors() + 1;
+  const bool is_credible = rival.neighbors() > voter.max_compromised || own.neighbors() == 0;
+  // A liar that has lured routers to a false time joins them to the island, but cannot get their packets delivered.
+  const bool was_lured =
+      !rival.sound_islands.meets(own.sound_islands) && rival.sound_islands.routers() > own.sound_islands.routers();
+  return (has_majority && is_credible) || was_lured ? std::optional(Claim::kMajority) : std::nullopt;
 }
 
 std::optional<Claim> claim_by_size(const Camp& own, const Camp& rival, bool is_later) {
@@ -63,7 +75,9 @@ std::optional<Claim> claim_by_size(const Camp& own, const Camp& rival, bool is_l
 }  // namespace
 
 std::optional<Challenge> strongest_challenge(const Voter& voter, std::span<const ClockVote> votes) {
-  Camp own{.islands = {{voter.island.lowest, voter.island.size}}, .any_caught_up = voter.is_caught_up};
+  Camp own{.any_caught_up = voter.is_caught_up};
+  own.islands.add(voter.island);
+  own.sound_islands.add(voter.sound_island);
   for (const ClockVote& vote : votes) {
     if (!vote.is_apart) own.add(vote);
   }

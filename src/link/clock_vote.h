@@ -20,13 +20,14 @@ struct ClockVote {
   bool is_apart;  // too far from our clock for the link to come up
   bool is_caught_up;
   Island island;
-  bool is_excluded = false;  // something is held against it, or against its link
+  std::optional<Island> sound_island{};  // by links that nothing is held against; none if ours to it is not one
 };
 
 struct Voter {
   Island island;
   bool is_caught_up;
   size_t max_compromised;
+  Island sound_island = island;
 };
 
 // Another time that has at least as good a claim as our own.
@@ -34,7 +35,7 @@ struct Challenge {
   enum class Claim : uint8_t {
     kDoubt,     // as good, or may prove better, but it is not for this router to move
     kTieBreak,  // as good, and the later of the two: a step back costs epochs
-    kMajority,  // of the neighbours, within one island
+    kMajority,  // of the neighbours, or of the routers that no verdict cuts off, within one island
     kLargerIsland,
   };
   Claim claim;

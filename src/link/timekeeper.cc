@@ -41,7 +41,7 @@ std::optional<ClockVote> Timekeeper::vote_of(const Link& link) const {
   if (!reading || (links_.caught_up() && !reading->is_caught_up)) return std::nullopt;
   const bool is_apart = link.state() != State::kUp && reading->is_beyond(limits::kFarOff);
   if (!is_apart && !reading->is_usable()) return std::nullopt;
-  return ClockVote{reading->offset(), is_apart, reading->is_caught_up, {}, is_excluded_(link.neighbor())};
+  return ClockVote{reading->offset(), is_apart, reading->is_caught_up, {}};
 }
 
 void Timekeeper::slew() {
@@ -85,9 +85,14 @@ std::optional<Challenge> Timekeeper::find_challenge() const {
   }
   if (std::ranges::none_of(votes, &ClockVote::is_apart)) return std::nullopt;
   voters.push_back(self_.id());
-  const std::vector<Island> islands = find_islands_(voters);
-  for (size_t i = 0; i < votes.size(); ++i) votes[i].island = islands[i];
-  return strongest_challenge({islands.back(), links_.caught_up(), self_.certificate.max_compromised}, votes);
+  const std::vector<Island> islands = find_islands_(voters, false);
+  const std::vector<Island> sound = find_islands_(voters, true);
+  for (size_t i = 0; i < votes.size(); ++i) {
+    votes[i].island = islands[i];
+    if (is_sound_(voters[i])) votes[i].sound_island = sound[i];
+  }
+  return strongest_challenge({islands.back(), links_.caught_up(), self_.certificate.max_compromised, sound.back()},
+                             votes);
 }
 
 Duration Timekeeper::patience(Claim claim) const {

@@ -10,17 +10,17 @@ namespace tallymesh::link {
 class Timekeeper {
  public:
   using OnDisagreement = std::function<void(RouterId neighbor, Duration offset)>;
-  // Of each of these routers.
-  using FindIslands = std::function<std::vector<Island>(std::span<const RouterId>)>;
-  using IsExcluded = std::function<bool(RouterId neighbor)>;
+  // Of each of these routers. Sound ones are joined only by links that nothing is held against.
+  using FindIslands = std::function<std::vector<Island>(std::span<const RouterId>, bool sound)>;
+  using IsSound = std::function<bool(RouterId neighbor)>;
 
-  Timekeeper(Clock& clock, Links& links, const wire::Self& self, FindIslands find_islands, IsExcluded is_excluded,
+  Timekeeper(Clock& clock, Links& links, const wire::Self& self, FindIslands find_islands, IsSound is_sound,
              OnDisagreement on_disagreement)
       : clock_(clock),
         links_(links),
         self_(self),
         find_islands_(std::move(find_islands)),
-        is_excluded_(std::move(is_excluded)),
+        is_sound_(std::move(is_sound)),
         on_disagreement_(std::move(on_disagreement)) {}
 
   void poll();
@@ -40,7 +40,7 @@ class Timekeeper {
   Links& links_;
   const wire::Self& self_;
   FindIslands find_islands_;
-  IsExcluded is_excluded_;
+  IsSound is_sound_;
   OnDisagreement on_disagreement_;
   std::map<RouterId, int> periods_apart_;
   Ticker period_{1s};

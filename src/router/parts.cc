@@ -37,8 +37,11 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
       booted(start.now),
       links({self, clock, random, counters, *this, config.dead_time, config.datagram_bytes}),
       timekeeper(
-          clock, links, self, [this](std::span<const RouterId> routers) { return islands_of(topology, routers); },
-          [this](RouterId neighbor) { return ledger.excluded().touches(self.id(), neighbor); },
+          clock, links, self,
+          [this](std::span<const RouterId> routers, bool sound) {
+            return islands_of(topology, routers, sound ? &ledger.excluded() : nullptr);
+          },
+          [this](RouterId neighbor) { return !ledger.excluded().touches(self.id(), neighbor); },
           [this](RouterId neighbor, Duration offset) {
             journal.note("alarm",
                          fmt::format("the clock of {} is {:+.1f} s from ours: that link is not used until they agree",

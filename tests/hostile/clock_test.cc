@@ -54,6 +54,17 @@ TEST_P(ATwoFacedClock, DoesNotKeepARouterThatFollowedItWhileItHadNoOtherNeighbou
   }
 }
 
+// These three vouch for each other's time.
+TEST_P(ATwoFacedClock, DoesNotKeepASiteThatFollowedIt) {
+  RogueRun run("m1", {.duration_s = 60, .events = {"{at_s: 3, cut: [[n0, n1], [s0, s1]], for_s: 7}"}});
+  run.wait(2s);
+  show_two_faces(run, route({"m0", "n0", "s0"}), error_, 57s);
+  const Outcome outcome = run.finish();
+  EXPECT_THAT(outcome.events("stalled"), testing::SizeIs(6));
+  EXPECT_LT(outcome.loss_since(45), 0.002);
+  for (const std::string& verdict : outcome.verdicts()) EXPECT_THAT(verdict, testing::HasSubstr(":m1"));
+}
+
 INSTANTIATE_TEST_SUITE_P(BySeconds, ATwoFacedClock, testing::Values(-3600, -5, 5, 3600));
 
 }  // namespace
