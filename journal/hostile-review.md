@@ -25,7 +25,7 @@ headers, then read the core and built them, with the variants that the code sugg
 | phantom routers, serials and abridged records | delay a restart or an epoch | held | held |
 | splitter tells one neighbour at a time, at the edges of the window | split an epoch | held | held |
 
-A clock dragger was on the list and was not built: a stage cannot reach a datagram's footer.
+A clock dragger was on the list and was not built, as a stage could not then reach a datagram's footer.
 
 ## What was wrong
 
@@ -80,3 +80,42 @@ All but the last are argued from the code, and were not run.
 - **`busy` toward at most f askers** moves their traffic, and is never excluded.
 - **A router that resets a link after each strike, on the only path there is, gets no verdict.** This one was run:
   `restarts-on-the-only-path.yaml`. [A verdict for it would fall on crashing routers too](imitation.md).
+
+## A second review: overload, clocks, flaps and fair queues
+
+Another reviewer attacked the later mechanisms in the same way ([clock_test.cc](../tests/hostile/clock_test.cc),
+[allowance_test.cc](../tests/hostile/allowance_test.cc)). A stage can now edit a datagram's footer. Again each ran with one seed.
+
+| attacker | aim | before | now |
+|---|---|---|---|
+| two-faced clock, off by 5 s or an hour either way | step a router, or stop sealing | held | held |
+| the same, while a router's other links are cut for 7 s | cut it off | **all its traffic lost to the end of the run** | steps back 7 to 10 s after the links mend |
+| the same with a site of three | the same | **the same** | 12 to 15 s |
+| hog makes up ingresses | starve the victim | **22% lost in a 12 s run** | under 0.2% |
+| malingerer says that it lags, or sees an overload (f = 1) | suspend verdicts, or make a router shed | held | held |
+| the same, beside one router that does lag | a correct link lossy | **three correct links, none of its own** | **not mended**; the victim leaves |
+| three in a row (k = 3) keep advertising, and swallow traces | no verdict | **no verdict in 34 s** | **not mended**; the victim leaves |
+| impostor fills a link in the victim's name, and drops on the detour | keep 2% lost | held: under 1.3% for 36 s, then left in 3 s | held |
+| flapper resets all its links every 1.4 s (f = 1) | move traffic off its neighbours | held | held |
+| splitter is distrusted by one neighbour alone | split an epoch | held | held |
+| forger makes every egress trace through one hub, among 400 and 1,000 routers | exhaust the hub | held | not kept: it runs for minutes |
+
+**Clocks.** A router with no other link follows a liar's time, and their link then puts it in the largest island. When
+its correct neighbours came back they were too few to outvote the liar. No count of neighbours can settle that, for the
+two sides look alike. But the liar cannot get packets with a false time delivered, so its links become `lossy`: within one island
+a router now also compares the islands that are left without excluded links. My first mend only took the vote from
+excluded neighbours. It freed one router, and not three that vouched for each other.
+
+**Made-up ingresses** each had a share of a full link, and a line that is searched for every packet. All ids beyond the
+mesh's highest now share one. A hog can still use the names of real routers.
+
+**What remains.**
+
+- Overload is seen locally, so it has an edge. A router inside forgives an excuse that the one behind it counts, and is
+  taken for an accomplice. `f` liars beside one router that does lag make such an edge. Believing a neighbour that says
+  "I forgave it" would let any two colluders escape a verdict with one bit, so I left it.
+- An excuse two or more links away is not held while both ends of that link keep advertising, which colluders can do for
+  ever. The mend is to relay every failure, even one that has been taken back; it was not built.
+- A lured router is cut off until the liar has a verdict. By the code, one that is more than 20 s behind refuses the others'
+  verdicts as too far ahead, so a liar that is only `busy` toward it could keep it. That was not run.
+- The forger's traces cost the hub four a second for each egress, and go on after the verdict. A larger mesh may not bear that.
