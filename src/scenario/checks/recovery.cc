@@ -2,6 +2,7 @@
 // cannot see a slow restart or a link that is slow to return. Here a path counts from the moment when it exists.
 #include <fmt/format.h>
 
+#include "base/limits.h"
 #include "scenario/checks/run.h"
 
 namespace tallymesh::scenario::checks {
@@ -65,11 +66,15 @@ bool has_lost_a_link_to_a_burst(const Run& run, double t) {
   });
 }
 
-// An attacker can lose packets by failing its own links, of which harm.jsonl says nothing.
+// An attacker can lose packets by failing its own links, and by advertising one that it holds down. harm.jsonl shows
+// neither.
 bool has_lost_a_link_to_an_attacker(const Run& run, double t) {
-  return std::ranges::any_of(run.logged("link_down"), [&](const auto& entry) {
-    const EventRow& row = *entry.second;
-    return std::abs(row.t - t) < 2 && meets(run.compromised(), row.event.routers());
+  const auto is_recent_failure = [&](const EventRow& row) {
+    return row.event.event() == "link_down" && t - seconds(tallymesh::limits::kLongestHoldDown) < row.t &&
+           row.t < t + 2;
+  };
+  return std::ranges::any_of(run.compromised(), [&](const std::string& attacker) {
+    return std::ranges::any_of(run.events(attacker), is_recent_failure);
   });
 }
 
