@@ -64,6 +64,10 @@ void IngressTallies::on_report(const wire::Report& report) {
   run.was_sound = report.blemishes.late.empty() && wire::is_light(report.blemishes.missing, report.count);
   run.patience = is_congested ? limits::kLifetime : 0s;
   const uint64_t until = std::min<uint64_t>(uint64_t{report.first} + report.count, run.next());
+  const size_t news = until - std::min<uint64_t>(until, std::max(report.first, run.first));
+  for (const wire::Note& note : notes) {
+    if (note.overloaded && !run.ongoing) watch_.on_overload(run.route, note.position, news);
+  }
   for (uint32_t sequence = std::max(report.first, run.first); sequence < until; ++sequence) {
     Sent& sent = run.pending[sequence - run.first];
     if (sent.settled) continue;

@@ -7,14 +7,14 @@ using Fate = audit::PacketLog::Fate;
 
 }  // namespace
 
-Forwarder::Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routing::Spillways& spillways,
+Forwarder::Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routing::RouteWatch& watch,
                      const Customers& customers, size_t mtu, std::function<void(Bytes)> deliver)
     : auditor_(auditor),
       context_(auditor.context),
       counters_(context_.counters),
       self_(context_.self.id()),
       table_(table),
-      spillways_(spillways),
+      watch_(watch),
       customers_(customers),
       mtu_(mtu),
       deliver_(std::move(deliver)) {}
@@ -36,7 +36,8 @@ void Forwarder::on_customer_packet(Bytes packet) {
   const audit::Sender sender{customers_.of(header->source), routing::quarter_of(header->flow, ongoing), false, ongoing};
   const Route& route = table_.route(*egress, sender.customer, sender.quarter);
   if (route.empty()) return counters_.count(Drop::kNoRoute);
-  originate(sender.ongoing ? spillways_.steer(route, packet.size()) : route, packet, sender);
+  if (!ongoing) watch_.balancer().on_offered(*egress, packet.size());
+  originate(sender.ongoing ? watch_.spillways().steer(route, packet.size()) : route, packet, sender);
   for (const Route* through : auditor_.examiner.copies(*egress, sender.customer, packet.size())) {
     originate(*through, packet, {sender.customer, sender.quarter, true, sender.ongoing});
   }

@@ -27,8 +27,8 @@ class Forwarder {
     std::function<bool(Bytes)> on_report;
   };
 
-  Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routing::Spillways& spillways,
-            const Customers& customers, size_t mtu, std::function<void(Bytes)> deliver);
+  Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routing::RouteWatch& watch, const Customers& customers,
+            size_t mtu, std::function<void(Bytes)> deliver);
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
@@ -60,7 +60,7 @@ class Forwarder {
   Counters& counters_;
   RouterId self_;
   routing::RouteTable& table_;
-  routing::Spillways& spillways_;
+  routing::RouteWatch& watch_;
   const Customers& customers_;
   size_t mtu_;
   std::function<void(Bytes)> deliver_;

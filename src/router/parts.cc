@@ -57,7 +57,7 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
             }),
       watch(clock, random, table),
       auditor({self, clock, random, counters, links, topology, ledger, config.interval}, table, watch),
-      forwarder(auditor, table, watch.spillways(), customers, customer_mtu(config.datagram_bytes),
+      forwarder(auditor, table, watch, customers, customer_mtu(config.datagram_bytes),
                 [&host](Bytes packet) { host.deliver(packet); }),
       journal(host, self, topology),
       seam_(stage ? std::make_unique<Seam>(*this, *stage) : nullptr) {
@@ -151,6 +151,7 @@ void Router::Parts::poll() {
     forwarder.poll();
     auditor.poll();
     watch.poll();
+    if (!links.strain().is_overloaded()) watch.balancer().poll();  // longer routes need more processor time
     table.poll();
   }
   if (releases_.due(clock.now())) release_only_ways();

@@ -32,10 +32,15 @@ class LinkLosses {
  public:
   void on_sent(Instant now, const Route& route, size_t packets) {
     for (size_t hop = 1; hop < route.size(); ++hop) {
-      LossRate& link = links_[link_between(route[hop - 1], route[hop])].loss;
+      Link& link = links_[link_between(route[hop - 1], route[hop])];
       link.fade(now);
-      link.sent += static_cast<float>(packets);
+      link.loss.sent += static_cast<float>(packets);
     }
+  }
+  void on_overload(Instant now, LinkId id, size_t packets) {
+    Link& link = links_[id];
+    link.fade(now);
+    link.overloaded += static_cast<float>(packets);
   }
   void on_overflow(Instant now, LinkId id) {
     Link& link = links_[id];
@@ -53,6 +58,29 @@ class LinkLosses {
     return link != links_.end() && link->second.loss.lost > 0 && link->second.last_overflow >= since;
   }
 
+  // The losses on a route, where an overloaded link counts for what our packets cost others, if that is more.
+  double burden(const Route& route) const {
+    double sum = 0;
+    for (size_t hop = 1; hop < route.size(); ++hop) {
+      const auto link = links_.find(link_between(route[hop - 1], route[hop]));
+      if (link != links_.end()) sum += link->second.burden();
+    }
+    return sum;
+  }
+  void add_burdens_to(Avoid& avoid) const {
+    for (const auto& [id, link] : links_.in_order()) {
+      if (link.burden() > 0) avoid.add(id.first, id.second, penalty_for(link.burden()));
+    }
+  }
+
+  // On some link, for most of our packets lately.
+  bool is_overloaded(const Route& route) const {
+    return any_hop(route, [&](RouterId a, RouterId b) {
+      const auto link = links_.find(link_between(a, b));
+      return link != links_.end() && 2 * link->second.overloaded > link->second.loss.sent;
+    });
+  }
+
   void add_to(Avoid& avoid) const {
     for (const auto& [id, link] : links_.in_order()) {
       if (link.loss.lost > 0) avoid.add(id.first, id.second, penalty_for(link.loss.rate()));
@@ -60,9 +88,18 @@ class LinkLosses {
   }
 
  private:
+  static constexpr double kCostToOthers = 0.3;  // as a loss rate
+
   struct Link {
     LossRate loss;
+    float overloaded = 0;  // packets sent while it was
     Instant last_overflow{};
+
+    void fade(Instant now) { overloaded *= loss.fade(now); }
+    double burden() const {
+      return overloaded > 0 ? std::max(loss.rate(), kCostToOthers * overloaded / std::max(overloaded, loss.sent))
+                            : loss.rate();
+    }
   };
   HashMap<LinkId, Link> links_;
 };

@@ -39,7 +39,8 @@ void Avoid::soften(Penalty tier, Penalty most) {
 
 Penalty Avoid::surcharge(RouterId from, const Edge& edge) const {
   const bool is_thin = edge.capacity_bps > 0 && edge.capacity_bps < needed_bps_;
-  const Penalty thinness = is_thin ? penalty_for(1 - edge.capacity_bps / needed_bps_) : 0;
+  Penalty thinness = is_thin ? penalty_for(1 - edge.capacity_bps / needed_bps_) : 0;
+  if (weight_bps_ > 0 && edge.capacity_bps > 0) thinness += penalty_for(std::min(1.0, weight_bps_ / edge.capacity_bps));
   if (scatter_ == 0) return thinness;
   uint64_t mixed = (seed_ << 32 | uint64_t{number(from)} << 16 | number(edge.to)) * 0x9e3779b97f4a7c15;
   mixed = (mixed ^ mixed >> 32) * 0x9e3779b97f4a7c15;

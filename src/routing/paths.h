@@ -30,7 +30,9 @@ class Avoid {
   void scatter(uint64_t seed, double most) { seed_ = seed, scatter_ = static_cast<uint32_t>(most * 256); }
   // Charges each link that is certified for less with the share of this load that it would lose.
   void need(double bps) { needed_bps_ = bps; }
-  // What scatter() and need() charge. It guides a search, and is no part of of().
+  // Charges each link with the share of its capacity that this load would take.
+  void weigh(double bps) { weight_bps_ = bps; }
+  // What scatter(), need() and weigh() charge. It guides a search, and is no part of of().
   Penalty surcharge(RouterId from, const Edge& edge) const;
   void add_to_every_router(Penalty penalty) { every_ += penalty; }
   // Cuts every penalty that is below `tier` down to `most`.
@@ -52,6 +54,7 @@ class Avoid {
   uint64_t seed_ = 0;
   uint32_t scatter_ = 0;
   double needed_bps_ = 0;
+  double weight_bps_ = 0;
   Penalty every_ = 0;
   std::vector<Entry> routers_;
   HashMap<LinkId, Penalty> links_;

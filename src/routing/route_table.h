@@ -64,6 +64,7 @@ class RouteTable {
   Route unhindered_route(RouterId egress);
   // What a route to this egress must heed: common(), the incidents, and the ends of links that failed lately.
   Avoid avoiding(RouterId egress, Penalty for_failures = 20 * kPercent);
+  bool has_incidents(RouterId egress) { return !destinations_[egress].incidents.empty(); }
   // Gives a quarter of one customer's flows a route of its own, until that fails. An empty one takes it back.
   void assign(RouterId egress, CustomerId customer, Quarter quarter, Route route);
   // Does that for all the ongoing flows on one route. Returns whose they are.
@@ -73,6 +74,7 @@ class RouteTable {
   // What every route must heed: verdicts, links that flap, and routers that are drained or doubtful.
   const Avoid& common();
   Route search(RouterId from, RouterId to, const Avoid& avoid) const;
+  Tree tree(const Avoid& avoid) const { return {topology_, self_.id(), avoid, counters_}; }
 
   const Topology& topology() const { return topology_; }
   size_t reachable();

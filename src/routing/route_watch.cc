@@ -82,6 +82,8 @@ void RouteWatch::poll() {
   for (const Candidate& candidate : std::exchange(candidates_, {})) {
     if (candidate.customer == kAllCustomers && is_mostly_one_customers(candidate)) continue;
     Account& account = routes_[candidate.route][candidate.customer];
+    const bool is_bulk = candidate.customer == kAllCustomers && account.is_congestion() && !account.is_ongoing();
+    if (is_bulk && balancer_.tends(candidate.route)) continue;
     if (account.quarters != 0 && account.rate() > limits::kWatchedLoss && !table_.observe_only()) {
       searches += consider(candidate, account);
     }

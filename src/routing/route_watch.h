@@ -8,7 +8,7 @@
 
 #include "base/hash_map.h"
 #include "crypto/keys.h"
-#include "routing/link_losses.h"
+#include "routing/balancer.h"
 #include "routing/spillways.h"
 
 namespace tallymesh::routing {
@@ -20,7 +20,12 @@ class RouteWatch {
 
   // The outcomes are of one run, so all of new flows or all of ongoing ones.
   void observe(const Route& route, std::span<const Outcome> outcomes);
+  // That many packets of new flows were sent by an overloaded link, from route[hop].
+  void on_overload(const Route& route, size_t hop, size_t packets) {
+    if (hop + 1 < route.size()) links_[0].on_overload(clock_.now(), link_between(route[hop], route[hop + 1]), packets);
+  }
   void poll();
+  Balancer& balancer() { return balancer_; }
   Spillways& spillways() { return spillways_; }
 
   bool is_congested(LinkId link) const;
@@ -85,6 +90,7 @@ class RouteWatch {
   std::map<std::pair<RouterId, CustomerId>, Detour> detours_;  // by egress and customer
   // Of new flows, and of ongoing ones: a link that turns many of the first away may still have room for the second.
   std::array<LinkLosses, 2> links_;
+  Balancer balancer_{clock_, random_, table_, links_[0]};
   LossRate all_;
   double movable_ = 0;  // packets, in the measure of LossRate::sent, that congestion may displace now
   std::vector<Candidate> candidates_;

@@ -41,6 +41,7 @@ struct Note {
   bool saw_full = false;  // the link into this router
   Ranges dropped;         // from the full queue to the next one
   bool saw_full_of_ongoing = false;
+  bool overloaded = false;  // the queue to the next one, whoever's packets it is dropping
 };
 
 // Views into a frame, which must outlive it.

@@ -86,5 +86,20 @@ events: [{at_s: 10, crash: [a0]}])"));
   EXPECT_EQ(run.finish().report.figures.at("honest_lossy"), 0);
 }
 
+// Every shortest route passes h0, whose links carry under half of the load. The other hubs are idle.
+TEST(ManyRoutesOverOverloadedLinks, SpreadOverTheIdleOnesWithinSeconds) {
+  Map map;
+  for (int hub = 0; hub < 4; ++hub) map.add(fmt::format("h{}", hub), false);
+  for (int edge = 0; edge < 30; ++edge) {
+    map.add(fmt::format("e{}", edge), true);
+    for (int hub = 0; hub < 4; ++hub) {
+      map.link(fmt::format("e{}", edge), fmt::format("h{}", hub),
+               fmt::format("cost: {}, delay_ms: 1, capacity_mbps: 1", hub == 0 ? 1 : 2));
+    }
+  }
+  Simulation run(map.with("duration_s: 30\ntraffic: {pps_per_router: 1500, zipf: 0}"));
+  EXPECT_LT(run.finish().report.figures.at("queue_loss"), 0.2);  // 0.46 with the route watch alone
+}
+
 }  // namespace
 }  // namespace tallymesh::sim
