@@ -87,6 +87,7 @@ void Inquest::on_silence(const Route& route) {
 // A link that is down needs no excuse, and traffic goes round it, often through the same router. One that fails a
 // link after each strike is left only by remembering the failures.
 void Inquest::on_break(const Route& route, size_t hop) {
+  if (context_.links.strain().is_overloaded()) return;  // links then fail everywhere, and each detour costs a search
   const Instant now = context_.clock.now();
   Occasions& breaks = breaks_.try_emplace(route.back(), limits::kOccasionSpacing, kBreakWindow).first->second;
   if (breaks.any_since(now - limits::kOccasionSpacing) || breaks.add(now) < limits::kOccasionsToAct) return;

@@ -37,7 +37,9 @@ void Links::on_datagram(Bytes datagram) {
 void Links::weigh_strain() {
   Strain::Heard heard;
   for (const auto& link : links_) {
-    const wire::Load load = link->session() ? link->session()->peer_load() : wire::Load::kEasy;
+    if (!link->session()) continue;
+    const wire::Load load = link->session()->peer_load();
+    heard.easy += load == wire::Load::kEasy;
     heard.lagging += load == wire::Load::kLagging;
     heard.strained += load != wire::Load::kEasy;
   }

@@ -24,7 +24,9 @@ void Strain::on_poll(Heard heard, size_t f, uint64_t packets_offered) {
   // Hearsay is acted on but not passed on, or an overload would keep itself alive.
   const bool lags = ease_ < 1;
   load_ = lags ? wire::Load::kLagging : heard.lagging > f ? wire::Load::kSeesOverload : wire::Load::kEasy;
-  if (heard.strained + lags > f) overloaded_at_ = clock_.now();
+  // With few neighbours left it cannot hear of more than f, but its own lag is no lie.
+  const bool is_unanimous = lags && heard.strained > 0 && heard.easy == 0;
+  if (heard.strained + lags > f || is_unanimous) overloaded_at_ = clock_.now();
 }
 
 }  // namespace tallymesh::link

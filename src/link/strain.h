@@ -21,6 +21,7 @@ class Strain {
   struct Heard {
     size_t lagging = 0;
     size_t strained = 0;
+    size_t easy = 0;  // the others that are in session
   };
   // Once for each poll, when all input has been read.
   void on_poll(Heard heard, size_t f, uint64_t packets_offered);
