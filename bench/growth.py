@@ -16,8 +16,6 @@ import tempfile
 import time
 from pathlib import Path
 
-import matplotlib.pyplot as plt
-
 ROOT = Path(__file__).resolve().parent.parent
 RESULTS = ROOT / "docs" / "results"
 TALLY = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")) / "tally"
@@ -93,6 +91,7 @@ def measure(size, options):
     return {"routers": size, "links": len(plan["topology"]["links"]), "checks": "FAILED" if status else "held",
             "converged, s": figures["converged_s"], "bypass, s": figures["bypass_s"],
             "excluded, s": figures["excluded_s"], "named, s": figures["named_s"],
+            "sound links called lossy": round(figures["honest_lossy"]), "lost in queues, %": 100 * figures["queue_loss"],
             "packets/s": figures["pps_per_router"], "control, kB/s": totals["control_bytes"] / router_seconds / 1e3,
             "control, % of data": 100 * figures["control_share"],
             "CPU, % of a core": 100 * totals["cpu_s"] / router_seconds, "memory, MB": totals["max_rss_mb"],
@@ -109,6 +108,8 @@ def table(rows):
 
 
 def plot(rows, file):
+    import matplotlib.pyplot as plt  # not needed on a machine that only measures
+
     figure, panels = plt.subplots(1, 4, figsize=(12, 3), layout="constrained")
     sizes = [row["routers"] for row in rows]
     for panel, name in zip(panels, ["control, kB/s", "CPU, % of a core", "memory, MB", "bypass, s"]):
@@ -125,13 +126,22 @@ def main():
     parser.add_argument("--pps", type=int, default=2000, help="packets/s a router (Harrowgate has 20,000)")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--threads", type=int, default=os.cpu_count())
+    parser.add_argument("--save", type=Path, help="only measure, and keep the figures in this file")
+    parser.add_argument("--read", type=Path, nargs="+", help="only write the page, from such files")
     options = parser.parse_args()
-    rows = [measure(size, options) for size in options.sizes]
+    if options.read:
+        rows = [row for file in options.read for row in json.loads(file.read_text())]
+    else:
+        rows = [measure(size, options) for size in options.sizes]
+    if options.save:
+        options.save.write_text(json.dumps(rows))
+        return any(row["checks"] != "held" for row in rows)
     RESULTS.mkdir(parents=True, exist_ok=True)
     plot(rows, RESULTS / "growth.png")
     text = (f"# Growth\n\n`bench/growth.py --pps {options.pps} --threads {options.threads}`, seed {options.seed}. "
             f"Harrowgate's own rate is 20,000 packets/s a router.\nRates, CPU and memory are means for one router, "
-            f"and the last two include the simulator's own.\n\n{table(rows)}\n![](growth.png)\n")
+            f"and the last two include the simulator's own.\n"
+            f"[Why control grows](../../journal/growth.md#control-bytes).\n\n{table(rows)}\n![](growth.png)\n")
     (RESULTS / "growth.md").write_text(text)
     print(text)
     return any(row["checks"] != "held" for row in rows)

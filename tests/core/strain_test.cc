@@ -34,6 +34,14 @@ TEST_F(AStrain, ShedsNothingForALagThatNoCustomerCaused) {
   EXPECT_EQ(strain_.load(), wire::Load::kLagging);
 }
 
+TEST_F(AStrain, BelievesItsOnlyNeighbourAboutAnOverloadOnlyIfItLagsItself) {
+  for (int poll = 0; poll < 10; ++poll) poll_after(5ms, {.lagging = 1, .strained = 1});
+  for (int poll = 0; poll < 10; ++poll) poll_after(500ms, {.strained = 1, .easy = 1});
+  EXPECT_FALSE(strain_.is_overloaded());
+  poll_after(500ms, {.strained = 1});
+  EXPECT_TRUE(strain_.is_overloaded());
+}
+
 // Each turn lasts as long as the work that came in during the one before.
 TEST_F(AStrain, SettlesAtWhatTheProcessorCanCarry) {
   constexpr double kOverload = 2;
