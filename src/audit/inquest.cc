@@ -145,10 +145,11 @@ std::vector<RouterId> Inquest::suspects_near(const Route& route, size_t hop) con
 // A route is never used again once it is accused or convicted. A lossy one may be, and may still hide a liar.
 bool Inquest::is_barred(const Route& route) const { return context_.ledger.excluded().bars(route); }
 
+// Even on a barred route: its ingress may be kept from hearing of that, by a second attacker.
 void Inquest::on_surplus(const wire::Packet& packet) {
   const Instant now = context_.clock.now();
   const Route route = packet.stamp.route.copy();
-  if (surplus_asked_.contains(route) || is_barred(route)) return;
+  if (surplus_asked_.contains(route)) return;
   if (!surplus_traces_.take(now, limits::traces_worth(route.size()))) return;
   surplus_asked_[route] = now;
   tracer_.ask(pb::SURPLUS, packet.bytes);
