@@ -130,8 +130,14 @@ class Run:
     def events(self, *kinds):
         return [(life.router, event) for life in self.all_lives() for kind in kinds for event in life.all(kind)]
 
+    def life_at(self, name, t):
+        return [life for life in self.lives[name] if not life.after or life.after.until <= t][-1]
+
     def held(self, name, t):
-        return [life for life in self.lives[name] if not life.after or life.after.until <= t][-1].held(t)
+        return self.life_at(name, t).held(t)
+
+    def starved(self, begin, end):
+        return {name for f in self.faults if f.kind == "starve" and f.touches(begin, end) for name in f.routers}
 
     def is_up(self, name, begin, end):
         return not any(fault.touches(begin, end) for fault in self.faults_of(name, STOPS))

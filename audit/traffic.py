@@ -69,9 +69,17 @@ def is_recovering(run, t):
     return any(t - RECOVERY_S < edge < t + 1 + FLIGHT_S for fault in faults for edge in (fault.t, fault.until))
 
 
+def needs_a_starved_router(run, name, t):
+    """The mesh cannot make capacity, so such a stream is held only to the limit on outages."""
+    if not (starved := run.starved(t, t + 1)):
+        return False
+    stream = next(stream for stream in run.scenario["traffic"]["streams"] if stream["name"] == name)
+    return stream["from"] in starved or stream["to"] not in run.reachable(stream["from"], t, t + 1, starved | run.compromised)
+
+
 def traffic_flows_whenever_a_path_exists(run):
     for stream, t, row in seconds_with_a_path(run):
-        if is_recovering(run, t):
+        if is_recovering(run, t) or needs_a_starved_router(run, stream, t):
             continue
         if not row or not row["sent"]:
             yield f"{stream} at {run.at(t)}: the endpoints recorded nothing"

@@ -6,7 +6,7 @@ A check yields one entry for each case that it examined: None if the promise hel
 import json
 import subprocess
 
-from record import covers, is_blame, named_in
+from record import DELTA_S, covers, is_blame, named_in
 
 EXCLUSION_LIMIT_S = 60
 LASTING_HARM_S = 30
@@ -26,9 +26,10 @@ def no_correct_router_is_blamed(run):
 
 
 def honest_faults_are_only_failed_links(run):
+    """A router that lags is none of crashed, paused or cut off: docs/protocol.md lets its links become `lossy`."""
     impaired = {name for fault in run.faults if fault.kind == "impair" for name in fault.routers}
     for verdict, t in first_seen(run).items():
-        earned = is_blame(verdict) or named_in(verdict) & (run.compromised | impaired)
+        earned = is_blame(verdict) or named_in(verdict) & (run.compromised | impaired | run.starved(t - DELTA_S, t))
         yield None if earned else f"{verdict} at {run.at(t)} holds no attacker and no bad wire"
 
 
@@ -106,6 +107,25 @@ def blame_is_lifted_only_by_a_pardon(run):
             pardoned = any(run.faults_of(name, ["pardon"]) for name in named_in(verdict))
             lifted = [e["t"] for e in life.all("readmitted") if e["id"] == verdict and not covers(life.held(e["t"] + 0.01), verdict)]
             yield f"{life.router} lifted {verdict} at {run.at(lifted[0])}" if lifted and not pardoned else None
+
+
+def traffic_never_moves_onto_what_is_blamed(run):
+    for life in run.all_lives():
+        for move in life.all("moved"):
+            route = move.get("route", [])
+            uses = [{name} for name in route[1:-1]] + [set(ends) for ends in zip(route, route[1:])]
+            if blamed := sorted(filter(is_blame, life.held(move["t"] - 0.001))):
+                wrong = [verdict for verdict in blamed if named_in(verdict) in uses]
+                yield f"{life.router} moved traffic onto {wrong[0]} at {run.at(move['t'])}" if wrong else None
+
+
+def a_convicted_router_gets_nothing_more_to_harm(run):
+    """A packet has a second to cross the mesh, and harm is recorded up to 0.1 s late."""
+    for attacker, (_, last) in harm_spans(run).items():
+        if all(f"convicted:{attacker}" in run.held(router, run.end) for router in run.correct):
+            known = [(r, e["t"]) for r, e in run.events("excluded") if e["id"] == f"convicted:{attacker}"]
+            by_all = max(min(t for r, t in known if r == router) for router in run.correct)
+            yield None if last <= by_all + 1.1 else f"{attacker} harmed at {run.at(last)}, after all had convicted it"
 
 
 def all_end_with_every_verdict(run):

@@ -16,7 +16,10 @@ VERIFIER = '#!/bin/sh\ntest -s "$4" && cat "$4"\n'
 
 
 class Record:
-    """x attacks at second 10 and is convicted at 11. b loses power at 30, and c its disk at 50, each for 2 s."""
+    """x attacks at second 10 and is convicted at 11. b loses power at 30, and c its disk at 50, each for 2 s.
+
+    a has a full disk at the verdict and is overloaded from 20 to 25, and its wall clock jumps at 85.
+    """
 
     def __init__(self):
         self.events = {name: [] for name in CORRECT}
@@ -27,6 +30,8 @@ class Record:
         self.faults = [
             {"t": START + 30, "until": START + 32, "kind": "power_loss", "routers": ["b"]},
             {"t": START + 50, "until": START + 52, "kind": "crash", "routers": ["c"], "disk": "empty"},
+            {"t": START + 10, "until": START + 15, "kind": "disk_full", "routers": ["a"]},
+            {"t": START + 85, "until": None, "kind": "clock_step", "routers": ["a"]},
         ]
         for name, away in (("a", ()), ("b", range(30, 37)), ("c", range(50, 57))):
             self.add(name, 0, "caught_up")
@@ -37,6 +42,11 @@ class Record:
             self.learn(name, second, VERDICT)
             self.add(name, second + 0.1, "caught_up")
             self.add(name, second + 0.1, "link_up", routers=[name, neighbour])
+        self.add("a", 1, "link_up", routers=["a", "b"])
+        self.add("a", 12, "moved", route=["a", "b", "c"])
+        self.add("a", 20, "overloaded")
+        self.add("a", 24.5, "stored", id="lossy:a:x")
+        self.add("a", 25, "relieved")
 
     def add(self, router, second, event, **fields):
         self.events[router].append({"t": START + second, "event": event, **fields})
@@ -52,6 +62,14 @@ class Record:
 
     def erase(self, router, kind, begin, end):
         self.change(router, kind, begin, end, event="erased")
+
+    def shift_clock(self, router, begin, by):
+        for event in self.events[router]:
+            if event["event"] == "epoch" and event["t"] >= START + begin:
+                event["t"] -= by
+
+    def starve(self, router, begin, end):
+        self.faults.append({"t": START + begin, "until": START + end, "kind": "starve", "routers": [router]})
 
     def deliver(self, seconds, **counts):
         for second in seconds:
@@ -103,6 +121,17 @@ DOCTORED = [
     ("traffic flows", lambda r: r.deliver([70], delivered=98)),
     ("traffic flows", lambda r: r.streams.pop(70)),
     ("no outage outlasts", lambda r: r.deliver(range(53, 57), delivered=0)),
+    ("calls no link lossy", lambda r: r.learn("a", 24.5, {"id": "lossy:a:x", "routers": ["a", "x"], "detail": "a says: wire"})),
+    ("seals nothing soon after a record", lambda r: r.add("a", 22.5, "stored", id="lossy:a:x")),
+    ("never moves onto", lambda r: r.change("a", "moved", 12, 12, route=["a", "x", "c"])),
+    ("gets nothing more to harm", lambda r: r.harm.append({"t": START + 13, "router": "x", "packets": 1})),
+    ("with a full disk", lambda r: r.change("a", "excluded", 11, 11, t=START + 16)),
+    ("sealed twice", lambda r: r.change("b", "epoch", 37, 37, epoch=29)),
+    ("agree on the time", lambda r: r.shift_clock("c", 57, -0.6)),
+    ("ignores its wall clock", lambda r: r.shift_clock("a", 87, 0.6)),
+    ("ignores its wall clock", lambda r: r.shift_clock("a", 87, -0.6)),
+    ("honest faults are only", lambda r: (r.starve("b", 60, 66), r.learn("a", 70, {"id": "lossy:a:b", "routers": ["a", "b"]}))),
+    ("no outage outlasts", lambda r: (r.starve("a", 60, 80), r.deliver(range(68, 72), delivered=0))),
 ]
 
 
@@ -126,6 +155,14 @@ def test_a_partition_excuses_different_sets_and_lost_traffic(tmp_path):
     record.faults.append({"t": START + 65, "until": START + 75, "kind": "partition", "routers": ["a"]})
     record.change("a", "epoch", 70, 70, excluded="other")
     record.deliver(range(65, 75), delivered=0)
+    assert record.audit(tmp_path).returncode == 0
+
+
+def test_starvation_excuses_a_lossy_link_and_some_loss_while_it_lasts(tmp_path):
+    record = Record()
+    record.starve("b", 60, 80)
+    record.learn("a", 70, {"id": "lossy:a:b", "routers": ["a", "b"]})
+    record.deliver(range(60, 80), delivered=60)
     assert record.audit(tmp_path).returncode == 0
 
 
