@@ -10,9 +10,13 @@ SETTLED_S = 75  # a minute after the attack began
 RATES = [0.00002, 0.00005, 0.0001, 0.0003, 0.001, 0.005, 0.01, 0.015, 0.02]
 COVERS = ["none", "lie", "congestion", "wire", "restart", "silence"]
 PAIR = [{"stream": "acme", "hop": 2}, {"stream": "acme", "hop": 3}]
+WHEN_FULL = {"cover": "congestion", "only_when_full": True}
+RATES_WHEN_FULL = [0.01, 0.03, 0.1, 0.3, 1.0]
 STORIES = {
     **{cover: ({"cover": cover}, RATES) for cover in COVERS},
-    "congestion, only when full": ({"cover": "congestion", "only_when_full": True}, [0.03, 0.1, 0.3, 1.0]),
+    "congestion, only when full": (WHEN_FULL, RATES_WHEN_FULL),
+    "congestion, amid ongoing flows": ({"cover": "congestion", "new_flows": 0}, RATES),
+    "congestion, only when full, amid ongoing flows": ({**WHEN_FULL, "new_flows": 0}, RATES_WHEN_FULL),
     **{f"{cover}, two colluders": ({"cover": cover, "routers": PAIR}, RATES) for cover in COVERS[2:]},
 }
 
@@ -21,7 +25,7 @@ PREAMBLE = f"""# The largest loss that goes unpunished
 From `bench/unpunished.py`, in the simulator: `one-customer.yaml` with 1,000 packets/s a router, and an attacker that
 drops from a customer's {VICTIM_PPS} packets/s for three minutes. Drop rates from {RATES[0]:.3%} to {RATES[-1]:.0%} are
 tried (up to 100% when it strikes only while its queue is full), with {{seeds}} seed(s) each. The table shows the run in
-which the attacker did best in the last two minutes.
+which the attacker did best in the last two minutes. The background is of new flows, unless a row says otherwise.
 
 """
 

@@ -16,6 +16,7 @@ the time of its decision; [the README](../README.md#results) has the latest.
 
 | carrying traffic | |
 |---|---|
+| [full-links.md](full-links.md) | Serving ongoing flows first, spillways that learn, and what a stream is owed |
 | [congestion.md](congestion.md) | Displaced traffic, fair queues, and control bytes under loss |
 | [links.md](links.md) | Liveness and flooding on 9,000 links |
 | [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns |

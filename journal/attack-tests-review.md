@@ -18,4 +18,5 @@ and `check-run` reports a miss. No better path exists, so the rule on excuses ho
 promise 5, since the hub stays unsuspected. `streams-in-step.yaml` misses likewise, and
 [has another path](random-simulation.md).
 
-Both limits for colluding `congestion` have since been restored.
+Both limits for colluding `congestion` have since been restored. In the full-link test, other ongoing flows now keep the
+queue full, and under `congestion` the attacker harms 23 packets at a rate of 5% and 109 at 50% before the stream leaves.

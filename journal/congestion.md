@@ -79,6 +79,8 @@ capacity, and sometimes trades 2% of loss for 20% before it moves on.
 Thin links also showed that a sharp share of the queue goes wholly to whichever flow comes first in each batch: one
 stream got 4%. With the share drawn anew for each packet it gets 20%.
 
+The queue and the spillways have [since been rebuilt](full-links.md).
+
 ## Control bytes under heavy loss
 
 | change, in order | `one-customer` control share |

@@ -33,7 +33,8 @@ The machine was shared with compilers and simulators throughout; its load averag
 
 Neighbours notice a crash after 260 to 320 ms. Three of the first row's crashes took over 0.5 s, two of them the hub's.
 Its traffic then overfills the detours, whose queues each add up to 120 ms. With ample links the target is met; with
-links sized to congest it is not. Mending that would take queues that serve ongoing flows first, not just admit them.
+links sized to congest it is not. Mending that would take queues that serve ongoing flows first, not just admit them:
+[that has since been done](full-links.md).
 
 The collapse was the scheduler's. Linux shares the CPU between sessions first, so 40 routers together weighed as much as
 one compiler job, and waited for longer than their dead time. Each false failure lengthened a hold-down, up to a minute.

@@ -45,7 +45,7 @@ change of timing can make one miss the moment that it once hit.
 
 Each of these failed a run first, and was then judged to be no promise. They are holes in what the checkers can see.
 
-- A path is promised, not its capacity. Where links can fill, a stream is out only if nothing at all arrives.
+- A path is promised, not its capacity. Where links cannot carry half of a stream, it is owed [most of its fair share](full-links.md#what-the-checker-asks).
 - No exclusion is owed for drops that pass as congestion where links can fill, for harm that only a compromised
   endpoint could report, or for a router that really resets its links and is the only way.
 - Excluding the first of several attackers in a row excludes their segment.
@@ -58,7 +58,8 @@ Each of these failed a run first, and was then judged to be no promise. They are
 By a reviewer who wrote none of this, from the promises as written and from the regressions, run again with some of the
 changes undone. **Several changes are not as strict as what they replaced**, so "1 failed" above is by the looser checks.
 Two have been acted on since: the room for streams is gone, and the starved stream now gets a fifth
-([congestion.md](congestion.md#the-smallest-link)). The rest are not mended, and the checks are still the looser ones.
+([congestion.md](congestion.md#the-smallest-link)).
+The outage bar, steady streams and the link-sizing test are [restored](full-links.md) too.
 
 | change | verdict |
 |---|---|

@@ -6,11 +6,14 @@ namespace {
 constexpr size_t kMostWays = 5;
 constexpr double kMargin = 1.5;      // others use those links too
 constexpr double kLeastShare = 0.1;  // of the load: a way with less room is not worth trying
-constexpr double kHopCost = 0.03;    // as a loss rate
+constexpr double kHopCost = 0.03;    // these three as loss rates
+constexpr double kSuspicionCost = 3 * kHopCost;
+constexpr double kSpentLinkCost = 4;
 
 constexpr uint32_t kLeastSample = 10;
 constexpr double kShortestSampleSeconds = 0.3;
 constexpr int kSamplesToProve = 2;
+constexpr double kMarginToProve = 1.2;
 
 constexpr double kStarvingLoss = 0.45;
 constexpr Duration kStarvingPatience = 1500ms;
@@ -25,8 +28,8 @@ double seconds_between(wire::StampTime from, wire::StampTime to) {
 
 }  // namespace
 
-Spill::Spill(Instant now, const Topology& topology, RouteTable& table, Burnt& burnt, const Route& route)
-    : topology_(&topology), table_(&table), burnt_(&burnt), route_(route), measured_(now), last_used_(now) {
+Spill::Spill(Instant now, const Topology& topology, RouteTable& table, Chances& chances, const Route& route)
+    : topology_(&topology), table_(&table), chances_(&chances), route_(route), measured_(now), last_used_(now) {
   reset();
 }
 
@@ -52,7 +55,7 @@ void Spill::observe(Instant now, const Route& route, std::span<const Outcome> ou
   Sample& sample = way->sample;
   recent_.fade(now, kRecentHalfLife);
   for (const Outcome& outcome : outcomes) {
-    // What a failure on the route loses is for the table and the watch to deal with.
+    // Only congestion begins a spill: other loss is for the inquest and the watch.
     const bool is_lost =
         is_spread() ? outcome.fate != Outcome::Fate::kArrived : outcome.fate == Outcome::Fate::kCongestion;
     if (sample.sent++ == 0) sample.first = outcome.time;
@@ -97,14 +100,13 @@ void Spill::measure(Instant now) {
   });
 }
 
-// Suspects that were given another chance, and whose way has gone wrong, get no third.
 void Spill::drop_ways(const std::function<bool(const Way&)>& is_spoilt) {
   for (auto way = ways_.begin() + 1; way != ways_.end();) {
     if (!is_spoilt(*way)) {
       ++way;
       continue;
     }
-    for (const RouterId suspect : way->dared) (*burnt_)[suspect] = measured_ + limits::kDetourTime;
+    for (const RouterId suspect : way->dared) chances_->on_wasted(measured_, suspect);
     way = ways_.erase(way);
   }
 }
@@ -138,8 +140,8 @@ Avoid Spill::heeded(bool is_starving) const {
   for (const RouterId left : table_->unhindered_route(route_.back())) {
     if (std::ranges::count(route_, left) == 0) avoid.add(left, kSuspect);
   }
-  avoid.soften(is_starving ? kDrained : kShared, penalty_for(3 * kHopCost));
-  for (const auto& [router, until] : *burnt_) {
+  avoid.soften(is_starving ? kDrained : kShared, penalty_for(kSuspicionCost));
+  for (const RouterId router : chances_->waiting(measured_)) {
     if (std::ranges::count(route_, router) == 0) avoid.add(router, kBarred);
   }
   return avoid;
@@ -157,7 +159,8 @@ bool Spill::add_way(const Avoid& heeded) {
   for (const auto& [link, unused] : left) {
     const double room_bps = room_left(link.first, link.second);
     const bool is_spent = room_bps < kLeastShare * bps_;
-    avoid.add(link.first, link.second, penalty_for(is_spent ? 4 : std::max(0.0, 1 - room_bps / wanted_bps)));
+    avoid.add(link.first, link.second,
+              penalty_for(is_spent ? kSpentLinkCost : std::max(0.0, 1 - room_bps / wanted_bps)));
   }
   const Route found = table_->search(route_.front(), route_.back(), avoid);
   if (found.empty() || std::ranges::count(ways_, found, &Way::route) > 0 ||
@@ -167,8 +170,9 @@ bool Spill::add_way(const Avoid& heeded) {
   double room_bps = wanted_bps;
   for (size_t hop = 1; hop < found.size(); ++hop) room_bps = std::min(room_bps, room_left(found[hop - 1], found[hop]));
   if (room_bps < kLeastShare * bps_) return false;
-  if (ways_.size() == kMostWays)
+  if (ways_.size() == kMostWays) {
     ways_.erase(std::ranges::min_element(ways_.begin() + 1, ways_.end(), {}, &Way::room_bps));
+  }
   ways_.push_back({found, room_bps, table_->avoiding(route_.back()).of(found), dared_by(found)});
   return true;
 }
@@ -186,10 +190,10 @@ Route Spill::dared_by(const Route& way) const {
 double Spill::room_left(RouterId from, RouterId to) const {
   const LinkId link = link_between(from, to);
   const auto known = rooms_.find(link);
+  const auto is_it = [&](RouterId a, RouterId b) { return link_between(a, b) == link; };
   double room_bps = known != rooms_.end() ? known->second : narrowest(*topology_, {from, to});
   for (const Way& way : ways_) {
-    if (any_hop(way.route, [&](RouterId a, RouterId b) { return link_between(a, b) == link; }))
-      room_bps -= way.room_bps;
+    if (any_hop(way.route, is_it)) room_bps -= way.room_bps;
   }
   return room_bps;
 }
@@ -197,7 +201,7 @@ double Spill::room_left(RouterId from, RouterId to) const {
 Route Spill::settle(Instant now) {
   if (!is_spread()) return {};
   const Way& best = *std::ranges::max_element(ways_, {}, &Way::room_bps);
-  const bool is_proven = best.clean_samples >= kSamplesToProve && best.room_bps >= 1.2 * bps_;
+  const bool is_proven = best.clean_samples >= kSamplesToProve && best.room_bps >= kMarginToProve * bps_;
   const bool may_do = narrowest(*topology_, best.route) >= kMargin * bps_ && best.dared.empty();
   if (!may_do || (!is_proven && now - last_heavy_ < kLease)) return {};
   Route way = best.route == route_ ? Route() : best.route;

@@ -3,18 +3,16 @@
 // then what the reports show it to deliver.
 #pragma once
 
+#include "routing/chances.h"
 #include "routing/link_losses.h"
 #include "routing/outcome.h"
 #include "routing/route_table.h"
 
 namespace tallymesh::routing {
 
-// Until when no way may pass these routers.
-using Burnt = std::map<RouterId, Instant>;
-
 class Spill {
  public:
-  Spill(Instant now, const Topology& topology, RouteTable& table, Burnt& burnt, const Route& route);
+  Spill(Instant now, const Topology& topology, RouteTable& table, Chances& chances, const Route& route);
 
   // Valid until the next call of anything here.
   const Route& steer(size_t bytes);
@@ -63,7 +61,7 @@ class Spill {
 
   const Topology* topology_;
   RouteTable* table_;
-  Burnt* burnt_;
+  Chances* chances_;
   Route route_;
   std::vector<Way> ways_;           // the route itself is the first
   std::map<LinkId, double> rooms_;  // what links delivered when they overflowed

@@ -10,7 +10,7 @@ constexpr size_t kSearchesAtOnce = 6;
 const Route& Spillways::steer(const Route& route, size_t bytes) {
   std::vector<Spill>& spills = spills_[route.back()];
   const auto spill = std::ranges::find(spills, route, &Spill::route);
-  return (spill != spills.end() ? *spill : spills.emplace_back(clock_.now(), topology_, table_, burnt_, route))
+  return (spill != spills.end() ? *spill : spills.emplace_back(clock_.now(), topology_, table_, chances_, route))
       .steer(bytes);
 }
 
@@ -24,7 +24,6 @@ std::vector<Spillways::Relief> Spillways::poll() {
   const Instant now = clock_.now();
   if (!polls_.due(now)) return {};
   if (table_.observe_only()) spills_.clear();
-  std::erase_if(burnt_, [&](const auto& router) { return router.second <= now; });
   std::vector<Relief> reliefs;
   std::vector<Spill*> wanting;
   for (auto& [egress, spills] : spills_.in_order()) {

@@ -33,7 +33,7 @@ class Spillways {
   const Topology& topology_;
   RouteTable& table_;
   HashMap<RouterId, std::vector<Spill>> spills_;  // by egress
-  Burnt burnt_;
+  Chances chances_;
   Ticker polls_{250ms};
 };
 

@@ -1,0 +1,92 @@
+# Ongoing flows on full links
+
+## The problem
+
+Two things were wrong. The fuzzer had stopped asking anything of a stream on a link that can fill, but that one packet
+arrive; with its bar back at a half and steady streams, 8 of 600 runs failed. And a crash cost up to 737 ms where the
+detours were full, against an aim of 500. Figures are from the simulator unless they say otherwise.
+
+## The queue
+
+A crash is noticed after about 300 ms. The rest was waiting: the queue admitted an ongoing flow before others, but
+served it in order of arrival, behind up to 120 ms of displaced load at every hop. It is now a start-time fair queue
+(df824ac), so a flow under its share waits 20 ms at most. Ongoing flows then overtake new ones, which in one tally would
+look like gaps, so each kind has its own run.
+
+The second cause was the route watch. When new flows lost packets, it moved a quarter of *all* flows, and so took
+streams that lost nothing onto long routes. Each kind now has its own quarters, and only those that lose are moved.
+
+| `bench/crash.py`, links sized to congest | slowest of 20 |
+|---|---|
+| simulator, before | 620 ms |
+| with the fair queue | 480 ms |
+| and quarters of their own (61203e5) | 395 ms |
+| real processes, before | 737 ms |
+| real processes at 61203e5, load average 41 on 32 cores | **447 ms**; median 312; no false link failure |
+
+Which frame to drop mattered more than we expected, as the fuzzer's thinnest links hold two or three packets. The share
+of streams' packets delivered, over the same 401 congested runs whose background is mostly ongoing flows:
+
+| | delivered |
+|---|---|
+| one of the line's first four, until there is room (df824ac) | 82.4% |
+| the same, with half as much queue again | 81.1% |
+| the same, counting frames at their mean size | 81.3% |
+| the same, with 3 kB of credit for an origin that was idle | 81.6% |
+| the same, sparing a frame if the rest would fit: small packets then paid for large ones | 79.7% |
+| one frame for each arrival, one of the last two | 83.8% |
+| **one for each arrival, by lot among those that came together** (69d5be2) | 82.5% |
+
+The best figure lost because it is unfair: of three steady streams, the last in each batch got twice the others' share
+(`last-in-the-batch-wins.yaml`). Only the first and the last were committed. Large packets still lose somewhat more than
+small ones beside them.
+
+## Spillways
+
+They knew only certified capacity, opened only on detours, and never left a bad way. Now a way's room is what the
+reports show it to deliver, since a fair queue gives an ingress its share however much more it sends. They open on any
+route that loses a quarter, and once one way has proved enough, it gets everything.
+
+Flows that lose nearly half may also try routers that the ingress merely suspects: in `shunned-the-only-roomy-way.yaml`
+honest faults had left a stream with a fifth for good. At first that let an attacker that resets its links strike every
+7 s. One chance in ten minutes was too few, as an honest fault could use it up (`a-fault-spent-the-second-chance.yaml`).
+The wait is now 8 s, and four times as long each time.
+
+**Our wrong guesses.** Spillways that open on loss mend single runs but not the mean: 82.2% with them and without.
+And we made the route watch prefer routes certified for the whole load, whereupon the victim in `excuses.yaml` never left
+its dropper, whose route was the only one. That preference now holds for the first try only.
+
+## What the checker asks
+
+A stream is out if under half arrives, and also under two thirds of its fair share. `checks/fair_share` works that out
+from the scenario: all traffic as a fluid on its shortest sound paths, links shared max-min fairly, and the stream on
+the best path for it. So a half is owed where that share is three quarters, and a tenth where it is 15%.
+
+The model was corrected twice after runs had failed, and each time it became more lenient. The stream no longer has its
+best path to itself, as ongoing flows between the same routers have as good a claim. And traffic with no sound path,
+such as an attacker's own, counts against every link. Before the second, 5 runs in 5,000 failed.
+
+At 61203e5, the 2,325 runs with full links among seeds 30000 to 35999 all pass. One kind of failure is known and
+not mended: a stream whose fair share is about 5%, over many thin links in a row, can get nothing for seconds (seeds 4100
+and 14194 did so on the way to that commit).
+
+## The 45% that GEANT loses without its hub
+
+While the hub is out, about 58% of packets are lost. A linear program, free to split and starve flows as it likes,
+still loses 45%: a few links of 10 to 19 Mbit/s are all that join the two halves. A fluid model shows what lies between:
+
+| displaced traffic goes | GEANT | Sprint (`cascade.yaml`, no surge) |
+|---|---|---|
+| by cost, scattered, as now, before the watch moves anything | 61.3% | 20.1% |
+| by fewest hops, scattered | 59.2% | 19.4% |
+| by the inverse of capacity, scattered | 62.0% | 20.5% |
+| as now, with ingresses dropping what would be dropped further on | 57.0% | 18.0% |
+
+No choice of metric is worth more than two points. Dropping early is worth four, but lets any router that claims
+congestion make an ingress discard its own customers' packets. We built neither.
+
+## Sizing links for a stream
+
+Queues lost 0.38% where 1% was asked and 1.9% where 5% was, if the scenario had a large stream. A link is as large both
+ways, so one sized for a stream has room to spare on the way back, and the sizing had counted on loss there. Counting
+each direction as tight as it is gives 0.69% and 4.0%, against 0.70% and 3.4% with no stream.
