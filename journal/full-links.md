@@ -50,7 +50,7 @@ route that loses a quarter, and once one way has proved enough, it gets everythi
 Flows that lose nearly half may also try routers that the ingress merely suspects: in `shunned-the-only-roomy-way.yaml`
 honest faults had left a stream with a fifth for good. At first that let an attacker that resets its links strike every
 7 s. One chance in ten minutes was too few, as an honest fault could use it up (`a-fault-spent-the-second-chance.yaml`).
-The wait is now 8 s, and four times as long each time.
+The wait is now 8 s, and four times as long each time, after a failed link; after lost packets it is still ten minutes.
 
 **Our wrong guesses.** Spillways that open on loss mend single runs but not the mean: 82.2% with them and without.
 And we made the route watch prefer routes certified for the whole load, whereupon the victim in `excuses.yaml` never left

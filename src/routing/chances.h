@@ -1,5 +1,5 @@
-// Routers that were suspected, were given starving flows all the same, and let them down. An honest fault can do that
-// too, so each gets another chance, but after four times as long as the last.
+// Routers that were suspected, were given starving flows all the same, and let them down. An honest fault can fail a
+// link too, so for that each gets another chance, though after four times as long as the last. For harm it does not.
 #pragma once
 
 #include <map>
@@ -10,8 +10,9 @@ namespace tallymesh::routing {
 
 class Chances {
  public:
-  void on_wasted(Instant now, RouterId router) {
+  void on_wasted(Instant now, RouterId router, bool by_harm) {
     Wait& wait = waits_[router];
+    if (by_harm) wait = {now + limits::kDetourTime, limits::kDetourTime};
     if (now < wait.until) return;
     const bool is_forgotten = now - wait.until > limits::kDetourTime;
     wait.length = is_forgotten ? kFirstWait : std::clamp<Duration>(4 * wait.length, kFirstWait, limits::kDetourTime);

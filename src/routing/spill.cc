@@ -22,6 +22,10 @@ constexpr Duration kHastyPause = 750ms;  // between searches: long enough for a 
 constexpr Duration kCalmPause = 4s;
 constexpr Duration kLease = 20s;
 
+bool crosses(const Route& route, LinkId link) {
+  return any_hop(route, [&](RouterId a, RouterId b) { return link_between(a, b) == link; });
+}
+
 double seconds_between(wire::StampTime from, wire::StampTime to) {
   return seconds(static_cast<int32_t>(static_cast<uint32_t>(to) - static_cast<uint32_t>(from)) * 1ms);
 }
@@ -59,21 +63,22 @@ void Spill::observe(Instant now, const Route& route, std::span<const Outcome> ou
     const bool is_lost =
         is_spread() ? outcome.fate != Outcome::Fate::kArrived : outcome.fate == Outcome::Fate::kCongestion;
     if (sample.sent++ == 0) sample.first = outcome.time;
+    // Packets that are given up come newest first.
+    sample.span_s = std::max(sample.span_s, std::abs(seconds_between(sample.first, outcome.time)));
     if (outcome.fate == Outcome::Fate::kCongestion) sample.droppers |= uint64_t{1} << outcome.dropped_at;
     way->has_harmed |= outcome.fate == Outcome::Fate::kLost;
     sample.lost += is_lost;
     recent_.sent += 1;
     recent_.lost += is_lost ? 1 : 0;
   }
-  const double span_s = seconds_between(sample.first, outcomes.back().time);
-  if (sample.sent >= kLeastSample && span_s >= kShortestSampleSeconds) judge(now, *way, span_s);
+  if (sample.sent >= kLeastSample && sample.span_s >= kShortestSampleSeconds) judge(now, *way);
 }
 
 // A fair queue gives an ingress its share however much more it sends, so what a lossy way delivers is its room.
-void Spill::judge(Instant now, Way& way, double span_s) {
+void Spill::judge(Instant now, Way& way) {
   const Sample sample = std::exchange(way.sample, {});
   const double loss = static_cast<double>(sample.lost) / sample.sent;
-  const double delivered_bps = std::max((1 - loss) * (sample.sent - 1) * packet_bits_ / span_s, packet_bits_);
+  const double delivered_bps = std::max((1 - loss) * (sample.sent - 1) * packet_bits_ / sample.span_s, packet_bits_);
   if (recent_.rate() > limits::kHeavyLoss) last_heavy_ = now;
   if (delivered_bps == 0 || (!is_spread() && last_heavy_ != now)) return;
   way.clean_samples = loss > limits::kWatchedLoss ? 0 : way.clean_samples + 1;
@@ -95,9 +100,8 @@ void Spill::measure(Instant now) {
   if (recent_.rate() >= kStarvingLoss && !starving_since_) starving_since_ = now;
   if (ways_.size() == 1) return;
   const Avoid avoid = table_->avoiding(route_.back());
-  drop_ways([&](const Way& way) {
-    return avoid.of(way.route) / kSuspect > way.suspicion / kSuspect || (way.has_harmed && !way.dared.empty());
-  });
+  drop_ways(
+      [&](const Way& way) { return avoid.of(way.route) / kSuspect > way.suspicion / kSuspect || way.has_harmed; });
 }
 
 void Spill::drop_ways(const std::function<bool(const Way&)>& is_spoilt) {
@@ -106,8 +110,17 @@ void Spill::drop_ways(const std::function<bool(const Way&)>& is_spoilt) {
       ++way;
       continue;
     }
-    for (const RouterId suspect : way->dared) chances_->on_wasted(measured_, suspect);
+    for (const RouterId suspect : way->dared) chances_->on_wasted(measured_, suspect, way->has_harmed);
+    if (way->has_harmed) give_up_links(*way);
     way = ways_.erase(way);
+  }
+}
+
+// Or the next search would find the same way again.
+void Spill::give_up_links(const Way& way) {
+  for (size_t hop = 1; hop < way.route.size(); ++hop) {
+    const LinkId link = link_between(way.route[hop - 1], way.route[hop]);
+    if (!crosses(route_, link)) rooms_[link] = 0;
   }
 }
 
@@ -190,10 +203,9 @@ Route Spill::dared_by(const Route& way) const {
 double Spill::room_left(RouterId from, RouterId to) const {
   const LinkId link = link_between(from, to);
   const auto known = rooms_.find(link);
-  const auto is_it = [&](RouterId a, RouterId b) { return link_between(a, b) == link; };
   double room_bps = known != rooms_.end() ? known->second : narrowest(*topology_, {from, to});
   for (const Way& way : ways_) {
-    if (any_hop(way.route, is_it)) room_bps -= way.room_bps;
+    if (crosses(way.route, link)) room_bps -= way.room_bps;
   }
   return room_bps;
 }

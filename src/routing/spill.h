@@ -34,6 +34,7 @@ class Spill {
   // What reports have said since a way's room was last judged.
   struct Sample {
     wire::StampTime first{};
+    double span_s = 0;
     uint32_t sent = 0;
     uint32_t lost = 0;
     uint64_t droppers = 0;  // a bit for each position on the route
@@ -41,17 +42,18 @@ class Spill {
   struct Way {
     Route route;
     double room_bps = 0;
-    Penalty suspicion = 0;  // when it was taken
-    Route dared{};          // the suspects on it that the route avoids
-    bool has_harmed = false;
-    double busy = 0;        // seconds' worth that it has been given
-    int clean_samples = 0;  // in a row
+    Penalty suspicion = 0;    // when it was taken
+    Route dared{};            // the suspects on it that the route avoids
+    bool has_harmed = false;  // it lost a packet, and not to congestion
+    double busy = 0;          // seconds' worth that it has been given
+    int clean_samples = 0;    // in a row
     Sample sample{};
   };
 
   void reset();
-  void judge(Instant now, Way& way, double span_s);
+  void judge(Instant now, Way& way);
   void drop_ways(const std::function<bool(const Way&)>& is_spoilt);
+  void give_up_links(const Way& way);
   Route dared_by(const Route& way) const;
   Avoid heeded(bool is_starving) const;
   bool add_way(const Avoid& heeded);
