@@ -48,13 +48,14 @@ def example(name):
     return scenario
 
 
-def one_customer(seed, duration_s=75, victim_pps=500, background_pps=1000, new_flows=1, **attack):
+def one_customer(seed, duration_s=75, victim_pps=500, background_pps=1000, new_flows=1, victim_bytes=400,
+                 **attack):
     """one-customer.yaml with another attack, less background traffic, and no limits but the promises."""
     scenario = copy.deepcopy(example("one-customer"))
     del scenario["expect"]
     scenario.update(seed=seed, duration_s=duration_s)
     scenario["traffic"].update(pps_per_router=background_pps, new_flows=new_flows)
-    scenario["traffic"]["streams"][0]["pps"] = victim_pps
+    scenario["traffic"]["streams"][0].update(pps=victim_pps, size=victim_bytes)
     scenario["events"][0]["attack"].update(attack)
     return scenario
 

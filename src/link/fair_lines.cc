@@ -3,6 +3,7 @@
 namespace tallymesh::link {
 namespace {
 
+constexpr size_t kFewestRivals = 4;
 constexpr size_t kMostRivals = 8;
 
 }  // namespace
@@ -55,12 +56,12 @@ const FairLines::Waiting* FairLines::drop(uint64_t reserve) {
 }
 
 // Were it always the last frame that goes, of flows in step the last would bear all the loss. So it draws lots with
-// those that came with it, or else with the one before, at odds that leave all since the last service the same chance.
+// those that came with it, and with the few before, at odds that leave all since the last service the same chance.
 FairLines::Frames::iterator FairLines::draw(Line& line) {
   absl::InlinedVector<Frames::iterator, kMostRivals> last;
   for (auto at = line.frames.end(); at != line.frames.begin() && last.size() < kMostRivals;) {
     if ((--at)->load == 0) continue;
-    if (last.size() >= 2 && at->since != last[0]->since) break;
+    if (last.size() >= kFewestRivals && at->since != last[0]->since) break;
     last.push_back(at);
   }
   const size_t lot = dice_() % (last.size() + line.drops);

@@ -57,6 +57,9 @@ void Spill::observe(Instant now, const Route& route, std::span<const Outcome> ou
   const auto way = std::ranges::find(ways_, route, &Way::route);
   if (way == ways_.end()) return;
   Sample& sample = way->sample;
+  const auto failed_lately = [&](RouterId a, RouterId b) {
+    return !topology_->was_up_since(a, b, now - limits::kLongestInterval);
+  };
   recent_.fade(now, kRecentHalfLife);
   for (const Outcome& outcome : outcomes) {
     // Only congestion begins a spill: other loss is for the inquest and the watch.
@@ -66,7 +69,7 @@ void Spill::observe(Instant now, const Route& route, std::span<const Outcome> ou
     // Packets that are given up come newest first.
     sample.span_s = std::max(sample.span_s, std::abs(seconds_between(sample.first, outcome.time)));
     if (outcome.fate == Outcome::Fate::kCongestion) sample.droppers |= uint64_t{1} << outcome.dropped_at;
-    way->has_harmed |= outcome.fate == Outcome::Fate::kLost;
+    way->has_harmed |= outcome.fate == Outcome::Fate::kLost && !any_hop(route, failed_lately);
     sample.lost += is_lost;
     recent_.sent += 1;
     recent_.lost += is_lost ? 1 : 0;
@@ -111,16 +114,10 @@ void Spill::drop_ways(const std::function<bool(const Way&)>& is_spoilt) {
       continue;
     }
     for (const RouterId suspect : way->dared) chances_->on_wasted(measured_, suspect, way->has_harmed);
-    if (way->has_harmed) give_up_links(*way);
+    for (const RouterId router : way->route) {
+      if (way->has_harmed && std::ranges::count(route_, router) == 0) chances_->on_wasted(measured_, router, false);
+    }
     way = ways_.erase(way);
-  }
-}
-
-// Or the next search would find the same way again.
-void Spill::give_up_links(const Way& way) {
-  for (size_t hop = 1; hop < way.route.size(); ++hop) {
-    const LinkId link = link_between(way.route[hop - 1], way.route[hop]);
-    if (!crosses(route_, link)) rooms_[link] = 0;
   }
 }
 

@@ -44,7 +44,7 @@ class Spill {
     double room_bps = 0;
     Penalty suspicion = 0;    // when it was taken
     Route dared{};            // the suspects on it that the route avoids
-    bool has_harmed = false;  // it lost a packet, and not to congestion
+    bool has_harmed = false;  // it lost a packet, to neither congestion nor a failed link
     double busy = 0;          // seconds' worth that it has been given
     int clean_samples = 0;    // in a row
     Sample sample{};
@@ -53,7 +53,6 @@ class Spill {
   void reset();
   void judge(Instant now, Way& way);
   void drop_ways(const std::function<bool(const Way&)>& is_spoilt);
-  void give_up_links(const Way& way);
   Route dared_by(const Route& way) const;
   Avoid heeded(bool is_starving) const;
   bool add_way(const Avoid& heeded);
