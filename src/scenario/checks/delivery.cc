@@ -36,12 +36,18 @@ bool is_under_attack(const Run& run, double t) {
 
 void check_outages(const Plan& plan, const Run& run, const Stream& stream, Check& check) {
   size_t outage = 0;
+  std::vector<const StreamRow*> unjudged;
   for (const StreamRow& row : run.records().streams) {
     if (row.stream != stream.name) continue;
     if (row.damaged > 0 && run.compromised().empty()) {
       check.violations.push_back(fmt::format("{} arrived damaged at {}", stream.name, run.when(row.t)));
     }
-    outage = is_out(plan, run, stream, row) ? outage + 1 : 0;
+    // A fair share takes long to work out in a large mesh, so it waits until the seconds could add up to too many.
+    unjudged.push_back(&row);
+    if (2 * row.delivered >= row.sent) unjudged.clear(), outage = 0;
+    if (outage + unjudged.size() <= kLongestOutage) continue;
+    for (const StreamRow* second : std::exchange(unjudged, {}))
+      outage = is_out(plan, run, stream, *second) ? outage + 1 : 0;
     if (outage > kLongestOutage && (outage > kLongestOutageUnderAttack || !is_under_attack(run, row.t))) {
       check.violations.push_back(
           fmt::format("{} had a sound path, yet was out for {} s up to {}", stream.name, outage, run.when(row.t)));

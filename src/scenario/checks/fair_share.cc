@@ -48,7 +48,9 @@ class Fluid {
       const auto& routers = row->event.routers();
       excluded_.emplace(routers.begin(), routers.end());
     }
-    for (const RouterId ingress : topology_.ids()) add_ingress(ingress);
+    for (const RouterId ingress : topology_.ids()) {
+      if (topology_[ingress].customers) add_ingress(ingress);
+    }
   }
 
   // A `lossy` link is used only where no other path exists.
@@ -112,9 +114,9 @@ class Fluid {
     });
     std::vector<Demand> beyond = demands_of(ingress);
     if (ingress == stream_.from) own_bps_ = std::exchange(beyond[number(stream_.to)].ongoing, 0);
-    const Names reached = run_.reachable(topology_[ingress].name, unsound_);
+    if (!reached_.contains(topology_[ingress].name)) reached_ = run_.reachable(topology_[ingress].name, unsound_);
     for (const RouterId egress : topology_.ids()) {
-      const auto is_reached = [&](RouterId router) { return reached.contains(topology_[router].name); };
+      const auto is_reached = [&](RouterId router) { return reached_.contains(topology_[router].name); };
       if (egress == ingress || std::ranges::any_of(topology_.neighbors(egress), is_reached)) continue;
       stray_[ingress] += std::exchange(beyond[number(egress)], {});
     }
@@ -157,6 +159,7 @@ class Fluid {
   const Stream& stream_;
   double t_;
   Names unsound_;
+  Names reached_;       // by sound paths from the last ingress, and so from any other of these
   double own_bps_ = 0;  // the stream, and the ongoing flows between the same routers, which have as good a claim
   Demands stray_;       // what has no sound path, and so may turn up on any link
   std::set<Names> excluded_;
