@@ -1,10 +1,16 @@
 #include "routing/flaps.h"
 
 namespace tallymesh::routing {
+namespace {
+
+constexpr size_t kMostRelapses = 4;
+
+}  // namespace
 
 void Flaps::on_failure(Instant now, LinkId link) {
   Failures& failures = failures_[link];
   const size_t quick = failures.quick.add(now);
+  failures.relapses = until_.contains(link) ? std::min(failures.relapses + 1, kMostRelapses) : 0;
   // A bad minute at its two ends can fail a sound link three times, and the detour may have no room.
   if (failures.all.add(now) > limits::kOccasionsToAct || quick >= limits::kOccasionsToAct || until_.contains(link)) {
     until_[link] = now + limits::kDetourTime;
@@ -39,16 +45,17 @@ bool Flaps::poll(Instant now) {
   return forgiven > 0;
 }
 
-std::vector<LinkId> Flaps::to_avoid(size_t f) const {
-  std::vector<LinkId> links;
+std::map<LinkId, size_t> Flaps::to_avoid(size_t f) const {
+  std::map<LinkId, size_t> links;
   std::map<RouterId, size_t> counts;
   for (const auto& [link, until] : until_) {
-    links.push_back(link);
+    const auto failures = failures_.find(link);
+    links[link] = 1 + (failures == failures_.end() ? 0 : failures->second.relapses);
     for (const RouterId end : {link.first, link.second}) ++counts[end];
   }
   for (const auto& [router, unrest] : unrest_) counts[router] = std::max(counts[router], unrest.most_links);
   for (const auto& [router, count] : counts) {
-    if (count > f) links.emplace_back(router, router);
+    if (count > f) links[{router, router}] = 1;
   }
   return links;
 }

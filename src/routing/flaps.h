@@ -21,8 +21,8 @@ class Flaps {
   bool poll(Instant now);
 
   // The flapping links; and, as a link to itself, each router with so many that its `f` worst neighbours cannot have
-  // brought it about.
-  std::vector<LinkId> to_avoid(size_t f) const;
+  // brought it about. Each has a weight: a link that goes on failing is worse than one that had a bad minute.
+  std::map<LinkId, size_t> to_avoid(size_t f) const;
 
  private:
   static constexpr Duration kQuick = 15s;
@@ -30,6 +30,7 @@ class Flaps {
   struct Failures {
     Occasions all;
     Occasions quick{limits::kOccasionSpacing, kQuick};
+    size_t relapses = 0;  // while it was flapping
   };
   // Of a router that spreads its failures over its links, so that none of them flaps.
   struct Unrest {

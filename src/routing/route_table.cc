@@ -108,8 +108,9 @@ void RouteTable::refresh() {
   ++revision_;
   common_ = {};
   for (const RouterId router : topology_.doubtful()) common_.add(router, kDoubtful);
-  for (const auto& [a, b] : topology_.flaps().to_avoid(self_.certificate.max_compromised)) {
-    a == b ? common_.add(a, kFlapping) : common_.add(a, b, kFlapping);
+  for (const auto& [link, weight] : topology_.flaps().to_avoid(self_.certificate.max_compromised)) {
+    const auto [a, b] = link;
+    a == b ? common_.add(a, weight * kFlapping) : common_.add(a, b, weight * kFlapping);
   }
   for (size_t id = 0; id < topology_.size(); ++id) {
     if (topology_.node(wire::router_id(id)).drained) common_.add(wire::router_id(id), kDrained);
