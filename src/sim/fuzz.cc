@@ -52,6 +52,18 @@ scenario::Scenario with_hindsight(scenario::Scenario scenario) {
   return scenario;
 }
 
+// A link that a fault has made `lossy` is a last resort by the rules, and the second run may not know it as one.
+bool has_way_round(const scenario::checks::Run& run, const scenario::Stream& stream) {
+  const auto ends = run.scenario().topology.names(std::array{stream.from, stream.to});
+  const double since = run.end() - seconds(kLastingLoss);
+  scenario::checks::Names barred = run.unsound(ends[0], since, run.end());
+  for (const auto& [id, row] : run.in_force(ends[0], since)) {
+    const auto& routers = row->event.routers();
+    if (!scenario::checks::meets(run.compromised(), routers)) barred.insert(routers.begin(), routers.end());
+  }
+  return run.reachable(ends[0], barred).contains(ends[1]);
+}
+
 // No excuse is free: traffic that keeps losing 2% is moved if a better path exists. Where links can fill, records do
 // not show whether one does, but a second run can.
 void check_with_hindsight(const scenario::checks::Run& run, Trial& trial) {
@@ -64,8 +76,7 @@ void check_with_hindsight(const scenario::checks::Run& run, Trial& trial) {
     };
     const double loss = final_loss(records, stream.name);
     if (loss < kTolerableLoss || std::ranges::none_of(records.harm, hits_it)) continue;
-    const auto ends = trial.scenario.topology.names(std::array{stream.from, stream.to});
-    if (!run.has_sound_path(ends[0], ends[1], end - seconds(kLastingLoss), end)) continue;
+    if (!has_way_round(run, stream)) continue;
     if (!control) control = Simulation(with_hindsight(trial.scenario)).finish();
     const double otherwise = final_loss(*control, stream.name);
     if (otherwise > kMuchLess * loss) continue;
