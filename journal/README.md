@@ -22,6 +22,7 @@ the time of its decision; [the README](../README.md#results) has the latest.
 | [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns |
 | [forwarding.md](forwarding.md), [batching.md](batching.md) | One router on one core, and how packets share datagrams |
 | [scale.md](scale.md) | 640 routers on one machine and on sixteen, bottleneck by bottleneck |
+| [growth.md](growth.md) | 2,560 routers, spreading displaced traffic, and a machine lost |
 | [line-rate.md](line-rate.md) | What 100 Gbit/s would need |
 | [daemon.md](daemon.md) | When to wake, and what to believe of a disk |
 

@@ -50,7 +50,8 @@ machine and its 40 routers lost power 19 s in, during two attacks:
 | 0 | 0 | 1.16 s | 1.09 s | 0.58 s |
 
 One of the four attacks was never named. Its victim's report was lost with the machine, so the ingress never examined
-the suspect. A failed link no longer explains a loss on a route that is accused; that run has not been repeated.
+the suspect. A failed link no longer explains a loss on a route that is accused; [later runs](growth.md#a-machine-lost-during-an-attack)
+found a second cause, and reached the full rate.
 
 ## Wrong guesses
 

@@ -75,8 +75,4 @@ larger of the two, left too few tight links. That floor made the scenarios easie
 ffb85a5). It was not timed on 32 idle cores. [Growth](../docs/results/growth.md) has 160, 640 and 2,560 routers at a
 tenth of that rate.
 
-The run of 2,560 routers (commit a58ab6d) bypassed its attacker in 1.05 s and blamed no one else, but **failed**: 20
-verdicts of `lossy` held neither an attacker nor a fault, the stream delivered under half for 6 s, and control traffic
-was 12% of the data. The 19 that one router's log explains all say "traces go unanswered". A guess, not checked: queues
-lost 13% of all packets, routes are long, and the traces outran the links' budget for signatures. The CPU figures there
-were taken on an overloaded machine, and are rough.
+The first run of 2,560 routers called 20 sound links `lossy`: [growth.md](growth.md) has the cause.
