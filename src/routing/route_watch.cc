@@ -157,7 +157,8 @@ Route RouteWatch::find_better(const Route& route, const Account& account, Detour
   for (const RouterId dropper : droppers) detour.droppers[dropper] = rate;
   // A route that delivers next to nothing is worse than any suspicion, and a detour need not be much better.
   const bool is_hopeless = account.is_hopeless();
-  Avoid heeded = account.is_congestion() ? table_.avoiding(route.back(), 0) : table_.avoiding(route.back());
+  // Failures elsewhere choose between detours, but must not outweigh a loss that is certain.
+  Avoid heeded = table_.avoiding(route.back(), account.is_congestion() ? 0 : penalty_for(kHopCost * rate / 4));
   for (const RouterId dropper : droppers) heeded.add(dropper, is_hopeless ? kDoubtful : 0);
   // The longer an ongoing flow has waited, the longer a way round it may take.
   const Penalty each_hop = penalty_for(kHopCost * rate) / (account.is_ongoing() ? 1 + account.failed_tries : 1);
