@@ -4,7 +4,6 @@ namespace tallymesh::link {
 namespace {
 
 constexpr size_t kFewestRivals = 4;
-constexpr size_t kMostRivals = 8;
 
 }  // namespace
 
@@ -47,25 +46,26 @@ const FairLines::Waiting* FairLines::drop(uint64_t reserve) {
     };
     const auto line = std::ranges::max_element(lines_, {}, claim);
     if (line == lines_.end() || claim(*line) == 0) break;
-    const auto victim = draw(*line);
-    if (line->origin.ongoing && ongoing_load_ - victim->load < reserve) continue;
-    ++line->drops;
-    return &remove(*line, victim);
+    const Rivals rivals = rivals_in(*line);
+    // By the largest, or only small ones could ever be dropped from a thin link.
+    const auto largest = std::ranges::max(rivals, {}, [](Frames::iterator frame) { return frame->load; });
+    if (line->origin.ongoing && ongoing_load_ - largest->load < reserve) continue;
+    const size_t lot = dice_() % (rivals.size() + line->drops++);
+    return &remove(*line, rivals[lot < rivals.size() ? lot : 0]);
   }
   return nullptr;
 }
 
 // Were it always the last frame that goes, of flows in step the last would bear all the loss. So it draws lots with
 // those that came with it, and with the few before, at odds that leave all since the last service the same chance.
-FairLines::Frames::iterator FairLines::draw(Line& line) {
-  absl::InlinedVector<Frames::iterator, kMostRivals> last;
+FairLines::Rivals FairLines::rivals_in(Line& line) {
+  Rivals last;
   for (auto at = line.frames.end(); at != line.frames.begin() && last.size() < kMostRivals;) {
     if ((--at)->load == 0) continue;
     if (last.size() >= kFewestRivals && at->since != last[0]->since) break;
     last.push_back(at);
   }
-  const size_t lot = dice_() % (last.size() + line.drops);
-  return last[lot < last.size() ? lot : 0];
+  return last;
 }
 
 const FairLines::Waiting& FairLines::remove(Line& line, Frames::iterator which) {

@@ -52,6 +52,8 @@ class FairLines {
 
  private:
   using Frames = std::list<Waiting>;
+  static constexpr size_t kMostRivals = 8;
+  using Rivals = absl::InlinedVector<Frames::iterator, kMostRivals>;  // newest first
   // A turn is a place in the order of service: the price of all that the origin was served before.
   struct Line {
     Origin origin;
@@ -64,7 +66,7 @@ class FairLines {
   };
 
   Line& line_of(Origin origin);
-  Frames::iterator draw(Line& line);
+  static Rivals rivals_in(Line& line);
   const Waiting& remove(Line& line, Frames::iterator which);
 
   std::vector<Line> lines_;  // none is empty
