@@ -38,7 +38,7 @@ of streams' packets delivered, over the same 401 congested runs whose background
 | **one for each arrival, by lot among those that came together** (69d5be2) | 82.5% |
 
 The best figure lost because it is unfair: of three steady streams, the last in each batch got twice the others' share
-(`last-in-the-batch-wins.yaml`). Only the first and the last were committed. Large packets still lose somewhat more than
+(`last-in-the-batch-wins.yaml`). Only the first and the last were committed. Two rivals proved too few, and there are now four at least. Large packets still lose somewhat more than
 small ones beside them.
 
 ## Spillways
@@ -53,6 +53,9 @@ honest faults had left a stream with a fifth for good. At first that let an atta
 The wait is now 8 s, and four times as long each time, after a failed link; after lost packets it is still ten minutes.
 
 **Our wrong guesses.** Spillways that open on loss mend single runs but not the mean: 82.2% with them and without.
+Worse, they could keep a mesh overloaded for good: every ingress spilled onto longer ways, which filled everyone else's
+routes (`everyone-spills.yaml`, where streams then lost over half, and 7% before). Now a longer way that loses a tenth
+gives up half of its share, and what fits nowhere stays on the route. That run still loses a fifth to a third.
 And we made the route watch prefer routes certified for the whole load, whereupon the victim in `excuses.yaml` never left
 its dropper, whose route was the only one. That preference now holds for the first try only.
 
@@ -66,9 +69,10 @@ The model was corrected twice after runs had failed, and each time it became mor
 best path to itself, as ongoing flows between the same routers have as good a claim. And traffic with no sound path,
 such as an attacker's own, counts against every link. Before the second, 5 runs in 5,000 failed.
 
-At 61203e5, the 2,325 runs with full links among seeds 30000 to 35999 all pass. One kind of failure is known and
-not mended: a stream whose fair share is about 5%, over many thin links in a row, can get nothing for seconds (seeds 4100
-and 14194 did so on the way to that commit).
+Of the runs with full links, none of 2,325 failed it at 61203e5 (seeds 30000 to 35999), 6 of 2,012 at 06dbf6e (50000 to
+54999), and after mends none of 2,000 at f6e8f8d (70000 to 74999). Other samples showed a few more, which led to the last
+two mends. **Still failing:** seed 51199, where a stream gets about a third for most of the run, and `--no-attack` 40468, where a
+stream whose fair share is under a tenth gets nothing for 4 s.
 
 ## The 45% that GEANT loses without its hub
 

@@ -10,6 +10,9 @@ constexpr double kHopCost = 0.03;    // these three as loss rates
 constexpr double kSuspicionCost = 3 * kHopCost;
 constexpr double kSpentLinkCost = 4;
 
+constexpr double kContendedLoss = 0.1;
+constexpr double kYield = 0.5;
+
 constexpr uint32_t kLeastSample = 10;
 constexpr double kShortestSampleSeconds = 0.3;
 constexpr int kSamplesToProve = 2;
@@ -49,8 +52,15 @@ const Route& Spill::steer(size_t bytes) {
   drop_ways(
       [&](const Way& way) { return !is_up(*topology_, way.route) || table_->common().of(way.route) >= kDrained; });
   Way& way = *std::ranges::min_element(ways_, {}, &Way::busy);
-  way.busy += 8 * static_cast<double>(bytes) / way.room_bps;
+  way.busy += 8 * static_cast<double>(bytes) / (way.route == route_ ? left_for_the_route() : way.room_bps);
   return way.route;
+}
+
+// What no way has room for stays on the route. Lost on a longer way, it would have cost other flows more.
+double Spill::left_for_the_route() const {
+  double left_bps = bps_;
+  for (const Way& way : std::span(ways_).subspan(1)) left_bps -= way.room_bps;
+  return std::max(left_bps, ways_[0].room_bps);
 }
 
 void Spill::observe(Instant now, const Route& route, std::span<const Outcome> outcomes) {
@@ -81,7 +91,10 @@ void Spill::observe(Instant now, const Route& route, std::span<const Outcome> ou
 void Spill::judge(Instant now, Way& way) {
   const Sample sample = std::exchange(way.sample, {});
   const double loss = static_cast<double>(sample.lost) / sample.sent;
-  const double delivered_bps = std::max((1 - loss) * (sample.sent - 1) * packet_bits_ / sample.span_s, packet_bits_);
+  // A longer way may use only what is spare, or ingresses that all spill would keep each other's links full for good.
+  const double claim = way.route.size() > route_.size() && loss > kContendedLoss ? kYield : 1;
+  const double delivered_bps =
+      std::max(claim * (1 - loss) * (sample.sent - 1) * packet_bits_ / sample.span_s, packet_bits_);
   if (recent_.rate() > limits::kHeavyLoss) last_heavy_ = now;
   if (delivered_bps == 0 || (!is_spread() && last_heavy_ != now)) return;
   way.clean_samples = loss > limits::kWatchedLoss ? 0 : way.clean_samples + 1;

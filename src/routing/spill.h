@@ -58,6 +58,7 @@ class Spill {
   bool add_way(const Avoid& heeded);
   double room_left(RouterId from, RouterId to) const;
   double shortfall() const;
+  double left_for_the_route() const;
   bool is_spread() const { return ways_.size() > 1 || !rooms_.empty(); }
 
   const Topology* topology_;
