@@ -27,7 +27,7 @@ What is left: nothing bounds the sum of all askers' traces but the processor.
 
 ## Control bytes
 
-At 2,560 routers control is now about 6.4% of the data, and over nine tenths of that is reports. A route that carries
+At 2,560 routers control is now about 6.3% of the data, and over nine tenths of that is reports. A route that carries
 anything is reported on every 3 s. There are 1.6 million routes and 370,000 packets a second, so a report covers 3
 packets, and crosses 14 links with about 55 bytes. So the share is a matter of packets for each route:
 
