@@ -62,6 +62,7 @@ TEST_F(Checks, OnlyACompromisedRouterMayBeConvicted) {
 
 TEST_F(Checks, HarmThatLastsMustBeExcludedByAllWithinAMinute) {
   records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}});
+  records.faults.push_back({0, 40, "drain", {"d"}});
   for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2, {{kA, kB, kC}}});
   convict("a", 64, "b");
   convict("c", 64, "b");
@@ -69,6 +70,13 @@ TEST_F(Checks, HarmThatLastsMustBeExcludedByAllWithinAMinute) {
   EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
   convict("d", 64, "b");
   EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checks, AVerdictDoesNotExcuseKeepingVictimsThatHaveAnotherWay) {
+  records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}});
+  for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2, {{kA, kB, kC}}});
+  for (const char* router : {"a", "c", "d"}) convict(router, 6, "b");
+  EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
 }
 
 TEST_F(Checks, DisturbedWitnessesSpeakOnlyForRoutersThatAttackersCutOff) {
@@ -141,6 +149,16 @@ TEST_F(Checks, AnOutageIsExcusedOnlyWithoutASoundPath) {
   for (int second = 50; second < 57; ++second) records.streams[second].delivered = 0;
   EXPECT_THAT(broken(), ElementsAre("traffic keeps flowing"));
   records.faults.push_back({50, 57, "pause", {"d"}});
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checks, AnAttackExcusesOnlyItsOwnVictimsOutage) {
+  for (int second = 50; second < 57; ++second) {
+    records.streams[second].delivered = 0;
+    records.harm.push_back({1.0 * second, "b", 2, {}, {"another"}});
+  }
+  EXPECT_THAT(broken(), ElementsAre("traffic keeps flowing"));
+  for (HarmRow& harm : records.harm) harm.customers = {plan.scenario().traffic.streams.front().customer};
   EXPECT_THAT(broken(), IsEmpty());
 }
 

@@ -30,10 +30,6 @@ bool is_out(const Plan& plan, const Run& run, const Stream& stream, const Stream
   return static_cast<double>(row.delivered) < owed * static_cast<double>(row.sent);
 }
 
-bool is_under_attack(const Run& run, double t) {
-  return std::ranges::any_of(run.records().harm, [&](const HarmRow& harm) { return std::abs(harm.t - t) < 2; });
-}
-
 void check_outages(const Plan& plan, const Run& run, const Stream& stream, Check& check) {
   size_t outage = 0;
   std::vector<const StreamRow*> unjudged;
@@ -48,7 +44,7 @@ void check_outages(const Plan& plan, const Run& run, const Stream& stream, Check
     if (outage + unjudged.size() <= kLongestOutage) continue;
     for (const StreamRow* second : std::exchange(unjudged, {}))
       outage = is_out(plan, run, stream, *second) ? outage + 1 : 0;
-    if (outage > kLongestOutage && (outage > kLongestOutageUnderAttack || !is_under_attack(run, row.t))) {
+    if (outage > kLongestOutage && (outage > kLongestOutageUnderAttack || !run.is_harmed(stream.customer, row.t, 2))) {
       check.violations.push_back(
           fmt::format("{} had a sound path, yet was out for {} s up to {}", stream.name, outage, run.when(row.t)));
       return;

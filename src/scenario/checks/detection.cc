@@ -1,8 +1,8 @@
 // Promise 2: a segment that drops or alters 2% of its traffic for 30 s is excluded by every connected correct router
 // within 60 s. An attack that is bypassed sooner has lost its traffic, and nothing more is owed.
 //
-// The rules give no verdict for a link that really is down or really is full. An attacker that hides there is owed
-// something else: its victims must leave it.
+// The rules give no verdict for a link that really is down or really is full. With a verdict or without, the victims
+// must leave if they have another way.
 #include <fmt/format.h>
 
 #include "scenario/checks/run.h"
@@ -95,28 +95,28 @@ bool is_excluded_in_time(const Run& run, const Names& segment, double began) {
          std::ranges::any_of(groups_between_attackers(run), all_know);
 }
 
-// Its queues overflowed, or its bursts would come near the capacity of one of its links.
-bool can_be_seen_full(const Plan& plan, const Run& run, const std::string& name) {
-  const auto totals = run.records().report.routers.find(name);
-  const auto router = plan.topology().find(name);
-  if (totals == run.records().report.routers.end() || !router) return false;
+// Its queues overflowed, or its bursts would come near the capacity of that link.
+bool can_be_seen_full(const Plan& plan, const Run& run, RouterId router, RouterId next) {
+  const auto totals = run.records().report.routers.find(plan.topology()[router].name);
+  const auto link = plan.topology().link_between(router, next);
+  if (totals == run.records().report.routers.end() || !link) return false;
   const double peak_bps = 8 * static_cast<double>(totals->second.data_bytes) / run.records().run.duration_s *
                           run.scenario().traffic.burstiness;
-  const auto is_within_reach = [&](RouterId neighbor) {
-    const uint64_t capacity = plan.capacity_bps(plan.topology().link_between(*router, neighbor).value_or(0));
-    return capacity > 0 && peak_bps >= kNearlyFull * static_cast<double>(capacity);
-  };
-  return totals->second.queue_drops > 0 || std::ranges::any_of(plan.topology().neighbors(*router), is_within_reach);
+  const auto capacity = static_cast<double>(plan.capacity_bps(*link));
+  return totals->second.queue_drops > 0 || (capacity > 0 && peak_bps >= kNearlyFull * capacity);
 }
 
-// A far end may see its link full, or be an accomplice who says so. Whether its victims had a better path takes a
-// second run to tell: see sim/fuzz.cc.
-bool hides_in_congestion(const Plan& plan, const Run& run, const Strike& strike) {
-  const auto is_borne_out = [&](const std::string& router) {
-    return can_be_seen_full(plan, run, router) || with_accomplices(run, {router}).size() > 1;
+// The next router on a harmed route may see its link full, or be an accomplice who says so. Whether the victims had a
+// better path takes a second run to tell: see sim/fuzz.cc.
+bool hides_in_congestion(const Plan& plan, const Run& run, const Strike& strike, const Harm& harm) {
+  if (!strike.event || strike.event->attack.cover != attack::Cover::kCongestion || !run.can_congest()) return false;
+  const auto is_borne_out = [&](RouterId router, RouterId next) {
+    return strike.routers.contains(plan.topology()[router].name) &&
+           (run.compromised().contains(plan.topology()[next].name) || can_be_seen_full(plan, run, router, next));
   };
-  return strike.event && strike.event->attack.cover == attack::Cover::kCongestion && run.can_congest() &&
-         std::ranges::any_of(strike.routers, is_borne_out);
+  return std::ranges::any_of(harm, [&](const auto& entry) {
+    return std::ranges::adjacent_find(entry.first, is_borne_out) != entry.first.end();
+  });
 }
 
 bool hides_in_failures(const Strike& strike) {
@@ -143,14 +143,12 @@ void check_victims_left(const Run& run, const Strike& strike, const Harm& harm, 
 Check detection(const Plan& plan, const Run& run) {
   Check check{"lasting harm is excluded"};
   for (const Strike& strike : run.strikes()) {
-    if ((strike.event && !is_covered(strike.event->attack)) || hides_in_congestion(plan, run, strike)) continue;
+    if (strike.event && !is_covered(strike.event->attack)) continue;
     const Harm harm = harm_by(run, strike);
     const auto began = lasting_harm(harm);
-    if (!began) continue;
-    if (hides_in_failures(strike)) {
-      check_victims_left(run, strike, harm, check);
-      continue;
-    }
+    if (!began || hides_in_congestion(plan, run, strike, harm)) continue;
+    check_victims_left(run, strike, harm, check);
+    if (hides_in_failures(strike)) continue;
     Names segment = with_accomplices(run, strike.routers);
     segment.merge(screening(run, harm, strike.routers));
     if (*began + kDeadlineSeconds > run.end() || is_excluded_in_time(run, segment, *began)) continue;

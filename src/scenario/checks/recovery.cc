@@ -69,16 +69,20 @@ bool has_lost_a_link_to_a_burst(const Run& run, double t) {
 // An attacker can lose packets by failing its own links, and by advertising one that it holds down. harm.jsonl shows
 // neither.
 bool has_lost_a_link_to_an_attacker(const Run& run, double t) {
-  const auto is_recent_failure = [&](const EventRow& row) {
-    return row.event.event() == "link_down" && t - seconds(tallymesh::limits::kLongestHoldDown) < row.t &&
-           row.t < t + 2;
-  };
-  return std::ranges::any_of(run.compromised(), [&](const std::string& attacker) {
-    return std::ranges::any_of(run.events(attacker), is_recent_failure);
+  return std::ranges::any_of(run.faults({"attack"}), [&](const FaultRow* fault) {
+    const Event* event = run.event_of(*fault);
+    const bool advertises = !event || std::ranges::count(event->attack.also, attack::Also::kAttract) > 0;
+    const double since = t - (advertises ? seconds(tallymesh::limits::kLongestHoldDown) : 2);
+    const auto is_recent_failure = [&](const EventRow& row) {
+      return row.event.event() == "link_down" && since < row.t && row.t < t + 2;
+    };
+    return std::ranges::any_of(fault->routers, [&](const std::string& attacker) {
+      return std::ranges::any_of(run.events(attacker), is_recent_failure);
+    });
   });
 }
 
-// What an attacker does has promise 2's time.
+// What an attacker does has promise 2's time. Other customers may lose a few packets by it too, but may not be out.
 bool is_under_attack(const Run& run, double t) {
   return std::ranges::any_of(run.records().harm, [&](const HarmRow& harm) { return std::abs(harm.t - t) < 3; });
 }
@@ -91,14 +95,15 @@ std::optional<std::string> first_failure(const Run& run, const Stream& stream) {
   for (const StreamRow& row : run.records().streams) {
     if (row.stream != stream.name) continue;
     const bool is_lossy = static_cast<double>(row.delivered) <= (1 - kTolerableLoss) * static_cast<double>(row.sent);
-    const bool is_owed = is_lossy && !is_under_attack(run, row.t) && has_path(run, stream, row.t);
+    const bool is_owed = is_lossy && !run.is_harmed(stream.customer, row.t, 3) && has_path(run, stream, row.t);
     const bool is_out = run.can_congest() ? row.delivered == 0 : 2 * row.delivered <= row.sent;
     outage = is_owed && is_out ? outage + 1 : 0;
     if (static_cast<double>(outage) > kRecoverySeconds) {
       return fmt::format("{} had a path, yet was out for {} s up to {}", stream.name, outage, run.when(row.t + 1));
     }
-    if (is_owed && !run.can_congest() && is_all_harm_recorded(run) && !is_recovering(run, row.t) &&
-        !has_lost_a_link_to_a_burst(run, row.t) && !has_lost_a_link_to_an_attacker(run, row.t)) {
+    if (is_owed && !run.can_congest() && is_all_harm_recorded(run) && !is_under_attack(run, row.t) &&
+        !is_recovering(run, row.t) && !has_lost_a_link_to_a_burst(run, row.t) &&
+        !has_lost_a_link_to_an_attacker(run, row.t)) {
       return fmt::format("{} had a path and no fault was near, yet lost {} of {} packets at {}", stream.name,
                          row.sent - row.delivered, row.sent, run.when(row.t));
     }

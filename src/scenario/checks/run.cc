@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "attack/harm_recorder.h"
+
 namespace tallymesh::scenario::checks {
 
 Run::Run(const Plan& plan, const Records& records) : Run(plan.scenario(), records) {}
@@ -118,6 +120,13 @@ std::vector<Strike> Run::strikes() const {
     if (strike.first != kNever) strikes.push_back(std::move(strike));
   }
   return strikes;
+}
+
+bool Run::is_harmed(const std::string& customer, double t, double within) const {
+  return std::ranges::any_of(records_.harm, [&](const HarmRow& harm) {
+    const bool is_cut_short = harm.customers.size() == attack::HarmRecorder::kMostListed;
+    return std::abs(harm.t - t) < within && (is_cut_short || std::ranges::count(harm.customers, customer) > 0);
+  });
 }
 
 }  // namespace tallymesh::scenario::checks

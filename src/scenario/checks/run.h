@@ -66,6 +66,8 @@ class Run {
   bool has_sound_path(const std::string& ingress, const std::string& egress, double from, double to) const;
 
   std::vector<Strike> strikes() const;
+  // By any attacker, less than `within` seconds from `t`.
+  bool is_harmed(const std::string& customer, double t, double within) const;
 
  private:
   const Scenario& scenario_;
