@@ -29,7 +29,7 @@ the time of its decision; [the README](../README.md#results) has the latest.
 | finding out whether it works | |
 |---|---|
 | [promise-audit.md](promise-audit.md) | The promises, checked from outside on real machines |
-| [attack-tests-review.md](attack-tests-review.md) | Whether the attack tests are still strict after their changes |
+| [check-review.md](check-review.md) | Whether the checks and attack tests are still strict after their changes |
 | [hostile-review.md](hostile-review.md) | Attacks designed from the protocol alone |
 | [random-simulation.md](random-simulation.md), [fuzzing.md](fuzzing.md) | Random scenarios, planted bugs, and hostile bytes |
 | [simulator.md](simulator.md), [lab.md](lab.md) | The two ways to run a scenario |

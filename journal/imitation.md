@@ -4,7 +4,7 @@
 
 The rules give no verdict for a link that is down, or for drops on a link that its far end saw full. An attacker can
 really reset its link after each strike, or call its drops congestion where a link really runs near its capacity. Our
-checker for promise 2 had been taught to look away from both, and [a reviewer objected](random-simulation.md). With the
+checker for promise 2 had been taught to look away from both, and [a reviewer objected](check-review.md). With the
 exemptions removed, 28 of 2,000 random simulations failed: 15 by resets and 13 by congestion. In the worst, a stream
 lost 30% for 78 s beside a way round that had room for it.
 

@@ -141,7 +141,7 @@ still counts toward an outage.
 
 | claim | |
 |---|---|
-| Promises 1 to 4 | checked, and held. Promise 2 only under the covers `lie` and `silence`; under `restart` [it can break](attack-tests-review.md) |
+| Promises 1 to 4 | checked, and held. Promise 2 only under the covers `lie` and `silence`; under `restart` [it can break](check-review.md) |
 | Promise 5 | checked: findings 6 and 7 |
 | Finds, names and routes around routers that drop, alter or misroute | checked. The attacker that misrouted and lied in many ways was accused and `lossy`, but not convicted |
 | Anyone can check a contradiction with the operator's public key | checked |

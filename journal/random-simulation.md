@@ -17,7 +17,7 @@ in which a link is called `lossy` that holds neither an attacker nor a fault. Th
 
 The first 4,000 of those seeds had been run before, and four of them led to mends, so only the other 6,000 were fresh.
 
-The failure is seed 209107 (see the second opinion). The attacker is the only way to one router, which therefore never hears
+The failure is seed 209107 (kept as `every-witness-disturbed`). The attacker is the only way to one router, which therefore never hears
 of a verdict. The other two correct routers exclude the attacker's link after 13 s, but both were touched by a fault, so
 the checker for promise 2 asked only the one that is cut off. That was the checker's mistake, not the router's.
 
@@ -53,35 +53,7 @@ Each of these failed a run first, and was then judged to be no promise. They are
 - **Two neighbouring attackers can keep routers from sealing**, with late verdicts on the link between them, until that
   link's versions run out. Routing and agreement are not affected. Sealing is not demanded of such runs.
 
-## A second opinion
-
-By a reviewer who wrote none of this, from the promises as written and from the regressions, run again with some of the
-changes undone. **Several changes are not as strict as what they replaced**, so "1 failed" above is by the looser checks.
-Two have been acted on since: the room for streams is gone, and the starved stream now gets a fifth
-([congestion.md](congestion.md#the-smallest-link)).
-The outage bar, steady streams and the link-sizing test are [restored](full-links.md) too.
-
-| change | verdict |
-|---|---|
-| Out only if nothing arrives | **Hides a weakness.** No capacity is promised, but the bar fell from a half to a tenth to one packet a second, even on links with room. Over the last 30 s, with a sound path, a stream gets 4% in `starved-on-a-full-link`, where the mesh loses 20%, and 8% in `detour-too-small`. Both fail at a tenth. A full link can starve one flow. |
-| Drops that pass as congestion | Justified on a link that is full, but **too wide**: it applies if any link can fill, and nothing checks instead that the traffic leaves. In `everything-dropped-on-a-full-link` the attacker harms 1,856 packets in the last 30 s, though one of its links is `lossy`. |
-| A router that resets its links and is the only way | **A real gap in promise 2.** A failed link earns no blame, but one that alters packets for 75 s earns no verdict at all. The check also excuses any run with two islands, whatever made them. |
-| Harm to a compromised endpoint | Justified: a stated limit. Slightly wide, as one such stream excuses the whole attack. |
-| Attackers in a row | Justified: the promise speaks of segments. It also accepts an accomplice off the harmed route. |
-| A whole router `lossy` | Justified by the rules, and each link is still checked. It can hit a healthy router (`lossy-by-rule`), which `check-run` counts as a miss. |
-| No sealing demanded | **A real weakness**, though promise 4 asks only for agreement: a router seals nothing for 25 s in `late-between-accomplices`, and `check-run` allows 20 s at a run's end. No regression needs this exemption now. |
-| Jittered streams | A fair model, but it **hides the same starvation**: steady senders exist. Without jitter `streams-in-step` now passes, but in `starved-on-a-full-link` a stream gets nothing for 6 s. |
-| Room for twice the largest stream | **An easier workload** than the scenario format's median link, and it makes room for the routers' own copies. Figures under congestion should be given with the older sizing too. |
-| No stream in the link-sizing test | **Not justified**: the test was right. With the stream, queues lose 0.26% where 1% is asked, and 0.9% where 5% is. Such runs are less congested than they say: trust `queue_loss`. |
-
-One more hole was there from the start. Harm counts as lasting only without a lull of 5 s, so **an attacker that resets
-its link after each strike goes unpunished even where there is another way**. In `streams-in-step` it strikes every 6 s
-for 76 s and gets no verdict; its victim gets 70% through, and a like stream 90%. With a lull of 10 s and without the
-exemptions for resets and congestion, that run and three others fail promise 2.
-
-Seed 209107 was the checker's mistake: promise 2 binds connected routers, and no correct path leads to the one that it
-asked. Routers that a fault touched now count as witnesses, but only if every router of their group between attackers
-excluded in time. That is what the same run would have to show without faults. It is kept as `every-witness-disturbed`.
+What became of these is in [check-review.md](check-review.md).
 
 ## The checkers can fail
 

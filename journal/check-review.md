@@ -1,0 +1,55 @@
+# Are the checks still strict?
+
+When a fault test fails, the system is mended. If the test was wrong, it is replaced by one as strict, and someone who did
+not write the change checks that. This is that check. Its author wrote neither the routers nor the checkers, and ran
+3,000 random scenarios from seed 31000000 at 38c4716 with each exemption undone in turn.
+
+**Verdict.** What had been loosened is restored, or replaced by something at least as strict. No exemption touches wrong
+blame, durability or agreement. **Two still hide real misses of promise 2**: under `restart` and under `congestion`.
+
+## What had been loosened
+
+| was | is |
+|---|---|
+| Where links can fill, a stream was out only if nothing arrived | Out under a half, or under two thirds of its fair share if that is less |
+| No verdict under `congestion` if any link could fill | Only where the next router can see a harmed link full, or is an accomplice. A second run with the attackers drained asks whether a stream had a better path |
+| A lull of 5 s ended an attack; two islands excused `restart` | 10 s; every pair of routers with another path must leave within 30 s |
+| One stream with a compromised end excused a whole attack | Only the routes with such an end |
+| No sealing beside late accomplices; jittered streams; spare room for streams; no stream in the link-sizing test | All undone |
+| The attack matrix began at 6 s only, and was lenient to colluding `congestion` | 0.5, 3 and 6 s, with the same limits for them |
+| The attacker in the full-link test harmed one packet | The queue stays full, and the test demands harm. The same 2%, 30 s on ([more](full-links.md)) |
+
+## What stands
+
+| exemption | runs that fail without it | verdict |
+|---|---|---|
+| No verdict under `restart`, in the matrix too | 28, each with the correct routers cut apart | By the rules: [a verdict would break promise 1](imitation.md). But see the first miss |
+| No verdict under `congestion` | 6 | By the rules, but **wide**: one real queue drop in a run is enough. See the second miss |
+| A stream is owed only most of its fair share | 31 | Justified: no router makes capacity. It is an estimate, twice eased after it failed runs, and lenient where some traffic has no sound path. It still catches starved streams (below) |
+| An attacker upstream on every harmed route counts as the segment | 0; `hidden-behind-another` | A stated limit. Victims with another way must now leave all the same |
+| The second run asks only about a stream with a sound path | 14 | Justified: in the five that were read, the stream had a compromised end |
+| ...whose own customer was harmed | 0 | Justified: the rule is about the traffic that loses to the excuse |
+| ...and whose way round has no link that a fault made `lossy` (1776814) | added after seed 32001316 failed; read, not run | By the rules, as such a link is a last resort. Slightly wide: it bars both routers, not the link |
+| 2% may be lost as a burst silences a link | 2 | Justified: that link is `down`. The 3 s limit on outages still holds |
+| ...or as an attacker's own link fails | 1 | Justified, and narrowed |
+| ...or beside a test's own attacker | 0 | Justified: it records no harm. Random scenarios have none |
+
+The review narrowed four things. An attack excuses an outage only for the customer that it harms. Victims must leave
+under every cover but a borne-out `congestion`, with a verdict or without. That one needs a harmed link, not any link of
+the attacker. And only an attacker that advertises a link that is down is excused for a whole hold-down. In 2,500 fresh
+scenarios from seed 32000000, none failed by these.
+
+## Misses that the checks let pass
+
+- **An attacker that resets its links can strike one route after another.** In seeds 32001997, 32002210 and 32002369 it
+  is nobody's only way, gets no verdict, and last harms 42 to 60 s after it began. No one pair of routers is harmed for
+  30 s, so they pass. Counting all its harm together would be the better check, and the routers would fail it.
+- **A link need only look full.** In seed 31002903 a lone router misroutes 30% of its transit for 73 s with no verdict,
+  though its queues dropped 12 packets in all. Thirteen pairs with another path stay, though draining it only trades that
+  loss for queue loss. In 31000162 one that is the only way takes all of a thin stream for 70 s.
+- Where links can fill, only the fuzzer holds a stream to the 2% rule, and only if an attacker harms it. `tally sim run`
+  and the lab do not, and nothing holds background traffic to it under `congestion`.
+
+The checks do fail: 5 of those 5,500 scenarios, none by wrong blame. A stream got far less than its share in 31002981,
+32000924 and 32001146, and stayed with an attacker beside a better path in 32001316 and, narrowly, 31000677.
+Those are results at the time of the review; the routers have been mended further since.
