@@ -136,6 +136,15 @@ Avoid RouteTable::avoiding(RouterId egress, Penalty for_failures) {
   return avoid;
 }
 
+std::vector<RouterId> RouteTable::near_a_liar(RouterId egress) {
+  std::vector<RouterId> suspects;
+  for (const Incident& incident : destinations_[egress].incidents) {
+    if (!any_hop(incident.route, [&](RouterId a, RouterId b) { return excluded_.is_accused(a, b); })) continue;
+    suspects.insert(suspects.end(), incident.suspects.begin(), incident.suspects.end());
+  }
+  return suspects;
+}
+
 void RouteTable::shun(Incident incident) {
   if (observe_only_) return;
   refresh();
