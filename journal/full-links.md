@@ -23,6 +23,7 @@ streams that lost nothing onto long routes. Each kind now has its own quarters, 
 | and quarters of their own (61203e5) | 395 ms |
 | real processes, before | 737 ms |
 | real processes at 61203e5, load average 41 on 32 cores | **447 ms**; median 312; no false link failure |
+| real processes at 3999cca, load average 9 | **452 ms**; median 312; no false link failure |
 
 Which frame to drop mattered more than we expected, as the fuzzer's thinnest links hold two or three packets. The share
 of streams' packets delivered, over the same 401 congested runs whose background is mostly ongoing flows:
@@ -71,8 +72,10 @@ such as an attacker's own, counts against every link. Before the second, 5 runs 
 
 Of the runs with full links, none of 2,325 failed it at 61203e5 (seeds 30000 to 35999), 6 of 2,012 at 06dbf6e (50000 to
 54999), and after mends none of 2,000 at f6e8f8d (70000 to 74999). Other samples showed a few more, which led to the last
-two mends. **Still failing:** seed 51199, where a stream gets about a third for most of the run, and `--no-attack` 40468, where a
-stream whose fair share is under a tenth gets nothing for 4 s.
+two mends. At 3999cca **2 of 1,657 still fail** (90000 to 93999: seeds 91970 and 92580), and so do 5725 and 51199. In those that we
+read, the mesh is deeply overloaded and a stream gets about a third where it is owed more. In `--no-attack` 40468 a stream whose
+fair share is under a tenth gets nothing for 4 s. And in `excuses.yaml` one stream is now just under half for 3 s, which
+is that scenario's limit.
 
 ## The 45% that GEANT loses without its hub
 
