@@ -41,13 +41,8 @@ PacketLog::Entry PacketLog::entry_for(const wire::Packet& packet, uint8_t detail
   return {stamp[0], (whole[0] ^ packet.bytes.size()) & (~uint64_t{0} >> 8), detail};
 }
 
-// A new page expects a little more than the one before it held, so that it is seldom copied as it grows.
 PacketLog::Page* PacketLog::open_page(PageKey key) {
-  if (key.first < oldest() || key.first > newest()) return nullptr;
-  const auto [page, is_new] = pages_.try_emplace(key);
-  const auto before = is_new ? pages_.find({key.first - 1, key.second}) : pages_.end();
-  if (before != pages_.end()) page->second.took.reserve(before->second.took.size() * 5 / 4);
-  return &page->second;
+  return key.first < oldest() || key.first > newest() ? nullptr : &pages_[key];
 }
 
 PacketLog::Taken PacketLog::took(RouterId from, const wire::Packet& packet) {

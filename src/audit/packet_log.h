@@ -4,6 +4,7 @@
 // universal hash is enough: nobody can aim at a collision. Passing a packet on is not logged; everything else is.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "base/clock.h"
@@ -64,7 +65,7 @@ class PacketLog {
   };
   // One neighbour's packets, stamped in one second.
   struct Page {
-    std::vector<Entry> took;
+    std::deque<Entry> took;  // in blocks of one size: vectors of every size fragmented a hub's heap
     std::vector<Entry> lost;
   };
   using PageKey = std::pair<Second, RouterId>;
