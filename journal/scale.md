@@ -2,8 +2,8 @@
 
 640 processes on 32 cores. `scripts/bench harrowgate [--pps 10000]` repeats it, in about 105 s a seed.
 
-One machine carries the full 20,000 packets/s a router with no wrong verdict, but with no slack, and the scenario's
-limits on outage and control bytes were missed: [the figures](../docs/results/harrowgate-lab.md).
+One machine carries the full 20,000 packets/s a router with about a tenth to spare. Two seeds of three meet every limit,
+and the third misses only the rate: [the figures](../docs/results/harrowgate-lab.md).
 
 ## The bottlenecks, as they were found
 
@@ -31,13 +31,32 @@ Unless it says EPYC, a figure is from a 32-core Xeon that was shared with compil
    new flows of many ingresses, each within its share, use up a queue's headroom. Our one trial of a separate headroom
    for ongoing flows collapsed on a busy machine and told us nothing.
 
-## No slack at 20,000
+## Making some slack
 
-The busiest second takes 31.2 to 31.7 of the 32 cores, and overload feeds itself: late packets are traced, traces go
-unanswered, links are called `lossy`, and every router searches for new paths. In an earlier series on an EPYC, three of four runs
-at 20,000 (each with another setting, see batching.md) went that way within seconds of the attacks, and the fourth had
-one `lossy` link. For the same reason a lab of eight or more routers a core needs a machine with nothing else to do.
-For slack at the full rate, use two machines.
+The busiest second took over 31 of the 32 cores, and [overload fed itself](overload.md). Gains in CPU for a packet and
+hop are from labs of 96 routers that ran side by side on the same cores, since one after the other they differ by a third.
+
+| | gain | |
+|---|---|---|
+| a datagram takes all that falls due before the next poll, not 5 ms of it | 9% | 6% over merging due datagrams afterwards |
+| a backlog must reach two batches before frames are copied into the fair lines | 6% | |
+| fewer cache misses in the log, the keyring and the lab's traffic | 3% | |
+| link-time optimisation | 3% | left out: every test program would pay for it when linking |
+| datagrams of 7,700 bytes, for which the kernel clears 8 kB and not 16 | 2% | left out |
+| datagrams of 15,900 bytes | 7% | left out: no real network carries them |
+| prefetching the flow filter's slot, or the next frame of a line | none | |
+
+The fair lines came meanwhile and cost some of that, so Harrowgate went only from 2.45 to 2.26 µs. What is left is flat:
+a third is the kernel, at a million datagrams a second, and a fifth is GHASH.
+
+Routers are now niced only when the traffic starts, since in a cold start all have the same work: it takes 7.7 to 9.1 s,
+where it took 9 to 21. Small edge routers get the least, as only ingresses can shed load.
+
+## Memory
+
+Over 11 minutes Harrowgate's busiest router grew from 178 to 228 MB. In a lab of 64 routers at 40,000 packets/s, a hub's
+heap grew from 98 to 125 MB in 200 s while 79 to 86 were in use. The log's pages were vectors, each reserved to a size
+of its own. In blocks of one size, the same hub's heap went from 85 to 94 MB, with 76 to 83 in use.
 
 ## On sixteen machines
 
