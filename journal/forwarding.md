@@ -16,7 +16,7 @@ The kernel is two thirds of the router's time and charges by the datagram, so a 
 about 70%. With large datagrams the bare relay spends 80 ns a packet, and our two fingerprints alone take half of that.
 
 On a virtual EPYC, three runs of a second each, the medians were worse: 33% and 27% for 64 bytes, 53% and **42%** for
-IMIX, 66% and 58% for 1,400 bytes. The runs differed by up to 80%, on a machine whose host was busy.
+IMIX, 66% and 58% for 1,400 bytes. The runs differed by up to 80%.
 
 ## What the profile found
 
