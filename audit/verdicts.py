@@ -78,7 +78,7 @@ def verdicts_are_stored_before_they_are_announced_or_obeyed(run):
 
 
 def verdicts_survive_on_the_routers_own_disk(run):
-    """What a router learns again from a neighbour does not count, so it must be in force before any link is up."""
+    """What a router learns again from a neighbour does not count. It announces that, and before any link is up."""
     for router, lives in run.lives.items():
         for before, life in zip(lives, lives[1:]):
             if life.after.disk != "kept":
@@ -93,7 +93,7 @@ def verdicts_survive_on_the_routers_own_disk(run):
 def loaded_from_disk(life):
     loaded = set()
     for event in life.events:
-        if event["event"] in ("link_up", "caught_up"):
+        if event["event"] in ("link_up", "caught_up", "announced"):
             break
         if event["event"] == "excluded":
             loaded.add(event["id"])

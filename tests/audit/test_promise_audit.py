@@ -42,6 +42,7 @@ class Record:
             self.learn(name, second, VERDICT)
             self.add(name, second + 0.1, "caught_up")
             self.add(name, second + 0.1, "link_up", routers=[name, neighbour])
+        self.erase("b", "announced", 32, 33)
         self.add("a", 1, "link_up", routers=["a", "b"])
         self.add("a", 12, "moved", route=["a", "b", "c"])
         self.add("a", 20, "overloaded")
@@ -106,6 +107,7 @@ DOCTORED = [
     ("verdicts are stored before", lambda r: r.change("a", "stored", 11, 11, t=START + 11.01)),
     ("verdicts are stored before", lambda r: r.erase("c", "stored", 52, 53)),
     ("verdicts survive", lambda r: r.change("b", "excluded", 32, 33, t=START + 32.7)),
+    ("verdicts survive", lambda r: r.change("b", "erased", 32, 33, event="announced")),
     ("evidence is verified", lambda r: setattr(r, "evidence", "")),
     ("evidence is verified", lambda r: setattr(r, "evidence", json.dumps({**VERDICT, "routers": ["b"]}))),
     ("routers in one partition", lambda r: r.change("a", "epoch", 70, 70, excluded="other")),
