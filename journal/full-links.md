@@ -52,11 +52,14 @@ Flows that lose nearly half may also try routers that the ingress merely suspect
 honest faults had left a stream with a fifth for good. At first that let an attacker that resets its links strike every
 7 s. One chance in ten minutes was too few, as an honest fault could use it up (`a-fault-spent-the-second-chance.yaml`).
 The wait is now 8 s, and four times as long each time, after a failed link; after lost packets it is still ten minutes.
+Suspects beside an accused link get no chance: at 2,560 routers that had turned a bypass of 1 s into one of 7.
 
 **Our wrong guesses.** Spillways that open on loss mend single runs but not the mean: 82.2% with them and without.
 Worse, they could keep a mesh overloaded for good: every ingress spilled onto longer ways, which filled everyone else's
 routes (`everyone-spills.yaml`, where streams then lost over half, and 7% before). Now a longer way that loses a tenth
-gives up half of its share, and what fits nowhere stays on the route. That run still loses a fifth to a third.
+gives up half of its share, unless it delivers more than the route for each link that it loads. That run still loses a
+fifth to two fifths. Keeping on the route whatever fits nowhere (3999cca) starved streams whose route was the worst way.
+A link's room was also taken to be what the whole way delivered, so a full first link hid every better way beyond it.
 And we made the route watch prefer routes certified for the whole load, whereupon the victim in `excuses.yaml` never left
 its dropper, whose route was the only one. That preference now holds for the first try only.
 

@@ -52,15 +52,8 @@ const Route& Spill::steer(size_t bytes) {
   drop_ways(
       [&](const Way& way) { return !is_up(*topology_, way.route) || table_->common().of(way.route) >= kDrained; });
   Way& way = *std::ranges::min_element(ways_, {}, &Way::busy);
-  way.busy += 8 * static_cast<double>(bytes) / (way.route == route_ ? left_for_the_route() : way.room_bps);
+  way.busy += 8 * static_cast<double>(bytes) / way.room_bps;
   return way.route;
-}
-
-// What no way has room for stays on the route. Lost on a longer way, it would have cost other flows more.
-double Spill::left_for_the_route() const {
-  double left_bps = bps_;
-  for (const Way& way : std::span(ways_).subspan(1)) left_bps -= way.room_bps;
-  return std::max(left_bps, ways_[0].room_bps);
 }
 
 void Spill::observe(Instant now, const Route& route, std::span<const Outcome> outcomes) {
@@ -78,7 +71,7 @@ void Spill::observe(Instant now, const Route& route, std::span<const Outcome> ou
     if (sample.sent++ == 0) sample.first = outcome.time;
     // Packets that are given up come newest first.
     sample.span_s = std::max(sample.span_s, std::abs(seconds_between(sample.first, outcome.time)));
-    if (outcome.fate == Outcome::Fate::kCongestion) sample.droppers |= uint64_t{1} << outcome.dropped_at;
+    if (outcome.fate == Outcome::Fate::kCongestion) ++sample.overflows[outcome.dropped_at];
     way->has_harmed |= outcome.fate == Outcome::Fate::kLost && !any_hop(route, failed_lately);
     sample.lost += is_lost;
     recent_.sent += 1;
@@ -91,8 +84,12 @@ void Spill::observe(Instant now, const Route& route, std::span<const Outcome> ou
 void Spill::judge(Instant now, Way& way) {
   const Sample sample = std::exchange(way.sample, {});
   const double loss = static_cast<double>(sample.lost) / sample.sent;
-  // A longer way may use only what is spare, or ingresses that all spill would keep each other's links full for good.
-  const double claim = way.route.size() > route_.size() && loss > kContendedLoss ? kYield : 1;
+  way.loss = (way.loss + loss) / 2;
+  // Ingresses that all spill would keep each other's links full for good, so a longer way yields unless it delivers
+  // more for each link that it loads.
+  const auto worth = [](const Way& one) { return (1 - one.loss) / static_cast<double>(one.route.size() - 1); };
+  const bool yields = way.route.size() > route_.size() && loss > kContendedLoss && worth(way) < worth(ways_[0]);
+  const double claim = yields ? kYield : 1;
   const double delivered_bps =
       std::max(claim * (1 - loss) * (sample.sent - 1) * packet_bits_ / sample.span_s, packet_bits_);
   if (recent_.rate() > limits::kHeavyLoss) last_heavy_ = now;
@@ -100,9 +97,12 @@ void Spill::judge(Instant now, Way& way) {
   way.clean_samples = loss > limits::kWatchedLoss ? 0 : way.clean_samples + 1;
   way.room_bps = way.clean_samples == 0 ? delivered_bps : std::max(way.room_bps, kMargin * delivered_bps);
   way.room_bps = std::min(way.room_bps, narrowest(*topology_, way.route));
-  for (size_t hop = 0; hop + 1 < way.route.size(); ++hop) {
-    const LinkId link = link_between(way.route[hop], way.route[hop + 1]);
-    if (sample.droppers >> hop & 1) rooms_[link] = delivered_bps;
+  // A link has room for what it passed on, even if a later one dropped it.
+  double passed = sample.sent;
+  for (const auto& [hop, dropped] : sample.overflows) {
+    passed -= dropped;
+    rooms_[link_between(way.route[hop], way.route[hop + 1])] =
+        delivered_bps * std::max(1.0, passed / std::max(sample.sent - sample.lost, 1U));
   }
 }
 

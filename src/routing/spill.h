@@ -37,7 +37,7 @@ class Spill {
     double span_s = 0;
     uint32_t sent = 0;
     uint32_t lost = 0;
-    uint64_t droppers = 0;  // a bit for each position on the route
+    std::map<size_t, uint32_t> overflows;  // by position on the route
   };
   struct Way {
     Route route;
@@ -45,6 +45,7 @@ class Spill {
     Penalty suspicion = 0;    // when it was taken
     Route dared{};            // the suspects on it that the route avoids
     bool has_harmed = false;  // it lost a packet, to neither congestion nor a failed link
+    double loss = 0;          // lately
     double busy = 0;          // seconds' worth that it has been given
     int clean_samples = 0;    // in a row
     Sample sample{};
@@ -58,7 +59,6 @@ class Spill {
   bool add_way(const Avoid& heeded);
   double room_left(RouterId from, RouterId to) const;
   double shortfall() const;
-  double left_for_the_route() const;
   bool is_spread() const { return ways_.size() > 1 || !rooms_.empty(); }
 
   const Topology* topology_;
