@@ -170,6 +170,9 @@ void Database::commit(const Entries& changes) {
   auto connection = std::move(connection_);
   const bool fresh = !connection;
   if (fresh) {
+    // SQLite syncs only its log, which is worthless without the file, and that may have been restored a moment ago.
+    if (fs::exists(file_)) sync_file(file_);
+    if (::access((folder_ / "..").c_str(), R_OK) == 0) sync_folder(folder_ / "..");
     connection = std::make_unique<Connection>(file_);
     connection->prepare_to_write();
   }

@@ -54,9 +54,11 @@ void write_file(const std::filesystem::path& file, std::string_view contents, Wr
   if (options.durable) sync_folder(folder);
 }
 
-void sync_folder(const std::filesystem::path& folder) {
-  const std::string what = "sync " + folder.string();
-  const Descriptor handle(checked(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), what));
+void sync_folder(const std::filesystem::path& folder) { sync_file(folder / "."); }
+
+void sync_file(const std::filesystem::path& file) {
+  const std::string what = "sync " + file.string();
+  const Descriptor handle(checked(::open(file.c_str(), O_RDONLY | O_CLOEXEC), what));
   checked(::fsync(handle.get()), what);
 }
 

@@ -45,5 +45,7 @@ void write_file(const std::filesystem::path& file, std::string_view contents, Wr
 
 // Makes the folder's entries survive a loss of power.
 void sync_folder(const std::filesystem::path& folder);
+// The same for what a file holds, whoever wrote it.
+void sync_file(const std::filesystem::path& file);
 
 }  // namespace tallymesh
