@@ -252,7 +252,11 @@ void Launcher::keep_memo() {
   memo_->set_wall_clock_ahead_s(wall_clock_now() - clock_.now());
   *memo_->mutable_facts() = facts;
   for (const fs::path& file : {folders_.spare_memo(), folders_.memo()}) {
-    write_file(file, memo_->SerializeAsString(), {.durable = true});
+    try {
+      write_file(file, memo_->SerializeAsString(), {.durable = true});
+    } catch (const std::runtime_error& error) {  // a full disk is the routers' to survive, and peers keep the facts too
+      progress_.say(clock_.now(), error.what());
+    }
   }
 }
 

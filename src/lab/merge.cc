@@ -55,12 +55,26 @@ std::vector<FaultRow> read_faults(const fs::path& file) {
   return faults;
 }
 
+// The sides of a partition can take `{stream, hop}` for different routers. What a router became, its own host knows.
+void correct_attackers(std::vector<FaultRow>& faults, const Share& share, const Setup& setup) {
+  const std::vector<std::string> own = setup.topology().names(setup.routers_of(share.host()));
+  const auto is_own = [&](const std::string& router) { return std::ranges::count(own, router) > 0; };
+  for (const FaultRow& seen : read_faults(share.run().faults())) {
+    const auto fault = std::ranges::find(faults, seen.event, &FaultRow::event);
+    if (seen.kind != "attack" || !seen.event || fault == faults.end() || fault->routers == seen.routers) continue;
+    std::erase_if(fault->routers, is_own);
+    std::ranges::copy_if(seen.routers, std::back_inserter(fault->routers), is_own);
+    fault->t = std::min(fault->t, seen.t);
+  }
+}
+
 // Every host writes down the whole scenario as far as it got.
-std::vector<FaultRow> scripted_faults(const std::vector<Share>& shares) {
+std::vector<FaultRow> scripted_faults(const std::vector<Share>& shares, const Setup& setup) {
   std::vector<FaultRow> most;
   for (const Share& share : shares) {
     if (auto faults = read_faults(share.run().faults()); faults.size() > most.size()) most = std::move(faults);
   }
+  for (const Share& share : shares) correct_attackers(most, share, setup);
   return most;
 }
 
@@ -173,7 +187,7 @@ bool merge(const MergeOptions& options, std::ostream& out) {
   const Folders folders{options.out, options.out};
   const scenario::RunFolder run(options.out);
 
-  std::vector<FaultRow> faults = scripted_faults(shares);
+  std::vector<FaultRow> faults = scripted_faults(shares, setup);
   for (HostIndex host = 0; host < setup.hosts(); ++host) add_absences(faults, shares, setup, host);
   std::ranges::copy(read_faults(options.outside_faults), std::back_inserter(faults));
 

@@ -122,6 +122,17 @@ def test_a_host_with_an_emptied_work_folder_keeps_its_earlier_records(emptied):
     assert beats[: len(earlier)] == earlier and beats[-1]["finished"]
 
 
+def test_merge_takes_each_host_at_its_word_on_its_own_attackers(emptied, tmp_path):
+    shares = [shutil.copytree(bundle / "records", tmp_path / bundle.name) for bundle in emptied[0]]
+    own = [min(path.parent.name for path in share.glob("routers/*/events.jsonl")) for share in shares]
+    for share, router in zip(shares, own):
+        attack = {"t": rows(share / "faults.jsonl")[0]["t"], "until": None, "kind": "attack", "routers": [router], "event": 99}
+        with open(share / "faults.jsonl", "a") as faults:
+            faults.write(json.dumps(attack) + "\n")
+    tally("lab", "merge", *shares, "--out", tmp_path / "run", check=False)
+    assert set(own) <= set(json.loads((tmp_path / "run/run.json").read_text())["compromised"])
+
+
 def test_starting_a_finished_run_again_is_refused_and_loses_no_records(emptied):
     bundle = emptied[0][1]
     logs = {log: rows(log) for log in (bundle / "records").rglob("*.jsonl")}
