@@ -183,8 +183,9 @@ void Router::Parts::catch_up() {
   }
   if (timekeeper.is_in_doubt()) return ledger.epochs().suspend();  // it would seal epochs that have not yet come
   // Others may not have the latest verdict yet, and would seal the same epochs without it.
-  if (links.strain().is_overloaded() && clock.now() < last_record_ + limits::kOverloadDelta)
-    return ledger.epochs().suspend();
+  // They seal each one kDelta after it begins, so those that begin later than this are safe.
+  const Instant in_doubt_until = last_record_ + limits::kOverloadDelta - limits::kDelta * 1s;
+  if (links.strain().is_overloaded() && clock.now() < in_doubt_until) return ledger.epochs().suspend();
   if (ledger.epochs().is_suspended() && clock.now() >= may_resume_at_ &&
       (links.all().empty() || links.count_at_least(link::State::kHeld) > 0)) {
     ledger.epochs().resume(clock.epoch());
