@@ -119,8 +119,17 @@ bool hides_in_congestion(const Plan& plan, const Run& run, const Strike& strike,
   });
 }
 
-bool hides_in_failures(const Strike& strike) {
-  return strike.event && strike.event->attack.cover == attack::Cover::kRestart;
+// It resets its links, or a neighbour on all the harmed routes was doing so to the end.
+bool hides_in_failures(const Run& run, const Strike& strike, const Harm& harm) {
+  const Names row = with_accomplices(run, strike.routers);
+  return std::ranges::any_of(run.strikes(), [&](const Strike& other) {
+    if (!other.event || other.event->attack.cover != attack::Cover::kRestart) return false;
+    const auto passes_it = [&](const auto& entry) {
+      return meets(other.routers, run.scenario().topology.names(entry.first));
+    };
+    return other.event == strike.event || (meets(row, other.routers) && other.last > strike.last - kLongestLull &&
+                                           std::ranges::all_of(harm, passes_it));
+  });
 }
 
 void check_victims_left(const Run& run, const Strike& strike, const Harm& harm, Check& check) {
@@ -148,7 +157,7 @@ Check detection(const Plan& plan, const Run& run) {
     const auto began = lasting_harm(harm);
     if (!began || hides_in_congestion(plan, run, strike, harm)) continue;
     check_victims_left(run, strike, harm, check);
-    if (hides_in_failures(strike)) continue;
+    if (hides_in_failures(run, strike, harm)) continue;
     Names segment = with_accomplices(run, strike.routers);
     segment.merge(screening(run, harm, strike.routers));
     if (*began + kDeadlineSeconds > run.end() || is_excluded_in_time(run, segment, *began)) continue;
