@@ -27,9 +27,9 @@ first harmful packet until the attacker harms no more *and* every correct router
 the worst of {{seeds}} seed(s). Where only the harm ended, that time is in brackets. "Never" is not within the
 {ATTACK_S} s of the run.
 
-The lines for `none` and `lie` coincide. Under `congestion` the far end of the busy link bears the excuse out, so the
-victim is moved without a verdict. The threshold judge also excludes correct segments here, and some of its times are
-luck.
+The lines for `none` and `lie` nearly coincide. Under `congestion` the far end of the busy link bears the excuse out, so
+a victim that no detour fits stays with the attacker. The threshold judge also excludes correct segments here, and some
+of its times are luck.
 
 ![Time to bypass](sensitivity.svg)
 
