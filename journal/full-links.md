@@ -51,7 +51,8 @@ route that loses a quarter, and once one way has proved enough, it gets everythi
 Flows that lose nearly half may also try routers that the ingress merely suspects: in `shunned-the-only-roomy-way.yaml`
 honest faults had left a stream with a fifth for good. At first that let an attacker that resets its links strike every
 7 s. One chance in ten minutes was too few, as an honest fault could use it up (`a-fault-spent-the-second-chance.yaml`).
-The wait is now 8 s, and four times as long each time, after a failed link; after lost packets it is still ten minutes.
+Waits of 8 s and four times as long each time let such an attacker harm for good wherever no detour fitted its victim: all 24
+such runs of the matrix. So after a failed link there is one more chance, 8 s later; after lost packets there is none for ten minutes.
 Suspects beside an accused link get no chance: at 2,560 routers that had turned a bypass of 1 s into one of 7.
 
 **Our wrong guesses.** Spillways that open on loss mend single runs but not the mean: 82.2% with them and without.
@@ -61,7 +62,7 @@ gives up half of its share, unless it delivers more than the route for each link
 fifth to two fifths. Keeping on the route whatever fits nowhere (3999cca) starved streams whose route was the worst way.
 A link's room was also taken to be what the whole way delivered, so a full first link hid every better way beyond it.
 And we made the route watch prefer routes certified for the whole load, whereupon the victim in `excuses.yaml` never left
-its dropper, whose route was the only one. That preference now holds for the first try only.
+its dropper, whose route was the only one. Holding it to the first try only was not enough: a detour that had a bad start was given up for the dropper's route, and the bypass took 38 s (seed 106). Now each try falls back at once to a search without it.
 
 ## What the checker asks
 

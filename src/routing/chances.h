@@ -1,5 +1,5 @@
 // Routers that were suspected, were given starving flows all the same, and let them down. An honest fault can fail a
-// link too, so for that each gets another chance, though after four times as long as the last. For harm it does not.
+// link too, so for that each gets one more chance, a little later. For harm it does not.
 #pragma once
 
 #include <map>
@@ -14,8 +14,8 @@ class Chances {
     Wait& wait = waits_[router];
     if (by_harm) wait = {now + limits::kDetourTime, limits::kDetourTime};
     if (now < wait.until) return;
-    const bool is_forgotten = now - wait.until > limits::kDetourTime;
-    wait.length = is_forgotten ? kFirstWait : std::clamp<Duration>(4 * wait.length, kFirstWait, limits::kDetourTime);
+    const bool is_forgotten = wait.length == 0s || now - wait.until > limits::kDetourTime;
+    wait.length = is_forgotten ? kFirstWait : limits::kDetourTime;
     wait.until = now + wait.length;
   }
 

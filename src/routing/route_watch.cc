@@ -177,14 +177,21 @@ Route RouteWatch::find_better(const Route& route, const Account& account, Detour
     for (const auto& [dropper, lost] : known) avoid->add(dropper, penalty_for(lost));
     if (route.size() == 2) avoid->add(route[0], route[1], penalty_for(rate));
   }
+  const auto is_better = [&](const Route& found) {
+    if (found.empty() || found == route || heeded.of(found) / kShared > heeded.of(route) / kShared) return false;
+    // Loss of no known place could be at any of the routers, so a route that shares fewer of them is better.
+    if (is_hopeless || !account.is_congestion()) return losses.of(found) < losses.of(route);
+    const Penalty unavoidable = each_hop * (route.size() - 2);
+    return losses.of(found) < unavoidable + penalty_for(std::min(kMuchBetter * rate, detour.tolerated));
+  };
   // A route with room for them all comes first. Failing that, spillways make do with thin ones.
-  if (account.is_ongoing() && account.failed_tries == 0) both.need(spillways_.bps_on(route));
+  if (account.is_ongoing()) {
+    Avoid roomy = both;
+    roomy.need(spillways_.bps_on(route));
+    if (Route found = table_.search(route.front(), route.back(), roomy); is_better(found)) return found;
+  }
   const Route found = table_.search(route.front(), route.back(), both);
-  if (found.empty() || found == route || heeded.of(found) / kShared > heeded.of(route) / kShared) return {};
-  // Loss of no known place could be at any of the routers, so a route that shares fewer of them is better.
-  if (is_hopeless || !account.is_congestion()) return losses.of(found) < losses.of(route) ? found : Route();
-  const Penalty unavoidable = each_hop * (route.size() - 2);
-  return losses.of(found) < unavoidable + penalty_for(std::min(kMuchBetter * rate, detour.tolerated)) ? found : Route();
+  return is_better(found) ? found : Route();
 }
 
 void RouteWatch::relieve(const Spillways::Relief& relief) {
