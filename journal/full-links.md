@@ -53,7 +53,7 @@ honest faults had left a stream with a fifth for good. At first that let an atta
 7 s. One chance in ten minutes was too few, as an honest fault could use it up (`a-fault-spent-the-second-chance.yaml`).
 Waits of 8 s and four times as long each time let such an attacker harm for good wherever no detour fitted its victim: all 24
 such runs of the matrix. So after a failed link there is one more chance, 8 s later; after lost packets there is none for ten minutes.
-Suspects beside an accused link get no chance: at 2,560 routers that had turned a bypass of 1 s into one of 7.
+Suspects on a route that has had a verdict get no chance: that had turned bypasses of 1 s into ones of 5 to 15.
 
 **Our wrong guesses.** Spillways that open on loss mend single runs but not the mean: 82.2% with them and without.
 Worse, they could keep a mesh overloaded for good: every ingress spilled onto longer ways, which filled everyone else's

@@ -136,10 +136,12 @@ Avoid RouteTable::avoiding(RouterId egress, Penalty for_failures) {
   return avoid;
 }
 
-std::vector<RouterId> RouteTable::near_a_liar(RouterId egress) {
+std::vector<RouterId> RouteTable::near_a_verdict(RouterId egress) {
   std::vector<RouterId> suspects;
   for (const Incident& incident : destinations_[egress].incidents) {
-    if (!any_hop(incident.route, [&](RouterId a, RouterId b) { return excluded_.is_accused(a, b); })) continue;
+    const auto hop = find_hop(incident.route, [&](RouterId a, RouterId b) { return excluded_.touches(a, b); });
+    if (!hop) continue;
+    suspects.insert(suspects.end(), {incident.route[*hop], incident.route[*hop + 1]});
     suspects.insert(suspects.end(), incident.suspects.begin(), incident.suspects.end());
   }
   return suspects;

@@ -65,8 +65,8 @@ class RouteTable {
   // What a route to this egress must heed: common(), the incidents, and the ends of links that failed lately.
   Avoid avoiding(RouterId egress, Penalty for_failures = 20 * kPercent);
   bool has_incidents(RouterId egress) { return !destinations_[egress].incidents.empty(); }
-  // The suspects of those incidents whose routes have since been found to hold an accused link.
-  std::vector<RouterId> near_a_liar(RouterId egress);
+  // The suspects of those incidents whose routes have since had a verdict.
+  std::vector<RouterId> near_a_verdict(RouterId egress);
   // Gives a quarter of one customer's flows a route of its own, until that fails. An empty one takes it back.
   void assign(RouterId egress, CustomerId customer, Quarter quarter, Route route);
   // Does that for all the ongoing flows on one route. Returns whose they are.

@@ -157,8 +157,8 @@ size_t Spill::add_ways(Instant now) {
 }
 
 // No way passes a suspect that the route does not, nor a router that the route was chosen to leave. But suspicion is
-// no verdict, and flows that are losing nearly half have little more to fear from it, unless it is certain that
-// one of those suspects lies.
+// no verdict, and flows that are losing nearly half have little more to fear from it, unless a verdict has
+// borne it out.
 Avoid Spill::heeded(bool is_starving) const {
   Avoid avoid = table_->avoiding(route_.back());
   for (const RouterId left : table_->unhindered_route(route_.back())) {
@@ -166,7 +166,7 @@ Avoid Spill::heeded(bool is_starving) const {
   }
   avoid.soften(is_starving ? kDrained : kShared, penalty_for(kSuspicionCost));
   std::vector<RouterId> barred = chances_->waiting(measured_);
-  std::ranges::copy(table_->near_a_liar(route_.back()), std::back_inserter(barred));
+  std::ranges::copy(table_->near_a_verdict(route_.back()), std::back_inserter(barred));
   for (const RouterId router : barred) {
     if (std::ranges::count(route_, router) == 0) avoid.add(router, kBarred);
   }
