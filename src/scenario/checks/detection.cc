@@ -119,16 +119,29 @@ bool hides_in_congestion(const Plan& plan, const Run& run, const Strike& strike,
   });
 }
 
-// It resets its links, or a neighbour on all the harmed routes was doing so to the end.
-bool hides_in_failures(const Run& run, const Strike& strike, const Harm& harm) {
+// With no lull, from `began` to the end of the strike.
+bool keeps_failing(const Run& run, const std::string& router, const std::string& next, double began, double last) {
+  double latest = began;
+  for (const EventRow& row : run.events(router)) {
+    const bool is_failure = row.event.event() == "link_down" && meets({next}, row.event.routers());
+    if (is_failure && row.t - latest <= kLongestLull) latest = std::max(latest, row.t);
+  }
+  return last - latest <= kLongestLull;
+}
+
+// It resets its links, or all along an accomplice kept resetting a link of each harmed route.
+bool hides_in_failures(const Run& run, const Strike& strike, const Harm& harm, double began) {
   const Names row = with_accomplices(run, strike.routers);
   return std::ranges::any_of(run.strikes(), [&](const Strike& other) {
     if (!other.event || other.event->attack.cover != attack::Cover::kRestart) return false;
-    const auto passes_it = [&](const auto& entry) {
-      return meets(other.routers, run.scenario().topology.names(entry.first));
+    const auto is_reset = [&](const std::string& a, const std::string& b) {
+      return meets(other.routers, std::array{a, b}) && keeps_failing(run, a, b, began, strike.last);
     };
-    return other.event == strike.event || (meets(row, other.routers) && other.last > strike.last - kLongestLull &&
-                                           std::ranges::all_of(harm, passes_it));
+    const auto is_broken = [&](const auto& entry) {
+      const auto names = run.scenario().topology.names(entry.first);
+      return std::ranges::adjacent_find(names, is_reset) != names.end();
+    };
+    return other.event == strike.event || (meets(row, other.routers) && std::ranges::all_of(harm, is_broken));
   });
 }
 
@@ -157,7 +170,7 @@ Check detection(const Plan& plan, const Run& run) {
     const auto began = lasting_harm(harm);
     if (!began || hides_in_congestion(plan, run, strike, harm)) continue;
     check_victims_left(run, strike, harm, check);
-    if (hides_in_failures(run, strike, harm)) continue;
+    if (hides_in_failures(run, strike, harm, *began)) continue;
     Names segment = with_accomplices(run, strike.routers);
     segment.merge(screening(run, harm, strike.routers));
     if (*began + kDeadlineSeconds > run.end() || is_excluded_in_time(run, segment, *began)) continue;
