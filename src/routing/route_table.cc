@@ -43,7 +43,9 @@ const Route& RouteTable::route(RouterId egress, CustomerId customer, Quarter qua
   Destination& destination = destinations_[egress];
   for (const CustomerId whose : {customer, kAllCustomers}) {
     const auto lane = destination.lanes.find(whose);
-    if (lane != destination.lanes.end() && still_serves(lane->second[quarter])) return lane->second[quarter].route;
+    if (lane == destination.lanes.end()) continue;
+    Choice& own = lane->second[quarter];
+    if (still_serves(own) || (own.settled && is_no_worse(own, route(egress, destination)))) return own.route;
   }
   return route(egress, destination);
 }
@@ -85,6 +87,14 @@ bool RouteTable::still_serves(Choice& choice) const {
   if (choice.revision == revision_) return true;
   // Doubt passes in a second, and is no reason to go back to a route that was left.
   if (!choice.settled || !is_up(topology_, choice.route) || common_.of(choice.route) >= kFlapping) return false;
+  choice.revision = revision_;
+  return true;
+}
+
+// Where every route is a last resort, the route watch must still be able to choose between them.
+bool RouteTable::is_no_worse(Choice& choice, const Route& usual) const {
+  if (!is_up(topology_, choice.route)) return false;
+  if (common_.of(choice.route) / kDrained > common_.of(usual) / kDrained) return false;
   choice.revision = revision_;
   return true;
 }

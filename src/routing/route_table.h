@@ -106,6 +106,7 @@ class RouteTable {
   const Route& route(RouterId egress, Destination& destination);
   Route common_route(RouterId egress);
   bool still_serves(Choice& choice) const;
+  bool is_no_worse(Choice& choice, const Route& usual) const;
   void choose(Choice& choice, RouterId egress, const Avoid& avoid) const;
   void remember(std::vector<Incident>& incidents, Incident incident) const;
   bool narrow(std::vector<Incident>& incidents) const;
