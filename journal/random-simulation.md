@@ -46,29 +46,27 @@ change of timing can make one miss the moment that it once hit.
 Each of these failed a run first, and was then judged to be no promise. They are holes in what the checkers can see.
 
 - A path is promised, not its capacity. Where links cannot carry half of a stream, it is owed [most of its fair share](full-links.md#what-the-checker-asks).
-- No exclusion is owed for drops that pass as congestion where links can fill, for harm that only a compromised
-  endpoint could report, or for a router that really resets its links and is the only way.
+- No exclusion is owed for drops that a far end can see as congestion, for harm that only a compromised endpoint could
+  report, or on a link that really keeps failing. [The victims must leave instead](imitation.md), if they can.
 - Excluding the first of several attackers in a row excludes their segment.
 - A whole router that is `lossy` only because more than `f` of its links are, each with cause, is by the rules.
-- **Two neighbouring attackers can keep routers from sealing**, with late verdicts on the link between them, until that
-  link's versions run out. Routing and agreement are not affected. Sealing is not demanded of such runs.
 
-What became of these is in [check-review.md](check-review.md).
+[Independent reviewers](check-review.md) judged each of these, and narrowed several.
 
 ## The checkers can fail
 
 `scripts/planted-bugs` plants each patch of `tests/sim/planted` in a scratch copy, and fuzzes from seed 1 until the
-expected check fails on a seed that passes without the bug. When the patches were written:
+expected check fails on a seed that passes without the bug. At 1776814:
 
 | bug | caught by | seed |
 |---|---|---|
-| a packet without a receipt counts as passed on | no correct router is blamed | 381 |
-| statements are compared across a restart | no correct router is blamed | 74 |
+| a packet without a receipt counts as passed on | no correct router is blamed | 88 |
+| statements are compared across a restart | no correct router is blamed | 362 |
 | no excuse is ever held | lasting harm is excluded | 2 |
 | a record counts as durable before its fsync | verdicts are durable | 455 |
 | the ledger is not read at boot | verdicts are durable | 73 |
 | an epoch is sealed despite a late record | epochs agree | 1 |
-| a failed link never returns | traffic keeps flowing | 2 |
+| a failed link never returns | traffic keeps flowing | 159 |
 
 The early fsync is invisible in the order of `stored` and `announced`. Only a crash in the next few milliseconds shows
 it, which is why a quarter of the faults strike at the first verdict.

@@ -3,8 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
-
-#include "sim/workers.h"
+#include <thread>
 
 namespace tallymesh::sim {
 namespace {
@@ -33,14 +32,22 @@ TEST(Fuzz, AFreshSampleGivesTheSameRecordsTwice) {
   });
 }
 
-// Whole scenarios are kept, because a seed means something else once the generator changes.
-TEST(Fuzz, EveryScenarioThatEverFailedNowHolds) {
+// Whole scenarios are kept, because a seed means something else once the generator changes. They are dealt into
+// batches, so that no one test takes long.
+constexpr size_t kBatches = 24;
+class EveryScenarioThatEverFailed : public testing::TestWithParam<size_t> {};
+
+TEST_P(EveryScenarioThatEverFailed, NowHolds) {
   const std::filesystem::directory_iterator folder(TALLYMESH_SOURCE_DIR "/tests/sim/regressions");
-  const std::vector<std::filesystem::path> files(begin(folder), end(folder));
-  Workers(threads()).for_each(files.size(), [&](size_t i) {
+  std::vector<std::filesystem::path> files(begin(folder), end(folder));
+  std::ranges::sort(files);
+  ASSERT_GE(files.size(), kBatches);
+  for (size_t i = GetParam(); i < files.size(); i += kBatches) {
     EXPECT_THAT(try_scenario(scenario::load_scenario(files[i])).violations, IsEmpty()) << files[i];
-  });
+  }
 }
+
+INSTANTIATE_TEST_SUITE_P(Batch, EveryScenarioThatEverFailed, testing::Range(size_t{0}, kBatches));
 
 TEST(Fuzz, RandomScenariosHoldAtMostFAttackersAndHealEveryFault) {
   for (uint64_t seed = 0; seed < 2000; ++seed) {
