@@ -39,6 +39,18 @@ under every cover but a borne-out `congestion`, with a verdict or without. That 
 the attacker. And only an attacker that advertises a link that is down is excused for a whole hold-down. In 2,500 fresh
 scenarios from seed 32000000, none failed by these.
 
+## Later changes
+
+Read by another outsider, who wrote neither change.
+
+| change | verdict |
+|---|---|
+| The audit's "verdicts survive" stops counting at a router's first announcement (2c45256) | As strict as the rules allow. It only takes credit away: a router announces every record that it learns, and none that it loads. Run 10's lost disks now fail, 18 of 102. It still lets a conviction stand for that router's accusations, so it would not see their evidence go |
+| No verdict is demanded behind a neighbour's resets (35cb16e) | Right for its seed, where the only route's link fails 40 times in 80 s, and victims with another way must still leave. But **too wide**: it also excused resets that began after the deadline, or on a link off the harmed route. The routers do give a verdict in both cases. The reviewer's narrower form, which its first author took in 03b2c8f, asks that a link of each harmed route failed throughout |
+
+With the narrower form, 1 of 1,500 scenarios from seed 41000000 failed at 35cb16e, and that one failed without it too: in
+41000507 a victim kept returning to its attacker when both of its ways were `lossy`. The routers were changed for it in 5567441.
+
 ## Misses that the checks let pass
 
 - **An attacker that resets its links can strike one route after another.** In seeds 32001997, 32002210 and 32002369 it
