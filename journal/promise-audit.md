@@ -7,6 +7,9 @@ By outsiders who had read the documents and none of the routers' code. The check
 reasons: [findings 8 to 11](#findings). Each was mended, and a second outsider repeated those runs once, with the same
 faults, timetables, traffic and limits.
 
+The choice of routes was changed three times after that. **5567441 was audited on one machine only**, with no power loss,
+full disk or partition. What could be checked there held.
+
 ## The runs
 
 Six virtual machines of two cores in three sites, 24 routers, 60 links, MTU 1,500, round trips of 20 to 40 ms, 0.5% to 1%
@@ -26,6 +29,8 @@ loss each way between sites, clocks off by up to 300 ms. Nine streams sent 2,100
 | 16 | 35cb16e | as run 10 | all held |
 | 17 | 35cb16e | as run 13 | all held |
 | 18 | 35cb16e | as run 12 | all held |
+| 19 | 5567441 | as run 14, with a load average of 3 to 21 | all held |
+| 20, 21 | 5567441 | `scenario.yaml` and `hostile.yaml` on one machine, with only the faults in those files | all held; 19 and 16 of the 24 checks had cases |
 
 Run 10's busy loops were written again from their description for run 16. They overloaded no router in either.
 
