@@ -21,7 +21,7 @@ the time of its decision; [the README](../README.md#results) has the latest.
 | [links.md](links.md) | Liveness and flooding on 9,000 links |
 | [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns |
 | [forwarding.md](forwarding.md), [batching.md](batching.md) | One router on one core, and how packets share datagrams |
-| [overload.md](overload.md) | why a mesh that was short of CPU collapsed, and what broke the loops |
+| [overload.md](overload.md) | Why a mesh that was short of CPU collapsed, and what broke the loops |
 | [scale.md](scale.md) | 640 routers on one machine and on sixteen, bottleneck by bottleneck |
 | [growth.md](growth.md) | 2,560 routers, spreading displaced traffic, and a machine lost |
 | [line-rate.md](line-rate.md) | What 100 Gbit/s would need |
