@@ -19,6 +19,19 @@ class Chances {
     wait.until = now + wait.length;
   }
 
+  // The route watch took ongoing flows for that egress away from it.
+  void on_left(Instant now, RouterId egress, RouterId router) { left_[egress][router] = now + limits::kDetourTime; }
+
+  std::vector<RouterId> left_behind(Instant now, RouterId egress) const {
+    std::vector<RouterId> routers;
+    const auto left = left_.find(egress);
+    if (left == left_.end()) return routers;
+    for (const auto& [router, until] : left->second) {
+      if (now < until) routers.push_back(router);
+    }
+    return routers;
+  }
+
   std::vector<RouterId> waiting(Instant now) const {
     std::vector<RouterId> routers;
     for (const auto& [router, wait] : waits_) {
@@ -35,6 +48,7 @@ class Chances {
     Duration length{};
   };
   std::map<RouterId, Wait> waits_;
+  std::map<RouterId, std::map<RouterId, Instant>> left_;  // by egress
 };
 
 }  // namespace tallymesh::routing

@@ -1,5 +1,7 @@
 #include "routing/spill.h"
 
+#include <set>
+
 namespace tallymesh::routing {
 namespace {
 
@@ -161,7 +163,10 @@ size_t Spill::add_ways(Instant now) {
 // borne it out.
 Avoid Spill::heeded(bool is_starving) const {
   Avoid avoid = table_->avoiding(route_.back());
-  for (const RouterId left : table_->unhindered_route(route_.back())) {
+  std::set<RouterId> left_behind;
+  for (const RouterId left : table_->unhindered_route(route_.back())) left_behind.insert(left);
+  for (const RouterId left : chances_->left_behind(measured_, route_.back())) left_behind.insert(left);
+  for (const RouterId left : left_behind) {
     if (std::ranges::count(route_, left) == 0) avoid.add(left, kSuspect);
   }
   avoid.soften(is_starving ? kDrained : kShared, penalty_for(kSuspicionCost));

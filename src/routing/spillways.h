@@ -23,6 +23,9 @@ class Spillways {
   void observe(const Route& route, std::span<const Outcome> outcomes);
   std::vector<Relief> poll();
 
+  // The route watch has taken ongoing flows away from this router, so no spillway may lightly lead back to it.
+  void on_left(RouterId egress, RouterId router) { chances_.on_left(clock_.now(), egress, router); }
+
   // Of the ongoing flows that the table sends by this route.
   double bps_on(const Route& route) const;
 
