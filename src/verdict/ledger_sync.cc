@@ -31,7 +31,9 @@ void LedgerSync::on_inventory(RouterId from, const pb::Inventory& inventory) {
   std::ranges::sort(theirs);
   Peer& peer = busy_[from];
   for (const auto& [key, record] : ledger_.records()) {
-    if (!std::ranges::binary_search(theirs, summary(key, record))) peer.owed[key] = Form::kWhole;
+    if (std::ranges::binary_search(theirs, summary(key, record))) continue;
+    peer.owed[key] = Form::kWhole;
+    offer_again_if_early(record);
   }
   peer.owes_end_mark = true;
 }
@@ -106,7 +108,11 @@ void LedgerSync::announce(const Record& record, RouterId except) {
       busy_[link->neighbor()].owed.try_emplace(record.key(), Form::kAbridged);
     }
   }
-  // A record at the edge of the horizon may be just beyond a neighbour's, so it is offered again when it is not.
+  offer_again_if_early(record);
+}
+
+// A record may be beyond a neighbour's horizon, as after the clocks were stepped back. It must come again in time.
+void LedgerSync::offer_again_if_early(const Record& record) {
   constexpr Epoch kWellWithin = limits::kRecordHorizon / 2;
   if (record.epoch > clock_.epoch() + kWellWithin) repeats_.emplace(record.epoch - kWellWithin, record.key());
 }

@@ -50,6 +50,7 @@ class LedgerSync {
   void request(RouterId neighbor, const std::string& key);
   bool put_off(RouterId from, const pb::Record& message);
   void end_distrust();
+  void offer_again_if_early(const Record& record);
   std::optional<pb::Record> complete(pb::Record record) const;
   bool serve(link::Link& link, Peer& peer);
 
