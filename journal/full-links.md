@@ -62,7 +62,8 @@ gives up half of its share, unless it delivers more than the route for each link
 fifth to two fifths. Keeping on the route whatever fits nowhere (3999cca) starved streams whose route was the worst way.
 A link's room was also taken to be what the whole way delivered, so a full first link hid every better way beyond it.
 And we made the route watch prefer routes certified for the whole load, whereupon the victim in `excuses.yaml` never left
-its dropper, whose route was the only one. Holding it to the first try only was not enough: a detour that had a bad start was given up for the dropper's route, and the bypass took 38 s (seed 106). Now each try falls back at once to a search without it.
+its dropper, whose route was the only one. Holding it to the first try only was not enough: a detour that had a bad start was given up for the dropper's route, and the bypass took 38 s (seed 106). Now each try falls back at once to a search without it. A spillway could also lead back to a dropper that the watch had left on
+an earlier detour, 80 s later (seed 4); spillways now know what the watch left.
 
 ## What the checker asks
 

@@ -7,7 +7,7 @@ By outsiders who had read the documents and none of the routers' code. The check
 reasons: [findings 8 to 11](#findings). Each was mended, and a second outsider repeated those runs once, with the same
 faults, timetables, traffic and limits.
 
-The choice of routes was changed three times after that. **5567441 was audited on one machine only**, with no power loss,
+The choice of routes was changed four times after that, and the exchange of ledgers once; the last two changes came after every run here. **5567441 was audited on one machine only**, with no power loss,
 full disk or partition. What could be checked there held.
 
 ## The runs

@@ -14,14 +14,21 @@ in which a link is called `lossy` that holds neither an attacker nor a fault. Th
 | `tally sim fuzz --no-attack --seed 3338649289 --runs 2000` | f496ff0 | 1,071 router-hours; no blame; **2 failed** promise 5 with 6 s outages (seeds 3338649481 and 3338650833; [since mended](clocks.md)) |
 | eleven times `tally sim fuzz --runs 910`, with the lab's links thin again | db224f4 | no wrong blame; **7 failed**. One split epochs, and is mended (`caught-up-by-a-wrong-clock`). Open: 563136483, 2182862054, 3461986695, 1113063668 (promise 2), 563136327 (no sealing), 702478024 (a sound link `lossy`; since mended); and from other samples 701609 (promise 2) and 1990450136 (no sealing) |
 | `tally sim fuzz --no-attack --seed 1000 --runs 2000` | 634dffd | 1,078 router-hours; no blame; none failed |
+| `tally sim fuzz --seed 618556250 --runs 10000`, with [the stricter checks](check-review.md) | f01195a | 1,775 router-hours; **6 failed**: five on promise 5, and one where the checker was wrong |
+| `tally sim fuzz --seed 1043288545 --runs 10000` | 5567441 | 1,786 router-hours; **7 failed**, all on promise 5 |
+| `tally sim fuzz --no-attack --seed 2461362775 --runs 2000` | 5567441 | 1,077 router-hours; **8 failed**: seven on promise 5, and one split epochs (`stored-beyond-the-horizon`, mended) |
 
-The first 4,000 of those seeds had been run before, and four of them led to mends, so only the other 6,000 were fresh.
+No run of any campaign, from the first on, blamed a correct router. The seeds that were open at db224f4 all pass, and are kept.
 
-The failure is seed 209107 (kept as `every-witness-disturbed`). The attacker is the only way to one router, which therefore never hears
-of a verdict. The other two correct routers exclude the attacker's link after 13 s, but both were touched by a fault, so
-the checker for promise 2 asked only the one that is cut off. That was the checker's mistake, not the router's.
+**Still open**, and not in the test suite, as they fail:
 
-No run of any campaign, from the first on, blamed a correct router. The open seeds are not in the test suite, as they fail.
+- A stream gets under two thirds of its fair share for 6 s, nearly always where the background is ongoing flows and the mesh
+  is overloaded: 51199, 91970, 618559245, 618560353, 618561174, 618562294, 3078443636, 1043289473, 1043294407,
+  1043296783, 1043297214, 1043298272, 1043298452; with `--no-attack`, 2461363603, 2461364327 and 2461364375. They lie near
+  the limit, so any change of routing trades some for others. Drawing each frame's lot as it arrives mended four
+  known ones, but on 1,551 fresh runs it failed 4 against 3, and was not kept. Ingresses probably have to slow down.
+- A handshake takes 4 s after heavy bursty loss, as greetings are sparse: 618563042.
+- Not diagnosed: 1043289549, 16000701, 51000776; with `--no-attack`, 2461363991 and 2461363159.
 
 ## What it found
 
@@ -38,6 +45,7 @@ change of timing can make one miss the moment that it once hit.
 | Replayed traces made a correct router say `busy` to many askers | a replay's `busy` is not counted. The first mend, ignoring replays, was wrong: correct askers do ask twice |
 | Each new link verdict let all the pruned ones be replayed | any higher version refuses them |
 | Late link verdicts stopped all sealing, in 7% of runs | neighbours overrule such an author, on held-down links too |
+| After all rebooted into the past, a stored verdict was refused as too far ahead, never offered again, and split epochs | it is offered again in time, as a new one always was |
 | Moves and copies turned 5% of congestion into over 80% | see the route watch and cross-examination |
 | Two attackers kept advertising their link, and a router two links away took its correct neighbour for their accomplice | so far off, no excuse is held if both ends have spoken lately: they could have shown the nearer router a failure |
 
