@@ -15,10 +15,6 @@ constexpr Duration kSurplusSpacing = limits::kOccasionSpacing / 2;
 constexpr size_t kMostToTrace = 8;
 constexpr Duration kBreakWindow = 15s;  // honest failures on the way to one egress are further apart
 
-Duration between(wire::StampTime a, wire::StampTime b) {
-  return std::chrono::abs(static_cast<int32_t>(static_cast<uint32_t>(a) - static_cast<uint32_t>(b)) * 1ms);
-}
-
 }  // namespace
 
 std::vector<CustomerId> Inquest::Case::customers() const {
@@ -58,7 +54,9 @@ void Inquest::on_damage(const Route& route, const Damage& damage) {
 void Inquest::keep_for_tracing(Case& known, const Damage& damage) const {
   Duration apart = limits::kOccasionSpacing + limits::kSpacingPerHop * context_.self.certificate.max_adjacent + 50ms;
   if (known.is_confirmed && !known.is_proven) apart /= kTracesPerOccasion;
-  const auto is_close = [&](wire::StampTime other) { return between(damage.time, other) < apart; };
+  const auto is_close = [&](wire::StampTime other) {
+    return std::chrono::abs(wire::between(damage.time, other)) < apart;
+  };
   if (std::ranges::any_of(known.traced, is_close)) return;
   const auto close = std::ranges::find_if(known.to_trace, is_close, &Damage::time);
   if (close == known.to_trace.end()) {

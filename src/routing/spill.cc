@@ -31,10 +31,6 @@ bool crosses(const Route& route, LinkId link) {
   return any_hop(route, [&](RouterId a, RouterId b) { return link_between(a, b) == link; });
 }
 
-double seconds_between(wire::StampTime from, wire::StampTime to) {
-  return seconds(static_cast<int32_t>(static_cast<uint32_t>(to) - static_cast<uint32_t>(from)) * 1ms);
-}
-
 }  // namespace
 
 Spill::Spill(Instant now, const Topology& topology, RouteTable& table, Chances& chances, const Route& route)
@@ -71,8 +67,8 @@ void Spill::observe(Instant now, const Route& route, std::span<const Outcome> ou
     const bool is_lost =
         is_spread() ? outcome.fate != Outcome::Fate::kArrived : outcome.fate == Outcome::Fate::kCongestion;
     if (sample.sent++ == 0) sample.first = outcome.time;
-    // Packets that are given up come newest first.
-    sample.span_s = std::max(sample.span_s, std::abs(seconds_between(sample.first, outcome.time)));
+    // Reports may overtake each other.
+    sample.span_s = std::max(sample.span_s, std::abs(seconds(wire::between(sample.first, outcome.time))));
     if (outcome.fate == Outcome::Fate::kCongestion) ++sample.overflows[outcome.dropped_at];
     way->has_harmed |= outcome.fate == Outcome::Fate::kLost && !any_hop(route, failed_lately);
     sample.lost += is_lost;

@@ -69,6 +69,11 @@ enum class StampTime : uint32_t {};
 StampTime stamp_time(MeshTime time);
 MeshTime nearest(StampTime time, MeshTime now);
 
+// Negative if `to` is the earlier one.
+inline Duration between(StampTime from, StampTime to) {
+  return static_cast<int32_t>(static_cast<uint32_t>(to) - static_cast<uint32_t>(from)) * 1ms;
+}
+
 struct Stamp {
   RouteView route;
   RunId run{};
