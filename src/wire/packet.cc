@@ -52,8 +52,7 @@ void put_route(Buffer& frame, FrameKind kind, const Route& route) {
 StampTime stamp_time(MeshTime time) { return static_cast<StampTime>(time.time_since_epoch() / 1ms); }
 
 MeshTime nearest(StampTime time, MeshTime now) {
-  const auto ahead = static_cast<int32_t>(static_cast<uint32_t>(time) - static_cast<uint32_t>(stamp_time(now)));
-  return std::chrono::floor<std::chrono::milliseconds>(now) + ahead * 1ms;
+  return std::chrono::floor<std::chrono::milliseconds>(now) + between(stamp_time(now), time);
 }
 
 std::optional<Stamp> Stamp::parse(Bytes bytes) {
