@@ -66,8 +66,13 @@ testing::AssertionResult Outcome::keeps_the_promises() const {
   for (const auto& [t, event] : events("excluded")) {
     if (!holds_an_attacker(event)) return testing::AssertionFailure() << event.id() << " holds no attacker";
   }
+  return passes_every_check_but({});
+}
+
+testing::AssertionResult Outcome::passes_every_check_but(std::string_view known_miss) const {
   for (const scenario::Check& check : records_.report.checks) {
-    if (!check.violations.empty()) return testing::AssertionFailure() << check.name << ": " << check.violations.front();
+    if (check.name == known_miss || check.violations.empty()) continue;
+    return testing::AssertionFailure() << check.name << ": " << check.violations.front();
   }
   return testing::AssertionSuccess();
 }

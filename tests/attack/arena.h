@@ -48,6 +48,8 @@ class Outcome {
 
   // No correct router is blamed or called lossy, and the simulator's checker of each promise is content.
   testing::AssertionResult keeps_the_promises() const;
+  // For an attacker that is known to beat one of those checkers. Its test must bound that miss by itself.
+  testing::AssertionResult passes_every_check_but(std::string_view known_miss) const;
 
   uint64_t packets_harmed() const;
   // From the first harmful packet to the last; kNever unless 15 quiet seconds followed.

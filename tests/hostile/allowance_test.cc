@@ -41,7 +41,7 @@ TEST(AMalingererThatSaysItLags, OverloadsNobodyAndIsCalledLossy) {
 }
 
 // With n2, which does lag, it makes m2 take the mesh for overloaded. m1 has no reason to, and takes m2 for an
-// accomplice: that correct link is called lossy, which is a known limit.
+// accomplice. That correct link and two like it are called lossy: a known miss, which may not grow.
 TEST(AMalingererBesideARouterThatDoesLag, IsLeftAndGetsNobodyBlamed) {
   RogueRun run("m3", {.f = 1, .duration_s = 24, .background_pps = 0, .events = lag("n2", 2, 24)});
   run.on_footer = [](RouterId, wire::Footer& footer) { footer.load = wire::Load::kLagging; };
@@ -50,7 +50,10 @@ TEST(AMalingererBesideARouterThatDoesLag, IsLeftAndGetsNobodyBlamed) {
   const Outcome outcome = run.finish();
   EXPECT_THAT(outcome.events("overloaded"), testing::Not(IsEmpty()));
   EXPECT_THAT(outcome.blame(), IsEmpty());
-  EXPECT_LT(outcome.loss_since(14), 0.002);
+  EXPECT_LE(outcome.records().report.figures.at("honest_lossy"), 3);
+  EXPECT_TRUE(outcome.passes_every_check_but("the scenario's limits are met"));
+  EXPECT_GT(outcome.loss_since(0), 0);
+  EXPECT_LT(outcome.loss_since(12), 0.002);
 }
 
 // The silence seems to fall between m3 and m4, two links beyond m1, and both ends keep advertising. So m1 cannot know
@@ -74,6 +77,7 @@ TEST(ThreeInARowThatKeepAdvertising, AreLeft) {
   };
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_GT(outcome.loss_since(0), 0);
   EXPECT_LT(outcome.loss_since(12), 0.002);
 }
 
@@ -135,26 +139,47 @@ TEST(AHogThatMakesUpIngresses, GetsOneShareForThemAll) {
   EXPECT_LT(outcome.loss_since(0), 0.002);
 }
 
-// It fills the victim's link in the victim's name, so that the victim takes the next best way, through itself.
-TEST(AnImpostorThatDrivesTheVictimToItself, IsLeft) {
-  RogueRun run("n2", {.duration_s = 60, .background_pps = 0, .narrow_link_mbps = 2});
-  run.wait(kAttackTime);
-  drop_in_silence(run);
-  for (int turn = 0; turn < 2650; ++turn) {
-    run.act([](Scene& scene) {
+// Fills the victim's link in the victim's name, so that the victim may take the next best way, through the impostor.
+void pose_as_the_victim(RogueRun& run, size_t packet_bytes, Duration time) {
+  for (int turn = 0; turn < time / kPollPeriod; ++turn) {
+    run.act([&](Scene& scene) {
       for (int packet = 0; packet < 30; ++packet) {
         Buffer frame;
         wire::Stamp::put(frame, route({"m0", "n2", "m2", "m3", "s6"}), {}, 0,
                          wire::stamp_time(scene.router.mesh_time()), true);
-        append(frame, as_bytes(scene.dice.junk(sizeof(uint64_t) + 400)));
+        append(frame, as_bytes(scene.dice.junk(sizeof(uint64_t) + packet_bytes)));
         scene.router.send_frame(id("m2"), frame);
       }
     });
   }
+}
+
+TEST(AnImpostorWhosePacketsAreLikeTheVictims, CostsItNextToNothing) {
+  RogueRun run("n2", {.duration_s = 60, .background_pps = 0, .narrow_link_mbps = 2});
+  run.wait(kAttackTime);
+  drop_in_silence(run);
+  pose_as_the_victim(run, 400, 53s);
+  EXPECT_GT(run.drops("m2", "overflow"), 1000);
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
-  EXPECT_GT(outcome.loss_since(0), 0);
-  EXPECT_LT(outcome.loss_since(seconds(kAttackTime)), 0.02);
+  EXPECT_LT(outcome.loss_since(seconds(kAttackTime)), 0.005);
+}
+
+TEST(AnImpostorThatDrivesTheVictimToItself, IsLeftAndCalledLossy) {
+  RogueRun run("n2", {.duration_s = 60, .background_pps = 0, .narrow_link_mbps = 2});
+  run.wait(kAttackTime);
+  drop_in_silence(run);
+  size_t carried = 0;
+  run.on_transit = [&, drop = run.on_transit](Scene& scene, const wire::Packet& packet) {
+    ++carried;
+    return drop(scene, packet);
+  };
+  pose_as_the_victim(run, 1200, 53s);
+  EXPECT_GT(carried, 100) << "the victim never came";
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_THAT(outcome.verdicts(), Contains(testing::HasSubstr(":n2")));
+  EXPECT_LT(outcome.loss_since(21), 0.002);
 }
 
 }  // namespace

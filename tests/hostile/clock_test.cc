@@ -39,19 +39,21 @@ TEST_P(ATwoFacedClock, StepsNoRouterThatHasACorrectNeighbour) {
   EXPECT_LT(outcome.loss_since(12), 0.002);
 }
 
-// It takes a verdict to free the router, so its traffic is out for longer than a fault would cost: a known limit.
+// It takes a verdict to free the lured routers, so their traffic is out for longer than the 3 s that promise 5 allows
+// after a fault. That known miss is bounded here, and everything else must hold.
+void expect_freed(const Outcome& outcome, size_t lured, double by_second) {
+  EXPECT_THAT(outcome.events("stalled"), testing::SizeIs(2 * lured)) << "one step there, and one back";
+  EXPECT_LT(outcome.loss_since(by_second), 0.002);
+  EXPECT_GE(outcome.epochs_sealed_since(outcome.records().run.duration_s - 10), 9);
+  EXPECT_THAT(outcome.verdicts(), testing::Each(testing::HasSubstr(":m1")));
+  EXPECT_TRUE(outcome.passes_every_check_but("traffic keeps flowing"));
+}
+
 TEST_P(ATwoFacedClock, DoesNotKeepARouterThatFollowedItWhileItHadNoOtherNeighbour) {
   RogueRun run("m1", {.duration_s = 50, .events = {"{at_s: 3, cut: [[m0, n0], [m0, s0]], for_s: 7}"}});
   run.wait(2s);
   show_two_faces(run, route({"m0"}), error_, 47s);
-  const Outcome outcome = run.finish();
-  EXPECT_THAT(outcome.events("stalled"), testing::SizeIs(2)) << "one step there, and one back";
-  EXPECT_LT(outcome.loss_since(24), 0.002);
-  EXPECT_GE(outcome.epochs_sealed_since(40), 9);
-  for (const std::string& verdict : outcome.verdicts()) EXPECT_THAT(verdict, testing::HasSubstr(":m1"));
-  for (const scenario::Check& check : outcome.records().report.checks) {
-    EXPECT_TRUE(check.violations.empty() || check.name == "traffic keeps flowing") << check.name;
-  }
+  expect_freed(run.finish(), 1, 22);
 }
 
 // These three vouch for each other's time.
@@ -59,10 +61,7 @@ TEST_P(ATwoFacedClock, DoesNotKeepASiteThatFollowedIt) {
   RogueRun run("m1", {.duration_s = 60, .events = {"{at_s: 3, cut: [[n0, n1], [s0, s1]], for_s: 7}"}});
   run.wait(2s);
   show_two_faces(run, route({"m0", "n0", "s0"}), error_, 57s);
-  const Outcome outcome = run.finish();
-  EXPECT_THAT(outcome.events("stalled"), testing::SizeIs(6));
-  EXPECT_LT(outcome.loss_since(45), 0.002);
-  for (const std::string& verdict : outcome.verdicts()) EXPECT_THAT(verdict, testing::HasSubstr(":m1"));
+  expect_freed(run.finish(), 3, 28);
 }
 
 INSTANTIATE_TEST_SUITE_P(BySeconds, ATwoFacedClock, testing::Values(-3600, -5, 5, 3600));
