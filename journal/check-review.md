@@ -65,3 +65,22 @@ With the narrower form, 1 of 1,500 scenarios from seed 41000000 failed at 35cb16
 The checks do fail: 5 of those 5,500 scenarios, none by wrong blame. A stream got far less than its share in 31002981,
 32000924 and 32001146, and stayed with an attacker beside a better path in 32001316 and, narrowly, 31000677.
 Those are results at the time of the review; the routers have been mended further since.
+
+## The hostile tests and the lab's niceness
+
+Their author eased three tests in [tests/hostile](../tests/hostile) after they failed, before the first commit, so the
+stricter forms are lost. A third outsider compared each with its promise instead, and ran it with four seeds at f5b3acb.
+
+| test | found | now |
+|---|---|---|
+| A router lured to a false time | Skips the check of promise 5, which it does fail: the stream is out for 7 to 11 s after its links mend, where 3 are allowed | **A real miss.** The outage must end within 12 s (was 14) |
+| A site lured to a false time | Out for 12 to 18 s. The test allowed 35, and **ran none of the promise checks** | The same miss, within 18 s. Every other check must pass, and sealing must resume |
+| A liar beside a lagging router | Three correct links are called `lossy`, and the test set no bound on that. It **ran none of the promise checks** | **A real miss**, of "a liar can only hurt paths through itself". At most three; every other check must pass; the attack must do harm |
+| An impostor that drives the victim to itself | **It tested nothing**: not one of the victim's packets reached the impostor. Its proof of harm was ten packets lost in a queue | Kept under its true name, at 0.5% (was 2%). With larger forgeries the victim does come: it loses a quarter for 5 s, then 5% for 2 s, and leaves. A new test demands that it comes, that it leaves, and a verdict |
+
+They can fail. With the clock vote's comparison of sound islands switched off, all eight lured cases do. With the ingress's
+reactions switched off, so does the liar's. The new impostor test survives that, since the verdict moves the victim.
+
+**Niceness** loosens no check. It applies from eight routers a core on, follows from the topology and the expected load,
+and knows nothing of attackers or events. But it does shape a result: its weights were fitted on Harrowgate, whose hubs
+starve without it. That lab stands for routers with processors sized to their load, and not for equal ones.

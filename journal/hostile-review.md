@@ -95,7 +95,7 @@ Another reviewer attacked the later mechanisms in the same way ([clock_test.cc](
 | malingerer says that it lags, or sees an overload (f = 1) | suspend verdicts, or make a router shed | held | held |
 | the same, beside one router that does lag | a correct link lossy | **three correct links, none of its own** | **not mended**; the victim leaves |
 | three in a row (k = 3) keep advertising, and swallow traces | no verdict | **no verdict in 34 s** | **not mended**; the victim leaves |
-| impostor fills a link in the victim's name, and drops on the detour | keep 2% lost | held: under 1.3% for 36 s, then left in 3 s | held |
+| impostor fills a link in the victim's name, and drops on the detour | keep 2% lost | held: under 1.3% for 36 s, then left in 3 s | held; [the test was later mended](check-review.md#the-hostile-tests-and-the-labs-niceness) |
 | flapper resets all its links every 1.4 s (f = 1) | move traffic off its neighbours | held | held |
 | splitter is distrusted by one neighbour alone | split an epoch | held | held |
 | forger makes every egress trace through one hub, among 400 and 1,000 routers | exhaust the hub | held | not kept: it runs for minutes |
