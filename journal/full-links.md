@@ -56,7 +56,7 @@ such runs of the matrix. So after a failed link there is one more chance, 8 s la
 Suspects on a route that has had a verdict get no chance: that had turned bypasses of 1 s into ones of 5 to 15.
 
 **Our wrong guesses.** Spillways that open on loss mend single runs but not the mean: 82.2% with them and without.
-Worse, they could keep a mesh overloaded for good: every ingress spilled onto longer ways, which filled everyone else's
+Worse, they could keep a mesh congested for good: every ingress spilled onto longer ways, which filled everyone else's
 routes (`everyone-spills.yaml`, where streams then lost over half, and 7% before). Now a longer way that loses a tenth
 gives up half of its share, unless it delivers more than the route for each link that it loads. That run still loses a
 fifth to two fifths. Keeping on the route whatever fits nowhere (3999cca) starved streams whose route was the worst way.
@@ -78,7 +78,7 @@ such as an attacker's own, counts against every link. Before the second, 5 runs 
 Of the runs with full links, none of 2,325 failed it at 61203e5 (seeds 30000 to 35999), 6 of 2,012 at 06dbf6e (50000 to
 54999), and after mends none of 2,000 at f6e8f8d (70000 to 74999). Other samples showed a few more, which led to the last
 two mends. At 3999cca **2 of 1,657 still fail** (90000 to 93999: seeds 91970 and 92580), and so do 5725 and 51199. In those that we
-read, the mesh is deeply overloaded and a stream gets about a third where it is owed more. In `--no-attack` 40468 a stream whose
+read, the mesh is deeply congested and a stream gets about a third where it is owed more. In `--no-attack` 40468 a stream whose
 fair share is under a tenth gets nothing for 4 s. And in `excuses.yaml` one stream is now just under half for 3 s, which
 is that scenario's limit.
 

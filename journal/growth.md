@@ -55,11 +55,11 @@ in a fluid model came to 6.4%. The route watch was too slow: one search for each
 | with four times the searches, scattered, and cheaper hops | 10.1% | 18,440 |
 | a balancer: one search moves many routes, a little onto each link | 10.3% | 18,792 |
 | which also prefers wide links | **12.5%** | 19,079 |
-| **and is told of overloaded links** | 9.8% | 19,241 |
+| **and is told of swamped links** | 9.8% | 19,241 |
 
 The fourth row passes the check and is worse: longer routes count as more packets forwarded. A fair queue drops nothing
 of a small ingress, so small ones moved onto full links for free, at the cost of large ones. Hence a router now says in
-passing reports that its link is overloaded, and an ingress counts such a link as losing 30%.
+passing reports that its link is swamped, and an ingress counts such a link as losing 30%.
 
 The gain is modest, and **most of the rise in packets/s is still longer routes**. The constants were chosen on this seed.
 On what they were not chosen on, with the balancer off and on:
@@ -70,7 +70,7 @@ On what they were not chosen on, with the balancer off and on:
 | `one-customer`, three seeds | 33, 40, 31% | 32, 38, 30% |
 | `cascade`, three seeds | 16.2, 15.6, 17.6% | 16.1, 15.6, 17.4% |
 | `honest-storm`, one seed | 14.4% | **15.0%** |
-| 30 routers, one overloaded hub and three idle ones | 46% | 11% |
+| 30 routers, one swamped hub and three idle ones | 46% | 11% |
 
 It moves only new flows. Where most packets are of ongoing flows it does little. The losers were never committed.
 

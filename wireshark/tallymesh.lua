@@ -53,7 +53,7 @@ field("doubled", "string", "Doubled")
 field("note", "uint8", "Loss note from position")
 field("saw_full", "bool", "Saw the link full", 8, nil, 1)
 field("saw_full_of_ongoing", "bool", "Saw it full of ongoing flows", 8, nil, 8)
-field("overloaded", "bool", "The next link is overloaded", 8, nil, 16)
+field("swamped", "bool", "The next link is swamped", 8, nil, 16)
 field("dropped", "string", "Dropped from a full queue")
 tallymesh.fields = fields
 
@@ -158,7 +158,7 @@ local function show_note(frame, tree, first, missing)
   local _, note = frame:show(tree, "note", 1)
   local flags = frame:show(note, "saw_full", 1)
   note:add(fields.saw_full_of_ongoing, frame:since(frame.at - 1))
-  note:add(fields.overloaded, frame:since(frame.at - 1))
+  note:add(fields.swamped, frame:since(frame.at - 1))
   if has(flags, DROPPED_ALL) then note:add(fields.dropped, frame:since(frame.at - 1), missing or "") end
   if has(flags, DROPPED_SOME) then frame:show_set(note, "dropped", first) end
   frame:show(note, "tag", 8)

@@ -66,7 +66,7 @@ void IngressTallies::on_report(const wire::Report& report) {
   const uint64_t until = std::min<uint64_t>(uint64_t{report.first} + report.count, run.next());
   const size_t news = until - std::min<uint64_t>(until, std::max(report.first, run.first));
   for (const wire::Note& note : notes) {
-    if (note.overloaded && !run.ongoing) watch_.on_overload(run.route, note.position, news);
+    if (note.swamped && !run.ongoing) watch_.on_swamped(run.route, note.position, news);
   }
   for (uint32_t sequence = std::max(report.first, run.first); sequence < until; ++sequence) {
     Sent& sent = run.pending[sequence - run.first];

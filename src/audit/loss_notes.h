@@ -1,6 +1,6 @@
 // What a router adds to a passing report: the missing packets that its own queue dropped, and whether it saw the link
 // before it full. Together, a note and its far end's word are what makes a loss normal.
-// It also says if its next link is overloaded: a fair queue drops nothing of a small ingress, which would never know.
+// It also says if its next link is swamped: a fair queue drops nothing of a small ingress, which would never know.
 #pragma once
 
 #include <map>
@@ -35,13 +35,13 @@ class LossNotes {
   using Key = std::pair<Route, wire::RunId>;
 
   Ranges take_dropped(const wire::Report& report);
-  void find_overloads();
+  void find_swamped_links();
 
   Context& context_;
   HashMap<Key, Dropped> dropped_;
   size_t ranges_ = 0;
   std::map<RouterId, Passed> passed_;  // each link's counts at the last sweep
-  std::set<RouterId> overloaded_;
+  std::set<RouterId> swamped_;
   Ticker sweeps_{1s};
 };
 

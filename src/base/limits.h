@@ -77,7 +77,7 @@ inline constexpr uint32_t kLastLinkVersion = 31;  // 16 relapses, after weeks of
 // The route watch.
 inline constexpr double kWatchedLoss = 0.0125;  // well under 2%, so that chance cannot hide 2% for long
 inline constexpr double kHeavyLoss = 0.25;      // ongoing flows that lose this much cannot wait for the watch
-inline constexpr double kOverload = 0.05;       // of all packets, dropped by one queue in a second
+inline constexpr double kSwampedLoss = 0.05;    // of all packets, dropped by one queue in a second
 inline constexpr Duration kWatchHalfLife = 8s;
 inline constexpr Duration kDetourTime = 10min;
 

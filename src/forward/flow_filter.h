@@ -1,5 +1,5 @@
 // Tells the packets of an ongoing flow from the first of a new one, in fixed memory. Queues keep the two apart, so
-// that in an overload a storm of new flows cannot starve the connections that are under way.
+// that on a full link a storm of new flows cannot starve the connections that are under way.
 #pragma once
 
 #include <cstdint>

@@ -6,7 +6,7 @@ namespace tallymesh::link {
 namespace {
 
 constexpr double kHighLevel = 0.01;  // half of what an overflow causes, which leaves room for jitter and repair
-constexpr double kHighestLevel = 4 * kHighLevel;  // so that a long overload is soon forgotten
+constexpr double kHighestLevel = 4 * kHighLevel;  // so that a long spell of congestion is soon forgotten
 constexpr Duration kSpellMemory = limits::kLongestInterval + limits::kTraceAge;
 
 }  // namespace

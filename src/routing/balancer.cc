@@ -68,7 +68,7 @@ std::vector<Balancer::Lane> Balancer::losing_lanes() {
       }
       if (!is_worth_moving(egress) || (moved && now - *moved < kTimeToLearn)) continue;
       const Route& route = table_.route(egress, kAllCustomers, quarter);
-      if (!losses_.is_overloaded(route)) continue;
+      if (!losses_.is_swamped(route)) continue;
       lanes.push_back({quarter, demands_[id].bps / kNewQuarters, losses_.burden(route), route});
     }
   }
@@ -88,7 +88,7 @@ size_t Balancer::move_along_one_tree(std::vector<Lane>& lanes, Round& round) {
     table_.assign(route.back(), kAllCustomers, lane.quarter, route);
     // One stands for the round, which may move hundreds.
     if (!std::exchange(round.is_announced, true))
-      table_.announce({lane.route, route, kAllCustomers, "a link on it is overloaded"});
+      table_.announce({lane.route, route, kAllCustomers, "a link on it is swamped"});
     return true;
   });
 }

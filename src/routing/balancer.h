@@ -1,4 +1,4 @@
-// Spreads the load of overloaded links over the room that the mesh has elsewhere.
+// Spreads the load of swamped links over the room that the mesh has elsewhere.
 //
 // When a hub is excluded, thousands of routes at once lose heavily, and the route watch, with a search for each move,
 // would take minutes. Here one search serves every egress. Nobody knows where there is room, and all ingresses look
@@ -19,7 +19,7 @@ class Balancer {
 
   void on_offered(RouterId egress, size_t bytes);
   // Whether it is looking for room for the new flows on this route.
-  bool tends(const Route& route) const { return is_worth_moving(route.back()) && losses_.is_overloaded(route); }
+  bool tends(const Route& route) const { return is_worth_moving(route.back()) && losses_.is_swamped(route); }
   void poll();
 
  private:

@@ -37,10 +37,10 @@ class LinkLosses {
       link.loss.sent += static_cast<float>(packets);
     }
   }
-  void on_overload(Instant now, LinkId id, size_t packets) {
+  void on_swamped(Instant now, LinkId id, size_t packets) {
     Link& link = links_[id];
     link.fade(now);
-    link.overloaded += static_cast<float>(packets);
+    link.swamped += static_cast<float>(packets);
   }
   void on_overflow(Instant now, LinkId id) {
     Link& link = links_[id];
@@ -58,7 +58,7 @@ class LinkLosses {
     return link != links_.end() && link->second.loss.lost > 0 && link->second.last_overflow >= since;
   }
 
-  // The losses on a route, where an overloaded link counts for what our packets cost others, if that is more.
+  // The losses on a route, where a swamped link counts for what our packets cost others, if that is more.
   double burden(const Route& route) const {
     double sum = 0;
     for (size_t hop = 1; hop < route.size(); ++hop) {
@@ -74,10 +74,10 @@ class LinkLosses {
   }
 
   // On some link, for most of our packets lately.
-  bool is_overloaded(const Route& route) const {
+  bool is_swamped(const Route& route) const {
     return any_hop(route, [&](RouterId a, RouterId b) {
       const auto link = links_.find(link_between(a, b));
-      return link != links_.end() && 2 * link->second.overloaded > link->second.loss.sent;
+      return link != links_.end() && 2 * link->second.swamped > link->second.loss.sent;
     });
   }
 
@@ -92,13 +92,12 @@ class LinkLosses {
 
   struct Link {
     LossRate loss;
-    float overloaded = 0;  // packets sent while it was
+    float swamped = 0;  // packets sent while it was
     Instant last_overflow{};
 
-    void fade(Instant now) { overloaded *= loss.fade(now); }
+    void fade(Instant now) { swamped *= loss.fade(now); }
     double burden() const {
-      return overloaded > 0 ? std::max(loss.rate(), kCostToOthers * overloaded / std::max(overloaded, loss.sent))
-                            : loss.rate();
+      return swamped > 0 ? std::max(loss.rate(), kCostToOthers * swamped / std::max(swamped, loss.sent)) : loss.rate();
     }
   };
   HashMap<LinkId, Link> links_;

@@ -20,9 +20,9 @@ class RouteWatch {
 
   // The outcomes are of one run, so all of new flows or all of ongoing ones.
   void observe(const Route& route, std::span<const Outcome> outcomes);
-  // That many packets of new flows were sent by an overloaded link, from route[hop].
-  void on_overload(const Route& route, size_t hop, size_t packets) {
-    if (hop + 1 < route.size()) links_[0].on_overload(clock_.now(), link_between(route[hop], route[hop + 1]), packets);
+  // That many packets of new flows were sent by a swamped link, from route[hop].
+  void on_swamped(const Route& route, size_t hop, size_t packets) {
+    if (hop + 1 < route.size()) links_[0].on_swamped(clock_.now(), link_between(route[hop], route[hop + 1]), packets);
   }
   void poll();
   Balancer& balancer() { return balancer_; }

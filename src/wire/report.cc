@@ -8,7 +8,7 @@ constexpr uint8_t kSawFull = 1;
 constexpr uint8_t kDroppedSome = 2;
 constexpr uint8_t kDroppedAll = 4;
 constexpr uint8_t kSawFullOfOngoing = 8;
-constexpr uint8_t kOverloaded = 16;
+constexpr uint8_t kSwamped = 16;
 
 // Under heavy loss the bitmap wins, so no loss costs more than a bit for each packet.
 void put_set(Buffer& out, const Ranges& set, uint64_t first) {
@@ -96,7 +96,7 @@ void Report::add_note(Buffer& frame, const Note& note, const PairKey& key) const
   frame.push_back(note.position);
   const uint8_t dropped = note.dropped.empty() ? 0 : note.dropped == blemishes.missing ? kDroppedAll : kDroppedSome;
   frame.push_back(dropped | (note.saw_full ? kSawFull : 0) | (note.saw_full_of_ongoing ? kSawFullOfOngoing : 0) |
-                  (note.overloaded ? kOverloaded : 0));
+                  (note.swamped ? kSwamped : 0));
   if (dropped == kDroppedSome) put_set(frame, note.dropped, first);
   put(frame, note_tag(Bytes(frame).subspan(start), key));
 }
@@ -115,7 +115,7 @@ std::optional<Report::WrittenNote> Report::read_note(Reader& reader) const {
   const auto flags = reader.get<uint8_t>();
   note.saw_full = flags & kSawFull;
   note.saw_full_of_ongoing = flags & kSawFullOfOngoing;
-  note.overloaded = flags & kOverloaded;
+  note.swamped = flags & kSwamped;
   if (note.position >= route.size()) return std::nullopt;
   if (flags & kDroppedSome && !read_set(reader, note.dropped, first, count)) return std::nullopt;
   if (flags & kDroppedAll) note.dropped = blemishes.missing;

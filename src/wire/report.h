@@ -29,7 +29,7 @@ struct Blemishes {
   bool empty() const { return stray == 0 && std::ranges::all_of(sets(), &Ranges::empty); }
 };
 
-// Whether few enough are missing that one more could be news. Beyond that a route is simply overloaded.
+// Whether few enough are missing that one more could be news. Beyond that a route is simply congested.
 inline bool is_light(const Ranges& missing, uint64_t sent) {
   uint64_t count = 0;
   for (const auto& range : missing) count += range.to - range.from;
@@ -41,7 +41,7 @@ struct Note {
   bool saw_full = false;  // the link into this router
   Ranges dropped;         // from the full queue to the next one
   bool saw_full_of_ongoing = false;
-  bool overloaded = false;  // the queue to the next one, whoever's packets it is dropping
+  bool swamped = false;  // the queue to the next one, whoever's packets it is dropping
 };
 
 // Views into a frame, which must outlive it.

@@ -87,7 +87,7 @@ events: [{at_s: 10, crash: [a0]}])"));
 }
 
 // Every shortest route passes h0, whose links carry under half of the load. The other hubs are idle.
-TEST(ManyRoutesOverOverloadedLinks, SpreadOverTheIdleOnesWithinSeconds) {
+TEST(ManyRoutesOverSwampedLinks, SpreadOverTheIdleOnesWithinSeconds) {
   Map map;
   for (int hub = 0; hub < 4; ++hub) map.add(fmt::format("h{}", hub), false);
   for (int edge = 0; edge < 30; ++edge) {
