@@ -9,8 +9,9 @@
 namespace tallymesh::sim {
 namespace {
 
-constexpr Duration kLastingLoss = 30s;
-constexpr double kTolerableLoss = 0.02;
+using scenario::checks::kIntolerableLoss;
+using scenario::checks::kLastingSeconds;
+
 constexpr double kMuchLess = 0.25;
 
 thread_local std::optional<uint64_t> current_seed;
@@ -23,9 +24,9 @@ void note_outcome(const scenario::Records& records, Trial& trial) {
   trial.blamed = !records.evidence.empty();
 }
 
-// In the last kLastingLoss of the run.
+// In the last kLastingSeconds of the run.
 double final_loss(const scenario::Records& records, const std::string& stream) {
-  const double since = records.run.started_at + records.run.duration_s - seconds(kLastingLoss);
+  const double since = records.run.started_at + records.run.duration_s - kLastingSeconds;
   double sent = 0;
   double delivered = 0;
   for (const scenario::StreamRow& row : records.streams) {
@@ -55,7 +56,7 @@ scenario::Scenario with_hindsight(scenario::Scenario scenario) {
 // A link that a fault has made `lossy` is a last resort by the rules, and the second run may not know it as one.
 bool has_way_round(const scenario::checks::Run& run, const scenario::Stream& stream) {
   const auto ends = run.scenario().topology.names(std::array{stream.from, stream.to});
-  const double since = run.end() - seconds(kLastingLoss);
+  const double since = run.end() - kLastingSeconds;
   scenario::checks::Names barred = run.unsound(ends[0], since, run.end());
   for (const auto& [id, row] : run.in_force(ends[0], since)) {
     const auto& routers = row->event.routers();
@@ -72,10 +73,10 @@ void check_with_hindsight(const scenario::checks::Run& run, Trial& trial) {
   std::optional<scenario::Records> control;
   for (const scenario::Stream& stream : trial.scenario.traffic.streams) {
     const auto hits_it = [&](const scenario::HarmRow& harm) {
-      return harm.t > end - seconds(kLastingLoss) / 3 && std::ranges::count(harm.customers, stream.customer) > 0;
+      return harm.t > end - kLastingSeconds / 3 && std::ranges::count(harm.customers, stream.customer) > 0;
     };
     const double loss = final_loss(records, stream.name);
-    if (loss < kTolerableLoss || std::ranges::none_of(records.harm, hits_it)) continue;
+    if (loss < kIntolerableLoss || std::ranges::none_of(records.harm, hits_it)) continue;
     if (!has_way_round(run, stream)) continue;
     if (!control) control = Simulation(with_hindsight(trial.scenario)).finish();
     const double otherwise = final_loss(*control, stream.name);

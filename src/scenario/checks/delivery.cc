@@ -14,7 +14,6 @@ constexpr size_t kLongestOutageUnderAttack = 30;
 constexpr double kOwedOfFairShare = 2.0 / 3;
 
 // Loss in four spells on end has gone on for more than 30 s.
-constexpr double kTolerableLoss = 0.02;
 constexpr size_t kSpellSeconds = 15;
 constexpr size_t kMostLossySpells = 4;
 
@@ -62,7 +61,7 @@ void check_lasting_loss(const Run& run, const Stream& stream, Check& check) {
     spell.sent += row.sent;
     spell.delivered += row.delivered;
     if (++seconds % kSpellSeconds != 0) continue;
-    const bool lossy = spell.delivered <= (1 - kTolerableLoss) * spell.sent;
+    const bool lossy = spell.delivered <= (1 - kIntolerableLoss) * spell.sent;
     lossy_spells = lossy && has_sound_path(run, stream, row.t + 1 - kSpellSeconds, row.t + 1) ? lossy_spells + 1 : 0;
     spell = {};
     if (lossy_spells < kMostLossySpells) continue;

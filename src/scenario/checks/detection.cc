@@ -10,8 +10,6 @@
 namespace tallymesh::scenario::checks {
 namespace {
 
-constexpr double kLeastRate = 0.02;
-constexpr size_t kHarmSeconds = 30;
 constexpr double kDeadlineSeconds = 60;
 constexpr double kNearlyFull = 0.75;
 
@@ -37,7 +35,7 @@ bool is_covered(const attack::Attack& attack) {
   using attack::Action;
   const double duty = attack.on > 0s ? seconds(attack.on) / seconds(attack.on + attack.off) : 1;
   const bool loses = attack.action != Action::kDuplicate && attack.action != Action::kDelay;
-  return loses && attack.rate * duty >= kLeastRate && !attack.only_when_full;
+  return loses && attack.rate * duty >= kIntolerableLoss && !attack.only_when_full;
 }
 
 // When the first spell of harm began that went on for the promise's 30 s.
@@ -48,7 +46,7 @@ std::optional<double> lasting_harm(const Harm& harm) {
   double latest = -kNever;
   for (const double t : times) {
     if (t - std::exchange(latest, t) > kLongestLull) began = t;
-    if (t - began >= kHarmSeconds) return began;
+    if (t - began >= kLastingSeconds) return began;
   }
   return std::nullopt;
 }
@@ -89,7 +87,7 @@ bool is_excluded_in_time(const Run& run, const Names& segment, double began) {
   const auto all_know = [&](const Names& island) { return std::ranges::all_of(island, knows); };
   // Where attackers or faults cut the correct routers apart, only the witnesses' island need know, and the records
   // do not show which that is.
-  const auto islands = run.sound_islands(began + kHarmSeconds, deadline);
+  const auto islands = run.sound_islands(began + kLastingSeconds, deadline);
   // Faults may have touched all the witnesses. They count all the same, but then none of them is excused.
   return islands.empty() || std::ranges::any_of(islands, all_know) ||
          std::ranges::any_of(groups_between_attackers(run), all_know);

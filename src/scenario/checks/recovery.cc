@@ -10,10 +10,7 @@ namespace {
 
 // The promise gives no time. These are the limits of audit/.
 constexpr double kRecoverySeconds = 3;
-constexpr double kTolerableLoss = 0.02;
 constexpr double kFlightSeconds = 0.5;  // a fault also takes the packets that were sent just before it
-
-double end_of(const FaultRow& fault) { return fault.kind == "pardon" ? fault.t : fault.until.value_or(kNever); }
 
 bool severs(const FaultRow& fault, const std::string& from, const std::string& to) {
   const auto holds = [&](const std::string& router) { return std::ranges::count(fault.routers, router) > 0; };
@@ -94,7 +91,7 @@ std::optional<std::string> first_failure(const Run& run, const Stream& stream) {
   size_t outage = 0;
   for (const StreamRow& row : run.records().streams) {
     if (row.stream != stream.name) continue;
-    const bool is_lossy = static_cast<double>(row.delivered) <= (1 - kTolerableLoss) * static_cast<double>(row.sent);
+    const bool is_lossy = static_cast<double>(row.delivered) <= (1 - kIntolerableLoss) * static_cast<double>(row.sent);
     const bool is_owed = is_lossy && !run.is_harmed(stream.customer, row.t, 3) && has_path(run, stream, row.t);
     const bool is_out = run.can_congest() ? row.delivered == 0 : 2 * row.delivered <= row.sent;
     outage = is_owed && is_out ? outage + 1 : 0;

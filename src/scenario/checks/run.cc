@@ -51,8 +51,9 @@ std::map<std::string, const EventRow*> Run::in_force(const std::string& router, 
 std::vector<const FaultRow*> Run::faults(const Kinds& kinds, double from, double to) const {
   std::vector<const FaultRow*> found;
   for (const FaultRow& fault : records_.faults) {
-    const double over = fault.kind == "pardon" ? fault.t : fault.until.value_or(kNever);
-    if (std::ranges::count(kinds, fault.kind) && fault.t <= to && from <= over + kHealSeconds) found.push_back(&fault);
+    if (std::ranges::count(kinds, fault.kind) && fault.t <= to && from <= end_of(fault) + kHealSeconds) {
+      found.push_back(&fault);
+    }
   }
   return found;
 }

@@ -14,6 +14,10 @@ using Kinds = std::vector<std::string_view>;
 
 inline constexpr double kNever = std::numeric_limits<double>::infinity();
 
+// The promises speak of traffic that loses this share, for this long.
+inline constexpr double kIntolerableLoss = 0.02;
+inline constexpr double kLastingSeconds = 30;
+
 // How long after a fault its routers may still lag.
 inline constexpr double kHealSeconds = 10;
 
@@ -79,6 +83,8 @@ class Run {
 inline bool meets(const Names& names, const auto& others) {
   return std::ranges::any_of(others, [&](const std::string& other) { return names.contains(other); });
 }
+
+inline double end_of(const FaultRow& fault) { return fault.kind == "pardon" ? fault.t : fault.until.value_or(kNever); }
 
 inline bool is_blame(const pb::Event& event) { return event.verdict() != "lossy"; }
 
