@@ -9,22 +9,6 @@ namespace tallymesh {
 namespace {
 
 constexpr Duration kNoticeablePause = 5 * kPollPeriod;
-// Once a router that is starting has one neighbour's ledger.
-constexpr Duration kWaitForSilentNeighbors = 300ms;  // they have been greeted four times by then
-constexpr Duration kWaitForSlowNeighbors = 1s;
-
-// Work is counted in public-key operations, of about 60 microseconds each.
-constexpr double kWorkPerPoll = 100;  // so that packets never wait long behind control messages
-constexpr double kWorkPerMessage = 0.02;
-constexpr double kWorkPerByte = 1.0 / 8192;
-constexpr double kWorkPerRecord = 0.5;
-constexpr double kWorkPerInventory = 20;
-
-// Whole, since it includes the work of whatever ran on this thread before: a fraction would be rounded by that.
-uint64_t public_key_work() {
-  const crypto::Work& work = crypto::work();
-  return work.signatures + work.verifications + work.key_exchanges;
-}
 
 }  // namespace
 
@@ -60,8 +44,10 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
       forwarder(auditor, table, watch, customers, customer_mtu(config.datagram_bytes),
                 [&host](Bytes packet) { host.deliver(packet); }),
       journal(host, self, topology),
+      inbox_(links, clock, counters, [this](RouterId from, pb::Control& message) { return dispatch(from, message); }),
+      readiness_(self, clock, links, timekeeper, ledger.epochs(), journal, [this] { begin_new_boot(); }),
       seam_(stage ? std::make_unique<Seam>(*this, *stage) : nullptr) {
-  self.boot = BootId{random() | 1};
+  begin_new_boot();
   configure(config);
   if (const size_t damaged = ledger.load(start.stored)) {
     journal.note("alarm", fmt::format("{} damaged records were discarded; neighbours will supply them", damaged));
@@ -70,6 +56,12 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
 }
 
 Router::Parts::~Parts() = default;
+
+// After a step of the clock too, as the log would be blind to seconds that are yet to come.
+void Router::Parts::begin_new_boot() {
+  self.boot = BootId{random() | 1};
+  auditor.log.clear();
+}
 
 void Router::Parts::configure(const RouterConfig& config) {
   table.set_observe_only(config.observe_only);
@@ -90,32 +82,7 @@ void Router::Parts::advance(Instant now) {
   for (const auto& link : links.all()) {
     if (link->session()) link->session()->on_pause(pause);
   }
-  if (pause >= limits::kStall) on_stall(fmt::format("it did not run for {} ms", pause / 1ms));
-}
-
-// Its links may look up for a moment yet, although the neighbours have long given them up.
-void Router::Parts::on_stall(std::string_view why) {
-  ledger.epochs().suspend();
-  may_resume_at_ = clock.now() + limits::kDeathKnown;
-  journal.note("stalled", why);
-}
-
-// The log would be blind to seconds that are yet to come, so it begins anew, under a new boot id. And by the wrong time
-// records may have been refused as too far ahead, so the ledgers are compared again.
-void Router::Parts::step_clock(Duration by) {
-  for (const auto& link : links.all()) link->close("this router's clock was stepped");
-  clock.adjust(by);
-  self.boot = BootId{random() | 1};
-  auditor.log.clear();
-  first_synced_.reset();
-  const std::string why = fmt::format("its clock was stepped by {:+.1f} s, to its neighbours'", seconds(by));
-  links.caught_up() ? on_stall(why) : journal.note("alarm", why);
-}
-
-void Router::Parts::keep_time() {
-  timekeeper.poll();
-  if (!links.caught_up()) return;
-  if (const auto step = timekeeper.hold_vote()) step_clock(*step);
+  if (pause >= limits::kStall) readiness_.on_stall(fmt::format("it did not run for {} ms", pause / 1ms));
 }
 
 // A hold-down keeps traffic on better ways. Where there is no other, it would only add to the outage.
@@ -144,9 +111,9 @@ void Router::Parts::poll() {
   ledger.poll();
   if (has_failed) return;
   if (seam_) seam_->poll();
-  read_messages();
+  inbox_.poll();
   if (audits_.due(clock.now())) {
-    keep_time();
+    readiness_.keep_time();
     topology.poll(clock.now());
     forwarder.poll();
     auditor.poll();
@@ -156,77 +123,13 @@ void Router::Parts::poll() {
   }
   if (releases_.due(clock.now())) release_only_ways();
   ledger_sync.poll();
-  catch_up();
+  readiness_.poll();
   flooding.poll();
   for (const auto& link : links.all()) link->poll();
 }
 
-// More than f neighbours include a correct one. With fewer it waits a little, and then makes do.
-bool Router::Parts::has_heard_enough() {
-  const size_t synced = links.count_at_least(link::State::kHeld);
-  if (synced > 0 && !first_synced_) first_synced_ = clock.now();
-  if (synced == links.all().size() || synced > self.certificate.max_compromised) return true;
-  const size_t answered = std::ranges::count_if(links.all(), &link::Link::has_answered);
-  return synced > 0 && has_waited(answered > synced ? kWaitForSlowNeighbors : kWaitForSilentNeighbors);
-}
-
-bool Router::Parts::has_waited(Duration wait) const { return first_synced_ && clock.now() - *first_synced_ >= wait; }
-
-void Router::Parts::catch_up() {
-  if (!links.caught_up()) {
-    if (!has_heard_enough()) return;
-    if (const auto step = timekeeper.hold_vote()) return step_clock(*step);
-    if (timekeeper.is_in_doubt() && !has_waited(kWaitForSlowNeighbors)) return;
-    const size_t synced = links.count_at_least(link::State::kHeld);
-    links.set_caught_up();
-    journal.note("caught_up", fmt::format("with {} of {} neighbours", synced, links.all().size()));
-  }
-  if (timekeeper.is_in_doubt()) return ledger.epochs().suspend();  // it would seal epochs that have not yet come
-  // Others may not have the latest verdict yet, and would seal the same epochs without it.
-  // They seal each one kDelta after it begins, so those that begin later than this are safe.
-  const Instant in_doubt_until = last_record_ + limits::kOverloadDelta - limits::kDelta * 1s;
-  if (links.strain().is_overloaded() && clock.now() < in_doubt_until) return ledger.epochs().suspend();
-  if (ledger.epochs().is_suspended() && clock.now() >= may_resume_at_ &&
-      (links.all().empty() || links.count_at_least(link::State::kHeld) > 0)) {
-    ledger.epochs().resume(clock.epoch());
-  }
-}
-
-// In turn, and each neighbour only within its budget: one that floods us fills its own stream, and nothing else.
-void Router::Parts::read_messages() {
-  const auto& all = links.all();
-  double work = 0;
-  for (size_t visited = 0; visited < all.size() && work < kWorkPerPoll; ++visited) {
-    link::Link& link = *all[next_reader_++ % all.size()];
-    while (link.session() && link.session()->stream().has_unread() && work < kWorkPerPoll &&
-           link.work().has_room(clock.now())) {
-      const auto bytes = link.session()->stream().read();
-      if (!bytes) break;
-      work += read_message(link, *bytes);
-    }
-  }
-}
-
-// Returns the work that it took.
-double Router::Parts::read_message(link::Link& link, Bytes bytes) {
-  const uint64_t before = public_key_work();
-  pb::Control message;
-  bool asker_pays = false;
-  if (!wire::parse(message, bytes)) {
-    counters.count(Reject::kMalformed);
-  } else if (!seam_ || seam_->on_control_in(link.neighbor(), message)) {
-    asker_pays = dispatch(link.neighbor(), message);
-  }
-  const auto signatures = static_cast<double>(public_key_work() - before);
-  const double handling = kWorkPerMessage + kWorkPerByte * static_cast<double>(bytes.size()) +
-                          (message.has_record() ? kWorkPerRecord : 0) +
-                          (message.has_inventory() || message.has_record_request() ? kWorkPerInventory : 0);
-  link.work().spend(handling + (asker_pays ? 0 : signatures));
-  return handling + signatures;
-}
-
-// Returns whether it was part of a trace that its asker has paid for.
-bool Router::Parts::dispatch(RouterId from, const pb::Control& message) {
+bool Router::Parts::dispatch(RouterId from, pb::Control& message) {
+  if (seam_ && !seam_->on_control_in(from, message)) return false;
   switch (message.kind_case()) {
     case pb::Control::kInventory:
       ledger_sync.on_inventory(from, message.inventory());
@@ -305,7 +208,7 @@ void Router::Parts::on_store_failed(std::string_view why) {
 
 void Router::Parts::on_durable(const verdict::Record& record, RouterId from, const verdict::ExcludedSet& before) {
   const std::string id = record.id();
-  last_record_ = clock.now();
+  readiness_.on_record();
   journal.record("stored", id);
   ledger_sync.announce(record, from);
   journal.record("announced", id);

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "forward/forwarder.h"
-#include "link/timekeeper.h"
-#include "router/journal.h"
+#include "router/inbox.h"
+#include "router/readiness.h"
 #include "router/router.h"
 #include "routing/flooding.h"
 #include "verdict/ledger_sync.h"
@@ -63,26 +63,17 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   void on_durable(const verdict::Record& record, RouterId from, const verdict::ExcludedSet& before) override;
   void on_sealed(Epoch epoch, const std::string& digest) override;
 
-  void read_messages();
-  double read_message(link::Link& link, Bytes bytes);
-  bool dispatch(RouterId from, const pb::Control& message);
+  void begin_new_boot();
+  bool dispatch(RouterId from, pb::Control& message);
   void obey(const verdict::ExcludedSet& before, const std::string& stored_id);
   void disown_dead_keys(RouterId router);
-  void keep_time();
   void weigh_strain();
-  void step_clock(Duration by);
-  bool has_heard_enough();
-  bool has_waited(Duration wait) const;
-  void catch_up();
   void release_only_ways();
-  void on_stall(std::string_view why);
 
+  Inbox inbox_;
+  Readiness readiness_;
   std::unique_ptr<Seam> seam_;
-  size_t next_reader_ = 0;
-  std::optional<Instant> first_synced_;
-  Instant may_resume_at_{};
   bool was_overloaded_ = false;
-  Instant last_record_ = Instant::min();
   Ticker audits_{40ms};
   Ticker releases_{200ms};
 };

@@ -1,0 +1,74 @@
+#include "router/readiness.h"
+
+#include <fmt/format.h>
+
+namespace tallymesh {
+namespace {
+
+// Once a router that is starting has one neighbour's ledger.
+constexpr Duration kWaitForSilentNeighbors = 300ms;  // they have been greeted four times by then
+constexpr Duration kWaitForSlowNeighbors = 1s;
+
+}  // namespace
+
+// Its links may look up for a moment yet, although the neighbours have long given them up.
+void Readiness::on_stall(std::string_view why) {
+  epochs_.suspend();
+  may_resume_at_ = clock_.now() + limits::kDeathKnown;
+  journal_.note("stalled", why);
+}
+
+// By the wrong time records may have been refused as too far ahead, so the ledgers are compared again.
+void Readiness::step_clock(Duration by) {
+  for (const auto& link : links_.all()) link->close("this router's clock was stepped");
+  clock_.adjust(by);
+  on_step_();
+  first_synced_.reset();
+  const std::string why = fmt::format("its clock was stepped by {:+.1f} s, to its neighbours'", seconds(by));
+  links_.caught_up() ? on_stall(why) : journal_.note("alarm", why);
+}
+
+void Readiness::keep_time() {
+  timekeeper_.poll();
+  if (!links_.caught_up()) return;
+  if (const auto step = timekeeper_.hold_vote()) step_clock(*step);
+}
+
+// More than f neighbours include a correct one. With fewer it waits a little, and then makes do.
+bool Readiness::has_heard_enough() {
+  const size_t synced = links_.count_at_least(link::State::kHeld);
+  if (synced > 0 && !first_synced_) first_synced_ = clock_.now();
+  if (synced == links_.all().size() || synced > self_.certificate.max_compromised) return true;
+  const size_t answered = std::ranges::count_if(links_.all(), &link::Link::has_answered);
+  return synced > 0 && has_waited(answered > synced ? kWaitForSlowNeighbors : kWaitForSilentNeighbors);
+}
+
+bool Readiness::has_waited(Duration wait) const { return first_synced_ && clock_.now() - *first_synced_ >= wait; }
+
+void Readiness::poll() {
+  if (!links_.caught_up()) catch_up();
+  if (links_.caught_up()) decide_on_sealing();
+}
+
+void Readiness::catch_up() {
+  if (!has_heard_enough()) return;
+  if (const auto step = timekeeper_.hold_vote()) return step_clock(*step);
+  if (timekeeper_.is_in_doubt() && !has_waited(kWaitForSlowNeighbors)) return;
+  const size_t synced = links_.count_at_least(link::State::kHeld);
+  links_.set_caught_up();
+  journal_.note("caught_up", fmt::format("with {} of {} neighbours", synced, links_.all().size()));
+}
+
+void Readiness::decide_on_sealing() {
+  if (timekeeper_.is_in_doubt()) return epochs_.suspend();  // it would seal epochs that have not yet come
+  // Others may not have the latest verdict yet, and would seal the same epochs without it.
+  // They seal each one kDelta after it begins, so those that begin later than this are safe.
+  const Instant in_doubt_until = last_record_ + limits::kOverloadDelta - limits::kDelta * 1s;
+  if (links_.strain().is_overloaded() && clock_.now() < in_doubt_until) return epochs_.suspend();
+  if (epochs_.is_suspended() && clock_.now() >= may_resume_at_ &&
+      (links_.all().empty() || links_.count_at_least(link::State::kHeld) > 0)) {
+    epochs_.resume(clock_.epoch());
+  }
+}
+
+}  // namespace tallymesh
