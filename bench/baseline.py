@@ -5,16 +5,12 @@
   bench/baseline.py --cost    CPU and bytes as real processes, alternately. Writes docs/results/baseline-cost.md
   bench/baseline.py --build   only builds the yardstick, and prints where its `tally` is
 """
-import json
 import shutil
 import subprocess
 import sys
-import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import runs
-import yaml
 
 COMMIT = "17c73d645ca1c77d66b60f55831573eea986c603"
 PROGRAMS = ["tally", "tallyd", "tallyd-lab", "tally_verify"]
@@ -42,18 +38,6 @@ def build(threshold=THRESHOLDS[0]):
     return build_commit(COMMIT, "baseline", f"bin-{threshold}", [f"-DTALLYMESH_ALLOWED_LOSS={threshold}"])
 
 
-def measure(scenario, tally, mode="sim"):
-    """The run's Outcome, and the totals of its report."""
-    with tempfile.TemporaryDirectory(prefix="tally-bench-") as folder:
-        file, out = Path(folder) / "scenario.yaml", Path(folder) / "run"
-        file.write_text(yaml.safe_dump(scenario))
-        threads = ["--threads", "1"] if mode == "sim" else []
-        ran = subprocess.run([tally, mode, "run", file, "--out", out, *threads], capture_output=True, text=True)
-        if ran.returncode not in (0, 1):
-            sys.exit(ran.stderr)
-        return runs.read_outcome(file, out, ran.returncode), json.loads((out / "report.json").read_text())["totals"]
-
-
 def cases():
     def one_customer(congestion, events):
         scenario = runs.example("one-customer")
@@ -77,7 +61,8 @@ def compare_judges(jobs, seeds):
     judges = {"this version": runs.TALLY, **{f"threshold {loss:.0%}": build(loss) for loss in THRESHOLDS}}
     with ThreadPoolExecutor(jobs) as pool:
         pending = {
-            (case, judge): [pool.submit(measure, {**scenario, "seed": scenario["seed"] + n}, tally) for n in range(seeds)]
+            (case, judge): [pool.submit(runs.run_with_totals, {**scenario, "seed": scenario["seed"] + n}, tally)
+                            for n in range(seeds)]
             for case, scenario in cases().items()
             for judge, tally in judges.items()
         }
@@ -101,7 +86,7 @@ def compare_costs(repeats):
     results = {judge: [] for judge in judges}
     for _ in range(repeats):
         for judge, tally in judges.items():
-            results[judge].append(measure(runs.example("first-drop"), tally, "lab"))
+            results[judge].append(runs.run_with_totals(runs.example("first-drop"), tally, "lab"))
     figures = {
         "bypass, s": lambda outcome, _: runs.seconds(outcome["bypass_s"]),
         "CPU, µs a packet": lambda _, totals: f"{1e6 * totals['cpu_s'] / totals['packets_forwarded']:.2f}",

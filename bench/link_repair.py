@@ -58,7 +58,7 @@ def main():
 
         def measure(design, **how):
             scenarios = [scenario(seed, **how) for seed in range(1, args.seeds + 1)]
-            return pool.map(baseline.measure, scenarios, itertools.repeat(designs[design]))
+            return pool.map(runs.run_with_totals, scenarios, itertools.repeat(designs[design]))
 
         wires = {(f"{loss:.1%}", burst, design): measure(design, loss=loss, burst=burst)
                  for (loss, burst), design in itertools.product(WIRES, designs)}

@@ -61,6 +61,11 @@ def one_customer(seed, duration_s=75, victim_pps=500, background_pps=1000, new_f
 
 
 def run(scenario, mode="sim", tally=TALLY):
+    return run_with_totals(scenario, tally, mode)[0]
+
+
+def run_with_totals(scenario, tally, mode="sim"):
+    """The run's Outcome, and the totals of its report."""
     with tempfile.TemporaryDirectory(prefix="tally-bench-") as folder:
         file, out = Path(folder) / "scenario.yaml", Path(folder) / "run"
         file.write_text(yaml.safe_dump(scenario))
@@ -68,7 +73,7 @@ def run(scenario, mode="sim", tally=TALLY):
         ran = subprocess.run([tally, mode, "run", file, "--out", out, *threads], capture_output=True, text=True)
         if ran.returncode not in (0, 1):
             sys.exit(f"{scenario['name']}, seed {scenario['seed']}: exit status {ran.returncode}\n{ran.stderr}")
-        return read_outcome(file, out, ran.returncode)
+        return read_outcome(file, out, ran.returncode), json.loads((out / "report.json").read_text())["totals"]
 
 
 def run_all(scenarios, jobs, **how):

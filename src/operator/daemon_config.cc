@@ -20,9 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kLargestUdpPayload = 65507;
-constexpr size_t kIpv6Mtu = 1280;
-
 Duration read_duration(const Yaml& value, Duration unit, Duration absent, Duration least, Duration most) {
   const auto in_units = [unit](Duration duration) { return 1.0 * duration / unit; };
   return std::chrono::round<Duration>(unit * value.number_or(in_units(absent), in_units(least), in_units(most)));
@@ -131,8 +128,8 @@ void read_settings(const Yaml& mapping, DaemonConfig& config) {
   router.interval =
       read_duration(mapping["interval_s"], 1s, router.interval, limits::kReportSpacing, limits::kLongestInterval);
   router.dead_time = read_duration(mapping["dead_time_ms"], 1ms, router.dead_time, 2 * limits::kReceiptDelay, 2s);
-  const size_t smallest = kIpv6Mtu + kLargestUdpPayload - customer_mtu(kLargestUdpPayload);
-  router.datagram_bytes = mapping["datagram_bytes"].integer_or(router.datagram_bytes, smallest, kLargestUdpPayload);
+  router.datagram_bytes =
+      mapping["datagram_bytes"].integer_or(router.datagram_bytes, smallest_datagram(), kLargestDatagram);
 }
 
 DaemonConfig read_daemon_config(const fs::path& file) {

@@ -1,7 +1,5 @@
 #include "operator/mesh_file.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <cmath>
 #include <set>
@@ -9,19 +7,9 @@
 namespace tallymesh {
 namespace {
 
-constexpr size_t kLongestName = 63;
 constexpr size_t kIpv6Datagram = 1452;  // fills 1,500 bytes
 
 // Names become folders, and parts of ids and file names.
-std::string read_name(const Yaml& value) {
-  std::string name = value.text();
-  const auto allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '.' || c == '_'; };
-  if (name.empty() || name.size() > kLongestName || name[0] == '.' || !std::ranges::all_of(name, allowed)) {
-    value.fail("a name is 1 to 63 letters, digits, '-', '_' or '.', and does not begin with '.'");
-  }
-  return name;
-}
-
 Endpoint read_address(const Yaml& value) {
   const auto bare = value.is_list() ? std::nullopt : parse_address(value.text());
   return bare ? Endpoint{*bare, kDefaultPort} : read_endpoint(value);

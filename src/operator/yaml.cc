@@ -28,6 +28,16 @@ size_t edit_distance(std::string_view a, std::string_view b) {
 
 }  // namespace
 
+std::string read_name(const Yaml& yaml) {
+  constexpr size_t kLongestName = 63;
+  std::string word = yaml.text();
+  const auto plain = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '_' || c == '.'; };
+  if (word.empty() || word.size() > kLongestName || word.front() == '.' || !std::ranges::all_of(word, plain)) {
+    yaml.fail(fmt::format("'{}' cannot be a name; use up to {} letters, digits, '-', '_' and '.'", word, kLongestName));
+  }
+  return word;
+}
+
 std::string suggest(std::string_view word, const std::vector<std::string_view>& choices) {
   constexpr size_t kMostListed = 20;
   if (choices.empty()) return "there are none";

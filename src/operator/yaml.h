@@ -59,6 +59,9 @@ class Yaml {
   int line_;
 };
 
+// Fit to be a file's name and part of a verdict's id.
+std::string read_name(const Yaml& yaml);
+
 // "did you mean 'x'?" if one of the choices is close to `word`, else a list of them.
 std::string suggest(std::string_view word, const std::vector<std::string_view>& choices);
 

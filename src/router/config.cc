@@ -8,7 +8,6 @@ namespace tallymesh {
 namespace {
 
 constexpr size_t kIpv6Mtu = 1280;
-constexpr size_t kLargestUdpPayload = 65507;
 
 std::string check_certificate(const RouterConfig& config) {
   const auto certificate = wire::Certificate::read(config.certificate);
@@ -29,10 +28,11 @@ std::string check_certificate(const RouterConfig& config) {
 
 size_t customer_mtu(size_t datagram_bytes) { return forward::customer_mtu(datagram_bytes); }
 
+size_t smallest_datagram() { return kIpv6Mtu + kLargestDatagram - customer_mtu(kLargestDatagram); }
+
 std::string check_config(const RouterConfig& config) {
-  const size_t smallest = kIpv6Mtu + (kLargestUdpPayload - customer_mtu(kLargestUdpPayload));
-  if (config.datagram_bytes < smallest || config.datagram_bytes > kLargestUdpPayload) {
-    return fmt::format("datagrams must hold from {} to {} bytes", smallest, kLargestUdpPayload);
+  if (config.datagram_bytes < smallest_datagram() || config.datagram_bytes > kLargestDatagram) {
+    return fmt::format("datagrams must hold from {} to {} bytes", smallest_datagram(), kLargestDatagram);
   }
   if (config.interval < limits::kReportSpacing || config.interval > limits::kLongestInterval) {
     return fmt::format("the interval must be from {} to {} seconds", seconds(limits::kReportSpacing),

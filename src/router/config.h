@@ -33,6 +33,10 @@ struct RouterConfig {
   bool observe_only = false;
 };
 
+// The bounds on datagram_bytes. The smallest leaves customers the MTU that IPv6 demands.
+size_t smallest_datagram();
+inline constexpr size_t kLargestDatagram = 65507;
+
 // The largest IP packet that crosses the mesh.
 size_t customer_mtu(size_t datagram_bytes);
 

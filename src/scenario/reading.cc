@@ -8,21 +8,11 @@ namespace tallymesh::scenario {
 namespace {
 
 constexpr double kLongestSeconds = 30 * 86400;
-constexpr size_t kLongestName = 63;
 
 }  // namespace
 
 void fail_unknown(const Yaml& yaml, std::string_view thing, const std::vector<std::string>& known) {
   yaml.fail(fmt::format("unknown {} '{}'; {}", thing, yaml.text(), suggest(yaml.text(), {known.begin(), known.end()})));
-}
-
-std::string read_name(const Yaml& yaml) {
-  std::string word = yaml.text();
-  const auto plain = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '_' || c == '.'; };
-  if (word.empty() || word.size() > kLongestName || word.front() == '.' || !std::ranges::all_of(word, plain)) {
-    yaml.fail(fmt::format("'{}' cannot be a name; use up to {} letters, digits, '-', '_' and '.'", word, kLongestName));
-  }
-  return word;
 }
 
 double read_share(const Yaml& yaml) { return yaml.number(0, 1); }

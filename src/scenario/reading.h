@@ -11,8 +11,6 @@ namespace tallymesh::scenario {
 // Refuses the value as not being one of the `known` things, and suggests the nearest.
 [[noreturn]] void fail_unknown(const Yaml& yaml, std::string_view thing, const std::vector<std::string>& known);
 
-// Fit to be a file's name and part of a verdict's id.
-std::string read_name(const Yaml& yaml);
 double read_share(const Yaml& yaml);
 Duration read_seconds(const Yaml& yaml, double least = 0);
 Duration read_milliseconds(const Yaml& yaml, double least = 0);
