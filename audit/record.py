@@ -139,9 +139,6 @@ class Run:
     def starved(self, begin, end):
         return {name for f in self.faults if f.kind == "starve" and f.touches(begin, end) for name in f.routers}
 
-    def is_up(self, name, begin, end):
-        return not any(fault.touches(begin, end) for fault in self.faults_of(name, STOPS))
-
     def reachable(self, name, begin, end, avoiding):
         """The routers joined to this one by links that work from begin to end."""
         faults = [fault for fault in self.faults if fault.touches(begin, end)]

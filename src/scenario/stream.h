@@ -45,7 +45,6 @@ class StreamChecker {
   // By second of sending. A packet is delivered once however often it arrives, and only if it is intact.
   const std::vector<uint64_t>& delivered() const { return delivered_; }
   const std::vector<uint64_t>& damaged() const { return damaged_; }
-  uint64_t duplicates() const { return duplicates_; }
 
  private:
   uint64_t key_;
@@ -54,7 +53,6 @@ class StreamChecker {
   size_t latest_second_ = 0;
   std::vector<uint64_t> delivered_;
   std::vector<uint64_t> damaged_;
-  uint64_t duplicates_ = 0;
 };
 
 }  // namespace tallymesh::scenario
