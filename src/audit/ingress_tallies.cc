@@ -173,7 +173,7 @@ void IngressTallies::notice_breaks() {
   };
   for (const Run& run : runs_) {
     if (run.pending.empty() || run.totals.copies || run.last_sent < since - limits::kLifetime) continue;
-    if (const auto hop = find_hop(run.route, has_failed)) listener_.on_break(run.route, *hop);
+    if (const auto hop = find_hop(run.route, has_failed)) listener_.on_link_failure(run.route, *hop);
   }
 }
 

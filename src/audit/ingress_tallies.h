@@ -35,7 +35,7 @@ class IngressTallies {
     // Not even a marker drew a report, although all the route's links stayed up.
     virtual void on_silence(const Route& route) = 0;
     // The link from route[hop] has failed under our customers' packets.
-    virtual void on_break(const Route& route, size_t hop) = 0;
+    virtual void on_link_failure(const Route& route, size_t hop) = 0;
 
    protected:
     ~Listener() = default;

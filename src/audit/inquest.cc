@@ -13,7 +13,7 @@ constexpr Duration kTraceSpacing = 200ms;  // on one route: the first answer usu
 constexpr size_t kTracesPerOccasion = 3;
 constexpr Duration kSurplusSpacing = limits::kOccasionSpacing / 2;
 constexpr size_t kMostToTrace = 8;
-constexpr Duration kBreakWindow = 15s;  // honest failures on the way to one egress are further apart
+constexpr Duration kFailureWindow = 15s;  // honest failures on the way to one egress are further apart
 
 }  // namespace
 
@@ -83,12 +83,13 @@ void Inquest::on_silence(const Route& route) {
 }
 
 // A link that is down needs no excuse, and traffic goes round it, often through the same router. One that fails a
-// link after each strike is left only by remembering the failures.
-void Inquest::on_break(const Route& route, size_t hop) {
+// link after each strike is left only by remembering the failures. routing/flaps counts them by link, for every router;
+// here they count by egress, whichever links they were, and only if they cost us packets.
+void Inquest::on_link_failure(const Route& route, size_t hop) {
   if (context_.links.strain().is_overloaded()) return;  // links then fail everywhere, and each detour costs a search
   const Instant now = context_.clock.now();
-  Occasions& breaks = breaks_.try_emplace(route.back(), limits::kOccasionSpacing, kBreakWindow).first->second;
-  if (breaks.any_since(now - limits::kOccasionSpacing) || breaks.add(now) < limits::kOccasionsToAct) return;
+  Occasions& failures = failures_.try_emplace(route.back(), limits::kOccasionSpacing, kFailureWindow).first->second;
+  if (failures.any_since(now - limits::kOccasionSpacing) || failures.add(now) < limits::kOccasionsToAct) return;
   table_.shun({route, suspects_near(route, hop), "links on the way keep failing"});
 }
 

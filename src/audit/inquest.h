@@ -40,7 +40,7 @@ class Inquest final : public IngressTallies::Listener {
   // At the ingress.
   void on_damage(const Route& route, const Damage& damage) override;
   void on_silence(const Route& route) override;
-  void on_break(const Route& route, size_t hop) override;
+  void on_link_failure(const Route& route, size_t hop) override;
   void on_trouble(const Route& route, size_t hop, std::string_view why);
   void on_excluded(const verdict::Exclusion& exclusion);
 
@@ -66,7 +66,7 @@ class Inquest final : public IngressTallies::Listener {
   routing::RouteTable& table_;
   Examiner& examiner_;
   std::map<Route, Case> cases_;
-  std::map<RouterId, Occasions> breaks_;  // by egress
+  std::map<RouterId, Occasions> failures_;  // by egress
   std::map<Route, Instant> surplus_asked_;
   Budget missing_traces_{limits::kTracesPerSecond, 2 * limits::kTracesPerSecond};
   Budget surplus_traces_{limits::kTracesPerSecond / 2, limits::kTracesPerSecond};

@@ -130,7 +130,7 @@ class RouteTallies final : public Scheme, audit::IngressTallies::Listener {
                                      : harm.invented) += damage.count;
   }
   void on_silence(const Route&) override {}
-  void on_break(const Route&, size_t) override {}
+  void on_link_failure(const Route&, size_t) override {}
 
   Clock clock_{kStart, MeshTime(24h)};
   routing::Topology topology_;
