@@ -1,7 +1,8 @@
 # The journal
 
 One page for each decision: the problem, what was tried, the numbers, and what we got wrong. A page's figures are from
-the time of its decision; [the README](../README.md#results) has the latest.
+the time of its decision; [the README](../README.md#results) has the latest. The protocol has
+[a glossary](../docs/protocol.md#glossary).
 
 | catching attackers | |
 |---|---|
@@ -16,7 +17,7 @@ the time of its decision; [the README](../README.md#results) has the latest.
 
 | carrying traffic | |
 |---|---|
-| [full-links.md](full-links.md) | Serving ongoing flows first, spillways that learn, and what a stream is owed |
+| [full-links.md](full-links.md) | Who goes first on a full link, spreading a flow over several routes, and what a stream is owed |
 | [congestion.md](congestion.md) | Displaced traffic, fair queues, and control bytes under loss |
 | [links.md](links.md) | Liveness and flooding on 9,000 links |
 | [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns |
