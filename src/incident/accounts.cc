@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <fstream>
 #include <map>
 #include <set>
 
@@ -78,15 +77,6 @@ Json read_json(const fs::path& file) {
   Json json = Json::parse(read_file(file), nullptr, false);
   if (!json.is_object()) throw BadInput(file, "this is damaged: it should hold one JSON object");
   return json;
-}
-
-std::vector<Json> read_json_lines(const fs::path& file) {
-  std::vector<Json> rows;
-  std::ifstream in(file);
-  for (std::string line; std::getline(in, line);) {
-    if (Json row = Json::parse(line, nullptr, false); row.is_object()) rows.push_back(std::move(row));
-  }
-  return rows;
 }
 
 Accounts read_accounts(const fs::path& run_folder) {

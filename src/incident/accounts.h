@@ -66,8 +66,6 @@ inline std::string evidence_file_name(const std::string& id) { return harmless(i
 
 // Throws BadInput.
 Json read_json(const std::filesystem::path& file);
-// A line that a crash cut short is left out.
-std::vector<Json> read_json_lines(const std::filesystem::path& file);
 
 // The accounts of the run's correct routers. Throws BadInput.
 Accounts read_accounts(const std::filesystem::path& run_folder);

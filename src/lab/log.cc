@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include <fstream>
-
 namespace tallymesh::lab {
 
 Log::Log(const std::filesystem::path& file)
@@ -11,15 +9,6 @@ Log::Log(const std::filesystem::path& file)
 
 void Log::write(std::string_view line) const {
   checked(::write(file_.get(), line.data(), line.size()), "write the run's records");
-}
-
-std::vector<Json> read_rows(const std::filesystem::path& file) {
-  std::vector<Json> rows;
-  std::ifstream in(file);
-  for (std::string line; std::getline(in, line);) {
-    if (Json row = Json::parse(line, nullptr, false); row.is_object()) rows.push_back(std::move(row));
-  }
-  return rows;
 }
 
 void mend_logs(const std::filesystem::path& folder) {

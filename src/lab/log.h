@@ -18,9 +18,6 @@ class Log {
   Descriptor file_;
 };
 
-// Leaves out what a loss of power has torn. A missing file has no rows.
-std::vector<Json> read_rows(const std::filesystem::path& file);
-
 // Cuts the torn end off every log under this folder, so that they can be continued.
 void mend_logs(const std::filesystem::path& folder);
 

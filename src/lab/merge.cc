@@ -30,7 +30,7 @@ std::vector<Share> read_shares(const std::vector<fs::path>& paths, const Setup& 
   std::vector<Share> shares;
   for (const fs::path& path : paths) {
     Share share{.folders = {path, path}};
-    for (const Json& row : read_rows(share.folders.beats())) share.beats.push_back(row.get<Beat>());
+    for (const Json& row : read_json_lines(share.folders.beats())) share.beats.push_back(row.get<Beat>());
     if (share.beats.empty()) throw BadInput(path, "this holds no records of a lab that began; leave it out");
     if (!shares.empty() && share.beats[0].started_at != shares[0].beats[0].started_at) {
       throw BadInput(path, fmt::format("this is from another run than {}; leave one out", paths[0].string()));
@@ -44,7 +44,7 @@ std::vector<Share> read_shares(const std::vector<fs::path>& paths, const Setup& 
 
 std::vector<FaultRow> read_faults(const fs::path& file) {
   std::vector<FaultRow> faults;
-  for (const Json& row : read_rows(file)) {
+  for (const Json& row : read_json_lines(file)) {
     if (!row.contains("t") || !row.contains("kind") || !row.contains("routers")) {
       throw BadInput(file, "each line needs t, kind and routers, and may have until");
     }
@@ -97,7 +97,7 @@ void add_absences(std::vector<FaultRow>& faults, const std::vector<Share>& share
 std::vector<scenario::StreamRow> stream_rows(const std::vector<Share>& shares, double started_at) {
   std::map<std::pair<size_t, std::string>, scenario::StreamRow> sums;
   for (const Share& share : shares) {
-    for (const Json& row : read_rows(share.folders.counts())) {
+    for (const Json& row : read_json_lines(share.folders.counts())) {
       const size_t second = row["second"];
       scenario::StreamRow& sum = sums[{second, row["stream"]}];
       sum.t = started_at + static_cast<double>(second);
@@ -117,7 +117,7 @@ std::vector<scenario::StreamRow> stream_rows(const std::vector<Share>& shares, d
 
 scenario::Totals totals_of_all_lives(const fs::path& samples) {
   std::map<double, scenario::Totals> lives;
-  for (const Json& row : read_rows(samples)) lives[row["born"]] = row.get<Sample>().totals;
+  for (const Json& row : read_json_lines(samples)) lives[row["born"]] = row.get<Sample>().totals;
   scenario::Totals sum;
   for (const auto& [born, totals] : lives) sum += totals;
   return sum;
@@ -125,7 +125,7 @@ scenario::Totals totals_of_all_lives(const fs::path& samples) {
 
 void append_log(const fs::path& from, const fs::path& to) {
   std::string lines;
-  for (const Json& row : read_rows(from)) lines += json_line(row);
+  for (const Json& row : read_json_lines(from)) lines += json_line(row);
   Log(to).write(lines);
 }
 
@@ -173,7 +173,7 @@ scenario::Report report_of(const std::vector<Share>& shares, const scenario::Run
   double& converged_s = report.figures["converged_s"];
   for (const Share& share : shares) converged_s = std::max(converged_s, share.beats[0].converged_s);
   double& gap_s = report.figures["longest_gap_s"];
-  for (const Json& gap : read_rows(out.gaps())) {
+  for (const Json& gap : read_json_lines(out.gaps())) {
     gap_s = std::max(gap_s, gap["until"].get<double>() - gap["t"].get<double>());
   }
   return report;

@@ -2,6 +2,8 @@
 
 #include <google/protobuf/util/json_util.h>
 
+#include <fstream>
+
 namespace tallymesh {
 namespace {
 
@@ -81,5 +83,14 @@ Json event_json(const pb::Event& event, double t) {
 }
 
 std::string json_line(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"; }
+
+std::vector<Json> read_json_lines(const std::filesystem::path& file) {
+  std::vector<Json> rows;
+  std::ifstream in(file);
+  for (std::string line; std::getline(in, line);) {
+    if (Json row = Json::parse(line, nullptr, false); row.is_object()) rows.push_back(std::move(row));
+  }
+  return rows;
+}
 
 }  // namespace tallymesh

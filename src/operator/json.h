@@ -1,6 +1,7 @@
 // The router's messages as JSON, for people, scripts and the run records.
 #pragma once
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "wire/status.pb.h"
@@ -21,5 +22,8 @@ Json event_json(const pb::Event& event, double t);
 
 // One line, with its newline. Bytes that are not UTF-8 are replaced.
 std::string json_line(const Json& json);
+
+// Leaves out a line that a crash has torn. A missing file has none.
+std::vector<Json> read_json_lines(const std::filesystem::path& file);
 
 }  // namespace tallymesh

@@ -1,7 +1,6 @@
 #include "scenario/records.h"
 
 #include <algorithm>
-#include <fstream>
 
 #include "operator/json.h"
 #include "operator/key_files.h"
@@ -30,15 +29,6 @@ void write_rows(const fs::path& file, const auto& rows) {
   std::string text;
   for (const auto& row : rows) text += to_line(row);
   write_file(file, text);
-}
-
-std::vector<Json> read_lines(const fs::path& file) {
-  std::vector<Json> lines;
-  std::ifstream in(file);
-  for (std::string line; std::getline(in, line);) {
-    if (Json json = Json::parse(line, nullptr, false); json.is_object()) lines.push_back(std::move(json));
-  }
-  return lines;
 }
 
 FaultRow fault_from(const Json& json) {
@@ -188,11 +178,11 @@ void RunFolder::write(const Records& records) const {
 
 Records RunFolder::read() const {
   Records records{.run = Json::parse(read_file(path_ / "run.json"))};
-  for (const Json& line : read_lines(faults())) records.faults.push_back(fault_from(line));
-  for (const Json& line : read_lines(harm())) records.harm.push_back(line);
-  for (const Json& line : read_lines(streams())) records.streams.push_back(line);
+  for (const Json& line : read_json_lines(faults())) records.faults.push_back(fault_from(line));
+  for (const Json& line : read_json_lines(harm())) records.harm.push_back(line);
+  for (const Json& line : read_json_lines(streams())) records.streams.push_back(line);
   for (const std::string& name : records.run.routers) {
-    std::ranges::transform(read_lines(events(name)), std::back_inserter(records.events[name]), event_from);
+    std::ranges::transform(read_json_lines(events(name)), std::back_inserter(records.events[name]), event_from);
   }
   if (const fs::path report = path_ / "report.json"; fs::exists(report)) {
     Json::parse(read_file(report)).at("routers").get_to(records.report.routers);

@@ -101,7 +101,7 @@ Json view_of_accounts(const Accounts& accounts, double end) {
 }
 
 void add_faults(Json& view, const fs::path& file) {
-  for (const Json& row : incident::read_json_lines(file)) {
+  for (const Json& row : read_json_lines(file)) {
     const Json until = row.value("until", Json());
     view["faults"].push_back(
         {{"kind", row.at("kind")}, {"routers", row.at("routers")}, {"from", row.at("t")}, {"until", until}});
@@ -112,7 +112,7 @@ void add_faults(Json& view, const fs::path& file) {
 
 void add_strikes(Json& view, const fs::path& file) {
   std::map<std::string, Json> strikes;
-  for (const Json& row : incident::read_json_lines(file)) {
+  for (const Json& row : read_json_lines(file)) {
     if (row.at("packets") == 0) continue;
     const Json first = {{"router", row.at("router")}, {"from", row.at("t")}, {"until", row["t"]}, {"packets", 0}};
     Json& strike = strikes.try_emplace(row["router"], first).first->second;
@@ -125,7 +125,7 @@ void add_strikes(Json& view, const fs::path& file) {
 
 void add_streams(Json& view, const fs::path& file) {
   std::map<std::string, std::vector<Json>> streams;
-  for (const Json& row : incident::read_json_lines(file)) streams[row.at("stream")].push_back(row);
+  for (const Json& row : read_json_lines(file)) streams[row.at("stream")].push_back(row);
   for (auto& [name, seconds] : streams) {
     std::ranges::sort(seconds, {}, [](const Json& second) { return second.at("t").get<double>(); });
     view["streams"].push_back({{"name", name}, {"seconds", seconds}});
