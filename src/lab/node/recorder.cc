@@ -1,36 +1,15 @@
 #include "lab/node/recorder.h"
 
-#include <ctime>
-#include <fstream>
+#include "daemon/process.h"
 
 namespace tallymesh::lab {
 namespace {
 
-double cpu_seconds() {
-  timespec used{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
-  return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
-}
+constexpr double kMegabyte = 1 << 20;
 
-struct Memory {
-  double peak_mb = 0;
-  double resident_mb = 0;
-};
-
-// Not getrusage(), whose peak includes the launcher's memory from before the exec.
-Memory memory() {
-  Memory memory;
-  std::ifstream status("/proc/self/status");
-  for (std::string line; memory.resident_mb == 0 && std::getline(status, line);) {
-    if (line.starts_with("VmHWM:")) memory.peak_mb = std::stod(line.substr(6)) / 1024;
-    if (line.starts_with("VmRSS:")) memory.resident_mb = std::stod(line.substr(6)) / 1024;
-  }
-  return memory;
-}
-
-scenario::Totals totals_of(const Router& router) {
+scenario::Totals totals_of(const Router& router, const ProcessStatus& process) {
   scenario::Totals totals = scenario::Totals::of(router.counters());
-  totals.cpu_s = cpu_seconds();
+  totals.cpu_s = process.cpu_s;
   return totals;
 }
 
@@ -43,13 +22,13 @@ void Recorder::record(const tallymesh::pb::Event& event, double now) const {
   events_.write(scenario::to_line(scenario::EventRow{now, event}));
 }
 
-void Recorder::begin_counting(const Router& router) { before_ = totals_of(router); }
+void Recorder::begin_counting(const Router& router) { before_ = totals_of(router, measure_process()); }
 
 void Recorder::sample(const Router& router, double now) const {
-  const Memory used = memory();
-  Sample sample{.t = now, .born = born_, .rss_mb = used.resident_mb, .totals = totals_of(router)};
+  const ProcessStatus process = measure_process();
+  Sample sample{.t = now, .born = born_, .rss_mb = process.rss_bytes / kMegabyte, .totals = totals_of(router, process)};
   sample.totals -= before_;
-  sample.totals.max_rss_mb = used.peak_mb;
+  sample.totals.max_rss_mb = process.max_rss_bytes / kMegabyte;
   samples_.write_row(sample);
 }
 
