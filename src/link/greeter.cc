@@ -6,7 +6,9 @@ namespace tallymesh::link {
 namespace {
 
 constexpr Duration kFirstPause = 50ms;
-constexpr Duration kLongestPause = 500ms;
+// A burst of loss takes a number of datagrams, however far apart they are. So sparse greetings would draw it out.
+constexpr Duration kLongestPause = 100ms;
+constexpr Duration kLongestPauseForAStranger = 500ms;
 
 Buffer greeting_tag(const crypto::Secret& shared, Bytes covered) {
   const crypto::Secret tag = crypto::derive(shared, "greeting", covered);
@@ -23,7 +25,7 @@ Greeter::Greeter(Context& context, RouterId neighbor)
 
 void Greeter::poll() {
   if (context_.clock.now() < next_greeting_) return;
-  pause_ = std::clamp(pause_ * 3 / 2, kFirstPause, kLongestPause);
+  pause_ = std::clamp(pause_ * 3 / 2, kFirstPause, peer_ ? kLongestPause : kLongestPauseForAStranger);
   next_greeting_ = context_.clock.now() + pause_;
   greet({offer_, 0}, false);
 }
