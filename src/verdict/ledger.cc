@@ -39,6 +39,7 @@ std::optional<Reject> Ledger::submit(const pb::Record& message, RouterId from) {
     if (!record->is_accusation()) return Reject::kOutOfWindow;
     record->epoch = next_epoch();  // nobody signs an accusation's epoch, and the lowest wins
     record->message.set_epoch(record->epoch);
+    from = self_.id();  // so that the sender, which may hold the later epoch, is told too
   }
   if (!changes_anything(*record)) return Reject::kRepeated;
   if (!record->is_authentic(self_.operator_key)) return Reject::kBadSignature;
@@ -107,9 +108,11 @@ void Ledger::on_stored(uint64_t ticket) {
 
 void Ledger::admit(Pending pending) {
   const std::string key = pending.record.key();
+  pending.record.is_antedated = pending.record.kind == Record::Kind::kLinkVerdict && records_.contains(key);
   const Record& record = records_[key] = std::move(pending.record);
   epochs_.on_record(record, clock_.epoch());
   changes_at_ = 0;
+  if (record.is_antedated) return listener_.on_durable(record, pending.from, excluded_);  // it excludes nothing new
   const ExcludedSet before = std::exchange(excluded_, ExcludedSet(records_, f()));
   listener_.on_durable(record, pending.from, before);
 }

@@ -103,6 +103,19 @@ void LedgerSync::on_record_request(RouterId from, const std::string& key) {
 }
 
 void LedgerSync::announce(const Record& record, RouterId except) {
+  if (!record.is_antedated) return owe_to_all(record, except);
+  antedated_[record.key()] = record.epoch;
+}
+
+void LedgerSync::announce_antedated() {
+  while (!antedated_.empty() && antedatings_.take(clock_.now())) {
+    const auto soonest = std::ranges::min_element(antedated_, {}, [](const auto& entry) { return entry.second; });
+    const auto record = ledger_.records().find(antedated_.extract(soonest).key());
+    if (record != ledger_.records().end()) owe_to_all(record->second, std::nullopt);
+  }
+}
+
+void LedgerSync::owe_to_all(const Record& record, std::optional<RouterId> except) {
   for (const auto& link : links_.all()) {
     if (link->session() && link->neighbor() != except) {
       busy_[link->neighbor()].owed.try_emplace(record.key(), Form::kAbridged);
@@ -119,6 +132,7 @@ void LedgerSync::offer_again_if_early(const Record& record) {
 
 void LedgerSync::poll() {
   end_distrust();
+  announce_antedated();
   while (!repeats_.empty() && repeats_.begin()->first <= clock_.epoch()) {
     const std::string key = repeats_.extract(repeats_.begin()).value().second;
     for (const auto& link : links_.all()) busy_[link->neighbor()].owed[key] = Form::kWhole;

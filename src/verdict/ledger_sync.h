@@ -47,6 +47,8 @@ class LedgerSync {
     std::set<std::string> put_off;  // keys, to ask for again in case it was only slow
   };
 
+  void owe_to_all(const Record& record, std::optional<RouterId> except);
+  void announce_antedated();
   void request(RouterId neighbor, const std::string& key);
   bool put_off(RouterId from, const pb::Record& message);
   void end_distrust();
@@ -62,6 +64,10 @@ class LedgerSync {
   std::map<RouterId, Peer> busy_;  // peers with something still to do
   std::map<RouterId, Distrust> distrusted_;
   std::set<std::pair<Epoch, std::string>> repeats_;
+  // An author can sign each version for twenty epochs in turn. Passed on as they come, those would overrun the work
+  // that a neighbour does for us, and our traces would wait behind them.
+  std::map<std::string, Epoch> antedated_;  // by key
+  Budget antedatings_{limits::kPublicKeyWorkPerLink / 5, limits::kPublicKeyWorkPerLink / 5};
 };
 
 }  // namespace tallymesh::verdict

@@ -23,7 +23,8 @@ struct Record {
   uint32_t version = 0;  // of a link verdict
   Epoch epoch = 0;
   std::string detail;
-  pb::Record message;  // without any field that this version does not know
+  bool is_antedated = false;  // a link verdict that the ledger already held, from a later epoch
+  pb::Record message;         // without any field that this version does not know
 
   // Empty unless it would prove what it claims, were its signatures good.
   static std::optional<Record> read(const pb::Record& message);
