@@ -22,7 +22,17 @@ constexpr int kMostProbesAtOnce = 6;
 constexpr double kHeavyLoss = 0.3;
 constexpr uint64_t kLeastForHeavyLoss = 4;
 
+constexpr double kAllowedShare = 1.5;                // of the capacity
+constexpr double kAllowedBytesPerSecond = 64 << 10;  // besides, for reports and markers, which are not shaped
+constexpr Duration kLongestBunch = 2 * limits::kLifetime;
+
 }  // namespace
+
+std::optional<Budget> allowance_for(uint64_t capacity_bps) {
+  if (capacity_bps == 0) return std::nullopt;
+  const double per_second = kAllowedShare * static_cast<double>(capacity_bps) / 8 + kAllowedBytesPerSecond;
+  return Budget(per_second, per_second * seconds(kLongestBunch));
+}
 
 Session::Session(Context& context, const wire::Certificate::Link& link, const SessionKeys& keys, Health& health)
     : context_(context),
@@ -73,6 +83,11 @@ void Session::on_fresh(uint64_t counter, const wire::Footer& footer) {
 }
 
 void Session::on_content(const wire::Footer& footer, Bytes content) {
+  // Before it is taken: what has no receipt need not be logged, and looks like loss on the neighbour's own link.
+  if (footer.content == wire::Content::kFrames && health_.allowance &&
+      !health_.allowance->has_room(context_.clock.now())) {
+    return context_.counters.count(Reject::kOverBudget);
+  }
   if (const auto refusal = inbox_.take(context_.clock.now(), footer.number, footer.floor)) {
     return context_.counters.count(*refusal);
   }
@@ -88,6 +103,7 @@ void Session::on_content(const wire::Footer& footer, Bytes content) {
     if (wire::is_ongoing(frame)) ongoing_bytes += bytes;
   };
   if (!wire::for_each_frame(content, pass_on)) context_.counters.count(Reject::kMalformed);
+  if (health_.allowance) health_.allowance->spend(static_cast<double>(data_bytes));
   health_.fullness.add(context_.clock.now(), data_bytes, ongoing_bytes);
 }
 

@@ -12,13 +12,17 @@
 
 namespace tallymesh::link {
 
+// Well above all that a correct neighbour's queue lets through, however it is bunched by repair or a stall.
+std::optional<Budget> allowance_for(uint64_t capacity_bps);
+
 // What is known of a link, across its sessions.
 struct Health {
-  explicit Health(uint64_t capacity_bps) : fullness(capacity_bps) {}
+  explicit Health(uint64_t capacity_bps) : fullness(capacity_bps), allowance(allowance_for(capacity_bps)) {}
 
   FullnessMeter fullness;
-  Occasions given_up;    // repair failed, although the neighbour was there
-  Occasions heavy_loss;  // seconds in which the wire lost much of what it was sent
+  std::optional<Budget> allowance;  // of bytes that the neighbour may send, if the link has a capacity
+  Occasions given_up;               // repair failed, although the neighbour was there
+  Occasions heavy_loss;             // seconds in which the wire lost much of what it was sent
   Instant last_overflow{};
   uint64_t packets_sent = 0;
   uint64_t data_bytes = 0;

@@ -15,11 +15,12 @@ struct Who {
   RouterId id;
   uint32_t generation = 1;
   BootId boot{1};
+  uint64_t capacity_bps = 0;
 };
 
 wire::Certificate certificate(Who who, const crypto::SecretKey& key, const crypto::SecretKey& operator_key) {
   CertificateTerms terms{.id = who.id, .name = "r" + std::to_string(number(who.id)), .key = key.public_key()};
-  terms.links.push_back({who.id == kUpstream ? kDownstream : kUpstream, "other", 1});
+  terms.links.push_back({who.id == kUpstream ? kDownstream : kUpstream, "other", 1, who.capacity_bps});
   pb::Certificate message = wire::peek<pb::Certificate>(issue_certificate(terms, operator_key)).value();
   message.set_generation(who.generation);
   return wire::Certificate::read(wire::certify(message, operator_key)).value();
@@ -49,10 +50,14 @@ class End final : link::Listener {
   Counters counters;
   std::vector<Buffer> sent;
   std::vector<bool> rebooted;  // for each session
+  size_t bytes_taken = 0;
 
  private:
   void transmit(RouterId, Bytes datagram) override { sent.emplace_back(datagram.begin(), datagram.end()); }
-  size_t on_frame(RouterId, Bytes frame) override { return frame.size(); }
+  size_t on_frame(RouterId, Bytes frame) override {
+    bytes_taken += frame.size();
+    return frame.size();
+  }
   void on_overflow(Bytes) override {}
   void on_given_up(Bytes) override {}
   void on_session_opened(RouterId, bool has_rebooted) override { rebooted.push_back(has_rebooted); }
@@ -153,6 +158,20 @@ TEST_F(TwoEnds, ATapedDatagramIsRefusedLongBeforeItsNumbersComeRound) {
   const uint64_t before = refused();
   upstream_.links.on_datagram(taped);
   EXPECT_EQ(refused(), before + 1);
+}
+
+// Upstream takes the link for unlimited, and so shapes nothing.
+TEST_F(TwoEnds, ANeighbourThatSendsTenTimesTheCapacityGetsLittleOverItTaken) {
+  constexpr size_t kBytesPerSecond = 1'000'000;
+  End downstream(clock_, {.id = kDownstream, .capacity_bps = 8 * kBytesPerSecond});
+  exchange(downstream);
+  const Buffer frame(1000);
+  for (int round = 0; round < 1000; ++round) {
+    for (int frames = 0; frames < 200; ++frames) upstream_.link().session()->push({kUpstream}, frame, frame.size());
+    exchange(downstream, 1, 20ms);
+  }
+  EXPECT_THAT(downstream.bytes_taken / 20,
+              testing::AllOf(testing::Gt(kBytesPerSecond), testing::Lt(2 * kBytesPerSecond)));
 }
 
 }  // namespace
