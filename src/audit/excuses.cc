@@ -17,25 +17,32 @@ size_t most_apart(const std::set<Instant>& times, Duration spacing) {
   return count;
 }
 
+void remember(std::set<Instant>& times, Instant time) {
+  times.insert(time - time.time_since_epoch() % kTimeGrain);
+  times.erase(times.begin(), times.lower_bound(*times.rbegin() - limits::kOccasionWindow));
+}
+
 }  // namespace
 
 // If the nearer routers are correct, they have seen every occasion that we have, and act first. If they do not, they
 // are accomplices: at most k in a row.
-void Excuses::hold_against(std::span<const RouterId> path, Instant occasion, std::string_view why, Duration waited) {
+void Excuses::hold_against(std::span<const RouterId> path, Occasion occasion, std::string_view why, Duration waited) {
   const size_t links_beyond = path.size() - 2;
   if (links_beyond > context_.self.certificate.max_adjacent) return;
   const Route key(path.begin(), path.end());
   if (context_.is_excluded(path) || (grievances_.size() >= kMostRemembered && !grievances_.contains(key))) return;
-  if (!were_nearer_routers_up(path, occasion - limits::kSettling)) return;
-  if (links_beyond > 1 && may_have_hidden_a_failure(path.last(2), occasion - limits::kSettling)) return;
+  if (!were_nearer_routers_up(path, occasion.arrived - limits::kSettling)) return;
+  if (links_beyond > 1 && may_have_hidden_a_failure(path.last(2), occasion.arrived - limits::kSettling)) return;
   Grievance& grievance = grievances_[key];
-  std::set<Instant>& times = grievance.times;
-  times.insert(occasion - occasion.time_since_epoch() % kTimeGrain);
-  times.erase(times.begin(), times.lower_bound(*times.rbegin() - limits::kOccasionWindow));
-  const size_t occasions = most_apart(times, limits::kOccasionSpacing + links_beyond * limits::kSpacingPerHop);
+  remember(grievance.stamps, occasion.stamped);
+  remember(grievance.arrivals, occasion.arrived);
   grievance.why = why;
-  // One to spare, in case a nearer router did not yet know the link to be up.
-  if (occasions < limits::kOccasionsToAct + (links_beyond > 0 ? 1 : 0)) return;
+  // Only stamps are the same at every router, so those further off count them. They wait for one more, in case a nearer
+  // router did not yet know the link to be up, and because a faulty ingress can stamp one moment as three.
+  const Duration spacing = limits::kOccasionSpacing + links_beyond * limits::kSpacingPerHop;
+  const bool is_due = most_apart(grievance.stamps, spacing) > limits::kOccasionsToAct ||
+                      (links_beyond == 0 && most_apart(grievance.arrivals, spacing) >= limits::kOccasionsToAct);
+  if (!is_due) return;
   const Duration patience =
       std::max<Duration>(limits::kPatiencePerHop * static_cast<int64_t>(links_beyond) - waited, 0s);
   grievance.act_at = std::min(grievance.act_at, context_.clock.now() + patience);
@@ -60,7 +67,7 @@ bool Excuses::on_link_verdict(const verdict::Record& record) {
   const bool in_session = link && link->session() && link->session()->opened() <= now - kTimeToSync;
   if (record.epoch > context_.clock.epoch() || !in_session) return false;
   if (late_verdicts_[author].add(now) < limits::kOccasionsToAct) return false;
-  declare(author, true, "its verdicts come too late to be agreed on");
+  if (!context_.links.strain().is_overloaded()) declare(author, true, "its verdicts come too late to be agreed on");
   return true;
 }
 
@@ -77,6 +84,8 @@ bool Excuses::close_if_dead(RouterId neighbor) {
 void Excuses::act_on_grievances() {
   const Instant now = context_.clock.now();
   const bool has_stalled = now - std::exchange(looked_at_, now) >= limits::kStall;
+  const link::Strain& strain = context_.links.strain();
+  const bool may_be_our_fault = strain.is_overloaded() && strain.has_lagged_since(now - limits::kOverloadMemory);
   for (auto& [path, grievance] : grievances_) {
     if (grievance.act_at <= now && path.size() == 2 && close_if_dead(path[1])) grievance.act_at = Instant::max();
   }
@@ -84,8 +93,8 @@ void Excuses::act_on_grievances() {
     const auto& [path, grievance] = entry;
     if (context_.is_excluded(path) || !were_nearer_routers_up(path, now)) return true;
     if (has_stalled && grievance.act_at != Instant::max()) return true;  // we have not heard who acted meanwhile
-    if (grievance.act_at <= now) declare(path[1], true, grievance.why);
-    return grievance.act_at <= now || *grievance.times.rbegin() < now - limits::kOccasionWindow;
+    if (grievance.act_at <= now && !may_be_our_fault) declare(path[1], true, grievance.why);
+    return grievance.act_at <= now || *grievance.arrivals.rbegin() < now - limits::kOccasionWindow;
   });
 }
 
@@ -105,6 +114,7 @@ void Excuses::poll() {
     std::erase_if(askers, [&](const auto& asker) { return !asker.second.any_since(now - limits::kOccasionWindow); });
   }
   std::erase_if(put_off_, [](const auto& maker) { return maker.second.empty(); });
+  if (context_.links.strain().is_overloaded()) return;
   for (const auto& link : context_.links.all()) watch_wire(*link);
 }
 
@@ -134,7 +144,6 @@ const verdict::Record* Excuses::latest(RouterId neighbor) const {
 }
 
 void Excuses::declare(RouterId neighbor, bool lossy, std::string_view why) {
-  if (context_.links.strain().is_overloaded()) return;
   const verdict::Record* last = latest(neighbor);
   const uint32_t version = (last ? last->version : 0) + 1;
   if ((version % 2 == 1) != lossy || version > limits::kLastLinkVersion) return;

@@ -9,13 +9,19 @@
 
 namespace tallymesh::audit {
 
+// When the packet that an excuse was made for was stamped, and when it was here.
+struct Occasion {
+  Instant stamped;
+  Instant arrived;
+};
+
 class Excuses {
  public:
   explicit Excuses(Context& context) : context_(context) {}
 
   // `path` leads from this router to the far end of the link that the excuse was made for. `why` is a literal.
   // The routers behind this one may have known of it for `waited`.
-  void hold_against(std::span<const RouterId> path, Instant occasion, std::string_view why, Duration waited = 0s);
+  void hold_against(std::span<const RouterId> path, Occasion occasion, std::string_view why, Duration waited = 0s);
   // For an excuse that a faulty asker can draw from a correct router, such as "busy". True if f other askers have
   // lately been given it as often by that router: then they cannot all be faulty.
   bool is_beyond_provoking(RouterId maker, RouterId asker);
@@ -26,7 +32,8 @@ class Excuses {
 
  private:
   struct Grievance {
-    std::set<Instant> times;  // never empty
+    std::set<Instant> stamps;  // neither is ever empty
+    std::set<Instant> arrivals;
     std::string_view why;
     Instant act_at = Instant::max();
   };

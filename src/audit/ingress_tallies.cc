@@ -59,8 +59,9 @@ void IngressTallies::on_report(const wire::Report& report) {
   const auto notes = report.notes([&](RouterId writer) { return context_.keys.key_for(writer); });
   if (!report.blemishes.empty()) report_surplus(run, report);
   // Full queues make packets late without anyone being at fault, and so does an overload.
-  const bool is_congested =
-      !report.blemishes.late.empty() && (!notes.empty() || context_.links.strain().is_overloaded());
+  const auto can_fill = [&](RouterId a, RouterId b) { return routing::capacity_of(context_.topology, a, b) > 0; };
+  const bool is_congested = !report.blemishes.late.empty() && ((!notes.empty() && any_hop(run.route, can_fill)) ||
+                                                               context_.links.strain().is_overloaded());
   run.was_sound = report.blemishes.late.empty() && wire::is_light(report.blemishes.missing, report.count);
   run.patience = is_congested ? limits::kLifetime : 0s;
   const uint64_t until = std::min<uint64_t>(uint64_t{report.first} + report.count, run.next());

@@ -26,7 +26,8 @@ std::string_view excuse_between(const Statement& earlier, const Statement& later
   if (earlier.says.question() == pb::SURPLUS) return "";
   if (later.says.took() == 0) return excuse_for_loss(earlier, later, facts);
   // An age of 0 stands for a stamp from the future, so the crossing can only have been longer than it seems.
-  const bool is_timed = earlier.says.took() == 1 && later.says.took() == 1;
+  // If the earlier router dropped its packet, the later one took another under the same stamp.
+  const bool is_timed = earlier.says.took() == 1 && earlier.says.notes().empty() && later.says.took() == 1;
   const Duration crossing = (int64_t{later.says.age_ms()} - earlier.says.age_ms()) * 1ms;
   return is_timed && crossing > limits::kLongestCrossing ? "packets are held up" : "";
 }

@@ -36,13 +36,21 @@ class Tracer {
   void poll();
 
  private:
+  // How a question stood when it came.
+  struct Standing {
+    Duration age;  // of the stamp
+    bool is_recent = true;
+    bool is_replay = false;
+    bool is_paid_for = true;
+    uint32_t watched = 0;  // as in pb::Trace
+  };
+
   struct Open {
     Route trail;
     size_t hop;
     std::vector<verdict::Statement> statements;  // the previous router's unless we asked, ours, then those beyond
-    Instant occasion;                            // when the packet was here
-    bool is_recent;
-    bool is_plain;  // as a correct asker's question comes through correct routers: once, in time, about one packet
+    Occasion occasion;
+    Standing standing;
     Instant deadline;
 
     size_t own() const { return hop > 0 ? 1 : 0; }
@@ -53,19 +61,27 @@ class Tracer {
     std::string subject;
     verdict::Statement previous;
     pb::Signed opening;
+    Standing standing;
     Instant until;
   };
 
   void answer_waiting();
   std::optional<verdict::Statement> believe(const pb::Signed& envelope, RouterId signer) const;
   bool reject(Reject reason);
-  bool charge_asker(const pb::Signed& opening, const Route& trail);
-  bool answer(const Subject& subject, std::optional<verdict::Statement> previous, const pb::Signed* opening);
+  Instant stamped(const Subject& subject) const;
+  Standing admit(const Subject& subject, const pb::Trace* trace);
+  bool charge_asker(RouterId asker, size_t routers);
+  Duration settling_time(const Subject& subject) const;
+  void answer(const Subject& subject, Standing standing, std::optional<verdict::Statement> previous,
+              const pb::Signed* opening);
   void pass_on(const Subject& subject, Open open, const pb::Signed* opening);
   void conclude(const Open& open);
+  bool was_overloaded(const Open& open) const;
+  void forgive(const Open& open, std::vector<Excuse>& excuses) const;
   Findings judge_as_of(const Open& open, Instant concluded) const;
   void reconsider();
   void accuse(std::span<const verdict::Statement> statements);
+  bool is_plain(const Open& open, size_t links_beyond) const;
   void hold_excuses(const Open& open, const Findings& findings, Duration waited = 0s);
   void tell_asker(const Open& open, const Findings& findings) const;
 
@@ -77,7 +93,7 @@ class Tracer {
   std::map<std::string, Open> open_;       // by the digest of our statement
   std::map<std::string, Instant> served_;  // openings, which an attacker could replay to spend the asker's budget
   std::map<RouterId, Budget> askers_;
-  std::vector<Waiting> waiting_;
+  std::vector<Waiting> waiting_;                  // only questions that are paid for, so no asker can crowd out another
   std::deque<std::pair<Instant, Open>> excused_;  // concluded at that time, while a link on the trail was down
 };
 

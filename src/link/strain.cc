@@ -23,6 +23,7 @@ void Strain::on_poll(Heard heard, size_t f, uint64_t packets_offered) {
 
   // Hearsay is acted on but not passed on, or an overload would keep itself alive.
   const bool lags = ease_ < 1;
+  if (lags) lagged_at_ = clock_.now();
   load_ = lags ? wire::Load::kLagging : heard.lagging > f ? wire::Load::kSeesOverload : wire::Load::kEasy;
   // With few neighbours left it cannot hear of more than f, but its own lag is no lie.
   const bool is_unanimous = lags && heard.strained > 0 && heard.easy == 0;

@@ -33,6 +33,7 @@ class Strain {
 
   wire::Load load() const { return load_; }
   bool was_overloaded_since(Instant since) const { return overloaded_at_ >= since; }
+  bool has_lagged_since(Instant since) const { return lagged_at_ >= since; }
   bool is_overloaded() const { return was_overloaded_since(clock_.now() - limits::kOverloadMemory); }
 
  private:
@@ -44,6 +45,7 @@ class Strain {
   uint64_t offered_ = 0;
   double share_ = kMostInHand;
   wire::Load load_ = wire::Load::kEasy;
+  Instant lagged_at_ = Instant::min();
   Instant overloaded_at_ = Instant::min();
 };
 

@@ -4,6 +4,7 @@
 
 #include "attack/rogue.h"
 #include "wire/certificate.h"
+#include "wire/report.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -40,9 +41,9 @@ TEST(AMalingererThatSaysItLags, OverloadsNobodyAndIsCalledLossy) {
   }
 }
 
-// With n2, which does lag, it makes m2 take the mesh for overloaded. m1 has no reason to, and takes m2 for an
-// accomplice. That correct link and two like it are called lossy: a known miss, which may not grow.
-TEST(AMalingererBesideARouterThatDoesLag, IsLeftAndGetsNobodyBlamed) {
+// With n2, which does lag, it makes m2 take the mesh for overloaded. m1 has no reason to, and would take m2 for an
+// accomplice if that forgave the silence.
+TEST(AMalingererBesideARouterThatDoesLag, IsLeftAndIsTheOneCalledLossy) {
   RogueRun run("m3", {.f = 1, .duration_s = 24, .background_pps = 0, .events = lag("n2", 2, 24)});
   run.on_footer = [](RouterId, wire::Footer& footer) { footer.load = wire::Load::kLagging; };
   run.wait(kAttackTime);
@@ -50,8 +51,8 @@ TEST(AMalingererBesideARouterThatDoesLag, IsLeftAndGetsNobodyBlamed) {
   const Outcome outcome = run.finish();
   EXPECT_THAT(outcome.events("overloaded"), testing::Not(IsEmpty()));
   EXPECT_THAT(outcome.blame(), IsEmpty());
-  EXPECT_LE(outcome.records().report.figures.at("honest_lossy"), 3);
-  EXPECT_TRUE(outcome.passes_every_check_but("the scenario's limits are met"));
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_THAT(outcome.verdicts(), Contains("lossy:m2:m3"));
   EXPECT_GT(outcome.loss_since(0), 0);
   EXPECT_LT(outcome.loss_since(12), 0.002);
 }
@@ -180,6 +181,65 @@ TEST(AnImpostorThatDrivesTheVictimToItself, IsLeftAndCalledLossy) {
   EXPECT_TRUE(outcome.keeps_the_promises());
   EXPECT_THAT(outcome.verdicts(), Contains(testing::HasSubstr(":n2")));
   EXPECT_LT(outcome.loss_since(21), 0.002);
+}
+
+// Lateness is excused on a route with a full link, and its own note says that there is one.
+TEST(ADawdlerThatHoldsEveryPacketAndVouchesForItself, IsLeft) {
+  RogueRun run("m3", {.duration_s = 20, .background_pps = 0});
+  run.wait(kAttackTime);
+  std::deque<std::pair<MeshTime, Buffer>> held;
+  run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
+    held.emplace_back(scene.router.mesh_time() + 800ms, Buffer(packet.bytes.begin(), packet.bytes.end()));
+    return false;
+  };
+  run.on_poll = [&](Scene& scene) {
+    for (; !held.empty() && held.front().first <= scene.router.mesh_time(); held.pop_front()) {
+      scene.router.send_frame(scene.hop_of(held.front().second).value().downstream, held.front().second);
+    }
+  };
+  run.on_report = [](Scene& scene, Bytes frame) {
+    const wire::Report report = wire::Report::parse(frame).value();
+    Buffer annotated(frame.begin(), frame.end());
+    const auto position = static_cast<uint8_t>(report.route.position_of(id("m3")).value());
+    report.add_note(annotated, {position, true}, scene.key_shared_with(report.route.ingress()).value());
+    scene.router.send_frame(report.route[position - 1], annotated);
+    return false;
+  };
+  run.wait(12s);
+  EXPECT_FALSE(run.stream_passes("m3"));
+  EXPECT_TRUE(run.finish().keeps_the_promises());
+}
+
+// The links into the victim's egress carry 2 Mbit/s each. It fills them all in the victim's name, with packets that end
+// at a link that does not exist. This one wins, which is a known limit: --gtest_also_run_disabled_tests shows it.
+TEST(AStalkerThatFillsEveryWayToTheEgressInTheVictimsName, DISABLED_CostsTheVictimLittle) {
+  scenario::Scenario scenario = Arena{.duration_s = 70, .background_pps = 0}.scenario();
+  scenario::Topology narrowed;
+  for (const scenario::Node& router : scenario.topology.routers()) narrowed.add_router(router);
+  for (scenario::Link link : scenario.topology.links()) {
+    if (std::ranges::count(link.ends, id("m6")) > 0) link.capacity_bps = 2'000'000;
+    narrowed.add_link(link);
+  }
+  scenario.topology = narrowed;
+  RogueRun run(route({"n4"}), scenario);
+  run.wait(kAttackTime);
+  const std::vector<Route> ways{route({"m0", "n4", "m5", "m6", "s0"}), route({"m0", "n4", "n5", "m6", "s0"}),
+                                route({"m0", "n4", "n5", "n6", "m6", "s0"}),
+                                route({"m0", "n4", "m5", "s5", "m6", "s0"}),
+                                route({"m0", "n4", "m5", "s5", "s6", "m6", "s0"})};
+  run.on_poll = [&, next = Instant()](Scene& scene) mutable {
+    if (scene.now < next) return;
+    next = scene.now + kPollPeriod;
+    for (const Route& way : ways) {
+      Buffer frame;
+      wire::Stamp::put(frame, way, {}, 0, wire::stamp_time(scene.router.mesh_time()), true);
+      frame.resize(frame.size() + sizeof(uint64_t) + 1000);
+      for (int packet = 0; packet < 6; ++packet) scene.router.send_frame(way[2], frame);
+    }
+  };
+  const Outcome outcome = run.finish();
+  EXPECT_THAT(outcome.verdicts(), IsEmpty());
+  EXPECT_LT(outcome.loss_since(10), 0.02);
 }
 
 }  // namespace

@@ -45,89 +45,6 @@ TEST(ABlinderThatSendsStampsFromLastWeekAndTheNextFewDays, BlindsItsNeighbourToI
   EXPECT_TRUE(run.finish().keeps_the_promises());
 }
 
-// The rogue keeps some packets back, and with them the traces that many correct askers then send. It passes each trace
-// on under an honest statement of its own, at a moment and as often as `Trick` likes.
-class Provocateur {
- public:
-  struct Kept {
-    Buffer packet;
-    pb::Control trace;
-    RouterId next;
-    MeshTime stamped;
-    int steps = 0;
-  };
-  using Trick = std::function<void(Scene&, Kept&)>;
-
-  Outcome run(const Trick& trick) {
-    run_.wait(kAttackTime);
-    run_.on_transit = [&](Scene& scene, const wire::Packet& packet) { return !keep(scene, packet); };
-    run_.on_control_in = [&](const pb::Control& message) { return !keep(message); };
-    for (int turn = 0; turn < 1200; ++turn) {
-      run_.act([&](Scene& scene) {
-        for (auto& [stamp, kept] : kept_) {
-          if (kept.trace.has_trace()) trick(scene, kept);
-        }
-      });
-    }
-    return run_.finish();
-  }
-
-  static void pass_on(Scene& scene, const Kept& kept) {
-    pb::Control message = kept.trace;
-    pb::Statement says = claim_of_passing(scene, kept.next, message.trace().subject());
-    says.clear_took();
-    says.clear_passed();
-    *message.mutable_trace()->mutable_statement() = scene.gang.sign(says);
-    scene.send(kept.next, message);
-  }
-
- private:
-  bool keep(Scene& scene, const wire::Packet& packet) {
-    const wire::RouteView& route = packet.stamp.route;
-    const size_t position = route.position_of(id("m2")).value();
-    if (position + 3 >= route.size() || !scene.dice.chance(0.1)) return false;
-    kept_[std::string(as_text(packet.stamp.bytes))] = {{packet.bytes.begin(), packet.bytes.end()},
-                                                       {},
-                                                       route[position + 1],
-                                                       wire::nearest(packet.stamp.time, scene.router.mesh_time())};
-    return true;
-  }
-  bool keep(const pb::Control& message) {
-    const auto kept = kept_.find(message.trace().subject());
-    if (kept != kept_.end()) kept->second.trace = message;
-    return kept != kept_.end();
-  }
-
-  RogueRun run_{"m2", {.f = 1, .duration_s = 32, .background_pps = 300}};
-  std::map<std::string, Kept> kept_;
-};
-
-TEST(AProvocateur, GainsNothingByReplayingOtherAskersTraces) {
-  const auto replay = [](Scene& scene, Provocateur::Kept& kept) {
-    if (kept.steps == 0) scene.router.send_frame(kept.next, kept.packet);
-    if (++kept.steps == 20 || kept.steps == 30) Provocateur::pass_on(scene, kept);
-  };
-  EXPECT_TRUE(Provocateur().run(replay).keeps_the_promises());
-}
-
-TEST(AProvocateur, GainsNothingByKeepingEachPacketInFlightWhileItIsTraced) {
-  const auto chase = [](Scene& scene, Provocateur::Kept& kept) {
-    if (kept.steps < 20) scene.router.send_frame(kept.next, kept.packet);
-    if (++kept.steps == 2) Provocateur::pass_on(scene, kept);
-  };
-  EXPECT_TRUE(Provocateur().run(chase).keeps_the_promises());
-}
-
-TEST(AProvocateur, GainsNothingByHoldingEachTraceUntilTheNextRouterButOneFindsItTooOld) {
-  const auto dawdle = [](Scene& scene, Provocateur::Kept& kept) {
-    if (kept.steps == 0) scene.router.send_frame(kept.next, kept.packet), ++kept.steps;
-    const Duration too_old = RouterConfig().interval + limits::kTraceAge + limits::kLogSlack / 2;
-    const Duration age = scene.router.mesh_time() - kept.stamped;
-    if (kept.steps == 1 && age > too_old - scene.dice.below(100) * 1ms) Provocateur::pass_on(scene, kept), ++kept.steps;
-  };
-  EXPECT_TRUE(Provocateur().run(dawdle).keeps_the_promises());
-}
-
 // Tells a neighbour that all the rogue's links are down, and then that they are up. `nth` counts within one poll.
 void flicker_at(Scene& scene, RouterId neighbor, const pb::Control& meanwhile = {}, uint64_t nth = 0) {
   pb::Advertisement up = all_links_up(scene);
@@ -213,6 +130,56 @@ TEST(ABursterThatOverflowsAFarQueueForAnInstant, IsBorneOutByTheFarEnd) {
   }
   EXPECT_GT(run.drops("m2", "overflow"), 8);
   EXPECT_THAT(run.finish().verdicts(), testing::IsEmpty());
+}
+
+// The packet overflows m2's queue, in the middle of a burst.
+Buffer lose_in_a_burst(RogueRun& run, const Route& route) {
+  Buffer lost;
+  run.act([&](Scene& scene) {
+    const Buffer filler = seal_packet(scene, route);
+    lost = seal_packet(scene, route);
+    for (int packet = 0; packet < 600; ++packet) scene.router.send_frame(route[1], packet == 400 ? lost : filler);
+  });
+  return lost;
+}
+
+std::string stamp_of(const Buffer& packet) { return std::string(as_text(wire::Stamp::parse(packet).value().bytes)); }
+
+// It sends the lost packet again once m2 has answered, and an outsider delays the question until that has reached m3.
+TEST(AnEchoThatOvertakesItsOwnTrace, MakesNoCorrectLinkLookSlow) {
+  RogueRun run("n1", {.duration_s = 20, .victim_pps = 20, .background_pps = 0, .narrow_link_mbps = 0.5});
+  run.wait(kAttackTime);
+  for (int occasion = 0; occasion < 8; ++occasion) {
+    const Buffer packet = lose_in_a_burst(run, kFarRoute);
+    run.wait(760ms);
+    run.on_datagram = [](RouterId from, RouterId to) { return from != id("m2") || to != id("m3"); };
+    run.ask(stamp_of(packet));
+    run.wait(10ms);
+    run.on_datagram = nullptr;
+    run.act([&](Scene& scene) { scene.router.send_frame(kFarRoute[1], packet); });
+    run.wait(500ms);
+  }
+  EXPECT_TRUE(run.finish().keeps_the_promises());
+}
+
+// Of two packets, m2 sees the first 0.9 s before the second. It loses that one, and m3 sees its echo with the second.
+// So m2 would count four of the accomplice's silences where m3 counts two.
+TEST(AnEchoThatBlursOccasionsAtTheNearerRouter, GetsOnlyItsAccompliceCalledLossy) {
+  RogueRun run(route({"n1", "m4"}),
+               Arena{.duration_s = 20, .victim_pps = 20, .background_pps = 0, .narrow_link_mbps = 0.5}.scenario());
+  run.wait(kAttackTime);
+  run.on_control_in = [](const pb::Control& message) { return !message.has_trace(); };
+  for (int pair = 0; pair < 2; ++pair) {
+    const Buffer first = lose_in_a_burst(run, kFarRoute);
+    run.wait(880ms);
+    run.act([&](Scene& scene) { scene.router.send_frame(kFarRoute[1], first); });
+    const std::string second = run.send_packet(kFarRoute);
+    run.wait(500ms);
+    run.ask(stamp_of(first));
+    run.ask(second);
+    run.wait(500ms);
+  }
+  EXPECT_TRUE(run.finish().keeps_the_promises());
 }
 
 }  // namespace
