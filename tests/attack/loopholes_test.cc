@@ -22,15 +22,15 @@ TEST(ADropperThatIsAlwaysTooBusyToAskFurther, IsExcludedOnceMoreThanFAskersWereP
 }
 
 TEST(AnAskerThatMakesCorrectRoutersBusy, GetsNoLinkOfTheirsCalledLossy) {
-  RogueRun run("n1", {.duration_s = 20});
-  for (int trace = 0; trace < 300; ++trace) {
+  RogueRun run("n1", {.duration_s = 34});
+  for (int trace = 0; trace < 650; ++trace) {
     const std::string stamp = run.send_packet(route({"n1", trace % 2 ? "m2" : "n2", "m3", "m4", "m5"}));
     run.ask(stamp);
   }
   const auto says_busy = [](const pb::Testimony& testimony) {
     return wire::peek<pb::Statement>(*testimony.statements().rbegin()).value().busy();
   };
-  EXPECT_THAT(run.testimonies(), Contains(testing::Truly(says_busy)));
+  EXPECT_GT(std::ranges::count_if(run.testimonies(), says_busy), 60);
   EXPECT_THAT(run.finish().verdicts(), testing::IsEmpty());
 }
 
