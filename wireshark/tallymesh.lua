@@ -161,7 +161,7 @@ local function show_note(frame, tree, first, missing)
   note:add(fields.swamped, frame:since(frame.at - 1))
   if has(flags, DROPPED_ALL) then note:add(fields.dropped, frame:since(frame.at - 1), missing or "") end
   if has(flags, DROPPED_SOME) then frame:show_set(note, "dropped", first) end
-  frame:show(note, "tag", 8)
+  frame:show(note, "tag", 4)
 end
 
 local function show_report(frame, tree)

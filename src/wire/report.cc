@@ -102,7 +102,7 @@ void Report::add_note(Buffer& frame, const Note& note, const PairKey& key) const
 }
 
 size_t Report::trailing_vouch(size_t position) const {
-  constexpr size_t kSize = 2 + sizeof tag_;
+  constexpr size_t kSize = 2 + sizeof(NoteTag);
   Reader reader(notes_);
   for (size_t read = 0; read < route.size() && reader.rest().size() > kSize; ++read) read_note(reader);
   const Bytes last = reader.rest();
@@ -120,16 +120,16 @@ std::optional<Report::WrittenNote> Report::read_note(Reader& reader) const {
   if (flags & kDroppedSome && !read_set(reader, note.dropped, first, count)) return std::nullopt;
   if (flags & kDroppedAll) note.dropped = blemishes.missing;
   const Bytes bytes = start.first(start.size() - reader.rest().size());
-  const auto tag = reader.get<uint64_t>();
+  const auto tag = reader.get<NoteTag>();
   return reader.ok() ? std::optional(WrittenNote{std::move(note), bytes, tag}) : std::nullopt;
 }
 
 // Begins with a byte that no report does, and binds the note to one report.
-uint64_t Report::note_tag(Bytes note, const PairKey& key) const {
+Report::NoteTag Report::note_tag(Bytes note, const PairKey& key) const {
   Buffer input = {0};
   append(input, tagged_);
   append(input, note);
-  return key.tag(input);
+  return static_cast<NoteTag>(key.tag(input));
 }
 
 }  // namespace tallymesh::wire

@@ -2,13 +2,14 @@
 //
 //   kind (1) | routers (1) | route (2 each) | run (4) | first | count | blemishes | tag (8) | notes
 //   blemishes:  a bit for each that follows (1) | missing | late | forged | doubled | stray | since (4, with missing)
-//   a note:     position on the route (1) | flags (1) | dropped, if some but not all of the missing | tag (8)
+//   a note:     position on the route (1) | flags (1) | dropped, if some but not all of the missing | tag (4)
 //   a set of sequence numbers, in the shorter of two forms:
 //     2 x how many ranges, then for each its distance from the last one, and its length
 //     2 x how many bytes + 1, then a bit for each number from `first`
 //
 // Tags are under the key that the writer shares with the ingress. They persuade nobody else, and need not: a report
-// decides only whether the ingress asks for signed statements.
+// decides only whether the ingress asks for signed statements. A note's tag can be short, as it cannot be guessed at
+// leisure: the first copy of a report settles its packets, and one note for each router on the route is read.
 #pragma once
 
 #include "base/ranges.h"
@@ -81,13 +82,14 @@ class Report {
   }
 
  private:
+  using NoteTag = uint32_t;
   struct WrittenNote {
     Note note;
     Bytes bytes;
-    uint64_t tag;
+    NoteTag tag;
   };
   std::optional<WrittenNote> read_note(Reader& reader) const;
-  uint64_t note_tag(Bytes note, const PairKey& key) const;
+  NoteTag note_tag(Bytes note, const PairKey& key) const;
 
   Bytes tagged_;
   uint64_t tag_ = 0;
