@@ -43,6 +43,8 @@ class Ledger {
   bool holds(const std::string& key, Epoch epoch) const;
   // The highest version in one author's register for one link, durable or not.
   const Record* latest_link_verdict(const std::string& register_key) const;
+  // Whether a higher version counts for every open epoch that this one does.
+  bool is_outranked(const Record& verdict) const;
   std::optional<pb::Evidence> evidence(std::string_view id) const;
 
   // The epoch that a record made now must name.
@@ -61,7 +63,6 @@ class Ledger {
   };
 
   bool changes_anything(const Record& record) const;
-  bool is_outranked(const Record& verdict) const;
   const Record* find(const std::string& key) const;
   // Epochs before this are closed everywhere.
   Epoch oldest_open() const { return clock_.epoch() - std::min(clock_.epoch(), limits::kDelta + 1); }

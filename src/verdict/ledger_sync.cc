@@ -107,11 +107,14 @@ void LedgerSync::announce(const Record& record, RouterId except) {
   antedated_[record.key()] = record.epoch;
 }
 
+// Only one version in each register matters to an epoch, so few have to go out in time for it.
 void LedgerSync::announce_antedated() {
-  while (!antedated_.empty() && antedatings_.take(clock_.now())) {
+  while (!antedated_.empty() && antedatings_.has_room(clock_.now())) {
     const auto soonest = std::ranges::min_element(antedated_, {}, [](const auto& entry) { return entry.second; });
     const auto record = ledger_.records().find(antedated_.extract(soonest).key());
-    if (record != ledger_.records().end()) owe_to_all(record->second, std::nullopt);
+    if (record == ledger_.records().end() || ledger_.is_outranked(record->second)) continue;
+    antedatings_.spend(1);
+    owe_to_all(record->second, std::nullopt);
   }
 }
 

@@ -7,6 +7,17 @@
 namespace tallymesh::attack {
 namespace {
 
+// When the rogue's clock is next this far into a second.
+void act_at(RogueRun& run, Duration moment, const std::function<void(Scene&)>& action) {
+  for (bool has_acted = false; !has_acted;) {
+    run.act([&](Scene& scene) {
+      const Duration into_second = scene.router.mesh_time().time_since_epoch() % 1s;
+      has_acted = into_second > moment && into_second < moment + 50ms;
+      if (has_acted) action(scene);
+    });
+  }
+}
+
 pb::Control confession(Scene& scene, Epoch epoch) {
   pb::Statement says = claim_of_passing(scene, id("m2"), "any stamp");
   says.clear_passed();
@@ -26,23 +37,18 @@ TEST(ARedaterThatConfessesAtTheEdgeOfOneRoutersHorizon, SplitsNoEpoch) {
                 .network = "clock_skew_ms: 0",
                 .events = {"{at_s: 1, clock_step: {routers: [m2], by_ms: 250}}", "{at_s: 2, crash: [m2], for_s: 1}"}});
   run.wait(10s);
-  for (bool is_sent = false; !is_sent;) {
-    run.act([&](Scene& scene) {
-      const Duration into_second = scene.router.mesh_time().time_since_epoch() % 1s;
-      is_sent = into_second > 850ms && into_second < 900ms;
-      if (is_sent) scene.send(id("m2"), confession(scene, scene.epoch() + 1 + limits::kRecordHorizon));
-    });
-  }
+  act_at(run, 850ms,
+         [](Scene& scene) { scene.send(id("m2"), confession(scene, scene.epoch() + 1 + limits::kRecordHorizon)); });
   const Outcome outcome = run.finish();
   EXPECT_THAT(outcome.blame(), testing::ElementsAre("convicted:m3"));
   EXPECT_TRUE(outcome.keeps_the_promises());
 }
 
-// The rogue has a link to each of twenty routers, which all reach the far side over the one link from `near` to `far`.
-scenario::Scenario funnel() {
+// The rogue has a link to each of many routers, which all reach the far side over the one link from `near` to `far`.
+scenario::Scenario funnel(int spokes) {
   std::string routers = "{name: rogue}, {name: near}, {name: far}, {name: end}";
   std::string links = "{ends: [near, far], cost: 1, delay_ms: 2}, {ends: [far, end], cost: 1, delay_ms: 2}";
-  for (int spoke = 0; spoke < 20; ++spoke) {
+  for (int spoke = 0; spoke < spokes; ++spoke) {
     routers += fmt::format(", {{name: r{}}}", spoke);
     for (const char* hub : {"rogue", "near"}) {
       links += fmt::format(", {{ends: [r{}, {}], cost: 1, delay_ms: 2}}", spoke, hub);
@@ -60,7 +66,7 @@ traffic: {{pps_per_router: 0, streams: [{{name: acme, customer: acme, from: r0, 
 // Meanwhile it asks questions that would wait behind all that.
 TEST(AnAntedaterThatSignsEveryVersionForEveryEpoch, HoldsUpNoCorrectLink) {
   const Route way{RouterId{0}, RouterId{4}, RouterId{1}, RouterId{2}, RouterId{3}};
-  RogueRun run({way.front()}, funnel());
+  RogueRun run({way.front()}, funnel(20));
   run.wait(kAttackTime);
   constexpr uint32_t kEpochs = limits::kRecordHorizon - 1;
   run.on_poll = [&, turn = 0U, pace = Ticker(15ms)](Scene& scene) mutable {
@@ -81,6 +87,29 @@ TEST(AnAntedaterThatSignsEveryVersionForEveryEpoch, HoldsUpNoCorrectLink) {
   EXPECT_TRUE(outcome.keeps_the_promises());
   EXPECT_EQ(outcome.failures_of_correct_links(), 0);
   EXPECT_GE(outcome.epochs_sealed_since(26), 8);
+}
+
+// It hands one neighbour so many corrections that passing them all on would take longer than agreement allows. Only the
+// last, by arrival and by key, excludes anything.
+TEST(AnAntedaterThatCorrectsAllItsVerdictsAtOnce, SplitsNoEpoch) {
+  constexpr RouterId kConfidant{4};
+  constexpr RouterId kLast{9};
+  RogueRun run({RouterId{0}}, funnel(36));
+  const auto sign_all = [&](Scene& scene, Epoch epoch) {
+    for (const RouterId neighbor : scene.router.neighbors_up()) {
+      for (uint32_t version = 1; version <= kLastCleanVersion; ++version) {
+        scene.send(kConfidant, link_verdict(scene, neighbor, version, epoch));
+      }
+    }
+    scene.send(kConfidant, link_verdict(scene, kLast, kLossyForGood, epoch));
+  };
+  run.wait(kAttackTime);
+  run.act([&](Scene& scene) { sign_all(scene, scene.epoch() + limits::kRecordHorizon - 1); });
+  run.wait(11s);  // until the early records have all been offered again
+  act_at(run, 400ms, [&](Scene& scene) { sign_all(scene, scene.epoch() + 1); });
+  const Outcome outcome = run.finish();
+  EXPECT_THAT(outcome.verdicts(), testing::Contains("lossy:rogue:r5"));
+  EXPECT_TRUE(outcome.keeps_the_promises());
 }
 
 }  // namespace
