@@ -109,6 +109,7 @@ TEST(AnAntedaterThatCorrectsAllItsVerdictsAtOnce, SplitsNoEpoch) {
   act_at(run, 400ms, [&](Scene& scene) { sign_all(scene, scene.epoch() + 1); });
   const Outcome outcome = run.finish();
   EXPECT_THAT(outcome.verdicts(), testing::Contains("lossy:rogue:r5"));
+  EXPECT_GE(outcome.epochs_sealed_since(20), 16) << "all but those that the corrections came late for";
   EXPECT_TRUE(outcome.keeps_the_promises());
 }
 
