@@ -69,7 +69,7 @@ All but the last are argued from the code, and were not run.
 - **`lossy` on a correct link is harder to get, not impossible.** Both ends of a link can flicker together, or one can
   wait until its far end advertises for another reason. The link must lie within k links of the attacker, and no one is
   blamed.
-- **Nothing polices what a neighbour sends.** It can fill a correct link under many ingresses' names, even once
+- **A neighbour is held only to its link's capacity** (since the third review). It can fill a correct link under many ingresses' names, even once
   convicted. A victim escapes one full link, but not an attacker that follows it.
 - **The log costs what a neighbour likes to send**: 16 to 32 bytes a packet, for up to 4 million packets for each second
   that it remembers. Each trace searches one such second, and the search is not charged to the neighbour's budget.
@@ -93,7 +93,7 @@ Another reviewer attacked the later mechanisms in the same way ([clock_test.cc](
 | the same with a site of three | the same | **the same** | 12 to 15 s |
 | hog makes up ingresses | starve the victim | **22% lost in a 12 s run** | under 0.2% |
 | malingerer says that it lags, or sees an overload (f = 1) | suspend verdicts, or make a router shed | held | held |
-| the same, beside one router that does lag | a correct link lossy | **three correct links, none of its own** | **not mended**; the victim leaves |
+| the same, beside one router that does lag | a correct link lossy | **three correct links, none of its own** | only its own, since the third review |
 | three in a row (k = 3) keep advertising, and swallow traces | no verdict | **no verdict in 34 s** | **not mended**; the victim leaves |
 | impostor fills a link in the victim's name, and drops on the detour | keep 2% lost | held: under 1.3% for 36 s, then left in 3 s | held; [the test was later mended](check-review.md#the-hostile-tests-and-the-labs-niceness) |
 | flapper resets all its links every 1.4 s (f = 1) | move traffic off its neighbours | held | held |
@@ -113,9 +113,57 @@ mesh's highest now share one. A hog can still use the names of real routers.
 
 - Overload is seen locally, so it has an edge. A router inside forgives an excuse that the one behind it counts, and is
   taken for an accomplice. `f` liars beside one router that does lag make such an edge. Believing a neighbour that says
-  "I forgave it" would let any two colluders escape a verdict with one bit, so I left it.
+  "I forgave it" would let any two colluders escape a verdict with one bit, so I left it. (The third review found another way.)
 - An excuse two or more links away is not held while both ends of that link keep advertising, which colluders can do for
   ever. The mend is to relay every failure, even one that has been taken back; it was not built.
 - A lured router is cut off until the liar has a verdict. By the code, one that is more than 20 s behind refuses the others'
   verdicts as too far ahead, so a liar that is only `busy` toward it could keep it. That was not run.
 - The forger's traces cost the hub four a second for each egress, and go on after the verdict. A larger mesh may not bear that.
+
+## A third review: counting excuses, and dating records
+
+A third reviewer listed eleven attackers from the documents alone. Most had been tried, so those were replaced by variants
+that the code suggested ([busy_test.cc](../tests/hostile/busy_test.cc), [ledger_test.cc](../tests/hostile/ledger_test.cc),
+and the last tests of two older files). Each ran with one seed. None got a correct router blamed.
+
+| attacker | aim | before | the mend |
+|---|---|---|---|
+| redater confesses, for an epoch that only one router's clock allows | split an epoch | **split** | a router that gives an accusation an earlier epoch tells its sender too |
+| antedater signs each version of 20 links' verdicts for each epoch | exhaust a link | **a correct link lossy** | corrections go out at 200 a second, the soonest first |
+| the same, all at once to one neighbour | split an epoch | not run; 3 more epochs skipped under that pacing | outranked ones are not passed on |
+| crowder fills the room where questions wait for a packet in flight | a correct link lossy | **won** | only questions that are paid for wait, and the room has no limit of its own |
+| provocateur asks as the packet sets out on a link of 130 ms | the same | **won** | the wait follows the round trip, up to 0.4 s |
+| hoarder saves up correct askers' traces (interval 10 s) | the same | **won** | an asker's burst covers all its recent questions: 152 at 3 s, where it was 48 |
+| its questions are in time at one router and late at the next | the same | **won** | a router further off counts only younger questions |
+| its packet came once to one router and twice to the next | the same | **won** | for `SURPLUS` the number no longer matters |
+| echo sends a dropped packet again, past its own trace | the same | **won** | a crossing is not timed if the earlier router dropped its packet |
+| echo makes two occasions look like one to the nearer router | the same | **won** | routers further off count stamps, not arrivals |
+| dawdler holds every packet for 0.8 s, and says that its link was full | keep the victim | **kept it** | no such excuse on a route that cannot congest |
+| stalker fills every link into the egress in the victim's name | keep 2% lost | **10.6% lost for 60 s, no verdict** | **not mended**; its test is kept, disabled |
+
+Three of the wins, and the lagging liars of the second review, broke one premise: that a nearer router counts whatever a
+further one does. Whatever a router decides from its own view of a trace is a place to look for more. Four of these attackers
+seemed to be held at first, only because I had built them badly.
+
+**Lagging liars.** Believing "I forgave it" is unsafe, so the word now travels the other way: a trace says that someone
+behind is counting, and a router that does not lag then counts too. A liar gains by that only in a real overload, against
+links within `k` of itself that really are slow. With 3 to 14 of 16 routers starved, in 18 runs, there was no verdict
+before or after. It was not tried with real processes that are short of CPU.
+
+**A neighbour's rate** is limited before the receipt, so what is refused needs no entry in the log. Ten times the
+capacity is now cut to under twice. In 700 random simulations nothing that a router sent was refused.
+
+**Greetings** went out twice a second, and a burst of loss takes a number of datagrams, so one outlasted its fault by 4 s.
+A known neighbour is now greeted ten times a second.
+
+**What remains.** The first two were run, and the rest are argued.
+
+- The stalker. Its packets end at a link that does not exist, so no egress asks about them. The mend is an authenticator
+  for each hop, or queues that are shared out by the whole route behind a packet. Neither was built.
+- A router that lags itself still forgives, so beside `f` liars its own link is called `lossy`, as well as theirs.
+- The dawdler keeps its victim on a route that has any link with a capacity.
+- A router waits for a packet in flight out of the 0.5 s that the one behind allows it. Beyond a round trip of about
+  0.25 s, colluders on both sides of a link can use up the rest.
+- For `MISSING`, a second packet that overtakes the question still makes the nearer router excuse a `busy`.
+- A router remembers excuses for 4,096 paths. In a dense mesh, colluders might fill a nearer router's table.
+- If one end of a link is certified for much more than the other, what it sends beyond that is refused, and looks like a bad wire.

@@ -27,7 +27,6 @@ No run of any campaign, from the first on, blamed a correct router. The seeds th
   1043296783, 1043297214, 1043298272, 1043298452; with `--no-attack`, 2461363603, 2461364327 and 2461364375. They lie near
   the limit, so any change of routing trades some for others. Drawing each frame's lot as it arrives mended four
   known ones, but on 1,551 fresh runs it failed 4 against 3, and was not kept. Ingresses probably have to slow down.
-- A handshake takes 4 s after heavy bursty loss, as greetings are sparse: 618563042.
 - Not diagnosed: 1043289549, 16000701, 51000776; with `--no-attack`, 2461363991 and 2461363159.
 
 ## What it found
