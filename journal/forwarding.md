@@ -30,6 +30,28 @@ Together these took a 64-byte packet from about 690 ns to 540 ns, in alternating
 
 Passing GHASH its state in one aligned store gained nothing that we could measure, and was dropped.
 
+## Why half is out of reach for small packets in large datagrams
+
+On an idle EPYC, 64-byte packets in 8,972-byte datagrams; eight runs of each, in turn, in millions of packets a second.
+The variants were patches of a line or two, and the last two cannot audit: they only show what there is to gain.
+
+| | median | range | of the bare relay |
+|---|---|---|---|
+| bare relay | 12.5 | 9.7 to 13.4 | |
+| the router | 3.7 | 2.9 to 3.9 | 29% |
+| its two fingerprints made independent, so that they can overlap | 3.6 | 3.0 to 3.9 | 28% |
+| with link-time optimisation | 3.5 | 2.4 to 3.9 | 28% |
+| one fingerprint | 4.0 | 3.5 to 4.4 | 32% |
+| none | 4.7 | 3.9 to 4.8 | 37% |
+
+So **no digest could meet the target**. Half of the bare rate allows 160 ns a packet. On a Xeon, the kernel took 43% of the
+router's time, as the header makes 40% more bytes to move, and the link's authentication 7%. The rest is the ladder of
+checks, the log and the queue, none over 5%.
+
+An egress hashes each packet twice, for its seal and for its log, and that is much of auditing's share there. Logging the
+seal instead would halve it, but the ingress knows the seal's key. It could make two packets with one seal, and the
+egress would then sign that it took two of a packet which its correct neighbour passed once.
+
 ## Wrong measurements
 
 - With all nodes as threads of one process, GHASH seemed seven times dearer than it is ([why](digest.md)).

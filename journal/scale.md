@@ -56,7 +56,44 @@ where it took 9 to 21. Small edge routers get the least, as only ingresses can s
 
 Over 11 minutes Harrowgate's busiest router grew from 178 to 228 MB. In a lab of 64 routers at 40,000 packets/s, a hub's
 heap grew from 98 to 125 MB in 200 s while 79 to 86 were in use. The log's pages were vectors, each reserved to a size
-of its own. In blocks of one size, the same hub's heap went from 85 to 94 MB, with 76 to 83 in use.
+of its own. In blocks of one size, the same hub's heap went from 85 to 94 MB, with 76 to 83 in use. Harrowgate
+then [stayed flat for 30 minutes](../docs/results/memory.md).
+
+## What control is made of
+
+Control hardly depends on the rate, so at 10,000 packets/s a router its share nearly doubles. Counted in the simulator,
+with seed 8 and the lab's pace, it was 0.64% of the data:
+
+| | MB in 75 s | |
+|---|---|---|
+| clean reports | 362 | 32 bytes for each link of each route, every 3 s; 12 are the route |
+| reports with notes | 327 | 57 bytes each |
+| verdicts and traces | 121 | each of 20 records crosses most links in both directions |
+| copies for cross-examination | 51 | |
+| hellos, bare receipts, and datagrams for reports alone | 142 | |
+
+Two thirds are reports, and how often those come is how soon a black hole is noticed. So only their size was open.
+A note's tag went from 8 bytes to 4 (f41c3d0), which is safe because a wrong guess spends the report. On one machine the
+shares are then **0.611%**, 0.496% and 0.483% for seeds 8, 9 and 10, against a limit of 0.5%. Seed 8 needs a fifth less.
+By arithmetic, ids packed into 10 bits would save 8%, and leaving the run out of clean reports 5%; naming a verdict
+before sending it would save 10%, and add a round trip to each hop of an exclusion. We built none of them.
+
+## Why seed 8 loses a tenth
+
+Its five attackers carried 22% of all packets, and links are sized to the load that they had before. Shortest paths
+without the five put 775 links over capacity, by up to 15 times. One edge router is left with less than it offers, which
+costs 1.4% of all packets under any routing. A central fluid optimiser, which is a heuristic and no bound, loses 6.7%
+while the five are out. We lose 11 to 14%, and **still 10.6% after 30 minutes**: an ingress knows only what its own packets
+met, and goes on moving lanes between links that are all nearly full.
+
+We tried 39 other settings of the balancer in the simulator (half the rate, 55 s): its steps, the costs of hops and thin
+links, how long it remembers, the order of its lanes, and moving by lot. The loss was 9.0% as it stands, and from 8.5% to
+10.1% with those. Gentler settings and shorter detours lost least, but also forwarded up to 1.2% fewer packets a router,
+since that figure counts hops. None was kept. Doing better needs routers to say where there is room, and to be believed.
+
+With CPU to spare, that still forwards enough: 19,308 packets/s in the simulator, and 19,348 on 16 machines. On one
+machine the last 4 to 6% go because all 32 cores are busy, so that routers shed and queue more. The profile of those
+seconds is flat: a third is the kernel, 17% GHASH and GMAC, and no other function has 3%.
 
 ## On sixteen machines
 
