@@ -116,7 +116,7 @@ TEST_F(KeygenTest, AMistakeInTheMeshFileIsPointedAt) {
   expect_bad_mesh("[b, c]", "[b, a]", "mesh.yaml:10: these two routers already have a link");
   expect_bad_mesh("cost: 10", "cost: 0", "mesh.yaml:9: 'cost' must be a whole number from 1 to 65535, not '0'");
   expect_bad_mesh("name: c", "name: a", "mesh.yaml:7: the router on line 5 has the same name");
-  expect_bad_mesh("name: c", "name: ../c", "mesh.yaml:7: a name is");
+  expect_bad_mesh("name: c", "name: ../c", "mesh.yaml:7: '../c' cannot be a name");
   expect_bad_mesh("10.3.0.0/16", "10.3.0.1/16", "mesh.yaml:7: '10.3.0.1/16' is no prefix");
   expect_bad_mesh("192.0.2.3", "c.example", "mesh.yaml:7: write an address and a port");
   expect_bad_mesh("links:", "linkz:", "mesh.yaml:8: unknown key 'linkz'; did you mean 'links'?");
