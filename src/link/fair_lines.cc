@@ -1,9 +1,18 @@
 #include "link/fair_lines.h"
 
+#include "wire/packet.h"
+
 namespace tallymesh::link {
 namespace {
 
 constexpr size_t kFewestRivals = 4;
+
+// Drawn from the packet's header, which is the same at every hop. So a flow that one queue has thinned keeps the
+// packets that the next will spare too, and loses what its worst link takes instead of something at each.
+size_t lot_of(const FairLines::Waiting& waiting) {
+  const size_t header = std::min(waiting.frame.size(), wire::packet_overhead(wire::kMaxRoute));
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(waiting.frame.data()), header});
+}
 
 }  // namespace
 
@@ -34,7 +43,6 @@ const FairLines::Waiting& FairLines::serve(Instant now) {
   Line& oldest = *std::ranges::min_element(lines_, {}, &Line::since);
   turn_ = fairest.first_turn;
   Line& line = now - oldest.since > limits::kQueueTime ? oldest : fairest;
-  line.drops = 0;
   line.first_turn += line.frames.front().load * line.origin.price();
   return remove(line, line.frames.begin());
 }
@@ -50,14 +58,13 @@ const FairLines::Waiting* FairLines::drop(uint64_t reserve) {
     // By the largest, or only small ones could ever be dropped from a thin link.
     const auto largest = std::ranges::max(rivals, {}, [](Frames::iterator frame) { return frame->load; });
     if (line->origin.ongoing && ongoing_load_ - largest->load < reserve) continue;
-    const size_t lot = dice_() % (rivals.size() + line->drops++);
-    return &remove(*line, rivals[lot < rivals.size() ? lot : 0]);
+    return &remove(*line, std::ranges::max(rivals, {}, [](Frames::iterator frame) { return lot_of(*frame); }));
   }
   return nullptr;
 }
 
 // Were it always the last frame that goes, of flows in step the last would bear all the loss. So it draws lots with
-// those that came with it, and with the few before, at odds that leave all since the last service the same chance.
+// those that came with it, and with the few before.
 FairLines::Rivals FairLines::rivals_in(Line& line) {
   Rivals last;
   for (auto at = line.frames.end(); at != line.frames.begin() && last.size() < kMostRivals;) {

@@ -4,7 +4,6 @@
 
 #include <functional>
 #include <list>
-#include <random>
 
 #include "base/hash_map.h"
 #include "base/pacing.h"
@@ -61,7 +60,6 @@ class FairLines {
     uint64_t last_turn = 0;
     Instant since{};  // of its first frame
     uint64_t load = 0;
-    size_t drops = 0;  // since it was last served
     Frames frames;
   };
 
@@ -75,7 +73,6 @@ class FairLines {
   uint64_t ongoing_load_ = 0;
   uint64_t turn_ = 0;
   HashMap<uint32_t, uint64_t> next_turns_;  // of origins whose lines have emptied
-  std::minstd_rand dice_;                   // predictable, which is enough to break a rhythm
 };
 
 }  // namespace tallymesh::link
