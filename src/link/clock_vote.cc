@@ -60,6 +60,7 @@ std::optional<Claim> claim_by_majority(const Voter& voter, const Camp& own, cons
   // A liar that has lured routers to a false time joins them to the island, but cannot get their packets delivered.
   const bool was_lured =
       !rival.sound_islands.meets(own.sound_islands) && rival.sound_islands.routers() > own.sound_islands.routers();
+  if (was_lured && own.sound_islands.routers() == 1) return Claim::kLargerIsland;  // it has no sound link to lose
   return (has_majority && is_credible) || was_lured ? std::optional(Claim::kMajority) : std::nullopt;
 }
 
