@@ -1,5 +1,5 @@
-// Routers that were suspected, were given starving flows all the same, and let them down. An honest fault can fail a
-// link too, so for that each gets one more chance, a little later. For harm it does not.
+// Routers that were suspected, were given starving flows all the same, and let them down. For harm they wait long.
+// An honest fault can fail a link too, so for that they wait long only if it happens again as soon as they are tried.
 #pragma once
 
 #include <map>
@@ -10,13 +10,20 @@ namespace tallymesh::routing {
 
 class Chances {
  public:
-  void on_wasted(Instant now, RouterId router, bool by_harm) {
+  void on_harm(Instant now, RouterId router) { waits_[router] = {now + limits::kDetourTime, limits::kDetourTime}; }
+
+  void on_failure(Instant now, RouterId router) {
     Wait& wait = waits_[router];
-    if (by_harm) wait = {now + limits::kDetourTime, limits::kDetourTime};
     if (now < wait.until) return;
-    const bool is_forgotten = wait.length == 0s || now - wait.until > limits::kDetourTime;
-    wait.length = is_forgotten ? kFirstWait : limits::kDetourTime;
+    const Duration memory = wait.length == kFirstWait ? kSoon : wait.length;
+    wait.length = now < wait.until + memory ? limits::kDetourTime : kFirstWait;
     wait.until = now + wait.length;
+  }
+
+  // It has passed so many packets that its next failure is not the answer to them.
+  void on_served(Instant now, RouterId router) {
+    const auto wait = waits_.find(router);
+    if (wait != waits_.end() && wait->second.until <= now) waits_.erase(wait);
   }
 
   // The route watch took ongoing flows for that egress away from it.
@@ -42,6 +49,7 @@ class Chances {
 
  private:
   static constexpr Duration kFirstWait = 8s;
+  static constexpr Duration kSoon = 12s;
 
   struct Wait {
     Instant until{};

@@ -14,6 +14,7 @@ constexpr Duration kCongestionPatience = 4s;  // bursts pass by themselves
 constexpr double kMovableShare = 0.005;  // of an ingress's traffic, each time that it looks
 constexpr double kHopCost = 0.1;         // of the loss that is being fled, for each router: a longer route loads others
 constexpr double kMuchBetter = 0.5;
+constexpr double kPickedOn = 4;  // times the loss of the others on the route
 
 }  // namespace
 
@@ -101,6 +102,16 @@ bool RouteWatch::is_mostly_one_customers(const Candidate& everyone) {
   });
 }
 
+// A full queue treats all of one ingress's ongoing flows alike.
+bool RouteWatch::is_picked_on(const Route& route, const Account& account) {
+  Account& everyone = routes_[route][kAllCustomers];
+  everyone.fade(clock_.now());
+  const double others_lost = everyone.loss.lost - account.loss.lost;
+  const double others_sent = everyone.loss.sent - account.loss.sent;
+  const double expected = account.loss.sent * (others_lost + 1) / std::max(others_sent, 1.0);
+  return account.is_ongoing() && account.loss.lost > kPickedOn * (expected + 1);
+}
+
 // Returns whether it took a search.
 bool RouteWatch::consider(const Candidate& candidate, Account& account) {
   const auto& [lost, route, customer] = candidate;
@@ -110,6 +121,7 @@ bool RouteWatch::consider(const Candidate& candidate, Account& account) {
   const auto known = detours_.find({egress, customer});
   const bool has_failed = !is_usual && known != detours_.end() && rate > known->second.tolerated;
   std::vector<Quarter> quarters = quarters_on(candidate, account);
+  if (is_picked_on(route, account)) spillways_.distrust(route);
   if (quarters.empty() || (account.is_congestion() && movable_ <= 0 && !has_failed)) return false;
 
   Detour& detour = detours_[{egress, customer}];

@@ -74,6 +74,7 @@ class RouteWatch {
 
   void enter(const Route& route, CustomerId customer, const Outcome& outcome, Account& account);
   bool is_mostly_one_customers(const Candidate& everyone);
+  bool is_picked_on(const Route& route, const Account& account);
   bool consider(const Candidate& candidate, Account& account);
   std::vector<Quarter> quarters_on(const Candidate& candidate, const Account& account);
   Route find_better(const Route& route, const Account& account, Detour& detour);

@@ -26,6 +26,8 @@ constexpr Duration kRecentHalfLife = 1s;
 constexpr Duration kHastyPause = 750ms;  // between searches: long enough for a first report
 constexpr Duration kCalmPause = 4s;
 constexpr Duration kLease = 20s;
+constexpr Duration kRoomMemory = 5s;       // others come and go, so a link that was full is worth another try
+constexpr uint64_t kPacketsToServe = 300;  // a dropper of 2% lets so many pass once in 400 times
 
 bool crosses(const Route& route, LinkId link) {
   return any_hop(route, [&](RouterId a, RouterId b) { return link_between(a, b) == link; });
@@ -41,12 +43,13 @@ Spill::Spill(Instant now, const Topology& topology, RouteTable& table, Chances& 
 void Spill::reset() {
   ways_ = {{route_, narrowest(*topology_, route_), kBarred}};
   rooms_.clear();
+  is_spread_ = false;
 }
 
 const Route& Spill::steer(size_t bytes) {
   bytes_ += bytes;
   ++packets_;
-  if (!is_spread()) return route_;
+  if (!is_spread_) return route_;
   drop_ways(
       [&](const Way& way) { return !is_up(*topology_, way.route) || table_->common().of(way.route) >= kDrained; });
   Way& way = *std::ranges::min_element(ways_, {}, &Way::busy);
@@ -63,19 +66,27 @@ void Spill::observe(Instant now, const Route& route, std::span<const Outcome> ou
   };
   recent_.fade(now, kRecentHalfLife);
   for (const Outcome& outcome : outcomes) {
+    // Other flows may have this way as their route, and would hide what it does to ours.
+    if (table_->route(route_.back(), outcome.customer, outcome.quarter) != route_) continue;
     // Only congestion begins a spill: other loss is for the inquest and the watch.
     const bool is_lost =
-        is_spread() ? outcome.fate != Outcome::Fate::kArrived : outcome.fate == Outcome::Fate::kCongestion;
+        is_spread_ ? outcome.fate != Outcome::Fate::kArrived : outcome.fate == Outcome::Fate::kCongestion;
     if (sample.sent++ == 0) sample.first = outcome.time;
     // Reports may overtake each other.
     sample.span_s = std::max(sample.span_s, std::abs(seconds(wire::between(sample.first, outcome.time))));
     if (outcome.fate == Outcome::Fate::kCongestion) ++sample.overflows[outcome.dropped_at];
     way->has_harmed |= outcome.fate == Outcome::Fate::kLost && !any_hop(route, failed_lately);
+    way->arrived += outcome.fate == Outcome::Fate::kArrived;
     sample.lost += is_lost;
     recent_.sent += 1;
     recent_.lost += is_lost ? 1 : 0;
   }
   if (sample.sent >= kLeastSample && sample.span_s >= kShortestSampleSeconds) judge(now, *way);
+}
+
+void Spill::distrust(const Route& way) {
+  const auto found = std::ranges::find(ways_.begin() + 1, ways_.end(), way, &Way::route);
+  if (found != ways_.end()) found->has_harmed = true;
 }
 
 // A fair queue gives an ingress its share however much more it sends, so what a lossy way delivers is its room.
@@ -91,7 +102,7 @@ void Spill::judge(Instant now, Way& way) {
   const double delivered_bps =
       std::max(claim * (1 - loss) * (sample.sent - 1) * packet_bits_ / sample.span_s, packet_bits_);
   if (recent_.rate() > limits::kHeavyLoss) last_heavy_ = now;
-  if (delivered_bps == 0 || (!is_spread() && last_heavy_ != now)) return;
+  if (delivered_bps == 0 || (!is_spread_ && last_heavy_ != now)) return;
   way.clean_samples = loss > limits::kWatchedLoss ? 0 : way.clean_samples + 1;
   way.room_bps = way.clean_samples == 0 ? delivered_bps : std::max(way.room_bps, kMargin * delivered_bps);
   way.room_bps = std::min(way.room_bps, narrowest(*topology_, way.route));
@@ -99,8 +110,9 @@ void Spill::judge(Instant now, Way& way) {
   double passed = sample.sent;
   for (const auto& [hop, dropped] : sample.overflows) {
     passed -= dropped;
-    rooms_[link_between(way.route[hop], way.route[hop + 1])] =
-        delivered_bps * std::max(1.0, passed / std::max(sample.sent - sample.lost, 1U));
+    const double bps = delivered_bps * std::max(1.0, passed / std::max(sample.sent - sample.lost, 1U));
+    rooms_[link_between(way.route[hop], way.route[hop + 1])] = {bps, now};
+    is_spread_ = true;
   }
 }
 
@@ -112,6 +124,7 @@ void Spill::measure(Instant now) {
   if (packets_ > 0) packet_bits_ = bits / static_cast<double>(std::exchange(packets_, 0));
   if (recent_.rate() < kStarvingLoss) starving_since_.reset();
   if (recent_.rate() >= kStarvingLoss && !starving_since_) starving_since_ = now;
+  std::erase_if(rooms_, [&](const auto& room) { return now - room.second.seen > kRoomMemory; });
   if (ways_.size() == 1) return;
   const Avoid avoid = table_->avoiding(route_.back());
   drop_ways(
@@ -124,11 +137,23 @@ void Spill::drop_ways(const std::function<bool(const Way&)>& is_spoilt) {
       ++way;
       continue;
     }
-    for (const RouterId suspect : way->dared) chances_->on_wasted(measured_, suspect, way->has_harmed);
-    for (const RouterId router : way->route) {
-      if (way->has_harmed && std::ranges::count(route_, router) == 0) chances_->on_wasted(measured_, router, false);
-    }
+    hold_against_routers(*way);
     way = ways_.erase(way);
+  }
+}
+
+void Spill::hold_against_routers(const Way& way) {
+  const auto failed = find_hop(way.route, [&](RouterId a, RouterId b) { return !is_up(*topology_, {a, b}); });
+  for (const RouterId suspect : way.dared) {
+    if (way.has_harmed) {
+      chances_->on_harm(measured_, suspect);
+    } else if (!failed || suspect == way.route[*failed] || suspect == way.route[*failed + 1]) {
+      if (way.arrived >= kPacketsToServe) chances_->on_served(measured_, suspect);
+      chances_->on_failure(measured_, suspect);
+    }
+  }
+  for (const RouterId router : way.route) {
+    if (way.has_harmed && std::ranges::count(route_, router) == 0) chances_->on_failure(measured_, router);
   }
 }
 
@@ -141,12 +166,12 @@ double Spill::shortfall() const {
 // What the operator built too thin is left alone until it loses much.
 bool Spill::wants_a_way(Instant now) const {
   return now >= next_search_ && last_used_ == now && shortfall() > 0 &&
-         (is_spread() || route_ != table_->unhindered_route(route_.back()));
+         (is_spread_ || route_ != table_->unhindered_route(route_.back()));
 }
 
 size_t Spill::add_ways(Instant now) {
   next_search_ = now + (now - last_heavy_ < kCalmPause ? kHastyPause : kCalmPause);
-  if (!is_spread()) last_heavy_ = now;
+  if (!is_spread_) last_heavy_ = now;
   const Avoid avoid = heeded(starving_since_ && now - *starving_since_ >= kStarvingPatience);
   size_t searches = 1;
   while (add_way(avoid) && shortfall() > 0 && ways_.size() < kMostWays) ++searches;
@@ -179,11 +204,12 @@ bool Spill::add_way(const Avoid& heeded) {
   Avoid avoid = heeded;
   avoid.add_to_every_router(penalty_for(kHopCost));
   avoid.need(wanted_bps);
-  std::map<LinkId, double> left = rooms_;
+  std::set<LinkId> known;
+  for (const auto& [link, room] : rooms_) known.insert(link);
   for (const Way& way : ways_) {
-    for (size_t hop = 1; hop < way.route.size(); ++hop) left[link_between(way.route[hop - 1], way.route[hop])] = 0;
+    for (size_t hop = 1; hop < way.route.size(); ++hop) known.insert(link_between(way.route[hop - 1], way.route[hop]));
   }
-  for (const auto& [link, unused] : left) {
+  for (const LinkId& link : known) {
     const double room_bps = room_left(link.first, link.second);
     const bool is_spent = room_bps < kLeastShare * bps_;
     avoid.add(link.first, link.second,
@@ -201,6 +227,7 @@ bool Spill::add_way(const Avoid& heeded) {
     ways_.erase(std::ranges::min_element(ways_.begin() + 1, ways_.end(), {}, &Way::room_bps));
   }
   ways_.push_back({found, room_bps, table_->avoiding(route_.back()).of(found), dared_by(found)});
+  is_spread_ = true;
   return true;
 }
 
@@ -217,7 +244,7 @@ Route Spill::dared_by(const Route& way) const {
 double Spill::room_left(RouterId from, RouterId to) const {
   const LinkId link = link_between(from, to);
   const auto known = rooms_.find(link);
-  double room_bps = known != rooms_.end() ? known->second : narrowest(*topology_, {from, to});
+  double room_bps = known != rooms_.end() ? known->second.bps : narrowest(*topology_, {from, to});
   for (const Way& way : ways_) {
     if (crosses(way.route, link)) room_bps -= way.room_bps;
   }
@@ -225,7 +252,7 @@ double Spill::room_left(RouterId from, RouterId to) const {
 }
 
 Route Spill::settle(Instant now) {
-  if (!is_spread()) return {};
+  if (!is_spread_) return {};
   const Way& best = *std::ranges::max_element(ways_, {}, &Way::room_bps);
   const bool is_proven = best.clean_samples >= kSamplesToProve && best.room_bps >= kMarginToProve * bps_;
   const bool may_do = narrowest(*topology_, best.route) >= kMargin * bps_ && best.dared.empty();

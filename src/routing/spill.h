@@ -17,6 +17,8 @@ class Spill {
   // Valid until the next call of anything here.
   const Route& steer(size_t bytes);
   void observe(Instant now, const Route& route, std::span<const Outcome> outcomes);
+  // The route watch has found that this way picks on one customer.
+  void distrust(const Route& way);
 
   // Takes stock of what was sent since the last call.
   void measure(Instant now);
@@ -48,10 +50,18 @@ class Spill {
     double loss = 0;          // lately
     double busy = 0;          // seconds' worth that it has been given
     int clean_samples = 0;    // in a row
+    uint64_t arrived = 0;
     Sample sample{};
   };
 
+  // What a link delivered when it overflowed.
+  struct Room {
+    double bps;
+    Instant seen;
+  };
+
   void reset();
+  void hold_against_routers(const Way& way);
   void judge(Instant now, Way& way);
   void drop_ways(const std::function<bool(const Way&)>& is_spoilt);
   Route dared_by(const Route& way) const;
@@ -59,15 +69,15 @@ class Spill {
   bool add_way(const Avoid& heeded);
   double room_left(RouterId from, RouterId to) const;
   double shortfall() const;
-  bool is_spread() const { return ways_.size() > 1 || !rooms_.empty(); }
 
   const Topology* topology_;
   RouteTable* table_;
   Chances* chances_;
   Route route_;
-  std::vector<Way> ways_;           // the route itself is the first
-  std::map<LinkId, double> rooms_;  // what links delivered when they overflowed
-  uint64_t bytes_ = 0;              // these two since `measured_`
+  std::vector<Way> ways_;  // the route itself is the first
+  std::map<LinkId, Room> rooms_;
+  bool is_spread_ = false;
+  uint64_t bytes_ = 0;  // these two since `measured_`
   uint64_t packets_ = 0;
   double bps_ = 0;
   double packet_bits_ = 0;

@@ -20,6 +20,12 @@ void Spillways::observe(const Route& route, std::span<const Outcome> outcomes) {
   for (Spill& spill : spills->second) spill.observe(clock_.now(), route, outcomes);
 }
 
+void Spillways::distrust(const Route& way) {
+  const auto spills = spills_.find(way.back());
+  if (spills == spills_.end()) return;
+  for (Spill& spill : spills->second) spill.distrust(way);
+}
+
 std::vector<Spillways::Relief> Spillways::poll() {
   const Instant now = clock_.now();
   if (!polls_.due(now)) return {};

@@ -21,6 +21,8 @@ class Spillways {
   // For a packet of an ongoing flow that the table sends by `route`. Valid until the next call of anything here.
   const Route& steer(const Route& route, size_t bytes);
   void observe(const Route& route, std::span<const Outcome> outcomes);
+  // Closes it, wherever it is a spillway.
+  void distrust(const Route& way);
   std::vector<Relief> poll();
 
   // The route watch has taken ongoing flows away from this router, so no spillway may lightly lead back to it.
