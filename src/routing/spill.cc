@@ -165,12 +165,13 @@ double Spill::shortfall() const {
 
 // What the operator built too thin is left alone until it loses much.
 bool Spill::wants_a_way(Instant now) const {
-  return now >= next_search_ && last_used_ == now && shortfall() > 0 &&
+  const Duration pause = now - last_heavy_ < kCalmPause ? kHastyPause : kCalmPause;
+  return now - last_search_ >= pause && last_used_ == now && shortfall() > 0 &&
          (is_spread_ || route_ != table_->unhindered_route(route_.back()));
 }
 
 size_t Spill::add_ways(Instant now) {
-  next_search_ = now + (now - last_heavy_ < kCalmPause ? kHastyPause : kCalmPause);
+  last_search_ = now;
   if (!is_spread_) last_heavy_ = now;
   const Avoid avoid = heeded(starving_since_ && now - *starving_since_ >= kStarvingPatience);
   size_t searches = 1;

@@ -85,7 +85,7 @@ class Spill {
   Instant measured_;
   Instant last_used_;
   Instant last_heavy_{};
-  Instant next_search_{};
+  Instant last_search_{};
   std::optional<Instant> starving_since_;
 };
 
