@@ -24,7 +24,7 @@ void mark(Ranges& seconds, int64_t second) {
 }  // namespace
 
 PacketLog::PacketLog(const Clock& clock, const crypto::Secret& key, Duration memory)
-    : clock_(clock), stamp_hash_(crypto::derive(key, "stamp")), hash_(crypto::derive(key, "packet")), memory_(memory) {}
+    : clock_(clock), hash_(key), memory_(memory) {}
 
 PacketLog::Second PacketLog::second_of(const wire::Stamp& stamp) const {
   return wire::nearest(stamp.time, clock_.mesh()).time_since_epoch() / 1s;
@@ -36,8 +36,9 @@ PacketLog::Second PacketLog::oldest() const { return (clock_.mesh() - memory_).t
 PacketLog::Second PacketLog::newest() const { return (clock_.mesh() + 2 * limits::kLifetime).time_since_epoch() / 1s; }
 
 PacketLog::Entry PacketLog::entry_for(const wire::Packet& packet, uint8_t detail) const {
-  const auto rest = hash_(packet.bytes.subspan(packet.stamp.bytes.size()));
-  return {stamp_hash_(packet.stamp.bytes), (rest[0] ^ packet.bytes.size()) & (~uint64_t{0} >> 8), detail};
+  const auto stamp = hash_(packet.stamp.bytes);
+  const auto whole = hash_(packet.bytes.subspan(packet.stamp.bytes.size()), stamp);
+  return {stamp[0], (whole[0] ^ packet.bytes.size()) & (~uint64_t{0} >> 8), detail};
 }
 
 PacketLog::Page* PacketLog::open_page(PageKey key) {
@@ -65,7 +66,7 @@ void PacketLog::lost(RouterId from, const wire::Packet& packet, Fate fate) {
 }
 
 PacketLog::Account PacketLog::account(RouterId from, const wire::Stamp& stamp) const {
-  return count(from, stamp, [print = stamp_hash_(stamp.bytes)](const Entry& entry) { return entry.stamp == print; });
+  return count(from, stamp, [print = hash_(stamp.bytes)[0]](const Entry& entry) { return entry.stamp == print; });
 }
 
 PacketLog::Account PacketLog::account(RouterId from, const wire::Packet& packet) const {

@@ -85,7 +85,6 @@ class PacketLog {
   Account count(RouterId from, const wire::Stamp& stamp, Matches matches) const;
 
   const Clock& clock_;
-  crypto::ShortMac stamp_hash_;
   crypto::UniversalHash hash_;
   Duration memory_;
   std::map<PageKey, Page> pages_;

@@ -19,7 +19,7 @@ class PairKey {
   uint64_t tag(Bytes bytes) const { return tag_(bytes); }
 
  private:
-  uint64_t finish(Bytes stamp, const crypto::UniversalHash::Value& hash, size_t length, Sealed as) const;
+  uint64_t finish(const crypto::UniversalHash::Value& hash, size_t length, Sealed as) const;
 
   crypto::UniversalHash hash_;
   crypto::ShortMac seal_;
