@@ -52,6 +52,17 @@ An egress hashes each packet twice, for its seal and for its log, and that is mu
 seal instead would halve it, but the ingress knows the seal's key. It could make two packets with one seal, and the
 egress would then sign that it took two of a packet which its correct neighbour passed once.
 
+Two of its four calls of GHASH are for the short stamp, so we gave that to SipHash: in the seal (b7e1824), and then in the
+log too (0dcb8e2). Auditing's share at a batched egress, as the median and range of five runs in turn:
+
+| | as it was | the seal | the seal and the log |
+|---|---|---|---|
+| one machine | 25.3% (23.0 to 27.7) | 23.0% (22.2 to 25.9) | |
+| another of the same kind | | 26.4% (24.9 to 27.3) | 25.9% (25.2 to 27.1) |
+
+The first looked like a win until it was run again. The share sits at its target, on either side by chance, and both
+changes were taken back.
+
 ## Wrong measurements
 
 - With all nodes as threads of one process, GHASH seemed seven times dearer than it is ([why](digest.md)).
