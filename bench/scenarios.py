@@ -12,7 +12,6 @@ import runs
 
 DEFAULT = ["one-customer", "colluding-rewrite", "honest-storm", "cascade", "excuses", "split"]
 FIGURES = ["bypass_s", "excluded_s", "named_s", "outage_s"]
-FIRST_OTHER_SEED = 101
 
 
 def faults_of(outcome):
@@ -35,6 +34,7 @@ def main():
     parser = runs.arguments(__doc__)
     parser.add_argument("names", nargs="*", default=DEFAULT, help="of files in examples/scenarios")
     parser.add_argument("--seeds", type=int, default=10, help="how many beside the file's own (default: 10)")
+    parser.add_argument("--first-seed", type=int, default=101, help="where those begin (default: 101)")
     parser.add_argument("--lab", action="store_true", help="run real processes, one scenario at a time")
     parser.add_argument("--publish", action="store_true", help="write the table to docs/results")
     args = parser.parse_args()
@@ -42,7 +42,7 @@ def main():
     scenarios = {}
     for name in args.names:
         scenario = runs.example(name)
-        for seed in [scenario["seed"], *range(FIRST_OTHER_SEED, FIRST_OTHER_SEED + args.seeds)]:
+        for seed in [scenario["seed"], *range(args.first_seed, args.first_seed + args.seeds)]:
             scenarios[name, seed] = {**scenario, "seed": seed}
     mode = "lab" if args.lab else "sim"
     outcomes = runs.run_all(scenarios, 1 if args.lab else args.jobs, mode=mode)
