@@ -70,7 +70,7 @@ void Forwarder::originate(const Route& route, Bytes payload, audit::Sender sende
   append(frame_, payload);
   if (const auto packet = wire::Packet::parse(frame_)) {
     if (!auditor_.log.took(self_, *packet).is_logged) return counters_.count(Drop::kOverflow);
-    pass_on(*packet, route[1]);
+    pass_on(*packet, 0);
   }
 }
 
@@ -92,7 +92,7 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet) {
   if (has_expired) return drop(packet, Drop::kExpired, Fate::kExpired);
   if (position + 1 == route.size()) return arrive(packet, age);
   if (hooks_.on_transit && !hooks_.on_transit(packet)) return counters_.count(Drop::kTakenByStage);
-  pass_on(packet, route[position + 1]);
+  pass_on(packet, position);
 }
 
 // Only the egress can tell a forged stamp. Names that are made up must not each get a share of a queue, and a line to
@@ -101,9 +101,10 @@ RouterId Forwarder::known_or_none(RouterId router) const {
   return wire::router_id(std::min<size_t>(number(router), context_.topology.size()));
 }
 
-void Forwarder::pass_on(const wire::Packet& packet, RouterId next) {
-  link::Link* link = context_.links.find(next);
-  const link::Origin origin{known_or_none(packet.stamp.route.ingress()), packet.stamp.ongoing};
+void Forwarder::pass_on(const wire::Packet& packet, size_t position) {
+  link::Link* link = context_.links.find(packet.stamp.route[position + 1]);
+  const link::Origin origin{known_or_none(packet.stamp.route.ingress()), packet.stamp.ongoing,
+                            static_cast<uint8_t>(position)};
   const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
   if (refusal) drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
 }

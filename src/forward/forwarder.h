@@ -50,7 +50,7 @@ class Forwarder {
   void originate(const Route& route, Bytes payload, audit::Sender sender);
   void on_packet(RouterId from, const wire::Packet& packet);
   RouterId known_or_none(RouterId router) const;
-  void pass_on(const wire::Packet& packet, RouterId next);
+  void pass_on(const wire::Packet& packet, size_t position);
   void arrive(const wire::Packet& packet, Duration age);
   void drop(const wire::Packet& packet, Drop reason, audit::PacketLog::Fate fate);
   void on_report(std::optional<RouterId> from, Bytes frame);

@@ -14,6 +14,13 @@ size_t lot_of(const FairLines::Waiting& waiting) {
   return std::hash<std::string_view>()({reinterpret_cast<const char*>(waiting.frame.data()), header});
 }
 
+// The router that it passed so many hops before this one, or none if that is the ingress or lies before it.
+std::optional<RouterId> came_by(const FairLines::Waiting& waiting, size_t hops_back) {
+  if (hops_back >= waiting.hops) return std::nullopt;
+  Reader reader(waiting.frame);
+  return wire::RouteView::read(reader, wire::FrameKind::kPacket).value()[waiting.hops - hops_back];
+}
+
 }  // namespace
 
 void FairLines::add(Instant now, Origin origin, Bytes frame, size_t data_bytes, size_t load) {
@@ -24,6 +31,7 @@ void FairLines::add(Instant now, Origin origin, Bytes frame, size_t data_bytes, 
   waiting.frame.assign(frame.begin(), frame.end());
   waiting.data_bytes = data_bytes;
   waiting.load = load;
+  waiting.hops = origin.hops;
   waiting.since = now;
   line.since = line.frames.front().since;
   line.last_turn = line.first_turn + line.load * origin.price();
@@ -54,10 +62,11 @@ const FairLines::Waiting* FairLines::drop(uint64_t reserve) {
     };
     const auto line = std::ranges::max_element(lines_, {}, claim);
     if (line == lines_.end() || claim(*line) == 0) break;
-    const Rivals rivals = rivals_in(*line);
+    Rivals rivals = rivals_in(*line);
     // By the largest, or only small ones could ever be dropped from a thin link.
     const auto largest = std::ranges::max(rivals, {}, [](Frames::iterator frame) { return frame->load; });
     if (line->origin.ongoing && ongoing_load_ - largest->load < reserve) continue;
+    keep_busiest_branch(rivals);
     return &remove(*line, std::ranges::max(rivals, {}, [](Frames::iterator frame) { return lot_of(*frame); }));
   }
   return nullptr;
@@ -73,6 +82,20 @@ FairLines::Rivals FairLines::rivals_in(Line& line) {
     last.push_back(at);
   }
   return last;
+}
+
+// Any router can send in an ingress's name, but not by the way that the real packets come, as it is on every route that
+// it sends by. So where the rivals' ways part, looking back from here, the one that brought most of them gives way.
+void FairLines::keep_busiest_branch(Rivals& rivals) {
+  const size_t farthest = std::ranges::max(rivals, {}, [](Frames::iterator frame) { return frame->hops; })->hops;
+  for (size_t back = 1; back < farthest; ++back) {
+    absl::InlinedVector<std::optional<RouterId>, kMostRivals> ways;
+    for (const Frames::iterator frame : rivals) ways.push_back(came_by(*frame, back));
+    const auto brought = [&](std::optional<RouterId> way) { return std::ranges::count(ways, way); };
+    const auto most = brought(std::ranges::max(ways, {}, brought));
+    const auto is_spared = [&](Frames::iterator frame) { return brought(came_by(*frame, back)) < most; };
+    rivals.erase(std::remove_if(rivals.begin(), rivals.end(), is_spared), rivals.end());
+  }
 }
 
 const FairLines::Waiting& FairLines::remove(Line& line, Frames::iterator which) {

@@ -14,8 +14,9 @@ namespace tallymesh::link {
 struct Origin {
   RouterId router;
   bool ongoing = false;
+  uint8_t hops = 0;  // that this packet has come from there: no part of the origin's identity
 
-  bool operator==(const Origin&) const = default;
+  bool operator==(const Origin& other) const { return key() == other.key(); }
   uint32_t key() const { return 2 * number(router) + ongoing; }
   // What a byte costs it. New flows get their due as long as the mean flow has this many packets.
   uint64_t price() const { return ongoing ? 1 : 16; }
@@ -27,6 +28,7 @@ class FairLines {
     Buffer frame;
     uint32_t data_bytes = 0;
     uint32_t load = 0;  // what it counts toward the capacity; without any it is never dropped
+    uint8_t hops = 0;
     Instant since{};
   };
 
@@ -65,6 +67,7 @@ class FairLines {
 
   Line& line_of(Origin origin);
   static Rivals rivals_in(Line& line);
+  static void keep_busiest_branch(Rivals& rivals);
   const Waiting& remove(Line& line, Frames::iterator which);
 
   std::vector<Line> lines_;  // none is empty

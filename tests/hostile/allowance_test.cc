@@ -211,8 +211,8 @@ TEST(ADawdlerThatHoldsEveryPacketAndVouchesForItself, IsLeft) {
 }
 
 // The links into the victim's egress carry 2 Mbit/s each. It fills them all in the victim's name, with packets that end
-// at a link that does not exist. This one wins, which is a known limit: --gtest_also_run_disabled_tests shows it.
-TEST(AStalkerThatFillsEveryWayToTheEgressInTheVictimsName, DISABLED_CostsTheVictimLittle) {
+// at a link that does not exist.
+TEST(AStalkerThatFillsEveryWayToTheEgressInTheVictimsName, CostsTheVictimLittle) {
   scenario::Scenario scenario = Arena{.duration_s = 70, .background_pps = 0}.scenario();
   scenario::Topology narrowed;
   for (const scenario::Node& router : scenario.topology.routers()) narrowed.add_router(router);
