@@ -166,7 +166,8 @@ TEST(AnImpostorWhosePacketsAreLikeTheVictims, CostsItNextToNothing) {
   EXPECT_LT(outcome.loss_since(seconds(kAttackTime)), 0.005);
 }
 
-TEST(AnImpostorThatDrivesTheVictimToItself, IsLeftAndCalledLossy) {
+// These once drove the victim off its route, and onto the impostor.
+TEST(AnImpostorWhosePacketsAreLargerThanTheVictims, CannotDrawItAway) {
   RogueRun run("n2", {.duration_s = 60, .background_pps = 0, .narrow_link_mbps = 2});
   run.wait(kAttackTime);
   drop_in_silence(run);
@@ -176,11 +177,11 @@ TEST(AnImpostorThatDrivesTheVictimToItself, IsLeftAndCalledLossy) {
     return drop(scene, packet);
   };
   pose_as_the_victim(run, 1200, 53s);
-  EXPECT_GT(carried, 100) << "the victim never came";
+  EXPECT_GT(run.drops("m2", "overflow"), 1000);
+  EXPECT_EQ(carried, 0);
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
-  EXPECT_THAT(outcome.verdicts(), Contains(testing::HasSubstr(":n2")));
-  EXPECT_LT(outcome.loss_since(21), 0.002);
+  EXPECT_LT(outcome.loss_since(seconds(kAttackTime)), 0.002);
 }
 
 // Lateness is excused on a route with a full link, and its own note says that there is one.
