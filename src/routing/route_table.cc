@@ -151,8 +151,11 @@ std::vector<RouterId> RouteTable::near_a_verdict(RouterId egress) {
   for (const Incident& incident : destinations_[egress].incidents) {
     const auto hop = find_hop(incident.route, [&](RouterId a, RouterId b) { return excluded_.touches(a, b); });
     if (!hop) continue;
-    suspects.insert(suspects.end(), {incident.route[*hop], incident.route[*hop + 1]});
-    suspects.insert(suspects.end(), incident.suspects.begin(), incident.suspects.end());
+    std::vector<RouterId> near = incident.suspects;
+    near.insert(near.end(), {incident.route[*hop], incident.route[*hop + 1]});
+    const auto culprit = std::ranges::find_if(near, [&](RouterId router) { return common().of(router) >= kLossy; });
+    if (culprit != near.end()) keep_accomplices(near, incident.route, *culprit);
+    suspects.insert(suspects.end(), near.begin(), near.end());
   }
   return suspects;
 }
@@ -212,10 +215,15 @@ void RouteTable::remember(std::vector<Incident>& incidents, Incident incident) c
   incidents.push_back(std::move(incident));
 }
 
+void RouteTable::keep_accomplices(std::vector<RouterId>& suspects, const Route& route, RouterId culprit) const {
+  const ptrdiff_t reach = std::max<ptrdiff_t>(self_.certificate.max_adjacent, 1) - 1;
+  const auto place = [&](RouterId router) { return std::ranges::find(route, router); };
+  std::erase_if(suspects, [&](RouterId one) { return std::abs(place(one) - place(culprit)) > reach; });
+}
+
 // Once a router on the route is convicted, only those that could have been its accomplices remain suspect.
 bool RouteTable::narrow(std::vector<Incident>& incidents) const {
   bool narrowed = false;
-  const ptrdiff_t reach = std::max<ptrdiff_t>(self_.certificate.max_adjacent, 1) - 1;
   for (Incident& incident : incidents) {
     const Route& route = incident.route;
     const auto culprit = std::find_if(route.begin() + 1, route.end() - 1,
@@ -224,8 +232,7 @@ bool RouteTable::narrow(std::vector<Incident>& incidents) const {
     if (incident.suspects.empty()) incident.suspects.assign(route.begin() + 1, route.end() - 1);
     // A trace that ended elsewhere on the route is not explained by this conviction.
     if (std::ranges::count(incident.suspects, *culprit) == 0) continue;
-    std::erase_if(incident.suspects,
-                  [&](RouterId one) { return std::abs(std::ranges::find(route, one) - culprit) > reach; });
+    keep_accomplices(incident.suspects, route, *culprit);
     incident.is_explained = true;
     narrowed = true;
   }

@@ -65,7 +65,7 @@ class RouteTable {
   // What a route to this egress must heed: common(), the incidents, and the ends of links that failed lately.
   Avoid avoiding(RouterId egress, Penalty for_failures = 20 * kPercent);
   bool has_incidents(RouterId egress) { return !destinations_[egress].incidents.empty(); }
-  // The suspects of those incidents whose routes have since had a verdict.
+  // The suspects of those incidents whose routes have since had a verdict, unless it clears them.
   std::vector<RouterId> near_a_verdict(RouterId egress);
   // Gives a quarter of one customer's flows a route of its own, until that fails. An empty one takes it back.
   void assign(RouterId egress, CustomerId customer, Quarter quarter, Route route);
@@ -109,6 +109,7 @@ class RouteTable {
   bool is_no_worse(Choice& choice, const Route& usual) const;
   void choose(Choice& choice, RouterId egress, const Avoid& avoid) const;
   void remember(std::vector<Incident>& incidents, Incident incident) const;
+  void keep_accomplices(std::vector<RouterId>& suspects, const Route& route, RouterId culprit) const;
   bool narrow(std::vector<Incident>& incidents) const;
   void forget(const std::function<bool(const Incident&)>& is_over);
 
