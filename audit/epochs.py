@@ -3,7 +3,7 @@
 from collections import defaultdict
 from itertools import combinations
 
-from record import DELTA_S, STOPS, covers, is_blame
+from record import DELTA_S, STOPS, covers, in_force, is_blame
 
 # No document bounds the wait for a seal. A boot and a late record cost Δ each; this leaves room for several.
 SEALING_LIMIT_S = 5 * DELTA_S
@@ -75,3 +75,28 @@ def a_router_with_a_bad_disk_catches_up_before_it_seals_or_forwards(run):
                     if any(covers(run.held(other, t), verdict) for other in others):
                         problem = f"{router}'s first {event['event']}, at {run.at(t)}, came without {verdict}"
                         yield None if covers(life.held(t), verdict) else problem
+
+
+def settled_seals(run):
+    """The seals of routers to which nothing has happened for a while, so that every record that they hold counts."""
+    for life in run.all_lives():
+        news = [event["t"] for event in life.events if event["event"] not in ("epoch", "moved")]
+        for seal in life.all("epoch"):
+            begin, end = seal["t"] - SEALING_LIMIT_S, seal["t"] + DELTA_S
+            if end < run.end and not any(begin <= t <= end for t in news):
+                if not any(f.touches(begin, end) for f in run.faults_of(life.router, STOPS + ("starve",))):
+                    yield life, seal
+
+
+def a_seal_commits_to_the_excluded_set(run):
+    """Agreement on digests would be worth nothing if different sets had the same one."""
+    pairs = {(seal["excluded"], in_force(life.held(seal["t"]))) for life, seal in settled_seals(run)}
+    for digest, held in pairs:
+        others = [sorted(other) for d, other in pairs if (d == digest) != (other == held)]
+        yield f"the digest {digest} of {sorted(held)} clashes with that of {others[0]}" if others else None
+
+
+def a_quiet_router_seals_every_epoch(run):
+    for life, seal in settled_seals(run):
+        follows = any(other["epoch"] == seal["epoch"] + 1 for other in life.all("epoch"))
+        yield None if follows else f"{life.router} skipped the epoch after {run.at(seal['t'])}"

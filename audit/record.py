@@ -33,6 +33,11 @@ def covers(held, verdict_id):
     return verdict_id in held or any(f"convicted:{name}" in held for name in named_in(verdict_id))
 
 
+def in_force(held):
+    """No event marks that replacement, since nothing is readmitted."""
+    return frozenset(v for v in held if not (v.startswith("accused") and covers(held - {v}, v)))
+
+
 @dataclass(frozen=True)
 class Fault:
     t: float

@@ -47,3 +47,23 @@ def a_router_with_a_full_disk_holds_each_verdict_or_has_no_links(run):
                     links = live_links(run.life_at(router, t + DELTA_S), t + DELTA_S)
                     problem = f"{router} lacked {verdict} at {run.at(t + DELTA_S)}, yet was linked to {links}"
                     yield problem if links and not covers(run.held(router, t + DELTA_S), verdict) else None
+
+
+def a_router_that_cannot_store_gives_an_alarm(run):
+    for router in run.correct:
+        for full in run.faults_of(router, ["disk_full"]):
+            if any(full.t < t < full.until - DELTA_S for t in first_seen(run).values()):
+                life = run.life_at(router, full.t)
+                told = any(full.t <= e["t"] <= full.until for e in life.all("alarm"))
+                stored = any(full.t < e["t"] < full.until - DELTA_S for e in life.all("stored"))
+                yield None if told or stored else f"{router} said nothing of its full disk from {run.at(full.t)}"
+
+
+def an_overload_needs_more_than_f_starved_routers(run):
+    """And it ends with them: while it lasts, no excuse is held against anyone."""
+    f = run.scenario.get("protocol", {}).get("max_compromised", 3)
+    for life in run.all_lives():
+        for begin, end in overloads(life):
+            times = (begin, min(end, life.events[-1]["t"]))
+            wrong = [t for t in times if len(run.starved(t - QUIET_S, t) | run.compromised) <= f]
+            yield f"{life.router} was overloaded at {run.at(wrong[0])}" if wrong else None

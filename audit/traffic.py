@@ -9,6 +9,7 @@ LOSS_LIMIT = 0.02  # what promise 2 calls harm
 # Promise 5 names no time. This is the longest outage that examples/scenarios/split.yaml allows.
 RECOVERY_S = 3
 FLIGHT_S = 0.5  # a fault also takes the packets that were sent just before it
+CRASH_S = 0.5  # README.md: the slowest crash of a transit router
 UNCOUNTED_S = 0.55  # a host writes its counts every half second, and may be a little late
 
 
@@ -47,10 +48,10 @@ def first_blamed(run):
 
 
 def gaps_with_a_path(run):
-    """The receivers' silences, in seconds, during which a path existed all along."""
+    """The receivers' silences during which a path existed all along."""
     streams, blamed = {stream["name"]: stream for stream in run.scenario["traffic"]["streams"]}, first_blamed(run)
     gaps = run.lines("gaps.jsonl") if (run.folder / "gaps.jsonl").exists() else []
-    return [g["until"] - g["t"] for g in gaps if has_path(run, streams[g["stream"]], g["t"], g["until"], blamed)]
+    return [g for g in gaps if has_path(run, streams[g["stream"]], g["t"], g["until"], blamed)]
 
 
 def seconds_with_a_path(run):
@@ -78,6 +79,9 @@ def needs_a_starved_router(run, name, t):
 
 
 def traffic_flows_whenever_a_path_exists(run):
+    """Where the scenario makes links overflow, only the limit on outages applies."""
+    if run.scenario.get("network", {}).get("congestion_loss"):
+        return
     for stream, t, row in seconds_with_a_path(run):
         if is_recovering(run, t) or needs_a_starved_router(run, stream, t):
             continue
@@ -97,3 +101,11 @@ def no_outage_outlasts_recovery(run):
         length = (length if t - last < 1.5 else 0) + 1 if is_out else 0
         outages[stream] = (t, length)
         yield f"{stream} had been out for {length} s at {run.at(t + 1)}" if length > RECOVERY_S else None
+
+
+def one_routers_crash_costs_half_a_second(run):
+    gaps = gaps_with_a_path(run)
+    for crash in run.faults:
+        if crash.kind == "crash" and len(crash.routers) == 1:
+            longest = max((g["until"] - g["t"] for g in gaps if abs(g["t"] - crash.t) <= FLIGHT_S), default=0)
+            yield None if longest <= CRASH_S else f"the crash at {run.at(crash.t)} cost {longest:.2f} s"

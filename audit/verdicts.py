@@ -5,8 +5,9 @@ A check yields one entry for each case that it examined: None if the promise hel
 
 import json
 import subprocess
+from collections import Counter
 
-from record import DELTA_S, covers, is_blame, named_in
+from record import DELTA_S, covers, in_force, is_blame, named_in
 
 EXCLUSION_LIMIT_S = 60
 LASTING_HARM_S = 30
@@ -114,7 +115,7 @@ def traffic_never_moves_onto_what_is_blamed(run):
         for move in life.all("moved"):
             route = move.get("route", [])
             uses = [{name} for name in route[1:-1]] + [set(ends) for ends in zip(route, route[1:])]
-            if blamed := sorted(filter(is_blame, life.held(move["t"] - 0.001))):
+            if blamed := sorted(filter(is_blame, in_force(life.held(move["t"] - 0.001)))):
                 wrong = [verdict for verdict in blamed if named_in(verdict) in uses]
                 yield f"{life.router} moved traffic onto {wrong[0]} at {run.at(move['t'])}" if wrong else None
 
@@ -148,3 +149,14 @@ def evidence_is_verified_from_outside(run, verifier):
         proof = json.loads(result.stdout)
         matches = verdict.startswith(proof["verdict"]) and set(proof["routers"]) == named_in(verdict)
         yield None if matches else f"the evidence for {verdict} proves {proof['verdict']} {proof['routers']}"
+
+
+def verdicts_add_up_as_the_protocol_says(run):
+    """More than f accused links convict a router, and more than f lossy ones make it lossy."""
+    f = run.scenario.get("protocol", {}).get("max_compromised", 3)
+    for life in run.all_lives():
+        held = in_force(life.held())
+        for name in sorted(set().union(*map(named_in, held))):
+            links = Counter(v.split(":")[0] for v in held if name in named_in(v) and len(named_in(v)) == 2)
+            is_right = links["accused"] <= f and (links["lossy"] <= f or covers(held, f"lossy:{name}"))
+            yield None if is_right else f"{life.router} held of {name}: {sorted(v for v in held if name in named_in(v))}"

@@ -11,6 +11,7 @@ START, DURATION = 1000, 100
 CORRECT = ["a", "b", "c"]
 LINKS = [["a", "b"], ["b", "c"], ["a", "x"], ["x", "c"]]
 VERDICT = {"id": "convicted:x", "verdict": "convicted", "routers": ["x"]}
+LOSSY = {"id": "lossy:a:x", "verdict": "lossy", "routers": ["a", "x"]}
 # tally-verify has tests of its own. Here a file holds the answer to give, and an empty one is invalid.
 VERIFIER = '#!/bin/sh\ntest -s "$4" && cat "$4"\n'
 
@@ -18,7 +19,7 @@ VERIFIER = '#!/bin/sh\ntest -s "$4" && cat "$4"\n'
 class Record:
     """x attacks at second 10 and is convicted at 11. b loses power at 30, and c its disk at 50, each for 2 s.
 
-    a has a full disk at the verdict and is overloaded from 20 to 25, and its wall clock jumps at 85.
+    a has a full disk at the verdict and is starved and then overloaded from 20 to 25, and its wall clock jumps at 85.
     """
 
     def __init__(self):
@@ -27,12 +28,14 @@ class Record:
         self.streams = [{"t": START + s, "stream": "s", "sent": 100, "delivered": 100, "damaged": 0} for s in range(DURATION)]
         self.evidence = json.dumps(VERDICT)
         self.absences = []
+        self.gaps = []
         self.faults = [
-            {"t": START + 30, "until": START + 32, "kind": "power_loss", "routers": ["b"]},
+            {"t": START + 30, "until": START + 32.1, "kind": "power_loss", "routers": ["b"]},
             {"t": START + 50, "until": START + 52, "kind": "crash", "routers": ["c"], "disk": "empty"},
             {"t": START + 10, "until": START + 15, "kind": "disk_full", "routers": ["a"]},
             {"t": START + 85, "until": None, "kind": "clock_step", "routers": ["a"]},
         ]
+        self.starve("a", 19, 20)
         for name, away in (("a", ()), ("b", range(30, 37)), ("c", range(50, 57))):
             self.add(name, 0, "caught_up")
             self.learn(name, 11, VERDICT)
@@ -43,11 +46,18 @@ class Record:
             self.add(name, second + 0.1, "caught_up")
             self.add(name, second + 0.1, "link_up", routers=[name, neighbour])
         self.erase("b", "announced", 32, 33)
-        self.add("a", 1, "link_up", routers=["a", "b"])
+        for name, neighbour, second in (("a", "b", 1), ("a", "b", 32.7), ("b", "c", 1), ("b", "c", 52.7), ("c", "b", 1)):
+            self.add(name, second, "link_up", routers=[name, neighbour])
+        self.add("b", 32.7, "link_up", routers=["b", "c"])
+        for name, neighbour, second in (("a", "b", 30.3), ("c", "b", 30.3), ("b", "c", 50.3)):
+            self.add(name, second, "link_down", routers=[name, neighbour])
+        self.add("a", 11, "alarm", detail="cannot write the ledger")
         self.add("a", 12, "moved", route=["a", "b", "c"])
         self.add("a", 20, "overloaded")
         self.add("a", 24.5, "stored", id="lossy:a:x")
         self.add("a", 25, "relieved")
+        self.learn("a", 91, LOSSY)
+        self.add("a", 92, "moved", route=["a", "b", "c"])
 
     def add(self, router, second, event, **fields):
         self.events[router].append({"t": START + second, "event": event, **fields})
@@ -72,6 +82,13 @@ class Record:
     def starve(self, router, begin, end):
         self.faults.append({"t": START + begin, "until": START + end, "kind": "starve", "routers": [router]})
 
+    def partition(self, router, begin, end):
+        self.faults.append({"t": START + begin, "until": START + end, "kind": "partition", "routers": [router]})
+
+    def crash_x(self, costing):
+        self.faults.append({"t": START + 70, "until": START + 72, "kind": "crash", "routers": ["x"]})
+        self.gaps.append({"t": START + 70, "until": START + 70 + costing, "stream": "s"})
+
     def deliver(self, seconds, **counts):
         for second in seconds:
             self.streams[second].update(counts)
@@ -80,11 +97,12 @@ class Record:
         streams = [{"name": "s", "from": "a", "to": "c", "pps": 100}]
         return {
             "run.json": [{"started_at": START, "duration_s": DURATION, "routers": CORRECT + ["x"], "compromised": ["x"]}],
-            "scenario.yaml": [{"traffic": {"streams": streams}}],
+            "scenario.yaml": [{"protocol": {"max_compromised": 1}, "traffic": {"streams": streams}}],
             "topology.json": [{"links": [{"ends": ends} for ends in LINKS]}],
             "faults.jsonl": self.absences,
             "inflicted.jsonl": self.faults,
             "harm.jsonl": self.harm,
+            "gaps.jsonl": self.gaps,
             "streams.jsonl": self.streams,
             **{f"routers/{name}/events.jsonl": sorted(rows, key=lambda row: row["t"]) for name, rows in self.events.items()},
         }
@@ -126,6 +144,7 @@ DOCTORED = [
     ("calls no link lossy", lambda r: r.learn("a", 24.5, {"id": "lossy:a:x", "routers": ["a", "x"], "detail": "a says: wire"})),
     ("seals nothing soon after a record", lambda r: r.add("a", 22.5, "stored", id="lossy:a:x")),
     ("never moves onto", lambda r: r.change("a", "moved", 12, 12, route=["a", "x", "c"])),
+    ("never moves onto", lambda r: r.learn("a", 11.5, {"id": "accused:b:c", "routers": ["b", "c"]})),
     ("gets nothing more to harm", lambda r: r.harm.append({"t": START + 13, "router": "x", "packets": 1})),
     ("with a full disk", lambda r: r.change("a", "excluded", 11, 11, t=START + 16)),
     ("sealed twice", lambda r: r.change("b", "epoch", 37, 37, epoch=29)),
@@ -134,6 +153,19 @@ DOCTORED = [
     ("ignores its wall clock", lambda r: r.shift_clock("a", 87, -0.6)),
     ("honest faults are only", lambda r: (r.starve("b", 60, 66), r.learn("a", 70, {"id": "lossy:a:b", "routers": ["a", "b"]}))),
     ("no outage outlasts", lambda r: (r.starve("a", 60, 80), r.deliver(range(68, 72), delivered=0))),
+    ("an overload needs", lambda r: r.faults.pop()),
+    ("an overload needs", lambda r: r.change("a", "relieved", 25, 25, t=START + 40)),
+    ("a broken link is soon down", lambda r: (r.partition("c", 70, 75), r.add("c", 70.3, "link_down", routers=["c", "b"]))),
+    ("no sound link goes down", lambda r: r.add("a", 70, "link_down", routers=["a", "b"])),
+    ("a mended link comes back", lambda r: r.erase("a", "link_up", 32, 33)),
+    ("verdicts add up", lambda r: [r.learn("a", 80, {"id": f"accused:b:{end}", "routers": ["b", end]}) for end in "ac"]),
+    ("verdicts add up", lambda r: [r.learn("a", 80, {"id": f"lossy:b:{end}", "routers": ["b", end]}) for end in "ac"]),
+    ("a last resort", lambda r: r.change("a", "moved", 92, 92, route=["a", "x", "c"])),
+    ("gives an alarm", lambda r: (r.erase("a", "alarm", 11, 11), r.erase("a", "stored", 11, 11))),
+    ("a seal commits", lambda r: r.change("a", "epoch", 70, 70, excluded="other")),
+    ("a quiet router seals", lambda r: r.change("a", "epoch", 60, 60, epoch=0)),
+    ("crash costs half a second", lambda r: r.crash_x(costing=0.6)),
+    ("routes are simple", lambda r: r.change("a", "moved", 12, 12, route=["a", "c"])),
 ]
 
 
@@ -154,7 +186,10 @@ def test_a_doctored_record_fails(tmp_path, check, doctor):
 
 def test_a_partition_excuses_different_sets_and_lost_traffic(tmp_path):
     record = Record()
-    record.faults.append({"t": START + 65, "until": START + 75, "kind": "partition", "routers": ["a"]})
+    record.partition("a", 65, 75)
+    for router, neighbour in ("ab", "ba"):
+        record.add(router, 65.3, "link_down", routers=[router, neighbour])
+        record.add(router, 75.5, "link_up", routers=[router, neighbour])
     record.change("a", "epoch", 70, 70, excluded="other")
     record.deliver(range(65, 75), delivered=0)
     assert record.audit(tmp_path).returncode == 0
@@ -164,6 +199,7 @@ def test_starvation_excuses_a_lossy_link_and_some_loss_while_it_lasts(tmp_path):
     record = Record()
     record.starve("b", 60, 80)
     record.learn("a", 70, {"id": "lossy:a:b", "routers": ["a", "b"]})
+    record.add("a", 72, "readmitted", id="lossy:a:b")
     record.deliver(range(60, 80), delivered=60)
     assert record.audit(tmp_path).returncode == 0
 

@@ -1,0 +1,65 @@
+"""What the documents say of links that fail, and of the routes that an ingress chooses."""
+
+from record import STOPS, is_blame, named_in
+from strain import live_links
+
+SILENCE_S = 1  # an idle link may be silent for 0.9 s, and an overloaded router waits four dead times
+INFLICTING_S = 1  # a fault is known only to within the time that it took to inflict
+SETTLING_S = 15  # no document bounds a first hold-down
+
+
+def correct_links(run):
+    return [(a, b) for ends in run.links if not set(ends) & run.compromised for a, b in (ends, ends[::-1])]
+
+
+def a_broken_link_is_soon_down(run):
+    for fault in run.faults:
+        t = fault.t + INFLICTING_S + SILENCE_S
+        for router, neighbour in correct_links(run):
+            is_stopped = any(stop.touches(fault.t, t) for stop in run.faults_of(router, STOPS))
+            if fault.kind != "disk_full" and fault.breaks(router, neighbour) and t < fault.until and not is_stopped:
+                is_up = neighbour in live_links(run.life_at(router, t), t)
+                yield f"{router} still had {neighbour} up at {run.at(t)}" if is_up else None
+
+
+def no_sound_link_goes_down(run):
+    """Whatever attackers send. A router that steps its clock begins every session anew, and gives an alarm."""
+    steps = [(router, e["t"]) for router, e in run.events("alarm") if "clock was stepped" in e["detail"]]
+    for router, event in run.events("link_down"):
+        ends, t = set(event["routers"]), event["t"]
+        if t < run.start or t > run.end or ends & run.compromised:
+            continue
+        faults = [fault for fault in run.faults if fault.touches(t - SILENCE_S - INFLICTING_S, t + INFLICTING_S)]
+        struck = any(f.breaks(*ends) or f.kind in ("starve", "impair") and ends & f.routers for f in faults)
+        stepped = any(name in ends and abs(t - at) <= SILENCE_S for name, at in steps)
+        yield None if struck or stepped else f"{router} lost {event['routers'][1]} at {run.at(t)}: {event.get('detail')}"
+
+
+def a_mended_link_comes_back_by_itself(run):
+    t = run.end - SILENCE_S
+    for router, neighbour in correct_links(run):
+        if not any(f.touches(t - SETTLING_S, t) and f.breaks(router, neighbour) for f in run.faults):
+            yield None if neighbour in live_links(run.life_at(router, t), t) else f"{router} ended without {neighbour}"
+
+
+def routes_are_simple_and_follow_certified_links(run):
+    links = [set(ends) for ends in run.links]
+    for router, move in run.events("moved"):
+        if route := move.get("route"):
+            is_sound = route[0] == router and len(set(route)) == len(route)
+            is_sound = is_sound and all(set(ends) in links for ends in zip(route, route[1:]))
+            yield None if is_sound else f"{router} chose {route} at {run.at(move['t'])}"
+
+
+def a_lossy_link_is_a_last_resort(run):
+    for router, move in run.events("moved"):
+        route, t = move.get("route"), move["t"]
+        held = run.held(router, t - 0.001)
+        lossy = [named_in(verdict) for verdict in held if not is_blame(verdict)]
+        if not route or not lossy:
+            continue
+        uses = [{name} for name in route[1:-1]] + [set(ends) for ends in zip(route, route[1:])]
+        suspects = set().union(*map(named_in, held)) - {route[-1]}
+        ends_are_clear = not any(route[0] in link and route[-1] in link for link in lossy)
+        had_better = ends_are_clear and route[-1] in run.reachable(router, t - SETTLING_S, t, suspects)
+        yield f"{router} chose {route} at {run.at(t)}" if had_better and any(v in uses for v in lossy) else None
