@@ -84,3 +84,16 @@ reactions switched off, so does the liar's. The new impostor test survives that,
 **Niceness** loosens no check. It applies from eight routers a core on, follows from the topology and the expected load,
 and knows nothing of attackers or events. But it does shape a result: its weights were fitted on Harrowgate, whose hubs
 starve without it. That lab stands for routers with processors sized to their load, and not for equal ones.
+
+## The last changes
+
+A fourth outsider read every change to the tests and checkers from f5b3acb to c1d5e38. **None loosens anything.** The
+checkers only had their constants moved, and three tests of the provocateur only changed files.
+
+| change | verdict | it fails when |
+|---|---|---|
+| The asker that makes correct routers `busy` asks 650 times, not 300 (86725a3) | Stricter. Its budget had grown, so it no longer overran it. It must now draw over 60 `busy`, not one, and still no verdict is allowed | one asker's word is enough: two correct links become `lossy` |
+| The liar beside a lagging router (11c09f4, 2ef7d89) | Stricter: every promise, and only its own link | an overloaded router forgives every excuse again |
+| The impostor with large packets (c1d5e38) | Stricter. It no longer gets a verdict because it no longer gets a packet, and the victim may lose 0.2% from the start, not only after 21 s. The queue must overflow | not tried. The test that it replaces showed the victim coming |
+| Lured routers (11c09f4) | Stricter, but 49d3471 left slack: traffic is clean 4 to 7 s after a router's links mend, and 9 to 12 s after a site's. **The limits are now 8 and 13 s**, from 12 and 18. It is still a miss: 7 of the 8 cases fail promise 5 | |
+| Eight attackers in `busy_test.cc` | They asserted only that nothing went wrong, so an attack that never began would pass. **Each must now play its trick.** The one that keeps packets in flight is convicted after three, and so tests little else; that is now asserted | five, with 2ef7d89 undone, and a sixth if replayed questions count. Neither breaks that one, or the one that lets traces grow old |

@@ -34,6 +34,8 @@ class Provocateur {
         }
       });
     }
+    EXPECT_TRUE(std::ranges::any_of(kept_, [](const auto& kept) { return kept.second.steps > 0; }))
+        << "it never played its trick";
     return run_.finish();
   }
 
@@ -80,7 +82,9 @@ TEST(AProvocateur, GainsNothingByKeepingEachPacketInFlightWhileItIsTraced) {
     if (kept.steps < 20) scene.router.send_frame(kept.next, kept.packet);
     if (++kept.steps == 2) Provocateur::pass_on(scene, kept);
   };
-  EXPECT_TRUE(Provocateur().run(chase).keeps_the_promises());
+  const Outcome outcome = Provocateur().run(chase);
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_THAT(outcome.verdicts(), testing::Contains("convicted:m2")) << "the egress gets the packet more than once";
 }
 
 TEST(AProvocateur, GainsNothingByHoldingEachTraceUntilTheNextRouterButOneFindsItTooOld) {
@@ -129,6 +133,8 @@ class Hoarder {
     };
   }
 
+  ~Hoarder() { EXPECT_GT(released_, 10) << "it hardly played its trick"; }
+
   void forge_for(Duration time) {
     for (int turn = 0; turn < time / (5 * kPollPeriod); ++turn) {
       run.act([](Scene& scene) {
@@ -153,6 +159,7 @@ class Hoarder {
       says.set_question(pb::SURPLUS);
       *message.mutable_trace()->mutable_statement() = scene.gang.sign(says);
       scene.send(id("m4"), message);
+      ++released_;
     }
   }
 
@@ -160,6 +167,7 @@ class Hoarder {
 
  private:
   std::vector<pb::Control> hoard_;
+  size_t released_ = 0;
 };
 
 // The longer the interval, the longer a question keeps.
