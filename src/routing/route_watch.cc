@@ -142,8 +142,10 @@ bool RouteWatch::consider(const Candidate& candidate, Account& account) {
     movable_ -= each * static_cast<double>(quarters.size());
   }
   for (const Quarter quarter : quarters) table_.assign(egress, customer, quarter, better);
-  // Heavy loss is the spillways' own business, and such a link may still be worth a part of the flow.
-  for (size_t position = 1; position + 1 < route.size() && rate < limits::kHeavyLoss; ++position) {
+  // Heavy loss, or a route that is certified too thin, says nothing against its routers: they may still be worth a part
+  // of the flow.
+  const bool had_room = rate < limits::kHeavyLoss && narrowest(table_.topology(), route) >= spillways_.bps_on(route);
+  for (size_t position = 1; position + 1 < route.size() && had_room; ++position) {
     if (account.is_ongoing() && account.droppers >> position & 1) spillways_.on_left(egress, route[position]);
   }
   table_.announce({route, better.empty() ? table_.usual_route(egress) : better, customer,
