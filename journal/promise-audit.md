@@ -71,7 +71,7 @@ that needed them. A starved router's links may become `lossy`, as the protocol s
 held only to the limit on outages, and so is every stream where the scenario makes links overflow.
 
 Away from faults, run 25's streams lost 74 packets of 210,006. But one lost 5% to 12% for 4 s, from 8 s after a host came
-back; that was not diagnosed. Run 26 lost 8 of 336,003.
+back: its ingress had moved off one congested detour onto another, and left that 4 s later. Run 26 lost 8 of 336,003.
 
 In runs 22 and 24 to 26 harm ended within 0.9 s. Every router had excluded the attacker within 0.9 s, but for those behind a
 partition or with a full disk, which did as that ended. In run 23 the silent attacker harmed for 2.3 s and was excluded in
