@@ -9,6 +9,7 @@ namespace tallymesh {
 namespace {
 
 constexpr Duration kNoticeablePause = 5 * kPollPeriod;
+constexpr Duration kTimeToLeave = 300ms;  // for the news to reach the ingresses, and their last packets to pass
 
 }  // namespace
 
@@ -109,7 +110,8 @@ void Router::Parts::weigh_strain() {
 void Router::Parts::poll() {
   weigh_strain();
   ledger.poll();
-  if (has_failed) return;
+  if (leave_at_ && clock.now() >= *leave_at_) leave();
+  if (has_left()) return;
   if (seam_) seam_->poll();
   inbox_.poll();
   if (audits_.due(clock.now())) {
@@ -123,7 +125,7 @@ void Router::Parts::poll() {
   }
   if (releases_.due(clock.now())) release_only_ways();
   ledger_sync.poll();
-  readiness_.poll();
+  if (!leave_at_) readiness_.poll();
   flooding.poll();
   for (const auto& link : links.all()) link->poll();
 }
@@ -202,7 +204,14 @@ void Router::Parts::on_store_failed(std::string_view why) {
   if (std::exchange(has_failed, true)) return;
   journal.note("alarm", fmt::format("cannot write the ledger ({}): all links are down until it can", why));
   ledger.epochs().suspend();
+  if (!leave_at_) leave_at_ = clock.now() + kTimeToLeave;
+  flooding.set_leaving(true);
+}
+
+void Router::Parts::leave() {
+  leave_at_.reset();
   for (const auto& link : links.all()) link->close("this router cannot write its ledger");
+  flooding.set_leaving(false);
   flooding.poll();
 }
 

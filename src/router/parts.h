@@ -20,6 +20,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   void poll();
   void on_stored(uint64_t ticket);
   void on_store_failed(std::string_view why);
+  bool has_left() const { return has_failed && !leave_at_; }
   void configure(const RouterConfig& config);
   void follow_certificate(wire::Certificate certificate);
 
@@ -67,12 +68,14 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   bool dispatch(RouterId from, pb::Control& message);
   void obey(const verdict::ExcludedSet& before, const std::string& stored_id);
   void disown_dead_keys(RouterId router);
+  void leave();
   void weigh_strain();
   void release_only_ways();
 
   Inbox inbox_;
   Readiness readiness_;
   std::unique_ptr<Seam> seam_;
+  std::optional<Instant> leave_at_;  // it has failed, and only relays what is still on its way
   bool was_overloaded_ = false;
   Ticker audits_{40ms};
   Ticker releases_{200ms};

@@ -11,7 +11,7 @@ Router::~Router() = default;
 
 void Router::on_datagram(Instant now, Bytes datagram) {
   parts_->advance(now);
-  if (parts_->has_failed) return parts_->counters.count(Reject::kNoSession);
+  if (parts_->has_left()) return parts_->counters.count(Reject::kNoSession);
   parts_->links.on_datagram(datagram);
 }
 

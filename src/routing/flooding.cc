@@ -181,6 +181,11 @@ void Flooding::set_drained(bool drained) {
   if (std::exchange(drained_, drained) != drained) readvertise(News::kBad);
 }
 
+void Flooding::set_leaving(bool is_leaving) {
+  is_leaving_ = is_leaving;
+  readvertise(News::kBad);
+}
+
 // The sequence starts from the clock, so that a router needs no disk to outbid its earlier boots.
 void Flooding::advertise() {
   sequence_ = std::max<uint64_t>(sequence_ + 1, clock_.mesh().time_since_epoch() / 1ms);
@@ -191,7 +196,7 @@ void Flooding::advertise() {
   says.set_drained(drained_);
   const auto& links = links_.all();
   says.mutable_up()->resize((links.size() + 7) / 8);
-  for (size_t index = 0; index < links.size(); ++index) {
+  for (size_t index = 0; index < links.size() && !is_leaving_; ++index) {
     if (links[index]->state() == link::State::kUp) (*says.mutable_up())[index / 8] |= static_cast<char>(1 << index % 8);
   }
   auto certificate = topology_.node(self_.id()).certificate;

@@ -28,6 +28,8 @@ class Flooding {
   enum class News { kBad, kGood };
   void readvertise(News news);
   void set_drained(bool drained);
+  // Advertises every link as down while it still works, so that traffic is gone before it is.
+  void set_leaving(bool is_leaving);
   bool drained() const { return drained_; }
 
   void poll();
@@ -72,6 +74,7 @@ class Flooding {
   HashMap<RouterId, Budget> relays_;
 
   bool drained_ = false;
+  bool is_leaving_ = false;
   bool is_unheard_ = false;  // nothing has been advertised to others since the boot
   uint64_t sequence_ = 0;
   Instant advertise_at_ = Instant::max();

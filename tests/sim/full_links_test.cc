@@ -62,5 +62,12 @@ TEST(AFlowWhoseTransitRouterCrashes, ReturnsWithinHalfASecondThoughEveryLinkOfTh
   EXPECT_LT(longest_silence, 500ms);
 }
 
+TEST(AFlowWhoseTransitRouterCanNoLongerWrite, LosesNothing) {
+  Simulation run(ring(100, 100, 0, "{at_s: 3, disk_full: [b]}"));
+  run.run_until(14s);
+  EXPECT_EQ(run.router("b")->status(Router::Detail::kBrief).state(), "failed");
+  for (const scenario::StreamRow& row : run.finish().streams) EXPECT_EQ(row.delivered, row.sent) << row.t;
+}
+
 }  // namespace
 }  // namespace tallymesh::sim
