@@ -1,11 +1,6 @@
 #include "routing/flaps.h"
 
 namespace tallymesh::routing {
-namespace {
-
-constexpr size_t kMostRelapses = 4;
-
-}  // namespace
 
 void Flaps::on_failure(Instant now, LinkId link) {
   Failures& failures = failures_[link];

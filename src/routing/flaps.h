@@ -10,6 +10,8 @@ namespace tallymesh::routing {
 
 class Flaps {
  public:
+  static constexpr size_t kMostRelapses = 4;
+
   void on_failure(Instant now, LinkId link);
 
   bool contains(LinkId link) const { return until_.contains(link); }

@@ -120,7 +120,9 @@ void RouteTable::refresh() {
   for (const RouterId router : topology_.doubtful()) common_.add(router, kDoubtful);
   for (const auto& [link, weight] : topology_.flaps().to_avoid(self_.certificate.max_compromised)) {
     const auto [a, b] = link;
-    a == b ? common_.add(a, weight * kFlapping) : common_.add(a, b, weight * kFlapping);
+    // One that never stops is hardly a path, so even a lossy link is better.
+    const Penalty penalty = weight * kFlapping + (weight > Flaps::kMostRelapses ? kLossy : 0);
+    a == b ? common_.add(a, penalty) : common_.add(a, b, penalty);
   }
   for (size_t id = 0; id < topology_.size(); ++id) {
     if (topology_.node(wire::router_id(id)).drained) common_.add(wire::router_id(id), kDrained);
