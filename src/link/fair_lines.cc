@@ -1,5 +1,6 @@
 #include "link/fair_lines.h"
 
+#include "crypto/fast.h"
 #include "wire/packet.h"
 
 namespace tallymesh::link {
@@ -9,9 +10,11 @@ constexpr size_t kFewestRivals = 4;
 
 // Drawn from the packet's header, which is the same at every hop. So a flow that one queue has thinned keeps the
 // packets that the next will spare too, and loses what its worst link takes instead of something at each.
-size_t lot_of(const FairLines::Waiting& waiting) {
-  const size_t header = std::min(waiting.frame.size(), wire::packet_overhead(wire::kMaxRoute));
-  return std::hash<std::string_view>()({reinterpret_cast<const char*>(waiting.frame.data()), header});
+uint64_t lot_of(const FairLines::Waiting& waiting) {
+  static const crypto::ShortMac hash{crypto::Secret()};
+  const Bytes frame = waiting.frame;
+  const size_t routers = frame.size() > 1 ? frame[1] : 0;
+  return hash(frame.first(std::min(frame.size(), wire::packet_overhead(routers))));
 }
 
 // The router that it passed so many hops before this one, or none if that is the ingress or lies before it.
