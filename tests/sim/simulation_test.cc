@@ -45,17 +45,25 @@ TEST(Simulation, AQuietNetworkDeliversEverythingAtThePlannedRate) {
   EXPECT_NEAR(records.report.figures.at("pps_per_router"), 200 + 2 * 100 / 4.0, 10);
 }
 
-TEST(Simulation, QueuesOverflowAboutAsOftenAsTheScenarioAsks) {
-  for (const double loss : {0.01, 0.05}) {
-    Scenario scenario = scenario::example("first-drop");
-    scenario.events.clear();
-    scenario.duration = 40s;
-    scenario.traffic.pps_per_router = 2000;
-    scenario.traffic.burstiness = 3;
-    scenario.network.congestion_loss = loss;
-    EXPECT_NEAR(Simulation(scenario).finish().report.figures.at("queue_loss"), loss, loss / 2);
+// One run's loss is between a third and nearly twice of what is asked, as its bursts fall and ingresses answer them.
+double mean_queue_loss(double asked) {
+  constexpr uint64_t kSeeds = 8;
+  Scenario scenario = scenario::example("first-drop");
+  scenario.events.clear();
+  scenario.duration = 40s;
+  scenario.traffic.pps_per_router = 2000;
+  scenario.traffic.burstiness = 3;
+  scenario.network.congestion_loss = asked;
+  double sum = 0;
+  for (scenario.seed = 1; scenario.seed <= kSeeds; ++scenario.seed) {
+    sum += Simulation(scenario).finish().report.figures.at("queue_loss");
   }
+  return sum / kSeeds;
 }
+
+TEST(Simulation, QueuesOverflowAboutAsRarelyAsTheScenarioAsks) { EXPECT_NEAR(mean_queue_loss(0.01), 0.01, 0.01 / 3); }
+
+TEST(Simulation, QueuesOverflowAboutAsOftenAsTheScenarioAsks) { EXPECT_NEAR(mean_queue_loss(0.05), 0.05, 0.05 / 3); }
 
 TEST(Simulation, TheCountersOfACrashedRouterAreKept) {
   Simulation run(light_square("events: [{at_s: 15, crash: [{stream: s, hop: 1}]}]"));
