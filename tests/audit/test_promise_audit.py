@@ -184,6 +184,18 @@ def test_a_doctored_record_fails(tmp_path, check, doctor):
     assert any(line.startswith("BROKEN") and check in line for line in result.stdout.splitlines()), result.stdout
 
 
+@pytest.mark.parametrize(
+    "second, route, holds",
+    [(12, ["a", "x"], True), (12, ["a", "x", "c"], False), (10.8, ["a", "x"], False)],
+)
+def test_a_conviction_frees_an_accused_link_only_for_routes_that_end_there(tmp_path, second, route, holds):
+    record = Record()
+    record.learn("a", 10.5, {"id": "accused:a:x", "routers": ["a", "x"]})
+    record.add("a", second, "moved", route=route)
+    [line] = [line for line in record.audit(tmp_path).stdout.splitlines() if "never moves onto" in line]
+    assert line.startswith("held" if holds else "BROKEN")
+
+
 def test_a_partition_excuses_different_sets_and_lost_traffic(tmp_path):
     record = Record()
     record.partition("a", 65, 75)

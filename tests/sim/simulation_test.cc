@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 #include "scenario/checks.h"
 #include "scenario/samples.h"
 #include "sim/disk.h"
@@ -45,8 +47,8 @@ TEST(Simulation, AQuietNetworkDeliversEverythingAtThePlannedRate) {
   EXPECT_NEAR(records.report.figures.at("pps_per_router"), 200 + 2 * 100 / 4.0, 10);
 }
 
-// One run's loss is between a third and nearly twice of what is asked, as its bursts fall and ingresses answer them.
-double mean_queue_loss(double asked) {
+// One run may be far from what is asked, as its bursts fall. A mean alone would let wild runs cancel each other.
+void expect_queue_loss_near(double asked) {
   constexpr uint64_t kSeeds = 8;
   Scenario scenario = scenario::example("first-drop");
   scenario.events.clear();
@@ -55,15 +57,20 @@ double mean_queue_loss(double asked) {
   scenario.traffic.burstiness = 3;
   scenario.network.congestion_loss = asked;
   double sum = 0;
+  uint64_t within_a_half = 0;
   for (scenario.seed = 1; scenario.seed <= kSeeds; ++scenario.seed) {
-    sum += Simulation(scenario).finish().report.figures.at("queue_loss");
+    const double loss = Simulation(scenario).finish().report.figures.at("queue_loss");
+    EXPECT_LT(std::abs(loss - asked), asked) << "seed " << scenario.seed;
+    if (std::abs(loss - asked) <= asked / 2) ++within_a_half;
+    sum += loss;
   }
-  return sum / kSeeds;
+  EXPECT_GT(within_a_half, kSeeds / 2);
+  EXPECT_NEAR(sum / kSeeds, asked, asked / 3);
 }
 
-TEST(Simulation, QueuesOverflowAboutAsRarelyAsTheScenarioAsks) { EXPECT_NEAR(mean_queue_loss(0.01), 0.01, 0.01 / 3); }
+TEST(Simulation, QueuesOverflowAboutAsRarelyAsTheScenarioAsks) { expect_queue_loss_near(0.01); }
 
-TEST(Simulation, QueuesOverflowAboutAsOftenAsTheScenarioAsks) { EXPECT_NEAR(mean_queue_loss(0.05), 0.05, 0.05 / 3); }
+TEST(Simulation, QueuesOverflowAboutAsOftenAsTheScenarioAsks) { expect_queue_loss_near(0.05); }
 
 TEST(Simulation, TheCountersOfACrashedRouterAreKept) {
   Simulation run(light_square("events: [{at_s: 15, crash: [{stream: s, hop: 1}]}]"));
