@@ -23,12 +23,11 @@ std::optional<uint8_t> congested_at(uint32_t sequence, bool ongoing, std::span<c
 IngressTallies::IngressTallies(Context& context, routing::RouteWatch& watch, Listener& listener)
     : context_(context), watch_(watch), listener_(listener), next_run_(static_cast<uint32_t>(context.random())) {}
 
-IngressTallies::Run& IngressTallies::run_for(const Route& route, int ongoing) {
+IngressTallies::Run& IngressTallies::run_for(const Route& route, bool ongoing) {
   const auto [found, is_new] = indexes_[ongoing].try_emplace(route, runs_.size());
   if (is_new) runs_.emplace_back();
   Run& run = runs_[found->second];
-  if (is_new || run.first >= kLastSequence)
-    run = {.ongoing = ongoing, .id = wire::RunId{2 * next_run_++ + (ongoing == 2)}, .route = route};
+  if (is_new || run.first >= kLastSequence) run = {.ongoing = ongoing, .id = wire::RunId{next_run_++}, .route = route};
   return run;
 }
 
@@ -41,7 +40,7 @@ IngressTallies::Run* IngressTallies::find(const Route& route, wire::RunId id) {
 }
 
 void IngressTallies::stamp(Buffer& frame, const Route& route, Sender sender) {
-  Run& run = run_for(route, sender.ongoing + sender.diverted);
+  Run& run = run_for(route, sender.ongoing);
   const wire::StampTime time = wire::stamp_time(context_.clock.mesh());
   wire::Stamp::put(frame, route, run.id, run.next(), time, sender.ongoing);
   run.last_sent = context_.clock.now();
@@ -136,8 +135,7 @@ void IngressTallies::settle(Run& run, Sent& sent, std::optional<Fate> fate, uint
 void IngressTallies::damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count) {
   const Sent& sent = run.pending[sequence - run.first];
   listener_.on_damage(
-      run.route,
-      {kind, {sent.customer, sent.quarter, sent.is_copy, run.ongoing > 0}, run.id, sequence, sent.time, count});
+      run.route, {kind, {sent.customer, sent.quarter, sent.is_copy, run.ongoing}, run.id, sequence, sent.time, count});
 }
 
 void IngressTallies::finish_settling(Run& run) {
@@ -149,10 +147,10 @@ void IngressTallies::finish_settling(Run& run) {
   outcomes_.clear();
 }
 
-std::vector<std::pair<Route, int>> IngressTallies::poll() {
+std::vector<std::pair<Route, bool>> IngressTallies::poll() {
   const Instant now = context_.clock.now();
   notice_breaks();
-  std::vector<std::pair<Route, int>> markers;
+  std::vector<std::pair<Route, bool>> markers;
   for (size_t index = 0; index < runs_.size(); ++index) {
     Run& run = runs_[index];
     if (now < run.check_at) continue;

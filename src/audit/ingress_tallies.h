@@ -15,7 +15,6 @@ struct Sender {
   routing::Quarter quarter = 0;
   bool is_copy = false;  // or a marker: an empty packet that makes the egress report
   bool ongoing = false;
-  bool diverted = false;  // the low bit of the run's id tells the queues
 };
 
 struct Damage {
@@ -55,7 +54,7 @@ class IngressTallies {
   void stamp(Buffer& frame, const Route& route, Sender sender);
   void on_report(const wire::Report& report);
   // Returns the runs that need a marker: each one's route, and whether it is of ongoing flows.
-  std::vector<std::pair<Route, int>> poll();
+  std::vector<std::pair<Route, bool>> poll();
 
   template <typename Visit>
   void for_each(Visit visit) const {
@@ -79,7 +78,7 @@ class IngressTallies {
     Instant last_sent{};
     Duration patience{};     // more, while full queues are making its packets late
     bool was_sound = false;  // by its last report
-    int ongoing = 0;         // 2 if diverted
+    bool ongoing = false;
     wire::RunId id{};
     uint32_t first = 0;  // the number of pending[0]
     std::vector<Sent> pending;
@@ -90,7 +89,7 @@ class IngressTallies {
     uint32_t next() const { return first + pending.size(); }
   };
 
-  Run& run_for(const Route& route, int ongoing);
+  Run& run_for(const Route& route, bool ongoing);
   Run* find(const Route& route, wire::RunId id);
   void settle_missing(Run& run, uint32_t sequence, const wire::Report* report, std::span<const wire::Note> notes);
   void settle(Run& run, Sent& sent, std::optional<routing::Outcome::Fate> fate, uint8_t dropped_at = 0);
@@ -111,7 +110,7 @@ class IngressTallies {
   Listener& listener_;
   std::vector<Run> runs_;
   // New flows, and ongoing ones. They overtake each other in queues, which within one run would look like gaps.
-  std::array<HashMap<Route, size_t>, 3> indexes_;
+  std::array<HashMap<Route, size_t>, 2> indexes_;
   uint32_t next_run_;
   uint64_t seen_revision_ = 0;  // of the topology
   Instant seen_at_{};

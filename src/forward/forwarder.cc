@@ -37,13 +37,7 @@ void Forwarder::on_customer_packet(Bytes packet) {
   const Route& route = table_.route(*egress, sender.customer, sender.quarter);
   if (route.empty()) return counters_.count(Drop::kNoRoute);
   if (!ongoing) watch_.balancer().on_offered(*egress, packet.size());
-  if (ongoing) {
-    const size_t usual = table_.usual_route(*egress).size();
-    const Route& way = watch_.spillways().steer(table_.route(*egress, sender.customer, sender.quarter), packet.size());
-    originate(way, packet, {sender.customer, sender.quarter, false, true, way.size() > usual});
-  } else {
-    originate(route, packet, sender);
-  }
+  originate(sender.ongoing ? watch_.spillways().steer(route, packet.size()) : route, packet, sender);
   for (const Route* through : auditor_.examiner.copies(*egress, sender.customer, packet.size())) {
     originate(*through, packet, {sender.customer, sender.quarter, true, sender.ongoing});
   }
@@ -110,7 +104,7 @@ RouterId Forwarder::known_or_none(RouterId router) const {
 void Forwarder::pass_on(const wire::Packet& packet, size_t position) {
   link::Link* link = context_.links.find(packet.stamp.route[position + 1]);
   const link::Origin origin{known_or_none(packet.stamp.route.ingress()), packet.stamp.ongoing,
-                            static_cast<uint8_t>(position), (static_cast<uint32_t>(packet.stamp.run) & 1) != 0};
+                            static_cast<uint8_t>(position)};
   const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
   if (refusal) drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
 }
@@ -185,7 +179,7 @@ Route Forwarder::route_of(Bytes packet) {
 void Forwarder::poll() {
   auditor_.egress.poll([&](Bytes report) { on_report(std::nullopt, report); });
   for (const auto& [route, ongoing] : auditor_.ingress.poll()) {
-    originate(route, {}, {.is_copy = true, .ongoing = ongoing > 0, .diverted = ongoing == 2});
+    originate(route, {}, {.is_copy = true, .ongoing = ongoing});
   }
 }
 

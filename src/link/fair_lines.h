@@ -14,13 +14,12 @@ namespace tallymesh::link {
 struct Origin {
   RouterId router;
   bool ongoing = false;
-  uint8_t hops = 0;       // that this packet has come from there: no part of the origin's identity
-  bool diverted = false;  // an ongoing flow on a longer way than its ingress's usual route
+  uint8_t hops = 0;  // that this packet has come from there: no part of the origin's identity
 
   bool operator==(const Origin& other) const { return key() == other.key(); }
-  uint32_t key() const { return 4 * number(router) + ongoing + 2 * diverted; }
+  uint32_t key() const { return 2 * number(router) + ongoing; }
   // What a byte costs it. New flows get their due as long as the mean flow has this many packets.
-  uint64_t price() const { return diverted ? 16 : ongoing ? 1 : 64; }
+  uint64_t price() const { return ongoing ? 1 : 16; }
 };
 
 class FairLines {
