@@ -139,7 +139,7 @@ and the last tests of two older files). Each ran with one seed. None got a corre
 | echo sends a dropped packet again, past its own trace | the same | **won** | a crossing is not timed if the earlier router dropped its packet |
 | echo makes two occasions look like one to the nearer router | the same | **won** | routers further off count stamps, not arrivals |
 | dawdler holds every packet for 0.8 s, and says that its link was full | keep the victim | **kept it** | no such excuse on a route that cannot congest |
-| stalker fills every link into the egress in the victim's name | keep 2% lost | **10.6% lost for 60 s, no verdict** | **not mended**; its test is kept, disabled |
+| stalker fills every link into the egress in the victim's name | keep 2% lost | **10.6% lost for 60 s, no verdict** | a queue drops from the branch that brings most: under 2% lost, and still no verdict |
 
 Three of the wins, and the lagging liars of the second review, broke one premise: that a nearer router counts whatever a
 further one does. Whatever a router decides from its own view of a trace is a place to look for more. Four of these attackers
@@ -158,8 +158,9 @@ A known neighbour is now greeted ten times a second.
 
 **What remains.** The first two were run, and the rest are argued.
 
-- The stalker. Its packets end at a link that does not exist, so no egress asks about them. The mend is an authenticator
-  for each hop, or queues that are shared out by the whole route behind a packet. Neither was built.
+- The stalker gets no verdict: its packets end at a link that does not exist, so no egress asks about them. The queue
+  compares only the last four to eight packets of a line, so a victim that sends as much as the stalker does by any one
+  way still shares the loss. The full mend is an authenticator for each hop.
 - A router that lags itself still forgives, so beside `f` liars its own link is called `lossy`, as well as theirs.
 - The dawdler keeps its victim on a route that has any link with a capacity.
 - A router waits for a packet in flight out of the 0.5 s that the one behind allows it. Beyond a round trip of about

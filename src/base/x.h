@@ -1,0 +1,3 @@
+#pragma once
+#include <cstdlib>
+#define XP(name, d) ([]{ static const double v = getenv(name) ? atof(getenv(name)) : (d); return v; }())
