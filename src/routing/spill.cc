@@ -143,11 +143,10 @@ void Spill::drop_ways(const std::function<bool(const Way&)>& is_spoilt) {
 }
 
 void Spill::hold_against_routers(const Way& way) {
-  const auto failed = find_hop(way.route, [&](RouterId a, RouterId b) { return !is_up(*topology_, {a, b}); });
   for (const RouterId suspect : way.dared) {
     if (way.has_harmed) {
       chances_->on_harm(measured_, suspect);
-    } else if (!failed || suspect == way.route[*failed] || suspect == way.route[*failed + 1]) {
+    } else {
       if (way.arrived >= kPacketsToServe) chances_->on_served(measured_, suspect);
       chances_->on_failure(measured_, suspect);
     }
