@@ -103,7 +103,7 @@ void Router::Parts::weigh_strain() {
   links.weigh_strain();
   const bool is_overloaded = links.strain().is_overloaded();
   if (std::exchange(was_overloaded_, is_overloaded) == is_overloaded) return;
-  is_overloaded ? journal.note("overloaded", "more than f routers are short of CPU: no link is called lossy meanwhile")
+  is_overloaded ? journal.note("overloaded", "more than f routers are short of CPU: those that lag call no link lossy")
                 : journal.note("relieved", "routers keep up again");
 }
 
