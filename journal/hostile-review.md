@@ -116,7 +116,7 @@ mesh's highest now share one. A hog can still use the names of real routers.
   "I forgave it" would let any two colluders escape a verdict with one bit, so I left it. (The third review found another way.)
 - An excuse two or more links away is not held while both ends of that link keep advertising, which colluders can do for
   ever. The mend is to relay every failure, even one that has been taken back; it was not built.
-- A lured router is cut off until the liar has a verdict. By the code, one that is more than 20 s behind refuses the others'
+- A lured router is cut off until the liar has a verdict (4 to 7 s, since it now steps at once when it has no sound link left). By the code, one that is more than 20 s behind refuses the others'
   verdicts as too far ahead, so a liar that is only `busy` toward it could keep it. That was not run.
 - The forger's traces cost the hub four a second for each egress, and go on after the verdict. A larger mesh may not bear that.
 

@@ -15,7 +15,7 @@ reshuffling mends some. The fresh campaigns in [random-simulation.md](random-sim
 | what happened | mend |
 |---|---|
 | A spillway was judged by all packets on its route. Other customers' hid a dropper, and **its victim lost 99% for good** | a spill counts only its own packets, and the watch closes a way that picks on one customer |
-| Two honest link failures, even a minute apart, barred every suspect on a way for ten minutes, while flows lost three quarters beside an empty route | only the ends of the failed link wait, and long only if it fails again within 12 s of the chance and before 300 packets |
+| Two honest link failures, even a minute apart, barred every suspect on a way for ten minutes, while flows lost three quarters beside an empty route | they wait long only if the way fails again within 12 s of the next chance, and before 300 packets |
 | A link that had once been full was never tried again | its room is forgotten after 5 s |
 | A spill that began calmly kept its 4 s pause between searches when loss set in. This was the 4 s outage of `excuses.yaml` | the pause follows the present loss: in 13 seeds the longest outage was then 1 s |
 | Each move of a stream that fitted no route made suspects of the routers that it left. In `cascade.yaml` none remained to spill onto, and 2 seeds of 6 had outages of 3 and 4 s | a route that is certified too thin says nothing against its routers: in 10 seeds no second was then under 55% |
@@ -23,6 +23,10 @@ reshuffling mends some. The fresh campaigns in [random-simulation.md](random-sim
 | Traffic preferred a link that its attacker reset every 2 s to a `lossy` one | a link that never stops failing ranks below that |
 
 The fifth was ours from the round before, and showed only after the others had changed the timing.
+
+One mend was wrong. We held a failure only against the two ends of the failed link (8c03320). The fuzzer liked that, but in
+[the matrix](../docs/results/matrix.md) an attacker that resets its links then harmed for up to 43 s, and once for good. With all
+the way's suspects waiting again it is 19 s, and one of the 63 runs below fails again.
 
 ## Which packet a queue drops
 
@@ -41,10 +45,10 @@ its own ingress also sends by another way.
 | the ingress drops what its ways have no room for | 83 | 4,556 | 49.7% |
 | the same lot at every hop, and the first four mends | 10 | 1,181 | 54.2% |
 | and the busiest branch first | 12 | 1,274 | 54.3% |
-| **all that was kept** (8c03320) | 11 | 1,278 | 53.4% |
+| all the mends (8c03320) | 11 | 1,278 | 53.4% |
 | that, with trunk reservation (8564955) | 10 | 964 | 56.0% |
 
-Differences of two runs, or 100 seconds, are noise. So on this set the kept changes mend the gross failures and leave the
+Differences of two runs, or 100 seconds, are noise. So on this set the changes mend the gross failures and leave the
 average where it was; the same lot at every hop is kept because it is simpler, not for a gain that we could show. On the set
 without attackers, failures went from 8 to none, and seconds from 682 to 277.
 
