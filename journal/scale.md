@@ -3,7 +3,7 @@
 640 processes on 32 cores. `scripts/bench harrowgate [--pps 10000]` repeats it, in about 105 s a seed.
 
 One machine carries the full 20,000 packets/s a router with about a tenth to spare. Two seeds of three meet every limit,
-and the third misses only the rate: [the figures](../docs/results/harrowgate-lab.md).
+and the third misses the rate: [the figures](../docs/results/harrowgate-lab.md).
 
 ## The bottlenecks, as they were found
 
@@ -74,7 +74,8 @@ with seed 8 and the lab's pace, it was 0.64% of the data:
 
 Two thirds are reports, and how often those come is how soon a black hole is noticed. So only their size was open.
 A note's tag went from 8 bytes to 4 (f41c3d0), which is safe because a wrong guess spends the report. On one machine the
-shares are then **0.611%**, 0.496% and 0.483% for seeds 8, 9 and 10, against a limit of 0.5%. Seed 8 needs a fifth less.
+shares are then **0.611%**, 0.496% and 0.483% for seeds 8, 9 and 10, against a limit of 0.5%; a later commit gave **0.605%**, **0.530%**
+and 0.493%. Seed 8 needs a fifth less.
 By arithmetic, ids packed into 10 bits would save 8%, and leaving the run out of clean reports 5%; naming a verdict
 before sending it would save 10%, and add a round trip to each hop of an exclusion. We built none of them.
 
@@ -92,7 +93,7 @@ links, how long it remembers, the order of its lanes, and moving by lot. The los
 since that figure counts hops. None was kept. Doing better needs routers to say where there is room, and to be believed.
 
 With CPU to spare, that still forwards enough: 19,308 packets/s in the simulator, and 19,348 on 16 machines. On one
-machine the last 4 to 6% go because all 32 cores are busy, so that routers shed and queue more. The profile of those
+machine another 2 to 6% go because all 32 cores are busy, so that routers shed and queue more. The profile of those
 seconds is flat: a third is the kernel, 17% GHASH and GMAC, and no other function has 3%.
 
 ## On sixteen machines
