@@ -3,9 +3,10 @@
 By outsiders who had read the documents and none of the routers' code. The checker and the timetables of faults are in
 [audit/](../audit/README.md). Its tests doctor a record in 48 ways, at least one for each of its 35 checks.
 
-**At 9b1f4a6 four runs of five held, and one failed in one case.** A stream lost 78 packets in 0.29 s, when a router with a
-full disk left later than the audit allows for: [finding 12](#findings), which is not mended. No run blamed a correct router,
-lost a verdict, split an epoch or delivered a damaged packet. None was repeated.
+**At 534a0d5, the last change to the routers, three runs of four held, and one failed three checks.** It had four attackers
+where `f` is 3, by an accident of the lab, and the evidence against the fourth lifted two convictions:
+[finding 13](#findings), which is open. Just before, at 8c03320, all four held. None of the eight blamed a correct router,
+lost an accusation, split an epoch or delivered a damaged packet. None was repeated.
 
 ## The runs
 
@@ -23,6 +24,12 @@ loss each way between sites, clocks off by up to 300 ms. Nine streams sent 2,100
 | 24 | 9b1f4a6 | `scenario.yaml` | all held |
 | 25 | 9b1f4a6 | `full.yaml`, in which queues lost 5.8% of all packets | all held, but the 2% rule does not apply |
 | 26 | 9b1f4a6 | `strain.yaml` on one busy machine, with real starvation as its only fault | all held |
+| 27 to 30 | 8c03320 | `strain.yaml`, `hostile.yaml`, `scenario.yaml` and `full.yaml`, with the checks and timetables of 22 to 25 | all held |
+| 31, 32, 34 | 534a0d5 | `strain.yaml`, `hostile.yaml` and `full.yaml` | all held |
+| 33 | 534a0d5 | `scenario.yaml` | **finding 13** |
+
+Runs 27 to 34 tried 32 of the 35 checks: no router was overloaded in them. In the last four, each attacker's harm ended
+within 1.6 s, and no receiver with a path was silent for over 0.38 s. The figures below are those of 9b1f4a6.
 
 ## The claims
 
@@ -88,7 +95,8 @@ partition or with a full disk, which did as that ended. In run 23 the silent att
 | 9 | The lab's launcher exited when its file system was full | mended in 64ae014 |
 | 10 | The sides of a partition read `{stream: bolt, hop: 2}` as different routers, and `merge` kept one answer | mended in 64ae014: both are listed as attackers. So in run 24 one correct router is not audited; no verdict names it |
 | 11 | A verdict during an overload paused sealing for 16 s, against the audit's 15 | mended in db1bf01 |
-| 12 | **A stream lost 78 of 300 packets in a second that no fault excuses.** A host's disk was filled at 9.6 s, and its four routers first failed to write at 11, 12, 13 and 14 s. The third carried the stream. It took its links down without telling its neighbours, who needed a dead time to notice: 0.29 s, as for a crash | **Open.** Run 16 had the same silence a second earlier, and passed by that luck. A router could say that it is leaving; or the audit could date this fault from the alarm. Neither was done |
+| 12 | **A stream lost 78 of 300 packets in a second that no fault excuses.** A host's disk was filled at 9.6 s, and its four routers first failed to write at 11, 12, 13 and 14 s. The third carried the stream. It took its links down without telling its neighbours, who needed a dead time to notice: 0.29 s, as for a crash | mended in a4299ab: it withdraws its links 0.3 s before it closes them. In runs 27 and 31 the stream lost none of 2,999 packets around that moment |
+| 13 | **All 20 correct routers lifted two convictions, with no pardon**, which fails "never reversed", "verdicts survive" and "all hold the union". As in finding 10, the sides of the partition made attackers of two routers, c3 and b0. This time both struck, and both were convicted by elimination. A fourth attacker's link was then accused. No three routers explained the accusations any more, so only the conviction with more than `f` accusers stood. Every accusation stayed in force, through the power loss too | **Open.** The routers do this on purpose ([naming.h](../src/verdict/naming.h)), and promise nothing beyond `f`. But one attacker too many frees others for transit over their unaccused links. The scenario should name its second attacker, so that it has three; it was neither changed nor run again |
 
 ## Checks that were changed
 
@@ -100,7 +108,7 @@ partition or with a full disk, which did as that ended. In run 23 the silent att
   in which a burst of the scenario's wire loss outlasts a link's probes is excused from the 2%, but counts toward an outage.
 - Before run 22: "what is blamed is never used again" failed a simulation of `full.yaml`. Routes that ended at a convicted
   router used links of its that had been accused. The protocol says that a conviction replaces those accusations, so the
-  check now does too; transit still fails it. The old form fails 29 moves of run 25. No second reader has checked this.
+  check now does too; transit still fails it. The old form fails 29 moves of run 25. [A second reader](check-review.md) agrees.
 
 ## Untried
 
