@@ -22,5 +22,6 @@ events:
   - {at_s: 35, crash: [{stream: east, hop: 1}], for_s: 3, disk: empty}
   - {at_s: 42, crash: [{stream: west, hop: 2}], for_s: 3, disk: torn}
   - {at_s: 49, crash: [{stream: back, hop: 1}], for_s: 3, disk: old}
-  - {at_s: 110, attack: {routers: [{stream: bolt, hop: 2}], action: alter, rate: 0.02, customer: bolt, cover: lie}}
+  # By name: the two sides of a partition would each take a router of their own for a hop of the stream.
+  - {at_s: 110, attack: {routers: [c3], action: alter, rate: 0.02, customer: bolt, cover: lie}}
   - {at_s: 150, attack: {routers: [{stream: core, hop: 1}], action: drop, rate: 0.02, customer: core, cover: lie}, for_s: 4}
