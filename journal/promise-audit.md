@@ -6,7 +6,8 @@ By outsiders who had read the documents and none of the routers' code. The check
 **At 534a0d5, the last change to the routers, three runs of four held, and one failed three checks.** It had four attackers
 where `f` is 3, by an accident of the lab, and the evidence against the fourth lifted two convictions:
 [finding 13](#findings), which is open. Just before, at 8c03320, all four held. None of the eight blamed a correct router,
-lost an accusation, split an epoch or delivered a damaged packet. None was repeated.
+lost an accusation, split an epoch or delivered a damaged packet. None was repeated. The scenario was then
+[corrected](#checks-that-were-changed) to have three attackers, and run once: all held. The routers were not changed.
 
 ## The runs
 
@@ -27,9 +28,14 @@ loss each way between sites, clocks off by up to 300 ms. Nine streams sent 2,100
 | 27 to 30 | 8c03320 | `strain.yaml`, `hostile.yaml`, `scenario.yaml` and `full.yaml`, with the checks and timetables of 22 to 25 | all held |
 | 31, 32, 34 | 534a0d5 | `strain.yaml`, `hostile.yaml` and `full.yaml` | all held |
 | 33 | 534a0d5 | `scenario.yaml` | **finding 13** |
+| 35 | 534a0d5 | `scenario.yaml` as corrected in bc9e3e2, with the checks and timetable of 33 | all held |
 
-Runs 27 to 34 tried 32 of the 35 checks: no router was overloaded in them. In the last four, each attacker's harm ended
-within 1.6 s, and no receiver with a path was silent for over 0.38 s. The figures below are those of 9b1f4a6.
+Runs 27 to 34 tried 32 of the 35 checks: no router was overloaded in them. In runs 31 to 34, each attacker's harm ended
+within 1.6 s, and no receiver with a path was silent for over 0.38 s.
+
+Run 35 tried 29. All three attackers struck, and each one's harm ended within 0.8 s. c3 altered `bolt` at 110.05 s and was
+convicted by elimination, and the conviction outlasted the third attack and the power loss. No blame was lifted in 255
+cases, or lost from a disk in 213. The figures below are those of 9b1f4a6.
 
 ## The claims
 
@@ -96,7 +102,7 @@ partition or with a full disk, which did as that ended. In run 23 the silent att
 | 10 | The sides of a partition read `{stream: bolt, hop: 2}` as different routers, and `merge` kept one answer | mended in 64ae014: both are listed as attackers. So in run 24 one correct router is not audited; no verdict names it |
 | 11 | A verdict during an overload paused sealing for 16 s, against the audit's 15 | mended in db1bf01 |
 | 12 | **A stream lost 78 of 300 packets in a second that no fault excuses.** A host's disk was filled at 9.6 s, and its four routers first failed to write at 11, 12, 13 and 14 s. The third carried the stream. It took its links down without telling its neighbours, who needed a dead time to notice: 0.29 s, as for a crash | mended in a4299ab: it withdraws its links 0.3 s before it closes them. In runs 27 and 31 the stream lost none of 2,999 packets around that moment |
-| 13 | **All 20 correct routers lifted two convictions, with no pardon**, which fails "never reversed", "verdicts survive" and "all hold the union". As in finding 10, the sides of the partition made attackers of two routers, c3 and b0. This time both struck, and both were convicted by elimination. A fourth attacker's link was then accused. No three routers explained the accusations any more, so only the conviction with more than `f` accusers stood. Every accusation stayed in force, through the power loss too | **Open.** The routers do this on purpose ([naming.h](../src/verdict/naming.h)), and promise nothing beyond `f`. But one attacker too many frees others for transit over their unaccused links. The scenario should name its second attacker, so that it has three; it was neither changed nor run again |
+| 13 | **All 20 correct routers lifted two convictions, with no pardon**, which fails "never reversed", "verdicts survive" and "all hold the union". As in finding 10, the sides of the partition made attackers of two routers, c3 and b0. This time both struck, and both were convicted by elimination. A fourth attacker's link was then accused. No three routers explained the accusations any more, so only the conviction with more than `f` accusers stood. Every accusation stayed in force, through the power loss too | **Open.** The routers do this on purpose ([naming.h](../src/verdict/naming.h)), and promise nothing beyond `f`. But one attacker too many frees others for transit over their unaccused links. The scenario now names its second attacker, so that it has three, and run 35 held. That mends the test alone: the routers still do this, and the lab can still read one hop as two routers |
 
 ## Checks that were changed
 
@@ -109,6 +115,11 @@ partition or with a full disk, which did as that ended. In run 23 the silent att
 - Before run 22: "what is blamed is never used again" failed a simulation of `full.yaml`. Routes that ended at a convicted
   router used links of its that had been accused. The protocol says that a conviction replaces those accusations, so the
   check now does too; transit still fails it. The old form fails 29 moves of run 25. [A second reader](check-review.md) agrees.
+- After run 33: `scenario.yaml` names c3 in place of `{stream: bolt, hop: 2}`. A second reader agrees, from the records.
+  In run 33 hosts 1 to 3 chose c3 and the others b0, which harmed `bolt` once the partition healed. The convictions fell
+  in the instant that b4's link was accused. The new form is as strict within `f`: in its eight six-machine runs from 6 to 33,
+  `bolt`'s side of the partition chose c3, and c3 struck within 0.2 s. (Earlier runs chose a1.) It does depend on `bolt`'s
+  route, so see that c3 strikes. No audit scenario now goes beyond `f`.
 
 ## Untried
 
