@@ -17,17 +17,26 @@ in which a link is called `lossy` that holds neither an attacker nor a fault. Th
 | `tally sim fuzz --seed 618556250 --runs 10000`, with [the stricter checks](check-review.md) | f01195a | 1,775 router-hours; **6 failed**: five on promise 5, and one where the checker was wrong |
 | `tally sim fuzz --seed 1043288545 --runs 10000` | 5567441 | 1,786 router-hours; **7 failed**, all on promise 5 |
 | `tally sim fuzz --no-attack --seed 2461362775 --runs 2000` | 5567441 | 1,077 router-hours; **8 failed**: seven on promise 5, and one split epochs (`stored-beyond-the-horizon`, mended) |
+| `tally sim fuzz --seed 3129007319 --runs 10000`, after [more mends](starving-flows.md) | 8c03320 | 1,780 router-hours; **2 failed**, on promise 5 |
+| `tally sim fuzz --no-attack --seed 1884850278 --runs 2000` | 8c03320 | 1,068 router-hours; **2 failed**, on promise 5 |
+| `tally sim fuzz --seed 3565125681 --runs 10000` | 534a0d5 | 1,784 router-hours; **4 failed**: two on promise 5, and two on harm that lasted |
+| `tally sim fuzz --no-attack --seed 3836152394 --runs 2000` | 534a0d5 | 1,072 router-hours; **3 failed**, on promise 5 |
 
 No run of any campaign, from the first on, blamed a correct router. The seeds that were open at db224f4 all pass, and are kept.
 
 **Still open**, and not in the test suite, as they fail:
 
 - A stream gets under two thirds of its fair share for 6 s, nearly always where the background is ongoing flows and the mesh
-  is overloaded: 51199, 91970, 618559245, 618560353, 618561174, 618562294, 3078443636, 1043289473, 1043294407,
-  1043296783, 1043297214, 1043298272, 1043298452; with `--no-attack`, 2461363603, 2461364327 and 2461364375. They lie near
-  the limit, so any change of routing trades some for others. Drawing each frame's lot as it arrives mended four
-  known ones, but on 1,551 fresh runs it failed 4 against 3, and was not kept. Ingresses probably have to slow down.
-- Not diagnosed: 1043289549, 16000701, 51000776; with `--no-attack`, 2461363991 and 2461363159.
+  is deeply congested ([what we tried](starving-flows.md)): 51199, 91970, 7007639, 7012271, 7012859, 7034899, 618562294, 1043296783,
+  3078443636, 3129008313, 3129014570, 3565134327; with `--no-attack`, 9001232, 1884852101, 3836153007 and 3836153108.
+  They lie near the limit, so any change of routing trades some for others.
+- An attacker's harm lasts although there is another way: 7020248, where an honest fault had made the only other route suspect;
+  and, not diagnosed, 51000776, 3565130946 and 3565131716.
+- Recovery from a fault takes a second too long, or loses a few packets late: 3565134289; with `--no-attack`, 1884851558, 2461363159,
+  2461363991 and 3836152526. These were not traced to a cause.
+
+Some kept scenarios pass narrowly. While we changed the hash that draws a queue's lots, `seed-2182862054` failed with one hash and
+`seed-18001818` with another, both on attackers that reset their links. The second led to a mend. The first did not, and passes with the present hash.
 
 ## What it found
 
