@@ -28,6 +28,18 @@ One mend was wrong. We held a failure only against the two ends of the failed li
 [the matrix](../docs/results/matrix.md) an attacker that resets its links then harmed for up to 43 s, and once for good. With all
 the way's suspects waiting again it is 19 s, and one of the 63 runs below fails again.
 
+Forgetting every other link's room whenever a search found nothing did not mend `cascade` (seeds 6 and 22 missed), and was dropped.
+
+## What the mends give away
+
+Both are argued from the code; no attacker was built for either.
+
+- A suspect that resets its link had two chances in ten minutes. Now one that first passes 300 packets, or waits 12 s, gets
+  another after 8 s, for as long as its victim starves elsewhere. We accepted a reset every 8 s or more, as the other choice left
+  flows losing three quarters for ten minutes after honest faults. A limit on such chances would close it.
+- A router that pleads congestion on a route that is certified too thin is not remembered, so a spillway may lead back to it.
+  That way is closed again only if its loss is not congestion, or falls on one customer among others.
+
 ## Which packet a queue drops
 
 Each queue drew its own lots, so a flow that was thinned at one hop lost its part again at the next. Now the lot is a hash of
