@@ -7,22 +7,23 @@ include(cmake/targets.cmake)
 include(cmake/page.cmake)
 
 # The core, lowest first. A folder includes only those above it, and none touches a socket, a disk or a clock.
-tallymesh_library(base fmt::fmt absl::flat_hash_map absl::flat_hash_set absl::inlined_vector)
-tallymesh_library(crypto tallymesh_base PkgConfig::sodium IPSec_MB)
-tallymesh_library(wire tallymesh_crypto protobuf::libprotobuf)
-tallymesh_protobuf(wire wire/messages.proto wire/status.proto)
-tallymesh_library(link tallymesh_wire)
-tallymesh_library(verdict tallymesh_link)
-tallymesh_library(routing tallymesh_verdict)
-tallymesh_library(audit tallymesh_routing)
-tallymesh_library(forward tallymesh_audit)
-tallymesh_library(router tallymesh_forward)
+tallymesh_library(src/core/base fmt::fmt absl::flat_hash_map absl::flat_hash_set absl::inlined_vector)
+tallymesh_library(src/core/crypto tallymesh_base PkgConfig::sodium IPSec_MB)
+tallymesh_library(src/core/wire tallymesh_crypto protobuf::libprotobuf)
+tallymesh_protobuf(wire src/core wire/messages.proto wire/status.proto)
+tallymesh_library(src/core/link tallymesh_wire)
+tallymesh_library(src/core/verdict tallymesh_link)
+tallymesh_library(src/core/routing tallymesh_verdict)
+tallymesh_library(src/core/tally tallymesh_routing)
+tallymesh_library(src/core/audit tallymesh_tally)
+tallymesh_library(src/core/forward tallymesh_audit)
+tallymesh_library(src/core/router tallymesh_forward)
 
 # Keys, certificates, configuration files and the control socket's client.
-tallymesh_library(operator tallymesh_router yaml-cpp nlohmann_json::nlohmann_json absl::strings)
+tallymesh_library(src/operator tallymesh_router yaml-cpp nlohmann_json::nlohmann_json absl::strings)
 
 # One real router.
-tallymesh_library(daemon tallymesh_operator SQLite::SQLite3 spdlog::spdlog PkgConfig::prometheus Threads::Threads)
+tallymesh_library(src/daemon tallymesh_operator SQLite::SQLite3 spdlog::spdlog PkgConfig::prometheus Threads::Threads)
 target_compile_definitions(tallymesh_daemon PUBLIC TALLYMESH_VERSION="${PROJECT_VERSION}")
 # Asio picks its allocator by which headers came first, so one file would free() what another got from new.
 target_compile_definitions(tallymesh_daemon PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
@@ -30,30 +31,32 @@ add_executable(tallyd src/daemon/main.cc)
 target_link_libraries(tallyd PRIVATE tallymesh_daemon CLI11::CLI11)
 
 # What the routers say of an incident, put together; and the page that shows it.
-tallymesh_library(incident tallymesh_operator Threads::Threads)
-tallymesh_library(web tallymesh_incident PkgConfig::httplib)
+tallymesh_library(src/cli/incident tallymesh_operator Threads::Threads)
+tallymesh_library(src/cli/web tallymesh_incident PkgConfig::httplib)
 tallymesh_embed_page()
 
 # The operator's tool.
-tallymesh_library(cli tallymesh_web tallymesh_lab tallymesh_sim CLI11::CLI11 nlohmann_json::nlohmann_json)
+tallymesh_library(src/cli tallymesh_web tallymesh_lab tallymesh_sim CLI11::CLI11 nlohmann_json::nlohmann_json)
 add_executable(tally src/cli/main.cc)
 target_link_libraries(tally PRIVATE tallymesh_cli)
 target_compile_definitions(tally PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")
-tallymesh_library(attack tallymesh_router nlohmann_json::nlohmann_json)
-tallymesh_library(scenario tallymesh_operator)
-tallymesh_library(sim tallymesh_scenario tallymesh_attack Threads::Threads)
+tallymesh_library(testbed/attack tallymesh_router nlohmann_json::nlohmann_json)
+tallymesh_library(testbed/scenario tallymesh_operator)
+tallymesh_library(testbed/checks tallymesh_scenario)
+tallymesh_library(testbed/sim tallymesh_checks tallymesh_attack Threads::Threads)
 
 # Real routers put through a scenario: the launcher, and the daemon's wrapper in lab/node.
-tallymesh_library(lab tallymesh_scenario tallymesh_attack tallymesh_daemon)
-tallymesh_protobuf(lab lab/lab.proto)
-add_executable(tallyd-lab src/lab/node/main.cc)
-target_link_libraries(tallyd-lab PRIVATE tallymesh_lab)
+tallymesh_library(testbed/lab tallymesh_checks tallymesh_attack tallymesh_daemon)
+tallymesh_protobuf(lab testbed lab/lab.proto)
+tallymesh_library(testbed/lab/node tallymesh_lab)
+add_executable(tallyd-lab testbed/lab/node/main.cc)
+target_link_libraries(tallyd-lab PRIVATE tallymesh_node)
 
 # Maps of real networks, in and out.
-tallymesh_library(topology tallymesh_scenario pugixml::pugixml)
+tallymesh_library(src/cli/topology tallymesh_scenario pugixml::pugixml)
 target_link_libraries(tallymesh_cli PUBLIC tallymesh_topology)
 
-add_subdirectory(checker)
+add_subdirectory(tools/verify)
 add_subdirectory(bench/native)
 add_subdirectory(packaging)
 

@@ -1,9 +1,9 @@
-# Joins web/ into one page, as a C++ string in generated/web/page.inc, so that `tally` needs no file beside it.
+# Joins src/cli/page into one page, as a C++ string in generated/web/page.inc, so that `tally` needs no file beside it.
 function(tallymesh_read_web_files variable)
   set(joined "")
   foreach(name ${ARGN})
-    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/${name})
-    file(READ ${PROJECT_SOURCE_DIR}/web/${name} text)
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/cli/page/${name})
+    file(READ ${PROJECT_SOURCE_DIR}/src/cli/page/${name} text)
     string(APPEND joined "${text}\n")
   endforeach()
   set(${variable} "${joined}" PARENT_SCOPE)

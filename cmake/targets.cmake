@@ -1,25 +1,27 @@
-# One static library, tallymesh_FOLDER, from everything under src/FOLDER except a program's *main.cc.
+# One static library, tallymesh_NAME, from the files in a folder whose last part is NAME, except a program's main.cc.
+# Its headers are included by a path that begins with the folder's name, or for a part of `tally` with cli/.
 function(tallymesh_library folder)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${folder}/*.cc src/${folder}/*.h)
+  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cc ${folder}/*.h)
   list(FILTER sources EXCLUDE REGEX "main\\.cc$")
-  string(REPLACE / _ name tallymesh_${folder})
-  add_library(${name} STATIC ${sources})
-  set_target_properties(${name} PROPERTIES LINKER_LANGUAGE CXX)
-  target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
-  target_link_libraries(${name} PUBLIC ${ARGN})
+  cmake_path(GET folder FILENAME name)
+  string(REGEX MATCH "^(src/core|src|testbed)" root ${folder})
+  add_library(tallymesh_${name} STATIC ${sources})
+  set_target_properties(tallymesh_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(tallymesh_${name} PUBLIC ${PROJECT_SOURCE_DIR}/${root})
+  target_link_libraries(tallymesh_${name} PUBLIC ${ARGN})
 endfunction()
 
-# Compiles .proto files, named relative to src/, into a folder's library.
-function(tallymesh_protobuf folder)
+# Compiles .proto files, named relative to `root`, into a library.
+function(tallymesh_protobuf name root)
   set(out ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${out})
   foreach(proto ${ARGN})
     string(REPLACE .proto .pb stem ${out}/${proto})
     add_custom_command(
       OUTPUT ${stem}.cc ${stem}.h
-      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${out} ${proto}
-      DEPENDS ${PROJECT_SOURCE_DIR}/src/${proto})
-    target_sources(tallymesh_${folder} PRIVATE ${stem}.cc)
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/${root} -I ${PROJECT_SOURCE_DIR}/src/core --cpp_out ${out} ${proto}
+      DEPENDS ${PROJECT_SOURCE_DIR}/${root}/${proto})
+    target_sources(tallymesh_${name} PRIVATE ${stem}.cc)
   endforeach()
-  target_include_directories(tallymesh_${folder} SYSTEM PUBLIC ${out})
+  target_include_directories(tallymesh_${name} SYSTEM PUBLIC ${out})
 endfunction()

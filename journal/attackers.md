@@ -1,6 +1,6 @@
 # Which attackers won, and what changed
 
-The attackers in `src/attack` hold real keys and were sharpened against the router's code. They were first run on a
+The attackers in `testbed/attack` hold real keys and were sharpened against the router's code. They were first run on a
 21-router grid (`tests/attack/arena.h`), dropping 2% of a 200 packets/s stream. None ever got a correct router accused
 or convicted. These got away with something else.
 

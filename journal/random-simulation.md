@@ -2,7 +2,7 @@
 
 `tally sim fuzz` draws 4 to 12 routers, a load, up to `f` attackers with at most `k` in a row, and up to five faults,
 and runs 80 s, in which every fault ends early. `--no-attack` runs 240 s with up to 24 faults. One checker for each
-promise (`src/scenario/checks`) reads only the run's records, so the lab is judged by the same code. A sixth fails a run
+promise (`testbed/checks`) reads only the run's records, so the lab is judged by the same code. A sixth fails a run
 in which a link is called `lossy` that holds neither an attacker nor a fault. That is no promise, and it found the most.
 
 ## Results

@@ -2,7 +2,7 @@
 
 Blame needs every lost packet accounted for, on 72,000 segments whose median carries 32 packets/s. What should the
 routers keep and send? `scripts/bench tallies` sends the same packets along one route of six routers through five
-designs, and checks each one's answer against what was done to them. Ours is the real `src/audit` and `wire/report`.
+designs, and checks each one's answer against what was done to them. Ours is the real `src/core/audit` and `wire/report`.
 The others are built for the benchmark, the sketch as a real rateless IBLT, and get the benefit of every doubt: their
 summaries go one way, their intervals close at once, and their signatures are counted but not timed.
 

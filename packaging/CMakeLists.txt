@@ -12,7 +12,7 @@ set(docs share/doc/tallymesh)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${docs} FILES_MATCHING PATTERN *.md)
 install(FILES tallyd.yaml DESTINATION ${docs}/examples)
 install(FILES debian/copyright DESTINATION ${docs})
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/web/third_party/ DESTINATION ${docs}/licenses FILES_MATCHING PATTERN LICENSE.*)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/src/cli/page/third_party/ DESTINATION ${docs}/licenses FILES_MATCHING PATTERN LICENSE.*)
 
 function(install_compressed file destination)
   cmake_path(GET file FILENAME name)

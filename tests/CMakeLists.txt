@@ -15,7 +15,7 @@ tallymesh_test(operator tallymesh_operator)
 tallymesh_test(daemon tallymesh_daemon)
 tallymesh_test(topology tallymesh_topology)
 tallymesh_test(incident tallymesh_web)
-tallymesh_test(scenario tallymesh_scenario)
+tallymesh_test(scenario tallymesh_checks)
 tallymesh_test(sim tallymesh_sim)
 tallymesh_test(lab tallymesh_lab)
 

@@ -4,9 +4,9 @@
 #include <set>
 
 #include "cli/commands.h"
+#include "cli/incident/story.h"
 #include "cli/output.h"
 #include "cli/target.h"
-#include "incident/story.h"
 
 namespace tallymesh::cli {
 namespace {

@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/incident/story.h"
 #include "cli/output.h"
 #include "cli/target.h"
-#include "incident/story.h"
 
 namespace tallymesh::cli {
 namespace {

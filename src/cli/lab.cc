@@ -5,13 +5,13 @@
 #include <iostream>
 
 #include "cli/commands.h"
+#include "cli/web/page.h"
 #include "lab/bundle.h"
 #include "lab/clock.h"
 #include "lab/explore.h"
 #include "lab/launcher.h"
 #include "lab/merge.h"
 #include "operator/bad_input.h"
-#include "web/page.h"
 
 namespace tallymesh::cli {
 namespace {

@@ -2,9 +2,9 @@
 #include <fmt/format.h>
 
 #include "cli/commands.h"
+#include "cli/incident/story.h"
 #include "cli/output.h"
 #include "cli/target.h"
-#include "incident/story.h"
 #include "lab/explore.h"
 #include "operator/bad_input.h"
 #include "operator/key_files.h"

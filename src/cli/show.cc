@@ -2,9 +2,9 @@
 #include <fmt/core.h>
 
 #include "cli/commands.h"
+#include "cli/incident/story.h"
 #include "cli/output.h"
 #include "cli/target.h"
-#include "incident/story.h"
 
 namespace tallymesh::cli {
 namespace {

@@ -5,10 +5,10 @@
 #include <iostream>
 #include <thread>
 
+#include "checks/checks.h"
 #include "cli/commands.h"
-#include "scenario/checks.h"
+#include "cli/web/page.h"
 #include "sim/simulation.h"
-#include "web/page.h"
 
 namespace tallymesh::cli {
 namespace {

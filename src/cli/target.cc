@@ -3,8 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "cli/incident/story.h"
 #include "cli/output.h"
-#include "incident/story.h"
 #include "lab/explore.h"
 #include "operator/yaml.h"
 

@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 
-#include "incident/mesh.h"
+#include "cli/incident/mesh.h"
 
 namespace tallymesh::cli {
 

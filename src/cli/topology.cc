@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/topology/export.h"
+#include "cli/topology/import.h"
 #include "operator/files.h"
-#include "topology/export.h"
-#include "topology/import.h"
 
 namespace tallymesh::cli {
 namespace {

@@ -2,7 +2,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/target.h"
-#include "web/page.h"
+#include "cli/web/page.h"
 
 namespace tallymesh::cli {
 namespace {

@@ -9,8 +9,8 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
-CORE = ["base", "crypto", "wire", "link", "verdict", "routing", "audit", "forward", "router"]
-LAB_ONLY = ["attack", "lab", "sim", "scenario"]
+CORE = ["base", "crypto", "wire", "link", "verdict", "routing", "tally", "audit", "forward", "router"]
+LAB_ONLY = ["attack", "checks", "lab", "node", "sim", "scenario"]
 
 # C functions are allowed by name, so that a new one has to be argued for here.
 PURE_C = re.compile(
@@ -28,10 +28,10 @@ IMPURE_CPP = re.compile(
 
 def folders_included():
     graph = {}
-    for path in (ROOT / "src").glob("*/**/*"):
+    for path in [*(ROOT / "src").rglob("*"), *(ROOT / "testbed").rglob("*")]:
         if path.suffix in (".cc", ".h"):
-            folder = path.relative_to(ROOT / "src").parts[0]
-            graph.setdefault(folder, set()).update(re.findall(r'^#include "([^/"]+)/', path.read_text(), re.M))
+            included = re.findall(r'^#include "(?:\w+/)*(\w+)/', path.read_text(), re.M)
+            graph.setdefault(path.parent.name, set()).update(included)
     return {folder: included - {folder} for folder, included in graph.items()}
 
 
@@ -75,7 +75,8 @@ def test_the_same_check_finds_the_daemons_clock_and_sockets():
 
 
 def test_nothing_that_the_simulator_runs_can_walk_a_hash_table_in_its_own_order():
-    sources = (path for folder in [*CORE, "attack", "scenario", "sim"] for path in (ROOT / "src" / folder).rglob("*.*"))
+    folders = ["src/core", *(f"testbed/{name}" for name in ("attack", "checks", "scenario", "sim"))]
+    sources = (path for folder in folders for path in (ROOT / folder).rglob("*.*"))
     unordered = re.compile(r"(flat|node)_hash_(map|set)|unordered_(multi)?(map|set)|(absl::Hash(Of)?|std::hash)[<(]")
     assert [path.name for path in sources if unordered.search(path.read_text())] == ["hash_map.h"]
 
@@ -86,6 +87,6 @@ def test_tallyd_holds_no_code_of_the_lab_or_its_attackers():
 
 
 def test_no_source_file_has_grown_past_500_lines():
-    sources = (path for folder in ("src", "checker") for path in (ROOT / folder).rglob("*"))
+    sources = (path for folder in ("src", "testbed", "tools") for path in (ROOT / folder).rglob("*"))
     long = [p for p in sources if p.suffix in (".cc", ".h", ".py") and len(p.read_text().splitlines()) > 500]
     assert long == []

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-CHECK = Path(__file__).resolve().parents[2] / "audit/check"
+CHECK = Path(__file__).resolve().parents[2] / "testbed/audit/check"
 START, DURATION = 1000, 100
 CORRECT = ["a", "b", "c"]
 LINKS = [["a", "b"], ["b", "c"], ["a", "x"], ["x", "c"]]

@@ -1,8 +1,8 @@
-#include "audit/packet_log.h"
+#include "tally/packet_log.h"
 
 #include <gtest/gtest.h>
 
-namespace tallymesh::audit {
+namespace tallymesh::tally {
 namespace {
 
 constexpr RouterId kUpstream{1};
@@ -95,4 +95,4 @@ TEST_F(APacketLog, SaysNothingOfWhatCrossedALinkBeforeTheNeighbourRebooted) {
 }
 
 }  // namespace
-}  // namespace tallymesh::audit
+}  // namespace tallymesh::tally

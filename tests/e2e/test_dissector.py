@@ -37,7 +37,7 @@ def dissect(capture, condition, *fields):
     """A row for each datagram that matches, with a list of values for each field."""
     with tempfile.TemporaryDirectory() as folder:
         os.chmod(folder, 0o755)
-        script = shutil.copy(ROOT / "wireshark" / "tallymesh.lua", folder)
+        script = shutil.copy(ROOT / "tools" / "wireshark" / "tallymesh.lua", folder)
         command = ["tshark", "-r", "-", "-X", f"lua_script:{script}", "-d", "udp.port==7000-7999,tallymesh"]
         command += ["-Y", condition, "-T", "fields", *(f"-e{field}" for field in fields or ["frame.number"])]
         user = "nobody" if os.geteuid() == 0 else None  # tshark runs no script for root

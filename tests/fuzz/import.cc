@@ -1,12 +1,12 @@
 // GraphML, Rocketfuel and FRR's JSON: each is refused with a message, or becomes a topology that a scenario accepts.
-#include "topology/import.h"
+#include "cli/topology/import.h"
 
 #include <absl/strings/str_replace.h>
 
+#include "cli/topology/export.h"
 #include "fuzz.h"
 #include "operator/bad_input.h"
 #include "scenario/scenario.h"
-#include "topology/export.h"
 
 void tallymesh::fuzz(Bytes input) {
   scenario::Topology map;

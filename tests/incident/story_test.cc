@@ -1,8 +1,8 @@
-#include "incident/story.h"
+#include "cli/incident/story.h"
 
 #include <gmock/gmock.h>
 
-#include "web/page.h"
+#include "cli/web/page.h"
 
 namespace tallymesh::incident {
 namespace {

@@ -1,5 +1,5 @@
 // Each checker is shown a clean run, and then one that breaks its promise alone.
-#include "scenario/checks.h"
+#include "checks/checks.h"
 
 #include <gmock/gmock.h>
 

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "scenario/checks.h"
+#include "checks/checks.h"
 #include "scenario/samples.h"
 #include "sim/disk.h"
 #include "sim/fuzz.h"

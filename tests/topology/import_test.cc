@@ -1,4 +1,4 @@
-#include "topology/import.h"
+#include "cli/topology/import.h"
 
 #include <gmock/gmock.h>
 

@@ -28,7 +28,7 @@ crypto::Digest blake2b(Bytes frame) {
   return digest;
 }
 
-// Of the stamp and of the whole packet, as audit::PacketLog takes them.
+// Of the stamp and of the whole packet, as tally::PacketLog takes them.
 void ghash_both_fingerprints(benchmark::State& state) {
   time(state, [hash = crypto::UniversalHash(kKey)](Bytes frame) {
     return hash(frame.subspan(kStamp), hash(frame.first(kStamp)));

@@ -1,4 +1,5 @@
-// src/audit's logs, tallies, reports and loss notes, called as forward::Forwarder calls them but without the links.
+// src/core/audit's logs, tallies, reports and loss notes, called as forward::Forwarder calls them but without the
+// links.
 #include "audit/auditor.h"
 #include "operator/authority.h"
 #include "tallies/scheme.h"
@@ -48,12 +49,12 @@ struct Node final : link::Listener, verdict::Ledger::Listener {
   Counters counters;
   link::Links links;
   verdict::Ledger ledger;
-  audit::Context context;
-  audit::PacketLog log;
-  audit::LossNotes notes;
+  tally::Context context;
+  tally::PacketLog log;
+  tally::LossNotes notes;
 };
 
-class RouteTallies final : public Scheme, audit::IngressTallies::Listener {
+class RouteTallies final : public Scheme, tally::IngressTallies::Listener {
  public:
   explicit RouteTallies(uint64_t capacity_bps)
       : nodes_(make_nodes(capacity_bps)),
@@ -72,7 +73,7 @@ class RouteTallies final : public Scheme, audit::IngressTallies::Listener {
     const wire::Packet packet = wire::Packet::parse(frame_).value();
     for (size_t at = 0; at <= kMiddle; ++at) nodes_[at]->log.took(kRoute[at == 0 ? 0 : at - 1], packet);
     if (fate == Fate::kOverflows) {
-      nodes_[kMiddle]->log.lost(kRoute[kMiddle - 1], packet, audit::PacketLog::Fate::kOverflow);
+      nodes_[kMiddle]->log.lost(kRoute[kMiddle - 1], packet, tally::PacketLog::Fate::kOverflow);
       nodes_[kMiddle]->notes.on_overflow(packet.stamp);
     }
     pass_middle(packet, fate, [&](const wire::Packet& passed) { arrive(passed); });
@@ -122,8 +123,8 @@ class RouteTallies final : public Scheme, audit::IngressTallies::Listener {
     ingress_.on_report(wire::Report::parse(frame).value());
   }
 
-  void on_damage(const Route&, const audit::Damage& damage) override {
-    using Kind = audit::Damage::Kind;
+  void on_damage(const Route&, const tally::Damage& damage) override {
+    using Kind = tally::Damage::Kind;
     Findings::Harm& harm = findings.harm[damage.sender.customer];
     (damage.kind == Kind::kDropped   ? harm.dropped
      : damage.kind == Kind::kAltered ? harm.altered
@@ -137,8 +138,8 @@ class RouteTallies final : public Scheme, audit::IngressTallies::Listener {
   std::vector<std::unique_ptr<Node>> nodes_;
   routing::RouteTable table_;
   routing::RouteWatch watch_;
-  audit::IngressTallies ingress_;
-  audit::EgressTallies egress_;
+  tally::IngressTallies ingress_;
+  tally::EgressTallies egress_;
   link::FullnessMeter& fullness_;  // a session would feed it
   Ticker polls_{40ms};
   Buffer frame_;

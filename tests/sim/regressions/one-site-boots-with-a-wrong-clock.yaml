@@ -2,7 +2,7 @@
 name: one-site-boots-with-a-wrong-clock
 seed: 7
 duration_s: 70
-topology: ../../../audit/mesh.yaml
+topology: ../../../testbed/audit/mesh.yaml
 protocol: {k: 2, max_compromised: 3}
 traffic:
   pps_per_router: 200

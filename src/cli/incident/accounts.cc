@@ -1,0 +1,97 @@
+#include "cli/incident/accounts.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "operator/bad_input.h"
+#include "operator/files.h"
+
+namespace tallymesh::incident {
+namespace {
+
+namespace fs = std::filesystem;
+
+Account read_account(const fs::path& folder, const std::string& name) {
+  Account account{name};
+  const fs::path status = folder / "status.json";
+  if (fs::exists(status) && !from_json(read_json(status), account.status.emplace())) {
+    throw BadInput(status, "this is not a router's status; run the scenario again");
+  }
+  for (const Json& event : read_json_lines(folder / "events.jsonl")) account.add_event(event);
+  return account;
+}
+
+std::optional<Exhibit> read_exhibit(const fs::path& run_folder, const std::string& id) {
+  const fs::path file = run_folder / "evidence" / evidence_file_name(id);
+  Exhibit exhibit;
+  if (!fs::exists(file) || !exhibit.evidence.ParseFromString(read_file(file))) return std::nullopt;
+  exhibit.check = fmt::format("tally-verify --key {} {}", (run_folder / "operator.pub").string(), file.string());
+  return exhibit;
+}
+
+}  // namespace
+
+bool is_routine(const Json& event) {
+  const std::string kind = event.value("event", "");
+  return kind == "epoch" || kind == "stored" || kind == "announced";
+}
+
+void Account::add_event(const Json& event) {
+  if (is_routine(event)) return;
+  TimedEvent timed{event.value("t", 0.0)};
+  if (from_json(event, timed.event)) events.push_back(std::move(timed));
+}
+
+size_t Accounts::witnesses() const {
+  return std::ranges::count_if(heard, [](const Account& account) { return account.status.has_value(); });
+}
+
+void Accounts::set_aside_convicted() {
+  std::map<std::string, std::set<std::string>> convicted_by;
+  for (const Account& account : heard) {
+    if (!account.status) continue;
+    for (const pb::Exclusion& exclusion : account.status->exclusions()) {
+      if (exclusion.verdict() != "convicted" || exclusion.routers().empty()) continue;
+      convicted_by[exclusion.routers(0)].insert(account.name);
+    }
+  }
+  const size_t everyone = witnesses();
+  std::erase_if(heard, [&](const Account& account) {
+    const std::set<std::string>& judges = convicted_by[account.name];
+    const bool convicted = everyone > 1 && (judges.contains(account.name) || 2 * judges.size() > everyone);
+    if (convicted) set_aside.push_back(account.name);
+    return convicted;
+  });
+}
+
+std::string harmless(std::string word) {
+  std::ranges::replace_if(
+      word, [](unsigned char c) { return std::isalnum(c) == 0 && c != '-' && c != '.'; }, '_');
+  return word;
+}
+
+Json read_json(const fs::path& file) {
+  Json json = Json::parse(read_file(file), nullptr, false);
+  if (!json.is_object()) throw BadInput(file, "this is damaged: it should hold one JSON object");
+  return json;
+}
+
+Accounts read_accounts(const fs::path& run_folder) {
+  if (!fs::exists(run_folder / "run.json")) {
+    throw BadInput(run_folder,
+                   "there is no run.json here; name the --out folder of `tally sim run` or `tally lab run`");
+  }
+  const Json run = read_json(run_folder / "run.json");
+  const auto compromised = run.value("compromised", std::set<std::string>{});
+  Accounts accounts{.set_aside = {compromised.begin(), compromised.end()}};
+  for (const std::string& name : run.value("routers", Names{})) {
+    if (!compromised.contains(name)) accounts.heard.push_back(read_account(run_folder / "routers" / name, name));
+  }
+  accounts.exhibit = [run_folder](const std::string& id) { return read_exhibit(run_folder, id); };
+  return accounts;
+}
+
+}  // namespace tallymesh::incident

@@ -1,0 +1,92 @@
+// The running routers that an operator can reach. They are asked side by side, and one that is dead, paused or talks
+// nonsense costs its own answer and nothing more.
+#pragma once
+
+#include <map>
+
+#include "cli/incident/accounts.h"
+#include "operator/control_client.h"
+
+namespace tallymesh::incident {
+
+struct Contact {
+  std::string name;
+  ControlClient client;
+
+  // Whatever the router sent, this has every key of a status, each of the right type. Throws if it cannot.
+  Json status(bool full) const;
+};
+
+struct Answers {
+  struct Answer {
+    std::string router;
+    Json reply;
+  };
+  std::vector<Answer> answers;
+  std::vector<Silence> silent;
+};
+
+class Mesh {
+ public:
+  // Every FOLDER/routers/NAME/control.sock.
+  static Mesh of_lab(const std::filesystem::path& folder);
+  // Asks each for its name; one that does not answer goes by its path.
+  static Mesh of_sockets(const std::vector<std::filesystem::path>& sockets);
+
+  const std::vector<Contact>& contacts() const { return contacts_; }
+  Names names() const;
+  // Throws BadInput.
+  const Contact& contact(const std::string& name) const;
+  Mesh only(const std::string& name) const;
+
+  Answers ask(const std::function<Json(const Contact&)>& question) const;
+
+  // The whole network, as a full status, from the first of these routers that answers.
+  std::optional<pb::Status> map_from(const Accounts& accounts) const;
+  // The evidence file's bytes, from the first of these routers that has it.
+  std::optional<std::string> evidence(const std::string& id, const Accounts& accounts) const;
+  // The command that verifies this file.
+  std::string verify_command(const std::string& file) const;
+
+  std::string options;  // what another `tally` command needs to reach the same routers, with a space before it
+
+ private:
+  std::vector<Contact> contacts_;
+  std::filesystem::path operator_key_;
+};
+
+// Remembers how far it has read each router's events, across that router's restarts.
+class EventCursors {
+ public:
+  explicit EventCursors(const Mesh& mesh);
+  // Well-formed events only. Safe from several threads, for different routers.
+  Json read_on(const Contact& contact);
+
+ private:
+  struct Cursor {
+    Json boot;
+    uint64_t next = 0;
+  };
+  std::map<std::string, Cursor> cursors_;
+};
+
+// Gathers accounts again and again, fetching each event only once.
+class Inquiry {
+ public:
+  explicit Inquiry(Mesh mesh) : mesh_(std::move(mesh)), cursors_(mesh_) {}
+
+  const Mesh& mesh() const { return mesh_; }
+  // Valid until the next call.
+  const Accounts& gather();
+
+ private:
+  std::optional<Exhibit> exhibit(const std::string& id);
+
+  Mesh mesh_;
+  EventCursors cursors_;
+  std::map<std::string, Account> remembered_;
+  std::map<std::string, Exhibit> exhibits_;
+  Accounts accounts_;
+};
+
+}  // namespace tallymesh::incident

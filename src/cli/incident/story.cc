@@ -1,0 +1,222 @@
+#include "cli/incident/story.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "cli/incident/testimony.h"
+
+namespace tallymesh::incident {
+namespace {
+
+constexpr double kEndUnknown = 0;
+
+// One router's latest spell of excluding one thing.
+struct Holding {
+  const pb::Event* cause = nullptr;
+  double from = 0;
+  std::optional<double> until;
+};
+
+std::map<std::string, Holding> holdings_of(const Account& account) {
+  std::map<std::string, Holding> holdings;
+  for (const auto& [t, event] : account.events) {
+    const auto held = holdings.find(event.id());
+    const bool holds = held != holdings.end() && !held->second.until;
+    if (event.event() == "excluded" && !holds) holdings[event.id()] = {&event, t};
+    if (event.event() == "readmitted" && holds) held->second.until = t;
+  }
+  return holdings;
+}
+
+template <typename Cause>
+Story& story_of(std::map<std::string, Story>& stories, const Cause& cause, double t) {
+  const Story fresh{cause.id(), cause.verdict(), names_of(cause.routers()), cause.detail(), t, t};
+  return stories.try_emplace(cause.id(), fresh).first->second;
+}
+
+void add_history(std::map<std::string, Story>& stories, const Account& account) {
+  for (const auto& [id, holding] : holdings_of(account)) {
+    Story& story = story_of(stories, *holding.cause, holding.from);
+    story.from = std::min(story.from, holding.from);
+    story.spread = std::max(story.spread, holding.from);
+    story.until = std::max(story.until.value_or(kEndUnknown), holding.until.value_or(kEndUnknown));
+    ++story.holders;
+  }
+}
+
+// What routers hold now overrules what their events suggest. A verdict older than their events is dated by its epoch.
+void add_present(std::map<std::string, Story>& stories, const pb::Status& status) {
+  for (const pb::Exclusion& exclusion : status.exclusions()) {
+    Story& story = story_of(stories, exclusion, exclusion.epoch());
+    if (story.until) story.holders = 0;
+    story.until.reset();
+    story.detail = exclusion.detail();
+    ++story.holders;
+  }
+}
+
+// An accusation that a conviction replaces is not readmitted, so no event says when it ended.
+void infer_end(Story& story, const std::map<std::string, Story>& stories) {
+  story.until = story.spread;
+  for (const auto& [id, other] : stories) {
+    if (story.verdict != "accused" || other.verdict != "convicted" || other.routers.empty()) continue;
+    if (!story.names(other.routers[0]) || other.spread < story.from) continue;
+    story.narrowed_to = other.routers[0];
+    story.until = std::max(story.spread, other.spread);
+  }
+}
+
+bool crosses(const Names& route, const Names& routers) {
+  if (route.size() < 2 || routers.empty()) return false;
+  if (routers.size() == 1) return std::count(route.begin() + 1, route.end() - 1, routers[0]) > 0;
+  return std::search(route.begin(), route.end(), routers.begin(), routers.end()) != route.end() ||
+         std::search(route.begin(), route.end(), routers.rbegin(), routers.rend()) != route.end();
+}
+
+uint64_t damage(const pb::Harm& harm) { return harm.dropped() + harm.altered() + harm.invented() + harm.duplicated(); }
+
+std::vector<pb::Harm> harm_through(const Names& routers, const Accounts& accounts) {
+  std::vector<pb::Harm> found;
+  for (const Account& account : accounts.heard) {
+    if (!account.status) continue;
+    for (const pb::Harm& harm : account.status->harm()) {
+      if (crosses(names_of(harm.routers()), routers)) found.push_back(harm);
+    }
+  }
+  std::ranges::stable_sort(found, std::greater{}, damage);
+  return found;
+}
+
+void point_out_common_ends(std::vector<Story>& stories) {
+  const auto counts = [](const Story& story) { return story.verdict == "accused" && !story.until && !story.doubtful; };
+  std::map<std::string, int> links;
+  for (const Story& story : stories) {
+    for (const std::string& end : story.routers) links[end] += counts(story);
+  }
+  for (Story& story : stories) {
+    const std::string &one = story.routers.front(), &other = story.routers.back();
+    if (counts(story) && links[one] != links[other]) story.likelier = links[one] > links[other] ? one : other;
+  }
+}
+
+auto rank(const Story& story) {
+  const int mildness = story.verdict == "convicted" ? 0 : story.verdict == "accused" ? 1 : 2;
+  return std::tuple(story.until.has_value(), story.doubtful, mildness, story.routers.size(), story.from);
+}
+
+constexpr std::string_view kNoEvidence = "Nothing can be shown, as no router handed over the evidence.";
+constexpr std::string_view kHarmIsHearsay =
+    "The counts of harm are each ingress's word for a whole route; the evidence is about single packets.";
+
+void word_conviction(Story& story, const std::optional<Exhibit>& exhibit) {
+  const std::string& culprit = story.routers.at(0);
+  Names witnesses = exhibit ? signers_of(exhibit->evidence) : Names{};
+  std::erase(witnesses, culprit);
+  if (!exhibit) {
+    story.proven = kNoEvidence;
+  } else if (witnesses.empty()) {
+    story.proven = fmt::format(
+        "{} signed a statement whose own figures do not add up. No correct router does, whatever the load or "
+        "timing, and this rests on no one else's word.",
+        culprit);
+  } else {
+    story.proven = fmt::format(
+        "Statements signed by {} contradict one another, and every way to explain that with at most {} compromised "
+        "includes {}. It is certain unless more routers than that are compromised.",
+        in_words(signers_of(exhibit->evidence)), most_compromised(exhibit->evidence), culprit);
+  }
+  story.suspected = fmt::format("Whether {} was broken into or is badly faulty. {}", culprit, kHarmIsHearsay);
+}
+
+void word_accusation(Story& story, const std::optional<Exhibit>& exhibit) {
+  story.proven = exhibit ? fmt::format("{} signed statements that cannot both be true, so at least one of them lies.",
+                                       in_words(story.routers))
+                         : std::string(kNoEvidence);
+  story.suspected = "Which of the two lies. One may well be innocent: this verdict is against the link alone.";
+  if (!story.narrowed_to.empty())
+    story.suspected = fmt::format("Which of the two lies. Later evidence convicted {}.", story.narrowed_to);
+  if (!story.likelier.empty()) {
+    story.suspected +=
+        fmt::format(" Suspect {} first: it is an end of more accused links than the other.", story.likelier);
+  }
+}
+
+void word_lossy(Story& story) {
+  story.proven =
+      fmt::format("Only that it is reported to keep losing packets, and not to congestion ({}).", story.detail);
+  story.suspected = "The cause. A failing wire and an attacker who imitates one look alike, so no one is blamed.";
+}
+
+}  // namespace
+
+bool Story::names(const std::string& router) const { return std::ranges::count(routers, router) > 0; }
+
+std::string Story::subject() const {
+  return fmt::format("{}{}", routers.size() > 1 ? "the link " : "", fmt::join(routers, " - "));
+}
+
+std::vector<Story> verdicts_in(const Accounts& accounts) {
+  std::map<std::string, Story> by_id;
+  for (const Account& account : accounts.heard) add_history(by_id, account);
+  for (const Account& account : accounts.heard) {
+    if (account.status) add_present(by_id, *account.status);
+  }
+  std::vector<Story> stories;
+  for (auto& [id, story] : by_id) {
+    story.doubtful = !story.until && 2 * story.holders <= accounts.witnesses();
+    if (story.until == kEndUnknown) infer_end(story, by_id);
+    if (!story.routers.empty()) stories.push_back(story);
+  }
+  point_out_common_ends(stories);
+  std::ranges::stable_sort(stories, {}, rank);
+  return stories;
+}
+
+void tell(Story& story, const Accounts& accounts) {
+  story.harm = harm_through(story.routers, accounts);
+  if (story.verdict == "lossy") return word_lossy(story);
+  const std::optional<Exhibit> exhibit = accounts.exhibit(story.id);
+  (story.verdict == "convicted" ? word_conviction : word_accusation)(story, exhibit);
+  if (!exhibit) return;
+  story.testimony = testimony_in(exhibit->evidence);
+  story.check = exhibit->check;
+}
+
+std::string doubt_about(const Story& story, const Accounts& accounts) {
+  return fmt::format(
+      "Only {} of {} routers hold {} {}: the news is still spreading, the mesh is split, or they lie. Verify the "
+      "evidence before you act.",
+      story.holders, accounts.witnesses(), story.subject(), story.verdict);
+}
+
+Json story_json(const Story& story) {
+  Json harm = Json::array();
+  for (const pb::Harm& entry : story.harm) harm.push_back(to_json(entry));
+  return {{"id", story.id},
+          {"verdict", story.verdict},
+          {"routers", story.routers},
+          {"detail", story.detail},
+          {"from", story.from},
+          {"spread", story.spread},
+          {"until", story.until ? Json(*story.until) : Json()},
+          {"holders", story.holders},
+          {"doubtful", story.doubtful},
+          {"likelier", story.likelier},
+          {"narrowed_to", story.narrowed_to},
+          {"harm", harm},
+          {"proven", story.proven},
+          {"suspected", story.suspected},
+          {"testimony", story.testimony},
+          {"check", story.check}};
+}
+
+std::string in_words(const Names& names, size_t most) {
+  if (names.size() < 2) return names.empty() ? "none" : names[0];
+  const size_t listed = names.size() > most ? most : names.size() - 1;
+  const std::string last = names.size() > most ? fmt::format("{} more", names.size() - most) : names.back();
+  return fmt::format("{} and {}", fmt::join(names.begin(), names.begin() + listed, ", "), last);
+}
+
+}  // namespace tallymesh::incident

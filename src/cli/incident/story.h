@@ -1,0 +1,44 @@
+// From the routers' accounts to what an operator wants to know of each verdict: how sure it is, whom it hurt, and
+// where traffic went. `tally explain` and the web page both tell it from here, so they cannot differ.
+#pragma once
+
+#include "cli/incident/accounts.h"
+
+namespace tallymesh::incident {
+
+struct Story {
+  std::string id;
+  std::string verdict;
+  Names routers;
+  std::string detail;
+  double from = 0;              // when the first router excluded it
+  double spread = 0;            // when the last did
+  std::optional<double> until;  // when the last gave it up, if none holds it now
+  std::string narrowed_to;      // the router whose conviction replaced this accusation
+  size_t holders = 0;
+  bool doubtful = false;       // in force, but not at most of the routers that were heard
+  std::string likelier;        // of an accused link's ends, the one in more accusations: a hint, and no proof
+  std::vector<pb::Harm> harm;  // on routes through it, the worst first
+
+  std::string proven;
+  std::string suspected;
+  std::vector<Names> testimony;  // for each accusation, its statements in words
+  std::string check;             // the shell command that verifies the evidence
+
+  bool names(const std::string& router) const;
+  std::string subject() const;  // "de", or "the link at - de"
+};
+
+// Those in force first, and the gravest first among them. The words and the evidence are left to tell().
+std::vector<Story> verdicts_in(const Accounts& accounts);
+void tell(Story& story, const Accounts& accounts);
+
+// A sentence of warning for a doubtful story.
+std::string doubt_about(const Story& story, const Accounts& accounts);
+
+Json story_json(const Story& story);
+
+// "a, b and c"; or "a, b, c and 7 more".
+std::string in_words(const Names& names, size_t most = 6);
+
+}  // namespace tallymesh::incident

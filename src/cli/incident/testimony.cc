@@ -1,0 +1,78 @@
+#include "cli/incident/testimony.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "wire/signed.h"
+
+namespace tallymesh::incident {
+namespace {
+
+std::vector<pb::Certificate> certificates_in(const pb::Accusation& accusation) {
+  std::vector<pb::Certificate> certificates;
+  for (const pb::Signed& envelope : accusation.certificates()) {
+    certificates.push_back(wire::peek<pb::Certificate>(envelope).value_or(pb::Certificate()));
+  }
+  return certificates;
+}
+
+std::string neighbor_name(const pb::Certificate& signer, const pb::Statement::Side& side) {
+  const auto link = std::ranges::find(signer.links(), side.router(), &pb::Certificate::Link::neighbor);
+  return link == signer.links().end() ? fmt::format("router {}", side.router()) : link->name();
+}
+
+std::string_view reason_in_words(pb::Statement::Reason reason) {
+  if (reason == pb::Statement::OVERFLOW) return "from a full queue";
+  return reason == pb::Statement::EXPIRED ? "as too old" : "for want of a route";
+}
+
+std::string statement_in_words(const pb::Statement& said, const pb::Certificate& signer) {
+  Names clauses = {said.has_upstream()
+                       ? fmt::format("took {} from {}", said.took(), neighbor_name(signer, said.upstream()))
+                       : fmt::format("stamped {}", said.took())};
+  if (said.has_downstream()) {
+    clauses.push_back(fmt::format("passed {} to {}", said.passed(), neighbor_name(signer, said.downstream())));
+  }
+  if (said.unsure() > 0) clauses.push_back(fmt::format("sent {} without a receipt", said.unsure()));
+  if (said.delivered() > 0 || !said.has_downstream()) clauses.push_back(fmt::format("delivered {}", said.delivered()));
+  for (const auto& note : said.notes()) {
+    clauses.push_back(fmt::format("dropped {} {}", note.count(), reason_in_words(note.reason())));
+  }
+  return fmt::format("{} signed, of a {} packet: {}.", signer.name(),
+                     said.question() == pb::MISSING ? "missing" : "forged or doubled", fmt::join(clauses, ", "));
+}
+
+}  // namespace
+
+std::vector<Names> testimony_in(const pb::Evidence& evidence) {
+  std::vector<Names> testimony;
+  for (const pb::Accusation& accusation : evidence.accusations()) {
+    const std::vector<pb::Certificate> signers = certificates_in(accusation);
+    Names& sentences = testimony.emplace_back();
+    for (int i = 0; i < std::min<int>(accusation.statements_size(), signers.size()); ++i) {
+      const auto statement = wire::peek<pb::Statement>(accusation.statements(i));
+      sentences.push_back(statement ? statement_in_words(*statement, signers[i]) : "(an unreadable statement)");
+    }
+  }
+  return testimony;
+}
+
+Names signers_of(const pb::Evidence& evidence) {
+  std::set<std::string> names;
+  for (const pb::Accusation& accusation : evidence.accusations()) {
+    for (const pb::Certificate& signer : certificates_in(accusation)) names.insert(signer.name());
+  }
+  return {names.begin(), names.end()};
+}
+
+uint32_t most_compromised(const pb::Evidence& evidence) {
+  uint32_t most = 0;
+  for (const pb::Accusation& accusation : evidence.accusations()) {
+    for (const pb::Certificate& signer : certificates_in(accusation)) most = std::max(most, signer.max_compromised());
+  }
+  return most;
+}
+
+}  // namespace tallymesh::incident

@@ -1,0 +1,27 @@
+// What every part of the page shares. The page draws one value, the view, which src/cli/web/view.h describes.
+const {html, render, useState, useMemo, useEffect, useLayoutEffect, useRef} = htmPreact;
+
+// Mildest first.
+const STATES = ['congested', 'down', 'lossy', 'accused', 'convicted'];
+const severity = state => STATES.indexOf(state);
+
+const count = d3.format(',');
+const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? '' : 's'}`;
+const span = s => `${s.toFixed(Math.abs(s) < 10 ? 2 : 1)} s`;
+const nameOf = routers => routers.join(' – ');
+const holdsAt = (spell, t) => spell.from <= t && (spell.until == null || t < spell.until);
+const inForce = verdict => verdict.until == null;
+
+// A run counts from its second 0; a live mesh goes by the clock on the wall.
+const timeLabel = (view, t) => view.mode === 'live' ? d3.timeFormat('%H:%M:%S')(t * 1000) : span(t - view.start);
+
+function useSize() {
+  const ref = useRef();
+  const [size, setSize] = useState([0, 0]);
+  useLayoutEffect(() => {
+    const observer = new ResizeObserver(([{contentRect}]) => setSize([contentRect.width, contentRect.height]));
+    observer.observe(ref.current);
+    return () => observer.disconnect();
+  }, []);
+  return [ref, ...size];
+}

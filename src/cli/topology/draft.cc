@@ -1,0 +1,196 @@
+#include "cli/topology/draft.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <numeric>
+#include <set>
+
+#include "operator/bad_input.h"
+
+namespace tallymesh::topology {
+namespace {
+
+using Link = Draft::Link;
+using scenario::Node;
+
+constexpr double kEarthRadiusKm = 6371;
+constexpr double kFibreKmPerMs = 200 / 1.3;  // light in glass, on a path 30% longer than the great circle
+constexpr double kCostPerHop = 10;
+constexpr double kCostPerMs = 20;
+constexpr double kFallbackDelayMs = 1;
+constexpr size_t kLongestStem = 40;
+
+std::optional<double> delay_between(const Node& a, const Node& b) {
+  if (!a.lat || !a.lon || !b.lat || !b.lon) return std::nullopt;
+  constexpr double kRadian = std::numbers::pi / 180;
+  const double cosine = std::sin(*a.lat * kRadian) * std::sin(*b.lat * kRadian) +
+                        std::cos(*a.lat * kRadian) * std::cos(*b.lat * kRadian) * std::cos((*a.lon - *b.lon) * kRadian);
+  const double km = kEarthRadiusKm * std::acos(std::clamp(cosine, -1.0, 1.0));
+  return std::max(0.1, std::round(10 * km / kFibreKmPerMs) / 10);
+}
+
+void fill_delays_and_costs(Draft& draft) {
+  std::vector<double> known;
+  for (Link& link : draft.links) {
+    if (!link.delay_ms) link.delay_ms = delay_between(draft.routers[link.from], draft.routers[link.to]);
+    if (link.delay_ms) known.push_back(*link.delay_ms);
+  }
+  std::ranges::sort(known);
+  const double typical = known.empty() ? kFallbackDelayMs : known[known.size() / 2];
+  if (known.size() < draft.links.size()) {
+    draft.notes.push_back(fmt::format("links with no delay or coordinates were given {} ms", typical));
+  }
+  for (Link& link : draft.links) {
+    link.delay_ms = link.delay_ms.value_or(typical);
+    link.cost = link.cost.value_or(std::round(kCostPerHop + kCostPerMs * *link.delay_ms));
+  }
+}
+
+// Routing would use only the cheapest of parallel links, and all of those together.
+void merge_parallel_links(Draft& draft) {
+  std::map<std::pair<size_t, size_t>, Link> merged;
+  size_t parallel = 0;
+  for (Link link : draft.links) {
+    if (!draft.directed && link.from > link.to) std::swap(link.from, link.to);
+    auto [kept, is_first] = merged.try_emplace({link.from, link.to}, link);
+    if (is_first) continue;
+    parallel += link.from < link.to;
+    if (link.cost == kept->second.cost) kept->second.capacity_bps += link.capacity_bps;
+    if (link.cost < kept->second.cost) kept->second = link;
+  }
+  draft.note(parallel, "parallel link", "merged into the cheapest");
+
+  size_t uneven = 0;
+  draft.links.clear();
+  for (const auto& [ends, link] : merged) {
+    const auto reverse = merged.find({link.to, link.from});
+    const Link& back = reverse == merged.end() ? link : reverse->second;
+    if (&back != &link && link.from > link.to) continue;
+    uneven += back.cost != link.cost;
+    draft.links.push_back(back.cost > link.cost ? back : link);
+  }
+  draft.note(uneven, "link", "given the higher of two different costs, one for each direction");
+}
+
+// Keeps the costs' ratios: fractions are scaled up, and all are scaled down if they must be to fit 16 bits.
+double cost_scale(Draft& draft) {
+  double highest = 1;
+  bool whole = true;
+  for (const Link& link : draft.links) {
+    highest = std::max(highest, *link.cost);
+    whole = whole && *link.cost == std::round(*link.cost);
+  }
+  const double scale = std::min(whole ? 1.0 : 10.0, UINT16_MAX / highest);
+  if (scale != 1) draft.notes.push_back(fmt::format("costs were multiplied by {:g}, and rounded", scale));
+  return scale;
+}
+
+std::vector<bool> largest_part(const Draft& draft) {
+  std::vector<size_t> leader(draft.routers.size());
+  std::iota(leader.begin(), leader.end(), 0);
+  const auto part_of = [&](size_t router) {
+    while (leader[router] != router) router = leader[router] = leader[leader[router]];
+    return router;
+  };
+  for (const Link& link : draft.links) leader[part_of(link.from)] = part_of(link.to);
+
+  std::vector<size_t> sizes(leader.size());
+  for (size_t router = 0; router < leader.size(); ++router) ++sizes[part_of(router)];
+  const size_t largest = std::ranges::max_element(sizes) - sizes.begin();
+  std::vector<bool> inside(leader.size());
+  for (size_t router = 0; router < leader.size(); ++router) inside[router] = part_of(router) == largest;
+  return inside;
+}
+
+// "San+Jose,+CA" becomes "san-jose-ca".
+std::string plain(std::string label) {
+  std::ranges::replace_if(
+      label, [](char c) { return !absl::ascii_isalnum(c) && c != '.' && c != '_'; }, ' ');
+  const std::string words = absl::StrJoin(absl::StrSplit(label, ' ', absl::SkipEmpty()), "-");
+  const size_t start = words.find_first_not_of(".-");
+  return start == std::string::npos ? "" : absl::AsciiStrToLower(words.substr(start, kLongestStem));
+}
+
+void make_names_plain(Draft& draft) {
+  std::set<std::string> taken;
+  size_t renamed = 0;
+  for (Node& router : draft.routers) {
+    router.site = plain(router.site);
+    std::string stem = plain(router.name);
+    if (stem.empty()) stem = "router";
+    router.name = stem;
+    for (int n = 2; !taken.insert(router.name).second; ++n) router.name = fmt::format("{}-{}", stem, n);
+    renamed += router.name != stem;
+  }
+  draft.note(renamed, "repeated name", "given a number");
+}
+
+void note_left_out(Draft& draft, const std::vector<bool>& kept) {
+  constexpr size_t kMostNamed = 10;
+  std::vector<std::string_view> names;
+  for (size_t router = 0; router < kept.size(); ++router) {
+    if (!kept[router]) names.emplace_back(draft.routers[router].name);
+  }
+  const size_t count = names.size();
+  if (count > kMostNamed) names.resize(kMostNamed + 1), names.back() = "...";
+  draft.note(count, "router",
+             fmt::format("left out, not being joined to the largest part: {}", fmt::join(names, ", ")));
+}
+
+scenario::Topology build(const Draft& draft, const std::vector<bool>& kept, double scale) {
+  scenario::Topology topology;
+  std::vector<RouterId> ids(kept.size());
+  for (size_t router = 0; router < kept.size(); ++router) {
+    if (kept[router]) ids[router] = topology.add_router(draft.routers[router]);
+  }
+  for (const Link& link : draft.links) {
+    if (!kept[link.from]) continue;
+    topology.add_link({.ends = {ids[link.from], ids[link.to]},
+                       .cost = static_cast<uint32_t>(std::max(1L, std::lround(*link.cost * scale))),
+                       .delay = Duration(std::lround(*link.delay_ms * 1000)),
+                       .capacity_bps = static_cast<uint64_t>(std::min(link.capacity_bps, kHighestCapacityBps))});
+  }
+  return topology;
+}
+
+}  // namespace
+
+size_t Draft::router(const std::string& key) {
+  const auto [entry, is_new] = positions.try_emplace(key, routers.size());
+  if (is_new) routers.push_back({.name = key});
+  return entry->second;
+}
+
+void Draft::note(size_t count, std::string_view thing, std::string_view fate) {
+  if (count > 0) notes.push_back(fmt::format("{} {}{} {}", count, thing, count == 1 ? " was" : "s were", fate));
+}
+
+Imported settle(Draft draft, const Source& source) {
+  const size_t loops = std::erase_if(draft.links, [](const Link& link) { return link.from == link.to; });
+  draft.note(loops, "link", "left out for joining a router to itself");
+  if (draft.links.empty()) throw BadInput(source.file, "there is no link between two routers; is this the right file?");
+  if (draft.routers.size() > UINT16_MAX) throw BadInput(source.file, "there are over 65,535 routers; import a part");
+
+  make_names_plain(draft);
+  fill_delays_and_costs(draft);
+  merge_parallel_links(draft);
+  const std::vector<bool> kept = largest_part(draft);
+  note_left_out(draft, kept);
+  const double scale = cost_scale(draft);
+  return {build(draft, kept, scale), std::move(draft.notes)};
+}
+
+std::optional<double> number_in(std::string_view text, double least, double most) {
+  double value = 0;
+  if (absl::SimpleAtod({text.data(), text.size()}, &value) && value >= least && value <= most) return value;
+  return std::nullopt;
+}
+
+}  // namespace tallymesh::topology

@@ -1,0 +1,33 @@
+#include "cli/topology/import.h"
+
+#include <algorithm>
+
+#include "cli/topology/draft.h"
+#include "operator/bad_input.h"
+
+namespace tallymesh::topology {
+namespace {
+
+char first_character(std::string_view text) {
+  const size_t start = text.find_first_not_of(" \t\r\n\xef\xbb\xbf");  // the last three are a byte order mark
+  return start == std::string_view::npos ? '\0' : text[start];
+}
+
+Draft read(const Source& source, const std::optional<Source>& latencies) {
+  const char first = first_character(source.text);
+  if (first != '<' && first != '{') return read_rocketfuel(source, latencies);
+  if (latencies) throw BadInput(latencies->file, "latencies go only with Rocketfuel weights; leave this file out");
+  return first == '<' ? read_graphml(source) : read_frr(source);
+}
+
+}  // namespace
+
+int Source::line_at(size_t offset) const {
+  return 1 + static_cast<int>(std::ranges::count(std::string_view(text).substr(0, offset), '\n'));
+}
+
+Imported import_map(const Source& source, const std::optional<Source>& latencies) {
+  return settle(read(source, latencies), source);
+}
+
+}  // namespace tallymesh::topology

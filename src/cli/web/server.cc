@@ -1,0 +1,91 @@
+#include <fmt/core.h>
+#include <httplib.h>
+
+#include <mutex>
+#include <regex>
+
+#include "cli/web/page.h"
+#include "cli/web/view.h"
+#include "operator/bad_input.h"
+
+namespace tallymesh::web {
+namespace {
+
+// However many browsers look on, the routers are asked at most this often.
+constexpr std::chrono::milliseconds kFreshFor{500};
+
+class LiveView {
+ public:
+  LiveView(incident::Mesh mesh, std::string title) : inquiry_(std::move(mesh)), title_(std::move(title)) {}
+
+  Json get() {
+    const std::scoped_lock lock(mutex_);
+    if (std::chrono::steady_clock::now() >= stale_at_) {
+      view_ = view_of_mesh(inquiry_, title_);
+      stale_at_ = std::chrono::steady_clock::now() + kFreshFor;
+    }
+    return view_;
+  }
+
+ private:
+  std::mutex mutex_;
+  incident::Inquiry inquiry_;
+  std::string title_;
+  Json view_;
+  std::chrono::steady_clock::time_point stale_at_;
+};
+
+bool is_loopback(const std::string& host) {
+  static const std::regex loopback(R"((localhost|127(\.\d{1,3}){3}|\[::1\])(:\d{1,5})?|::1)");
+  return host.size() < 64 && std::regex_match(host, loopback);
+}
+
+// Any web site could point a name of its own at 127.0.0.1 and so read this page, were the Host header not checked.
+void refuse_foreign_hosts(httplib::Server& server) {
+  server.set_pre_routing_handler([](const httplib::Request& request, httplib::Response& response) {
+    if (is_loopback(request.get_header_value("Host"))) return httplib::Server::HandlerResponse::Unhandled;
+    response.status = 403;
+    response.set_content("This page is served to localhost only.\n", "text/plain");
+    return httplib::Server::HandlerResponse::Handled;
+  });
+}
+
+int bind(httplib::Server& server, const ServerOptions& options) {
+  // The library's default, SO_REUSEPORT, would let two servers share a port and answer by turns.
+  server.set_socket_options([](socket_t socket) {
+    const int on = 1;
+    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  });
+  const int port = options.port == 0                                    ? server.bind_to_any_port(options.address)
+                   : server.bind_to_port(options.address, options.port) ? options.port
+                                                                        : -1;
+  if (port < 0) {
+    throw BadInput(
+        fmt::format("cannot listen on {} port {}; choose another --port, or 0 for any", options.address, options.port));
+  }
+  return port;
+}
+
+}  // namespace
+
+void serve(incident::Mesh mesh, const ServerOptions& options, const std::function<void(std::string)>& on_listening) {
+  LiveView view(std::move(mesh), options.title);
+  httplib::Server server;
+  server.set_payload_max_length(0);
+  server.set_default_headers(
+      {{"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}, {"X-Frame-Options", "DENY"}});
+  if (is_loopback(options.address)) refuse_foreign_hosts(server);
+  // With a charset the library does not compress, which would take it a second a page.
+  server.Get("/", [&](const httplib::Request&, httplib::Response& response) {
+    response.set_content(page_showing(view.get()), "text/html; charset=utf-8");
+  });
+  server.Get("/view.json", [&](const httplib::Request&, httplib::Response& response) {
+    response.set_content(json_line(view.get()), "application/json; charset=utf-8");
+  });
+  const int port = bind(server, options);
+  const bool ipv6 = options.address.find(':') != std::string::npos;
+  on_listening(fmt::format("http://{}:{}/", ipv6 ? "[" + options.address + "]" : options.address, port));
+  server.listen_after_bind();
+}
+
+}  // namespace tallymesh::web

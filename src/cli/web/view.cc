@@ -1,0 +1,211 @@
+#include "cli/web/view.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "cli/incident/story.h"
+#include "operator/yaml.h"
+
+namespace tallymesh::web {
+namespace {
+
+namespace fs = std::filesystem;
+using incident::Account;
+using incident::Accounts;
+using incident::Names;
+using incident::names_of;
+
+// These keep the page small and quick however long and stormy the run was.
+constexpr size_t kMostVerdicts = 200;
+constexpr size_t kMostMoves = 1500;  // of each kind
+constexpr size_t kMostHarm = 8;      // for each verdict
+
+constexpr double kLeastLiveWindow = 120;  // seconds
+constexpr double kLeadIn = 10;            // seconds shown before the first verdict
+
+Json spell(std::string_view state, const Names& routers, double from, const Json& until = nullptr) {
+  return {{"state", state}, {"routers", routers}, {"from", from}, {"until", until}};
+}
+
+// Routers are stopped one by one after a run, and their neighbours notice: hence `end`.
+void add_link_failures(Json& troubles, const Account& account, double end) {
+  std::map<Names, size_t> open;
+  for (const auto& [t, event] : account.events) {
+    const Names link = names_of(event.routers());
+    if (event.event() == "link_down" && t < end && open.try_emplace(link, troubles.size()).second) {
+      troubles.push_back(spell("down", link, t));
+    } else if (event.event() == "link_up" && open.contains(link)) {
+      troubles[open.extract(link).mapped()]["until"] = t;
+    }
+  }
+}
+
+void add_congestion(Json& troubles, const Account& account, double end) {
+  if (!account.status) return;
+  for (const pb::Neighbor& neighbor : account.status->neighbors()) {
+    if (neighbor.congested()) troubles.push_back(spell("congested", {account.name, neighbor.name()}, end));
+  }
+}
+
+// Too many are thinned evenly, so that the timeline does not seem to fall calm where the list was cut.
+void add_moves(Json& rows, const Accounts& accounts, bool for_one_customer) {
+  std::vector<const incident::TimedEvent*> moves;
+  for (const Account& account : accounts.heard) {
+    for (const incident::TimedEvent& timed : account.events) {
+      if (timed.event.event() == "moved" && timed.event.customer().empty() != for_one_customer) moves.push_back(&timed);
+    }
+  }
+  std::ranges::sort(moves, {}, &incident::TimedEvent::t);
+  for (size_t i = 0; i < moves.size(); i += 1 + moves.size() / kMostMoves) {
+    rows.push_back(
+        {{"from", moves[i]->t}, {"routers", moves[i]->event.routers()}, {"new_route", moves[i]->event.route()}});
+  }
+}
+
+// The few that flee from harm must not be thinned out among the many that follow congestion.
+Json moves_in(const Accounts& accounts) {
+  Json rows = Json::array();
+  for (const bool for_one_customer : {true, false}) add_moves(rows, accounts, for_one_customer);
+  return rows;
+}
+
+Json verdict_json(incident::Story story) {
+  const size_t hidden = story.harm.size() - std::min(story.harm.size(), kMostHarm);
+  const Json noticed =
+      story.harm.empty() ? Json() : Json(std::ranges::min(story.harm, {}, &pb::Harm::first_at).first_at());
+  story.harm.resize(story.harm.size() - hidden);
+  Json verdict = incident::story_json(story);
+  verdict.update({{"more_harm", hidden}, {"noticed", noticed}});
+  return verdict;
+}
+
+Json view_of_accounts(const Accounts& accounts, double end) {
+  Json view = {
+      {"end", end}, {"witnesses", accounts.witnesses()}, {"silent", accounts.silent}, {"moves", moves_in(accounts)}};
+  for (const char* list : {"routers", "links", "verdicts", "troubles", "notices", "faults", "strikes", "streams"}) {
+    view[list] = Json::array();
+  }
+  std::vector<incident::Story> stories = incident::verdicts_in(accounts);
+  stories.resize(std::min(stories.size(), kMostVerdicts));
+  for (incident::Story& story : stories) {
+    incident::tell(story, accounts);
+    view["verdicts"].push_back(verdict_json(story));
+    if (story.doubtful) view["notices"].push_back(incident::doubt_about(story, accounts));
+  }
+  for (const Account& account : accounts.heard) {
+    add_link_failures(view["troubles"], account, end);
+    add_congestion(view["troubles"], account, end);
+  }
+  return view;
+}
+
+void add_faults(Json& view, const fs::path& file) {
+  for (const Json& row : read_json_lines(file)) {
+    const Json until = row.value("until", Json());
+    view["faults"].push_back(
+        {{"kind", row.at("kind")}, {"routers", row.at("routers")}, {"from", row.at("t")}, {"until", until}});
+    if (row["kind"] != "crash" && row["kind"] != "pause") continue;
+    for (const Json& router : row["routers"]) view["troubles"].push_back(spell("down", {router}, row["t"], until));
+  }
+}
+
+void add_strikes(Json& view, const fs::path& file) {
+  std::map<std::string, Json> strikes;
+  for (const Json& row : read_json_lines(file)) {
+    if (row.at("packets") == 0) continue;
+    const Json first = {{"router", row.at("router")}, {"from", row.at("t")}, {"until", row["t"]}, {"packets", 0}};
+    Json& strike = strikes.try_emplace(row["router"], first).first->second;
+    strike["from"] = std::min(strike["from"], row["t"]);
+    strike["until"] = std::max(strike["until"], row["t"]);
+    strike["packets"] = strike["packets"].get<uint64_t>() + row["packets"].get<uint64_t>();
+  }
+  for (const auto& [router, strike] : strikes) view["strikes"].push_back(strike);
+}
+
+void add_streams(Json& view, const fs::path& file) {
+  std::map<std::string, std::vector<Json>> streams;
+  for (const Json& row : read_json_lines(file)) streams[row.at("stream")].push_back(row);
+  for (auto& [name, seconds] : streams) {
+    std::ranges::sort(seconds, {}, [](const Json& second) { return second.at("t").get<double>(); });
+    view["streams"].push_back({{"name", name}, {"seconds", seconds}});
+  }
+}
+
+void add_report(Json& view, const fs::path& file) {
+  const Json report = fs::exists(file) ? incident::read_json(file) : Json::object();
+  view["totals"] = report.value("totals", Json::object());
+  for (const Json& check : report.value("checks", Json::array())) {
+    const Names violations = check.value("violations", Names{});
+    if (violations.empty()) continue;
+    view["notices"].push_back(fmt::format("Check failed, {}: {}", check.value("name", ""), violations.front()));
+  }
+}
+
+void add_map(Json& view, const pb::Status& full, double now) {
+  std::set<std::string> linked;
+  for (const pb::KnownLink& link : full.links()) {
+    const Names ends = names_of(link.ends());
+    view["links"].push_back(ends);
+    if (link.state() != "down") linked.insert(ends.begin(), ends.end());
+    if (link.state() == "down" || link.state() == "congested")
+      view["troubles"].push_back(spell(link.state(), ends, now));
+  }
+  for (const pb::KnownRouter& router : full.routers()) {
+    view["routers"].push_back(to_json(router));
+    if (!linked.contains(router.name())) view["troubles"].push_back(spell("down", {router.name()}, now));
+  }
+}
+
+void add_live_notices(Json& view, const Accounts& accounts) {
+  Names silent;
+  for (const incident::Silence& silence : accounts.silent) silent.push_back(silence.router);
+  if (!silent.empty()) {
+    view["notices"].push_back(
+        fmt::format("No answer from {}. Harm to traffic that enters there is not shown.", incident::in_words(silent)));
+  }
+  const size_t asked = accounts.heard.size() + accounts.silent.size() + accounts.set_aside.size();
+  if (asked < view["routers"].size()) {
+    view["notices"].push_back(
+        fmt::format("{} of {} routers are within reach. Harm to traffic that enters at the others is not shown.", asked,
+                    view["routers"].size()));
+  }
+  if (std::ranges::any_of(accounts.heard, [](const Account& account) { return account.status->observe_only(); })) {
+    view["notices"].push_back("Observe-only mode: verdicts are recorded, but traffic is not moved.");
+  }
+}
+
+}  // namespace
+
+Json view_of_run(const fs::path& run_folder) {
+  const Accounts accounts = incident::read_accounts(run_folder);
+  const Json run = incident::read_json(run_folder / "run.json");
+  const Json topology = incident::read_json(run_folder / "topology.json");
+  const double start = run.at("started_at");
+  Json view = view_of_accounts(accounts, start + run.at("duration_s").get<double>());
+  view.update({{"title", Yaml::load(run_folder / "scenario.yaml")["name"].text_or("run")},
+               {"mode", run.at("mode")},
+               {"start", start},
+               {"routers", topology.at("routers")}});
+  for (const Json& link : topology.at("links")) view["links"].push_back(link.at("ends"));
+  add_faults(view, run_folder / "faults.jsonl");
+  add_strikes(view, run_folder / "harm.jsonl");
+  add_streams(view, run_folder / "streams.jsonl");
+  add_report(view, run_folder / "report.json");
+  return view;
+}
+
+Json view_of_mesh(incident::Inquiry& inquiry, const std::string& title) {
+  const Accounts& accounts = inquiry.gather();
+  const double now = std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+  Json view = view_of_accounts(accounts, now);
+  double start = now - kLeastLiveWindow;
+  for (const Json& verdict : view["verdicts"]) start = std::min(start, verdict["from"].get<double>() - kLeadIn);
+  view.update({{"title", title}, {"mode", "live"}, {"start", start}, {"totals", Json::object()}});
+  view["answering"] = accounts.heard.size() + accounts.set_aside.size();
+  if (const auto full = inquiry.mesh().map_from(accounts)) add_map(view, *full, now);
+  add_live_notices(view, accounts);
+  return view;
+}
+
+}  // namespace tallymesh::web

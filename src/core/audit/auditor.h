@@ -1,0 +1,45 @@
+// The parts of the audit, joined. A packet meets the first four; the rest wake only when a tally does not balance.
+#pragma once
+
+#include "audit/inquest.h"
+#include "tally/egress_tallies.h"
+#include "tally/loss_notes.h"
+
+namespace tallymesh::audit {
+
+struct Auditor {
+  Auditor(tally::Context shared, routing::RouteTable& table, routing::RouteWatch& watch)
+      : context(std::move(shared)),
+        log(context.clock, context.random.secret(), context.trace_age() + limits::kLogSlack),
+        ingress(context, watch, inquest),
+        egress(context),
+        notes(context),
+        excuses(context),
+        tracer(context, log, excuses, [this](auto&&... trouble) { inquest.on_trouble(trouble...); }),
+        examiner(context, table),
+        inquest(context, tracer, table, examiner) {}
+  Auditor(const Auditor&) = delete;
+
+  // The tallies are polled by the forwarder, which sends their markers and reports.
+  void poll() {
+    context.keys.prepare();
+    log.poll();
+    notes.poll();
+    tracer.poll();
+    excuses.poll();
+    inquest.poll();
+    examiner.poll();
+  }
+
+  tally::Context context;
+  tally::PacketLog log;
+  tally::IngressTallies ingress;
+  tally::EgressTallies egress;
+  tally::LossNotes notes;
+  Excuses excuses;
+  Tracer tracer;
+  Examiner examiner;
+  Inquest inquest;
+};
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,67 @@
+// Cross-examination. Once a victim's traffic has left a suspect, copies of it keep going through that suspect by way
+// of different neighbours. An attacker that goes on is contradicted by each of them; one that stops has stopped.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "routing/route_table.h"
+#include "tally/context.h"
+
+namespace tallymesh::audit {
+
+class Examiner {
+ public:
+  Examiner(tally::Context& context, routing::RouteTable& table) : context_(context), table_(table) {}
+
+  // Begins or widens the examination for the route's egress. Copies also follow the route itself, until something on
+  // it is excluded. `saw_malice`: these victims met with something that no fault can cause.
+  void examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects,
+               bool saw_malice = false);
+  // Trouble was found at these routers, so more copies through them are worth their cost.
+  void encourage(std::span<const RouterId> routers);
+  // The same for a route that victims have left.
+  void keep_copying(const Route& route);
+
+  void on_conviction(RouterId culprit);
+
+  // The routes that copies of this packet should take. Valid until the next call of anything here.
+  std::span<const Route* const> copies(RouterId egress, CustomerId customer, size_t bytes);
+
+  bool is_examining(RouterId egress) const { return examinations_.contains(egress); }
+  void poll();
+
+ private:
+  struct Suspect {
+    Suspect();
+
+    std::vector<Route> routes;
+    size_t turn = 0;
+    int64_t copies_left;
+    Budget rate;
+    Instant next_search{};
+  };
+  struct Examination {
+    std::set<CustomerId> victims;
+    std::map<RouterId, Suspect> suspects;  // under our own id: the routes that the victims left
+    Instant until;
+    Instant last_routed;
+    size_t turn = 0;
+    int weight = 0;  // of its grounds
+  };
+
+  bool make_room(int weight);
+  void plan(RouterId egress, Examination& examination);
+  void add_routes(RouterId egress, const Examination& examination, RouterId router, Suspect& suspect);
+  void copy_through(Suspect& suspect, size_t bytes);
+  bool take_room(const Route& route, size_t bytes);
+  Route join(RouterId from, RouterId through, RouterId to, routing::Avoid avoid) const;
+
+  tally::Context& context_;
+  routing::RouteTable& table_;
+  std::map<RouterId, Examination> examinations_;  // by egress
+  std::map<LinkId, Budget> room_;                 // in bytes
+  std::vector<const Route*> copies_;
+};
+
+}  // namespace tallymesh::audit

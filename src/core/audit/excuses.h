@@ -1,0 +1,58 @@
+// No excuse is free. This router declares its own links `lossy` when excuses keep coming over them or the wire keeps
+// failing, and `clean` after probation. It speaks of no other link, so a liar can hurt only paths through itself.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "tally/context.h"
+
+namespace tallymesh::audit {
+
+// When the packet that an excuse was made for was stamped, and when it was here.
+struct Occasion {
+  Instant stamped;
+  Instant arrived;
+};
+
+class Excuses {
+ public:
+  explicit Excuses(tally::Context& context) : context_(context) {}
+
+  // `path` leads from this router to the far end of the link that the excuse was made for. `why` is a literal.
+  // The routers behind this one may have known of it for `waited`.
+  void hold_against(std::span<const RouterId> path, Occasion occasion, std::string_view why, Duration waited = 0s);
+  // For an excuse that a faulty asker can draw from a correct router, such as "busy". True if f other askers have
+  // lately been given it as often by that router: then they cannot all be faulty.
+  bool is_beyond_provoking(RouterId maker, RouterId asker);
+  // A neighbour whose verdicts keep coming late is spoiling epochs. Once we call its link lossy, its own word on
+  // that link makes no difference. True if the record's author is such a neighbour.
+  bool on_link_verdict(const verdict::Record& record);
+  void poll();
+
+ private:
+  struct Grievance {
+    std::set<Instant> stamps;  // neither is ever empty
+    std::set<Instant> arrivals;
+    std::string_view why;
+    Instant act_at = Instant::max();
+  };
+
+  bool close_if_dead(RouterId neighbor);
+  void act_on_grievances();
+  bool may_have_hidden_a_failure(std::span<const RouterId> ends, Instant since) const;
+  bool were_nearer_routers_up(std::span<const RouterId> path, Instant since) const;
+  const verdict::Record* latest(RouterId neighbor) const;
+  void watch_wire(const link::Link& link);
+  void declare(RouterId neighbor, bool lossy, std::string_view why);
+
+  tally::Context& context_;
+  // By the whole path: were two paths to one link counted together here, the router where they part would count less.
+  std::map<Route, Grievance> grievances_;
+  std::map<RouterId, std::map<RouterId, Occasions>> put_off_;  // by who made the excuse, and who asked
+  std::map<RouterId, Occasions> late_verdicts_;                // by neighbour
+  Instant looked_at_{};
+  Ticker period_{500ms};
+};
+
+}  // namespace tallymesh::audit

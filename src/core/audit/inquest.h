@@ -1,0 +1,75 @@
+// What the two ends of a route do about damage that nobody has explained: ask, get the traffic out of harm's way,
+// cross-examine, and keep the record of who was hurt.
+#pragma once
+
+#include <map>
+
+#include "audit/examiner.h"
+#include "audit/tracer.h"
+#include "tally/ingress_tallies.h"
+
+namespace tallymesh::audit {
+
+class Inquest final : public tally::IngressTallies::Listener {
+ public:
+  struct Harm {
+    std::array<uint64_t, 4> packets{};  // by tally::Damage::Kind
+    Instant first{};
+    Instant last{};
+    routing::Quarter quarter = 0;
+  };
+  struct Case {
+    std::map<CustomerId, Harm> victims;
+    bool is_confirmed = false;  // until then it may be nothing: packets that came late, or a report that was lost
+    bool is_proven = false;     // something on the route has been excluded
+    bool saw_malice = false;    // packets were forged, or our own trace found a contradiction
+    Instant last_damage{};
+    Instant next_trace{};
+    Instant next_reaction{};
+    std::vector<tally::Damage> to_trace;  // far enough apart to count as separate occasions
+    std::vector<wire::StampTime> traced;  // the last few
+    std::optional<size_t> located;        // the hop last reacted to
+    size_t traces_while_young = 0;
+
+    std::vector<CustomerId> customers() const;
+  };
+
+  Inquest(tally::Context& context, Tracer& tracer, routing::RouteTable& table, Examiner& examiner)
+      : context_(context), tracer_(tracer), table_(table), examiner_(examiner) {}
+
+  // At the ingress.
+  void on_damage(const Route& route, const tally::Damage& damage) override;
+  void on_silence(const Route& route) override;
+  void on_link_failure(const Route& route, size_t hop) override;
+  void on_trouble(const Route& route, size_t hop, std::string_view why);
+  void on_excluded(const verdict::Exclusion& exclusion);
+
+  // At the egress: a packet came forged, or twice.
+  void on_surplus(const wire::Packet& packet);
+
+  void poll();
+  // In confirmed cases, most packets first.
+  std::vector<std::tuple<Route, CustomerId, Harm>> worst_harm(size_t most) const;
+
+ private:
+  void react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why);
+  std::vector<RouterId> suspects_near(const Route& route, size_t hop) const;
+  void keep_for_tracing(Case& known, const tally::Damage& damage) const;
+  Duration age_of(const tally::Damage& damage) const;
+  void trace(const Route& route, Case& known);
+  std::optional<size_t> accused_hop(const Route& route) const;
+  bool is_young(const Route& route) const;
+  bool is_barred(const Route& route) const;
+
+  tally::Context& context_;
+  Tracer& tracer_;
+  routing::RouteTable& table_;
+  Examiner& examiner_;
+  std::map<Route, Case> cases_;
+  std::map<RouterId, Occasions> failures_;  // by egress
+  std::map<Route, Instant> surplus_asked_;
+  Budget missing_traces_{limits::kTracesPerSecond, 2 * limits::kTracesPerSecond};
+  Budget surplus_traces_{limits::kTracesPerSecond / 2, limits::kTracesPerSecond};
+};
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,98 @@
+#include "audit/witness.h"
+
+namespace tallymesh::audit {
+namespace {
+
+// Around the moment of a drop: skew and the link's delay on both sides, and the queue's length after it.
+constexpr Duration kFullBefore = 300ms;
+constexpr Duration kFullAfter = 300ms;
+
+void describe(const tally::Context& context, RouterId neighbor, bool blind, pb::Statement::Side& side) {
+  const link::Link* link = context.links.find(neighbor);
+  side.set_router(number(neighbor));
+  side.set_boot(link ? static_cast<uint64_t>(link->peer_boot()) : 0);
+  side.set_blind(blind || !link);
+}
+
+void enter(const tally::PacketLog::Account& account, pb::Statement& statement) {
+  statement.set_took(account.took);
+  statement.set_age_ms(account.age_ms);
+  statement.set_unsure(account.fates[static_cast<size_t>(tally::PacketLog::Fate::kUnsure)]);
+  for (const auto reason : {pb::Statement::OVERFLOW, pb::Statement::UNROUTABLE, pb::Statement::EXPIRED}) {
+    if (account.fates[reason] == 0) continue;
+    pb::Statement::LossNote& note = *statement.add_notes();
+    note.set_reason(reason);
+    note.set_count(account.fates[reason]);
+  }
+}
+
+// Whether the subject is in our queue to that neighbour, or waiting for its receipt.
+bool is_held_for(const tally::Context& context, RouterId neighbor, const Subject& subject) {
+  const link::Link* link = context.links.find(neighbor);
+  return link && link->session() && link->session()->holds(subject.bytes);
+}
+
+bool saw_full(const tally::Context& context, const Subject& subject, const verdict::Statement& upstream) {
+  const link::Link* link = context.links.find(upstream.signer());
+  const MeshTime stamped = wire::nearest(subject.stamp.time, context.clock.mesh());
+  const Instant dropped = context.clock.instant_of(stamped) + upstream.says.age_ms() * 1ms;
+  // Of a stamp from the future, or of several packets under one stamp, the moment of the drop is not known.
+  const Duration doubt = upstream.says.took() == 1 && upstream.says.age_ms() > 0 ? 0s : 2 * limits::kLifetime;
+  return link && link->health().fullness.was_full(dropped - kFullBefore - doubt, dropped + kFullAfter + doubt,
+                                                  subject.stamp.ongoing);
+}
+
+}  // namespace
+
+std::optional<Subject> Subject::read(pb::Question question, Bytes bytes, RouterId router) {
+  const auto stamp = wire::Stamp::parse(bytes);
+  if (!stamp || !stamp->route.is_simple() || !stamp->route.position_of(router)) return std::nullopt;
+  Subject subject{question, bytes, *stamp, wire::Packet::parse(bytes), stamp->route.copy()};
+  const bool is_bare_stamp = bytes.size() == stamp->bytes.size();
+  const bool fits_question = (question == pb::MISSING && is_bare_stamp) || (question == pb::SURPLUS && subject.packet);
+  if (!fits_question) return std::nullopt;
+  if (question == pb::SURPLUS) std::ranges::reverse(subject.trail);
+  subject.hop = std::ranges::find(subject.trail, router) - subject.trail.begin();
+  return subject;
+}
+
+bool is_in_flight(const tally::Context& context, const Subject& subject) {
+  if (subject.question != pb::MISSING || subject.hop + 1 == subject.trail.size()) return false;
+  return is_held_for(context, subject.trail[subject.hop + 1], subject);
+}
+
+pb::Statement testify(const tally::Context& context, const tally::PacketLog& log, const Subject& subject,
+                      const verdict::Statement* previous) {
+  const wire::RouteView& route = subject.stamp.route;
+  const size_t position = subject.question == pb::MISSING ? subject.hop : route.size() - 1 - subject.hop;
+  const RouterId from = route[position == 0 ? 0 : position - 1];
+  const auto account = subject.packet ? log.account(from, *subject.packet) : log.account(from, subject.stamp);
+
+  pb::Statement statement;
+  statement.set_signer(number(context.self.id()));
+  statement.set_generation(context.self.certificate.generation);
+  statement.set_boot(static_cast<uint64_t>(context.self.boot));
+  statement.set_question(subject.question);
+  statement.set_subject(std::string(as_text(crypto::sha256(subject.bytes))));
+  if (previous) statement.set_after(wire::digest_of(previous->envelope));
+  enter(account, statement);
+  if (position > 0) describe(context, from, account.blind, *statement.mutable_upstream());
+  if (previous && subject.question == pb::MISSING) {
+    statement.mutable_upstream()->set_saw_full(saw_full(context, subject, *previous));
+  }
+  if (position + 1 == route.size()) {
+    statement.set_delivered(account.others());
+    return statement;
+  }
+  const RouterId to = route[position + 1];
+  describe(context, to, account.is_void || log.is_blind_to(to, subject.stamp), *statement.mutable_downstream());
+  if (account.others() > 0 && is_held_for(context, to, subject)) {
+    statement.set_unsure(statement.unsure() + account.others());
+    statement.set_busy(subject.question == pb::MISSING);  // it may yet arrive, so the link must not be judged
+  } else {
+    statement.set_passed(account.others());
+  }
+  return statement;
+}
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,186 @@
+#include "forward/forwarder.h"
+
+namespace tallymesh::forward {
+namespace {
+
+using Fate = tally::PacketLog::Fate;
+
+}  // namespace
+
+Forwarder::Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routing::RouteWatch& watch,
+                     const Customers& customers, size_t mtu, std::function<void(Bytes)> deliver)
+    : auditor_(auditor),
+      context_(auditor.context),
+      counters_(context_.counters),
+      self_(context_.self.id()),
+      table_(table),
+      watch_(watch),
+      customers_(customers),
+      mtu_(mtu),
+      deliver_(std::move(deliver)) {}
+
+void Forwarder::on_customer_packet(Bytes packet) {
+  ++counters_.packets_offered;
+  const auto header = wire::IpHeader::parse(packet);
+  if (!header) return counters_.count(Drop::kNotIp);
+  const auto egress = context_.topology.egress_for(header->destination);
+  if (!egress || !context_.links.caught_up()) return counters_.count(Drop::kNoRoute);
+  if (packet.size() > mtu_) return on_oversize(packet);
+  if (*egress == self_) {
+    ++counters_.packets_delivered;
+    return deliver_(packet);
+  }
+  const bool ongoing = flows_.is_ongoing(header->flow);
+  if (!intake_.admits(context_.clock.now(), context_.links.strain().share(), ongoing))
+    return counters_.count(Drop::kShed);
+  const tally::Sender sender{customers_.of(header->source), routing::quarter_of(header->flow, ongoing), false, ongoing};
+  const Route& route = table_.route(*egress, sender.customer, sender.quarter);
+  if (route.empty()) return counters_.count(Drop::kNoRoute);
+  if (!ongoing) watch_.balancer().on_offered(*egress, packet.size());
+  originate(sender.ongoing ? watch_.spillways().steer(route, packet.size()) : route, packet, sender);
+  for (const Route* through : auditor_.examiner.copies(*egress, sender.customer, packet.size())) {
+    originate(*through, packet, {sender.customer, sender.quarter, true, sender.ongoing});
+  }
+}
+
+void Forwarder::on_oversize(Bytes packet) {
+  const auto mtu = static_cast<uint16_t>(mtu_);
+  const std::vector<Buffer> pieces = wire::fragment(packet, mtu);
+  if (pieces.empty()) {
+    counters_.count(Drop::kTooBig);
+    const Buffer answer = icmp_.take(context_.clock.now()) ? wire::too_big_answer(packet, mtu) : Buffer();
+    if (!answer.empty()) deliver_(answer);
+    return;
+  }
+  --counters_.packets_offered;  // each piece counts instead
+  for (const Buffer& piece : pieces) on_customer_packet(piece);
+}
+
+void Forwarder::originate(const Route& route, Bytes payload, tally::Sender sender) {
+  if (sender.is_copy) {
+    ++counters_.copies_made;
+    counters_.copy_packet_hops += route.size() - 1;
+    counters_.copy_bytes += payload.size() * (route.size() - 1);
+  }
+  const wire::PairKey* key = context_.keys.key_for(route.back());
+  if (!key) return counters_.count(Drop::kNoRoute);
+  frame_.clear();
+  auditor_.ingress.stamp(frame_, route, sender);
+  put(frame_, key->seal(frame_, payload, sender.is_copy ? wire::Sealed::kCopy : wire::Sealed::kReal));
+  append(frame_, payload);
+  if (const auto packet = wire::Packet::parse(frame_)) {
+    if (!auditor_.log.took(self_, *packet).is_logged) return counters_.count(Drop::kOverflow);
+    pass_on(*packet, 0);
+  }
+}
+
+size_t Forwarder::on_frame(RouterId from, Bytes frame) {
+  const auto packet = wire::Packet::parse(frame);
+  packet ? on_packet(from, *packet) : on_report(from, frame);
+  return packet && !packet->payload.empty() ? packet->payload.size() : frame.size();
+}
+
+// Whatever a correct predecessor may send is logged before anything else can happen to it: it has our receipt.
+void Forwarder::on_packet(RouterId from, const wire::Packet& packet) {
+  ++counters_.packets_received;
+  const wire::RouteView& route = packet.stamp.route;
+  const size_t position = route.position_of(self_).value_or(0);
+  if (position == 0 || route[position - 1] != from) return counters_.count(Drop::kOffRoute);
+  const auto [age, is_logged] = auditor_.log.took(from, packet);
+  const bool has_expired = std::chrono::abs(age) > limits::kLifetime;
+  if (!is_logged) return counters_.count(has_expired ? Drop::kExpired : Drop::kOverflow);
+  if (has_expired) return drop(packet, Drop::kExpired, Fate::kExpired);
+  if (position + 1 == route.size()) return arrive(packet, age);
+  if (hooks_.on_transit && !hooks_.on_transit(packet)) return counters_.count(Drop::kTakenByStage);
+  pass_on(packet, position);
+}
+
+// Only the egress can tell a forged stamp. Names that are made up must not each get a share of a queue, and a line to
+// search for every packet.
+RouterId Forwarder::known_or_none(RouterId router) const {
+  return wire::router_id(std::min<size_t>(number(router), context_.topology.size()));
+}
+
+void Forwarder::pass_on(const wire::Packet& packet, size_t position) {
+  link::Link* link = context_.links.find(packet.stamp.route[position + 1]);
+  const link::Origin origin{known_or_none(packet.stamp.route.ingress()), packet.stamp.ongoing,
+                            static_cast<uint8_t>(position)};
+  const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
+  if (refusal) drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
+}
+
+void Forwarder::arrive(const wire::Packet& packet, Duration age) {
+  const wire::PairKey* key = context_.keys.key_for(packet.stamp.route.ingress());
+  if (!key) return drop(packet, Drop::kUnknownIngress, Fate::kUnroutable);
+  const wire::Sealed sealed = key->check(packet);
+  if (sealed == wire::Sealed::kForged) {
+    counters_.count(Drop::kForged);
+    auditor_.egress.on_forged(packet.stamp);
+    auditor_.inquest.on_surplus(packet);
+  } else if (!auditor_.egress.on_packet(packet, age)) {
+    counters_.count(Drop::kDuplicate);
+    auditor_.inquest.on_surplus(packet);
+  } else if (sealed == wire::Sealed::kCopy) {
+    ++counters_.copies_absorbed;
+  } else {
+    ++counters_.packets_delivered;
+    deliver_(packet.payload);
+  }
+}
+
+void Forwarder::drop(const wire::Packet& packet, Drop reason, Fate fate) {
+  counters_.count(reason);
+  note_loss(packet, fate);
+}
+
+void Forwarder::note_loss(const wire::Packet& packet, Fate fate) {
+  const auto position = packet.stamp.route.position_of(self_);
+  if (!position) return;
+  auditor_.log.lost(packet.stamp.route[*position == 0 ? 0 : *position - 1], packet, fate);
+  if (fate == Fate::kOverflow) auditor_.notes.on_overflow(packet.stamp);
+}
+
+void Forwarder::on_given_up(Bytes frame) {
+  if (const auto packet = wire::Packet::parse(frame)) note_loss(*packet, Fate::kUnsure);
+}
+
+void Forwarder::on_overflow(Bytes frame) {
+  if (const auto packet = wire::Packet::parse(frame)) drop(*packet, Drop::kOverflow, Fate::kOverflow);
+}
+
+// `from` is empty for a report that this router has just written.
+void Forwarder::on_report(std::optional<RouterId> from, Bytes frame) {
+  const auto report = wire::Report::parse(frame);
+  if (!report) return counters_.count(Reject::kMalformed);
+  const wire::RouteView& route = report->route;
+  const auto position = route.position_of(self_);
+  if (!position || (from && (*position + 1 == route.size() || route[*position + 1] != *from))) {
+    return counters_.count(Reject::kOffRoute);
+  }
+  if (from && *position > 0 && hooks_.on_report && !hooks_.on_report(frame)) return;
+  const Buffer annotated = auditor_.notes.annotate(*report, frame, *position);
+  if (*position == 0) {
+    const auto whole = annotated.empty() ? std::nullopt : wire::Report::parse(annotated);
+    return auditor_.ingress.on_report(whole ? *whole : *report);
+  }
+  link::Link* link = context_.links.find(route[*position - 1]);
+  const bool note_fits = !annotated.empty() && annotated.size() <= mtu_;
+  if (link) link->send_frame({known_or_none(route.egress())}, note_fits ? Bytes(annotated) : frame, 0);
+}
+
+Route Forwarder::route_of(Bytes packet) {
+  const auto header = wire::IpHeader::parse(packet);
+  const auto egress = header ? context_.topology.egress_for(header->destination) : std::nullopt;
+  if (!header || !egress) return {};
+  return table_.route(*egress, customers_.of(header->source),
+                      routing::quarter_of(header->flow, flows_.knows(header->flow)));
+}
+
+void Forwarder::poll() {
+  auditor_.egress.poll([&](Bytes report) { on_report(std::nullopt, report); });
+  for (const auto& [route, ongoing] : auditor_.ingress.poll()) {
+    originate(route, {}, {.is_copy = true, .ongoing = ongoing});
+  }
+}
+
+}  // namespace tallymesh::forward

@@ -1,0 +1,74 @@
+// A packet's way through one router, and a report's way back.
+//
+//   customer -> route -> stamp and seal -> log -+-> queue for the next link
+//   neighbour -> is it the predecessor? -> log -+-> check the seal -> tally -> customer
+#pragma once
+
+#include <functional>
+
+#include "audit/auditor.h"
+#include "forward/customers.h"
+#include "forward/flow_filter.h"
+#include "forward/intake.h"
+#include "routing/spillways.h"
+
+namespace tallymesh::forward {
+
+// The largest IP packet that fits in one datagram on the longest route.
+constexpr size_t customer_mtu(size_t datagram_bytes) {
+  return datagram_bytes - wire::kDatagramOverhead - wire::kFrameOverhead - wire::packet_overhead(wire::kMaxRoute);
+}
+
+class Forwarder {
+ public:
+  // Both return false for something that they have taken over.
+  struct Hooks {
+    std::function<bool(const wire::Packet&)> on_transit;
+    std::function<bool(Bytes)> on_report;
+  };
+
+  Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routing::RouteWatch& watch, const Customers& customers,
+            size_t mtu, std::function<void(Bytes)> deliver);
+
+  void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
+
+  void on_customer_packet(Bytes packet);
+  // As link::Listener's.
+  size_t on_frame(RouterId from, Bytes frame);
+  void on_given_up(Bytes frame);
+  void on_overflow(Bytes frame);
+
+  // Enters a logged packet's loss wherever it must be owned up to.
+  void note_loss(const wire::Packet& packet, tally::PacketLog::Fate fate);
+
+  Route route_of(Bytes packet);
+  // Sends the tallies' reports and markers.
+  void poll();
+
+ private:
+  void on_oversize(Bytes packet);
+  void originate(const Route& route, Bytes payload, tally::Sender sender);
+  void on_packet(RouterId from, const wire::Packet& packet);
+  RouterId known_or_none(RouterId router) const;
+  void pass_on(const wire::Packet& packet, size_t position);
+  void arrive(const wire::Packet& packet, Duration age);
+  void drop(const wire::Packet& packet, Drop reason, tally::PacketLog::Fate fate);
+  void on_report(std::optional<RouterId> from, Bytes frame);
+
+  audit::Auditor& auditor_;
+  tally::Context& context_;
+  Counters& counters_;
+  RouterId self_;
+  routing::RouteTable& table_;
+  routing::RouteWatch& watch_;
+  const Customers& customers_;
+  size_t mtu_;
+  std::function<void(Bytes)> deliver_;
+  Hooks hooks_;
+  FlowFilter flows_;
+  Intake intake_;
+  Budget icmp_{1000, 100};
+  Buffer frame_;
+};
+
+}  // namespace tallymesh::forward

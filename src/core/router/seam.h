@@ -1,0 +1,74 @@
+// Fits a Stage into a router.
+#pragma once
+
+#include "router/parts.h"
+
+namespace tallymesh {
+
+class Router::Parts::Seam final : Insider {
+ public:
+  Seam(Parts& parts, Stage& stage) : parts_(parts), stage_(stage) {
+    parts.forwarder.set_hooks({[this](const wire::Packet& packet) { return stage_.on_transit(*this, packet); },
+                               [this](Bytes frame) { return stage_.on_report(*this, frame); }});
+    parts.auditor.tracer.set_edit(
+        [this](Bytes subject, pb::Statement& says) { stage_.on_statement(*this, subject, says); });
+    parts.links.set_filter(
+        [this](RouterId to, pb::Control& message) { return stage_.on_control_out(*this, to, message); });
+    parts.links.set_footer_edit([this](RouterId to, wire::Footer& footer) { stage_.on_footer(to, footer); });
+  }
+
+  bool on_control_in(RouterId from, pb::Control& message) { return stage_.on_control_in(*this, from, message); }
+
+  void poll() {
+    stage_.on_poll(*this, parts_.clock.now());
+    for (const RouterId neighbor : std::exchange(resets_, {})) {
+      if (link::Link* link = parts_.links.find(neighbor)) link->close("it was reset");
+    }
+  }
+
+ private:
+  bool send_frame(RouterId neighbor, Bytes frame) override {
+    link::Link* link = parts_.links.find(neighbor);
+    const auto packet = wire::Packet::parse(frame);
+    const link::Origin origin =
+        packet ? link::Origin{packet->stamp.route.ingress(), packet->stamp.ongoing} : link::Origin{parts_.self.id()};
+    return link && !link->send_frame(origin, frame, packet ? packet->payload.size() : 0);
+  }
+  bool send_control(RouterId neighbor, Bytes message) override {
+    link::Link* link = parts_.links.find(neighbor);
+    return link && link->send_message(message);
+  }
+  void note_loss(const wire::Packet& packet, pb::Statement::Reason reason) override {
+    parts_.forwarder.note_loss(packet, static_cast<tally::PacketLog::Fate>(reason));
+  }
+  // At the next poll, as the session may be in the middle of a datagram now.
+  void reset_link(RouterId neighbor) override { resets_.push_back(neighbor); }
+
+  bool queue_is_full(RouterId neighbor) const override {
+    const link::Link* link = parts_.links.find(neighbor);
+    return link && link->session() && link->session()->is_full();
+  }
+  std::vector<RouterId> neighbors_up() const override {
+    std::vector<RouterId> neighbors;
+    for (const auto& link : parts_.links.all()) {
+      if (link->state() == link::State::kUp) neighbors.push_back(link->neighbor());
+    }
+    return neighbors;
+  }
+  BootId boot() const override { return parts_.self.boot; }
+  BootId boot_of(RouterId neighbor) const override {
+    const link::Link* link = parts_.links.find(neighbor);
+    return link ? link->peer_boot() : BootId{};
+  }
+  MeshTime mesh_time() const override { return parts_.clock.mesh(); }
+  const pb::Signed* certificate_of(RouterId router) const override {
+    const wire::Certificate* certificate = parts_.topology.certificate(router);
+    return certificate ? &certificate->envelope : nullptr;
+  }
+
+  Parts& parts_;
+  Stage& stage_;
+  std::vector<RouterId> resets_;
+};
+
+}  // namespace tallymesh

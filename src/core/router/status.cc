@@ -1,0 +1,209 @@
+// Reads a router's parts out into status.proto.
+#include "router/parts.h"
+
+namespace tallymesh {
+namespace {
+
+using Names = google::protobuf::RepeatedPtrField<std::string>;
+
+constexpr Duration kCongestionMemory = 2s;
+constexpr size_t kMostHarmShown = 256;
+
+void name_all(const routing::Topology& topology, const Route& route, Names& names) {
+  for (const RouterId router : route) names.Add(topology.name_of(router));
+}
+
+double unix_seconds(const Clock& clock, Instant instant) { return seconds(clock.mesh_of(instant).time_since_epoch()); }
+
+bool is_congested(const link::Link& link, Instant now) {
+  return link.health().queue_drops > 0 && now - link.health().last_overflow < kCongestionMemory;
+}
+
+void describe(const link::Link& link, Instant now, pb::Neighbor& out) {
+  const link::Health& health = link.health();
+  out.set_state(std::string(link::name_of(link.state())));
+  out.set_cost(link.terms().cost);
+  out.set_capacity_bps(link.terms().capacity_bps);
+  if (const link::Session* session = link.session()) {
+    out.set_rtt_ms(1000 * seconds(session->round_trip()));
+    out.set_clock_offset_ms(1000 * seconds(session->clock_reading().value_or(link::ClockReading()).offset()));
+  }
+  out.set_congested(is_congested(link, now));
+  out.set_failures(link.failures());
+  out.set_packets_sent(health.packets_sent);
+  out.set_data_bytes(health.data_bytes);
+  out.set_control_bytes(health.control_bytes);
+  out.set_datagrams_repaired(health.datagrams_repaired);
+  out.set_datagrams_abandoned(health.datagrams_abandoned);
+  out.set_queue_drops(health.queue_drops);
+}
+
+void describe(const std::string& id, const verdict::Exclusion& exclusion, pb::Exclusion& out) {
+  out.set_id(id);
+  out.set_verdict(std::string(verdict::name_of(exclusion.verdict)));
+  for (const auto& router : exclusion.routers) out.add_routers(router.name);
+  out.set_epoch(exclusion.epoch);
+  out.set_detail(exclusion.detail);
+}
+
+void describe(const audit::Inquest::Harm& harm, const Clock& clock, pb::Harm& out) {
+  const auto packets = [&](tally::Damage::Kind kind) { return harm.packets[static_cast<size_t>(kind)]; };
+  out.set_dropped(packets(tally::Damage::Kind::kDropped));
+  out.set_altered(packets(tally::Damage::Kind::kAltered));
+  out.set_invented(packets(tally::Damage::Kind::kInvented));
+  out.set_duplicated(packets(tally::Damage::Kind::kDuplicated));
+  out.set_first_at(unix_seconds(clock, harm.first));
+  out.set_last_at(unix_seconds(clock, harm.last));
+}
+
+void describe(const routing::Node& node, pb::KnownRouter& out) {
+  const pb::Certificate certificate = node.certificate->message();
+  out.set_name(certificate.name());
+  out.set_id(certificate.id());
+  out.set_generation(certificate.generation());
+  *out.mutable_prefixes() = certificate.prefixes();
+  out.set_drained(node.drained);
+  out.set_site(certificate.site());
+  if (certificate.has_lat()) out.set_lat(certificate.lat());
+  if (certificate.has_lon()) out.set_lon(certificate.lon());
+}
+
+void describe(const tally::IngressTallies::Totals& totals, pb::Tally& out) {
+  out.set_sent(totals.sent);
+  out.set_arrived(totals.arrived);
+  out.set_noted(totals.noted);
+  out.set_unexplained(totals.unexplained);
+  out.set_pending(totals.sent - totals.arrived - totals.noted - totals.unexplained);
+  out.set_copies(totals.copies);
+}
+
+// Each link once, even if only one of its ends is known.
+template <typename Visit>
+void for_each_link(const routing::Topology& topology, Visit visit) {
+  for (size_t id = 0; id < topology.size(); ++id) {
+    const RouterId router = wire::router_id(id);
+    for (const routing::Edge& edge : topology.node(router).edges) {
+      if (router < edge.to || !topology.edge(edge.to, router)) visit(router, edge);
+    }
+  }
+}
+
+void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excluded, const routing::RouteWatch& watch,
+             pb::Status& status) {
+  for (size_t id = 0; id < topology.size(); ++id) {
+    const routing::Node& node = topology.node(wire::router_id(id));
+    if (node.certificate) describe(node, *status.add_routers());
+  }
+  for_each_link(topology, [&](RouterId router, const routing::Edge& edge) {
+    const LinkId link = link_between(router, edge.to);
+    const auto verdict = excluded.verdict_on(link);
+    pb::KnownLink& out = *status.add_links();
+    name_all(topology, {link.first, link.second}, *out.mutable_ends());
+    out.set_cost(std::max(edge.cost, edge.certified_cost));
+    out.set_state(verdict                    ? std::string(verdict::name_of(*verdict))
+                  : !edge.up                 ? "down"
+                  : watch.is_congested(link) ? "congested"
+                                             : "up");
+  });
+}
+
+void add_neighbors(const routing::Topology& topology, const link::Links& links, Instant now, pb::Status& status) {
+  for (const auto& link : links.all()) {
+    pb::Neighbor& out = *status.add_neighbors();
+    out.set_name(topology.name_of(link->neighbor()));
+    describe(*link, now, out);
+  }
+}
+
+void add_routes(const routing::Topology& topology, routing::RouteTable& table, const forward::Customers& customers,
+                pb::Status& status) {
+  for (const auto& entry : table.entries()) {
+    pb::RouteEntry& out = *status.add_routes();
+    out.set_egress(topology.name_of(entry.egress));
+    out.set_customer(customers.name_of(entry.customer));
+    name_all(topology, entry.route, *out.mutable_routers());
+    out.set_cost(routing::cost_of(topology, entry.route));
+    out.set_reason(entry.why);
+  }
+}
+
+void add_tallies(const routing::Topology& topology, const tally::IngressTallies& tallies, pb::Status& status) {
+  tallies.for_each([&](const Route& route, const tally::IngressTallies::Totals& totals) {
+    pb::Tally& out = *status.add_tallies();
+    describe(totals, out);
+    name_all(topology, route, *out.mutable_routers());
+  });
+}
+
+}  // namespace
+
+pb::Counters Router::counters() const {
+  const Counters& counters = parts_->counters;
+  pb::Counters out;
+  out.set_packets_offered(counters.packets_offered);
+  out.set_packets_received(counters.packets_received);
+  out.set_packets_forwarded(counters.packets_forwarded);
+  out.set_packets_delivered(counters.packets_delivered);
+  out.set_copies_made(counters.copies_made);
+  out.set_copies_absorbed(counters.copies_absorbed);
+  for (size_t reason = 0; reason < kDropNames.size(); ++reason) {
+    (*out.mutable_drops())[std::string(kDropNames[reason])] = counters.drops[reason];
+  }
+  for (size_t reason = 0; reason < kRejectNames.size(); ++reason) {
+    (*out.mutable_rejects())[std::string(kRejectNames[reason])] = counters.rejects[reason];
+  }
+  out.set_data_bytes(counters.bytes.data);
+  out.set_header_bytes(counters.bytes.header);
+  out.set_control_bytes(counters.bytes.control);
+  out.set_repair_bytes(counters.bytes.repair);
+  out.set_copy_packet_hops(counters.copy_packet_hops);
+  out.set_copy_bytes(counters.copy_bytes);
+  out.set_traces(counters.traces);
+  out.set_path_searches(counters.path_searches);
+  out.set_moves(counters.moves);
+  out.set_epochs_sealed(counters.epochs_sealed);
+  out.set_epochs_skipped(counters.epochs_skipped);
+  out.set_link_failures(counters.link_failures);
+  return out;
+}
+
+pb::Status Router::status(Detail detail) const {
+  Parts& parts = *parts_;
+  const wire::Certificate& own = parts.self.certificate;
+  const routing::Topology& topology = parts.topology;
+  pb::Status status;
+  status.set_name(own.name);
+  status.set_id(number(own.id));
+  status.set_state(parts.has_failed ? "failed" : parts.links.caught_up() ? "running" : "catching_up");
+  status.set_drained(parts.flooding.drained());
+  status.set_observe_only(parts.table.observe_only());
+  status.set_uptime_s(seconds(parts.clock.now() - parts.booted));
+  status.set_mesh_time(unix_seconds(parts.clock, parts.clock.now()));
+  status.set_max_adjacent(own.max_adjacent);
+  status.set_max_compromised(own.max_compromised);
+  status.set_sealed_epoch(parts.sealed_epoch);
+  status.set_sealed_set(parts.sealed_set);
+  status.set_current_set(parts.ledger.excluded().digest());
+  status.set_reachable_routers(parts.table.reachable());
+  for_each_link(topology,
+                [&](RouterId, const routing::Edge& edge) { status.set_links_up(status.links_up() + edge.up); });
+  status.set_ledger_records(parts.ledger.records().size());
+  *status.mutable_counters() = counters();
+  add_neighbors(topology, parts.links, parts.clock.now(), status);
+  for (const auto& [id, exclusion] : parts.ledger.excluded().all()) describe(id, exclusion, *status.add_exclusions());
+  for (const auto& [route, customer, harm] : parts.auditor.inquest.worst_harm(kMostHarmShown)) {
+    pb::Harm& out = *status.add_harm();
+    describe(harm, parts.clock, out);
+    out.set_customer(parts.customers.name_of(customer));
+    name_all(topology, route, *out.mutable_routers());
+    name_all(topology, parts.table.route(route.back(), customer, harm.quarter), *out.mutable_new_route());
+  }
+  if (detail == Detail::kBrief) return status;
+
+  add_map(topology, parts.ledger.excluded(), parts.watch, status);
+  add_routes(topology, parts.table, parts.customers, status);
+  add_tallies(topology, parts.auditor.ingress, status);
+  return status;
+}
+
+}  // namespace tallymesh

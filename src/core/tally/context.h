@@ -1,0 +1,38 @@
+// What the parts of the audit share: who we are, the time, and the keys that we hold with other routers.
+#pragma once
+
+#include "base/clock.h"
+#include "link/links.h"
+#include "routing/topology.h"
+#include "tally/keyring.h"
+#include "verdict/ledger.h"
+
+namespace tallymesh::tally {
+
+struct Context {
+  const wire::Self& self;
+  const Clock& clock;
+  crypto::Random& random;
+  Counters& counters;
+  link::Links& links;
+  const routing::Topology& topology;
+  verdict::Ledger& ledger;
+  Duration interval;
+  Keyring keys{self, topology};
+
+  // For how long a stamp is worth asking about.
+  Duration trace_age() const { return interval + limits::kTraceAge; }
+
+  // Routers behind us expect us to act on our next link, so its far end cannot talk us out of what we see ourselves.
+  bool is_steady_since(RouterId a, RouterId b, Instant since) const {
+    const link::Link* own = a == self.id() ? links.find(b) : nullptr;
+    return (own && own->was_up_since(since)) || topology.is_steady_since(a, b, since);
+  }
+
+  // Whether anything is held against a link or a router of the route, so that its losses are no news.
+  bool is_excluded(std::span<const RouterId> route) const {
+    return any_hop(route, [&](RouterId a, RouterId b) { return ledger.excluded().touches(a, b); });
+  }
+};
+
+}  // namespace tallymesh::tally

@@ -1,0 +1,236 @@
+#include "tally/ingress_tallies.h"
+
+namespace tallymesh::tally {
+namespace {
+
+using Fate = routing::Outcome::Fate;
+
+constexpr uint32_t kLastSequence = 1U << 30;  // then the route begins a new run
+
+// Where on the route a queue dropped this packet, if the far end of that link saw it full.
+std::optional<uint8_t> congested_at(uint32_t sequence, bool ongoing, std::span<const wire::Note> notes) {
+  for (const wire::Note& note : notes) {
+    const auto vouches = [&](const wire::Note& next) {
+      return next.position == note.position + 1 && (ongoing ? next.saw_full_of_ongoing : next.saw_full);
+    };
+    if (note.dropped.contains(sequence) && std::ranges::any_of(notes, vouches)) return note.position;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+IngressTallies::IngressTallies(Context& context, routing::RouteWatch& watch, Listener& listener)
+    : context_(context), watch_(watch), listener_(listener), next_run_(static_cast<uint32_t>(context.random())) {}
+
+IngressTallies::Run& IngressTallies::run_for(const Route& route, bool ongoing) {
+  const auto [found, is_new] = indexes_[ongoing].try_emplace(route, runs_.size());
+  if (is_new) runs_.emplace_back();
+  Run& run = runs_[found->second];
+  if (is_new || run.first >= kLastSequence) run = {.ongoing = ongoing, .id = wire::RunId{next_run_++}, .route = route};
+  return run;
+}
+
+IngressTallies::Run* IngressTallies::find(const Route& route, wire::RunId id) {
+  for (auto& index : indexes_) {
+    const auto found = index.find(route);
+    if (found != index.end() && runs_[found->second].id == id) return &runs_[found->second];
+  }
+  return nullptr;
+}
+
+void IngressTallies::stamp(Buffer& frame, const Route& route, Sender sender) {
+  Run& run = run_for(route, sender.ongoing);
+  const wire::StampTime time = wire::stamp_time(context_.clock.mesh());
+  wire::Stamp::put(frame, route, run.id, run.next(), time, sender.ongoing);
+  run.last_sent = context_.clock.now();
+  if (run.pending.empty()) run.check_at = run.last_sent + limits::kReportSlack;
+  run.pending.push_back({time, sender.customer, sender.quarter, sender.is_copy, false});
+  ++run.totals.sent;
+  run.totals.copies = sender.is_copy;
+}
+
+void IngressTallies::on_report(const wire::Report& report) {
+  Run* found = find(report.route.copy(), report.run);
+  if (!found) return context_.counters.count(Reject::kUnexpected);
+  const wire::PairKey* key = context_.keys.key_for(report.route.egress());
+  if (!key || !report.is_tagged_by(*key)) return context_.counters.count(Reject::kBadTag);
+  Run& run = *found;
+  const auto notes = report.notes([&](RouterId writer) { return context_.keys.key_for(writer); });
+  if (!report.blemishes.empty()) report_surplus(run, report);
+  // Full queues make packets late without anyone being at fault, and so does an overload.
+  const auto can_fill = [&](RouterId a, RouterId b) { return routing::capacity_of(context_.topology, a, b) > 0; };
+  const bool is_congested = !report.blemishes.late.empty() && ((!notes.empty() && any_hop(run.route, can_fill)) ||
+                                                               context_.links.strain().is_overloaded());
+  run.was_sound = report.blemishes.late.empty() && wire::is_light(report.blemishes.missing, report.count);
+  run.patience = is_congested ? limits::kLifetime : 0s;
+  const uint64_t until = std::min<uint64_t>(uint64_t{report.first} + report.count, run.next());
+  const size_t news = until - std::min<uint64_t>(until, std::max(report.first, run.first));
+  for (const wire::Note& note : notes) {
+    if (note.swamped && !run.ongoing) watch_.on_swamped(run.route, note.position, news);
+  }
+  for (uint32_t sequence = std::max(report.first, run.first); sequence < until; ++sequence) {
+    Sent& sent = run.pending[sequence - run.first];
+    if (sent.settled) continue;
+    if (!report.blemishes.missing.empty() && report.blemishes.missing.contains(sequence)) {
+      settle_missing(run, sequence, &report, notes);
+    } else if (!report.blemishes.late.empty() && report.blemishes.late.contains(sequence) && !is_congested) {
+      settle_missing(run, sequence, nullptr, {});
+    } else {
+      ++run.totals.arrived;
+      settle(run, sent, Fate::kArrived);
+    }
+  }
+  finish_settling(run);
+}
+
+void IngressTallies::report_surplus(const Run& run, const wire::Report& report) {
+  const auto each_pending = [&](const Ranges& set, auto visit) {
+    for (const auto& range : set.within(run.first, run.next())) {
+      for (uint64_t sequence = range.from; sequence < range.to; ++sequence) {
+        if (!run.pending[sequence - run.first].settled) visit(sequence);
+      }
+    }
+  };
+  const wire::Blemishes& blemishes = report.blemishes;
+  each_pending(blemishes.doubled, [&](uint32_t sequence) { damage(run, sequence, Damage::Kind::kDuplicated); });
+  each_pending(blemishes.forged, [&](uint32_t sequence) {
+    if (!blemishes.missing.contains(sequence)) damage(run, sequence, Damage::Kind::kInvented);
+  });
+  // A report that settles nothing new may be a replay.
+  if (blemishes.stray > 0 && report.first >= run.first && report.first < run.next()) {
+    damage(run, report.first, Damage::Kind::kInvented, blemishes.stray);
+  }
+}
+
+void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Report* report,
+                                    std::span<const wire::Note> notes) {
+  Sent& sent = run.pending[sequence - run.first];
+  const bool altered = report && report->blemishes.forged.contains(sequence);
+  const auto dropped_at = altered ? std::nullopt : congested_at(sequence, run.ongoing, notes);
+  if (dropped_at && *dropped_at + 1U < run.route.size() &&
+      routing::capacity_of(context_.topology, run.route[*dropped_at], run.route[*dropped_at + 1]) > 0) {
+    ++run.totals.noted;
+    return settle(run, sent, Fate::kCongestion, *dropped_at);
+  }
+  // On a route that has been found to hold a liar, a failed link explains nothing: it may have taken the report.
+  if (broken_hop(run.route, sent_at(sent)) && !altered && !context_.ledger.excluded().bars(run.route)) {
+    ++run.totals.noted;
+    const auto was_away = [&](RouterId end) { return context_.topology.was_cut_off_since(end, sent_at(sent)); };
+    // No route would have done better, so the route watch does not hear of it.
+    if (was_away(run.route.front()) || was_away(run.route.back())) return settle(run, sent, std::nullopt);
+  } else {
+    ++run.totals.unexplained;
+    damage(run, sequence, altered ? Damage::Kind::kAltered : Damage::Kind::kDropped);
+  }
+  settle(run, sent, Fate::kLost);
+}
+
+void IngressTallies::settle(Run& run, Sent& sent, std::optional<Fate> fate, uint8_t dropped_at) {
+  sent.settled = true;
+  if (fate && !sent.is_copy) outcomes_.push_back({sent.time, sent.customer, sent.quarter, *fate, dropped_at});
+  run.check_at = {};
+}
+
+void IngressTallies::damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count) {
+  const Sent& sent = run.pending[sequence - run.first];
+  listener_.on_damage(
+      run.route, {kind, {sent.customer, sent.quarter, sent.is_copy, run.ongoing}, run.id, sequence, sent.time, count});
+}
+
+void IngressTallies::finish_settling(Run& run) {
+  const auto unsettled = std::ranges::find_if(run.pending, [](const Sent& sent) { return !sent.settled; });
+  run.first += unsettled - run.pending.begin();
+  run.pending.erase(run.pending.begin(), unsettled);
+  if (run.marker && run.marker->sequence < run.first) run.marker.reset();
+  watch_.observe(run.route, outcomes_);
+  outcomes_.clear();
+}
+
+std::vector<std::pair<Route, bool>> IngressTallies::poll() {
+  const Instant now = context_.clock.now();
+  notice_breaks();
+  std::vector<std::pair<Route, bool>> markers;
+  for (size_t index = 0; index < runs_.size(); ++index) {
+    Run& run = runs_[index];
+    if (now < run.check_at) continue;
+    if (!run.pending.empty()) {
+      if (needs_marker(run)) markers.emplace_back(run.route, run.ongoing);
+    } else {
+      run.check_at = run.last_sent + limits::kRunIdle;
+      if (now >= run.check_at) close(index--);
+    }
+  }
+  return markers;
+}
+
+// At once: the report on what was lost cannot come back over a link that is down.
+void IngressTallies::notice_breaks() {
+  const Instant since = std::exchange(seen_at_, context_.clock.now());
+  if (std::exchange(seen_revision_, context_.topology.revision()) == context_.topology.revision()) return;
+  const auto has_failed = [&](RouterId a, RouterId b) {
+    const routing::Edge* link = context_.topology.edge(a, b);
+    return link && !link->up && link->changed > since;
+  };
+  for (const Run& run : runs_) {
+    if (run.pending.empty() || run.totals.copies || run.last_sent < since - limits::kLifetime) continue;
+    if (const auto hop = find_hop(run.route, has_failed)) listener_.on_link_failure(run.route, *hop);
+  }
+}
+
+// The egress cannot see a gap at the end of a run, so overdue packets are first followed by a marker.
+bool IngressTallies::needs_marker(Run& run) {
+  const Instant now = context_.clock.now();
+  if (run.marker) {
+    if (now >= run.marker->sent + limits::kMarkerWait + run.patience) give_up(run, run.marker->sequence);
+    return false;
+  }
+  Instant expected = sent_at(run.pending.front()) + context_.interval;
+  if (run.pending.size() > limits::kReportPackets) {
+    expected = std::min(expected, sent_at(run.pending[limits::kReportPackets]));
+  }
+  expected += run.patience / 2;
+  run.check_at = std::min(expected, now) + limits::kReportSlack;
+  if (now < expected + limits::kReportSlack) return false;
+  run.marker = {run.next(), now};
+  if (std::exchange(run.was_sound, false)) trace_overdue(run);
+  if (watch_.is_congested(run.route)) run.patience = std::max(run.patience, limits::kLifetime / 2);
+  return true;
+}
+
+// Many overdue packets cannot be the last few of a run: something may be swallowing them all, and a trace does no harm.
+void IngressTallies::trace_overdue(const Run& run) {
+  if (run.pending.size() <= limits::kReportPackets / 8 || broken_hop(run.route, sent_at(run.pending.front()))) return;
+  const Instant now = context_.clock.now();
+  const auto old_enough = [&](const Sent& sent) { return now - sent_at(sent) >= limits::kReportSlack; };
+  const size_t old = std::ranges::partition_point(run.pending, old_enough) - run.pending.begin();
+  if (old > 0 && !run.pending[old - 1].settled) damage(run, run.first + old - 1, Damage::Kind::kDropped, 0);
+}
+
+void IngressTallies::give_up(Run& run, uint32_t through) {
+  const bool marker_answered = through < run.next() && run.pending[through - run.first].settled;
+  const bool is_silent = !marker_answered && !broken_hop(run.route, sent_at(run.pending.front()));
+  for (uint32_t sequence = run.first; sequence < std::min(through + 1, run.next()); ++sequence) {
+    if (!run.pending[sequence - run.first].settled) settle_missing(run, sequence, nullptr, {});
+  }
+  run.marker.reset();
+  finish_settling(run);
+  if (is_silent) listener_.on_silence(run.route);
+}
+
+Instant IngressTallies::sent_at(const Sent& sent) const {
+  return context_.clock.instant_of(wire::nearest(sent.time, context_.clock.mesh()));
+}
+
+std::optional<size_t> IngressTallies::broken_hop(const Route& route, Instant since) const {
+  return find_hop(route, [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, since); });
+}
+
+void IngressTallies::close(size_t index) {
+  indexes_[runs_.back().ongoing][runs_.back().route] = index;
+  indexes_[runs_[index].ongoing].erase(runs_[index].route);
+  std::swap(runs_[index], runs_.back());
+  runs_.pop_back();
+}
+
+}  // namespace tallymesh::tally

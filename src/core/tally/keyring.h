@@ -1,0 +1,58 @@
+// The key that this router shares with each other one, for seals, reports and notes. An exchange is dear, so it is
+// made once for each certificate.
+#pragma once
+
+#include "routing/topology.h"
+#include "wire/pair_key.h"
+
+namespace tallymesh::tally {
+
+class Keyring {
+ public:
+  Keyring(const wire::Self& self, const routing::Topology& topology) : self_(self), topology_(topology) {}
+
+  // Null if the router's certificate has not come yet.
+  const wire::PairKey* key_for(RouterId router) {
+    if (number(router) >= topology_.size()) return nullptr;
+    entries_.resize(topology_.size());
+    Entry& entry = entries_[number(router)];
+    if (std::exchange(entry.revision, topology_.revision()) != topology_.revision()) renew(entry, router);
+    return entry.key.get();
+  }
+
+  // Agrees on a few keys ahead of their first packet. Left to the packets, a large mesh's key exchanges all fall into
+  // one turn, which is then long enough to look like a failure.
+  void prepare() {
+    if (!self_.certificate.has_prefixes) return;
+    const uint64_t enough = crypto::work().key_exchanges + kPreparedAtOnce;
+    for (size_t looked = 0; looked < kLookedAtOnce && crypto::work().key_exchanges < enough; ++looked) {
+      next_ = next_ + 1 < topology_.size() ? next_ + 1 : 0;
+      const wire::Certificate* certificate = topology_.certificate(wire::router_id(next_));
+      if (certificate && certificate->has_prefixes) key_for(certificate->id);
+    }
+  }
+
+ private:
+  static constexpr uint64_t kPreparedAtOnce = 4;
+  static constexpr size_t kLookedAtOnce = 32;
+
+  struct Entry {
+    std::shared_ptr<const wire::Certificate> certificate;
+    std::unique_ptr<wire::PairKey> key;
+    uint64_t revision = 0;  // of the topology, when the certificate was last compared
+  };
+
+  void renew(Entry& entry, RouterId router) const {
+    const auto& certificate = topology_.node(router).certificate;
+    if (entry.certificate == certificate) return;
+    const auto shared = self_.key.shared_with(certificate->key);
+    entry.certificate = certificate;
+    entry.key = shared ? std::make_unique<wire::PairKey>(*shared) : nullptr;
+  }
+  const wire::Self& self_;
+  const routing::Topology& topology_;
+  std::vector<Entry> entries_;
+  size_t next_ = 0;
+};
+
+}  // namespace tallymesh::tally

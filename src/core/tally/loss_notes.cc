@@ -1,0 +1,81 @@
+#include "tally/loss_notes.h"
+
+namespace tallymesh::tally {
+namespace {
+
+// Beyond these a drop goes without a note. That costs a trace, in which the packet log still accounts for it.
+constexpr size_t kMostRanges = 1 << 16;
+constexpr size_t kMostRangesPerRun = 1 << 12;
+
+constexpr Duration kSkew = 150ms;
+constexpr double kFewDrops = 10;  // in a second: one burst on a thin link
+
+}  // namespace
+
+void LossNotes::on_overflow(const wire::Stamp& stamp) {
+  if (ranges_ >= kMostRanges) return;
+  Dropped& dropped = dropped_[Key{stamp.route.copy(), stamp.run}];
+  if (dropped.sequences.size() >= kMostRangesPerRun) return;
+  dropped.sequences.add(stamp.sequence);
+  dropped.last = context_.clock.now();
+  ++ranges_;
+}
+
+Buffer LossNotes::annotate(const wire::Report& report, Bytes frame, size_t position) {
+  const wire::Blemishes& blemishes = report.blemishes;
+  const bool swamped = position + 1 < report.route.size() && swamped_.contains(report.route[position + 1]);
+  // One full link is enough to excuse lateness.
+  if (!swamped && blemishes.missing.empty() && (blemishes.late.empty() || report.has_notes())) return {};
+  const Clock& clock = context_.clock;
+  const link::Link* upstream = position > 0 ? context_.links.find(report.route[position - 1]) : nullptr;
+  const Instant since = blemishes.missing.empty() ? clock.now() - context_.interval - limits::kLifetime
+                                                  : clock.instant_of(wire::nearest(blemishes.since, clock.mesh()));
+  const auto saw_full = [&](bool ongoing) {
+    return upstream && upstream->health().fullness.was_full(since - kSkew, clock.now(), ongoing);
+  };
+  const wire::Note note{static_cast<uint8_t>(position), saw_full(false), take_dropped(report), saw_full(true), swamped};
+  // The next router's word is needed only beside our own note.
+  const bool needs_vouch = !note.dropped.empty() || (!blemishes.late.empty() && !note.saw_full);
+  const size_t needless = needs_vouch ? 0 : report.trailing_vouch(position + 1);
+  const bool has_note = note.saw_full || !note.dropped.empty() || swamped;
+  const wire::PairKey* key = has_note ? context_.keys.key_for(report.route.ingress()) : nullptr;
+  if (!key && needless == 0) return {};
+  Buffer annotated(frame.begin(), frame.end() - static_cast<ptrdiff_t>(needless));
+  if (key) report.add_note(annotated, note, *key);
+  return annotated;
+}
+
+Ranges LossNotes::take_dropped(const wire::Report& report) {
+  const auto found = dropped_.find(Key{report.route.copy(), report.run});
+  if (found == dropped_.end()) return {};
+  Ranges& sequences = found->second.sequences;
+  const uint64_t until = uint64_t{report.first} + report.count;
+  Ranges covered = sequences.within(report.first, until);
+  // Reports may overtake each other, so drops before this one's are left for a while.
+  const uint32_t overtaken = report.first - std::min<uint32_t>(report.first, 4 * limits::kReportPackets);
+  const Ranges earlier = sequences.within(overtaken, report.first);
+  sequences.remove_below(until);
+  for (const auto& range : earlier) sequences.add(range.from, range.to);
+  return covered;
+}
+
+void LossNotes::find_swamped_links() {
+  swamped_.clear();
+  for (const auto& link : context_.links.all()) {
+    const Passed now{link->health().packets_sent, link->health().queue_drops};
+    const Passed before = std::exchange(passed_[link->neighbor()], now);
+    const auto dropped = static_cast<double>(now.dropped - before.dropped);
+    const auto offered = dropped + static_cast<double>(now.sent - before.sent);
+    if (dropped > kFewDrops && dropped > limits::kSwampedLoss * offered) swamped_.insert(link->neighbor());
+  }
+}
+
+void LossNotes::poll() {
+  if (!sweeps_.due(context_.clock.now())) return;
+  find_swamped_links();
+  dropped_.erase_if([&](const auto& run) { return context_.clock.now() - run.second.last > context_.trace_age(); });
+  ranges_ = 0;
+  for (const auto& [key, dropped] : dropped_.in_order()) ranges_ += dropped.sequences.size();
+}
+
+}  // namespace tallymesh::tally

@@ -1,0 +1,86 @@
+// Promise 5: traffic between correct endpoints keeps flowing whenever a path made only of unsuspected routers exists.
+#include <fmt/format.h>
+
+#include "checks/fair_share.h"
+
+namespace tallymesh::scenario::checks {
+namespace {
+
+// The promise gives no time. A failure is noticed within a second; a liar may have the 30 s that any excuse has.
+constexpr size_t kLongestOutage = 5;
+constexpr size_t kLongestOutageUnderAttack = 30;
+
+// A stream that gets just its fair share on average gets less in half of all seconds.
+constexpr double kOwedOfFairShare = 2.0 / 3;
+
+// Loss in four spells on end has gone on for more than 30 s.
+constexpr size_t kSpellSeconds = 15;
+constexpr size_t kMostLossySpells = 4;
+
+bool has_sound_path(const Run& run, const Stream& stream, double from, double to) {
+  const Topology& topology = run.scenario().topology;
+  return run.has_sound_path(topology[stream.from].name, topology[stream.to].name, from, to);
+}
+
+// Under half arrives, although a sound path had room for more.
+bool is_out(const Plan& plan, const Run& run, const Stream& stream, const StreamRow& row) {
+  if (2 * row.delivered >= row.sent || !has_sound_path(run, stream, row.t, row.t + 1)) return false;
+  const double owed = kOwedOfFairShare * fair_share(plan, run, stream, row.t);
+  return static_cast<double>(row.delivered) < owed * static_cast<double>(row.sent);
+}
+
+void check_outages(const Plan& plan, const Run& run, const Stream& stream, Check& check) {
+  size_t outage = 0;
+  std::vector<const StreamRow*> unjudged;
+  for (const StreamRow& row : run.records().streams) {
+    if (row.stream != stream.name) continue;
+    if (row.damaged > 0 && run.compromised().empty()) {
+      check.violations.push_back(fmt::format("{} arrived damaged at {}", stream.name, run.when(row.t)));
+    }
+    // A fair share takes long to work out in a large mesh, so it waits until the seconds could add up to too many.
+    unjudged.push_back(&row);
+    if (2 * row.delivered >= row.sent) unjudged.clear(), outage = 0;
+    if (outage + unjudged.size() <= kLongestOutage) continue;
+    for (const StreamRow* second : std::exchange(unjudged, {}))
+      outage = is_out(plan, run, stream, *second) ? outage + 1 : 0;
+    if (outage > kLongestOutage && (outage > kLongestOutageUnderAttack || !run.is_harmed(stream.customer, row.t, 2))) {
+      check.violations.push_back(
+          fmt::format("{} had a sound path, yet was out for {} s up to {}", stream.name, outage, run.when(row.t)));
+      return;
+    }
+  }
+}
+
+// No excuse is free: with room to spare and a sound path at hand, a stream may not go on losing 2%.
+void check_lasting_loss(const Run& run, const Stream& stream, Check& check) {
+  StreamRow spell;
+  size_t seconds = 0;
+  size_t lossy_spells = 0;
+  for (const StreamRow& row : run.records().streams) {
+    if (row.stream != stream.name) continue;
+    spell.sent += row.sent;
+    spell.delivered += row.delivered;
+    if (++seconds % kSpellSeconds != 0) continue;
+    const bool lossy = spell.delivered <= (1 - kIntolerableLoss) * spell.sent;
+    lossy_spells = lossy && has_sound_path(run, stream, row.t + 1 - kSpellSeconds, row.t + 1) ? lossy_spells + 1 : 0;
+    spell = {};
+    if (lossy_spells < kMostLossySpells) continue;
+    check.violations.push_back(fmt::format("{} had a sound path, yet kept losing 2% for {} s up to {}", stream.name,
+                                           lossy_spells * kSpellSeconds, run.when(row.t)));
+    return;
+  }
+}
+
+}  // namespace
+
+Check delivery(const Plan& plan, const Run& run) {
+  Check check{"traffic keeps flowing"};
+  for (const Stream& stream : run.scenario().traffic.streams) {
+    check_outages(plan, run, stream, check);
+    if (!run.can_congest()) check_lasting_loss(run, stream, check);
+  }
+  check_recovery(run, check);
+  return check;
+}
+
+}  // namespace tallymesh::scenario::checks

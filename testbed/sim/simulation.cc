@@ -1,0 +1,177 @@
+#include "sim/simulation.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "checks/checks.h"
+#include "sim/clock.h"
+#include "sim/director.h"
+#include "sim/workers.h"
+
+namespace tallymesh::sim {
+namespace {
+
+using scenario::Records;
+
+constexpr Duration kDefaultTick = 5ms;
+constexpr Duration kConvergenceCheckPeriod = 100ms;
+constexpr Duration kLongestConvergence = 120s;
+// After the last packet is sent.
+constexpr Duration kAftermath = 1s;
+
+double peak_memory_mb() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return static_cast<double>(usage.ru_maxrss) / 1024;
+}
+
+}  // namespace
+
+class Simulation::World {
+ public:
+  World(scenario::Scenario scenario, Options options)
+      : plan_(std::move(scenario)),
+        options_(std::move(options)),
+        surroundings_{plan_, options_, tick_, Network(plan_, tick_), std::vector<uint32_t>(plan_.topology().size(), 1)},
+        workers_(std::clamp<size_t>(options_.threads, 1, plan_.topology().size())) {
+    for (const RouterId id : plan_.topology().ids())
+      busiest_first_.push_back(&machines_.emplace_back(surroundings_, id));
+    converge();
+  }
+
+  const scenario::Plan& plan() const { return plan_; }
+  const Director& director() const { return director_; }
+  Duration since_start() const { return now_ - surroundings_.start.value_or(now_); }
+
+  void run_until(Duration time) {
+    while (since_start() < time) {
+      if (since_start() < plan_.scenario().duration) director_.act(now_);
+      step();
+    }
+  }
+
+  RouterId id_of(std::string_view name) const {
+    if (const auto id = plan_.topology().find(name)) return *id;
+    throw BadInput(fmt::format("there is no router '{}'", name));
+  }
+  Machine& machine(RouterId id) { return machines_[number(id)]; }
+  void inject(RouterId router, Bytes datagram) { surroundings_.network.inject(router, now_, datagram); }
+
+  Records finish() {
+    run_until(plan_.scenario().duration);
+    Records records{.run = run_info(), .faults = director_.faults()};
+    for (const RouterId id : plan_.topology().ids()) records.report.routers[name(id)] = machine(id).totals();
+    run_until(plan_.scenario().duration + kAftermath);
+    for (const RouterId id : plan_.topology().ids()) gather_router(id, records);
+    std::ranges::stable_sort(records.harm, {}, &scenario::HarmRow::t);
+    gather_streams(records);
+    records.report.figures["converged_s"] = seconds(now_ - since_start());
+    scenario::judge(plan_, records);
+    return records;
+  }
+
+ private:
+  const std::string& name(RouterId id) const { return plan_.topology()[id].name; }
+
+  void step() {
+    workers_.for_each(machines_.size(), [&](size_t i) { busiest_first_[i]->step(now_); });
+    now_ += tick_;
+    if (now_ % 1s >= tick_) return;
+    // The longest jobs are begun first, so that no thread is left working alone at the end of a tick.
+    std::ranges::sort(busiest_first_, std::greater(), &Machine::time_spent);
+    if (options_.on_progress) options_.on_progress(surroundings_.start ? since_start() : -now_);
+  }
+
+  void converge() {
+    const auto has_converged = [&](Machine& machine) {
+      const pb::Status status = machine.router()->status(Router::Detail::kBrief);
+      return status.state() == "running" && status.reachable_routers() == machines_.size() &&
+             status.links_up() == plan_.topology().links().size();
+    };
+    do {
+      if (now_ > kLongestConvergence) {
+        throw std::runtime_error(fmt::format("routing has not converged after {} s", seconds(kLongestConvergence)));
+      }
+      for (const Duration until = now_ + kConvergenceCheckPeriod; now_ < until;) step();
+    } while (!std::ranges::all_of(machines_, has_converged));
+    surroundings_.start = now_;
+    for (Machine& machine : machines_) machine.begin_counting();
+  }
+
+  bool is_compromised(RouterId id) { return director_.compromised().contains(id) || machine(id).has_custom_stage(); }
+
+  scenario::RunInfo run_info() {
+    scenario::RunInfo info{unix_seconds(now_ - since_start()), seconds(plan_.scenario().duration), "sim"};
+    for (const RouterId id : plan_.topology().ids()) {
+      info.routers.push_back(name(id));
+      if (is_compromised(id)) info.compromised.push_back(name(id));
+    }
+    return info;
+  }
+
+  void gather_router(RouterId id, Records& records) {
+    // The routers share one process, so each is given an equal part of its memory.
+    records.report.routers[name(id)].max_rss_mb = peak_memory_mb() / machines_.size();
+    records.events[name(id)] = machine(id).take_events();
+    if (Intruder* intruder = machine(id).intruder()) {
+      std::ranges::copy(intruder->take_harm(), std::back_inserter(records.harm));
+    }
+    const Router* router = machine(id).router();
+    if (!router) return;
+    records.statuses[name(id)] = router->status(Router::Detail::kBrief);
+    for (const auto& [t, event] : records.events[name(id)]) {
+      if (is_compromised(id) || event.event() != "stored" || records.evidence.contains(event.id())) continue;
+      if (auto evidence = router->evidence(event.id())) records.evidence[event.id()] = std::move(*evidence);
+    }
+  }
+
+  void gather_streams(Records& records) {
+    const auto& streams = plan_.scenario().traffic.streams;
+    for (size_t i = 0; i < streams.size(); ++i) {
+      const auto& sender = machine(streams[i].from).customers().sender(i);
+      const auto& checker = machine(streams[i].to).customers().checker(i);
+      std::ranges::copy(scenario::stream_rows(streams[i].name, records.run.started_at, sender.sent(),
+                                              checker.delivered(), checker.damaged()),
+                        std::back_inserter(records.streams));
+    }
+    std::ranges::stable_sort(records.streams, {}, &scenario::StreamRow::t);
+  }
+
+  const scenario::Plan plan_;
+  const Options options_;
+  const Duration tick_ = plan_.scenario().network.batch.value_or(kDefaultTick);
+  Duration now_{};  // of the next tick
+  Surroundings surroundings_;
+  std::deque<Machine> machines_;
+  std::vector<Machine*> busiest_first_;
+  Workers workers_;
+  Director director_{surroundings_, machines_};
+};
+
+Simulation::Simulation(scenario::Scenario scenario, Options options)
+    : world_(std::make_unique<World>(std::move(scenario), std::move(options))) {}
+Simulation::~Simulation() = default;
+
+const scenario::Plan& Simulation::plan() const { return world_->plan(); }
+Duration Simulation::now() const { return world_->since_start(); }
+void Simulation::run_until(Duration time) { world_->run_until(time); }
+Records Simulation::finish() { return world_->finish(); }
+
+Router* Simulation::router(std::string_view name) { return world_->machine(world_->id_of(name)).router(); }
+
+Route Simulation::route_of_stream(std::string_view name) {
+  const auto& streams = plan().scenario().traffic.streams;
+  const auto stream = std::ranges::find(streams, name, &scenario::Stream::name);
+  if (stream == streams.end()) throw BadInput(fmt::format("there is no stream '{}'", name));
+  return world_->director().route_of(stream - streams.begin());
+}
+
+void Simulation::offer(std::string_view router, Bytes packet) {
+  world_->machine(world_->id_of(router)).customers().offer(packet);
+}
+
+void Simulation::inject(std::string_view router, Bytes datagram) { world_->inject(world_->id_of(router), datagram); }
+
+}  // namespace tallymesh::sim

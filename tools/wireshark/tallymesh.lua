@@ -1,0 +1,262 @@
+-- Wireshark dissector for the datagrams between Tallymesh routers: see src/core/wire/{datagram,packet,report}.h.
+-- Datagrams are authenticated but not encrypted, so no key is needed, and no tag is checked.
+--
+--   wireshark -X lua_script:tools/wireshark/tallymesh.lua       or copy it to ~/.local/lib/wireshark/plugins
+--   tallymesh.route == 7 && tallymesh.missing             reports of loss on routes through router 7
+local tallymesh = Proto("tallymesh", "Tallymesh")
+
+local PORT, GREETING, SEALED = 7475, 0x11, 0x12
+local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
+local NOTHING, FRAMES, CHUNK = 0, 1, 2
+local PACKET, REPORT = 1, 2
+local HAS_TIME, HAS_LAG, HAS_STRAY, DROPPED_SOME, DROPPED_ALL = 3, 6, 4, 1, 2 -- bit numbers
+
+local function has(flags, number) return bit.band(flags, bit.lshift(1, number)) ~= 0 end
+
+local fields = {}
+local function field(name, kind, label, ...)
+  fields[name] = ProtoField[kind]("tallymesh." .. name, label, ...)
+end
+field("type", "uint8", "Type", base.HEX, {[GREETING] = "greeting", [SEALED] = "sealed"})
+field("sender", "uint16", "Sender")
+field("greeting", "bytes", "Greeting")
+field("counter", "uint64", "Counter")
+field("tag", "bytes", "Tag")
+field("content", "uint8", "Content", base.DEC, {[NOTHING] = "nothing", [FRAMES] = "frames", [CHUNK] = "control"}, 3)
+field("probe", "bool", "Probe", 8, nil, 4)
+field("load", "uint8", "Load", base.DEC, {[0] = "easy", "sees an overload", "lagging"}, 0x30)
+field("caught_up", "bool", "Sender has caught up", 8, nil, 0x80)
+field("number", "uint32", "Number")
+field("floor", "uint16", "Floor, below the number by")
+field("time", "absolute_time", "Mesh time", base.UTC)
+field("lag", "int64", "Lag of the last time heard (µs)")
+field("receipt", "uint32", "Receipt for all before")
+field("held", "uint8", "Held (ms)")
+field("gap", "string", "Except")
+field("chunk", "uint32", "Chunk of the control stream")
+field("control", "bytes", "Control bytes")
+field("frame", "uint8", "Frame", base.DEC, {[PACKET] = "packet", [REPORT] = "report"})
+field("route", "uint16", "Router")
+field("run", "uint32", "Run", base.HEX)
+field("sequence", "uint32", "Sequence", base.DEC, nil, 0x7fffffff)
+field("ongoing", "bool", "Of an ongoing flow", 32, nil, 0x80000000)
+field("stamped", "uint32", "Stamped (ms)")
+field("seal", "bytes", "Seal")
+field("first", "uint32", "First sequence")
+field("count", "uint32", "Count")
+field("since", "uint32", "Since (ms)")
+field("stray", "uint32", "Stray")
+field("missing", "string", "Missing")
+field("late", "string", "Late")
+field("forged", "string", "Forged")
+field("doubled", "string", "Doubled")
+field("note", "uint8", "Loss note from position")
+field("saw_full", "bool", "Saw the link full", 8, nil, 1)
+field("saw_full_of_ongoing", "bool", "Saw it full of ongoing flows", 8, nil, 8)
+field("swamped", "bool", "The next link is swamped", 8, nil, 16)
+field("dropped", "string", "Dropped from a full queue")
+tallymesh.fields = fields
+
+local malformed = ProtoExpert.new("tallymesh.malformed", "Malformed", expert.group.MALFORMED, expert.severity.ERROR)
+tallymesh.experts = {malformed}
+
+-- Reads forward through part of a datagram, and raises an error at its end.
+local Reader = {}
+Reader.__index = Reader
+
+function Reader.new(tvb, from, to) return setmetatable({tvb = tvb, at = from, to = to}, Reader) end
+
+function Reader:left() return self.to - self.at end
+
+function Reader:part(size)
+  assert(size >= 0 and size <= self:left())
+  self.at = self.at + size
+  return Reader.new(self.tvb, self.at - size, self.at)
+end
+
+function Reader:take(size) return self.tvb(self:part(size).at, size) end
+
+function Reader:since(start) return self.tvb(start, self.at - start) end
+
+function Reader:varint()
+  local value = 0
+  for shift = 0, 28, 7 do
+    local byte = self:take(1):uint()
+    value = value + byte % 128 * 2 ^ shift
+    if byte < 128 then return value end
+  end
+  error("overlong varint")
+end
+
+function Reader:show(tree, name, size)
+  local range = self:take(size)
+  local item = tree:add_le(fields[name], range)
+  return size <= 4 and size > 0 and range:le_uint() or nil, item
+end
+
+function Reader:show_varint(tree, name)
+  local start, value = self.at, self:varint()
+  tree:add(fields[name], self:since(start), value)
+  return value
+end
+
+local function span(from, length)
+  return string.format(length == 1 and "%.0f" or "%.0f-%.0f", from, from + length - 1)
+end
+
+function Reader:ranges(count, from)
+  local spans = {}
+  for _ = 1, count do
+    local distance, length = self:varint(), self:varint()
+    spans[#spans + 1] = span(from + distance, length)
+    from = from + distance + length
+  end
+  return spans
+end
+
+function Reader:bitmap(size, first)
+  local spans = {}
+  for byte = 0, size - 1 do
+    local bits = self:take(1):uint()
+    for number = 0, 7 do
+      if has(bits, number) then spans[#spans + 1] = span(first + 8 * byte + number, 1) end
+    end
+  end
+  return spans
+end
+
+function Reader:show_set(tree, name, first)
+  local start, form = self.at, self:varint()
+  local read = form % 2 == 1 and self.bitmap or self.ranges
+  local text = table.concat(read(self, math.floor(form / 2), first), ",")
+  tree:add(fields[name], self:since(start), text)
+  return text
+end
+
+local function show_route(frame, tree)
+  local routers = {}
+  local route = frame:part(2 * frame:take(1):uint())
+  local branch = tree:add(frame:since(route.at), "Route:")
+  while route:left() > 0 do routers[#routers + 1] = route:show(branch, "route", 2) end
+  branch:append_text(" " .. table.concat(routers, " > "))
+  return table.concat(routers, ">")
+end
+
+local ip = Dissector.get("ip") -- it hands version 6 on by itself
+
+local function show_packet(frame, tree, pinfo)
+  local sequence = frame:show(tree, "sequence", 4) % 2 ^ 31
+  tree:add_le(fields.ongoing, frame:since(frame.at - 4))
+  frame:show(tree, "stamped", 4)
+  frame:show(tree, "seal", 8)
+  if frame:left() == 0 then return "marker" end
+  pcall(ip.call, ip, frame:take(frame:left()):tvb(), pinfo, tree) -- a customer's bad packet is not our bad frame
+  return string.format("#%.0f", sequence)
+end
+
+local function show_note(frame, tree, first, missing)
+  local _, note = frame:show(tree, "note", 1)
+  local flags = frame:show(note, "saw_full", 1)
+  note:add(fields.saw_full_of_ongoing, frame:since(frame.at - 1))
+  note:add(fields.swamped, frame:since(frame.at - 1))
+  if has(flags, DROPPED_ALL) then note:add(fields.dropped, frame:since(frame.at - 1), missing or "") end
+  if has(flags, DROPPED_SOME) then frame:show_set(note, "dropped", first) end
+  frame:show(note, "tag", 4)
+end
+
+local function show_report(frame, tree)
+  local first = frame:show_varint(tree, "first")
+  local count = frame:show_varint(tree, "count")
+  local present, sets = frame:take(1):uint(), {}
+  for number, name in ipairs({"missing", "late", "forged", "doubled"}) do
+    if has(present, number - 1) then sets[name] = frame:show_set(tree, name, first) end
+  end
+  if has(present, HAS_STRAY) then frame:show_varint(tree, "stray") end
+  if sets.missing then frame:show(tree, "since", 4) end
+  frame:show(tree, "tag", 8)
+  while frame:left() > 0 do show_note(frame, tree, first, sets.missing) end
+  return string.format("%s report on %.0f", present == 0 and "clean" or "BLEMISHED", count)
+end
+
+local function show_frames(content, tree, pinfo)
+  local summaries = {}
+  while content:left() > 0 do
+    local frame = content:part(content:take(2):le_uint())
+    local kind, branch = frame:show(tree, "frame", 1)
+    branch:set_len(1 + frame:left())
+    local route = show_route(frame, branch)
+    frame:show(branch, "run", 4)
+    local summary = route .. " " .. ({[PACKET] = show_packet, [REPORT] = show_report})[kind](frame, branch, pinfo)
+    branch:append_text(", " .. summary)
+    summaries[#summaries + 1] = summary
+  end
+  return table.concat(summaries, ", ")
+end
+
+local function show_time(footer, tree)
+  local range = footer:take(8)
+  local microseconds = range:le_uint64()
+  local time = NSTime.new((microseconds / 1000000):tonumber(), (microseconds % 1000000):tonumber() * 1000)
+  tree:add(fields.time, range, time)
+end
+
+local function show_footer(footer, tree)
+  local flags = footer:take(1)
+  local content = flags:uint() % 4
+  tree:add(fields.content, flags)
+  tree:add(fields.probe, flags)
+  tree:add(fields.load, flags)
+  tree:add(fields.caught_up, flags)
+  if content ~= NOTHING then
+    footer:show(tree, "number", 4)
+    footer:show(tree, "floor", 2)
+  end
+  if has(flags:uint(), HAS_TIME) then show_time(footer, tree) end
+  if has(flags:uint(), HAS_LAG) then footer:show(tree, "lag", 8) end
+  local receipt = footer:show(tree, "receipt", 4)
+  footer:show(tree, "held", 1)
+  while footer:left() > 0 do
+    local gap = footer:take(4)
+    tree:add(fields.gap, gap, span(receipt - gap:range(0, 2):le_uint(), gap:range(2, 2):le_uint()))
+  end
+  return content
+end
+
+local function footer_size(tvb) return tvb(tvb:len() - TAG_SIZE - 2, 2):le_uint() end
+
+local function show_sealed(datagram, tree, pinfo)
+  datagram:show(tree, "counter", 6)
+  local size = footer_size(datagram.tvb)
+  local content = datagram:part(datagram:left() - size - 2 - TAG_SIZE)
+  local kind = show_footer(datagram:part(size), tree)
+  datagram:take(2)
+  datagram:show(tree, "tag", TAG_SIZE)
+  if kind == NOTHING then return "receipt" end
+  if kind == FRAMES then return show_frames(content, tree, pinfo) end
+  assert(kind == CHUNK)
+  local index = content:show(tree, "chunk", 4)
+  content:show(tree, "control", content:left())
+  return "control chunk " .. index
+end
+
+local function show_datagram(tvb, tree, pinfo)
+  local datagram = Reader.new(tvb, 0, tvb:len())
+  local kind = datagram:show(tree, "type", 1)
+  local from = "From " .. datagram:show(tree, "sender", 2) .. ": "
+  if kind == SEALED then return from .. show_sealed(datagram, tree, pinfo) end
+  assert(kind == GREETING)
+  datagram:show(tree, "greeting", datagram:left() - GREETING_TAG_SIZE)
+  datagram:show(tree, "tag", GREETING_TAG_SIZE)
+  return from .. "greeting"
+end
+
+function tallymesh.dissector(tvb, pinfo, root)
+  local tree = root:add(tallymesh, tvb())
+  local whole, summary = pcall(show_datagram, tvb, tree, pinfo)
+  if not whole then tree:add_proto_expert_info(malformed) end
+  pinfo.cols.protocol = "Tallymesh"
+  pinfo.cols.info = whole and summary or "Malformed"
+  return tvb:len()
+end
+
+DissectorTable.get("udp.port"):add(PORT, tallymesh) -- for other ports, use Decode As
