@@ -29,7 +29,7 @@ void tear(const fs::path& folder, scenario::Dice& dice) {
   }
   for (const fs::path& file : files) {
     std::string bytes = read_file(file);
-    bytes.resize(bytes.size() - dice.below(bytes.size() / 2 + 1));
+    bytes.erase(bytes.size() - dice.below(bytes.size() / 2 + 1));
     std::generate_n(bytes.rbegin(), std::min(bytes.size(), kSectorBytes), [&] { return static_cast<char>(dice()); });
     write_file(file, bytes);
   }
