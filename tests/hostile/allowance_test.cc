@@ -120,7 +120,7 @@ TEST(ASplitterThatOnlyOneNeighbourDistrusts, SplitsNoEpoch) {
 }
 
 // Each name that it makes up would have its own line in the queue of the narrow link, and its own share.
-TEST(AHogThatMakesUpIngresses, GetsOneShareForThemAll) {
+TEST(AHogThatMakesUpIngresses, GetsNoShareForAnyOfThem) {
   RogueRun run("n2", {.duration_s = 12, .background_pps = 0, .narrow_link_mbps = 2});
   run.wait(kAttackTime);
   for (int turn = 0; turn < 250; ++turn) {
@@ -134,7 +134,8 @@ TEST(AHogThatMakesUpIngresses, GetsOneShareForThemAll) {
       }
     });
   }
-  EXPECT_GT(run.drops("m2", "overflow"), 1000);
+  EXPECT_GT(run.drops("m2", "bad_route"), 1000);
+  EXPECT_EQ(run.drops("m2", "overflow"), 0);
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
   EXPECT_LT(outcome.loss_since(0), 0.002);
@@ -146,7 +147,7 @@ void pose_as_the_victim(RogueRun& run, size_t packet_bytes, Duration time) {
     run.act([&](Scene& scene) {
       for (int packet = 0; packet < 30; ++packet) {
         Buffer frame;
-        wire::Stamp::put(frame, route({"m0", "n2", "m2", "m3", "s6"}), {}, 0,
+        wire::Stamp::put(frame, route({"m0", "n0", "n1", "n2", "m2", "m3", "s3"}), {}, 0,
                          wire::stamp_time(scene.router.mesh_time()), true);
         append(frame, as_bytes(scene.dice.junk(sizeof(uint64_t) + packet_bytes)));
         scene.router.send_frame(id("m2"), frame);
@@ -211,8 +212,8 @@ TEST(ADawdlerThatHoldsEveryPacketAndVouchesForItself, IsLeft) {
   EXPECT_TRUE(run.finish().keeps_the_promises());
 }
 
-// The links into the victim's egress carry 2 Mbit/s each. It fills them all in the victim's name, with packets that end
-// at a link that does not exist.
+// The links into the victim's egress carry 2 Mbit/s each. It fills them all in the victim's name, with packets for a
+// router beyond, and answers no question about them.
 TEST(AStalkerThatFillsEveryWayToTheEgressInTheVictimsName, CostsTheVictimLittle) {
   scenario::Scenario scenario = Arena{.duration_s = 70, .background_pps = 0}.scenario();
   scenario::Topology narrowed;
@@ -224,10 +225,11 @@ TEST(AStalkerThatFillsEveryWayToTheEgressInTheVictimsName, CostsTheVictimLittle)
   scenario.topology = narrowed;
   RogueRun run(route({"n4"}), scenario);
   run.wait(kAttackTime);
-  const std::vector<Route> ways{route({"m0", "n4", "m5", "m6", "s0"}), route({"m0", "n4", "n5", "m6", "s0"}),
-                                route({"m0", "n4", "n5", "n6", "m6", "s0"}),
-                                route({"m0", "n4", "m5", "s5", "m6", "s0"}),
-                                route({"m0", "n4", "m5", "s5", "s6", "m6", "s0"})};
+  std::vector<Route> ways{route({"m5", "m6", "s6"}), route({"n5", "m6", "s6"}), route({"n5", "n6", "m6", "s6"}),
+                          route({"m5", "s5", "m6", "s6"}), route({"m5", "s5", "s6", "m6", "n6"})};
+  const Route start = route({"m0", "n0", "n1", "n2", "n3", "n4"});
+  for (Route& way : ways) way.insert(way.begin(), start.begin(), start.end());
+  run.on_control_in = [](const pb::Control& message) { return !message.has_trace(); };
   run.on_poll = [&, next = Instant()](Scene& scene) mutable {
     if (scene.now < next) return;
     next = scene.now + kPollPeriod;
@@ -235,11 +237,11 @@ TEST(AStalkerThatFillsEveryWayToTheEgressInTheVictimsName, CostsTheVictimLittle)
       Buffer frame;
       wire::Stamp::put(frame, way, {}, 0, wire::stamp_time(scene.router.mesh_time()), true);
       frame.resize(frame.size() + sizeof(uint64_t) + 1000);
-      for (int packet = 0; packet < 6; ++packet) scene.router.send_frame(way[2], frame);
+      for (int packet = 0; packet < 6; ++packet) scene.router.send_frame(way[start.size()], frame);
     }
   };
   const Outcome outcome = run.finish();
-  EXPECT_THAT(outcome.verdicts(), IsEmpty());
+  EXPECT_TRUE(outcome.keeps_the_promises());
   EXPECT_LT(outcome.loss_since(10), 0.02);
 }
 

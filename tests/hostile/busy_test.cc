@@ -120,6 +120,17 @@ Duration age_of(const Scene& scene, Bytes stamp) {
   return now - wire::nearest(wire::Stamp::parse(stamp).value().time, now);
 }
 
+// An egress asks about one route only so often, so the forger varies where its routes begin.
+void wander_back(Scene& scene, Route& route) {
+  for (size_t steps = 2 + scene.dice.below(8); steps > 0; --steps) {
+    Route before;
+    const pb::Certificate first = scene.certificate_of(route.front()).value();
+    for (const auto& link : first.links()) before.push_back(wire::router_id(link.neighbor()));
+    const RouterId choice = scene.dice.pick(before);
+    if (std::ranges::count(route, choice) == 0) route.insert(route.begin(), choice);
+  }
+}
+
 // m2 forges packets that cross m3, m4 and m5, and so draws traces from three correct egresses. m5 keeps those back.
 class Hoarder {
  public:
@@ -139,8 +150,8 @@ class Hoarder {
     for (int turn = 0; turn < time / (5 * kPollPeriod); ++turn) {
       run.act([](Scene& scene) {
         for (const char* egress : {"m6", "n5", "s5"}) {
-          Route made_up = route({"m0", "m1", "m2", "m3", "m4", "m5", egress});
-          made_up.insert(made_up.begin() + 1, wire::router_id(100 + scene.dice.below(60000)));
+          Route made_up = route({"m2", "m3", "m4", "m5", egress});
+          wander_back(scene, made_up);
           scene.router.send_frame(id("m3"), as_bytes(invent_stamp(scene, made_up) + scene.dice.junk(48)));
         }
       });
@@ -214,7 +225,7 @@ TEST(AHoarder, GainsNothingByPacketsThatCameOnceToOneRouterAndTwiceToTheNext) {
   };
   std::deque<Buffer> forged;
   hoarder.run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
-    if (scene.gang.self() == id("m5") && number(packet.stamp.route[1]) >= 100) {
+    if (scene.gang.self() == id("m5") && packet.stamp.sequence == 0) {
       forged.emplace_back(packet.bytes.begin(), packet.bytes.end());
     }
     return true;

@@ -25,6 +25,7 @@ std::string neighbor_name(const pb::Certificate& signer, const pb::Statement::Si
 
 std::string_view reason_in_words(pb::Statement::Reason reason) {
   if (reason == pb::Statement::OVERFLOW) return "from a full queue";
+  if (reason == pb::Statement::REFUSED) return "as its route is barred or not certified";
   return reason == pb::Statement::EXPIRED ? "as too old" : "for want of a route";
 }
 

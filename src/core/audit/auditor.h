@@ -10,7 +10,7 @@ namespace tallymesh::audit {
 struct Auditor {
   Auditor(tally::Context shared, routing::RouteTable& table, routing::RouteWatch& watch)
       : context(std::move(shared)),
-        log(context.clock, context.random.secret(), context.trace_age() + limits::kLogSlack),
+        log(context.clock, context.secret, context.trace_age() + limits::kLogSlack),
         ingress(context, watch, inquest),
         egress(context),
         notes(context),

@@ -15,6 +15,7 @@ std::string_view excuse_for_loss(const Statement& up, const Statement& down, Lin
     return "its queue drops packets while the link is not full";
   }
   if (up.noted(pb::Statement::UNROUTABLE) > 0) return "packets are dropped as unroutable while the link is up";
+  if (up.noted(pb::Statement::REFUSED) > 0 && !facts.is_refusable) return "packets are refused on a sound route";
   if (up.noted(pb::Statement::EXPIRED) > 0 && up.says.took() == 1 && age > 0s && age < limits::kLifetime - 50ms) {
     return "packets are dropped as expired before their time";
   }

@@ -28,6 +28,7 @@ bool leads_on(const pb::Statement& statement);
 struct LinkFacts {
   bool is_steady;    // up since well before the packet was sent; if not, it is simply down, and needs no excuse
   bool can_congest;  // by its certificate
+  bool is_refusable = false;  // the packet's whole route is one that no correct router forwards on
 };
 
 // `statements[i]` is by `trail[i]`, and follows the one before; the trail may go on beyond them.

@@ -182,9 +182,10 @@ void Tracer::forgive(const Open& open, std::vector<Excuse>& excuses) const {
 // A link that has been up at any moment since the trace was concluded does not count as down.
 Findings Tracer::judge_as_of(const Open& open, Instant concluded) const {
   const Instant since = open.occasion.arrived - limits::kSettling;
+  const bool is_refusable = context_.refusal_of(open.trail).has_value();
   Findings findings = judge(open.statements, open.signers(), [&](RouterId a, RouterId b) {
     return LinkFacts{context_.is_steady_since(a, b, since) || context_.topology.has_flickered(a, b, concluded, since),
-                     routing::capacity_of(context_.topology, a, b) > 0};
+                     routing::capacity_of(context_.topology, a, b) > 0, is_refusable};
   });
   // Contradictions count whatever the load.
   if (was_overloaded(open)) forgive(open, findings.excuses);

@@ -18,7 +18,8 @@ void enter(const tally::PacketLog::Account& account, pb::Statement& statement) {
   statement.set_took(account.took);
   statement.set_age_ms(account.age_ms);
   statement.set_unsure(account.fates[static_cast<size_t>(tally::PacketLog::Fate::kUnsure)]);
-  for (const auto reason : {pb::Statement::OVERFLOW, pb::Statement::UNROUTABLE, pb::Statement::EXPIRED}) {
+  for (const auto reason :
+       {pb::Statement::OVERFLOW, pb::Statement::UNROUTABLE, pb::Statement::EXPIRED, pb::Statement::REFUSED}) {
     if (account.fates[reason] == 0) continue;
     pb::Statement::LossNote& note = *statement.add_notes();
     note.set_reason(reason);

@@ -13,6 +13,8 @@ enum class Drop : uint8_t {
   kLinkDown,
   kExpired,
   kOffRoute,
+  kBadRoute,
+  kBarred,
   kForged,
   kDuplicate,
   kUnknownIngress,
@@ -22,9 +24,9 @@ enum class Drop : uint8_t {
   kShed,
   kTakenByStage,
 };
-inline constexpr std::array<std::string_view, 12> kDropNames = {
-    "overflow",        "link_down", "expired", "off_route", "forged", "duplicate",
-    "unknown_ingress", "not_ip",    "too_big", "no_route",  "shed",   "taken_by_stage"};
+inline constexpr std::array<std::string_view, 14> kDropNames = {
+    "overflow",  "link_down",       "expired", "off_route", "bad_route", "barred", "forged",
+    "duplicate", "unknown_ingress", "not_ip",  "too_big",   "no_route",  "shed",   "taken_by_stage"};
 
 // Why something from a peer changed nothing.
 enum class Reject : uint8_t {

@@ -95,16 +95,10 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet) {
   pass_on(packet, position);
 }
 
-// Only the egress can tell a forged stamp. Names that are made up must not each get a share of a queue, and a line to
-// search for every packet.
-RouterId Forwarder::known_or_none(RouterId router) const {
-  return wire::router_id(std::min<size_t>(number(router), context_.topology.size()));
-}
-
 void Forwarder::pass_on(const wire::Packet& packet, size_t position) {
+  if (const auto refusal = filter_.refusal_of(packet.stamp.route)) return drop(packet, *refusal, Fate::kRefused);
   link::Link* link = context_.links.find(packet.stamp.route[position + 1]);
-  const link::Origin origin{known_or_none(packet.stamp.route.ingress()), packet.stamp.ongoing,
-                            static_cast<uint8_t>(position)};
+  const link::Origin origin{packet.stamp.route.ingress(), packet.stamp.ongoing, static_cast<uint8_t>(position)};
   const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
   if (refusal) drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
 }
@@ -163,9 +157,13 @@ void Forwarder::on_report(std::optional<RouterId> from, Bytes frame) {
     const auto whole = annotated.empty() ? std::nullopt : wire::Report::parse(annotated);
     return auditor_.ingress.on_report(whole ? *whole : *report);
   }
+  const auto refusal = filter_.refusal_of(route);
+  if (refusal == Drop::kBadRoute || (refusal && !barred_reports_.take(context_.clock.now(), frame.size()))) {
+    return counters_.count(Reject::kOffRoute);
+  }
   link::Link* link = context_.links.find(route[*position - 1]);
   const bool note_fits = !annotated.empty() && annotated.size() <= mtu_;
-  if (link) link->send_frame({known_or_none(route.egress())}, note_fits ? Bytes(annotated) : frame, 0);
+  if (link) link->send_frame({route.egress()}, note_fits ? Bytes(annotated) : frame, 0);
 }
 
 Route Forwarder::route_of(Bytes packet) {
@@ -177,6 +175,7 @@ Route Forwarder::route_of(Bytes packet) {
 }
 
 void Forwarder::poll() {
+  filter_.poll();
   auditor_.egress.poll([&](Bytes report) { on_report(std::nullopt, report); });
   for (const auto& [route, ongoing] : auditor_.ingress.poll()) {
     originate(route, {}, {.is_copy = true, .ongoing = ongoing});

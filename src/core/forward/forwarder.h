@@ -10,6 +10,7 @@
 #include "forward/customers.h"
 #include "forward/flow_filter.h"
 #include "forward/intake.h"
+#include "forward/route_filter.h"
 #include "routing/spillways.h"
 
 namespace tallymesh::forward {
@@ -32,6 +33,8 @@ class Forwarder {
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
+  RouteFilter& filter() { return filter_; }
+
   void on_customer_packet(Bytes packet);
   // As link::Listener's.
   size_t on_frame(RouterId from, Bytes frame);
@@ -49,7 +52,6 @@ class Forwarder {
   void on_oversize(Bytes packet);
   void originate(const Route& route, Bytes payload, tally::Sender sender);
   void on_packet(RouterId from, const wire::Packet& packet);
-  RouterId known_or_none(RouterId router) const;
   void pass_on(const wire::Packet& packet, size_t position);
   void arrive(const wire::Packet& packet, Duration age);
   void drop(const wire::Packet& packet, Drop reason, tally::PacketLog::Fate fate);
@@ -65,6 +67,9 @@ class Forwarder {
   size_t mtu_;
   std::function<void(Bytes)> deliver_;
   Hooks hooks_;
+  RouteFilter filter_{context_};
+  // In bytes. What was on its way when a route was barred tells the ingress whose packets were harmed.
+  Budget barred_reports_{4 << 10, 64 << 10};
   FlowFilter flows_;
   Intake intake_;
   Budget icmp_{1000, 100};

@@ -66,6 +66,7 @@ void Router::Parts::begin_new_boot() {
 
 void Router::Parts::configure(const RouterConfig& config) {
   table.set_observe_only(config.observe_only);
+  forwarder.filter().set_observe_only(config.observe_only);
   customers.clear_prefixes();
   for (const Customer& customer : config.customers) customers.add(customer.name, customer.prefixes);
 }
@@ -231,6 +232,7 @@ void Router::Parts::on_durable(const verdict::Record& record, RouterId from, con
 void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& stored_id) {
   const verdict::ExcludedSet& now = ledger.excluded();
   table.on_excluded_set_changed();
+  forwarder.filter().on_excluded_set_changed();
   for (const auto& [id, exclusion] : now.all()) {
     if (before.all().contains(id)) continue;
     if (id != stored_id) journal.record("stored", id);  // it follows from records that are stored

@@ -19,6 +19,7 @@ struct Context {
   verdict::Ledger& ledger;
   Duration interval;
   Keyring keys{self, topology};
+  crypto::Secret secret = random.secret();  // for hashes that never leave this router
 
   // For how long a stamp is worth asking about.
   Duration trace_age() const { return interval + limits::kTraceAge; }
@@ -27,6 +28,16 @@ struct Context {
   bool is_steady_since(RouterId a, RouterId b, Instant since) const {
     const link::Link* own = a == self.id() ? links.find(b) : nullptr;
     return (own && own->was_up_since(since)) || topology.is_steady_since(a, b, since);
+  }
+
+  // Why no correct router forwards on this route, if none does. It follows from signed records alone, so routers differ
+  // only while one of those is on its way.
+  std::optional<Drop> refusal_of(const Route& route) const {
+    const auto is_bad = [&](RouterId a, RouterId b) {
+      return !topology.edge(a, b) || !topology.edge(b, a) || std::ranges::count(route, a) > 1;
+    };
+    if (any_hop(route, is_bad)) return Drop::kBadRoute;
+    return ledger.excluded().bars(route) ? std::optional(Drop::kBarred) : std::nullopt;
   }
 
   // Whether anything is held against a link or a router of the route, so that its losses are no news.

@@ -209,9 +209,13 @@ void IngressTallies::trace_overdue(const Run& run) {
 
 void IngressTallies::give_up(Run& run, uint32_t through) {
   const bool marker_answered = through < run.next() && run.pending[through - run.first].settled;
-  const bool is_silent = !marker_answered && !broken_hop(run.route, sent_at(run.pending.front()));
+  const bool is_barred = context_.ledger.excluded().bars(run.route);  // then the last packets were refused
+  const bool is_silent = !marker_answered && !is_barred && !broken_hop(run.route, sent_at(run.pending.front()));
   for (uint32_t sequence = run.first; sequence < std::min(through + 1, run.next()); ++sequence) {
-    if (!run.pending[sequence - run.first].settled) settle_missing(run, sequence, nullptr, {});
+    Sent& sent = run.pending[sequence - run.first];
+    if (sent.settled) continue;
+    run.totals.noted += is_barred;
+    is_barred ? settle(run, sent, std::nullopt) : settle_missing(run, sequence, nullptr, {});
   }
   run.marker.reset();
   finish_settling(run);

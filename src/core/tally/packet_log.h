@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <map>
+#include <numeric>
 
 #include "base/clock.h"
 #include "base/hash_map.h"
@@ -18,8 +19,8 @@ namespace tallymesh::tally {
 
 class PacketLog {
  public:
-  // The first three are those of pb::Statement::Reason.
-  enum class Fate : uint8_t { kOverflow, kUnroutable, kExpired, kUnsure };
+  // The first four are those of pb::Statement::Reason.
+  enum class Fate : uint8_t { kOverflow, kUnroutable, kExpired, kRefused, kUnsure };
 
   struct Account {
     bool blind = false;  // the counts prove nothing about the link that the packets came by
@@ -27,10 +28,10 @@ class PacketLog {
     // another.
     bool is_void = false;
     uint32_t took = 0;
-    std::array<uint32_t, 4> fates{};
+    std::array<uint32_t, 5> fates{};
     uint32_t age_ms = 0;  // as in pb::Statement
 
-    uint32_t others() const { return took - fates[0] - fates[1] - fates[2] - fates[3]; }
+    uint32_t others() const { return took - std::reduce(fates.begin(), fates.end()); }
   };
 
   PacketLog(const Clock& clock, const crypto::Secret& key, Duration memory);

@@ -1,0 +1,52 @@
+// The routes on which a router forwards: simple, certified, and not barred. Every correct router refuses the rest, so a
+// convicted router can send only in its own name, and a packet crosses each real link once at most.
+#pragma once
+
+#include "crypto/fast.h"
+#include "tally/context.h"
+
+namespace tallymesh::forward {
+
+class RouteFilter {
+ public:
+  explicit RouteFilter(tally::Context& context) : context_(context), hash_(crypto::derive(context.secret, "routes")) {}
+
+  // Empty if the route may be used.
+  std::optional<Drop> refusal_of(const wire::RouteView& view) {
+    const uint64_t print = hash_(view.bytes()) + context_.topology.revision() + enforced_.changes;
+    uint64_t& slot = admitted_[print % admitted_.size()];
+    if (slot == print) return std::nullopt;
+    const Route route = view.copy();
+    const auto refusal = context_.refusal_of(route);
+    if (refusal == Drop::kBarred && (observe_only_ || !enforced_.excluded.bars(route))) return std::nullopt;
+    if (!refusal) slot = print;
+    return refusal;
+  }
+
+  void on_excluded_set_changed() { ++changes_; }
+  void set_observe_only(bool observe_only) { observe_only_ = observe_only; }
+
+  // A verdict is enforced one tick late, so that the ingresses leave first and what is on its way still arrives.
+  void poll() {
+    if (!ticks_.due(context_.clock.now())) return;
+    if (enforced_.changes != next_.changes) enforced_ = next_;
+    if (next_.changes != changes_) next_ = {context_.ledger.excluded(), changes_};
+  }
+
+ private:
+  struct Snapshot {
+    verdict::ExcludedSet excluded;
+    uint64_t changes = 0;
+  };
+
+  tally::Context& context_;
+  crypto::ShortMac hash_;
+  uint64_t changes_ = 0;
+  Snapshot next_;
+  Snapshot enforced_;
+  Ticker ticks_{limits::kLate / 2};
+  bool observe_only_ = false;
+  std::array<uint64_t, 2048> admitted_{};  // only a cache: it saves a walk through the topology for each packet
+};
+
+}  // namespace tallymesh::forward

@@ -1,0 +1,112 @@
+// A router that writes routes of its own choosing, in any name.
+#include <gmock/gmock.h>
+
+#include "attack/rogue.h"
+#include "wire/report.h"
+
+namespace tallymesh::attack {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+const Arena kQuiet{.duration_s = 12, .victim_pps = 1, .background_pps = 0, .network = "clock_skew_ms: 50"};
+
+// A statement that does not add up convicts its signer.
+void confess(Scene& scene) {
+  pb::Statement statement = claim_of_passing(scene, id("m4"), "anything");
+  statement.clear_passed();
+  pb::Control message;
+  message.mutable_record()->set_epoch(proper_epoch(scene));
+  *message.mutable_record()->mutable_accusation()->add_statements() = scene.gang.sign(statement);
+  *message.mutable_record()->mutable_accusation()->add_certificates() = scene.gang.me().envelope;
+  scene.broadcast(message);
+}
+
+TEST(ARouteThatLoopsOrIsNotCertified, EndsAtTheFirstCorrectRouter) {
+  RogueRun run("n1", kQuiet);
+  run.send_packet(route({"n1", "m2", "m3", "m4", "n4", "m4", "m5"}));
+  run.send_packet(route({"n1", "m2", "m3", "m6"}));
+  run.act([](Scene& scene) { scene.router.send_frame(id("m2"), seal_packet(scene, route({"s6", "n1", "m2", "m3"}))); });
+  run.wait(1s);
+  EXPECT_EQ(run.drops("m2", "bad_route"), 3);
+  EXPECT_THAT(run.finish().verdicts(), IsEmpty());
+}
+
+TEST(AConvictedRouter, IsForwardedForInItsOwnNameOnly) {
+  RogueRun run("m3", kQuiet);
+  const auto send_both = [](Scene& scene) {
+    scene.router.send_frame(id("m4"), seal_packet(scene, route({"m3", "m4", "m5"})));
+    scene.router.send_frame(id("m4"), seal_packet(scene, route({"m2", "m3", "m4", "m5"})));
+  };
+  run.act(confess);
+  run.wait(1s);
+  const uint64_t before = run.drops("m4", "barred");
+  run.act(send_both);
+  run.wait(100ms);
+  EXPECT_EQ(run.drops("m4", "barred"), before + 1);
+  EXPECT_EQ(run.router("m5").counters().copies_absorbed(), 1);
+  EXPECT_THAT(run.finish().verdicts(), ElementsAre("convicted:m3"));
+}
+
+TEST(AConvictedRouter, IsRefusedOnARouteThatWasInUseUntilThen) {
+  RogueRun run("m3", kQuiet);
+  run.wait(3s);
+  ASSERT_TRUE(run.stream_passes("m3"));
+  run.act(confess);
+  run.wait(1s);
+  const uint64_t before = run.drops("m4", "barred");
+  run.act([](Scene& scene) {
+    scene.router.send_frame(id("m4"), seal_packet(scene, route({"m0", "m1", "m2", "m3", "m4", "m5", "m6"})));
+  });
+  run.wait(100ms);
+  EXPECT_EQ(run.drops("m4", "barred"), before + 1);
+}
+
+TEST(AConvictedRouter, CannotFillLinksWithReportsInAnothersName) {
+  RogueRun run("m3", kQuiet);
+  run.act(confess);
+  run.wait(1s);
+  run.on_poll = [](Scene& scene) {
+    Buffer report =
+        wire::Report::write(route({"m1", "m2", "m3", "m4"}), {}, 0, 1, {}, *scene.key_shared_with(id("m1")));
+    report.resize(1000);
+    for (int sent = 0; sent < 10; ++sent) scene.router.send_frame(id("m2"), report);
+  };
+  run.wait(5s);
+  EXPECT_GT(run.rejects("m2", "off_route"), 1000);
+  EXPECT_LT(run.rejects("m1", "unexpected"), 100);
+}
+
+TEST(ARefusal, IsHeldAgainstNoCorrectRouterHoweverOftenItIsAskedAbout) {
+  RogueRun run("n1", {.duration_s = 20, .victim_pps = 1, .background_pps = 0, .network = "clock_skew_ms: 50"});
+  run.wait(6s);
+  for (int round = 0; round < 10; ++round) {
+    run.ask(run.send_packet(route({"n1", "m2", "m3", "m6"})));
+    run.wait(1s);
+    const auto statements = run.last_testimony();
+    ASSERT_THAT(statements, SizeIs(2));
+    ASSERT_THAT(statements[0].notes(), SizeIs(1));
+    EXPECT_EQ(statements[0].notes(0).reason(), pb::Statement::REFUSED);
+  }
+  EXPECT_THAT(run.finish().verdicts(), IsEmpty());
+}
+
+TEST(ARefusal, IsNoCoverOnASoundRoute) {
+  RogueRun run("m3", {});
+  run.wait(kAttackTime);
+  run.on_transit = [](Scene& scene, const wire::Packet& packet) {
+    if (packet.stamp.route.ingress() != id("m0") || !scene.dice.chance(0.02)) return true;
+    scene.router.note_loss(packet, pb::Statement::REFUSED);
+    return false;
+  };
+  run.wait(2s);
+  EXPECT_FALSE(run.stream_passes("m3"));
+  const Outcome outcome = run.finish();
+  EXPECT_LT(outcome.time_to_exclude(), 60);
+  EXPECT_TRUE(outcome.keeps_the_promises());
+}
+
+}  // namespace
+}  // namespace tallymesh::attack
