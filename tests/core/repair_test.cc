@@ -18,9 +18,8 @@ class BadWire {
     for (int tick = 0; tick < parcels + 3000; ++tick) {
       now_ += 1ms;
       if (tick < parcels) send(outbox_.next(), outbox_.add(now_, parcel_named(outbox_.next())));
-      outbox_.repair(
-          now_, [&](uint64_t number, Parcel& parcel) { send(number, parcel); },
-          [&](const Parcel& parcel) { given_up.insert(load<uint64_t>(parcel.body().data())); });
+      outbox_.expire(now_, [&](const Parcel& parcel) { given_up.insert(load<uint64_t>(parcel.body().data())); });
+      outbox_.repair(now_, [&](uint64_t number, Parcel& parcel) { send(number, parcel); });
       if (inbox_.receipt_is_due(now_))
         carry([this, receipt = inbox_.receipt(now_, 4)] { outbox_.on_receipt(now_, receipt); });
       while (!in_flight_.empty() && in_flight_.begin()->first <= now_)
@@ -79,6 +78,21 @@ TEST(Repair, WhateverTheLossAParcelIsTakenAtMostOnceAndOtherwiseGivenUp) {
     given_up += wire.given_up.size();
   }
   EXPECT_GT(given_up, 0);
+}
+
+TEST(Repair, WhatArrivedBeyondAGapIsNeitherSentAgainNorReceipted) {
+  BufferPool pool;
+  Outbox outbox(pool);
+  for (int parcel = 0; parcel < 4; ++parcel) outbox.add(Instant(0s), {pool.take()});
+  wire::Receipt receipt{.next = 4};
+  receipt.gaps.add(1);
+  outbox.on_receipt(Instant(10ms), receipt);
+  std::vector<uint64_t> resent;
+  outbox.repair(Instant(200ms), [&](uint64_t number, Parcel&) { resent.push_back(number); });
+  EXPECT_EQ(resent, std::vector<uint64_t>{1});
+  int unsettled = 0;
+  outbox.for_each([&](const Parcel&) { ++unsettled; });
+  EXPECT_EQ(unsettled, 3);
 }
 
 TEST(Repair, AReceiptForWhatWasNeverSentIsRefused) {

@@ -2,6 +2,8 @@
 // frame, and one boot id means one unbroken log.
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "link/links.h"
 #include "operator/authority.h"
 
@@ -32,6 +34,14 @@ wire::Self self_of(Who who) {
   return {operator_key.public_key(), key, certificate(who, key, operator_key), who.boot};
 }
 
+Buffer frame_named(uint16_t name, wire::FrameKind kind = wire::FrameKind::kPacket) {
+  Buffer frame{static_cast<uint8_t>(kind)};
+  put(frame, name);
+  return frame;
+}
+
+uint16_t name_of(Bytes frame) { return load<uint16_t>(&frame[1]); }
+
 // The link layer of a router with one neighbour.
 class End final : link::Listener {
  public:
@@ -51,15 +61,18 @@ class End final : link::Listener {
   std::vector<Buffer> sent;
   std::vector<bool> rebooted;  // for each session
   size_t bytes_taken = 0;
+  std::vector<uint16_t> taken;  // the names of frames
+  std::vector<uint16_t> given_up;
 
  private:
   void transmit(RouterId, Bytes datagram) override { sent.emplace_back(datagram.begin(), datagram.end()); }
   size_t on_frame(RouterId, Bytes frame) override {
     bytes_taken += frame.size();
+    taken.push_back(name_of(frame));
     return frame.size();
   }
   void on_overflow(Bytes) override {}
-  void on_given_up(Bytes) override {}
+  void on_given_up(Bytes frame) override { given_up.push_back(name_of(frame)); }
   void on_session_opened(RouterId, bool has_rebooted) override { rebooted.push_back(has_rebooted); }
   void on_link_up(RouterId) override {}
   void on_link_down(RouterId, std::string_view) override {}
@@ -172,6 +185,131 @@ TEST_F(TwoEnds, ANeighbourThatSendsTenTimesTheCapacityGetsLittleOverItTaken) {
   }
   EXPECT_THAT(downstream.bytes_taken / 20,
               testing::AllOf(testing::Gt(kBytesPerSecond), testing::Lt(2 * kBytesPerSecond)));
+}
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ALinkThatKeepsOrder : public TwoEnds {
+ protected:
+  ALinkThatKeepsOrder() { exchange(downstream_); }
+
+  link::Session& session() { return *upstream_.link().session(); }
+  // In a datagram of its own, which is returned.
+  Buffer send(const Buffer& frame) {
+    session().push({kUpstream}, frame, frame.size());
+    upstream_.link().poll();
+    return std::exchange(upstream_.sent, {}).back();
+  }
+  // Packet 1 is lost, and packet 2 arrives.
+  void open_a_gap() {
+    send(frame_named(1));
+    downstream_.links.on_datagram(send(frame_named(2)));
+    downstream_.link().poll();
+    downstream_.deliver_to(upstream_);
+  }
+
+  End downstream_{clock_, {kDownstream}};
+};
+
+TEST_F(ALinkThatKeepsOrder, HoldsWhatFollowsAGapUntilTheRepairComes) {
+  open_a_gap();
+  EXPECT_THAT(downstream_.taken, IsEmpty());
+  EXPECT_TRUE(session().holds(frame_named(2)));
+  exchange(downstream_);
+  EXPECT_THAT(downstream_.taken, ElementsAre(1, 2));
+  EXPECT_FALSE(session().holds(frame_named(2)));
+}
+
+// Else one end would sign that it passed the packet, and the other that it never took it.
+TEST_F(ALinkThatKeepsOrder, GivesUpAHeldPacketWhenTheSessionEnds) {
+  open_a_gap();
+  for (End* end : {&upstream_, &downstream_}) end->link().close("it was reset");
+  EXPECT_THAT(downstream_.taken, IsEmpty());
+  EXPECT_THAT(upstream_.given_up, ElementsAre(1, 2));
+}
+
+TEST_F(ALinkThatKeepsOrder, HoldsNoReportAndNoControlMessage) {
+  open_a_gap();
+  upstream_.link().send_message(as_bytes("news"));
+  session().push({kUpstream}, frame_named(3, wire::FrameKind::kReport), 0);
+  session().push({kUpstream}, frame_named(4), 3);
+  upstream_.link().poll();
+  upstream_.deliver_to(downstream_);
+  EXPECT_THAT(downstream_.taken, ElementsAre(3));
+  EXPECT_TRUE(downstream_.link().session()->stream().has_unread());
+  exchange(downstream_);
+  EXPECT_THAT(downstream_.taken, ElementsAre(3, 1, 2, 4));
+}
+
+TEST_F(ALinkThatKeepsOrder, ReleasesWhatItHoldsOnceTheSenderGivesUpThoughNothingMoreIsSent) {
+  Buffer doomed = frame_named(1);
+  doomed.resize(1000);
+  send(doomed);
+  downstream_.links.on_datagram(send(frame_named(2)));
+  for (Duration waited{}; waited < limits::kRepairTime + 20ms; waited += 10ms) {
+    clock_.advance(clock_.now() + 10ms);
+    for (End* end : {&upstream_, &downstream_}) end->link().poll();
+    std::erase_if(upstream_.sent, [&](const Buffer& datagram) { return datagram.size() > doomed.size(); });
+    upstream_.deliver_to(downstream_);
+    downstream_.deliver_to(upstream_);
+  }
+  EXPECT_THAT(downstream_.taken, ElementsAre(2));
+  EXPECT_THAT(upstream_.given_up, testing::Contains(1));
+}
+
+TEST_F(ALinkThatKeepsOrder, TakesEachPacketInOrderOrGivesItUpWhateverTheWireDoes) {
+  constexpr uint16_t kPackets = 6000;
+  std::mt19937 random(1);
+  for (uint16_t name = 0; name < kPackets + 1000; ++name) {
+    clock_.advance(clock_.now() + 1ms);
+    if (name < kPackets) session().push({kUpstream}, frame_named(name), 3);
+    const unsigned percent_lost = name < kPackets ? name / 65 : 0;
+    for (auto [from, to] : {std::pair(&upstream_, &downstream_), std::pair(&downstream_, &upstream_)}) {
+      from->link().poll();
+      if (name % 5 != 0) continue;
+      std::ranges::shuffle(from->sent, random);
+      std::erase_if(from->sent, [&](const Buffer&) { return from == &upstream_ && random() % 100 < percent_lost; });
+      from->deliver_to(*to);
+    }
+    ASSERT_TRUE(upstream_.link().session());
+  }
+  EXPECT_EQ(std::ranges::adjacent_find(downstream_.taken, std::greater_equal()), downstream_.taken.end());
+  std::set<uint16_t> ended(downstream_.taken.begin(), downstream_.taken.end());
+  ended.insert(upstream_.given_up.begin(), upstream_.given_up.end());
+  EXPECT_EQ(ended.size(), kPackets);
+}
+
+TEST_F(ALinkThatKeepsOrder, SendsNoMoreThanAWindowBeyondItsFloor) {
+  session().push({kUpstream}, frame_named(0), 3);
+  const Buffer message(limits::kLargestMessage);
+  while (session().push({kUpstream}, Buffer(1000), 1000)) continue;
+  upstream_.link().send_message(message);
+  upstream_.link().poll();
+  EXPECT_EQ(upstream_.sent.size(), limits::kWindowDatagrams);
+}
+
+TEST_F(ALinkThatKeepsOrder, AnswersNoReplay) {
+  const Buffer taped = send(frame_named(1));
+  downstream_.links.on_datagram(taped);
+  exchange(downstream_, 5);
+  downstream_.links.on_datagram(taped);
+  downstream_.link().poll();
+  EXPECT_THAT(downstream_.sent, IsEmpty());
+  EXPECT_THAT(downstream_.taken, ElementsAre(1));
+}
+
+TEST(ASenderThatNeverFillsItsGap, GetsNoMoreThanAWindowHeld) {
+  link::Order order;
+  Buffer content;
+  Buffer frame = frame_named(0);
+  frame.resize(8000);
+  wire::put_frame(content, frame);
+  uint64_t held = 0;
+  while (order.has_room()) order.hold(++held, content, [](Bytes) {});
+  EXPECT_EQ(held, limits::kWindowBytes / content.size() + 1);
+  order.release_below(held + 1, [](Bytes) {});
+  EXPECT_TRUE(order.has_room());
 }
 
 }  // namespace

@@ -25,6 +25,7 @@ inline constexpr Duration kLongestHoldDown = 6s;             // beyond that, rou
 inline constexpr Duration kHoldDownOfOnlyWay = 1s;           // of a link that joins two islands
 inline constexpr size_t kWindowDatagrams = 16384;            // without a receipt
 inline constexpr size_t kWindowBytes = 32 << 20;
+inline constexpr uint64_t kReplayWindow = 8192;  // datagrams that may overtake one, as in WireGuard
 inline constexpr size_t kLargestMessage = 1 << 20;
 inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: about 6% of a core
 inline constexpr Duration kStall = 500ms;

@@ -1,5 +1,7 @@
 #include "link/repair.h"
 
+#include <cassert>
+
 namespace tallymesh::link {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr size_t kMostGaps = 2048;
 }  // namespace
 
 Parcel& Outbox::add(Instant now, Parcel parcel) {
+  assert(has_window());
   bytes_ += parcel.bytes.size();
   return flights_.emplace_back(Flight{std::move(parcel), now, now}).parcel;
 }
@@ -21,35 +24,41 @@ bool Outbox::on_receipt(Instant now, const wire::Receipt& receipt) {
     measure(now - flight(receipt.next - 1).first_sent - receipt.held);
   }
   for (; receipted_ < receipt.next; ++receipted_) missing_.push_back(receipted_);
-  for (const uint64_t number : missing_) {
-    if (number < receipt.next && !receipt.gaps.contains(number)) settle(number);
-  }
+  std::erase_if(missing_, [&](uint64_t number) { return number < receipt.next && !receipt.gaps.contains(number); });
+  const uint64_t covered = receipt.gaps.empty() ? receipt.next : receipt.gaps[0].from;
+  for (uint64_t number = floor_; number < covered; ++number) settle(number);
   raise_floor();
   return true;
 }
 
-void Outbox::repair(Instant now, const Transmit& transmit, const GiveUp& give_up) {
+bool Outbox::expire(Instant now, const GiveUp& give_up) {
+  const Instant too_old = now - std::max(repair_time_, 4 * round_trip_);
+  bool any = false;
+  for (uint64_t number = floor_; number < next() && flight(number).first_sent < too_old; ++number) {
+    if (flight(number).settled || flight(number).parcel.content == wire::Content::kChunk) continue;
+    give_up(flight(number).parcel);
+    settle(number);
+    any = true;
+  }
+  if (any) raise_floor();
+  return any;
+}
+
+void Outbox::repair(Instant now, const Transmit& transmit) {
   int repairs = 0;
-  // True if the parcel needs nothing more.
   const auto tend = [&](uint64_t number) {
     Flight& lost = flight(number);
-    if (lost.settled) return true;
-    if (lost.parcel.content == wire::Content::kFrames &&
-        now - lost.first_sent > std::max(repair_time_, 4 * round_trip_)) {
-      give_up(lost.parcel);
-      settle(number);
-    } else if (now - lost.last_sent > patience(lost, number < receipted_) && ++repairs <= kMostRepairsAtOnce) {
-      lost.last_sent = now;
-      ++lost.tries;
-      transmit(number, lost.parcel);
-    }
-    return lost.settled;
+    if (now - lost.last_sent <= patience(lost, number < receipted_) || ++repairs > kMostRepairsAtOnce) return;
+    lost.last_sent = now;
+    ++lost.tries;
+    transmit(number, lost.parcel);
   };
   for (const uint64_t number : missing_) tend(number);
   for (uint64_t number = receipted_, waiting = 0; number < next() && waiting < kBlindRepairs; ++number) {
-    waiting += !tend(number);
+    if (flight(number).settled) continue;
+    tend(number);
+    ++waiting;
   }
-  raise_floor();
 }
 
 // Twice by the round trip, then in quick succession: losses come in bursts, which only many tries outlast.
@@ -84,7 +93,7 @@ void Outbox::measure(Duration sample) {
 }
 
 std::optional<Reject> Inbox::take(Instant now, uint64_t number, uint64_t floor) {
-  // A receipt gives a gap's distance in 16 bits.
+  static_assert(2 * limits::kWindowDatagrams <= UINT16_MAX, "the floor and the gaps travel as distances of 16 bits");
   if (number - floor >= 2 * limits::kWindowDatagrams || (number > next_ && number - next_ > UINT32_MAX / 4)) {
     return Reject::kOutOfWindow;
   }

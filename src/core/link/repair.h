@@ -1,5 +1,6 @@
 // Numbering, receipts and repair for one direction of a link. Every parcel ends in one of two ways: the neighbour's
-// receipt names it, or it is given up and the router learns exactly which frames it held.
+// receipt covers it, or it is given up and the router learns exactly which frames it held. A receipt covers only what
+// lies below its first gap. Of the rest it says just which parcels need not be sent again: see order.h.
 #pragma once
 
 #include <deque>
@@ -19,12 +20,14 @@ class Outbox {
   explicit Outbox(BufferPool& pool, Duration repair_time = limits::kRepairTime)
       : pool_(&pool), repair_time_(repair_time) {}
 
-  // Gives the parcel the number next(), and keeps it.
+  bool has_window() const { return parcels() < limits::kWindowDatagrams; }
+  // Gives the parcel the number next(), and keeps it. There must be a window.
   Parcel& add(Instant now, Parcel parcel);
   // False if it names a number that was never sent.
   bool on_receipt(Instant now, const wire::Receipt& receipt);
-  // Chunks of the control stream are never given up.
-  void repair(Instant now, const Transmit& transmit, const GiveUp& give_up);
+  // Chunks of the control stream are never given up. True if anything was: the neighbour must then learn the floor.
+  bool expire(Instant now, const GiveUp& give_up);
+  void repair(Instant now, const Transmit& transmit);
 
   uint64_t floor() const { return floor_; }
   uint64_t next() const { return floor_ + flights_.size(); }
@@ -60,7 +63,7 @@ class Outbox {
   std::deque<Flight> flights_;
   uint64_t floor_ = 0;
   uint64_t receipted_ = 0;         // receipts have spoken of every number below
-  std::vector<uint64_t> missing_;  // the unsettled ones among them
+  std::vector<uint64_t> missing_;  // those among them that have not arrived, and are not given up
   size_t bytes_ = 0;
   bool measured_ = false;
   Duration round_trip_ = 100ms;
@@ -77,6 +80,7 @@ class Inbox {
   bool receipt_is_due(Instant now) const { return now >= receipt_due_; }
 
   uint64_t next() const { return next_; }
+  uint64_t first_missing() const { return gaps_.empty() ? next_ : gaps_[0].from; }
 
  private:
   uint64_t next_ = 0;

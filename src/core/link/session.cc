@@ -10,8 +10,7 @@ constexpr Duration kStuck = 5s;
 constexpr size_t kMostGapsSent = 256;
 // Numbers travel as 32 bits, so a taped datagram would one day speak for new ones, and forge a receipt. Each datagram
 // of the neighbour's lets the numbers advance by a window at most.
-constexpr uint64_t kMostOvertaken = 2 * limits::kWindowDatagrams;
-static_assert(kMostOvertaken * limits::kWindowDatagrams < uint64_t{1} << 31);
+static_assert(limits::kReplayWindow * limits::kWindowDatagrams < uint64_t{1} << 31);
 
 // Before the deadline, probes go out at first slowly and then thickly, to outlast a burst of loss.
 constexpr Duration kSlowProbing = 25ms;
@@ -52,19 +51,21 @@ void Session::on_datagram(Bytes datagram) {
   // Content that no correct router could pass on is refused here, where it is the sender's fault.
   if (!sealed || sealed->content.size() > context_.content_bytes()) return counters.count(Reject::kMalformed);
   if (!incoming_.check(sealed->counter, sealed->covered, sealed->tag)) return counters.count(Reject::kBadTag);
-  if (sealed->counter + kMostOvertaken < peer_counter_) return counters.count(Reject::kOutOfWindow);
+  if (peer_counters_.is_too_old(sealed->counter)) return counters.count(Reject::kOutOfWindow);
+  if (peer_counters_.has_seen(sealed->counter)) return counters.count(Reject::kRepeated);
   const auto footer = wire::parse_footer(sealed->footer, {inbox_.next(), outbox_.next()});
   if (!footer) return counters.count(Reject::kMalformed);
   if (!outbox_.on_receipt(context_.clock.now(), footer->receipt)) return counters.count(Reject::kOutOfWindow);
   ++heard_in_period_;
-  if (sealed->counter > peer_counter_) on_fresh(sealed->counter, *footer);
+  const bool is_newest = sealed->counter > peer_counters_.highest();
+  peer_counters_.add(sealed->counter);
+  if (is_newest) on_fresh(sealed->counter, *footer);
   if (footer->content != wire::Content::kNothing) on_content(*footer, sealed->content);
 }
 
-// Only a datagram that cannot be a replay shows that the neighbour is alive.
+// One that was overtaken may have been held back, and so does not show that the neighbour is still alive.
 void Session::on_fresh(uint64_t counter, const wire::Footer& footer) {
   const Instant now = context_.clock.now();
-  peer_counter_ = counter;
   last_heard_ = heard_ = now;
   unanswered_since_.reset();
   peer_load_ = footer.load;
@@ -88,23 +89,28 @@ void Session::on_content(const wire::Footer& footer, Bytes content) {
       !health_.allowance->has_room(context_.clock.now())) {
     return context_.counters.count(Reject::kOverBudget);
   }
-  if (const auto refusal = inbox_.take(context_.clock.now(), footer.number, footer.floor)) {
-    return context_.counters.count(*refusal);
+  if (footer.number > std::max(inbox_.first_missing(), footer.floor) && !order_.has_room()) {
+    return context_.counters.count(Reject::kOutOfWindow);
   }
-  if (footer.content == wire::Content::kChunk) {
+  const auto refusal = inbox_.take(context_.clock.now(), footer.number, footer.floor);
+  const auto pass_on = [this](Bytes frame) { on_frame(frame); };
+  const uint64_t first_missing = inbox_.first_missing();
+  order_.release_below(std::min(first_missing, footer.number), pass_on);  // the floor may have risen
+  if (refusal) {
+    context_.counters.count(*refusal);
+  } else if (footer.content == wire::Content::kChunk) {
     if (!stream_.on_chunk(content)) broken_ = "it overran the control stream";
-    return;
+  } else if (footer.number < first_missing ? !wire::for_each_frame(content, pass_on)
+                                           : !order_.hold(footer.number, content, pass_on)) {
+    context_.counters.count(Reject::kMalformed);
   }
-  size_t data_bytes = 0;
-  size_t ongoing_bytes = 0;
-  const auto pass_on = [&](Bytes frame) {
-    const size_t bytes = context_.listener.on_frame(neighbor_, frame);
-    data_bytes += bytes;
-    if (wire::is_ongoing(frame)) ongoing_bytes += bytes;
-  };
-  if (!wire::for_each_frame(content, pass_on)) context_.counters.count(Reject::kMalformed);
-  if (health_.allowance) health_.allowance->spend(static_cast<double>(data_bytes));
-  health_.fullness.add(context_.clock.now(), data_bytes, ongoing_bytes);
+  order_.release_below(first_missing, pass_on);  // before any receipt can leave
+}
+
+void Session::on_frame(Bytes frame) {
+  const size_t bytes = context_.listener.on_frame(neighbor_, frame);
+  if (health_.allowance) health_.allowance->spend(static_cast<double>(bytes));
+  health_.fullness.add(context_.clock.now(), bytes, wire::is_ongoing(frame) ? bytes : 0);
 }
 
 std::string_view Session::poll() {
@@ -112,23 +118,32 @@ std::string_view Session::poll() {
   if (!broken_.empty()) return broken_;
   if (now > deadline()) return "it fell silent";
   if (stream_.has_unsent()) send_chunks();
-  if (outbox_.parcels() > 0) {
-    if (outbox_.oldest_wait(now) > patience() * kStuck) return "its receipts stopped";
-    const auto resend = [&](uint64_t number, Parcel& parcel) {
-      ++health_.datagrams_repaired;
-      context_.counters.bytes.repair += transmit(number, parcel);
-    };
-    outbox_.repair(now, resend, [&](const Parcel& parcel) {
-      ++health_.datagrams_abandoned;
-      if (now - last_heard_ < limits::kHelloPeriod && !context_.strain.is_overloaded()) health_.given_up.add(now);
-      give_up(parcel);
-    });
+  if (outbox_.oldest_wait(now) > patience() * kStuck) return "its receipts stopped";
+  if (outbox_.parcels() > 0) repair();
+  while (outbox_.has_window()) {
+    auto parcel = queue_.pop(now);
+    if (!parcel) break;
+    send_new(std::move(*parcel));
   }
-  while (auto parcel = queue_.pop(now)) send_new(std::move(*parcel));
   probe_if_quiet(deadline());
   const bool has_news = has_told_caught_up_ != context_.caught_up;
   if (has_news || inbox_.receipt_is_due(now) || now - last_sent_ >= limits::kHelloPeriod) send_empty(false);
   return {};
+}
+
+void Session::repair() {
+  const Instant now = context_.clock.now();
+  const bool has_given_up = outbox_.expire(now, [&](const Parcel& parcel) {
+    ++health_.datagrams_abandoned;
+    if (now - last_heard_ < limits::kHelloPeriod && !context_.strain.is_overloaded()) health_.given_up.add(now);
+    give_up(parcel);
+  });
+  outbox_.repair(now, [&](uint64_t number, Parcel& parcel) {
+    ++health_.datagrams_repaired;
+    context_.counters.bytes.repair += transmit(number, parcel);
+  });
+  // Only a numbered datagram carries the floor, which releases what the neighbour holds.
+  if (has_given_up && outbox_.has_window()) send_new({context_.pool.take()});
 }
 
 // A link that carries something must answer quickly. An idle one is only listened to, which is far cheaper.
@@ -136,7 +151,7 @@ Instant Session::deadline() const {
   Instant deadline = last_heard_ + patience() * std::max(limits::kIdleDeadTime, 2 * context_.dead_time);
   if (unanswered_since_)
     deadline = std::min(deadline, *unanswered_since_ + round_trip() + patience() * context_.dead_time);
-  return std::max(deadline, opened_ + (peer_counter_ == 0 ? kOpeningGrace : 0s));
+  return std::max(deadline, opened_ + (peer_counters_.highest() == 0 ? kOpeningGrace : 0s));
 }
 
 void Session::probe_if_quiet(Instant deadline) {
@@ -173,7 +188,7 @@ void Session::on_overflow(const FairLines::Waiting& dropped) {
 
 void Session::send_chunks() {
   while (!chunks_in_flight_.empty() && chunks_in_flight_.front() < outbox_.floor()) chunks_in_flight_.pop_front();
-  while (stream_.has_unsent() && chunks_in_flight_.size() < Stream::kWindow) {
+  while (stream_.has_unsent() && outbox_.has_window() && chunks_in_flight_.size() < Stream::kWindow) {
     Parcel parcel{context_.pool.take(), wire::Content::kChunk};
     stream_.put_chunk(parcel.bytes, context_.content_bytes());
     chunks_in_flight_.push_back(outbox_.next());

@@ -6,8 +6,10 @@
 #include "link/clock_reading.h"
 #include "link/fullness.h"
 #include "link/greeter.h"
+#include "link/order.h"
 #include "link/queue.h"
 #include "link/repair.h"
+#include "link/replay.h"
 #include "link/stream.h"
 
 namespace tallymesh::link {
@@ -61,7 +63,9 @@ class Session {
  private:
   void on_fresh(uint64_t counter, const wire::Footer& footer);
   void on_content(const wire::Footer& footer, Bytes content);
+  void on_frame(Bytes frame);
   void on_overflow(const FairLines::Waiting& dropped);
+  void repair();
   void send_chunks();
   void send_new(Parcel parcel);
   void send_empty(bool probe);
@@ -88,13 +92,14 @@ class Session {
   Queue queue_;
   Outbox outbox_;
   Inbox inbox_;
+  Order order_;
   Stream stream_;
   std::deque<uint64_t> chunks_in_flight_;  // their numbers
 
   crypto::Gmac outgoing_;
   crypto::Gmac incoming_;
   uint64_t counter_ = 0;
-  uint64_t peer_counter_ = 0;
+  ReplayWindow peer_counters_;
 
   Ticker loss_period_{1s};
   uint64_t counter_at_period_ = 0;

@@ -1,5 +1,7 @@
 #include "wire/datagram.h"
 
+#include <cassert>
+
 namespace tallymesh::wire {
 namespace {
 
@@ -74,6 +76,7 @@ void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const 
                      static_cast<uint8_t>(footer.load) << kLoadShift | (footer.lag ? kLag : 0) |
                      (footer.is_caught_up ? kCaughtUp : 0));
   if (footer.content != Content::kNothing) {
+    assert(footer.number - footer.floor <= UINT16_MAX);  // cut short, it would have receipts given for lost datagrams
     put(datagram, static_cast<uint32_t>(footer.number));
     put(datagram, static_cast<uint16_t>(footer.number - footer.floor));
   }

@@ -39,7 +39,8 @@ enum class Content : uint8_t { kNothing, kFrames, kChunk };
 // What the sender says of its processor: see link/strain.h.
 enum class Load : uint8_t { kEasy, kSeesOverload, kLagging };
 
-// Every datagram numbered below `next` has been taken, or is below the sender's floor, except those in `gaps`.
+// Every datagram numbered below `next` has arrived, or is below the sender's floor, except those in `gaps`. Only the
+// packets below the first gap have been taken: the others wait for it.
 struct Receipt {
   uint64_t next = 0;
   Duration held{};  // since datagram next - 1 came

@@ -1,0 +1,33 @@
+// Which of a neighbour's recent counters have been seen, as in RFC 4303. Anyone on the wire can send a datagram again,
+// and that must not show the neighbour alive, hide a loss or draw an answer.
+#pragma once
+
+#include <bitset>
+
+#include "base/limits.h"
+
+namespace tallymesh::link {
+
+class ReplayWindow {
+ public:
+  uint64_t highest() const { return highest_; }
+  bool is_too_old(uint64_t counter) const { return counter + kSize <= highest_; }
+  bool has_seen(uint64_t counter) const { return counter <= highest_ && seen_[counter % kSize]; }
+
+  void add(uint64_t counter) {
+    if (counter >= highest_ + kSize) {
+      seen_.reset();
+      highest_ = counter;
+    }
+    while (highest_ < counter) seen_.reset(++highest_ % kSize);
+    seen_.set(counter % kSize);
+  }
+
+ private:
+  static constexpr uint64_t kSize = limits::kReplayWindow;
+
+  std::bitset<kSize> seen_;
+  uint64_t highest_ = 0;
+};
+
+}  // namespace tallymesh::link
