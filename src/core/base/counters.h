@@ -64,6 +64,9 @@ struct Counters {
   uint64_t copy_packet_hops = 0;
   uint64_t copy_bytes = 0;
   uint64_t traces = 0;
+  uint64_t summaries = 0;
+  uint64_t summary_bytes = 0;
+  uint64_t strikes = 0;
   uint64_t path_searches = 0;
   uint64_t moves = 0;
   uint64_t epochs_sealed = 0;

@@ -59,6 +59,17 @@ inline constexpr double kTracesPerSecond = 8;     // that one router begins; oth
 // A long trace counts as several: every router on its way verifies all the statements that come back.
 constexpr double traces_worth(size_t routers) { return routers <= 10 ? 1 : static_cast<double>(routers) / 10; }
 
+// Segment summaries.
+inline constexpr size_t kLongestSegment = 5;  // k + 2, for the largest k
+inline constexpr Duration kSummaryInterval = 5s;
+inline constexpr Duration kSummaryDelay = 4s;   // after an interval's end: a packet's lifetime, and 3 s for the clocks
+inline constexpr Duration kSummaryWait = 10s;   // for an answer
+inline constexpr size_t kShares = 10;           // 3/4, 3/16 and so on: the last is small even at 3 million packets/s
+inline constexpr uint32_t kSummedPackets = 64;  // a larger share is only counted: it is seldom intact, and hashes cost
+inline constexpr uint32_t kThinPackets = 2000;  // a segment with fewer is not worth a summary yet,
+inline constexpr uint32_t kThinIntervals = 4;   // until it has waited this long
+inline constexpr size_t kSegmentsPerLink = 1024;  // several times the most on a link of a mesh of 640 routers
+
 // Excuses.
 // A neighbour's reboot blinds a log to stamps up to 3 s ahead, so a link is steady only well after that.
 inline constexpr Duration kSettling = 5s;

@@ -160,6 +160,7 @@ bool Router::Parts::dispatch(RouterId from, pb::Control& message) {
       return auditor.tracer.on_trace(from, message.trace());
     case pb::Control::kTestimony:
       return auditor.tracer.on_testimony(from, message.testimony());
+    case pb::Control::kExchange:
     case pb::Control::KIND_NOT_SET:
       counters.count(Reject::kMalformed);
       break;
