@@ -27,6 +27,8 @@ inline constexpr size_t kWindowDatagrams = 16384;            // without a receip
 inline constexpr size_t kWindowBytes = 32 << 20;
 inline constexpr uint64_t kReplayWindow = 8192;  // datagrams that may overtake one, as in WireGuard
 inline constexpr size_t kLargestMessage = 1 << 20;
+// Evidence is one message, and holds the certificate of each router in it. This is some 7,000 IPv4 prefixes.
+inline constexpr size_t kLargestCertificate = kLargestMessage / 8;
 inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: about 6% of a core
 inline constexpr Duration kStall = 500ms;
 

@@ -8,7 +8,7 @@ using Fate = tally::PacketLog::Fate;
 }  // namespace
 
 Forwarder::Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routing::RouteWatch& watch,
-                     const Customers& customers, size_t mtu, std::function<void(Bytes)> deliver)
+                     const Customers& customers, Egresses egresses, size_t mtu, std::function<void(Bytes)> deliver)
     : auditor_(auditor),
       context_(auditor.context),
       counters_(context_.counters),
@@ -16,6 +16,7 @@ Forwarder::Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routin
       table_(table),
       watch_(watch),
       customers_(customers),
+      egresses_(std::move(egresses)),
       mtu_(mtu),
       deliver_(std::move(deliver)) {}
 
@@ -23,7 +24,7 @@ void Forwarder::on_customer_packet(Bytes packet) {
   ++counters_.packets_offered;
   const auto header = wire::IpHeader::parse(packet);
   if (!header) return counters_.count(Drop::kNotIp);
-  const auto egress = context_.topology.egress_for(header->destination);
+  const auto egress = egresses_.of(*header);
   if (!egress || !context_.links.caught_up()) return counters_.count(Drop::kNoRoute);
   if (packet.size() > mtu_) return on_oversize(packet);
   if (*egress == self_) {
@@ -168,7 +169,7 @@ void Forwarder::on_report(std::optional<RouterId> from, Bytes frame) {
 
 Route Forwarder::route_of(Bytes packet) {
   const auto header = wire::IpHeader::parse(packet);
-  const auto egress = header ? context_.topology.egress_for(header->destination) : std::nullopt;
+  const auto egress = header ? egresses_.of(*header) : std::nullopt;
   if (!header || !egress) return {};
   return table_.route(*egress, customers_.of(header->source),
                       routing::quarter_of(header->flow, flows_.knows(header->flow)));

@@ -8,6 +8,7 @@
 
 #include "audit/auditor.h"
 #include "forward/customers.h"
+#include "forward/egresses.h"
 #include "forward/flow_filter.h"
 #include "forward/intake.h"
 #include "forward/route_filter.h"
@@ -29,7 +30,7 @@ class Forwarder {
   };
 
   Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routing::RouteWatch& watch, const Customers& customers,
-            size_t mtu, std::function<void(Bytes)> deliver);
+            Egresses egresses, size_t mtu, std::function<void(Bytes)> deliver);
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
@@ -64,6 +65,7 @@ class Forwarder {
   routing::RouteTable& table_;
   routing::RouteWatch& watch_;
   const Customers& customers_;
+  Egresses egresses_;
   size_t mtu_;
   std::function<void(Bytes)> deliver_;
   Hooks hooks_;

@@ -19,6 +19,11 @@ std::string check_certificate(const RouterConfig& config) {
   if (certificate->key != crypto::SecretKey(config.key_seed).public_key()) {
     return "the certificate is for another key than this router's";
   }
+  if (config.certificate.body().size() > limits::kLargestCertificate) {
+    return fmt::format("with {} prefixes the certificate has {} bytes, and may have {}; leave large tables to BGP",
+                       certificate->message().prefixes_size(), config.certificate.body().size(),
+                       limits::kLargestCertificate);
+  }
   if (certificate->serial == 0 || certificate->generation == 0) return "serials and generations count from 1";
   if (certificate->max_adjacent < 1 || certificate->max_adjacent > 3) return "k must be 1, 2 or 3";
   return {};

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/types.h"
+#include "wire/ip.h"
 #include "wire/status.pb.h"
 
 namespace tallymesh {
@@ -18,6 +19,10 @@ class Host {
 
   // An IP packet for a customer of this router.
   virtual void deliver(Bytes packet) = 0;
+
+  // The next hops of the host's own route for this packet, in the order in which to try them. With none, the packet
+  // heads for its destination.
+  virtual wire::NextHops next_hops(const wire::IpHeader&) { return {}; }
 
   // Sets `key` to `value`, or erases it if the value is empty. Writes take effect in order. Once this one would
   // survive a loss of power, call Router::on_stored with the ticket. If it fails, call Router::on_store_failed and

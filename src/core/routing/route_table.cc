@@ -268,6 +268,12 @@ void RouteTable::forget(const std::function<bool(const Incident&)>& is_over) {
   }
 }
 
+Penalty RouteTable::distance_to(RouterId egress) {
+  refresh();
+  const Route route = tree_.route_to(egress);
+  return route.empty() ? kBarred : cost_of(topology_, route) + common_.of(route) + std::min(common_.of(egress), kLossy);
+}
+
 size_t RouteTable::reachable() {
   refresh();
   return tree_.reachable();

@@ -80,6 +80,8 @@ class RouteTable {
 
   const Topology& topology() const { return topology_; }
   size_t reachable();
+  // As forward::Egresses::Distance. A router that is drained or excluded is the last choice, not none.
+  Penalty distance_to(RouterId egress);
   std::vector<Entry> entries();
   void poll();
 

@@ -23,8 +23,6 @@ void Topology::install(Instant now, std::shared_ptr<const wire::Certificate> cer
 
   Node& node = nodes_[number(certificate->id)];
   if (node.certificate != certificate || node.drained != says.drained()) ++revision_;
-  if (node.certificate && node.certificate != certificate) prefixes_.reset();
-  if (!node.certificate && prefixes_) add_prefixes(*certificate);
   node.certificate = std::move(certificate);
   node.advertisement.set_body(envelope.body());
   node.advertisement.set_signature(envelope.signature());
@@ -108,23 +106,6 @@ std::string Topology::name_of(RouterId router) const {
     if (other.certificate && edge(other.certificate->id, router)) return other.certificate->name_of(router);
   }
   return "#" + std::to_string(number(router));
-}
-
-std::optional<RouterId> Topology::egress_for(const wire::Address& address) const {
-  if (!prefixes_) {
-    prefixes_.emplace();
-    for (const Node& node : nodes_) {
-      if (node.certificate) add_prefixes(*node.certificate);
-    }
-  }
-  return prefixes_->find(address);
-}
-
-void Topology::add_prefixes(const wire::Certificate& certificate) const {
-  const pb::Certificate message = certificate.message();
-  for (const std::string& text : message.prefixes()) {
-    if (const auto prefix = wire::Prefix::parse(text); prefix && prefixes_) prefixes_->insert(*prefix, certificate.id);
-  }
 }
 
 }  // namespace tallymesh::routing

@@ -59,8 +59,6 @@ class Topology {
   // It changed after `from`, on the word of one end: the other has said nothing since `since`.
   bool has_flickered(RouterId a, RouterId b, Instant from, Instant since) const;
 
-  std::optional<RouterId> egress_for(const wire::Address& address) const;
-
   // Grows whenever a path might change.
   uint64_t revision() const { return revision_; }
 
@@ -74,12 +72,10 @@ class Topology {
   void set_edges(Instant now, RouterId router, std::vector<Edge> edges);
   void on_failure(Instant now, RouterId router, RouterId far_end);
   Edge* find_edge(RouterId from, RouterId to) { return const_cast<Edge*>(edge(from, to)); }
-  void add_prefixes(const wire::Certificate& certificate) const;
 
   std::vector<Node> nodes_;
   Node unknown_;
   uint64_t revision_ = 0;
-  mutable std::optional<wire::PrefixTable<RouterId>> prefixes_;  // made on demand
   std::vector<RouterId> doubtful_;
   std::vector<Instant> doubtful_until_;
   Flaps flaps_;

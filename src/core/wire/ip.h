@@ -13,6 +13,7 @@ namespace tallymesh::wire {
 
 // IPv4 is held as ::ffff:a.b.c.d.
 using Address = std::array<uint8_t, 16>;
+using NextHops = absl::InlinedVector<Address, 2>;
 
 struct Prefix {
   Address address{};
@@ -41,15 +42,28 @@ class PrefixTable {
     lengths_.insert(prefix.length);
   }
 
-  std::optional<Value> find(const Address& address) const {
-    const uint8_t shortest = is_ipv4(address) ? 96 : 0;  // ::/0 is no route for IPv4
+  Value& operator[](const Prefix& prefix) {
+    lengths_.insert(prefix.length);
+    return entries_[prefix];
+  }
+  void erase(const Prefix& prefix) { entries_.erase(prefix); }
+
+  // Tests the values of the prefixes that hold the address, longest first, until one passes.
+  template <typename Test>
+  bool any_match(const Address& address, const Test& test, bool with_default = true) const {
+    const int shortest = (is_ipv4(address) ? 96 : 0) + !with_default;  // ::/0 is no route for IPv4
     for (const uint8_t length : lengths_) {
       if (length < shortest) break;
-      if (const auto entry = entries_.find(Prefix::covering(address, length)); entry != entries_.end()) {
-        return entry->second;
-      }
+      const auto entry = entries_.find(Prefix::covering(address, length));
+      if (entry != entries_.end() && test(entry->second)) return true;
     }
-    return std::nullopt;
+    return false;
+  }
+
+  std::optional<Value> find(const Address& address) const {
+    std::optional<Value> found;
+    any_match(address, [&](const Value& value) { return (found = value).has_value(); });
+    return found;
   }
 
  private:

@@ -1,0 +1,57 @@
+#include "forward/egresses.h"
+
+namespace tallymesh::forward {
+namespace {
+
+std::vector<wire::Prefix> prefixes_in(const wire::Certificate* certificate) {
+  std::vector<wire::Prefix> prefixes;
+  const pb::Certificate message = certificate ? certificate->message() : pb::Certificate();
+  for (const std::string& text : message.prefixes()) {
+    if (const auto prefix = wire::Prefix::parse(text)) prefixes.push_back(*prefix);
+  }
+  return prefixes;
+}
+
+}  // namespace
+
+// The first next hop, and for it the longest prefix, that has an owner in reach. A router that is down, cut off or
+// removed thus gives up its prefixes, although its certificate is still known.
+std::optional<RouterId> Egresses::of(const wire::IpHeader& header) {
+  if (revision_ != topology_.revision()) follow_certificates();
+  std::optional<RouterId> egress;
+  // Nearly always there is one candidate, and then its distance is never asked.
+  const auto settles = [&](const Owners& owners) {
+    if (egress && distance_(*egress) < routing::kBarred) return true;
+    egress = nearest(owners);
+    return false;
+  };
+  const wire::NextHops next_hops = host_routes_(header);
+  if (next_hops.empty()) owners_.any_match(header.destination, settles);
+  // A default route says nothing of whose address a next hop is.
+  for (const wire::Address& hop : next_hops) {
+    if (owners_.any_match(hop, settles, /*with_default=*/hop == header.destination)) break;
+  }
+  return egress;
+}
+
+RouterId Egresses::nearest(const Owners& owners) const {
+  return std::ranges::min(owners, {}, [&](RouterId owner) { return std::pair(distance_(owner), owner); });
+}
+
+void Egresses::follow_certificates() {
+  revision_ = topology_.revision();
+  entered_.resize(topology_.size());
+  for (size_t id = 0; id < entered_.size(); ++id) {
+    const RouterId router = wire::router_id(id);
+    if (entered_[id].get() == topology_.certificate(router)) continue;
+    for (const wire::Prefix& prefix : prefixes_in(entered_[id].get())) {
+      Owners& owners = owners_[prefix];
+      owners.erase(std::remove(owners.begin(), owners.end(), router), owners.end());
+      if (owners.empty()) owners_.erase(prefix);
+    }
+    entered_[id] = topology_.node(router).certificate;
+    for (const wire::Prefix& prefix : prefixes_in(entered_[id].get())) owners_[prefix].push_back(router);
+  }
+}
+
+}  // namespace tallymesh::forward

@@ -1,0 +1,38 @@
+// Where a customer's packet leaves the mesh. Certificates say whose each prefix is; the host's own routes, which may
+// be a whole BGP table, only say which certified address to head for. So transit routers need no such table.
+#pragma once
+
+#include <functional>
+
+#include "routing/paths.h"
+
+namespace tallymesh::forward {
+
+class Egresses {
+ public:
+  // What it costs to leave the mesh at that router: routing::kBarred if there is no way to it.
+  using Distance = std::function<routing::Penalty(RouterId)>;
+  // As Host::next_hops.
+  using HostRoutes = std::function<wire::NextHops(const wire::IpHeader&)>;
+
+  Egresses(const routing::Topology& topology, Distance distance, HostRoutes host_routes)
+      : topology_(topology), distance_(std::move(distance)), host_routes_(std::move(host_routes)) {}
+
+  // It may be out of reach, if every candidate is.
+  std::optional<RouterId> of(const wire::IpHeader& header);
+
+ private:
+  using Owners = absl::InlinedVector<RouterId, 1>;
+
+  void follow_certificates();
+  RouterId nearest(const Owners& owners) const;
+
+  const routing::Topology& topology_;
+  Distance distance_;
+  HostRoutes host_routes_;
+  uint64_t revision_ = 0;
+  std::vector<std::shared_ptr<const wire::Certificate>> entered_;  // by router
+  wire::PrefixTable<Owners> owners_;
+};
+
+}  // namespace tallymesh::forward

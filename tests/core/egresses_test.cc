@@ -1,0 +1,76 @@
+#include "forward/egresses.h"
+
+#include <gtest/gtest.h>
+
+namespace tallymesh::forward {
+namespace {
+
+wire::Address address(const std::string& text) { return wire::Prefix::parse(text + "/32").value().address; }
+
+class EgressesTest : public testing::Test {
+ protected:
+  void certify(int id, routing::Penalty distance, const std::vector<std::string>& prefixes) {
+    pb::Certificate terms;
+    terms.mutable_prefixes()->Add(prefixes.begin(), prefixes.end());
+    wire::Certificate certificate{.id = wire::router_id(id)};
+    certificate.envelope.set_body(terms.SerializeAsString());
+    topology.install({}, std::make_shared<const wire::Certificate>(certificate), {}, {});
+    distances[id] = distance;
+  }
+
+  int egress(const std::string& destination) {
+    const auto found = egresses.of({.destination = address(destination)});
+    return found ? number(*found) : kNone;
+  }
+
+  static constexpr int kNone = -1;
+  routing::Topology topology;
+  std::map<int, routing::Penalty> distances;
+  wire::NextHops next_hops;
+  Egresses egresses{topology, [this](RouterId router) { return distances.at(number(router)); },
+                    [this](const wire::IpHeader&) { return next_hops; }};
+};
+
+TEST_F(EgressesTest, APrefixOnTwoRoutersGoesToTheNearerAndFailsOver) {
+  certify(1, 20, {"10.9.0.0/16"});
+  certify(2, 10, {"10.9.0.0/16"});
+  EXPECT_EQ(egress("10.9.0.1"), 2);
+  distances[2] = routing::kBarred;
+  EXPECT_EQ(egress("10.9.0.1"), 1);
+  distances[2] = 10;
+  EXPECT_EQ(egress("10.9.0.1"), 2);
+}
+
+TEST_F(EgressesTest, ALongerPrefixWinsOnlyWhileItsRouterIsInReach) {
+  certify(1, 10, {"10.0.0.0/8"});
+  certify(2, 99, {"10.9.0.0/16"});
+  EXPECT_EQ(egress("10.9.0.1"), 2);
+  distances[2] = routing::kBarred;
+  EXPECT_EQ(egress("10.9.0.1"), 1);
+}
+
+TEST_F(EgressesTest, ANewCertificateTakesAwayOnlyItsOwnRoutersPrefixes) {
+  certify(1, 10, {"10.1.0.0/16", "10.9.0.0/16", "10.9.0.0/16"});
+  certify(2, 20, {"10.9.0.0/16"});
+  EXPECT_EQ(egress("10.9.0.1"), 1);
+  certify(1, 10, {"10.5.0.0/16"});
+  EXPECT_EQ(egress("10.1.0.1"), kNone);
+  EXPECT_EQ(egress("10.5.0.1"), 1);
+  EXPECT_EQ(egress("10.9.0.1"), 2);
+}
+
+TEST_F(EgressesTest, TheHostsFirstNextHopThatIsInReachWinsAndNoDefaultRouteResolvesIt) {
+  certify(1, 30, {"10.0.0.1/32"});
+  certify(2, 20, {"10.0.0.2/32"});
+  certify(3, 10, {"0.0.0.0/0"});
+  EXPECT_EQ(egress("203.0.113.1"), 3);
+  next_hops = {address("10.0.0.77"), address("10.0.0.1"), address("10.0.0.2")};
+  EXPECT_EQ(egress("203.0.113.1"), 1);
+  distances[1] = routing::kBarred;
+  EXPECT_EQ(egress("203.0.113.1"), 2);
+  next_hops = {address("10.0.0.77")};
+  EXPECT_EQ(egress("203.0.113.1"), kNone);
+}
+
+}  // namespace
+}  // namespace tallymesh::forward
