@@ -23,7 +23,8 @@ tallymesh_library(src/core/router tallymesh_forward)
 tallymesh_library(src/operator tallymesh_router yaml-cpp nlohmann_json::nlohmann_json absl::strings)
 
 # One real router.
-tallymesh_library(src/daemon tallymesh_operator SQLite::SQLite3 spdlog::spdlog PkgConfig::prometheus Threads::Threads)
+tallymesh_library(src/daemon tallymesh_operator SQLite::SQLite3 spdlog::spdlog PkgConfig::prometheus PkgConfig::mnl
+                  Threads::Threads)
 target_compile_definitions(tallymesh_daemon PUBLIC TALLYMESH_VERSION="${PROJECT_VERSION}")
 # Asio picks its allocator by which headers came first, so one file would free() what another got from new.
 target_compile_definitions(tallymesh_daemon PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)

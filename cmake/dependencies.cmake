@@ -7,6 +7,7 @@ find_package(Protobuf REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
 find_package(CLI11 REQUIRED)
+pkg_check_modules(mnl REQUIRED IMPORTED_TARGET libmnl)
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-pull)
 find_package(pugixml REQUIRED)

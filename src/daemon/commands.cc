@@ -81,17 +81,15 @@ Json drain(const CommandTarget& target, const Json& request) {
   return Json::object();
 }
 
-Json reload(const CommandTarget& target, const Json&) { return done_unless(target.reload()); }
-
 constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&)> kCommands[] = {
-    {"status", status}, {"events", events}, {"route_of", route_of}, {"evidence", evidence},
-    {"pardon", pardon}, {"drain", drain},   {"reload", reload}};
+    {"status", status},     {"events", events}, {"route_of", route_of},
+    {"evidence", evidence}, {"pardon", pardon}, {"drain", drain}};
 
 }  // namespace
 
 Json run_command(const CommandTarget& target, const Json& request) {
   const std::string wanted = request.at("command");
-  std::vector<std::string_view> names;
+  std::vector<std::string_view> names{"reload"};
   for (const auto& [name, command] : kCommands) {
     if (name == wanted) return command(target, request);
     names.push_back(name);

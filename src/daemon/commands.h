@@ -13,10 +13,9 @@ struct CommandTarget {
   Router& router;
   const EventLog& events;
   std::function<ProcessStatus()> process;
-  std::function<std::string()> reload;  // returns why it refuses
 };
 
-// A refusal is thrown.
+// All but `reload`, whose answer must wait. A refusal is thrown.
 Json run_command(const CommandTarget& target, const Json& request);
 
 }  // namespace tallymesh

@@ -17,13 +17,13 @@ constexpr size_t kLongestRequest = 1 << 20;
 constexpr std::chrono::seconds kPatience{10};
 constexpr std::chrono::milliseconds kPauseAfterError{100};
 
-Json answer(const ControlServer::Handler& handler, const std::string& text) {
+void answer(const ControlServer::Handler& handler, const std::string& text, const ControlServer::Reply& reply) {
   try {
-    return handler(Json::parse(text));
+    handler(Json::parse(text), reply);
   } catch (const Json::exception& error) {
-    return {{"error", std::string("the request is malformed: ") + error.what()}};
+    reply({{"error", std::string("the request is malformed: ") + error.what()}});
   } catch (const std::exception& error) {
-    return {{"error", error.what()}};
+    reply({{"error", error.what()}});
   }
 }
 
@@ -34,12 +34,14 @@ class Session : public std::enable_shared_from_this<Session> {
   void serve(const ControlServer::Handler& handler) {
     deadline_.async_wait([self = shared_from_this()](std::error_code) { self->socket_.close(); });
     asio::async_read_until(socket_, asio::dynamic_buffer(text_, kLongestRequest), '\n',
-                           [self = shared_from_this(), &handler](std::error_code, size_t) { self->reply(handler); });
+                           [self = shared_from_this(), &handler](std::error_code, size_t) {
+                             answer(handler, self->text_, [self](const Json& json) { self->reply(json); });
+                           });
   }
 
  private:
-  void reply(const ControlServer::Handler& handler) {
-    text_ = json_line(answer(handler, text_));
+  void reply(const Json& json) {
+    text_ = json_line(json);
     asio::async_write(socket_, asio::buffer(text_),
                       [self = shared_from_this()](std::error_code, size_t) { self->deadline_.cancel(); });
   }

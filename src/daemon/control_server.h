@@ -13,8 +13,9 @@ namespace tallymesh {
 
 class ControlServer {
  public:
-  // An exception's text becomes the refusal.
-  using Handler = std::function<Json(const Json& request)>;
+  // The handler replies once, now or later, or throws: an exception's text becomes the refusal.
+  using Reply = std::function<void(const Json&)>;
+  using Handler = std::function<void(const Json& request, const Reply& reply)>;
 
   ControlServer(asio::io_context& io, std::filesystem::path path, Handler handler);
   ~ControlServer();

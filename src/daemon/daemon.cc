@@ -10,6 +10,8 @@
 #include "daemon/log.h"
 #include "daemon/metrics.h"
 #include "daemon/neighbors.h"
+#include "daemon/reloader.h"
+#include "daemon/route_follower.h"
 #include "daemon/store.h"
 #include "daemon/tun.h"
 #include "daemon/turns.h"
@@ -25,27 +27,6 @@ constexpr size_t kDatagramOverhead = 512;
 constexpr size_t kPacketsPerTurn = 256;
 
 constexpr auto kScrapePatience = 2s;
-
-// Empty if the running daemon can take the new configuration.
-std::string needs_restart(const DaemonConfig& old, const DaemonConfig& next) {
-  const std::pair<const char*, bool> fixed[] = {
-      {"operator_key", old.router.operator_key == next.router.operator_key},
-      {"key", old.router.key_seed == next.router.key_seed},
-      {"listen", old.listen == next.listen},
-      {"tun", old.tun == next.tun},
-      {"state_dir", old.state_dir == next.state_dir},
-      {"control_socket", old.control_socket == next.control_socket},
-      {"events", old.events == next.events},
-      {"metrics", old.metrics == next.metrics},
-      {"batch_ms", old.batch == next.batch},
-      {"interval_s", old.router.interval == next.router.interval},
-      {"dead_time_ms", old.router.dead_time == next.router.dead_time},
-      {"datagram_bytes", old.router.datagram_bytes == next.router.datagram_bytes}};
-  for (const auto& [key, same] : fixed) {
-    if (!same) return std::string("'") + key + "' changes only with a restart";
-  }
-  return {};
-}
 
 Wrapper& no_wrapper() {
   static Wrapper none;
@@ -73,14 +54,15 @@ class Daemon::Loop final : private Host {
 
   void send(RouterId neighbor, Bytes datagram) override;
   void deliver(Bytes packet) override;
+  wire::NextHops next_hops(const wire::IpHeader& header) override;
   void store(uint64_t ticket, const std::string& key, const std::string& value) override;
   void log(const pb::Event& event) override;
 
   void on_stored(uint64_t ticket);
   void on_store_failed(const std::string& why);
-  Json on_command(const Json& request);
-  std::string reload();
-  void apply(DaemonConfig next);
+  void on_command(const Json& request, const ControlServer::Reply& reply);
+  void reload(const ControlServer::Reply& reply);
+  std::string apply(const DaemonConfig& next);
   ProcessStatus process() const;
   std::optional<Snapshot> snapshot_from_another_thread();
 
@@ -88,12 +70,13 @@ class Daemon::Loop final : private Host {
   Wrapper& wrapper_;
   asio::io_context io_{1};
   asio::signal_set signals_{io_, SIGTERM, SIGINT, SIGHUP};
-  std::filesystem::path config_file_;
   DaemonConfig config_;
   Neighbors neighbors_;
   Instant now_;
   UdpSocket socket_;
   std::optional<Tun> tun_;
+  KernelRoutes kernel_routes_;
+  std::optional<RouteFollower> follower_;
   std::optional<EventLog> events_;
   std::optional<Store> store_;
   std::optional<Router> router_;
@@ -101,6 +84,7 @@ class Daemon::Loop final : private Host {
   bool store_failing_ = false;
   bool reload_failed_ = false;
   Turns turns_;
+  Reloader reloader_;
   std::optional<ControlServer> control_;
   std::optional<MetricsServer> metrics_;
 };
@@ -108,18 +92,18 @@ class Daemon::Loop final : private Host {
 Daemon::Loop::Loop(Daemon& daemon, const std::filesystem::path& config_file, Wrapper& wrapper)
     : daemon_(daemon),
       wrapper_(wrapper),
-      config_file_(config_file),
       config_(read_daemon_config(config_file)),
       neighbors_(config_),
       socket_(config_.listen, config_.router.datagram_bytes),
-      turns_(io_, config_.batch, [this] { return turn(); }) {
+      turns_(io_, config_.batch, [this] { return turn(); }),
+      reloader_(io_, config_file, std::bind_front(&Loop::apply, this), tun_) {
   ::signal(SIGPIPE, SIG_IGN);  // whoever reads the log may go away
   set_log_level(config_.log_level);
   turns_.wake_on(socket_.descriptor());
   if (!config_.tun.empty()) open_tun();
   start_router();
   if (config_.metrics) metrics_.emplace(*config_.metrics, [this] { return snapshot_from_another_thread(); });
-  control_.emplace(io_, config_.control_socket, [this](const Json& request) { return on_command(request); });
+  control_.emplace(io_, config_.control_socket, std::bind_front(&Loop::on_command, this));
   await_signal();
   write_log(LogLevel::info, {{"event", "started"}, {"version", TALLYMESH_VERSION}, {"listen", config_.listen.text()}});
 }
@@ -127,6 +111,7 @@ Daemon::Loop::Loop(Daemon& daemon, const std::filesystem::path& config_file, Wra
 void Daemon::Loop::open_tun() {
   tun_.emplace(config_.tun, customer_mtu(config_.router.datagram_bytes));
   tun_->set_routes(config_.routes);
+  follower_.emplace(io_, kernel_routes_, tun_->index());
   turns_.wake_on(tun_->descriptor());
 }
 
@@ -147,7 +132,7 @@ void Daemon::Loop::start_router() {
 
 void Daemon::Loop::await_signal() {
   signals_.async_wait([this](std::error_code, int signal) {
-    signal == SIGHUP ? void(reload()) : io_.stop();
+    signal == SIGHUP ? reload([](const Json&) {}) : io_.stop();
     await_signal();
   });
 }
@@ -206,6 +191,10 @@ void Daemon::Loop::deliver(Bytes packet) {
   if (wrapper_.on_deliver(packet) && tun_) tun_->write(packet);
 }
 
+wire::NextHops Daemon::Loop::next_hops(const wire::IpHeader& header) {
+  return tun_ ? kernel_routes_.next_hops(header) : wire::NextHops();
+}
+
 void Daemon::Loop::store(uint64_t ticket, const std::string& key, const std::string& value) {
   store_->write(ticket, key, value);
 }
@@ -228,40 +217,39 @@ void Daemon::Loop::on_store_failed(const std::string& why) {
   turns_.wake_soon();
 }
 
-Json Daemon::Loop::on_command(const Json& request) {
-  if (auto reply = wrapper_.on_command(daemon_, request)) return *reply;
-  return run_command({*router_, *events_, [this] { return process(); }, [this] { return reload(); }}, request);
+void Daemon::Loop::on_command(const Json& request, const ControlServer::Reply& reply) {
+  if (const auto taken = wrapper_.on_command(daemon_, request)) return reply(*taken);
+  if (request.at("command") == "reload") return reload(reply);
+  reply(run_command({*router_, *events_, [this] { return process(); }}, request));
 }
 
-std::string Daemon::Loop::reload() {
-  std::string refusal;
-  try {
-    events_->reopen();
-    apply(read_daemon_config(config_file_));
+void Daemon::Loop::reload(const ControlServer::Reply& reply) {
+  events_->reopen();
+  reloader_.reload([this, reply](const std::string& refusal) {
+    reload_failed_ = !refusal.empty();
     pb::Event done;
     done.set_event("reloaded");
-    log(done);
-  } catch (const std::exception& error) {
-    refusal = error.what();
-    log(alarm("the reload failed: " + refusal));
-  }
-  reload_failed_ = !refusal.empty();
-  return refusal;
+    log(reload_failed_ ? alarm("the reload failed: " + refusal) : done);
+    reply(reload_failed_ ? Json{{"error", refusal}} : Json::object());
+  });
 }
 
-void Daemon::Loop::apply(DaemonConfig next) {
-  if (const auto refusal = needs_restart(config_, next); !refusal.empty()) throw BadInput(config_file_, refusal);
-  if (const auto refusal = router_->reconfigure(next.router); !refusal.empty()) throw BadInput(config_file_, refusal);
-  config_ = std::move(next);
+std::string Daemon::Loop::apply(const DaemonConfig& next) {
+  std::string refusal = needs_restart(config_, next);
+  if (refusal.empty()) refusal = router_->reconfigure(next.router);
+  if (!refusal.empty()) return refusal;
+  config_ = next;
   neighbors_ = Neighbors(config_);
   set_log_level(config_.log_level);
-  if (tun_) tun_->set_routes(config_.routes);
+  return {};
 }
 
 ProcessStatus Daemon::Loop::process() const {
   ProcessStatus process = measure_process();
   socket_.count_drops(process.kernel_drops);
   if (tun_) tun_->count_drops(process.kernel_drops);
+  process.kernel_routes = kernel_routes_.prefixes();
+  process.route_resyncs = kernel_routes_.resyncs();
   process.alarms = events_->alarms();
   process.disk_failing = store_failing_ || events_->failing();
   process.reload_failed = reload_failed_;

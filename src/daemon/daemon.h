@@ -1,5 +1,5 @@
 // A Router in the real world: one UDP socket, a TUN device, a disk, a clock and a control socket, on one loop thread.
-// Only writes to disk, and metrics if configured, have threads of their own.
+// Whatever may block has a thread of its own: the disk, netlink, a reload and metrics.
 #pragma once
 
 #include <filesystem>

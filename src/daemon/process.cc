@@ -28,6 +28,8 @@ Json to_json(const ProcessStatus& process) {
           {"rss_mb", megabytes(process.rss_bytes)},
           {"max_rss_mb", megabytes(process.max_rss_bytes)},
           {"kernel_drops", process.kernel_drops},
+          {"kernel_routes", process.kernel_routes},
+          {"route_resyncs", process.route_resyncs},
           {"alarms", process.alarms},
           {"disk_failing", process.disk_failing},
           {"reload_failed", process.reload_failed}};

@@ -11,6 +11,8 @@ struct ProcessStatus {
   uint64_t rss_bytes = 0;
   uint64_t max_rss_bytes = 0;
   KernelDrops kernel_drops;
+  uint64_t kernel_routes = 0;  // prefixes copied from the kernel's table
+  uint64_t route_resyncs = 0;  // times that the whole table was read, the first included
   uint64_t alarms = 0;
   bool disk_failing = false;
   bool reload_failed = false;  // the last one

@@ -1,5 +1,6 @@
 #include "daemon/tun.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 #include <ifaddrs.h>
 #include <linux/if_link.h>
@@ -98,10 +99,13 @@ Tun::Tun(std::string name, size_t mtu)
 
 void Tun::set_routes(const std::vector<wire::Prefix>& routes) {
   for (const auto& prefix : routes) change_route(SIOCADDRT, prefix, name_);
+  const absl::flat_hash_set<wire::Prefix> kept(routes.begin(), routes.end());
   for (const auto& prefix : std::exchange(routes_, routes)) {
-    if (std::ranges::count(routes, prefix) == 0) change_route(SIOCDELRT, prefix, name_);
+    if (!kept.contains(prefix)) change_route(SIOCDELRT, prefix, name_);
   }
 }
+
+unsigned Tun::index() const { return ::if_nametoindex(name_.c_str()); }
 
 Bytes Tun::read() {
   const ssize_t size = ::read(device_.get(), packet_.data(), packet_.size());

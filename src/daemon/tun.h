@@ -10,7 +10,8 @@ class Tun {
   // Makes the device, or attaches to one of that name, and brings it up. Needs CAP_NET_ADMIN.
   Tun(std::string name, size_t mtu);
 
-  // Makes these the prefixes that the kernel sends here. The routes go away with the device.
+  // Makes these the prefixes that the kernel sends here. The routes go away with the device. One other
+  // thread may call this while the rest is in use.
   void set_routes(const std::vector<wire::Prefix>& routes);
 
   // Never waits: empty if there is none. Valid until the next call. Throws if the device is gone.
@@ -18,6 +19,7 @@ class Tun {
   void write(Bytes packet);
 
   void count_drops(KernelDrops& drops) const;
+  unsigned index() const;
   int descriptor() const { return device_.get(); }
 
  private:

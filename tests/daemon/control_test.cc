@@ -13,9 +13,9 @@ namespace fs = std::filesystem;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-Json echo(const Json& request) {
+void echo(const Json& request, const ControlServer::Reply& reply) {
   if (request.contains("refuse")) throw std::runtime_error("no");
-  return request;
+  reply(request);
 }
 
 class ControlTest : public testing::Test {

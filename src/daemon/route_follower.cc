@@ -1,0 +1,145 @@
+#include "daemon/route_follower.h"
+
+#include <libmnl/libmnl.h>
+#include <linux/nexthop.h>
+#include <linux/rtnetlink.h>
+#include <poll.h>
+
+#include <asio/packaged_task.hpp>
+#include <asio/post.hpp>
+
+#include "daemon/log.h"
+#include "daemon/rtnetlink.h"
+#include "daemon/turns.h"
+#include "operator/files.h"
+
+namespace tallymesh {
+namespace {
+
+constexpr size_t kBatchChanges = 512;              // a fraction of a millisecond on the loop
+constexpr size_t kLargestRead = 64 << 10;          // the kernel fills at most half of this
+constexpr int kNotificationBytes = 32 << 20;       // some 60,000 of them, and used only while they wait
+constexpr auto kResyncSpacing = 1s;                // from the end of one to the next
+constexpr std::chrono::milliseconds kNap = 100ms;  // between looks at whether to stop
+
+auto open_socket(int flags) {
+  std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket(mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC | flags),
+                                                           mnl_socket_close);
+  checked(socket ? mnl_socket_bind(socket.get(), 0, MNL_SOCKET_AUTOPID) : -1, "open a netlink socket");
+  return socket;
+}
+
+// Returns as mnl_cb_run does.
+int visit_messages(Bytes bytes, std::function<void(const nlmsghdr&)> visit) {
+  const auto call = [](const nlmsghdr* message, void* function) {
+    (*static_cast<decltype(visit)*>(function))(*message);
+    return int{MNL_CB_OK};
+  };
+  return mnl_cb_run(bytes.data(), bytes.size(), 0, 0, call, &visit);
+}
+
+}  // namespace
+
+RouteFollower::RouteFollower(asio::io_context& loop, KernelRoutes& routes, unsigned device)
+    : loop_(loop),
+      routes_(routes),
+      device_(device),
+      notifications_(open_socket(SOCK_NONBLOCK)),
+      received_(kLargestRead) {
+  ::setsockopt(mnl_socket_get_fd(notifications_.get()), SOL_SOCKET, SO_RCVBUFFORCE, &kNotificationBytes, sizeof(int));
+  // A kernel that lacks one of these has nothing to say in it.
+  for (int group : {RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV6_ROUTE, RTNLGRP_NEXTHOP, RTNLGRP_LINK, RTNLGRP_IPV4_IFADDR}) {
+    mnl_socket_setsockopt(notifications_.get(), NETLINK_ADD_MEMBERSHIP, &group, sizeof group);
+  }
+  thread_ = std::jthread([this](std::stop_token stop) {
+    stop_ = std::move(stop);
+    follow();
+  });
+}
+
+void RouteFollower::follow() {
+  for (Instant next_resync{}; !stop_.stop_requested();) {
+    if (is_in_doubt_ && read_clock() >= next_resync) {
+      try {
+        resync();
+      } catch (const std::system_error& error) {  // such as a dump that a change interrupted
+        write_log(LogLevel::warn, {{"event", "resync_failed"}, {"detail", error.what()}});
+        is_in_doubt_ = true;
+      }
+      next_resync = read_clock() + kResyncSpacing;
+    }
+    read_notifications([this](const nlmsghdr& message) { on_message(message); });
+    hand_over();
+    pollfd waiting{mnl_socket_get_fd(notifications_.get()), POLLIN};
+    ::poll(&waiting, 1, kNap.count());
+  }
+}
+
+// The old routes serve meanwhile. What changes during the dumps waits as notifications, and is applied after them.
+void RouteFollower::resync() {
+  read_notifications([](const nlmsghdr&) {});
+  is_in_doubt_ = false;
+  add(Resync{});
+  dump(RTM_GETNEXTHOP, AF_UNSPEC);
+  dump(RTM_GETROUTE, AF_INET6);
+  // The kernel finds its place in the IPv6 table by counting, so after a deletion it may have skipped other routes.
+  read_notifications([this](const nlmsghdr& message) {
+    on_message(message);
+    const bool is_ipv6 = *static_cast<const uint8_t*>(mnl_nlmsg_get_payload(&message)) == AF_INET6;
+    is_in_doubt_ |= message.nlmsg_type == RTM_DELROUTE && is_ipv6;
+  });
+  const bool is_whole = !is_in_doubt_;
+  dump(RTM_GETROUTE, AF_INET);
+  for (size_t shard = 0; is_whole && shard < KernelRoutes::kShards; ++shard) {
+    add(Sweep{shard});
+    hand_over();
+  }
+}
+
+void RouteFollower::dump(uint16_t request, uint8_t family) {
+  const std::string what = "read the kernel's routes";
+  const Socket socket = open_socket(0);
+  nlmsghdr* ask = mnl_nlmsg_put_header(received_.data());
+  ask->nlmsg_type = request;
+  ask->nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP;
+  const size_t header = request == RTM_GETROUTE ? sizeof(rtmsg) : sizeof(nhmsg);
+  *static_cast<uint8_t*>(mnl_nlmsg_put_extra_header(ask, header)) = family;  // both begin with it
+  checked(mnl_socket_sendto(socket.get(), ask, ask->nlmsg_len), what);
+  for (int result = MNL_CB_OK; result != MNL_CB_STOP && !stop_.stop_requested();) {
+    const int size = checked(mnl_socket_recvfrom(socket.get(), received_.data(), received_.size()), what);
+    result = visit_messages(Bytes(received_).first(size), [this](const nlmsghdr& message) { on_message(message); });
+    if (result == MNL_CB_ERROR && errno == EOPNOTSUPP) return;  // nexthop objects came with Linux 5.3
+    checked(result, what);
+  }
+}
+
+void RouteFollower::read_notifications(const Visit& visit) {
+  while (!stop_.stop_requested()) {
+    const ssize_t size = mnl_socket_recvfrom(notifications_.get(), received_.data(), received_.size());
+    if (size < 0 && errno == EAGAIN) return;
+    if (size < 0) is_in_doubt_ = true;  // the socket overflowed
+    if (size > 0) visit_messages(Bytes(received_).first(size), visit);
+  }
+}
+
+void RouteFollower::on_message(const nlmsghdr& message) {
+  is_in_doubt_ |= may_hide_deletions(message);
+  if (auto change = read_change(message, device_)) add(std::move(*change));
+}
+
+void RouteFollower::add(KernelChange change) {
+  batch_.push_back(std::move(change));
+  if (batch_.size() == kBatchChanges) hand_over();
+}
+
+// Only one batch waits for the loop at a time, so packets have their turn between any two.
+void RouteFollower::hand_over() {
+  if (batch_.empty()) return;
+  while (applied_.valid() && applied_.wait_for(kNap) != std::future_status::ready && !stop_.stop_requested()) {
+  }
+  applied_ = asio::post(loop_, std::packaged_task<void()>([&routes = routes_, batch = std::exchange(batch_, {})] {
+                          for (const KernelChange& change : batch) routes.apply(change);
+                        }));
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,122 @@
+#include "daemon/rtnetlink.h"
+
+#include <libmnl/libmnl.h>
+#include <linux/nexthop.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <netinet/in.h>
+
+#include "base/codec.h"
+
+namespace tallymesh {
+namespace {
+
+constexpr uint8_t kIpv4Bits = 96;  // that come before an IPv4 address
+
+// The values of a run of attributes, by type.
+class Attributes {
+ public:
+  Attributes(const void* start, size_t size) {
+    const auto keep = [](const nlattr* attribute, void* values) {
+      const auto* value = static_cast<const uint8_t*>(mnl_attr_get_payload(attribute));
+      const size_t type = mnl_attr_get_type(attribute);
+      if (type <= RTA_MAX) static_cast<Bytes*>(values)[type] = {value, mnl_attr_get_payload_len(attribute)};
+      return int{MNL_CB_OK};
+    };
+    mnl_attr_parse_payload(start, size, keep, values_.data());
+  }
+  Attributes(const nlmsghdr& message, size_t header)
+      : Attributes(mnl_nlmsg_get_payload_offset(&message, header), mnl_nlmsg_get_payload_len(&message) - header) {}
+
+  Bytes operator[](size_t type) const { return values_[type]; }
+  uint32_t number(size_t type) const { return values_[type].size() == 4 ? load<uint32_t>(values_[type].data()) : 0; }
+
+ private:
+  std::array<Bytes, RTA_MAX + 1> values_{};
+};
+
+template <typename Header>
+const Header& header_of(const nlmsghdr& message) {
+  return *static_cast<const Header*>(mnl_nlmsg_get_payload(&message));
+}
+
+// Zeros if there is none.
+wire::Address address_in(Bytes bytes) {
+  if (bytes.size() == sizeof(in6_addr)) return load<wire::Address>(bytes.data());
+  if (bytes.size() != sizeof(in_addr)) return {};
+  return {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, bytes[0], bytes[1], bytes[2], bytes[3]};
+}
+
+// RTA_VIA is a gateway of the other family (RFC 8950).
+Gateway gateway_in(const Attributes& hop) {
+  return address_in(hop[RTA_VIA].empty() ? hop[RTA_GATEWAY] : hop[RTA_VIA].subspan(sizeof(rtvia)));
+}
+
+void read_hops(const Attributes& route, unsigned device, RouteChange& change) {
+  if (route.number(RTA_OIF) == device) change.hops.push_back({gateway_in(route)});
+  for (Bytes rest = route[RTA_MULTIPATH]; rest.size() >= sizeof(rtnexthop);) {
+    const auto hop = load<rtnexthop>(rest.data());
+    if (hop.rtnh_len < sizeof hop || hop.rtnh_len > rest.size()) return;
+    if (static_cast<unsigned>(hop.rtnh_ifindex) == device) {
+      const Attributes attributes(rest.data() + sizeof hop, hop.rtnh_len - sizeof hop);
+      change.hops.push_back({gateway_in(attributes), static_cast<uint16_t>(hop.rtnh_hops + 1)});
+    }
+    rest = rest.subspan(std::min<size_t>(MNL_ALIGN(hop.rtnh_len), rest.size()));
+  }
+}
+
+std::optional<KernelChange> read_route(const nlmsghdr& message, unsigned device) {
+  const auto& route = header_of<rtmsg>(message);
+  const bool is_plain = route.rtm_tos == 0 && route.rtm_src_len == 0 && !(route.rtm_flags & RTM_F_CLONED);
+  const bool is_ipv4 = route.rtm_family == AF_INET;
+  if (!is_plain || route.rtm_table != RT_TABLE_MAIN || !(is_ipv4 || route.rtm_family == AF_INET6)) return std::nullopt;
+
+  const Attributes attributes(message, sizeof route);
+  const std::array<uint8_t, sizeof(in_addr)> any{};
+  const wire::Address destination = address_in(is_ipv4 && attributes[RTA_DST].empty() ? any : attributes[RTA_DST]);
+  if (wire::is_ipv4(destination) != is_ipv4) return std::nullopt;
+
+  using Kind = RouteChange::Kind;
+  RouteChange change{.kind = message.nlmsg_type == RTM_DELROUTE    ? Kind::kDelete
+                             : message.nlmsg_flags & NLM_F_REPLACE ? Kind::kReplace
+                                                                   : Kind::kAdd,
+                     .prefix = {destination, static_cast<uint8_t>(route.rtm_dst_len + (is_ipv4 ? kIpv4Bits : 0))},
+                     .metric = attributes.number(RTA_PRIORITY),
+                     .object = attributes.number(RTA_NH_ID)};
+  if (change.object == 0) read_hops(attributes, device, change);
+  if (change.object == 0 && change.hops.empty() && change.kind != Kind::kReplace) return std::nullopt;
+  return change;
+}
+
+ObjectChange read_object(const nlmsghdr& message, unsigned device) {
+  const Attributes attributes(message, sizeof(nhmsg));
+  ObjectChange change{.object = attributes.number(NHA_ID), .is_deleted = message.nlmsg_type == RTM_DELNEXTHOP};
+  if (attributes.number(NHA_OIF) == device) change.gateway = address_in(attributes[NHA_GATEWAY]);
+  for (Reader group(attributes[NHA_GROUP]); group.rest().size() >= sizeof(nexthop_grp);) {
+    const auto member = group.get<nexthop_grp>();
+    change.members.push_back({member.id, static_cast<uint16_t>(member.weight + 1)});
+  }
+  return change;
+}
+
+}  // namespace
+
+std::optional<KernelChange> read_change(const nlmsghdr& message, unsigned device) {
+  switch (message.nlmsg_type) {
+    case RTM_NEWROUTE:
+    case RTM_DELROUTE:
+      return read_route(message, device);
+    case RTM_NEWNEXTHOP:
+    case RTM_DELNEXTHOP:
+      return read_object(message, device);
+    default:
+      return std::nullopt;
+  }
+}
+
+bool may_hide_deletions(const nlmsghdr& message) {
+  if (message.nlmsg_type == RTM_NEWLINK) return !(header_of<ifinfomsg>(message).ifi_flags & IFF_RUNNING);
+  return message.nlmsg_type == RTM_DELLINK || message.nlmsg_type == RTM_DELADDR;
+}
+
+}  // namespace tallymesh
