@@ -1,6 +1,7 @@
 """Plain tallyd routers, set up by `tally keygen`, each on a host of its own and joined by 1,500-byte cables."""
 import json
 import os
+import select
 import signal
 import socket
 import subprocess
@@ -27,13 +28,13 @@ def ask(path, command, **arguments):
 
 
 class Router:
-    """Router N announces 10.N.0.0/16 and 2001:db8:N::/48, and its host answers at 10.N.0.1."""
+    """Router N announces 10.N.0.0/16 and 2001:db8:N::/48, and its host answers at the first address of each."""
 
     def __init__(self, name, number, folder):
         self.name, self.folder, self.host, self.process = name, folder, Host(), None
-        self.address = f"10.{number}.0.1"
+        self.address, self.address6 = f"10.{number}.0.1", f"2001:db8:{number}::1"
         self.prefixes = [f"10.{number}.0.0/16", f"2001:db8:{number}::/48"]
-        self.host.run(f"ip address add {self.address} dev lo")
+        self.host.run(f"ip address add {self.address} dev lo; ip address add {self.address6} dev lo nodad")
         self.config, self.state = folder / "tallyd.yaml", folder / "state"
 
     def start(self):
@@ -63,6 +64,10 @@ class Router:
 
     def route_to(self, other):
         return self.ask("route_of", source=self.address, destination=other.address)["routers"]
+
+    def egress_for(self, address):
+        source = self.address6 if ":" in address else self.address
+        return (self.ask("route_of", source=source, destination=address)["routers"] or [None])[-1]
 
     def events(self, *kinds):
         file = self.folder / yaml.safe_load(self.config.read_text())["events"]
@@ -177,3 +182,34 @@ class Stream:
     def __exit__(self, *_):
         self.done.set()
         self.thread.join()
+
+
+class Anycast:
+    """Several routers' hosts answer for the same prefixes, so a test can see at which one a real packet comes out."""
+
+    def __init__(self, routers, *prefixes):
+        self.sockets = {}
+        for router in routers:
+            router.host.run("; ".join(f"ip route add local {prefix} dev lo" for prefix in prefixes))
+            listener = router.host.socket(socket.AF_INET6, socket.SOCK_DGRAM)
+            listener.bind(("::", 9000))
+            self.sockets[listener] = router.name
+
+    def reached(self, source, address):
+        """The router at which one packet of a new flow came out, or None."""
+        family, own = (socket.AF_INET6, source.address6) if ":" in address else (socket.AF_INET, source.address)
+        with source.host.socket(family, socket.SOCK_DGRAM) as out:
+            out.bind((own, 0))
+            mark = os.urandom(8)
+            try:
+                out.sendto(mark, (address, 9000))
+            except OSError:  # the kernel has no route
+                return None
+        while ready := select.select(self.sockets, [], [], 0.3)[0]:
+            if ready[0].recv(100) == mark:
+                return self.sockets[ready[0]]
+        return None
+
+    def expect(self, source, addresses, name):
+        for address in addresses:
+            eventually(lambda: self.reached(source, address) == name, f"{address} to come out at {name}")

@@ -1,0 +1,127 @@
+"""The ingress follows the kernel's table, whichever way a route gets there:  a - core - east, core - west."""
+from collections import Counter
+
+import pytest
+from namespaces import eventually, needs_root
+from plain_mesh import Anycast, Mesh
+
+pytestmark = needs_root
+
+
+class Family:
+    def __init__(self, mesh, version):
+        self.mesh, self.a, self.version = mesh, mesh["a"], version
+        self.east, self.west = (getattr(mesh[n], {4: "address", 6: "address6"}[version]) for n in ("east", "west"))
+        self.wide, self.narrow, self.address = {
+            4: ("203.0.113.0/24", "203.0.113.0/25", "203.0.113.9"),
+            6: ("3fff::/32", "3fff::/48", "3fff::9"),
+        }[version]
+
+    def ip(self, *commands):
+        self.a.host.run("; ".join(f"ip -{self.version} {command}" for command in commands))
+
+    def expect(self, name):
+        """By the router's own word as well: the kernel alone could make a packet vanish."""
+        eventually(lambda: self.a.egress_for(self.address) == name, f"the egress to be {name}")
+        if name:
+            self.mesh.anycast.expect(self.a, [self.address], name)
+
+    def shares(self):
+        return Counter(self.mesh.anycast.reached(self.a, self.address) for _ in range(200))
+
+
+@pytest.fixture(scope="module")
+def mesh(tmp_path_factory):
+    with Mesh(tmp_path_factory.mktemp("mesh"), {"a-core": 1, "core-east": 1, "core-west": 1}) as mesh:
+        mesh.anycast = Anycast([mesh["east"], mesh["west"]], "203.0.113.0/24", "3fff::/32")
+        mesh.start()
+        yield mesh
+
+
+@pytest.fixture(params=[4, 6])
+def net(request, mesh):
+    net = Family(mesh, request.param)
+    yield net
+    net.ip("nexthop flush", f"route flush root {net.wide}")
+    net.expect(None)
+
+
+def test_the_longest_prefix_wins_and_then_the_lowest_metric(net):
+    net.ip(f"route add {net.wide} via {net.east} metric 20")
+    net.expect("east")
+    net.ip(f"route add {net.wide} via {net.west} metric 10")
+    net.expect("west")
+    net.ip(f"route add {net.narrow} via {net.east} metric 99")
+    net.expect("east")
+    net.ip(f"route replace {net.narrow} via {net.west} metric 99", f"route delete {net.wide} metric 10")
+    net.expect("west")
+    net.ip(f"route replace {net.narrow} dev to-core metric 99")
+    eventually(lambda: net.a.egress_for(net.address) == "east", "a route that leaves the mesh to be forgotten")
+
+
+def test_a_default_route_does_not_take_what_is_routed_straight_into_the_mesh(net):
+    net.ip(f"route add default via {net.east}")
+    net.expect("east")
+    assert net.a.egress_for(net.west) == "west"
+    net.ip("route delete default")
+
+
+def test_multipath_shares_flows_by_weight_and_leaves_a_dead_egress_at_once(net):
+    net.ip(f"route add {net.wide} nexthop via {net.east} weight 7 nexthop via {net.west} weight 1")
+    eventually(lambda: net.a.egress_for(net.address), "the route")
+    shares = net.shares()
+    assert shares.keys() == {"east", "west"} and shares["east"] > 2 * shares["west"]
+    net.mesh["east"].kill()
+    eventually(lambda: not net.a.route_to(net.mesh["east"]), "east to be missed")
+    assert net.shares().keys() == {"west"}
+    net.mesh["east"].start()
+    net.mesh.converge()
+
+
+@pytest.mark.parametrize("compatible", [0, 1])
+def test_nexthop_objects_and_their_groups_are_followed(net, compatible):
+    net.a.host.run(f"sysctl -qw net.ipv4.nexthop_compat_mode={compatible}")
+    net.ip(f"nexthop add id 1 via {net.east} dev tally0", f"route add {net.wide} nhid 1")
+    net.expect("east")
+    net.ip(f"nexthop replace id 1 via {net.west} dev tally0")
+    net.expect("west")
+    net.ip(f"nexthop add id 2 via {net.east} dev tally0")
+    net.a.host.run("ip nexthop add id 3 group 1/2")
+    net.ip(f"route replace {net.wide} nhid 3")
+    eventually(lambda: net.shares().keys() == {"east", "west"}, "both members to be used")
+    net.ip("nexthop delete id 1")
+    eventually(lambda: net.shares().keys() == {"east"}, "one member to be left")
+    net.ip("nexthop delete id 2", f"nexthop add id 3 via {net.west} dev tally0")  # the route went with the old 3
+    net.expect(None)
+
+
+def test_an_ipv4_route_may_have_an_ipv6_next_hop(mesh):
+    net = Family(mesh, 4)
+    net.ip(f"route add {net.wide} via inet6 {mesh['west'].address6} dev tally0")
+    net.expect("west")
+    net.ip(f"route delete {net.wide}")
+    net.expect(None)
+
+
+def test_a_route_that_the_kernel_drops_in_silence_is_dropped_too(mesh):
+    net = Family(mesh, 4)
+    net.ip("address add 192.0.2.9 dev lo", f"route add {net.wide} via {net.east} src 192.0.2.9")
+    net.expect("east")
+    net.ip("address delete 192.0.2.9/32 dev lo")
+    net.expect(None)
+
+
+def test_the_table_is_read_again_when_notifications_are_lost(mesh, tmp_path):
+    net, process = Family(mesh, 4), lambda: mesh["a"].status()["process"]
+    net.ip(f"route add {net.wide} via {net.east}", f"route add {net.narrow} via {net.east}")
+    net.expect("east")
+    flood = [f"route add {20 + n // 65536}.{n // 256 % 256}.{n % 256}.0/24 via {net.west}" for n in range(150_000)]
+    last = [f"route delete {net.narrow}", f"route replace {net.wide} via {net.west}"]
+    (tmp_path / "batch").write_text("\n".join(flood + last) + "\n")
+    before = process()
+    net.a.pause()
+    net.ip(f"-batch {tmp_path}/batch")
+    net.a.resume()
+    net.expect("west")
+    eventually(lambda: process()["kernel_routes"] == before["kernel_routes"] + len(flood) - 1, "every route")
+    assert process()["route_resyncs"] > before["route_resyncs"]
