@@ -117,10 +117,9 @@ void Forwarder::arrive(const wire::Packet& packet, Duration age) {
     auditor_.inquest.on_surplus(packet);
   } else if (sealed == wire::Sealed::kCopy) {
     ++counters_.copies_absorbed;
-    resequencer_.on_packet(context_.clock.now(), packet.stamp, {});
   } else {
     ++counters_.packets_delivered;
-    resequencer_.on_packet(context_.clock.now(), packet.stamp, packet.payload);
+    deliver_(packet.payload);
   }
 }
 

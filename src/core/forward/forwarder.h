@@ -11,7 +11,6 @@
 #include "forward/egresses.h"
 #include "forward/flow_filter.h"
 #include "forward/intake.h"
-#include "forward/resequencer.h"
 #include "forward/route_filter.h"
 #include "routing/spillways.h"
 
@@ -49,7 +48,6 @@ class Forwarder {
   Route route_of(Bytes packet);
   // Sends the tallies' reports and markers.
   void poll();
-  void release_held() { resequencer_.poll(context_.clock.now()); }
 
  private:
   void on_oversize(Bytes packet);
@@ -70,7 +68,6 @@ class Forwarder {
   Egresses egresses_;
   size_t mtu_;
   std::function<void(Bytes)> deliver_;
-  Resequencer resequencer_{deliver_};
   Hooks hooks_;
   RouteFilter filter_{context_};
   // In bytes. What was on its way when a route was barred tells the ingress whose packets were harmed.

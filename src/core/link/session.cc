@@ -100,7 +100,8 @@ void Session::on_content(const wire::Footer& footer, Bytes content) {
     context_.counters.count(*refusal);
   } else if (footer.content == wire::Content::kChunk) {
     if (!stream_.on_chunk(content)) broken_ = "it overran the control stream";
-  } else if (!wire::for_each_frame(content, pass_on)) {
+  } else if (footer.number < first_missing ? !wire::for_each_frame(content, pass_on)
+                                           : !order_.hold(footer.number, content, pass_on)) {
     context_.counters.count(Reject::kMalformed);
   }
   order_.release_below(first_missing, pass_on);  // before any receipt can leave

@@ -117,7 +117,6 @@ void Router::Parts::poll() {
   if (has_left()) return;
   if (seam_) seam_->poll();
   inbox_.poll();
-  forwarder.release_held();
   if (audits_.due(clock.now())) {
     readiness_.keep_time();
     topology.poll(clock.now());
