@@ -2,52 +2,71 @@
 
 #include <gmock/gmock.h>
 
-#include <random>
-#include <thread>
+#include <fstream>
+#include <set>
 
 namespace tallymesh::sim {
 namespace {
 
 using testing::IsEmpty;
 
-size_t threads() { return std::clamp(std::thread::hardware_concurrency(), 1U, 8U); }
+const std::filesystem::path kFolder = TALLYMESH_SOURCE_DIR "/tests/sim";
 
-void expect_no_failure(Mode mode, uint64_t runs_for_each_thread) {
-  const Campaign campaign{std::random_device()(), runs_for_each_thread * threads(), mode, threads()};
-  fuzz(campaign, [](const Trial& trial) {
-    EXPECT_THAT(trial.violations, IsEmpty()) << "Add this to tests/sim/regressions:\n" << to_yaml(trial.scenario);
-    return true;
-  });
+// The first word of each line that is no comment.
+std::set<std::string> expected_failures() {
+  std::ifstream list(kFolder / "expected-failures.txt");
+  std::set<std::string> names;
+  for (std::string line; std::getline(list, line);) {
+    if (!line.empty() && line[0] != '#') names.insert(line.substr(0, line.find(' ')));
+  }
+  return names;
 }
 
-TEST(Fuzz, AFreshSampleWithAttackersBreaksNoPromise) { expect_no_failure(Mode::kAttacks, 12); }
-
-TEST(Fuzz, AFreshSampleWithoutAttackersBlamesNoOne) { expect_no_failure(Mode::kSoak, 3); }
-
-TEST(Fuzz, AFreshSampleGivesTheSameRecordsTwice) {
-  const Campaign campaign{std::random_device()(), 2 * threads(), Mode::kAttacks, threads(), true};
-  fuzz(campaign, [](const Trial& trial) {
-    EXPECT_THAT(trial.violations, Not(Contains(testing::StartsWith("the simulator")))) << to_yaml(trial.scenario);
-    return true;
-  });
+void expect_to_hold(const std::string& name, const Trial& trial) {
+  if (expected_failures().contains(name)) {
+    EXPECT_THAT(trial.violations, Not(IsEmpty())) << name << " holds now: strike it from expected-failures.txt";
+    EXPECT_THAT(trial.violations, Not(Contains(testing::StartsWith("no correct router is blamed")))) << name;
+  } else {
+    EXPECT_THAT(trial.violations, IsEmpty()) << name;
+  }
 }
 
-// Whole scenarios are kept, because a seed means something else once the generator changes. They are dealt into
-// batches, so that no one test takes long.
+// The seeds are fixed, so that the suite gives the same answer every time: scripts/soak draws fresh ones. They are
+// dealt into batches, so that no one test takes long.
 constexpr size_t kBatches = 24;
-class EveryScenarioThatEverFailed : public testing::TestWithParam<size_t> {};
+class Batch : public testing::TestWithParam<size_t> {
+ protected:
+  static void try_seeds(uint64_t seeds, Mode mode) {
+    for (uint64_t seed = 1 + GetParam(); seed <= seeds; seed += kBatches) {
+      const scenario::Scenario scenario = random_scenario(seed, mode);
+      expect_to_hold(scenario.name, try_scenario(scenario));
+    }
+  }
+};
 
-TEST_P(EveryScenarioThatEverFailed, NowHolds) {
-  const std::filesystem::directory_iterator folder(TALLYMESH_SOURCE_DIR "/tests/sim/regressions");
+TEST_P(Batch, OfRandomScenariosWithAttackersBreaksNoPromise) { try_seeds(96, Mode::kAttacks); }
+
+TEST_P(Batch, OfRandomScenariosWithoutAttackersBlamesNoOne) { try_seeds(24, Mode::kSoak); }
+
+// Whole scenarios are kept, because a seed means something else once the generator changes.
+TEST_P(Batch, OfTheScenariosThatEverFailedNowHolds) {
+  const std::filesystem::directory_iterator folder(kFolder / "regressions");
   std::vector<std::filesystem::path> files(begin(folder), end(folder));
   std::ranges::sort(files);
   ASSERT_GE(files.size(), kBatches);
   for (size_t i = GetParam(); i < files.size(); i += kBatches) {
-    EXPECT_THAT(try_scenario(scenario::load_scenario(files[i])).violations, IsEmpty()) << files[i];
+    expect_to_hold(files[i].stem(), try_scenario(scenario::load_scenario(files[i])));
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Batch, EveryScenarioThatEverFailed, testing::Range(size_t{0}, kBatches));
+INSTANTIATE_TEST_SUITE_P(Fuzz, Batch, testing::Range(size_t{0}, kBatches));
+
+TEST(Fuzz, RandomScenariosGiveTheSameRecordsTwice) {
+  fuzz({.first_seed = 1001, .runs = 16, .threads = 4, .twice = true}, [](const Trial& trial) {
+    EXPECT_THAT(trial.violations, Not(Contains(testing::StartsWith("the simulator")))) << trial.scenario.name;
+    return true;
+  });
+}
 
 TEST(Fuzz, RandomScenariosHoldAtMostFAttackersAndHealEveryFault) {
   for (uint64_t seed = 0; seed < 2000; ++seed) {
