@@ -12,27 +12,53 @@ namespace tallymesh::attack {
 
 enum class Action : uint8_t { kNone, kDrop, kAlter, kMisroute, kReplace, kDuplicate, kDelay };
 enum class Cover : uint8_t { kNone, kLie, kCongestion, kWire, kRestart, kSilence };
-enum class Also : uint8_t { kFrame, kEquivocate, kLate, kReplay, kFlood, kAttract, kBlock };
+enum class Also : uint8_t {
+  kFrame,
+  kEquivocate,
+  kLate,
+  kReplay,
+  kFlood,
+  kAttract,
+  kBlock,
+  kHog,
+  kProvoke,
+  kInterrogate,
+  kShuffle,
+  kMute
+};
 
 // The words of a scenario file, in the order of the values above.
 inline constexpr std::array<std::string_view, 7> kActionNames{"none",    "drop",      "alter", "misroute",
                                                               "replace", "duplicate", "delay"};
 inline constexpr std::array<std::string_view, 6> kCoverNames{"none", "lie", "congestion", "wire", "restart", "silence"};
-inline constexpr std::array<std::string_view, 7> kAlsoNames{"frame", "equivocate", "late", "replay",
-                                                            "flood", "attract",    "block"};
+inline constexpr std::array<std::string_view, 12> kAlsoNames{"frame",   "equivocate",  "late",    "replay",
+                                                             "flood",   "attract",     "block",   "hog",
+                                                             "provoke", "interrogate", "shuffle", "mute"};
+
+// Whose packet it is, by the scenario's names. Both are empty for a packet that no customer sent.
+struct Owner {
+  std::string_view customer;
+  std::string_view stream;  // empty for background traffic
+};
 
 struct Attack {
   std::vector<RouterId> routers;  // all that carry it out: those on one route share its rate
   Action action = Action::kNone;
   double rate = 0;       // the share of the customer's transit packets that is harmed
   std::string customer;  // empty for all transit traffic
+  std::string stream;    // empty for all of the customer's flows
   Duration on{};         // with `off`: harm for this long, rest for that long, and so on
   Duration off{};
   bool only_when_full = false;  // strike only while the queue to the packet's next router really is full
   Duration delay{};             // for Action::kDelay
   Cover cover = Cover::kNone;
   std::vector<Also> also;         // these begin with the first harmful packet, or at once for Action::kNone
-  std::vector<RouterId> victims;  // of Also::kFrame; empty for the attacker's neighbours
+  std::vector<RouterId> victims;  // of frame, provoke and interrogate; empty for the attacker's neighbours
+
+  bool rests_after(Duration time) const { return off > 0s && time % (on + off) >= on; }
+  bool aims_at(Owner owner) const {
+    return (customer.empty() || owner.customer == customer) && (stream.empty() || owner.stream == stream);
+  }
 };
 
 }  // namespace tallymesh::attack

@@ -7,7 +7,7 @@ namespace tallymesh::attack {
 struct Attacker::Parts {
   explicit Parts(AttackerSetup from) : setup(std::move(from)), gang(setup.self), dice(setup.seed) {}
 
-  Scene scene(Insider& router) { return {router, gang, dice, now}; }
+  Scene scene(Insider& router) { return {router, gang, dice, now, &lab}; }
 
   // Every tactic sees the thing, even if an earlier one has stopped it.
   template <typename Hook>
@@ -20,6 +20,7 @@ struct Attacker::Parts {
   }
 
   AttackerSetup setup;
+  Informant lab{setup.owner_of, setup.on_harm};
   Gang gang;
   Dice dice;
   Instant now;
@@ -45,14 +46,21 @@ bool Attacker::on_transit(Insider& router, const wire::Packet& packet) {
   const auto hop = parts_->campaigns.empty() ? std::nullopt : Hop::of(parts_->gang.self(), packet.stamp.route);
   if (!hop) return true;
   Scene scene = parts_->scene(router);
+  if (!parts_->all_allow([&](Tactic& tactic) { return tactic.on_transit(scene, packet, *hop); })) return false;
   for (auto& [id, campaign] : parts_->campaigns) {
-    if (!campaign.is_tempted(scene, packet, *hop)) continue;
-    const std::string& customer = campaign.attack().customer;
-    if (!customer.empty() && parts_->setup.customer_of(packet.payload) != customer) continue;
+    if (!campaign.is_tempted(scene, packet, *hop) || !scene.is_victims(campaign.attack(), packet)) continue;
     parts_->setup.on_harm(packet);
     return campaign.strike(scene, packet, *hop);
   }
   return true;
+}
+
+const Route& Attacker::on_route(const Route& chosen) {
+  const Route* route = &chosen;
+  for (auto& [id, campaign] : parts_->campaigns) {
+    for (Tactic* tactic : campaign.tactics()) route = &tactic->on_route(*route);
+  }
+  return *route;
 }
 
 bool Attacker::on_report(Insider& router, Bytes frame) {
@@ -63,8 +71,15 @@ bool Attacker::on_report(Insider& router, Bytes frame) {
 // An attacker tells the truth wherever that hurts no one in the gang.
 void Attacker::on_statement(Insider& router, Bytes subject, pb::Statement& statement) {
   Scene scene = parts_->scene(router);
-  if (parts_->campaigns.empty() || !scene.hop_of(subject)) return;
+  if (parts_->campaigns.empty()) return;
   const pb::Statement& asker = parts_->asker;
+  if (!scene.hop_of(subject)) {
+    // Junk in its own name is in no log, so it owns up to whatever is said to have come.
+    const bool is_own = statement.question() == pb::SURPLUS && !statement.has_upstream();
+    if (is_own && would_contradict(asker, statement))
+      statement.set_took(asker.took()), statement.set_passed(asker.took());
+    return;
+  }
   const bool asked_by_accomplice = parts_->gang.has(asker.signer());
   // The far end of a link is the only witness to an overflow on it.
   if (asked_by_accomplice && !asker.notes().empty()) statement.mutable_upstream()->set_saw_full(true);

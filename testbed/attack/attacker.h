@@ -15,9 +15,8 @@ namespace tallymesh::attack {
 
 struct AttackerSetup {
   RouterId self{};
-  crypto::Secret seed{};  // its only source of randomness
-  // The name of the customer who sent an IP packet.
-  std::function<std::string_view(Bytes ip_packet)> customer_of;
+  crypto::Secret seed{};                               // its only source of randomness
+  std::function<Owner(const wire::Packet&)> owner_of;  // see Oracle
   // Called with each packet, still intact, as it is harmed. The host adds the true time: see HarmRecorder.
   std::function<void(const wire::Packet&)> on_harm;
 };
@@ -39,6 +38,7 @@ class Attacker final : public Stage {
   void end_harm(size_t id);
 
   bool on_transit(Insider& router, const wire::Packet& packet) override;
+  const Route& on_route(const Route& chosen) override;
   bool on_report(Insider& router, Bytes frame) override;
   void on_statement(Insider& router, Bytes subject, pb::Statement& statement) override;
   bool on_control_in(Insider& router, RouterId from, pb::Control& message) override;

@@ -26,13 +26,21 @@ Campaign::Campaign(Attack attack, Instant now)
     : attack_(std::move(attack)),
       began_(now),
       weapon_(make_weapon(attack_, diary_)),
-      story_(make_story(attack_.cover)),
+      story_(make_story(attack_, now)),
       tactics_{story_.get()} {
-  if (!weapon_) begin_plots();
+  // To shuffle is harm already, and prepares the ground for the weapon.
+  if (!weapon_ || std::ranges::count(attack_.also, Also::kShuffle) > 0) begin_plots();
+}
+
+void Campaign::end_harm() {
+  harming_ = false;
+  for (Tactic* tactic : tactics_) tactic->end_harm();
 }
 
 bool Campaign::is_tempted(Scene& scene, const wire::Packet& packet, Hop hop) const {
-  if (!weapon_ || !harming_ || is_resting(scene.now) || !scene.dice.chance(attack_.rate)) return false;
+  if (!weapon_ || !harming_ || attack_.rests_after(scene.now - began_) || !scene.dice.chance(attack_.rate))
+    return false;
+  if (!std::ranges::all_of(tactics_, [&](const Tactic* tactic) { return tactic->lets_strike(packet); })) return false;
   if (attack_.only_when_full && !scene.router.queue_is_full(hop.downstream)) return false;
   const Route strikers = strikers_on(packet.stamp.route, attack_.routers);
   return strikers.empty() || strikers[packet.stamp.sequence % strikers.size()] == scene.gang.self();
@@ -49,10 +57,6 @@ void Campaign::on_poll(Scene& scene) {
   if (new_page_.due(scene.now)) diary_.turn_page();
   if (weapon_) weapon_->on_poll(scene);
   for (Tactic* tactic : tactics_) tactic->on_poll(scene);
-}
-
-bool Campaign::is_resting(Instant now) const {
-  return attack_.off > 0s && (now - began_) % (attack_.on + attack_.off) >= attack_.on;
 }
 
 void Campaign::begin_plots() {

@@ -11,7 +11,7 @@ class Campaign {
   Campaign(const Campaign&) = delete;  // the weapon refers to the diary
 
   const Attack& attack() const { return attack_; }
-  void end_harm() { harming_ = false; }
+  void end_harm();
 
   // Whether to harm this packet, if it is the right customer's.
   bool is_tempted(Scene& scene, const wire::Packet& packet, Hop hop) const;
@@ -25,7 +25,6 @@ class Campaign {
   const std::vector<Tactic*>& tactics() const { return tactics_; }
 
  private:
-  bool is_resting(Instant now) const;
   void begin_plots();
 
   Attack attack_;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "attack/junk.h"
 #include "wire/report.h"
 
 namespace tallymesh::attack {
@@ -43,12 +44,16 @@ class Lie final : public Story {
 };
 
 // The loss is entered as a real overflow would be, so reports carry a loss note for it too. An accomplice at the far
-// end of the link says that it was full, and then the ingress has no reason to ask.
+// end of the link says that it was full. A correct one must see that for itself, so the link is kept full of junk.
 class Congestion final : public Story {
  public:
-  void on_strike(Scene& scene, const wire::Packet& packet, Hop, Weapon::Fate fate) override {
-    if (fate == Weapon::Fate::kGone) scene.router.note_loss(packet, pb::Statement::OVERFLOW);
+  void on_strike(Scene& scene, const wire::Packet& packet, Hop hop, Weapon::Fate fate) override {
+    if (fate != Weapon::Fate::kGone) return;
+    scene.router.note_loss(packet, pb::Statement::OVERFLOW);
+    if (!scene.gang.has(hop.downstream)) ballast_.fill(scene, hop.downstream);
   }
+
+  void on_poll(Scene& scene) override { ballast_.on_poll(scene); }
 
   bool on_report(Scene& scene, Bytes frame) override {
     const auto report = wire::Report::parse(frame);
@@ -70,6 +75,9 @@ class Congestion final : public Story {
     note.set_count(statement.took());
     statement.clear_passed();
   }
+
+ private:
+  Ballast ballast_;
 };
 
 // "I sent it, and no receipt came."
@@ -104,6 +112,40 @@ class Restart final : public Story {
   Ticker stall_{1s};
 };
 
+// The same story, for an attacker that can wait until its last failure is forgotten. Through each pulse it plays dead
+// to the routes that it harms, and as the pulse ends it resets the links that they came by: one stall, seemingly.
+class Blackout final : public Story {
+ public:
+  static constexpr Duration kShortestRest = 10s;
+
+  Blackout(const Attack& attack, Instant began) : attack_(attack), began_(began) {}
+
+  void on_strike(Scene&, const wire::Packet&, Hop hop, Weapon::Fate) override { to_reset_.insert(hop.upstream); }
+  void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override { claim_all_passed(inquiry, statement); }
+
+  // Whoever is kept waiting must see its link fail, or it would hold the silence against this router.
+  bool on_transit(Scene& scene, const wire::Packet& packet, Hop hop) override {
+    const bool is_marker = !to_reset_.empty() && scene.lab->owner_of(packet).customer.empty();
+    if (is_marker) to_reset_.insert(hop.upstream);
+    return !is_marker;
+  }
+  bool on_report(Scene&, Bytes) override { return to_reset_.empty(); }
+  bool on_control_in(Scene&, RouterId from, const pb::Control& message) override {
+    if (message.has_trace() && !to_reset_.empty()) to_reset_.insert(from);
+    return !message.has_trace();
+  }
+
+  void on_poll(Scene& scene) override {
+    if (!attack_.rests_after(scene.now - began_)) return;
+    for (const RouterId neighbor : std::exchange(to_reset_, {})) scene.router.reset_link(neighbor);
+  }
+
+ private:
+  const Attack& attack_;
+  Instant began_;
+  std::set<RouterId> to_reset_;
+};
+
 // Swallows traces, and the reports of the routes that it has harmed; other routes would only leave the sooner. A
 // trace that goes next to an accomplice is left for that one to swallow, further from any correct router that asks.
 class Silence final : public Story {
@@ -131,8 +173,8 @@ class Silence final : public Story {
 
 }  // namespace
 
-std::unique_ptr<Story> make_story(Cover cover) {
-  switch (cover) {
+std::unique_ptr<Story> make_story(const Attack& attack, Instant began) {
+  switch (attack.cover) {
     case Cover::kLie:
       return std::make_unique<Lie>();
     case Cover::kCongestion:
@@ -140,6 +182,7 @@ std::unique_ptr<Story> make_story(Cover cover) {
     case Cover::kWire:
       return std::make_unique<Wire>();
     case Cover::kRestart:
+      if (attack.off >= Blackout::kShortestRest) return std::make_unique<Blackout>(attack, began);
       return std::make_unique<Restart>();
     case Cover::kSilence:
       return std::make_unique<Silence>();

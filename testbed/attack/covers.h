@@ -21,7 +21,7 @@ class Story : public Tactic {
   virtual void tell(Scene& scene, const Inquiry& inquiry, pb::Statement& statement) = 0;
 };
 
-std::unique_ptr<Story> make_story(Cover cover);
+std::unique_ptr<Story> make_story(const Attack& attack, Instant began);
 
 // True if a statement that agrees with the router's log would contradict the asker's.
 bool would_contradict(const pb::Statement& asker, const pb::Statement& statement);

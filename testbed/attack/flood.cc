@@ -45,15 +45,6 @@ void send_junk_report(Scene& scene, RouterId neighbor) {
   scene.router.send_frame(neighbor, frame);
 }
 
-// Asks for a signed answer, but claims nothing that the answer could contradict.
-pb::Control idle_trace(Scene& scene, RouterId neighbor) {
-  const std::string stamp = invent_stamp(scene, random_walk(scene, neighbor));
-  pb::Statement statement = claim_of_passing(scene, neighbor, stamp);
-  statement.clear_took();
-  statement.clear_passed();
-  return open_trace(scene, stamp, statement);
-}
-
 // Each of these is a new write for every router: `clean` in each version, from an ever earlier epoch.
 pb::Control next_clean_verdict(Scene& scene, RouterId neighbor, uint32_t turn) {
   constexpr uint32_t kEpochs = limits::kRecordHorizon - limits::kDelta - 1;
@@ -79,7 +70,7 @@ void Flood::on_poll(Scene& scene) {
 std::vector<std::string> Flood::make_batch(Scene& scene, RouterId neighbor, const pb::Signed& advertisement) {
   pb::Control announcement = as_control(advertisement);
   pb::Control verdict = next_clean_verdict(scene, neighbor, batches_);
-  pb::Control trace = idle_trace(scene, neighbor);
+  pb::Control trace = idle_trace(scene, neighbor, invent_stamp(scene, random_walk(scene, neighbor)));
   pb::Control request;
   request.set_certificate_request(number(neighbor));
   pb::Control inventory;  // an empty one asks for all that the neighbour knows

@@ -30,6 +30,13 @@ pb::Control open_trace(Scene& scene, const std::string& stamp, const pb::Stateme
   return message;
 }
 
+pb::Control idle_trace(Scene& scene, RouterId neighbor, const std::string& stamp) {
+  pb::Statement statement = claim_of_passing(scene, neighbor, stamp);
+  statement.clear_took();
+  statement.clear_passed();
+  return open_trace(scene, stamp, statement);
+}
+
 pb::Control link_verdict(Scene& scene, RouterId neighbor, uint32_t version, Epoch epoch) {
   pb::LinkVerdict verdict;
   verdict.set_author(number(scene.gang.self()));

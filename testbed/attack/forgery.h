@@ -13,6 +13,9 @@ pb::Statement claim_of_passing(Scene& scene, RouterId victim, const std::string&
 // Opens a trace about the stamp, with this statement.
 pb::Control open_trace(Scene& scene, const std::string& stamp, const pb::Statement& statement);
 
+// Asks for a signed answer about the stamp, but claims nothing that the answer could contradict.
+pb::Control idle_trace(Scene& scene, RouterId neighbor, const std::string& stamp);
+
 // A verdict on this router's link: odd versions say `lossy`.
 pb::Control link_verdict(Scene& scene, RouterId neighbor, uint32_t version, Epoch epoch);
 

@@ -1,13 +1,12 @@
-// The lines of harm.jsonl for one attacker. It belongs to the lab, not to the attacker: it holds everyone's keys, so
-// that it can leave out the copies that routers make for cross-examination.
+// The lines of harm.jsonl for one attacker. It belongs to the lab, not to the attacker, and leaves out the copies that
+// routers make for cross-examination.
 #pragma once
 
 #include <functional>
-#include <map>
 #include <set>
 #include <string>
 
-#include "wire/pair_key.h"
+#include "attack/oracle.h"
 
 namespace tallymesh::attack {
 
@@ -16,28 +15,23 @@ class HarmRecorder {
   static constexpr double kLineGapSeconds = 0.1;
   static constexpr size_t kMostListed = 16;  // routes, and customers, in one line
 
-  // The seed of the key that a router holds now.
-  using KeySeedOf = std::function<crypto::Secret(RouterId)>;
   // Takes one JSON object, without a newline.
   using WriteLine = std::function<void(const std::string&)>;
 
-  HarmRecorder(const std::string& router_name, KeySeedOf key_seed_of, WriteLine write_line);
+  HarmRecorder(const std::string& router_name, Oracle& oracle, WriteLine write_line);
 
   // Times are Unix seconds by the true clock. Harm after a quiet spell is written at once, so the first line has the
   // time of the first harmful packet. No line is dated before a packet that it counts.
-  void record(const wire::Packet& packet, std::string_view customer, double now);
+  void record(const wire::Packet& packet, double now);
   // Writes what has waited long enough. Call it often.
   void poll(double now);
   // Writes what is left, when the run ends or the router is about to.
   void flush();
 
  private:
-  bool is_a_customers(const wire::Packet& packet);
-
   std::string quoted_name_;
-  KeySeedOf key_seed_of_;
+  Oracle& oracle_;
   WriteLine write_line_;
-  std::map<std::pair<crypto::Secret, crypto::Secret>, wire::PairKey> pair_keys_;
   uint64_t unwritten_ = 0;
   std::set<Route> routes_;  // of those packets
   std::set<std::string> customers_;

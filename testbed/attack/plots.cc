@@ -5,6 +5,10 @@
 #include "attack/flood.h"
 #include "attack/forgery.h"
 #include "attack/frame.h"
+#include "attack/hog.h"
+#include "attack/provoke.h"
+#include "attack/shuffle.h"
+#include "wire/report.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -178,6 +182,33 @@ class Attract final : public Tactic {
   Ticker round_{2s};
 };
 
+// As an ingress it keeps to its first routes and asks nothing. As an egress it reports that everything came.
+class Mute final : public Tactic {
+ public:
+  const Route& on_route(const Route& chosen) override {
+    return first_routes_.try_emplace(chosen.back(), chosen).first->second;
+  }
+
+  bool on_report(Scene& scene, Bytes frame) override {
+    const auto report = wire::Report::parse(frame);
+    if (!report || report->route.egress() != scene.gang.self() || report->blemishes.empty()) return true;
+    const Route route = report->route.copy();
+    if (const auto key = scene.key_shared_with(route.front())) {
+      scene.router.send_frame(route[route.size() - 2],
+                              wire::Report::write(route, report->run, report->first, report->count, {}, *key));
+    }
+    return false;
+  }
+
+  bool on_control_out(Scene& scene, RouterId, pb::Control& message) override {
+    const auto opening = message.has_trace() ? wire::peek<pb::Statement>(message.trace().opening()) : std::nullopt;
+    return !opening || opening->signer() != number(scene.gang.self());
+  }
+
+ private:
+  std::map<RouterId, Route> first_routes_;  // by egress
+};
+
 class Block final : public Tactic {
  public:
   bool on_control_out(Scene& scene, RouterId, pb::Control& message) override {
@@ -203,6 +234,16 @@ std::unique_ptr<Tactic> make_plot(Also kind, const Attack& attack) {
       return std::make_unique<Flood>();
     case Also::kAttract:
       return std::make_unique<Attract>();
+    case Also::kHog:
+      return std::make_unique<Hog>();
+    case Also::kProvoke:
+      return std::make_unique<Provoke>(attack);
+    case Also::kInterrogate:
+      return std::make_unique<Interrogate>(attack);
+    case Also::kShuffle:
+      return std::make_unique<Shuffle>(attack);
+    case Also::kMute:
+      return std::make_unique<Mute>();
     case Also::kBlock:
       break;
   }

@@ -34,6 +34,18 @@ std::vector<RouterId> Scene::correct_neighbors() const {
   return neighbors;
 }
 
+std::vector<RouterId> Scene::victims_next_door(const Attack& attack) const {
+  auto neighbors = correct_neighbors();
+  if (!attack.victims.empty()) {
+    std::erase_if(neighbors, [&](RouterId neighbor) { return std::ranges::count(attack.victims, neighbor) == 0; });
+  }
+  return neighbors;
+}
+
+bool Scene::is_victims(const Attack& attack, const wire::Packet& packet) const {
+  return (attack.customer.empty() && attack.stream.empty()) || attack.aims_at(lab->owner_of(packet));
+}
+
 std::optional<Hop> Scene::hop_of(Bytes stamp) const {
   const auto parsed = wire::Stamp::parse(stamp);
   return parsed ? Hop::of(gang.self(), parsed->route) : std::nullopt;

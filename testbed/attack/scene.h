@@ -1,8 +1,10 @@
 // What every piece of an attacker has to hand when its router calls it.
 #pragma once
 
+#include <functional>
 #include <random>
 
+#include "attack/attack.h"
 #include "attack/gang.h"
 #include "base/pacing.h"
 #include "router/stage.h"
@@ -38,17 +40,28 @@ struct Hop {
   static std::optional<Hop> of(RouterId router, const wire::RouteView& route);
 };
 
+// What the lab does for an attacker.
+struct Informant {
+  std::function<Owner(const wire::Packet&)> owner_of;  // see Oracle
+  // Called with each packet, still intact, as it is harmed. The host adds the true time: see HarmRecorder.
+  std::function<void(const wire::Packet&)> on_harm;
+};
+
 struct Scene {
   Insider& router;
   const Gang& gang;
   Dice& dice;
-  Instant now;  // of the last poll
+  Instant now;                     // of the last poll
+  const Informant* lab = nullptr;  // a test's own attacker has none
 
   Epoch epoch() const;
   // These two are empty if the router is unknown.
   std::optional<pb::Certificate> certificate_of(RouterId id) const;
   std::optional<wire::PairKey> key_shared_with(RouterId id) const;
   std::vector<RouterId> correct_neighbors() const;
+  // Of the attack's victims, or else of the correct neighbours, those that a working link leads to.
+  std::vector<RouterId> victims_next_door(const Attack& attack) const;
+  bool is_victims(const Attack& attack, const wire::Packet& packet) const;
   // The hop of this router on the route of a stamp or packet. Empty unless it is in transit here.
   std::optional<Hop> hop_of(Bytes stamp) const;
 

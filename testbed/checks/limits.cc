@@ -9,28 +9,73 @@ namespace {
 // Harm has ended only if the run went on this long without it.
 constexpr double kQuietSeconds = 15;
 
-// Until the last undisturbed correct router had reached such a verdict on one of the attackers.
-double reaction(const Run& run, const Strike& strike, bool conviction) {
-  const Names disturbed = run.touched(kDisturbances, strike.first, strike.first + 60);
-  double slowest = -kNever;
+constexpr double kSettledSeconds = 15;
+
+using Verdicts = std::set<std::string_view>;
+const Verdicts kBlameless{"unstable", "lossy"};
+const Verdicts kAnyVerdict{"unstable", "lossy", "accused", "convicted"};
+
+// Correct routers that attackers cut off from the rest are a partition of their own.
+Names mainland(const Run& run) {
+  Names largest;
+  Names seen;
   for (const std::string& router : run.correct()) {
+    if (seen.contains(router)) continue;
+    const Names group = run.reachable(router, run.compromised());
+    seen.insert(group.begin(), group.end());
+    if (group.size() > largest.size()) largest = group;
+  }
+  return largest;
+}
+
+// From `since` until the last undisturbed correct router had reached one of these verdicts on one of the suspects.
+double reaction(const Run& run, const Names& suspects, double since, const Verdicts& verdicts) {
+  const Names disturbed = run.touched(kDisturbances, since, since + 60);
+  double slowest = -kNever;
+  for (const std::string& router : mainland(run)) {
     if (disturbed.contains(router)) continue;
     const auto verdict = std::ranges::find_if(run.events(router), [&](const EventRow& row) {
-      return row.event.event() == "excluded" && (!conviction || row.event.verdict() == "convicted") &&
-             meets(strike.routers, row.event.routers());
+      return row.event.event() == "excluded" && verdicts.contains(row.event.verdict()) &&
+             meets(suspects, row.event.routers());
     });
-    slowest = std::max(slowest, verdict == run.events(router).end() ? kNever : verdict->t - strike.first);
+    slowest = std::max(slowest, verdict == run.events(router).end() ? kNever : verdict->t - since);
   }
   return slowest == -kNever ? kNever : slowest;
 }
 
-void add_attack_figures(const Run& run, std::map<std::string, double>& figures) {
-  const auto raise = [&](const char* name, double value) { figures[name] = std::max(figures[name], value); };
+void raise(Figures& figures, const char* name, double value) { figures[name] = std::max(figures[name], value); }
+
+void add_attack_figures(const Run& run, Figures& figures) {
   for (const Strike& strike : run.strikes()) {
-    raise("bypass_s", strike.last < run.end() - kQuietSeconds ? strike.last - strike.first : kNever);
-    raise("excluded_s", reaction(run, strike, false));
-    raise("named_s", reaction(run, strike, true));
+    const double bypass = strike.last < run.end() - kQuietSeconds ? strike.last - strike.first : kNever;
+    const double excluded = reaction(run, strike.routers, strike.first, kAnyVerdict);
+    raise(figures, "bypass_s", bypass);
+    raise(figures, "excluded_s", excluded);
+    raise(figures, "unpunished_s", std::min(bypass, excluded));
+    raise(figures, "named_s", reaction(run, strike.routers, strike.first, {"convicted"}));
   }
+}
+
+void add_wire_figures(const Run& run, Figures& figures) {
+  if (!run.scenario().expect.contains("bad_wire_s")) return;
+  for (const FaultRow* fault : run.faults({"impair"})) {
+    raise(figures, "bad_wire_s", reaction(run, {fault->routers.begin(), fault->routers.end()}, fault->t, kBlameless));
+  }
+}
+
+double ratio(double part, double whole) { return whole > 0 ? part / whole : 0; }
+
+void add_stream_figures(const Run& run, Figures& figures) {
+  std::map<std::string, StreamRow> whole;
+  std::map<std::string, StreamRow> settled;
+  const double last = run.end() - 1;  // the final second is still in flight
+  for (const StreamRow& row : run.records().streams) {
+    whole[row.stream] += row;
+    if (last - kSettledSeconds <= row.t && row.t < last) settled[row.stream] += row;
+  }
+  figures["reordered"] = figures["settled_loss"] = 0;
+  for (const auto& [stream, sum] : whole) raise(figures, "reordered", ratio(sum.reordered, sum.sent));
+  for (const auto& [stream, sum] : settled) raise(figures, "settled_loss", sum.loss());
 }
 
 size_t longest_outage(const Run& run) {
@@ -44,46 +89,60 @@ size_t longest_outage(const Run& run) {
   return longest;
 }
 
-Names honest_lossy(const Run& run) {
-  Names excused = run.compromised();
-  excused.merge(run.touched({"impair"}));
-  Names ids;
-  for (const auto& [router, row] : run.logged("excluded")) {
-    if (!is_blame(row->event) && !meets(excused, row->event.routers())) ids.insert(row->event.id());
-  }
-  return ids;
+size_t faults_met(const Run& run, const pb::Event& verdict) {
+  const Names routers(verdict.routers().begin(), verdict.routers().end());
+  return std::ranges::count_if(run.faults(kDisturbances),
+                               [&](const FaultRow* fault) { return meets(routers, fault->routers); });
 }
 
-double ratio(double part, double whole) { return whole > 0 ? part / whole : 0; }
+// The verdicts of this kind that nothing in the run explains, by id.
+std::map<std::string, const pb::Event*> groundless(const Run& run, std::string_view verdict) {
+  Names excused = run.compromised();
+  excused.merge(run.touched({"impair"}));
+  std::map<std::string, const pb::Event*> found;
+  for (const auto& [router, row] : run.logged("excluded")) {
+    const pb::Event& event = row->event;
+    if (event.verdict() != verdict || found.contains(event.id()) || meets(excused, event.routers())) continue;
+    if (verdict == "lossy" || faults_met(run, event) < 2) found.emplace(event.id(), &event);
+  }
+  return found;
+}
 
 }  // namespace
 
-std::map<std::string, double> figures(const Run& run) {
+Figures figures(const Run& run) {
   const Totals totals = run.records().report.totals();
   const RunInfo& info = run.records().run;
-  std::map<std::string, double> figures{
-      {"honest_lossy", honest_lossy(run).size()},
-      {"outage_s", longest_outage(run)},
-      {"control_share", ratio(totals.control_bytes, totals.data_bytes)},
-      {"header_share", ratio(totals.header_bytes, totals.data_bytes)},
-      {"queue_loss", ratio(totals.queue_drops, totals.packets_offered)},
-      {"pps_per_router", ratio(totals.packets_forwarded, info.routers.size() * info.duration_s)}};
+  Figures figures{{"honest_lossy", groundless(run, "lossy").size()},
+                  {"honest_unstable", groundless(run, "unstable").size()},
+                  {"outage_s", longest_outage(run)},
+                  {"total_loss", ratio(static_cast<double>(totals.packets_offered) - totals.packets_delivered,
+                                       totals.packets_offered)},
+                  {"control_share", ratio(totals.control_bytes, totals.data_bytes)},
+                  {"header_share", ratio(totals.header_bytes, totals.data_bytes)},
+                  {"queue_loss", ratio(totals.queue_drops, totals.packets_offered)},
+                  {"pps_per_router", ratio(totals.packets_forwarded, info.routers.size() * info.duration_s)}};
   add_attack_figures(run, figures);
+  add_wire_figures(run, figures);
+  add_stream_figures(run, figures);
   return figures;
 }
 
-Check limits(const Run& run, const std::map<std::string, double>& figures) {
+Check limits(const Run& run, const Figures& figures) {
   Check check{"the scenario's limits are met"};
-  const std::map<std::string, double>& limits = run.scenario().expect;
-  // A whole router is left out: it is lossy by rule once more than f links are, even if each has its excuse.
-  for (const std::string& id : limits.contains("honest_lossy") ? Names() : honest_lossy(run)) {
-    if (std::ranges::count(id, ':') > 1) check.violations.push_back(id + " holds neither an attacker nor a fault");
+  const Figures& limits = run.scenario().expect;
+  for (const std::string_view verdict : kBlameless) {
+    if (limits.contains(fmt::format("honest_{}", verdict))) continue;
+    // A whole router is left out: it is excluded by rule once no f others explain its links, even if each has a cause.
+    for (const auto& [id, event] : groundless(run, verdict)) {
+      if (event->routers_size() > 1) check.violations.push_back(id + " holds neither an attacker nor a fault");
+    }
   }
   for (const auto& [name, limit] : limits) {
     const auto figure = figures.find(name);
     const bool is_floor = name == "queue_loss" || name == "pps_per_router";
     if (figure == figures.end()) {
-      check.violations.push_back(fmt::format("{} has a limit, but no attack did any harm", name));
+      check.violations.push_back(fmt::format("{} has a limit, but nothing happened that it could measure", name));
     } else if (is_floor ? figure->second < limit : figure->second > limit) {
       check.violations.push_back(fmt::format("{} is {:.4g}, and its limit is {}", name, figure->second, limit));
     }

@@ -10,6 +10,7 @@
 namespace tallymesh::scenario::checks {
 
 using Names = std::set<std::string>;
+using Figures = std::map<std::string, double>;
 using Kinds = std::vector<std::string_view>;
 
 inline constexpr double kNever = std::numeric_limits<double>::infinity();
@@ -86,7 +87,7 @@ inline bool meets(const Names& names, const auto& others) {
 
 inline double end_of(const FaultRow& fault) { return fault.kind == "pardon" ? fault.t : fault.until.value_or(kNever); }
 
-inline bool is_blame(const pb::Event& event) { return event.verdict() != "lossy"; }
+inline bool is_blame(const pb::Event& event) { return event.verdict() == "accused" || event.verdict() == "convicted"; }
 
 // One for each promise, in the README's order, and one for the scenario's own limits.
 Check blame(const Run& run);
@@ -94,12 +95,12 @@ Check detection(const Plan& plan, const Run& run);
 Check durability(const Run& run);
 Check agreement(const Run& run);
 Check delivery(const Plan& plan, const Run& run);
-Check limits(const Run& run, const std::map<std::string, double>& figures);
+Check limits(const Run& run, const Figures& figures);
 
 // The part of delivery() that looks close to the faults.
 void check_recovery(const Run& run, Check& check);
 
 // What scripts/check-run measures, under the same names.
-std::map<std::string, double> figures(const Run& run);
+Figures figures(const Run& run);
 
 }  // namespace tallymesh::scenario::checks

@@ -30,6 +30,7 @@ Endpoints::Endpoints(const Setup& setup, const Folders& folders, HostIndex host,
       const auto& checker = receivers_.emplace(i, Receiver{{setup.plan(), i}}).first->second.checker;
       columns_.push_back({i, "delivered", &checker.delivered()});
       columns_.push_back({i, "damaged", &checker.damaged()});
+      columns_.push_back({i, "reordered", &checker.reordered()});
     }
   }
   if (!columns_.empty()) thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });

@@ -105,6 +105,7 @@ std::vector<scenario::StreamRow> stream_rows(const std::vector<Share>& shares, d
       sum.sent += row.value("sent", 0U);
       sum.delivered += row.value("delivered", 0U);
       sum.damaged += row.value("damaged", 0U);
+      sum.reordered += row.value("reordered", 0U);
     }
   }
   std::vector<scenario::StreamRow> rows;

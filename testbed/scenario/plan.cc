@@ -151,6 +151,16 @@ Duration Plan::clock_skew(RouterId router) const {
   return Duration(std::llround(dice("clock", number(router)).between(-most, most)));
 }
 
+attack::Owner Plan::owner_of(Bytes ip_packet) const {
+  const auto customer = customer_of(ip_packet);
+  if (!customer || static_cast<size_t>(*customer) >= customers_.size()) return {};
+  attack::Owner owner{customers_[static_cast<size_t>(*customer)]};
+  const std::vector<Stream>& streams = scenario_.traffic.streams;
+  if (const auto stream = stream_of(ip_packet); stream && *stream < streams.size())
+    owner.stream = streams[*stream].name;
+  return owner;
+}
+
 std::optional<CustomerId> Plan::customer(std::string_view name) const {
   const auto found = std::ranges::find(customers_, name);
   if (found == customers_.end()) return std::nullopt;

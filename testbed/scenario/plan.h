@@ -40,6 +40,7 @@ class Plan {
 
   const std::vector<std::string>& customers() const { return customers_; }
   std::optional<CustomerId> customer(std::string_view name) const;
+  attack::Owner owner_of(Bytes ip_packet) const;
 
   // By router: its share of the background traffic that leaves the mesh, and the mean rate that enters there.
   const std::vector<double>& popularity() const { return popularity_; }

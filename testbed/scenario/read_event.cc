@@ -106,8 +106,8 @@ class EventReader {
   }
 
   void read_attack(const Yaml& yaml) {
-    yaml.allow_keys({"routers", "action", "rate", "customer", "on_s", "off_s", "only_when_full", "delay_ms", "cover",
-                     "also", "victims"});
+    yaml.allow_keys({"routers", "action", "rate", "customer", "stream", "on_s", "off_s", "only_when_full", "delay_ms",
+                     "cover", "also", "victims"});
     event_.routers = selectors(yaml["routers"]);
     if (const auto value = yaml["victims"]) event_.victims = selectors(value);
     attack::Attack& attack = event_.attack;
@@ -123,6 +123,13 @@ class EventReader {
     if (attack.action != attack::Action::kNone || yaml["rate"]) attack.rate = read_share(yaml["rate"]);
     if (attack.action == attack::Action::kDelay || yaml["delay_ms"]) attack.delay = read_milliseconds(yaml["delay_ms"]);
     if (const auto value = yaml["customer"]) attack.customer = customer(value);
+    if (const auto value = yaml["stream"]) {
+      const Stream& stream = scenario_.traffic.streams[stream_named(value)];
+      if (!attack.customer.empty() && attack.customer != stream.customer) {
+        value.fail(fmt::format("this stream belongs to '{}'; name that customer, or none", stream.customer));
+      }
+      attack.stream = stream.name;
+    }
     if (const auto value = yaml["only_when_full"]) attack.only_when_full = value.boolean();
     if (yaml["on_s"] || yaml["off_s"]) {
       attack.on = read_seconds(yaml["on_s"], 0.001);
@@ -146,11 +153,16 @@ class EventReader {
   Selector selector(const Yaml& yaml) const {
     if (!yaml.is_map()) return {.router = read_router(yaml, scenario_.topology)};
     yaml.allow_keys({"stream", "hop"});
+    return {.stream = stream_named(yaml["stream"]),
+            .hop = static_cast<size_t>(yaml["hop"].integer(0, wire::kMaxRoute - 1))};
+  }
+
+  size_t stream_named(const Yaml& yaml) const {
     std::vector<std::string> names;
     for (const Stream& stream : scenario_.traffic.streams) names.push_back(stream.name);
-    const auto stream = std::ranges::find(names, yaml["stream"].text());
-    if (stream == names.end()) fail_unknown(yaml["stream"], "stream", names);
-    return {.stream = stream - names.begin(), .hop = static_cast<size_t>(yaml["hop"].integer(0, wire::kMaxRoute - 1))};
+    const auto stream = std::ranges::find(names, yaml.text());
+    if (stream == names.end()) fail_unknown(yaml, "stream", names);
+    return stream - names.begin();
   }
 
   const Scenario& scenario_;

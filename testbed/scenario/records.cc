@@ -9,7 +9,7 @@ namespace tallymesh::scenario {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, started_at, duration_s, mode, routers, compromised)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HarmRow, t, router, packets, routes, customers)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamRow, t, stream, sent, delivered, damaged)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamRow, t, stream, sent, delivered, damaged, reordered)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Check, name, violations)
 
 namespace {
@@ -122,12 +122,15 @@ std::string to_line(const HarmRow& row) { return json_line(row); }
 std::string to_line(const StreamRow& row) { return json_line(row); }
 std::string to_line(const EventRow& row) { return json_line(event_json(row.event, row.t)); }
 
-std::vector<StreamRow> stream_rows(const std::string& stream, double started_at, std::span<const uint64_t> sent,
-                                   std::span<const uint64_t> delivered, std::span<const uint64_t> damaged) {
+std::vector<StreamRow> stream_rows(const std::string& stream, double started_at, const StreamSender& sender,
+                                   const StreamChecker& checker) {
+  const std::vector<uint64_t>& sent = sender.sent();
   std::vector<StreamRow> rows;
   for (size_t second = 0; second < sent.size(); ++second) {
     const auto of = [&](std::span<const uint64_t> counts) { return second < counts.size() ? counts[second] : 0; };
-    if (sent[second] > 0) rows.push_back({started_at + second, stream, sent[second], of(delivered), of(damaged)});
+    if (sent[second] == 0) continue;
+    rows.push_back({started_at + second, stream, sent[second], of(checker.delivered()), of(checker.damaged()),
+                    of(checker.reordered())});
   }
   return rows;
 }

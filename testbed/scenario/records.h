@@ -3,7 +3,7 @@
 #pragma once
 
 #include "operator/json.h"
-#include "scenario/plan.h"
+#include "scenario/stream.h"
 #include "wire/status.pb.h"
 
 namespace tallymesh::scenario {
@@ -38,6 +38,12 @@ struct StreamRow {
   uint64_t sent = 0;
   uint64_t delivered = 0;
   uint64_t damaged = 0;
+  uint64_t reordered = 0;  // delivered after a later one
+
+  void operator+=(const StreamRow& more) {
+    sent += more.sent, delivered += more.delivered, damaged += more.damaged, reordered += more.reordered;
+  }
+  double loss() const { return sent > 0 ? 1 - static_cast<double>(delivered) / static_cast<double>(sent) : 0; }
 };
 
 struct EventRow {
@@ -103,8 +109,8 @@ std::string to_line(const StreamRow& row);
 std::string to_line(const EventRow& row);
 
 // A row for each second in which the stream sent, from what its endpoints counted.
-std::vector<StreamRow> stream_rows(const std::string& stream, double started_at, std::span<const uint64_t> sent,
-                                   std::span<const uint64_t> delivered, std::span<const uint64_t> damaged);
+std::vector<StreamRow> stream_rows(const std::string& stream, double started_at, const StreamSender& sender,
+                                   const StreamChecker& checker);
 
 // The folder of one run. Its functions throw std::runtime_error if the disk fails them.
 class RunFolder {

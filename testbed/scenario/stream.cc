@@ -101,6 +101,7 @@ void StreamChecker::receive(Bytes packet) {
   if (seen_[label->sequence]) return;
   seen_[label->sequence] = true;
   count(delivered_, label->second);
+  if (label->sequence + size_t{1} < seen_.size()) count(reordered_, label->second);
 }
 
 }  // namespace tallymesh::scenario

@@ -45,6 +45,8 @@ class StreamChecker {
   // By second of sending. A packet is delivered once however often it arrives, and only if it is intact.
   const std::vector<uint64_t>& delivered() const { return delivered_; }
   const std::vector<uint64_t>& damaged() const { return damaged_; }
+  // Those of the delivered that came after a later one.
+  const std::vector<uint64_t>& reordered() const { return reordered_; }
 
  private:
   uint64_t key_;
@@ -53,6 +55,7 @@ class StreamChecker {
   size_t latest_second_ = 0;
   std::vector<uint64_t> delivered_;
   std::vector<uint64_t> damaged_;
+  std::vector<uint64_t> reordered_;
 };
 
 }  // namespace tallymesh::scenario

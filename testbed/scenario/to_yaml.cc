@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "scenario/scenario.h"
@@ -11,6 +12,7 @@ using Kind = Event::Kind;
 
 // YAML 1.1 readers take 1e-05 for a word, so there are no exponents.
 std::string decimal(double value) {
+  if (std::isinf(value)) return ".inf";
   std::string text = fmt::format("{}", value);
   return text.find('e') == std::string::npos ? text : fmt::format("{:.20f}", value);
 }
@@ -70,7 +72,8 @@ std::string attack_text(const Event& event, const Scenario& scenario) {
   Fields fields;
   fields.raw("routers", selectors_text(event.routers, scenario));
   fields.raw("action", attack::kActionNames[static_cast<size_t>(attack.action)]).real("rate", attack.rate);
-  fields.name("customer", attack.customer).flag("only_when_full", attack.only_when_full);
+  fields.name("customer", attack.customer).name("stream", attack.stream);
+  fields.flag("only_when_full", attack.only_when_full);
   if (attack.on > 0s) fields.s("on_s", attack.on).s("off_s", attack.off);
   if (attack.action == attack::Action::kDelay) fields.ms("delay_ms", attack.delay);
   fields.raw("cover", attack::kCoverNames[static_cast<size_t>(attack.cover)]);

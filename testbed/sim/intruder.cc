@@ -6,12 +6,6 @@
 namespace tallymesh::sim {
 namespace {
 
-std::string_view customer_name(const scenario::Plan& plan, Bytes packet) {
-  const auto customer = scenario::customer_of(packet);
-  if (!customer || static_cast<size_t>(*customer) >= plan.customers().size()) return "other";
-  return plan.customers()[static_cast<size_t>(*customer)];
-}
-
 scenario::HarmRow harm_row(const std::string& line) {
   const Json json = Json::parse(line);
   return {json.at("t"), json.at("router"), json.at("packets"), json.at("routes"), json.at("customers")};
@@ -20,16 +14,15 @@ scenario::HarmRow harm_row(const std::string& line) {
 }  // namespace
 
 Intruder::Intruder(const scenario::Plan& plan, RouterId router, const std::vector<uint32_t>& generations)
-    : recorder_(
-          plan.topology()[router].name, [&](RouterId of) { return plan.key_seed(of, generations.at(number(of))); },
-          [this](const std::string& line) { harm_.push_back(harm_row(line)); }),
+    : oracle_(
+          [&](RouterId of) { return plan.key_seed(of, number(of) < generations.size() ? generations[number(of)] : 1); },
+          [&](Bytes packet) { return plan.owner_of(packet); }),
+      recorder_(plan.topology()[router].name, oracle_,
+                [this](const std::string& line) { harm_.push_back(harm_row(line)); }),
       attacker_({.self = router,
                  .seed = plan.secret("attacker", number(router)),
-                 .customer_of = [&](Bytes packet) { return customer_name(plan, packet); },
-                 .on_harm =
-                     [this, &plan](const wire::Packet& packet) {
-                       recorder_.record(packet, customer_name(plan, packet.payload), now_);
-                     }}) {}
+                 .owner_of = [this](const wire::Packet& packet) { return oracle_.owner_of(packet); },
+                 .on_harm = [this](const wire::Packet& packet) { recorder_.record(packet, now_); }}) {}
 
 void Intruder::set_time(Duration now) {
   now_ = unix_seconds(now);

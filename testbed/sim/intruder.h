@@ -21,6 +21,7 @@ class Intruder {
  private:
   double now_ = 0;
   std::vector<scenario::HarmRow> harm_;
+  attack::Oracle oracle_;
   attack::HarmRecorder recorder_;
   attack::Attacker attacker_;
 };

@@ -144,7 +144,7 @@ class Composer {
     method.only_when_full = scenario_.network.congestion_loss > 0 && dice_.chance(0.2);
     if (dice_.chance(0.15)) method.on = time(100ms, 5s);
     if (method.on > 0s) method.off = time(100ms, 5s);
-    for (size_t i = 0; i < attack::kAlsoNames.size(); ++i) {
+    for (size_t i = 0; i <= static_cast<size_t>(attack::Also::kBlock); ++i) {
       // A flood costs as much real time as dozens of other runs.
       const auto also = static_cast<attack::Also>(i);
       if (dice_.chance(also == attack::Also::kFlood ? 0.01 : 0.15)) method.also.push_back(also);

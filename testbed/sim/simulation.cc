@@ -132,8 +132,7 @@ class Simulation::World {
     for (size_t i = 0; i < streams.size(); ++i) {
       const auto& sender = machine(streams[i].from).customers().sender(i);
       const auto& checker = machine(streams[i].to).customers().checker(i);
-      std::ranges::copy(scenario::stream_rows(streams[i].name, records.run.started_at, sender.sent(),
-                                              checker.delivered(), checker.damaged()),
+      std::ranges::copy(scenario::stream_rows(streams[i].name, records.run.started_at, sender, checker),
                         std::back_inserter(records.streams));
     }
     std::ranges::stable_sort(records.streams, {}, &scenario::StreamRow::t);

@@ -32,6 +32,7 @@ wire::Packet packet_in(const Buffer& frame) { return wire::Packet::parse(frame).
 class MockRouter : public Insider {
  public:
   MOCK_METHOD(bool, send_frame, (RouterId, Bytes), (override));
+  MOCK_METHOD(bool, send_unshaped, (RouterId, Bytes), (override));
   MOCK_METHOD(bool, send_control, (RouterId, Bytes), (override));
   MOCK_METHOD(void, note_loss, (const wire::Packet&, pb::Statement::Reason), (override));
   MOCK_METHOD(void, reset_link, (RouterId), (override));
@@ -57,7 +58,12 @@ class AnAttacker : public testing::Test {
   int harmed_ = 0;
   uint32_t sequence_ = 0;
   testing::NiceMock<MockRouter> router_;
-  Attacker attacker_{{kRoute[1], {}, [](Bytes) { return "acme"; }, [this](const wire::Packet&) { ++harmed_; }}};
+  Attacker attacker_{{kRoute[1],
+                      {},
+                      [](const wire::Packet&) {
+                        return Owner{"acme", "bulk"};
+                      },
+                      [this](const wire::Packet&) { ++harmed_; }}};
 };
 
 TEST_F(AnAttacker, HarmsItsShareOfItsCustomerUntilTheHarmEnds) {
@@ -106,11 +112,19 @@ TEST_F(AnAttacker, HarmsCopiesAsItHarmsRealPackets) {
   EXPECT_FALSE(attacker_.on_transit(router_, packet_in(make_frame(0, wire::Sealed::kCopy))));
 }
 
+TEST_F(AnAttacker, ThatAimsAtOneFlowSparesTheCustomersOthers) {
+  attacker_.begin(0, {.action = Action::kDrop, .rate = 1, .customer = "acme", .stream = "needle"}, {});
+  EXPECT_EQ(offer(10), 0);
+  attacker_.begin(1, {.action = Action::kDrop, .rate = 1, .customer = "acme", .stream = "bulk"}, {});
+  EXPECT_EQ(offer(10), 10);
+}
+
 TEST(TheHarmRecorder, LeavesOutCopiesAndWritesAtMostTenLinesASecond) {
   std::vector<std::string> lines;
-  HarmRecorder recorder("de", seed_of, [&](const std::string& line) { lines.push_back(line); });
-  recorder.record(packet_in(make_frame(0, wire::Sealed::kCopy)), "acme", 9);
-  for (const double t : {10.0, 10.01, 10.02}) recorder.record(packet_in(make_frame(1)), "acme", t);
+  Oracle oracle(seed_of, [](Bytes) { return Owner{"acme"}; });
+  HarmRecorder recorder("de", oracle, [&](const std::string& line) { lines.push_back(line); });
+  recorder.record(packet_in(make_frame(0, wire::Sealed::kCopy)), 9);
+  for (const double t : {10.0, 10.01, 10.02}) recorder.record(packet_in(make_frame(1)), t);
   recorder.poll(10.09);
   EXPECT_EQ(lines.size(), 1);
   recorder.poll(10.5);

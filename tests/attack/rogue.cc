@@ -1,6 +1,7 @@
 #include "attack/rogue.h"
 
 #include <algorithm>
+#include "wire/report.h"
 
 namespace tallymesh::attack {
 
@@ -17,7 +18,9 @@ class RogueRun::Puppet final : public Stage {
   }
   bool on_report(Insider& router, Bytes frame) override {
     Scene scene{router, gang_, dice_};
-    return !run_.on_report || run_.on_report(scene, frame);
+    const auto report = wire::Report::parse(frame);
+    const bool is_own = report && report->route.egress() == gang_.self();
+    return is_own || !run_.on_report || run_.on_report(scene, frame);
   }
   void on_statement(Insider&, Bytes, pb::Statement& statement) override {
     if (run_.on_statement && statement.has_upstream() && statement.has_downstream()) run_.on_statement(statement);

@@ -68,7 +68,8 @@ TEST(Writing, EveryKeyIsPrintedAsItWasRead) {
 }
 
 TEST(Writing, TheExamplesReadBackUnchanged) {
-  for (const char* name : {"first-drop", "colluding-rewrite", "honest-storm", "split", "cascade"}) {
+  for (const char* name : {"first-drop", "colluding-rewrite", "honest-storm", "split", "cascade", "needle", "only-way",
+                           "siege", "hog", "quiet-ends", "out-of-order"}) {
     const std::string text = to_yaml(example(name));
     EXPECT_EQ(to_yaml(parse_scenario(text)), text) << name;
   }

@@ -57,7 +57,8 @@ void Forwarder::on_oversize(Bytes packet) {
   for (const Buffer& piece : pieces) on_customer_packet(piece);
 }
 
-void Forwarder::originate(const Route& route, Bytes payload, tally::Sender sender) {
+void Forwarder::originate(const Route& chosen, Bytes payload, tally::Sender sender) {
+  const Route& route = hooks_.on_route && !sender.is_copy ? hooks_.on_route(chosen) : chosen;
   if (sender.is_copy) {
     ++counters_.copies_made;
     counters_.copy_packet_hops += route.size() - 1;
@@ -152,7 +153,7 @@ void Forwarder::on_report(std::optional<RouterId> from, Bytes frame) {
   if (!position || (from && (*position + 1 == route.size() || route[*position + 1] != *from))) {
     return counters_.count(Reject::kOffRoute);
   }
-  if (from && *position > 0 && hooks_.on_report && !hooks_.on_report(frame)) return;
+  if (*position > 0 && hooks_.on_report && !hooks_.on_report(frame)) return;
   const Buffer annotated = auditor_.notes.annotate(*report, frame, *position);
   if (*position == 0) {
     const auto whole = annotated.empty() ? std::nullopt : wire::Report::parse(annotated);

@@ -23,10 +23,11 @@ constexpr size_t customer_mtu(size_t datagram_bytes) {
 
 class Forwarder {
  public:
-  // Both return false for something that they have taken over.
+  // The first two return false for something that they have taken over.
   struct Hooks {
     std::function<bool(const wire::Packet&)> on_transit;
     std::function<bool(Bytes)> on_report;
+    std::function<const Route&(const Route&)> on_route;
   };
 
   Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routing::RouteWatch& watch, const Customers& customers,
@@ -51,7 +52,7 @@ class Forwarder {
 
  private:
   void on_oversize(Bytes packet);
-  void originate(const Route& route, Bytes payload, tally::Sender sender);
+  void originate(const Route& chosen, Bytes payload, tally::Sender sender);
   void on_packet(RouterId from, const wire::Packet& packet);
   void pass_on(const wire::Packet& packet, size_t position);
   void arrive(const wire::Packet& packet, Duration age);

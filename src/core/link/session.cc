@@ -180,6 +180,14 @@ bool Session::push(Origin origin, Bytes frame, size_t data_bytes) {
   return true;
 }
 
+bool Session::send_unshaped(Bytes frames) {
+  if (outbox_.parcels() + queue_.parcels() >= limits::kWindowDatagrams) return false;
+  Parcel parcel{.bytes = context_.pool.take(), .data_bytes = static_cast<uint32_t>(frames.size())};
+  append(parcel.bytes, frames);
+  send_new(std::move(parcel));
+  return true;
+}
+
 void Session::on_overflow(const FairLines::Waiting& dropped) {
   health_.queue_drops += dropped.data_bytes > 0;
   health_.last_overflow = context_.clock.now();

@@ -48,6 +48,8 @@ class Session {
 
   // As Queue::push. False if the frame is refused: it is too large, or too much is waiting for a receipt.
   bool push(Origin origin, Bytes frame, size_t data_bytes);
+  // For a Stage, since a compromised router need not keep to its capacity.
+  bool send_unshaped(Bytes frames);
   bool is_full() const { return queue_.is_full(context_.clock.now()); }
   // Whether a frame that begins with these bytes is queued, or waiting for its receipt.
   bool holds(Bytes prefix) const;

@@ -9,7 +9,8 @@ class Router::Parts::Seam final : Insider {
  public:
   Seam(Parts& parts, Stage& stage) : parts_(parts), stage_(stage) {
     parts.forwarder.set_hooks({[this](const wire::Packet& packet) { return stage_.on_transit(*this, packet); },
-                               [this](Bytes frame) { return stage_.on_report(*this, frame); }});
+                               [this](Bytes frame) { return stage_.on_report(*this, frame); },
+                               [this](const Route& route) -> const Route& { return stage_.on_route(route); }});
     parts.auditor.tracer.set_edit(
         [this](Bytes subject, pb::Statement& says) { stage_.on_statement(*this, subject, says); });
     parts.links.set_filter(
@@ -33,6 +34,10 @@ class Router::Parts::Seam final : Insider {
     const link::Origin origin =
         packet ? link::Origin{packet->stamp.route.ingress(), packet->stamp.ongoing} : link::Origin{parts_.self.id()};
     return link && !link->send_frame(origin, frame, packet ? packet->payload.size() : 0);
+  }
+  bool send_unshaped(RouterId neighbor, Bytes frames) override {
+    link::Link* link = parts_.links.find(neighbor);
+    return link && link->session() && link->session()->send_unshaped(frames);
   }
   bool send_control(RouterId neighbor, Bytes message) override {
     link::Link* link = parts_.links.find(neighbor);

@@ -12,6 +12,8 @@ class Insider {
  public:
   // Queues any frame for any neighbour, with no entry in the packet log. False if the link is down or full.
   virtual bool send_frame(RouterId neighbor, Bytes frame) = 0;
+  // Sends one datagram of frames at once, past the queue. False if the link is down or its window is full.
+  virtual bool send_unshaped(RouterId neighbor, Bytes frames) = 0;
   // Puts any bytes on the control stream, as one message. False if the link is down or its stream is backed up.
   virtual bool send_control(RouterId neighbor, Bytes message) = 0;
   // Enters a packet that was taken over as an honest loss would be entered: in statements and on reports.
@@ -38,7 +40,9 @@ class Stage {
 
   // A transit packet, already logged as taken. Unless a loss is noted, statements will say that it was passed on.
   virtual bool on_transit(Insider&, const wire::Packet&) { return true; }
-  // Another router's report, on its way back to the ingress.
+  // The route that this router is about to stamp on a packet.
+  virtual const Route& on_route(const Route& chosen) { return chosen; }
+  // A report, this router's or another's, on its way back to the ingress.
   virtual bool on_report(Insider&, Bytes /*frame*/) { return true; }
   // This router's statement, before it is signed.
   virtual void on_statement(Insider&, Bytes /*subject*/, pb::Statement&) {}

@@ -10,16 +10,13 @@ Compromise::Compromise(const scenario::Plan& plan, RouterId self, LabClock clock
       self_(self),
       clock_(clock),
       harm_file_(harm_file),
-      harm_(
-          plan.topology()[self].name, [this](RouterId router) { return plan_.key_seed(router, generation(router)); },
-          [this](const std::string& line) { harm_file_.write(line + "\n"); }),
+      oracle_([this](RouterId router) { return plan_.key_seed(router, generation(router)); },
+              [this](Bytes packet) { return plan_.owner_of(packet); }),
+      harm_(plan.topology()[self].name, oracle_, [this](const std::string& line) { harm_file_.write(line + "\n"); }),
       attacker_({.self = self,
                  .seed = plan.secret("attacker", number(self)),
-                 .customer_of = [this](Bytes packet) { return customer_of(packet); },
-                 .on_harm =
-                     [this](const wire::Packet& packet) {
-                       harm_.record(packet, customer_of(packet.payload), clock_.now());
-                     }}) {}
+                 .owner_of = [this](const wire::Packet& packet) { return oracle_.owner_of(packet); },
+                 .on_harm = [this](const wire::Packet& packet) { harm_.record(packet, clock_.now()); }}) {}
 
 void Compromise::apply(const Cue& cue) {
   if (cue.is(Kind::kPardon) && cue.begins) {
@@ -50,12 +47,6 @@ void Compromise::enlist_all() {
     attacker_.enlist(
         {router, plan_.key_seed(router, generation(router)), plan_.certificate(router, generation(router))});
   }
-}
-
-std::string_view Compromise::customer_of(Bytes packet) const {
-  const auto customer = scenario::customer_of(packet);
-  if (!customer || static_cast<size_t>(*customer) >= plan_.customers().size()) return {};
-  return plan_.customers()[static_cast<size_t>(*customer)];
 }
 
 }  // namespace tallymesh::lab

@@ -24,7 +24,6 @@ class Compromise {
 
  private:
   void enlist_all();
-  std::string_view customer_of(Bytes packet) const;
 
   const scenario::Plan& plan_;
   RouterId self_;
@@ -32,6 +31,7 @@ class Compromise {
   Log harm_file_;
   std::map<RouterId, uint32_t> pardons_;
   std::set<RouterId> compromised_;
+  attack::Oracle oracle_;
   attack::HarmRecorder harm_;
   attack::Attacker attacker_;
 };
