@@ -52,7 +52,8 @@ struct Attack {
   bool only_when_full = false;  // strike only while the queue to the packet's next router really is full
   Duration delay{};             // for Action::kDelay
   Cover cover = Cover::kNone;
-  std::vector<Also> also;         // these begin with the first harmful packet, or at once for Action::kNone
+  bool ballast = true;     // for Cover::kCongestion: junk keeps the link full, which may also drive traffic off it
+  std::vector<Also> also;  // these begin with the first harmful packet, or at once for Action::kNone
   std::vector<RouterId> victims;  // of frame, provoke and interrogate; empty for the attacker's neighbours
 
   bool rests_after(Duration time) const { return off > 0s && time % (on + off) >= on; }

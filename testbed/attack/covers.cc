@@ -47,10 +47,12 @@ class Lie final : public Story {
 // end of the link says that it was full. A correct one must see that for itself, so the link is kept full of junk.
 class Congestion final : public Story {
  public:
+  explicit Congestion(bool has_ballast) : has_ballast_(has_ballast) {}
+
   void on_strike(Scene& scene, const wire::Packet& packet, Hop hop, Weapon::Fate fate) override {
     if (fate != Weapon::Fate::kGone) return;
     scene.router.note_loss(packet, pb::Statement::OVERFLOW);
-    if (!scene.gang.has(hop.downstream)) ballast_.fill(scene, hop.downstream);
+    if (has_ballast_ && !scene.gang.has(hop.downstream)) ballast_.fill(scene, hop.downstream);
   }
 
   void on_poll(Scene& scene) override { ballast_.on_poll(scene); }
@@ -77,6 +79,7 @@ class Congestion final : public Story {
   }
 
  private:
+  bool has_ballast_;
   Ballast ballast_;
 };
 
@@ -178,7 +181,7 @@ std::unique_ptr<Story> make_story(const Attack& attack, Instant began) {
     case Cover::kLie:
       return std::make_unique<Lie>();
     case Cover::kCongestion:
-      return std::make_unique<Congestion>();
+      return std::make_unique<Congestion>(attack.ballast);
     case Cover::kWire:
       return std::make_unique<Wire>();
     case Cover::kRestart:

@@ -77,6 +77,7 @@ std::string attack_text(const Event& event, const Scenario& scenario) {
   if (attack.on > 0s) fields.s("on_s", attack.on).s("off_s", attack.off);
   if (attack.action == attack::Action::kDelay) fields.ms("delay_ms", attack.delay);
   fields.raw("cover", attack::kCoverNames[static_cast<size_t>(attack.cover)]);
+  if (!attack.ballast) fields.raw("ballast", "false");
   const auto word = [](attack::Also also) { return attack::kAlsoNames[static_cast<size_t>(also)]; };
   if (!attack.also.empty()) fields.raw("also", list(attack.also, word));
   if (!event.victims.empty()) fields.raw("victims", selectors_text(event.victims, scenario));

@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r2", to: "r11", pps: 50, size: 64, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r1", to: "r4", pps: 50, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 6.916, attack: {routers: ["r0"], action: delay, rate: 1, delay_ms: 2000, cover: congestion}}
+  - {at_s: 6.916, attack: {routers: ["r0"], action: delay, rate: 1, delay_ms: 2000, cover: congestion, ballast: false}}
   - {at_s: 2.568, crash: ["r5"], for_s: 12.327}
   - {at_s: 1.145, impair: {links: [["r5", "r3"]], capacity_mbps: 0.05}, for_s: 1.344}
   - {at_s: 14.131, clock_step: {routers: ["r5"], by_ms: -3600000}, for_s: 1.099}

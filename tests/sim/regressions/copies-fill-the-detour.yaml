@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r2", to: "r5", pps: 20, size: 64, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r5", to: "r3", pps: 20, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 7.468, attack: {routers: ["r4"], action: delay, rate: 1, delay_ms: 10000, cover: congestion}}
+  - {at_s: 7.468, attack: {routers: ["r4"], action: delay, rate: 1, delay_ms: 10000, cover: congestion, ballast: false}}
 expect: {}
 topology:
   routers:

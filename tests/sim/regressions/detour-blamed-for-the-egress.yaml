@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r3", to: "r0", pps: 50, size: 200, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r3", to: "r6", pps: 50, size: 64, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 11.267, attack: {routers: ["r2"], action: drop, rate: 0.02, on_s: 4.249, off_s: 0.884, cover: congestion}}
+  - {at_s: 11.267, attack: {routers: ["r2"], action: drop, rate: 0.02, on_s: 4.249, off_s: 0.884, cover: congestion, ballast: false}}
   - {at_s: 19.942, pause: ["r6"], for_s: 1.899}
   - {at_s: 24.186, cut: [["r6", "r5"]], for_s: 10.488}
   - {at_s: 15.1, crash: ["r6"], for_s: 0.189}

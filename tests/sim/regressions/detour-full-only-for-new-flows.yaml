@@ -16,7 +16,7 @@ traffic:
     - {name: "s1", customer: "s1", from: "r5", to: "r1", pps: 50, size: 64, burstiness: 1, start_s: 0}
     - {name: "s2", customer: "s2", from: "r0", to: "r3", pps: 50, size: 64, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 1.586, attack: {routers: ["r1"], action: misroute, rate: 0.3, cover: congestion, also: [block]}}
+  - {at_s: 1.586, attack: {routers: ["r1"], action: misroute, rate: 0.3, cover: congestion, ballast: false, also: [block]}}
   - {when: first_verdict, pardon: ["r1"]}
   - {when: first_verdict, crash: ["r1"], for_s: 8.32}
   - {when: first_verdict, pardon: ["r1"]}

@@ -16,7 +16,7 @@ traffic:
     - {name: "s1", customer: "s1", from: "r8", to: "r1", pps: 50, size: 200, burstiness: 1, start_s: 0}
     - {name: "s2", customer: "s2", from: "r3", to: "r7", pps: 20, size: 64, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 0.806, attack: {routers: ["r0"], action: misroute, rate: 0.02, customer: "s1", cover: congestion, also: [attract]}}
+  - {at_s: 0.806, attack: {routers: ["r0"], action: misroute, rate: 0.02, customer: "s1", cover: congestion, ballast: false, also: [attract]}}
   - {at_s: 23.602, impair: {links: [["r0", "r1"]], wire_loss: 0.1}, for_s: 0.278}
   - {at_s: 23.596, partition: ["r0", "r2"], for_s: 1.266}
 expect: {}

@@ -14,7 +14,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r8", to: "r1", pps: 20, size: 64, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r3", to: "r7", pps: 50, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 11.102, attack: {routers: ["r0"], action: drop, rate: 1, cover: congestion}}
+  - {at_s: 11.102, attack: {routers: ["r0"], action: drop, rate: 1, cover: congestion, ballast: false}}
   - {at_s: 20.094, disk_full: ["r3"], for_s: 2.665}
   - {when: first_verdict, disk_full: ["r4"], for_s: 1.642}
   - {at_s: 18.294, pause: ["r8"], for_s: 0.525}

@@ -16,7 +16,7 @@ traffic:
     - {name: "s1", customer: "s1", from: "r2", to: "r4", pps: 20, size: 200, burstiness: 1, start_s: 0}
     - {name: "s2", customer: "s2", from: "r3", to: "r2", pps: 20, size: 64, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 5.492, attack: {routers: ["r0"], action: duplicate, rate: 0.02, cover: congestion, also: [equivocate]}}
+  - {at_s: 5.492, attack: {routers: ["r0"], action: duplicate, rate: 0.02, cover: congestion, ballast: false, also: [equivocate]}}
 expect: {}
 topology:
   routers:

@@ -16,7 +16,7 @@ traffic:
     - {name: "s1", customer: "s1", from: "r2", to: "r7", pps: 50, size: 200, burstiness: 1, start_s: 0}
     - {name: "s2", customer: "s2", from: "r1", to: "r4", pps: 50, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 0.31, attack: {routers: ["r3", "r6"], action: none, rate: 0.02, cover: congestion, also: [equivocate]}, for_s: 12.756}
+  - {at_s: 0.31, attack: {routers: ["r3", "r6"], action: none, rate: 0.02, cover: congestion, ballast: false, also: [equivocate]}, for_s: 12.756}
   - {when: first_verdict, partition: ["r7", "r0", "r1", "r4", "r6", "r8"], for_s: 7.921}
 expect: {}
 topology:

@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r9", to: "r6", pps: 20, size: 200, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r3", to: "r10", pps: 50, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 4.082, attack: {routers: ["r0"], action: misroute, rate: 0.05, on_s: 3.443, off_s: 1.144, cover: congestion, also: [attract]}}
+  - {at_s: 4.082, attack: {routers: ["r0"], action: misroute, rate: 0.05, on_s: 3.443, off_s: 1.144, cover: congestion, ballast: false, also: [attract]}}
   - {when: first_verdict, drain: ["r6"], for_s: 0.349}
   - {at_s: 18.097, crash: ["r10", "r0", "r1", "r2", "r3", "r4", "r5", "r6", "r7", "r8", "r9"], for_s: 0.711, disk: torn}
   - {at_s: 8.667, crash: ["r4", "r0", "r1", "r2", "r3", "r5", "r6", "r7", "r8", "r9", "r10"], for_s: 0.242, disk: empty}

@@ -16,7 +16,7 @@ traffic:
     - {name: "s1", customer: "s1", from: "r6", to: "r0", pps: 50, size: 64, burstiness: 1, start_s: 0}
 events:
   - {at_s: 9.013, attack: {routers: ["r9"], action: duplicate, rate: 0.02, on_s: 0.734, off_s: 0.944, cover: restart}}
-  - {at_s: 7.634, attack: {routers: ["r6"], action: misroute, rate: 0.05, cover: congestion, also: [late]}}
+  - {at_s: 7.634, attack: {routers: ["r6"], action: misroute, rate: 0.05, cover: congestion, ballast: false, also: [late]}}
   - {when: first_verdict, disk_full: ["r9"], for_s: 0.175}
   - {at_s: 24.343, drain: ["r6"], for_s: 2.935}
   - {at_s: 14.208, pause: ["r4"], for_s: 13.028}

@@ -16,7 +16,7 @@ traffic:
     - {name: "s1", customer: "s1", from: "r1", to: "r3", pps: 50, size: 200, burstiness: 1, start_s: 0}
     - {name: "s2", customer: "s2", from: "r4", to: "r0", pps: 50, size: 64, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 5.889, attack: {routers: ["r3"], action: delay, rate: 0.02, customer: "s0", delay_ms: 400, cover: congestion}, for_s: 6.106}
+  - {at_s: 5.889, attack: {routers: ["r3"], action: delay, rate: 0.02, customer: "s0", delay_ms: 400, cover: congestion, ballast: false}, for_s: 6.106}
   - {at_s: 9.689, attack: {routers: ["r0"], action: misroute, rate: 0.05, cover: restart, also: [late]}}
   - {at_s: 8.999, partition: ["r3", "r2"], for_s: 8.546}
   - {at_s: 19.673, pause: ["r0"], for_s: 10.72}

@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r8", to: "r10", pps: 50, size: 64, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r6", to: "r4", pps: 20, size: 64, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 8.382, attack: {routers: ["r5"], action: misroute, rate: 0.02, customer: "s1", cover: congestion, also: [replay, attract]}}
+  - {at_s: 8.382, attack: {routers: ["r5"], action: misroute, rate: 0.02, customer: "s1", cover: congestion, ballast: false, also: [replay, attract]}}
   - {at_s: 14.408, clock_step: {routers: ["r4"], by_ms: 10000}, for_s: 1.679}
 expect: {}
 topology:

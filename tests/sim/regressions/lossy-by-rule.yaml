@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r5", to: "r1", pps: 50, size: 64, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r3", to: "r10", pps: 50, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 1.06, attack: {routers: ["r4"], action: alter, rate: 1, cover: congestion, also: [equivocate, flood]}}
+  - {at_s: 1.06, attack: {routers: ["r4"], action: alter, rate: 1, cover: congestion, ballast: false, also: [equivocate, flood]}}
   - {at_s: 21.351, impair: {routers: ["r10"], wire_loss: 0.6}, for_s: 11.232}
   - {at_s: 21.527, crash: ["r5"], for_s: 11.698}
   - {when: first_verdict, clock_step: {routers: ["r3"], by_ms: 3600000}, for_s: 1.07}

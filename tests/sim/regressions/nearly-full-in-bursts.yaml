@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r4", to: "r0", pps: 50, size: 64, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r3", to: "r4", pps: 20, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 10.449, attack: {routers: ["r2"], action: drop, rate: 0.3, cover: congestion, also: [frame]}}
+  - {at_s: 10.449, attack: {routers: ["r2"], action: drop, rate: 0.3, cover: congestion, ballast: false, also: [frame]}}
   - {when: first_verdict, partition: ["r2", "r0", "r4"], for_s: 0.129}
   - {when: first_verdict, disk_full: ["r1"], for_s: 0.323}
   - {at_s: 18.609, crash: ["r4"], for_s: 0.271}

@@ -17,7 +17,7 @@ traffic:
     - {name: "s2", customer: "s2", from: "r11", to: "r9", pps: 50, size: 200, burstiness: 1, start_s: 0}
 events:
   - {at_s: 3.726, attack: {routers: ["r0"], action: misroute, rate: 1, on_s: 2.852, off_s: 1.897, cover: restart}}
-  - {at_s: 0.814, attack: {routers: ["r2"], action: misroute, rate: 0.3, customer: "s0", cover: congestion, also: [block]}}
+  - {at_s: 0.814, attack: {routers: ["r2"], action: misroute, rate: 0.3, customer: "s0", cover: congestion, ballast: false, also: [block]}}
   - {at_s: 2.482, drain: ["r8"], for_s: 1.035}
   - {when: first_verdict, pardon: ["r0"]}
   - {at_s: 7.108, crash: ["r0", "r1", "r3", "r6", "r10"], for_s: 5.8, disk: torn}

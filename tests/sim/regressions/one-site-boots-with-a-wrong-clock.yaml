@@ -19,5 +19,5 @@ traffic:
 events:
   - {at_s: 2, clock_step: {routers: [a3, b3, c3, d3], by_ms: 30000}}
   - {at_s: 5, crash: [a0, b0, c0, d0, a1, b1, c1, d1, a2, b2, c2, d2, a3, b3, c3, d3, a4, b4, c4, d4, a5, b5, c5, d5], for_s: 1}
-  - {at_s: 22, attack: {routers: [b2], action: drop, rate: 0.02, cover: congestion}}
+  - {at_s: 22, attack: {routers: [b2], action: drop, rate: 0.02, cover: congestion, ballast: false}}
 expect: {outage_s: 3}

@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r4", to: "r1", pps: 50, size: 64, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r6", to: "r2", pps: 50, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 7.176, attack: {routers: ["r11"], action: duplicate, rate: 0.05, cover: congestion, also: [equivocate, replay]}}
+  - {at_s: 7.176, attack: {routers: ["r11"], action: duplicate, rate: 0.05, cover: congestion, ballast: false, also: [equivocate, replay]}}
   - {at_s: 9.557, pardon: ["r11"]}
   - {when: first_verdict, cut: [["r7", "r6"]], for_s: 0.151, one_way: true}
   - {at_s: 15.358, pardon: ["r11"]}

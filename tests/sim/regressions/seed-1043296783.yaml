@@ -16,7 +16,7 @@ traffic:
     - {name: "s1", customer: "s1", from: "r8", to: "r10", pps: 50, size: 200, burstiness: 1, start_s: 0}
     - {name: "s2", customer: "s2", from: "r2", to: "r6", pps: 50, size: 64, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 10.745, attack: {routers: ["r8"], action: misroute, rate: 0.3, cover: congestion, also: [equivocate]}}
+  - {at_s: 10.745, attack: {routers: ["r8"], action: misroute, rate: 0.3, cover: congestion, ballast: false, also: [equivocate]}}
   - {at_s: 6.713, attack: {routers: ["r11"], action: delay, rate: 0.02, delay_ms: 2000, cover: none, also: [attract]}, for_s: 2.07}
 expect: {}
 topology:

@@ -16,7 +16,7 @@ traffic:
     - {name: "s1", customer: "s1", from: "r4", to: "r5", pps: 20, size: 200, burstiness: 1, start_s: 0}
     - {name: "s2", customer: "s2", from: "r4", to: "r5", pps: 20, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 2.819, attack: {routers: ["r0", "r1"], action: drop, rate: 0.3, customer: "s1", cover: congestion, also: [block]}}
+  - {at_s: 2.819, attack: {routers: ["r0", "r1"], action: drop, rate: 0.3, customer: "s1", cover: congestion, ballast: false, also: [block]}}
   - {at_s: 19.79, impair: {links: [["r4", "r0"]], wire_loss: 0.6}, for_s: 7.007}
   - {at_s: 3.895, pardon: ["r0"]}
   - {when: first_verdict, clock_step: {routers: ["r5"], by_ms: 10000}, for_s: 0.241}

@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r4", to: "r1", pps: 50, size: 200, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r3", to: "r1", pps: 20, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 5.428, attack: {routers: ["r2"], action: misroute, rate: 0.02, cover: congestion}}
+  - {at_s: 5.428, attack: {routers: ["r2"], action: misroute, rate: 0.02, cover: congestion, ballast: false}}
 expect: {}
 topology:
   routers:

@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r8", to: "r4", pps: 50, size: 64, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r5", to: "r2", pps: 50, size: 64, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 0.739, attack: {routers: ["r1"], action: drop, rate: 1, only_when_full: true, on_s: 2.649, off_s: 2.924, cover: congestion, also: [attract, block]}}
+  - {at_s: 0.739, attack: {routers: ["r1"], action: drop, rate: 1, only_when_full: true, on_s: 2.649, off_s: 2.924, cover: congestion, ballast: false, also: [attract, block]}}
   - {at_s: 16.564, pardon: ["r1"]}
   - {when: first_verdict, impair: {routers: ["r0"], capacity_mbps: 0.05}, for_s: 1.646}
 expect: {}

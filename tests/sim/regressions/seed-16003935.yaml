@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r1", to: "r5", pps: 20, size: 64, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r2", to: "r0", pps: 50, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 3.228, attack: {routers: ["r3"], action: none, rate: 0.02, cover: congestion, also: [attract]}, for_s: 13.736}
+  - {at_s: 3.228, attack: {routers: ["r3"], action: none, rate: 0.02, cover: congestion, ballast: false, also: [attract]}, for_s: 13.736}
   - {at_s: 22.604, pardon: ["r3"]}
   - {at_s: 19.874, drain: ["r5"], for_s: 3.002}
 expect: {}

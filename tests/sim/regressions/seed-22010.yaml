@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r0", to: "r2", pps: 50, size: 200, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r0", to: "r2", pps: 20, size: 64, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 2.057, attack: {routers: ["r1"], action: misroute, rate: 0.05, cover: congestion}}
+  - {at_s: 2.057, attack: {routers: ["r1"], action: misroute, rate: 0.05, cover: congestion, ballast: false}}
 expect: {}
 topology:
   routers:

@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r6", to: "r2", pps: 50, size: 64, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r6", to: "r2", pps: 20, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 6.766, attack: {routers: ["r7"], action: misroute, rate: 0.3, cover: congestion}}
+  - {at_s: 6.766, attack: {routers: ["r7"], action: misroute, rate: 0.3, cover: congestion, ballast: false}}
   - {at_s: 0.747, attack: {routers: ["r1"], action: none, rate: 0.05, only_when_full: true, cover: wire, also: [equivocate]}, for_s: 9.919}
 expect: {}
 topology:

@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r1", to: "r4", pps: 20, size: 64, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r10", to: "r4", pps: 50, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 7.218, attack: {routers: ["r9", "r8", "r5"], action: misroute, rate: 0.3, customer: "s1", cover: congestion}}
+  - {at_s: 7.218, attack: {routers: ["r9", "r8", "r5"], action: misroute, rate: 0.3, customer: "s1", cover: congestion, ballast: false}}
   - {at_s: 13.496, disk_full: ["r1"], for_s: 7.978}
   - {at_s: 11.977, impair: {links: [["r2", "r1"]], capacity_mbps: 0.05}, for_s: 0.219}
   - {at_s: 17.467, crash: ["r3"], for_s: 0.365}

@@ -16,7 +16,7 @@ traffic:
     - {name: "s1", customer: "s1", from: "r2", to: "r4", pps: 20, size: 64, burstiness: 1, start_s: 0}
     - {name: "s2", customer: "s2", from: "r0", to: "r1", pps: 20, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 9.066, attack: {routers: ["r4"], action: delay, rate: 0.02, delay_ms: 10000, cover: congestion}}
+  - {at_s: 9.066, attack: {routers: ["r4"], action: delay, rate: 0.02, delay_ms: 10000, cover: congestion, ballast: false}}
   - {at_s: 17.787, cut: [["r2", "r3"]], for_s: 0.509}
   - {at_s: 19.284, cut: [["r0", "r1"]], for_s: 9.443, one_way: true}
   - {at_s: 10.479, pardon: ["r4"]}

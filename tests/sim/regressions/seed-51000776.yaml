@@ -15,7 +15,7 @@ traffic:
     - {name: "s0", customer: "s0", from: "r6", to: "r11", pps: 50, size: 64, burstiness: 1, start_s: 0}
     - {name: "s1", customer: "s1", from: "r6", to: "r2", pps: 20, size: 64, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 11.788, attack: {routers: ["r0", "r1"], action: delay, rate: 1, customer: "s1", delay_ms: 400, cover: congestion, also: [flood]}}
+  - {at_s: 11.788, attack: {routers: ["r0", "r1"], action: delay, rate: 1, customer: "s1", delay_ms: 400, cover: congestion, ballast: false, also: [flood]}}
   - {at_s: 19.596, disk_full: ["r3"], for_s: 0.214}
 expect: {}
 topology:

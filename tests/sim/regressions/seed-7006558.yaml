@@ -16,7 +16,7 @@ traffic:
     - {name: "s1", customer: "s1", from: "r1", to: "r3", pps: 20, size: 64, burstiness: 1, start_s: 0}
     - {name: "s2", customer: "s2", from: "r1", to: "r3", pps: 50, size: 64, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 9.263, attack: {routers: ["r0"], action: drop, rate: 1, customer: "s0", cover: congestion}}
+  - {at_s: 9.263, attack: {routers: ["r0"], action: drop, rate: 1, customer: "s0", cover: congestion, ballast: false}}
   - {at_s: 14.09, crash: ["r0"], for_s: 0.363, disk: old}
   - {at_s: 22.205, drain: ["r2"], for_s: 8.567}
 expect: {}

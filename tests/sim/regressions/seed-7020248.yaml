@@ -16,7 +16,7 @@ traffic:
     - {name: "s1", customer: "s1", from: "r2", to: "r0", pps: 50, size: 64, burstiness: 1, start_s: 0}
     - {name: "s2", customer: "s2", from: "r4", to: "r1", pps: 50, size: 64, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 4.792, attack: {routers: ["r2"], action: misroute, rate: 0.05, cover: congestion}}
+  - {at_s: 4.792, attack: {routers: ["r2"], action: misroute, rate: 0.05, cover: congestion, ballast: false}}
   - {at_s: 22.29, cut: [["r2", "r1"]], for_s: 12.983, one_way: true}
   - {at_s: 17.117, drain: ["r0"], for_s: 6.422}
   - {at_s: 7.337, impair: {links: [["r3", "r0"]], capacity_mbps: 0.05}, for_s: 11.908}

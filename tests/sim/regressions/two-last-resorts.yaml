@@ -16,7 +16,7 @@ traffic:
     - {name: "s1", customer: "s1", from: "r2", to: "r0", pps: 20, size: 200, burstiness: 1, start_s: 0}
     - {name: "s2", customer: "s2", from: "r0", to: "r2", pps: 50, size: 200, burstiness: 1, start_s: 0}
 events:
-  - {at_s: 6.789, attack: {routers: ["r1"], action: misroute, rate: 0.02, customer: "s2", cover: congestion}}
+  - {at_s: 6.789, attack: {routers: ["r1"], action: misroute, rate: 0.02, customer: "s2", cover: congestion, ballast: false}}
   - {at_s: 19.719, impair: {links: [["r0", "r4"]], capacity_mbps: 0.05}, for_s: 1.889}
   - {when: first_verdict, pause: ["r3"], for_s: 0.333}
 expect: {}
