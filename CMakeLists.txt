@@ -16,7 +16,8 @@ tallymesh_library(src/core/verdict tallymesh_link)
 tallymesh_library(src/core/routing tallymesh_verdict)
 tallymesh_library(src/core/tally tallymesh_routing)
 tallymesh_library(src/core/audit tallymesh_tally)
-tallymesh_library(src/core/forward tallymesh_audit)
+tallymesh_library(src/core/steer tallymesh_audit)
+tallymesh_library(src/core/forward tallymesh_steer)
 tallymesh_library(src/core/router tallymesh_forward)
 
 # Keys, certificates, configuration files and the control socket's client.

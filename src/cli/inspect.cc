@@ -30,7 +30,7 @@ int path(const Ends& ends, const Target& target) {
   require_router(ends.to, known);
   if (ends.from == ends.to) throw std::invalid_argument("name two different routers");
   Table table{
-      "routes", {"customer", "cost", "routers", "reason"}, fmt::format("{} has no route to {}.", ends.from, ends.to)};
+      "routes", {"percent", "cost", "routers", "reason"}, fmt::format("{} has no route to {}.", ends.from, ends.to)};
   for (const Json& route : status.at("routes")) {
     if (route.at("egress") == ends.to && !route.at("routers").empty()) table.rows.push_back(route);
   }
@@ -106,8 +106,7 @@ std::string event_text(const Json& event) {
   const Json routers = event.value("routers", Json::array());
   std::string what = event.value("id", "");
   if (kind == "moved") {
-    what = fmt::format("{} from {} to {}", event.value("customer", "traffic"), route_text(routers),
-                       route_text(event.value("route", Json::array())));
+    what = fmt::format("traffic from {} to {}", route_text(routers), route_text(event.value("route", Json::array())));
   } else if (kind == "epoch") {
     what = fmt::format("{} {}", event.value("epoch", 0U), event.value("excluded", ""));
   } else if (what.empty() && !routers.empty()) {
@@ -175,7 +174,7 @@ class Watch {
 };
 
 void add_path(CLI::App& app, int& status) {
-  CLI::App* command = add_command(app, "path", "Show the way that traffic takes from one router to another",
+  CLI::App* command = add_command(app, "path", "Show the ways that traffic takes from one router to another",
                                   "tally path seattle new-york");
   auto ends = std::make_shared<Ends>();
   command->add_option("FROM", ends->from, "The ingress, which is the router that is asked")->required();

@@ -59,7 +59,7 @@ Tables neighbors(const Answers& all) {
 
 Tables routes(const Answers& all) {
   return {
-      {"routes", {"router", "egress", "customer", "cost", "routers", "reason"}, "No routes.", rows_of(all, "routes")}};
+      {"routes", {"router", "egress", "percent", "cost", "routers", "reason"}, "No routes.", rows_of(all, "routes")}};
 }
 
 Tables links(const Answers& all) {
@@ -192,8 +192,8 @@ void add_show_commands(CLI::App& app, int& /*status*/) {
   const std::vector<Subject> subjects = {
       {"status", "One line for each router", "", Needs::kBriefStatus, status},
       {"neighbors", "Each router's own links, and how they fare", " --router denver", Needs::kBriefStatus, neighbors},
-      {"routes", "The route to each egress, and why if it is not the shortest", " --router denver", Needs::kFullStatus,
-       routes},
+      {"routes", "The routes to each egress, their shares, and why if not the shortest", " --router denver",
+       Needs::kFullStatus, routes},
       {"links", "Every link of the mesh, as one router knows them", " --json", Needs::kOneMap, links},
       {"segments", "The tallies of routes in use, and the segments that they cover", " --router denver",
        Needs::kFullStatus, segments},

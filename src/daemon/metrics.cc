@@ -74,7 +74,7 @@ void add_traffic(Families& all, const pb::Counters& counters) {
 void add_work(Families& all, const pb::Counters& counters) {
   Family(all, "tallymesh_traces_total", "Traces begun here.").add(counters.traces());
   Family(all, "tallymesh_copies_total", "Copies made for cross-examination.").add(counters.copies_made());
-  Family(all, "tallymesh_moves_total", "Times that the route watch moved traffic.").add(counters.moves());
+  Family(all, "tallymesh_moves_total", "Times that the steering loop moved traffic.").add(counters.moves());
   Family(all, "tallymesh_path_searches_total", "Shortest-path searches.").add(counters.path_searches());
   Family(all, "tallymesh_epochs_sealed_total", "Epochs sealed.").add(counters.epochs_sealed());
   Family(all, "tallymesh_epochs_skipped_total", "Epochs skipped.").add(counters.epochs_skipped());

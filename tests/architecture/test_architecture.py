@@ -9,7 +9,7 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
-CORE = ["base", "crypto", "wire", "link", "verdict", "routing", "tally", "audit", "forward", "router"]
+CORE = ["base", "crypto", "wire", "link", "verdict", "routing", "tally", "audit", "steer", "forward", "router"]
 LAB_ONLY = ["attack", "checks", "lab", "node", "sim", "scenario"]
 
 # C functions are allowed by name, so that a new one has to be argued for here.

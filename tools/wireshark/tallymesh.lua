@@ -9,7 +9,7 @@ local PORT, GREETING, SEALED = 7475, 0x11, 0x12
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local NOTHING, FRAMES, CHUNK = 0, 1, 2
 local PACKET, REPORT = 1, 2
-local HAS_TIME, HAS_LAG, HAS_STRAY, DROPPED_SOME, DROPPED_ALL = 3, 6, 4, 1, 2 -- bit numbers
+local HAS_TIME, HAS_LAG, HAS_STRAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 4, 1, 2, 4 -- bit numbers
 
 local function has(flags, number) return bit.band(flags, bit.lshift(1, number)) ~= 0 end
 
@@ -53,7 +53,7 @@ field("doubled", "string", "Doubled")
 field("note", "uint8", "Loss note from position")
 field("saw_full", "bool", "Saw the link full", 8, nil, 1)
 field("saw_full_of_ongoing", "bool", "Saw it full of ongoing flows", 8, nil, 8)
-field("swamped", "bool", "The next link is swamped", 8, nil, 16)
+field("load", "uint8", "Load of the next link, in 64ths of its capacity")
 field("dropped", "string", "Dropped from a full queue")
 tallymesh.fields = fields
 
@@ -158,9 +158,9 @@ local function show_note(frame, tree, first, missing)
   local _, note = frame:show(tree, "note", 1)
   local flags = frame:show(note, "saw_full", 1)
   note:add(fields.saw_full_of_ongoing, frame:since(frame.at - 1))
-  note:add(fields.swamped, frame:since(frame.at - 1))
   if has(flags, DROPPED_ALL) then note:add(fields.dropped, frame:since(frame.at - 1), missing or "") end
   if has(flags, DROPPED_SOME) then frame:show_set(note, "dropped", first) end
+  if has(flags, HAS_LOAD) then frame:show(note, "load", 1) end
   frame:show(note, "tag", 4)
 end
 

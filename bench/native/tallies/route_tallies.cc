@@ -54,13 +54,11 @@ struct Node final : link::Listener, verdict::Ledger::Listener {
   tally::LossNotes notes;
 };
 
-class RouteTallies final : public Scheme, tally::IngressTallies::Listener {
+class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally::Observer {
  public:
   explicit RouteTallies(uint64_t capacity_bps)
       : nodes_(make_nodes(capacity_bps)),
-        table_(nodes_[0]->self, clock_, nodes_[0]->counters, topology_, nodes_[0]->ledger.excluded(), [](auto&) {}),
-        watch_(clock_, nodes_[0]->random, table_),
-        ingress_(nodes_[0]->context, watch_, *this),
+        ingress_(nodes_[0]->context, *this, *this),
         egress_(nodes_.back()->context),
         fullness_(const_cast<link::Health&>(nodes_[kMiddle + 1]->links.find(kRoute[kMiddle])->health()).fullness) {}
 
@@ -87,7 +85,6 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener {
       costs.bytes += (kRouters - 1) * wire::packet_overhead(kRouters);
       carry({}, Fate::kArrives);
     }
-    watch_.poll();
     for (const auto& node : nodes_) node->log.poll(), node->notes.poll();
     ingress_.for_each([&](const Route&, const auto& totals) { findings.noted = totals.noted; });
   }
@@ -130,14 +127,14 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener {
      : damage.kind == Kind::kAltered ? harm.altered
                                      : harm.invented) += damage.count;
   }
+  void on_outcomes(const Route&, std::span<const tally::Outcome>) override {}
+  void on_report(const Route&, std::span<const wire::Note>) override {}
   void on_silence(const Route&) override {}
   void on_link_failure(const Route&, size_t) override {}
 
   Clock clock_{kStart, MeshTime(24h)};
   routing::Topology topology_;
   std::vector<std::unique_ptr<Node>> nodes_;
-  routing::RouteTable table_;
-  routing::RouteWatch watch_;
   tally::IngressTallies ingress_;
   tally::EgressTallies egress_;
   link::FullnessMeter& fullness_;  // a session would feed it

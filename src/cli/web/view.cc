@@ -49,11 +49,11 @@ void add_congestion(Json& troubles, const Account& account, double end) {
 }
 
 // Too many are thinned evenly, so that the timeline does not seem to fall calm where the list was cut.
-void add_moves(Json& rows, const Accounts& accounts, bool for_one_customer) {
+void add_moves(Json& rows, const Accounts& accounts, bool for_load) {
   std::vector<const incident::TimedEvent*> moves;
   for (const Account& account : accounts.heard) {
     for (const incident::TimedEvent& timed : account.events) {
-      if (timed.event.event() == "moved" && timed.event.customer().empty() != for_one_customer) moves.push_back(&timed);
+      if (timed.event.event() == "moved" && timed.event.for_load() == for_load) moves.push_back(&timed);
     }
   }
   std::ranges::sort(moves, {}, &incident::TimedEvent::t);
@@ -66,7 +66,7 @@ void add_moves(Json& rows, const Accounts& accounts, bool for_one_customer) {
 // The few that flee from harm must not be thinned out among the many that follow congestion.
 Json moves_in(const Accounts& accounts) {
   Json rows = Json::array();
-  for (const bool for_one_customer : {true, false}) add_moves(rows, accounts, for_one_customer);
+  for (const bool for_load : {false, true}) add_moves(rows, accounts, for_load);
   return rows;
 }
 

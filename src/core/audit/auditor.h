@@ -8,16 +8,16 @@
 namespace tallymesh::audit {
 
 struct Auditor {
-  Auditor(tally::Context shared, routing::RouteTable& table, routing::RouteWatch& watch)
+  Auditor(tally::Context shared, routing::RouteTable& table, tally::Observer& observer, Inquest::Listener& listener)
       : context(std::move(shared)),
         log(context.clock, context.secret, context.trace_age() + limits::kLogSlack),
-        ingress(context, watch, inquest),
+        ingress(context, observer, inquest),
         egress(context),
         notes(context),
         excuses(context),
         tracer(context, log, excuses, [this](auto&&... trouble) { inquest.on_trouble(trouble...); }),
         examiner(context, table),
-        inquest(context, tracer, table, examiner) {}
+        inquest(context, tracer, listener, examiner) {}
   Auditor(const Auditor&) = delete;
 
   // The tallies are polled by the forwarder, which sends their markers and reports.

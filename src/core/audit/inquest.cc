@@ -38,7 +38,7 @@ void Inquest::on_damage(const Route& route, const tally::Damage& damage) {
     Harm& harm = known.victims.try_emplace(damage.sender.customer, Harm{.first = now}).first->second;
     harm.packets[static_cast<size_t>(damage.kind)] += damage.count;
     harm.last = now;
-    harm.quarter = damage.sender.quarter;
+    harm.bucket = damage.sender.bucket;
   }
   known.saw_malice |= damage.kind != tally::Damage::Kind::kDropped;
   if (const auto hop = accused_hop(route)) react(route, known, hop, "a link on it was accused");
@@ -91,7 +91,7 @@ void Inquest::on_link_failure(const Route& route, size_t hop) {
   const Instant now = context_.clock.now();
   Occasions& failures = failures_.try_emplace(route.back(), limits::kOccasionSpacing, kFailureWindow).first->second;
   if (failures.any_since(now - limits::kOccasionSpacing) || failures.add(now) < limits::kOccasionsToAct) return;
-  table_.shun({route, suspects_near(route, hop), "links on the way keep failing"});
+  listener_.on_suspicion(route, suspects_near(route, hop), "links on the way keep failing");
 }
 
 void Inquest::on_trouble(const Route& route, size_t hop, std::string_view why) {
@@ -132,7 +132,7 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   if (hop) known.is_proven = is_proven;
   std::vector<RouterId> suspects = hop ? suspects_near(route, *hop) : std::vector<RouterId>();
   examiner_.examine(route, known.customers(), is_proven ? suspects : std::vector<RouterId>(), known.saw_malice);
-  table_.shun({route, std::move(suspects), std::string(why)});
+  listener_.on_suspicion(route, std::move(suspects), why);
 }
 
 // Up to k routers in a row can agree on where the trouble shall seem to lie.

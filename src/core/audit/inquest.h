@@ -12,11 +12,20 @@ namespace tallymesh::audit {
 
 class Inquest final : public tally::IngressTallies::Listener {
  public:
+  // Whoever chooses routes.
+  class Listener {
+   public:
+    // Traffic to the route's egress should leave it. Without suspects, the trouble could be anywhere on it.
+    virtual void on_suspicion(const Route& route, std::vector<RouterId> suspects, std::string_view why) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
   struct Harm {
     std::array<uint64_t, 4> packets{};  // by tally::Damage::Kind
     Instant first{};
     Instant last{};
-    routing::Quarter quarter = 0;
+    tally::BucketId bucket = 0;
   };
   struct Case {
     std::map<CustomerId, Harm> victims;
@@ -34,8 +43,8 @@ class Inquest final : public tally::IngressTallies::Listener {
     std::vector<CustomerId> customers() const;
   };
 
-  Inquest(tally::Context& context, Tracer& tracer, routing::RouteTable& table, Examiner& examiner)
-      : context_(context), tracer_(tracer), table_(table), examiner_(examiner) {}
+  Inquest(tally::Context& context, Tracer& tracer, Listener& listener, Examiner& examiner)
+      : context_(context), tracer_(tracer), listener_(listener), examiner_(examiner) {}
 
   // At the ingress.
   void on_damage(const Route& route, const tally::Damage& damage) override;
@@ -63,7 +72,7 @@ class Inquest final : public tally::IngressTallies::Listener {
 
   tally::Context& context_;
   Tracer& tracer_;
-  routing::RouteTable& table_;
+  Listener& listener_;
   Examiner& examiner_;
   std::map<Route, Case> cases_;
   std::map<RouterId, Occasions> failures_;  // by egress

@@ -88,11 +88,9 @@ inline constexpr Duration kWireProbation = 30s;  // both double with each relaps
 inline constexpr Duration kExcuseProbation = 10min;
 inline constexpr uint32_t kLastLinkVersion = 31;  // 16 relapses, after weeks of probation: then it needs a new key
 
-// The route watch.
-inline constexpr double kWatchedLoss = 0.0125;  // well under 2%, so that chance cannot hide 2% for long
-inline constexpr double kHeavyLoss = 0.25;      // ongoing flows that lose this much cannot wait for the watch
-inline constexpr double kSwampedLoss = 0.05;    // of all packets, dropped by one queue in a second
-inline constexpr Duration kWatchHalfLife = 8s;
+// Steering.
+inline constexpr double kNotedLoad = 0.7;  // of its capacity. Below this a link has room, and reports do not mention it
+inline constexpr double kHeavyLoss = 0.25;  // traffic that loses this much starves
 inline constexpr Duration kDetourTime = 10min;
 
 // Epochs.

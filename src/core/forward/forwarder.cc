@@ -7,14 +7,13 @@ using Fate = tally::PacketLog::Fate;
 
 }  // namespace
 
-Forwarder::Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routing::RouteWatch& watch,
-                     const Customers& customers, Egresses egresses, size_t mtu, std::function<void(Bytes)> deliver)
+Forwarder::Forwarder(audit::Auditor& auditor, steer::Steering& steering, const Customers& customers, Egresses egresses,
+                     size_t mtu, std::function<void(Bytes)> deliver)
     : auditor_(auditor),
       context_(auditor.context),
       counters_(context_.counters),
       self_(context_.self.id()),
-      table_(table),
-      watch_(watch),
+      steering_(steering),
       customers_(customers),
       egresses_(std::move(egresses)),
       mtu_(mtu),
@@ -34,13 +33,12 @@ void Forwarder::on_customer_packet(Bytes packet) {
   const bool ongoing = flows_.is_ongoing(header->flow);
   if (!intake_.admits(context_.clock.now(), context_.links.strain().share(), ongoing))
     return counters_.count(Drop::kShed);
-  const tally::Sender sender{customers_.of(header->source), routing::quarter_of(header->flow, ongoing), false, ongoing};
-  const Route& route = table_.route(*egress, sender.customer, sender.quarter);
+  const auto [route, bucket] = steering_.steer(*egress, header->flow, packet.size());
   if (route.empty()) return counters_.count(Drop::kNoRoute);
-  if (!ongoing) watch_.balancer().on_offered(*egress, packet.size());
-  originate(sender.ongoing ? watch_.spillways().steer(route, packet.size()) : route, packet, sender);
+  const tally::Sender sender{customers_.of(header->source), bucket, false, ongoing};
+  originate(route, packet, sender);
   for (const Route* through : auditor_.examiner.copies(*egress, sender.customer, packet.size())) {
-    originate(*through, packet, {sender.customer, sender.quarter, true, sender.ongoing});
+    originate(*through, packet, {sender.customer, sender.bucket, true, sender.ongoing});
   }
 }
 
@@ -172,8 +170,7 @@ Route Forwarder::route_of(Bytes packet) {
   const auto header = wire::IpHeader::parse(packet);
   const auto egress = header ? egresses_.of(*header) : std::nullopt;
   if (!header || !egress) return {};
-  return table_.route(*egress, customers_.of(header->source),
-                      routing::quarter_of(header->flow, flows_.knows(header->flow)));
+  return steering_.route_of(*egress, header->flow);
 }
 
 void Forwarder::poll() {
@@ -182,6 +179,7 @@ void Forwarder::poll() {
   for (const auto& [route, ongoing] : auditor_.ingress.poll()) {
     originate(route, {}, {.is_copy = true, .ongoing = ongoing});
   }
+  for (const Route& route : steering_.poll()) originate(route, {}, {.is_copy = true, .ongoing = true});
 }
 
 }  // namespace tallymesh::forward

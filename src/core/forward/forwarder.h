@@ -12,7 +12,7 @@
 #include "forward/flow_filter.h"
 #include "forward/intake.h"
 #include "forward/route_filter.h"
-#include "routing/spillways.h"
+#include "steer/steering.h"
 
 namespace tallymesh::forward {
 
@@ -30,8 +30,8 @@ class Forwarder {
     std::function<const Route&(const Route&)> on_route;
   };
 
-  Forwarder(audit::Auditor& auditor, routing::RouteTable& table, routing::RouteWatch& watch, const Customers& customers,
-            Egresses egresses, size_t mtu, std::function<void(Bytes)> deliver);
+  Forwarder(audit::Auditor& auditor, steer::Steering& steering, const Customers& customers, Egresses egresses,
+            size_t mtu, std::function<void(Bytes)> deliver);
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
@@ -47,7 +47,7 @@ class Forwarder {
   void note_loss(const wire::Packet& packet, tally::PacketLog::Fate fate);
 
   Route route_of(Bytes packet);
-  // Sends the tallies' reports and markers.
+  // Sends the tallies' reports and markers, and the steering loop's probes.
   void poll();
 
  private:
@@ -63,8 +63,7 @@ class Forwarder {
   tally::Context& context_;
   Counters& counters_;
   RouterId self_;
-  routing::RouteTable& table_;
-  routing::RouteWatch& watch_;
+  steer::Steering& steering_;
   const Customers& customers_;
   Egresses egresses_;
   size_t mtu_;

@@ -31,6 +31,13 @@ void Link::on_synced() {
 }
 
 void Link::poll() {
+  if (terms_.capacity_bps > 0) {
+    constexpr double kSmoothing = 0.5;  // seconds
+    const double elapsed = seconds(context_.clock.now() - std::exchange(polled_, context_.clock.now()));
+    const double busy =
+        8 * static_cast<double>(std::exchange(offered_bytes_, 0)) / static_cast<double>(terms_.capacity_bps);
+    load_ = (load_ * kSmoothing + busy) / (kSmoothing + elapsed);
+  }
   if (!session_) return greeter_.poll();
   if (const std::string_view why = session_->poll(); !why.empty()) return close(why);
   if (state_ == State::kHeld && context_.caught_up && context_.clock.now() >= held_until_ && clocks_agree()) {
@@ -81,6 +88,7 @@ void Link::set_terms(const wire::Certificate::Link& terms) {
 
 std::optional<Drop> Link::send_frame(Origin origin, Bytes frame, size_t data_bytes) {
   if (state_ != State::kUp) return Drop::kLinkDown;
+  offered_bytes_ += data_bytes;
   if (!session_->push(origin, frame, data_bytes)) {
     health_.queue_drops += data_bytes > 0;
     health_.last_overflow = context_.clock.now();

@@ -47,6 +47,8 @@ class Link {
   BootId peer_boot() const { return peer_.boot; }
   uint32_t peer_generation() const { return peer_.generation; }
   uint32_t failures() const { return failures_; }
+  // What it has lately been offered, as a share of its capacity. 0 if it has none.
+  double load() const { return load_; }
   const Health& health() const { return health_; }
   // Null when down.
   Session* session() const { return session_.get(); }
@@ -68,6 +70,9 @@ class Link {
   Duration hold_down_{};
   Instant held_until_{};
   Instant up_since_{};
+  uint64_t offered_bytes_ = 0;  // since the last poll
+  Instant polled_{};
+  double load_ = 0;
 };
 
 }  // namespace tallymesh::link

@@ -34,11 +34,11 @@ void Journal::epoch(Epoch epoch, const std::string& digest) {
   host_.log(event);
 }
 
-void Journal::moved(const routing::RouteTable::Move& move, const std::string& customer) {
-  pb::Event event = make("moved", move.why);
-  event.set_customer(customer);
-  for (const RouterId router : move.from) event.add_routers(topology_.name_of(router));
-  for (const RouterId router : move.to) event.add_route(topology_.name_of(router));
+void Journal::moved(const Route& from, const Route& to, std::string_view why, bool is_for_load) {
+  pb::Event event = make("moved", why);
+  event.set_for_load(is_for_load);
+  for (const RouterId router : from) event.add_routers(topology_.name_of(router));
+  for (const RouterId router : to) event.add_route(topology_.name_of(router));
   host_.log(event);
 }
 

@@ -2,7 +2,8 @@
 #pragma once
 
 #include "router/host.h"
-#include "routing/route_table.h"
+#include "routing/topology.h"
+#include "verdict/excluded_set.h"
 
 namespace tallymesh {
 
@@ -15,7 +16,7 @@ class Journal {
   void record(std::string_view event, const std::string& id);
   void link(std::string_view event, RouterId neighbor, std::string_view detail);
   void epoch(Epoch epoch, const std::string& digest);
-  void moved(const routing::RouteTable::Move& move, const std::string& customer);
+  void moved(const Route& from, const Route& to, std::string_view why, bool is_for_load);
   void exclusion(std::string_view event, const std::string& id, const verdict::Exclusion& exclusion);
 
  private:

@@ -35,14 +35,14 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
       ledger(self, clock, counters, *this),
       ledger_sync(ledger, links, clock, counters, [this](RouterId router) { return topology.certificate(router); }),
       flooding(self, clock, counters, links, topology, ledger.excluded()),
-      table(self, clock, counters, topology, ledger.excluded(),
-            [this](const routing::RouteTable::Move& move) {
-              ++counters.moves;
-              journal.moved(move, customers.name_of(move.customer));
-            }),
-      watch(clock, random, table),
-      auditor({self, clock, random, counters, links, topology, ledger, config.interval}, table, watch),
-      forwarder(auditor, table, watch, customers,
+      table(self.id(), clock, counters, topology, ledger.excluded()),
+      steering(self, clock, random, table,
+               [this](const steer::Steering::Move& move) {
+                 ++counters.moves;
+                 journal.moved(move.from, move.to, move.why, move.is_for_load);
+               }),
+      auditor({self, clock, random, counters, links, topology, ledger, config.interval}, table, steering, steering),
+      forwarder(auditor, steering, customers,
                 {topology, [this](RouterId egress) { return table.distance_to(egress); },
                  [&host](const wire::IpHeader& header) { return host.next_hops(header); }},
                 customer_mtu(config.datagram_bytes), [&host](Bytes packet) { host.deliver(packet); }),
@@ -67,7 +67,7 @@ void Router::Parts::begin_new_boot() {
 }
 
 void Router::Parts::configure(const RouterConfig& config) {
-  table.set_observe_only(config.observe_only);
+  steering.set_observe_only(config.observe_only);
   forwarder.filter().set_observe_only(config.observe_only);
   customers.clear_prefixes();
   for (const Customer& customer : config.customers) customers.add(customer.name, customer.prefixes);
@@ -122,9 +122,6 @@ void Router::Parts::poll() {
     topology.poll(clock.now());
     forwarder.poll();
     auditor.poll();
-    watch.poll();
-    if (!links.strain().is_overloaded()) watch.balancer().poll();  // longer routes need more processor time
-    table.poll();
   }
   if (releases_.due(clock.now())) release_only_ways();
   ledger_sync.poll();
@@ -235,6 +232,7 @@ void Router::Parts::on_durable(const verdict::Record& record, RouterId from, con
 void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& stored_id) {
   const verdict::ExcludedSet& now = ledger.excluded();
   table.on_excluded_set_changed();
+  steering.on_excluded_set_changed(now);
   forwarder.filter().on_excluded_set_changed();
   for (const auto& [id, exclusion] : now.all()) {
     if (before.all().contains(id)) continue;
@@ -260,7 +258,7 @@ void Router::Parts::disown_dead_keys(RouterId router) {
   }
   link::Link* link = links.find(router);
   if (link && is_dead_key(router, link->peer_generation())) link->close("its key was replaced");
-  table.forgive(router);
+  steering.forgive(router);
 }
 
 void Router::Parts::on_sealed(Epoch epoch, const std::string& digest) {

@@ -39,7 +39,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   routing::Topology topology;
   routing::Flooding flooding;
   routing::RouteTable table;
-  routing::RouteWatch watch;
+  steer::Steering steering;
   audit::Auditor auditor;
   forward::Customers customers;
   forward::Forwarder forwarder;

@@ -88,7 +88,7 @@ void for_each_link(const routing::Topology& topology, Visit visit) {
   }
 }
 
-void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excluded, const routing::RouteWatch& watch,
+void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excluded, const steer::Steering& steering,
              pb::Status& status) {
   for (size_t id = 0; id < topology.size(); ++id) {
     const routing::Node& node = topology.node(wire::router_id(id));
@@ -100,10 +100,10 @@ void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excl
     pb::KnownLink& out = *status.add_links();
     name_all(topology, {link.first, link.second}, *out.mutable_ends());
     out.set_cost(std::max(edge.cost, edge.certified_cost));
-    out.set_state(verdict                    ? std::string(verdict::name_of(*verdict))
-                  : !edge.up                 ? "down"
-                  : watch.is_congested(link) ? "congested"
-                                             : "up");
+    out.set_state(verdict                       ? std::string(verdict::name_of(*verdict))
+                  : !edge.up                    ? "down"
+                  : steering.is_congested(link) ? "congested"
+                                                : "up");
   });
 }
 
@@ -115,12 +115,11 @@ void add_neighbors(const routing::Topology& topology, const link::Links& links, 
   }
 }
 
-void add_routes(const routing::Topology& topology, routing::RouteTable& table, const forward::Customers& customers,
-                pb::Status& status) {
-  for (const auto& entry : table.entries()) {
+void add_routes(const routing::Topology& topology, steer::Steering& steering, pb::Status& status) {
+  for (const auto& entry : steering.entries()) {
     pb::RouteEntry& out = *status.add_routes();
     out.set_egress(topology.name_of(entry.egress));
-    out.set_customer(customers.name_of(entry.customer));
+    out.set_percent(100 * entry.share);
     name_all(topology, entry.route, *out.mutable_routers());
     out.set_cost(routing::cost_of(topology, entry.route));
     out.set_reason(entry.why);
@@ -196,12 +195,12 @@ pb::Status Router::status(Detail detail) const {
     describe(harm, parts.clock, out);
     out.set_customer(parts.customers.name_of(customer));
     name_all(topology, route, *out.mutable_routers());
-    name_all(topology, parts.table.route(route.back(), customer, harm.quarter), *out.mutable_new_route());
+    name_all(topology, parts.steering.route_of(route.back(), harm.bucket), *out.mutable_new_route());
   }
   if (detail == Detail::kBrief) return status;
 
-  add_map(topology, parts.ledger.excluded(), parts.watch, status);
-  add_routes(topology, parts.table, parts.customers, status);
+  add_map(topology, parts.ledger.excluded(), parts.steering, status);
+  add_routes(topology, parts.steering, status);
   add_tallies(topology, parts.auditor.ingress, status);
   return status;
 }

@@ -31,22 +31,6 @@ Penalty Avoid::of(RouterId a, RouterId b) const {
   return link == links_.end() ? 0 : link->second;
 }
 
-void Avoid::soften(Penalty tier, Penalty most) {
-  const auto cut = [&](Penalty& penalty) { penalty = penalty < tier ? std::min(penalty, most) : penalty; };
-  for (Entry& router : routers_) cut(router.own);
-  for (auto& [link, penalty] : links_.in_order()) cut(penalty);
-}
-
-Penalty Avoid::surcharge(RouterId from, const Edge& edge) const {
-  const bool is_thin = edge.capacity_bps > 0 && edge.capacity_bps < needed_bps_;
-  Penalty thinness = is_thin ? penalty_for(1 - edge.capacity_bps / needed_bps_) : 0;
-  if (weight_bps_ > 0 && edge.capacity_bps > 0) thinness += penalty_for(std::min(1.0, weight_bps_ / edge.capacity_bps));
-  if (scatter_ == 0) return thinness;
-  uint64_t mixed = (seed_ << 32 | uint64_t{number(from)} << 16 | number(edge.to)) * 0x9e3779b97f4a7c15;
-  mixed = (mixed ^ mixed >> 32) * 0x9e3779b97f4a7c15;
-  return thinness + (edge.cost * (mixed >> 56) * scatter_ >> 16);
-}
-
 Penalty Avoid::of(const Route& route) const {
   Penalty sum = 0;
   for (size_t hop = 1; hop < route.size(); ++hop) {
@@ -62,6 +46,7 @@ Tree::Tree(const Topology& topology, RouterId source, const Avoid& avoid, Counte
   ++counters.path_searches;
   if (number(source) >= topology.size()) return;
   std::vector<Penalty> distance(topology.size(), kBarred);
+  std::vector<std::tuple<Penalty, RouterId, RouterId>> ties;
   using Reached = std::pair<Penalty, RouterId>;
   std::priority_queue<Reached, std::vector<Reached>, std::greater<>> frontier;
   frontier.emplace(distance[number(source)] = 0, source);
@@ -77,6 +62,8 @@ Tree::Tree(const Topology& topology, RouterId source, const Avoid& avoid, Counte
       if (!edge.up || leaving + edge.cost > best) continue;
       const Penalty offer = leaving + edge.cost + avoid.surcharge(router, edge) + avoid.of(router, edge.to);
       int32_t& previous = previous_[number(edge.to)];
+      if (offer == best && previous >= 0)
+        ties.emplace_back(offer, edge.to, std::max(router, wire::router_id(previous)));
       if (offer < best) frontier.emplace(offer, edge.to);
       if (offer < best || (offer == best && number(router) < previous)) {
         best = offer;
@@ -84,6 +71,28 @@ Tree::Tree(const Topology& topology, RouterId source, const Avoid& avoid, Counte
       }
     }
   }
+  for (const auto& [offer, router, other] : ties) {
+    if (offer == distance[number(router)]) ties_.emplace_back(router, other);
+  }
+  std::ranges::sort(ties_);
+}
+
+// Each further route leaves an earlier one at a tie, and from there back to the source follows the tree.
+std::vector<Route> Tree::routes_to(RouterId egress, size_t most) const {
+  std::vector<Route> routes{route_to(egress)};
+  if (routes[0].empty()) return {};
+  for (size_t next = 0; next < routes.size(); ++next) {
+    const Route known = routes[next];
+    for (auto at = known.begin(); at != known.end(); ++at) {
+      for (const auto& tie : std::ranges::equal_range(ties_, *at, {}, &std::pair<RouterId, RouterId>::first)) {
+        Route route = route_to(tie.second);
+        if (route.empty() || routes.size() == most) continue;
+        route.insert(route.end(), at, known.end());
+        if (route.size() <= wire::kMaxRoute && std::ranges::count(routes, route) == 0) routes.push_back(route);
+      }
+    }
+  }
+  return routes;
 }
 
 Route Tree::route_to(RouterId egress) const {

@@ -1,9 +1,13 @@
 #include "tally/ingress_tallies.h"
 
+#include <cmath>
+
+#include "routing/paths.h"
+
 namespace tallymesh::tally {
 namespace {
 
-using Fate = routing::Outcome::Fate;
+using Fate = Outcome::Fate;
 
 constexpr uint32_t kLastSequence = 1U << 30;  // then the route begins a new run
 
@@ -20,8 +24,8 @@ std::optional<uint8_t> congested_at(uint32_t sequence, bool ongoing, std::span<c
 
 }  // namespace
 
-IngressTallies::IngressTallies(Context& context, routing::RouteWatch& watch, Listener& listener)
-    : context_(context), watch_(watch), listener_(listener), next_run_(static_cast<uint32_t>(context.random())) {}
+IngressTallies::IngressTallies(Context& context, Observer& observer, Listener& listener)
+    : context_(context), observer_(observer), listener_(listener), next_run_(static_cast<uint32_t>(context.random())) {}
 
 IngressTallies::Run& IngressTallies::run_for(const Route& route, bool ongoing) {
   const auto [found, is_new] = indexes_[ongoing].try_emplace(route, runs_.size());
@@ -45,7 +49,7 @@ void IngressTallies::stamp(Buffer& frame, const Route& route, Sender sender) {
   wire::Stamp::put(frame, route, run.id, run.next(), time, sender.ongoing);
   run.last_sent = context_.clock.now();
   if (run.pending.empty()) run.check_at = run.last_sent + limits::kReportSlack;
-  run.pending.push_back({time, sender.customer, sender.quarter, sender.is_copy, false});
+  run.pending.push_back({time, sender.customer, sender.bucket, sender.is_copy, false});
   ++run.totals.sent;
   run.totals.copies = sender.is_copy;
 }
@@ -60,15 +64,14 @@ void IngressTallies::on_report(const wire::Report& report) {
   if (!report.blemishes.empty()) report_surplus(run, report);
   // Full queues make packets late without anyone being at fault, and so does an overload.
   const auto can_fill = [&](RouterId a, RouterId b) { return routing::capacity_of(context_.topology, a, b) > 0; };
-  const bool is_congested = !report.blemishes.late.empty() && ((!notes.empty() && any_hop(run.route, can_fill)) ||
+  run.may_queue = std::ranges::any_of(
+      notes, [](const wire::Note& note) { return note.saw_full || !note.dropped.empty() || note.load > 1; });
+  const bool is_congested = !report.blemishes.late.empty() && ((run.may_queue && any_hop(run.route, can_fill)) ||
                                                                context_.links.strain().is_overloaded());
   run.was_sound = report.blemishes.late.empty() && wire::is_light(report.blemishes.missing, report.count);
   run.patience = is_congested ? limits::kLifetime : 0s;
   const uint64_t until = std::min<uint64_t>(uint64_t{report.first} + report.count, run.next());
-  const size_t news = until - std::min<uint64_t>(until, std::max(report.first, run.first));
-  for (const wire::Note& note : notes) {
-    if (note.swamped && !run.ongoing) watch_.on_swamped(run.route, note.position, news);
-  }
+  const bool is_new = until > std::max(report.first, run.first);
   for (uint32_t sequence = std::max(report.first, run.first); sequence < until; ++sequence) {
     Sent& sent = run.pending[sequence - run.first];
     if (sent.settled) continue;
@@ -82,6 +85,7 @@ void IngressTallies::on_report(const wire::Report& report) {
     }
   }
   finish_settling(run);
+  if (is_new) observer_.on_report(run.route, notes);
 }
 
 void IngressTallies::report_surplus(const Run& run, const wire::Report& report) {
@@ -116,26 +120,23 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Rep
   // On a route that has been found to hold a liar, a failed link explains nothing: it may have taken the report.
   if (broken_hop(run.route, sent_at(sent)) && !altered && !context_.ledger.excluded().bars(run.route)) {
     ++run.totals.noted;
-    const auto was_away = [&](RouterId end) { return context_.topology.was_cut_off_since(end, sent_at(sent)); };
-    // No route would have done better, so the route watch does not hear of it.
-    if (was_away(run.route.front()) || was_away(run.route.back())) return settle(run, sent, std::nullopt);
-  } else {
-    ++run.totals.unexplained;
-    damage(run, sequence, altered ? Damage::Kind::kAltered : Damage::Kind::kDropped);
+    return settle(run, sent, std::nullopt);
   }
+  ++run.totals.unexplained;
+  damage(run, sequence, altered ? Damage::Kind::kAltered : Damage::Kind::kDropped);
   settle(run, sent, Fate::kLost);
 }
 
 void IngressTallies::settle(Run& run, Sent& sent, std::optional<Fate> fate, uint8_t dropped_at) {
   sent.settled = true;
-  if (fate && !sent.is_copy) outcomes_.push_back({sent.time, sent.customer, sent.quarter, *fate, dropped_at});
+  if (fate && !sent.is_copy) outcomes_.push_back({sent.customer, sent.bucket, *fate, dropped_at});
   run.check_at = {};
 }
 
 void IngressTallies::damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count) {
   const Sent& sent = run.pending[sequence - run.first];
   listener_.on_damage(
-      run.route, {kind, {sent.customer, sent.quarter, sent.is_copy, run.ongoing}, run.id, sequence, sent.time, count});
+      run.route, {kind, {sent.customer, sent.bucket, sent.is_copy, run.ongoing}, run.id, sequence, sent.time, count});
 }
 
 void IngressTallies::finish_settling(Run& run) {
@@ -143,7 +144,7 @@ void IngressTallies::finish_settling(Run& run) {
   run.first += unsettled - run.pending.begin();
   run.pending.erase(run.pending.begin(), unsettled);
   if (run.marker && run.marker->sequence < run.first) run.marker.reset();
-  watch_.observe(run.route, outcomes_);
+  if (!outcomes_.empty()) observer_.on_outcomes(run.route, outcomes_);
   outcomes_.clear();
 }
 
@@ -194,7 +195,8 @@ bool IngressTallies::needs_marker(Run& run) {
   if (now < expected + limits::kReportSlack) return false;
   run.marker = {run.next(), now};
   if (std::exchange(run.was_sound, false)) trace_overdue(run);
-  if (watch_.is_congested(run.route)) run.patience = std::max(run.patience, limits::kLifetime / 2);
+  const bool can_fill = std::isfinite(routing::narrowest(context_.topology, run.route));
+  if (run.may_queue && can_fill) run.patience = std::max(run.patience, limits::kLifetime / 2);
   return true;
 }
 

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "base/hash_map.h"
-#include "routing/route_watch.h"
 #include "tally/context.h"
+#include "tally/observer.h"
 #include "wire/report.h"
 
 namespace tallymesh::tally {
@@ -12,7 +12,7 @@ namespace tallymesh::tally {
 // Whose packet it is.
 struct Sender {
   CustomerId customer{};
-  routing::Quarter quarter = 0;
+  BucketId bucket = kNoBucket;
   bool is_copy = false;  // or a marker: an empty packet that makes the egress report
   bool ongoing = false;
 };
@@ -48,7 +48,7 @@ class IngressTallies {
     bool copies = false;
   };
 
-  IngressTallies(Context& context, routing::RouteWatch& watch, Listener& listener);
+  IngressTallies(Context& context, Observer& observer, Listener& listener);
 
   // Appends the stamp for the next packet on this route.
   void stamp(Buffer& frame, const Route& route, Sender sender);
@@ -65,7 +65,7 @@ class IngressTallies {
   struct Sent {
     wire::StampTime time;
     CustomerId customer;
-    routing::Quarter quarter : 3;
+    BucketId bucket;
     bool is_copy : 1;
     bool settled : 1;
   };
@@ -78,6 +78,7 @@ class IngressTallies {
     Instant last_sent{};
     Duration patience{};     // more, while full queues are making its packets late
     bool was_sound = false;  // by its last report
+    bool may_queue = true;   // by its last report, if it has had one
     bool ongoing = false;
     wire::RunId id{};
     uint32_t first = 0;  // the number of pending[0]
@@ -92,7 +93,7 @@ class IngressTallies {
   Run& run_for(const Route& route, bool ongoing);
   Run* find(const Route& route, wire::RunId id);
   void settle_missing(Run& run, uint32_t sequence, const wire::Report* report, std::span<const wire::Note> notes);
-  void settle(Run& run, Sent& sent, std::optional<routing::Outcome::Fate> fate, uint8_t dropped_at = 0);
+  void settle(Run& run, Sent& sent, std::optional<Outcome::Fate> fate, uint8_t dropped_at = 0);
   void report_surplus(const Run& run, const wire::Report& report);
   void damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count = 1);
   void finish_settling(Run& run);
@@ -106,7 +107,7 @@ class IngressTallies {
   void close(size_t index);
 
   Context& context_;
-  routing::RouteWatch& watch_;
+  Observer& observer_;
   Listener& listener_;
   std::vector<Run> runs_;
   // New flows, and ongoing ones. They overtake each other in queues, which within one run would look like gaps.
@@ -114,7 +115,7 @@ class IngressTallies {
   uint32_t next_run_;
   uint64_t seen_revision_ = 0;  // of the topology
   Instant seen_at_{};
-  std::vector<routing::Outcome> outcomes_;
+  std::vector<Outcome> outcomes_;
 };
 
 }  // namespace tallymesh::tally

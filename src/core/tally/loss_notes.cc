@@ -8,7 +8,6 @@ constexpr size_t kMostRanges = 1 << 16;
 constexpr size_t kMostRangesPerRun = 1 << 12;
 
 constexpr Duration kSkew = 150ms;
-constexpr double kFewDrops = 10;  // in a second: one burst on a thin link
 
 }  // namespace
 
@@ -23,9 +22,11 @@ void LossNotes::on_overflow(const wire::Stamp& stamp) {
 
 Buffer LossNotes::annotate(const wire::Report& report, Bytes frame, size_t position) {
   const wire::Blemishes& blemishes = report.blemishes;
-  const bool swamped = position + 1 < report.route.size() && swamped_.contains(report.route[position + 1]);
+  const link::Link* next =
+      position + 1 < report.route.size() ? context_.links.find(report.route[position + 1]) : nullptr;
+  const double load = next && next->load() > limits::kNotedLoad ? next->load() : 0;
   // One full link is enough to excuse lateness.
-  if (!swamped && blemishes.missing.empty() && (blemishes.late.empty() || report.has_notes())) return {};
+  if (load == 0 && blemishes.missing.empty() && blemishes.late.empty()) return {};
   const Clock& clock = context_.clock;
   const link::Link* upstream = position > 0 ? context_.links.find(report.route[position - 1]) : nullptr;
   const Instant since = blemishes.missing.empty() ? clock.now() - context_.interval - limits::kLifetime
@@ -33,11 +34,11 @@ Buffer LossNotes::annotate(const wire::Report& report, Bytes frame, size_t posit
   const auto saw_full = [&](bool ongoing) {
     return upstream && upstream->health().fullness.was_full(since - kSkew, clock.now(), ongoing);
   };
-  const wire::Note note{static_cast<uint8_t>(position), saw_full(false), take_dropped(report), saw_full(true), swamped};
+  const wire::Note note{static_cast<uint8_t>(position), saw_full(false), take_dropped(report), saw_full(true), load};
   // The next router's word is needed only beside our own note.
   const bool needs_vouch = !note.dropped.empty() || (!blemishes.late.empty() && !note.saw_full);
   const size_t needless = needs_vouch ? 0 : report.trailing_vouch(position + 1);
-  const bool has_note = note.saw_full || !note.dropped.empty() || swamped;
+  const bool has_note = note.saw_full || !note.dropped.empty() || load > 0;
   const wire::PairKey* key = has_note ? context_.keys.key_for(report.route.ingress()) : nullptr;
   if (!key && needless == 0) return {};
   Buffer annotated(frame.begin(), frame.end() - static_cast<ptrdiff_t>(needless));
@@ -59,20 +60,8 @@ Ranges LossNotes::take_dropped(const wire::Report& report) {
   return covered;
 }
 
-void LossNotes::find_swamped_links() {
-  swamped_.clear();
-  for (const auto& link : context_.links.all()) {
-    const Passed now{link->health().packets_sent, link->health().queue_drops};
-    const Passed before = std::exchange(passed_[link->neighbor()], now);
-    const auto dropped = static_cast<double>(now.dropped - before.dropped);
-    const auto offered = dropped + static_cast<double>(now.sent - before.sent);
-    if (dropped > kFewDrops && dropped > limits::kSwampedLoss * offered) swamped_.insert(link->neighbor());
-  }
-}
-
 void LossNotes::poll() {
   if (!sweeps_.due(context_.clock.now())) return;
-  find_swamped_links();
   dropped_.erase_if([&](const auto& run) { return context_.clock.now() - run.second.last > context_.trace_age(); });
   ranges_ = 0;
   for (const auto& [key, dropped] : dropped_.in_order()) ranges_ += dropped.sequences.size();

@@ -1,10 +1,7 @@
 // What a router adds to a passing report: the missing packets that its own queue dropped, and whether it saw the link
 // before it full. Together, a note and its far end's word are what makes a loss normal.
-// It also says if its next link is swamped: a fair queue drops nothing of a small ingress, which would never know.
+// It also says how loaded its next link is, if that is nearly full: the ingress sets its prices by that.
 #pragma once
-
-#include <map>
-#include <set>
 
 #include "base/hash_map.h"
 #include "tally/context.h"
@@ -28,20 +25,13 @@ class LossNotes {
     Ranges sequences;
     Instant last;
   };
-  struct Passed {
-    uint64_t sent = 0;
-    uint64_t dropped = 0;
-  };
   using Key = std::pair<Route, wire::RunId>;
 
   Ranges take_dropped(const wire::Report& report);
-  void find_swamped_links();
 
   Context& context_;
   HashMap<Key, Dropped> dropped_;
   size_t ranges_ = 0;
-  std::map<RouterId, Passed> passed_;  // each link's counts at the last sweep
-  std::set<RouterId> swamped_;
   Ticker sweeps_{1s};
 };
 

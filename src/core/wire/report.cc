@@ -8,7 +8,8 @@ constexpr uint8_t kSawFull = 1;
 constexpr uint8_t kDroppedSome = 2;
 constexpr uint8_t kDroppedAll = 4;
 constexpr uint8_t kSawFullOfOngoing = 8;
-constexpr uint8_t kSwamped = 16;
+constexpr uint8_t kHasLoad = 16;
+constexpr double kLoadUnit = 1.0 / 64;
 
 // Under heavy loss the bitmap wins, so no loss costs more than a bit for each packet.
 void put_set(Buffer& out, const Ranges& set, uint64_t first) {
@@ -96,8 +97,9 @@ void Report::add_note(Buffer& frame, const Note& note, const PairKey& key) const
   frame.push_back(note.position);
   const uint8_t dropped = note.dropped.empty() ? 0 : note.dropped == blemishes.missing ? kDroppedAll : kDroppedSome;
   frame.push_back(dropped | (note.saw_full ? kSawFull : 0) | (note.saw_full_of_ongoing ? kSawFullOfOngoing : 0) |
-                  (note.swamped ? kSwamped : 0));
+                  (note.load > 0 ? kHasLoad : 0));
   if (dropped == kDroppedSome) put_set(frame, note.dropped, first);
+  if (note.load > 0) frame.push_back(static_cast<uint8_t>(std::min<double>(note.load / kLoadUnit + 0.5, UINT8_MAX)));
   put(frame, note_tag(Bytes(frame).subspan(start), key));
 }
 
@@ -115,10 +117,10 @@ std::optional<Report::WrittenNote> Report::read_note(Reader& reader) const {
   const auto flags = reader.get<uint8_t>();
   note.saw_full = flags & kSawFull;
   note.saw_full_of_ongoing = flags & kSawFullOfOngoing;
-  note.swamped = flags & kSwamped;
   if (note.position >= route.size()) return std::nullopt;
   if (flags & kDroppedSome && !read_set(reader, note.dropped, first, count)) return std::nullopt;
   if (flags & kDroppedAll) note.dropped = blemishes.missing;
+  if (flags & kHasLoad) note.load = reader.get<uint8_t>() * kLoadUnit;
   const Bytes bytes = start.first(start.size() - reader.rest().size());
   const auto tag = reader.get<NoteTag>();
   return reader.ok() ? std::optional(WrittenNote{std::move(note), bytes, tag}) : std::nullopt;

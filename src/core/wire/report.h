@@ -2,7 +2,8 @@
 //
 //   kind (1) | routers (1) | route (2 each) | run (4) | first | count | blemishes | tag (8) | notes
 //   blemishes:  a bit for each that follows (1) | missing | late | forged | doubled | stray | since (4, with missing)
-//   a note:     position on the route (1) | flags (1) | dropped, if some but not all of the missing | tag (4)
+//   a note:     position on the route (1) | flags (1) | dropped, if some but not all of the missing
+//               | load in 64ths (1), if flagged | tag (4)
 //   a set of sequence numbers, in the shorter of two forms:
 //     2 x how many ranges, then for each its distance from the last one, and its length
 //     2 x how many bytes + 1, then a bit for each number from `first`
@@ -42,7 +43,7 @@ struct Note {
   bool saw_full = false;  // the link into this router
   Ranges dropped;         // from the full queue to the next one
   bool saw_full_of_ongoing = false;
-  bool swamped = false;  // the queue to the next one, whoever's packets it is dropping
+  double load = 0;  // offered to the link to the next one, as a share of its capacity; 0 if that has room
 };
 
 // Views into a frame, which must outlive it.
@@ -63,7 +64,6 @@ class Report {
   // `frame` is a copy of the one that was parsed.
   void add_note(Buffer& frame, const Note& note, const PairKey& key) const;
 
-  bool has_notes() const { return !notes_.empty(); }
   // The size of the last note, if it only says that the router at this position saw its link full; else 0.
   size_t trailing_vouch(size_t position) const;
 

@@ -1,0 +1,68 @@
+// The flows to one egress, hashed into buckets. A bucket has one route, so a flow is reordered only when it moves.
+// There are only as many buckets as it takes to keep each one small beside a link.
+#pragma once
+
+#include <string>
+
+#include "steer/limits.h"
+#include "steer/prices.h"
+
+namespace tallymesh::steer {
+
+struct Bucket {
+  Route route;
+  uint64_t bytes = 0;     // in this round
+  bool is_split = false;  // its packets take turns in this bucket and the next few
+
+  bool is_away = false;  // the loop has moved it, so it no longer follows its home
+  bool dares = false;    // it starved, so its route and its candidate may pass what is suspected or a last resort
+  Route candidate;       // which a probe is trying
+  std::string why;       // it last moved
+
+  double bps = 0;
+  uint32_t rounds = 0;  // that `bps` rests on
+  Instant last_used{};
+  LossRate loss;        // on this route
+  Duration starved{};   // of late, on whichever routes
+  double patience = 0;  // worn down by loss and overload. When it is gone, the bucket looks for a better route
+};
+
+class Buckets {
+ public:
+  Buckets() : buckets_(1) {}
+
+  // The id does not change when the buckets are divided.
+  static tally::BucketId id_of(uint32_t flow) { return flow % limits::kMostBuckets; }
+  size_t index_of(tally::BucketId id) const { return id & (buckets_.size() - 1); }
+  // Counts a packet, and says which bucket takes it.
+  tally::BucketId take(uint32_t flow, size_t bytes) {
+    tally::BucketId id = id_of(flow);
+    if (buckets_[index_of(id)].is_split) id = id_of(id + turn_++ % limits::kSplitWays);
+    buckets_[index_of(id)].bytes += bytes;
+    return id;
+  }
+
+  // Ends a round.
+  void measure(Instant now, Duration elapsed);
+  bool can_divide() const { return buckets_.size() < limits::kMostBuckets; }
+  // No flow changes its route by this.
+  void divide();
+  // For a bucket that cannot be divided: it is then one flow, or nearly.
+  void split(size_t index);
+  // If its parts all take one route and lose nothing, or have shrunk to `small_bps` together.
+  void try_to_join(Instant now, size_t index, double small_bps);
+
+  Bucket& operator[](size_t index) { return buckets_[index]; }
+  const Bucket& operator[](size_t index) const { return buckets_[index]; }
+  size_t size() const { return buckets_.size(); }
+  auto begin() { return buckets_.begin(); }
+  auto end() { return buckets_.end(); }
+
+ private:
+  Bucket& part(size_t index, size_t part) { return buckets_[(index + part) % buckets_.size()]; }
+
+  std::vector<Bucket> buckets_;
+  uint8_t turn_ = 0;
+};
+
+}  // namespace tallymesh::steer

@@ -1,0 +1,119 @@
+#include "steer/planner.h"
+
+#include <limits>
+
+namespace tallymesh::steer {
+namespace {
+
+// A price of 1 in a search: far above any link's cost, and a route's sum stays below routing::kShared.
+constexpr routing::Penalty kUnitPrice = routing::kPercent;
+
+// Between 0 and 1, and the same for one link throughout one search.
+double draw(uint64_t seed, RouterId from, RouterId to) {
+  uint64_t mixed = (seed ^ (uint64_t{number(from)} << 16 | number(to))) * 0x9e3779b97f4a7c15;
+  mixed = (mixed ^ mixed >> 32) * 0x9e3779b97f4a7c15;
+  return static_cast<double>(mixed >> 56) / 256;
+}
+
+// Sorted, so that two routes of the same kinds of link compare equal.
+std::vector<uint64_t> capacities(const routing::Topology& topology, const Route& route) {
+  std::vector<uint64_t> all;
+  for (size_t at = 1; at < route.size(); ++at) all.push_back(routing::capacity_of(topology, route[at - 1], route[at]));
+  std::ranges::sort(all);
+  return all;
+}
+
+}  // namespace
+
+std::vector<Route> Planner::homes(RouterId egress) {
+  if (suspects_.latest(egress)) {
+    if (Route route = table_.search(self_, egress, heeded(egress, false)); !route.empty()) return {std::move(route)};
+  }
+  const routing::Topology& topology = table_.topology();
+  std::vector<Route> homes = table_.shortest().routes_to(egress, limits::kSplitWays);
+  if (homes.size() < 2) return homes;
+  // Each route costs a tally, so links that never fill are not shared.
+  const std::vector<uint64_t> first = capacities(topology, homes[0]);
+  const auto is_unlike = [&](const Route& other) {
+    return first.back() == 0 || capacities(topology, other) != first || !allows(other, homes[0], false);
+  };
+  homes.erase(std::remove_if(homes.begin() + 1, homes.end(), is_unlike), homes.end());
+  return homes;
+}
+
+routing::Avoid Planner::heeded(RouterId egress, bool dares) {
+  routing::Avoid avoid = dares ? table_.lenient(kUnitPrice / 2) : table_.common();
+  suspects_.charge(egress, avoid, dares ? kUnitPrice / 2 : routing::kSuspect);
+  return avoid;
+}
+
+bool Planner::allows(const Route& route, const Route& home, bool dares) {
+  if (home.empty() || !routing::is_up(table_.topology(), route)) return false;
+  const auto is_no_worse = [&](const routing::Avoid& avoid) {
+    return avoid.of(route) / routing::kShared <= avoid.of(home) / routing::kShared;
+  };
+  return dares || suspects_.latest(route.back()) ? is_no_worse(heeded(route.back(), dares))
+                                                 : is_no_worse(table_.common());
+}
+
+void Planner::begin_round(double typical_bps) {
+  typical_bps_ = typical_bps;
+  searches_left_ = limits::kLooksPerRound;
+  shared_.reset();
+}
+
+std::optional<Route> Planner::candidate(const Bucket& bucket, bool dares) {
+  const RouterId egress = bucket.route.back();
+  if (!dares && !suspects_.latest(egress) && bucket.bps <= bucket_bps(bucket.route)) {
+    if (!shared_) shared_ = table_.tree(priced(table_.common(), typical_bps_, {}));
+    return shared_->route_to(egress);
+  }
+  if (searches_left_ == 0) return std::nullopt;
+  --searches_left_;
+  return table_.search(self_, egress, priced(heeded(egress, dares), bucket.bps, bucket.route));
+}
+
+// Were every ingress to find the same cheapest route, it would not be cheap for long.
+routing::Avoid Planner::priced(routing::Avoid avoid, double bps, const Route& current) {
+  avoid.set_surcharge([this, bps, current, seed = random_()](RouterId from, const routing::Edge& edge) {
+    const double price = prices_.of(from, edge, bps, current) + distance(edge) * (1 + 2 * draw(seed, from, edge.to));
+    return static_cast<routing::Penalty>(price * kUnitPrice);
+  });
+  return avoid;
+}
+
+double Planner::distance(const routing::Edge& edge) const {
+  return limits::kHopPrice * (1 + edge.cost / mean_cost_) / 2;
+}
+
+double Planner::distance(const Route& route) const {
+  double sum = 0;
+  for (size_t at = 1; at < route.size(); ++at) {
+    if (const routing::Edge* edge = table_.topology().edge(route[at - 1], route[at])) sum += distance(*edge);
+  }
+  return sum;
+}
+
+void Planner::survey() {
+  const routing::Topology& topology = table_.topology();
+  std::vector<float> limited;
+  double costs = 0;
+  double links = 0;
+  for (size_t id = 0; id < topology.size(); ++id) {
+    for (const routing::Edge& edge : topology.node(wire::router_id(id)).edges) {
+      if (edge.capacity_bps > 0) limited.push_back(edge.capacity_bps);
+      costs += edge.certified_cost;
+      ++links;
+    }
+  }
+  mean_cost_ = costs > 0 ? costs / links : 1;
+  const auto middle = limited.begin() + std::ssize(limited) / 2;
+  std::ranges::nth_element(limited, middle);
+  median_bps_ = limited.empty() ? std::numeric_limits<double>::infinity() : *middle;
+}
+
+double Planner::bucket_bps(const Route& route) const {
+  return limits::kBucketShare * std::min(median_bps_, routing::narrowest(table_.topology(), route));
+}
+
+}  // namespace tallymesh::steer

@@ -1,0 +1,67 @@
+// What it costs to send more over each link, as far as this ingress has heard: from the load notes on its own reports,
+// and from its own losses. Nothing is flooded, so ingresses do not all act on the same old news.
+//
+// A router can lie about its own links only. If it overstates, it loses traffic. If it understates and drops, our
+// losses set the price.
+#pragma once
+
+#include "base/clock.h"
+#include "base/hash_map.h"
+#include "routing/topology.h"
+#include "tally/observer.h"
+
+namespace tallymesh::steer {
+
+// The share of packets that were lost lately. With no news it fades to nothing.
+class LossRate {
+ public:
+  void add(Instant now, double sent, double lost);
+  double at(Instant now) const;
+
+ private:
+  float sent_ = 0;
+  float lost_ = 0;
+  Instant added_{};
+};
+
+double price_of_load(double load);
+double price_of_loss(double loss);
+
+class Prices {
+ public:
+  Prices(const Clock& clock, const routing::Topology& topology) : clock_(clock), topology_(topology) {}
+
+  void on_report(const Route& route, std::span<const wire::Note> notes);
+  void on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
+  // Until the next reports show it, so that our next move counts this one.
+  void on_move(const Route& from, const Route& to, double bps);
+  void forget_stale();
+
+  // For traffic of `bps` that now takes `current`, and so is already part of the load there.
+  double of(RouterId from, const routing::Edge& edge, double bps, const Route& current) const;
+  double of(const Route& route, double bps, const Route& current) const;
+  // Of the route's fullest link, as a share of its capacity.
+  double peak_load(const Route& route, double bps, const Route& current) const;
+
+  // Whether it has lately dropped our packets, or said that it is overloaded, in either direction.
+  bool is_congested(LinkId link) const;
+
+ private:
+  using Hop = std::pair<RouterId, RouterId>;  // from, to
+  struct Link {
+    double load = 0;
+    Instant heard{};
+    LossRate loss;
+  };
+
+  const Link* find(Hop hop) const;
+  Link& enter(Hop hop);
+  double load_with(const Link* link, RouterId from, const routing::Edge& edge, double bps, const Route& current) const;
+  void add_load(const Route& route, double bps);
+
+  const Clock& clock_;
+  const routing::Topology& topology_;
+  HashMap<Hop, Link> links_;  // only those that are busy, or that we have just moved to
+};
+
+}  // namespace tallymesh::steer

@@ -1,0 +1,275 @@
+#include "steer/steering.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+namespace tallymesh::steer {
+
+Steering::Steering(const wire::Self& self, const Clock& clock, crypto::Random& random, routing::RouteTable& table,
+                   std::function<void(const Move&)> on_move)
+    : self_(self), clock_(clock), random_(random), table_(table), on_move_(std::move(on_move)) {}
+
+Steering::Choice Steering::steer(RouterId egress, uint32_t flow, size_t bytes) {
+  Buckets& buckets = destination(egress).buckets;
+  const tally::BucketId id = buckets.take(flow, bytes);
+  ++packets_;
+  return {buckets[buckets.index_of(id)].route, id};
+}
+
+const Route& Steering::route_of(RouterId egress, uint32_t flow) {
+  const Buckets& buckets = destination(egress).buckets;
+  return buckets[buckets.index_of(Buckets::id_of(flow))].route;
+}
+
+// A bucket that is divided leaves its parts the same home.
+const Route& Steering::Destination::home_of(size_t bucket) const {
+  static const Route none;
+  return homes.empty() ? none : homes[bucket % (limits::kFanOut * limits::kFanOut) % homes.size()];
+}
+
+Steering::Destination& Steering::destination(RouterId egress) {
+  if (number(egress) >= destinations_.size()) destinations_.resize(number(egress) + 1);
+  std::unique_ptr<Destination>& known = destinations_[number(egress)];
+  if (!known) {
+    known = std::make_unique<Destination>();
+    known->buckets[0].patience = draw_patience();
+  }
+  if (known->revision != table_.revision()) check_routes(egress, *known, true);
+  return *known;
+}
+
+// A bucket that is away stays there for as long as that is allowed.
+void Steering::check_routes(RouterId egress, Destination& destination, bool may_dare) {
+  destination.revision = table_.revision();
+  destination.homes = planner_.homes(egress);
+  Buckets& buckets = destination.buckets;
+  while (destination.homes.size() > 1 && buckets.size() <= limits::kFanOut) buckets.divide();
+  bool has_dared_in_vain = false;
+  for (size_t index = 0; index < buckets.size(); ++index) {
+    Bucket& bucket = buckets[index];
+    const Route& home = destination.home_of(index);
+    if (bucket.is_away && planner_.allows(bucket.route, home, bucket.dares && may_dare)) continue;
+    has_dared_in_vain |= bucket.is_away && bucket.dares;
+    bucket.is_away = bucket.dares = false;
+    if (std::exchange(bucket.route, home) != home) bucket.loss = {};
+  }
+  if (!has_dared_in_vain) return;
+  destination.dare_pause = may_dare ? std::min(4 * destination.dare_pause, limits::kDetourTime) : limits::kDetourTime;
+  destination.next_dare = clock_.now() + destination.dare_pause;
+}
+
+void Steering::check_all_routes() {
+  for (const auto& destination : destinations_) {
+    if (destination) destination->revision = 0;
+  }
+}
+
+void Steering::on_suspicion(const Route& route, std::vector<RouterId> suspects, std::string_view why) {
+  if (table_.observe_only()) return;
+  Destination& known = destination(route.back());
+  const auto is_on_it = [&](const Bucket& bucket) { return bucket.route == route; };
+  const size_t witness = (std::ranges::find_if(known.buckets, is_on_it) - known.buckets.begin()) % known.buckets.size();
+  const Route before = known.buckets[witness].route;
+  suspects_.add(clock_.now(), {route, std::move(suspects), std::string(why)});
+  check_routes(route.back(), known, false);
+  const Route& after = known.buckets[witness].route;
+  if (after != before) on_move_({before, after, why, false});
+}
+
+void Steering::on_excluded_set_changed(const verdict::ExcludedSet& excluded) {
+  if (suspects_.narrow(excluded, self_.certificate.max_adjacent)) check_all_routes();
+}
+
+void Steering::forgive(RouterId router) {
+  if (suspects_.forget([&](const Incident& one) { return std::ranges::count(one.route, router) > 0; })) {
+    check_all_routes();
+  }
+}
+
+void Steering::set_observe_only(bool observe_only) {
+  if (table_.observe_only() == observe_only) return;
+  table_.set_observe_only(observe_only);
+  suspects_ = {};
+  destinations_.clear();
+}
+
+void Steering::on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes) {
+  prices_.on_outcomes(route, outcomes);
+  Buckets& buckets = destination(route.back()).buckets;
+  std::array<std::pair<float, float>, limits::kMostBuckets> counts{};  // sent, lost
+  for (const tally::Outcome& outcome : outcomes) {
+    if (outcome.bucket == tally::kNoBucket) continue;
+    auto& [sent, lost] = counts[buckets.index_of(outcome.bucket)];
+    ++sent;
+    lost += outcome.fate != tally::Outcome::Fate::kArrived;
+  }
+  for (size_t index = 0; index < buckets.size(); ++index) {
+    const auto [sent, lost] = counts[index];
+    if (sent > 0 && buckets[index].route == route) buckets[index].loss.add(clock_.now(), sent, lost);
+  }
+}
+
+std::vector<Route> Steering::poll() {
+  const Instant now = clock_.now();
+  if (now - round_began_ < limits::kSteeringRound) return {};
+  const Duration elapsed = now - std::exchange(round_began_, now);
+  const bool is_sweep = sweeps_.due(now);
+  if (is_sweep) prices_.forget_stale();
+  if (is_sweep && suspects_.forget([&](const Incident& one) { return one.until <= now; })) check_all_routes();
+  if (std::exchange(surveyed_routers_, table_.reachable()) < table_.reachable() || is_sweep) planner_.survey();
+
+  std::vector<Look> looks;
+  for (size_t egress = 0; egress < destinations_.size(); ++egress) {
+    if (destinations_[egress]) tend(*destinations_[egress], elapsed, looks);
+  }
+  const auto packets = static_cast<double>(std::exchange(packets_, 0));
+  if (looks.empty() || table_.observe_only()) return {};
+
+  // Those that lose most go first. The rest stay impatient until their turn comes.
+  std::ranges::stable_sort(looks, std::greater(), &Look::worth);
+  const Look& middle = looks[looks.size() / 2];
+  planner_.begin_round(middle.destination->buckets[middle.bucket].bps);
+  std::vector<Route> probes;
+  for (const Look& one : looks) {
+    if (static_cast<double>(probes.size()) >= limits::kLooksPerRound + packets / limits::kPacketsPerProbe) break;
+    look(one, probes);
+  }
+  return probes;
+}
+
+void Steering::tend(Destination& destination, Duration elapsed, std::vector<Look>& looks) {
+  Buckets& buckets = destination.buckets;
+  buckets.measure(clock_.now(), elapsed);
+  const auto is_large = [&](const Bucket& one) { return one.bps > 0 && one.bps > planner_.bucket_bps(one.route); };
+  if (buckets.can_divide() && std::ranges::any_of(buckets, is_large)) {
+    buckets.divide();
+    for (Bucket& bucket : buckets) bucket.patience = draw_patience();
+    return;
+  }
+  for (size_t index = 0; index < buckets.size(); ++index) {
+    Bucket& bucket = buckets[index];
+    if (bucket.is_split) buckets.try_to_join(clock_.now(), index, planner_.bucket_bps(bucket.route));
+    if (bucket.bps == 0) {
+      // Nothing can get out of order, so it needs no probe.
+      if (std::exchange(bucket.is_away, false)) bucket = {.route = destination.home_of(index)};
+      continue;
+    }
+    const double pressure = pressure_on(bucket);
+    const double homesickness = bucket.is_away ? 1 / seconds(limits::kHomesickness) : 0;
+    const double wear = limits::kEagerness * std::sqrt(pressure) + homesickness;
+    bucket.patience -= wear * seconds(elapsed);
+    if (wear > 0 && bucket.patience <= 0) looks.push_back({&destination, index, pressure, pressure * bucket.bps});
+  }
+}
+
+// What it loses; or what its fullest link does, since a fair queue drops nothing of a small ingress.
+double Steering::pressure_on(const Bucket& bucket) const {
+  const double load = prices_.peak_load(bucket.route, bucket.bps, bucket.route);
+  const double loss = bucket.loss.at(clock_.now());
+  return std::max(loss > limits::kFullLoss / 20 ? loss : 0, load > 1 ? 1 - 1 / load : 0);
+}
+
+void Steering::look(const Look& look, std::vector<Route>& probes) {
+  const Route& was_at = look.destination->buckets[look.bucket].route;
+  if (was_at.empty()) return;
+  Destination& known = destination(was_at.back());
+  Bucket& bucket = known.buckets[look.bucket];
+  const Route& home = known.home_of(look.bucket);
+  if (home.empty()) return;
+  const bool dares = bucket.starved >= limits::kStarvation && clock_.now() >= known.next_dare;
+  std::optional<Route> found = home;
+  if (look.pressure > 0 && !is_better(home, bucket, home)) found = planner_.candidate(bucket, dares);
+  if (!found) return;
+  bucket.patience = draw_patience();
+  bucket.candidate.clear();
+  if (found->empty()) return;
+  if (!known.buckets.can_divide() && !bucket.is_split && fits_nowhere(bucket, *found)) {
+    return known.buckets.split(look.bucket);
+  }
+  if (!is_better(*found, bucket, home)) return;
+  bucket.candidate = *found;
+  if (std::ranges::count(probes, *found) == 0) probes.push_back(std::move(*found));
+}
+
+// Home is better unless it is dearer: the mesh returns to rest.
+bool Steering::is_better(const Route& route, const Bucket& bucket, const Route& home) const {
+  if (route == bucket.route) return false;
+  const double here = prices_.of(bucket.route, bucket.bps, bucket.route);
+  const double felt = std::max(here, price_of_loss(bucket.loss.at(clock_.now())));
+  const double gain = felt - prices_.of(route, bucket.bps, bucket.route);
+  const double further = planner_.distance(route) - planner_.distance(bucket.route);
+  return route == home ? gain - std::min(further, 0.0) >= 0 : gain - further > limits::kMargin;
+}
+
+// It is so large beside the links that it would lose heavily on the best route too. TCP would have slowed down.
+bool Steering::fits_nowhere(const Bucket& bucket, const Route& best) const {
+  const auto is_too_thin = [&](const Route& route) {
+    return 2 * bucket.bps > routing::narrowest(table_.topology(), route) &&
+           prices_.peak_load(route, bucket.bps, bucket.route) * (1 - limits::kHeavyLoss) > 1;
+  };
+  return bucket.loss.at(clock_.now()) >= limits::kHeavyLoss && is_too_thin(best);
+}
+
+void Steering::on_report(const Route& route, std::span<const wire::Note> notes) {
+  prices_.on_report(route, notes);
+  Destination& known = destination(route.back());
+  for (size_t index = 0; index < known.buckets.size(); ++index) {
+    Bucket& bucket = known.buckets[index];
+    if (bucket.candidate != route) continue;
+    bucket.candidate.clear();
+    const Route& home = known.home_of(index);
+    if (!is_better(route, bucket, home)) continue;
+    const bool dares = !planner_.allows(route, home, false);
+    const bool may_dare = bucket.starved > Duration{} && clock_.now() >= known.next_dare;
+    if (dares && !(may_dare && planner_.allows(route, home, true))) continue;
+    bucket.dares = dares;
+    move(bucket, route, home);
+  }
+}
+
+void Steering::move(Bucket& bucket, Route to, const Route& home) {
+  const double loss = bucket.loss.at(clock_.now());
+  const double load = prices_.peak_load(bucket.route, bucket.bps, bucket.route);
+  bucket.is_away = to != home;
+  bucket.why = !bucket.is_away ? "the usual route has room again"
+               : loss >= limits::kFullLoss / 20
+                   ? fmt::format("its last route lost {:.1f}%", 100 * loss)
+                   : fmt::format("a link of its last route was offered {:.0f}% of its capacity", 100 * load);
+  prices_.on_move(bucket.route, to, bucket.bps);
+  on_move_({bucket.route, to, bucket.why, true});
+  bucket.route = std::move(to);
+  bucket.loss = {};
+  bucket.patience = 0.5 + draw_patience();  // it takes time to learn how the new route fares
+}
+
+// At random, so that the buckets on a full link do not all leave it at once.
+double Steering::draw_patience() { return static_cast<double>(random_()) / static_cast<double>(crypto::Random::max()); }
+
+std::vector<Steering::Entry> Steering::entries() {
+  std::vector<Entry> entries;
+  for (size_t id = 0; id < table_.topology().size(); ++id) {
+    const RouterId egress = wire::router_id(id);
+    if (egress == self_.id() || !table_.topology().certificate(egress)) continue;
+    Buckets& buckets = destination(egress).buckets;
+    double total = 0;
+    for (const Bucket& bucket : buckets) total += bucket.bps;
+    const Incident* incident = suspects_.latest(egress);
+    const auto first = std::ssize(entries);
+    for (const Bucket& bucket : buckets) {
+      if (total > 0 && bucket.bps == 0) continue;
+      auto entry = std::ranges::find(entries.begin() + first, entries.end(), bucket.route, &Entry::route);
+      if (entry == entries.end()) {
+        entry = entries.insert(entry, {egress, bucket.route, 0,
+                                       bucket.is_away ? bucket.why
+                                       : incident     ? incident->why
+                                                      : ""});
+      }
+      entry->share += total > 0 ? bucket.bps / total : 1 / static_cast<double>(buckets.size());
+    }
+    std::ranges::stable_sort(entries.begin() + first, entries.end(), std::greater(), &Entry::share);
+  }
+  return entries;
+}
+
+}  // namespace tallymesh::steer

@@ -1,0 +1,101 @@
+// The one writer of routes. Each bucket of flows starts at home, on the shortest route that is allowed, and follows it
+// at once when a link fails, a verdict comes or a trace finds trouble. Congestion moves buckets one by one:
+//
+//   loss or overload wears down its patience -> it finds a cheaper candidate -> a probe goes along that
+//     -> the probe's report brings fresh prices -> it moves, if those are better with its own load added
+//
+// This is Wardrop migration as in REPLEX (Fischer, Kammenhuber and Feldmann, 2006), with a probe before each move.
+#pragma once
+
+#include "audit/inquest.h"
+#include "steer/planner.h"
+
+namespace tallymesh::steer {
+
+class Steering final : public tally::Observer, public audit::Inquest::Listener {
+ public:
+  struct Choice {
+    const Route& route;  // empty if there is none. Valid until the next call of anything here
+    tally::BucketId bucket;
+  };
+  struct Move {
+    const Route& from;
+    const Route& to;
+    std::string_view why;
+    bool is_for_load;
+  };
+  // One route to one egress.
+  struct Entry {
+    RouterId egress;
+    Route route;
+    double share;  // of the traffic; or, if there is none, of the flows that may come
+    std::string why;
+  };
+
+  Steering(const wire::Self& self, const Clock& clock, crypto::Random& random, routing::RouteTable& table,
+           std::function<void(const Move&)> on_move);
+
+  // For each customer's packet.
+  Choice steer(RouterId egress, uint32_t flow, size_t bytes);
+  // The same without sending anything. A flow's hash will do for a bucket's id.
+  const Route& route_of(RouterId egress, uint32_t flow);
+
+  void on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes) override;
+  void on_report(const Route& route, std::span<const wire::Note> notes) override;
+  void on_suspicion(const Route& route, std::vector<RouterId> suspects, std::string_view why) override;
+  void on_excluded_set_changed(const verdict::ExcludedSet& excluded);
+  // After a pardon: forgets the trouble on routes through this router.
+  void forgive(RouterId router);
+  // Then every bucket stays at home, and no one is suspected.
+  void set_observe_only(bool observe_only);
+
+  // Returns the routes to probe. The report on a marker is the answer.
+  std::vector<Route> poll();
+
+  std::vector<Entry> entries();
+  bool is_congested(LinkId link) const { return prices_.is_congested(link); }
+
+ private:
+  struct Destination {
+    uint64_t revision = 0;  // of the route table, when the routes were last checked
+    Buckets buckets;
+    std::vector<Route> homes;
+    Duration dare_pause = limits::kStarvation;  // grows each time that daring ends badly
+    Instant next_dare{};
+
+    const Route& home_of(size_t bucket) const;
+  };
+  struct Look {
+    Destination* destination;
+    size_t bucket;
+    double pressure;
+    double worth;
+  };
+
+  Destination& destination(RouterId egress);
+  void check_routes(RouterId egress, Destination& destination, bool may_dare);
+  void check_all_routes();
+  void tend(Destination& destination, Duration elapsed, std::vector<Look>& looks);
+  double pressure_on(const Bucket& bucket) const;
+  void look(const Look& look, std::vector<Route>& probes);
+  bool is_better(const Route& route, const Bucket& bucket, const Route& home) const;
+  bool fits_nowhere(const Bucket& bucket, const Route& best) const;
+  void move(Bucket& bucket, Route to, const Route& home);
+  double draw_patience();
+
+  const wire::Self& self_;
+  const Clock& clock_;
+  crypto::Random& random_;
+  routing::RouteTable& table_;
+  std::function<void(const Move&)> on_move_;
+  Prices prices_{clock_, table_.topology()};
+  Suspects suspects_;
+  Planner planner_{self_.id(), random_, table_, prices_, suspects_};
+  std::vector<std::unique_ptr<Destination>> destinations_;  // by egress
+  uint64_t packets_ = 0;                                    // in this round
+  Instant round_began_ = clock_.now();
+  size_t surveyed_routers_ = 0;
+  Ticker sweeps_{limits::kPriceLife};
+};
+
+}  // namespace tallymesh::steer

@@ -1,0 +1,31 @@
+// What the tallies tell whoever chooses routes. They ask nothing back.
+#pragma once
+
+#include "wire/report.h"
+
+namespace tallymesh::tally {
+
+// The ingress's own label on a packet, which comes back with the packet's outcome.
+using BucketId = uint8_t;
+inline constexpr BucketId kNoBucket = UINT8_MAX;
+
+// What became of one customer's packet. There is none for a packet that was on a link when it failed.
+struct Outcome {
+  enum class Fate : uint8_t { kArrived, kCongestion, kLost };
+  CustomerId customer;
+  BucketId bucket;
+  Fate fate;
+  uint8_t dropped_at;  // for kCongestion: the position on the route
+};
+
+class Observer {
+ public:
+  virtual void on_outcomes(const Route& route, std::span<const Outcome> outcomes) = 0;
+  // A new report has come back along this route, with these notes. It follows the outcomes that it settled.
+  virtual void on_report(const Route& route, std::span<const wire::Note> notes) = 0;
+
+ protected:
+  ~Observer() = default;
+};
+
+}  // namespace tallymesh::tally
