@@ -26,7 +26,7 @@ bool Shuffle::on_transit(Scene& scene, const wire::Packet& packet, Hop) {
     run.first_gap = run.last_gap = scene.now;
   }
   advance(run, scene.now);
-  if (run.phase != Phase::kFilling) return true;
+  if (run.phase != Phase::kFilling || attack_.action == Action::kNone) return true;  // which harms no packet
   if (run.held.empty()) {
     run.held.assign(packet.bytes.begin(), packet.bytes.end());
     run.held_since = scene.now;

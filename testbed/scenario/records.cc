@@ -4,6 +4,7 @@
 
 #include "operator/json.h"
 #include "operator/key_files.h"
+#include "scenario/traffic.h"
 
 namespace tallymesh::scenario {
 
@@ -55,7 +56,13 @@ Json node_json(const Node& node) {
 Json topology_json(const Plan& plan) {
   const Topology& topology = plan.topology();
   Json json{{"name", plan.scenario().name}, {"streams", Json::array()}};
-  for (const Node& node : topology.routers()) json["routers"].push_back(node_json(node));
+  for (const RouterId router : topology.ids()) {
+    Json node = node_json(topology[router]);
+    node["offered_pps"] = plan.offered_pps(router);
+    node["popularity"] = plan.popularity()[number(router)];
+    json["routers"].push_back(node);
+  }
+  json["packet_sizes"] = packet_sizes(plan.scenario());
   for (size_t i = 0; i < topology.links().size(); ++i) {
     const Link& link = topology.links()[i];
     json["links"].push_back({{"ends", topology.names(link.ends)},
@@ -68,7 +75,8 @@ Json topology_json(const Plan& plan) {
                                {"customer", stream.customer},
                                {"from", topology[stream.from].name},
                                {"to", topology[stream.to].name},
-                               {"pps", stream.pps}});
+                               {"pps", stream.pps},
+                               {"size", stream.size}});
   }
   return json;
 }

@@ -70,6 +70,9 @@ struct Totals {
   static Totals of(const pb::Counters& counters);
   Totals& operator+=(const Totals& other);  // keeps the larger max_rss_mb
   Totals& operator-=(const Totals& earlier);
+  double loss() const {
+    return packets_offered > 0 ? 1 - static_cast<double>(packets_delivered) / static_cast<double>(packets_offered) : 0;
+  }
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Totals, packets_offered, packets_delivered, packets_forwarded, queue_drops,

@@ -20,6 +20,8 @@ constexpr Duration kConvergenceCheckPeriod = 100ms;
 constexpr Duration kLongestConvergence = 120s;
 // After the last packet is sent.
 constexpr Duration kAftermath = 1s;
+// Over which `final_loss` is measured: of all packets, where `settled_loss` is of the streams.
+constexpr Duration kFinalSpell = 10s;
 
 double peak_memory_mb() {
   rusage usage{};
@@ -60,7 +62,11 @@ class Simulation::World {
   void inject(RouterId router, Bytes datagram) { surroundings_.network.inject(router, now_, datagram); }
 
   Records finish() {
+    run_until(plan_.scenario().duration - kFinalSpell);
+    const scenario::Totals before = all_totals();
     run_until(plan_.scenario().duration);
+    scenario::Totals lately = all_totals();
+    lately -= before;
     Records records{.run = run_info(), .faults = director_.faults()};
     for (const RouterId id : plan_.topology().ids()) records.report.routers[name(id)] = machine(id).totals();
     run_until(plan_.scenario().duration + kAftermath);
@@ -68,12 +74,19 @@ class Simulation::World {
     std::ranges::stable_sort(records.harm, {}, &scenario::HarmRow::t);
     gather_streams(records);
     records.report.figures["converged_s"] = seconds(now_ - since_start());
+    if (lately.packets_offered > 0) records.report.figures["final_loss"] = lately.loss();
     scenario::judge(plan_, records);
     return records;
   }
 
  private:
   const std::string& name(RouterId id) const { return plan_.topology()[id].name; }
+
+  scenario::Totals all_totals() const {
+    scenario::Totals sum;
+    for (const Machine& machine : machines_) sum += machine.totals();
+    return sum;
+  }
 
   void step() {
     workers_.for_each(machines_.size(), [&](size_t i) { busiest_first_[i]->step(now_); });
