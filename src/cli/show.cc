@@ -52,7 +52,7 @@ Tables status(const Answers& all) {
 Tables neighbors(const Answers& all) {
   return {{"neighbors",
            {"router", "name", "state", "cost", "rtt_ms", "congested", "failures", "packets_sent", "queue_drops",
-            "datagrams_repaired"},
+            "datagrams_repaired", "why"},
            "No neighbours.",
            rows_of(all, "neighbors")}};
 }

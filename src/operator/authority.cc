@@ -16,13 +16,18 @@ void add_link(pb::Certificate& certificate, const CertificateTerms::Link& terms)
   link.set_capacity_bps(terms.capacity_bps);
 }
 
+void set_keys(pb::Certificate& certificate, const crypto::PublicKeys& keys) {
+  certificate.set_key(std::string(as_text(keys.signing)));
+  certificate.set_exchange_key(std::string(as_text(keys.exchange)));
+}
+
 }  // namespace
 
 pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::SecretKey& operator_key) {
   pb::Certificate certificate;
   certificate.set_id(number(terms.id));
   certificate.set_name(terms.name);
-  certificate.set_key(std::string(as_text(terms.key)));
+  set_keys(certificate, terms.keys);
   certificate.set_generation(terms.generation);
   certificate.set_serial(terms.serial);
   certificate.set_max_adjacent(terms.max_adjacent);
@@ -35,8 +40,9 @@ pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::Secret
   return wire::certify(certificate, operator_key);
 }
 
-pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKey& key, const crypto::SecretKey& operator_key) {
-  old.set_key(std::string(as_text(key)));
+pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKeys& keys,
+                             const crypto::SecretKey& operator_key) {
+  set_keys(old, keys);
   old.set_generation(old.generation() + 1);
   old.set_serial(old.serial() + 1);
   return wire::certify(old, operator_key);

@@ -20,7 +20,7 @@ struct CertificateTerms {
   };
   RouterId id{};
   std::string name;
-  crypto::PublicKey key{};
+  crypto::PublicKeys keys{};
   uint32_t generation = 1;
   uint32_t serial = 1;
   uint32_t max_adjacent = 2;
@@ -35,7 +35,8 @@ struct CertificateTerms {
 pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::SecretKey& operator_key);
 
 // The same certificate for a new key, with the next generation and serial.
-pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKey& key, const crypto::SecretKey& operator_key);
+pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKeys& keys,
+                             const crypto::SecretKey& operator_key);
 
 // Kills every key of this router that is older than the one in `current`, and all evidence that names them.
 pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key);

@@ -58,8 +58,8 @@ bool certify(MeshRouter& router, const pb::Certificate* old, const fs::path& hom
   CertificateTerms& terms = router.terms;
   config.operator_key = signer.public_key();
   config.key_seed = old ? read_private_key(home / "router.key") : fresh_secret();
-  terms.key = crypto::SecretKey(config.key_seed).public_key();
-  if (old && old->key() != as_text(terms.key)) {
+  terms.keys = crypto::SecretKey(config.key_seed).public_keys();
+  if (old && old->key() != as_text(terms.keys.signing)) {
     throw BadInput(home / "router.key", 1,
                    "the certificate is for another key; run keygen with --replace " + terms.name);
   }
@@ -110,7 +110,7 @@ Replacement replace_key(const fs::path& folder, const std::string& router) {
     throw BadInput(folder, "no router here is called '" + router + "'; " + suggest(router, names));
   }
   const crypto::Secret seed = fresh_secret();
-  const pb::Signed envelope = rekey_certificate(issued.at(router), crypto::SecretKey(seed).public_key(), signer);
+  const pb::Signed envelope = rekey_certificate(issued.at(router), crypto::SecretKey(seed).public_keys(), signer);
   const pb::Certificate certificate = wire::peek<pb::Certificate>(envelope).value();
   Replacement made{issue_pardon(certificate, std::chrono::time_point_cast<Duration>(MeshTime::clock::now()), signer),
                    folder / "pardons" / (router + "-" + std::to_string(certificate.generation()) + ".pardon"),

@@ -1,5 +1,7 @@
 #include "attack/scene.h"
 
+#include "wire/certificate.h"
+
 namespace tallymesh::attack {
 
 std::string Dice::junk(size_t size) {
@@ -24,7 +26,7 @@ std::optional<pb::Certificate> Scene::certificate_of(RouterId id) const {
 std::optional<wire::PairKey> Scene::key_shared_with(RouterId id) const {
   const auto certificate = certificate_of(id);
   if (!certificate) return std::nullopt;
-  const auto shared = gang.me().key.shared_with(load<crypto::PublicKey>(as_bytes(certificate->key()).data()));
+  const auto shared = gang.me().key.shared_with(wire::exchange_key(certificate->exchange_key()));
   return shared ? std::optional(wire::PairKey(*shared)) : std::nullopt;
 }
 

@@ -106,7 +106,7 @@ pb::Signed Plan::certificate(RouterId router, uint32_t generation) const {
   const Node& node = topology()[router];
   CertificateTerms terms{.id = router,
                          .name = node.name,
-                         .key = crypto::SecretKey(key_seed(router, generation)).public_key(),
+                         .keys = crypto::SecretKey(key_seed(router, generation)).public_keys(),
                          .generation = generation,
                          .serial = generation,
                          .max_adjacent = scenario_.protocol.max_adjacent,

@@ -18,7 +18,7 @@ crypto::Secret seed_of(RouterId router) { return {static_cast<uint8_t>(number(ro
 
 Buffer make_frame(uint32_t sequence, wire::Sealed as = wire::Sealed::kReal, const Buffer& payload = Buffer(40, 7)) {
   static const wire::PairKey key(crypto::SecretKey(seed_of(kRoute.front()))
-                                     .shared_with(crypto::SecretKey(seed_of(kRoute.back())).public_key())
+                                     .shared_with(crypto::SecretKey(seed_of(kRoute.back())).public_keys().exchange)
                                      .value());
   Buffer frame;
   wire::Stamp::put(frame, kRoute, {}, sequence, {});

@@ -11,8 +11,8 @@ const crypto::SecretKey kAlice({1});
 const crypto::SecretKey kBob({2});
 
 TEST(Keys, BothEndsComputeTheSameSecret) {
-  EXPECT_EQ(kAlice.shared_with(kBob.public_key()), kBob.shared_with(kAlice.public_key()));
-  EXPECT_FALSE(kAlice.shared_with(crypto::PublicKey{}));
+  EXPECT_EQ(kAlice.shared_with(kBob.public_keys().exchange), kBob.shared_with(kAlice.public_keys().exchange));
+  EXPECT_FALSE(kAlice.shared_with(crypto::ExchangeKey{}));
 }
 
 TEST(Signed, ASignatureOnOneKindOfMessageDoesNotPassForAnother) {
@@ -25,7 +25,7 @@ TEST(Signed, ASignatureOnOneKindOfMessageDoesNotPassForAnother) {
 }
 
 TEST(Seal, CoversEveryBitAndTheLengthOfAPacket) {
-  const wire::PairKey key(*kAlice.shared_with(kBob.public_key()));
+  const wire::PairKey key(*kAlice.shared_with(kBob.public_keys().exchange));
   for (const size_t size : {1, 15, 16, 17, 127, 128, 300, 800, 1500}) {
     const Buffer payload(size, 0);
     Buffer frame;

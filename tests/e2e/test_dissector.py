@@ -11,7 +11,7 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
-BETWEEN_ROUTERS = "(tallymesh.type == 0x11 || tallymesh.type == 0x12)"
+BETWEEN_ROUTERS = "(tallymesh.type == 0x21 || tallymesh.type == 0x22)"
 RAW_IP = 101
 SCENARIO = """
 duration_s: 5

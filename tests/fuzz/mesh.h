@@ -23,7 +23,7 @@ inline RouterConfig config_of(RouterId router) {
   const auto name = [](RouterId id) { return std::string(1, kNames[number(id)]); };
   CertificateTerms terms{.id = router,
                          .name = name(router),
-                         .key = crypto::SecretKey(seed_of(router)).public_key(),
+                         .keys = crypto::SecretKey(seed_of(router)).public_keys(),
                          .prefixes = {fmt::format("10.0.{}.0/24", number(router))}};
   for (const auto& [one, other, cost] : {std::tuple{kA, kHostile, 1U}, {kHostile, kB, 1}, {kB, kC, 1}, {kA, kB, 9}}) {
     if (one == router) terms.links.push_back({other, name(other), cost});

@@ -18,10 +18,11 @@ struct Who {
   uint32_t generation = 1;
   BootId boot{1};
   uint64_t capacity_bps = 0;
+  crypto::Secret operator_seed{};
 };
 
 wire::Certificate certificate(Who who, const crypto::SecretKey& key, const crypto::SecretKey& operator_key) {
-  CertificateTerms terms{.id = who.id, .name = "r" + std::to_string(number(who.id)), .key = key.public_key()};
+  CertificateTerms terms{.id = who.id, .name = "r" + std::to_string(number(who.id)), .keys = key.public_keys()};
   terms.links.push_back({who.id == kUpstream ? kDownstream : kUpstream, "other", 1, who.capacity_bps});
   pb::Certificate message = wire::peek<pb::Certificate>(issue_certificate(terms, operator_key)).value();
   message.set_generation(who.generation);
@@ -29,7 +30,7 @@ wire::Certificate certificate(Who who, const crypto::SecretKey& key, const crypt
 }
 
 wire::Self self_of(Who who) {
-  const crypto::SecretKey operator_key(crypto::Secret{});
+  const crypto::SecretKey operator_key(who.operator_seed);
   const crypto::SecretKey key(crypto::Secret{1, static_cast<uint8_t>(who.id), static_cast<uint8_t>(who.generation)});
   return {operator_key.public_key(), key, certificate(who, key, operator_key), who.boot};
 }
@@ -171,6 +172,77 @@ TEST_F(TwoEnds, ATapedDatagramIsRefusedLongBeforeItsNumbersComeRound) {
   const uint64_t before = refused();
   upstream_.links.on_datagram(taped);
   EXPECT_EQ(refused(), before + 1);
+}
+
+bool is_greeting(const Buffer& datagram) { return datagram[0] == static_cast<uint8_t>(wire::DatagramType::kGreeting); }
+
+TEST_F(TwoEnds, KeysAreRenewedWithinTheSessionAndCostNoDatagramThoughGreetingsAreLost) {
+  End downstream(clock_, {kDownstream});
+  exchange(downstream);
+  clock_.advance(clock_.now() + limits::kHelloPeriod);
+  downstream.link().poll();
+  const Buffer taped = downstream.sent.at(0);
+  crypto::Random dice({});
+  const auto is_lost = [&](const Buffer& datagram) { return is_greeting(datagram) && dice.below(2) == 0; };
+  for (const Instant end = clock_.now() + 5 * limits::kRekeyAfter; clock_.now() < end;) {
+    clock_.advance(clock_.now() + 50ms);
+    for (End* one : {&upstream_, &downstream}) one->link().poll();
+    for (End* one : {&upstream_, &downstream}) std::erase_if(one->sent, is_lost);
+    auto crossing = std::exchange(upstream_.sent, {});
+    downstream.deliver_to(upstream_);
+    for (const Buffer& datagram : crossing) downstream.links.on_datagram(datagram);
+  }
+  const auto bad_tags = [](const End& end) { return end.counters.rejects[static_cast<size_t>(Reject::kBadTag)]; };
+  EXPECT_EQ(upstream_.rebooted.size() + downstream.rebooted.size(), 2);
+  EXPECT_EQ(bad_tags(upstream_) + bad_tags(downstream), 0);
+  upstream_.links.on_datagram(taped);
+  EXPECT_EQ(bad_tags(upstream_), 1) << "the first keys are gone";
+}
+
+TEST_F(TwoEnds, KeysThatCannotBeRenewedExpire) {
+  End downstream(clock_, {kDownstream});
+  exchange(downstream);
+  for (const Instant end = clock_.now() + limits::kKeyLifetime; clock_.now() < end;) {
+    clock_.advance(clock_.now() + 100ms);
+    for (End* one : {&upstream_, &downstream}) one->link().poll();
+    std::erase_if(upstream_.sent, is_greeting);
+    upstream_.deliver_to(downstream);
+    downstream.deliver_to(upstream_);
+  }
+  EXPECT_EQ(upstream_.link().state(), link::State::kDown);
+}
+
+TEST_F(TwoEnds, ReplayedGreetingsCostNoKeyExchange) {
+  End downstream(clock_, {kDownstream});
+  std::vector<Buffer> tape;
+  for (int round = 0; round < 20; ++round) {
+    clock_.advance(clock_.now() + 20ms);
+    for (End* one : {&upstream_, &downstream}) one->link().poll();
+    std::ranges::copy_if(upstream_.sent, std::back_inserter(tape), is_greeting);
+    upstream_.deliver_to(downstream);
+    downstream.deliver_to(upstream_);
+  }
+  const uint64_t before = crypto::work().key_exchanges;
+  for (const Buffer& datagram : tape) downstream.links.on_datagram(datagram);
+  exchange(downstream);
+  EXPECT_EQ(crypto::work().key_exchanges, before);
+  EXPECT_EQ(downstream.rebooted.size(), 1);
+}
+
+TEST_F(TwoEnds, ALinkThatStaysDownSaysWhy) {
+  using link::Obstacle;
+  EXPECT_EQ(upstream_.link().why_not_up(), describe(Obstacle::kSilence));
+  upstream_.links.on_datagram(Buffer{0x11, number(kDownstream), 0});
+  EXPECT_EQ(upstream_.link().why_not_up(), describe(Obstacle::kOtherVersion));
+  End stranger(clock_, {.id = kDownstream, .operator_seed = {9}});
+  exchange(stranger);
+  EXPECT_EQ(upstream_.link().why_not_up(), describe(Obstacle::kOtherOperator));
+  End deaf(clock_, {kDownstream});
+  deaf.link().poll();
+  deaf.deliver_to(upstream_);
+  EXPECT_EQ(upstream_.link().why_not_up(), describe(Obstacle::kUnanswered));
+  clock_.advance(clock_.now() + 2s);
+  EXPECT_EQ(upstream_.link().why_not_up(), describe(Obstacle::kSilence));
 }
 
 // Upstream takes the link for unlimited, and so shapes nothing.

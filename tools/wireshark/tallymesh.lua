@@ -5,7 +5,7 @@
 --   tallymesh.route == 7 && tallymesh.missing             reports of loss on routes through router 7
 local tallymesh = Proto("tallymesh", "Tallymesh")
 
-local PORT, GREETING, SEALED = 7475, 0x11, 0x12
+local PORT, GREETING, SEALED = 7475, 0x21, 0x22
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local NOTHING, FRAMES, CHUNK = 0, 1, 2
 local PACKET, REPORT = 1, 2

@@ -18,7 +18,7 @@ DaemonConfig config_of(const Place& place) {
   config.router = {operator_key.public_key(), {1, static_cast<uint8_t>(place.index)}};
   config.router.datagram_bytes = place.options.datagram_bytes;
   CertificateTerms terms{static_cast<RouterId>(place.index), name_of(place.index),
-                         crypto::SecretKey(config.router.key_seed).public_key()};
+                         crypto::SecretKey(config.router.key_seed).public_keys()};
   terms.prefixes = {fmt::format("10.0.{}.0/24", place.index)};
   for (const size_t neighbor : place.neighbors()) {
     terms.links.push_back({static_cast<RouterId>(neighbor), name_of(neighbor)});

@@ -15,7 +15,7 @@ crypto::Secret seed_of(size_t router) { return {static_cast<uint8_t>(router), 1}
 wire::Self identity(size_t router, uint64_t capacity_bps) {
   const crypto::SecretKey operator_key(seed_of(kRouters));
   const crypto::SecretKey key(seed_of(router));
-  CertificateTerms terms{kRoute[router], std::to_string(router), key.public_key()};
+  CertificateTerms terms{kRoute[router], std::to_string(router), key.public_keys()};
   for (const size_t neighbor : {router - 1, router + 1}) {
     if (neighbor < kRouters) terms.links.push_back({kRoute[neighbor], std::to_string(neighbor), 1, capacity_bps});
   }

@@ -11,6 +11,10 @@ namespace tallymesh::limits {
 // Links.
 inline constexpr Duration kReceiptDelay = 50ms;    // a receipt waits this long for a datagram to ride on
 inline constexpr uint64_t kReceiptDatagrams = 64;  // or for this many, so that what the sender keeps stays in its cache
+inline constexpr Duration kGreetingPause = 50ms;   // at first; it grows
+inline constexpr Duration kRekeyAfter = 2min;      // as in WireGuard
+inline constexpr Duration kKeyLifetime = 3min;
+inline constexpr Duration kComplaintPause = 3s;  // before the log says why a link stays down
 inline constexpr Duration kHelloPeriod = 250ms;
 inline constexpr Duration kIdleDeadTime = 900ms;
 // By then every neighbour of a dead router has given it up, even over an idle link.

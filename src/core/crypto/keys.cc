@@ -33,7 +33,19 @@ Secret derive(const Secret& parent, std::string_view purpose, Bytes salt) {
   return child;
 }
 
-SecretKey::SecretKey(const Secret& seed) { crypto_sign_seed_keypair(public_.data(), secret_.data(), seed.data()); }
+ExchangeSecret::ExchangeSecret(const Secret& scalar) : scalar_(scalar) {
+  crypto_scalarmult_base(public_.data(), scalar_.data());
+}
+
+std::optional<Secret> ExchangeSecret::diffie_hellman(const ExchangeKey& peer) const {
+  ++work_done.key_exchanges;
+  Secret point;
+  return crypto_scalarmult(point.data(), scalar_.data(), peer.data()) == 0 ? std::optional(point) : std::nullopt;
+}
+
+SecretKey::SecretKey(const Secret& seed) : exchange_(derive(seed, "exchange")) {
+  crypto_sign_seed_keypair(public_.data(), secret_.data(), seed.data());
+}
 
 std::string SecretKey::sign(Bytes message) const {
   ++work_done.signatures;
@@ -42,18 +54,13 @@ std::string SecretKey::sign(Bytes message) const {
   return std::string(as_text(signature));
 }
 
-std::optional<Secret> SecretKey::shared_with(const PublicKey& peer) const {
-  ++work_done.key_exchanges;
-  Secret mine;
-  PublicKey theirs;
-  Secret point;
-  if (crypto_sign_ed25519_pk_to_curve25519(theirs.data(), peer.data()) != 0) return std::nullopt;
-  crypto_sign_ed25519_sk_to_curve25519(mine.data(), secret_.data());
-  if (crypto_scalarmult(point.data(), mine.data(), theirs.data()) != 0) return std::nullopt;
+std::optional<Secret> SecretKey::shared_with(const ExchangeKey& peer) const {
+  const auto point = exchange_.diffie_hellman(peer);
+  if (!point) return std::nullopt;
   Buffer both;
-  append(both, std::min(public_, peer));
-  append(both, std::max(public_, peer));
-  return derive(point, "tallymesh pair", both);
+  append(both, std::min(exchange_.public_key(), peer));
+  append(both, std::max(exchange_.public_key(), peer));
+  return derive(*point, "tallymesh pair", both);
 }
 
 bool verify(const PublicKey& key, Bytes message, Bytes signature) {
@@ -63,9 +70,10 @@ bool verify(const PublicKey& key, Bytes message, Bytes signature) {
 }
 
 Secret Random::secret() {
-  std::array<uint8_t, sizeof counter_> salt;
-  store(salt.data(), counter_++);
-  return derive(state_, "random", salt);
+  std::array<Secret, 2> drawn;
+  randombytes_buf_deterministic(drawn.data(), sizeof drawn, state_.data());
+  state_ = drawn[0];
+  return drawn[1];
 }
 
 uint64_t Random::operator()() { return load<uint64_t>(secret().data()); }

@@ -1,4 +1,4 @@
-// Identities: Ed25519 signatures, the secret that two identities share, and SHA-256. Thin over libsodium.
+// Identities: an Ed25519 key to sign with, an X25519 key to agree on secrets with, and SHA-256. Thin over libsodium.
 #pragma once
 
 #include <array>
@@ -12,25 +12,48 @@ namespace tallymesh::crypto {
 using Digest = std::array<uint8_t, 32>;
 using Secret = std::array<uint8_t, 32>;
 using PublicKey = std::array<uint8_t, 32>;
+struct ExchangeKey : std::array<uint8_t, 32> {};
+
+struct PublicKeys {
+  PublicKey signing{};
+  ExchangeKey exchange{};
+};
 
 Digest sha256(Bytes bytes);
 
 // A secret for one purpose, from which neither `parent` nor its other children can be learned.
 Secret derive(const Secret& parent, std::string_view purpose, Bytes salt = {});
 
+class ExchangeSecret {
+ public:
+  explicit ExchangeSecret(const Secret& scalar);
+
+  const ExchangeKey& public_key() const { return public_; }
+  // Empty if `peer` is not a usable key.
+  std::optional<Secret> diffie_hellman(const ExchangeKey& peer) const;
+
+ private:
+  Secret scalar_;
+  ExchangeKey public_;
+};
+
+// Both keys come from one seed, so that the operator has one file to guard. Neither can be found from the other.
 class SecretKey {
  public:
   explicit SecretKey(const Secret& seed);
 
   const PublicKey& public_key() const { return public_; }
+  PublicKeys public_keys() const { return {public_, exchange_.public_key()}; }
+  const ExchangeSecret& exchange() const { return exchange_; }
   std::string sign(Bytes message) const;
 
   // The same value at both ends. Empty if `peer` is not a usable key.
-  std::optional<Secret> shared_with(const PublicKey& peer) const;
+  std::optional<Secret> shared_with(const ExchangeKey& peer) const;
 
  private:
   PublicKey public_;
   std::array<uint8_t, 64> secret_;
+  ExchangeSecret exchange_;
 };
 
 bool verify(const PublicKey& key, Bytes message, Bytes signature);
@@ -43,7 +66,8 @@ struct Work {
 };
 const Work& work();
 
-// Unpredictable to anyone without the seed, and repeatable with it. Meets UniformRandomBitGenerator.
+// Unpredictable to anyone without the seed, and repeatable with it. Its state does not reveal the secrets that it
+// gave before, as the keys of past sessions rest on those. Meets UniformRandomBitGenerator.
 class Random {
  public:
   using result_type = uint64_t;
@@ -57,7 +81,6 @@ class Random {
 
  private:
   Secret state_;
-  uint64_t counter_ = 0;
 };
 
 }  // namespace tallymesh::crypto

@@ -35,6 +35,7 @@ class Listener {
   virtual void on_session_opened(RouterId neighbor, bool rebooted) = 0;
   virtual void on_link_up(RouterId neighbor) = 0;
   virtual void on_link_down(RouterId neighbor, std::string_view why) = 0;
+  virtual void on_link_blocked(RouterId /*neighbor*/, std::string_view /*why*/) {}
   virtual bool is_dead_key(RouterId router, uint32_t generation) const = 0;
 
  protected:

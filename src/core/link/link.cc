@@ -8,12 +8,18 @@ std::string_view name_of(State state) {
 }
 
 Link::Link(Context& context, const wire::Certificate::Link& terms)
-    : context_(context), terms_(terms), health_(terms.capacity_bps), greeter_(context, terms.neighbor) {}
+    : context_(context),
+      terms_(terms),
+      health_(terms.capacity_bps),
+      handshake_(context, terms.neighbor),
+      next_complaint_(context.clock.now() + limits::kComplaintPause) {}
 
 void Link::on_greeting(Bytes datagram) {
-  const auto keys = greeter_.on_greeting(datagram);
+  const auto keys = handshake_.on_greeting(datagram);
   if (!keys) return;
+  if (keys->is_renewal && session_) return session_->renew(*keys);
   end_session("it began a new session");
+  complained_of_.reset();
   peer_ = keys->peer;
   const Incarnation before = std::exchange(context_.last_met[neighbor()], peer_);
   session_ = std::make_unique<Session>(context_, terms_, *keys, health_);
@@ -38,7 +44,9 @@ void Link::poll() {
         8 * static_cast<double>(std::exchange(offered_bytes_, 0)) / static_cast<double>(terms_.capacity_bps);
     load_ = (load_ * kSmoothing + busy) / (kSmoothing + elapsed);
   }
-  if (!session_) return greeter_.poll();
+  handshake_.poll();
+  if (!session_) return complain();
+  if (handshake_.has_expired()) return close("its keys could not be renewed");
   if (const std::string_view why = session_->poll(); !why.empty()) return close(why);
   if (state_ == State::kHeld && context_.caught_up && context_.clock.now() >= held_until_ && clocks_agree()) {
     state_ = State::kUp;
@@ -52,6 +60,22 @@ bool Link::is_held_long() const {
   return state_ == State::kHeld && now < held_until_ && now >= held_until_ - hold_down_ + limits::kHoldDownOfOnlyWay;
 }
 
+// Once for each obstacle, and seldom, since anyone can make one appear.
+void Link::complain() {
+  if (context_.clock.now() < next_complaint_ || complained_of_ == handshake_.obstacle()) return;
+  next_complaint_ = context_.clock.now() + limits::kComplaintPause;
+  complained_of_ = handshake_.obstacle();
+  context_.listener.on_link_blocked(neighbor(), why_not_up());
+}
+
+std::string_view Link::why_not_up() const {
+  if (state_ == State::kDown) return describe(handshake_.obstacle());
+  if (state_ == State::kSyncing) return "the two ends are comparing ledgers";
+  if (state_ == State::kUp) return {};
+  if (context_.clock.now() < held_until_) return "it is held down after a failure";
+  return context_.caught_up ? "it is still catching up, or its clock is too far from ours" : "we are still catching up";
+}
+
 bool Link::clocks_agree() const {
   const auto reading = clock_reading();
   return reading && reading->is_caught_up && reading->is_usable() && !reading->is_beyond(limits::kFarOff);
@@ -59,13 +83,14 @@ bool Link::clocks_agree() const {
 
 void Link::close(std::string_view why) {
   end_session(why);
-  greeter_.on_session_closed();
+  handshake_.on_session_closed();
 }
 
 void Link::end_session(std::string_view why) {
   if (!session_) return;
   session_->abandon();
   session_.reset();
+  next_complaint_ = context_.clock.now() + limits::kComplaintPause;
   if (std::exchange(state_, State::kDown) != State::kUp) return;
   // Each 10 s of being up halves what earlier failures have built up.
   const Instant now = context_.clock.now();

@@ -20,6 +20,7 @@ class Link {
 
   void on_greeting(Bytes datagram);
   void on_sealed(Bytes datagram);
+  void on_other_version() { handshake_.on_other_version(); }
   void on_synced();
   void poll();
   // It waits only for its hold-down, and has done so for as long as the only way may be held.
@@ -37,12 +38,14 @@ class Link {
   RouterId neighbor() const { return terms_.neighbor; }
   const wire::Certificate::Link& terms() const { return terms_; }
   State state() const { return state_; }
+  // In words for the operator. Empty if it is up.
+  std::string_view why_not_up() const;
   // The neighbour has caught up, and its clock is near enough to ours for the link to come up.
   bool clocks_agree() const;
   // As Session's; empty when down.
   std::optional<ClockReading> clock_reading() const { return session_ ? session_->clock_reading() : std::nullopt; }
   // The neighbour has been heard from since this router started.
-  bool has_answered() const { return greeter_.knows_peer(); }
+  bool has_answered() const { return handshake_.knows_peer(); }
   bool was_up_since(Instant since) const { return state_ == State::kUp && up_since_ <= since; }
   BootId peer_boot() const { return peer_.boot; }
   uint32_t peer_generation() const { return peer_.generation; }
@@ -56,6 +59,7 @@ class Link {
   Budget& work() { return work_; }
 
  private:
+  void complain();
   void end_session(std::string_view why);
 
   Context& context_;
@@ -64,7 +68,7 @@ class Link {
   wire::Certificate::Link terms_;
   Health health_;
   Budget work_{limits::kPublicKeyWorkPerLink, 8 * limits::kPublicKeyWorkPerLink};
-  Greeter greeter_;
+  Handshake handshake_;
   Incarnation peer_;  // of the last session
   uint32_t failures_ = 0;
   Duration hold_down_{};
@@ -73,6 +77,8 @@ class Link {
   uint64_t offered_bytes_ = 0;  // since the last poll
   Instant polled_{};
   double load_ = 0;
+  Instant next_complaint_;
+  std::optional<Obstacle> complained_of_;
 };
 
 }  // namespace tallymesh::link

@@ -22,8 +22,9 @@ void Links::follow_certificate() {
 void Links::on_datagram(Bytes datagram) {
   Counters& counters = context_.counters;
   if (datagram.size() < wire::kAddressSize) return counters.count(Reject::kMalformed);
-  if (datagram[0] >> 4 != wire::kVersion) return counters.count(Reject::kWrongVersion);
   Link* link = find(load<RouterId>(&datagram[1]));
+  if (datagram[0] >> 4 != wire::kVersion)
+    return link ? link->on_other_version() : counters.count(Reject::kWrongVersion);
   if (!link) return counters.count(Reject::kUnknownSender);
   switch (static_cast<wire::DatagramType>(datagram[0])) {
     case wire::DatagramType::kGreeting:

@@ -42,15 +42,14 @@ Session::Session(Context& context, const wire::Certificate::Link& link, const Se
       queue_(link.capacity_bps, context.content_bytes(), context.pool,
              [this](const FairLines::Waiting& dropped) { on_overflow(dropped); }),
       outbox_(context.pool, limits::repair_time(context.dead_time)),
-      outgoing_(keys.outgoing),
-      incoming_(keys.incoming) {}
+      tags_(keys) {}
 
 void Session::on_datagram(Bytes datagram) {
   Counters& counters = context_.counters;
   const auto sealed = wire::SealedDatagram::parse(datagram);
   // Content that no correct router could pass on is refused here, where it is the sender's fault.
   if (!sealed || sealed->content.size() > context_.content_bytes()) return counters.count(Reject::kMalformed);
-  if (!incoming_.check(sealed->counter, sealed->covered, sealed->tag)) return counters.count(Reject::kBadTag);
+  if (!tags_.check(sealed->counter, sealed->covered, sealed->tag)) return counters.count(Reject::kBadTag);
   if (peer_counters_.is_too_old(sealed->counter)) return counters.count(Reject::kOutOfWindow);
   if (peer_counters_.has_seen(sealed->counter)) return counters.count(Reject::kRepeated);
   const auto footer = wire::parse_footer(sealed->footer, {inbox_.next(), outbox_.next()});
@@ -243,7 +242,7 @@ size_t Session::transmit(Buffer& datagram, wire::Footer footer) {
       context_.content_bytes() + wire::kHeaderSize - before + 4 * wire::kGapSize - (footer.lag ? wire::kLagSize : 0);
   footer.receipt = inbox_.receipt(now, std::min(kMostGapsSent, room / wire::kGapSize));
   wire::finish_datagram(datagram, context_.self.id(), ++counter_, footer);
-  append(datagram, outgoing_(counter_, datagram));
+  append(datagram, tags_.make(counter_, datagram));
   context_.listener.transmit(neighbor_, datagram);
   last_sent_ = now;
   const size_t size = datagram.size();

@@ -5,7 +5,7 @@
 #include "crypto/fast.h"
 #include "link/clock_reading.h"
 #include "link/fullness.h"
-#include "link/greeter.h"
+#include "link/handshake.h"
 #include "link/order.h"
 #include "link/queue.h"
 #include "link/repair.h"
@@ -54,6 +54,7 @@ class Session {
   // Whether a frame that begins with these bytes is queued, or waiting for its receipt.
   bool holds(Bytes prefix) const;
 
+  void renew(const SessionKeys& keys) { tags_.renew(keys); }
   Stream& stream() { return stream_; }
   Instant opened() const { return opened_; }
   Instant heard() const { return heard_; }
@@ -98,8 +99,7 @@ class Session {
   Stream stream_;
   std::deque<uint64_t> chunks_in_flight_;  // their numbers
 
-  crypto::Gmac outgoing_;
-  crypto::Gmac incoming_;
+  SessionTags tags_;
   uint64_t counter_ = 0;
   ReplayWindow peer_counters_;
 

@@ -24,6 +24,9 @@ std::string check_certificate(const RouterConfig& config) {
                        certificate->message().prefixes_size(), config.certificate.body().size(),
                        limits::kLargestCertificate);
   }
+  if (certificate->exchange_key != crypto::SecretKey(config.key_seed).public_keys().exchange) {
+    return "the certificate is from the first version, and has no exchange key: run `tally keygen` again";
+  }
   if (certificate->serial == 0 || certificate->generation == 0) return "serials and generations count from 1";
   if (certificate->max_adjacent < 1 || certificate->max_adjacent > 3) return "k must be 1, 2 or 3";
   return {};

@@ -58,6 +58,9 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   void on_session_opened(RouterId neighbor, bool rebooted) override;
   void on_link_up(RouterId neighbor) override;
   void on_link_down(RouterId neighbor, std::string_view why) override;
+  void on_link_blocked(RouterId neighbor, std::string_view why) override {
+    journal.link("link_blocked", neighbor, why);
+  }
   bool is_dead_key(RouterId router, uint32_t generation) const override;
 
   void store(uint64_t ticket, const std::string& key, const std::string& value) override;

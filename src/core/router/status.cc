@@ -22,6 +22,7 @@ bool is_congested(const link::Link& link, Instant now) {
 void describe(const link::Link& link, Instant now, pb::Neighbor& out) {
   const link::Health& health = link.health();
   out.set_state(std::string(link::name_of(link.state())));
+  out.set_why(std::string(link.why_not_up()));
   out.set_cost(link.terms().cost);
   out.set_capacity_bps(link.terms().capacity_bps);
   if (const link::Session* session = link.session()) {

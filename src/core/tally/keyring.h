@@ -45,7 +45,7 @@ class Keyring {
   void renew(Entry& entry, RouterId router) const {
     const auto& certificate = topology_.node(router).certificate;
     if (entry.certificate == certificate) return;
-    const auto shared = self_.key.shared_with(certificate->key);
+    const auto shared = self_.key.shared_with(certificate->exchange_key);
     entry.certificate = certificate;
     entry.key = shared ? std::make_unique<wire::PairKey>(*shared) : nullptr;
   }

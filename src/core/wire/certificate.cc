@@ -12,6 +12,8 @@ std::optional<crypto::PublicKey> public_key(std::string_view bytes) {
   return key;
 }
 
+crypto::ExchangeKey exchange_key(std::string_view bytes) { return {public_key(bytes).value_or(crypto::PublicKey())}; }
+
 std::optional<Certificate> Certificate::read(const pb::Signed& envelope) {
   const auto message = peek<pb::Certificate>(envelope);
   if (!message || !is_router_id(message->id()) || message->name().empty()) return std::nullopt;
@@ -25,6 +27,7 @@ std::optional<Certificate> Certificate::read(const pb::Signed& envelope) {
                           message->max_adjacent(),
                           message->max_compromised(),
                           !message->prefixes().empty()};
+  certificate.exchange_key = wire::exchange_key(message->exchange_key());
   std::set<uint32_t> seen{message->id()};
   certificate.links.reserve(message->links_size());
   for (const auto& link : message->links()) {
@@ -55,6 +58,7 @@ pb::Signed certify(pb::Certificate certificate, const crypto::SecretKey& operato
   pb::Identity identity;
   identity.set_id(certificate.id());
   identity.set_key(certificate.key());
+  identity.set_exchange_key(certificate.exchange_key());
   identity.set_generation(certificate.generation());
   *certificate.mutable_identity() = sign(identity, operator_key);
   return sign(certificate, operator_key);

@@ -12,6 +12,8 @@ constexpr bool is_router_id(uint32_t id) { return id <= UINT16_MAX; }
 constexpr RouterId router_id(uint32_t id) { return static_cast<RouterId>(id); }
 
 std::optional<crypto::PublicKey> public_key(std::string_view bytes);
+// Zeros, with which no exchange succeeds, unless the bytes are a key.
+crypto::ExchangeKey exchange_key(std::string_view bytes);
 
 struct Certificate {
   struct Link {
@@ -29,6 +31,7 @@ struct Certificate {
   uint32_t max_compromised = 0;
   bool has_prefixes = false;
   std::vector<Link> links;
+  crypto::ExchangeKey exchange_key{};
   pb::Signed envelope;
 
   // Does not check the signature. Empty if a field is out of range.
