@@ -21,6 +21,7 @@ the time of its decision; [the README](../README.md#results) has the latest. The
 | [starving-flows.md](starving-flows.md) | Seven mistakes that starved flows, which packet a queue drops, and trunk reservation |
 | [congestion.md](congestion.md) | Displaced traffic, fair queues, and control bytes under loss |
 | [links.md](links.md) | Liveness and flooding on 9,000 links |
+| [handshake.md](handshake.md) | Noise with cookies in place of a home-made handshake, and renewing keys within a session |
 | [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns |
 | [forwarding.md](forwarding.md), [batching.md](batching.md) | One router on one core, and how packets share datagrams |
 | [overload.md](overload.md) | Why a mesh that was short of CPU collapsed, and what broke the loops |

@@ -15,7 +15,8 @@ const wire::PairKey* Oracle::key_of(const wire::RouteView& route) {
   const std::pair seeds{key_seed_of_(route.ingress()), key_seed_of_(route.egress())};
   auto key = pair_keys_.find(seeds);
   if (key == pair_keys_.end()) {
-    const auto shared = crypto::SecretKey(seeds.first).shared_with(crypto::SecretKey(seeds.second).public_key());
+    const auto shared =
+        crypto::SecretKey(seeds.first).shared_with(crypto::SecretKey(seeds.second).public_keys().exchange);
     if (!shared) return nullptr;
     key = pair_keys_.emplace(seeds, wire::PairKey(*shared)).first;
   }

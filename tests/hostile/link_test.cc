@@ -166,7 +166,10 @@ TEST_F(TwoEnds, ATapedDatagramIsRefusedLongBeforeItsNumbersComeRound) {
   clock_.advance(clock_.now() + limits::kHelloPeriod);
   downstream.link().poll();
   const Buffer taped = downstream.sent.at(0);
-  exchange(downstream, 1 << 16, limits::kHelloPeriod);
+  for (int round = 0; round < 1 << 16; ++round) {  // all under one key, or its tag would refuse it
+    downstream.link().session()->push({kDownstream}, Buffer(1), 1);
+    exchange(downstream, 1, 1ms);
+  }
   ASSERT_EQ(upstream_.rebooted.size(), 1);
   const auto refused = [&] { return upstream_.counters.rejects[static_cast<size_t>(Reject::kOutOfWindow)]; };
   const uint64_t before = refused();
