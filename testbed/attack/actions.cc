@@ -89,7 +89,7 @@ class Replace final : public Weapon {
     const wire::Stamp& stamp = packet.stamp;
     Buffer frame;
     wire::Stamp::put(frame, stamp.route.copy(), stamp.run, stamp.sequence + 1 + scene.dice.below(64), stamp.time);
-    put(frame, scene.dice());
+    append(frame, as_bytes(scene.dice.junk(wire::kPacketTagSize)));
     append(frame, packet.payload);
     ++diary_.entry(stamp.bytes).withheld;
     if (scene.router.send_frame(hop.downstream, frame)) ++diary_.entry(frame).added;

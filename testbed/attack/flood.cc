@@ -31,8 +31,7 @@ void spray_route(Scene& scene, RouterId neighbor) {
   const std::string stamp = invent_stamp(scene, route);
   const std::string payload = scene.dice.junk(40);
   Buffer frame(stamp.begin(), stamp.end());
-  put(frame, key->seal(as_bytes(stamp), as_bytes(payload), wire::Sealed::kCopy));
-  append(frame, as_bytes(payload));
+  key->seal(frame, as_bytes(payload), wire::Sealed::kCopy);
   scene.router.send_frame(neighbor, frame);
 }
 

@@ -46,8 +46,12 @@ Buffer JunkRun::next(Scene& scene, size_t payload_bytes, Duration age, bool ongo
   const Buffer payload(payload_bytes);
   Buffer frame;
   wire::Stamp::put(frame, route_, run_, sequence_++, wire::stamp_time(scene.router.mesh_time() - age), ongoing);
-  put(frame, key_ ? key_->seal(frame, payload, wire::Sealed::kCopy) : scene.dice());
-  append(frame, payload);
+  if (key_) {
+    key_->seal(frame, payload, wire::Sealed::kCopy);
+  } else {
+    append(frame, as_bytes(scene.dice.junk(wire::kPacketTagSize)));
+    append(frame, payload);
+  }
   return frame;
 }
 

@@ -1,14 +1,24 @@
 #include "attack/oracle.h"
 
 #include "crypto/keys.h"
+#include "forward/halves.h"
 
 namespace tallymesh::attack {
 
-Owner Oracle::owner_of(const wire::Packet& packet) { return owner_of_(packet.payload); }
+Owner Oracle::owner_of(const wire::Packet& packet) {
+  const wire::PairKey* key = key_of(packet.stamp.route);
+  if (!key || key->open(packet, payload_) == wire::Sealed::kForged || payload_.empty()) return {};
+  // The second half of a packet follows the first, whose IP header says whose both are.
+  if (payload_[0] == static_cast<uint8_t>(forward::Half::kSecond)) return last_owner_;
+  if (payload_[0] != static_cast<uint8_t>(forward::Half::kFirst)) return owner_of_(payload_);
+  payload_.erase(payload_.begin());
+  payload_.resize(2 * payload_.size() + 1);
+  return last_owner_ = owner_of_(payload_);
+}
 
 bool Oracle::is_real(const wire::Packet& packet) {
   const wire::PairKey* key = key_of(packet.stamp.route);
-  return key && key->check(packet) == wire::Sealed::kReal;
+  return key && key->open(packet, payload_) == wire::Sealed::kReal;
 }
 
 const wire::PairKey* Oracle::key_of(const wire::RouteView& route) {

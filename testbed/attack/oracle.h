@@ -30,6 +30,8 @@ class Oracle {
 
   KeySeedOf key_seed_of_;
   OwnerOf owner_of_;
+  Buffer payload_;
+  Owner last_owner_;
   std::map<std::pair<crypto::Secret, crypto::Secret>, wire::PairKey> pair_keys_;
 };
 

@@ -22,8 +22,7 @@ Buffer make_frame(uint32_t sequence, wire::Sealed as = wire::Sealed::kReal, cons
                                      .value());
   Buffer frame;
   wire::Stamp::put(frame, kRoute, {}, sequence, {});
-  put(frame, key.seal(frame, payload, as));
-  append(frame, payload);
+  key.seal(frame, payload, as);
   return frame;
 }
 
@@ -103,7 +102,9 @@ TEST_F(AnAttacker, RewritesPayloadsWithoutSpoilingTheirChecksums) {
       EXPECT_EQ(wire::internet_checksum(rewritten), wire::internet_checksum(payload));
       return true;
     });
-    EXPECT_FALSE(attacker_.on_transit(router_, packet_in(make_frame(0, wire::Sealed::kReal, payload))));
+    Buffer frame = make_frame(0, wire::Sealed::kReal, {});
+    append(frame, payload);
+    EXPECT_FALSE(attacker_.on_transit(router_, packet_in(frame)));
   }
 }
 

@@ -113,8 +113,7 @@ Buffer seal_packet(Scene& scene, const Route& route, Duration age) {
   Buffer frame;
   wire::Stamp::put(frame, route, static_cast<wire::RunId>(scene.dice()), 0,
                    wire::stamp_time(scene.router.mesh_time() - age));
-  put(frame, scene.key_shared_with(route.back()).value().seal(frame, payload, wire::Sealed::kCopy));
-  append(frame, payload);
+  scene.key_shared_with(route.back()).value().seal(frame, payload, wire::Sealed::kCopy);
   return frame;
 }
 

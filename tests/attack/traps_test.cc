@@ -32,9 +32,10 @@ TEST(APacketHandedPastItsNextRouter, IsRefusedAndBlamesNeitherOfThem) {
     too_long.push_back(static_cast<RouterId>(too_long.size() == 1 ? 2 : 100 + too_long.size()));
   too_long.back() = id("m3");
   run.act([&](Scene& scene) {
-    for (const Route& path : {route({"n1", "m1", "m2", "m3"}), route({"n1", "m2", "m3", "m2", "m1"}), too_long}) {
+    for (const Route& path : {route({"n1", "m1", "m2", "m3"}), route({"n1", "m2", "m3", "m2", "m1"})}) {
       scene.router.send_frame(id("m2"), seal_packet(scene, path));
     }
+    scene.router.send_frame(id("m2"), as_bytes(invent_stamp(scene, too_long) + scene.dice.junk(48)));
   });
   run.wait(1s);
   EXPECT_EQ(run.drops("m2", "off_route"), 2);

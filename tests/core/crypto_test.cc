@@ -1,4 +1,7 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
+
+#include <set>
 
 #include "crypto/fast.h"
 #include "wire/pair_key.h"
@@ -24,23 +27,56 @@ TEST(Signed, ASignatureOnOneKindOfMessageDoesNotPassForAnother) {
   EXPECT_FALSE(wire::open<pb::Advertisement>(envelope, kAlice.public_key()));
 }
 
-TEST(Seal, CoversEveryBitAndTheLengthOfAPacket) {
+TEST(APacketsTag, CoversEveryBitAndTheLength) {
   const wire::PairKey key(*kAlice.shared_with(kBob.public_keys().exchange));
   for (const size_t size : {1, 15, 16, 17, 127, 128, 300, 800, 1500}) {
     const Buffer payload(size, 0);
     Buffer frame;
     wire::Stamp::put(frame, {RouterId{1}, RouterId{2}, RouterId{3}}, wire::RunId{4}, 5, wire::StampTime{6});
-    put(frame, key.seal(frame, payload, wire::Sealed::kCopy));
-    append(frame, payload);
-    ASSERT_EQ(key.check(*wire::Packet::parse(frame)), wire::Sealed::kCopy);
-    for (size_t bit = 16; bit < frame.size() * 8; ++bit) {
+    key.seal(frame, payload, wire::Sealed::kCopy);
+    Buffer opened;
+    ASSERT_EQ(key.open(*wire::Packet::parse(frame), opened), wire::Sealed::kCopy);
+    for (size_t bit = 8; bit < frame.size() * 8; ++bit) {
       frame[bit / 8] ^= 1 << bit % 8;
-      ASSERT_EQ(key.check(*wire::Packet::parse(frame)), wire::Sealed::kForged) << size << " " << bit;
+      ASSERT_EQ(key.open(*wire::Packet::parse(frame), opened), wire::Sealed::kForged) << size << " " << bit;
       frame[bit / 8] ^= 1 << bit % 8;
     }
     frame.push_back(0);
-    EXPECT_EQ(key.check(*wire::Packet::parse(frame)), wire::Sealed::kForged);
+    EXPECT_EQ(key.open(*wire::Packet::parse(frame), opened), wire::Sealed::kForged);
   }
+}
+
+Buffer sealed(const Route& route, uint32_t run, uint32_t sequence, uint32_t time, wire::Sealed as) {
+  Buffer frame;
+  wire::Stamp::put(frame, route, wire::RunId{run}, sequence, wire::StampTime{time});
+  wire::PairKey({9}).seal(frame, Buffer(32, 7), as);
+  return frame;
+}
+
+// Equal payloads would give equal ciphertexts wherever a key and a nonce came round again.
+TEST(APacketsCiphertext, DiffersWithItsRunNumberTimeAndDirectionAndFromItsCopy) {
+  const Route there{RouterId{1}, RouterId{2}};
+  const Route back{RouterId{2}, RouterId{1}};
+  std::set<std::string> seen{std::string(32, 7)};
+  for (const wire::Sealed as : {wire::Sealed::kReal, wire::Sealed::kCopy}) {
+    for (const Buffer& frame : {sealed(there, 1, 0, 1, as), sealed(there, 2, 0, 1, as), sealed(there, 1, 1, 1, as),
+                                sealed(there, 1, wire::kSequences - 1, 1, as), sealed(there, 1, 0, 2, as),
+                                sealed(there, 1, 0, UINT32_MAX, as), sealed(back, 1, 0, 1, as)}) {
+      const wire::Packet packet = wire::Packet::parse(frame).value();
+      EXPECT_TRUE(seen.emplace(as_text(packet.payload)).second);
+      Buffer opened;
+      EXPECT_EQ(wire::PairKey({9}).open(packet, opened), as);
+      EXPECT_EQ(opened, Buffer(32, 7));
+    }
+  }
+}
+
+// Test case 2 of McGrew and Viega, "The Galois/Counter Mode of Operation".
+TEST(Gcm, GivesThePublishedAnswer) {
+  Buffer out(16);
+  const auto tag = crypto::Gcm({}).seal({}, {}, Buffer(16), out.data());
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(out, "")), "0388dace60b6a392f328c2b971b2fe78");
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(tag, "")), "ab6e47d42cec13bdf53a67b2");
 }
 
 TEST(Gmac, DependsOnTheNonceAndOnEveryByte) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/limits.h"
+
 namespace tallymesh::tally {
 namespace {
 
@@ -36,6 +38,23 @@ TEST_F(APacketLog, CountsTwinsAndTellsAnAlteredPacketFromItsOriginal) {
   EXPECT_EQ(log_.account(kUpstream, packet(1)).took, 2);
   EXPECT_EQ(log_.account(kUpstream, packet(2).stamp).took, 0);
   EXPECT_FALSE(log_.account(kUpstream, packet(2).stamp).blind);
+}
+
+TEST_F(APacketLog, CountsAlikeInBlocksThatAreSortedAndInTheOneThatIsNot) {
+  constexpr uint32_t kPackets = 3 * limits::kLogBlock + 100;
+  for (uint32_t sequence = 0; sequence < kPackets; ++sequence) {
+    const wire::Packet twin = packet(kPackets, 0s, sequence % 4);
+    log_.took(kUpstream, packet(sequence));
+    log_.took(kUpstream, twin);
+    if (sequence % 2 == 0) log_.lost(kUpstream, twin, PacketLog::Fate::kOverflow);
+  }
+  for (uint32_t sequence = 0; sequence < kPackets; ++sequence) {
+    ASSERT_EQ(log_.account(kUpstream, packet(sequence).stamp).others(), 1);
+  }
+  EXPECT_EQ(log_.account(kUpstream, packet(kPackets).stamp).took, kPackets);
+  EXPECT_EQ(log_.account(kUpstream, packet(kPackets).stamp).others(), kPackets / 2);
+  EXPECT_EQ(log_.account(kUpstream, packet(kPackets, 0s, 1)).others(), kPackets / 4);
+  EXPECT_EQ(log_.account(kUpstream, packet(kPackets + 1).stamp).took, 0);
 }
 
 // GHASH is only as good as its key is random: a literal such as {1} leaves most bits out of a truncated value.

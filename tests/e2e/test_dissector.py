@@ -71,8 +71,8 @@ def test_each_part_of_the_protocol_is_seen(capture, field):
     assert dissect(capture, f"{BETWEEN_ROUTERS} && tallymesh.{field}")
 
 
-def test_a_stamp_shows_its_route_and_the_customers_packet(capture):
-    rows = dissect(capture, "tallymesh.sender == 0 && ip.len == 400", "tallymesh.route", "tallymesh.sequence")
+def test_a_stamp_shows_its_route_and_number(capture):
+    rows = dissect(capture, "tallymesh.sender == 0 && len(tallymesh.payload) == 400", "tallymesh.route", "tallymesh.sequence")
     assert {tuple(route[:4]) for route, _ in rows} == {("0", "1", "2", "3")}
     assert len({number for _, sequences in rows for number in sequences}) > 900
 

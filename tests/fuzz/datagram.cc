@@ -13,13 +13,15 @@ void tallymesh::fuzz(Bytes input) {
   const auto footer = wire::parse_footer(sealed->footer, expected);
   if (!footer) return;
   require(footer->floor <= footer->number, "the floor is not above the number");
-  for (const auto& gap : footer->receipt.gaps) require(gap.to <= footer->receipt.next, "gaps lie below the receipt");
+  const wire::Receipt receipt = footer->receipt.value_or(wire::Receipt());
+  for (const auto& gap : receipt.gaps) require(gap.to <= receipt.next, "gaps lie below the receipt");
 
   Buffer again(wire::kHeaderSize);
   wire::finish_datagram(again, RouterId{}, sealed->counter, *footer);
   again.resize(again.size() + wire::kTagSize);
   const auto reread = wire::parse_footer(wire::SealedDatagram::parse(again).value().footer, expected).value();
+  const wire::Receipt again_receipt = reread.receipt.value_or(wire::Receipt());
   require(reread.number == footer->number && reread.floor == footer->floor && reread.time == footer->time &&
-              reread.receipt.next == footer->receipt.next && reread.receipt.gaps.size() == footer->receipt.gaps.size(),
+              again_receipt.next == receipt.next && again_receipt.gaps.size() == receipt.gaps.size(),
           "a footer survives being written and read");
 }

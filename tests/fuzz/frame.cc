@@ -22,7 +22,8 @@ void read_packet(const wire::Packet& packet) {
   walk(packet.stamp.route);
   require(packet.payload.size() + wire::packet_overhead(packet.stamp.route.size()) == packet.bytes.size(),
           "a packet is its header and its payload");
-  key().check(packet);
+  Buffer payload;
+  key().open(packet, payload);
 }
 
 void read_report(const wire::Report& report) {

@@ -43,11 +43,11 @@ class Victim final : link::Listener {
     footer.floor = footer.number - static_cast<uint16_t>(number());
     if (script_.ConsumeBool()) footer.lag = Duration(script_.ConsumeIntegral<int64_t>());
     if (script_.ConsumeBool()) footer.time = MeshTime(Duration(script_.ConsumeIntegral<int64_t>()));
-    footer.receipt = {number(), script_.ConsumeIntegral<uint8_t>() * 1ms};
+    footer.receipt = wire::Receipt{number(), script_.ConsumeIntegral<uint8_t>() * 1ms};
     for (uint64_t from = 0; script_.ConsumeBool();) {
       const uint64_t start = from + script_.ConsumeIntegral<uint8_t>();
       from = start + 1 + script_.ConsumeIntegral<uint8_t>();
-      footer.receipt.gaps.add(start, from);
+      footer.receipt->gaps.add(start, from);
     }
     return footer;
   }

@@ -129,7 +129,7 @@ TEST(AHogThatMakesUpIngresses, GetsNoShareForAnyOfThem) {
         const Route made_up{wire::router_id(100 + scene.dice.below(60000)), id("n2"), id("m2"), id("m3"), id("s6")};
         Buffer frame;
         wire::Stamp::put(frame, made_up, {}, 0, wire::stamp_time(scene.router.mesh_time()), true);
-        append(frame, as_bytes(scene.dice.junk(sizeof(uint64_t) + 40)));
+        append(frame, as_bytes(scene.dice.junk(wire::kPacketTagSize + 40)));
         scene.router.send_frame(id("m2"), frame);
       }
     });
@@ -149,7 +149,7 @@ void pose_as_the_victim(RogueRun& run, size_t packet_bytes, Duration time) {
         Buffer frame;
         wire::Stamp::put(frame, route({"m0", "n0", "n1", "n2", "m2", "m3", "s3"}), {}, 0,
                          wire::stamp_time(scene.router.mesh_time()), true);
-        append(frame, as_bytes(scene.dice.junk(sizeof(uint64_t) + packet_bytes)));
+        append(frame, as_bytes(scene.dice.junk(wire::kPacketTagSize + packet_bytes)));
         scene.router.send_frame(id("m2"), frame);
       }
     });
@@ -236,7 +236,7 @@ TEST(AStalkerThatFillsEveryWayToTheEgressInTheVictimsName, CostsTheVictimLittle)
     for (const Route& way : ways) {
       Buffer frame;
       wire::Stamp::put(frame, way, {}, 0, wire::stamp_time(scene.router.mesh_time()), true);
-      frame.resize(frame.size() + sizeof(uint64_t) + 1000);
+      frame.resize(frame.size() + wire::kPacketTagSize + 1000);
       for (int packet = 0; packet < 6; ++packet) scene.router.send_frame(way[start.size()], frame);
     }
   };

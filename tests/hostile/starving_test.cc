@@ -22,7 +22,7 @@ void keep_up(RogueRun& run, Duration time, const std::function<void(Scene&)>& ac
 Buffer forge(Scene& scene, const Route& route, wire::RunId run, uint32_t sequence, size_t bytes) {
   Buffer frame;
   wire::Stamp::put(frame, route, run, sequence, wire::stamp_time(scene.router.mesh_time()), true);
-  append(frame, as_bytes(scene.dice.junk(sizeof(uint64_t) + bytes)));
+  append(frame, as_bytes(scene.dice.junk(wire::kPacketTagSize + bytes)));
   return frame;
 }
 

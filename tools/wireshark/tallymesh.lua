@@ -8,8 +8,8 @@ local tallymesh = Proto("tallymesh", "Tallymesh")
 local PORT, GREETING, SEALED = 7475, 0x21, 0x22
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local NOTHING, FRAMES, CHUNK = 0, 1, 2
-local PACKET, REPORT = 1, 2
 local HAS_TIME, HAS_LAG, HAS_STRAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 4, 1, 2, 4 -- bit numbers
+local PACKET, REPORT = 1, 0
 
 local function has(flags, number) return bit.band(flags, bit.lshift(1, number)) ~= 0 end
 
@@ -35,13 +35,14 @@ field("held", "uint8", "Held (ms)")
 field("gap", "string", "Except")
 field("chunk", "uint32", "Chunk of the control stream")
 field("control", "bytes", "Control bytes")
-field("frame", "uint8", "Frame", base.DEC, {[PACKET] = "packet", [REPORT] = "report"})
+field("frame", "uint8", "Frame", base.DEC, {[PACKET] = "packet", [REPORT] = "report"}, 0x80)
 field("route", "uint16", "Router")
 field("run", "uint32", "Run", base.HEX)
-field("sequence", "uint32", "Sequence", base.DEC, nil, 0x7fffffff)
-field("ongoing", "bool", "Of an ongoing flow", 32, nil, 0x80000000)
+field("sequence", "uint32", "Sequence", base.DEC)
+field("ongoing", "bool", "Of an ongoing flow", 8, nil, 0x40)
 field("stamped", "uint32", "Stamped (ms)")
-field("seal", "bytes", "Seal")
+field("packet_tag", "bytes", "Packet's tag")
+field("payload", "bytes", "Encrypted packet")
 field("first", "uint32", "First sequence")
 field("count", "uint32", "Count")
 field("since", "uint32", "Since (ms)")
@@ -133,24 +134,21 @@ function Reader:show_set(tree, name, first)
   return text
 end
 
-local function show_route(frame, tree)
+local function show_route(frame, tree, count)
   local routers = {}
-  local route = frame:part(2 * frame:take(1):uint())
+  local route = frame:part(2 * count)
   local branch = tree:add(frame:since(route.at), "Route:")
   while route:left() > 0 do routers[#routers + 1] = route:show(branch, "route", 2) end
   branch:append_text(" " .. table.concat(routers, " > "))
   return table.concat(routers, ">")
 end
 
-local ip = Dissector.get("ip") -- it hands version 6 on by itself
-
-local function show_packet(frame, tree, pinfo)
-  local sequence = frame:show(tree, "sequence", 4) % 2 ^ 31
-  tree:add_le(fields.ongoing, frame:since(frame.at - 4))
+local function show_packet(frame, tree)
+  local sequence = frame:show(tree, "sequence", 3)
   frame:show(tree, "stamped", 4)
-  frame:show(tree, "seal", 8)
+  frame:show(tree, "packet_tag", 12)
   if frame:left() == 0 then return "marker" end
-  pcall(ip.call, ip, frame:take(frame:left()):tvb(), pinfo, tree) -- a customer's bad packet is not our bad frame
+  frame:show(tree, "payload", frame:left())
   return string.format("#%.0f", sequence)
 end
 
@@ -178,15 +176,17 @@ local function show_report(frame, tree)
   return string.format("%s report on %.0f", present == 0 and "clean" or "BLEMISHED", count)
 end
 
-local function show_frames(content, tree, pinfo)
+local function show_frames(content, tree)
   local summaries = {}
   while content:left() > 0 do
     local frame = content:part(content:take(2):le_uint())
-    local kind, branch = frame:show(tree, "frame", 1)
+    local first, branch = frame:show(tree, "frame", 1)
+    local kind = math.floor(first / 128)
+    if kind == PACKET then branch:add(fields.ongoing, frame:since(frame.at - 1)) end
     branch:set_len(1 + frame:left())
-    local route = show_route(frame, branch)
+    local route = show_route(frame, branch, first % 64)
     frame:show(branch, "run", 4)
-    local summary = route .. " " .. ({[PACKET] = show_packet, [REPORT] = show_report})[kind](frame, branch, pinfo)
+    local summary = route .. " " .. ({[PACKET] = show_packet, [REPORT] = show_report})[kind](frame, branch)
     branch:append_text(", " .. summary)
     summaries[#summaries + 1] = summary
   end
@@ -213,6 +213,7 @@ local function show_footer(footer, tree)
   end
   if has(flags:uint(), HAS_TIME) then show_time(footer, tree) end
   if has(flags:uint(), HAS_LAG) then footer:show(tree, "lag", 8) end
+  if footer:left() == 0 then return content end
   local receipt = footer:show(tree, "receipt", 4)
   footer:show(tree, "held", 1)
   while footer:left() > 0 do
@@ -224,7 +225,7 @@ end
 
 local function footer_size(tvb) return tvb(tvb:len() - TAG_SIZE - 2, 2):le_uint() end
 
-local function show_sealed(datagram, tree, pinfo)
+local function show_sealed(datagram, tree)
   datagram:show(tree, "counter", 6)
   local size = footer_size(datagram.tvb)
   local content = datagram:part(datagram:left() - size - 2 - TAG_SIZE)
@@ -232,18 +233,18 @@ local function show_sealed(datagram, tree, pinfo)
   datagram:take(2)
   datagram:show(tree, "tag", TAG_SIZE)
   if kind == NOTHING then return "receipt" end
-  if kind == FRAMES then return show_frames(content, tree, pinfo) end
+  if kind == FRAMES then return show_frames(content, tree) end
   assert(kind == CHUNK)
   local index = content:show(tree, "chunk", 4)
   content:show(tree, "control", content:left())
   return "control chunk " .. index
 end
 
-local function show_datagram(tvb, tree, pinfo)
+local function show_datagram(tvb, tree)
   local datagram = Reader.new(tvb, 0, tvb:len())
   local kind = datagram:show(tree, "type", 1)
   local from = "From " .. datagram:show(tree, "sender", 2) .. ": "
-  if kind == SEALED then return from .. show_sealed(datagram, tree, pinfo) end
+  if kind == SEALED then return from .. show_sealed(datagram, tree) end
   assert(kind == GREETING)
   datagram:show(tree, "greeting", datagram:left() - GREETING_TAG_SIZE)
   datagram:show(tree, "tag", GREETING_TAG_SIZE)
@@ -252,7 +253,7 @@ end
 
 function tallymesh.dissector(tvb, pinfo, root)
   local tree = root:add(tallymesh, tvb())
-  local whole, summary = pcall(show_datagram, tvb, tree, pinfo)
+  local whole, summary = pcall(show_datagram, tvb, tree)
   if not whole then tree:add_proto_expert_info(malformed) end
   pinfo.cols.protocol = "Tallymesh"
   pinfo.cols.info = whole and summary or "Malformed"

@@ -9,7 +9,7 @@ namespace tallymesh::bench {
 namespace {
 
 constexpr size_t kHeader = wire::packet_overhead(6);
-constexpr size_t kStamp = kHeader - sizeof(wire::Packet::seal);
+constexpr size_t kStamp = kHeader - wire::kPacketTagSize;
 constexpr crypto::Secret kKey{1, 2, 3};
 
 template <typename Hash>
@@ -29,15 +29,18 @@ crypto::Digest blake2b(Bytes frame) {
 }
 
 // Of the stamp and of the whole packet, as tally::PacketLog takes them.
-void ghash_both_fingerprints(benchmark::State& state) {
-  time(state, [hash = crypto::UniversalHash(kKey)](Bytes frame) {
-    return hash(frame.subspan(kStamp), hash(frame.first(kStamp)));
+void log_fingerprints(benchmark::State& state) {
+  time(state, [hash = crypto::UniversalHash(kKey), print = crypto::ShortMac(kKey)](Bytes frame) {
+    std::array<uint8_t, 20> input{};
+    store(input.data(), hash(frame.subspan(kStamp)));
+    return std::pair(print(frame.first(kStamp)), print(input));
   });
 }
 
-void seal_ghash_then_siphash(benchmark::State& state) {
-  time(state, [key = wire::PairKey(kKey)](Bytes frame) {
-    return key.seal(frame.first(kStamp), frame.subspan(kHeader), wire::Sealed::kReal);
+void aes_gcm_seal(benchmark::State& state) {
+  Buffer out(state.range(0));
+  time(state, [&, gcm = crypto::Gcm(kKey)](Bytes frame) {
+    return gcm.seal({}, frame.first(kStamp), frame.subspan(kHeader), out.data());
   });
 }
 
@@ -52,8 +55,8 @@ BENCHMARK(sha256_openssl)->Apply(sizes);
 BENCHMARK(sha256_libsodium)->Apply(sizes);
 BENCHMARK(blake2b_libsodium)->Apply(sizes);
 BENCHMARK(siphash_libsodium)->Apply(sizes);
-BENCHMARK(ghash_both_fingerprints)->Apply(sizes);
-BENCHMARK(seal_ghash_then_siphash)->Apply(sizes);
+BENCHMARK(log_fingerprints)->Apply(sizes);
+BENCHMARK(aes_gcm_seal)->Apply(sizes);
 
 }  // namespace
 }  // namespace tallymesh::bench

@@ -56,7 +56,7 @@ class DigestScheme final : public Scheme {
   void carry(Bytes payload, Fate fate) override {
     frame_.clear();
     wire::Stamp::put(frame_, route_, {}, sequence_++, {});
-    put(frame_, uint64_t{0});
+    put(frame_, crypto::Gcm::Tag{});
     append(frame_, payload);
     const wire::Packet packet = wire::Packet::parse(frame_).value();
     for (size_t at = 0; at < kMiddle; ++at) visit(at, packet, true);

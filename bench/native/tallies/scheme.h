@@ -61,7 +61,7 @@ void pass_middle(const wire::Packet& packet, Fate fate, Visit visit) {
   const wire::Stamp& stamp = packet.stamp;
   wire::Stamp::put(frame, stamp.route.copy(), stamp.run, stamp.sequence + (fate == Fate::kReplaced ? 7 : 0),
                    stamp.time);
-  put(frame, packet.seal);
+  append(frame, packet.tag);
   append(frame, packet.payload);
   frame.back() ^= 1;
   visit(wire::Packet::parse(frame).value());

@@ -45,7 +45,12 @@ inline constexpr int kOverloadPatience = 4;      // times the dead time, and tim
 inline constexpr Duration kOverloadDelta = 10s;  // what a verdict may then take to cross the mesh
 
 // Packets and tallies.
-inline constexpr Duration kLate = 500ms;    // older packets are delivered, but reported as late
+inline constexpr size_t kOrdinaryRoute = 8;  // routers: the most that leave customers 1,400 bytes of a 1,500-byte link
+inline constexpr size_t kMostHalves = 64;    // that wait for their second, for each ingress: about one for each route
+inline constexpr Duration kPacketKeyPeriod = 10min;  // far fewer than the 2^32 packets that one AES-GCM key may seal
+inline constexpr size_t kLogBlock =
+    4096;                                 // entries that the packet log sorts at a time: they fit the processor's cache
+inline constexpr Duration kLate = 500ms;  // older packets are delivered, but reported as late
 inline constexpr Duration kLifetime = 1s;   // older ones, and ones as far in the future, are dropped
 inline constexpr Duration kFarOff = 400ms;  // clocks further apart could pass for a slow link, so it does not come up
 inline constexpr Duration kLargestSkew = 750ms;  // with the delay, between neighbours whose link is used

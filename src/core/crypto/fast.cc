@@ -52,6 +52,26 @@ Gmac::Tag Gmac::operator()(uint64_t nonce, Bytes bytes) const {
 
 bool Gmac::check(uint64_t nonce, Bytes bytes, Bytes tag) const { return same((*this)(nonce, bytes), tag); }
 
+Gcm::Gcm(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {
+  IMB_AES128_GCM_PRE(library(), key.data(), key_.get());
+}
+
+Gcm::Tag Gcm::seal(const Nonce& nonce, Bytes header, Bytes plaintext, uint8_t* out) const {
+  gcm_context_data context;
+  Tag tag{};
+  IMB_AES128_GCM_ENC(library(), key_.get(), &context, out, plaintext.data(), plaintext.size(), nonce.data(),
+                     header.data(), header.size(), tag.data(), tag.size());
+  return tag;
+}
+
+bool Gcm::open(const Nonce& nonce, Bytes header, Bytes ciphertext, Bytes tag, uint8_t* out) const {
+  gcm_context_data context;
+  Tag expected{};
+  IMB_AES128_GCM_DEC(library(), key_.get(), &context, out, ciphertext.data(), ciphertext.size(), nonce.data(),
+                     header.data(), header.size(), expected.data(), expected.size());
+  return same(expected, tag);
+}
+
 bool same(Bytes a, Bytes b) { return a.size() == b.size() && sodium_memcmp(a.data(), b.data(), a.size()) == 0; }
 
 }  // namespace tallymesh::crypto

@@ -1,4 +1,4 @@
-// The symmetric primitives on a packet's path, from intel-ipsec-mb (GHASH, GMAC) and libsodium (SipHash).
+// The symmetric primitives on a packet's path, from intel-ipsec-mb (GHASH, GMAC, GCM) and libsodium (SipHash).
 #pragma once
 
 #include <memory>
@@ -41,6 +41,21 @@ class Gmac {
 
   Tag operator()(uint64_t nonce, Bytes bytes) const;
   bool check(uint64_t nonce, Bytes bytes, Bytes tag) const;
+
+ private:
+  std::shared_ptr<gcm_key_data> key_;
+};
+
+// AEAD_AES_128_GCM_12 of RFC 5282. A nonce must never be used twice under one key. `out` has room for the text.
+class Gcm {
+ public:
+  using Nonce = std::array<uint8_t, 12>;
+  using Tag = std::array<uint8_t, 12>;
+  explicit Gcm(const Secret& key);
+
+  Tag seal(const Nonce& nonce, Bytes header, Bytes plaintext, uint8_t* out) const;
+  // If this fails, what it has written must not be used.
+  bool open(const Nonce& nonce, Bytes header, Bytes ciphertext, Bytes tag, uint8_t* out) const;
 
  private:
   std::shared_ptr<gcm_key_data> key_;

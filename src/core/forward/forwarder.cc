@@ -62,12 +62,18 @@ void Forwarder::originate(const Route& chosen, Bytes payload, tally::Sender send
     counters_.copy_packet_hops += route.size() - 1;
     counters_.copy_bytes += payload.size() * (route.size() - 1);
   }
+  if (payload.size() + wire::packet_overhead(route.size()) <= mtu_ + wire::packet_overhead(limits::kOrdinaryRoute)) {
+    return send(route, payload, sender);
+  }
+  for (const Half half : {Half::kFirst, Half::kSecond}) send(route, half_of(payload, half), sender);
+}
+
+void Forwarder::send(const Route& route, Bytes payload, tally::Sender sender) {
   const wire::PairKey* key = context_.keys.key_for(route.back());
   if (!key) return counters_.count(Drop::kNoRoute);
   frame_.clear();
   auditor_.ingress.stamp(frame_, route, sender);
-  put(frame_, key->seal(frame_, payload, sender.is_copy ? wire::Sealed::kCopy : wire::Sealed::kReal));
-  append(frame_, payload);
+  key->seal(frame_, payload, sender.is_copy ? wire::Sealed::kCopy : wire::Sealed::kReal);
   if (const auto packet = wire::Packet::parse(frame_)) {
     if (!auditor_.log.took(self_, *packet).is_logged) return counters_.count(Drop::kOverflow);
     pass_on(*packet, 0);
@@ -106,7 +112,7 @@ void Forwarder::pass_on(const wire::Packet& packet, size_t position) {
 void Forwarder::arrive(const wire::Packet& packet, Duration age) {
   const wire::PairKey* key = context_.keys.key_for(packet.stamp.route.ingress());
   if (!key) return drop(packet, Drop::kUnknownIngress, Fate::kUnroutable);
-  const wire::Sealed sealed = key->check(packet);
+  const wire::Sealed sealed = key->open(packet, opened_);
   if (sealed == wire::Sealed::kForged) {
     counters_.count(Drop::kForged);
     auditor_.egress.on_forged(packet.stamp);
@@ -116,9 +122,9 @@ void Forwarder::arrive(const wire::Packet& packet, Duration age) {
     auditor_.inquest.on_surplus(packet);
   } else if (sealed == wire::Sealed::kCopy) {
     ++counters_.copies_absorbed;
-  } else {
+  } else if (const Bytes whole = halves_.join(packet.stamp, opened_); !whole.empty()) {
     ++counters_.packets_delivered;
-    deliver_(packet.payload);
+    deliver_(whole);
   }
 }
 

@@ -1,7 +1,7 @@
 // A packet's way through one router, and a report's way back.
 //
-//   customer -> route -> stamp and seal -> log -+-> queue for the next link
-//   neighbour -> is it the predecessor? -> log -+-> check the seal -> tally -> customer
+//   customer -> route -> stamp, encrypt -> log -+-> queue for the next link
+//   neighbour -> is it the predecessor? -> log -+-> decrypt -> tally -> customer
 #pragma once
 
 #include <functional>
@@ -10,15 +10,17 @@
 #include "forward/customers.h"
 #include "forward/egresses.h"
 #include "forward/flow_filter.h"
+#include "forward/halves.h"
 #include "forward/intake.h"
 #include "forward/route_filter.h"
 #include "steer/steering.h"
 
 namespace tallymesh::forward {
 
-// The largest IP packet that fits in one datagram on the longest route.
+// The largest IP packet that fits in one datagram on a route of ordinary length.
 constexpr size_t customer_mtu(size_t datagram_bytes) {
-  return datagram_bytes - wire::kDatagramOverhead - wire::kFrameOverhead - wire::packet_overhead(wire::kMaxRoute);
+  return datagram_bytes - wire::kDatagramOverhead - wire::kFrameOverhead -
+         wire::packet_overhead(limits::kOrdinaryRoute);
 }
 
 class Forwarder {
@@ -53,6 +55,7 @@ class Forwarder {
  private:
   void on_oversize(Bytes packet);
   void originate(const Route& chosen, Bytes payload, tally::Sender sender);
+  void send(const Route& route, Bytes payload, tally::Sender sender);
   void on_packet(RouterId from, const wire::Packet& packet);
   void pass_on(const wire::Packet& packet, size_t position);
   void arrive(const wire::Packet& packet, Duration age);
@@ -75,7 +78,9 @@ class Forwarder {
   FlowFilter flows_;
   Intake intake_;
   Budget icmp_{1000, 100};
+  Halves halves_;
   Buffer frame_;
+  Buffer opened_;
 };
 
 }  // namespace tallymesh::forward

@@ -13,7 +13,7 @@ constexpr size_t kFewestRivals = 4;
 uint64_t lot_of(const FairLines::Waiting& waiting) {
   static const crypto::ShortMac hash{crypto::Secret()};
   const Bytes frame = waiting.frame;
-  const size_t routers = frame.size() > 1 ? frame[1] : 0;
+  const size_t routers = frame.empty() ? 0 : frame[0] % wire::kOngoing;
   return hash(frame.first(std::min(frame.size(), wire::packet_overhead(routers))));
 }
 

@@ -54,7 +54,8 @@ void Session::on_datagram(Bytes datagram) {
   if (peer_counters_.has_seen(sealed->counter)) return counters.count(Reject::kRepeated);
   const auto footer = wire::parse_footer(sealed->footer, {inbox_.next(), outbox_.next()});
   if (!footer) return counters.count(Reject::kMalformed);
-  if (!outbox_.on_receipt(context_.clock.now(), footer->receipt)) return counters.count(Reject::kOutOfWindow);
+  if (footer->receipt && !outbox_.on_receipt(context_.clock.now(), *footer->receipt))
+    return counters.count(Reject::kOutOfWindow);
   ++heard_in_period_;
   const bool is_newest = sealed->counter > peer_counters_.highest();
   peer_counters_.add(sealed->counter);
@@ -125,7 +126,7 @@ std::string_view Session::poll() {
     send_new(std::move(*parcel));
   }
   probe_if_quiet(deadline());
-  const bool has_news = has_told_caught_up_ != context_.caught_up;
+  const bool has_news = has_told_caught_up_ != context_.caught_up || now > told_time_ + 2s;
   if (has_news || inbox_.receipt_is_due(now) || now - last_sent_ >= limits::kHelloPeriod) send_empty(false);
   return {};
 }
@@ -236,11 +237,14 @@ size_t Session::transmit(Buffer& datagram, wire::Footer footer) {
   const Instant now = context_.clock.now();
   const size_t before = datagram.size();
   footer.load = context_.strain.load();
-  tell_time(footer);
+  footer.is_caught_up = has_told_caught_up_ = context_.caught_up;
+  size_t room = context_.content_bytes() + wire::kHeaderSize - before;
+  if (room >= wire::kTimesSize) tell_time(footer);
+  if (footer.time) room -= wire::kTimesSize;
   if (context_.edit_footer) context_.edit_footer(neighbor_, footer);
-  const size_t room =
-      context_.content_bytes() + wire::kHeaderSize - before + 4 * wire::kGapSize - (footer.lag ? wire::kLagSize : 0);
-  footer.receipt = inbox_.receipt(now, std::min(kMostGapsSent, room / wire::kGapSize));
+  if (room >= wire::kReceiptSize + wire::kGapSize) {
+    footer.receipt = inbox_.receipt(now, std::min(kMostGapsSent, (room - wire::kReceiptSize) / wire::kGapSize));
+  }
   wire::finish_datagram(datagram, context_.self.id(), ++counter_, footer);
   append(datagram, tags_.make(counter_, datagram));
   context_.listener.transmit(neighbor_, datagram);
@@ -252,8 +256,8 @@ size_t Session::transmit(Buffer& datagram, wire::Footer footer) {
 
 void Session::tell_time(wire::Footer& footer) {
   const Instant now = context_.clock.now();
-  footer.is_caught_up = has_told_caught_up_ = context_.caught_up;
-  if (!time_period_.due(now) && now - opened_ >= 1s && lag_out_) return;
+  if (now < told_time_ + 1s && now - opened_ >= 1s && lag_out_) return;
+  told_time_ = now;
   footer.time = context_.clock.mesh();
   footer.lag = lag_in_;
 }

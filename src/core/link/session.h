@@ -107,7 +107,7 @@ class Session {
   uint64_t counter_at_period_ = 0;
   uint64_t heard_in_period_ = 0;
   bool was_stale_in_period_ = false;
-  Ticker time_period_{1s};
+  Instant told_time_{};
   std::optional<Duration> lag_in_;
   std::optional<Duration> lag_out_;
   bool is_peer_caught_up_ = false;

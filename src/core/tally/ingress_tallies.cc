@@ -9,8 +9,6 @@ namespace {
 
 using Fate = Outcome::Fate;
 
-constexpr uint32_t kLastSequence = 1U << 30;  // then the route begins a new run
-
 // Where on the route a queue dropped this packet, if the far end of that link saw it full.
 std::optional<uint8_t> congested_at(uint32_t sequence, bool ongoing, std::span<const wire::Note> notes) {
   for (const wire::Note& note : notes) {
@@ -31,7 +29,8 @@ IngressTallies::Run& IngressTallies::run_for(const Route& route, bool ongoing) {
   const auto [found, is_new] = indexes_[ongoing].try_emplace(route, runs_.size());
   if (is_new) runs_.emplace_back();
   Run& run = runs_[found->second];
-  if (is_new || run.first >= kLastSequence) run = {.ongoing = ongoing, .id = wire::RunId{next_run_++}, .route = route};
+  if (is_new || run.next() == wire::kSequences)
+    run = {.ongoing = ongoing, .id = wire::RunId{next_run_++}, .route = route};
   return run;
 }
 

@@ -23,8 +23,31 @@ void mark(Ranges& seconds, int64_t second) {
 
 }  // namespace
 
+void PacketLog::Entries::add(Entry entry) {
+  entries_.push_back(entry);
+  if (entries_.size() % limits::kLogBlock != 0) return;
+  std::vector<Entry> block(entries_.end() - limits::kLogBlock, entries_.end());
+  std::ranges::sort(block, {}, &Entry::prints);
+  std::ranges::copy(block, entries_.end() - limits::kLogBlock);
+}
+
+uint32_t PacketLog::Entries::count(Entry first, Entry last, uint8_t& age) const {
+  uint32_t count = 0;
+  auto at = entries_.begin();
+  for (; std::cmp_greater_equal(entries_.end() - at, limits::kLogBlock); at += limits::kLogBlock) {
+    const auto from = std::ranges::lower_bound(at, at + limits::kLogBlock, first.prints(), {}, &Entry::prints);
+    if (from == at + limits::kLogBlock || from->prints() > last.prints()) continue;
+    count += std::ranges::upper_bound(from, at + limits::kLogBlock, last.prints(), {}, &Entry::prints) - from;
+    age = from->age;
+  }
+  for (; at != entries_.end(); ++at) {
+    if (at->prints() >= first.prints() && at->prints() <= last.prints()) ++count, age = at->age;
+  }
+  return count;
+}
+
 PacketLog::PacketLog(const Clock& clock, const crypto::Secret& key, Duration memory)
-    : clock_(clock), hash_(key), memory_(memory) {}
+    : clock_(clock), hash_(key), print_(crypto::derive(key, "prints")), memory_(memory) {}
 
 PacketLog::Second PacketLog::second_of(const wire::Stamp& stamp) const {
   return wire::nearest(stamp.time, clock_.mesh()).time_since_epoch() / 1s;
@@ -35,10 +58,13 @@ PacketLog::Second PacketLog::oldest() const { return (clock_.mesh() - memory_).t
 // A correct neighbour forwards nothing that is more than the lifetime ahead of its own clock.
 PacketLog::Second PacketLog::newest() const { return (clock_.mesh() + 2 * limits::kLifetime).time_since_epoch() / 1s; }
 
-PacketLog::Entry PacketLog::entry_for(const wire::Packet& packet, uint8_t detail) const {
-  const auto stamp = hash_(packet.stamp.bytes);
-  const auto whole = hash_(packet.bytes.subspan(packet.stamp.bytes.size()), stamp);
-  return {stamp[0], (whole[0] ^ packet.bytes.size()) & (~uint64_t{0} >> 8), detail};
+// Only entries with the same stamp are ever compared, so the second fingerprint need not cover it again.
+PacketLog::Entry PacketLog::entry_for(const wire::Packet& packet, uint8_t age) const {
+  const auto hash = hash_(packet.bytes.subspan(packet.stamp.bytes.size()));
+  std::array<uint8_t, sizeof hash + sizeof(uint32_t)> input;
+  store(input.data(), hash);
+  store(input.data() + sizeof hash, static_cast<uint32_t>(packet.bytes.size()));
+  return {print_(packet.stamp.bytes), print_(input) >> 8, age};
 }
 
 PacketLog::Page* PacketLog::open_page(PageKey key) {
@@ -55,39 +81,38 @@ PacketLog::Taken PacketLog::took(RouterId from, const wire::Packet& packet) {
     mark(blind_[from], key.first);
     return {age, false};
   }
-  recent.page->took.push_back(entry_for(packet, age_code(age)));
+  recent.page->took.add(entry_for(packet, age_code(age)));
   return {age, true};
 }
 
 void PacketLog::lost(RouterId from, const wire::Packet& packet, Fate fate) {
   const auto page = pages_.find({second_of(packet.stamp), from});
   if (page == pages_.end()) return;
-  page->second.lost.push_back(entry_for(packet, static_cast<uint8_t>(fate)));
+  page->second.lost[fate].add(entry_for(packet));
 }
 
 PacketLog::Account PacketLog::account(RouterId from, const wire::Stamp& stamp) const {
-  return count(from, stamp, [print = hash_(stamp.bytes)[0]](const Entry& entry) { return entry.stamp == print; });
+  const uint64_t print = print_(stamp.bytes);
+  return count(from, stamp, {print, 0}, {print, UINT64_MAX >> 8});
 }
 
 PacketLog::Account PacketLog::account(RouterId from, const wire::Packet& packet) const {
-  return count(from, packet.stamp, [sought = entry_for(packet, 0)](const Entry& entry) {
-    return entry.stamp == sought.stamp && entry.packet == sought.packet;
-  });
+  const Entry sought = entry_for(packet);
+  return count(from, packet.stamp, sought, sought);
 }
 
-template <typename Matches>
-PacketLog::Account PacketLog::count(RouterId from, const wire::Stamp& stamp, Matches matches) const {
+PacketLog::Account PacketLog::count(RouterId from, const wire::Stamp& stamp, Entry first, Entry last) const {
   if (is_forgotten(second_of(stamp))) return kVoid;
   const auto page = pages_.find({second_of(stamp), from});
   Account account{.blind = is_blind_to(from, stamp)};
   if (page == pages_.end()) return account;
-  for (const Entry& entry : page->second.took) {
-    if (matches(entry) && account.took++ == 0) account.age_ms = entry.detail * kAgeUnit / 1ms;
-  }
-  for (const Entry& entry : page->second.lost) {
-    if (!matches(entry)) continue;
-    if (account.others() == 0) return kVoid;  // figures that do not add up would convict us
-    ++account.fates[entry.detail];
+  uint8_t age = 0;
+  account.took = page->second.took.count(first, last, age);
+  account.age_ms = age * kAgeUnit / 1ms;
+  for (const auto& [fate, entries] : page->second.lost) {
+    const uint32_t lost = entries.count(first, last, age);
+    if (lost > account.others()) return kVoid;  // figures that do not add up would convict us
+    account.fates[static_cast<size_t>(fate)] = lost;
   }
   return account;
 }

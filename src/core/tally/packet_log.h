@@ -1,7 +1,8 @@
 // What this router did with each packet of the last few seconds: all that it needs to answer a trace truthfully.
 //
-// A packet costs one append of 16 bytes. The two fingerprints are under a key that never leaves the router, so a fast
-// universal hash is enough: nobody can aim at a collision. Passing a packet on is not logged; everything else is.
+// A packet costs one pass of a universal hash, and one append of 16 bytes. Its two fingerprints are outputs of a
+// pseudorandom function under a key that never leaves the router, so nobody can aim at a collision or learn from one.
+// Passing a packet on is not logged; everything else is.
 #pragma once
 
 #include <deque>
@@ -62,12 +63,26 @@ class PacketLog {
   struct Entry {
     uint64_t stamp;
     uint64_t packet : 56;
-    uint64_t detail : 8;  // the age of a packet that was taken, or the fate of one that was lost
+    uint64_t age : 8;
+
+    auto prints() const { return std::pair<uint64_t, uint64_t>(stamp, packet); }
+  };
+  // Every full block is sorted, so that a search costs about one step for each thousand packets. Whoever fills the log
+  // pays for that as its packets come. Most pages never fill a block, and are simply read.
+  class Entries {
+   public:
+    void add(Entry entry);
+    // How many lie from `first` to `last`, both included. If there is any, `age` becomes that of one.
+    uint32_t count(Entry first, Entry last, uint8_t& age) const;
+    size_t size() const { return entries_.size(); }
+
+   private:
+    std::deque<Entry> entries_;  // in blocks of one size: vectors of every size fragmented a hub's heap
   };
   // One neighbour's packets, stamped in one second.
   struct Page {
-    std::deque<Entry> took;  // in blocks of one size: vectors of every size fragmented a hub's heap
-    std::vector<Entry> lost;
+    Entries took;
+    std::map<Fate, Entries> lost;
   };
   using PageKey = std::pair<Second, RouterId>;
   struct Recent {
@@ -81,12 +96,12 @@ class PacketLog {
   bool is_forgotten(Second second) const;
   // Null for a second that is not logged.
   Page* open_page(PageKey key);
-  Entry entry_for(const wire::Packet& packet, uint8_t detail) const;
-  template <typename Matches>
-  Account count(RouterId from, const wire::Stamp& stamp, Matches matches) const;
+  Entry entry_for(const wire::Packet& packet, uint8_t age = 0) const;
+  Account count(RouterId from, const wire::Stamp& stamp, Entry first, Entry last) const;
 
   const Clock& clock_;
   crypto::UniversalHash hash_;
+  crypto::ShortMac print_;
   Duration memory_;
   std::map<PageKey, Page> pages_;
   std::array<Recent, 128> recent_;  // a search of the map costs a cache miss at each of its levels

@@ -32,6 +32,15 @@ std::optional<Receipt> read_receipt(Reader& reader, uint64_t expected) {
   return reader.ok() ? std::optional(std::move(receipt)) : std::nullopt;
 }
 
+void put_receipt(Buffer& datagram, const Receipt& receipt) {
+  put(datagram, static_cast<uint32_t>(receipt.next));
+  datagram.push_back(static_cast<uint8_t>(std::min<int64_t>(receipt.held / 1ms, UINT8_MAX)));
+  for (const auto& gap : receipt.gaps) {
+    put(datagram, static_cast<uint16_t>(receipt.next - gap.from));
+    put(datagram, static_cast<uint16_t>(gap.to - gap.from));
+  }
+}
+
 }  // namespace
 
 std::optional<SealedDatagram> SealedDatagram::parse(Bytes datagram) {
@@ -61,10 +70,9 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
   if (flags & kTime) footer.time = MeshTime(Duration(std::min(reader.get<uint64_t>(), kLatestTime)));
   if (flags & kLag) footer.lag = Duration(std::clamp(reader.get<int64_t>(), -kLargestLag, kLargestLag));
   footer.is_caught_up = (flags & kCaughtUp) != 0;
-  auto receipt = read_receipt(reader, expected.receipt);
-  if (!receipt) return std::nullopt;
-  footer.receipt = std::move(*receipt);
-  return footer;
+  if (reader.ok() && reader.rest().empty()) return footer;
+  footer.receipt = read_receipt(reader, expected.receipt);
+  return footer.receipt ? std::optional(std::move(footer)) : std::nullopt;
 }
 
 void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const Footer& footer) {
@@ -82,12 +90,7 @@ void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const 
   }
   if (footer.time) put(datagram, footer.time->time_since_epoch().count());
   if (footer.lag) put(datagram, footer.lag->count());
-  put(datagram, static_cast<uint32_t>(footer.receipt.next));
-  datagram.push_back(static_cast<uint8_t>(std::min<int64_t>(footer.receipt.held / 1ms, UINT8_MAX)));
-  for (const auto& gap : footer.receipt.gaps) {
-    put(datagram, static_cast<uint16_t>(footer.receipt.next - gap.from));
-    put(datagram, static_cast<uint16_t>(gap.to - gap.from));
-  }
+  if (footer.receipt) put_receipt(datagram, *footer.receipt);
   put(datagram, static_cast<uint16_t>(datagram.size() - start));
 }
 

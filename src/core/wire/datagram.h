@@ -8,7 +8,7 @@
 // that a datagram can be sent again, with a fresh receipt, without moving its content:
 //
 //   flags (1) | number (4), number - floor (2) | mesh time (8) | lag (8) | next (4) | held ms (1) | gaps
-//               <------- with content ------->   <-- each if flagged -->   <-------- the receipt ------->
+//               <------- with content ------->   <-- each if flagged -->   <- the receipt, if it fits -->
 //
 // Times are in microseconds. The lag is how old the last mesh time that came the other way seemed on arrival.
 // A gap is its distance back from `next` (2) and its length (2).
@@ -29,9 +29,10 @@ inline constexpr size_t kGreetingTagSize = 16;
 inline constexpr size_t kHeaderSize = 9;
 inline constexpr size_t kTagSize = 12;
 inline constexpr size_t kGapSize = 4;
-inline constexpr size_t kLagSize = 8;  // it takes the room of two gaps
-// With room for a few gaps. Datagrams that are not full carry more.
-inline constexpr size_t kDatagramOverhead = kHeaderSize + 20 + 4 * kGapSize + 2 + kTagSize;
+inline constexpr size_t kTimesSize = 16;
+inline constexpr size_t kReceiptSize = 5;  // without its gaps
+// Of a datagram that is so full that it carries neither.
+inline constexpr size_t kDatagramOverhead = kHeaderSize + 7 + 2 + kTagSize;
 inline constexpr size_t kFrameOverhead = 2;
 
 enum class Content : uint8_t { kNothing, kFrames, kChunk };
@@ -53,7 +54,7 @@ struct Footer {
   uint64_t number = 0;
   uint64_t floor = 0;  // the sender has finished with all numbers below
   std::optional<MeshTime> time;
-  Receipt receipt;
+  std::optional<Receipt> receipt;
   Load load = Load::kEasy;
   std::optional<Duration> lag;
   bool is_caught_up = false;  // the sender

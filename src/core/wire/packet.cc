@@ -5,8 +5,9 @@ namespace {
 
 // Returns the route's bytes, or none. They come back in registers, which an optional would not.
 Bytes read_route(Reader& frame, FrameKind expected) {
-  const auto kind = frame.get<FrameKind>();
-  const size_t routers = frame.get<uint8_t>();
+  const auto first = frame.get<uint8_t>();
+  const auto kind = static_cast<FrameKind>(first & static_cast<uint8_t>(FrameKind::kPacket));
+  const size_t routers = first % kOngoing;
   const Bytes route = frame.take(routers * sizeof(RouterId));
   return frame.ok() && kind == expected && routers >= 2 && routers <= kMaxRoute ? route : Bytes();
 }
@@ -15,9 +16,9 @@ bool read_stamp(Bytes bytes, Stamp& stamp) {
   Reader reader(bytes);
   stamp.route = RouteView(read_route(reader, FrameKind::kPacket));
   stamp.run = reader.get<RunId>();
-  const auto sequence = reader.get<uint32_t>();
-  stamp.sequence = sequence & ~kOngoing;
-  stamp.ongoing = sequence & kOngoing;
+  stamp.sequence = reader.get<uint16_t>();
+  stamp.sequence |= reader.get<uint8_t>() << 16;
+  stamp.ongoing = is_ongoing(bytes);
   stamp.time = reader.get<StampTime>();
   stamp.bytes = bytes.first(bytes.size() - reader.rest().size());
   return reader.ok() && stamp.route.size() > 0;
@@ -44,8 +45,7 @@ Route RouteView::copy() const {
 }
 
 void put_route(Buffer& frame, FrameKind kind, const Route& route) {
-  frame.push_back(static_cast<uint8_t>(kind));
-  frame.push_back(static_cast<uint8_t>(route.size()));
+  frame.push_back(static_cast<uint8_t>(kind) | route.size());
   append(frame, {reinterpret_cast<const uint8_t*>(route.data()), route.size() * sizeof(RouterId)});
 }
 
@@ -61,17 +61,22 @@ std::optional<Stamp> Stamp::parse(Bytes bytes) {
 }
 
 void Stamp::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time, bool ongoing) {
-  if (ongoing) sequence |= kOngoing;
+  const size_t start = frame.size();
   put_route(frame, FrameKind::kPacket, route);
-  tallymesh::put(frame, std::array{static_cast<uint32_t>(run), sequence, static_cast<uint32_t>(time)});
+  if (ongoing) frame[start] |= kOngoing;
+  std::array<uint8_t, 11> rest;
+  store(&rest[0], run);
+  store(&rest[4], sequence);
+  store(&rest[7], time);  // over the sequence number's fourth byte
+  append(frame, rest);
 }
 
 // Filled in where the caller will find it: copying so many fresh fields stalls the processor for longer than parsing.
 std::optional<Packet> Packet::parse(Bytes frame) {
   std::optional<Packet> packet(std::in_place);
-  if (read_stamp(frame, packet->stamp) && frame.size() >= packet->stamp.bytes.size() + sizeof(seal)) {
-    packet->seal = load<uint64_t>(&frame[packet->stamp.bytes.size()]);
-    packet->payload = frame.subspan(packet->stamp.bytes.size() + sizeof(seal));
+  if (read_stamp(frame, packet->stamp) && frame.size() >= packet->stamp.bytes.size() + kPacketTagSize) {
+    packet->tag = frame.subspan(packet->stamp.bytes.size(), kPacketTagSize);
+    packet->payload = frame.subspan(packet->stamp.bytes.size() + kPacketTagSize);
     packet->bytes = frame;
   } else {
     packet.reset();

@@ -1,9 +1,9 @@
 // A customer's packet as it crosses the mesh. No byte of it changes on the way.
 //
-//   kind (1) | routers (1) | route (2 each) | run (4) | sequence (4) | time (4) | seal (8) | the IP packet
-//   <------------------------------ the stamp ------------------------------->
+//   kind and routers (1) | route (2 each) | run (4) | sequence (3) | time (4) | tag (12) | the IP packet, encrypted
+//   <------------------------------ the stamp -------------------------------->
 //
-// The top bit of the sequence word is no part of the number: it marks a packet of an ongoing flow.
+// Of the first byte, the top bit is the kind, the next marks a packet of an ongoing flow, and six count the routers.
 #pragma once
 
 #include <optional>
@@ -12,24 +12,22 @@
 
 namespace tallymesh::wire {
 
-// The first byte of every frame. Both kinds go on with a route.
-enum class FrameKind : uint8_t { kPacket = 1, kReport = 2 };
+// The top bit of every frame. Both kinds go on with a route.
+enum class FrameKind : uint8_t { kReport = 0, kPacket = 0x80 };
 
-inline bool is_packet(Bytes frame) { return !frame.empty() && frame[0] == static_cast<uint8_t>(FrameKind::kPacket); }
+inline bool is_packet(Bytes frame) { return !frame.empty() && frame[0] >= static_cast<uint8_t>(FrameKind::kPacket); }
 
 inline constexpr size_t kMaxRoute = 40;
+inline constexpr uint32_t kSequences = 1 << 24;
+inline constexpr size_t kPacketTagSize = 12;
 
 // One ingress's use of one route, within which it numbers its packets from 0. Starts at random with each boot.
 enum class RunId : uint32_t {};
 
-inline constexpr uint32_t kOngoing = 1U << 31;
+inline constexpr uint8_t kOngoing = 0x40;
 
 // Without parsing the rest.
-inline bool is_ongoing(Bytes frame) {
-  if (!is_packet(frame) || frame.size() < 2) return false;
-  const size_t sequence_at = 2 + frame[1] * sizeof(RouterId) + sizeof(RunId);
-  return frame.size() >= sequence_at + sizeof(uint32_t) && (load<uint32_t>(frame.data() + sequence_at) & kOngoing);
-}
+inline bool is_ongoing(Bytes frame) { return is_packet(frame) && (frame[0] & kOngoing); }
 
 // A route, where it lies in a frame.
 class RouteView {
@@ -91,13 +89,13 @@ struct Stamp {
 // Views into a frame, which must outlive it.
 struct Packet {
   Stamp stamp;
-  uint64_t seal = 0;  // see PairKey
-  Bytes payload;
+  Bytes tag;      // see PairKey
+  Bytes payload;  // encrypted
   Bytes bytes;
 
   static std::optional<Packet> parse(Bytes frame);
 };
 
-constexpr size_t packet_overhead(size_t routers) { return 2 + 2 * routers + 12 + 8; }
+constexpr size_t packet_overhead(size_t routers) { return 1 + 2 * routers + 11 + kPacketTagSize; }
 
 }  // namespace tallymesh::wire

@@ -1,30 +1,47 @@
 #include "wire/pair_key.h"
 
+#include "base/limits.h"
+
 namespace tallymesh::wire {
+namespace {
 
-PairKey::PairKey(const crypto::Secret& shared)
-    : hash_(crypto::derive(shared, "hash")),
-      seal_(crypto::derive(shared, "seal")),
-      tag_(crypto::derive(shared, "tag")) {}
-
-// Hash, then PRF: unlike GMAC it needs no nonce, so a restart cannot weaken it.
-uint64_t PairKey::finish(const crypto::UniversalHash::Value& hash, size_t length, Sealed as) const {
-  std::array<uint8_t, 21> input;
-  store(input.data(), hash);
-  store(input.data() + 16, static_cast<uint32_t>(length));
-  store(input.data() + 20, as);
-  return seal_(input);
+crypto::Gcm::Nonce nonce_of(const Stamp& stamp, Sealed as) {
+  crypto::Gcm::Nonce nonce;
+  store(&nonce[0], stamp.run);
+  store(&nonce[4], stamp.sequence + kSequences * static_cast<uint32_t>(as));
+  store(&nonce[8], stamp.time);
+  return nonce;
 }
 
-uint64_t PairKey::seal(Bytes stamp, Bytes payload, Sealed as) const {
-  return finish(hash_(payload, hash_(stamp)), payload.size(), as);
-}
+}  // namespace
 
-Sealed PairKey::check(const Packet& packet) const {
-  const auto hash = hash_(packet.payload, hash_(packet.stamp.bytes));
-  for (const Sealed as : {Sealed::kReal, Sealed::kCopy}) {
-    if (finish(hash, packet.payload.size(), as) == packet.seal) return as;
+const crypto::Gcm& PairKey::cipher_for(const Stamp& stamp) const {
+  const bool is_upward = stamp.route.ingress() < stamp.route.egress();
+  const auto period = static_cast<uint32_t>(static_cast<uint32_t>(stamp.time) * 1ms / limits::kPacketKeyPeriod);
+  Cipher& cipher = ciphers_[is_upward];
+  if (!cipher.gcm || cipher.period != period) {
+    Buffer salt{is_upward};
+    put(salt, period);
+    cipher = {period, crypto::Gcm(crypto::derive(shared_, "packets", salt))};
   }
+  return *cipher.gcm;
+}
+
+void PairKey::seal(Buffer& frame, Bytes payload, Sealed as) const {
+  const size_t tag_at = frame.size();
+  frame.resize(tag_at + kPacketTagSize + payload.size());
+  const Stamp stamp = Stamp::parse(frame).value();
+  store(&frame[tag_at],
+        cipher_for(stamp).seal(nonce_of(stamp, as), stamp.bytes, payload, frame.data() + tag_at + kPacketTagSize));
+}
+
+Sealed PairKey::open(const Packet& packet, Buffer& payload) const {
+  const Stamp& stamp = packet.stamp;
+  payload.resize(packet.payload.size());
+  for (const Sealed as : {Sealed::kReal, Sealed::kCopy}) {
+    if (cipher_for(stamp).open(nonce_of(stamp, as), stamp.bytes, packet.payload, packet.tag, payload.data())) return as;
+  }
+  payload.clear();
   return Sealed::kForged;
 }
 

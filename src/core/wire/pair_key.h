@@ -1,4 +1,4 @@
-// What only two routers can compute, however far apart they are: seals on packets, and tags on reports.
+// What only two routers can compute, however far apart they are: the encryption of packets, and tags on reports.
 #pragma once
 
 #include "crypto/fast.h"
@@ -6,24 +6,32 @@
 
 namespace tallymesh::wire {
 
-// A cross-examination copy differs from a real packet in its seal alone, so only the egress can tell them apart.
+// A cross-examination copy differs from a real packet in its nonce alone, so only the egress can tell them apart.
 enum class Sealed : uint8_t { kReal, kCopy, kForged };
 
+// A packet's nonce is its run, sequence number and time, and nothing is stored. So a nonce could repeat only if, after
+// a restart, the clock showed the same millisecond again, for the same number in a run that drew the same random id.
 class PairKey {
  public:
   // From SecretKey::shared_with.
-  explicit PairKey(const crypto::Secret& shared);
+  explicit PairKey(const crypto::Secret& shared) : shared_(shared), tag_(crypto::derive(shared, "tag")) {}
 
-  uint64_t seal(Bytes stamp, Bytes payload, Sealed as) const;
-  Sealed check(const Packet& packet) const;
+  // Makes a packet of `frame`, which holds a stamp.
+  void seal(Buffer& frame, Bytes payload, Sealed as) const;
+  // Leaves `payload` empty if the packet is forged.
+  Sealed open(const Packet& packet, Buffer& payload) const;
   uint64_t tag(Bytes bytes) const { return tag_(bytes); }
 
  private:
-  uint64_t finish(const crypto::UniversalHash::Value& hash, size_t length, Sealed as) const;
+  struct Cipher {
+    uint32_t period = 0;
+    std::optional<crypto::Gcm> gcm;
+  };
+  const crypto::Gcm& cipher_for(const Stamp& stamp) const;
 
-  crypto::UniversalHash hash_;
-  crypto::ShortMac seal_;
+  crypto::Secret shared_;
   crypto::ShortMac tag_;
+  mutable std::array<Cipher, 2> ciphers_;  // the last one used in each direction
 };
 
 }  // namespace tallymesh::wire

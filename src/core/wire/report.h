@@ -1,6 +1,6 @@
 // The egress's half of a tally, on its way back along the route, gathering loss notes. Numbers are varints.
 //
-//   kind (1) | routers (1) | route (2 each) | run (4) | first | count | blemishes | tag (8) | notes
+//   kind and routers (1) | route (2 each) | run (4) | first | count | blemishes | tag (8) | notes
 //   blemishes:  a bit for each that follows (1) | missing | late | forged | doubled | stray | since (4, with missing)
 //   a note:     position on the route (1) | flags (1) | dropped, if some but not all of the missing
 //               | load in 64ths (1), if flagged | tag (4)
