@@ -11,11 +11,12 @@ from dataclasses import dataclass, field
 import numpy as np
 import yaml
 from scipy import sparse
-from scipy.optimize import linprog
+from scipy.optimize import brentq, linprog
 from scipy.sparse.csgraph import dijkstra
 
 UNLIMITED = 1e9
-TIE_BREAK = 1e-8  # of a price: too small to show in a bound
+LARGEST_SOLVED_EXACTLY = 20000  # routers times links
+STEP, STIFFNESS, HOP_PRICE, GROUPS = 0.5, 0.5, 1e-4, 16  # these decide only how close a bound comes
 
 
 @dataclass
@@ -36,30 +37,31 @@ class Mesh:
             demand[ingress, egress] += rate
         return demand
 
-    def trees(self, weights):
+    def trees(self, weights, ingresses=None):
         """Distances, and the last link of each shortest path (-1 for none), as [ingress, egress]."""
         n = len(self.names)
+        ingresses = np.arange(n) if ingresses is None else ingresses
         # Whatever enters a router that carries no transit arrives at a twin of it, from which no link leads on.
         twins = np.arange(n)
         twins[sorted(self.no_transit)] = n + np.arange(len(self.no_transit))
         size, heads, usable = n + len(self.no_transit), twins[self.heads], self.capacities > 0
         graph = sparse.csr_matrix((weights[usable], (self.tails[usable], heads[usable])), (size, size))
-        distances, before = dijkstra(graph, indices=np.arange(n), return_predecessors=True)
+        distances, before = dijkstra(graph, indices=ingresses, return_predecessors=True)
         link_of = np.full((size + 1, size), -1)
         link_of[self.tails, heads] = np.arange(len(heads))
         last = link_of[np.where(before < 0, size, before), np.arange(size)][:, twins]
         distances = distances[:, twins]
-        np.fill_diagonal(distances, 0)
-        np.fill_diagonal(last, -1)
+        own = np.arange(len(ingresses)), ingresses
+        distances[own], last[own] = 0, -1
         return distances, last
 
     def loads(self, distances, last, demand):
         """What each ingress puts on each link, if it sends its demand along its tree."""
-        ingresses, beyond = np.arange(len(demand)), np.where(last >= 0, demand, 0)
-        for routers in np.argsort(-distances, axis=1).T:
-            links = last[ingresses, routers]
-            has = links >= 0
-            beyond[ingresses[has], self.tails[links[has]]] += beyond[ingresses[has], routers[has]]
+        beyond, parents = np.where(last >= 0, demand, 0).tolist(), self.tails[last].tolist()
+        for own, parent, routers in zip(beyond, parents, np.argsort(-distances, axis=1).tolist()):
+            for router in routers[:-1]:
+                own[parent[router]] += own[router]
+        beyond = np.array(beyond)
         rows, routers = np.nonzero((last >= 0) & (beyond > 0))
         return sparse.csr_matrix((beyond[rows, routers], (rows, last[rows, routers])), (len(demand), len(self.tails)))
 
@@ -128,71 +130,83 @@ def loss_on_shortest_paths(mesh):
     return 1 - (survives * demand).sum() / demand.sum()
 
 
-def least_loss(mesh, gap=0.001, rounds=60):
+def least_loss(mesh, rounds=150):
     """Two losses between which the linear program's optimum lies: no routing loses less than the first, and one loses
-    only the second. The program is solved by Dantzig-Wolfe decomposition, with a tree for a column.
+    only the second."""
+    if len(mesh.names) * len(mesh.tails) > LARGEST_SOLVED_EXACTLY:
+        return least_loss_by_prices(mesh, rounds)
+    demands = [(*pair, rate) for pair, rate in np.ndenumerate(mesh.demand) if rate > 0]
+    conservation, capacity, flows = flow_constraints(mesh, demands)
+    rates = np.array([rate for *_, rate in demands])
+    result = linprog(np.append(np.zeros(len(flows)), -rates), capacity, mesh.capacities, conservation,
+                     np.zeros(conservation.shape[0]), bounds=flows + [(0, 1)] * len(demands))
+    return (max(0, 1 + result.fun / rates.sum()),) * 2
 
-    The first needs no trust in the solver. Put any price on each link, and let a unit delivered earn 1: no routing
+
+def least_loss_by_prices(mesh, rounds):
+    """The same program by the method of multipliers, with Frank-Wolfe steps for a few ingresses at a time.
+
+    The bound needs no trust in that method. Put any price on each link, and let a unit delivered earn 1: no routing
     delivers more than the links' capacity is worth, plus what every demand would gain on its cheapest path.
     """
-    demand, dice = mesh.demand, np.random.default_rng(1)
-    n, total = len(demand), demand.sum()
-    columns, owners, gains = sparse.csr_matrix((0, len(mesh.tails))), np.zeros(0, int), np.zeros(0)
-    prices = best_prices = np.zeros(len(mesh.tails))
-    most, reached, tight = total, 0, np.zeros(len(mesh.tails), bool)
-    for turn in range(rounds):
-        # The master's prices swing from round to round, and a step from the best so far does better.
-        for step in (1, 0.3, 0.1) if turn else (0,):
-            tried = best_prices + step * (prices - best_prices)
-            distances, last = mesh.trees(tried + TIE_BREAK * dice.uniform(1, 2, len(tried)))
-            bound = tried @ mesh.capacities + (demand * np.maximum(0, 1 - distances)).sum()
-            if bound < most:
-                most, best_prices = bound, tried
-            sent = np.where(distances < 1, demand, 0)
-            columns = sparse.vstack([columns, mesh.loads(distances, last, sent)]).tocsr()
-            owners, gains = np.append(owners, np.arange(n)), np.append(gains, sent.sum(axis=1))
-        if most - reached <= gap * total:
+    demand, dice, capacities = mesh.demand, np.random.default_rng(1), np.maximum(mesh.capacities, 1e-9)
+    most = total = demand.sum()
+    loads, sent = np.zeros((len(demand), len(capacities))), np.zeros(len(demand))
+    load, multipliers, mean_prices = np.zeros((3, len(capacities)))
+    reached = 0
+
+    def prices_at(load, links=slice(None)):
+        return np.maximum(0, multipliers[links] + STIFFNESS * (load / capacities[links] - 1))
+
+    def move(ingress, new_load, new_sent):
+        """As far towards these as it pays."""
+        change, gain = new_load - loads[ingress], new_sent - sent[ingress]
+        links = np.flatnonzero(change)
+        pays = lambda step: gain - prices_at(load[links] + step * change[links], links) @ change[links]
+        step = 0 if pays(0) <= 0 else 1 if pays(1) >= 0 else brentq(pays, 0, 1, xtol=1e-4)
+        loads[ingress] += step * change
+        load[:] += step * change
+        sent[ingress] += step * gain
+
+    for _ in range(rounds):
+        for ingresses in np.array_split(dice.permutation(len(demand)), GROUPS):
+            distances, last = mesh.trees(prices_at(load) + HOP_PRICE * dice.uniform(1, 2, len(load)), ingresses)
+            worthwhile = np.where(distances < 1, demand[ingresses], 0)
+            for args in zip(ingresses, mesh.loads(distances, last, worthwhile).toarray(), worthwhile.sum(axis=1)):
+                move(*args)
+        multipliers += STEP * (prices_at(load) - multipliers)
+        mean_prices += 0.2 * (multipliers - mean_prices)
+        gains = demand * np.maximum(0, 1 - mesh.trees(mean_prices + 1e-12)[0])
+        most = min(most, mean_prices @ mesh.capacities + gains.sum())
+        reached = max(reached, sent.sum() - np.maximum(0, load - capacities).sum())
+        if most - reached < 0.001 * total:
             break
-        shares, prices = solve_master(mesh, columns, owners, gains, tight)
-        reached = shares @ gains
-        slack = gains - columns @ prices
-        best = np.zeros(n)
-        np.maximum.at(best, owners, slack)
-        kept = (shares > 0) | (slack > best[owners] - 0.01 * demand.sum(axis=1)[owners])
-        columns, owners, gains = columns[kept], owners[kept], gains[kept]
-    return max(0, 1 - most / total), max(0, 1 - reached / total)
+    return max(0, 1 - most / total), 1 - reached / total
 
 
-def solve_master(mesh, columns, owners, gains, tight):
-    """The best mixture of the trees, and the links' prices. Only links that were ever overfull, `tight`, get a row."""
-    one_each = sparse.csr_matrix((np.ones(len(owners)), (owners, np.arange(len(owners)))))
-    while True:
-        rows = sparse.vstack([columns.T[tight], one_each])
-        limits = np.append(mesh.capacities[tight], np.ones(one_each.shape[0]))
-        result = linprog(-gains, rows, limits, method="highs-ipm")
-        overfull = (columns.T @ result.x > mesh.capacities * 1.0001) & ~tight
-        if not overfull.any():
-            prices = np.zeros(len(tight))
-            prices[tight] = np.maximum(0, -result.ineqlin.marginals[: tight.sum()])
-            return result.x, prices
-        tight |= overfull
+def flow_constraints(mesh, demands):
+    """Over a flow for each ingress and link, and then the share that is carried of each (ingress, egress, rate)."""
+    n, m = len(mesh.names), len(mesh.tails)
+    ingresses = sorted({ingress for ingress, _, _ in demands})
+    inflow = sparse.lil_matrix((n, m))
+    inflow[mesh.heads, np.arange(m)], inflow[mesh.tails, np.arange(m)] = 1, -1
+    taken = sparse.lil_matrix((n * len(ingresses), len(demands)))
+    for column, (ingress, egress, rate) in enumerate(demands):
+        taken[n * ingresses.index(ingress) + egress, column] = -rate
+        taken[n * ingresses.index(ingress) + ingress, column] = rate
+    conservation = sparse.hstack([sparse.block_diag([inflow] * len(ingresses)), taken])
+    capacity = sparse.hstack([sparse.eye(m)] * len(ingresses) + [sparse.csr_matrix((m, len(demands)))])
+    pairs = itertools.product(ingresses, mesh.tails)
+    return conservation, capacity, [(0, 0 if tail in mesh.no_transit and tail != i else None) for i, tail in pairs]
 
 
 def fairest_shares(mesh, demands):
     """The max-min fair share of each of `demands`, (ingress, egress, rate) by name, over all routings: one gets more
     only if another, which has no more than it, gets less. For small meshes, as it has a variable for each ingress and link.
     """
-    n, m, names = len(mesh.names), len(mesh.tails), list(demands)
-    ingresses = sorted({ingress for ingress, _, _ in demands.values()})
-    inflow = sparse.lil_matrix((n, m))
-    inflow[mesh.heads, np.arange(m)], inflow[mesh.tails, np.arange(m)] = 1, -1
-    taken = sparse.lil_matrix((n * len(ingresses), len(names) + 1))
-    for column, (ingress, egress, rate) in enumerate(demands.values()):
-        taken[n * ingresses.index(ingress) + egress, column] = -rate
-        taken[n * ingresses.index(ingress) + ingress, column] = rate
-    conservation = sparse.hstack([sparse.block_diag([inflow] * len(ingresses)), taken])
-    capacity = sparse.hstack([sparse.eye(m)] * len(ingresses) + [sparse.csr_matrix((m, len(names) + 1))])
-    flows = [(0, 0 if tail in mesh.no_transit and tail != i else None) for i, tail in itertools.product(ingresses, mesh.tails)]
+    m, names = len(mesh.tails), list(demands)
+    *constraints, flows = flow_constraints(mesh, list(demands.values()))
+    conservation, capacity = (sparse.hstack([rows, sparse.csr_matrix((rows.shape[0], 1))]) for rows in constraints)
     shares = {}
     while rising := [i for i, name in enumerate(names) if name not in shares]:
         # Raise a common level under all shares that are still free, and fix those that hold it down.
