@@ -41,12 +41,17 @@ void Endpoints::surge(scenario::CustomerId customer, double factor) {
   for (auto& [stream, sender] : senders_) sender.surge(customer, factor);
 }
 
+void Endpoints::stop_sending() {
+  const std::scoped_lock lock(mutex_);
+  is_sending_ = false;
+}
+
 void Endpoints::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     wait_for_input({port_.descriptor()}, kSendPeriod);
     const std::scoped_lock lock(mutex_);
     receive();
-    send();
+    if (is_sending_) send();
   }
 }
 

@@ -23,6 +23,7 @@ class Endpoints {
   Endpoints(const Setup& setup, const Folders& folders, HostIndex host, LabClock clock, double started_at);
 
   void surge(scenario::CustomerId customer, double factor);
+  void stop_sending();
 
   // Appends what was counted since the last call, by stream and second of sending, and returns its sum. The rows are
   // increments, so those of several hosts and of a host's several lives simply add up.
@@ -55,6 +56,7 @@ class Endpoints {
   Log counts_;
   Log gaps_;
   std::mutex mutex_;
+  bool is_sending_ = true;
   std::map<size_t, scenario::StreamSender> senders_;
   std::map<size_t, Receiver> receivers_;
   std::vector<Column> columns_;

@@ -175,7 +175,14 @@ void Launcher::begin() {
 
 bool Launcher::is_over() const {
   const auto started_at = director_.started_at();
-  return ending_ || (started_at && clock_.now() > *started_at + seconds(setup_.scenario().duration + kTimeToLand));
+  return started_at &&
+         clock_.now() > ended_at_.value_or(*started_at + seconds(setup_.scenario().duration)) + seconds(kTimeToLand);
+}
+
+// The routers run on for a moment: a packet that is still on its way must not be recorded as lost.
+void Launcher::end_early() {
+  endpoints_->stop_sending();
+  if (!ended_at_) ended_at_ = clock_.now();
 }
 
 void Launcher::step() {
@@ -228,7 +235,7 @@ void Launcher::serve_requests() {
   pb::Request request;
   if (!caller || caller->receive(request, 1s) != Line::Heard::kMessage) return;
   if (request.event().empty()) {
-    ending_ = true;
+    end_early();
     taking_down_ = std::move(caller);
     return;
   }
@@ -278,7 +285,7 @@ void Launcher::check_interruption() {
   signalfd_siginfo signal{};
   if (read(signals_.get(), &signal, sizeof signal) <= 0) return;
   if (!options_.exploring || !endpoints_) throw std::runtime_error("interrupted; every router has been stopped");
-  ending_ = true;
+  end_early();
 }
 
 }  // namespace tallymesh::lab

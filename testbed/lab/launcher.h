@@ -33,6 +33,7 @@ class Launcher {
   void converge();
   void begin();
   bool is_over() const;
+  void end_early();
   void step();
   void apply(const Cue& cue);
   void on_note(RouterId router, const pb::Note& note);
@@ -62,7 +63,7 @@ class Launcher {
   double next_beat_ = 0;
   std::optional<double> converged_s_;
   std::set<RouterId> unconverged_;
-  bool ending_ = false;
+  std::optional<double> ended_at_;  // on request
   std::vector<std::string> deaths_;
   std::optional<Log> faults_;
   std::optional<Log> beats_;

@@ -1,4 +1,6 @@
 """What a new operator tripped over in the drill of docs/incident.md."""
+import json
+
 from labs import Lab, scenario_file, tally, wait_until
 
 
@@ -13,3 +15,15 @@ def test_a_lab_that_only_observes_says_that_traffic_has_not_moved_and_later_that
     finally:
         lab.down()
     assert f"tally explain --run {lab.folder}" in tally("explain", "--lab", lab.folder, check=False).stderr
+
+
+def test_packets_on_their_way_when_a_lab_is_taken_down_are_not_counted_as_lost(tmp_path):
+    lab = Lab(scenario_file(tmp_path), tmp_path / "lab")
+    tally("lab", "up", lab.file, "--dir", lab.folder)
+    try:
+        lab.do({"impair": {"links": [["a", "b"]], "delay_ms": 30}})
+        wait_until(lambda: '"second":4' in (lab.folder / "endpoints.jsonl").read_text())
+    finally:
+        lab.down()
+    last = json.loads((lab.folder / "streams.jsonl").read_text().splitlines()[-1])
+    assert last["delivered"] == last["sent"]
