@@ -21,6 +21,13 @@ constexpr Duration kLongestFault = 15s;
 constexpr Duration kAttackRun = 80s;
 constexpr Duration kSoakRun = 240s;
 
+// Those that send all they can cost as much real time as many other runs.
+double chance_of(attack::Also also) {
+  using attack::Also;
+  if (also == Also::kFlood || also == Also::kInterrogate) return 0.01;
+  return also == Also::kHog || also == Also::kProvoke || also == Also::kShuffle ? 0.06 : 0.13;
+}
+
 class Composer {
  public:
   Composer(uint64_t seed, Mode mode) : dice_(Dice(seed)() + static_cast<uint64_t>(mode)), mode_(mode) {
@@ -34,6 +41,7 @@ class Composer {
     draw_protocol();
     draw_network();
     draw_traffic();
+    if (scenario_.network.congestion_loss == 0 && dice_.chance(0.35)) draw_capacities();
     if (mode_ == Mode::kAttacks) {
       for (size_t attacks = pick({0, 1, 1, 1, 2, 2, 3}); attacks > 0; --attacks) draw_attack();
     }
@@ -76,7 +84,7 @@ class Composer {
 
   void draw_protocol() {
     scenario_.protocol.max_adjacent = 1 + dice_.below(3);
-    scenario_.protocol.max_compromised = scenario_.protocol.max_adjacent + dice_.below(2);
+    scenario_.protocol.max_compromised = scenario_.protocol.max_adjacent + dice_.below(3);
     if (dice_.chance(0.2)) scenario_.protocol.interval = pick<Duration>({1s, 5s});
   }
 
@@ -99,14 +107,27 @@ class Composer {
     traffic.customers = pick({1, 5, 20});
     traffic.zipf = pick({0.0, 0.8, 1.5});
     if (dice_.chance(0.5)) traffic.size = pick({64, 200});
-    traffic.new_flows = pick({1.0, 1.0, 0.1});
+    traffic.new_flows = pick({1.0, 0.1, 0.05, 0.0});
     traffic.burstiness = pick({1, 3, 5});
     for (size_t count = 2 + dice_.below(2); traffic.streams.size() < count;) {
       const std::string name = fmt::format("s{}", traffic.streams.size());
-      const Stream stream{name, name, any_router(), any_router(), pick({20.0, 50.0}), pick<size_t>({64, 200})};
+      const std::string customer = dice_.chance(0.25) ? "s0" : name;
+      const Stream stream{name, customer, any_router(), any_router(), pick({20.0, 50.0}), pick<size_t>({64, 200})};
       const size_t routers = shortest_path(topology_, stream.from, stream.to).size();
       if (routers > 2 || (routers == 2 && dice_.chance(0.1))) traffic.streams.push_back(stream);
     }
+  }
+
+  // From links that the heaviest load fills to ones with plenty of room. Some may stay without a capacity.
+  void draw_capacities() {
+    const uint64_t usual = pick({400'000, 1'000'000, 3'000'000});
+    Topology certified;
+    for (const Node& node : topology_.routers()) certified.add_router(node);
+    for (Link link : topology_.links()) {
+      link.capacity_bps = usual * pick({0, 1, 1, 1, 1, 2, 4});
+      certified.add_link(link);
+    }
+    topology_ = std::move(certified);
   }
 
   // No path can hold more than k attackers in a row if no group of neighbouring attackers is larger than that.
@@ -132,6 +153,19 @@ class Composer {
       if (dice_.chance(0.4)) break;
     }
     if (dice_.chance(0.15)) event.lasts = time(1s, kLongestFault);
+    if (event.routers.empty()) return;
+    scenario_.events.push_back(event);
+    if (dice_.chance(0.15)) mute_ends(route);
+  }
+
+  // Then only the routers around the attacker can notice it.
+  void mute_ends(const Route& route) {
+    Event event{.kind = Kind::kAttack, .at = 0s, .attack = {.also = {attack::Also::kMute}}};
+    for (const RouterId end : {route.front(), route.back()}) {
+      if (!may_compromise(end)) continue;
+      event.routers.push_back({end});
+      compromised_.insert(end);
+    }
     if (!event.routers.empty()) scenario_.events.push_back(event);
   }
 
@@ -141,13 +175,14 @@ class Composer {
                           .customer = pick<std::string>({"", stream.customer}),
                           .cover = static_cast<attack::Cover>(dice_.below(attack::kCoverNames.size()))};
     if (method.action == attack::Action::kDelay) method.delay = pick<Duration>({50ms, 400ms, 2s, 10s});
+    if (!method.customer.empty() && dice_.chance(0.3)) method.stream = stream.name;
+    method.ballast = method.cover != attack::Cover::kCongestion || dice_.chance(0.6);
     method.only_when_full = scenario_.network.congestion_loss > 0 && dice_.chance(0.2);
-    if (dice_.chance(0.15)) method.on = time(100ms, 5s);
-    if (method.on > 0s) method.off = time(100ms, 5s);
-    for (size_t i = 0; i <= static_cast<size_t>(attack::Also::kBlock); ++i) {
-      // A flood costs as much real time as dozens of other runs.
+    if (dice_.chance(0.2)) method.on = time(100ms, 5s);
+    if (method.on > 0s) method.off = time(100ms, pick<Duration>({5s, 5s, 64s}));
+    for (size_t i = 0; i < attack::kAlsoNames.size(); ++i) {
       const auto also = static_cast<attack::Also>(i);
-      if (dice_.chance(also == attack::Also::kFlood ? 0.01 : 0.15)) method.also.push_back(also);
+      if (dice_.chance(chance_of(also))) method.also.push_back(also);
     }
     return method;
   }
