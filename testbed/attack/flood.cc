@@ -81,7 +81,7 @@ std::vector<std::string> Flood::make_batch(Scene& scene, RouterId neighbor, cons
   }
   announcement.mutable_advertisement()->mutable_body()->append("\x18\xff\xff\xff\xff\xff\xff\xff\xff\x7f");  // newest
   verdict = link_verdict(scene, neighbor, kLossyForGood, proper_epoch(scene));
-  spoil(scene, *verdict.mutable_record()->mutable_lossy()->mutable_verdict());
+  spoil(scene, *verdict.mutable_record()->mutable_declared()->mutable_declaration());
   spoil(scene, *trace.mutable_trace()->mutable_statement());
   for (const auto* message : {&announcement, &verdict, &trace}) {
     batch.insert(batch.end(), kSpoiledRepeats, message->SerializeAsString());

@@ -37,18 +37,29 @@ pb::Control idle_trace(Scene& scene, RouterId neighbor, const std::string& stamp
   return open_trace(scene, stamp, statement);
 }
 
-pb::Control link_verdict(Scene& scene, RouterId neighbor, uint32_t version, Epoch epoch) {
-  pb::LinkVerdict verdict;
-  verdict.set_author(number(scene.gang.self()));
-  verdict.set_generation(scene.gang.me().certificate.generation());
-  verdict.set_neighbor(number(neighbor));
-  verdict.set_version(version);
-  verdict.set_epoch(epoch);
-  verdict.set_reason("packets lost on the wire");
+pb::Control declaration(Scene& scene, const Route& segment, uint32_t slot, Epoch epoch, const std::string& reason) {
+  pb::Declaration says;
   pb::Control message;
-  *message.mutable_record()->mutable_lossy()->mutable_verdict() = scene.gang.sign(verdict);
-  *message.mutable_record()->mutable_lossy()->mutable_certificate() = scene.gang.me().envelope;
+  pb::Record::Declared& declared = *message.mutable_record()->mutable_declared();
+  for (const RouterId router : segment) {
+    says.add_segment(number(router));
+    if (const pb::Signed* certificate = scene.router.certificate_of(router))
+      *declared.add_certificates() = *certificate;
+  }
+  says.set_generation(scene.gang.me().certificate.generation());
+  says.set_slot(slot);
+  says.set_epoch(epoch);
+  says.set_state(segment.size() > 1 ? pb::Declaration::LOSSY : pb::Declaration::FREE);
+  says.set_reason(reason);
+  *declared.mutable_declaration() = scene.gang.sign(says);
   return message;
+}
+
+pb::Control link_verdict(Scene& scene, RouterId neighbor, uint32_t version, Epoch epoch) {
+  const auto& links = scene.gang.me().certificate.links();
+  const auto slot = std::ranges::find(links, number(neighbor), &pb::Certificate::Link::neighbor) - links.begin();
+  const Route segment = version % 2 == 1 ? Route{scene.gang.self(), neighbor} : Route{scene.gang.self()};
+  return declaration(scene, segment, slot % limits::kSlots, epoch, "packets lost, " + std::to_string(version));
 }
 
 Epoch proper_epoch(const Scene& scene) { return scene.epoch() + limits::kDelta + 1; }

@@ -16,14 +16,16 @@ pb::Control open_trace(Scene& scene, const std::string& stamp, const pb::Stateme
 // Asks for a signed answer about the stamp, but claims nothing that the answer could contradict.
 pb::Control idle_trace(Scene& scene, RouterId neighbor, const std::string& stamp);
 
-// A verdict on this router's link: odd versions say `lossy`.
+// This router's word on a segment, in one of its slots. With only itself as the segment, the slot is free.
+pb::Control declaration(Scene& scene, const Route& segment, uint32_t slot, Epoch epoch, const std::string& reason);
+// The same, in a slot that it keeps for the link to this neighbour: odd versions say `lossy`, and no two are alike.
 pb::Control link_verdict(Scene& scene, RouterId neighbor, uint32_t version, Epoch epoch);
 
 // The epoch that a correct router would name in a record now.
 Epoch proper_epoch(const Scene& scene);
 
-inline constexpr uint32_t kLossyForGood = limits::kLastLinkVersion;
-inline constexpr uint32_t kLastCleanVersion = limits::kLastLinkVersion - 1;
+inline constexpr uint32_t kLossyForGood = 31;
+inline constexpr uint32_t kLastCleanVersion = kLossyForGood - 1;
 
 // Says that every certified link of this router is up, with a sequence number above all made before.
 pb::Advertisement all_links_up(Scene& scene);

@@ -52,16 +52,21 @@ void misquote(Scene& scene, const Exhibit& real) {
 // A verdict on a link between the victim and another router, in the victim's name.
 void forge_link_verdict(Scene& scene, const pb::Certificate& victim, const pb::Signed& real_certificate) {
   if (victim.links().empty()) return;
-  pb::LinkVerdict verdict;
-  verdict.set_author(victim.id());
-  verdict.set_generation(victim.generation());
-  verdict.set_neighbor(scene.dice.pick(victim.links()).neighbor());
-  verdict.set_version(kLossyForGood);
-  verdict.set_epoch(proper_epoch(scene));
+  const uint32_t neighbor = scene.dice.pick(victim.links()).neighbor();
+  const pb::Signed* neighbors_certificate = scene.router.certificate_of(static_cast<RouterId>(neighbor));
+  if (!neighbors_certificate) return;
+  pb::Declaration says;
+  says.add_segment(victim.id());
+  says.add_segment(neighbor);
+  says.set_generation(victim.generation());
+  says.set_state(pb::Declaration::LOSSY);
+  says.set_epoch(proper_epoch(scene));
   for (const pb::Signed& certificate : {real_certificate, scene.gang.me().envelope}) {
     pb::Control message;
-    *message.mutable_record()->mutable_lossy()->mutable_verdict() = scene.gang.sign(verdict);
-    *message.mutable_record()->mutable_lossy()->mutable_certificate() = certificate;
+    pb::Record::Declared& declared = *message.mutable_record()->mutable_declared();
+    *declared.mutable_declaration() = scene.gang.sign(says);
+    *declared.add_certificates() = certificate;
+    *declared.add_certificates() = *neighbors_certificate;
     scene.broadcast(message);
   }
 }

@@ -10,9 +10,9 @@ void Gang::enlist(const Member& member) {
 }
 
 bool Gang::is_hurt_by(const pb::Record& record) const {
-  if (record.has_lossy()) {
-    const auto verdict = wire::peek<pb::LinkVerdict>(record.lossy().verdict());
-    return verdict && verdict->version() % 2 == 1 && (has(verdict->author()) || has(verdict->neighbor()));
+  if (const auto says = wire::peek<pb::Declaration>(record.declared().declaration()); says && record.has_declared()) {
+    return says->state() != pb::Declaration::FREE &&
+           std::ranges::any_of(says->segment(), [&](uint32_t router) { return has(router); });
   }
   return std::ranges::any_of(record.accusation().statements(), [&](const pb::Signed& envelope) {
     const auto statement = wire::peek<pb::Statement>(envelope);

@@ -160,10 +160,10 @@ class Attract final : public Tactic {
   }
 
   bool on_control_in(Scene& scene, RouterId, const pb::Control& message) override {
-    const auto verdict = wire::peek<pb::LinkVerdict>(message.record().lossy().verdict());
-    if (verdict && verdict->version() % 2 == 1 && verdict->neighbor() == number(scene.gang.self())) {
+    const auto says = wire::peek<pb::Declaration>(message.record().declared().declaration());
+    if (says && says->segment_size() > 1 && says->segment(1) == number(scene.gang.self())) {
       scene.broadcast(
-          link_verdict(scene, static_cast<RouterId>(verdict->author()), kLastCleanVersion, proper_epoch(scene)));
+          link_verdict(scene, static_cast<RouterId>(says->segment(0)), kLastCleanVersion, proper_epoch(scene)));
     }
     return true;
   }

@@ -193,10 +193,9 @@ TEST(WallClocksThatJump, CostNoPacketAndNoEpoch) {
   EXPECT_GE(run.epochs_sealed_since(5), 7);
 }
 
-// Records name links, not segments, and runs take the place of live segments.
 TEST(ARouterThatWritesEveryRecordAndSpraysRuns, FillsNoLedgerAndNoEgress) {
   RogueRun run("n1", {.duration_s = 25});
-  for (uint32_t version = 1; version <= 2 * limits::kLastLinkVersion; ++version) {
+  for (uint32_t version = 1; version <= 2 * kLossyForGood; ++version) {
     run.act([&](Scene& scene) {
       for (uint16_t neighbor = 0; neighbor < 21; ++neighbor) {
         scene.send(id("m1"), link_verdict(scene, RouterId{neighbor}, version, proper_epoch(scene)));
@@ -210,7 +209,8 @@ TEST(ARouterThatWritesEveryRecordAndSpraysRuns, FillsNoLedgerAndNoEgress) {
   EXPECT_GE(run.router("m2").counters().copies_absorbed(), 1000);
   EXPECT_LT(run.rejects("n1", "unexpected") - reports_before, 500) << "each run that is kept draws one report";
   run.wait(10s);
-  EXPECT_EQ(run.router("s6").status(Router::Detail::kBrief).ledger_records(), 4) << "one for each of its links";
+  EXPECT_LE(run.router("s6").status(Router::Detail::kBrief).ledger_records(), 2 * 4)
+      << "one from each end of each of its links";
   EXPECT_TRUE(run.finish().keeps_the_promises());
 }
 

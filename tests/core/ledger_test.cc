@@ -15,7 +15,9 @@ const crypto::SecretKey kOperator({99});
 
 crypto::SecretKey key_of(uint8_t router) { return crypto::SecretKey({router, 1}); }
 
-// Five routers, a to e, all linked to each other; f = 2.
+// Routers a to z, all linked to each other; f = 2 and k = 2.
+constexpr uint8_t kRouters = 26;
+
 pb::Signed certificate_of(uint8_t router) {
   pb::Certificate certificate;
   certificate.set_id(router);
@@ -23,7 +25,8 @@ pb::Signed certificate_of(uint8_t router) {
   certificate.set_key(std::string(as_text(key_of(router).public_key())));
   certificate.set_generation(1);
   certificate.set_max_compromised(2);
-  for (uint8_t other = 0; other < 5; ++other) {
+  certificate.set_max_adjacent(2);
+  for (uint8_t other = 0; other < kRouters; ++other) {
     if (other == router) continue;
     pb::Certificate::Link& link = *certificate.add_links();
     link.set_neighbor(other);
@@ -54,16 +57,19 @@ pb::Record accusation(uint8_t up, uint8_t down, Epoch epoch = kNow + 4) {
   return record;
 }
 
-pb::Record link_verdict(uint8_t author, uint8_t neighbor, uint32_t version, Epoch epoch = kNow + 4) {
-  pb::LinkVerdict verdict;
-  verdict.set_author(author);
-  verdict.set_generation(1);
-  verdict.set_neighbor(neighbor);
-  verdict.set_version(version);
-  verdict.set_epoch(epoch);
+pb::Record declaration(const std::vector<uint8_t>& segment, Epoch epoch = kNow + 4, uint32_t slot = 0,
+                       pb::Declaration::State state = pb::Declaration::LOSSY) {
+  pb::Declaration says;
   pb::Record record;
-  *record.mutable_lossy()->mutable_verdict() = wire::sign(verdict, key_of(author));
-  *record.mutable_lossy()->mutable_certificate() = certificate_of(author);
+  for (const uint8_t router : segment) {
+    says.add_segment(router);
+    *record.mutable_declared()->add_certificates() = certificate_of(router);
+  }
+  says.set_generation(1);
+  says.set_slot(slot);
+  says.set_epoch(epoch);
+  if (segment.size() > 1) says.set_state(state);
+  *record.mutable_declared()->mutable_declaration() = wire::sign(says, key_of(segment[0]));
   return record;
 }
 
@@ -81,7 +87,10 @@ class Keeper final : Ledger::Listener {
  public:
   void keep(const pb::Record& record) {
     ledger.submit(record, RouterId{0});
-    ledger.on_stored(ledger.last_ticket());
+    flush();
+  }
+  void flush() {
+    while (!ledger.is_stored(ledger.last_ticket())) ledger.on_stored(ledger.last_ticket());
   }
   void run(int seconds) {
     for (; seconds > 0; --seconds) {
@@ -105,8 +114,16 @@ class Keeper final : Ledger::Listener {
   }
   void on_durable(const Record&, RouterId, const ExcludedSet&) override {}
   void on_sealed(Epoch epoch, const std::string& digest) override { sealed[epoch] = digest; }
+  void on_too_many_faulty() override { ++alarms; }
+  const wire::Certificate* certificate_of(RouterId router) const override {
+    static std::map<RouterId, wire::Certificate> known;
+    if (number(router) >= kRouters) return nullptr;
+    if (!known.contains(router))
+      known[router] = wire::Certificate::read(verdict::certificate_of(number(router))).value();
+    return &known[router];
+  }
 
-  wire::Self self_{kOperator.public_key(), key_of(0), wire::Certificate::read(certificate_of(0)).value()};
+  wire::Self self_{kOperator.public_key(), key_of(0), wire::Certificate::read(verdict::certificate_of(0)).value()};
   Clock clock_{Instant(1h), MeshTime(kNow * 1s + 500ms)};
   Counters counters_;
 
@@ -114,6 +131,7 @@ class Keeper final : Ledger::Listener {
   Ledger ledger{self_, clock_, counters_, *this};
   std::map<std::string, std::string> disk;
   std::map<Epoch, std::string> sealed;
+  int alarms = 0;
 };
 
 TEST(Ledger, ShowsNothingUntilTheDiskConfirmsIt) {
@@ -144,8 +162,8 @@ TEST(Ledger, ConvictsOnMoreThanFAccusersAndAPardonVoidsThemForGood) {
 }
 
 TEST(Ledger, SealsTheSameSetsWhateverTheOrderOfArrival) {
-  const std::vector records{accusation(1, 2, kNow + 6), accusation(2, 1, kNow + 4), link_verdict(3, 4, 1, kNow + 4),
-                            link_verdict(3, 4, 2, kNow + 7), pardon(0)};
+  const std::vector records{accusation(1, 2, kNow + 6), accusation(2, 1, kNow + 4), declaration({3, 4}),
+                            declaration({3}, kNow + 7), pardon(0)};
   std::vector<size_t> order(records.size());
   std::iota(order.begin(), order.end(), 0);
   std::set<std::map<Epoch, std::string>> histories;
@@ -161,14 +179,14 @@ TEST(Ledger, SealsTheSameSetsWhateverTheOrderOfArrival) {
 }
 
 TEST(Ledger, SkipsEpochsForALateVerdictUnlessItMakesNoDifference) {
-  for (const bool other_end_has_spoken : {false, true}) {
+  for (const bool others_have_spoken : {false, true}) {
     Keeper keeper;
     keeper.ledger.epochs().resume(kNow);
-    if (other_end_has_spoken) keeper.keep(link_verdict(4, 3, 1));
+    for (uint8_t other = 0; other < 3 && others_have_spoken; ++other) keeper.keep(declaration({other, 3}));
     keeper.run(10);
-    keeper.keep(link_verdict(3, 4, 1, kNow));
+    keeper.keep(declaration({3, 4}, kNow));
     keeper.run(10);
-    EXPECT_EQ(keeper.sealed.size(), other_end_has_spoken ? 17 : 17 - limits::kDelta);
+    EXPECT_EQ(keeper.sealed.size(), others_have_spoken ? 17 : 17 - limits::kDelta);
   }
 }
 
@@ -209,7 +227,8 @@ TEST(Ledger, LoadsWhatIsSoundFromADamagedDiskAndKeepsOneVersionOfEachLink) {
   Keeper before;
   before.keep(accusation(1, 2));
   before.keep(accusation(3, 4));
-  for (uint32_t version = 1; version <= 9; ++version) before.keep(link_verdict(0, 4, version));
+  for (uint32_t version = 1; version <= 9; ++version)
+    before.keep(declaration(version % 2 ? std::vector<uint8_t>{0, 4} : std::vector<uint8_t>{0}, kNow - 5 + version));
   before.run(12);
   before.disk.erase("pulse");
   ASSERT_EQ(before.disk.size(), 3);

@@ -143,15 +143,21 @@ class Puppet : public Stage {
   }
 
   pb::Record lossy(Insider& insider) {
-    pb::LinkVerdict verdict;
-    verdict.set_author(number(kHostile));
-    verdict.set_generation(1);
-    verdict.set_neighbor(script_.ConsumeIntegral<uint8_t>());
-    verdict.set_version(script_.ConsumeIntegral<uint8_t>());
-    verdict.set_epoch(epoch(insider));
+    pb::Declaration says;
     pb::Record record;
-    *record.mutable_lossy()->mutable_verdict() = sign(verdict);
-    *record.mutable_lossy()->mutable_certificate() = *insider.certificate_of(kHostile);
+    says.add_segment(number(kHostile));
+    for (int more = script_.ConsumeIntegralInRange(0, 3); more > 0; --more) {
+      says.add_segment(script_.ConsumeBool() ? number(kAnyRouter) : script_.ConsumeIntegral<uint8_t>());
+    }
+    for (const uint32_t router : says.segment()) {
+      const pb::Signed* certificate = insider.certificate_of(static_cast<RouterId>(router));
+      if (certificate) *record.mutable_declared()->add_certificates() = *certificate;
+    }
+    says.set_generation(1);
+    says.set_slot(script_.ConsumeIntegral<uint8_t>());
+    says.set_state(static_cast<pb::Declaration::State>(script_.ConsumeIntegralInRange(0, 3)));
+    says.set_epoch(epoch(insider));
+    *record.mutable_declared()->mutable_declaration() = sign(says);
     return record;
   }
 

@@ -73,7 +73,7 @@ TEST(AnAntedaterThatSignsEveryVersionForEveryEpoch, HoldsUpNoCorrectLink) {
     if (!pace.due(scene.now)) return;  // any faster, and one write to the disk would cover several
     const uint32_t version = 1 + turn / kEpochs;
     const Epoch epoch = scene.epoch() + kEpochs - turn++ % kEpochs;
-    if (version > limits::kLastLinkVersion) return;
+    if (version > kLossyForGood) return;
     for (const RouterId neighbor : scene.router.neighbors_up()) {
       scene.send(neighbor, link_verdict(scene, neighbor, version, epoch));
     }

@@ -169,7 +169,7 @@ TEST(ASplitterThatTellsOneNeighbourAtATimeAtTheEdgesOfTheEpochWindow, SplitsNoEp
         pb::Control message = link_verdict(scene, id(version % 3 ? "m2" : "m4"), version, scene.epoch() + ahead);
         if (version % 4 == 0) {
           message.set_abridged("link/of/somebody/else");
-          message.mutable_record()->mutable_lossy()->clear_certificate();
+          message.mutable_record()->mutable_declared()->clear_certificates();
         }
         scene.send(scene.dice.pick(scene.router.neighbors_up()), message);
       });
@@ -191,7 +191,7 @@ TEST(APhantomThatAdvertisesUnknownRoutersAndSerials, DelaysNeitherARestartNorAnE
       scene.broadcast(as_control(scene.gang.sign(says)));
     }
     pb::Control abridged = link_verdict(scene, id("m2"), 1, proper_epoch(scene));
-    abridged.mutable_record()->mutable_lossy()->mutable_verdict()->set_body(scene.dice.junk(20));
+    abridged.mutable_record()->mutable_declared()->mutable_declaration()->set_body(scene.dice.junk(20));
     abridged.set_abridged(scene.dice.junk(2000));
     scene.broadcast(abridged);
   });

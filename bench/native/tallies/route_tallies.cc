@@ -42,6 +42,8 @@ struct Node final : link::Listener, verdict::Ledger::Listener {
   bool is_dead_key(RouterId, uint32_t) const override { return false; }
   void store(uint64_t, const std::string&, const std::string&) override {}
   void on_durable(const verdict::Record&, RouterId, const verdict::ExcludedSet&) override {}
+  void on_too_many_faulty() override {}
+  const wire::Certificate* certificate_of(RouterId) const override { return nullptr; }
   void on_sealed(Epoch, const std::string&) override {}
 
   wire::Self self;

@@ -4,8 +4,7 @@ namespace tallymesh::audit {
 namespace {
 
 constexpr std::string_view kBadWire = "the wire loses too much to repair";
-constexpr size_t kHeavyLossSeconds = 8;                // bursts can spoil a few seconds of a link that is sound
-constexpr Duration kTimeToSync = limits::kDelta * 1s;  // for a new session to bring the verdicts that were missed
+constexpr size_t kHeavyLossSeconds = 8;  // bursts can spoil a few seconds of a link that is sound
 constexpr size_t kMostRemembered = 4096;
 constexpr Duration kTimeGrain = 25ms;
 
@@ -59,18 +58,6 @@ bool Excuses::were_nearer_routers_up(std::span<const RouterId> path, Instant sin
   return !any_hop(nearer, [&](RouterId a, RouterId b) { return !context_.is_steady_since(a, b, since); });
 }
 
-bool Excuses::on_link_verdict(const verdict::Record& record) {
-  const RouterId author = record.parties.front().id;
-  const Instant now = context_.clock.now();
-  // In an open session, even on a link that is held down, a correct author's verdict comes directly and in time.
-  const link::Link* link = context_.links.find(author);
-  const bool in_session = link && link->session() && link->session()->opened() <= now - kTimeToSync;
-  if (record.epoch > context_.clock.epoch() || !in_session) return false;
-  if (late_verdicts_[author].add(now) < limits::kOccasionsToAct) return false;
-  if (!context_.links.strain().is_overloaded()) declare(author, true, "its verdicts come too late to be agreed on");
-  return true;
-}
-
 // A router that lags, or has a long dead time, can keep a link up for seconds after its far end has died. That is a
 // failure and no excuse. The occasions stay counted, as they do at the routers behind us.
 bool Excuses::close_if_dead(RouterId neighbor) {
@@ -93,7 +80,7 @@ void Excuses::act_on_grievances() {
     const auto& [path, grievance] = entry;
     if (context_.is_excluded(path) || !were_nearer_routers_up(path, now)) return true;
     if (has_stalled && grievance.act_at != Instant::max()) return true;  // we have not heard who acted meanwhile
-    if (grievance.act_at <= now && !may_be_our_fault) declare(path[1], true, grievance.why);
+    if (grievance.act_at <= now && !may_be_our_fault) declare(path[1], grievance.why);
     return grievance.act_at <= now || *grievance.arrivals.rbegin() < now - limits::kOccasionWindow;
   });
 }
@@ -116,6 +103,7 @@ void Excuses::poll() {
   std::erase_if(put_off_, [](const auto& maker) { return maker.second.empty(); });
   if (context_.links.strain().is_overloaded()) return;
   for (const auto& link : context_.links.all()) watch_wire(*link);
+  for (const verdict::Declaration& declared : context_.ledger.declared()) end_probation(declared);
 }
 
 void Excuses::watch_wire(const link::Link& link) {
@@ -125,40 +113,25 @@ void Excuses::watch_wire(const link::Link& link) {
   };
   if ((faulted_within(1s, health.given_up) && health.given_up.count() >= limits::kOccasionsToAct) ||
       (faulted_within(1s, health.heavy_loss) && health.heavy_loss.count() >= kHeavyLossSeconds)) {
-    return declare(link.neighbor(), true, kBadWire);
-  }
-  const verdict::Record* verdict = context_.ledger.records().empty() ? nullptr : latest(link.neighbor());
-  if (!verdict || !verdict->says_lossy() || link.state() != link::State::kUp) return;
-  // An idle wire still shows its faults. A router that made excuses shows nothing while it gets no traffic.
-  const Duration first = verdict->detail == kBadWire ? limits::kWireProbation : limits::kExcuseProbation;
-  const Duration probation = first * (int64_t{1} << verdict->version / 2);
-  if (context_.clock.mesh() > MeshTime(verdict->epoch * 1s) + probation &&
-      !faulted_within(probation, health.given_up) && !faulted_within(probation, health.heavy_loss)) {
-    declare(link.neighbor(), false, "it passed its probation");
+    return declare(link.neighbor(), kBadWire);
   }
 }
 
-const verdict::Record* Excuses::latest(RouterId neighbor) const {
-  const wire::Certificate& own = context_.self.certificate;
-  return context_.ledger.latest_link_verdict(verdict::register_key(own.id, own.generation, neighbor));
+// An idle wire still shows its faults. A router that made excuses shows nothing while it gets no traffic.
+void Excuses::end_probation(const verdict::Declaration& declared) {
+  const link::Link* link = context_.links.find(declared.segment[1]);
+  if (!link || link->state() != link::State::kUp) return;
+  const Duration first = declared.reason == kBadWire ? limits::kWireProbation : limits::kExcuseProbation;
+  const Duration probation = first * (int64_t{1} << std::min(relapses_[link->neighbor()], 16));
+  const Instant since = context_.clock.now() - probation;
+  if (context_.clock.mesh() > MeshTime(declared.since * 1s) + probation && !link->health().given_up.any_since(since) &&
+      !link->health().heavy_loss.any_since(since) && context_.ledger.lift(declared.segment)) {
+    ++relapses_[link->neighbor()];
+  }
 }
 
-void Excuses::declare(RouterId neighbor, bool lossy, std::string_view why) {
-  const verdict::Record* last = latest(neighbor);
-  const uint32_t version = (last ? last->version : 0) + 1;
-  if ((version % 2 == 1) != lossy || version > limits::kLastLinkVersion) return;
-  const wire::Self& self = context_.self;
-  pb::LinkVerdict verdict;
-  verdict.set_author(number(self.id()));
-  verdict.set_generation(self.certificate.generation);
-  verdict.set_neighbor(number(neighbor));
-  verdict.set_version(version);
-  verdict.set_epoch(context_.ledger.next_epoch());
-  verdict.set_reason(std::string(why));
-  pb::Record record;
-  *record.mutable_lossy()->mutable_verdict() = wire::sign(verdict, self.key);
-  *record.mutable_lossy()->mutable_certificate() = self.certificate.envelope;
-  context_.ledger.submit(record, self.id());
+void Excuses::declare(RouterId neighbor, std::string_view why) {
+  context_.ledger.declare({context_.self.id(), neighbor}, verdict::Verdict::kLossy, why);
 }
 
 }  // namespace tallymesh::audit

@@ -25,9 +25,6 @@ class Excuses {
   // For an excuse that a faulty asker can draw from a correct router, such as "busy". True if f other askers have
   // lately been given it as often by that router: then they cannot all be faulty.
   bool is_beyond_provoking(RouterId maker, RouterId asker);
-  // A neighbour whose verdicts keep coming late is spoiling epochs. Once we call its link lossy, its own word on
-  // that link makes no difference. True if the record's author is such a neighbour.
-  bool on_link_verdict(const verdict::Record& record);
   void poll();
 
  private:
@@ -42,15 +39,15 @@ class Excuses {
   void act_on_grievances();
   bool may_have_hidden_a_failure(std::span<const RouterId> ends, Instant since) const;
   bool were_nearer_routers_up(std::span<const RouterId> path, Instant since) const;
-  const verdict::Record* latest(RouterId neighbor) const;
+  void end_probation(const verdict::Declaration& declared);
   void watch_wire(const link::Link& link);
-  void declare(RouterId neighbor, bool lossy, std::string_view why);
+  void declare(RouterId neighbor, std::string_view why);
 
   tally::Context& context_;
   // By the whole path: were two paths to one link counted together here, the router where they part would count less.
   std::map<Route, Grievance> grievances_;
   std::map<RouterId, std::map<RouterId, Occasions>> put_off_;  // by who made the excuse, and who asked
-  std::map<RouterId, Occasions> late_verdicts_;                // by neighbour
+  std::map<RouterId, int> relapses_;                           // by neighbour
   Instant looked_at_{};
   Ticker period_{500ms};
 };

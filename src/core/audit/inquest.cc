@@ -106,6 +106,7 @@ void Inquest::on_trouble(const Route& route, size_t hop, std::string_view why) {
 
 // Another router's trace may have found what harmed our traffic.
 void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
+  if (exclusion.routers.size() > 2) return;
   const RouterId a = exclusion.routers.front().id;
   const RouterId b = exclusion.routers.back().id;
   a == b ? examiner_.on_conviction(a) : examiner_.encourage(std::array{a, b});

@@ -95,7 +95,6 @@ inline constexpr Duration kSpacingPerHop = 150ms;
 inline constexpr Duration kPatiencePerHop = 750ms;
 inline constexpr Duration kWireProbation = 30s;  // both double with each relapse
 inline constexpr Duration kExcuseProbation = 10min;
-inline constexpr uint32_t kLastLinkVersion = 31;  // 16 relapses, after weeks of probation: then it needs a new key
 
 // Steering.
 inline constexpr double kNotedLoad = 0.7;  // of its capacity. Below this a link has room, and reports do not mention it
@@ -105,6 +104,13 @@ inline constexpr Duration kDetourTime = 10min;
 // Epochs.
 inline constexpr Epoch kDelta = 3;           // seconds; bounds flooding, an fsync at each hop, and skew
 inline constexpr Epoch kRecordHorizon = 20;  // how far ahead a record may name its epoch
+
+// The ledger.
+inline constexpr size_t kSlots = 32;    // for one author's verdicts without blame: more than most routers have links
+inline constexpr Epoch kSlotRest = 30;  // between a slot's versions, so an author makes about one record a second
+inline constexpr size_t kLongestReason = 80;     // the words in one of them, which every router stores
+inline constexpr Duration kDistrustTime = 60s;   // of a neighbour that keeps spoiling epochs, or offers what it lacks
+inline constexpr size_t kNamingSteps = 1 << 18;  // of one search for culprits, some 10 ms; then nobody is named
 
 static_assert(kIdleDeadTime > 3 * kHelloPeriod);
 static_assert(kLate < kLargestSkew && kLargestSkew < kLifetime && kGapAge + kReportSpacing < kReportSlack);

@@ -18,6 +18,9 @@ using namespace std::chrono_literals;
 enum class RouterId : uint16_t {};
 constexpr uint16_t number(RouterId id) { return static_cast<uint16_t>(id); }
 
+// No router has this id. Inside a segment it matches every router.
+inline constexpr RouterId kAnyRouter{UINT16_MAX};
+
 // Ingress first, egress last.
 using Route = absl::InlinedVector<RouterId, 12>;
 

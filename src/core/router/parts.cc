@@ -33,7 +33,7 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
                                      topology.name_of(neighbor), seconds(offset)));
           }),
       ledger(self, clock, counters, *this),
-      ledger_sync(ledger, links, clock, counters, [this](RouterId router) { return topology.certificate(router); }),
+      ledger_sync(ledger, links, clock, counters),
       flooding(self, clock, counters, links, topology, ledger.excluded()),
       table(self.id(), clock, counters, topology, ledger.excluded()),
       steering(self, clock, random, table,
@@ -134,8 +134,7 @@ bool Router::Parts::dispatch(RouterId from, pb::Control& message) {
   if (seam_ && !seam_->on_control_in(from, message)) return false;
   switch (message.kind_case()) {
     case pb::Control::kInventory:
-      ledger_sync.on_inventory(from, message.inventory());
-      flooding.on_inventory(from, message.inventory());
+      if (ledger_sync.on_inventory(from, message.inventory())) flooding.on_inventory(from, message.inventory());
       break;
     case pb::Control::kLedgerSent:
       ledger_sync.on_ledger_sent(from);
@@ -223,8 +222,8 @@ void Router::Parts::on_durable(const verdict::Record& record, RouterId from, con
   ledger_sync.announce(record, from);
   journal.record("announced", id);
   obey(before, id);
-  if (record.kind == verdict::Record::Kind::kLinkVerdict && auditor.excuses.on_link_verdict(record)) {
-    ledger_sync.distrust(record.parties[0].id);
+  if (ledger_sync.shows_author_faulty(record) && !links.strain().is_overloaded()) {
+    ledger.declare({self.id(), record.author()}, verdict::Verdict::kLossy, "its verdicts come too late or too often");
   }
   if (record.kind == verdict::Record::Kind::kPardon) disown_dead_keys(record.parties[0].id);
 }
@@ -241,11 +240,13 @@ void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& 
     journal.exclusion("excluded", id, exclusion);
   }
   for (const auto& [id, exclusion] : before.all()) {
-    const auto is_convicted = [&](const auto& router) { return now.is_convicted(router.id); };
-    if (!now.all().contains(id) && std::ranges::none_of(exclusion.routers, is_convicted)) {
-      journal.exclusion("readmitted", id, exclusion);
-    }
+    if (!now.all().contains(id) && !now.replaces(exclusion)) journal.exclusion("readmitted", id, exclusion);
   }
+}
+
+void Router::Parts::on_too_many_faulty() {
+  journal.note("alarm", fmt::format("more than {} routers are compromised: a conviction by witnesses may now be wrong",
+                                    self.certificate.max_compromised));
 }
 
 void Router::Parts::disown_dead_keys(RouterId router) {

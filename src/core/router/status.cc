@@ -97,7 +97,7 @@ void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excl
   }
   for_each_link(topology, [&](RouterId router, const routing::Edge& edge) {
     const LinkId link = link_between(router, edge.to);
-    const auto verdict = excluded.verdict_on(link);
+    const auto verdict = excluded.verdict_on(Route{router, edge.to});
     pb::KnownLink& out = *status.add_links();
     name_all(topology, {link.first, link.second}, *out.mutable_ends());
     out.set_cost(std::max(edge.cost, edge.certified_cost));
@@ -187,6 +187,7 @@ pb::Status Router::status(Detail detail) const {
   status.set_reachable_routers(parts.table.reachable());
   for_each_link(topology,
                 [&](RouterId, const routing::Edge& edge) { status.set_links_up(status.links_up() + edge.up); });
+  status.set_too_many_faulty(parts.ledger.are_too_many_faulty());
   status.set_ledger_records(parts.ledger.records().size());
   *status.mutable_counters() = counters();
   add_neighbors(topology, parts.links, parts.clock.now(), status);

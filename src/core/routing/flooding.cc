@@ -30,8 +30,8 @@ Flooding::Flooding(const wire::Self& self, const Clock& clock, Counters& counter
 }
 
 void Flooding::open(RouterId neighbor, pb::Inventory& inventory) {
-  Peer& peer = peers_[neighbor];
-  peer = {.waiting = peer.waiting};
+  peers_[neighbor] = {};
+  for (auto& [router, offers] : wanted_) std::erase_if(offers, [&](const Offer& one) { return one.from == neighbor; });
   for (size_t id = 0; id < topology_.size(); ++id) {
     const Node& node = topology_.node(wire::router_id(id));
     if (!node.certificate) continue;
@@ -72,7 +72,7 @@ void Flooding::on_advertisement(RouterId from, const pb::Signed& envelope) {
   } else if (node.certificate && version.serial == node.version.serial) {
     accept(from, node.certificate, envelope);
   } else if (router != self_.id()) {
-    want_certificate(from, router, envelope);
+    want_certificate(from, router, version.serial, envelope);
   }
 }
 
@@ -89,48 +89,51 @@ void Flooding::accept(RouterId from, std::shared_ptr<const wire::Certificate> ce
   fresh_[router] = from;
 }
 
-void Flooding::want_certificate(RouterId from, RouterId router, const pb::Signed& advertisement) {
+void Flooding::want_certificate(RouterId from, RouterId router, uint32_t serial, const pb::Signed& advertisement) {
   Peer& peer = peers_[from];
   if (peer.waiting >= kMostWaiting) return counters_.count(Reject::kOverBudget);
-  Wanted& wanted = wanted_[router];
-  if (const auto earlier = std::ranges::find(wanted.offers, from, &Waiting::from); earlier != wanted.offers.end()) {
+  std::vector<Offer>& offers = wanted_[router];
+  if (const auto earlier = std::ranges::find(offers, from, &Offer::from); earlier != offers.end()) {
     earlier->advertisement = advertisement;
-    return;
+    if (earlier->serial == serial) return;
+    offers.erase(earlier);  // another certificate, so another question
+    --peer.waiting;
   }
-  wanted.offers.push_back({from, advertisement});
+  offers.push_back({from, serial, advertisement});
   ++peer.waiting;
-  if (wanted.offers.size() == 1) ask(router, wanted);
+  if (offers.size() == 1) ask(router, offers[0]);
 }
 
-void Flooding::ask(RouterId router, Wanted& wanted) {
+void Flooding::ask(RouterId router, Offer& offer) {
   pb::Control message;
   message.set_certificate_request(number(router));
-  links_.send(wanted.offers.front().from, message);
-  wanted.ask_next = clock_.now() + kCertificateWait;
+  if (links_.send(offer.from, message)) offer.asked = clock_.now();
 }
 
-// Asks the neighbours in turn. One that is only slow gets its turn again; one whose session has ended does not.
+// Asks the neighbours in turn, each once. A correct one answers; one that does not loses its session and its offers.
 void Flooding::chase_certificates() {
-  for (auto at = wanted_.begin(); at != wanted_.end();) {
-    auto& [router, wanted] = *at;
-    if (wanted.ask_next <= clock_.now()) {
-      const link::Link* link = links_.find(wanted.offers.front().from);
-      if (link && link->session()) {
-        wanted.offers.push_back(wanted.offers.front());
-      } else {
-        --peers_[wanted.offers.front().from].waiting;
+  for (auto& [router, offers] : wanted_) {
+    Instant last_asked = Instant::min();
+    std::erase_if(offers, [&](const Offer& offer) {
+      link::Link* link = links_.find(offer.from);
+      if (link && offer.asked && *offer.asked < clock_.now() - limits::kDistrustTime) {
+        link->close("it passed on an advertisement without its certificate");
       }
-      wanted.offers.pop_front();
-      if (!wanted.offers.empty()) ask(router, wanted);
-    }
-    at = wanted.offers.empty() ? wanted_.erase(at) : std::next(at);
+      if (!link || !link->session()) return true;
+      last_asked = std::max(last_asked, offer.asked.value_or(Instant::min()));
+      return false;
+    });
+    const auto next = std::ranges::find_if(offers, [](const Offer& offer) { return !offer.asked; });
+    if (next != offers.end() && last_asked <= clock_.now() - kCertificateWait) ask(router, *next);
   }
+  std::erase_if(wanted_, [](const auto& wanted) { return wanted.second.empty(); });
 }
 
 void Flooding::on_certificate_request(RouterId from, uint32_t router) {
+  std::vector<bool>& may_ask = peers_[from].may_ask;
+  if (router >= may_ask.size() || !may_ask[router]) return counters_.count(Reject::kUnexpected);
+  may_ask[router] = false;
   const wire::Certificate* certificate = topology_.certificate(wire::router_id(router));
-  if (!certificate) return counters_.count(Reject::kUnexpected);
-  if (!peers_[from].certificates.take(clock_.now())) return counters_.count(Reject::kOverBudget);
   pb::Control message;
   *message.mutable_certificate() = certificate->envelope;
   links_.send(from, message);
@@ -147,11 +150,10 @@ void Flooding::on_certificate(const pb::Signed& envelope) {
   if (!read->is_signed_by(self_.operator_key)) return counters_.count(Reject::kBadSignature);
   const auto certificate = std::make_shared<const wire::Certificate>(std::move(*read));
   // Offers that need yet another certificate go back to waiting.
-  const std::deque<Waiting> offers = std::move(wanted_.extract(wanted).mapped().offers);
-  for (const Waiting& offer : offers) {
+  const std::vector<Offer> offers = std::move(wanted_.extract(wanted).mapped());
+  for (const Offer& offer : offers) {
     --peers_[offer.from].waiting;
-    const auto says = wire::peek<pb::Advertisement>(offer.advertisement);
-    if (says && says->serial() == certificate->serial && says->serial() > topology_.node(router).version.serial) {
+    if (offer.serial == certificate->serial && offer.serial > topology_.node(router).version.serial) {
       accept(offer.from, certificate, offer.advertisement);
     } else {
       on_advertisement(offer.from, offer.advertisement);
@@ -212,7 +214,7 @@ void Flooding::advertise() {
 
 void Flooding::poll() {
   if (clock_.now() >= advertise_at_) advertise();
-  chase_certificates();
+  if (chases_.due(clock_.now())) chase_certificates();
   release();
   if (!std::exchange(any_owed_, false)) return;
   for (auto& [neighbor, peer] : peers_) {
@@ -233,6 +235,7 @@ void Flooding::release() {
 
 void Flooding::owe(Peer& peer, RouterId router) {
   peer.owed.resize(std::max(peer.owed.size(), topology_.size()));
+  peer.may_ask.resize(peer.owed.size());
   if (peer.owed[number(router)] || peer.order.size() > 4 * peer.owed.size()) return;
   peer.owed[number(router)] = true;
   peer.order.push_back(router);
@@ -242,7 +245,7 @@ void Flooding::owe(Peer& peer, RouterId router) {
 void Flooding::serve(RouterId neighbor, Peer& peer) {
   const link::Link* link = links_.find(neighbor);
   if (!link || !link->session()) {  // the next session's inventory will say what is needed
-    peer = {.waiting = peer.waiting};
+    peer.order.clear();
     return;
   }
   pb::Control message;
@@ -250,6 +253,7 @@ void Flooding::serve(RouterId neighbor, Peer& peer) {
     const RouterId router = peer.order.front();
     if (!peer.owed[number(router)]) continue;
     peer.owed[number(router)] = false;
+    peer.may_ask[number(router)] = true;
     *message.mutable_advertisement() = topology_.node(router).advertisement;
     links_.send(neighbor, message);
   }

@@ -39,21 +39,19 @@ class Flooding {
   struct Peer {
     std::deque<RouterId> order;
     std::vector<bool> owed;
-    size_t waiting = 0;  // its advertisements that lack a certificate
-    Budget certificates{1000, 1 << 16};
+    std::vector<bool> may_ask;  // for a certificate, once for each advertisement that it was sent
+    size_t waiting = 0;         // its advertisements that lack a certificate
   };
-  struct Waiting {
+  struct Offer {
     RouterId from;
+    uint32_t serial;
     pb::Signed advertisement;
-  };
-  struct Wanted {
-    std::deque<Waiting> offers;  // the first has been asked for the certificate
-    Instant ask_next;
+    std::optional<Instant> asked;
   };
 
   void accept(RouterId from, std::shared_ptr<const wire::Certificate> certificate, const pb::Signed& envelope);
-  void want_certificate(RouterId from, RouterId router, const pb::Signed& advertisement);
-  void ask(RouterId router, Wanted& wanted);
+  void want_certificate(RouterId from, RouterId router, uint32_t serial, const pb::Signed& advertisement);
+  void ask(RouterId router, Offer& offer);
   void chase_certificates();
   void advertise();
   void release();
@@ -69,7 +67,8 @@ class Flooding {
 
   std::map<RouterId, Peer> peers_;
   bool any_owed_ = false;
-  std::map<RouterId, Wanted> wanted_;
+  std::map<RouterId, std::vector<Offer>> wanted_;
+  Ticker chases_{100ms};
   std::map<RouterId, RouterId> fresh_;  // router, and the neighbour that has its advertisement already
   HashMap<RouterId, Budget> relays_;
 

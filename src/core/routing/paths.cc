@@ -7,6 +7,15 @@
 #include "wire/packet.h"
 
 namespace tallymesh::routing {
+namespace {
+
+Penalty charge(const SegmentIndex<Penalty>& segments, const Route& route) {
+  Penalty sum = 0;
+  segments.for_each_in(route, [&](const auto& entry) { sum = std::min(kBarred, sum + entry.value); });
+  return sum;
+}
+
+}  // namespace
 
 Avoid::Entry& Avoid::entry(RouterId router) {
   routers_.resize(std::max<size_t>(routers_.size(), number(router) + 1));
@@ -25,6 +34,18 @@ void Avoid::add(RouterId a, RouterId b, Penalty penalty) {
   sum = std::min(kBarred, sum + penalty);
 }
 
+void Avoid::add(std::span<const RouterId> segment, Penalty penalty) {
+  if (segment.size() > 2) return segments_.add(segment, penalty);
+  segment.size() == 1 ? add(segment[0], penalty) : add(segment[0], segment[1], penalty);
+}
+
+void Avoid::add(const verdict::ExcludedSet& excluded, Penalty most) {
+  for (const auto& [id, exclusion] : excluded.all()) {
+    const Penalty last_resort = exclusion.verdict == verdict::Verdict::kLossy ? kLossy : kUnstable;
+    add(verdict::route_of(exclusion.routers), is_blame(exclusion.verdict) ? kBarred : std::min(last_resort, most));
+  }
+}
+
 Penalty Avoid::of(RouterId a, RouterId b) const {
   if (number(a) >= routers_.size() || !routers_[number(a)].has_links) return 0;
   const auto link = links_.find(link_between(a, b));
@@ -36,31 +57,65 @@ Penalty Avoid::of(const Route& route) const {
   for (size_t hop = 1; hop < route.size(); ++hop) {
     sum += of(route[hop - 1], route[hop]) + (hop > 1 ? of(route[hop - 1]) : 0);
   }
+  return sum + charge(segments_, route);
+}
+
+// A tree has one way to each router. If that way runs along a segment, what lies beyond may be cut off, although
+// another way would lead on. Then the search is made again without one link of each such segment, for each choice of
+// the link.
+Tree::Tree(const Topology& topology, RouterId source, const Avoid& avoid, Counters& counters,
+           std::optional<RouterId> goal)
+    : Tree(source, goal) {
+  std::vector<Met> met = search(topology, avoid, counters);
+  std::erase_if(met, [&](const Met& one) { return distance_to(one.segment[0]) < one.distance + kUnstable / 2; });
+  for (size_t link = 1; !met.empty(); ++link) {
+    Avoid narrower = avoid;
+    for (const Met& one : met) narrower.add(one.segment[link], one.segment[link + 1], kBarred);
+    fallbacks_.push_back(Tree(source, goal));
+    fallbacks_.back().search(topology, narrower, counters);
+    std::erase_if(met, [&](const Met& one) { return one.segment.size() == link + 2; });
+  }
+}
+
+// What the step from one router to the next adds, for the segments that it completes.
+Penalty Tree::charge_segments(RouterId from, RouterId to, Penalty offer, std::vector<Met>& met) const {
+  Penalty sum = 0;
+  for (const auto& [segment, penalty] : segments_.from(to)) {
+    Route back{to, from};
+    while (back.size() < segment.size() && back.back() != source_) {
+      back.push_back(wire::router_id(previous_[number(back.back())]));
+    }
+    if (!begins_with(back, segment)) continue;
+    sum = std::min(kBarred, sum + penalty);
+    met.push_back({back, offer});
+  }
   return sum;
 }
 
 // Dijkstra's algorithm. Ties go to the lower id, so that every router and every run picks the same path.
-Tree::Tree(const Topology& topology, RouterId source, const Avoid& avoid, Counters& counters,
-           std::optional<RouterId> goal)
-    : source_(source), previous_(topology.size(), -1) {
+std::vector<Tree::Met> Tree::search(const Topology& topology, const Avoid& avoid, Counters& counters) {
   ++counters.path_searches;
-  if (number(source) >= topology.size()) return;
-  std::vector<Penalty> distance(topology.size(), kBarred);
+  std::vector<Met> met;
+  if (number(source_) >= topology.size()) return met;
+  previous_.assign(topology.size(), -1);
+  distance_.assign(topology.size(), kBarred);
+  segments_ = avoid.segments();
   std::vector<std::tuple<Penalty, RouterId, RouterId>> ties;
   using Reached = std::pair<Penalty, RouterId>;
   std::priority_queue<Reached, std::vector<Reached>, std::greater<>> frontier;
-  frontier.emplace(distance[number(source)] = 0, source);
+  frontier.emplace(distance_[number(source_)] = 0, source_);
   while (!frontier.empty()) {
     const auto [so_far, router] = frontier.top();
     frontier.pop();
-    if (so_far > distance[number(router)]) continue;
+    if (so_far > distance_[number(router)]) continue;
     ++reachable_;
-    if (router == goal) return;
-    const Penalty leaving = so_far + (router == source ? 0 : avoid.of(router));
+    if (router == goal_) break;
+    const Penalty leaving = so_far + (router == source_ ? 0 : avoid.of(router));
     for (const Edge& edge : topology.node(router).edges) {
-      Penalty& best = distance[number(edge.to)];
+      Penalty& best = distance_[number(edge.to)];
       if (!edge.up || leaving + edge.cost > best) continue;
-      const Penalty offer = leaving + edge.cost + avoid.surcharge(router, edge) + avoid.of(router, edge.to);
+      Penalty offer = leaving + edge.cost + avoid.surcharge(router, edge) + avoid.of(router, edge.to);
+      if (offer <= best) offer += charge_segments(router, edge.to, offer, met);
       int32_t& previous = previous_[number(edge.to)];
       if (offer == best && previous >= 0)
         ties.emplace_back(offer, edge.to, std::max(router, wire::router_id(previous)));
@@ -72,22 +127,25 @@ Tree::Tree(const Topology& topology, RouterId source, const Avoid& avoid, Counte
     }
   }
   for (const auto& [offer, router, other] : ties) {
-    if (offer == distance[number(router)]) ties_.emplace_back(router, other);
+    if (offer == distance_[number(router)]) ties_.emplace_back(router, other);
   }
   std::ranges::sort(ties_);
+  return met;
 }
 
 // Each further route leaves an earlier one at a tie, and from there back to the source follows the tree.
 std::vector<Route> Tree::routes_to(RouterId egress, size_t most) const {
-  std::vector<Route> routes{route_to(egress)};
+  if (&best_for(egress) != this) return best_for(egress).routes_to(egress, most);
+  std::vector<Route> routes{branch_to(egress)};
   if (routes[0].empty()) return {};
   for (size_t next = 0; next < routes.size(); ++next) {
     const Route known = routes[next];
     for (auto at = known.begin(); at != known.end(); ++at) {
       for (const auto& tie : std::ranges::equal_range(ties_, *at, {}, &std::pair<RouterId, RouterId>::first)) {
-        Route route = route_to(tie.second);
+        Route route = branch_to(tie.second);
         if (route.empty() || routes.size() == most) continue;
         route.insert(route.end(), at, known.end());
+        if (charge(segments_, route) > charge(segments_, routes[0])) continue;
         if (route.size() <= wire::kMaxRoute && std::ranges::count(routes, route) == 0) routes.push_back(route);
       }
     }
@@ -95,7 +153,13 @@ std::vector<Route> Tree::routes_to(RouterId egress, size_t most) const {
   return routes;
 }
 
-Route Tree::route_to(RouterId egress) const {
+const Tree& Tree::best_for(RouterId egress) const {
+  const Tree* best = this;
+  for (const Tree& tree : fallbacks_) best = tree.distance_to(egress) < best->distance_to(egress) ? &tree : best;
+  return *best;
+}
+
+Route Tree::branch_to(RouterId egress) const {
   Route route{egress};
   while (route.back() != source_) {
     const size_t last = number(route.back());

@@ -1,5 +1,5 @@
-// Shortest paths. Everything that a route should avoid, for whatever reason, is a penalty on a router or a link, so
-// one search finds the best route if a clean one exists, and the least bad one if not.
+// Shortest paths. Everything that a route should avoid, for whatever reason, is a penalty on a router, a link or
+// a segment, so one search finds the best route if a clean one exists, and the least bad one if not.
 #pragma once
 
 #include <functional>
@@ -7,6 +7,7 @@
 #include "base/counters.h"
 #include "base/hash_map.h"
 #include "routing/topology.h"
+#include "verdict/excluded_set.h"
 
 namespace tallymesh::routing {
 
@@ -17,6 +18,7 @@ inline constexpr Penalty kShared = Penalty{1} << 32;    // was on a route that l
 inline constexpr Penalty kSuspect = Penalty{1} << 37;   // a trace ended at or near it
 inline constexpr Penalty kDoubtful = Penalty{1} << 42;  // may have just died
 inline constexpr Penalty kFlapping = Penalty{1} << 45;
+inline constexpr Penalty kUnstable = Penalty{1} << 45;
 inline constexpr Penalty kDrained = Penalty{1} << 48;
 inline constexpr Penalty kLossy = Penalty{1} << 51;
 inline constexpr Penalty kBarred = Penalty{1} << 56;  // never used
@@ -26,6 +28,10 @@ class Avoid {
   // Charged for transit only: not where a route begins or ends.
   void add(RouterId router, Penalty penalty);
   void add(RouterId a, RouterId b, Penalty penalty);
+  // A router, a link, or a longer segment, which is charged only where all of it is crossed, either way.
+  void add(std::span<const RouterId> segment, Penalty penalty);
+  // Verdicts without blame are charged at `most`.
+  void add(const verdict::ExcludedSet& excluded, Penalty most = kBarred);
   // A further charge for each link in each direction. It guides a search, and is no part of of().
   using Surcharge = std::function<Penalty(RouterId from, const Edge&)>;
   void set_surcharge(Surcharge surcharge) { surcharge_ = std::move(surcharge); }
@@ -34,6 +40,7 @@ class Avoid {
   Penalty of(RouterId router) const { return number(router) < routers_.size() ? routers_[number(router)].own : 0; }
   Penalty of(RouterId a, RouterId b) const;
   Penalty of(const Route& route) const;
+  const SegmentIndex<Penalty>& segments() const { return segments_; }
 
  private:
   struct Entry {
@@ -45,6 +52,7 @@ class Avoid {
   Surcharge surcharge_;
   std::vector<Entry> routers_;
   HashMap<LinkId, Penalty> links_;
+  SegmentIndex<Penalty> segments_;  // of three routers or more
 };
 
 class Tree {
@@ -55,13 +63,32 @@ class Tree {
        std::optional<RouterId> goal = std::nullopt);
 
   // Empty if there is none, or it is too long for a stamp.
-  Route route_to(RouterId egress) const;
+  Route route_to(RouterId egress) const { return best_for(egress).branch_to(egress); }
   // That route, and up to `most` in all that are just as cheap.
   std::vector<Route> routes_to(RouterId egress, size_t most) const;
   size_t reachable() const { return reachable_; }
 
  private:
+  // A segment that kept the search from a router, to which it would have led at this distance.
+  struct Met {
+    Route segment;  // that router first
+    Penalty distance;
+  };
+
+  Tree(RouterId source, std::optional<RouterId> goal) : source_(source), goal_(goal) {}
+  std::vector<Met> search(const Topology& topology, const Avoid& avoid, Counters& counters);
+  Penalty charge_segments(RouterId from, RouterId to, Penalty offer, std::vector<Met>& met) const;
+  const Tree& best_for(RouterId egress) const;
+  Route branch_to(RouterId egress) const;
+  Penalty distance_to(RouterId router) const {
+    return number(router) < distance_.size() ? distance_[number(router)] : kBarred;
+  }
+
   RouterId source_{};
+  std::optional<RouterId> goal_;
+  std::vector<Penalty> distance_;
+  std::vector<Tree> fallbacks_;
+  SegmentIndex<Penalty> segments_;
   std::vector<int32_t> previous_;                    // -1 where unreached
   std::vector<std::pair<RouterId, RouterId>> ties_;  // a router, and another that could be its previous one. Sorted
   size_t reachable_ = 0;

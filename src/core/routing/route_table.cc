@@ -5,14 +5,6 @@ namespace {
 
 constexpr Duration kRefreshSpacing = 20ms;  // a neighbour that flaps its links cannot buy a search for each packet
 
-void add_verdicts(Avoid& avoid, const verdict::ExcludedSet& excluded, Penalty most) {
-  for (const auto& [id, exclusion] : excluded.all()) {
-    const Penalty penalty = exclusion.verdict == verdict::Verdict::kLossy ? std::min(kLossy, most) : kBarred;
-    const auto& routers = exclusion.routers;
-    routers.size() == 1 ? avoid.add(routers[0].id, penalty) : avoid.add(routers[0].id, routers[1].id, penalty);
-  }
-}
-
 void add_drains(Avoid& avoid, const Topology& topology) {
   for (size_t id = 0; id < topology.size(); ++id) {
     if (topology.node(wire::router_id(id)).drained) avoid.add(wire::router_id(id), kDrained);
@@ -41,14 +33,14 @@ void RouteTable::refresh() {
     a == b ? common_.add(a, penalty) : common_.add(a, b, penalty);
   }
   add_drains(common_, topology_);
-  if (!observe_only_) add_verdicts(common_, excluded_, kBarred);
+  if (!observe_only_) common_.add(excluded_);
   tree_ = tree(common_);
 }
 
 Avoid RouteTable::lenient(Penalty penalty) const {
   Avoid avoid;
   add_drains(avoid, topology_);
-  add_verdicts(avoid, excluded_, penalty);
+  avoid.add(excluded_, penalty);
   return avoid;
 }
 

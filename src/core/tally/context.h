@@ -6,6 +6,7 @@
 #include "routing/topology.h"
 #include "tally/keyring.h"
 #include "verdict/ledger.h"
+#include "verdict/statement.h"
 
 namespace tallymesh::tally {
 

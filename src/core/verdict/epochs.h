@@ -4,19 +4,19 @@
 
 #include <map>
 #include <optional>
-#include <vector>
+#include <set>
 
 #include "base/limits.h"
-#include "verdict/record.h"
 
 namespace tallymesh::verdict {
 
 class Epochs {
  public:
-  // The record became durable during `now`.
-  void on_record(const Record& record, Epoch now) {
-    for (Epoch late = std::max(record.epoch, now - std::min(now, limits::kDelta + 1)); late <= now; ++late) {
-      late_[late].push_back(record.gist());
+  // During `now` this router took in, or held back, a record that counts `from` that epoch. `author` is that of a
+  // declaration, and kAnyRouter for any other record.
+  void on_record(Epoch from, RouterId author, Epoch now) {
+    for (Epoch late = std::max(from, now - std::min(now, limits::kDelta + 1)); late <= now; ++late) {
+      late_[late].insert(author);
     }
   }
 
@@ -32,7 +32,7 @@ class Epochs {
   struct Due {
     Epoch epoch;
     bool may_seal;
-    std::vector<Record> late;  // they count for it, and came after it
+    std::set<RouterId> late;  // the authors of records that count for it, and came after it
   };
   // Each epoch is due once, if at all, unless the clock is stepped back.
   std::optional<Due> poll(Epoch now) {
@@ -46,7 +46,7 @@ class Epochs {
  private:
   Epoch first_ = UINT32_MAX;
   Epoch last_ = 0;
-  std::map<Epoch, std::vector<Record>> late_;
+  std::map<Epoch, std::set<RouterId>> late_;
 };
 
 }  // namespace tallymesh::verdict

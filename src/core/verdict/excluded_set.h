@@ -1,21 +1,21 @@
-// What a ledger means: a pure function of its records, whatever the order in which they came.
+// What a ledger means: a pure function of its records, whatever the order in which they came. Verdicts hold for both
+// directions of a link or segment.
 #pragma once
 
 #include <map>
+#include <set>
 
+#include "base/segments.h"
 #include "verdict/record.h"
 
 namespace tallymesh::verdict {
 
-enum class Verdict : uint8_t { kLossy, kAccused, kConvicted };
-std::string_view name_of(Verdict verdict);
-
 struct Exclusion {
   Verdict verdict{};
-  std::vector<Record::Party> routers;  // one router, or a link's ends
+  std::vector<Record::Party> routers;  // one router, or those of a link or segment in path order
   Epoch epoch = 0;
   std::string detail;
-  std::vector<std::string> grounds;  // the keys of the records that it rests on
+  std::string key;  // of the record that says so; empty if it follows from several
 };
 
 using Records = std::map<std::string, Record>;  // by key
@@ -23,34 +23,43 @@ using Records = std::map<std::string, Record>;  // by key
 class ExcludedSet {
  public:
   ExcludedSet() = default;
-  // From the records that count for `epoch`. Link verdicts in `supposed` stand in for all others of their registers.
+  // From the records that count for `epoch`. Declarations in `supposed` stand in for all others by their authors.
   ExcludedSet(const Records& records, size_t f, Epoch epoch = UINT32_MAX, std::span<const Record> supposed = {});
 
   // By id.
   const std::map<std::string, Exclusion>& all() const { return exclusions_; }
-  // The gravest one. A router is given as a link to itself.
-  std::optional<Verdict> verdict_on(LinkId link) const;
-  bool is_convicted(RouterId router) const { return verdict_on({router, router}) == Verdict::kConvicted; }
-  bool is_accused(RouterId a, RouterId b) const { return verdict_on(link_between(a, b)) == Verdict::kAccused; }
+  // The gravest verdict on just this router, link or segment.
+  std::optional<Verdict> verdict_on(std::span<const RouterId> routers) const;
+  // The gravest verdict on any part of the route, its end routers included.
+  std::optional<Verdict> worst_in(std::span<const RouterId> route) const;
+  bool is_convicted(RouterId router) const { return verdict_on(std::array{router}) == Verdict::kConvicted; }
+  bool is_accused(RouterId a, RouterId b) const { return verdict_on(std::array{a, b}) == Verdict::kAccused; }
   // Whether anything at all is held against this link or one of its ends.
-  bool touches(RouterId a, RouterId b) const;
-  // Whether it is an end of an accused link.
-  bool is_in_accusation(RouterId router) const;
-  // Whether the route crosses an accused link, or a convicted router in transit.
-  bool bars(const Route& route) const;
+  bool touches(RouterId a, RouterId b) const { return worst_in(std::array{a, b}).has_value(); }
+  // Whether it is in an accused link or segment.
+  bool is_in_accusation(RouterId router) const { return accused_.contains(router); }
+  // Whether the route crosses an accused link or segment, or a convicted router in transit.
+  bool bars(std::span<const RouterId> route) const;
+  // Whether blame on a part of it explains this exclusion, which is then left out.
+  bool replaces(const Exclusion& exclusion) const;
+
   bool is_dead_key(RouterId router, uint32_t generation) const;
-  // Of the sorted ids, less the lossy links of routers that are lossy as a whole.
+  // Whether a pardon has voided it.
+  bool voids(const Record& record) const;
+  // Of the sorted ids, less those that add nothing to a verdict as grave on a part of them.
   std::string digest() const;
 
  private:
-  void add_convictions(const std::vector<const Record*>& accusations, size_t f);
-  void add_lossy(const std::map<std::string, const Record*>& registers, size_t f);
+  void add_pardon(const Record& pardon);
+  void name_routers(Verdict verdict, size_t f);
   void add(Exclusion exclusion);
-  void add(Verdict verdict, const Record& record);
 
   std::map<std::string, Exclusion> exclusions_;
-  std::map<LinkId, Verdict> worst_;
+  SegmentIndex<Verdict> verdicts_;
+  SegmentIndex<Verdict> blame_;  // the part of those that every packet is checked against
+  std::set<RouterId> accused_;
   std::map<RouterId, uint32_t> generations_;
+  std::set<std::pair<uint32_t, uint32_t>> upheld_;  // routers, and their generations
 };
 
 }  // namespace tallymesh::verdict

@@ -18,10 +18,10 @@ size_t Ledger::load(const std::map<std::string, std::string>& stored) {
     if (key == kPulseKey) continue;
     pb::Record message;
     auto record = wire::parse(message, as_bytes(value)) ? Record::read(message) : std::nullopt;
-    if (record && record->key() == key && record->is_authentic(self_.operator_key)) {
+    if (record && record->key == key && record->is_true(self_.operator_key, f())) {
       records_.emplace(key, std::move(*record));
     } else {
-      ++damaged;
+      damaged += !key.starts_with("link/");  // the first version's verdicts without blame are simply dropped
       listener_.store(++last_ticket_, key, "");
     }
   }
@@ -29,51 +29,57 @@ size_t Ledger::load(const std::map<std::string, std::string>& stored) {
     spent_ = SpentEpochs::decode(pulse->second);
   }
   excluded_ = ExcludedSet(records_, f());
+  draw_conclusions();
   return damaged;
 }
 
 std::optional<Reject> Ledger::submit(const pb::Record& message, RouterId from) {
   auto record = Record::read(message);
-  if (!record) return Reject::kMalformed;
-  if (record->epoch > clock_.epoch() + limits::kRecordHorizon && record->kind != Record::Kind::kPardon) {
-    if (!record->is_accusation()) return Reject::kOutOfWindow;
-    record->epoch = next_epoch();  // nobody signs an accusation's epoch, and the lowest wins
-    record->message.set_epoch(record->epoch);
+  return record ? submit(std::move(*record), from) : Reject::kMalformed;
+}
+
+std::optional<Reject> Ledger::submit(Record record, RouterId from) {
+  if (record.epoch > clock_.epoch() + limits::kRecordHorizon && record.kind != Record::Kind::kPardon) {
+    if (!record.blames()) return Reject::kOutOfWindow;
+    record.epoch = next_epoch();  // nobody signs an accusation's epoch, and the lowest wins
+    record.message.set_epoch(record.epoch);
     from = self_.id();  // so that the sender, which may hold the later epoch, is told too
   }
-  if (!changes_anything(*record)) return Reject::kRepeated;
-  if (!record->is_authentic(self_.operator_key)) return Reject::kBadSignature;
-  pending_.push_back({++last_ticket_, std::move(*record), from});
-  listener_.store(last_ticket_, pending_.back().record.key(), pending_.back().record.message.SerializeAsString());
+  if (!changes_anything(record)) return Reject::kRepeated;
+  if (!record.is_true(self_.operator_key, f())) return Reject::kBadSignature;
+  pending_.push_back({++last_ticket_, std::move(record), from});
+  listener_.store(last_ticket_, pending_.back().record.key, pending_.back().record.message.SerializeAsString());
   return std::nullopt;
 }
 
-// A record is refused only if it could change no epoch that is still open. So the order of arrival never matters,
-// and the ledger holds little more than one record for each link of each attacker.
-bool Ledger::changes_anything(const Record& record) const {
-  if (const Record* same = find(record.key())) return record.epoch < same->epoch && same->epoch > oldest_open();
-  const Record::Party& first = record.parties.front();
-  const Record::Party& last = record.parties.back();
-  if (closed_.is_dead_key(first.id, first.generation)) return false;
-  if (record.is_accusation()) return !closed_.is_dead_key(last.id, last.generation);
-  if (record.kind != Record::Kind::kLinkVerdict) return true;
-  return !is_outranked(record);
+bool Ledger::complete(pb::Record& message) const {
+  return set_certificates(message, [&](RouterId router) { return listener_.certificate_of(router); });
 }
 
-// By any higher version, not only the latest: else every new version would let all the pruned ones be replayed.
-bool Ledger::is_outranked(const Record& verdict) const {
-  const std::string register_key = verdict.register_key();
-  const Epoch first_open = std::max(verdict.epoch, oldest_open());
-  for (auto at = records_.upper_bound(verdict.key()); at != records_.end(); ++at) {
-    if (!at->first.starts_with(register_key)) break;
-    if (at->second.epoch <= first_open) return true;
-  }
-  return false;
+// A record is refused only if it could change no epoch that is still open. So the order of arrival never matters, and
+// once a router or a link is blamed, nothing more is stored about the segments that hold it.
+bool Ledger::changes_anything(const Record& record) const {
+  if (const Record* same = find(record.key)) return record.epoch < same->epoch && same->epoch > oldest_open();
+  if (closed_.voids(record)) return false;
+  if (!record.blames()) return record.slot.empty() || !is_outranked(record);
+  const std::vector backward(record.parties.rbegin(), record.parties.rend());
+  return std::ranges::none_of(excluded_.all(), [&](const auto& entry) {
+    const Exclusion& known = entry.second;
+    return is_blame(known.verdict) && known.epoch <= std::max(record.epoch, oldest_open()) &&
+           (std::ranges::search(record.parties, known.routers) || std::ranges::search(backward, known.routers));
+  });
+}
+
+// The next key of a slot has the next epoch, so no other need be looked at.
+bool Ledger::is_outranked(const Record& declaration) const {
+  const auto next = records_.upper_bound(declaration.key);
+  return next != records_.end() && next->second.slot == declaration.slot &&
+         next->second.epoch <= std::max(declaration.epoch, oldest_open());
 }
 
 const Record* Ledger::find(const std::string& key) const {
   for (auto pending = pending_.rbegin(); pending != pending_.rend(); ++pending) {
-    if (pending->record.key() == key) return &pending->record;
+    if (pending->record.key == key) return &pending->record;
   }
   const auto record = records_.find(key);
   return record == records_.end() ? nullptr : &record->second;
@@ -84,37 +90,21 @@ bool Ledger::holds(const std::string& key, Epoch epoch) const {
   return same && same->epoch <= epoch;
 }
 
-const Record* Ledger::latest_link_verdict(const std::string& register_key) const {
-  const Record* latest = nullptr;
-  for (auto at = records_.lower_bound(register_key); at != records_.end() && at->first.starts_with(register_key);
-       ++at) {
-    latest = &at->second;
-  }
-  for (const Pending& pending : pending_) {
-    const Record& record = pending.record;
-    if (record.key().starts_with(register_key) && (!latest || record.version > latest->version)) latest = &record;
-  }
-  return latest;
-}
-
 void Ledger::on_stored(uint64_t ticket) {
   stored_ticket_ = std::max(stored_ticket_, ticket);
-  while (!pending_.empty() && pending_.front().ticket <= ticket) {
-    Pending durable = std::move(pending_.front());
-    pending_.pop_front();
-    admit(std::move(durable));
+  std::vector<Pending> durable;
+  for (; !pending_.empty() && pending_.front().ticket <= ticket; pending_.pop_front()) {
+    const Record& record = durable.emplace_back(std::move(pending_.front())).record;
+    records_[record.key] = record;
+    epochs_.on_record(record.epoch, record.author(), clock_.epoch());
   }
-}
-
-void Ledger::admit(Pending pending) {
-  const std::string key = pending.record.key();
-  pending.record.is_antedated = pending.record.kind == Record::Kind::kLinkVerdict && records_.contains(key);
-  const Record& record = records_[key] = std::move(pending.record);
-  epochs_.on_record(record, clock_.epoch());
+  if (durable.empty()) return;
   changes_at_ = 0;
-  if (record.is_antedated) return listener_.on_durable(record, pending.from, excluded_);  // it excludes nothing new
   const ExcludedSet before = std::exchange(excluded_, ExcludedSet(records_, f()));
-  listener_.on_durable(record, pending.from, before);
+  for (const Pending& one : durable) {
+    listener_.on_durable(one.record, one.from, &one == &durable.back() ? before : excluded_);
+  }
+  if (std::ranges::any_of(durable, [](const Pending& one) { return one.record.slot.empty(); })) draw_conclusions();
 }
 
 void Ledger::poll() {
@@ -123,11 +113,11 @@ void Ledger::poll() {
   const bool went_back = due->epoch < std::exchange(last_due_, due->epoch);
   if (due->epoch >= changes_at_ || went_back) recompute(due->epoch);
   for (const Pending& pending : pending_) {
-    if (pending.record.epoch <= due->epoch) due->late.push_back(pending.record.gist());
+    if (pending.record.epoch <= due->epoch) due->late.insert(pending.record.author());
   }
   const bool is_fresh = due->may_seal && !spent_.contains(due->epoch);
   if (is_fresh) spent_.add(due->epoch);
-  if (is_fresh && is_beyond_doubt(due->epoch, std::move(due->late))) {
+  if (is_fresh && is_beyond_doubt(due->epoch, due->late)) {
     ++counters_.epochs_sealed;
     listener_.on_sealed(due->epoch, due_digest_);
   } else {
@@ -150,48 +140,50 @@ void Ledger::recompute(Epoch due) {
   }
 }
 
-// A router can sign late verdicts on its own links at will, and must not be able to stop all sealing that way. So
-// they do not spoil an epoch whose set is the same whatever their registers say. Two routers that both seal it still
-// agree: each register is either the same at both, or makes no difference to one of them.
-bool Ledger::is_beyond_doubt(Epoch epoch, std::vector<Record> late) const {
+// A router can sign late declarations at will, and must not be able to stop all sealing that way. So they do not spoil
+// an epoch whose set is the same whether their authors say nothing or call all their links lossy: whatever else they
+// could say lies between. Two routers that both seal it still agree, as each author's slots are either the same at
+// both, or make no difference to one of them.
+bool Ledger::is_beyond_doubt(Epoch epoch, const std::set<RouterId>& late) const {
   if (late.empty()) return true;
-  if (std::ranges::count(late, Record::Kind::kLinkVerdict, &Record::kind) != std::ssize(late)) return false;
-  return std::ranges::all_of(std::array{1U, 2U}, [&](uint32_t lossy_or_clean) {
-    for (Record& record : late) record.version = lossy_or_clean;
-    return ExcludedSet(records_, f(), epoch, late).digest() == due_digest_;
-  });
+  std::vector<Record> least;
+  std::vector<Record> most;
+  for (const RouterId router : late) {
+    const wire::Certificate* certificate = listener_.certificate_of(router);
+    if (!certificate) return false;
+    const Record::Party author{router, certificate->generation, certificate->name};
+    least.push_back({Record::Kind::kDeclaration, {author}});
+    for (const pb::Certificate terms = certificate->message(); const auto& link : terms.links()) {
+      const Record::Party neighbor{wire::router_id(link.neighbor()), 0, link.name()};
+      most.push_back({Record::Kind::kDeclaration, {author, neighbor}, Verdict::kLossy});
+    }
+  }
+  return ExcludedSet(records_, f(), epoch, least).digest() == due_digest_ &&
+         ExcludedSet(records_, f(), epoch, most).digest() == due_digest_;
 }
 
-// Only link verdicts that a later version has replaced for good. Evidence is never erased, not even after a pardon.
+// Only declarations that a later version has replaced for good. Evidence is never erased, not even after a pardon.
 void Ledger::prune() {
   for (auto at = records_.begin(); at != records_.end();) {
-    const auto next = std::next(at);
-    const bool replaced = at->second.kind == Record::Kind::kLinkVerdict && next != records_.end() &&
-                          next->first.starts_with(at->second.register_key()) && next->second.epoch <= oldest_open();
-    if (replaced) {
-      listener_.store(++last_ticket_, at->first, "");
-      records_.erase(at);
-    }
-    at = next;
+    const bool is_replaced = !at->second.slot.empty() && is_outranked(at->second);
+    if (is_replaced) listener_.store(++last_ticket_, at->first, "");
+    at = is_replaced ? records_.erase(at) : std::next(at);
   }
 }
 
 std::optional<pb::Evidence> Ledger::evidence(std::string_view id) const {
-  Exclusion exclusion;
-  if (const auto in_force = excluded_.all().find(std::string(id)); in_force != excluded_.all().end()) {
-    exclusion = in_force->second;
-  } else {
-    for (const auto& [key, record] : records_) {
-      if (!record.is_accusation() || record.id() != id) continue;
-      exclusion = {record.parties.size() == 1 ? Verdict::kConvicted : Verdict::kAccused, record.parties, 0, "", {key}};
-    }
-  }
-  if (exclusion.verdict == Verdict::kLossy) return std::nullopt;
+  const auto in_force = excluded_.all().find(std::string(id));
+  const auto found = in_force != excluded_.all().end()
+                         ? records_.find(in_force->second.key)
+                         : std::ranges::find(records_, id, [](const auto& entry) { return entry.second.id(); });
+  if (found == records_.end() || !found->second.blames()) return std::nullopt;
+  const Record& record = found->second;
   pb::Evidence evidence;
   evidence.set_format(1);
-  evidence.set_verdict(std::string(name_of(exclusion.verdict)));
-  for (const Record::Party& router : exclusion.routers) evidence.add_routers(router.name);
-  for (const std::string& key : exclusion.grounds) *evidence.add_accusations() = records_.at(key).message.accusation();
+  evidence.set_verdict(std::string(name_of(*record.verdict)));
+  for (const Record::Party& router : record.parties) evidence.add_routers(router.name);
+  *evidence.mutable_accusations() = record.message.finding().accusations();
+  if (record.message.has_accusation()) *evidence.add_accusations() = record.message.accusation();
   return evidence;
 }
 

@@ -7,7 +7,7 @@
 #include "base/clock.h"
 #include "base/counters.h"
 #include "verdict/epochs.h"
-#include "verdict/excluded_set.h"
+#include "verdict/slots.h"
 #include "verdict/spent_epochs.h"
 
 namespace tallymesh::verdict {
@@ -20,6 +20,9 @@ class Ledger {
     // excluded() already reflects it. `from` is whoever submitted it.
     virtual void on_durable(const Record& record, RouterId from, const ExcludedSet& before) = 0;
     virtual void on_sealed(Epoch epoch, const std::string& digest) = 0;
+    virtual void on_too_many_faulty() = 0;
+    // Null for a router that is not known.
+    virtual const wire::Certificate* certificate_of(RouterId router) const = 0;
 
    protected:
     ~Listener() = default;
@@ -33,18 +36,29 @@ class Ledger {
 
   // Empty if the record is now being stored; else why not.
   std::optional<Reject> submit(const pb::Record& message, RouterId from);
+  std::optional<Reject> submit(Record record, RouterId from);
+  // Attaches the certificates that this router knows. False if it lacks one.
+  bool complete(pb::Record& message) const;
   void on_stored(uint64_t ticket);
   // Seals epochs.
   void poll();
+
+  // Two summaries that contradict each other.
+  void accuse(const pb::Signed& opening, const pb::Signed& answer);
+  // This router's verdicts without blame, on a link or segment that it is either end of. Both are false if no slot has
+  // rested enough: then ask again later.
+  bool declare(Route segment, Verdict verdict, std::string_view reason);
+  bool lift(Route segment);
+  std::vector<Declaration> declared() const;
 
   const ExcludedSet& excluded() const { return excluded_; }
   const Records& records() const { return records_; }
   // Whether a record with this key, and no later an epoch, is here or on its way to the disk.
   bool holds(const std::string& key, Epoch epoch) const;
-  // The highest version in one author's register for one link, durable or not.
-  const Record* latest_link_verdict(const std::string& register_key) const;
-  // Whether a higher version counts for every open epoch that this one does.
-  bool is_outranked(const Record& verdict) const;
+  // Whether a later version in its slot counts for every open epoch that this one does.
+  bool is_outranked(const Record& declaration) const;
+  // No f routers can have caused all the accusations.
+  bool are_too_many_faulty() const { return are_too_many_faulty_; }
   std::optional<pb::Evidence> evidence(std::string_view id) const;
 
   // The epoch that a record made now must name.
@@ -67,9 +81,12 @@ class Ledger {
   // Epochs before this are closed everywhere.
   Epoch oldest_open() const { return clock_.epoch() - std::min(clock_.epoch(), limits::kDelta + 1); }
   size_t f() const { return self_.certificate.max_compromised; }
-  void admit(Pending pending);
+  void draw_conclusions();
+  void conclude(const Route& part, std::vector<const Record*> grounds);
+  std::vector<Declaration> slots() const;
+  bool sign(const Declaration& declaration);
   void recompute(Epoch due);
-  bool is_beyond_doubt(Epoch epoch, std::vector<Record> late) const;
+  bool is_beyond_doubt(Epoch epoch, const std::set<RouterId>& late) const;
   void prune();
 
   const wire::Self& self_;
@@ -79,6 +96,7 @@ class Ledger {
 
   Records records_;
   ExcludedSet excluded_;
+  bool are_too_many_faulty_ = false;
   std::deque<Pending> pending_;
   uint64_t last_ticket_ = 0;
   uint64_t stored_ticket_ = 0;

@@ -1,153 +1,162 @@
 #include "verdict/ledger_sync.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace tallymesh::verdict {
 namespace {
 
-constexpr size_t kMostPutOff = 256;
-
-uint64_t summary(const std::string& key, const Record& record) {
-  return load<uint64_t>(crypto::sha256(as_bytes(key + "@" + std::to_string(record.epoch))).data());
+uint64_t summary(const Record& record) {
+  return load<uint64_t>(crypto::sha256(as_bytes(record.key + "@" + std::to_string(record.epoch))).data());
 }
 
-void abridge(const Record& record, pb::Control& message) {
-  message.set_abridged(record.key());
-  pb::Record& abridged = *message.mutable_record();
-  abridged.set_epoch(record.epoch);
-  if (abridged.has_accusation()) abridged.mutable_accusation()->clear_certificates();
-  if (abridged.has_lossy()) abridged.mutable_lossy()->clear_certificate();
+// A declaration's author; or the two ends of an accused segment, who have many ways between them if both are faulty.
+std::string source_of(const Record& record) {
+  if (!record.slot.empty()) return std::to_string(number(record.author()));
+  const auto [a, b] = link_between(record.parties.front().id, record.parties.back().id);
+  return fmt::format("{}:{}:{}:{}", static_cast<int>(record.kind), record.parties.size(), number(a), number(b));
 }
 
 }  // namespace
 
 void LedgerSync::open(RouterId neighbor, pb::Inventory& inventory) {
-  busy_.erase(neighbor);
-  for (const auto& [key, record] : ledger_.records()) inventory.add_records(summary(key, record));
+  peers_[neighbor] = {};
+  for (const auto& [key, record] : ledger_.records()) inventory.add_records(summary(record));
 }
 
-void LedgerSync::on_inventory(RouterId from, const pb::Inventory& inventory) {
+bool LedgerSync::on_inventory(RouterId from, const pb::Inventory& inventory) {
+  Peer& peer = peers_[from];
+  if (std::exchange(peer.has_sent_inventory, true)) {
+    counters_.count(Reject::kRepeated);
+    return false;
+  }
   std::vector<uint64_t> theirs(inventory.records().begin(), inventory.records().end());
   std::ranges::sort(theirs);
-  Peer& peer = busy_[from];
   for (const auto& [key, record] : ledger_.records()) {
-    if (std::ranges::binary_search(theirs, summary(key, record))) continue;
+    if (std::ranges::binary_search(theirs, summary(record))) continue;
     peer.owed[key] = Form::kWhole;
     offer_again_if_early(record);
   }
-  peer.owes_end_mark = true;
+  return any_owed_ = peer.owes_end_mark = true;
 }
 
-void LedgerSync::on_ledger_sent(RouterId from) { busy_[from].level_at = ledger_.last_ticket(); }
+void LedgerSync::on_ledger_sent(RouterId from) {
+  peers_[from].level_at = ledger_.last_ticket();
+  any_owed_ = true;
+}
 
 void LedgerSync::on_record(RouterId from, const pb::Control& message) {
   if (ledger_.holds(message.abridged(), message.record().epoch())) return counters_.count(Reject::kRepeated);
-  if (const auto record = message.abridged().empty() ? message.record() : complete(message.record())) {
-    if (put_off(from, *record)) return counters_.count(Reject::kOutOfWindow);
-    if (const auto refusal = ledger_.submit(*record, from)) counters_.count(*refusal);
-    return;
-  }
-  request(from, message.abridged());
+  pb::Record whole = message.record();
+  const bool is_abridged = !message.abridged().empty();
+  auto record = !is_abridged || ledger_.complete(whole) ? Record::read(whole) : std::nullopt;
+  if (!record) return is_abridged ? request(from, message.abridged()) : counters_.count(Reject::kMalformed);
+  if (put_off(from, *record)) return counters_.count(Reject::kOutOfWindow);
+  if (const auto refusal = ledger_.submit(std::move(*record), from)) counters_.count(*refusal);
 }
 
 void LedgerSync::request(RouterId neighbor, const std::string& key) {
   pb::Control message;
-  message.set_record_request(key);
+  message.set_record_request(key.substr(0, 2 * limits::kLongestReason));
   links_.send(neighbor, message);
 }
 
-void LedgerSync::distrust(RouterId neighbor) {
-  distrusted_.try_emplace(neighbor, Distrust{clock_.now() + limits::kOccasionWindow});
+void LedgerSync::on_record_request(RouterId from, const std::string& key) {
+  const auto record = ledger_.records().find(key);
+  if (record == ledger_.records().end()) return;
+  Peer& peer = peers_[from];
+  if (peer.requested.size() > ledger_.records().size()) peer.requested.clear();
+  if (!peer.requested.insert(summary(record->second)).second) return counters_.count(Reject::kRepeated);
+  peer.owed[key] = Form::kWhole;
+  any_owed_ = true;
 }
 
-bool LedgerSync::put_off(RouterId from, const pb::Record& message) {
-  const auto distrust = distrusted_.find(from);
-  if (distrust == distrusted_.end() || !message.has_lossy()) return false;
-  const auto record = Record::read(message);
-  if (!record || record->epoch >= clock_.epoch() + limits::kDelta) return false;
-  if (distrust->second.put_off.size() < kMostPutOff) distrust->second.put_off.insert(record->key());
+// In an open session, even on a link that is held down, a correct author's declarations come directly and in time.
+bool LedgerSync::shows_author_faulty(const Record& record) {
+  const link::Link* link = links_.find(record.author());
+  if (!link || !link->session() || link->session()->opened() > clock_.now() - limits::kDelta * 1s) return false;
+  // Two versions of a slot may be the old and the new. A third has had no rest.
+  const Records& records = ledger_.records();
+  const bool is_restless = std::distance(records.lower_bound(record.slot), records.lower_bound(record.slot + '~')) > 2;
+  const bool is_lapse = record.epoch <= clock_.epoch() || !sources_[source_of(record)].held.empty();
+  Conduct& conduct = conduct_[record.author()];
+  const bool is_new_lapse = is_lapse && std::exchange(conduct.last_lapse, clock_.epoch()) != clock_.epoch();
+  if (!is_restless && (!is_new_lapse || conduct.lapses.take(clock_.now()))) return false;
+  if (!conduct.distrusted_until) conduct.distrusted_until = clock_.now() + limits::kDistrustTime;
   return true;
 }
 
-void LedgerSync::end_distrust() {
-  std::erase_if(distrusted_, [&](const auto& entry) {
-    if (entry.second.until > clock_.now()) return false;
-    for (const std::string& key : entry.second.put_off) request(entry.first, key);
-    return true;
-  });
-}
-
-std::optional<pb::Record> LedgerSync::complete(pb::Record record) const {
-  const auto attach = [&](uint32_t signer, uint32_t generation, pb::Signed& place) {
-    const wire::Certificate* certificate = certificate_of_(wire::router_id(signer));
-    if (certificate && certificate->generation == generation) place = certificate->envelope;
-    return !place.body().empty();
-  };
-  if (record.has_lossy()) {
-    const auto verdict = wire::peek<pb::LinkVerdict>(record.lossy().verdict());
-    if (!verdict || !attach(verdict->author(), verdict->generation(), *record.mutable_lossy()->mutable_certificate())) {
-      return std::nullopt;
-    }
-  }
-  for (int index = 0; index < std::min(record.accusation().statements_size(), 2); ++index) {
-    const auto says = wire::peek<pb::Statement>(record.accusation().statements(index));
-    if (!says || !attach(says->signer(), says->generation(), *record.mutable_accusation()->add_certificates())) {
-      return std::nullopt;
-    }
-  }
-  return Record::read(record) ? std::optional(std::move(record)) : std::nullopt;
-}
-
-void LedgerSync::on_record_request(RouterId from, const std::string& key) {
-  if (ledger_.records().contains(key)) busy_[from].owed[key] = Form::kWhole;
+bool LedgerSync::put_off(RouterId from, const Record& record) {
+  const auto conduct = conduct_.find(from);
+  if (conduct == conduct_.end() || !conduct->second.distrusted_until || record.slot.empty()) return false;
+  if (record.author() != from && record.epoch >= clock_.epoch() + limits::kDelta) return false;
+  if (conduct->second.put_off.size() < 8 * limits::kSlots) conduct->second.put_off.insert(record.key);
+  return true;
 }
 
 void LedgerSync::announce(const Record& record, RouterId except) {
-  if (!record.is_antedated) return owe_to_all(record, except);
-  antedated_[record.key()] = record.epoch;
-}
-
-// Only one version in each register matters to an epoch, so few have to go out in time for it.
-void LedgerSync::announce_antedated() {
-  while (!antedated_.empty() && antedatings_.has_room(clock_.now())) {
-    const auto soonest = std::ranges::min_element(antedated_, {}, [](const auto& entry) { return entry.second; });
-    const auto record = ledger_.records().find(antedated_.extract(soonest).key());
-    if (record == ledger_.records().end() || ledger_.is_outranked(record->second)) continue;
-    antedatings_.spend(1);
-    owe_to_all(record->second, std::nullopt);
+  Source& source = sources_[source_of(record)];
+  source.relays.take(clock_.now()) ? owe_to_all(record, except) : void(source.held.insert(record.key));
+  if (record.kind != Record::Kind::kPardon) return;
+  // Others may have refused these for a finding that is now void.
+  for (const auto& [key, other] : ledger_.records()) {
+    if (other.blames() && !ledger_.excluded().voids(other)) repeats_.emplace(clock_.epoch() + 2, key);
   }
 }
 
-void LedgerSync::owe_to_all(const Record& record, std::optional<RouterId> except) {
-  for (const auto& link : links_.all()) {
-    if (link->session() && link->neighbor() != except) {
-      busy_[link->neighbor()].owed.try_emplace(record.key(), Form::kAbridged);
-    }
+// The earliest first: what must come late then comes as a steady stream of late records, and keeps the routers beyond
+// from sealing without it. Nor may this router seal with it.
+void LedgerSync::release(Source& source) {
+  const Records& records = ledger_.records();
+  std::erase_if(source.held, [&](const std::string& key) {
+    return !records.contains(key) || (!records.at(key).slot.empty() && ledger_.is_outranked(records.at(key)));
+  });
+  if (source.held.empty()) return;
+  const auto first = std::ranges::min_element(source.held, {}, [&](auto& key) { return records.at(key).epoch; });
+  const Record& record = records.at(*first);
+  ledger_.epochs().on_record(record.epoch, record.author(), clock_.epoch());
+  if (!source.relays.take(clock_.now())) return;
+  source.held.erase(first);
+  owe_to_all(record, kAnyRouter);
+}
+
+void LedgerSync::owe_to_all(const Record& record, RouterId except) {
+  for (auto& [neighbor, peer] : peers_) {
+    if (neighbor != except) peer.owed.try_emplace(record.key, Form::kAbridged);
   }
+  any_owed_ = true;
   offer_again_if_early(record);
 }
 
 // A record may be beyond a neighbour's horizon, as after the clocks were stepped back. It must come again in time.
 void LedgerSync::offer_again_if_early(const Record& record) {
-  constexpr Epoch kWellWithin = limits::kRecordHorizon / 2;
-  if (record.epoch > clock_.epoch() + kWellWithin) repeats_.emplace(record.epoch - kWellWithin, record.key());
+  const Epoch well_within = limits::kRecordHorizon / 2;
+  if (record.epoch > clock_.epoch() + limits::kRecordHorizon - limits::kDelta) {
+    repeats_.emplace(record.epoch - well_within, record.key);
+  }
 }
 
 void LedgerSync::poll() {
-  end_distrust();
-  announce_antedated();
+  if (chores_.due(clock_.now())) {
+    for (auto& [name, source] : sources_) release(source);
+    for (auto& [neighbor, conduct] : conduct_) {
+      if (conduct.distrusted_until.value_or(Instant::max()) > clock_.now()) continue;
+      conduct.distrusted_until.reset();
+      for (const std::string& key : std::exchange(conduct.put_off, {})) request(neighbor, key);
+    }
+  }
   while (!repeats_.empty() && repeats_.begin()->first <= clock_.epoch()) {
-    const std::string key = repeats_.extract(repeats_.begin()).value().second;
-    for (const auto& link : links_.all()) busy_[link->neighbor()].owed[key] = Form::kWhole;
+    const auto record = ledger_.records().find(repeats_.extract(repeats_.begin()).value().second);
+    if (record != ledger_.records().end()) owe_to_all(record->second, kAnyRouter);
   }
-  for (auto peer = busy_.begin(); peer != busy_.end();) {
-    link::Link* link = links_.find(peer->first);
-    peer = link && link->session() && serve(*link, peer->second) ? std::next(peer) : busy_.erase(peer);
-  }
+  if (!std::exchange(any_owed_, false)) return;
+  std::erase_if(peers_,
+                [&](const auto& peer) { return !links_.find(peer.first) || !links_.find(peer.first)->session(); });
+  for (auto& [neighbor, peer] : peers_) serve(*links_.find(neighbor), peer);
 }
 
-// True if more remains to be done.
-bool LedgerSync::serve(link::Link& link, Peer& peer) {
+void LedgerSync::serve(link::Link& link, Peer& peer) {
   while (!peer.owed.empty() && link.has_room()) {
     const auto owed = peer.owed.extract(peer.owed.begin());
     const auto record = ledger_.records().find(owed.key());
@@ -155,7 +164,11 @@ bool LedgerSync::serve(link::Link& link, Peer& peer) {
     pb::Control message;
     *message.mutable_record() = record->second.message;
     // While the link is syncing, its end mark must not overtake a request for the whole record.
-    if (owed.mapped() == Form::kAbridged && link.state() != link::State::kSyncing) abridge(record->second, message);
+    if (owed.mapped() == Form::kAbridged && link.state() != link::State::kSyncing) {
+      set_certificates(*message.mutable_record(), [](RouterId) { return nullptr; });
+      message.mutable_record()->set_epoch(record->second.epoch);
+      message.set_abridged(owed.key());
+    }
     links_.send(link.neighbor(), message);
   }
   if (peer.owed.empty() && peer.owes_end_mark) {
@@ -167,7 +180,7 @@ bool LedgerSync::serve(link::Link& link, Peer& peer) {
     peer.level_at.reset();
     link.on_synced();
   }
-  return !peer.owed.empty() || peer.owes_end_mark || peer.level_at;
+  any_owed_ |= !peer.owed.empty() || peer.owes_end_mark || peer.level_at;
 }
 
 }  // namespace tallymesh::verdict

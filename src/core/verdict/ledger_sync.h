@@ -10,64 +10,62 @@ namespace tallymesh::verdict {
 
 class LedgerSync {
  public:
-  // Returns null for a router that is not known.
-  using CertificateOf = std::function<const wire::Certificate*(RouterId)>;
-
-  LedgerSync(Ledger& ledger, link::Links& links, const Clock& clock, Counters& counters, CertificateOf certificate_of)
-      : ledger_(ledger),
-        links_(links),
-        clock_(clock),
-        counters_(counters),
-        certificate_of_(std::move(certificate_of)) {}
+  LedgerSync(Ledger& ledger, link::Links& links, const Clock& clock, Counters& counters)
+      : ledger_(ledger), links_(links), clock_(clock), counters_(counters) {}
 
   // Starts afresh with this neighbour, and adds our records to the inventory for it.
   void open(RouterId neighbor, pb::Inventory& inventory);
-  void on_inventory(RouterId from, const pb::Inventory& inventory);
+  // False if the session has had one: each costs us all that we know.
+  bool on_inventory(RouterId from, const pb::Inventory& inventory);
   void on_ledger_sent(RouterId from);
   void on_record(RouterId from, const pb::Control& message);
   void on_record_request(RouterId from, const std::string& key);
 
-  // For a neighbour that has shown itself faulty by its own late verdicts. Agreement is owed only across correct
-  // routers, so for a while we take no link verdict from it that could come too late for anyone.
-  void distrust(RouterId neighbor);
-
   void announce(const Record& record, RouterId except);
+  // After announce(). True if the author is a neighbour whose declarations keep coming late, or too often. Agreement is
+  // owed only across correct routers, so for a while we take none from it that are its own or could be late for anyone.
+  bool shows_author_faulty(const Record& record);
   void poll();
 
  private:
   enum class Form : uint8_t { kAbridged, kWhole };
+  // For one session.
   struct Peer {
     std::map<std::string, Form> owed;  // by key: a record that changes while it waits is sent once
+    std::set<uint64_t> requested;      // each is sent once
+    bool has_sent_inventory = false;
     bool owes_end_mark = false;
     std::optional<uint64_t> level_at;  // the ticket that makes all of its ledger durable here
   };
-
-  struct Distrust {
-    Instant until;
+  // Whoever can make one kind of record at will. No correct router runs out of `relays`.
+  struct Source {
+    Budget relays{static_cast<double>(limits::kSlots) / limits::kSlotRest, 2 * limits::kSlots};
+    std::set<std::string> held;  // keys
+  };
+  struct Conduct {
+    Budget lapses{2 / seconds(limits::kDistrustTime), 2};  // a stall can cause one, and so can a partition's end
+    Epoch last_lapse = 0;
+    std::optional<Instant> distrusted_until;
     std::set<std::string> put_off;  // keys, to ask for again in case it was only slow
   };
 
-  void owe_to_all(const Record& record, std::optional<RouterId> except);
-  void announce_antedated();
+  void owe_to_all(const Record& record, RouterId except);
+  void release(Source& source);
   void request(RouterId neighbor, const std::string& key);
-  bool put_off(RouterId from, const pb::Record& message);
-  void end_distrust();
+  bool put_off(RouterId from, const Record& record);
   void offer_again_if_early(const Record& record);
-  std::optional<pb::Record> complete(pb::Record record) const;
-  bool serve(link::Link& link, Peer& peer);
+  void serve(link::Link& link, Peer& peer);
 
   Ledger& ledger_;
   link::Links& links_;
   const Clock& clock_;
   Counters& counters_;
-  CertificateOf certificate_of_;
-  std::map<RouterId, Peer> busy_;  // peers with something still to do
-  std::map<RouterId, Distrust> distrusted_;
+  std::map<RouterId, Peer> peers_;
+  std::map<std::string, Source> sources_;
+  std::map<RouterId, Conduct> conduct_;  // of neighbours
   std::set<std::pair<Epoch, std::string>> repeats_;
-  // An author can sign each version for twenty epochs in turn. Passed on as they come, those would overrun the work
-  // that a neighbour does for us, and our traces would wait behind them.
-  std::map<std::string, Epoch> antedated_;  // by key
-  Budget antedatings_{limits::kPublicKeyWorkPerLink / 5, limits::kPublicKeyWorkPerLink / 5};
+  Ticker chores_{100ms};
+  bool any_owed_ = false;
 };
 
 }  // namespace tallymesh::verdict

@@ -1,49 +1,92 @@
 #include "verdict/naming.h"
 
-#include <algorithm>
 #include <map>
+
+#include "base/limits.h"
+#include "base/segments.h"
 
 namespace tallymesh::verdict {
 namespace {
 
-using Links = std::vector<LinkId>;
+bool holds(const Route& segment, RouterId router) { return std::ranges::count(segment, router) > 0; }
 
-std::map<RouterId, std::set<RouterId>> accusers(const Links& links) {
-  std::map<RouterId, std::set<RouterId>> others;
-  for (const auto& [a, b] : links) {
-    others[a].insert(b);
-    others[b].insert(a);
+bool holds_part(const Route& segment, const Route& part) {
+  return std::ranges::search(segment, part) || std::ranges::search(segment, reversed(part));
+}
+
+void acquit(Segments& segments, RouterId router) {
+  for (Route& segment : segments) segment.erase(std::remove(segment.begin(), segment.end(), router), segment.end());
+}
+
+// Each of these needs a faulty router of its own.
+size_t count_disjoint(const Segments& segments) {
+  Route taken;
+  return std::ranges::count_if(segments, [&](const Route& segment) {
+    if (std::ranges::find_first_of(segment, taken) != segment.end()) return false;
+    taken.insert(taken.end(), segment.begin(), segment.end());
+    return true;
+  });
+}
+
+// Branch and bound: one router of the shortest segment is faulty, so it tries each.
+struct Search {
+  enum Result { kFound, kNone, kGaveUp };
+
+  Result run(Segments segments, size_t most) {
+    if (segments.empty()) return kFound;
+    if ((steps += segments.size()) > limits::kNamingSteps) return kGaveUp;
+    std::ranges::stable_sort(segments, {}, &Route::size);
+    if (count_disjoint(segments) > most) return kNone;
+    for (const RouterId router : Route(segments.front())) {
+      Segments rest = segments;
+      std::erase_if(rest, [&](const Route& segment) { return holds(segment, router); });
+      faulty.push_back(router);
+      if (const Result result = run(std::move(rest), most - 1); result != kNone) return result;
+      faulty.pop_back();
+      acquit(segments, router);
+    }
+    return kNone;
   }
-  return others;
-}
 
-Links without(Links links, const std::set<RouterId>& routers) {
-  std::erase_if(links, [&](LinkId link) { return routers.contains(link.first) || routers.contains(link.second); });
-  return links;
-}
+  Route faulty;
+  size_t steps = 0;
+};
 
-// Vertex cover, by branching on the most accused router: either it is faulty, or all its accusers are.
-bool can_explain(const Links& links, size_t faulty) {
-  if (links.size() <= faulty) return true;
-  if (faulty == 0) return false;
-  const auto others = accusers(links);
-  const auto& [router, theirs] = *std::ranges::max_element(others, {}, [](auto& one) { return one.second.size(); });
-  if (theirs.size() * faulty < links.size()) return false;
-  return can_explain(without(links, {router}), faulty - 1) ||
-         (theirs.size() <= faulty && can_explain(without(links, theirs), faulty - theirs.size()));
+bool others_cannot_explain(const Route& part, Segments segments, size_t f) {
+  for (const RouterId router : part) acquit(segments, router);
+  return need_more_than(f, segments);
 }
 
 }  // namespace
 
-std::set<RouterId> culprits(const std::vector<LinkId>& accused, size_t f) {
-  const bool explicable = can_explain(accused, f);
-  std::set<RouterId> named;
-  for (const auto& [router, theirs] : accusers(accused)) {
-    // Were this router correct, all its accusers would be faulty.
-    if (theirs.contains(router) || theirs.size() > f ||
-        (explicable && !can_explain(without(accused, theirs), f - theirs.size()))) {
-      named.insert(router);
+bool need_more_than(size_t f, const Segments& segments) { return Search().run(segments, f) == Search::kNone; }
+
+// With more than f faulty routers, reasoning by elimination would name everyone.
+bool is_named(const Route& part, const Segments& segments, size_t f) {
+  Segments around = segments;
+  std::erase_if(around, [&](const Route& segment) { return !holds_part(segment, part); });
+  return others_cannot_explain(part, around, f) ||
+         (part.size() == 1 && Search().run(segments, f) == Search::kFound && others_cannot_explain(part, segments, f));
+}
+
+Segments named_parts(const Segments& segments, size_t f) {
+  std::map<std::pair<size_t, Route>, Segments> around;  // the shortest parts first
+  for (const Route& segment : segments) {
+    for (auto first = segment.begin(); first != segment.end(); ++first) {
+      for (auto last = first; last != segment.end(); ++last) {
+        const Route part(first, last + 1);
+        around[{part.size(), std::min(part, reversed(part))}].push_back(segment);
+      }
     }
+  }
+  Search all;
+  if (all.run(segments, f) != Search::kFound) all.faulty.clear();
+  Segments named;
+  for (const auto& [key, theirs] : around) {
+    const Route& part = key.second;
+    if (std::ranges::any_of(named, [&](const Route& shorter) { return holds_part(part, shorter); })) continue;
+    const bool is_suspect = part.size() == 1 && holds(all.faulty, part[0]);
+    if (others_cannot_explain(part, is_suspect ? segments : theirs, f)) named.push_back(part);
   }
   return named;
 }

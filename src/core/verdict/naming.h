@@ -1,16 +1,23 @@
-// From links that each hold a liar, to the routers that must be liars.
+// From segments that each hold a faulty router, to the routers that must be faulty. This is the hitting set problem, on
+// input that attackers choose, so every search is bounded. One that gives up names nobody.
 #pragma once
 
-#include <set>
 #include <vector>
 
 #include "base/types.h"
 
 namespace tallymesh::verdict {
 
-// The routers that are in every set of at most `f` which touches all of `accused`. A router that contradicted itself
-// is given as a link to itself. If no such set exists then more than f routers are compromised, and reasoning by
-// elimination would convict everyone: then only routers with more than f links are returned.
-std::set<RouterId> culprits(const std::vector<LinkId>& accused, size_t f);
+using Segments = std::vector<Route>;
+
+// No `f` routers touch them all.
+bool need_more_than(size_t f, const Segments& segments);
+
+// Whether one of `part` must be faulty: no `f` other routers touch all the segments that hold it. For a single router
+// it is also enough that some `f` touch all the segments, but none without it.
+bool is_named(const Route& part, const Segments& segments, size_t f);
+
+// The parts of these segments that are named, and hold no shorter one that is. It may be a whole segment.
+Segments named_parts(const Segments& segments, size_t f);
 
 }  // namespace tallymesh::verdict

@@ -3,19 +3,73 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/limits.h"
+#include "verdict/naming.h"
+#include "verdict/statement.h"
+#include "verdict/summary.h"
 
 namespace tallymesh::verdict {
 namespace {
 
-constexpr size_t kLargestLinkVerdict = 256;
+using Envelopes = google::protobuf::RepeatedPtrField<pb::Signed>;
+using Party = Record::Party;
 
-Record::Party party(const wire::Certificate& certificate) {
-  return {certificate.id, certificate.generation, certificate.name};
+std::string key_of(std::span<const Party> parties) {
+  std::vector<std::string> keys;
+  for (const Party& one : parties) keys.push_back(fmt::format("{}.{}", number(one.id), one.generation));
+  if (keys.back() < keys.front()) std::ranges::reverse(keys);
+  return fmt::to_string(fmt::join(keys, "/"));
 }
 
-std::string describe(const pb::Statement& up, const pb::Statement& down, const std::vector<Record::Party>& ends) {
+// Too long for anyone to find two texts with one hash.
+std::string hash_of(std::string_view text) {
+  const crypto::Digest digest = crypto::sha256(as_bytes(text));
+  return fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + digest.size() / 2, ""));
+}
+
+template <typename Ids>
+Route as_route(const Ids& ids) {
+  Route route;
+  for (const uint32_t id : ids) route.push_back(wire::is_router_id(id) ? wire::router_id(id) : kAnyRouter);
+  return route;
+}
+
+// The routers whose certificates come with it, in their order.
+Route routers_of(const pb::Accusation& accusation) {
+  if (!accusation.summaries().empty()) return Summary::read(accusation.summaries(0)).value_or(Summary()).route();
+  Route routers;
+  for (const pb::Signed& envelope : accusation.statements()) {
+    const auto statement = Statement::read(envelope);
+    routers.push_back(statement ? statement->signer() : kAnyRouter);
+  }
+  return routers;
+}
+
+// Each router is there once, and has its certificate. With `is_path`, each is certified for a link to the next.
+bool read_parties(const Route& routers, const Envelopes& certificates, bool is_path, Record& record) {
+  auto envelope = certificates.begin();
+  std::set<RouterId> seen;
+  for (size_t hop = 0; hop < routers.size(); ++hop) {
+    const bool is_last = hop + 1 == routers.size();
+    if (routers[hop] == kAnyRouter && record.kind == Record::Kind::kDeclaration && hop > 0 && !is_last) {
+      record.parties.push_back({kAnyRouter, 0, "*"});
+      continue;
+    }
+    const auto certificate = envelope == certificates.end() ? std::nullopt : wire::Certificate::read(*envelope++);
+    if (!certificate || certificate->id != routers[hop] || !seen.insert(routers[hop]).second) return false;
+    if (routers.size() > certificate->max_adjacent + 2) return false;
+    if (is_path && !is_last && routers[hop + 1] != kAnyRouter &&
+        std::ranges::count(certificate->links, routers[hop + 1], &wire::Certificate::Link::neighbor) == 0) {
+      return false;
+    }
+    record.parties.push_back({certificate->id, certificate->generation, certificate->name});
+  }
+  return !routers.empty() && envelope == certificates.end();
+}
+
+std::string describe(const pb::Statement& up, const pb::Statement& down, const std::vector<Party>& ends) {
   if (up.question() == pb::MISSING) {
     return fmt::format("{} signed that {} took a packet from it; {} signed that it did not", ends[0].name, ends[1].name,
                        ends[1].name);
@@ -24,45 +78,91 @@ std::string describe(const pb::Statement& up, const pb::Statement& down, const s
                      ends[1].name, down.took(), ends[0].name, ends[0].name, uint64_t{up.passed()} + up.unsure());
 }
 
-bool read_accusation(const pb::Accusation& accusation, Record& record) {
-  const int count = accusation.statements_size();
-  if (count < 1 || count > 2 || accusation.certificates_size() != count) return false;
+bool read_statements(const Envelopes& envelopes, Record& record) {
   std::vector<Statement> statements;
-  for (int index = 0; index < count; ++index) {
-    auto statement = Statement::read(accusation.statements(index));
-    const auto certificate = wire::Certificate::read(accusation.certificates(index));
-    if (!statement || !certificate) return false;
+  for (const Party& signer : record.parties) {
+    auto statement = Statement::read(envelopes[static_cast<int>(statements.size())]);
+    if (!statement || statement->says.generation() != signer.generation) return false;
     statements.push_back(std::move(*statement));
-    record.parties.push_back(party(*certificate));
   }
-  record.epoch = record.message.epoch();
-  if (count == 1) {
-    record.kind = Record::Kind::kSelfContradiction;
+  if (statements.size() == 1) {
     record.detail = "its own signed figures for one packet do not add up";
     return !adds_up(statements[0]);
   }
   if (statements[0].says.question() == pb::SURPLUS) std::swap(record.parties[0], record.parties[1]);
   const auto [up, down] = crossing(statements[0], statements[1]);
-  record.kind = Record::Kind::kContradiction;
   record.detail = describe(up, down, record.parties);
-  return contradict(statements[0], statements[1]);
+  return statements.size() == 2 && contradict(statements[0], statements[1]);
 }
 
-bool read_link_verdict(const pb::Record::Lossy& lossy, Record& record) {
-  const auto verdict = wire::peek<pb::LinkVerdict>(lossy.verdict());
-  const auto author = wire::Certificate::read(lossy.certificate());
-  if (!verdict || !author || lossy.verdict().body().size() > kLargestLinkVerdict) return false;
-  const RouterId neighbor = wire::router_id(verdict->neighbor());
-  record.kind = Record::Kind::kLinkVerdict;
-  record.parties = {party(*author), {neighbor, 0, author->name_of(neighbor)}};
-  record.version = verdict->version();
-  record.epoch = verdict->epoch();
-  record.detail = verdict->reason();
+// The summaries name every router's key, so a pardon of any of them voids the pair for good.
+bool read_summaries(const pb::Accusation& accusation, Record& record) {
+  if (accusation.summaries_size() != 2 || !accusation.statements().empty()) return false;
+  const auto opening = Summary::read(accusation.summaries(0));
+  const auto answer = Summary::read(accusation.summaries(1));
+  const auto segment = opening && answer ? contradict(*opening, *answer) : std::nullopt;
+  if (!segment || !std::ranges::equal(opening->says.generations(), record.parties, {}, {}, &Party::generation)) {
+    return false;
+  }
+  if (*segment != opening->route()) std::ranges::reverse(record.parties);
+  record.detail = fmt::format("by their signed summaries, {} received packets that {} did not send",
+                              record.parties.back().name, record.parties.front().name);
+  return true;
+}
+
+void blame(Record& record) {
+  record.verdict = record.parties.size() == 1 ? Verdict::kConvicted : Verdict::kAccused;
+  record.epoch = record.message.epoch();
+}
+
+bool read_accusation(const pb::Accusation& accusation, Record& record) {
+  record.kind = Record::Kind::kAccusation;
+  const bool is_segment = !accusation.summaries().empty();
+  if (!read_parties(routers_of(accusation), accusation.certificates(), is_segment, record)) return false;
+  blame(record);
+  record.key = "accusation/" + key_of(record.parties);
+  return is_segment ? read_summaries(accusation, record) : read_statements(accusation.statements(), record);
+}
+
+bool read_finding(const pb::Finding& finding, Record& record) {
+  record.kind = Record::Kind::kFinding;
+  const Route named = as_route(finding.routers());
+  std::set<std::string> keys;
+  pb::Record one;
+  one.set_epoch(record.message.epoch());
+  for (const pb::Accusation& accusation : finding.accusations()) {
+    *one.mutable_accusation() = accusation;
+    auto ground = Record::read(one);
+    if (!ground || !keys.insert(ground->key).second) return false;
+    const auto part = std::ranges::search(ground->parties, named, {}, &Party::id);
+    if (record.parties.empty()) record.parties.assign(part.begin(), part.end());
+    record.grounds.push_back(std::move(*ground));
+  }
+  if (record.parties.empty()) return false;
+  blame(record);
+  record.key = fmt::format("finding/{}/{}", key_of(record.parties), hash_of(fmt::to_string(fmt::join(keys, " "))));
+  record.detail =
+      fmt::format("without it, {} accusations would need more faulty routers than there can be", keys.size());
+  return true;
+}
+
+bool read_declaration(const pb::Record::Declared& declared, Record& record) {
+  record.kind = Record::Kind::kDeclaration;
+  const std::string& body = declared.declaration().body();
+  const auto says = wire::peek<pb::Declaration>(declared.declaration());
+  if (!says || body.size() > 2 * limits::kLongestReason) return false;
+  if (!read_parties(as_route(says->segment()), declared.certificates(), true, record)) return false;
+  if (says->state() == pb::Declaration::LOSSY) record.verdict = Verdict::kLossy;
+  if (says->state() == pb::Declaration::UNSTABLE) record.verdict = Verdict::kUnstable;
+  record.epoch = says->epoch();
+  record.slot = slot_key(record.author(), says->generation(), says->slot());
+  record.key = fmt::format("{}{:08x}{}", record.slot, record.epoch, hash_of(body));
+  record.detail = says->reason();
   // The author's words reach every operator's terminal.
   std::ranges::replace_if(
       record.detail, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
-  return verdict->author() == number(author->id) && verdict->generation() == author->generation &&
-         !record.parties[1].name.empty() && record.version >= 1 && record.version <= limits::kLastLinkVersion;
+  return says->generation() == record.parties[0].generation && says->slot() < limits::kSlots &&
+         record.verdict.has_value() == (record.parties.size() > 1);
 }
 
 bool read_pardon(const pb::Signed& envelope, Record& record) {
@@ -71,68 +171,110 @@ bool read_pardon(const pb::Signed& envelope, Record& record) {
   record.kind = Record::Kind::kPardon;
   record.parties = {{wire::router_id(pardon->router()), pardon->generation(), pardon->name()}};
   record.epoch = pardon->epoch();
+  record.key = "pardon/" + key_of(record.parties);
   return true;
 }
 
-std::optional<wire::Certificate> certified(const pb::Signed& envelope, const crypto::PublicKey& operator_key) {
-  auto certificate = wire::Certificate::read(envelope);
-  return certificate && certificate->is_signed_by(operator_key) ? certificate : std::nullopt;
+template <typename Message>
+bool is_signed_as(const pb::Signed& envelope, const pb::Signed& certificate) {
+  const auto signer = wire::Certificate::read(certificate);
+  return signer && wire::is_signed_by(envelope, *Message::descriptor(), signer->key);
+}
+
+bool are_certified(const Envelopes& certificates, const crypto::PublicKey& operator_key) {
+  return std::ranges::all_of(certificates, [&](const pb::Signed& certificate) {
+    return wire::is_signed_by(certificate, *pb::Certificate::descriptor(), operator_key);
+  });
+}
+
+bool is_signed(const pb::Accusation& accusation) {
+  const Envelopes& certificates = accusation.certificates();
+  if (accusation.summaries().empty())
+    return std::ranges::equal(accusation.statements(), certificates, is_signed_as<pb::Statement>);
+  return is_signed_as<pb::Summary>(accusation.summaries(0), *certificates.begin()) &&
+         is_signed_as<pb::Summary>(accusation.summaries(1), *certificates.rbegin());
 }
 
 }  // namespace
+
+std::string_view name_of(Verdict verdict) {
+  return std::array{"unstable", "lossy", "accused", "convicted"}[static_cast<size_t>(verdict)];
+}
 
 std::optional<Record> Record::read(const pb::Record& message) {
   Record record{.message = message};
   record.message.DiscardUnknownFields();
   const bool sound = (message.has_accusation() && read_accusation(message.accusation(), record)) ||
-                     (message.has_lossy() && read_link_verdict(message.lossy(), record)) ||
+                     (message.has_finding() && read_finding(message.finding(), record)) ||
+                     (message.has_declared() && read_declaration(message.declared(), record)) ||
                      (message.has_pardon() && read_pardon(message.pardon(), record));
   return sound ? std::optional(std::move(record)) : std::nullopt;
 }
 
-bool Record::is_authentic(const crypto::PublicKey& operator_key) const {
+bool Record::is_true(const crypto::PublicKey& operator_key, size_t f) const {
   if (kind == Kind::kPardon) return wire::open<pb::Pardon>(message.pardon(), operator_key).has_value();
-  if (kind == Kind::kLinkVerdict) {
-    const auto author = certified(message.lossy().certificate(), operator_key);
-    return author && wire::open<pb::LinkVerdict>(message.lossy().verdict(), author->key);
+  if (kind == Kind::kAccusation) {
+    return is_signed(message.accusation()) && are_certified(message.accusation().certificates(), operator_key);
   }
-  const pb::Accusation& accusation = message.accusation();
-  for (int index = 0; index < accusation.statements_size(); ++index) {
-    const auto signer = certified(accusation.certificates(index), operator_key);
-    const auto statement = Statement::read(accusation.statements(index));
-    if (!signer || !statement || !statement->is_signed_by(*signer)) return false;
+  if (kind == Kind::kDeclaration) {
+    const pb::Record::Declared& declared = message.declared();
+    return is_signed_as<pb::Declaration>(declared.declaration(), declared.certificates(0)) &&
+           are_certified(declared.certificates(), operator_key);
   }
-  return true;
-}
-
-std::string Record::register_key() const {
-  return verdict::register_key(parties[0].id, parties[0].generation, parties[1].id);
-}
-
-std::string register_key(RouterId author, uint32_t generation, RouterId neighbor) {
-  return fmt::format("link/{}.{}/{}/", number(author), generation, number(neighbor));
-}
-
-std::string Record::key() const {
-  if (kind == Kind::kLinkVerdict) return fmt::format("{}{:02}", register_key(), version);
-  std::vector<std::string> keys;
-  keys.reserve(parties.size());
-  for (const Party& one : parties) keys.push_back(fmt::format("{}.{}", number(one.id), one.generation));
-  std::ranges::sort(keys);
-  return fmt::format("{}/{}", kind == Kind::kPardon ? "pardon" : "accusation", fmt::join(keys, "/"));
+  // Evidence against a router's old key must not convict its new one.
+  const auto has_other_key = [&](const Party& one) {
+    const auto named = std::ranges::find(parties, one.id, &Party::id);
+    return named != parties.end() && named->generation != one.generation;
+  };
+  Segments segments;
+  for (const Record& ground : grounds) {
+    if (std::ranges::any_of(ground.parties, has_other_key) || !ground.is_true(operator_key, f)) return false;
+    segments.push_back(route_of(ground.parties));
+  }
+  return is_named(route_of(parties), segments, f);
 }
 
 std::string Record::id() const {
-  if (kind == Kind::kLinkVerdict) return exclusion_id(says_lossy() ? "lossy" : "clean", parties);
-  if (kind == Kind::kPardon) return exclusion_id("pardon", parties);
-  return exclusion_id(kind == Kind::kContradiction ? "accused" : "convicted", parties);
+  return exclusion_id(verdict ? name_of(*verdict) : kind == Kind::kPardon ? "pardon" : "lifted", parties);
 }
 
-std::string exclusion_id(std::string_view verdict, std::vector<Record::Party> parties) {
-  std::ranges::sort(parties, {}, &Record::Party::id);
+Route route_of(std::span<const Party> parties) {
+  Route route;
+  for (const Party& one : parties) route.push_back(one.id);
+  return route;
+}
+
+std::string slot_key(RouterId author, uint32_t generation, size_t slot) {
+  return fmt::format("slot/{}.{}/{}/", number(author), generation, slot);
+}
+
+std::string exclusion_id(std::string_view verdict, std::vector<Party> parties) {
+  if (parties.back().id < parties.front().id) std::ranges::reverse(parties);
   std::string id(verdict);
-  for (const Record::Party& one : parties) id += ":" + one.name;
+  for (const Party& one : parties) id += ":" + one.name;
   return id;
+}
+
+bool set_certificates(pb::Record& record, const std::function<const wire::Certificate*(RouterId)>& find) {
+  bool has_all = true;
+  size_t bytes = 0;
+  const auto fill = [&](const Route& routers, Envelopes& certificates) {
+    certificates.Clear();
+    for (const RouterId router : routers) {
+      if (router == kAnyRouter) continue;
+      const wire::Certificate* certificate = find(router);
+      bytes += certificate ? certificate->envelope.body().size() : 0;
+      has_all &= certificate && bytes < limits::kLargestMessage;  // two bytes can ask for a large one
+      if (has_all) *certificates.Add() = certificate->envelope;
+    }
+  };
+  const auto fill_accusation = [&](pb::Accusation& one) { fill(routers_of(one), *one.mutable_certificates()); };
+  if (record.has_accusation()) fill_accusation(*record.mutable_accusation());
+  if (record.has_finding()) std::ranges::for_each(*record.mutable_finding()->mutable_accusations(), fill_accusation);
+  if (const auto says = wire::peek<pb::Declaration>(record.declared().declaration()); says && record.has_declared()) {
+    fill(as_route(says->segment()), *record.mutable_declared()->mutable_certificates());
+  }
+  return has_all;
 }
 
 }  // namespace tallymesh::verdict

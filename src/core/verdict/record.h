@@ -1,51 +1,55 @@
 // One entry of the ledger, decoded. Reading is cheap and believing is dear, so they are two steps.
 #pragma once
 
-#include "verdict/statement.h"
+#include <functional>
+
+#include "wire/certificate.h"
 
 namespace tallymesh::verdict {
 
+// From the mildest to the gravest.
+enum class Verdict : uint8_t { kUnstable, kLossy, kAccused, kConvicted };
+std::string_view name_of(Verdict verdict);
+constexpr bool is_blame(Verdict verdict) { return verdict >= Verdict::kAccused; }
+
 struct Record {
-  enum class Kind : uint8_t {
-    kSelfContradiction,  // parties: the router
-    kContradiction,      // the link's ends, upstream first
-    kLinkVerdict,        // the author, then its neighbour (whose generation is not known)
-    kPardon,             // the router, with its new generation
-  };
+  enum class Kind : uint8_t { kAccusation, kFinding, kDeclaration, kPardon };
   struct Party {
     RouterId id;
     uint32_t generation;
     std::string name;
+    bool operator==(const Party&) const = default;
   };
 
   Kind kind{};
-  std::vector<Party> parties;
-  uint32_t version = 0;  // of a link verdict
+  std::vector<Party> parties;      // in path order, a declaration's author first; for a pardon, with the new generation
+  std::optional<Verdict> verdict;  // none for a pardon or a free slot
   Epoch epoch = 0;
   std::string detail;
-  bool is_antedated = false;  // a link verdict that the ledger already held, from a later epoch
-  pb::Record message;         // without any field that this version does not know
+  std::string key;              // records with one key say the same, so the ledger keeps one of them
+  std::string slot;             // a declaration's key begins with this, and of one slot's keys the highest counts
+  std::vector<Record> grounds;  // a finding's accusations
+  pb::Record message;           // without any field that this version does not know
 
-  // Empty unless it would prove what it claims, were its signatures good.
+  // Empty unless it is well formed, and its accusations would prove what they claim, were their signatures good.
   static std::optional<Record> read(const pb::Record& message);
-  bool is_authentic(const crypto::PublicKey& operator_key) const;
+  // Checks every signature, and that a finding follows if at most `f` routers are faulty.
+  bool is_true(const crypto::PublicKey& operator_key, size_t f) const;
 
-  // What it says, without the proof.
-  Record gist() const { return {kind, parties, version, epoch}; }
-  bool is_accusation() const { return kind == Kind::kSelfContradiction || kind == Kind::kContradiction; }
-  bool says_lossy() const { return kind == Kind::kLinkVerdict && version % 2 == 1; }
-
-  // Records with one key say the same, so the ledger keeps one of them.
-  std::string key() const;
-  std::string register_key() const;
+  bool blames() const { return verdict && is_blame(*verdict); }
+  // kAnyRouter unless it is a declaration.
+  RouterId author() const { return kind == Kind::kDeclaration ? parties[0].id : kAnyRouter; }
   // For operators. The same at every router.
   std::string id() const;
 };
 
-// What all versions of one author's verdict on one link have at the start of their keys.
-std::string register_key(RouterId author, uint32_t generation, RouterId neighbor);
-
-// "accused:de:at": the verdict, then the routers' names by rising id.
+Route route_of(std::span<const Record::Party> parties);
+std::string slot_key(RouterId author, uint32_t generation, size_t slot);
+// "accused:de:at": the verdict, then the routers' names from the end with the lower id.
 std::string exclusion_id(std::string_view verdict, std::vector<Record::Party> parties);
+
+// Certificates are most of a record's bytes, and nearly every router has them already. This puts in their place what
+// `find` returns, or nothing for null. False if any was null.
+bool set_certificates(pb::Record& record, const std::function<const wire::Certificate*(RouterId)>& find);
 
 }  // namespace tallymesh::verdict

@@ -8,7 +8,7 @@
 namespace tallymesh::wire {
 
 // Ids are 32 bits wide in messages, and 16 everywhere else.
-constexpr bool is_router_id(uint32_t id) { return id <= UINT16_MAX; }
+constexpr bool is_router_id(uint32_t id) { return id < number(kAnyRouter); }
 constexpr RouterId router_id(uint32_t id) { return static_cast<RouterId>(id); }
 
 std::optional<crypto::PublicKey> public_key(std::string_view bytes);

@@ -1,0 +1,69 @@
+// How the ledger gets from accusations to convictions.
+#include "verdict/ledger.h"
+#include "verdict/naming.h"
+
+namespace tallymesh::verdict {
+namespace {
+
+Segments segments_of(const std::vector<const Record*>& records) {
+  Segments segments;
+  for (const Record* record : records) segments.push_back(route_of(record->parties));
+  return segments;
+}
+
+}  // namespace
+
+void Ledger::accuse(const pb::Signed& opening, const pb::Signed& answer) {
+  pb::Record record;
+  record.set_epoch(next_epoch());
+  for (const pb::Signed* summary : {&opening, &answer}) *record.mutable_accusation()->add_summaries() = *summary;
+  if (complete(record)) submit(record, self_.id());
+}
+
+// What the accusations prove together becomes a record of its own. Worked out anew from all the accusations, it would
+// lapse as soon as they need more than f faulty routers, and a router that came later would never reach it.
+void Ledger::draw_conclusions() {
+  std::map<std::string, const Record*> by_key;
+  for (const auto& [key, record] : records_) {
+    if (record.kind == Record::Kind::kAccusation && !excluded_.voids(record)) by_key.emplace(key, &record);
+    for (const Record& ground : record.grounds) {
+      if (excluded_.voids(ground)) continue;
+      by_key.emplace(ground.key, &ground);
+      if (excluded_.voids(record)) submit(ground, self_.id());
+    }
+  }
+  std::vector<const Record*> accusations;
+  for (const auto& [key, record] : by_key) accusations.push_back(record);
+  const Segments segments = segments_of(accusations);
+  const bool were_too_many = std::exchange(are_too_many_faulty_, need_more_than(f(), segments));
+  if (are_too_many_faulty_ && !were_too_many) listener_.on_too_many_faulty();
+  for (const Route& part : named_parts(segments, f())) {
+    if (excluded_.worst_in(part) < Verdict::kAccused) conclude(part, accusations);
+  }
+}
+
+// It keeps only the accusations that it needs, and prefers the earliest of those that hold the part.
+void Ledger::conclude(const Route& part, std::vector<const Record*> grounds) {
+  std::ranges::stable_sort(grounds, {}, [&](const Record* ground) {
+    return std::pair(!std::ranges::count(ground->parties, part[0], &Record::Party::id), ground->epoch);
+  });
+  for (size_t index = grounds.size(); index-- > 0;) {
+    std::vector<const Record*> fewer = grounds;
+    fewer.erase(fewer.begin() + static_cast<ptrdiff_t>(index));
+    if (is_named(part, segments_of(fewer), f())) grounds = std::move(fewer);
+  }
+  pb::Record finding;
+  for (const Record* ground : grounds) {
+    *finding.mutable_finding()->add_accusations() = ground->message.accusation();
+    finding.set_epoch(std::max(finding.epoch(), ground->epoch));
+  }
+  if (finding.ByteSizeLong() > limits::kLargestMessage / 2) return;  // no link would carry it
+  // A link or segment must be given the way round that one of the accusations has it.
+  for (const Route& routers : {part, reversed(part)}) {
+    finding.mutable_finding()->clear_routers();
+    for (const RouterId router : routers) finding.mutable_finding()->add_routers(number(router));
+    if (submit(finding, self_.id()) != Reject::kMalformed) return;
+  }
+}
+
+}  // namespace tallymesh::verdict

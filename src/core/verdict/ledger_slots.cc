@@ -1,0 +1,64 @@
+// How this router signs its own verdicts without blame.
+#include "verdict/ledger.h"
+
+namespace tallymesh::verdict {
+
+std::vector<Declaration> Ledger::slots() const {
+  std::vector<Declaration> slots;
+  for (size_t slot = 0; slot < limits::kSlots; ++slot) {
+    const std::string prefix = slot_key(self_.id(), self_.certificate.generation, slot);
+    const Record* latest = nullptr;
+    for (auto at = records_.lower_bound(prefix); at != records_.end() && at->second.slot == prefix; ++at) {
+      latest = &at->second;
+    }
+    for (const Pending& one : pending_) {
+      if (one.record.slot == prefix && (!latest || one.record.key > latest->key)) latest = &one.record;
+    }
+    slots.push_back({.since = latest ? latest->epoch : 0, .slot = slot});
+    if (latest && latest->verdict) {
+      slots.back() = {route_of(latest->parties), *latest->verdict, latest->epoch, latest->detail, slot};
+    }
+  }
+  return slots;
+}
+
+std::vector<Declaration> Ledger::declared() const {
+  std::vector<Declaration> declared = slots();
+  std::erase_if(declared, [](const Declaration& slot) { return slot.segment.empty(); });
+  return declared;
+}
+
+bool Ledger::declare(Route segment, Verdict verdict, std::string_view reason) {
+  if (segment.front() != self_.id()) std::ranges::reverse(segment);
+  const Declaration wanted{segment, verdict, next_epoch(), std::string(reason)};
+  if (is_needless(wanted, slots(), excluded_)) return true;
+  const auto placed = place(wanted, slots(), excluded_, f());
+  return placed && sign(*placed) && (placed->segment == segment || declare(segment, verdict, reason));
+}
+
+bool Ledger::lift(Route segment) {
+  if (segment.front() != self_.id()) std::ranges::reverse(segment);
+  return std::ranges::all_of(slots(), [&](const Declaration& slot) {
+    return slot.segment != segment ||
+           (has_rested(slot, next_epoch()) && sign({.since = next_epoch(), .slot = slot.slot}));
+  });
+}
+
+bool Ledger::sign(const Declaration& declaration) {
+  pb::Declaration says;
+  for (const RouterId router : declaration.segment.empty() ? Route{self_.id()} : declaration.segment) {
+    says.add_segment(number(router));
+  }
+  says.set_generation(self_.certificate.generation);
+  says.set_slot(declaration.slot);
+  says.set_epoch(declaration.since);
+  if (!declaration.segment.empty()) {
+    says.set_state(declaration.verdict == Verdict::kLossy ? pb::Declaration::LOSSY : pb::Declaration::UNSTABLE);
+  }
+  says.set_reason(declaration.reason.substr(0, limits::kLongestReason));
+  pb::Record record;
+  *record.mutable_declared()->mutable_declaration() = wire::sign(says, self_.key);
+  return complete(record) && !submit(record, self_.id());
+}
+
+}  // namespace tallymesh::verdict

@@ -1,0 +1,73 @@
+#include "verdict/slots.h"
+
+#include "base/limits.h"
+#include "verdict/naming.h"
+
+namespace tallymesh::verdict {
+namespace {
+
+bool covers(const Declaration& wide, const Declaration& narrow) {
+  return !wide.segment.empty() && wide.verdict >= narrow.verdict && begins_with(narrow.segment, wide.segment);
+}
+
+// Another router's word does not free a slot: it may be a liar's, and be taken back.
+bool is_free(const Declaration& slot, std::span<const Declaration> slots, const ExcludedSet& excluded) {
+  const auto is_wider = [&](const Declaration& other) { return other.segment != slot.segment && covers(other, slot); };
+  return slot.segment.empty() || excluded.worst_in(slot.segment) >= Verdict::kAccused ||
+         std::ranges::any_of(slots, is_wider);
+}
+
+// Every way from the author to one router, the one that most slots share. To merge toward the author instead would let
+// a liar three hops away have the author's sound links excluded. So that is done only where the neighbour is named.
+std::optional<Declaration> merge(std::span<const Declaration> slots, Epoch epoch, size_t f) {
+  std::map<Route, Segments> sharing;
+  for (const Declaration& slot : slots) {
+    for (size_t hop = 1; hop < slot.segment.size(); ++hop) {
+      Route merged(hop + 1, kAnyRouter);
+      merged.front() = slot.segment.front();
+      merged.back() = slot.segment[hop];
+      if (merged.back() != kAnyRouter) sharing[merged].push_back(slot.segment);
+    }
+  }
+  std::erase_if(sharing, [&](const auto& one) {
+    return one.second.size() < 2 || (one.first.size() == 2 && !is_named(one.first, one.second, f));
+  });
+  if (sharing.empty()) return std::nullopt;
+  const auto most = std::ranges::max_element(sharing, {}, [](const auto& one) { return one.second.size(); });
+  Declaration merged{most->first, Verdict::kUnstable, epoch, "it stands for several segments", slots.size()};
+  for (const Declaration& slot : slots) {
+    if (!begins_with(slot.segment, merged.segment)) continue;
+    merged.verdict = std::max(merged.verdict, slot.verdict);
+    if (has_rested(slot, epoch)) merged.slot = slot.slot;
+  }
+  return merged.slot < slots.size() ? std::optional(merged) : std::nullopt;
+}
+
+}  // namespace
+
+bool has_rested(const Declaration& slot, Epoch epoch) {
+  return slot.since == 0 || slot.since + limits::kSlotRest <= epoch;
+}
+
+// A link's two ends each speak for themselves.
+bool is_needless(const Declaration& wanted, std::span<const Declaration> slots, const ExcludedSet& excluded) {
+  const std::span<const RouterId> segment = wanted.segment;
+  const auto inside =
+      std::max(excluded.worst_in(segment.subspan(1)), excluded.worst_in(segment.first(segment.size() - 1)));
+  return excluded.worst_in(segment) >= Verdict::kAccused || (segment.size() > 2 && inside >= wanted.verdict) ||
+         std::ranges::any_of(slots, [&](const Declaration& slot) { return covers(slot, wanted); });
+}
+
+std::optional<Declaration> place(Declaration wanted, std::span<const Declaration> slots, const ExcludedSet& excluded,
+                                 size_t f) {
+  const auto is_open = [&](const Declaration& slot) { return has_rested(slot, wanted.since); };
+  auto slot =
+      std::ranges::find_if(slots, [&](const auto& one) { return one.segment == wanted.segment && is_open(one); });
+  const auto is_spare = [&](const Declaration& one) { return is_free(one, slots, excluded); };
+  if (slot == slots.end()) slot = std::ranges::find_if(slots, [&](auto& one) { return is_open(one) && is_spare(one); });
+  if (slot == slots.end()) return std::ranges::any_of(slots, is_spare) ? std::nullopt : merge(slots, wanted.since, f);
+  wanted.slot = slot->slot;
+  return wanted;
+}
+
+}  // namespace tallymesh::verdict

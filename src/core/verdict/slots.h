@@ -1,0 +1,28 @@
+// A router's verdicts without blame stand in a fixed number of slots, each of which rests between versions. That bounds
+// what one author can make the mesh store. This is how an author chooses the slot.
+#pragma once
+
+#include "verdict/excluded_set.h"
+
+namespace tallymesh::verdict {
+
+struct Declaration {
+  Route segment;  // the author first; empty in a free slot
+  Verdict verdict{};
+  Epoch since = 0;
+  std::string reason;
+  size_t slot = 0;
+};
+
+// Whether the slot takes a version that counts from `epoch`.
+bool has_rested(const Declaration& slot, Epoch epoch);
+
+// Whether `wanted` would add nothing to the author's `slots`, or to what is excluded.
+bool is_needless(const Declaration& wanted, std::span<const Declaration> slots, const ExcludedSet& excluded);
+
+// What to sign for `wanted`: itself, with a slot; or when all are full, a merger that frees some. Empty if it must
+// wait.
+std::optional<Declaration> place(Declaration wanted, std::span<const Declaration> slots, const ExcludedSet& excluded,
+                                 size_t f);
+
+}  // namespace tallymesh::verdict
