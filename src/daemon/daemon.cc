@@ -7,6 +7,7 @@
 
 #include "daemon/commands.h"
 #include "daemon/control_server.h"
+#include "daemon/early_drop.h"
 #include "daemon/log.h"
 #include "daemon/metrics.h"
 #include "daemon/neighbors.h"
@@ -49,6 +50,7 @@ class Daemon::Loop final : private Host {
   Instant turn();
   bool read_socket();
   bool read_tun();
+  void flush();
   void save_new_evidence();
   void transmit(RouterId neighbor, Bytes datagram);
 
@@ -75,6 +77,8 @@ class Daemon::Loop final : private Host {
   Instant now_;
   UdpSocket socket_;
   std::optional<Tun> tun_;
+  std::optional<Departures> departures_;
+  EarlyDrop early_drop_;
   KernelRoutes kernel_routes_;
   std::optional<RouteFollower> follower_;
   std::optional<EventLog> events_;
@@ -94,7 +98,7 @@ Daemon::Loop::Loop(Daemon& daemon, const std::filesystem::path& config_file, Wra
       wrapper_(wrapper),
       config_(read_daemon_config(config_file)),
       neighbors_(config_),
-      socket_(config_.listen, config_.router.datagram_bytes),
+      socket_(config_.listen, config_.router.datagram_bytes, config_.offloads),
       turns_(io_, config_.batch, [this] { return turn(); }),
       reloader_(io_, config_file, std::bind_front(&Loop::apply, this), tun_) {
   ::signal(SIGPIPE, SIG_IGN);  // whoever reads the log may go away
@@ -109,8 +113,9 @@ Daemon::Loop::Loop(Daemon& daemon, const std::filesystem::path& config_file, Wra
 }
 
 void Daemon::Loop::open_tun() {
-  tun_.emplace(config_.tun, customer_mtu(config_.router.datagram_bytes));
+  tun_.emplace(config_.tun, customer_mtu(config_.router.datagram_bytes), config_.offloads);
   tun_->set_routes(config_.routes);
+  departures_.emplace(socket_.descriptor());
   follower_.emplace(io_, kernel_routes_, tun_->index());
   turns_.wake_on(tun_->descriptor());
 }
@@ -139,12 +144,13 @@ void Daemon::Loop::await_signal() {
 
 Instant Daemon::Loop::turn() {
   const bool socket_empty = read_socket();
-  const bool tun_empty = read_tun();
+  const bool tun_empty = !tun_ || read_tun();
+  early_drop_.on_tun_read(now_, tun_empty);
   if (store_->is_overdue(now_)) on_store_failed("the disk does not answer");
   wrapper_.before_poll(daemon_);
   router_->poll(now_);
   const Instant wanted = wrapper_.after_poll(daemon_);
-  socket_.flush();
+  flush();
   save_new_evidence();
   return socket_empty && tun_empty ? wanted : now_;
 }
@@ -159,18 +165,31 @@ bool Daemon::Loop::read_socket() {
       bytes += datagram.size() + kDatagramOverhead;
       if (wrapper_.on_receive(neighbors_.at(from), datagram)) router_->on_datagram(now_, datagram);
     }
-    if (batch.size() < socket_.received_at_once()) return true;
+    if (socket_.was_emptied()) return true;
   }
   return false;
 }
 
 bool Daemon::Loop::read_tun() {
   for (size_t count = 0; count < kPacketsPerTurn; ++count) {
-    const Bytes packet = tun_ ? tun_->read() : Bytes();
+    const Bytes packet = tun_->read();
     if (packet.empty()) return true;
-    router_->on_packet(now_, packet);
+    const auto first_hop = [&] {
+      const Route route = router_->route_of(packet);
+      return route.size() > 1 ? std::optional(route[1]) : std::nullopt;
+    };
+    if (!early_drop_.drops(now_, packet, first_hop)) router_->on_packet(now_, packet);
   }
   return false;
+}
+
+void Daemon::Loop::flush() {
+  socket_.flush(departures_ ? &*departures_ : nullptr);
+  if (!tun_) return;
+  tun_->flush();
+  const auto sample = departures_->collect();
+  const auto neighbor = sample ? neighbors_.at(sample->to) : std::nullopt;
+  if (neighbor) early_drop_.on_departure(now_, *neighbor, sample->wait);
 }
 
 void Daemon::Loop::save_new_evidence() {
@@ -248,6 +267,7 @@ ProcessStatus Daemon::Loop::process() const {
   ProcessStatus process = measure_process();
   socket_.count_drops(process.kernel_drops);
   if (tun_) tun_->count_drops(process.kernel_drops);
+  if (tun_) process.kernel_drops["early_drop"] = early_drop_.dropped();
   process.kernel_routes = kernel_routes_.prefixes();
   process.route_resyncs = kernel_routes_.resyncs();
   process.alarms = events_->alarms();

@@ -14,6 +14,7 @@ std::string needs_restart(const DaemonConfig& old, const DaemonConfig& next) {
       {"control_socket", old.control_socket == next.control_socket},
       {"events", old.events == next.events},
       {"metrics", old.metrics == next.metrics},
+      {"offloads", old.offloads == next.offloads},
       {"batch_ms", old.batch == next.batch},
       {"interval_s", old.router.interval == next.router.interval},
       {"dead_time_ms", old.router.dead_time == next.router.dead_time},

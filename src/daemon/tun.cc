@@ -87,13 +87,16 @@ uint64_t queue_overflows(const std::string& device) {
 
 }  // namespace
 
-Tun::Tun(std::string name, size_t mtu)
+Tun::Tun(std::string name, size_t mtu, bool offloads)
     : name_(std::move(name)),
       device_(checked(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "open /dev/net/tun")),
-      packet_(UINT16_MAX) {
+      offloads_(offloads),
+      read_(kLargestOffloaded),
+      coalescer_([this](Bytes bytes) { write_errors_ += ::write(device_.get(), bytes.data(), bytes.size()) < 0; }) {
   ifreq request = request_for(name_);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI;
+  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
   checked(::ioctl(device_.get(), TUNSETIFF, &request), "make the device " + name_ + " (this needs CAP_NET_ADMIN)");
+  offloads_ &= ::ioctl(device_.get(), TUNSETOFFLOAD, offloads ? TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6 : 0) == 0;
   bring_up(name_, mtu);
 }
 
@@ -108,13 +111,19 @@ void Tun::set_routes(const std::vector<wire::Prefix>& routes) {
 unsigned Tun::index() const { return ::if_nametoindex(name_.c_str()); }
 
 Bytes Tun::read() {
-  const ssize_t size = ::read(device_.get(), packet_.data(), packet_.size());
-  if (size < 0 && errno == EBADFD) throw std::runtime_error("the device " + name_ + " was deleted; start tallyd again");
-  return Bytes(packet_).first(std::max<ssize_t>(0, size));
+  for (;;) {
+    if (const Bytes packet = segmenter_.next(); !packet.empty()) return packet;
+    const ssize_t size = ::read(device_.get(), read_.data(), read_.size());
+    if (size < 0 && errno == EBADFD)
+      throw std::runtime_error("the device " + name_ + " was deleted; start tallyd again");
+    if (size <= 0) return {};
+    segmenter_.take(std::span(read_).first(std::min<size_t>(size, read_.size())));
+  }
 }
 
 void Tun::write(Bytes packet) {
-  if (::write(device_.get(), packet.data(), packet.size()) < 0) ++write_errors_;
+  coalescer_.add(packet);
+  if (!offloads_) flush();
 }
 
 void Tun::count_drops(KernelDrops& drops) const {

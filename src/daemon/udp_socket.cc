@@ -1,6 +1,7 @@
 #include "daemon/udp_socket.h"
 
 #include <linux/sock_diag.h>
+#include <netinet/udp.h>
 
 #include "base/codec.h"
 
@@ -13,6 +14,13 @@ constexpr size_t kIpv4Offset = sizeof(wire::Address) - sizeof(in_addr);
 constexpr size_t kLargestCopied = 1500;
 constexpr size_t kReceivedBytes = 48 << 10;
 
+// The kernel's bounds on one train.
+constexpr size_t kTrainDatagrams = 64;
+constexpr size_t kTrainBytes = 65507;
+constexpr size_t kReceivedTrainBytes = (64 << 10) + kLargestCopied;  // more, so that slots do not share cache sets
+constexpr size_t kTrainsAtOnce = 8;
+constexpr size_t kQueuedBytes = 2 * kTrainBytes;
+
 bool set_option(const Descriptor& socket, int level, int option, int value) {
   return ::setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
 }
@@ -24,23 +32,33 @@ void enlarge_buffer(const Descriptor& socket, int forced, int limited) {
   }
 }
 
+// 0 if it is a single datagram.
+size_t train_step_of(msghdr message) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control; control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_level == SOL_UDP) return load<uint16_t>(CMSG_DATA(control));
+  }
+  return 0;
+}
+
 }  // namespace
 
 UdpSocket::Batch::Batch(size_t slot_bytes) : memory(std::make_unique_for_overwrite<uint8_t[]>(kBatch * slot_bytes)) {
   for (size_t i = 0; i < kBatch; ++i) {
     vectors[i] = {&memory[i * slot_bytes], slot_bytes};
-    headers[i].msg_hdr = {&addresses[i], sizeof(SocketAddress), &vectors[i], 1};
+    headers[i].msg_hdr = {&addresses[i], sizeof(SocketAddress), &vectors[i], 1, &controls[i]};
   }
 }
 
-UdpSocket::UdpSocket(const Endpoint& listen, size_t datagram_bytes)
+UdpSocket::UdpSocket(const Endpoint& listen, size_t datagram_bytes, bool offloads)
     : ipv4_(wire::is_ipv4(listen.address)),
       slot_bytes_(datagram_bytes + 1),
       socket_(checked(::socket(ipv4_ ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                       "open a UDP socket")),
-      received_at_once_(std::clamp<size_t>(kReceivedBytes / slot_bytes_, 2, kBatch)),
-      in_(slot_bytes_),
-      out_(kLargestCopied) {
+      sends_trains_(offloads && set_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
+      receives_trains_(offloads && datagram_bytes <= kLargestCopied && set_option(socket_, SOL_UDP, UDP_GRO, 1)),
+      received_at_once_(receives_trains_ ? kTrainsAtOnce : std::clamp<size_t>(kReceivedBytes / slot_bytes_, 2, kBatch)),
+      in_(receives_trains_ ? kReceivedTrainBytes : slot_bytes_),
+      out_(kQueuedBytes / kBatch + 1) {
   if (!ipv4_) set_option(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   enlarge_buffer(socket_, SO_RCVBUFFORCE, SO_RCVBUF);
   enlarge_buffer(socket_, SO_SNDBUFFORCE, SO_SNDBUF);
@@ -50,11 +68,22 @@ UdpSocket::UdpSocket(const Endpoint& listen, size_t datagram_bytes)
 }
 
 std::span<const UdpSocket::Datagram> UdpSocket::receive() {
+  for (size_t i = 0; i < received_at_once_ && receives_trains_; ++i)
+    in_.headers[i].msg_hdr.msg_controllen = sizeof(Control);
   const size_t count = std::max(0, ::recvmmsg(socket_.get(), in_.headers.data(), received_at_once_, 0, nullptr));
+  was_emptied_ = count < received_at_once_;
+  received_.clear();
   for (size_t i = 0; i < count; ++i) {
-    received_[i] = {{in_.slot(i), in_.headers[i].msg_len}, endpoint_of(in_.addresses[i])};
+    const Endpoint from = endpoint_of(in_.addresses[i]);
+    const size_t train_step = train_step_of(in_.headers[i].msg_hdr);
+    Bytes rest(in_.slot(i), in_.headers[i].msg_len);
+    const size_t step = train_step > 0 ? train_step : rest.size();
+    do {
+      received_.push_back({rest.first(std::min({step, rest.size(), slot_bytes_})), from});
+      rest = rest.subspan(std::min(step, rest.size()));
+    } while (!rest.empty());
   }
-  return std::span(received_).first(count);
+  return received_;
 }
 
 void UdpSocket::send(const Endpoint& to, Bytes datagram) {
@@ -63,24 +92,63 @@ void UdpSocket::send(const Endpoint& to, Bytes datagram) {
     return;
   }
   const bool at_once = datagram.size() > kLargestCopied;
-  uint8_t* bytes = at_once ? const_cast<uint8_t*>(datagram.data()) : &out_.memory[queued_bytes_];
-  if (!at_once) {
-    std::copy_n(datagram.data(), datagram.size(), bytes);  // GCC 12's ranges::copy goes byte by byte
-    queued_bytes_ += datagram.size();
+  if (at_once || !join_train(to, datagram.size())) {
+    // Early enough that the next train has room to grow.
+    if (queued_ == kBatch || queued_bytes_ + kTrainBytes > kQueuedBytes) flush();
+    out_.vectors[queued_] = {at_once ? const_cast<uint8_t*>(datagram.data()) : &out_.memory[queued_bytes_],
+                             datagram.size()};
+    out_.addresses[queued_] = address_of(to);
+    out_.headers[queued_++].msg_hdr.msg_controllen = 0;
+    train_to_ = to;
+    train_step_ = datagram.size();
   }
-  out_.vectors[queued_] = {bytes, datagram.size()};
-  out_.addresses[queued_] = address_of(to);
-  if (++queued_ == kBatch || at_once) flush();
+  if (at_once) return flush();
+  std::copy_n(datagram.data(), datagram.size(),
+              &out_.memory[queued_bytes_]);  // GCC 12's ranges::copy goes byte by byte
+  queued_bytes_ += datagram.size();
 }
 
-void UdpSocket::flush() {
+bool UdpSocket::join_train(const Endpoint& to, size_t size) {
+  if (!sends_trains_ || queued_ == 0 || to != train_to_ || size == 0 || size > train_step_) return false;
+  size_t& length = out_.vectors[queued_ - 1].iov_len;
+  if (length % train_step_ != 0 || length + size > std::min(kTrainBytes, kTrainDatagrams * train_step_)) return false;
+  length += size;
+  msghdr& message = out_.headers[queued_ - 1].msg_hdr;
+  message.msg_controllen = CMSG_SPACE(sizeof(uint16_t));
+  cmsghdr* control = CMSG_FIRSTHDR(&message);
+  *control = {CMSG_LEN(sizeof(uint16_t)), SOL_UDP, UDP_SEGMENT};
+  store(CMSG_DATA(control), static_cast<uint16_t>(train_step_));
+  return true;
+}
+
+void UdpSocket::flush(Departures* departures) {
+  if (departures && queued_ > 0 && departures->wants_sample()) {
+    const size_t chosen = ++samples_ % queued_;
+    departures->ask(out_.headers[chosen].msg_hdr, endpoint_of(out_.addresses[chosen]));
+  }
   for (size_t next = 0; next < queued_;) {
     const int sent = ::sendmmsg(socket_.get(), &out_.headers[next], queued_ - next, 0);
-    if (sent <= 0) ++(errno == EAGAIN || errno == ENOBUFS ? send_overflows_ : send_errors_);
+    const msghdr& first = out_.headers[next].msg_hdr;
+    // The way to this neighbour takes no trains: its device makes no checksums, or its MTU is too small.
+    const bool is_unfit =
+        sent <= 0 && train_step_of(first) > 0 && (errno == EIO || errno == EINVAL || errno == EMSGSIZE);
+    if (sent <= 0) is_unfit ? send_one_by_one(first) : count_refusal();
     next += std::max(sent, 1);  // one unreachable neighbour must not hold up the others
   }
   queued_ = queued_bytes_ = 0;
 }
+
+void UdpSocket::send_one_by_one(msghdr train) {
+  const size_t step = train_step_of(train);
+  const Bytes all(static_cast<const uint8_t*>(train.msg_iov->iov_base), train.msg_iov->iov_len);
+  const auto* to = static_cast<const sockaddr*>(train.msg_name);
+  for (size_t at = 0; at < all.size(); at += step) {
+    if (::sendto(socket_.get(), &all[at], std::min(step, all.size() - at), 0, to, train.msg_namelen) < 0)
+      count_refusal();
+  }
+}
+
+void UdpSocket::count_refusal() { ++(errno == EAGAIN || errno == ENOBUFS ? send_overflows_ : send_errors_); }
 
 void UdpSocket::count_drops(KernelDrops& drops) const {
   std::array<uint32_t, SK_MEMINFO_VARS> memory{};

@@ -1,4 +1,5 @@
-// The one socket that all links share. System calls cost more than auditing does, so both ways go in batches.
+// The one socket that all links share. System calls cost more than auditing does, so both ways go in batches,
+// and where the kernel can (UDP GSO and GRO), a train of equal datagrams for one neighbour crosses its stack as one.
 #pragma once
 
 #include <netinet/in.h>
@@ -7,7 +8,7 @@
 #include <map>
 #include <memory>
 
-#include "operator/endpoint.h"
+#include "daemon/departures.h"
 #include "operator/files.h"
 
 namespace tallymesh {
@@ -26,16 +27,15 @@ class UdpSocket {
     Endpoint from;
   };
 
-  UdpSocket(const Endpoint& listen, size_t datagram_bytes);
+  UdpSocket(const Endpoint& listen, size_t datagram_bytes, bool offloads);
 
-  // Never waits. Fewer than received_at_once() means that the socket is empty. Valid until the next call. An oversize
-  // datagram is cut to one byte more than the limit.
+  // Never waits. Valid until the next call. An oversize datagram is cut to one byte more than the limit.
   std::span<const Datagram> receive();
-  size_t received_at_once() const { return received_at_once_; }
+  bool was_emptied() const { return was_emptied_; }  // by that call
 
   // Sends the datagram now, or a copy by the next flush. What the kernel refuses is counted, and left to link repair.
   void send(const Endpoint& to, Bytes datagram);
-  void flush();
+  void flush(Departures* departures = nullptr);
 
   void count_drops(KernelDrops& drops) const;
   int descriptor() const { return socket_.get(); }
@@ -44,6 +44,11 @@ class UdpSocket {
   union SocketAddress {
     sockaddr_in6 v6;
     sockaddr_in v4;
+  };
+
+  // Room for the size of a train's datagrams, of which only the last may be shorter, and for a timestamp.
+  struct alignas(cmsghdr) Control {
+    std::array<uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(3 * sizeof(timespec))> bytes;
   };
 
   // Its headers point into itself, so it stays where it is made.
@@ -55,21 +60,31 @@ class UdpSocket {
     std::unique_ptr<uint8_t[]> memory;
     std::array<SocketAddress, kBatch> addresses{};
     std::array<iovec, kBatch> vectors{};
+    std::array<Control, kBatch> controls{};
     std::array<mmsghdr, kBatch> headers{};
   };
 
+  bool join_train(const Endpoint& to, size_t size);
+  void send_one_by_one(msghdr train);
+  void count_refusal();
   SocketAddress address_of(const Endpoint& endpoint) const;
   Endpoint endpoint_of(const SocketAddress& address) const;
 
   bool ipv4_;
   size_t slot_bytes_;
   Descriptor socket_;
+  bool sends_trains_;
+  bool receives_trains_;
   size_t received_at_once_;
+  bool was_emptied_ = true;
   Batch in_;
   Batch out_;
   size_t queued_ = 0;
   size_t queued_bytes_ = 0;
-  std::array<Datagram, kBatch> received_{};
+  Endpoint train_to_;  // these two are of the last message queued
+  size_t train_step_ = 0;
+  size_t samples_ = 0;
+  std::vector<Datagram> received_;
   uint64_t send_overflows_ = 0;
   uint64_t send_errors_ = 0;
 };

@@ -13,8 +13,9 @@
 namespace tallymesh {
 
 const std::vector<std::string_view> kSettingKeys = {
-    "customers", "tun",       "routes",       "state_dir",  "control_socket", "events",   "evidence_dir",
-    "metrics",   "log_level", "observe_only", "interval_s", "dead_time_ms",   "batch_ms", "datagram_bytes"};
+    "customers",  "tun",          "routes",   "state_dir",      "control_socket",
+    "events",     "evidence_dir", "metrics",  "log_level",      "observe_only",
+    "interval_s", "dead_time_ms", "batch_ms", "datagram_bytes", "offloads"};
 
 namespace {
 
@@ -86,7 +87,7 @@ void emit_settings(YAML::Emitter& out, const DaemonConfig& config) {
   out << "events" << config.events.string() << "evidence_dir" << config.evidence_dir.string();
   out << "observe_only" << config.router.observe_only << "datagram_bytes" << config.router.datagram_bytes;
   out << "interval_s" << in(1s, config.router.interval) << "dead_time_ms" << in(1ms, config.router.dead_time);
-  out << "batch_ms" << in(1ms, config.batch) << "log_level" << config.log_level;
+  out << "batch_ms" << in(1ms, config.batch) << "offloads" << config.offloads << "log_level" << config.log_level;
 }
 
 }  // namespace
@@ -124,6 +125,7 @@ void read_settings(const Yaml& mapping, DaemonConfig& config) {
   if (mapping["metrics"]) config.metrics = read_endpoint(mapping["metrics"]);
   if (mapping["log_level"]) config.log_level = read_log_level(mapping["log_level"]);
   config.batch = read_duration(mapping["batch_ms"], 1ms, config.batch, 0ms, kPollPeriod);
+  config.offloads = mapping["offloads"].boolean_or(config.offloads);
   router.observe_only = mapping["observe_only"].boolean_or(router.observe_only);
   router.interval =
       read_duration(mapping["interval_s"], 1s, router.interval, limits::kReportSpacing, limits::kLongestInterval);

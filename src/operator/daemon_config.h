@@ -29,6 +29,7 @@ struct DaemonConfig {
   std::optional<Endpoint> metrics;
   // Zero: answer every batch of input at once. Else wake only this often, which costs delay and saves CPU.
   Duration batch{};
+  bool offloads = true;  // UDP's and the TUN device's, where the kernel has them
   std::string log_level = "info";
 };
 

@@ -24,10 +24,11 @@ def attach_host(mesh, name, n):
     return host
 
 
-@pytest.fixture(scope="module")
-def mesh(tmp_path_factory):
+@pytest.fixture(scope="module", params=[True, False], ids=["offloads", "no_offloads"])
+def mesh(request, tmp_path_factory):
     customers = {"acme": ["10.1.1.0/24", "2001:db8:1:1::/64"]}
-    with Mesh(tmp_path_factory.mktemp("mesh"), {"a-b": 1, "b-c": 1}, {"b-c"}, customers=customers) as mesh:
+    settings = {"customers": customers, "offloads": request.param}
+    with Mesh(tmp_path_factory.mktemp("mesh"), {"a-b": 1, "b-c": 1}, {"b-c"}, **settings) as mesh:
         mesh.left, mesh.right = attach_host(mesh, "a", 1), attach_host(mesh, "c", 3)
         mesh.start()
         mesh.mtu = json.loads(mesh["a"].host.run("ip -j link show tally0"))[0]["mtu"]
@@ -92,3 +93,13 @@ def test_the_routers_own_datagrams_fit_the_cables(mesh):
     mesh.left.run(f"ping -c 200 -l 50 -i 0.002 -s {mesh.mtu - 28} {RIGHT['IPv4']}")
     counters = json.loads(mesh["b"].host.run("nstat -ajsz"))["kernel"]
     assert counters["IpFragCreates"] == counters["Ip6FragCreates"] == 0
+
+
+@both_families
+def test_tcp_arrives_with_right_checksums_where_the_kernel_must_cut_it_up_again(mesh, family):
+    """With these offloads off, both what tallyd has joined and its trains of datagrams are cut up and checked."""
+    for router, device in (("c", "lan"), ("b", "to-c"), ("a", "to-b")):
+        mesh[router].host.run(f"ethtool -K {device} tx off")
+    mesh.right.run("ethtool -K eth0 rx off")
+    assert iperf3(mesh, family, "--bytes 30M")["sum_received"]["bytes"] > 20e6
+    assert json.loads(mesh.right.run("nstat -ajsz"))["kernel"]["TcpInCsumErrors"] == 0

@@ -57,7 +57,7 @@ class BareNode final : public Node {
   explicit BareNode(const Place& place)
       : place_(place),
         first_hop_(place.neighbors().front()),
-        socket_(place.endpoints[place.index], place.options.datagram_bytes),
+        socket_(place.endpoints[place.index], place.options.datagram_bytes, true),
         turns_(io_, place.batch(), [this] { return turn(); }),
         filling_(place.endpoints.size()) {
     turns_.wake_on(socket_.descriptor());
@@ -67,15 +67,14 @@ class BareNode final : public Node {
 
  private:
   Instant turn() {
-    for (size_t count = UdpSocket::kBatch; count == UdpSocket::kBatch;) {
+    do {
       const auto batch = socket_.receive();
       for (const auto& datagram : batch) {
         wire::for_each_frame(datagram.bytes, [&](Bytes packet) {
           place_.traffic ? place_.traffic->receive(packet) : queue(packet[kSinkByte], packet);
         });
       }
-      count = batch.size();
-    }
+    } while (!socket_.was_emptied());
     const Instant wanted =
         place_.is_source() ? place_.traffic->send([&](Bytes packet) { queue(first_hop_, packet); }) : Instant::max();
     for (size_t next = 0; next < filling_.size(); ++next) send(next);

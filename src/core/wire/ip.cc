@@ -174,8 +174,13 @@ std::vector<Buffer> fragment(Bytes packet, uint16_t mtu) {
 }
 
 uint16_t internet_checksum(Bytes bytes) {
-  uint64_t sum = bytes.size() % 2 ? bytes.back() : 0;
-  for (size_t at = 0; at + 1 < bytes.size(); at += 2) sum += load<uint16_t>(&bytes[at]);
+  __uint128_t wide = 0;
+  size_t at = 0;
+#pragma GCC unroll 4
+  for (; at + sizeof(uint64_t) <= bytes.size(); at += sizeof(uint64_t)) wide += load<uint64_t>(&bytes[at]);
+  for (; at < bytes.size(); ++at) wide += bytes[at] << at % 2 * 8;
+  uint64_t sum = 0;
+  for (; wide > 0; wide >>= 32) sum += static_cast<uint32_t>(wide);
   while (sum >> 16) sum = (sum & 0xffff) + (sum >> 16);
   return static_cast<uint16_t>(~sum);
 }

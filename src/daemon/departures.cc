@@ -1,0 +1,46 @@
+#include "daemon/departures.h"
+
+#include <linux/net_tstamp.h>
+
+#include "base/codec.h"
+
+namespace tallymesh {
+namespace {
+
+constexpr Duration kSpacing = 5ms;
+constexpr Duration kPatience = 250ms;  // then the datagram was dropped
+
+}  // namespace
+
+Departures::Departures(int socket) : socket_(socket) {
+  const int flags = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_OPT_TSONLY;
+  ::setsockopt(socket_, SOL_SOCKET, SO_TIMESTAMPING, &flags, sizeof flags);
+}
+
+bool Departures::wants_sample() const {
+  return std::chrono::abs(Clock::now() - asked_) > (awaited_ ? kPatience : kSpacing);
+}
+
+void Departures::ask(msghdr& message, const Endpoint& to) {
+  auto* control = reinterpret_cast<cmsghdr*>(static_cast<uint8_t*>(message.msg_control) + message.msg_controllen);
+  *control = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SO_TIMESTAMPING};
+  store<int>(CMSG_DATA(control), SOF_TIMESTAMPING_TX_SOFTWARE);
+  message.msg_controllen += CMSG_SPACE(sizeof(int));
+  awaited_ = to;
+  asked_ = Clock::now();
+}
+
+std::optional<Departures::Sample> Departures::collect() {
+  alignas(cmsghdr) std::array<uint8_t, 256> room;
+  msghdr message{.msg_control = room.data(), .msg_controllen = room.size()};
+  if (::recvmsg(socket_, &message, MSG_ERRQUEUE) < 0 || !awaited_) return std::nullopt;
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control; control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_level != SOL_SOCKET || control->cmsg_type != SCM_TIMESTAMPING) continue;
+    const auto left = load<timespec>(CMSG_DATA(control));
+    const auto wait = left.tv_sec * 1s + left.tv_nsec * 1ns - asked_.time_since_epoch();
+    return Sample{*std::exchange(awaited_, {}), std::chrono::duration_cast<Duration>(wait)};
+  }
+  return std::nullopt;
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,34 @@
+// How long datagrams wait in this host's own queues before the device takes them. The kernel times one at a time, on
+// request (SO_TIMESTAMPING); with a driver that cannot, nothing is ever measured.
+#pragma once
+
+#include <sys/socket.h>
+
+#include "operator/endpoint.h"
+
+namespace tallymesh {
+
+class Departures {
+ public:
+  struct Sample {
+    Endpoint to;
+    Duration wait{};
+  };
+
+  explicit Departures(int socket);
+
+  bool wants_sample() const;
+  // Adds the request to the message's control data, which must have room for an int more.
+  void ask(msghdr& message, const Endpoint& to);
+  // Call it in every turn: an answer keeps the socket readable.
+  std::optional<Sample> collect();
+
+ private:
+  using Clock = std::chrono::system_clock;  // the kernel's for these stamps
+
+  int socket_;
+  std::optional<Endpoint> awaited_;
+  Clock::time_point asked_{};
+};
+
+}  // namespace tallymesh
