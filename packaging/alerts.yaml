@@ -56,6 +56,14 @@ groups:
           summary: "The link from {{ $labels.instance }} to {{ $labels.neighbor }} is down"
           description: Run `tally show neighbors` there.
 
+      - alert: TallymeshUnderlayFault
+        expr: tallymesh_underlay_fault == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The way from {{ $labels.instance }} to {{ $labels.neighbor }} falls short in {{ $labels.kind }}"
+          description: Run `tally show neighbors` there.
+
       - alert: TallymeshKernelDrops
         expr: rate(tallymesh_kernel_drops_total{reason=~".*_overflow"}[2m]) > 1
         for: 5m

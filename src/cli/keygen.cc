@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.h"
+#include "cli/output.h"
 
 namespace tallymesh::cli {
 namespace {
@@ -18,6 +19,10 @@ void make_keys(const KeygenOptions& options) {
   if (!result.created.empty()) fmt::print("new: {}\n", fmt::join(result.created, " "));
   if (!result.updated.empty()) fmt::print("changed: {}\n", fmt::join(result.updated, " "));
   if (result.unchanged > 0) fmt::print("unchanged: {} routers\n", result.unchanged);
+  if (!result.cut_off.empty()) {
+    print_warning(
+        fmt::format("the mesh is disconnected: no links join its first router to {}", fmt::join(result.cut_off, ", ")));
+  }
   if (result.created.empty() && result.updated.empty()) return;
   fmt::print(
       "Copy {0}/routers/NAME/* to /etc/tallymesh on each; start tallyd on the new and reload it on the changed.\n"

@@ -50,11 +50,20 @@ Tables status(const Answers& all) {
 }
 
 Tables neighbors(const Answers& all) {
-  return {{"neighbors",
-           {"router", "name", "state", "cost", "rtt_ms", "congested", "failures", "packets_sent", "queue_drops",
-            "datagrams_repaired", "why"},
-           "No neighbours.",
-           rows_of(all, "neighbors")}};
+  Tables tables{{"neighbors",
+                 {"router", "name", "state", "cost", "rtt_ms", "congested", "failures", "packets_sent", "queue_drops",
+                  "datagrams_repaired", "why"},
+                 "No neighbours.",
+                 rows_of(all, "neighbors")}};
+  Table underlay{"underlay", {"router", "neighbor", "kind", "detail"}};
+  for (const auto& [router, status] : all.answers) {
+    for (Json fault : status.at("process").at("underlay")) {
+      fault["router"] = router;
+      underlay.rows.push_back(std::move(fault));
+    }
+  }
+  if (!underlay.rows.empty()) tables.push_back(std::move(underlay));
+  return tables;
 }
 
 Tables routes(const Answers& all) {

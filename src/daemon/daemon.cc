@@ -16,6 +16,7 @@
 #include "daemon/store.h"
 #include "daemon/tun.h"
 #include "daemon/turns.h"
+#include "daemon/underlay_watch.h"
 #include "operator/key_files.h"
 
 namespace tallymesh {
@@ -76,6 +77,7 @@ class Daemon::Loop final : private Host {
   Neighbors neighbors_;
   Instant now_;
   UdpSocket socket_;
+  std::optional<UnderlayWatch> underlay_;
   std::optional<Tun> tun_;
   std::optional<Departures> departures_;
   EarlyDrop early_drop_;
@@ -105,6 +107,8 @@ Daemon::Loop::Loop(Daemon& daemon, const std::filesystem::path& config_file, Wra
   set_log_level(config_.log_level);
   turns_.wake_on(socket_.descriptor());
   if (!config_.tun.empty()) open_tun();
+  // A wrapper's wires are not the kernel's.
+  if (&wrapper == &no_wrapper()) underlay_.emplace(config_, socket_, [this](const auto& fault) { log(alarm(fault)); });
   start_router();
   if (config_.metrics) metrics_.emplace(*config_.metrics, [this] { return snapshot_from_another_thread(); });
   control_.emplace(io_, config_.control_socket, std::bind_front(&Loop::on_command, this));
@@ -151,6 +155,7 @@ Instant Daemon::Loop::turn() {
   router_->poll(now_);
   const Instant wanted = wrapper_.after_poll(daemon_);
   flush();
+  if (underlay_) underlay_->poll(now_, [this] { return router_->status(Router::Detail::kBrief); });
   save_new_evidence();
   return socket_empty && tun_empty ? wanted : now_;
 }
@@ -163,7 +168,9 @@ bool Daemon::Loop::read_socket() {
     const auto batch = socket_.receive();
     for (const auto& [datagram, from] : batch) {
       bytes += datagram.size() + kDatagramOverhead;
-      if (wrapper_.on_receive(neighbors_.at(from), datagram)) router_->on_datagram(now_, datagram);
+      const auto neighbor = neighbors_.at(from);
+      if (neighbor && underlay_ && !underlay_->on_receive(from, datagram)) continue;
+      if (wrapper_.on_receive(neighbor, datagram)) router_->on_datagram(now_, datagram);
     }
     if (socket_.was_emptied()) return true;
   }
@@ -189,7 +196,9 @@ void Daemon::Loop::flush() {
   tun_->flush();
   const auto sample = departures_->collect();
   const auto neighbor = sample ? neighbors_.at(sample->to) : std::nullopt;
-  if (neighbor) early_drop_.on_departure(now_, *neighbor, sample->wait);
+  if (!neighbor) return;
+  early_drop_.on_departure(now_, *neighbor, sample->wait);
+  if (underlay_) underlay_->on_departure(sample->to, sample->wait);
 }
 
 void Daemon::Loop::save_new_evidence() {
@@ -203,7 +212,10 @@ void Daemon::Loop::send(RouterId neighbor, Bytes datagram) {
 }
 
 void Daemon::Loop::transmit(RouterId neighbor, Bytes datagram) {
-  if (const Endpoint* endpoint = neighbors_.find(neighbor)) socket_.send(*endpoint, datagram);
+  const Endpoint* endpoint = neighbors_.find(neighbor);
+  if (!endpoint) return;
+  socket_.send(*endpoint, datagram);
+  if (underlay_) underlay_->on_send(*endpoint, datagram.size());
 }
 
 void Daemon::Loop::deliver(Bytes packet) {
@@ -268,6 +280,7 @@ ProcessStatus Daemon::Loop::process() const {
   socket_.count_drops(process.kernel_drops);
   if (tun_) tun_->count_drops(process.kernel_drops);
   if (tun_) process.kernel_drops["early_drop"] = early_drop_.dropped();
+  if (underlay_) process.underlay = underlay_->faults();
   process.kernel_routes = kernel_routes_.prefixes();
   process.route_resyncs = kernel_routes_.resyncs();
   process.alarms = events_->alarms();

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "daemon/daemon.h"
+#include "daemon/host_check.h"
 
 namespace tallymesh {
 namespace {
@@ -11,6 +12,7 @@ void check(const std::string& file) {
   const DaemonConfig config = read_daemon_config(file);
   fmt::print("{} is valid: {} neighbours, packets of up to {} bytes{}\n", file, config.neighbors.size(),
              customer_mtu(config.router.datagram_bytes), config.router.observe_only ? ", observe only" : "");
+  for (const std::string& warning : check_host(config)) fmt::print(stderr, "warning: {}\n", warning);
 }
 
 int run(int argc, char** argv) {
@@ -19,7 +21,7 @@ int run(int argc, char** argv) {
   CLI::App app("One router of a Tallymesh network. SIGHUP reloads its configuration.", "tallyd");
   app.set_version_flag("--version", "tallyd " TALLYMESH_VERSION);
   app.add_option("-c,--config", file, "The configuration file")->capture_default_str();
-  app.add_flag("--check", only_check, "Check the configuration, keys and certificate, and exit");
+  app.add_flag("--check", only_check, "Check the configuration, keys, certificate and this host, and exit");
   app.footer("Example:\n  tallyd --check --config mesh/routers/oslo/tallyd.yaml");
   try {
     app.parse(argc, argv);

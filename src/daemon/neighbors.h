@@ -15,7 +15,7 @@ class Neighbors {
     for (const auto& link : certificate.links()) {
       const auto id = static_cast<RouterId>(link.neighbor());
       const Endpoint& endpoint = endpoints_[id] = config.neighbors.at(link.name());
-      ids_[{endpoint.address, endpoint.port}] = id;
+      ids_[endpoint] = id;
     }
   }
 
@@ -26,13 +26,13 @@ class Neighbors {
 
   // Anyone can forge a source address, so this proves nothing.
   std::optional<RouterId> at(const Endpoint& endpoint) const {
-    const auto entry = ids_.find({endpoint.address, endpoint.port});
+    const auto entry = ids_.find(endpoint);
     return entry == ids_.end() ? std::nullopt : std::optional(entry->second);
   }
 
  private:
   absl::flat_hash_map<RouterId, Endpoint> endpoints_;
-  absl::flat_hash_map<std::pair<wire::Address, uint16_t>, RouterId> ids_;
+  absl::flat_hash_map<Endpoint, RouterId> ids_;
 };
 
 }  // namespace tallymesh

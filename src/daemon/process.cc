@@ -23,6 +23,10 @@ ProcessStatus measure_process() {
 
 Json to_json(const ProcessStatus& process) {
   const auto megabytes = [](uint64_t bytes) { return static_cast<double>(bytes) / (1 << 20); };
+  Json underlay = Json::array();
+  for (const auto& [neighbor, kind, detail] : process.underlay) {
+    underlay.push_back({{"neighbor", neighbor}, {"kind", kind}, {"detail", detail}});
+  }
   return {{"pid", ::getpid()},
           {"cpu_s", process.cpu_s},
           {"rss_mb", megabytes(process.rss_bytes)},
@@ -30,6 +34,7 @@ Json to_json(const ProcessStatus& process) {
           {"kernel_drops", process.kernel_drops},
           {"kernel_routes", process.kernel_routes},
           {"route_resyncs", process.route_resyncs},
+          {"underlay", underlay},
           {"alarms", process.alarms},
           {"disk_failing", process.disk_failing},
           {"reload_failed", process.reload_failed}};

@@ -6,6 +6,12 @@
 
 namespace tallymesh {
 
+struct UnderlayFault {
+  std::string neighbor;
+  std::string kind;  // "mtu" or "rate"
+  std::string detail;
+};
+
 struct ProcessStatus {
   double cpu_s = 0;
   uint64_t rss_bytes = 0;
@@ -13,6 +19,7 @@ struct ProcessStatus {
   KernelDrops kernel_drops;
   uint64_t kernel_routes = 0;  // prefixes copied from the kernel's table
   uint64_t route_resyncs = 0;  // times that the whole table was read, the first included
+  std::vector<UnderlayFault> underlay;
   uint64_t alarms = 0;
   bool disk_failing = false;
   bool reload_failed = false;  // the last one

@@ -2,14 +2,13 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
-#include <ifaddrs.h>
-#include <linux/if_link.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
 #include <net/route.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/codec.h"
 
@@ -72,17 +71,15 @@ void change_route(unsigned long command, const wire::Prefix& prefix, std::string
   }
 }
 
+// Not getifaddrs(), which waits for a lock that a routing daemon, or a change in any namespace, can hold for a second.
 uint64_t queue_overflows(const std::string& device) {
-  ifaddrs* list = nullptr;
-  if (::getifaddrs(&list) != 0) return 0;
-  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(list, ::freeifaddrs);
-  for (const ifaddrs* entry = list; entry; entry = entry->ifa_next) {
-    const bool is_link = !entry->ifa_addr || entry->ifa_addr->sa_family == AF_PACKET;
-    if (is_link && entry->ifa_data && entry->ifa_name == device) {
-      return static_cast<const rtnl_link_stats*>(entry->ifa_data)->tx_dropped;
-    }
+  constexpr int kTransmitDropsColumn = 12;
+  std::ifstream devices("/proc/self/net/dev");
+  for (std::string word; devices >> word && word != device + ":";) {
   }
-  return 0;
+  uint64_t count = 0;
+  for (int column = 0; column < kTransmitDropsColumn; ++column) devices >> count;
+  return count;
 }
 
 }  // namespace

@@ -42,6 +42,19 @@ size_t train_step_of(msghdr message) {
 
 }  // namespace
 
+std::optional<size_t> known_path_mtu(const Endpoint& to) {
+  const bool ipv4 = wire::is_ipv4(to.address);
+  const Descriptor socket(::socket(ipv4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in v4{AF_INET, htons(to.port), load<in_addr>(&to.address[kIpv4Offset])};
+  const sockaddr_in6 v6{AF_INET6, htons(to.port), 0, load<in6_addr>(to.address.data())};
+  const auto* address = ipv4 ? reinterpret_cast<const sockaddr*>(&v4) : reinterpret_cast<const sockaddr*>(&v6);
+  int mtu = 0;
+  socklen_t size = sizeof mtu;
+  if (::connect(socket.get(), address, ipv4 ? sizeof v4 : sizeof v6) < 0) return std::nullopt;
+  ::getsockopt(socket.get(), ipv4 ? IPPROTO_IP : IPPROTO_IPV6, ipv4 ? IP_MTU : IPV6_MTU, &mtu, &size);
+  return mtu > 0 ? std::optional<size_t>(mtu) : std::nullopt;
+}
+
 UdpSocket::Batch::Batch(size_t slot_bytes) : memory(std::make_unique_for_overwrite<uint8_t[]>(kBatch * slot_bytes)) {
   for (size_t i = 0; i < kBatch; ++i) {
     vectors[i] = {&memory[i * slot_bytes], slot_bytes};

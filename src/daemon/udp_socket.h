@@ -16,6 +16,9 @@ namespace tallymesh {
 // What was lost outside the router, by reason.
 using KernelDrops = std::map<std::string, uint64_t>;
 
+// Of the kernel's route to there, less whatever ICMP has taught it. Empty if it has none.
+std::optional<size_t> known_path_mtu(const Endpoint& to);
+
 class UdpSocket {
  public:
   static constexpr size_t kBatch = 32;

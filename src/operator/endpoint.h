@@ -17,6 +17,11 @@ struct Endpoint {
   std::string text() const;
 
   bool operator==(const Endpoint&) const = default;
+  template <typename H>
+  friend H AbslHashValue(H hash, const Endpoint& endpoint) {
+    return H::combine(H::combine_contiguous(std::move(hash), endpoint.address.data(), endpoint.address.size()),
+                      endpoint.port);
+  }
 };
 
 std::optional<wire::Address> parse_address(const std::string& text);

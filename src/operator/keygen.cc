@@ -71,6 +71,20 @@ bool certify(MeshRouter& router, const pb::Certificate* old, const fs::path& hom
   return true;
 }
 
+std::vector<std::string> cut_off_from_first(const std::vector<MeshRouter>& routers) {
+  std::map<std::string, const CertificateTerms*> left;
+  for (const MeshRouter& router : routers) left[router.terms.name] = &router.terms;
+  for (std::vector<std::string> next{routers.front().terms.name}; !next.empty();) {
+    const auto reached = left.extract(next.back());
+    next.pop_back();
+    if (!reached) continue;
+    for (const auto& link : reached.mapped()->links) next.push_back(link.name);
+  }
+  std::vector<std::string> names;
+  for (const auto& entry : left) names.push_back(entry.first);
+  return names;
+}
+
 bool holds(const fs::path& file, const std::string& text) { return fs::exists(file) && read_file(file) == text; }
 
 }  // namespace
@@ -81,7 +95,7 @@ KeygenResult keygen(const fs::path& mesh_file, const fs::path& folder) {
   const Certificates issued = read_issued(folder, signer.public_key());
   assign_ids(routers, issued);
 
-  KeygenResult result;
+  KeygenResult result{.cut_off = cut_off_from_first(routers)};
   std::vector<const MeshRouter*> changed;
   for (MeshRouter& router : routers) {
     const std::string& name = router.terms.name;

@@ -17,6 +17,7 @@ struct KeygenResult {
   std::vector<std::string> created;  // routers to install
   std::vector<std::string> updated;  // routers whose files changed: copy them again and reload
   size_t unchanged = 0;
+  std::vector<std::string> cut_off;  // routers that no links join to the first in the file
 };
 
 // Keeps every key and id that is already in `folder`, and reissues only the certificates whose terms changed.

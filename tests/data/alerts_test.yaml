@@ -42,6 +42,7 @@ tests:
       - {series: 'tallymesh_disk_failing{instance="a"}', values: 1x10}
       - {series: 'tallymesh_epochs_sealed_total{instance="a"}', values: 60x10}
       - {series: 'tallymesh_link_up{instance="a", neighbor="b"}', values: 0x10}
+      - {series: 'tallymesh_underlay_fault{instance="a", neighbor="b", kind="mtu"}', values: 1x10}
       - {series: 'tallymesh_kernel_drops_total{instance="a", reason="tun_overflow"}', values: 0+900x10}
       - {series: 'tallymesh_config_last_reload_successful{instance="a"}', values: 0x10}
     promql_expr_test:
@@ -54,5 +55,6 @@ tests:
           - {labels: '{alertname="TallymeshDiskFailing"}', value: 1}
           - {labels: '{alertname="TallymeshNotSealing"}', value: 1}
           - {labels: '{alertname="TallymeshLinkDown"}', value: 1}
+          - {labels: '{alertname="TallymeshUnderlayFault"}', value: 1}
           - {labels: '{alertname="TallymeshKernelDrops"}', value: 1}
           - {labels: '{alertname="TallymeshReloadFailed"}', value: 1}

@@ -138,5 +138,10 @@ TEST_F(KeygenTest, ACertificateFromAnotherOperatorIsRefused) {
   EXPECT_THAT([&] { config("a"); }, ThrowsMessage<BadInput>(HasSubstr("did not sign this certificate")));
 }
 
+TEST_F(KeygenTest, NamesTheRoutersThatNoLinksJoinToTheRest) {
+  EXPECT_THAT(run(kMesh).cut_off, IsEmpty());
+  EXPECT_THAT(run(absl::StrReplaceAll(kMesh, {{"  - {ends: [b, c]}\n", ""}})).cut_off, ElementsAre("c"));
+}
+
 }  // namespace
 }  // namespace tallymesh

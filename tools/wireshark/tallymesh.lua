@@ -241,6 +241,9 @@ local function show_sealed(datagram, tree)
 end
 
 local function show_datagram(tvb, tree)
+  if tvb:len() >= 8 and tvb:raw(0, 5) == "\0size" then
+    return (tvb(5, 1):uint() == 0 and "Size probe of " or "Answer to a size probe of ") .. tvb(6, 2):le_uint()
+  end
   local datagram = Reader.new(tvb, 0, tvb:len())
   local kind = datagram:show(tree, "type", 1)
   local from = "From " .. datagram:show(tree, "sender", 2) .. ": "

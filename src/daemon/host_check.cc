@@ -1,0 +1,54 @@
+#include "daemon/host_check.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+
+#include "daemon/underlay_watch.h"
+#include "wire/signed.h"
+
+namespace tallymesh {
+namespace {
+
+bool is_off(std::string setting) {
+  std::ranges::replace(setting, '.', '/');
+  return std::ifstream("/proc/sys/" + setting).get() == '0';
+}
+
+void check_forwarding(const DaemonConfig& config, std::vector<std::string>& warnings) {
+  const auto certificate = wire::peek<pb::Certificate>(config.router.certificate).value();
+  for (const auto& [family, setting] : {std::pair{'.', "net.ipv4.ip_forward"}, {':', "net.ipv6.conf.all.forwarding"}}) {
+    const auto is_of_family = [family](const std::string& prefix) { return prefix.find(family) != std::string::npos; };
+    if (std::ranges::none_of(certificate.prefixes(), is_of_family) || !is_off(setting)) continue;
+    warnings.push_back(fmt::format("{} is 0, so only this host itself can use the mesh; set it to 1", setting));
+  }
+}
+
+void check_routes(const DaemonConfig& config, std::vector<std::string>& warnings) {
+  wire::PrefixTable<wire::Prefix> routes;
+  for (const wire::Prefix& prefix : config.routes) routes.insert(prefix, prefix);
+  for (const auto& [name, endpoint] : config.neighbors) {
+    const auto route = routes.find(endpoint.address);
+    if (!route) continue;
+    warnings.push_back(
+        fmt::format("the route {} covers the address of {}, {}: whenever this host has no longer route to it, "
+                    "that link's datagrams go into the mesh itself. Narrow 'routes'",
+                    to_text(*route), name, to_text(endpoint.address)));
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> check_host(const DaemonConfig& config) {
+  std::vector<std::string> warnings;
+  if (!config.tun.empty()) {
+    check_forwarding(config, warnings);
+    check_routes(config, warnings);
+  }
+  for (const auto& [name, endpoint] : config.neighbors) {
+    if (auto fault = check_mtu(name, endpoint, config.router.datagram_bytes); !fault.empty()) warnings.push_back(fault);
+  }
+  return warnings;
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,118 @@
+#include "daemon/underlay_watch.h"
+
+#include <fmt/core.h>
+
+#include "base/codec.h"
+
+namespace tallymesh {
+namespace {
+
+constexpr std::string_view kProbeStart{"\0size", 5};
+constexpr size_t kAnswerSize = kProbeStart.size() + 1 + sizeof(uint16_t);
+constexpr Duration kNoticeableWait = 3ms;
+
+size_t headers_to(const Endpoint& neighbor) { return wire::is_ipv4(neighbor.address) ? 28 : 48; }
+
+std::string too_small(const std::string& name, size_t mtu, size_t needed, std::string_view effect) {
+  return fmt::format(
+      "the way to {} has an MTU of {}, and needs {}: larger datagrams are {}. Raise it, or lower "
+      "datagram_bytes by {} on every router",
+      name, mtu, needed, effect, needed - mtu);
+}
+
+std::string too_slow(const pb::Neighbor& neighbor, double bps) {
+  const double certified = static_cast<double>(neighbor.capacity_bps());
+  return fmt::format(
+      "the link to {} queues or loses datagrams at about {:.0f} Mbit/s, {}. Unless that router is short "
+      "of CPU, set capacity_mbps a little below the real rate",
+      neighbor.name(), bps / 1e6,
+      certified > 0 ? fmt::format("but is certified for {:g}", certified / 1e6) : "and has no certified capacity");
+}
+
+}  // namespace
+
+std::string check_mtu(const std::string& name, const Endpoint& neighbor, size_t datagram_bytes) {
+  const size_t needed = datagram_bytes + headers_to(neighbor);
+  const size_t mtu = known_path_mtu(neighbor).value_or(needed);
+  return mtu < needed ? too_small(name, mtu, needed, "fragmented") : "";
+}
+
+bool UnderlayWatch::on_receive(const Endpoint& from, Bytes datagram) {
+  Link& link = links_[from];
+  link.received.add(datagram.size());
+  if (datagram.size() < kAnswerSize || !as_text(datagram).starts_with(kProbeStart)) return true;
+  const size_t size = load<uint16_t>(&datagram[kProbeStart.size() + 1]);
+  const bool is_answer = datagram[kProbeStart.size()] != 0;
+  if (is_answer && link.sizes) link.sizes->on_answer(size);
+  if (!is_answer && size == datagram.size()) send_probe(from, size, true);
+  return false;
+}
+
+void UnderlayWatch::on_departure(const Endpoint& to, Duration wait) {
+  links_[to].waited_in_kernel |= wait > kNoticeableWait;
+}
+
+void UnderlayWatch::poll(Instant now, const std::function<pb::Status()>& status) {
+  if (now - polled_ < 1s) return;
+  const double elapsed = seconds(now - std::exchange(polled_, now));
+  const pb::Status known = status();
+  for (const pb::Neighbor& neighbor : known.neighbors()) {
+    const auto endpoint = config_.neighbors.find(neighbor.name());
+    if (endpoint != config_.neighbors.end()) look_at(neighbor, endpoint->second, elapsed);
+  }
+}
+
+void UnderlayWatch::look_at(const pb::Neighbor& neighbor, const Endpoint& endpoint, double seconds) {
+  Link& link = links_[endpoint];
+  const size_t wanted = config_.router.datagram_bytes;
+  const size_t headers = headers_to(endpoint);
+  const auto bps = [&](Traffic traffic) { return 8.0 * (traffic.bytes + traffic.datagrams * headers) / seconds; };
+  const Traffic sent = std::exchange(link.sent, {});
+  const uint64_t repairs = neighbor.datagrams_repaired() - std::exchange(link.repaired, neighbor.datagrams_repaired());
+  const RateWatch::Second second{static_cast<double>(neighbor.capacity_bps()),
+                                 bps(sent),
+                                 bps(std::exchange(link.received, {})),
+                                 std::min(1.0, static_cast<double>(repairs) / std::max(1.0, 1.0 * sent.datagrams)),
+                                 std::chrono::duration_cast<Duration>(neighbor.rtt_ms() * 1ms),
+                                 std::exchange(link.waited_in_kernel, false)};
+  if (!link.sizes) link.sizes.emplace(wanted);
+  if (repairs > 0) link.sizes->doubt();
+  if (neighbor.rtt_ms() > 0) {  // it has a session
+    link.rate.on_second(second);
+    for (const size_t size : link.sizes->next_round()) send_probe(endpoint, size, false);
+  }
+  const auto limit = link.sizes->limit();
+  const auto full_at = link.rate.full_at_bps();
+  note(link, "mtu",
+       limit ? too_small(neighbor.name(), *limit + headers, wanted + headers, "lost")
+             : check_mtu(neighbor.name(), endpoint, wanted));
+  note(link, "rate", full_at ? too_slow(neighbor, *full_at) : "");
+}
+
+// Each by itself, as a train could cross a virtual link whole.
+void UnderlayWatch::send_probe(const Endpoint& to, size_t size, bool is_answer) {
+  Buffer datagram(kProbeStart.begin(), kProbeStart.end());
+  put<uint8_t>(datagram, is_answer);
+  put<uint16_t>(datagram, size);
+  if (!is_answer) datagram.resize(size);
+  socket_.flush();
+  socket_.send(to, datagram);
+  socket_.flush();
+}
+
+void UnderlayWatch::note(Link& link, const std::string& kind, const std::string& fault) {
+  if (fault.empty()) return void(link.faults.erase(kind));
+  if (link.faults.insert_or_assign(kind, fault).second) raise_alarm_(fault);
+}
+
+std::vector<UnderlayFault> UnderlayWatch::faults() const {
+  std::vector<UnderlayFault> faults;
+  for (const auto& [name, endpoint] : config_.neighbors) {
+    const auto link = links_.find(endpoint);
+    if (link == links_.end()) continue;
+    for (const auto& [kind, detail] : link->second.faults) faults.push_back({name, kind, detail});
+  }
+  return faults;
+}
+
+}  // namespace tallymesh

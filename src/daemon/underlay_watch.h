@@ -1,0 +1,63 @@
+// Runs underlay.h for each neighbour, and puts what it finds into words.
+//
+//   size probe:  0x00 "size" | 0 | the datagram's size (2) | zeros
+//   its answer:  0x00 "size" | 1 | that size (2)
+//
+// Neither is authenticated: a forged one can only raise or hide an alarm.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+
+#include "daemon/process.h"
+#include "daemon/underlay.h"
+#include "operator/daemon_config.h"
+
+namespace tallymesh {
+
+// Empty unless the kernel knows that datagrams of this size do not fit the way to that neighbour.
+std::string check_mtu(const std::string& name, const Endpoint& neighbor, size_t datagram_bytes);
+
+class UnderlayWatch {
+ public:
+  UnderlayWatch(const DaemonConfig& config, UdpSocket& socket, std::function<void(const std::string&)> raise_alarm)
+      : config_(config), socket_(socket), raise_alarm_(std::move(raise_alarm)) {}
+
+  // These three take only neighbours' addresses.
+  void on_send(const Endpoint& to, size_t size) { links_[to].sent.add(size); }
+  // False for a probe or its answer, which are not for the router.
+  bool on_receive(const Endpoint& from, Bytes datagram);
+  void on_departure(const Endpoint& to, Duration wait);
+
+  void poll(Instant now, const std::function<pb::Status()>& status);
+  std::vector<UnderlayFault> faults() const;
+
+ private:
+  struct Traffic {
+    uint64_t datagrams = 0;
+    uint64_t bytes = 0;
+    void add(size_t size) { ++datagrams, bytes += size; }
+  };
+  struct Link {
+    Traffic sent;  // these three count since the last poll
+    Traffic received;
+    bool waited_in_kernel = false;
+    uint64_t repaired = 0;
+    std::optional<SizeSearch> sizes;
+    RateWatch rate;
+    std::map<std::string, std::string> faults;  // by kind
+  };
+
+  void look_at(const pb::Neighbor& neighbor, const Endpoint& endpoint, double seconds);
+  void send_probe(const Endpoint& to, size_t size, bool is_answer);
+  void note(Link& link, const std::string& kind, const std::string& fault);
+
+  const DaemonConfig& config_;
+  UdpSocket& socket_;
+  std::function<void(const std::string&)> raise_alarm_;
+  absl::flat_hash_map<Endpoint, Link> links_;
+  Instant polled_{};
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,62 @@
+#include "daemon/underlay.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace tallymesh {
+namespace {
+
+template <typename Arrives>
+void probe(SizeSearch& search, int rounds, Arrives arrives) {
+  for (int round = 0; round < rounds; ++round) {
+    for (const size_t size : search.next_round()) {
+      if (arrives(size)) search.on_answer(size);
+    }
+  }
+}
+
+TEST(SizeSearch, FindsEveryLimitExactlyAndNoticesWhenItIsGone) {
+  for (size_t limit = 512; limit < 1472; ++limit) {
+    SizeSearch search(1472);
+    probe(search, 20, [&](size_t size) { return size <= limit; });
+    ASSERT_EQ(search.limit(), limit);
+    probe(search, 1, [](size_t) { return true; });
+    ASSERT_FALSE(search.limit());
+    ASSERT_TRUE(search.next_round().empty());
+  }
+}
+
+TEST(SizeSearch, TakesNeitherLossNorSilenceForALimit) {
+  std::mt19937 random(1);
+  SizeSearch search(1472);
+  probe(search, 100, [](size_t) { return false; });
+  for (int round = 0; round < 3600; ++round) {
+    ASSERT_FALSE(search.limit());
+    search.doubt();
+    probe(search, 1, [&](size_t) { return random() % 10 >= 3; });
+  }
+}
+
+std::optional<double> after(int count, const RateWatch::Second& second) {
+  RateWatch watch;
+  watch.on_second({.round_trip = 10ms});
+  for (int i = 0; i < count; ++i) watch.on_second(second);
+  return watch.full_at_bps();
+}
+
+TEST(RateWatch, NamesWhatALinkCarriesWhileItKeepsQueueingOrLosing) {
+  EXPECT_EQ(after(5, {.capacity_bps = 100e6, .sent_bps = 50e6, .round_trip = 60ms}), 50e6);
+  EXPECT_EQ(after(5, {.capacity_bps = 100e6, .sent_bps = 100e6, .repaired_share = 0.5, .round_trip = 10ms}), 50e6);
+  EXPECT_EQ(after(5, {.sent_bps = 50e6, .round_trip = 60ms}), 50e6);
+}
+
+TEST(RateWatch, SaysNothingOfABurstALinkAtItsCapacityOrAQueueTheOtherWay) {
+  EXPECT_FALSE(after(4, {.capacity_bps = 100e6, .sent_bps = 50e6, .round_trip = 60ms}));
+  EXPECT_FALSE(after(60, {.capacity_bps = 100e6, .sent_bps = 99e6, .round_trip = 60ms}));
+  EXPECT_FALSE(after(60, {.capacity_bps = 100e6, .sent_bps = 3e6, .received_bps = 99e6, .round_trip = 60ms}));
+  EXPECT_FALSE(after(60, {.capacity_bps = 100e6, .sent_bps = 50e6, .round_trip = 12ms}));
+}
+
+}  // namespace
+}  // namespace tallymesh

@@ -1,0 +1,95 @@
+"""Hosts and networks that are not as the configuration says, and what the operator is told of them."""
+import re
+import statistics
+import subprocess
+
+import pytest
+from namespaces import eventually, needs_root
+from plain_mesh import BIN, Mesh
+
+pytestmark = needs_root
+
+
+def check(router):
+    return router.host.run(f"{BIN}/tallyd --check --config {router.config}")
+
+
+def fault(router, kind):
+    return next((fault["detail"] for fault in router.status()["process"]["underlay"] if fault["kind"] == kind), None)
+
+
+def start_bulk_tcp(source, destination):
+    destination.host.start("iperf3", "--server", "--one-off", stdout=subprocess.DEVNULL)
+    eventually(lambda: destination.host.run("ss -Hltn sport = 5201"), "iperf3 to listen")
+    flags = f"-C cubic -t 100 -B {source.address} -c {destination.address}"
+    source.host.start("iperf3", *flags.split(), stdout=subprocess.DEVNULL)
+
+
+def slow_down(router, towards):
+    router.host.run(f"tc qdisc add dev to-{towards} root tbf rate 20mbit burst 16k latency 200ms")
+
+
+def test_the_check_warns_of_forwarding_switched_off_and_of_routes_that_cover_the_underlay(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        mesh.entry("b")["settings"] = {"routes": ["198.0.0.0/8"]}
+        mesh.keygen()
+        mesh["a"].host.run("sysctl -qw net.ipv4.ip_forward=0 net.ipv6.conf.all.forwarding=0")
+        assert "net.ipv4.ip_forward is 0" in check(mesh["a"]) and "ipv6.conf.all.forwarding is 0" in check(mesh["a"])
+        mesh["a"].host.run("sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1")
+        assert "warning" not in check(mesh["a"])
+        assert "the route 198.0.0.0/8 covers the address of a, 198.18.1.1" in check(mesh["b"])
+
+
+def test_keygen_warns_of_a_disconnected_mesh(tmp_path, capfd):
+    with Mesh(tmp_path, {"a-b": 1, "c-d": 1}) as mesh:
+        mesh.keygen()
+    assert "disconnected: no links join its first router to c, d" in capfd.readouterr().err
+
+
+def test_a_device_with_a_smaller_mtu_is_named_and_tcp_still_flows(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        a, b = mesh
+        a.host.run("ip link set to-b mtu 1400")
+        mesh.start()
+        said = "the way to b has an MTU of 1400, and needs 1500"
+        assert said in check(a) and said in eventually(lambda: fault(a, "mtu"), "the fault")
+        assert said in a.host.run(f"cd {a.folder}; {BIN}/tally show neighbors --socket control.sock")
+        start_bulk_tcp(a, b)
+        eventually(lambda: b.status()["counters"]["packets_delivered"] > 10_000, "TCP to flow in fragments")
+        a.host.run("ip link set to-b mtu 1500")
+        eventually(lambda: not fault(a, "mtu"), "the fault to clear")
+
+
+def test_a_way_that_loses_large_datagrams_in_silence_is_named_with_its_mtu(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        a, b = mesh
+        b.host.run("nft 'add table ip t; add chain ip t c { type filter hook input priority 0; ip length > 1420 drop; }'")
+        mesh.start()
+        assert "the way to b has an MTU of 1420" in eventually(lambda: fault(a, "mtu"), "the fault")
+        assert "MTU of 1420" in eventually(lambda: a.events("alarm"), "the alarm")[0]["detail"] and not fault(b, "mtu")
+
+
+@pytest.mark.parametrize("slow", ["a", "b"], ids=["at_the_ingress", "in_transit"])
+def test_a_link_slower_than_its_capacity_is_named_with_its_rate(tmp_path, slow):
+    with Mesh(tmp_path, {"a-b": 1, "b-c": 1}) as mesh:
+        towards = {"a": "b", "b": "c"}[slow]
+        mesh.description["links"]["ab".index(slow)]["capacity_mbps"] = 100
+        slow_down(mesh[slow], towards)
+        mesh.start()
+        start_bulk_tcp(mesh["a"], mesh["c"])
+        said = eventually(lambda: fault(mesh[slow], "rate"), "the fault", 60)
+        rate = re.match(rf"the link to {towards} .* about (\d+) Mbit/s, but is certified for 100\.", said)
+        assert 10 <= int(rate[1]) <= 25 and not fault(mesh[towards], "rate")
+
+
+@pytest.mark.alone
+def test_tcp_does_not_fill_the_kernels_queue_for_a_link_without_a_capacity(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        a, b = mesh
+        slow_down(a, "b")
+        mesh.start()
+        start_bulk_tcp(a, b)
+        eventually(lambda: b.status()["counters"]["packets_delivered"] > 3000, "TCP to get going")
+        times = re.findall(r"time=([\d.]+)", a.host.run(f"ping -c 100 -i 0.02 -I {a.address} {b.address}"))
+        assert statistics.median(map(float, times)) < 50  # the queue holds 200 ms
+        assert a.status()["process"]["kernel_drops"]["early_drop"] > 0
