@@ -33,7 +33,7 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
                                      topology.name_of(neighbor), seconds(offset)));
           }),
       ledger(self, clock, counters, *this),
-      ledger_sync(ledger, links, clock, counters),
+      ledger_sync(ledger, links, clock, counters, [this](const std::string& id) { journal.record("announced", id); }),
       flooding(self, clock, counters, links, topology, ledger.excluded()),
       table(self.id(), clock, counters, topology, ledger.excluded()),
       steering(self, clock, random, table,
@@ -192,7 +192,9 @@ void Router::Parts::store(uint64_t ticket, const std::string& key, const std::st
   host.store(ticket, key, value);
 }
 
+// `stored` is logged on the disk's word and `announced` on the link's, so that the log would show a wrong order.
 void Router::Parts::on_stored(uint64_t ticket) {
+  for (const std::string& id : ledger.ids_written_by(ticket)) journal.record("stored", id);
   ledger.on_stored(ticket);
   if (has_failed && ledger.is_stored(ledger.last_ticket())) {
     has_failed = false;
@@ -216,12 +218,9 @@ void Router::Parts::leave() {
 }
 
 void Router::Parts::on_durable(const verdict::Record& record, RouterId from, const verdict::ExcludedSet& before) {
-  const std::string id = record.id();
   readiness_.on_record();
-  journal.record("stored", id);
   ledger_sync.announce(record, from);
-  journal.record("announced", id);
-  obey(before, id);
+  obey(before, record.id());
   if (ledger_sync.shows_author_faulty(record) && !links.strain().is_overloaded()) {
     ledger.declare({self.id(), record.author()}, verdict::Verdict::kLossy, "its verdicts come too late or too often");
   }

@@ -90,6 +90,14 @@ bool Ledger::holds(const std::string& key, Epoch epoch) const {
   return same && same->epoch <= epoch;
 }
 
+std::vector<std::string> Ledger::ids_written_by(uint64_t ticket) const {
+  std::vector<std::string> ids;
+  for (const Pending& pending : pending_) {
+    if (pending.ticket <= ticket) ids.push_back(pending.record.id());
+  }
+  return ids;
+}
+
 void Ledger::on_stored(uint64_t ticket) {
   stored_ticket_ = std::max(stored_ticket_, ticket);
   std::vector<Pending> durable;

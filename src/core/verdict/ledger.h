@@ -39,6 +39,8 @@ class Ledger {
   std::optional<Reject> submit(Record record, RouterId from);
   // Attaches the certificates that this router knows. False if it lacks one.
   bool complete(pb::Record& message) const;
+  // Of the records that are waiting for the disk to confirm this ticket, or an earlier one.
+  std::vector<std::string> ids_written_by(uint64_t ticket) const;
   void on_stored(uint64_t ticket);
   // Seals epochs.
   void poll();

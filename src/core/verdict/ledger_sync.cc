@@ -96,6 +96,8 @@ bool LedgerSync::put_off(RouterId from, const Record& record) {
 }
 
 void LedgerSync::announce(const Record& record, RouterId except) {
+  std::erase_if(unannounced_, [&](const std::string& key) { return !ledger_.records().contains(key); });
+  unannounced_.insert(record.key);
   Source& source = sources_[source_of(record)];
   source.relays.take(clock_.now()) ? owe_to_all(record, except) : void(source.held.insert(record.key));
   if (record.kind != Record::Kind::kPardon) return;
@@ -170,6 +172,7 @@ void LedgerSync::serve(link::Link& link, Peer& peer) {
       message.set_abridged(owed.key());
     }
     links_.send(link.neighbor(), message);
+    if (unannounced_.erase(owed.key())) on_announced_(record->second.id());
   }
   if (peer.owed.empty() && peer.owes_end_mark) {
     pb::Control message;

@@ -10,8 +10,11 @@ namespace tallymesh::verdict {
 
 class LedgerSync {
  public:
-  LedgerSync(Ledger& ledger, link::Links& links, const Clock& clock, Counters& counters)
-      : ledger_(ledger), links_(links), clock_(clock), counters_(counters) {}
+  // Called as a new record first goes onto a link.
+  using OnAnnounced = std::function<void(const std::string& id)>;
+
+  LedgerSync(Ledger& ledger, link::Links& links, const Clock& clock, Counters& counters, OnAnnounced on_announced)
+      : ledger_(ledger), links_(links), clock_(clock), counters_(counters), on_announced_(std::move(on_announced)) {}
 
   // Starts afresh with this neighbour, and adds our records to the inventory for it.
   void open(RouterId neighbor, pb::Inventory& inventory);
@@ -60,6 +63,8 @@ class LedgerSync {
   link::Links& links_;
   const Clock& clock_;
   Counters& counters_;
+  OnAnnounced on_announced_;
+  std::set<std::string> unannounced_;  // keys
   std::map<RouterId, Peer> peers_;
   std::map<std::string, Source> sources_;
   std::map<RouterId, Conduct> conduct_;  // of neighbours
