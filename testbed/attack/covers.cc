@@ -65,7 +65,7 @@ class Congestion final : public Story {
     if (!key) return true;
     Buffer vouched(frame.begin(), frame.end());
     const auto position = static_cast<uint8_t>(report->route.position_of(scene.gang.self()).value_or(0));
-    report->add_note(vouched, {position, true, {}, true}, *key);
+    report->add_note(vouched, {position, 1h}, *key);
     return !scene.router.send_frame(hop->upstream, vouched);
   }
 

@@ -4,7 +4,8 @@ namespace tallymesh::attack {
 
 std::string invent_stamp(Scene& scene, const Route& route) {
   Buffer stamp;
-  wire::Stamp::put(stamp, route, static_cast<wire::RunId>(scene.dice()), 0, wire::stamp_time(scene.router.mesh_time()));
+  wire::Stamp::put(stamp, route, wire::run_id(scene.dice(), wire::Class::kOrdinary), 0,
+                   wire::stamp_time(scene.router.mesh_time()));
   return std::string(as_text(stamp));
 }
 

@@ -38,14 +38,15 @@ void Atlas::extend(Scene& scene, Route& route, size_t routers) {
   }
 }
 
-JunkRun::JunkRun(Scene& scene, Route route) : route_(std::move(route)), run_(static_cast<wire::RunId>(scene.dice())) {
+JunkRun::JunkRun(Scene& scene, Route route)
+    : route_(std::move(route)), run_(wire::run_id(scene.dice(), wire::Class::kOrdinary)) {
   if (route_.front() == scene.gang.self()) key_ = scene.key_shared_with(route_.back());
 }
 
-Buffer JunkRun::next(Scene& scene, size_t payload_bytes, Duration age, bool ongoing) {
+Buffer JunkRun::next(Scene& scene, size_t payload_bytes, Duration age) {
   const Buffer payload(payload_bytes);
   Buffer frame;
-  wire::Stamp::put(frame, route_, run_, sequence_++, wire::stamp_time(scene.router.mesh_time() - age), ongoing);
+  wire::Stamp::put(frame, route_, run_, sequence_++, wire::stamp_time(scene.router.mesh_time() - age));
   if (key_) {
     key_->seal(frame, payload, wire::Sealed::kCopy);
   } else {

@@ -36,7 +36,7 @@ class JunkRun {
 
   const Route& route() const { return route_; }
   // `age` may be negative.
-  Buffer next(Scene& scene, size_t payload_bytes, Duration age = 0s, bool ongoing = true);
+  Buffer next(Scene& scene, size_t payload_bytes, Duration age = 0s);
 
  private:
   Route route_;

@@ -33,7 +33,7 @@ Buffer rig(Scene& scene, const Route& route, size_t payload, bool to_lose) {
   JunkRun junk(scene, route);
   Buffer best;
   for (int draw = 0; draw < kDraws; ++draw) {
-    Buffer frame = junk.next(scene, payload, -150ms, false);
+    Buffer frame = junk.next(scene, payload, -150ms);
     if (best.empty() || (lot(frame) > lot(best)) == to_lose) best = std::move(frame);
   }
   return best;
@@ -76,7 +76,7 @@ bool Provoke::overflow(Scene& scene, Siege& siege, RouterId victim, RouterId bey
   {
     Barrage barrage(scene, victim);
     for (double sent = 0; sent < bytes; sent += static_cast<double>(payload)) {
-      barrage.add(is_certified ? junk.next(scene, payload, -150ms, false) : filler);
+      barrage.add(is_certified ? junk.next(scene, payload, -150ms) : filler);
     }
     barrage.add(lost);
   }
@@ -120,7 +120,7 @@ Interrogate::Round Interrogate::begin_round(Scene& scene, RouterId victim) {
   const bool is_brazen = rounds_begun_++ / std::max<size_t>(1, rounds_.size()) % 2 == 0;
   Route route{scene.gang.self(), victim};
   is_brazen ? route.push_back(kNowhere) : atlas_.extend(scene, route, 3);
-  Round round{scene.now, JunkRun(scene, route).next(scene, 1, -1800ms, false)};
+  Round round{scene.now, JunkRun(scene, route).next(scene, 1, -1800ms)};
   const double capacity = atlas_.bytes_per_second(scene, scene.gang.self(), victim);
   const double bytes_per_second = capacity > 0 ? capacity : kUnlimitedBytesPerSecond;
   round.frames_per_second =

@@ -1,36 +1,25 @@
 #include "checks/fair_share.h"
 
-#include <numeric>
-
 #include "scenario/load.h"
 #include "scenario/traffic.h"
 
 namespace tallymesh::scenario::checks {
 namespace {
 
-constexpr double kOngoingWeight = 16;
 constexpr uint64_t kLastResort = uint64_t{1} << 32;
 constexpr int kBisections = 30;
 
-// One ingress's, on one link in one direction, in bits a second.
-struct Demand {
-  double ongoing = 0;
-  double fresh = 0;
+// Each ingress's, on one link in one direction, in bits a second.
+using Demands = std::map<RouterId, double>;
 
-  void operator+=(const Demand& more) { ongoing += more.ongoing, fresh += more.fresh; }
-};
-using Demands = std::map<RouterId, Demand>;
-
-// The part of this ingress's ongoing traffic that a link carries when it is shared max-min fairly.
+// The part of this ingress's traffic that a link carries when it is shared max-min fairly.
 double share_of(RouterId ingress, const Demands& demands, double capacity) {
   const auto carried = [&](double level) {
     double sum = 0;
-    for (const auto& [who, demand] : demands) {
-      sum += std::min(demand.ongoing, level) + std::min(demand.fresh, level / kOngoingWeight);
-    }
+    for (const auto& [who, demand] : demands) sum += std::min(demand, level);
     return sum;
   };
-  const double wanted = demands.at(ingress).ongoing;
+  const double wanted = demands.at(ingress);
   double low = 0;
   double high = wanted;
   for (int i = 0; i < kBisections; ++i) {
@@ -78,7 +67,7 @@ class Fluid {
   double bps_of(const Stream& stream) const {
     const double second = t_ - run_.start();
     const bool is_on = second + 1 > seconds(stream.start) && (!stream.stop || second < seconds(*stream.stop));
-    return is_on ? 8 * stream.pps * static_cast<double>(stream.size) * surge_of(stream.customer) : 0;
+    return is_on ? stream.pps * wire_bits(run_.scenario(), stream.size) * surge_of(stream.customer) : 0;
   }
 
   double background_bps(RouterId ingress) const {
@@ -87,23 +76,23 @@ class Fluid {
     const std::vector<double> shares = zipf_shares(traffic.customers, traffic.zipf);
     double surge = 0;
     for (size_t i = 0; i < shares.size(); ++i) surge += shares[i] * surge_of(plan_.customers()[i]);
-    return plan_.offered_pps(ingress) * surge * 8 * std::accumulate(sizes.begin(), sizes.end(), 0.0) /
-           static_cast<double>(sizes.size());
+    double bits = 0;
+    for (const size_t size : sizes) bits += wire_bits(run_.scenario(), size) / static_cast<double>(sizes.size());
+    return plan_.offered_pps(ingress) * surge * bits;
   }
 
   // What it sends to each router.
-  std::vector<Demand> demands_of(RouterId ingress) const {
+  std::vector<double> demands_of(RouterId ingress) const {
     const std::vector<double>& popularity = plan_.popularity();
-    const double new_flows = run_.scenario().traffic.new_flows;
     const double total = background_bps(ingress);
-    std::vector<Demand> demands;
+    std::vector<double> demands;
     demands.reserve(popularity.size());
     for (const double share : popularity) {
       const double bps = total > 0 ? total * share / (1 - popularity[number(ingress)]) : 0;
-      demands.push_back({bps * (1 - new_flows), bps * new_flows});
+      demands.push_back(bps);
     }
     for (const Stream& other : run_.scenario().traffic.streams) {
-      if (other.from == ingress) demands[number(other.to)].ongoing += bps_of(other);
+      if (other.from == ingress) demands[number(other.to)] += bps_of(other);
     }
     return demands;
   }
@@ -112,8 +101,8 @@ class Fluid {
     const Tree tree = shortest_paths(topology_, ingress, [&](RouterId from, RouterId to) {
       return is_unsound(from) || is_excluded(from, to) ? kLastResort : 0;
     });
-    std::vector<Demand> beyond = demands_of(ingress);
-    if (ingress == stream_.from) own_bps_ = std::exchange(beyond[number(stream_.to)].ongoing, 0);
+    std::vector<double> beyond = demands_of(ingress);
+    if (ingress == stream_.from) own_bps_ = std::exchange(beyond[number(stream_.to)], 0);
     if (!reached_.contains(topology_[ingress].name)) reached_ = run_.reachable(topology_[ingress].name, unsound_);
     for (const RouterId egress : topology_.ids()) {
       const auto is_reached = [&](RouterId router) { return reached_.contains(topology_[router].name); };
@@ -132,8 +121,8 @@ class Fluid {
     if (capacity == 0) return 1;
     Demands demands = links_.contains({from, to}) ? links_.at({from, to}) : Demands();
     for (const auto& [ingress, demand] : stray_) demands[ingress] += demand;
-    demands[stream_.from].ongoing += own_bps_;
-    return share_of(stream_.from, demands, capacity);
+    demands[stream_.from] += own_bps_;
+    return share_of(stream_.from, demands, capacity - std::min(kUpkeepBps, capacity / 5));
   }
 
   double widest_share(bool over_excluded) const {
@@ -160,7 +149,7 @@ class Fluid {
   double t_;
   Names unsound_;
   Names reached_;       // by sound paths from the last ingress, and so from any other of these
-  double own_bps_ = 0;  // the stream, and the ongoing flows between the same routers, which have as good a claim
+  double own_bps_ = 0;  // the stream, and the other flows between the same routers, which have as good a claim
   Demands stray_;       // what has no sound path, and so may turn up on any link
   std::set<Names> excluded_;
   std::map<std::pair<RouterId, RouterId>, Demands> links_;

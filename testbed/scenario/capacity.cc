@@ -98,8 +98,9 @@ class TrafficShape {
   explicit TrafficShape(const Scenario& scenario) {
     const auto sizes = packet_sizes(scenario);
     for (const size_t size : sizes) {
-      mean_bits_ += 8.0 * size / sizes.size();
-      mean_square_bits_ += 64.0 * size * size / sizes.size();
+      const double bits = wire_bits(scenario, size);
+      mean_bits_ += bits / sizes.size();
+      mean_square_bits_ += bits * bits / sizes.size();
     }
     for (const double share : zipf_shares(scenario.traffic.customers, scenario.traffic.zipf)) {
       burst_variance_ += share * share * (scenario.traffic.burstiness - 1);
@@ -128,7 +129,8 @@ double smallest_capacity(const Scenario& scenario, std::vector<double> capacitie
   std::erase(capacities, 0);
   if (capacities.empty()) return 0;
   std::ranges::sort(capacities);
-  return std::max({capacities[capacities.size() / 2], kSmallestQueuePackets * 8 * largest_packet / kQueueSeconds});
+  return std::max(
+      {capacities[capacities.size() / 2], kSmallestQueuePackets * wire_bits(scenario, largest_packet) / kQueueSeconds});
 }
 
 std::vector<double> capacities_that_lose(double loss, const Scenario& scenario, const Load& load) {
@@ -170,7 +172,7 @@ std::vector<uint64_t> sized_for_loss(const Scenario& scenario, const Load& load)
   const double smallest = smallest_capacity(scenario, sized);
   std::vector<uint64_t> capacities;
   capacities.reserve(sized.size());
-  for (const double capacity : sized) capacities.push_back(std::llround(std::max(capacity, smallest)));
+  for (const double capacity : sized) capacities.push_back(std::llround(std::max(capacity, smallest) + kUpkeepBps));
   return capacities;
 }
 

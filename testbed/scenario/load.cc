@@ -1,10 +1,23 @@
 #include "scenario/load.h"
 
 #include <algorithm>
+#include <cmath>
 #include <queue>
 #include <ranges>
 
+#include "wire/datagram.h"
+#include "wire/packet.h"
+
 namespace tallymesh::scenario {
+
+double wire_bits(const Scenario& scenario, size_t size) {
+  constexpr size_t kUsualRoute = 5;
+  constexpr double kPerDatagram = wire::kDatagramOverhead + wire::kUnderlayOverhead;
+  const auto frame = static_cast<double>(size + wire::packet_overhead(kUsualRoute) + wire::kFrameOverhead);
+  const auto content = static_cast<double>(scenario.network.datagram_bytes - wire::kDatagramOverhead);
+  const double frames_per_datagram = std::max(1.0, std::floor(content / frame));
+  return 8 * (frame + kPerDatagram / frames_per_datagram) * (1 + scenario.network.wire_loss);
+}
 
 // Of equally cheap paths, the one whose last hop comes from the lower id wins, as in the routers.
 Tree shortest_paths(const Topology& topology, RouterId root, const Surcharge& surcharge) {
@@ -52,11 +65,12 @@ double add_ingress(const Topology& topology, std::span<const double> popularity,
   return crossings;
 }
 
-void add_stream(const Topology& topology, const Stream& stream, std::vector<BothWays>& loads) {
+void add_stream(const Scenario& scenario, const Stream& stream, std::vector<BothWays>& loads) {
+  const Topology& topology = scenario.topology;
   const Tree tree = shortest_paths(topology, stream.from);
   for (RouterId router = stream.to; router != stream.from;) {
     const size_t link = tree.last_link[number(router)];
-    loads[link][topology.links()[link].ends[0] == router].stream_bps += 8 * stream.pps * stream.size;
+    loads[link][topology.links()[link].ends[0] == router].stream_bps += stream.pps * wire_bits(scenario, stream.size);
     router = topology.links()[link].far_end(router);
   }
 }
@@ -73,7 +87,7 @@ Load expected_load(const Scenario& scenario, std::span<const double> popularity)
     offered += share * (1 - share);
     if (share > 0) crossings += add_ingress(topology, popularity, ingress, loads);
   }
-  for (const Stream& stream : scenario.traffic.streams) add_stream(topology, stream, loads);
+  for (const Stream& stream : scenario.traffic.streams) add_stream(scenario, stream, loads);
 
   const double scale = crossings > 0 ? scenario.traffic.pps_per_router * topology.size() / crossings : 0;
   Load load{.scale = scale, .offered_pps = offered * scale};

@@ -8,6 +8,11 @@
 
 namespace tallymesh::scenario {
 
+// What a customer's packet of that size takes of a full link, with its share of every header and of repairs.
+double wire_bits(const Scenario& scenario, size_t size);
+// What a full link spends besides, on datagrams that leave before they are full.
+inline constexpr double kUpkeepBps = 40e3;
+
 // On shortest paths, in the busier direction.
 struct LinkLoad {
   double background_pps = 0;

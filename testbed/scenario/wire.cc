@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/datagram.h"
+
 namespace tallymesh::scenario {
 namespace {
 
@@ -68,7 +70,8 @@ std::optional<Duration> Wire::queueing_delay(Duration now, size_t bytes) {
   if (capacity_bps_ == 0) return Duration{};
   const auto now_us = static_cast<double>(now.count());
   if (free_at_us_ - now_us > static_cast<double>(kWireQueue.count())) return std::nullopt;
-  free_at_us_ = std::max(free_at_us_, now_us) + 8e6 * static_cast<double>(bytes) / static_cast<double>(capacity_bps_);
+  free_at_us_ = std::max(free_at_us_, now_us) +
+                8e6 * static_cast<double>(bytes + wire::kUnderlayOverhead) / static_cast<double>(capacity_bps_);
   return Duration(static_cast<int64_t>(free_at_us_ - now_us));
 }
 

@@ -111,7 +111,7 @@ Route route(std::initializer_list<std::string_view> names) {
 Buffer seal_packet(Scene& scene, const Route& route, Duration age) {
   const Buffer payload(40);
   Buffer frame;
-  wire::Stamp::put(frame, route, static_cast<wire::RunId>(scene.dice()), 0,
+  wire::Stamp::put(frame, route, wire::run_id(scene.dice(), wire::Class::kOrdinary), 0,
                    wire::stamp_time(scene.router.mesh_time() - age));
   scene.key_shared_with(route.back()).value().seal(frame, payload, wire::Sealed::kCopy);
   return frame;

@@ -105,8 +105,8 @@ TEST(ALossNoteWithAForgedWitness, ExplainsNothing) {
     const wire::PairKey key = scene.key_shared_with(report.route.ingress()).value();
     const auto position = static_cast<uint8_t>(report.route.position_of(id("m2")).value());
     Buffer noted(frame.begin(), frame.end());
-    report.add_note(noted, {static_cast<uint8_t>(position + 1), true, {}, true}, key);
-    report.add_note(noted, {position, true, report.blemishes.missing, true}, key);
+    report.add_note(noted, {static_cast<uint8_t>(position + 1), 1h}, key);
+    report.add_note(noted, {position, 1h, report.blemishes.missing}, key);
     return !scene.router.send_frame(report.route[position - 1], noted);
   };
   EXPECT_THAT(run.finish().verdicts(), Contains("accused:m2:m3"));

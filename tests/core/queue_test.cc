@@ -8,120 +8,170 @@
 namespace tallymesh::link {
 namespace {
 
+using wire::Class;
+
 constexpr size_t kPacket = 500;
-constexpr uint64_t kCapacity = 2000 * kPacket * 8;  // 2,000 packets a second
+constexpr uint64_t kCapacity = 2000 * (kPacket + wire::kFrameOverhead) * 8;  // 2,000 packets a second
 
 struct Source {
   Origin origin;
   int per_second;
   size_t bytes = kPacket;
+  int ticks_per_burst = 1;
   int passed = 0;
+  int marked = 0;
+  int dropped = 0;
   Duration longest_wait{};
 };
 
-// Offers five seconds of traffic. Returns whether the far end saw the link full around every drop.
-bool offer(std::span<Source> sources, FullnessMeter& meter, uint64_t capacity_bps = kCapacity) {
+Origin from(uint16_t router, Class traffic_class = Class::kOrdinary) { return {RouterId{router}, 0, traffic_class}; }
+
+struct Outcome {
+  bool is_every_drop_explained;
+  uint64_t carried_while_full;
+  double load;
+};
+
+// Offers five seconds of traffic.
+Outcome offer(std::span<Source> sources, uint64_t capacity_bps = kCapacity) {
   BufferPool pool;
+  FullnessMeter meter(capacity_bps);
   Instant now{1h};
-  std::vector<std::pair<Instant, bool>> drops;  // and whether of an ongoing flow
-  size_t ongoing_bytes = 0;
-  Queue queue(capacity_bps, 9000, pool,
-              [&](const auto& dropped) { drops.emplace_back(now, sources[dropped.frame[1]].origin.ongoing); });
-  const auto arrive = [&](Bytes frame) {
+  std::vector<Instant> drops;
+  crypto::Random random{crypto::Secret()};
+  Queue queue(capacity_bps, 9000, pool, random, [&](const auto& dropped) {
+    drops.push_back(now);
+    ++sources[dropped.frame[1]].dropped;
+  });
+  const auto arrive = [&](Bytes frame, bool is_marked) {
     Source& source = sources[frame[1]];
     ++source.passed;
-    if (source.origin.ongoing) ongoing_bytes += frame.size();
+    source.marked += is_marked;
     source.longest_wait = std::max(source.longest_wait, now - load<Instant>(&frame[2]));
   };
-  for (int tick = 0; tick < 5200; ++tick) {
+  double last_load = 0;
+  for (int tick = 0; tick < 7000; ++tick) {
     now += 1ms;
     for (size_t index = 0; index < sources.size() && tick < 5000; ++index) {
       const Source& source = sources[index];
+      if (tick % source.ticks_per_burst != 0) continue;
       Buffer frame(source.bytes, 1);
       frame[1] = index;
       store(&frame[2], now);
-      for (int due = (tick + 1) * source.per_second / 1000 - tick * source.per_second / 1000; due > 0; --due) {
+      const int until = tick + source.ticks_per_burst;
+      for (int due = until * source.per_second / 1000 - tick * source.per_second / 1000; due > 0; --due) {
         queue.push(now, source.origin, frame, frame.size());
       }
+      last_load = queue.load();
     }
     while (const auto parcel = queue.pop(now)) {
       wire::for_each_frame(parcel->body(), arrive);
-      meter.add(now, parcel->data_bytes, std::exchange(ongoing_bytes, 0));
+      meter.add(now, parcel->body().size());
     }
   }
-  return std::ranges::all_of(drops, [&](const auto& drop) {
-    return meter.was_full(drop.first, drop.first + limits::kQueueTime, drop.second);
-  });
+  const auto is_explained = [&](Instant drop) {
+    return explains_overflow(meter.carried(drop - limits::kQueueTime, drop + limits::kQueueTime), capacity_bps);
+  };
+  return {std::ranges::all_of(drops, is_explained), meter.carried(Instant(), Instant::max()), last_load};
 }
 
 TEST(Queue, SendsNoMoreThanTheCapacityAndTheFarEndSeesWhy) {
-  std::array sources{Source{{RouterId{1}}, 3000}};
-  FullnessMeter meter(kCapacity);
-  EXPECT_TRUE(offer(sources, meter));
+  std::array sources{Source{from(1), 3000}};
+  const Outcome outcome = offer(sources);
+  EXPECT_TRUE(outcome.is_every_drop_explained);
   EXPECT_NEAR(sources[0].passed, 5 * 2000, 250);
+  EXPECT_NEAR(outcome.load, 1.5, 0.02);
 }
 
 TEST(Queue, AHalfEmptyLinkIsNeverSeenFull) {
-  std::array sources{Source{{RouterId{1}}, 1000}};
-  FullnessMeter meter(kCapacity);
-  offer(sources, meter);
+  std::array sources{Source{from(1), 1000}};
+  EXPECT_EQ(offer(sources).carried_while_full, 0);
   EXPECT_EQ(sources[0].passed, 5000);
-  EXPECT_FALSE(meter.was_full(Instant(), Instant::max(), false));
+}
+
+TEST(Queue, TheFarEndSeesWhyEachBurstOverflowed) {
+  std::array sources{Source{from(1), 400, kPacket, 1000}};
+  EXPECT_TRUE(offer(sources).is_every_drop_explained);
+  EXPECT_GT(sources[0].dropped, 500);
+}
+
+// Junk worth 5% of the link once kept it reading as full.
+TEST(FullnessMeter, VouchesForNoMoreThanItCarried) {
+  FullnessMeter meter(kCapacity);
+  for (Instant now{1h}; now < Instant(1h + 10s); now += 500ms) meter.add(now, kCapacity / 8 / 40);
+  EXPECT_EQ(meter.carried(Instant(), Instant::max()), 20 * (kCapacity / 8 / 40));
+  EXPECT_FALSE(explains_overflow(meter.carried(Instant(1h + 800ms), Instant(1h + 1400ms)), kCapacity));
 }
 
 TEST(Queue, AFloodFromOneIngressCostsAModestOneNothing) {
-  std::array sources{Source{{RouterId{1}}, 20000}, Source{{RouterId{2}}, 500}};
-  FullnessMeter meter(kCapacity);
-  offer(sources, meter);
+  std::array sources{Source{from(1), 20000}, Source{from(2), 500}};
+  offer(sources);
   EXPECT_EQ(sources[1].passed, 5 * 500);
-}
-
-TEST(Queue, AStormOfNewFlowsDoesNotStarveTheOngoingOnesOfTheSameIngress) {
-  std::array sources{Source{{RouterId{1}, false}, 20000}, Source{{RouterId{1}, true}, 1000}};
-  FullnessMeter meter(kCapacity);
-  offer(sources, meter);
-  EXPECT_EQ(sources[1].passed, 5 * 1000);
-}
-
-TEST(Queue, NewFlowsThatFillALinkAreNoExcuseForDroppingAThinOngoingOne) {
-  std::vector<Source> sources{Source{{RouterId{0}, true}, 150}};
-  for (uint16_t router = 1; router < 250; ++router) sources.push_back({{RouterId{router}, false}, 20});
-  FullnessMeter meter(kCapacity);
-  EXPECT_TRUE(offer(sources, meter));
-  EXPECT_EQ(sources[0].passed, 5 * 150);
-  EXPECT_FALSE(meter.was_full(Instant(), Instant::max(), true));
-}
-
-TEST(Queue, TheFarEndSeesWhyOngoingFlowsLoseToManyNewOnes) {
-  std::vector<Source> sources{Source{{RouterId{0}, true}, 1500}};
-  for (uint16_t router = 1; router < 250; ++router) sources.push_back({{RouterId{router}, false}, 20});
-  FullnessMeter meter(kCapacity);
-  EXPECT_TRUE(offer(sources, meter));
-  EXPECT_LT(sources[0].passed, 5 * 1500);
-}
-
-TEST(Queue, AnOngoingFlowDoesNotWaitBehindAStormOfNewOnes) {
-  std::array sources{Source{{RouterId{1}, false}, 20000}, Source{{RouterId{1}, true}, 500}};
-  FullnessMeter meter(kCapacity);
-  offer(sources, meter);
   EXPECT_LT(sources[1].longest_wait, limits::kQueueTime / 3);
   EXPECT_LT(sources[0].longest_wait, 2 * limits::kQueueTime);
 }
 
+TEST(Queue, ReservedPacketsLoseNothingAndDoNotWaitWhateverElseIsOffered) {
+  std::vector<Source> sources{Source{from(0, Class::kReserved), 1500}, Source{from(0), 20000}};
+  for (uint16_t router = 1; router < 250; ++router) sources.push_back({from(router), 20});
+  EXPECT_TRUE(offer(sources).is_every_drop_explained);
+  EXPECT_EQ(sources[0].passed, 5 * 1500);
+  EXPECT_LT(sources[0].longest_wait, limits::kQueueTime / 3);
+  EXPECT_LT(sources[1].longest_wait, limits::kLate);
+}
+
+TEST(Queue, ReservedPacketsThatWereSavedUpDelayNoOtherReservation) {
+  std::array sources{Source{from(1, Class::kReserved), 1000, kPacket, 2000}, Source{from(2, Class::kReserved), 600},
+                     Source{from(3), 400}};
+  EXPECT_TRUE(offer(sources).is_every_drop_explained);
+  EXPECT_EQ(sources[0].dropped + sources[1].dropped, 0);
+  EXPECT_LT(sources[1].longest_wait, limits::kQueueTime / 3);
+  EXPECT_LT(sources[2].longest_wait, limits::kLate);
+}
+
+TEST(Queue, ExpeditedPacketsGoBeforeTheOthersOfTheirIngress) {
+  std::array sources{Source{from(1), 20000}, Source{from(1, Class::kExpedited), 500}};
+  offer(sources);
+  EXPECT_EQ(sources[1].passed, 5 * 500);
+  EXPECT_LE(sources[1].longest_wait, 10ms);  // one datagram takes 9
+}
+
+TEST(Queue, ExpeditedPacketsGetNoMoreThanTheirIngresssShare) {
+  std::array sources{Source{from(1, Class::kExpedited), 20000}, Source{from(2), 900}};
+  offer(sources);
+  EXPECT_EQ(sources[1].passed, 5 * 900);
+}
+
+TEST(Queue, MarksBeforeItDropsIfThePacketsCanBeMarked) {
+  for (const bool ecn_capable : {false, true}) {
+    std::array sources{Source{{.router = RouterId{1}, .ecn_capable = ecn_capable}, 2030}};
+    EXPECT_TRUE(offer(sources).is_every_drop_explained);
+    EXPECT_EQ(sources[0].marked > 0, ecn_capable);
+    EXPECT_EQ(sources[0].dropped > 0, !ecn_capable);
+    if (!ecn_capable) {
+      EXPECT_LT(sources[0].longest_wait, 4 * limits::kQueueTarget);
+    }
+  }
+}
+
+TEST(Queue, PassesOnAMarkThatAnEarlierQueueMade) {
+  std::array sources{Source{{.router = RouterId{1}, .ecn_capable = true, .is_marked = true}, 100}};
+  offer(sources);
+  EXPECT_EQ(sources[0].marked, 5 * 100);
+}
+
 TEST(Queue, SteadyFlowsOfOneIngressLoseAlike) {
   for (const int flows : {2, 3, 4}) {
-    std::vector sources(flows, Source{{RouterId{1}, true}, 100});
-    FullnessMeter meter(100 * kPacket * 8);
-    offer(sources, meter, 100 * kPacket * 8);
+    std::vector sources(flows, Source{from(1), 100});
+    offer(sources, 100 * kPacket * 8);
     for (const Source& source : sources) EXPECT_NEAR(source.passed, 500.0 / flows, 100.0 / flows);
   }
 }
 
 TEST(Queue, LargePacketsGetTheirShareOfALinkThatHoldsOnlyTwo) {
-  std::vector<Source> sources{Source{{RouterId{0}, true}, 50}};
-  for (uint16_t router = 1; router < 5; ++router) sources.push_back({{RouterId{router}, true}, 100, kPacket / 5});
-  FullnessMeter meter(25 * kPacket * 8);
-  offer(sources, meter, 25 * kPacket * 8);
+  std::vector<Source> sources{Source{from(0), 50}};
+  for (uint16_t router = 1; router < 5; ++router) sources.push_back({from(router), 100, kPacket / 5});
+  offer(sources, 25 * kPacket * 8);
   EXPECT_NEAR(sources[0].passed, 5 * 25 / 5, 5);
 }
 

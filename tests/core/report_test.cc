@@ -32,11 +32,12 @@ TEST(Report, ARouterCannotWriteANoteInAnothersNameOrMoveOneToAnotherReport) {
   const Buffer first = Report::write(kRoute, RunId{9}, 1000, 800, missing_every(50), kEgress);
   const Report report = Report::parse(first).value();
   Buffer noted = first;
-  report.add_note(noted, {2, true, report.blemishes.missing}, kThird);
-  report.add_note(noted, {1, false, report.blemishes.missing}, kThird);
+  report.add_note(noted, {2, 80ms, report.blemishes.missing}, kThird);
+  report.add_note(noted, {1, 0s, report.blemishes.missing}, kThird);
   const auto notes = Report::parse(noted).value().notes(key_of);
   ASSERT_EQ(notes.size(), 1);
   EXPECT_EQ(notes[0].position, 2);
+  EXPECT_EQ(notes[0].carried, 80ms);
   EXPECT_EQ(notes[0].dropped, report.blemishes.missing);
 
   Buffer other = Report::write(kRoute, RunId{10}, 1000, 800, missing_every(50), kEgress);

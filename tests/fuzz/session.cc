@@ -64,10 +64,7 @@ class Victim final : link::Listener {
   void transmit(RouterId, Bytes datagram) override {
     require(datagram.size() <= kDatagramBytes, "no datagram is too large for the link");
   }
-  size_t on_frame(RouterId, Bytes frame) override {
-    touch(frame);
-    return frame.size();
-  }
+  void on_frame(RouterId, Bytes frame, bool) override { touch(frame); }
   void on_overflow(Bytes frame) override { touch(frame); }
   void on_given_up(Bytes frame) override { touch(frame); }
   void on_session_opened(RouterId, bool) override {}

@@ -203,7 +203,7 @@ TEST(ADawdlerThatHoldsEveryPacketAndVouchesForItself, IsLeft) {
     const wire::Report report = wire::Report::parse(frame).value();
     Buffer annotated(frame.begin(), frame.end());
     const auto position = static_cast<uint8_t>(report.route.position_of(id("m3")).value());
-    report.add_note(annotated, {position, true}, scene.key_shared_with(report.route.ingress()).value());
+    report.add_note(annotated, {position, 1h}, scene.key_shared_with(report.route.ingress()).value());
     scene.router.send_frame(report.route[position - 1], annotated);
     return false;
   };

@@ -67,10 +67,9 @@ class End final : link::Listener {
 
  private:
   void transmit(RouterId, Bytes datagram) override { sent.emplace_back(datagram.begin(), datagram.end()); }
-  size_t on_frame(RouterId, Bytes frame) override {
+  void on_frame(RouterId, Bytes frame, bool) override {
     bytes_taken += frame.size();
     taken.push_back(name_of(frame));
-    return frame.size();
   }
   void on_overflow(Bytes) override {}
   void on_given_up(Bytes frame) override { given_up.push_back(name_of(frame)); }
@@ -381,10 +380,30 @@ TEST(ASenderThatNeverFillsItsGap, GetsNoMoreThanAWindowHeld) {
   frame.resize(8000);
   wire::put_frame(content, frame);
   uint64_t held = 0;
-  while (order.has_room()) order.hold(++held, content, [](Bytes) {});
+  while (order.has_room()) order.hold(++held, content, [](Bytes, bool) {});
   EXPECT_EQ(held, limits::kWindowBytes / content.size() + 1);
-  order.release_below(held + 1, [](Bytes) {});
+  order.release_below(held + 1, [](Bytes, bool) {});
   EXPECT_TRUE(order.has_room());
+}
+
+// Headers are most of such a packet, and a datagram's own headers most of a datagram that holds only one.
+TEST(TinyPackets, CannotMakeACorrectRouterSendMoreThanItsCapacity) {
+  constexpr size_t kBytesPerSecond = 100'000;
+  Clock clock{Instant(1h), MeshTime(1'700'000'000s)};
+  End upstream(clock, {.id = kUpstream, .capacity_bps = 8 * kBytesPerSecond});
+  End downstream(clock, {.id = kDownstream, .capacity_bps = 8 * kBytesPerSecond});
+  const Buffer frame(40);
+  size_t on_the_wire = 0;
+  for (int round = 0; round < 10'000; ++round) {
+    clock.advance(clock.now() + 1ms);
+    for (int i = 0; i < 20 && upstream.link().session(); ++i) upstream.link().session()->push({kUpstream}, frame, 1);
+    for (End* end : {&upstream, &downstream}) end->link().poll();
+    for (const Buffer& datagram : upstream.sent) on_the_wire += datagram.size() + wire::kUnderlayOverhead;
+    upstream.deliver_to(downstream);
+    downstream.deliver_to(upstream);
+  }
+  EXPECT_NEAR(on_the_wire / 10.0, kBytesPerSecond, 0.02 * kBytesPerSecond);
+  EXPECT_GT(downstream.bytes_taken / 10, 0.8 * kBytesPerSecond);
 }
 
 }  // namespace

@@ -195,8 +195,9 @@ TEST_F(Checks, OnThinLinksAStreamIsOwedHalfOrMostOfItsFairShare) {
   };
   EXPECT_TRUE(is_out(320'000, 49));
   EXPECT_FALSE(is_out(320'000, 51));
-  EXPECT_TRUE(is_out(96'000, 19));
-  EXPECT_FALSE(is_out(96'000, 21));
+  // With its headers, 30% of the stream.
+  EXPECT_TRUE(is_out(129'000, 19));
+  EXPECT_FALSE(is_out(129'000, 21));
 }
 
 TEST_F(Checks, AStreamMayNotGoOnLosingTwoPercent) {

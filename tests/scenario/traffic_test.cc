@@ -6,6 +6,7 @@
 #include "scenario/samples.h"
 #include "scenario/stream.h"
 #include "scenario/wire.h"
+#include "wire/datagram.h"
 
 namespace tallymesh::scenario {
 namespace {
@@ -118,7 +119,7 @@ TEST(Wire, ASlowedWireCarriesItsCapacityAndLosesTheRest) {
   Wire wire(plan, kA, kB);
   wire.begin(1, parse_event("{impair: {routers: [a], capacity_mbps: 1}}", plan.scenario()));
   size_t carried = 0;
-  for (Duration now{}; now < 10s; now += 1ms) carried += wire.carry(now, 1000).size();
+  for (Duration now{}; now < 10s; now += 1ms) carried += wire.carry(now, 1000 - wire::kUnderlayOverhead).size();
   EXPECT_NEAR(carried, 1250, 15);
 }
 

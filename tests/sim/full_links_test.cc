@@ -8,7 +8,7 @@
 namespace tallymesh::sim {
 namespace {
 
-// A stream of 0.32 Mbit/s from a to c: by b is the short way, and by d1 to d5 the long one.
+// A stream of 0.46 Mbit/s on the wire from a to c: by b is the short way, and by d1 to d5 the long one.
 scenario::Scenario ring(double short_mbps, double long_mbps, int background_pps, std::string_view events = "") {
   std::string links;
   const auto link = [&](std::string_view a, std::string_view b, double mbps) {
@@ -44,7 +44,7 @@ TEST(AFlowThatItsRouteCannotCarry, IsOnARoomyOneWithinTwoSecondsAndStaysThere) {
 }
 
 TEST(AFlowThatNoRouteCanCarry, IsSpreadOverTwo) {
-  EXPECT_GT(least_delivered_from(3, Simulation(ring(0.16, 0.16, 0)).finish()), 75);
+  EXPECT_GT(least_delivered_from(3, Simulation(ring(0.23, 0.23, 0)).finish()), 75);
 }
 
 TEST(AFlowWhoseTransitRouterCrashes, ReturnsWithinHalfASecondThoughEveryLinkOfTheDetourIsFull) {

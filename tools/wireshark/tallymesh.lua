@@ -10,6 +10,7 @@ local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local NOTHING, FRAMES, CHUNK = 0, 1, 2
 local HAS_TIME, HAS_LAG, HAS_STRAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 4, 1, 2, 4 -- bit numbers
 local PACKET, REPORT = 1, 0
+local HAS_CARRIED, HAS_MARKED = 0, 5
 
 local function has(flags, number) return bit.band(flags, bit.lshift(1, number)) ~= 0 end
 
@@ -39,21 +40,23 @@ field("frame", "uint8", "Frame", base.DEC, {[PACKET] = "packet", [REPORT] = "rep
 field("route", "uint16", "Router")
 field("run", "uint32", "Run", base.HEX)
 field("sequence", "uint32", "Sequence", base.DEC)
-field("ongoing", "bool", "Of an ongoing flow", 8, nil, 0x40)
+field("ecn_capable", "bool", "ECN-capable", 8, nil, 0x40)
 field("stamped", "uint32", "Stamped (ms)")
 field("packet_tag", "bytes", "Packet's tag")
 field("payload", "bytes", "Encrypted packet")
 field("first", "uint32", "First sequence")
 field("count", "uint32", "Count")
 field("since", "uint32", "Since (ms)")
+field("class", "uint32", "Class", base.DEC, {[0] = "ordinary", "reserved", "expedited"}, 0xc0000000)
+field("congested", "bool", "Congestion mark", 16, nil, 0x8000)
+field("marked", "uint32", "Marked")
 field("stray", "uint32", "Stray")
 field("missing", "string", "Missing")
 field("late", "string", "Late")
 field("forged", "string", "Forged")
 field("doubled", "string", "Doubled")
 field("note", "uint8", "Loss note from position")
-field("saw_full", "bool", "Saw the link full", 8, nil, 1)
-field("saw_full_of_ongoing", "bool", "Saw it full of ongoing flows", 8, nil, 8)
+field("carried", "uint8", "Carried while the link was full, in 10 ms of its capacity")
 field("load", "uint8", "Load of the next link, in 64ths of its capacity")
 field("dropped", "string", "Dropped from a full queue")
 tallymesh.fields = fields
@@ -154,8 +157,8 @@ end
 
 local function show_note(frame, tree, first, missing)
   local _, note = frame:show(tree, "note", 1)
-  local flags = frame:show(note, "saw_full", 1)
-  note:add(fields.saw_full_of_ongoing, frame:since(frame.at - 1))
+  local flags = frame:take(1):uint()
+  if has(flags, HAS_CARRIED) then frame:show(note, "carried", 1) end
   if has(flags, DROPPED_ALL) then note:add(fields.dropped, frame:since(frame.at - 1), missing or "") end
   if has(flags, DROPPED_SOME) then frame:show_set(note, "dropped", first) end
   if has(flags, HAS_LOAD) then frame:show(note, "load", 1) end
@@ -170,6 +173,7 @@ local function show_report(frame, tree)
     if has(present, number - 1) then sets[name] = frame:show_set(tree, name, first) end
   end
   if has(present, HAS_STRAY) then frame:show_varint(tree, "stray") end
+  if has(present, HAS_MARKED) then frame:show_varint(tree, "marked") end
   if sets.missing then frame:show(tree, "since", 4) end
   frame:show(tree, "tag", 8)
   while frame:left() > 0 do show_note(frame, tree, first, sets.missing) end
@@ -179,13 +183,16 @@ end
 local function show_frames(content, tree)
   local summaries = {}
   while content:left() > 0 do
-    local frame = content:part(content:take(2):le_uint())
+    local length = content:take(2)
+    local frame = content:part(length:le_uint() % 2 ^ 15)
     local first, branch = frame:show(tree, "frame", 1)
     local kind = math.floor(first / 128)
-    if kind == PACKET then branch:add(fields.ongoing, frame:since(frame.at - 1)) end
+    if kind == PACKET then branch:add(fields.ecn_capable, frame:since(frame.at - 1)) end
     branch:set_len(1 + frame:left())
+    branch:add_le(fields.congested, length)
     local route = show_route(frame, branch, first % 64)
     frame:show(branch, "run", 4)
+    branch:add_le(fields.class, frame:since(frame.at - 4))
     local summary = route .. " " .. ({[PACKET] = show_packet, [REPORT] = show_report})[kind](frame, branch)
     branch:append_text(", " .. summary)
     summaries[#summaries + 1] = summary

@@ -33,7 +33,7 @@ struct Node final : link::Listener, verdict::Ledger::Listener {
         notes(context) {}
 
   void transmit(RouterId, Bytes) override {}
-  size_t on_frame(RouterId, Bytes) override { return 0; }
+  void on_frame(RouterId, Bytes, bool) override {}
   void on_overflow(Bytes) override {}
   void on_given_up(Bytes) override {}
   void on_session_opened(RouterId, bool) override {}
@@ -103,7 +103,7 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally
   }
 
   void arrive(const wire::Packet& packet) {
-    fullness_.add(clock_.now(), packet.payload.size(), 0);
+    fullness_.add(clock_.now(), packet.bytes.size());
     for (size_t at = kMiddle + 1; at < kRouters; ++at) nodes_[at]->log.took(kRoute[at - 1], packet);
     if (nodes_.back()->context.keys.key_for(kRoute[0])->open(packet, opened_) == wire::Sealed::kForged) {
       egress_.on_forged(packet.stamp);

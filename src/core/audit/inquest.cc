@@ -188,7 +188,7 @@ void Inquest::trace(const Route& route, Case& known) {
   missing_traces_.spend(limits::traces_worth(route.size()) *
                         (context_.links.strain().is_overloaded() ? limits::kOverloadPatience : 1));
   Buffer stamp;
-  wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ongoing);
+  wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ecn_capable);
   tracer_.ask(pb::MISSING, stamp);
   if (context_.links.strain().is_overloaded() || !is_young(route) || ++known.traces_while_young < 2) return;
   examiner_.examine(route, known.customers(), {});

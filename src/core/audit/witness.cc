@@ -39,8 +39,7 @@ bool saw_full(const tally::Context& context, const Subject& subject, const verdi
   const Instant dropped = context.clock.instant_of(stamped) + upstream.says.age_ms() * 1ms;
   // Of a stamp from the future, or of several packets under one stamp, the moment of the drop is not known.
   const Duration doubt = upstream.says.took() == 1 && upstream.says.age_ms() > 0 ? 0s : 2 * limits::kLifetime;
-  return link && link->health().fullness.was_full(dropped - kFullBefore - doubt, dropped + kFullAfter + doubt,
-                                                  subject.stamp.ongoing);
+  return link && link->time_full(dropped - kFullBefore - doubt, dropped + kFullAfter + doubt) > 0s;
 }
 
 }  // namespace

@@ -22,12 +22,22 @@ inline constexpr Duration kDeathKnown = kIdleDeadTime + kHelloPeriod;
 inline constexpr Duration kRepairTime = 600ms;
 // Longer than the dead time, whatever that is set to, so that a stall reads as `down` and not as a bad wire.
 constexpr Duration repair_time(Duration dead_time) { return std::max<Duration>(kRepairTime, dead_time + 350ms); }
-inline constexpr Duration kQueueTime = 80ms;
-inline constexpr Duration kOngoingReserve = kQueueTime / 2;  // ongoing flows lose nothing while they hold less
-inline constexpr Duration kFirstHoldDown = 200ms;            // four times as long after each failure
-inline constexpr Duration kLongestHoldDown = 6s;             // beyond that, routes avoid it unless it is the only way
-inline constexpr Duration kHoldDownOfOnlyWay = 1s;           // of a link that joins two islands
-inline constexpr size_t kWindowDatagrams = 16384;            // without a receipt
+inline constexpr Duration kQueueTime = 80ms;      // a queue holds this much of its link's capacity: about a round trip
+inline constexpr Duration kQueueBurst = 5ms;      // what a link that was idle may send at once
+inline constexpr Duration kQueueTarget = 5ms;     // CoDel's: a line that stays longer than this is told to slow down,
+inline constexpr Duration kStandingTime = 100ms;  // once it has for this long (both from RFC 8289)
+inline constexpr size_t kLeastStanding = 3000;    // bytes: on a thin link, a wait for two full packets is no queue yet
+inline constexpr Duration kLongestWait = 250ms;   // for a turn, while others go first: half of kLate
+inline constexpr size_t kDropRivals = 32;         // the last frames of a line, among which one to drop is sought
+inline constexpr Duration kLoadMemory = 500ms;  // of a link's offered load: several queues' time, so that it is smooth
+// Of reports and markers, which go before data. A thin link needs a floor, since each route has its reports.
+constexpr double urgent_bytes_per_second(double capacity) { return (32 << 10) + 0.05 * capacity; }
+inline constexpr double kFullRate = 0.75;           // of a capacity: what a full link still delivers, over a bad wire
+inline constexpr Duration kFullnessMemory = 45s;    // a thin segment's summaries come that late
+inline constexpr Duration kFirstHoldDown = 200ms;   // four times as long after each failure
+inline constexpr Duration kLongestHoldDown = 6s;    // beyond that, routes avoid it unless it is the only way
+inline constexpr Duration kHoldDownOfOnlyWay = 1s;  // of a link that joins two islands
+inline constexpr size_t kWindowDatagrams = 16384;   // without a receipt
 inline constexpr size_t kWindowBytes = 32 << 20;
 inline constexpr uint64_t kReplayWindow = 8192;  // datagrams that may overtake one, as in WireGuard
 inline constexpr size_t kLargestMessage = 1 << 20;

@@ -30,15 +30,16 @@ void Forwarder::on_customer_packet(Bytes packet) {
     ++counters_.packets_delivered;
     return deliver_(packet);
   }
-  const bool ongoing = flows_.is_ongoing(header->flow);
-  if (!intake_.admits(context_.clock.now(), context_.links.strain().share(), ongoing))
-    return counters_.count(Drop::kShed);
+  if (!intake_.admits(context_.links.strain().share())) return counters_.count(Drop::kShed);
   const auto [route, bucket] = steering_.steer(*egress, header->flow, packet.size());
   if (route.empty()) return counters_.count(Drop::kNoRoute);
-  const tally::Sender sender{customers_.of(header->source), bucket, false, ongoing};
+  const wire::Class traffic_class = header->is_expedited() ? wire::Class::kExpedited : wire::Class::kOrdinary;
+  tally::Sender sender{customers_.of(header->source), bucket,        false,
+                       header->is_ecn_capable(),      traffic_class, header->flow};
   originate(route, packet, sender);
+  sender.is_copy = true;
   for (const Route* through : auditor_.examiner.copies(*egress, sender.customer, packet.size())) {
-    originate(*through, packet, {sender.customer, sender.bucket, true, sender.ongoing});
+    originate(*through, packet, sender);
   }
 }
 
@@ -76,18 +77,17 @@ void Forwarder::send(const Route& route, Bytes payload, tally::Sender sender) {
   key->seal(frame_, payload, sender.is_copy ? wire::Sealed::kCopy : wire::Sealed::kReal);
   if (const auto packet = wire::Packet::parse(frame_)) {
     if (!auditor_.log.took(self_, *packet).is_logged) return counters_.count(Drop::kOverflow);
-    pass_on(*packet, 0);
+    pass_on(*packet, 0, false);
   }
 }
 
-size_t Forwarder::on_frame(RouterId from, Bytes frame) {
+void Forwarder::on_frame(RouterId from, Bytes frame, bool is_marked) {
   const auto packet = wire::Packet::parse(frame);
-  packet ? on_packet(from, *packet) : on_report(from, frame);
-  return packet && !packet->payload.empty() ? packet->payload.size() : frame.size();
+  packet ? on_packet(from, *packet, is_marked) : on_report(from, frame);
 }
 
 // Whatever a correct predecessor may send is logged before anything else can happen to it: it has our receipt.
-void Forwarder::on_packet(RouterId from, const wire::Packet& packet) {
+void Forwarder::on_packet(RouterId from, const wire::Packet& packet, bool is_marked) {
   ++counters_.packets_received;
   const wire::RouteView& route = packet.stamp.route;
   const size_t position = route.position_of(self_).value_or(0);
@@ -96,20 +96,21 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet) {
   const bool has_expired = std::chrono::abs(age) > limits::kLifetime;
   if (!is_logged) return counters_.count(has_expired ? Drop::kExpired : Drop::kOverflow);
   if (has_expired) return drop(packet, Drop::kExpired, Fate::kExpired);
-  if (position + 1 == route.size()) return arrive(packet, age);
+  if (position + 1 == route.size())
+    return arrive(packet, age, is_marked && packet.stamp.ecn_capable && !packet.is_reserved());
   if (hooks_.on_transit && !hooks_.on_transit(packet)) return counters_.count(Drop::kTakenByStage);
-  pass_on(packet, position);
+  pass_on(packet, position, is_marked);
 }
 
-void Forwarder::pass_on(const wire::Packet& packet, size_t position) {
+void Forwarder::pass_on(const wire::Packet& packet, size_t position, bool is_marked) {
   if (const auto refusal = filter_.refusal_of(packet.stamp.route)) return drop(packet, *refusal, Fate::kRefused);
   link::Link* link = context_.links.find(packet.stamp.route[position + 1]);
-  const link::Origin origin{packet.stamp.route.ingress(), packet.stamp.ongoing, static_cast<uint8_t>(position)};
+  const link::Origin origin = link::Origin::of(packet.stamp, position, is_marked);
   const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
   if (refusal) drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
 }
 
-void Forwarder::arrive(const wire::Packet& packet, Duration age) {
+void Forwarder::arrive(const wire::Packet& packet, Duration age, bool is_marked) {
   const wire::PairKey* key = context_.keys.key_for(packet.stamp.route.ingress());
   if (!key) return drop(packet, Drop::kUnknownIngress, Fate::kUnroutable);
   const wire::Sealed sealed = key->open(packet, opened_);
@@ -117,15 +118,22 @@ void Forwarder::arrive(const wire::Packet& packet, Duration age) {
     counters_.count(Drop::kForged);
     auditor_.egress.on_forged(packet.stamp);
     auditor_.inquest.on_surplus(packet);
-  } else if (!auditor_.egress.on_packet(packet, age)) {
+  } else if (!auditor_.egress.on_packet(packet, age, is_marked)) {
     counters_.count(Drop::kDuplicate);
     auditor_.inquest.on_surplus(packet);
   } else if (sealed == wire::Sealed::kCopy) {
     ++counters_.copies_absorbed;
   } else if (const Bytes whole = halves_.join(packet.stamp, opened_); !whole.empty()) {
     ++counters_.packets_delivered;
-    deliver_(whole);
+    is_marked ? deliver_marked(whole) : deliver_(whole);
   }
+}
+
+// Only here does a mark enter the packet, after every check.
+void Forwarder::deliver_marked(Bytes packet) {
+  Buffer marked(packet.begin(), packet.end());
+  if (wire::IpHeader::parse(packet)) wire::mark_congested(marked);
+  deliver_(marked);
 }
 
 void Forwarder::drop(const wire::Packet& packet, Drop reason, Fate fate) {
@@ -182,10 +190,10 @@ Route Forwarder::route_of(Bytes packet) {
 void Forwarder::poll() {
   filter_.poll();
   auditor_.egress.poll([&](Bytes report) { on_report(std::nullopt, report); });
-  for (const auto& [route, ongoing] : auditor_.ingress.poll()) {
-    originate(route, {}, {.is_copy = true, .ongoing = ongoing});
+  for (const auto& [route, traffic_class] : auditor_.ingress.poll()) {
+    originate(route, {}, {.is_copy = true, .traffic_class = traffic_class});
   }
-  for (const Route& route : steering_.poll()) originate(route, {}, {.is_copy = true, .ongoing = true});
+  for (const Route& route : steering_.poll()) originate(route, {}, {.is_copy = true});
 }
 
 }  // namespace tallymesh::forward

@@ -9,7 +9,6 @@
 #include "audit/auditor.h"
 #include "forward/customers.h"
 #include "forward/egresses.h"
-#include "forward/flow_filter.h"
 #include "forward/halves.h"
 #include "forward/intake.h"
 #include "forward/route_filter.h"
@@ -19,7 +18,7 @@ namespace tallymesh::forward {
 
 // The largest IP packet that fits in one datagram on a route of ordinary length.
 constexpr size_t customer_mtu(size_t datagram_bytes) {
-  return datagram_bytes - wire::kDatagramOverhead - wire::kFrameOverhead -
+  return std::min(datagram_bytes - wire::kDatagramOverhead - wire::kFrameOverhead, wire::kLargestFrame) -
          wire::packet_overhead(limits::kOrdinaryRoute);
 }
 
@@ -41,7 +40,7 @@ class Forwarder {
 
   void on_customer_packet(Bytes packet);
   // As link::Listener's.
-  size_t on_frame(RouterId from, Bytes frame);
+  void on_frame(RouterId from, Bytes frame, bool is_marked);
   void on_given_up(Bytes frame);
   void on_overflow(Bytes frame);
 
@@ -56,9 +55,10 @@ class Forwarder {
   void on_oversize(Bytes packet);
   void originate(const Route& chosen, Bytes payload, tally::Sender sender);
   void send(const Route& route, Bytes payload, tally::Sender sender);
-  void on_packet(RouterId from, const wire::Packet& packet);
-  void pass_on(const wire::Packet& packet, size_t position);
-  void arrive(const wire::Packet& packet, Duration age);
+  void on_packet(RouterId from, const wire::Packet& packet, bool is_marked);
+  void pass_on(const wire::Packet& packet, size_t position, bool is_marked);
+  void arrive(const wire::Packet& packet, Duration age, bool is_marked);
+  void deliver_marked(Bytes packet);
   void drop(const wire::Packet& packet, Drop reason, tally::PacketLog::Fate fate);
   void on_report(std::optional<RouterId> from, Bytes frame);
 
@@ -75,7 +75,6 @@ class Forwarder {
   RouteFilter filter_{context_};
   // In bytes. What was on its way when a route was barred tells the ingress whose packets were harmed.
   Budget barred_reports_{4 << 10, 64 << 10};
-  FlowFilter flows_;
   Intake intake_;
   Budget icmp_{1000, 100};
   Halves halves_;

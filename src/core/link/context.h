@@ -26,8 +26,8 @@ struct Incarnation {
 class Listener {
  public:
   virtual void transmit(RouterId to, Bytes datagram) = 0;
-  // The frame's receipt will leave after this returns. Returns how many of its bytes count toward the capacity.
-  virtual size_t on_frame(RouterId from, Bytes frame) = 0;
+  // The frame's receipt will leave after this returns.
+  virtual void on_frame(RouterId from, Bytes frame, bool is_marked) = 0;
   // A frame that was queued, and for which no receipt will ever count.
   virtual void on_given_up(Bytes frame) = 0;
   // A frame that was queued, and has been dropped to make room.

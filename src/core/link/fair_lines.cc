@@ -1,123 +1,121 @@
 #include "link/fair_lines.h"
 
-#include "crypto/fast.h"
-#include "wire/packet.h"
+#include "wire/datagram.h"
 
 namespace tallymesh::link {
 namespace {
 
-constexpr size_t kFewestRivals = 4;
+bool is_expedited(const FairLines::Waiting& waiting) { return waiting.origin.traffic_class == wire::Class::kExpedited; }
 
-// Drawn from the packet's header, which is the same at every hop. So a flow that one queue has thinned keeps the
-// packets that the next will spare too, and loses what its worst link takes instead of something at each.
-uint64_t lot_of(const FairLines::Waiting& waiting) {
-  static const crypto::ShortMac hash{crypto::Secret()};
-  const Bytes frame = waiting.frame;
-  const size_t routers = frame.empty() ? 0 : frame[0] % wire::kOngoing;
-  return hash(frame.first(std::min(frame.size(), wire::packet_overhead(routers))));
-}
-
-// The router that it passed so many hops before this one, or none if that is the ingress or lies before it.
-std::optional<RouterId> came_by(const FairLines::Waiting& waiting, size_t hops_back) {
-  if (hops_back >= waiting.hops) return std::nullopt;
+// The router that it passed so many hops before this one, or its ingress if it has not come so far.
+RouterId came_by(const FairLines::Waiting& waiting, size_t hops_back) {
+  if (hops_back >= waiting.origin.hops) return waiting.origin.router;
   Reader reader(waiting.frame);
-  return wire::RouteView::read(reader, wire::FrameKind::kPacket).value()[waiting.hops - hops_back];
+  return wire::RouteView::read(reader, wire::FrameKind::kPacket).value()[waiting.origin.hops - hops_back];
 }
 
 }  // namespace
 
-void FairLines::add(Instant now, Origin origin, Bytes frame, size_t data_bytes, size_t load) {
-  Line& line = line_of(origin);
+// Reports have lines of their own: no summary counts them, so they must not be a way to use up another's share.
+uint32_t FairLines::key_of(Origin origin, Bytes frame) { return 2 * number(origin.router) + wire::is_packet(frame); }
+
+bool FairLines::has_line(Origin origin, Bytes frame) const {
+  const auto line = lines_.find(key_of(origin, frame));
+  return line != lines_.end() && !line->second->frames.empty();
+}
+
+FairLines::Waiting& FairLines::add(Instant now, Origin origin, Bytes frame, size_t load) {
+  std::unique_ptr<Line>& known = lines_[key_of(origin, frame)];
+  if (!known) known = std::make_unique<Line>();
+  Line& line = *known;
+  if (line.frames.empty()) {
+    line.turn = std::exchange(line.era, era_) == era_ ? std::max(line.turn, turn_) : turn_;
+    busy_.push_back(&line);
+  }
   if (spare_.empty()) spare_.emplace_back();
   line.frames.splice(line.frames.end(), spare_, spare_.begin());
   Waiting& waiting = line.frames.back();
   waiting.frame.assign(frame.begin(), frame.end());
-  waiting.data_bytes = data_bytes;
+  waiting.origin = origin;
   waiting.load = load;
-  waiting.hops = origin.hops;
   waiting.since = now;
-  line.since = line.frames.front().since;
-  line.last_turn = line.first_turn + line.load * origin.price();
+  if (!line.expedited && is_expedited(waiting)) line.expedited = std::prev(line.frames.end());
   line.load += load;
   load_ += load;
-  if (origin.ongoing) ongoing_load_ += load;
+  return waiting;
 }
 
-FairLines::Line& FairLines::line_of(Origin origin) {
-  if (const auto line = std::ranges::find(lines_, origin, &Line::origin); line != lines_.end()) return *line;
-  return lines_.emplace_back(Line{origin, std::max(turn_, next_turns_[origin.key()])});
+FairLines::Served FairLines::serve(size_t room) {
+  if (busy_.empty()) return {};
+  Line& line = **std::ranges::min_element(busy_, {}, &Line::turn);
+  const auto next = line.expedited.value_or(line.frames.begin());
+  if (wire::kFrameOverhead + next->frame.size() > room) return {};
+  turn_ = line.turn;
+  line.turn += next->load;
+  return {&remove(line, next), &line.codel, line.frames.empty()};
 }
 
-// A frame that has waited for a whole queue's time goes out of turn, which bounds the delay. Its line still pays.
-const FairLines::Waiting& FairLines::serve(Instant now) {
-  Line& fairest = *std::ranges::min_element(lines_, {}, &Line::first_turn);
-  Line& oldest = *std::ranges::min_element(lines_, {}, &Line::since);
-  turn_ = fairest.first_turn;
-  Line& line = now - oldest.since > limits::kQueueTime ? oldest : fairest;
-  line.first_turn += line.frames.front().load * line.origin.price();
-  return remove(line, line.frames.begin());
+void FairLines::refund(const Waiting& waiting) {
+  lines_.at(key_of(waiting.origin, waiting.frame))->turn -= waiting.load;
 }
 
-const FairLines::Waiting* FairLines::drop(uint64_t reserve) {
-  for (const bool spares_ongoing : {false, true}) {
-    const auto claim = [&](const Line& line) {
-      return line.load == 0 || (spares_ongoing && line.origin.ongoing) ? 0 : line.last_turn + 1;
-    };
-    const auto line = std::ranges::max_element(lines_, {}, claim);
-    if (line == lines_.end() || claim(*line) == 0) break;
-    Rivals rivals = rivals_in(*line);
-    // By the largest, or only small ones could ever be dropped from a thin link.
-    const auto largest = std::ranges::max(rivals, {}, [](Frames::iterator frame) { return frame->load; });
-    if (line->origin.ongoing && ongoing_load_ - largest->load < reserve) continue;
-    keep_busiest_branch(rivals);
-    return &remove(*line, std::ranges::max(rivals, {}, [](Frames::iterator frame) { return lot_of(*frame); }));
-  }
-  return nullptr;
+const FairLines::Waiting* FairLines::drop() {
+  if (load_ == 0) return nullptr;
+  Line& line =
+      **std::ranges::max_element(busy_, {}, [](const Line* one) { return one->load ? one->last_turn() + 1 : 0; });
+  Rivals rivals = rivals_in(line);
+  keep_busiest_branch(rivals);
+  return &remove(line, draw(std::move(rivals)));
 }
 
-// Were it always the last frame that goes, of flows in step the last would bear all the loss. So it draws lots with
-// those that came with it, and with the few before.
 FairLines::Rivals FairLines::rivals_in(Line& line) {
   Rivals last;
-  for (auto at = line.frames.end(); at != line.frames.begin() && last.size() < kMostRivals;) {
-    if ((--at)->load == 0) continue;
-    if (last.size() >= kFewestRivals && at->since != last[0]->since) break;
-    last.push_back(at);
+  for (auto at = line.frames.end(); at != line.frames.begin() && last.size() < limits::kDropRivals;) {
+    if ((--at)->load > 0) last.push_back(at);
   }
   return last;
 }
 
 // Any router can send in an ingress's name, but not by the way that the real packets come, as it is on every route that
-// it sends by. So where the rivals' ways part, looking back from here, the one that brought most of them gives way.
+// it sends by. So where the rivals' ways part, looking back from here, the one that brought most bytes gives way.
 void FairLines::keep_busiest_branch(Rivals& rivals) {
-  const size_t farthest = std::ranges::max(rivals, {}, [](Frames::iterator frame) { return frame->hops; })->hops;
+  const size_t farthest = std::ranges::max(rivals, {}, [](auto frame) { return frame->origin.hops; })->origin.hops;
   for (size_t back = 1; back < farthest; ++back) {
-    absl::InlinedVector<std::optional<RouterId>, kMostRivals> ways;
-    for (const Frames::iterator frame : rivals) ways.push_back(came_by(*frame, back));
-    const auto brought = [&](std::optional<RouterId> way) { return std::ranges::count(ways, way); };
-    const auto most = brought(std::ranges::max(ways, {}, brought));
-    const auto is_spared = [&](Frames::iterator frame) { return brought(came_by(*frame, back)) < most; };
+    absl::InlinedVector<std::pair<uint64_t, RouterId>, limits::kDropRivals> ways;
+    for (const Frames::iterator frame : rivals) {
+      const RouterId way = came_by(*frame, back);
+      const auto known = std::ranges::find(ways, way, &std::pair<uint64_t, RouterId>::second);
+      (known == ways.end() ? ways.emplace_back(0, way) : *known).first += frame->load;
+    }
+    if (ways.size() == 1) continue;
+    const auto is_spared = [&, busiest = std::ranges::max(ways).second](auto frame) {
+      return came_by(*frame, back) != busiest;
+    };
     rivals.erase(std::remove_if(rivals.begin(), rivals.end(), is_spared), rivals.end());
   }
 }
 
-const FairLines::Waiting& FairLines::remove(Line& line, Frames::iterator which) {
+// Were it always the last frame that goes, of flows in step the last would bear all the loss. So the last few draw
+// lots. A frame's lot is the same in every draw, and secret, so that no sender can choose it. Expedited frames go last.
+FairLines::Frames::iterator FairLines::draw(Rivals rivals) const {
+  const auto ordinary_end = std::remove_if(rivals.begin(), rivals.end(), [](auto at) { return is_expedited(*at); });
+  if (ordinary_end != rivals.begin()) rivals.erase(ordinary_end, rivals.end());
+  const auto lot = [&](Frames::iterator at) {
+    return lots_(Bytes(at->frame).first(std::min(at->frame.size(), wire::packet_overhead(wire::kMaxRoute))));
+  };
+  return std::ranges::max(std::span(rivals).first(std::min(rivals.size(), limits::kDropRivals / 4)), {}, lot);
+}
+
+FairLines::Waiting& FairLines::remove(Line& line, Frames::iterator which) {
+  if (line.expedited == which) {
+    const auto next = std::find_if(std::next(which), line.frames.end(), is_expedited);
+    line.expedited = next == line.frames.end() ? std::nullopt : std::optional(next);
+  }
   spare_.splice(spare_.begin(), line.frames, which);
   line.load -= which->load;
   load_ -= which->load;
-  if (line.origin.ongoing) ongoing_load_ -= which->load;
-  if (line.frames.empty()) {
-    next_turns_[line.origin.key()] = line.first_turn;
-    lines_.erase(lines_.begin() + (&line - lines_.data()));
-  } else {
-    line.since = line.frames.front().since;
-    line.last_turn = line.first_turn + (line.load - line.frames.back().load) * line.origin.price();
-  }
+  if (line.frames.empty()) std::erase(busy_, &line);
   return *which;
-}
-
-void FairLines::forgive() {
-  if (!next_turns_.empty()) next_turns_.clear();
 }
 
 }  // namespace tallymesh::link

@@ -1,81 +1,98 @@
-// The frames that wait for a busy link, in a line for each origin. The line that has been served least goes first, and
+// The frames that wait for a busy link, in a line for each ingress. The line that has been served least goes first, and
 // the one that asks for most gives way when there is no room: start-time fair queueing (Goyal, Vin and Cheng, 1996).
 #pragma once
 
-#include <functional>
 #include <list>
 
 #include "base/hash_map.h"
-#include "base/pacing.h"
+#include "crypto/fast.h"
+#include "link/codel.h"
+#include "wire/packet.h"
 
 namespace tallymesh::link {
 
-// What a queue is fair between: ingresses, with each one's ongoing flows apart from its new ones.
+// What a queue is told of a frame.
 struct Origin {
-  RouterId router;
-  bool ongoing = false;
-  uint8_t hops = 0;  // that this packet has come from there: no part of the origin's identity
+  RouterId router;   // a packet's ingress, or a report's egress
+  uint8_t hops = 0;  // that a packet has come from there
+  wire::Class traffic_class = wire::Class::kOrdinary;
+  bool ecn_capable = false;
+  bool is_marked = false;  // by a queue on the way, in place of a drop
 
-  bool operator==(const Origin& other) const { return key() == other.key(); }
-  uint32_t key() const { return 2 * number(router) + ongoing; }
-  // What a byte costs it. New flows get their due as long as the mean flow has this many packets.
-  uint64_t price() const { return ongoing ? 1 : 16; }
+  static Origin of(const wire::Stamp& stamp, size_t position, bool is_marked = false) {
+    return {stamp.route.ingress(), static_cast<uint8_t>(position), stamp.traffic_class(), stamp.ecn_capable, is_marked};
+  }
 };
 
 class FairLines {
  public:
   struct Waiting {
     Buffer frame;
+    Origin origin;
     uint32_t data_bytes = 0;
-    uint32_t load = 0;  // what it counts toward the capacity; without any it is never dropped
-    uint8_t hops = 0;
+    uint32_t load = 0;  // the room that it takes; without any it is never dropped
     Instant since{};
+    uint64_t sent_before = 0;  // all that the link had sent by then, in bytes
+  };
+  // A frame that has left its line, valid until the next call. Null if there is none.
+  struct Served {
+    Waiting* waiting = nullptr;
+    CoDel* codel = nullptr;  // its line's
+    bool is_last = false;
   };
 
-  void add(Instant now, Origin origin, Bytes frame, size_t data_bytes, size_t load);
-  // What these two return is valid until the next call. The first needs a frame to be waiting.
-  const Waiting& serve(Instant now);
-  // Never leaves ongoing flows with less load than their `reserve`. Null if nothing can be dropped.
-  const Waiting* drop(uint64_t reserve);
-  // The link has room for everyone again, so no one owes anything.
-  void forgive();
+  explicit FairLines(const crypto::Secret& secret) : lots_(secret) {}
 
-  bool empty() const { return lines_.empty(); }
-  bool has_line(Origin origin) const { return std::ranges::count(lines_, origin, &Line::origin) > 0; }
+  // The caller fills in the rest.
+  Waiting& add(Instant now, Origin origin, Bytes frame, size_t load);
+  // The frame whose turn it is, unless it needs more than that room in a datagram.
+  Served serve(size_t room);
+  // The line that the last frame was served from does not pay for it after all.
+  void refund(const Waiting& waiting);
+  // Null if nothing can be dropped.
+  const Waiting* drop();
+  // The link has room for everyone again, so no one owes anything.
+  void forgive() { ++era_; }
+
+  bool empty() const { return busy_.empty(); }
+  bool has_line(Origin origin, Bytes frame) const;
   uint64_t load() const { return load_; }
 
   template <typename Visit>
   void for_each(Visit visit) const {
-    for (const Line& line : lines_) {
-      for (const Waiting& waiting : line.frames) visit(Bytes(waiting.frame));
+    for (const Line* line : busy_) {
+      for (const Waiting& waiting : line->frames) visit(Bytes(waiting.frame));
     }
   }
 
  private:
   using Frames = std::list<Waiting>;
-  static constexpr size_t kMostRivals = 8;
-  using Rivals = absl::InlinedVector<Frames::iterator, kMostRivals>;  // newest first
-  // A turn is a place in the order of service: the price of all that the origin was served before.
+  using Rivals = absl::InlinedVector<Frames::iterator, limits::kDropRivals>;  // newest first
+  // A turn is a place in the order of service: all the bytes that the line was served before.
   struct Line {
-    Origin origin;
-    uint64_t first_turn = 0;
-    uint64_t last_turn = 0;
-    Instant since{};  // of its first frame
+    uint64_t turn = 0;
+    uint64_t era = 0;  // of the turn
     uint64_t load = 0;
     Frames frames;
+    std::optional<Frames::iterator> expedited;  // the first such frame
+    CoDel codel;
+
+    uint64_t last_turn() const { return turn + load - frames.back().load; }
   };
 
-  Line& line_of(Origin origin);
+  static uint32_t key_of(Origin origin, Bytes frame);
   static Rivals rivals_in(Line& line);
   static void keep_busiest_branch(Rivals& rivals);
-  const Waiting& remove(Line& line, Frames::iterator which);
+  Frames::iterator draw(Rivals rivals) const;
+  Waiting& remove(Line& line, Frames::iterator which);
 
-  std::vector<Line> lines_;  // none is empty
+  crypto::ShortMac lots_;
+  HashMap<uint32_t, std::unique_ptr<Line>> lines_;
+  std::vector<Line*> busy_;  // those that hold frames
   Frames spare_;
   uint64_t load_ = 0;
-  uint64_t ongoing_load_ = 0;
   uint64_t turn_ = 0;
-  HashMap<uint32_t, uint64_t> next_turns_;  // of origins whose lines have emptied
+  uint64_t era_ = 0;
 };
 
 }  // namespace tallymesh::link

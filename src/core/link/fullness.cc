@@ -1,36 +1,27 @@
 #include "link/fullness.h"
 
-#include <algorithm>
-
 namespace tallymesh::link {
-namespace {
 
-constexpr double kHighLevel = 0.01;  // half of what an overflow causes, which leaves room for jitter and repair
-constexpr double kHighestLevel = 4 * kHighLevel;  // so that a long spell of congestion is soon forgotten
-constexpr Duration kSpellMemory = limits::kLongestInterval + limits::kTraceAge;
-
-}  // namespace
-
-void FullnessMeter::add(Instant now, size_t data_bytes, size_t ongoing_bytes) {
+// A full queue is sent at the link's whole capacity, which raises the level to twice `high`.
+void FullnessMeter::add(Instant now, size_t wire_bytes) {
   if (bytes_per_second_ == 0) return;
-  all_.add(now, static_cast<double>(data_bytes) / bytes_per_second_);
-  if (ongoing_bytes > 0) ongoing_.add(now, static_cast<double>(ongoing_bytes) / bytes_per_second_);
+  const double high = (1 - limits::kFullRate) * seconds(limits::kQueueTime) / 2;
+  const double arrived = static_cast<double>(wire_bytes) / bytes_per_second_;
+  level_ = std::clamp(level_ - limits::kFullRate * seconds(now - std::exchange(drained_, now)), 0.0, 4 * high);
+  rising_ = std::min<uint64_t>(level_ > 0 ? rising_ : 0, seconds(limits::kQueueTime) * bytes_per_second_) + wire_bytes;
+  if ((level_ += arrived) < high) return;
+  if (spells_.empty() || now - spells_.back().from > limits::kQueueTime) spells_.push_back({now, now, 0});
+  spells_.back().to = now + std::chrono::duration_cast<Duration>(arrived * 1s);
+  spells_.back().bytes += std::exchange(rising_, 0);
+  while (now - spells_.front().to > limits::kFullnessMemory) spells_.pop_front();
 }
 
-bool FullnessMeter::was_full(Instant from, Instant to, bool ongoing) const {
-  return all_.was_high(from, to) && (!ongoing || ongoing_.was_high(from, to));
-}
-
-void FullnessMeter::Gauge::add(Instant now, double arrived) {
-  level = std::clamp(level - drain_rate * seconds(now - std::exchange(drained, now)), 0.0, kHighestLevel) + arrived;
-  if (level < kHighLevel) return;
-  if (spells.empty() || now - spells.back().second > limits::kQueueTime) spells.emplace_back(now, now);
-  spells.back().second = std::max(spells.back().second, now + Duration(static_cast<int64_t>(arrived * 1e6)));
-  if (now - spells.front().second > kSpellMemory) spells.pop_front();
-}
-
-bool FullnessMeter::Gauge::was_high(Instant from, Instant to) const {
-  return std::ranges::any_of(spells, [&](const auto& spell) { return spell.first <= to && spell.second >= from; });
+uint64_t FullnessMeter::carried(Instant from, Instant to) const {
+  uint64_t bytes = 0;
+  for (auto spell = spells_.rbegin(); spell != spells_.rend() && spell->to >= from; ++spell) {
+    if (spell->from <= to) bytes += spell->bytes;
+  }
+  return bytes;
 }
 
 }  // namespace tallymesh::link

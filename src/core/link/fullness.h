@@ -7,32 +7,32 @@
 
 namespace tallymesh::link {
 
+// A queue drops only when it has kept its link busy for kQueueTime. Half of that leaves room for a bad wire.
+constexpr bool explains_overflow(uint64_t carried_bytes, uint64_t capacity_bps) {
+  return capacity_bps > 0 && static_cast<double>(carried_bytes) >= seconds(limits::kQueueTime / 2) * capacity_bps / 8;
+}
+
 class FullnessMeter {
  public:
   explicit FullnessMeter(uint64_t capacity_bps) : bytes_per_second_(static_cast<double>(capacity_bps) / 8) {}
 
-  // `ongoing_bytes` of the data belong to ongoing flows.
-  void add(Instant now, size_t data_bytes, size_t ongoing_bytes);
-  // Whether enough arrived for the queue to have dropped a packet of that kind at some time in between.
-  bool was_full(Instant from, Instant to, bool ongoing) const;
+  // Counts a datagram as it was on the wire.
+  void add(Instant now, size_t wire_bytes);
+  // How many bytes came in between, while the link was running at its capacity.
+  uint64_t carried(Instant from, Instant to) const;
 
  private:
-  // A leaky bucket, in seconds at full capacity, and the spells for which it was high.
-  struct Gauge {
-    double drain_rate;
-    double level = 0;
-    Instant drained{};
-    std::deque<std::pair<Instant, Instant>> spells;
-
-    void add(Instant now, double arrived);
-    bool was_high(Instant from, Instant to) const;
+  struct Spell {
+    Instant from;
+    Instant to;
+    uint64_t bytes;
   };
 
   double bytes_per_second_;
-  // A queue that overflows sends kQueueTime at full capacity, which raises the level by 20 ms.
-  Gauge all_{.drain_rate = 0.75};
-  // The ongoing flows' reserve is sent within twice kQueueTime, which also raises it by 20 ms.
-  Gauge ongoing_{.drain_rate = 0.125};
+  double level_ = 0;  // of a leaky bucket, in seconds at full capacity
+  Instant drained_{};
+  uint64_t rising_ = 0;  // bytes that have raised the level from nothing, and are in no spell yet
+  std::deque<Spell> spells_;
 };
 
 }  // namespace tallymesh::link

@@ -37,13 +37,6 @@ void Link::on_synced() {
 }
 
 void Link::poll() {
-  if (terms_.capacity_bps > 0) {
-    constexpr double kSmoothing = 0.5;  // seconds
-    const double elapsed = seconds(context_.clock.now() - std::exchange(polled_, context_.clock.now()));
-    const double busy =
-        8 * static_cast<double>(std::exchange(offered_bytes_, 0)) / static_cast<double>(terms_.capacity_bps);
-    load_ = (load_ * kSmoothing + busy) / (kSmoothing + elapsed);
-  }
   handshake_.poll();
   if (!session_) return complain();
   if (handshake_.has_expired()) return close("its keys could not be renewed");
@@ -74,6 +67,12 @@ std::string_view Link::why_not_up() const {
   if (state_ == State::kUp) return {};
   if (context_.clock.now() < held_until_) return "it is held down after a failure";
   return context_.caught_up ? "it is still catching up, or its clock is too far from ours" : "we are still catching up";
+}
+
+Duration Link::time_full(Instant from, Instant to) const {
+  const uint64_t bytes = health_.fullness.carried(from, to);
+  if (!explains_overflow(bytes, terms_.capacity_bps)) return 0s;
+  return std::chrono::duration_cast<Duration>(8.0 * bytes / terms_.capacity_bps * 1s);
 }
 
 bool Link::clocks_agree() const {
@@ -113,7 +112,6 @@ void Link::set_terms(const wire::Certificate::Link& terms) {
 
 std::optional<Drop> Link::send_frame(Origin origin, Bytes frame, size_t data_bytes) {
   if (state_ != State::kUp) return Drop::kLinkDown;
-  offered_bytes_ += data_bytes;
   if (!session_->push(origin, frame, data_bytes)) {
     health_.queue_drops += data_bytes > 0;
     health_.last_overflow = context_.clock.now();

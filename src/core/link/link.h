@@ -50,8 +50,10 @@ class Link {
   BootId peer_boot() const { return peer_.boot; }
   uint32_t peer_generation() const { return peer_.generation; }
   uint32_t failures() const { return failures_; }
-  // What it has lately been offered, as a share of its capacity. 0 if it has none.
-  double load() const { return load_; }
+  // As Queue::load.
+  double load() const { return session_ ? session_->load() : 0; }
+  // What came in between while the link was full, as time at its capacity. 0 if that is too little for any overflow.
+  Duration time_full(Instant from, Instant to) const;
   const Health& health() const { return health_; }
   // Null when down.
   Session* session() const { return session_.get(); }
@@ -74,9 +76,6 @@ class Link {
   Duration hold_down_{};
   Instant held_until_{};
   Instant up_since_{};
-  uint64_t offered_bytes_ = 0;  // since the last poll
-  Instant polled_{};
-  double load_ = 0;
   Instant next_complaint_;
   std::optional<Obstacle> complained_of_;
 };

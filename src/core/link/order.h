@@ -24,8 +24,9 @@ class Order {
     Buffer& packets = held_[number];
     packets.reserve(content.size());
     bytes_ += packets.capacity();
-    return wire::for_each_frame(
-        content, [&](Bytes frame) { wire::is_packet(frame) ? wire::put_frame(packets, frame) : pass_on(frame); });
+    return wire::for_each_frame(content, [&](Bytes frame, bool is_marked) {
+      wire::is_packet(frame) ? wire::put_frame(packets, frame, is_marked) : pass_on(frame, false);
+    });
   }
 
   template <typename PassOn>

@@ -9,7 +9,6 @@ namespace tallymesh::link {
 struct Parcel {
   Buffer bytes;  // room for the header, then the content
   wire::Content content = wire::Content::kFrames;
-  Instant due{};
   uint32_t packets = 0;
   uint32_t data_bytes = 0;  // customers'
   uint32_t control_bytes = 0;

@@ -3,101 +3,124 @@
 #include "wire/packet.h"
 
 namespace tallymesh::link {
-namespace {
 
-// A backlog as short as one batch is not worth being fair about, so it goes straight into parcels.
-constexpr double kLongestCommitted = seconds(limits::kQueueTime) / 4;
-constexpr double kLongestBacklog = 1.6 * seconds(limits::kQueueTime);
-constexpr double kUrgentShare = 0.05;
-constexpr double kUrgentBytesPerSecond = 32 << 10;
-
-Duration from_seconds(double time) { return Duration(static_cast<int64_t>(time * 1e6)); }
-
-}  // namespace
-
-Queue::Queue(uint64_t capacity_bps, size_t content_bytes, BufferPool& pool,
+Queue::Queue(uint64_t capacity_bps, size_t content_bytes, BufferPool& pool, crypto::Random& random,
              std::function<void(const FairLines::Waiting&)> on_overflow)
     : bytes_per_second_(static_cast<double>(capacity_bps) / 8),
       content_bytes_(content_bytes),
       pool_(&pool),
       on_overflow_(std::move(on_overflow)),
-      urgent_(kUrgentBytesPerSecond + kUrgentShare * bytes_per_second_,
-              kUrgentBytesPerSecond + kUrgentShare * bytes_per_second_) {}
+      urgent_(limits::urgent_bytes_per_second(bytes_per_second_), limits::urgent_bytes_per_second(bytes_per_second_)),
+      reserved_(random.secret()),
+      lines_(random.secret()) {}
 
 void Queue::push(Instant now, Origin origin, Bytes frame, size_t data_bytes) {
   const size_t size = wire::kFrameOverhead + frame.size();
   bytes_ += size;
-  if (bytes_per_second_ == 0) return commit(now, frame, data_bytes, 0);
+  if (bytes_per_second_ == 0) return commit(frame, data_bytes, origin.is_marked);
+  offered_ += size;
   serve_lines(now);
-  const size_t load = data_bytes > 0 || urgent_.take(now, size) ? data_bytes : size;
-  // Long batches come unevenly, and a wait in the lines costs a copy: so it takes two of them to begin one.
-  const double longest = lines_.empty() ? std::max(kLongestCommitted, seconds(2 * span_)) : kLongestCommitted;
-  const bool waits = load > 0 ? committed(now) > longest : wire::is_packet(frame) && lines_.has_line(origin);
-  if (!waits) return commit(now, frame, data_bytes, load);
-  lines_.add(now, origin, frame, data_bytes, load);
-  if (load > 0) make_room(now, load);
+  const size_t load = data_bytes == 0 && urgent_.take(now, size) ? 0 : size;
+  // An empty packet is not policed, and so has no claim on a reservation.
+  FairLines& lines =
+      origin.traffic_class == wire::Class::kReserved && (data_bytes > 0 || load == 0) ? reserved_ : lines_;
+  // A marker keeps its place: one that overtook the queue would show the egress gaps that are not there.
+  const bool waits = load > 0 ? credit_ <= 0 : wire::is_packet(frame) && lines.has_line(origin, frame);
+  if (!waits) return commit(frame, data_bytes, origin.is_marked);
+  FairLines::Waiting& waiting = lines.add(now, origin, frame, load);
+  waiting.data_bytes = data_bytes;
+  waiting.sent_before = sent_;
+  if (load > 0 && &lines == &lines_) make_room(load);
+}
+
+std::optional<Parcel> Queue::pop(Instant now) {
+  if (bytes_per_second_ > 0) {
+    serve_lines(now);
+    fill_last_parcel(now);
+    // Credit that a poll finds unused is forfeit. What builds up until the next is for the batch that comes with it.
+    credit_ = std::min(credit_, bytes_in(limits::kQueueBurst));
+    measure_load(now);
+  }
+  if (ready_.empty()) return std::nullopt;
+  Parcel parcel = std::move(ready_.front());
+  ready_.pop_front();
+  bytes_ -= parcel.body().size();
+  return parcel;
+}
+
+void Queue::charge(size_t bytes) {
+  if (bytes_per_second_ == 0) return;
+  credit_ -= static_cast<double>(bytes);
+  sent_ += bytes;
+  offered_ += bytes;
 }
 
 void Queue::serve_lines(Instant now) {
-  while (!lines_.empty() && committed(now) <= kLongestCommitted) {
-    // The link went on working between two calls, so the frame's time may lie in the past.
-    const Instant then = now + from_seconds(std::min(0.0, committed(now)));
-    const FairLines::Waiting& next = lines_.serve(now);
-    commit(then, next.frame, next.data_bytes, next.load);
+  credit_ = std::min(credit_ + bytes_in(now - std::exchange(credited_, now)), bytes_in(limits::kQueueTime / 2));
+  while (credit_ > 0 && serve(now, content_bytes_)) continue;
+  if (credit_ <= 0) return;
+  reserved_.forgive();
+  lines_.forgive();
+}
+
+// On credit: else a full link would send a datagram, with its headers, for each small frame.
+void Queue::fill_last_parcel(Instant now) {
+  while (!ready_.empty() && credit_ > -bytes_in(limits::kQueueTime / 4)) {
+    if (!serve(now, content_bytes_ - ready_.back().body().size())) return;
   }
-  if (committed(now) < 0) lines_.forgive();
+}
+
+// Sends or drops the next frame, if it fits that room. Reserved packets go first, and are never dropped.
+bool Queue::serve(Instant now, size_t room) {
+  const bool is_reserved = !reserved_.empty();
+  const auto [next, codel, is_last] = (is_reserved ? reserved_ : lines_).serve(room);
+  if (!next) return false;
+  if (!is_reserved && next->load > 0) {
+    // In what the link has sent since, and not in time: a stall of this router is no congestion.
+    const auto waited = static_cast<double>(sent_ - next->sent_before);
+    const bool is_slow = !is_last && waited > std::max<double>(bytes_in(limits::kQueueTarget), limits::kLeastStanding);
+    const bool signals = next->origin.traffic_class != wire::Class::kExpedited && codel->signals(now, is_slow);
+    next->origin.is_marked |= signals;
+    if ((signals && !next->origin.ecn_capable) || waited > bytes_in(limits::kLongestWait)) {
+      lines_.refund(*next);
+      drop(*next);
+      return true;
+    }
+  }
+  commit(next->frame, next->data_bytes, next->origin.is_marked);
+  return true;
+}
+
+void Queue::drop(const FairLines::Waiting& waiting) {
+  bytes_ -= wire::kFrameOverhead + waiting.frame.size();
+  on_overflow_(waiting);
 }
 
 // One frame for another, whatever their sizes: else a large one would cost many small ones, or the other way round.
-void Queue::make_room(Instant now, size_t newest_load) {
-  if (backlog(now) - time_for(newest_load) < seconds(limits::kQueueTime)) return;
-  const auto reserve = static_cast<uint64_t>(seconds(limits::kOngoingReserve) * bytes_per_second_);
-  while (const FairLines::Waiting* dropped = lines_.drop(reserve)) {
-    bytes_ -= wire::kFrameOverhead + dropped->frame.size();
-    on_overflow_(*dropped);
-    if (backlog(now) < kLongestBacklog) return;
+void Queue::make_room(size_t newest_load) {
+  if (backlog() - static_cast<double>(newest_load) < bytes_in(limits::kQueueTime)) return;
+  while (const FairLines::Waiting* dropped = lines_.drop()) {
+    drop(*dropped);
+    if (backlog() < 1.5 * bytes_in(limits::kQueueTime)) return;
   }
 }
 
-void Queue::commit(Instant now, Bytes frame, size_t data_bytes, size_t load) {
+void Queue::commit(Bytes frame, size_t data_bytes, bool is_marked) {
   const size_t size = wire::kFrameOverhead + frame.size();
-  Instant due = now;
-  if (load > 0) {
-    const double wait = std::max(0.0, committed(now));
-    busy_until_ = seconds(now.time_since_epoch()) + wait + time_for(load);
-    if (wait >= seconds(span_)) due += from_seconds(wait);
-  }
-  // A marker keeps its place: one that overtook the queue would show the egress gaps that are not there.
-  const bool waits = due > now || (wire::is_packet(frame) && !waiting_.empty());
-  // A report rides with the data that is about to leave, rather than in a datagram of its own.
-  const bool rides = !waits && !waiting_.empty() && waiting_.front().due <= now + 2 * span_ &&
-                     waiting_.front().body().size() + size <= content_bytes_;
-  Parcel& parcel = rides   ? waiting_.front()
-                   : waits ? parcel_for(waiting_, due, size)
-                           : parcel_for(ready_, Instant::max(), size);
-  wire::put_frame(parcel.bytes, frame);
+  if (bytes_per_second_ > 0) credit_ -= static_cast<double>(size);
+  sent_ += size;
+  if (ready_.empty() || ready_.back().body().size() + size > content_bytes_) ready_.push_back({pool_->take()});
+  Parcel& parcel = ready_.back();
+  wire::put_frame(parcel.bytes, frame, is_marked);
   parcel.packets += wire::is_packet(frame);
   parcel.data_bytes += data_bytes;
   if (data_bytes == 0) parcel.control_bytes += size;
 }
 
-Parcel& Queue::parcel_for(std::deque<Parcel>& line, Instant due, size_t frame_bytes) {
-  if (line.empty() || line.back().body().size() + frame_bytes > content_bytes_ || due - line.back().due > span_) {
-    line.push_back({pool_->take(), wire::Content::kFrames, due});
-  }
-  return line.back();
-}
-
-std::optional<Parcel> Queue::pop(Instant now) {
-  if (now > popped_) span_ = std::clamp(now - popped_, kShortestSpan, limits::kQueueTime / 4);
-  popped_ = now;
-  if (!lines_.empty()) serve_lines(now);
-  if (ready_.empty() && (waiting_.empty() || waiting_.front().due > now)) return std::nullopt;
-  std::deque<Parcel>& line = ready_.empty() ? waiting_ : ready_;
-  Parcel parcel = std::move(line.front());
-  line.pop_front();
-  bytes_ -= parcel.body().size();
-  return parcel;
+// A moving average, in which each byte fades with the time constant kLoadMemory.
+void Queue::measure_load(Instant now) {
+  const double elapsed = seconds(now - std::exchange(measured_, now)) / seconds(limits::kLoadMemory);
+  load_ = (load_ + static_cast<double>(std::exchange(offered_, 0)) / bytes_in(limits::kLoadMemory)) / (1 + elapsed);
 }
 
 }  // namespace tallymesh::link

@@ -3,7 +3,9 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
+#include "base/pacing.h"
 #include "link/fair_lines.h"
 #include "link/parcel.h"
 
@@ -11,56 +13,61 @@ namespace tallymesh::link {
 
 class Queue {
  public:
-  // `on_overflow` is given each frame that is dropped to make room: during a push, but perhaps of an earlier one.
-  Queue(uint64_t capacity_bps, size_t content_bytes, BufferPool& pool,
+  // `on_overflow` is given each frame that is dropped: during a push or a pop, but perhaps of an earlier push.
+  Queue(uint64_t capacity_bps, size_t content_bytes, BufferPool& pool, crypto::Random& random,
         std::function<void(const FairLines::Waiting&)> on_overflow);
 
-  // `data_bytes` of the frame are a customer's. A frame with none is neither shaped nor dropped, within a budget;
-  // beyond that it counts as data. Only the frames of one origin keep their order.
+  // `data_bytes` of the frame are a customer's. A frame with none goes first and is not dropped, within a budget;
+  // beyond that it counts as data. Only the frames of one origin and class keep their order.
   void push(Instant now, Origin origin, Bytes frame, size_t data_bytes);
-
-  // The next parcel that is due by then.
+  // The next parcel that may leave by then. Call it until there is none.
   std::optional<Parcel> pop(Instant now);
+  // Counts against the capacity what is on the wire besides new frames: headers, repairs and control messages.
+  void charge(size_t bytes);
 
   // Between two batches it drains a little, however much is being turned away.
-  bool is_full(Instant now) const { return backlog(now) >= 0.75 * seconds(limits::kQueueTime); }
+  bool is_full() const { return !lines_.empty() && backlog() >= 0.75 * bytes_in(limits::kQueueTime); }
+  // What was charged has used up the link for a whole queue's time to come.
+  bool is_overdrawn() const { return credit_ < -bytes_in(limits::kQueueTime); }
+  // All that the link was lately asked to carry, over its capacity. 0 if it has none.
+  double load() const { return load_; }
   size_t bytes() const { return bytes_; }
-  size_t parcels() const { return ready_.size() + waiting_.size(); }
+  size_t parcels() const { return ready_.size(); }
 
   template <typename Visit>
   void for_each_frame(Visit visit) const {
     for (const Parcel& parcel : ready_) wire::for_each_frame(parcel.body(), visit);
-    for (const Parcel& parcel : waiting_) wire::for_each_frame(parcel.body(), visit);
+    reserved_.for_each(visit);
     lines_.for_each(visit);
   }
 
  private:
-  static constexpr Duration kShortestSpan = 5ms;
-
-  // Both in seconds at full capacity: what has its place in a parcel, and that with the lines.
-  double committed(Instant now) const { return busy_until_ - seconds(now.time_since_epoch()); }
-  double backlog(Instant now) const { return committed(now) + time_for(lines_.load()); }
-  double time_for(uint64_t load) const { return load == 0 ? 0 : static_cast<double>(load) / bytes_per_second_; }
+  double bytes_in(Duration time) const { return seconds(time) * bytes_per_second_; }
+  double backlog() const { return static_cast<double>(lines_.load()) - credit_; }
 
   void serve_lines(Instant now);
-  void make_room(Instant now, size_t newest_load);
-  void commit(Instant now, Bytes frame, size_t data_bytes, size_t load);
-  Parcel& parcel_for(std::deque<Parcel>& line, Instant due, size_t frame_bytes);
+  void fill_last_parcel(Instant now);
+  bool serve(Instant now, size_t room);
+  void drop(const FairLines::Waiting& waiting);
+  void make_room(size_t newest_load);
+  void commit(Bytes frame, size_t data_bytes, bool is_marked);
+  void measure_load(Instant now);
 
   double bytes_per_second_;  // 0: no limit
   size_t content_bytes_;
   BufferPool* pool_;
   std::function<void(const FairLines::Waiting&)> on_overflow_;
   Budget urgent_;
-  // Frames due this close together share a datagram: all that fall due before the next poll, if it is as late as the
-  // last.
-  Duration span_ = kShortestSpan;
-  Instant popped_ = Instant::max();
-  double busy_until_ = 0;  // seconds: Duration is too coarse for one packet on a fast link
+  double credit_ = 0;  // a token bucket, in bytes on the wire
+  Instant credited_{};
   std::deque<Parcel> ready_;
-  std::deque<Parcel> waiting_;
+  FairLines reserved_;
   FairLines lines_;
   size_t bytes_ = 0;
+  uint64_t sent_ = 0;     // bytes on the wire
+  uint64_t offered_ = 0;  // bytes, since the load was last measured
+  Instant measured_{};
+  double load_ = 0;
 };
 
 }  // namespace tallymesh::link

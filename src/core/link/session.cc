@@ -22,7 +22,7 @@ constexpr double kHeavyLoss = 0.3;
 constexpr uint64_t kLeastForHeavyLoss = 4;
 
 constexpr double kAllowedShare = 1.5;                // of the capacity
-constexpr double kAllowedBytesPerSecond = 64 << 10;  // besides, for reports and markers, which are not shaped
+constexpr double kAllowedBytesPerSecond = 64 << 10;  // besides, for reports and repairs, which do not wait
 constexpr Duration kLongestBunch = 2 * limits::kLifetime;
 
 }  // namespace
@@ -39,7 +39,7 @@ Session::Session(Context& context, const wire::Certificate::Link& link, const Se
       health_(health),
       opened_(context.clock.now()),
       last_heard_(opened_),
-      queue_(link.capacity_bps, context.content_bytes(), context.pool,
+      queue_(link.capacity_bps, context.content_bytes(), context.pool, context.random,
              [this](const FairLines::Waiting& dropped) { on_overflow(dropped); }),
       outbox_(context.pool, limits::repair_time(context.dead_time)),
       tags_(keys) {}
@@ -60,7 +60,9 @@ void Session::on_datagram(Bytes datagram) {
   const bool is_newest = sealed->counter > peer_counters_.highest();
   peer_counters_.add(sealed->counter);
   if (is_newest) on_fresh(sealed->counter, *footer);
-  if (footer->content != wire::Content::kNothing) on_content(*footer, sealed->content);
+  const size_t wire_bytes = datagram.size() + wire::kUnderlayOverhead;
+  health_.fullness.add(context_.clock.now(), wire_bytes);
+  if (footer->content != wire::Content::kNothing) on_content(*footer, sealed->content, wire_bytes);
 }
 
 // One that was overtaken may have been held back, and so does not show that the neighbour is still alive.
@@ -83,17 +85,18 @@ void Session::on_fresh(uint64_t counter, const wire::Footer& footer) {
     health_.heavy_loss.add(now);
 }
 
-void Session::on_content(const wire::Footer& footer, Bytes content) {
+void Session::on_content(const wire::Footer& footer, Bytes content, size_t wire_bytes) {
   // Before it is taken: what has no receipt need not be logged, and looks like loss on the neighbour's own link.
   if (footer.content == wire::Content::kFrames && health_.allowance &&
       !health_.allowance->has_room(context_.clock.now())) {
     return context_.counters.count(Reject::kOverBudget);
   }
+  if (health_.allowance) health_.allowance->spend(static_cast<double>(wire_bytes));
   if (footer.number > std::max(inbox_.first_missing(), footer.floor) && !order_.has_room()) {
     return context_.counters.count(Reject::kOutOfWindow);
   }
   const auto refusal = inbox_.take(context_.clock.now(), footer.number, footer.floor);
-  const auto pass_on = [this](Bytes frame) { on_frame(frame); };
+  const auto pass_on = [this](Bytes frame, bool is_marked) { context_.listener.on_frame(neighbor_, frame, is_marked); };
   const uint64_t first_missing = inbox_.first_missing();
   order_.release_below(std::min(first_missing, footer.number), pass_on);  // the floor may have risen
   if (refusal) {
@@ -105,12 +108,6 @@ void Session::on_content(const wire::Footer& footer, Bytes content) {
     context_.counters.count(Reject::kMalformed);
   }
   order_.release_below(first_missing, pass_on);  // before any receipt can leave
-}
-
-void Session::on_frame(Bytes frame) {
-  const size_t bytes = context_.listener.on_frame(neighbor_, frame);
-  if (health_.allowance) health_.allowance->spend(static_cast<double>(bytes));
-  health_.fullness.add(context_.clock.now(), bytes, wire::is_ongoing(frame) ? bytes : 0);
 }
 
 std::string_view Session::poll() {
@@ -175,7 +172,8 @@ void Session::on_pause(Duration pause) {
 bool Session::push(Origin origin, Bytes frame, size_t data_bytes) {
   const bool has_window = outbox_.parcels() + queue_.parcels() < limits::kWindowDatagrams &&
                           outbox_.bytes() + queue_.bytes() < limits::kWindowBytes;
-  if (!has_window || frame.size() + wire::kFrameOverhead > context_.content_bytes()) return false;
+  if (!has_window || frame.size() > std::min(context_.content_bytes() - wire::kFrameOverhead, wire::kLargestFrame))
+    return false;
   queue_.push(context_.clock.now(), origin, frame, data_bytes);
   return true;
 }
@@ -196,7 +194,8 @@ void Session::on_overflow(const FairLines::Waiting& dropped) {
 
 void Session::send_chunks() {
   while (!chunks_in_flight_.empty() && chunks_in_flight_.front() < outbox_.floor()) chunks_in_flight_.pop_front();
-  while (stream_.has_unsent() && outbox_.has_window() && chunks_in_flight_.size() < Stream::kWindow) {
+  while (stream_.has_unsent() && outbox_.has_window() && chunks_in_flight_.size() < Stream::kWindow &&
+         !queue_.is_overdrawn()) {
     Parcel parcel{context_.pool.take(), wire::Content::kChunk};
     stream_.put_chunk(parcel.bytes, context_.content_bytes());
     chunks_in_flight_.push_back(outbox_.next());
@@ -207,7 +206,7 @@ void Session::send_chunks() {
 void Session::send_new(Parcel parcel) {
   const uint64_t number = outbox_.next();
   Parcel& kept = outbox_.add(context_.clock.now(), std::move(parcel));
-  const size_t size = transmit(number, kept);
+  const size_t size = transmit(number, kept, kept.content == wire::Content::kFrames ? kept.body().size() : 0);
   const size_t control = kept.data_bytes == 0 ? size : kept.control_bytes;
   ByteCounters& bytes = context_.counters.bytes;
   bytes.data += kept.data_bytes;
@@ -227,13 +226,13 @@ void Session::send_empty(bool probe) {
   context_.pool.give(std::move(datagram));
 }
 
-size_t Session::transmit(uint64_t number, Parcel& parcel) {
+size_t Session::transmit(uint64_t number, Parcel& parcel, size_t charged) {
   if (!unanswered_since_) unanswered_since_ = context_.clock.now();
-  return transmit(parcel.bytes, {.content = parcel.content, .number = number, .floor = outbox_.floor()});
+  return transmit(parcel.bytes, {.content = parcel.content, .number = number, .floor = outbox_.floor()}, charged);
 }
 
-// Leaves `datagram` as it found it. Returns the size on the wire.
-size_t Session::transmit(Buffer& datagram, wire::Footer footer) {
+// Leaves `datagram` as it found it, and returns the size that it was sent with. The queue has `charged` for part of it.
+size_t Session::transmit(Buffer& datagram, wire::Footer footer, size_t charged) {
   const Instant now = context_.clock.now();
   const size_t before = datagram.size();
   footer.load = context_.strain.load();
@@ -250,6 +249,7 @@ size_t Session::transmit(Buffer& datagram, wire::Footer footer) {
   context_.listener.transmit(neighbor_, datagram);
   last_sent_ = now;
   const size_t size = datagram.size();
+  queue_.charge(size + wire::kUnderlayOverhead - charged);
   datagram.resize(before);
   return size;
 }

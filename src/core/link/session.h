@@ -50,7 +50,8 @@ class Session {
   bool push(Origin origin, Bytes frame, size_t data_bytes);
   // For a Stage, since a compromised router need not keep to its capacity.
   bool send_unshaped(Bytes frames);
-  bool is_full() const { return queue_.is_full(context_.clock.now()); }
+  bool is_full() const { return queue_.is_full(); }
+  double load() const { return queue_.load(); }
   // Whether a frame that begins with these bytes is queued, or waiting for its receipt.
   bool holds(Bytes prefix) const;
 
@@ -65,15 +66,14 @@ class Session {
 
  private:
   void on_fresh(uint64_t counter, const wire::Footer& footer);
-  void on_content(const wire::Footer& footer, Bytes content);
-  void on_frame(Bytes frame);
+  void on_content(const wire::Footer& footer, Bytes content, size_t wire_bytes);
   void on_overflow(const FairLines::Waiting& dropped);
   void repair();
   void send_chunks();
   void send_new(Parcel parcel);
   void send_empty(bool probe);
-  size_t transmit(Buffer& datagram, wire::Footer footer);
-  size_t transmit(uint64_t number, Parcel& parcel);
+  size_t transmit(Buffer& datagram, wire::Footer footer, size_t charged = 0);
+  size_t transmit(uint64_t number, Parcel& parcel, size_t charged = 0);
   void tell_time(wire::Footer& footer);
   void give_up(const Parcel& parcel);
   void probe_if_quiet(Instant deadline);

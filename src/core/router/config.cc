@@ -36,7 +36,7 @@ std::string check_certificate(const RouterConfig& config) {
 
 size_t customer_mtu(size_t datagram_bytes) { return forward::customer_mtu(datagram_bytes); }
 
-size_t smallest_datagram() { return kIpv6Mtu + kLargestDatagram - customer_mtu(kLargestDatagram); }
+size_t smallest_datagram() { return kIpv6Mtu + (kIpv6Mtu - customer_mtu(kIpv6Mtu)); }
 
 std::string check_config(const RouterConfig& config) {
   if (config.datagram_bytes < smallest_datagram() || config.datagram_bytes > kLargestDatagram) {

@@ -52,7 +52,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   class Seam;
 
   void transmit(RouterId to, Bytes datagram) override { host.send(to, datagram); }
-  size_t on_frame(RouterId from, Bytes frame) override { return forwarder.on_frame(from, frame); }
+  void on_frame(RouterId from, Bytes frame, bool is_marked) override { forwarder.on_frame(from, frame, is_marked); }
   void on_given_up(Bytes frame) override { forwarder.on_given_up(frame); }
   void on_overflow(Bytes frame) override { forwarder.on_overflow(frame); }
   void on_session_opened(RouterId neighbor, bool rebooted) override;

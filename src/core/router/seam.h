@@ -31,8 +31,7 @@ class Router::Parts::Seam final : Insider {
   bool send_frame(RouterId neighbor, Bytes frame) override {
     link::Link* link = parts_.links.find(neighbor);
     const auto packet = wire::Packet::parse(frame);
-    const link::Origin origin =
-        packet ? link::Origin{packet->stamp.route.ingress(), packet->stamp.ongoing} : link::Origin{parts_.self.id()};
+    const link::Origin origin = packet ? link::Origin::of(packet->stamp, 0) : link::Origin{parts_.self.id()};
     return link && !link->send_frame(origin, frame, packet ? packet->payload.size() : 0);
   }
   bool send_unshaped(RouterId neighbor, Bytes frames) override {

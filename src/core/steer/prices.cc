@@ -61,12 +61,13 @@ void Prices::on_report(const Route& route, std::span<const wire::Note> notes) {
   }
 }
 
-// A loss that no queue owns up to could be anywhere, so it counts against every link of the route.
+// A loss that no queue owns up to, or a congestion mark, could be anywhere, so it counts against every link of the
+// route.
 void Prices::on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes) {
   size_t anywhere = 0;
   std::array<size_t, wire::kMaxRoute> dropped{};
   for (const tally::Outcome& outcome : outcomes) {
-    anywhere += outcome.fate == Fate::kLost;
+    anywhere += outcome.fate == Fate::kLost || outcome.fate == Fate::kMarked;
     if (outcome.fate == Fate::kCongestion) ++dropped[outcome.dropped_at];
   }
   size_t offered = outcomes.size();

@@ -32,11 +32,10 @@ EgressTallies::Run* EgressTallies::open(const wire::Stamp& stamp) {
   ++count;
   index_[Key{stamp.route.ingress(), stamp.run}] = runs_.size();
   const auto unknown = wire::stamp_time(context_.clock.mesh() - context_.trace_age());
-  return &runs_.emplace_back(
-      Run{.last_stamp = unknown, .ongoing = stamp.ongoing, .id = stamp.run, .route = stamp.route.copy()});
+  return &runs_.emplace_back(Run{.last_stamp = unknown, .id = stamp.run, .route = stamp.route.copy()});
 }
 
-bool EgressTallies::on_packet(const wire::Packet& packet, Duration age) {
+bool EgressTallies::on_packet(const wire::Packet& packet, Duration age, bool is_marked) {
   const wire::Stamp& stamp = packet.stamp;
   Run* found = find(stamp);
   if (!found) found = open(stamp);
@@ -57,6 +56,7 @@ bool EgressTallies::on_packet(const wire::Packet& packet, Duration age) {
     run.last_stamp = stamp.time;
   }
   if (age > limits::kLate && stamp.sequence >= run.reported) blemish(run, run.blemishes.late, stamp.sequence);
+  run.blemishes.marked += is_marked;
   run.is_asked |= packet.payload.empty();
   return true;
 }
@@ -104,7 +104,7 @@ uint64_t EgressTallies::reportable(const Run& run) const {
 }
 
 // A first loss is reported at once. A thin route that keeps losing waits, or its reports would outweigh its packets;
-// but not if ongoing flows are losing heavily, as their ingress is looking for room.
+// but not if it is losing heavily, as its ingress is looking for room.
 bool EgressTallies::is_due(Run& run, uint64_t until) const {
   const Instant now = context_.clock.now();
   if (run.blemishes.stray > 0) return true;
@@ -118,7 +118,7 @@ bool EgressTallies::is_due(Run& run, uint64_t until) const {
   const uint64_t packets = until - run.reported;
   const Ranges missing = run.absent.within(run.reported, until);
   if (packets >= kPacketsWorthAReport && wire::is_light(missing, packets)) return true;
-  if (run.ongoing && is_heavy(missing, packets) && now - run.last_report >= 2 * limits::kReportSpacing) return true;
+  if (is_heavy(missing, packets) && now - run.last_report >= 2 * limits::kReportSpacing) return true;
   return run.early_reports.take(now);
 }
 
@@ -132,7 +132,7 @@ Buffer EgressTallies::report(Run& run, uint64_t until) {
   }
   for (Ranges* set : told.sets()) *set = set->within(run.reported, until);
   for (Ranges* set : run.blemishes.sets()) set->remove_below(until);
-  run.blemishes.stray = 0;
+  run.blemishes.stray = run.blemishes.marked = 0;
   if (!told.missing.empty()) {
     const auto gap = std::ranges::upper_bound(run.gaps, told.missing[0].from, {}, &Gap::to);
     if (gap != run.gaps.end()) told.since = gap->since;

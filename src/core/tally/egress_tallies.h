@@ -14,7 +14,7 @@ class EgressTallies {
   explicit EgressTallies(Context& context) : context_(context) {}
 
   // For a packet with a good seal. False if it has come before.
-  bool on_packet(const wire::Packet& packet, Duration age);
+  bool on_packet(const wire::Packet& packet, Duration age, bool is_marked = false);
   void on_forged(const wire::Stamp& stamp);
 
   void poll(const std::function<void(Bytes report)>& send);
@@ -31,7 +31,6 @@ class EgressTallies {
     uint64_t next = 0;
     wire::StampTime last_stamp{};
     bool is_asked = false;
-    bool ongoing = false;
     Instant unreported_since{};
     Instant last_report{};
     wire::RunId id{};

@@ -9,28 +9,16 @@ namespace {
 
 using Fate = Outcome::Fate;
 
-// Where on the route a queue dropped this packet, if the far end of that link saw it full.
-std::optional<uint8_t> congested_at(uint32_t sequence, bool ongoing, std::span<const wire::Note> notes) {
-  for (const wire::Note& note : notes) {
-    const auto vouches = [&](const wire::Note& next) {
-      return next.position == note.position + 1 && (ongoing ? next.saw_full_of_ongoing : next.saw_full);
-    };
-    if (note.dropped.contains(sequence) && std::ranges::any_of(notes, vouches)) return note.position;
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 IngressTallies::IngressTallies(Context& context, Observer& observer, Listener& listener)
     : context_(context), observer_(observer), listener_(listener), next_run_(static_cast<uint32_t>(context.random())) {}
 
-IngressTallies::Run& IngressTallies::run_for(const Route& route, bool ongoing) {
-  const auto [found, is_new] = indexes_[ongoing].try_emplace(route, runs_.size());
+IngressTallies::Run& IngressTallies::run_for(const Route& route, wire::Class traffic_class) {
+  const auto [found, is_new] = indexes_[static_cast<size_t>(traffic_class)].try_emplace(route, runs_.size());
   if (is_new) runs_.emplace_back();
   Run& run = runs_[found->second];
-  if (is_new || run.next() == wire::kSequences)
-    run = {.ongoing = ongoing, .id = wire::RunId{next_run_++}, .route = route};
+  if (is_new || run.next() == wire::kSequences) run = {.id = wire::run_id(next_run_++, traffic_class), .route = route};
   return run;
 }
 
@@ -43,12 +31,12 @@ IngressTallies::Run* IngressTallies::find(const Route& route, wire::RunId id) {
 }
 
 void IngressTallies::stamp(Buffer& frame, const Route& route, Sender sender) {
-  Run& run = run_for(route, sender.ongoing);
+  Run& run = run_for(route, sender.traffic_class);
   const wire::StampTime time = wire::stamp_time(context_.clock.mesh());
-  wire::Stamp::put(frame, route, run.id, run.next(), time, sender.ongoing);
+  wire::Stamp::put(frame, route, run.id, run.next(), time, sender.ecn_capable);
   run.last_sent = context_.clock.now();
   if (run.pending.empty()) run.check_at = run.last_sent + limits::kReportSlack;
-  run.pending.push_back({time, sender.customer, sender.bucket, sender.is_copy, false});
+  run.pending.push_back({time, sender.flow, sender.customer, sender.bucket, sender.is_copy, sender.ecn_capable, false});
   ++run.totals.sent;
   run.totals.copies = sender.is_copy;
 }
@@ -59,17 +47,19 @@ void IngressTallies::on_report(const wire::Report& report) {
   const wire::PairKey* key = context_.keys.key_for(report.route.egress());
   if (!key || !report.is_tagged_by(*key)) return context_.counters.count(Reject::kBadTag);
   Run& run = *found;
-  const auto notes = report.notes([&](RouterId writer) { return context_.keys.key_for(writer); });
+  auto notes = report.notes([&](RouterId writer) { return context_.keys.key_for(writer); });
   if (!report.blemishes.empty()) report_surplus(run, report);
   // Full queues make packets late without anyone being at fault, and so does an overload.
   const auto can_fill = [&](RouterId a, RouterId b) { return routing::capacity_of(context_.topology, a, b) > 0; };
   run.may_queue = std::ranges::any_of(
-      notes, [](const wire::Note& note) { return note.saw_full || !note.dropped.empty() || note.load > 1; });
+      notes, [](const wire::Note& note) { return note.carried > 0s || !note.dropped.empty() || note.load > 1; });
   const bool is_congested = !report.blemishes.late.empty() && ((run.may_queue && any_hop(run.route, can_fill)) ||
                                                                context_.links.strain().is_overloaded());
   run.was_sound = report.blemishes.late.empty() && wire::is_light(report.blemishes.missing, report.count);
   run.patience = is_congested ? limits::kLifetime : 0s;
   const uint64_t until = std::min<uint64_t>(uint64_t{report.first} + report.count, run.next());
+  discard_unvouched(run, notes);
+  uint32_t marked = report.blemishes.marked;  // which ones does not matter
   const bool is_new = until > std::max(report.first, run.first);
   for (uint32_t sequence = std::max(report.first, run.first); sequence < until; ++sequence) {
     Sent& sent = run.pending[sequence - run.first];
@@ -80,7 +70,9 @@ void IngressTallies::on_report(const wire::Report& report) {
       settle_missing(run, sequence, nullptr, {});
     } else {
       ++run.totals.arrived;
-      settle(run, sent, Fate::kArrived);
+      const bool is_marked = sent.ecn_capable && marked > 0;
+      marked -= is_marked;
+      settle(run, sent, is_marked ? Fate::kMarked : Fate::kArrived);
     }
   }
   finish_settling(run);
@@ -106,15 +98,35 @@ void IngressTallies::report_surplus(const Run& run, const wire::Report& report) 
   }
 }
 
+// A queue that drops has kept its link busy for kQueueTime, so the more moments a note names, the more bytes the far
+// end must have seen. No correct queue drops a reserved packet.
+void IngressTallies::discard_unvouched(const Run& run, std::span<wire::Note> notes) const {
+  for (wire::Note& note : notes) {
+    Duration busy{};
+    std::optional<wire::StampTime> last;
+    for (const auto& range : note.dropped.within(run.first, run.next())) {
+      for (uint64_t sequence = range.from; sequence < range.to; ++sequence) {
+        const wire::StampTime time = run.pending[sequence - run.first].time;
+        busy += last ? std::min(wire::between(*last, time), limits::kQueueTime) : limits::kQueueTime;
+        last = time;
+      }
+    }
+    const auto far_end = std::ranges::find(notes, note.position + 1, &wire::Note::position);
+    const bool is_vouched =
+        far_end != notes.end() && far_end->carried >= std::min<Duration>(busy / 2, 2s) &&
+        routing::capacity_of(context_.topology, run.route[note.position], run.route[far_end->position]) > 0;
+    if (!is_vouched || wire::class_of(run.id) == wire::Class::kReserved) note.dropped = {};
+  }
+}
+
 void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Report* report,
                                     std::span<const wire::Note> notes) {
   Sent& sent = run.pending[sequence - run.first];
   const bool altered = report && report->blemishes.forged.contains(sequence);
-  const auto dropped_at = altered ? std::nullopt : congested_at(sequence, run.ongoing, notes);
-  if (dropped_at && *dropped_at + 1U < run.route.size() &&
-      routing::capacity_of(context_.topology, run.route[*dropped_at], run.route[*dropped_at + 1]) > 0) {
+  const auto note = std::ranges::find_if(notes, [&](const wire::Note& one) { return one.dropped.contains(sequence); });
+  if (note != notes.end() && !altered) {
     ++run.totals.noted;
-    return settle(run, sent, Fate::kCongestion, *dropped_at);
+    return settle(run, sent, Fate::kCongestion, note->position);
   }
   // On a route that has been found to hold a liar, a failed link explains nothing: it may have taken the report.
   if (broken_hop(run.route, sent_at(sent)) && !altered && !context_.ledger.excluded().bars(run.route)) {
@@ -128,14 +140,15 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Rep
 
 void IngressTallies::settle(Run& run, Sent& sent, std::optional<Fate> fate, uint8_t dropped_at) {
   sent.settled = true;
-  if (fate && !sent.is_copy) outcomes_.push_back({sent.customer, sent.bucket, *fate, dropped_at});
+  if (fate && !sent.is_copy) outcomes_.push_back({sent.customer, sent.bucket, *fate, dropped_at, sent.flow});
   run.check_at = {};
 }
 
 void IngressTallies::damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count) {
   const Sent& sent = run.pending[sequence - run.first];
   listener_.on_damage(
-      run.route, {kind, {sent.customer, sent.bucket, sent.is_copy, run.ongoing}, run.id, sequence, sent.time, count});
+      run.route,
+      {kind, {sent.customer, sent.bucket, sent.is_copy, sent.ecn_capable}, run.id, sequence, sent.time, count});
 }
 
 void IngressTallies::finish_settling(Run& run) {
@@ -147,15 +160,15 @@ void IngressTallies::finish_settling(Run& run) {
   outcomes_.clear();
 }
 
-std::vector<std::pair<Route, bool>> IngressTallies::poll() {
+std::vector<std::pair<Route, wire::Class>> IngressTallies::poll() {
   const Instant now = context_.clock.now();
   notice_breaks();
-  std::vector<std::pair<Route, bool>> markers;
+  std::vector<std::pair<Route, wire::Class>> markers;
   for (size_t index = 0; index < runs_.size(); ++index) {
     Run& run = runs_[index];
     if (now < run.check_at) continue;
     if (!run.pending.empty()) {
-      if (needs_marker(run)) markers.emplace_back(run.route, run.ongoing);
+      if (needs_marker(run)) markers.emplace_back(run.route, wire::class_of(run.id));
     } else {
       run.check_at = run.last_sent + limits::kRunIdle;
       if (now >= run.check_at) close(index--);
@@ -232,8 +245,8 @@ std::optional<size_t> IngressTallies::broken_hop(const Route& route, Instant sin
 }
 
 void IngressTallies::close(size_t index) {
-  indexes_[runs_.back().ongoing][runs_.back().route] = index;
-  indexes_[runs_[index].ongoing].erase(runs_[index].route);
+  indexes_[runs_.back().index()][runs_.back().route] = index;
+  indexes_[runs_[index].index()].erase(runs_[index].route);
   std::swap(runs_[index], runs_.back());
   runs_.pop_back();
 }

@@ -14,7 +14,9 @@ struct Sender {
   CustomerId customer{};
   BucketId bucket = kNoBucket;
   bool is_copy = false;  // or a marker: an empty packet that makes the egress report
-  bool ongoing = false;
+  bool ecn_capable = false;
+  wire::Class traffic_class = wire::Class::kOrdinary;
+  uint32_t flow = 0;
 };
 
 struct Damage {
@@ -53,8 +55,8 @@ class IngressTallies {
   // Appends the stamp for the next packet on this route.
   void stamp(Buffer& frame, const Route& route, Sender sender);
   void on_report(const wire::Report& report);
-  // Returns the runs that need a marker: each one's route, and whether it is of ongoing flows.
-  std::vector<std::pair<Route, bool>> poll();
+  // Returns the runs that need a marker: each one's route, and its class.
+  std::vector<std::pair<Route, wire::Class>> poll();
 
   template <typename Visit>
   void for_each(Visit visit) const {
@@ -64,9 +66,11 @@ class IngressTallies {
  private:
   struct Sent {
     wire::StampTime time;
+    uint32_t flow;
     CustomerId customer;
     BucketId bucket;
     bool is_copy : 1;
+    bool ecn_capable : 1;
     bool settled : 1;
   };
   struct Marker {
@@ -79,7 +83,6 @@ class IngressTallies {
     Duration patience{};     // more, while full queues are making its packets late
     bool was_sound = false;  // by its last report
     bool may_queue = true;   // by its last report, if it has had one
-    bool ongoing = false;
     wire::RunId id{};
     uint32_t first = 0;  // the number of pending[0]
     std::vector<Sent> pending;
@@ -88,10 +91,12 @@ class IngressTallies {
     std::optional<Marker> marker;
 
     uint32_t next() const { return first + pending.size(); }
+    size_t index() const { return static_cast<size_t>(wire::class_of(id)); }
   };
 
-  Run& run_for(const Route& route, bool ongoing);
+  Run& run_for(const Route& route, wire::Class traffic_class);
   Run* find(const Route& route, wire::RunId id);
+  void discard_unvouched(const Run& run, std::span<wire::Note> notes) const;
   void settle_missing(Run& run, uint32_t sequence, const wire::Report* report, std::span<const wire::Note> notes);
   void settle(Run& run, Sent& sent, std::optional<Outcome::Fate> fate, uint8_t dropped_at = 0);
   void report_surplus(const Run& run, const wire::Report& report);
@@ -110,8 +115,8 @@ class IngressTallies {
   Observer& observer_;
   Listener& listener_;
   std::vector<Run> runs_;
-  // New flows, and ongoing ones. They overtake each other in queues, which within one run would look like gaps.
-  std::array<HashMap<Route, size_t>, 2> indexes_;
+  // By class. Classes overtake each other in queues, which within one run would look like gaps.
+  std::array<HashMap<Route, size_t>, 3> indexes_;
   uint32_t next_run_;
   uint64_t seen_revision_ = 0;  // of the topology
   Instant seen_at_{};

@@ -31,14 +31,12 @@ Buffer LossNotes::annotate(const wire::Report& report, Bytes frame, size_t posit
   const link::Link* upstream = position > 0 ? context_.links.find(report.route[position - 1]) : nullptr;
   const Instant since = blemishes.missing.empty() ? clock.now() - context_.interval - limits::kLifetime
                                                   : clock.instant_of(wire::nearest(blemishes.since, clock.mesh()));
-  const auto saw_full = [&](bool ongoing) {
-    return upstream && upstream->health().fullness.was_full(since - kSkew, clock.now(), ongoing);
-  };
-  const wire::Note note{static_cast<uint8_t>(position), saw_full(false), take_dropped(report), saw_full(true), load};
+  const Duration carried = upstream ? upstream->time_full(since - kSkew, clock.now()) : 0s;
+  const wire::Note note{static_cast<uint8_t>(position), carried, take_dropped(report), load};
   // The next router's word is needed only beside our own note.
-  const bool needs_vouch = !note.dropped.empty() || (!blemishes.late.empty() && !note.saw_full);
+  const bool needs_vouch = !note.dropped.empty() || (!blemishes.late.empty() && carried == 0s);
   const size_t needless = needs_vouch ? 0 : report.trailing_vouch(position + 1);
-  const bool has_note = note.saw_full || !note.dropped.empty() || load > 0;
+  const bool has_note = carried > 0s || !note.dropped.empty() || load > 0;
   const wire::PairKey* key = has_note ? context_.keys.key_for(report.route.ingress()) : nullptr;
   if (!key && needless == 0) return {};
   Buffer annotated(frame.begin(), frame.end() - static_cast<ptrdiff_t>(needless));

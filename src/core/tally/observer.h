@@ -11,11 +11,12 @@ inline constexpr BucketId kNoBucket = UINT8_MAX;
 
 // What became of one customer's packet. There is none for a packet that was on a link when it failed.
 struct Outcome {
-  enum class Fate : uint8_t { kArrived, kCongestion, kLost };
+  enum class Fate : uint8_t { kArrived, kMarked, kCongestion, kLost };
   CustomerId customer;
   BucketId bucket;
   Fate fate;
   uint8_t dropped_at;  // for kCongestion: the position on the route
+  uint32_t flow = 0;
 };
 
 class Observer {

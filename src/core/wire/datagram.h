@@ -11,6 +11,7 @@
 //               <------- with content ------->   <-- each if flagged -->   <- the receipt, if it fits -->
 //
 // Times are in microseconds. The lag is how old the last mesh time that came the other way seemed on arrival.
+// The top bit of a frame's length is the congestion mark (ECN): it lies outside the packet, which must not change.
 // A gap is its distance back from `next` (2) and its length (2).
 #pragma once
 
@@ -34,6 +35,9 @@ inline constexpr size_t kReceiptSize = 5;  // without its gaps
 // Of a datagram that is so full that it carries neither.
 inline constexpr size_t kDatagramOverhead = kHeaderSize + 7 + 2 + kTagSize;
 inline constexpr size_t kFrameOverhead = 2;
+inline constexpr size_t kLargestFrame = 0x7fff;
+// What a datagram takes on the wire besides: UDP (8), IPv4 (20), and Ethernet with its preamble and gap (38).
+inline constexpr size_t kUnderlayOverhead = 66;
 
 enum class Content : uint8_t { kNothing, kFrames, kChunk };
 
@@ -80,19 +84,25 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected);
 // Fills in the first kHeaderSize bytes of `datagram`, and appends the footer and its size.
 void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const Footer& footer);
 
-inline void put_frame(Buffer& content, Bytes frame) {
+inline void put_frame(Buffer& content, Bytes frame, bool is_marked = false) {
   content.push_back(static_cast<uint8_t>(frame.size()));
-  content.push_back(static_cast<uint8_t>(frame.size() >> 8));
+  content.push_back(static_cast<uint8_t>(frame.size() >> 8 | is_marked << 7));
   append(content, frame);
 }
 
-// False if the content ends inside a frame.
+// `visit` takes a frame and, if it cares, whether that is marked. False if the content ends inside a frame.
 template <typename Visit>
 bool for_each_frame(Bytes content, Visit visit) {
   Reader reader(content);
   while (!reader.rest().empty()) {
-    const Bytes frame = reader.take(reader.get<uint16_t>());
-    if (reader.ok()) visit(frame);
+    const auto word = reader.get<uint16_t>();
+    const Bytes frame = reader.take(word & kLargestFrame);
+    if (!reader.ok()) break;
+    if constexpr (std::is_invocable_v<Visit, Bytes, bool>) {
+      visit(frame, word > kLargestFrame);
+    } else {
+      visit(frame);
+    }
   }
   return reader.ok();
 }

@@ -52,6 +52,7 @@ std::optional<IpHeader> parse_ipv4(Bytes packet) {
   const size_t size = ipv4_header_size(packet);
   if (size < kIpv4Header || get16(packet, 2) < size || get16(packet, 2) > packet.size()) return std::nullopt;
   IpHeader header{mapped(&packet[12]), mapped(&packet[16])};
+  header.traffic_class = packet[1];
   const bool is_fragment = get16(packet, 6) & (kMoreFragments | kOffsetMask);
   header.flow = flow_hash(header, packet[9], is_fragment ? Bytes() : packet.subspan(size));
   return header;
@@ -60,6 +61,7 @@ std::optional<IpHeader> parse_ipv4(Bytes packet) {
 std::optional<IpHeader> parse_ipv6(Bytes packet) {
   if (packet.size() < kIpv6Header || kIpv6Header + get16(packet, 4) > packet.size()) return std::nullopt;
   IpHeader header{load<Address>(&packet[8]), load<Address>(&packet[24])};
+  header.traffic_class = static_cast<uint8_t>(get16(packet, 0) >> 4);
   header.flow = flow_hash(header, packet[6], packet.subspan(kIpv6Header));
   return header;
 }
@@ -149,6 +151,13 @@ std::optional<IpHeader> IpHeader::parse(Bytes packet) {
   if (packet.size() < kIpv4Header) return std::nullopt;
   if (is_version_4(packet)) return parse_ipv4(packet);
   return packet[0] >> 4 == 6 ? parse_ipv6(packet) : std::nullopt;
+}
+
+void mark_congested(Buffer& packet) {
+  packet[1] |= is_version_4(packet) ? 3 : 3 << 4;
+  if (!is_version_4(packet)) return;
+  set16(packet, 10, 0);
+  store(&packet[10], internet_checksum(Bytes(packet).first(ipv4_header_size(packet))));
 }
 
 Buffer too_big_answer(Bytes packet, uint16_t mtu) {

@@ -74,13 +74,20 @@ class PrefixTable {
 struct IpHeader {
   Address source{};
   Address destination{};
-  uint32_t flow = 0;  // a hash that is the same for all packets of one connection
+  uint32_t flow = 0;          // a hash that is the same for all packets of one connection
+  uint8_t traffic_class = 0;  // DSCP and ECN
+
+  bool is_expedited() const { return traffic_class >> 2 == 46; }  // EF, RFC 3246
+  bool is_ecn_capable() const { return (traffic_class & 3) != 0; }
 
   // Empty unless the version and the lengths fit the bytes.
   static std::optional<IpHeader> parse(Bytes packet);
 };
 
-// These two take a packet that IpHeader::parse accepted.
+// These take a packet that IpHeader::parse accepted.
+
+// Sets ECN's "congestion experienced" (RFC 3168).
+void mark_congested(Buffer& packet);
 
 // "Fragmentation needed" or "packet too big", addressed to the sender. Empty where ICMP forbids an answer.
 Buffer too_big_answer(Bytes packet, uint16_t mtu);

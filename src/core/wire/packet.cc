@@ -7,7 +7,7 @@ namespace {
 Bytes read_route(Reader& frame, FrameKind expected) {
   const auto first = frame.get<uint8_t>();
   const auto kind = static_cast<FrameKind>(first & static_cast<uint8_t>(FrameKind::kPacket));
-  const size_t routers = first % kOngoing;
+  const size_t routers = first % kEcnCapable;
   const Bytes route = frame.take(routers * sizeof(RouterId));
   return frame.ok() && kind == expected && routers >= 2 && routers <= kMaxRoute ? route : Bytes();
 }
@@ -18,7 +18,7 @@ bool read_stamp(Bytes bytes, Stamp& stamp) {
   stamp.run = reader.get<RunId>();
   stamp.sequence = reader.get<uint16_t>();
   stamp.sequence |= reader.get<uint8_t>() << 16;
-  stamp.ongoing = is_ongoing(bytes);
+  stamp.ecn_capable = !bytes.empty() && (bytes[0] & kEcnCapable);
   stamp.time = reader.get<StampTime>();
   stamp.bytes = bytes.first(bytes.size() - reader.rest().size());
   return reader.ok() && stamp.route.size() > 0;
@@ -60,10 +60,10 @@ std::optional<Stamp> Stamp::parse(Bytes bytes) {
   return read_stamp(bytes, stamp) ? std::optional(stamp) : std::nullopt;
 }
 
-void Stamp::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time, bool ongoing) {
+void Stamp::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time, bool ecn_capable) {
   const size_t start = frame.size();
   put_route(frame, FrameKind::kPacket, route);
-  if (ongoing) frame[start] |= kOngoing;
+  if (ecn_capable) frame[start] |= kEcnCapable;
   std::array<uint8_t, 11> rest;
   store(&rest[0], run);
   store(&rest[4], sequence);

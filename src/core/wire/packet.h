@@ -3,7 +3,8 @@
 //   kind and routers (1) | route (2 each) | run (4) | sequence (3) | time (4) | tag (12) | the IP packet, encrypted
 //   <------------------------------ the stamp -------------------------------->
 //
-// Of the first byte, the top bit is the kind, the next marks a packet of an ongoing flow, and six count the routers.
+// Of the first byte, the top bit is the kind, the next says that the IP packet is ECN-capable, and six count the
+// routers.
 #pragma once
 
 #include <optional>
@@ -24,10 +25,12 @@ inline constexpr size_t kPacketTagSize = 12;
 // One ingress's use of one route, within which it numbers its packets from 0. Starts at random with each boot.
 enum class RunId : uint32_t {};
 
-inline constexpr uint8_t kOngoing = 0x40;
+// How queues treat a packet. Classes overtake each other, so each has runs of its own: it is a run id's top two bits.
+enum class Class : uint8_t { kOrdinary, kReserved, kExpedited };
+constexpr Class class_of(RunId run) { return static_cast<Class>(static_cast<uint32_t>(run) >> 30); }
+constexpr RunId run_id(uint32_t serial, Class of) { return RunId{serial << 2 >> 2 | static_cast<uint32_t>(of) << 30}; }
 
-// Without parsing the rest.
-inline bool is_ongoing(Bytes frame) { return is_packet(frame) && (frame[0] & kOngoing); }
+inline constexpr uint8_t kEcnCapable = 0x40;
 
 // A route, where it lies in a frame.
 class RouteView {
@@ -77,13 +80,15 @@ struct Stamp {
   RunId run{};
   uint32_t sequence = 0;
   StampTime time{};
-  bool ongoing = false;
+  bool ecn_capable = false;
   Bytes bytes;
+
+  Class traffic_class() const { return class_of(run); }
 
   // Reads a stamp from the start of `bytes`.
   static std::optional<Stamp> parse(Bytes bytes);
   static void put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time,
-                  bool ongoing = false);
+                  bool ecn_capable = false);
 };
 
 // Views into a frame, which must outlive it.
@@ -92,6 +97,9 @@ struct Packet {
   Bytes tag;      // see PairKey
   Bytes payload;  // encrypted
   Bytes bytes;
+
+  // An empty one is a marker, which keeps its place in its run but uses no reservation.
+  bool is_reserved() const { return stamp.traffic_class() == Class::kReserved && !payload.empty(); }
 
   static std::optional<Packet> parse(Bytes frame);
 };

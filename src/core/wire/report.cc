@@ -4,11 +4,12 @@ namespace tallymesh::wire {
 namespace {
 
 constexpr uint8_t kHasStray = 1 << 4;
-constexpr uint8_t kSawFull = 1;
+constexpr uint8_t kHasMarked = 1 << 5;
+constexpr uint8_t kHasCarried = 1;
 constexpr uint8_t kDroppedSome = 2;
 constexpr uint8_t kDroppedAll = 4;
-constexpr uint8_t kSawFullOfOngoing = 8;
 constexpr uint8_t kHasLoad = 16;
+constexpr Duration kCarriedUnit = 10ms;
 constexpr double kLoadUnit = 1.0 / 64;
 
 // Under heavy loss the bitmap wins, so no loss costs more than a bit for each packet.
@@ -65,6 +66,7 @@ std::optional<Report> Report::parse(Bytes frame) {
     if (present >> bit++ & 1 && !read_set(reader, *set, report.first, report.count)) return std::nullopt;
   }
   if (present & kHasStray) blemishes.stray = reader.varint();
+  if (present & kHasMarked) blemishes.marked = reader.varint();
   if (!blemishes.missing.empty()) blemishes.since = reader.get<StampTime>();
   report.tagged_ = frame.first(frame.size() - reader.rest().size());
   report.tag_ = reader.get<uint64_t>();
@@ -81,12 +83,13 @@ Buffer Report::write(const Route& route, RunId run, uint32_t first, uint32_t cou
   put_varint(frame, first);
   put_varint(frame, count);
   const size_t present = frame.size();
-  frame.push_back(blemishes.stray > 0 ? kHasStray : 0);
+  frame.push_back((blemishes.stray > 0 ? kHasStray : 0) | (blemishes.marked > 0 ? kHasMarked : 0));
   for (int bit = 0; const Ranges* set : blemishes.sets()) {
     frame[present] |= !set->empty() << bit++;
     if (!set->empty()) put_set(frame, *set, first);
   }
   if (blemishes.stray > 0) put_varint(frame, blemishes.stray);
+  if (blemishes.marked > 0) put_varint(frame, blemishes.marked);
   if (!blemishes.missing.empty()) put(frame, blemishes.since);
   put(frame, key.tag(frame));
   return frame;
@@ -96,27 +99,27 @@ void Report::add_note(Buffer& frame, const Note& note, const PairKey& key) const
   const size_t start = frame.size();
   frame.push_back(note.position);
   const uint8_t dropped = note.dropped.empty() ? 0 : note.dropped == blemishes.missing ? kDroppedAll : kDroppedSome;
-  frame.push_back(dropped | (note.saw_full ? kSawFull : 0) | (note.saw_full_of_ongoing ? kSawFullOfOngoing : 0) |
-                  (note.load > 0 ? kHasLoad : 0));
+  frame.push_back(dropped | (note.carried > 0s ? kHasCarried : 0) | (note.load > 0 ? kHasLoad : 0));
+  if (note.carried > 0s)
+    frame.push_back(static_cast<uint8_t>(std::min<int64_t>(note.carried / kCarriedUnit, UINT8_MAX)));
   if (dropped == kDroppedSome) put_set(frame, note.dropped, first);
   if (note.load > 0) frame.push_back(static_cast<uint8_t>(std::min<double>(note.load / kLoadUnit + 0.5, UINT8_MAX)));
   put(frame, note_tag(Bytes(frame).subspan(start), key));
 }
 
 size_t Report::trailing_vouch(size_t position) const {
-  constexpr size_t kSize = 2 + sizeof(NoteTag);
+  constexpr size_t kSize = 3 + sizeof(NoteTag);
   Reader reader(notes_);
   for (size_t read = 0; read < route.size() && reader.rest().size() > kSize; ++read) read_note(reader);
   const Bytes last = reader.rest();
-  return last.size() == kSize && last[0] == position && (last[1] & ~kSawFullOfOngoing) == kSawFull ? kSize : 0;
+  return last.size() == kSize && last[0] == position && last[1] == kHasCarried ? kSize : 0;
 }
 
 std::optional<Report::WrittenNote> Report::read_note(Reader& reader) const {
   const Bytes start = reader.rest();
   Note note{reader.get<uint8_t>()};
   const auto flags = reader.get<uint8_t>();
-  note.saw_full = flags & kSawFull;
-  note.saw_full_of_ongoing = flags & kSawFullOfOngoing;
+  if (flags & kHasCarried) note.carried = reader.get<uint8_t>() * kCarriedUnit;
   if (note.position >= route.size()) return std::nullopt;
   if (flags & kDroppedSome && !read_set(reader, note.dropped, first, count)) return std::nullopt;
   if (flags & kDroppedAll) note.dropped = blemishes.missing;

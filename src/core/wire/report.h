@@ -1,8 +1,10 @@
 // The egress's half of a tally, on its way back along the route, gathering loss notes. Numbers are varints.
 //
 //   kind and routers (1) | route (2 each) | run (4) | first | count | blemishes | tag (8) | notes
-//   blemishes:  a bit for each that follows (1) | missing | late | forged | doubled | stray | since (4, with missing)
-//   a note:     position on the route (1) | flags (1) | dropped, if some but not all of the missing
+//   blemishes:  a bit for each that follows (1) | missing | late | forged | doubled | stray | marked
+//               | since (4, with missing)
+//   a note:     position on the route (1) | flags (1) | carried in 10 ms (1), if flagged
+//               | dropped, if some but not all of the missing
 //               | load in 64ths (1), if flagged | tag (4)
 //   a set of sequence numbers, in the shorter of two forms:
 //     2 x how many ranges, then for each its distance from the last one, and its length
@@ -19,8 +21,9 @@
 namespace tallymesh::wire {
 
 struct Blemishes {
-  StampTime since{};   // nothing missing was stamped before this
-  uint32_t stray = 0;  // forged or doubled packets that the sets below cannot name
+  StampTime since{};    // nothing missing was stamped before this
+  uint32_t stray = 0;   // forged or doubled packets that the sets below cannot name
+  uint32_t marked = 0;  // packets that came with a congestion mark
   Ranges missing;
   Ranges late;
   Ranges forged;  // a packet came with this number and a wrong seal
@@ -40,10 +43,9 @@ inline bool is_light(const Ranges& missing, uint64_t sent) {
 
 struct Note {
   uint8_t position = 0;
-  bool saw_full = false;  // the link into this router
-  Ranges dropped;         // from the full queue to the next one
-  bool saw_full_of_ongoing = false;
-  double load = 0;  // offered to the link to the next one, as a share of its capacity; 0 if that has room
+  Duration carried{};  // by the link into this router while it was full, as time at its capacity
+  Ranges dropped;      // from the full queue to the next one
+  double load = 0;     // offered to the link to the next one, as a share of its capacity; 0 if that has room
 };
 
 // Views into a frame, which must outlive it.
@@ -64,7 +66,7 @@ class Report {
   // `frame` is a copy of the one that was parsed.
   void add_note(Buffer& frame, const Note& note, const PairKey& key) const;
 
-  // The size of the last note, if it only says that the router at this position saw its link full; else 0.
+  // The size of the last note, if it only says what the link into the router at this position carried; else 0.
   size_t trailing_vouch(size_t position) const;
 
   // The notes that their writers really wrote for this report. `key_of` may return null.
