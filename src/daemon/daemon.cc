@@ -56,6 +56,7 @@ class Daemon::Loop final : private Host {
   void transmit(RouterId neighbor, Bytes datagram);
 
   void send(RouterId neighbor, Bytes datagram) override;
+  uint64_t socket_drops() const override { return socket_.receive_overflows(); }
   void deliver(Bytes packet) override;
   wire::NextHops next_hops(const wire::IpHeader& header) override;
   void store(uint64_t ticket, const std::string& key, const std::string& value) override;

@@ -22,7 +22,7 @@ double unix_time() {
 LogLevel level_of(const std::string& event) {
   if (event == "alarm") return LogLevel::err;
   if (event == "excluded" || event == "link_down" || event == "link_blocked" || event == "stalled" ||
-      event == "overloaded")
+      event == "lagging")
     return LogLevel::warn;
   if (event == "epoch" || event == "stored" || event == "announced") return LogLevel::debug;
   return LogLevel::info;

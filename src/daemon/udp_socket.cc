@@ -163,11 +163,15 @@ void UdpSocket::send_one_by_one(msghdr train) {
 
 void UdpSocket::count_refusal() { ++(errno == EAGAIN || errno == ENOBUFS ? send_overflows_ : send_errors_); }
 
-void UdpSocket::count_drops(KernelDrops& drops) const {
+uint64_t UdpSocket::receive_overflows() const {
   std::array<uint32_t, SK_MEMINFO_VARS> memory{};
   socklen_t size = sizeof memory;
   ::getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
-  drops["udp_receive_overflow"] = memory[SK_MEMINFO_DROPS];
+  return memory[SK_MEMINFO_DROPS];
+}
+
+void UdpSocket::count_drops(KernelDrops& drops) const {
+  drops["udp_receive_overflow"] = receive_overflows();
   drops["udp_send_overflow"] = send_overflows_;
   drops["udp_send_error"] = send_errors_;
 }

@@ -40,6 +40,7 @@ class UdpSocket {
   void send(const Endpoint& to, Bytes datagram);
   void flush(Departures* departures = nullptr);
 
+  uint64_t receive_overflows() const;
   void count_drops(KernelDrops& drops) const;
   int descriptor() const { return socket_.get(); }
 

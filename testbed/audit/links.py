@@ -3,7 +3,7 @@
 from record import STOPS, is_blame, named_in
 from strain import live_links
 
-SILENCE_S = 1  # an idle link may be silent for 0.9 s, and an overloaded router waits four dead times
+SILENCE_S = 1  # an idle link may be silent for 0.9 s, and a slow neighbour earns four dead times
 INFLICTING_S = 1  # a fault is known only to within the time that it took to inflict
 SETTLING_S = 15  # no document bounds a first hold-down
 

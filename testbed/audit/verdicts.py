@@ -27,10 +27,13 @@ def no_correct_router_is_blamed(run):
 
 
 def honest_faults_are_only_failed_links(run):
-    """A router that lags is none of crashed, paused or cut off: docs/protocol.md lets its links become `lossy`."""
+    """What fails twice, or is starved until it fails, may be `unstable`. No honest fault makes anything `lossy`."""
     impaired = {name for fault in run.faults if fault.kind == "impair" for name in fault.routers}
     for verdict, t in first_seen(run).items():
-        earned = is_blame(verdict) or named_in(verdict) & (run.compromised | impaired | run.starved(t - DELTA_S, t))
+        named = named_in(verdict)
+        faults = sum(fault.t <= t and bool(named & set(fault.routers)) for fault in run.faults)
+        kept_failing = verdict.startswith("unstable:") and (faults >= 2 or named & run.starved(t - DELTA_S, t))
+        earned = is_blame(verdict) or named & (run.compromised | impaired) or kept_failing
         yield None if earned else f"{verdict} at {run.at(t)} holds no attacker and no bad wire"
 
 

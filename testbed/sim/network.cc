@@ -92,7 +92,7 @@ Network::Tray& Network::tray_for(Socket& socket, uint32_t tick) {
 // This tick's arrivals are lost if those of earlier ticks still fill the socket.
 void Network::overflow(Socket& socket, uint32_t tick) {
   Tray& tray = tray_for(socket, tick);
-  if (socket.unread - socket.read > kSocketBytes) tray = {};
+  if (socket.unread - socket.read > kSocketBytes) socket.overflowed += std::exchange(tray, {}).size();
   socket.unread += tray.size();
 }
 

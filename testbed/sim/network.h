@@ -27,6 +27,9 @@ class Network {
   // From no wire at all, for the tick at `now`.
   void inject(RouterId router, Duration now, Bytes datagram);
 
+  // Bytes that its socket had no room for.
+  uint64_t overflowed(RouterId router) const { return sockets_[number(router)].overflowed; }
+
   scenario::Wire& wire(RouterId from, RouterId to) { return find(from, to)->wire; }
 
  private:
@@ -49,6 +52,7 @@ class Network {
     uint32_t first_tick = 0;
     size_t read = 0;    // bytes of the first tray
     size_t unread = 0;  // bytes of the trays whose tick has come
+    uint64_t overflowed = 0;
     std::vector<Tray> spare;
   };
 

@@ -19,7 +19,7 @@ VERIFIER = '#!/bin/sh\ntest -s "$4" && cat "$4"\n'
 class Record:
     """x attacks at second 10 and is convicted at 11. b loses power at 30, and c its disk at 50, each for 2 s.
 
-    a has a full disk at the verdict and is starved and then overloaded from 20 to 25, and its wall clock jumps at 85.
+    a has a full disk at the verdict and is starved from 19 to 20, and its wall clock jumps at 85.
     """
 
     def __init__(self):
@@ -53,9 +53,6 @@ class Record:
             self.add(name, second, "link_down", routers=[name, neighbour])
         self.add("a", 11, "alarm", detail="cannot write the ledger")
         self.add("a", 12, "moved", route=["a", "b", "c"])
-        self.add("a", 20, "overloaded")
-        self.add("a", 24.5, "stored", id="lossy:a:x")
-        self.add("a", 25, "relieved")
         self.learn("a", 91, LOSSY)
         self.add("a", 92, "moved", route=["a", "b", "c"])
 
@@ -141,8 +138,6 @@ DOCTORED = [
     ("traffic flows", lambda r: r.deliver([70], delivered=98)),
     ("traffic flows", lambda r: r.streams.pop(70)),
     ("no outage outlasts", lambda r: r.deliver(range(53, 57), delivered=0)),
-    ("calls no link lossy", lambda r: r.learn("a", 24.5, {"id": "lossy:a:x", "routers": ["a", "x"], "detail": "a says: wire"})),
-    ("seals nothing soon after a record", lambda r: r.add("a", 22.5, "stored", id="lossy:a:x")),
     ("never moves onto", lambda r: r.change("a", "moved", 12, 12, route=["a", "x", "c"])),
     ("never moves onto", lambda r: r.learn("a", 11.5, {"id": "accused:b:c", "routers": ["b", "c"]})),
     ("gets nothing more to harm", lambda r: r.harm.append({"t": START + 13, "router": "x", "packets": 1})),
@@ -153,8 +148,8 @@ DOCTORED = [
     ("ignores its wall clock", lambda r: r.shift_clock("a", 87, -0.6)),
     ("honest faults are only", lambda r: (r.starve("b", 60, 66), r.learn("a", 70, {"id": "lossy:a:b", "routers": ["a", "b"]}))),
     ("no outage outlasts", lambda r: (r.starve("a", 60, 80), r.deliver(range(68, 72), delivered=0))),
-    ("an overload needs", lambda r: r.faults.pop()),
-    ("an overload needs", lambda r: r.change("a", "relieved", 25, 25, t=START + 40)),
+    ("honest faults are only", lambda r: (r.starve("b", 60, 80), r.learn("a", 70, {"id": "lossy:a:b", "routers": ["a", "b"]}))),
+    ("honest faults are only", lambda r: r.learn("a", 70, {"id": "unstable:c", "routers": ["c"]})),
     ("a broken link is soon down", lambda r: (r.partition("c", 70, 75), r.add("c", 70.3, "link_down", routers=["c", "b"]))),
     ("no sound link goes down", lambda r: r.add("a", 70, "link_down", routers=["a", "b"])),
     ("a mended link comes back", lambda r: r.erase("a", "link_up", 32, 33)),
@@ -207,11 +202,11 @@ def test_a_partition_excuses_different_sets_and_lost_traffic(tmp_path):
     assert record.audit(tmp_path).returncode == 0
 
 
-def test_starvation_excuses_a_lossy_link_and_some_loss_while_it_lasts(tmp_path):
+def test_starvation_excuses_an_unstable_link_and_some_loss_while_it_lasts(tmp_path):
     record = Record()
     record.starve("b", 60, 80)
-    record.learn("a", 70, {"id": "lossy:a:b", "routers": ["a", "b"]})
-    record.add("a", 72, "readmitted", id="lossy:a:b")
+    record.learn("a", 70, {"id": "unstable:a:b", "routers": ["a", "b"]})
+    record.add("a", 72, "readmitted", id="unstable:a:b")
     record.deliver(range(60, 80), delivered=60)
     assert record.audit(tmp_path).returncode == 0
 

@@ -5,13 +5,11 @@
 namespace tallymesh::link {
 namespace {
 
-constexpr size_t kF = 2;
-
 class AStrain : public testing::Test {
  protected:
-  void poll_after(Duration lag, Strain::Heard heard = {}) {
+  void poll_after(Duration lag) {
     clock_.advance(clock_.now() + lag);
-    strain_.on_poll(heard, kF, offered_ += offered_per_poll_);
+    strain_.on_poll(offered_ += offered_per_poll_);
   }
 
   Clock clock_{Instant(1h), MeshTime()};
@@ -24,22 +22,21 @@ TEST_F(AStrain, ShedsNothingForTwoPauses) {
   poll_after(10s);
   poll_after(10s);
   EXPECT_EQ(strain_.share(), 1);
-  EXPECT_EQ(strain_.load(), wire::Load::kEasy);
+  EXPECT_FALSE(strain_.is_lagging());
 }
 
 TEST_F(AStrain, ShedsNothingForALagThatNoCustomerCaused) {
   offered_per_poll_ = 0;
   for (int poll = 0; poll < 100; ++poll) poll_after(100ms);
   EXPECT_EQ(strain_.share(), 1);
-  EXPECT_EQ(strain_.load(), wire::Load::kLagging);
+  EXPECT_TRUE(strain_.is_lagging());
 }
 
-TEST_F(AStrain, BelievesItsOnlyNeighbourAboutAnOverloadOnlyIfItLagsItself) {
-  for (int poll = 0; poll < 10; ++poll) poll_after(5ms, {.lagging = 1, .strained = 1});
-  for (int poll = 0; poll < 10; ++poll) poll_after(500ms, {.strained = 1, .easy = 1});
-  EXPECT_FALSE(strain_.is_overloaded());
-  poll_after(500ms, {.strained = 1});
-  EXPECT_TRUE(strain_.is_overloaded());
+TEST_F(AStrain, StopsLaggingSoonAfterItKeepsUp) {
+  for (int poll = 0; poll < 100; ++poll) poll_after(100ms);
+  for (int poll = 0; poll < 160; ++poll) poll_after(20ms);
+  EXPECT_FALSE(strain_.is_lagging());
+  EXPECT_EQ(strain_.share(), 1);
 }
 
 // Each turn lasts as long as the work that came in during the one before.
@@ -55,20 +52,6 @@ TEST_F(AStrain, SettlesAtWhatTheProcessorCanCarry) {
     ASSERT_LT(lag, limits::kStall);
   }
   EXPECT_GT(carried, 0.85 * 60);
-}
-
-TEST_F(AStrain, BelievesInAnOverloadOnlyOnTheWordOfMoreThanF) {
-  poll_after(20ms, {.lagging = kF, .strained = kF});
-  EXPECT_FALSE(strain_.is_overloaded());
-  poll_after(20ms, {.lagging = kF + 1, .strained = kF + 1});
-  EXPECT_TRUE(strain_.is_overloaded());
-  EXPECT_EQ(strain_.load(), wire::Load::kSeesOverload);
-}
-
-TEST_F(AStrain, DoesNotPassOnHearsay) {
-  poll_after(20ms, {.lagging = 0, .strained = kF + 1});
-  EXPECT_TRUE(strain_.is_overloaded());
-  EXPECT_EQ(strain_.load(), wire::Load::kEasy);
 }
 
 }  // namespace

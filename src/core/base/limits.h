@@ -17,6 +17,13 @@ inline constexpr Duration kKeyLifetime = 3min;
 inline constexpr Duration kComplaintPause = 3s;  // before the log says why a link stays down
 inline constexpr Duration kHelloPeriod = 250ms;
 inline constexpr Duration kIdleDeadTime = 900ms;
+inline constexpr Duration kOpeningGrace = 2s;       // the neighbour may not have opened its side of a session yet
+inline constexpr int kMostDeadTimes = 4;            // that a slow neighbour can earn: an attacker can act slow, too
+inline constexpr Duration kSlownessHalfLife = 10s;  // outlasts the gaps between a busy machine's stalls
+inline constexpr Duration kSlowProbing = 25ms;
+inline constexpr Duration kFastProbing = 3ms;  // in the last kFastProbingTime: more probes than a burst of loss takes
+inline constexpr Duration kFastProbingTime = 100ms;
+inline constexpr int64_t kProbeBurst = 6;  // what falls due between two polls that are far apart
 // By then every neighbour of a dead router has given it up, even over an idle link.
 inline constexpr Duration kDeathKnown = kIdleDeadTime + kHelloPeriod;
 inline constexpr Duration kRepairTime = 600ms;
@@ -46,13 +53,25 @@ inline constexpr size_t kLargestCertificate = kLargestMessage / 8;
 inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: about 6% of a core
 inline constexpr Duration kStall = 500ms;
 
-// Overload: see link/strain.h.
+// Lag: see link/strain.h.
 inline constexpr Duration kEasyLag = 30ms;      // from one poll to the next
 inline constexpr Duration kBearableLag = 45ms;  // longer turns are cheaper for each packet, so shedding begins later
-inline constexpr Duration kStaleInput = 100ms;
-inline constexpr Duration kOverloadMemory = 2s;
-inline constexpr int kOverloadPatience = 4;      // times the dead time, and times the pause between traces
-inline constexpr Duration kOverloadDelta = 10s;  // what a verdict may then take to cross the mesh
+inline constexpr Duration kNoticeablePause = 100ms;  // five poll periods: no batch explains it
+inline constexpr Duration kLagMemory = 2s;           // until what waited has been answered, or has expired
+inline constexpr Duration kOverloadMemory = kLagMemory;
+inline constexpr int kOverloadPatience = 4;
+
+// The penalty: see audit/penalty.h. A strike is 1.
+inline constexpr double kFailurePenalty = 1.5;
+inline constexpr double kVerdictPenalty = 2.5;      // three strikes or two failures, and never one crash or stall
+inline constexpr Duration kPenaltyHalfLife = 2min;  // so a failure every 70 s is still too often
+inline constexpr Duration kOffenceSpacing = 4s;     // one stall is one offence, and two intervals are two
+inline constexpr Duration kShortProbation = 30s;    // for what shows whether it has healed without carrying traffic
+inline constexpr Duration kLongProbation = 10min;   // for a dropper, which shows nothing until it has a victim again
+inline constexpr int kMostDoublings = 6;            // half an hour, and half a day
+// Half way between a sound wire's 1% and a bad one's 2%, which is where a cumulative sum tells them apart soonest.
+inline constexpr double kSoundWireLoss = 0.015;
+inline constexpr double kWireStrike = 200;  // datagrams. At 1% in bursts of 5, one excursion in 500,000 gets there
 
 // Packets and tallies.
 inline constexpr size_t kOrdinaryRoute = 8;  // routers: the most that leave customers 1,400 bytes of a 1,500-byte link

@@ -55,6 +55,7 @@ class Link {
   // What came in between while the link was full, as time at its capacity. 0 if that is too little for any overflow.
   Duration time_full(Instant from, Instant to) const;
   const Health& health() const { return health_; }
+  WireLoss& wire_loss() { return health_.wire_loss; }
   // Null when down.
   Session* session() const { return session_.get(); }
   // For the public-key operations that this neighbour's messages cause.

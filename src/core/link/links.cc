@@ -35,18 +35,6 @@ void Links::on_datagram(Bytes datagram) {
   counters.count(Reject::kMalformed);
 }
 
-void Links::weigh_strain() {
-  Strain::Heard heard;
-  for (const auto& link : links_) {
-    if (!link->session()) continue;
-    const wire::Load load = link->session()->peer_load();
-    heard.easy += load == wire::Load::kEasy;
-    heard.lagging += load == wire::Load::kLagging;
-    heard.strained += load != wire::Load::kEasy;
-  }
-  context_.strain.on_poll(heard, context_.self.certificate.max_compromised, context_.counters.packets_offered);
-}
-
 bool Links::send(RouterId to, const pb::Control& message) {
   Link* link = find(to);
   if (!link || !link->session()) return false;

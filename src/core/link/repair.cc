@@ -31,8 +31,8 @@ bool Outbox::on_receipt(Instant now, const wire::Receipt& receipt) {
   return true;
 }
 
-bool Outbox::expire(Instant now, const GiveUp& give_up) {
-  const Instant too_old = now - std::max(repair_time_, 4 * round_trip_);
+bool Outbox::expire(Instant now, Duration repair_time, const GiveUp& give_up) {
+  const Instant too_old = now - std::max(repair_time, 4 * round_trip_);
   bool any = false;
   for (uint64_t number = floor_; number < next() && flight(number).first_sent < too_old; ++number) {
     if (flight(number).settled || flight(number).parcel.content == wire::Content::kChunk) continue;

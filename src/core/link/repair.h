@@ -17,8 +17,7 @@ class Outbox {
   using Transmit = std::function<void(uint64_t number, Parcel&)>;
   using GiveUp = std::function<void(const Parcel&)>;
 
-  explicit Outbox(BufferPool& pool, Duration repair_time = limits::kRepairTime)
-      : pool_(&pool), repair_time_(repair_time) {}
+  explicit Outbox(BufferPool& pool) : pool_(&pool) {}
 
   bool has_window() const { return parcels() < limits::kWindowDatagrams; }
   // Gives the parcel the number next(), and keeps it. There must be a window.
@@ -26,7 +25,7 @@ class Outbox {
   // False if it names a number that was never sent.
   bool on_receipt(Instant now, const wire::Receipt& receipt);
   // Chunks of the control stream are never given up. True if anything was: the neighbour must then learn the floor.
-  bool expire(Instant now, const GiveUp& give_up);
+  bool expire(Instant now, Duration repair_time, const GiveUp& give_up);
   void repair(Instant now, const Transmit& transmit);
 
   uint64_t floor() const { return floor_; }
@@ -59,7 +58,6 @@ class Outbox {
   Duration patience(const Flight& flight, bool reported_missing) const;
 
   BufferPool* pool_;
-  Duration repair_time_;
   std::deque<Flight> flights_;
   uint64_t floor_ = 0;
   uint64_t receipted_ = 0;         // receipts have spoken of every number below

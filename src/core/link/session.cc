@@ -5,25 +5,23 @@
 namespace tallymesh::link {
 namespace {
 
-constexpr Duration kOpeningGrace = 2s;  // the neighbour may not have opened its side yet
 constexpr Duration kStuck = 5s;
 constexpr size_t kMostGapsSent = 256;
 // Numbers travel as 32 bits, so a taped datagram would one day speak for new ones, and forge a receipt. Each datagram
 // of the neighbour's lets the numbers advance by a window at most.
 static_assert(limits::kReplayWindow * limits::kWindowDatagrams < uint64_t{1} << 31);
 
-// Before the deadline, probes go out at first slowly and then thickly, to outlast a burst of loss.
-constexpr Duration kSlowProbing = 25ms;
-constexpr Duration kFastProbing = 3ms;
-constexpr Duration kFastProbingTime = 100ms;
-constexpr int kMostProbesAtOnce = 6;
-
-constexpr double kHeavyLoss = 0.3;
-constexpr uint64_t kLeastForHeavyLoss = 4;
-
 constexpr double kAllowedShare = 1.5;                // of the capacity
 constexpr double kAllowedBytesPerSecond = 64 << 10;  // besides, for reports and repairs, which do not wait
 constexpr Duration kLongestBunch = 2 * limits::kLifetime;
+
+// Probes of a suspect wire take at most a fiftieth of its capacity.
+Budget wire_tests_for(uint64_t capacity_bps) {
+  const double most = 1 / seconds(limits::kFastProbing);
+  const double affordable =
+      static_cast<double>(capacity_bps) / 8 / 50 / (wire::kDatagramOverhead + wire::kUnderlayOverhead);
+  return {capacity_bps == 0 ? most : std::min(most, affordable), limits::kProbeBurst};
+}
 
 }  // namespace
 
@@ -38,10 +36,11 @@ Session::Session(Context& context, const wire::Certificate::Link& link, const Se
       neighbor_(link.neighbor),
       health_(health),
       opened_(context.clock.now()),
-      last_heard_(opened_),
+      liveness_(opened_, context.dead_time, health.slowness),
+      wire_tests_(wire_tests_for(link.capacity_bps)),
       queue_(link.capacity_bps, context.content_bytes(), context.pool, context.random,
              [this](const FairLines::Waiting& dropped) { on_overflow(dropped); }),
-      outbox_(context.pool, limits::repair_time(context.dead_time)),
+      outbox_(context.pool),
       tags_(keys) {}
 
 void Session::on_datagram(Bytes datagram) {
@@ -56,33 +55,24 @@ void Session::on_datagram(Bytes datagram) {
   if (!footer) return counters.count(Reject::kMalformed);
   if (footer->receipt && !outbox_.on_receipt(context_.clock.now(), *footer->receipt))
     return counters.count(Reject::kOutOfWindow);
-  ++heard_in_period_;
-  const bool is_newest = sealed->counter > peer_counters_.highest();
+  const uint64_t highest = peer_counters_.highest();
+  // What came before the first may have found no session here yet.
+  if (highest > 0) health_.wire_loss.on_arrival(std::max(sealed->counter, highest) - highest);
   peer_counters_.add(sealed->counter);
-  if (is_newest) on_fresh(sealed->counter, *footer);
+  if (sealed->counter > highest) on_fresh(*footer);
   const size_t wire_bytes = datagram.size() + wire::kUnderlayOverhead;
   health_.fullness.add(context_.clock.now(), wire_bytes);
   if (footer->content != wire::Content::kNothing) on_content(*footer, sealed->content, wire_bytes);
 }
 
 // One that was overtaken may have been held back, and so does not show that the neighbour is still alive.
-void Session::on_fresh(uint64_t counter, const wire::Footer& footer) {
-  const Instant now = context_.clock.now();
-  last_heard_ = heard_ = now;
-  unanswered_since_.reset();
-  peer_load_ = footer.load;
+void Session::on_fresh(const wire::Footer& footer) {
+  heard_ = context_.clock.now();
+  liveness_.on_heard(heard_, round_trip());
   if (footer.time && (!lag_in_ || !context_.strain.is_input_stale())) lag_in_ = context_.clock.mesh() - *footer.time;
   if (footer.lag) lag_out_ = footer.lag;
   is_peer_caught_up_ = footer.is_caught_up;
-  was_stale_in_period_ |= context_.strain.is_input_stale();
   if (footer.probe) send_empty(false);
-  if (!loss_period_.due(now)) return;
-  const uint64_t sent = counter - std::exchange(counter_at_period_, counter);
-  const uint64_t lost = sent - std::min(sent, std::exchange(heard_in_period_, 0));
-  const bool is_heavy =
-      lost >= kLeastForHeavyLoss && static_cast<double>(lost) > kHeavyLoss * static_cast<double>(sent);
-  if (!std::exchange(was_stale_in_period_, false) && is_heavy && now - opened_ > kOpeningGrace)
-    health_.heavy_loss.add(now);
 }
 
 void Session::on_content(const wire::Footer& footer, Bytes content, size_t wire_bytes) {
@@ -113,16 +103,17 @@ void Session::on_content(const wire::Footer& footer, Bytes content, size_t wire_
 std::string_view Session::poll() {
   const Instant now = context_.clock.now();
   if (!broken_.empty()) return broken_;
-  if (now > deadline()) return "it fell silent";
+  if (liveness_.has_expired(now, round_trip())) return "it fell silent";
   if (stream_.has_unsent()) send_chunks();
-  if (outbox_.oldest_wait(now) > patience() * kStuck) return "its receipts stopped";
+  if (outbox_.oldest_wait(now) > std::max(kStuck, 2 * liveness_.dead_time(now))) return "its receipts stopped";
   if (outbox_.parcels() > 0) repair();
   while (outbox_.has_window()) {
     auto parcel = queue_.pop(now);
     if (!parcel) break;
     send_new(std::move(*parcel));
   }
-  probe_if_quiet(deadline());
+  for (int probes = liveness_.probes_due(now, round_trip()); probes > 0; --probes) send_empty(true);
+  while (health_.wire_loss.is_suspect() && wire_tests_.take(now)) send_empty(true);
   const bool has_news = has_told_caught_up_ != context_.caught_up || now > told_time_ + 2s;
   if (has_news || inbox_.receipt_is_due(now) || now - last_sent_ >= limits::kHelloPeriod) send_empty(false);
   return {};
@@ -130,43 +121,17 @@ std::string_view Session::poll() {
 
 void Session::repair() {
   const Instant now = context_.clock.now();
-  const bool has_given_up = outbox_.expire(now, [&](const Parcel& parcel) {
-    ++health_.datagrams_abandoned;
-    if (now - last_heard_ < limits::kHelloPeriod && !context_.strain.is_overloaded()) health_.given_up.add(now);
-    give_up(parcel);
-  });
+  const bool has_given_up =
+      outbox_.expire(now, limits::repair_time(liveness_.dead_time(now)), [&](const Parcel& parcel) {
+        ++health_.datagrams_abandoned;
+        give_up(parcel);
+      });
   outbox_.repair(now, [&](uint64_t number, Parcel& parcel) {
     ++health_.datagrams_repaired;
     context_.counters.bytes.repair += transmit(number, parcel);
   });
   // Only a numbered datagram carries the floor, which releases what the neighbour holds.
   if (has_given_up && outbox_.has_window()) send_new({context_.pool.take()});
-}
-
-// A link that carries something must answer quickly. An idle one is only listened to, which is far cheaper.
-Instant Session::deadline() const {
-  Instant deadline = last_heard_ + patience() * std::max(limits::kIdleDeadTime, 2 * context_.dead_time);
-  if (unanswered_since_)
-    deadline = std::min(deadline, *unanswered_since_ + round_trip() + patience() * context_.dead_time);
-  return std::max(deadline, opened_ + (peer_counters_.highest() == 0 ? kOpeningGrace : 0s));
-}
-
-void Session::probe_if_quiet(Instant deadline) {
-  const Instant now = context_.clock.now();
-  const bool overdue = now - last_heard_ > 2 * limits::kHelloPeriod ||
-                       (unanswered_since_ && now - *unanswered_since_ > round_trip() + 2 * limits::kReceiptDelay);
-  if (!overdue) return;
-  const bool last_chance = deadline - now < round_trip() + kFastProbingTime;
-  const int64_t probes = (now - last_probe_) / (last_chance ? kFastProbing : kSlowProbing);
-  const int64_t most = last_chance ? kMostProbesAtOnce : 1;
-  for (int64_t sent = 0; sent < std::min(probes, most); ++sent) send_empty(true);
-  if (probes > 0) last_probe_ = now;
-}
-
-void Session::on_pause(Duration pause) {
-  last_heard_ += pause;
-  opened_ += pause;
-  if (unanswered_since_) *unanswered_since_ += pause;
 }
 
 bool Session::push(Origin origin, Bytes frame, size_t data_bytes) {
@@ -227,7 +192,7 @@ void Session::send_empty(bool probe) {
 }
 
 size_t Session::transmit(uint64_t number, Parcel& parcel, size_t charged) {
-  if (!unanswered_since_) unanswered_since_ = context_.clock.now();
+  liveness_.expect_answer(context_.clock.now());
   return transmit(parcel.bytes, {.content = parcel.content, .number = number, .floor = outbox_.floor()}, charged);
 }
 
@@ -235,7 +200,6 @@ size_t Session::transmit(uint64_t number, Parcel& parcel, size_t charged) {
 size_t Session::transmit(Buffer& datagram, wire::Footer footer, size_t charged) {
   const Instant now = context_.clock.now();
   const size_t before = datagram.size();
-  footer.load = context_.strain.load();
   footer.is_caught_up = has_told_caught_up_ = context_.caught_up;
   size_t room = context_.content_bytes() + wire::kHeaderSize - before;
   if (room >= wire::kTimesSize) tell_time(footer);

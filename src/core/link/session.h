@@ -6,11 +6,13 @@
 #include "link/clock_reading.h"
 #include "link/fullness.h"
 #include "link/handshake.h"
+#include "link/liveness.h"
 #include "link/order.h"
 #include "link/queue.h"
 #include "link/repair.h"
 #include "link/replay.h"
 #include "link/stream.h"
+#include "link/wire_loss.h"
 
 namespace tallymesh::link {
 
@@ -23,8 +25,8 @@ struct Health {
 
   FullnessMeter fullness;
   std::optional<Budget> allowance;  // of bytes that the neighbour may send, if the link has a capacity
-  Occasions given_up;               // repair failed, although the neighbour was there
-  Occasions heavy_loss;             // seconds in which the wire lost much of what it was sent
+  WireLoss wire_loss;
+  Slowness slowness;
   Instant last_overflow{};
   uint64_t packets_sent = 0;
   uint64_t data_bytes = 0;
@@ -42,7 +44,7 @@ class Session {
   // Sends what is due. Returns why the session is over, or nothing.
   std::string_view poll();
   // This router was not running for that long, so the neighbour's silence meant nothing.
-  void on_pause(Duration pause);
+  void on_pause(Duration pause) { liveness_.on_pause(pause); }
   // Gives up every frame that has no receipt.
   void abandon();
 
@@ -60,12 +62,11 @@ class Session {
   Instant opened() const { return opened_; }
   Instant heard() const { return heard_; }
   Duration round_trip() const { return outbox_.round_trip(); }
-  wire::Load peer_load() const { return peer_load_; }
   // Empty until each end has heard the other's time.
   std::optional<ClockReading> clock_reading() const;
 
  private:
-  void on_fresh(uint64_t counter, const wire::Footer& footer);
+  void on_fresh(const wire::Footer& footer);
   void on_content(const wire::Footer& footer, Bytes content, size_t wire_bytes);
   void on_overflow(const FairLines::Waiting& dropped);
   void repair();
@@ -76,21 +77,16 @@ class Session {
   size_t transmit(uint64_t number, Parcel& parcel, size_t charged = 0);
   void tell_time(wire::Footer& footer);
   void give_up(const Parcel& parcel);
-  void probe_if_quiet(Instant deadline);
-  Instant deadline() const;
-  int patience() const { return context_.strain.is_overloaded() ? limits::kOverloadPatience : 1; }
 
   Context& context_;
   RouterId neighbor_;
   Health& health_;
   Instant opened_;
-  Instant last_heard_;  // put forward by our own pauses
+  Liveness liveness_;
+  Budget wire_tests_;
   Instant heard_ = opened_;
   Instant last_sent_{};
-  Instant last_probe_{};
-  std::optional<Instant> unanswered_since_;
   std::string_view broken_;
-  wire::Load peer_load_ = wire::Load::kEasy;
 
   Queue queue_;
   Outbox outbox_;
@@ -103,10 +99,6 @@ class Session {
   uint64_t counter_ = 0;
   ReplayWindow peer_counters_;
 
-  Ticker loss_period_{1s};
-  uint64_t counter_at_period_ = 0;
-  uint64_t heard_in_period_ = 0;
-  bool was_stale_in_period_ = false;
   Instant told_time_{};
   std::optional<Duration> lag_in_;
   std::optional<Duration> lag_out_;

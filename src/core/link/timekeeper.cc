@@ -61,7 +61,7 @@ void Timekeeper::slew() {
 
 // Not on one sample, which may have waited in a socket during a stall.
 void Timekeeper::close_links_that_disagree() {
-  if (links_.strain().is_overloaded()) return periods_apart_.clear();
+  if (links_.strain().is_lagging()) return periods_apart_.clear();
   for (const auto& link : links_.all()) {
     const auto reading = link->clock_reading();
     if (link->state() < State::kHeld || !reading || (reading->is_usable() && !reading->is_beyond(kTooFarOff))) {

@@ -46,8 +46,8 @@ std::string check_config(const RouterConfig& config) {
     return fmt::format("the interval must be from {} to {} seconds", seconds(limits::kReportSpacing),
                        seconds(limits::kLongestInterval));
   }
-  if (config.dead_time < 2 * limits::kReceiptDelay || config.dead_time > 2s) {
-    return fmt::format("the dead time must be from {} to 2000 ms", 2 * limits::kReceiptDelay / 1ms);
+  if (config.dead_time < limits::kReceiptDelay || config.dead_time > 2s) {
+    return fmt::format("the dead time must be from {} to 2000 ms", limits::kReceiptDelay / 1ms);
   }
   return check_certificate(config);
 }

@@ -17,6 +17,9 @@ class Host {
   // May be lost, duplicated, reordered or damaged.
   virtual void send(RouterId neighbor, Bytes datagram) = 0;
 
+  // Grows whenever a datagram that reached this host is dropped for want of room. Asked once a second.
+  virtual uint64_t socket_drops() const { return 0; }
+
   // An IP packet for a customer of this router.
   virtual void deliver(Bytes packet) = 0;
 

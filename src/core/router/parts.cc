@@ -8,7 +8,6 @@
 namespace tallymesh {
 namespace {
 
-constexpr Duration kNoticeablePause = 5 * kPollPeriod;
 constexpr Duration kTimeToLeave = 300ms;  // for the news to reach the ingresses, and their last packets to pass
 
 }  // namespace
@@ -82,7 +81,7 @@ void Router::Parts::follow_certificate(wire::Certificate certificate) {
 void Router::Parts::advance(Instant now) {
   const Duration pause = now - clock.now();
   clock.advance(now);
-  if (pause < kNoticeablePause) return;
+  if (pause < limits::kNoticeablePause) return;
   for (const auto& link : links.all()) {
     if (link->session()) link->session()->on_pause(pause);
   }
@@ -104,10 +103,10 @@ void Router::Parts::release_only_ways() {
 
 void Router::Parts::weigh_strain() {
   links.weigh_strain();
-  const bool is_overloaded = links.strain().is_overloaded();
-  if (std::exchange(was_overloaded_, is_overloaded) == is_overloaded) return;
-  is_overloaded ? journal.note("overloaded", "more than f routers are short of CPU: those that lag call no link lossy")
-                : journal.note("relieved", "routers keep up again");
+  const bool is_lagging = links.strain().is_lagging();
+  if (std::exchange(was_lagging_, is_lagging) == is_lagging) return;
+  is_lagging ? journal.note("lagging", "it is short of CPU, and may shed its own customers' packets")
+             : journal.note("relieved", "it keeps up again");
 }
 
 void Router::Parts::poll() {
@@ -218,10 +217,9 @@ void Router::Parts::leave() {
 }
 
 void Router::Parts::on_durable(const verdict::Record& record, RouterId from, const verdict::ExcludedSet& before) {
-  readiness_.on_record();
   ledger_sync.announce(record, from);
   obey(before, record.id());
-  if (ledger_sync.shows_author_faulty(record) && !links.strain().is_overloaded()) {
+  if (ledger_sync.shows_author_faulty(record) && !links.strain().is_lagging()) {
     ledger.declare({self.id(), record.author()}, verdict::Verdict::kLossy, "its verdicts come too late or too often");
   }
   if (record.kind == verdict::Record::Kind::kPardon) disown_dead_keys(record.parties[0].id);

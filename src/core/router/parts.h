@@ -81,7 +81,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   Readiness readiness_;
   std::unique_ptr<Seam> seam_;
   std::optional<Instant> leave_at_;  // it has failed, and only relays what is still on its way
-  bool was_overloaded_ = false;
+  bool was_lagging_ = false;
   Ticker audits_{40ms};
   Ticker releases_{200ms};
 };

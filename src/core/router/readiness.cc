@@ -61,10 +61,6 @@ void Readiness::catch_up() {
 
 void Readiness::decide_on_sealing() {
   if (timekeeper_.is_in_doubt()) return epochs_.suspend();  // it would seal epochs that have not yet come
-  // Others may not have the latest verdict yet, and would seal the same epochs without it.
-  // They seal each one kDelta after it begins, so those that begin later than this are safe.
-  const Instant in_doubt_until = last_record_ + limits::kOverloadDelta - limits::kDelta * 1s;
-  if (links_.strain().is_overloaded() && clock_.now() < in_doubt_until) return epochs_.suspend();
   if (epochs_.is_suspended() && clock_.now() >= may_resume_at_ &&
       (links_.all().empty() || links_.count_at_least(link::State::kHeld) > 0)) {
     epochs_.resume(clock_.epoch());

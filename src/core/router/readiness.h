@@ -24,7 +24,6 @@ class Readiness {
   void poll();
   void keep_time();
   void on_stall(std::string_view why);
-  void on_record() { last_record_ = clock_.now(); }
 
  private:
   void catch_up();
@@ -42,7 +41,6 @@ class Readiness {
   std::function<void()> on_step_;
   std::optional<Instant> first_synced_;
   Instant may_resume_at_{};
-  Instant last_record_ = Instant::min();
 };
 
 }  // namespace tallymesh

@@ -8,8 +8,6 @@ namespace {
 constexpr uint8_t kContentMask = 3;
 constexpr uint8_t kProbe = 4;
 constexpr uint8_t kTime = 8;
-constexpr int kLoadShift = 4;
-constexpr uint8_t kLoadMask = 3;
 constexpr uint8_t kLag = 64;
 constexpr uint8_t kCaughtUp = 128;
 constexpr size_t kCounterSize = kHeaderSize - kAddressSize;
@@ -61,8 +59,7 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
   Reader reader(bytes);
   const auto flags = reader.get<uint8_t>();
   Footer footer{static_cast<Content>(flags & kContentMask), (flags & kProbe) != 0};
-  footer.load = static_cast<Load>(flags >> kLoadShift & kLoadMask);
-  if (footer.content > Content::kChunk || footer.load > Load::kLagging) return std::nullopt;
+  if (footer.content > Content::kChunk) return std::nullopt;
   if (footer.content != Content::kNothing) {
     footer.number = widen(reader.get<uint32_t>(), expected.number);
     footer.floor = footer.number - std::min<uint64_t>(footer.number, reader.get<uint16_t>());
@@ -81,7 +78,7 @@ void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const 
   std::memcpy(&datagram[kAddressSize], &counter, kCounterSize);
   const size_t start = datagram.size();
   datagram.push_back(static_cast<uint8_t>(footer.content) | (footer.probe ? kProbe : 0) | (footer.time ? kTime : 0) |
-                     static_cast<uint8_t>(footer.load) << kLoadShift | (footer.lag ? kLag : 0) |
+                     (footer.lag ? kLag : 0) |
                      (footer.is_caught_up ? kCaughtUp : 0));
   if (footer.content != Content::kNothing) {
     assert(footer.number - footer.floor <= UINT16_MAX);  // cut short, it would have receipts given for lost datagrams

@@ -41,9 +41,6 @@ inline constexpr size_t kUnderlayOverhead = 66;
 
 enum class Content : uint8_t { kNothing, kFrames, kChunk };
 
-// What the sender says of its processor: see link/strain.h.
-enum class Load : uint8_t { kEasy, kSeesOverload, kLagging };
-
 // Every datagram numbered below `next` has arrived, or is below the sender's floor, except those in `gaps`. Only the
 // packets below the first gap have been taken: the others wait for it.
 struct Receipt {
@@ -59,7 +56,6 @@ struct Footer {
   uint64_t floor = 0;  // the sender has finished with all numbers below
   std::optional<MeshTime> time;
   std::optional<Receipt> receipt;
-  Load load = Load::kEasy;
   std::optional<Duration> lag;
   bool is_caught_up = false;  // the sender
 };

@@ -1,0 +1,63 @@
+#include "link/liveness.h"
+
+#include <cassert>
+#include <cmath>
+
+namespace tallymesh::link {
+
+Duration Slowness::at(Instant now) const {
+  if (peak_ == 0s) return peak_;
+  return std::chrono::floor<Duration>(peak_ * std::exp2(-seconds(now - peaked_) / seconds(limits::kSlownessHalfLife)));
+}
+
+void Slowness::add(Instant now, Duration wait) {
+  peak_ = std::max(at(now), wait);
+  peaked_ = now;
+}
+
+void Liveness::on_heard(Instant now, Duration round_trip) {
+  if (probed_since_) slowness_.add(now, now - *probed_since_ - round_trip);
+  heard_ = grace_until_ = now;
+  unanswered_since_.reset();
+  probed_since_.reset();
+}
+
+void Liveness::on_pause(Duration pause) {
+  heard_ += pause;
+  grace_until_ += pause;
+  if (unanswered_since_) *unanswered_since_ += pause;
+  if (probed_since_) *probed_since_ += pause;
+}
+
+Duration Liveness::dead_time(Instant now) const {
+  return std::min(configured_ + 2 * slowness_.at(now), limits::kMostDeadTimes * configured_);
+}
+
+// However late this router was in asking, the neighbour has half of the dead time to answer.
+Instant Liveness::deadline(Instant now, Duration round_trip) const {
+  assert(probed_since_);
+  const Duration dead = dead_time(now);
+  Instant deadline = heard_ + std::max(limits::kIdleDeadTime + dead - configured_, 2 * dead);
+  if (unanswered_since_) deadline = std::min(deadline, *unanswered_since_ + round_trip + dead);
+  return std::max({deadline, *probed_since_ + round_trip + dead / 2, grace_until_});
+}
+
+bool Liveness::has_expired(Instant now, Duration round_trip) {
+  if (!probed_since_ || now <= deadline(now, round_trip)) return false;
+  slowness_.add(now, now - *probed_since_ - round_trip);  // if it comes back, it was only slow
+  return true;
+}
+
+int Liveness::probes_due(Instant now, Duration round_trip) {
+  const Duration usual_wait = round_trip + std::min(2 * limits::kReceiptDelay, 2 * configured_ / 5);
+  const bool is_overdue =
+      now - heard_ > 2 * limits::kHelloPeriod || (unanswered_since_ && now - *unanswered_since_ > usual_wait);
+  if (!is_overdue) return 0;
+  if (!probed_since_) probed_since_ = now;
+  const bool is_thick = deadline(now, round_trip) - now < round_trip + limits::kFastProbingTime;
+  const int64_t probes = (now - last_probe_) / (is_thick ? limits::kFastProbing : limits::kSlowProbing);
+  if (probes > 0) last_probe_ = now;
+  return static_cast<int>(std::min(probes, is_thick ? limits::kProbeBurst : 1));
+}
+
+}  // namespace tallymesh::link

@@ -1,0 +1,50 @@
+// When to ask a neighbour whether it is there, and when to give it up. A link that carries something must answer
+// quickly. An idle one is only listened to, which is far cheaper.
+//
+// Two ideas are Lifeguard's. Time in which this router did not run is not held against the neighbour, and a neighbour
+// that has lately been slow to answer gets longer. Both go by what this router saw, never by anybody's word.
+#pragma once
+
+#include "base/limits.h"
+
+namespace tallymesh::link {
+
+// The longest that a neighbour has lately taken to answer a probe, beyond the round trip. It outlives sessions.
+class Slowness {
+ public:
+  Duration at(Instant now) const;
+  void add(Instant now, Duration wait);
+
+ private:
+  Duration peak_{};
+  Instant peaked_{};
+};
+
+class Liveness {
+ public:
+  Liveness(Instant now, Duration dead_time, Slowness& slowness)
+      : configured_(dead_time), slowness_(slowness), heard_(now) {}
+
+  void expect_answer(Instant now) { unanswered_since_ = unanswered_since_.value_or(now); }
+  void on_heard(Instant now, Duration round_trip);
+  void on_pause(Duration pause);
+
+  // How many probes to send now. They go at first slowly and then thickly, to outlast a burst of loss.
+  int probes_due(Instant now, Duration round_trip);
+  // Once true, the session must end.
+  bool has_expired(Instant now, Duration round_trip);
+  Duration dead_time(Instant now) const;
+
+ private:
+  Instant deadline(Instant now, Duration round_trip) const;
+
+  Duration configured_;
+  Slowness& slowness_;
+  Instant heard_;
+  Instant grace_until_ = heard_ + limits::kOpeningGrace;
+  Instant last_probe_{};
+  std::optional<Instant> unanswered_since_;
+  std::optional<Instant> probed_since_;
+};
+
+}  // namespace tallymesh::link
