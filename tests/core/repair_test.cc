@@ -18,7 +18,8 @@ class BadWire {
     for (int tick = 0; tick < parcels + 3000; ++tick) {
       now_ += 1ms;
       if (tick < parcels) send(outbox_.next(), outbox_.add(now_, parcel_named(outbox_.next())));
-      outbox_.expire(now_, limits::kRepairTime, [&](const Parcel& parcel) { given_up.insert(load<uint64_t>(parcel.body().data())); });
+      outbox_.expire(now_, limits::kRepairTime,
+                     [&](const Parcel& parcel) { given_up.insert(load<uint64_t>(parcel.body().data())); });
       outbox_.repair(now_, [&](uint64_t number, Parcel& parcel) { send(number, parcel); });
       if (inbox_.receipt_is_due(now_))
         carry([this, receipt = inbox_.receipt(now_, 4)] { outbox_.on_receipt(now_, receipt); });

@@ -26,30 +26,25 @@ std::vector<std::string> lag(std::string_view router, int from_s, int to_s) {
   return events;
 }
 
-TEST(AMalingererThatSaysItLags, OverloadsNobodyAndIsCalledLossy) {
-  for (const wire::Load load : {wire::Load::kLagging, wire::Load::kSeesOverload}) {
-    RogueRun run("m3", {.f = 1, .duration_s = 20, .background_pps = 300});
-    run.on_footer = [&](RouterId, wire::Footer& footer) { footer.load = load; };
-    run.wait(kAttackTime);
-    drop_in_silence(run);
-    run.wait(13s);
-    EXPECT_EQ(run.drops("m2", "shed"), 0);
-    const Outcome outcome = run.finish();
-    EXPECT_TRUE(outcome.keeps_the_promises());
-    EXPECT_THAT(outcome.events("overloaded"), IsEmpty());
-    EXPECT_THAT(outcome.verdicts(), Contains("lossy:m3"));
-  }
+// No datagram has a field in which to say so, so it acts the part.
+TEST(AMalingererThatSeemsToLag, MakesNobodyElseLagAndIsCalledLossy) {
+  RogueRun run("m3", {.f = 1, .duration_s = 20, .background_pps = 300, .events = lag("m3", 2, 20)});
+  run.wait(kAttackTime);
+  drop_in_silence(run);
+  run.wait(13s);
+  EXPECT_EQ(run.drops("m2", "shed"), 0);
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_THAT(outcome.events("lagging"), IsEmpty());
+  EXPECT_THAT(outcome.verdicts(), Contains("lossy:m3"));
 }
 
-// With n2, which does lag, it makes m2 take the mesh for overloaded. m1 has no reason to, and would take m2 for an
-// accomplice if that forgave the silence.
 TEST(AMalingererBesideARouterThatDoesLag, IsLeftAndIsTheOneCalledLossy) {
   RogueRun run("m3", {.f = 1, .duration_s = 24, .background_pps = 0, .events = lag("n2", 2, 24)});
-  run.on_footer = [](RouterId, wire::Footer& footer) { footer.load = wire::Load::kLagging; };
   run.wait(kAttackTime);
   drop_in_silence(run);
   const Outcome outcome = run.finish();
-  EXPECT_THAT(outcome.events("overloaded"), testing::Not(IsEmpty()));
+  EXPECT_THAT(outcome.events("lagging"), testing::Not(IsEmpty()));
   EXPECT_THAT(outcome.blame(), IsEmpty());
   EXPECT_TRUE(outcome.keeps_the_promises());
   EXPECT_THAT(outcome.verdicts(), Contains("lossy:m2:m3"));

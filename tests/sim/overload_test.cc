@@ -84,8 +84,10 @@ TEST(AMeshThatIsShortOfProcessors, StillConvictsALiar) {
   EXPECT_THAT(ids_of(records, "excluded"), ElementsAre("convicted:" + records.run.compromised.at(0)));
 }
 
-TEST(NoMoreThanFRoutersThatLag, GetNoAllowance) {
-  EXPECT_THAT(ids_of(Simulation(ring(starve(2, 0.8))).finish(), "link_down"), testing::Contains("r2"));
+TEST(ARouterThatLagsAlone, EarnsNoMoreThanFourDeadTimesAndIsNotCalledLossy) {
+  const Records records = Simulation(ring(starve(2, 1.5))).finish();
+  EXPECT_THAT(ids_of(records, "link_down"), testing::Contains("r2"));
+  EXPECT_THAT(ids_of(records, "excluded"), testing::Each(testing::StartsWith("unstable:")));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "audit/inquest.h"
+#include "audit/link_watch.h"
 #include "tally/egress_tallies.h"
 #include "tally/loss_notes.h"
 
@@ -31,7 +32,17 @@ struct Auditor {
     examiner.poll();
   }
 
+  // Once a second.
+  void review(uint64_t socket_drops) {
+    link_watch.judge_wires(socket_drops);
+    if (!context.links.caught_up()) return;
+    for (const Route& passed : penalty.review(context.ledger.declared())) context.ledger.lift(passed);
+  }
+
   tally::Context context;
+  Penalty penalty{context.clock, context.links.strain(), context.self.id(),
+                  [this](auto&&... verdict) { context.ledger.declare(verdict...); }};
+  LinkWatch link_watch{context.clock, context.links, context.self.id(), penalty};
   tally::PacketLog log;
   tally::IngressTallies ingress;
   tally::EgressTallies egress;

@@ -3,8 +3,6 @@
 namespace tallymesh::audit {
 namespace {
 
-constexpr std::string_view kBadWire = "the wire loses too much to repair";
-constexpr size_t kHeavyLossSeconds = 8;  // bursts can spoil a few seconds of a link that is sound
 constexpr size_t kMostRemembered = 4096;
 constexpr Duration kTimeGrain = 25ms;
 
@@ -101,33 +99,6 @@ void Excuses::poll() {
     std::erase_if(askers, [&](const auto& asker) { return !asker.second.any_since(now - limits::kOccasionWindow); });
   }
   std::erase_if(put_off_, [](const auto& maker) { return maker.second.empty(); });
-  if (context_.links.strain().is_overloaded()) return;
-  for (const auto& link : context_.links.all()) watch_wire(*link);
-  for (const verdict::Declaration& declared : context_.ledger.declared()) end_probation(declared);
-}
-
-void Excuses::watch_wire(const link::Link& link) {
-  const link::Health& health = link.health();
-  const auto faulted_within = [&](Duration period, const Occasions& faults) {
-    return faults.any_since(context_.clock.now() - period);
-  };
-  if ((faulted_within(1s, health.given_up) && health.given_up.count() >= limits::kOccasionsToAct) ||
-      (faulted_within(1s, health.heavy_loss) && health.heavy_loss.count() >= kHeavyLossSeconds)) {
-    return declare(link.neighbor(), kBadWire);
-  }
-}
-
-// An idle wire still shows its faults. A router that made excuses shows nothing while it gets no traffic.
-void Excuses::end_probation(const verdict::Declaration& declared) {
-  const link::Link* link = context_.links.find(declared.segment[1]);
-  if (!link || link->state() != link::State::kUp) return;
-  const Duration first = declared.reason == kBadWire ? limits::kWireProbation : limits::kExcuseProbation;
-  const Duration probation = first * (int64_t{1} << std::min(relapses_[link->neighbor()], 16));
-  const Instant since = context_.clock.now() - probation;
-  if (context_.clock.mesh() > MeshTime(declared.since * 1s) + probation && !link->health().given_up.any_since(since) &&
-      !link->health().heavy_loss.any_since(since) && context_.ledger.lift(declared.segment)) {
-    ++relapses_[link->neighbor()];
-  }
 }
 
 void Excuses::declare(RouterId neighbor, std::string_view why) {

@@ -39,15 +39,12 @@ class Excuses {
   void act_on_grievances();
   bool may_have_hidden_a_failure(std::span<const RouterId> ends, Instant since) const;
   bool were_nearer_routers_up(std::span<const RouterId> path, Instant since) const;
-  void end_probation(const verdict::Declaration& declared);
-  void watch_wire(const link::Link& link);
   void declare(RouterId neighbor, std::string_view why);
 
   tally::Context& context_;
   // By the whole path: were two paths to one link counted together here, the router where they part would count less.
   std::map<Route, Grievance> grievances_;
   std::map<RouterId, std::map<RouterId, Occasions>> put_off_;  // by who made the excuse, and who asked
-  std::map<RouterId, int> relapses_;                           // by neighbour
   Instant looked_at_{};
   Ticker period_{500ms};
 };

@@ -122,8 +122,6 @@ inline constexpr size_t kOccasionsToAct = 3;
 // never counts more than a nearer one; and it waits for the nearer one to act.
 inline constexpr Duration kSpacingPerHop = 150ms;
 inline constexpr Duration kPatiencePerHop = 750ms;
-inline constexpr Duration kWireProbation = 30s;  // both double with each relapse
-inline constexpr Duration kExcuseProbation = 10min;
 
 // Steering.
 inline constexpr double kNotedLoad = 0.7;  // of its capacity. Below this a link has room, and reports do not mention it

@@ -45,6 +45,8 @@ class Session {
   std::string_view poll();
   // This router was not running for that long, so the neighbour's silence meant nothing.
   void on_pause(Duration pause) { liveness_.on_pause(pause); }
+  // As if it had been sent traffic.
+  void demand_answer() { liveness_.expect_answer(context_.clock.now()); }
   // Gives up every frame that has no receipt.
   void abandon();
 

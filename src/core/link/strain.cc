@@ -21,7 +21,6 @@ void Strain::on_poll(uint64_t packets_offered) {
   if (ease_ < 1) lagged_at_ = clock_.now();
   // A lag while no customer sent anything, as in a cold start, is no reason to turn their first packets away.
   follow(share_, std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag);
-
 }
 
 }  // namespace tallymesh::link

@@ -118,11 +118,11 @@ void Router::Parts::poll() {
   inbox_.poll();
   if (audits_.due(clock.now())) {
     readiness_.keep_time();
-    topology.poll(clock.now());
     forwarder.poll();
     auditor.poll();
   }
   if (releases_.due(clock.now())) release_only_ways();
+  if (reviews_.due(clock.now())) auditor.review(host.socket_drops());
   ledger_sync.poll();
   if (!leave_at_) readiness_.poll();
   flooding.poll();
@@ -181,6 +181,7 @@ void Router::Parts::on_link_up(RouterId neighbor) {
 void Router::Parts::on_link_down(RouterId neighbor, std::string_view why) {
   flooding.readvertise(routing::Flooding::News::kBad);
   journal.link("link_down", neighbor, why);
+  auditor.link_watch.on_link_down(neighbor);
 }
 
 bool Router::Parts::is_dead_key(RouterId router, uint32_t generation) const {

@@ -83,6 +83,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   std::optional<Instant> leave_at_;  // it has failed, and only relays what is still on its way
   bool was_lagging_ = false;
   Ticker audits_{40ms};
+  Ticker reviews_{1s};
   Ticker releases_{200ms};
 };
 

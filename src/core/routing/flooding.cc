@@ -87,6 +87,11 @@ void Flooding::accept(RouterId from, std::shared_ptr<const wire::Certificate> ce
   }
   topology_.install(clock_.now(), std::move(certificate), *says, envelope);
   fresh_[router] = from;
+  // If a neighbour that it has just lost is dead, we would find out only by sending it the traffic that has moved.
+  for (const Edge& edge : topology_.node(router).edges) {
+    const link::Link* link = edge.advertised || edge.changed != clock_.now() ? nullptr : links_.find(edge.to);
+    if (link && link->session()) link->session()->demand_answer();
+  }
 }
 
 void Flooding::want_certificate(RouterId from, RouterId router, uint32_t serial, const pb::Signed& advertisement) {

@@ -13,11 +13,9 @@ namespace tallymesh::routing {
 
 // Each tier outweighs any likely sum of those before it. Link costs come to at most 2^22.
 using Penalty = uint64_t;
-inline constexpr Penalty kPercent = Penalty{1} << 24;   // the unit of prices and other soft preferences
-inline constexpr Penalty kShared = Penalty{1} << 32;    // was on a route that lost packets
-inline constexpr Penalty kSuspect = Penalty{1} << 37;   // a trace ended at or near it
-inline constexpr Penalty kDoubtful = Penalty{1} << 42;  // may have just died
-inline constexpr Penalty kFlapping = Penalty{1} << 45;
+inline constexpr Penalty kPercent = Penalty{1} << 24;  // the unit of prices and other soft preferences
+inline constexpr Penalty kShared = Penalty{1} << 32;   // was on a route that lost packets
+inline constexpr Penalty kSuspect = Penalty{1} << 37;  // a trace ended at or near it
 inline constexpr Penalty kUnstable = Penalty{1} << 45;
 inline constexpr Penalty kDrained = Penalty{1} << 48;
 inline constexpr Penalty kLossy = Penalty{1} << 51;

@@ -24,14 +24,6 @@ void RouteTable::refresh() {
   refreshed_ = clock_.now();
   ++revision_;
   common_ = {};
-  for (const RouterId router : topology_.doubtful()) common_.add(router, kDoubtful);
-  for (const auto& [link, weight] :
-       topology_.flaps().to_avoid(topology_.certificate(self_) ? topology_.certificate(self_)->max_compromised : 0)) {
-    const auto [a, b] = link;
-    // One that never stops is hardly a path, so even a lossy link is better.
-    const Penalty penalty = weight * kFlapping + (weight > Flaps::kMostRelapses ? kLossy : 0);
-    a == b ? common_.add(a, penalty) : common_.add(a, b, penalty);
-  }
   add_drains(common_, topology_);
   if (!observe_only_) common_.add(excluded_);
   tree_ = tree(common_);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/limits.h"
-
 namespace tallymesh::routing {
 
 void Topology::install(Instant now, std::shared_ptr<const wire::Certificate> certificate, const pb::Advertisement& says,
@@ -49,30 +47,12 @@ void Topology::set_edges(Instant now, RouterId router, std::vector<Edge> edges) 
     if (out.up != back->up) {
       ++revision_;
       back->changed = now;
-      if (!out.up) on_failure(now, router, out.to);
     }
     back->up = out.up;
     out.changed = back->changed;
   }
   for (const Edge& was : old) {
     if (was.up && !edge(router, was.to)) find_edge(was.to, router)->up = false;  // no longer certified
-  }
-}
-
-void Topology::on_failure(Instant now, RouterId router, RouterId far_end) {
-  const LinkId link = link_between(router, far_end);
-  flaps_.on_failure(now, link);
-  // A link that keeps failing says nothing about its far end: else a router could keep all ways round it in doubt.
-  if (flaps_.contains(link) || std::ranges::count(doubtful_, far_end) > 0) return;
-  doubtful_.push_back(far_end);
-  doubtful_until_.push_back(now + limits::kDeathKnown);
-}
-
-void Topology::poll(Instant now) {
-  if (flaps_.poll(now)) ++revision_;
-  for (; !doubtful_.empty() && doubtful_until_.front() <= now; ++revision_) {
-    doubtful_.erase(doubtful_.begin());
-    doubtful_until_.erase(doubtful_until_.begin());
   }
 }
 

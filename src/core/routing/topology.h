@@ -3,7 +3,6 @@
 
 #include <compare>
 
-#include "routing/flaps.h"
 #include "wire/certificate.h"
 #include "wire/ip.h"
 
@@ -62,23 +61,13 @@ class Topology {
   // Grows whenever a path might change.
   uint64_t revision() const { return revision_; }
 
-  // Routers that a neighbour has just lost, and that have not said so themselves. If one has died, its other
-  // neighbours find out only by sending to it, one after another; avoiding it for a moment saves those rounds.
-  const std::vector<RouterId>& doubtful() const { return doubtful_; }
-  const Flaps& flaps() const { return flaps_; }
-  void poll(Instant now);
-
  private:
   void set_edges(Instant now, RouterId router, std::vector<Edge> edges);
-  void on_failure(Instant now, RouterId router, RouterId far_end);
   Edge* find_edge(RouterId from, RouterId to) { return const_cast<Edge*>(edge(from, to)); }
 
   std::vector<Node> nodes_;
   Node unknown_;
   uint64_t revision_ = 0;
-  std::vector<RouterId> doubtful_;
-  std::vector<Instant> doubtful_until_;
-  Flaps flaps_;
 };
 
 }  // namespace tallymesh::routing

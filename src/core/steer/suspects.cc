@@ -1,5 +1,7 @@
 #include "steer/suspects.h"
 
+#include "base/limits.h"
+
 namespace tallymesh::steer {
 namespace {
 

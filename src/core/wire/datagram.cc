@@ -78,8 +78,7 @@ void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const 
   std::memcpy(&datagram[kAddressSize], &counter, kCounterSize);
   const size_t start = datagram.size();
   datagram.push_back(static_cast<uint8_t>(footer.content) | (footer.probe ? kProbe : 0) | (footer.time ? kTime : 0) |
-                     (footer.lag ? kLag : 0) |
-                     (footer.is_caught_up ? kCaughtUp : 0));
+                     (footer.lag ? kLag : 0) | (footer.is_caught_up ? kCaughtUp : 0));
   if (footer.content != Content::kNothing) {
     assert(footer.number - footer.floor <= UINT16_MAX);  // cut short, it would have receipts given for lost datagrams
     put(datagram, static_cast<uint32_t>(footer.number));

@@ -1,0 +1,61 @@
+// The one penalty, after RFC 2439. Whatever goes wrong without proof of malice adds to a decaying figure for the link
+// or segment where it did. Above a threshold this router, which is one of its ends, calls it `lossy` or `unstable`,
+// and lifts that after a probation that doubles with each relapse.
+#pragma once
+
+#include <map>
+
+#include "link/strain.h"
+#include "verdict/ledger.h"
+
+namespace tallymesh::audit {
+
+class Penalty {
+ public:
+  // It may come to nothing, if the ledger has no free slot. The next offence then tries again.
+  using Declare = std::function<void(const Route& subject, verdict::Verdict verdict, std::string_view reason)>;
+
+  Penalty(const Clock& clock, const link::Strain& strain, RouterId self, Declare declare)
+      : clock_(clock), strain_(strain), self_(self), declare_(std::move(declare)) {}
+
+  // A subject is a link or segment with this router at either end, and `when` is when it went wrong. Two of one kind
+  // within kOffenceSpacing count once.
+  void strike(const Route& subject, Instant when) { add(subject, Offence::kLoss, when); }
+  void wire_strike(const Route& link, Instant when) { add(link, Offence::kWire, when); }
+  // Can lead only to `unstable`.
+  void failure(const Route& subject, Instant when) { add(subject, Offence::kFailure, when); }
+
+  // About once a second. Of this router's verdicts in force, those that have passed their probation.
+  std::vector<Route> review(std::span<const verdict::Declaration> declared);
+
+ private:
+  enum class Offence : uint8_t { kLoss, kWire, kFailure };
+
+  struct Figure {
+    double value = 0;
+    Instant updated{};
+    std::optional<Instant> last_offence;
+
+    double at(Instant now) const;
+  };
+  struct Account {
+    Figure strikes;
+    Figure failures;
+    int verdicts = 0;
+    Duration probation{};
+    Instant until{};
+    Epoch declared = 0;
+  };
+
+  Account& account_of(Route subject);
+  void add(const Route& subject, Offence offence, Instant when);
+  static void put_on_probation(Account& account, Duration first, Instant from);
+
+  const Clock& clock_;
+  const link::Strain& strain_;
+  RouterId self_;
+  Declare declare_;
+  std::map<Route, Account> accounts_;  // this router first
+};
+
+}  // namespace tallymesh::audit

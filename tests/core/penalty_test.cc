@@ -1,0 +1,142 @@
+#include "audit/penalty.h"
+
+#include <gmock/gmock.h>
+
+namespace tallymesh::audit {
+namespace {
+
+using testing::IsEmpty;
+using verdict::Verdict;
+
+constexpr RouterId kSelf{1};
+const Route kLink{kSelf, RouterId{2}};
+const Route kSegment{kSelf, RouterId{2}, RouterId{3}};
+
+class APenalty : public testing::Test {
+ protected:
+  void wait(Duration time) {
+    for (const Instant end = now() + time; now() < end;) {
+      clock_.advance(now() + 1s);
+      for (const Route& passed : penalty_.review(declared_)) {
+        std::erase_if(declared_, [&](const auto& declaration) { return declaration.segment == passed; });
+      }
+    }
+  }
+  void strike_each_interval(int times) {
+    for (int strike = 0; strike < times; ++strike) {
+      if (strike > 0) wait(5s);
+      penalty_.strike(kSegment, now());
+    }
+  }
+  Duration time_until_lifted() {
+    const Instant from = now();
+    while (!declared_.empty()) wait(1s);
+    return now() - from;
+  }
+  Instant now() const { return clock_.now(); }
+  std::optional<Verdict> verdict() const {
+    return declared_.empty() ? std::nullopt : std::optional(declared_.back().verdict);
+  }
+
+  Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
+  link::Strain strain_{clock_};
+  std::vector<verdict::Declaration> declared_;
+  Penalty penalty_{clock_, strain_, kSelf, [this](const Route& subject, Verdict verdict, std::string_view) {
+                     if (this->verdict() != verdict) declared_.push_back({subject, verdict, clock_.epoch()});
+                   }};
+};
+
+TEST_F(APenalty, CallsASegmentLossyAtTheThirdStrikeForTenMinutes) {
+  strike_each_interval(2);
+  EXPECT_THAT(declared_, IsEmpty());
+  wait(5s);
+  penalty_.strike(Route(kSegment.rbegin(), kSegment.rend()), now());
+  declared_.at(0).segment = kSegment;
+  EXPECT_EQ(verdict(), Verdict::kLossy);
+  EXPECT_EQ(time_until_lifted(), 10min);
+}
+
+TEST_F(APenalty, CountsOneStallOnceHoweverOftenItIsReported) {
+  const Instant stalled = now();
+  for (int report = 0; report < 10; ++report, wait(5s)) {
+    penalty_.failure(kSegment, stalled + report * 100ms);
+    penalty_.strike(kLink, stalled);
+  }
+  EXPECT_THAT(declared_, IsEmpty());
+}
+
+TEST_F(APenalty, GivesNoVerdictForACrashAndAStrike) {
+  penalty_.failure(kSegment, now());
+  penalty_.strike(kSegment, now());
+  EXPECT_THAT(declared_, IsEmpty());
+}
+
+TEST_F(APenalty, NeverAddsUpFailuresThatAreFiveMinutesApart) {
+  for (int failure = 0; failure < 100; ++failure) {
+    penalty_.failure(kLink, now());
+    ASSERT_THAT(declared_, IsEmpty());
+    wait(5min);
+  }
+}
+
+TEST_F(APenalty, CallsABlackoutEvery64SecondsUnstableUntilItIsNeverReadmitted) {
+  penalty_.failure(kLink, now());
+  wait(64s);
+  for (const Duration probation : {30s, 60s}) {
+    penalty_.failure(kLink, now());
+    EXPECT_EQ(verdict(), Verdict::kUnstable);
+    EXPECT_EQ(time_until_lifted(), probation);
+    wait(64s - probation);
+  }
+  for (int blackout = 0; blackout < 20; ++blackout) {
+    penalty_.failure(kLink, now());
+    wait(64s);
+    EXPECT_EQ(verdict(), Verdict::kUnstable);
+  }
+  EXPECT_EQ(time_until_lifted(), 120s - 64s);
+}
+
+TEST_F(APenalty, LetsFailuresLeadOnlyToUnstable) {
+  penalty_.failure(kSegment, now());
+  strike_each_interval(2);
+  EXPECT_EQ(verdict(), Verdict::kUnstable);
+  wait(5s);
+  strike_each_interval(1);
+  EXPECT_EQ(verdict(), Verdict::kLossy);
+}
+
+TEST_F(APenalty, KeepsABadWireOutOnlyWhileItStaysBad) {
+  for (int strike = 0; strike < 100; ++strike) {
+    wait(5s);
+    EXPECT_EQ(declared_.empty(), strike < 3);
+    penalty_.wire_strike(kLink, now());
+  }
+  EXPECT_EQ(verdict(), Verdict::kLossy);
+  EXPECT_EQ(time_until_lifted(), 30s);
+}
+
+TEST_F(APenalty, ForgetsRelapsesAfterALongCalm) {
+  for (int storm = 0; storm < 3; ++storm, wait(15min)) {
+    penalty_.failure(kLink, now());
+    wait(10s);
+    penalty_.failure(kLink, now());
+    EXPECT_EQ(time_until_lifted(), 30s);
+  }
+}
+
+TEST_F(APenalty, CountsHalfWhileItsJudgeLags) {
+  for (int strike = 1; strike <= 6; ++strike) {
+    EXPECT_THAT(declared_, IsEmpty());
+    for (int poll = 0; poll < 5; ++poll, wait(1s)) strain_.on_poll(0);
+    penalty_.strike(kSegment, now());
+  }
+  EXPECT_EQ(verdict(), Verdict::kLossy);
+}
+
+TEST_F(APenalty, ResumesAProbationThatBeganBeforeARestart) {
+  declared_.push_back({kSegment, Verdict::kLossy, clock_.epoch() - 60});
+  EXPECT_EQ(time_until_lifted(), 9min);
+}
+
+}  // namespace
+}  // namespace tallymesh::audit
