@@ -28,6 +28,11 @@ bool must_lie(const Inquiry& inquiry, const pb::Statement& statement) {
   return statement.question() == pb::SURPLUS || inquiry.deed.withheld + inquiry.deed.held == 0;
 }
 
+void plead_blindness(const Inquiry& inquiry, pb::Statement& statement) {
+  if (statement.question() == pb::MISSING) claim_all_passed(inquiry, statement);
+  statement.mutable_downstream()->set_blind(true);
+}
+
 class Truth final : public Story {
  public:
   void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override {
@@ -100,10 +105,7 @@ class Restart final : public Story {
  public:
   void on_strike(Scene&, const wire::Packet&, Hop hop, Weapon::Fate) override { to_reset_.insert(hop.downstream); }
 
-  void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override {
-    if (statement.question() == pb::MISSING) claim_all_passed(inquiry, statement);
-    statement.mutable_downstream()->set_blind(true);
-  }
+  void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override { plead_blindness(inquiry, statement); }
 
   void on_poll(Scene& scene) override {
     if (to_reset_.empty() || !stall_.due(scene.now)) return;
@@ -123,8 +125,10 @@ class Blackout final : public Story {
 
   Blackout(const Attack& attack, Instant began) : attack_(attack), began_(began) {}
 
-  void on_strike(Scene&, const wire::Packet&, Hop hop, Weapon::Fate) override { to_reset_.insert(hop.upstream); }
-  void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override { claim_all_passed(inquiry, statement); }
+  void on_strike(Scene&, const wire::Packet&, Hop hop, Weapon::Fate) override {
+    to_reset_.insert({hop.upstream, hop.downstream});
+  }
+  void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override { plead_blindness(inquiry, statement); }
 
   // Whoever is kept waiting must see its link fail, or it would hold the silence against this router.
   bool on_transit(Scene& scene, const wire::Packet& packet, Hop hop) override {
@@ -134,8 +138,9 @@ class Blackout final : public Story {
   }
   bool on_report(Scene&, Bytes) override { return to_reset_.empty(); }
   bool on_control_in(Scene&, RouterId from, const pb::Control& message) override {
-    if (message.has_trace() && !to_reset_.empty()) to_reset_.insert(from);
-    return !message.has_trace();
+    if (!message.has_trace() || to_reset_.empty()) return true;
+    to_reset_.insert(from);
+    return false;
   }
 
   void on_poll(Scene& scene) override {
