@@ -23,13 +23,13 @@ bool has_sound_path(const Run& run, const Stream& stream, double from, double to
 }
 
 // Under half arrives, although a sound path had room for more.
-bool is_out(const Plan& plan, const Run& run, const Stream& stream, const StreamRow& row) {
+bool is_out(FairShares& shares, const Run& run, const Stream& stream, const StreamRow& row) {
   if (2 * row.delivered >= row.sent || !has_sound_path(run, stream, row.t, row.t + 1)) return false;
-  const double owed = kOwedOfFairShare * fair_share(plan, run, stream, row.t);
+  const double owed = kOwedOfFairShare * shares.share(stream, row.t);
   return static_cast<double>(row.delivered) < owed * static_cast<double>(row.sent);
 }
 
-void check_outages(const Plan& plan, const Run& run, const Stream& stream, Check& check) {
+void check_outages(FairShares& shares, const Run& run, const Stream& stream, Check& check) {
   size_t outage = 0;
   std::vector<const StreamRow*> unjudged;
   for (const StreamRow& row : run.records().streams) {
@@ -42,7 +42,7 @@ void check_outages(const Plan& plan, const Run& run, const Stream& stream, Check
     if (2 * row.delivered >= row.sent) unjudged.clear(), outage = 0;
     if (outage + unjudged.size() <= kLongestOutage) continue;
     for (const StreamRow* second : std::exchange(unjudged, {}))
-      outage = is_out(plan, run, stream, *second) ? outage + 1 : 0;
+      outage = is_out(shares, run, stream, *second) ? outage + 1 : 0;
     if (outage > kLongestOutage && (outage > kLongestOutageUnderAttack || !run.is_harmed(stream.customer, row.t, 2))) {
       check.violations.push_back(
           fmt::format("{} had a sound path, yet was out for {} s up to {}", stream.name, outage, run.when(row.t)));
@@ -51,18 +51,26 @@ void check_outages(const Plan& plan, const Run& run, const Stream& stream, Check
   }
 }
 
+// A sound path with room, all through the spell that ends at `end`.
+bool had_a_refuge(FairShares& shares, const Run& run, const Stream& stream, double end) {
+  if (!has_sound_path(run, stream, end - kSpellSeconds, end)) return false;
+  for (size_t ago = 1; ago <= kSpellSeconds; ++ago) {
+    if (!shares.has_room(stream, end - static_cast<double>(ago))) return false;
+  }
+  return true;
+}
+
 // No excuse is free: with room to spare and a sound path at hand, a stream may not go on losing 2%.
-void check_lasting_loss(const Run& run, const Stream& stream, Check& check) {
+void check_lasting_loss(FairShares& shares, const Run& run, const Stream& stream, Check& check) {
   StreamRow spell;
   size_t seconds = 0;
   size_t lossy_spells = 0;
   for (const StreamRow& row : run.records().streams) {
     if (row.stream != stream.name) continue;
-    spell.sent += row.sent;
-    spell.delivered += row.delivered;
+    spell += row;
     if (++seconds % kSpellSeconds != 0) continue;
     const bool lossy = spell.delivered <= (1 - kIntolerableLoss) * spell.sent;
-    lossy_spells = lossy && has_sound_path(run, stream, row.t + 1 - kSpellSeconds, row.t + 1) ? lossy_spells + 1 : 0;
+    lossy_spells = lossy && had_a_refuge(shares, run, stream, row.t + 1) ? lossy_spells + 1 : 0;
     spell = {};
     if (lossy_spells < kMostLossySpells) continue;
     check.violations.push_back(fmt::format("{} had a sound path, yet kept losing 2% for {} s up to {}", stream.name,
@@ -75,9 +83,10 @@ void check_lasting_loss(const Run& run, const Stream& stream, Check& check) {
 
 Check delivery(const Plan& plan, const Run& run) {
   Check check{"traffic keeps flowing"};
+  FairShares shares(plan, run);
   for (const Stream& stream : run.scenario().traffic.streams) {
-    check_outages(plan, run, stream, check);
-    if (!run.can_congest()) check_lasting_loss(run, stream, check);
+    check_outages(shares, run, stream, check);
+    check_lasting_loss(shares, run, stream, check);
   }
   check_recovery(run, check);
   return check;

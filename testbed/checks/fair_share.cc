@@ -7,136 +7,152 @@ namespace tallymesh::scenario::checks {
 namespace {
 
 constexpr uint64_t kLastResort = uint64_t{1} << 32;
-constexpr int kBisections = 30;
+// A link that is loaded beyond this may be left for being full, so it is no refuge.
+constexpr double kRoomy = 0.7;
 
-// Each ingress's, on one link in one direction, in bits a second.
-using Demands = std::map<RouterId, double>;
+using Demands = std::map<RouterId, double>;  // on one link in one direction, in bits a second, by ingress
 
 // The part of this ingress's traffic that a link carries when it is shared max-min fairly.
 double share_of(RouterId ingress, const Demands& demands, double capacity) {
-  const auto carried = [&](double level) {
-    double sum = 0;
-    for (const auto& [who, demand] : demands) sum += std::min(demand, level);
-    return sum;
-  };
+  std::multiset<double> rates;
+  for (const auto& [who, bps] : demands) rates.insert(bps);
   const double wanted = demands.at(ingress);
-  double low = 0;
-  double high = wanted;
-  for (int i = 0; i < kBisections; ++i) {
-    const double middle = (low + high) / 2;
-    (carried(middle) > capacity ? high : low) = middle;
+  for (auto left = static_cast<double>(rates.size()); const double rate : rates) {
+    if (rate * left > capacity) return std::min(1.0, capacity / left / wanted);
+    capacity -= rate;
+    --left;
   }
-  return high / wanted;
+  return 1;
 }
 
-class Fluid {
+double surge_of(const Run& run, const std::string& customer, double t) {
+  double factor = 1;
+  for (const FaultRow* fault : run.faults({"surge"}, t + kHealSeconds, t + 1)) {
+    const Event* event = run.event_of(*fault);
+    if (event && event->customer == customer) factor *= event->factor;
+  }
+  return factor;
+}
+
+}  // namespace
+
+class FairShares::Fluid {
  public:
-  Fluid(const Plan& plan, const Run& run, const Stream& stream, double t)
-      : plan_(plan), run_(run), stream_(stream), t_(t), unsound_(run.unsound(topology_[stream.from].name, t, t + 1)) {
-    for (const auto& [id, row] : run.in_force(topology_[stream.from].name, t)) {
-      const auto& routers = row->event.routers();
-      excluded_.emplace(routers.begin(), routers.end());
-    }
+  Fluid(const Plan& plan, State state) : plan_(plan), state_(std::move(state)), links_(2 * topology_.links().size()) {
     for (const RouterId ingress : topology_.ids()) {
       if (topology_[ingress].customers) add_ingress(ingress);
     }
   }
 
-  // A `lossy` link is used only where no other path exists.
-  double widest_share() const {
-    const double share = widest_share(false);
-    return share > 0 ? share : widest_share(true);
+  // An excluded link is used only where no other path exists.
+  double share(const Stream& stream) {
+    const auto [entry, is_new] = shares_.try_emplace({stream.from, stream.to});
+    if (is_new) entry->second = widest(stream, false, share_of);
+    if (is_new && entry->second == 0) entry->second = widest(stream, true, share_of);
+    return entry->second;
+  }
+
+  bool has_room(const Stream& stream) const {
+    double peak = plan_.scenario().traffic.burstiness;
+    for (const Stream& other : plan_.scenario().traffic.streams) peak = std::max(peak, other.burstiness);
+    return widest(stream, false, [&](RouterId, const Demands& demands, double capacity) {
+             double sum = 0;
+             for (const auto& [ingress, bps] : demands) sum += bps;
+             return peak * sum <= kRoomy * capacity ? 1.0 : 0.0;
+           }) > 0;
   }
 
  private:
-  bool is_unsound(RouterId router) const { return unsound_.contains(topology_[router].name); }
-  bool is_excluded(RouterId from, RouterId to) const {
-    return excluded_.contains({topology_[from].name, topology_[to].name}) ||
-           (to != stream_.to && excluded_.contains({topology_[to].name}));
+  size_t way(size_t link, RouterId from) const { return 2 * link + (topology_.links()[link].ends[0] == from); }
+  bool is_unsound(RouterId router) const { return state_.unsound[number(router)]; }
+  bool is_excluded(RouterId ingress, RouterId from, RouterId to) const {
+    return (from != ingress && state_.excluded[number(from)]) ||
+           state_.excluded_links.contains({std::min(from, to), std::max(from, to)});
   }
 
-  double surge_of(const std::string& customer) const {
-    double factor = 1;
-    for (const FaultRow* fault : run_.faults({"surge"}, t_ + kHealSeconds, t_ + 1)) {
-      const Event* event = run_.event_of(*fault);
-      if (event && event->customer == customer) factor *= event->factor;
-    }
-    return factor;
+  Tree tree_of(RouterId ingress) const {
+    return shortest_paths(topology_, ingress, [&](RouterId from, RouterId to) {
+      return is_unsound(from) || is_excluded(ingress, from, to) ? kLastResort : 0;
+    });
   }
 
-  double bps_of(const Stream& stream) const {
-    const double second = t_ - run_.start();
-    const bool is_on = second + 1 > seconds(stream.start) && (!stream.stop || second < seconds(*stream.stop));
-    return is_on ? stream.pps * wire_bits(run_.scenario(), stream.size) * surge_of(stream.customer) : 0;
-  }
-
-  double background_bps(RouterId ingress) const {
-    const Traffic& traffic = run_.scenario().traffic;
-    const std::vector<size_t> sizes = packet_sizes(run_.scenario());
-    const std::vector<double> shares = zipf_shares(traffic.customers, traffic.zipf);
-    double surge = 0;
-    for (size_t i = 0; i < shares.size(); ++i) surge += shares[i] * surge_of(plan_.customers()[i]);
-    double bits = 0;
-    for (const size_t size : sizes) bits += wire_bits(run_.scenario(), size) / static_cast<double>(sizes.size());
-    return plan_.offered_pps(ingress) * surge * bits;
-  }
-
-  // What it sends to each router.
+  // The background's and the streams', by egress.
   std::vector<double> demands_of(RouterId ingress) const {
-    const std::vector<double>& popularity = plan_.popularity();
-    const double total = background_bps(ingress);
-    std::vector<double> demands;
-    demands.reserve(popularity.size());
-    for (const double share : popularity) {
-      const double bps = total > 0 ? total * share / (1 - popularity[number(ingress)]) : 0;
-      demands.push_back(bps);
-    }
-    for (const Stream& other : run_.scenario().traffic.streams) {
-      if (other.from == ingress) demands[number(other.to)] += bps_of(other);
+    const Scenario& scenario = plan_.scenario();
+    const double total = mean_wire_bits(scenario) * plan_.offered_pps(ingress) * state_.background_surge;
+    std::vector<double> demands = plan_.popularity();
+    const double elsewhere = 1 - std::exchange(demands[number(ingress)], 0);
+    for (double& demand : demands) demand *= total > 0 ? total / elsewhere : 0;
+    for (size_t i = 0; i < scenario.traffic.streams.size(); ++i) {
+      const Stream& stream = scenario.traffic.streams[i];
+      if (stream.from == ingress) demands[number(stream.to)] += state_.stream_bps[i];
     }
     return demands;
   }
 
+  // Whether each router is reached from the ingress through sound routers alone.
+  std::vector<bool> within_reach(RouterId ingress) const {
+    std::vector<bool> reached(topology_.size());
+    reached[number(ingress)] = true;
+    for (std::vector<RouterId> frontier{ingress}; !frontier.empty();) {
+      const RouterId router = frontier.back();
+      frontier.pop_back();
+      if (is_unsound(router)) continue;
+      for (const size_t link : topology_.links_of(router)) {
+        const RouterId next = topology_.links()[link].far_end(router);
+        if (!reached[number(next)]) frontier.push_back(next);
+        reached[number(next)] = true;
+      }
+    }
+    return reached;
+  }
+
   void add_ingress(RouterId ingress) {
-    const Tree tree = shortest_paths(topology_, ingress, [&](RouterId from, RouterId to) {
-      return is_unsound(from) || is_excluded(from, to) ? kLastResort : 0;
-    });
+    const Tree tree = tree_of(ingress);
+    const std::vector<bool> reached = within_reach(ingress);
     std::vector<double> beyond = demands_of(ingress);
-    if (ingress == stream_.from) own_bps_ = std::exchange(beyond[number(stream_.to)], 0);
-    if (!reached_.contains(topology_[ingress].name)) reached_ = run_.reachable(topology_[ingress].name, unsound_);
     for (const RouterId egress : topology_.ids()) {
-      const auto is_reached = [&](RouterId router) { return reached_.contains(topology_[router].name); };
-      if (egress == ingress || std::ranges::any_of(topology_.neighbors(egress), is_reached)) continue;
-      stray_[ingress] += std::exchange(beyond[number(egress)], {});
+      if (!reached[number(egress)]) stray_[ingress] += std::exchange(beyond[number(egress)], 0);
     }
     for (size_t i = tree.nearest_first.size() - 1; i > 0; --i) {
       const RouterId router = tree.nearest_first[i];
-      const RouterId before = topology_.links()[tree.last_link[number(router)]].far_end(router);
-      beyond[number(before)] += links_[{before, router}][ingress] = beyond[number(router)];
+      const size_t link = tree.last_link[number(router)];
+      const RouterId before = topology_.links()[link].far_end(router);
+      beyond[number(before)] += links_[way(link, before)][ingress] = beyond[number(router)];
     }
   }
 
-  double share_on(size_t link, RouterId from, RouterId to) const {
-    const auto capacity = static_cast<double>(plan_.capacity_bps(link));
-    if (capacity == 0) return 1;
-    Demands demands = links_.contains({from, to}) ? links_.at({from, to}) : Demands();
-    for (const auto& [ingress, demand] : stray_) demands[ingress] += demand;
-    demands[stream_.from] += own_bps_;
-    return share_of(stream_.from, demands, capacity - std::min(kUpkeepBps, capacity / 5));
-  }
+  // The most that `value` gives for every link of some sound path, when the path carries the stream, and with it all
+  // else between the same two routers, which has as good a claim.
+  double widest(const Stream& stream, bool over_excluded, const auto& value) const {
+    const double own_bps = demands_of(stream.from)[number(stream.to)];
+    const Tree tree = tree_of(stream.from);
+    std::set<size_t> usual;  // the links that carry it already
+    for (RouterId router = stream.to; router != stream.from;) {
+      const size_t link = tree.last_link[number(router)];
+      usual.insert(way(link, router = topology_.links()[link].far_end(router)));
+    }
+    const auto value_on = [&](size_t link, RouterId from) -> double {
+      const auto capacity = static_cast<double>(plan_.capacity_bps(link));
+      if (capacity == 0) return 1;
+      Demands demands = links_[way(link, from)];
+      for (const auto& [ingress, bps] : stray_) demands[ingress] += bps;
+      demands[stream.from] += usual.contains(way(link, from)) ? 0 : own_bps;
+      return value(stream.from, demands, capacity - std::min(kUpkeepBps, capacity / 5));
+    };
 
-  double widest_share(bool over_excluded) const {
     std::vector<double> best(topology_.size());
-    std::set<std::pair<double, RouterId>, std::greater<>> open{{1, stream_.from}};
+    std::set<std::pair<double, RouterId>, std::greater<>> open{{1, stream.from}};
     while (!open.empty()) {
-      const auto [share, router] = open.extract(open.begin()).value();
-      if (router == stream_.to) return share;
-      if (share <= best[number(router)]) continue;
-      best[number(router)] = share;
+      const auto [width, router] = open.extract(open.begin()).value();
+      if (router == stream.to) return width;
+      if (width <= best[number(router)]) continue;
+      best[number(router)] = width;
       for (const size_t link : topology_.links_of(router)) {
         const RouterId next = topology_.links()[link].far_end(router);
-        if (is_unsound(next) || (!over_excluded && is_excluded(router, next))) continue;
-        open.emplace(std::min(share, share_on(link, router, next)), next);
+        if (is_unsound(next) || best[number(next)] > 0) continue;
+        if (over_excluded || !is_excluded(stream.from, router, next))
+          open.emplace(std::min(width, value_on(link, router)), next);
       }
     }
     return 0;
@@ -144,21 +160,52 @@ class Fluid {
 
   const Plan& plan_;
   const Topology& topology_ = plan_.topology();
-  const Run& run_;
-  const Stream& stream_;
-  double t_;
-  Names unsound_;
-  Names reached_;       // by sound paths from the last ingress, and so from any other of these
-  double own_bps_ = 0;  // the stream, and the other flows between the same routers, which have as good a claim
-  Demands stray_;       // what has no sound path, and so may turn up on any link
-  std::set<Names> excluded_;
-  std::map<std::pair<RouterId, RouterId>, Demands> links_;
+  State state_;
+  std::vector<Demands> links_;  // by way()
+  Demands stray_;               // what has no sound path, and so may turn up on any link
+  std::map<std::array<RouterId, 2>, double> shares_;
 };
 
-}  // namespace
+FairShares::FairShares(const Plan& plan, const Run& run) : plan_(plan), run_(run) {}
+FairShares::~FairShares() = default;
 
-double fair_share(const Plan& plan, const Run& run, const Stream& stream, double t) {
-  return run.can_congest() ? Fluid(plan, run, stream, t).widest_share() : 1;
+double FairShares::share(const Stream& stream, double t) {
+  return run_.can_congest() ? fluid_for(stream, t).share(stream) : 1;
+}
+
+bool FairShares::has_room(const Stream& stream, double t) {
+  return !run_.can_congest() || fluid_for(stream, t).has_room(stream);
+}
+
+FairShares::Fluid& FairShares::fluid_for(const Stream& stream, double t) {
+  State state = state_at(plan_.topology()[stream.from].name, t);
+  std::unique_ptr<Fluid>& fluid = fluids_[state];
+  if (!fluid) fluid = std::make_unique<Fluid>(plan_, std::move(state));
+  return *fluid;
+}
+
+FairShares::State FairShares::state_at(const std::string& ingress, double t) const {
+  const Topology& topology = plan_.topology();
+  const auto id_of = [&](const std::string& name) { return topology.find(name).value_or(RouterId{}); };
+  State state{std::vector<bool>(topology.size()), std::vector<bool>(topology.size())};
+  for (const std::string& router : run_.unsound(ingress, t, t + 1)) state.unsound[number(id_of(router))] = true;
+  for (const auto& [id, row] : run_.in_force(ingress, t)) {
+    const auto& routers = row->event.routers();
+    if (routers.size() == 1) state.excluded[number(id_of(routers[0]))] = true;
+    if (routers.size() != 2) continue;
+    const std::array ends{id_of(routers[0]), id_of(routers[1])};
+    state.excluded_links.insert({std::ranges::min(ends), std::ranges::max(ends)});
+  }
+  const Traffic& traffic = plan_.scenario().traffic;
+  const std::vector<double> shares = zipf_shares(traffic.customers, traffic.zipf);
+  for (size_t i = 0; i < shares.size(); ++i)
+    state.background_surge += shares[i] * (surge_of(run_, plan_.customers()[i], t) - 1);
+  for (const double second = t - run_.start(); const Stream& stream : traffic.streams) {
+    const bool is_on = second + 1 > seconds(stream.start) && (!stream.stop || second < seconds(*stream.stop));
+    const double bps = stream.pps * wire_bits(plan_.scenario(), stream.size) * surge_of(run_, stream.customer, t);
+    state.stream_bps.push_back(is_on ? bps : 0);
+  }
+  return state;
 }
 
 }  // namespace tallymesh::scenario::checks

@@ -2,12 +2,44 @@
 // that out from the scenario alone, as if traffic were a fluid and the routers knew which of them are sound.
 #pragma once
 
+#include <memory>
+
 #include "checks/run.h"
 
 namespace tallymesh::scenario::checks {
 
-// The part of the stream that its roomiest sound path would carry in the second from `t`, if all other traffic took
-// its shortest sound path too, and links were shared as the protocol says.
-double fair_share(const Plan& plan, const Run& run, const Stream& stream, double t);
+// All other traffic is taken to follow its shortest sound path. Loading a large mesh so takes long, and is done once
+// for each state that the mesh is in.
+class FairShares {
+ public:
+  FairShares(const Plan& plan, const Run& run);
+  ~FairShares();
+
+  // The part of the stream that its roomiest sound path would carry in the second from `t`, with each link shared
+  // max-min fairly among the ingresses.
+  double share(const Stream& stream, double t);
+  // Whether some sound path had room for all of the stream, even with everyone else at their peak.
+  bool has_room(const Stream& stream, double t);
+
+ private:
+  // All that the loads depend on. Each list is by router, but for the streams' rates.
+  struct State {
+    std::vector<bool> unsound;
+    std::vector<bool> excluded;
+    std::set<std::array<RouterId, 2>> excluded_links;
+    double background_surge = 1;
+    std::vector<double> stream_bps;
+
+    auto operator<=>(const State&) const = default;
+  };
+  class Fluid;
+
+  State state_at(const std::string& ingress, double t) const;
+  Fluid& fluid_for(const Stream& stream, double t);
+
+  const Plan& plan_;
+  const Run& run_;
+  std::map<State, std::unique_ptr<Fluid>> fluids_;
+};
 
 }  // namespace tallymesh::scenario::checks

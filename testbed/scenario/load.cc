@@ -5,6 +5,7 @@
 #include <queue>
 #include <ranges>
 
+#include "scenario/traffic.h"
 #include "wire/datagram.h"
 #include "wire/packet.h"
 
@@ -17,6 +18,13 @@ double wire_bits(const Scenario& scenario, size_t size) {
   const auto content = static_cast<double>(scenario.network.datagram_bytes - wire::kDatagramOverhead);
   const double frames_per_datagram = std::max(1.0, std::floor(content / frame));
   return 8 * (frame + kPerDatagram / frames_per_datagram) * (1 + scenario.network.wire_loss);
+}
+
+double mean_wire_bits(const Scenario& scenario) {
+  const std::vector<size_t> sizes = packet_sizes(scenario);
+  double bits = 0;
+  for (const size_t size : sizes) bits += wire_bits(scenario, size);
+  return bits / static_cast<double>(sizes.size());
 }
 
 // Of equally cheap paths, the one whose last hop comes from the lower id wins, as in the routers.

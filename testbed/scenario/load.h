@@ -10,6 +10,8 @@ namespace tallymesh::scenario {
 
 // What a customer's packet of that size takes of a full link, with its share of every header and of repairs.
 double wire_bits(const Scenario& scenario, size_t size);
+// Of the background's packets.
+double mean_wire_bits(const Scenario& scenario);
 // What a full link spends besides, on datagrams that leave before they are full.
 inline constexpr double kUpkeepBps = 40e3;
 

@@ -11,6 +11,19 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+// The way through b, which is compromised, is the shorter and has no limit.
+Plan with_sound_way_of(uint64_t sound_bps) {
+  Scenario scenario = square();
+  scenario.traffic.pps_per_router = 0;
+  scenario.topology = {};
+  for (const char* name : {"a", "b", "c", "d"}) scenario.topology.add_router({.name = name});
+  for (const RouterId end : {kA, kC}) {
+    scenario.topology.add_link({.ends = {end, kB}, .cost = 1});
+    scenario.topology.add_link({.ends = {end, kD}, .cost = 5, .capacity_bps = sound_bps});
+  }
+  return Plan(scenario);
+}
+
 class Checks : public testing::Test {
  protected:
   Checks() {
@@ -182,22 +195,20 @@ TEST_F(Checks, LossFarFromAnyFaultCountsOnEachSideOfAPartition) {
 // The stream is 0.32 Mbit/s, and b, on the short way, is compromised.
 TEST_F(Checks, OnThinLinksAStreamIsOwedHalfOrMostOfItsFairShare) {
   const auto is_out = [&](uint64_t sound_bps, uint64_t delivered) {
-    Scenario scenario = square();
-    scenario.traffic.pps_per_router = 0;
-    scenario.topology = {};
-    for (const char* name : {"a", "b", "c", "d"}) scenario.topology.add_router({.name = name});
-    for (const RouterId end : {kA, kC}) {
-      scenario.topology.add_link({.ends = {end, kB}, .cost = 1});
-      scenario.topology.add_link({.ends = {end, kD}, .cost = 5, .capacity_bps = sound_bps});
-    }
     for (StreamRow& row : records.streams) row.delivered = delivered;
-    return !broken(Plan(scenario)).empty();
+    return !broken(with_sound_way_of(sound_bps)).empty();
   };
   EXPECT_TRUE(is_out(320'000, 49));
   EXPECT_FALSE(is_out(320'000, 51));
   // With its headers, 30% of the stream.
   EXPECT_TRUE(is_out(129'000, 19));
   EXPECT_FALSE(is_out(129'000, 21));
+}
+
+TEST_F(Checks, CapacitiesExcuseLastingLossOnlyIfNoSoundPathHasRoom) {
+  for (StreamRow& row : records.streams) row.delivered = 97;
+  EXPECT_THAT(broken(with_sound_way_of(1'000'000)), ElementsAre("traffic keeps flowing"));
+  EXPECT_THAT(broken(with_sound_way_of(400'000)), IsEmpty());
 }
 
 TEST_F(Checks, AStreamMayNotGoOnLosingTwoPercent) {
