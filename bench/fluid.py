@@ -16,7 +16,7 @@ from scipy.sparse.csgraph import dijkstra
 
 UNLIMITED = 1e9
 LARGEST_SOLVED_EXACTLY = 20000  # routers times links
-STEP, STIFFNESS, HOP_PRICE, GROUPS = 0.5, 0.5, 1e-4, 16  # these decide only how close a bound comes
+STEP, STIFFNESS, HOP_PRICE, GROUPS = 0.2, 0.5, 1e-4, 16  # these decide only how close a bound comes
 
 
 @dataclass
@@ -69,14 +69,11 @@ class Mesh:
 def read(folder, second=None):
     """The mesh of a run's records, without its attackers; and with its faults and surges if a `second` is given."""
     topology, run = (json.loads((folder / f"{name}.json").read_text()) for name in ("topology", "run"))
-    totals = json.loads((folder / "report.json").read_text())["totals"]
-    header = totals["header_bytes"] / max(1, totals["packets_forwarded"])
-    mbps = lambda pps, size: pps * (size + header) * 8e-6
     names = [router["name"] for router in topology["routers"]]
     index = {name: i for i, name in enumerate(names)}
     both_ways = [(*ends, link) for link in topology["links"] for ends in (link["ends"], link["ends"][::-1])]
     offered, popularity = (np.array([r[key] for r in topology["routers"]]) for key in ("offered_pps", "popularity"))
-    background = np.outer(mbps(offered, np.mean(topology["packet_sizes"])) / np.maximum(1 - popularity, 1e-12), popularity)
+    background = np.outer(offered * topology["mean_wire_bits"] / 1e6 / np.maximum(1 - popularity, 1e-12), popularity)
     np.fill_diagonal(background, 0)
     mesh = Mesh(
         names,
@@ -85,7 +82,7 @@ def read(folder, second=None):
         costs=np.array([link["cost"] for *_, link in both_ways], float),
         capacities=np.array([link["capacity_mbps"] or UNLIMITED for *_, link in both_ways]),
         background=background,
-        streams={s["name"]: (index[s["from"]], index[s["to"]], mbps(s["pps"], s["size"])) for s in topology["streams"]},
+        streams={s["name"]: (index[s["from"]], index[s["to"]], s["pps"] * s["wire_bits"] / 1e6) for s in topology["streams"]},
         no_transit={index[name] for name in run["compromised"]},
     )
     if second is not None:
@@ -151,8 +148,10 @@ def least_loss_by_prices(mesh, rounds):
     """
     demand, dice, capacities = mesh.demand, np.random.default_rng(1), np.maximum(mesh.capacities, 1e-9)
     most = total = demand.sum()
-    loads, sent = np.zeros((len(demand), len(capacities))), np.zeros(len(demand))
-    load, multipliers, mean_prices = np.zeros((3, len(capacities)))
+    distances, last = mesh.trees(mesh.costs)
+    loads, sent = mesh.loads(distances, last, demand).toarray(), np.where(last >= 0, demand, 0).sum(axis=1)
+    load, (multipliers, mean_prices) = loads.sum(axis=0), np.zeros((2, len(capacities)))
+    hop_prices = HOP_PRICE * mesh.costs / mesh.costs.mean()
     reached = 0
 
     def prices_at(load, links=slice(None)):
@@ -170,7 +169,7 @@ def least_loss_by_prices(mesh, rounds):
 
     for _ in range(rounds):
         for ingresses in np.array_split(dice.permutation(len(demand)), GROUPS):
-            distances, last = mesh.trees(prices_at(load) + HOP_PRICE * dice.uniform(1, 2, len(load)), ingresses)
+            distances, last = mesh.trees(prices_at(load) + hop_prices * dice.uniform(1, 2, len(load)), ingresses)
             worthwhile = np.where(distances < 1, demand[ingresses], 0)
             for args in zip(ingresses, mesh.loads(distances, last, worthwhile).toarray(), worthwhile.sum(axis=1)):
                 move(*args)

@@ -4,7 +4,7 @@
 
 #include "operator/json.h"
 #include "operator/key_files.h"
-#include "scenario/traffic.h"
+#include "scenario/load.h"
 
 namespace tallymesh::scenario {
 
@@ -62,7 +62,7 @@ Json topology_json(const Plan& plan) {
     node["popularity"] = plan.popularity()[number(router)];
     json["routers"].push_back(node);
   }
-  json["packet_sizes"] = packet_sizes(plan.scenario());
+  json["mean_wire_bits"] = mean_wire_bits(plan.scenario());
   for (size_t i = 0; i < topology.links().size(); ++i) {
     const Link& link = topology.links()[i];
     json["links"].push_back({{"ends", topology.names(link.ends)},
@@ -76,7 +76,7 @@ Json topology_json(const Plan& plan) {
                                {"from", topology[stream.from].name},
                                {"to", topology[stream.to].name},
                                {"pps", stream.pps},
-                               {"size", stream.size}});
+                               {"wire_bits", wire_bits(plan.scenario(), stream.size)}});
   }
   return json;
 }

@@ -24,10 +24,10 @@ std::set<std::string> expected_failures() {
 
 void expect_to_hold(const std::string& name, const Trial& trial) {
   if (expected_failures().contains(name)) {
-    EXPECT_THAT(trial.violations, Not(IsEmpty())) << name << " holds now: strike it from expected-failures.txt";
+    EXPECT_THAT(trial.violations, Not(IsEmpty())) << "FAIL " << name << " holds now: strike it from the list";
     EXPECT_THAT(trial.violations, Not(Contains(testing::StartsWith("no correct router is blamed")))) << name;
   } else {
-    EXPECT_THAT(trial.violations, IsEmpty()) << name;
+    for (const std::string& violation : trial.violations) ADD_FAILURE() << "FAIL " << name << ": " << violation;
   }
 }
 
