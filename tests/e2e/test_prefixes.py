@@ -7,7 +7,7 @@ from namespaces import eventually, needs_root
 from plain_mesh import Anycast, Mesh, Stream
 
 pytestmark = needs_root
-SHARED = {"10.77.0.0/16": "10.77.0.9", "2001:db8:77::/48": "2001:db8:77::9"}
+SHARED = {"10.99.0.0/16": "10.99.0.9", "2001:db8:99::/48": "2001:db8:99::9"}
 
 
 def many_prefixes(count, first=0):
