@@ -49,7 +49,9 @@ class Bird:
             # Left to itself, BIRD names only the device of a point-to-point link, and not the next hop.
             self.fixed += f"""protocol static {{ {family}; route {mesh} via "tally0"; }}
                 protocol kernel {{ {family} {{ export filter {{
-                    if source != RTS_BGP then reject; onlink = true; gw = bgp_next_hop; accept; }}; }}; }}\n"""
+                    if source != RTS_BGP then reject;
+                    if ifname = "tally0" then {{ onlink = true; gw = bgp_next_hop; }}
+                    accept; }}; }}; }}\n"""
             for peer in (getattr(peer, address) for peer in peers):
                 self.fixed += f"""protocol bgp {{
                     local {getattr(router, address)} as 64500; neighbor {peer} internal;

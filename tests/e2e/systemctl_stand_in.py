@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """`systemctl enable --now|restart tallyd` for hosts that run no systemd: the installed unit's command, user,
-capabilities and folders, but not its sandbox."""
+capabilities and folders, but not its sandbox. And `systemctl restart frr`, by the script that its unit runs."""
 import os
 import select
 import shutil
@@ -8,6 +8,10 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+
+if sys.argv[-1] == "frr":
+    log = open("/root/frr.log", "a")
+    sys.exit(subprocess.call(["/usr/lib/frr/frrinit.sh", "restart"], stdout=log, stderr=log))
 
 lines = Path("/usr/lib/systemd/system/tallyd.service").read_text().splitlines()
 unit = dict(line.split("=", 1) for line in lines if "=" in line and not line.startswith("#"))

@@ -64,11 +64,13 @@ def hosts(tmp_path, package):
 
 
 @needs_root
-def test_the_guide_takes_three_bare_hosts_to_a_working_mesh(hosts):
+def test_the_guide_takes_three_bare_hosts_to_a_mesh_that_carries_bgps_routes(hosts):
     said = ""
     for where, commands in re.findall(r"```sh\n# on (?:the )?(.*?)\n(.*?)```", GUIDE, re.S):
         said += "".join(hosts[name].run(commands, timeout=300) for name in re.split(", | and ", where))
-    assert " 3 received" in said and 'tallymesh_link_up{neighbor="bergen"} 1' in said
+    assert re.search(r"203.0.113.1 ping statistics ---\n.* 3 received", said)
+    assert "203.0.113" not in hosts["bergen"].run("ip route")
+    assert re.search(r"10.3.0.1 ping statistics ---\n.* 3 received", said) and 'tallymesh_link_up{neighbor="bergen"} 1' in said
     eventually(lambda: "bergen" in hosts["oslo"].run("tally path oslo tromso"), "transit to return to bergen")
     assert " 3 received" in hosts["tromso"].run("ping -c 3 -i 0.1 -w 10 10.1.0.1")
 
