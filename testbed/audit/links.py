@@ -1,6 +1,6 @@
 """What the documents say of links that fail, and of the routes that an ingress chooses."""
 
-from record import STOPS, is_blame, named_in
+from record import STOPS, is_blame, is_crossed_by, named_in
 from strain import live_links
 
 SILENCE_S = 1  # an idle link may be silent for 0.9 s, and a slow neighbour earns four dead times
@@ -55,11 +55,10 @@ def a_lossy_link_is_a_last_resort(run):
     for router, move in run.events("moved"):
         route, t = move.get("route"), move["t"]
         held = run.held(router, t - 0.001)
-        lossy = [named_in(verdict) for verdict in held if not is_blame(verdict)]
+        lossy = [verdict for verdict in held if not is_blame(verdict)]
         if not route or not lossy:
             continue
-        uses = [{name} for name in route[1:-1]] + [set(ends) for ends in zip(route, route[1:])]
         suspects = set().union(*map(named_in, held)) - {route[-1]}
-        ends_are_clear = not any(route[0] in link and route[-1] in link for link in lossy)
+        ends_are_clear = not any({route[0], route[-1]} == named_in(verdict) for verdict in lossy)
         had_better = ends_are_clear and route[-1] in run.reachable(router, t - SETTLING_S, t, suspects)
-        yield f"{router} chose {route} at {run.at(t)}" if had_better and any(v in uses for v in lossy) else None
+        yield f"{router} chose {route} at {run.at(t)}" if had_better and any(is_crossed_by(v, route) for v in lossy) else None

@@ -28,8 +28,17 @@ def named_in(verdict_id):
     return set(verdict_id.split(":")[1:])
 
 
+def is_crossed_by(verdict_id, route):
+    """A router is crossed in transit only. A link or segment is crossed in either direction, and * is any router."""
+    routers = verdict_id.split(":")[1:]
+    if len(routers) == 1:
+        return routers[0] in route[1:-1]
+    stretches = (way[i : i + len(routers)] for way in (route, route[::-1]) for i in range(len(route) - len(routers) + 1))
+    return any(all(name in (met, "*") for name, met in zip(routers, stretch)) for stretch in stretches)
+
+
 def covers(held, verdict_id):
-    """A conviction replaces the accusations on that router's links."""
+    """A conviction replaces the accusations that hold that router."""
     return verdict_id in held or any(f"convicted:{name}" in held for name in named_in(verdict_id))
 
 

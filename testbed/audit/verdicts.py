@@ -5,9 +5,8 @@ A check yields one entry for each case that it examined: None if the promise hel
 
 import json
 import subprocess
-from collections import Counter
 
-from record import DELTA_S, covers, in_force, is_blame, named_in
+from record import DELTA_S, covers, in_force, is_blame, is_crossed_by, named_in
 
 EXCLUSION_LIMIT_S = 60
 LASTING_HARM_S = 30
@@ -24,6 +23,8 @@ def no_correct_router_is_blamed(run):
     for verdict, t in first_seen(run).items():
         if is_blame(verdict):
             yield None if named_in(verdict) & run.compromised else f"{verdict} at {run.at(t)} holds no attacker"
+            if len(named_in(verdict)) > run.scenario.get("protocol", {}).get("k", 2) + 2:
+                yield f"{verdict} at {run.at(t)} is longer than a segment"
 
 
 def honest_faults_are_only_failed_links(run):
@@ -117,9 +118,8 @@ def traffic_never_moves_onto_what_is_blamed(run):
     for life in run.all_lives():
         for move in life.all("moved"):
             route = move.get("route", [])
-            uses = [{name} for name in route[1:-1]] + [set(ends) for ends in zip(route, route[1:])]
             if blamed := sorted(filter(is_blame, in_force(life.held(move["t"] - 0.001)))):
-                wrong = [verdict for verdict in blamed if named_in(verdict) in uses]
+                wrong = [verdict for verdict in blamed if is_crossed_by(verdict, route)]
                 yield f"{life.router} moved traffic onto {wrong[0]} at {run.at(move['t'])}" if wrong else None
 
 
@@ -154,12 +154,24 @@ def evidence_is_verified_from_outside(run, verifier):
         yield None if matches else f"the evidence for {verdict} proves {proof['verdict']} {proof['routers']}"
 
 
+def can_be_hit(sets, most):
+    """Whether so many routers can be chosen that each set holds one."""
+    if not sets:
+        return True
+    return most > 0 and any(can_be_hit([s for s in sets if name not in s], most - 1) for name in min(sets, key=len))
+
+
 def verdicts_add_up_as_the_protocol_says(run):
-    """More than f accused links convict a router, and more than f lossy ones make it lossy."""
+    """A router is convicted if no f others explain its accusations, and lossy if none explain its lossy verdicts."""
     f = run.scenario.get("protocol", {}).get("max_compromised", 3)
     for life in run.all_lives():
         held = in_force(life.held())
-        for name in sorted(set().union(*map(named_in, held))):
-            links = Counter(v.split(":")[0] for v in held if name in named_in(v) and len(named_in(v)) == 2)
-            is_right = links["accused"] <= f and (links["lossy"] <= f or covers(held, f"lossy:{name}"))
-            yield None if is_right else f"{life.router} held of {name}: {sorted(v for v in held if name in named_in(v))}"
+        for name in sorted(set().union(*map(named_in, held)) - {"*"}):
+            own = sorted(v for v in held if name in named_in(v))
+
+            def is_explained(kind):
+                others = [named_in(v) - {name} for v in own if v.startswith(kind) and "*" not in named_in(v)]
+                return can_be_hit([routers for routers in others if routers], f)
+
+            is_right = is_explained("accused") and (is_explained("lossy") or covers(held, f"lossy:{name}"))
+            yield None if is_right else f"{life.router} held of {name}: {own}"
