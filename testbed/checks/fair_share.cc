@@ -1,5 +1,7 @@
 #include "checks/fair_share.h"
 
+#include <cmath>
+
 #include "scenario/load.h"
 #include "scenario/traffic.h"
 
@@ -9,6 +11,8 @@ namespace {
 constexpr uint64_t kLastResort = uint64_t{1} << 32;
 // A link that is loaded beyond this may be left for being full, so it is no refuge.
 constexpr double kRoomy = 0.7;
+constexpr double kQueueSeconds = 0.08;
+constexpr double kLargePacketBits = 8 * 900;  // the size of the packet that the usual mix's average byte is in
 
 using Demands = std::map<RouterId, double>;  // on one link in one direction, in bits a second, by ingress
 
@@ -58,7 +62,9 @@ class FairShares::Fluid {
     return widest(stream, false, [&](RouterId, const Demands& demands, double capacity) {
              double sum = 0;
              for (const auto& [ingress, bps] : demands) sum += bps;
-             return peak * sum <= kRoomy * capacity ? 1.0 : 0.0;
+             // Packets come at random, and the queue of a thin link holds only a few.
+             const double jitter = 3 * std::sqrt(peak * sum * kLargePacketBits / kQueueSeconds);
+             return peak * sum <= std::min(kRoomy * capacity, capacity - jitter) ? 1.0 : 0.0;
            }) > 0;
   }
 
