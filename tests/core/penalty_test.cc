@@ -59,10 +59,20 @@ TEST_F(APenalty, CallsASegmentLossyAtTheThirdStrikeForTenMinutes) {
 TEST_F(APenalty, CountsOneStallOnceHoweverOftenItIsReported) {
   const Instant stalled = now();
   for (int report = 0; report < 10; ++report, wait(5s)) {
-    penalty_.failure(kSegment, stalled + report * 100ms);
+    penalty_.failure(kSegment, stalled);
     penalty_.strike(kLink, stalled);
   }
   EXPECT_THAT(declared_, IsEmpty());
+}
+
+TEST_F(APenalty, TakesTwoQuickFailuresForOneFaultAndThreeForALinkThatIsBeingReset) {
+  for (int failure = 0; failure < 3; ++failure) {
+    wait(8s);
+    EXPECT_THAT(declared_, IsEmpty());
+    penalty_.failure(kLink, now());
+  }
+  EXPECT_EQ(verdict(), Verdict::kUnstable);
+  EXPECT_EQ(time_until_lifted(), 10min);
 }
 
 TEST_F(APenalty, GivesNoVerdictForACrashAndAStrike) {
@@ -118,7 +128,7 @@ TEST_F(APenalty, KeepsABadWireOutOnlyWhileItStaysBad) {
 TEST_F(APenalty, ForgetsRelapsesAfterALongCalm) {
   for (int storm = 0; storm < 3; ++storm, wait(15min)) {
     penalty_.failure(kLink, now());
-    wait(10s);
+    wait(20s);
     penalty_.failure(kLink, now());
     EXPECT_EQ(time_until_lifted(), 30s);
   }

@@ -11,33 +11,61 @@ double Penalty::Figure::at(Instant now) const {
   return value * std::exp2(-seconds(now - updated) / seconds(limits::kPenaltyHalfLife));
 }
 
+void Penalty::Figure::add(Instant now, double amount) {
+  value = at(now) + amount;
+  updated = now;
+}
+
 Penalty::Account& Penalty::account_of(Route subject) {
-  if (subject.back() == self_) std::ranges::reverse(subject);
+  assert(subject.size() >= 2 && (subject.front() == self_ || subject.back() == self_));
+  if (subject.front() != self_) std::ranges::reverse(subject);
   return accounts_[subject];
 }
 
-void Penalty::add(const Route& subject, Offence offence, Instant when) {
-  assert(subject.size() >= 2 && (subject.front() == self_ || subject.back() == self_));
-  const Instant now = clock_.now();
-  const bool is_failure = offence == Offence::kFailure;
-  Account& account = account_of(subject);
-  Figure& figure = is_failure ? account.failures : account.strikes;
-  if (figure.last_offence && std::chrono::abs(when - *figure.last_offence) < limits::kOffenceSpacing) return;
-  // From Lifeguard: a judge that was itself behind may have been the cause.
-  const double weight = strain_.has_lagged_since(when - limits::kOffenceSpacing) ? 0.5 : 1;
-  figure = {figure.at(now) + weight * (is_failure ? limits::kFailurePenalty : 1), now, when};
+// From Lifeguard: a judge that was itself behind may have been the cause.
+double Penalty::weight(Instant when) const { return strain_.has_lagged_since(when - limits::kLagMemory) ? 0.5 : 1; }
 
-  if (account.strikes.at(now) + account.failures.at(now) <= limits::kVerdictPenalty) return;
-  if (is_failure || account.strikes.at(now) <= limits::kVerdictPenalty) {
-    put_on_probation(account, limits::kShortProbation, now);
-    declare_(subject, Verdict::kUnstable, "it keeps failing");
-  } else if (offence == Offence::kWire) {
-    put_on_probation(account, limits::kShortProbation, now);
-    declare_(subject, Verdict::kLossy, "the wire keeps needing repair");
-  } else {
-    put_on_probation(account, limits::kLongProbation, now);
-    declare_(subject, Verdict::kLossy, "it keeps losing packets or summaries");
+void Penalty::strike(const Route& subject, Instant when) {
+  add_strike(subject, when, limits::kLongProbation, "it keeps losing packets or summaries");
+}
+
+void Penalty::wire_strike(const Route& link, Instant when) {
+  add_strike(link, when, limits::kShortProbation, "the wire keeps needing repair");
+}
+
+void Penalty::add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason) {
+  Account& account = account_of(subject);
+  Instant& last = account.strikes.last_offence;
+  if (when - limits::kStrikeSpacing < last && last < when + limits::kStrikeSpacing) return;
+  last = when;
+  account.strikes.add(clock_.now(), weight(when));
+  if (account.strikes.value <= limits::kVerdictPenalty) return judge_as_a_whole(subject, account);
+  put_on_probation(account, probation, clock_.now());
+  declare_(subject, Verdict::kLossy, reason);
+}
+
+// One fault may fail a link twice, so an episode counts once. But a link that is down needs no excuse, and one that is
+// reset after every drop must not have its victims back in half a minute.
+void Penalty::failure(const Route& subject, Instant when) {
+  Account& account = account_of(subject);
+  Instant& last = account.failures.last_offence;
+  if (when - limits::kStall < last) return;
+  const bool is_new_episode = when - limits::kEpisodeGap > std::exchange(last, when);
+  account.episode = (is_new_episode ? 0 : account.episode) + weight(when);
+  if (is_new_episode) account.failures.add(clock_.now(), weight(when) * limits::kFailurePenalty);
+  if (account.episode > limits::kVerdictPenalty) {
+    put_on_probation(account, limits::kLongProbation, clock_.now());
+    declare_(subject, Verdict::kUnstable, "it fails again and again");
+  } else if (is_new_episode) {
+    judge_as_a_whole(subject, account);
   }
+}
+
+void Penalty::judge_as_a_whole(const Route& subject, Account& account) {
+  const Instant now = clock_.now();
+  if (account.strikes.at(now) + account.failures.at(now) <= limits::kVerdictPenalty) return;
+  put_on_probation(account, limits::kShortProbation, now);
+  declare_(subject, Verdict::kUnstable, "it keeps failing");
 }
 
 // An offence during a probation begins it again. Only one after it is a relapse.

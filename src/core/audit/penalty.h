@@ -18,29 +18,31 @@ class Penalty {
   Penalty(const Clock& clock, const link::Strain& strain, RouterId self, Declare declare)
       : clock_(clock), strain_(strain), self_(self), declare_(std::move(declare)) {}
 
-  // A subject is a link or segment with this router at either end, and `when` is when it went wrong. Two of one kind
-  // within kOffenceSpacing count once.
-  void strike(const Route& subject, Instant when) { add(subject, Offence::kLoss, when); }
-  void wire_strike(const Route& link, Instant when) { add(link, Offence::kWire, when); }
+  // A subject is a link or segment with this router at either end, and `when` is when it went wrong. An offence may be
+  // reported more than once.
+  void strike(const Route& subject, Instant when);
+  void wire_strike(const Route& link, Instant when);
   // Can lead only to `unstable`.
-  void failure(const Route& subject, Instant when) { add(subject, Offence::kFailure, when); }
+  void failure(const Route& subject, Instant when);
 
   // About once a second. Of this router's verdicts in force, those that have passed their probation.
   std::vector<Route> review(std::span<const verdict::Declaration> declared);
+  // As a restart would.
+  void clear() { accounts_.clear(); }
 
  private:
-  enum class Offence : uint8_t { kLoss, kWire, kFailure };
-
   struct Figure {
     double value = 0;
     Instant updated{};
-    std::optional<Instant> last_offence;
+    Instant last_offence = Instant::min();
 
     double at(Instant now) const;
+    void add(Instant now, double amount);
   };
   struct Account {
     Figure strikes;
     Figure failures;
+    double episode = 0;  // failures, each soon after the one before
     int verdicts = 0;
     Duration probation{};
     Instant until{};
@@ -48,7 +50,9 @@ class Penalty {
   };
 
   Account& account_of(Route subject);
-  void add(const Route& subject, Offence offence, Instant when);
+  double weight(Instant when) const;
+  void add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason);
+  void judge_as_a_whole(const Route& subject, Account& account);
   static void put_on_probation(Account& account, Duration first, Instant from);
 
   const Clock& clock_;

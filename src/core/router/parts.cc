@@ -62,6 +62,7 @@ Router::Parts::~Parts() = default;
 // After a step of the clock too, as the log would be blind to seconds that are yet to come.
 void Router::Parts::begin_new_boot() {
   self.boot = BootId{random() | 1};
+  auditor.penalty.clear();  // a step fails every link, and a liar may have brought it about
   auditor.log.clear();
 }
 
