@@ -16,7 +16,7 @@ from scipy.sparse.csgraph import dijkstra
 
 UNLIMITED = 1e9
 LARGEST_SOLVED_EXACTLY = 20000  # routers times links
-STEP, STIFFNESS, HOP_PRICE, GROUPS = 0.2, 0.5, 1e-4, 16  # these decide only how close a bound comes
+STEP, STIFFNESS, HOP_PRICE, GROUPS = 0.1, 0.5, 1e-4, 16  # these decide only how close a bound comes
 
 
 @dataclass
@@ -127,7 +127,7 @@ def loss_on_shortest_paths(mesh):
     return 1 - (survives * demand).sum() / demand.sum()
 
 
-def least_loss(mesh, rounds=150):
+def least_loss(mesh, rounds=250):
     """Two losses between which the linear program's optimum lies: no routing loses less than the first, and one loses
     only the second."""
     if len(mesh.names) * len(mesh.tails) > LARGEST_SOLVED_EXACTLY:
