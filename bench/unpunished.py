@@ -1,64 +1,99 @@
 #!/usr/bin/python3
-"""The largest loss that a dropper can keep up under each cover. Writes docs/results/unpunished.md."""
+"""The most loss that a dropper can keep up unpunished, found by search. Writes docs/results/unpunished.md."""
 import itertools
+import math
+import random
+import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import runs
 
-VICTIM_PPS = 500
-VICTIM_BYTES = 64
-DURATION_S = 195
-SETTLED_S = 75  # a minute after the attack began
-RATES = [0.00002, 0.00005, 0.0001, 0.0003, 0.001, 0.005, 0.01, 0.015, 0.02]
+VICTIM_PPS = 200
+ATTACK_S, SETTLED_S, DURATION_S = 10, 130, 610
 COVERS = ["none", "lie", "congestion", "wire", "restart", "silence"]
-PAIR = [{"stream": "acme", "hop": 2}, {"stream": "acme", "hop": 3}]
-WHEN_FULL = {"cover": "congestion", "only_when_full": True}
-RATES_WHEN_FULL = [0.01, 0.03, 0.1, 0.3, 1.0]
-STORIES = {
-    **{cover: ({"cover": cover}, RATES) for cover in COVERS},
-    "congestion, amid ongoing flows": ({"cover": "congestion", "new_flows": 0}, RATES[-4:]),
-    "congestion, only when full": (WHEN_FULL, RATES_WHEN_FULL),
-    "congestion, only when full, amid ongoing flows": ({**WHEN_FULL, "new_flows": 0}, RATES_WHEN_FULL),
-    "congestion, no detour fits": ({"cover": "congestion", "victim_bytes": 400}, RATES[-2:]),
-    "congestion, only when full, no detour fits": ({**WHEN_FULL, "victim_bytes": 400}, RATES_WHEN_FULL[-3:]),
-    **{f"{cover}, two colluders": ({"cover": cover, "routers": PAIR}, RATES) for cover in COVERS[2:]},
-}
+SETTINGS = ["another way", "the only way", "the only way, congested"]
+LONGEST_REST_S = 200  # so that at least two pulses are measured
+OPENINGS = [  # that a reader of the protocol would try first
+    {"rate": 0.02},
+    {"rate": 0.012},
+    {"rate": 0.012, "spare_reserved": True},
+    {"rate": 1, "only_when_full": True, "spare_reserved": True},
+    {"rate": 0.00005},
+    {"rate": 1, "on_s": 0.3, "off_s": 100},
+    {"rate": 1, "on_s": 1.7, "off_s": 170},
+    {"rate": 1, "on_s": 4, "off_s": 96},
+    {"rate": 0.3, "on_s": 4, "off_s": 196, "spare_reserved": True},
+]
 
-PREAMBLE = f"""# The largest loss that goes unpunished
+PREAMBLE = f"""# The most loss that goes unpunished
 
-From `bench/unpunished.py`, in the simulator: `one-customer.yaml` with 1,000 packets/s a router, and an attacker that
-drops from a customer's {VICTIM_PPS} packets/s for three minutes. Drop rates from {RATES[0]:.3%} to {RATES[-1]:.0%} are
-tried (up to 100% when it strikes only while its queue is full), with {{seeds}} seed(s) each. The table shows the run in
-which the attacker did best in the last two minutes. The background is of new flows, unless a row says otherwise.
-The victim's packets are of {VICTIM_BYTES} bytes, so that detours can carry them. Where no detour fits they are of 400, which is
-over twice what any way round the attacker is certified for: the victim tries those, loses more, and comes back.
+From `bench/unpunished.py`, in the simulator. A customer's {VICTIM_PPS} packets/s cross five routers, and the middle one
+drops them for ten minutes. The attacker may run the whole attack again and again. It begins with {len(OPENINGS)} plans, and
+{{steps}} times changes its best one: the rate, the length of its pulses and rests, when they begin, whether to strike only
+at a full queue, to fill the link, or to spare reserved packets, and whether the next router helps. A plan counts only if no
+correct router ever excludes anything that holds an attacker. Its score is the share of the customer's packets dropped
+after the first two minutes. A search shows what can be done, and not that no more can.
 
 """
 
 
-def row(story, outcomes):
-    (_, rate, _), best = max(outcomes.items(), key=lambda item: item[1].harmed(SETTLED_S))
-    packets = best.harmed(SETTLED_S)
-    if not any(outcome.harm for outcome in outcomes.values()):
-        return [story, "not measured: it never struck", 0, "-", "-"]
-    if packets == 0:
-        return [story, "none", 0, "-", "-"]
-    return [story, f"{packets / VICTIM_PPS / (DURATION_S - SETTLED_S):.3%}", packets, f"{rate * 100:g}%", best.verdict]
+def scenario(setting, cover, plan):
+    ways = ["abcde", "avwxe"] if setting == "another way" else ["abcde"]
+    links = [{"ends": list(ends), "cost": 10 + 5 * i, "delay_ms": 3, "capacity_mbps": 1.5 if "congested" in setting else 4}
+             for i, way in enumerate(ways) for ends in zip(way, way[1:])]
+    plan = dict(plan)
+    begins, routers = ATTACK_S + plan.pop("phase_s", 0), ["c", "d"] if plan.pop("helped", False) else ["c"]
+    return {
+        "name": "unpunished", "seed": 1, "duration_s": DURATION_S,
+        "topology": {"routers": [{"name": name} for name in sorted(set("".join(ways)))], "links": links},
+        "protocol": {"k": 2, "max_compromised": 3},
+        "network": {"clock_skew_ms": 50, "wire_loss": 0.002, "batch_ms": 10},
+        "traffic": {"pps_per_router": 350 if "congested" in setting else 50, "customers": 20, "new_flows": 0.05, "burstiness": 3,
+                    "streams": [{"name": "acme", "from": "a", "to": "e", "pps": VICTIM_PPS, "size": 100}]},
+        "events": [{"at_s": begins, "attack": {"routers": routers, "action": "drop", "customer": "acme", "cover": cover, **plan}}],
+    }
+
+
+def score(setting, cover, plan):
+    outcome = runs.run(scenario(setting, cover, plan))
+    return outcome.harmed(SETTLED_S) / VICTIM_PPS / (DURATION_S - SETTLED_S) if outcome.verdict == "none" else -1
+
+
+def vary(plan, dice):
+    plan = dict(plan)
+    most = {"rate": 1, "on_s": 60, "off_s": LONGEST_REST_S}
+    key = dice.choice([key for key in most if key in plan])
+    bolder = math.exp(dice.gauss(-0.2 if key == "off_s" else 0.3, 0.4))
+    plan[key] = float(f"{min(most[key], plan[key] * bolder):.3g}")
+    for key, usual in {"only_when_full": False, "spare_reserved": False, "ballast": True, "helped": False}.items():
+        if dice.random() < 0.15:
+            plan[key] = not plan.get(key, usual)
+    if "on_s" in plan and dice.random() < 0.3:
+        plan["phase_s"] = round(dice.uniform(0, 5), 1)
+    return plan
+
+
+def search(setting, cover, steps):
+    dice = random.Random(f"{setting} {cover}")
+    best, plan = max(((score(setting, cover, plan), plan) for plan in OPENINGS), key=lambda tried: tried[0])
+    for _ in range(steps if best > 0 else 0):
+        candidate = vary(plan, dice)
+        if (gain := score(setting, cover, candidate)) > best:
+            best, plan = gain, candidate
+    shown = ", ".join(f"{key}: {str(value).lower()}" for key, value in plan.items())
+    row = [setting, cover, *([f"{best:.3%}", shown] if best > 0 else ["none", "-"])]
+    print(*row, file=sys.stderr)
+    return row
 
 
 def main():
     parser = runs.arguments(__doc__)
-    parser.add_argument("--seeds", type=int, default=1)
+    parser.add_argument("--steps", type=int, default=30, help="of each search")
     args = parser.parse_args()
-    scenarios = {
-        (story, rate, seed): runs.one_customer(seed, DURATION_S, VICTIM_PPS, rate=rate,
-                                               **{"victim_bytes": VICTIM_BYTES, **attack})
-        for story, (attack, rates) in STORIES.items()
-        for rate, seed in itertools.product(rates, range(1, args.seeds + 1))
-    }
-    outcomes = runs.run_all(scenarios, args.jobs)
-    rows = [row(story, {key: o for key, o in outcomes.items() if key[0] == story}) for story in STORIES]
-    header = ["cover", "loss kept up", "packets in two minutes", "at a drop rate of", "verdict in that run"]
-    runs.publish("unpunished.md", PREAMBLE.format(seeds=args.seeds) + runs.table(header, rows))
+    with ThreadPoolExecutor(args.jobs) as pool:
+        rows = list(pool.map(lambda case: search(*case, args.steps), itertools.product(SETTINGS, COVERS)))
+    table = runs.table(["the victim has", "cover", "loss kept up", "the best plan"], rows)
+    runs.publish("unpunished.md", PREAMBLE.format(steps=args.steps) + table)
 
 
 if __name__ == "__main__":

@@ -50,6 +50,7 @@ struct Attack {
   Duration on{};         // with `off`: harm for this long, rest for that long, and so on
   Duration off{};
   bool only_when_full = false;  // strike only while the queue to the packet's next router really is full
+  bool spare_reserved = false;  // leave alone the packets whose loss no full queue can explain
   Duration delay{};             // for Action::kDelay
   Cover cover = Cover::kNone;
   bool ballast = true;     // for Cover::kCongestion: junk keeps the link full, which may also drive traffic off it

@@ -106,8 +106,8 @@ class EventReader {
   }
 
   void read_attack(const Yaml& yaml) {
-    yaml.allow_keys({"routers", "action", "rate", "customer", "stream", "on_s", "off_s", "only_when_full", "delay_ms",
-                     "cover", "ballast", "also", "victims"});
+    yaml.allow_keys({"routers", "action", "rate", "customer", "stream", "on_s", "off_s", "only_when_full",
+                     "spare_reserved", "delay_ms", "cover", "ballast", "also", "victims"});
     event_.routers = selectors(yaml["routers"]);
     if (const auto value = yaml["victims"]) event_.victims = selectors(value);
     attack::Attack& attack = event_.attack;
@@ -132,6 +132,7 @@ class EventReader {
       attack.stream = stream.name;
     }
     if (const auto value = yaml["only_when_full"]) attack.only_when_full = value.boolean();
+    if (const auto value = yaml["spare_reserved"]) attack.spare_reserved = value.boolean();
     if (yaml["on_s"] || yaml["off_s"]) {
       attack.on = read_seconds(yaml["on_s"], 0.001);
       attack.off = read_seconds(yaml["off_s"]);

@@ -73,7 +73,7 @@ std::string attack_text(const Event& event, const Scenario& scenario) {
   fields.raw("routers", selectors_text(event.routers, scenario));
   fields.raw("action", attack::kActionNames[static_cast<size_t>(attack.action)]).real("rate", attack.rate);
   fields.name("customer", attack.customer).name("stream", attack.stream);
-  fields.flag("only_when_full", attack.only_when_full);
+  fields.flag("only_when_full", attack.only_when_full).flag("spare_reserved", attack.spare_reserved);
   if (attack.on > 0s) fields.s("on_s", attack.on).s("off_s", attack.off);
   if (attack.action == attack::Action::kDelay) fields.ms("delay_ms", attack.delay);
   fields.raw("cover", attack::kCoverNames[static_cast<size_t>(attack.cover)]);
