@@ -73,6 +73,9 @@ void add_traffic(Families& all, const pb::Counters& counters) {
 
 void add_work(Families& all, const pb::Counters& counters) {
   Family(all, "tallymesh_traces_total", "Traces begun here.").add(counters.traces());
+  Family(all, "tallymesh_segments", "Segments that end here and are being counted.").add(counters.segments());
+  Family(all, "tallymesh_summaries_total", "Segment summaries signed here.").add(counters.summaries());
+  Family(all, "tallymesh_strikes_total", "Summaries that showed loss or never came.").add(counters.strikes());
   Family(all, "tallymesh_copies_total", "Copies made for cross-examination.").add(counters.copies_made());
   Family(all, "tallymesh_moves_total", "Times that the steering loop moved traffic.").add(counters.moves());
   Family(all, "tallymesh_path_searches_total", "Shortest-path searches.").add(counters.path_searches());

@@ -20,7 +20,7 @@ namespace fs = std::filesystem;
 constexpr std::array kCounts{&Totals::packets_offered, &Totals::packets_delivered, &Totals::packets_forwarded,
                              &Totals::queue_drops,     &Totals::data_bytes,        &Totals::header_bytes,
                              &Totals::control_bytes,   &Totals::repair_bytes,      &Totals::copy_packet_hops,
-                             &Totals::copy_bytes};
+                             &Totals::copy_bytes,      &Totals::summary_bytes};
 
 void write_json(const fs::path& file, const Json& json) {
   write_file(file, json.dump(1, ' ', false, Json::error_handler_t::replace) + "\n");
@@ -94,7 +94,8 @@ Totals Totals::of(const pb::Counters& counters) {
           .control_bytes = counters.control_bytes(),
           .repair_bytes = counters.repair_bytes(),
           .copy_packet_hops = counters.copy_packet_hops(),
-          .copy_bytes = counters.copy_bytes()};
+          .copy_bytes = counters.copy_bytes(),
+          .summary_bytes = counters.summary_bytes()};
 }
 
 Totals& Totals::operator+=(const Totals& other) {

@@ -63,6 +63,7 @@ struct Totals {
   uint64_t repair_bytes = 0;
   uint64_t copy_packet_hops = 0;
   uint64_t copy_bytes = 0;
+  uint64_t summary_bytes = 0;  // part of control_bytes
   double cpu_s = 0;
   double max_rss_mb = 0;
 
@@ -77,7 +78,7 @@ struct Totals {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Totals, packets_offered, packets_delivered, packets_forwarded, queue_drops,
                                    data_bytes, header_bytes, control_bytes, repair_bytes, copy_packet_hops, copy_bytes,
-                                   cpu_s, max_rss_mb)
+                                   summary_bytes, cpu_s, max_rss_mb)
 
 // The outcome of checking one promise.
 struct Check {

@@ -1,6 +1,7 @@
 // The parts of the audit, joined. A packet meets the first four; the rest wake only when a tally does not balance.
 #pragma once
 
+#include "audit/exchange.h"
 #include "audit/inquest.h"
 #include "audit/link_watch.h"
 #include "tally/egress_tallies.h"
@@ -15,17 +16,31 @@ struct Auditor {
         ingress(context, observer, inquest),
         egress(context),
         notes(context),
+        census(context),
+        overflows(context, census),
+        exchange(context, census, overflows, penalty),
         excuses(context),
         tracer(context, log, excuses, [this](auto&&... trouble) { inquest.on_trouble(trouble...); }),
         examiner(context, table),
         inquest(context, tracer, listener, examiner) {}
   Auditor(const Auditor&) = delete;
 
+  // With a new boot id: what was counted before says nothing about the times to come.
+  void forget() {
+    log.clear();
+    census.clear();
+    overflows.clear();
+    exchange.clear();
+  }
+
   // The tallies are polled by the forwarder, which sends their markers and reports.
   void poll() {
     context.keys.prepare();
     log.poll();
     notes.poll();
+    census.poll();
+    overflows.poll();
+    exchange.poll();
     tracer.poll();
     excuses.poll();
     inquest.poll();
@@ -47,6 +62,10 @@ struct Auditor {
   tally::IngressTallies ingress;
   tally::EgressTallies egress;
   tally::LossNotes notes;
+  tally::Census census;
+  tally::Overflows overflows;
+  Penalty penalty;
+  Exchange exchange;
   Excuses excuses;
   Tracer tracer;
   Examiner examiner;

@@ -103,8 +103,10 @@ constexpr double traces_worth(size_t routers) { return routers <= 10 ? 1 : stati
 // Segment summaries.
 inline constexpr size_t kLongestSegment = 5;  // k + 2, for the largest k
 inline constexpr Duration kSummaryInterval = 5s;
-inline constexpr Duration kSummaryDelay = 4s;   // after an interval's end: a packet's lifetime, and 3 s for the clocks
-inline constexpr Duration kSummaryWait = 10s;   // for an answer
+inline constexpr Duration kSummaryDelay = 4s;  // after an interval's end: a packet's lifetime, and 3 s for the clocks
+inline constexpr Duration kSummaryWait = 10s;  // for an answer
+inline constexpr Duration kEarliestArrival = 3 * kLifetime;  // no packet is counted so long before its stamp
+inline constexpr uint64_t kOpeningsAtOnce = 128;             // signing them takes under 3 ms
 inline constexpr size_t kShares = 10;           // 3/4, 3/16 and so on: the last is small even at 3 million packets/s
 inline constexpr uint32_t kSummedPackets = 64;  // a larger share is only counted: it is seldom intact, and hashes cost
 inline constexpr uint32_t kThinPackets = 2000;  // a segment with fewer is not worth a summary yet,

@@ -92,6 +92,7 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet, bool is_mar
   const wire::RouteView& route = packet.stamp.route;
   const size_t position = route.position_of(self_).value_or(0);
   if (position == 0 || route[position - 1] != from) return counters_.count(Drop::kOffRoute);
+  auditor_.census.on_arrival(packet, position);
   const auto [age, is_logged] = auditor_.log.took(from, packet);
   const bool has_expired = std::chrono::abs(age) > limits::kLifetime;
   if (!is_logged) return counters_.count(has_expired ? Drop::kExpired : Drop::kOverflow);
@@ -103,7 +104,11 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet, bool is_mar
 }
 
 void Forwarder::pass_on(const wire::Packet& packet, size_t position, bool is_marked) {
-  if (const auto refusal = filter_.refusal_of(packet.stamp.route)) return drop(packet, *refusal, Fate::kRefused);
+  const auto [objection, is_enforced] = filter_.check(packet.stamp.route);
+  if (is_enforced) return drop(packet, *objection, Fate::kRefused);
+  if (!auditor_.census.on_departure(packet, position, objection.has_value())) {
+    return drop(packet, Drop::kExpired, Fate::kExpired);
+  }
   link::Link* link = context_.links.find(packet.stamp.route[position + 1]);
   const link::Origin origin = link::Origin::of(packet.stamp, position, is_marked);
   const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
@@ -145,7 +150,9 @@ void Forwarder::note_loss(const wire::Packet& packet, Fate fate) {
   const auto position = packet.stamp.route.position_of(self_);
   if (!position) return;
   auditor_.log.lost(packet.stamp.route[*position == 0 ? 0 : *position - 1], packet, fate);
-  if (fate == Fate::kOverflow) auditor_.notes.on_overflow(packet.stamp);
+  if (fate != Fate::kOverflow) return;
+  auditor_.notes.on_overflow(packet.stamp);
+  auditor_.overflows.add(packet.stamp, *position);
 }
 
 void Forwarder::on_given_up(Bytes frame) {
@@ -171,8 +178,8 @@ void Forwarder::on_report(std::optional<RouterId> from, Bytes frame) {
     const auto whole = annotated.empty() ? std::nullopt : wire::Report::parse(annotated);
     return auditor_.ingress.on_report(whole ? *whole : *report);
   }
-  const auto refusal = filter_.refusal_of(route);
-  if (refusal == Drop::kBadRoute || (refusal && !barred_reports_.take(context_.clock.now(), frame.size()))) {
+  const auto [objection, is_enforced] = filter_.check(route);
+  if (is_enforced && (objection == Drop::kBadRoute || !barred_reports_.take(context_.clock.now(), frame.size()))) {
     return counters_.count(Reject::kOffRoute);
   }
   link::Link* link = context_.links.find(route[*position - 1]);

@@ -11,16 +11,18 @@ class RouteFilter {
  public:
   explicit RouteFilter(tally::Context& context) : context_(context), hash_(crypto::derive(context.secret, "routes")) {}
 
-  // Empty if the route may be used.
-  std::optional<Drop> refusal_of(const wire::RouteView& view) {
-    const uint64_t print = hash_(view.bytes()) + context_.topology.revision() + enforced_.changes;
+  struct Ruling {
+    std::optional<Drop> objection;
+    bool is_enforced = false;  // if not, a router further on may be enforcing it already
+  };
+  Ruling check(const wire::RouteView& view) {
+    const uint64_t print = hash_(view.bytes()) + context_.topology.revision() + changes_;
     uint64_t& slot = admitted_[print % admitted_.size()];
-    if (slot == print) return std::nullopt;
+    if (slot == print) return {};
     const Route route = view.copy();
-    const auto refusal = context_.refusal_of(route);
-    if (refusal == Drop::kBarred && (observe_only_ || !enforced_.excluded.bars(route))) return std::nullopt;
-    if (!refusal) slot = print;
-    return refusal;
+    const auto objection = context_.refusal_of(route);
+    if (!objection) slot = print;
+    return {objection, objection == Drop::kBadRoute || (objection && !observe_only_ && enforced_.excluded.bars(route))};
   }
 
   void on_excluded_set_changed() { ++changes_; }

@@ -63,7 +63,7 @@ Router::Parts::~Parts() = default;
 void Router::Parts::begin_new_boot() {
   self.boot = BootId{random() | 1};
   auditor.penalty.clear();  // a step fails every link, and a liar may have brought it about
-  auditor.log.clear();
+  auditor.forget();
 }
 
 void Router::Parts::configure(const RouterConfig& config) {
@@ -159,6 +159,8 @@ bool Router::Parts::dispatch(RouterId from, pb::Control& message) {
     case pb::Control::kTestimony:
       return auditor.tracer.on_testimony(from, message.testimony());
     case pb::Control::kExchange:
+      auditor.exchange.on_message(from, message.exchange());
+      break;
     case pb::Control::KIND_NOT_SET:
       counters.count(Reject::kMalformed);
       break;

@@ -13,6 +13,7 @@ class Router::Parts::Seam final : Insider {
                                [this](const Route& route) -> const Route& { return stage_.on_route(route); }});
     parts.auditor.tracer.set_edit(
         [this](Bytes subject, pb::Statement& says) { stage_.on_statement(*this, subject, says); });
+    parts.auditor.exchange.set_edit([this](pb::Summary& says) { stage_.on_summary(*this, says); });
     parts.links.set_filter(
         [this](RouterId to, pb::Control& message) { return stage_.on_control_out(*this, to, message); });
     parts.links.set_footer_edit([this](RouterId to, wire::Footer& footer) { stage_.on_footer(to, footer); });

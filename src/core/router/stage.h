@@ -46,6 +46,8 @@ class Stage {
   virtual bool on_report(Insider&, Bytes /*frame*/) { return true; }
   // This router's statement, before it is signed.
   virtual void on_statement(Insider&, Bytes /*subject*/, pb::Statement&) {}
+  // This router's summary, before it is signed.
+  virtual void on_summary(Insider&, pb::Summary&) {}
   virtual bool on_control_in(Insider&, RouterId /*from*/, pb::Control&) { return true; }
   virtual bool on_control_out(Insider&, RouterId /*to*/, pb::Control&) { return true; }
   // What a datagram will say of this router's clock and load.

@@ -159,6 +159,10 @@ pb::Counters Router::counters() const {
   out.set_copy_packet_hops(counters.copy_packet_hops);
   out.set_copy_bytes(counters.copy_bytes);
   out.set_traces(counters.traces);
+  out.set_summaries(counters.summaries);
+  out.set_summary_bytes(counters.summary_bytes);
+  out.set_strikes(counters.strikes);
+  out.set_segments(parts_->auditor.census.size());
   out.set_path_searches(counters.path_searches);
   out.set_moves(counters.moves);
   out.set_epochs_sealed(counters.epochs_sealed);

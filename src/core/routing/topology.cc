@@ -47,9 +47,11 @@ void Topology::set_edges(Instant now, RouterId router, std::vector<Edge> edges) 
     if (out.up != back->up) {
       ++revision_;
       back->changed = now;
+      if (!out.up) back->failed = now;
     }
     back->up = out.up;
     out.changed = back->changed;
+    out.failed = back->failed;
   }
   for (const Edge& was : old) {
     if (was.up && !edge(router, was.to)) find_edge(was.to, router)->up = false;  // no longer certified

@@ -17,11 +17,12 @@ struct Version {
 struct Edge {
   RouterId to{};
   uint16_t certified_cost = 0;
-  uint16_t cost = 0;        // the higher of the two ends'
-  bool advertised = false;  // by this end
-  bool up = false;          // by both
-  float capacity_bps = 0;   // as certified; 0 if it never congests
-  Instant changed{};        // when `up` last did
+  uint16_t cost = 0;                // the higher of the two ends'
+  bool advertised = false;          // by this end
+  bool up = false;                  // by both
+  float capacity_bps = 0;           // as certified; 0 if it never congests
+  Instant changed{};                // when `up` last did
+  Instant failed = Instant::min();  // when it last went down
 };
 
 struct Node {

@@ -24,7 +24,7 @@ uint32_t entry(const auto& list, int share) { return share < list.size() ? list[
 }  // namespace
 
 std::optional<Summary> Summary::read(const pb::Signed& envelope) {
-  if (envelope.body().size() > kLargestSummary) return std::nullopt;
+  if (envelope.body().size() > kLargestSummary || envelope.signature().size() != 64) return std::nullopt;
   auto says = wire::peek<pb::Summary>(envelope);
   if (!says || !is_segment(says->route()) || says->generations_size() != says->route_size()) return std::nullopt;
   Summary summary{std::move(*says)};

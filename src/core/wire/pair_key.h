@@ -14,13 +14,16 @@ enum class Sealed : uint8_t { kReal, kCopy, kForged };
 class PairKey {
  public:
   // From SecretKey::shared_with.
-  explicit PairKey(const crypto::Secret& shared) : shared_(shared), tag_(crypto::derive(shared, "tag")) {}
+  explicit PairKey(const crypto::Secret& shared)
+      : shared_(shared), tag_(crypto::derive(shared, "tag")), fingerprint_(crypto::derive(shared, "fingerprint")) {}
 
   // Makes a packet of `frame`, which holds a stamp.
   void seal(Buffer& frame, Bytes payload, Sealed as) const;
   // Leaves `payload` empty if the packet is forged.
   Sealed open(const Packet& packet, Buffer& payload) const;
   uint64_t tag(Bytes bytes) const { return tag_(bytes); }
+  // For segment summaries.
+  uint64_t fingerprint(Bytes bytes) const { return fingerprint_(bytes); }
 
  private:
   struct Cipher {
@@ -31,6 +34,7 @@ class PairKey {
 
   crypto::Secret shared_;
   crypto::ShortMac tag_;
+  crypto::ShortMac fingerprint_;
   mutable std::array<Cipher, 2> ciphers_;  // the last one used in each direction
 };
 
