@@ -15,4 +15,5 @@ endfunction()
 
 tallymesh_benchmark(digest tallymesh_wire benchmark::benchmark_main OpenSSL::Crypto)
 tallymesh_benchmark(relay tallymesh_daemon CLI11::CLI11)
+tallymesh_benchmark(summaries tallymesh_sim CLI11::CLI11)
 tallymesh_benchmark(tallies tallymesh_operator OpenSSL::Crypto)

@@ -41,6 +41,7 @@ class Attacker final : public Stage {
   const Route& on_route(const Route& chosen) override;
   bool on_report(Insider& router, Bytes frame) override;
   void on_statement(Insider& router, Bytes subject, pb::Statement& statement) override;
+  void on_summary(Insider& router, pb::Summary& summary) override;
   bool on_control_in(Insider& router, RouterId from, pb::Control& message) override;
   bool on_control_out(Insider& router, RouterId to, pb::Control& message) override;
   void on_poll(Insider& router, Instant now) override;

@@ -154,8 +154,9 @@ class Blackout final : public Story {
   std::set<RouterId> to_reset_;
 };
 
-// Swallows traces, and the reports of the routes that it has harmed; other routes would only leave the sooner. A
-// trace that goes next to an accomplice is left for that one to swallow, further from any correct router that asks.
+// Swallows all summaries, traces, and the reports of the routes that it has harmed; other routes would only leave the
+// sooner. A trace that goes next to an accomplice is left for that one to swallow, further from any correct router that
+// asks.
 class Silence final : public Story {
  public:
   void on_strike(Scene&, const wire::Packet& packet, Hop, Weapon::Fate) override {
@@ -169,6 +170,8 @@ class Silence final : public Story {
     const auto route = wire::RouteView::read(reader, wire::FrameKind::kReport);
     return !route || !harmed_.contains(route->copy());
   }
+
+  bool on_control_out(Scene&, RouterId, pb::Control& message) override { return !message.has_exchange(); }
 
   bool on_control_in(Scene& scene, RouterId, const pb::Control& message) override {
     const auto hop = message.has_trace() ? scene.hop_of(as_bytes(message.trace().subject())) : std::nullopt;

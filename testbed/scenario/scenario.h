@@ -14,6 +14,7 @@ struct Protocol {
   uint32_t max_compromised = 3;  // f
   std::optional<Duration> interval;
   std::optional<Duration> dead_time;
+  bool summaries_only = false;
 };
 
 struct Network {

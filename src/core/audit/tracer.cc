@@ -18,7 +18,7 @@ constexpr double kServedPerSecond = 2 * limits::kTracesPerSecond;  // for each a
 
 void Tracer::ask(pb::Question question, Bytes bytes) {
   const auto subject = Subject::read(question, bytes, context_.self.id());
-  if (!subject || subject->hop != 0) return;
+  if (!subject || subject->hop != 0 || context_.summaries_only) return;
   ++context_.counters.traces;
   answer(*subject, admit(*subject, nullptr), std::nullopt, nullptr);
 }

@@ -196,11 +196,12 @@ Route Forwarder::route_of(Bytes packet) {
 
 void Forwarder::poll() {
   filter_.poll();
+  for (const Route& route : steering_.poll()) originate(route, {}, {.is_copy = true});
+  if (context_.summaries_only) return;
   auditor_.egress.poll([&](Bytes report) { on_report(std::nullopt, report); });
   for (const auto& [route, traffic_class] : auditor_.ingress.poll()) {
     originate(route, {}, {.is_copy = true, .traffic_class = traffic_class});
   }
-  for (const Route& route : steering_.poll()) originate(route, {}, {.is_copy = true});
 }
 
 }  // namespace tallymesh::forward

@@ -31,6 +31,8 @@ struct RouterConfig {
   size_t datagram_bytes = 1472;
   // Record verdicts and raise alerts, but move no traffic.
   bool observe_only = false;
+  // For the test bed: no reports and no traces, so that the segment summaries can be seen to work by themselves.
+  bool summaries_only = false;
 };
 
 // The bounds on datagram_bytes. The smallest leaves customers the MTU that IPv6 demands.

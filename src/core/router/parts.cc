@@ -69,6 +69,7 @@ void Router::Parts::begin_new_boot() {
 void Router::Parts::configure(const RouterConfig& config) {
   steering.set_observe_only(config.observe_only);
   forwarder.filter().set_observe_only(config.observe_only);
+  auditor.context.summaries_only = config.summaries_only;
   customers.clear_prefixes();
   for (const Customer& customer : config.customers) customers.add(customer.name, customer.prefixes);
 }

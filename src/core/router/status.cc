@@ -108,11 +108,13 @@ void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excl
   });
 }
 
-void add_neighbors(const routing::Topology& topology, const link::Links& links, Instant now, pb::Status& status) {
+void add_neighbors(const routing::Topology& topology, const link::Links& links, const tally::Census& census,
+                   Instant now, pb::Status& status) {
   for (const auto& link : links.all()) {
     pb::Neighbor& out = *status.add_neighbors();
     out.set_name(topology.name_of(link->neighbor()));
     describe(*link, now, out);
+    out.set_segments(census.size_of(link->neighbor()));
   }
 }
 
@@ -194,7 +196,7 @@ pb::Status Router::status(Detail detail) const {
   status.set_too_many_faulty(parts.ledger.are_too_many_faulty());
   status.set_ledger_records(parts.ledger.records().size());
   *status.mutable_counters() = counters();
-  add_neighbors(topology, parts.links, parts.clock.now(), status);
+  add_neighbors(topology, parts.links, parts.auditor.census, parts.clock.now(), status);
   for (const auto& [id, exclusion] : parts.ledger.excluded().all()) describe(id, exclusion, *status.add_exclusions());
   for (const auto& [route, customer, harm] : parts.auditor.inquest.worst_harm(kMostHarmShown)) {
     pb::Harm& out = *status.add_harm();

@@ -74,6 +74,7 @@ class Census {
   Segment* find_or_admit(const Route& route);
   std::vector<Segment*> segments();
   size_t size() const { return segments_.size(); }
+  size_t size_of(RouterId neighbor) const { return links_.contains(neighbor) ? links_.at(neighbor).segments : 0; }
   // Enters the counts of closed intervals, or `blind`. Returns how many of the sent packets were doomed.
   uint64_t summarise(const Segment* segment, Span span, pb::Summary& summary) const;
 

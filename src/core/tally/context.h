@@ -19,6 +19,7 @@ struct Context {
   const routing::Topology& topology;
   verdict::Ledger& ledger;
   Duration interval;
+  bool summaries_only = false;  // as in RouterConfig
   Keyring keys{self, topology};
   crypto::Secret secret = random.secret();  // for hashes that never leave this router
 
