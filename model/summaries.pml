@@ -1,0 +1,166 @@
+/* Segment summaries of docs/protocol.md, for one interval and one share: can the ends of a segment whose routers are all
+ * correct sign that more arrived than was sent? Any set of packets could be the share, so this also shows that equal
+ * counts have equal sums.
+ *
+ * No clock is related to any other, and nothing has to happen in time: that covers all skew, delay and pauses. A router
+ * that restarts, or steps its clock, may come back at any time of day. A link loses and reorders, and a summary may
+ * overtake packets or be overtaken. An eavesdropper keeps every summary that is ever signed.
+ *
+ *   spin -run model/summaries.pml                     checks the rule
+ *   spin -DNO_HASH -run model/summaries.pml           removes a guard; `spin -DNO_HASH -t model/summaries.pml` replays
+ *
+ * ROUTERS=4          k = 2 (with PACKETS=1, or it is slow)
+ * NEW_INNER          an inner router relays although its session began after it might have taken packets
+ * NEW_DOWNSTREAM     the downstream end signs although its session did
+ * OPEN_UPSTREAM      the upstream end signs before the interval is closed
+ * OPEN_INNER         an inner router relays before it is
+ * SEND_UNCOUNTED     a packet that is too old to be counted is sent all the same
+ * NEVER_BLIND        an end signs its count although a packet found no room in its table
+ * KEEP_COUNTS        a step of the clock keeps the count of what arrived
+ * TAKE_TWICE         a link takes a datagram twice
+ * NO_HASH            any two summaries of the interval are compared, and not only an opening and its answer
+ */
+#ifndef ROUTERS
+#define ROUTERS 3
+#endif
+#define LAST (ROUTERS - 1)
+#ifndef PACKETS
+#define PACKETS 2 /* under way or counted at once; the ingress may send the same one again */
+#endif
+#define NONE 255
+
+/* By a router's own clock, the interval's packets are too far ahead, are taken, or are too old. */
+#define EARLY 0
+#define OPEN 1
+#define CLOSED 2
+byte phase[ROUTERS];
+
+/* Link l joins router l, on its left, to router l + 1. An end is UNBROKEN if its session began while it was EARLY.
+ * Only the end that takes the packets need know that; a real router takes them both ways. */
+#define NO_SESSION 0
+#define NEW 1
+#define UNBROKEN 2
+bit left[LAST]; /* it has a session */
+byte right[LAST];
+byte under_way[LAST]; /* queued, on the wire, or held behind a gap */
+
+byte sent;
+bit is_blind;
+byte arrived;
+
+byte opening = NONE; /* the link that it is crossing */
+bit goes_right;
+byte opened_with; /* its count */
+
+#ifdef NO_HASH
+byte least_sent = NONE;
+byte most_arrived;
+#define signed_sent() least_sent = (sent < least_sent -> sent : least_sent); assert(most_arrived <= least_sent)
+#define signed_arrived() most_arrived = (arrived > most_arrived -> arrived : most_arrived); assert(most_arrived <= least_sent)
+#else
+#define signed_sent() skip
+#define signed_arrived() skip
+#endif
+
+/* The guards, each of which a switch weakens. */
+#ifdef NEW_INNER
+#define INNER_SESSION NEW
+#else
+#define INNER_SESSION UNBROKEN
+#endif
+#ifdef NEW_DOWNSTREAM
+#define DOWNSTREAM_SESSION NEW
+#else
+#define DOWNSTREAM_SESSION UNBROKEN
+#endif
+#ifdef OPEN_UPSTREAM
+#define UPSTREAM_PHASE OPEN
+#else
+#define UPSTREAM_PHASE CLOSED
+#endif
+#ifdef OPEN_INNER
+#define INNER_PHASE OPEN
+#else
+#define INNER_PHASE CLOSED
+#endif
+#ifdef NEVER_BLIND
+#define is_complete true
+#else
+#define is_complete (!is_blind)
+#endif
+
+#define upstream_signs (phase[0] >= UPSTREAM_PHASE && left[0] && is_complete)
+#define relays(r) (phase[r] >= INNER_PHASE && right[r - 1] >= INNER_SESSION && left[r])
+#define downstream_signs (phase[LAST] == CLOSED && right[LAST - 1] >= DOWNSTREAM_SESSION)
+#define has_room(l) (left[l] && under_way[l] < PACKETS)
+#define began(r) (phase[r] == EARLY -> UNBROKEN : NEW)
+
+/* A restart, or a step of the clock. The neighbours do not know of it yet. */
+inline begin_anew(r, new_phase) {
+  phase[r] = new_phase;
+  if
+  :: r > 0 -> right[r - 1] = NO_SESSION
+  :: else -> skip
+  fi;
+  if
+  :: r < LAST -> left[r] = 0
+  :: else -> skip
+  fi;
+  sent = (r == 0 -> 0 : sent);
+  is_blind = (r == 0 -> 0 : is_blind);
+#ifndef KEEP_COUNTS
+  arrived = (r == LAST -> 0 : arrived)
+#endif
+}
+
+active [ROUTERS] proctype clock() {
+  do
+  :: d_step { phase[_pid] < CLOSED -> phase[_pid]++ }
+  :: d_step { begin_anew(_pid, EARLY) } /* time passing makes the later phases */
+  od
+}
+
+#define L (_pid - ROUTERS)
+active [LAST] proctype link() {
+  do
+  :: d_step { /* a handshake: nothing of an earlier session is taken */
+       left[L] = 1;
+       right[L] = began(L + 1);
+       under_way[L] = 0;
+       if
+       :: opening == L -> opening = NONE; goes_right = 0; opened_with = 0
+       :: else -> skip
+       fi
+     }
+  :: d_step { under_way[L] > 0 -> under_way[L]-- } /* lost, refused, or dropped from a full queue */
+  :: d_step {
+       under_way[L] > 0 && right[L] != NO_SESSION && L + 1 < LAST && phase[L + 1] == OPEN && has_room(L + 1) ->
+#ifndef TAKE_TWICE
+       under_way[L]--;
+#endif
+       under_way[L + 1]++
+     }
+  :: d_step {
+       under_way[L] > 0 && right[L] != NO_SESSION && L + 1 == LAST && phase[LAST] != EARLY && arrived <= PACKETS ->
+       under_way[L]--;
+       arrived++
+     }
+  od
+}
+
+active proctype ends() {
+  do
+  :: d_step { phase[0] == OPEN && has_room(0) && sent < PACKETS -> sent++; under_way[0]++ }
+  :: d_step { phase[0] == OPEN && has_room(0) -> is_blind = 1; under_way[0]++ }
+#ifdef SEND_UNCOUNTED
+  :: d_step { phase[0] == CLOSED && has_room(0) -> under_way[0]++ }
+#endif
+  :: d_step { upstream_signs -> opening = 0; goes_right = 1; opened_with = sent; signed_sent() }
+  :: d_step { downstream_signs -> opening = LAST - 1; goes_right = 0; opened_with = arrived; signed_arrived() }
+  :: d_step { opening != NONE && goes_right && opening < LAST - 1 && relays(opening + 1) -> opening++ }
+  :: d_step { opening != NONE && !goes_right && opening > 0 && relays(opening) -> opening-- }
+  /* The answers. Some must be about packets that did arrive, or the search would prove nothing. */
+  :: d_step { opening == LAST - 1 && goes_right && downstream_signs && arrived > 0 -> assert(arrived <= opened_with) }
+  :: d_step { opening == 0 && !goes_right && upstream_signs && opened_with > 0 -> assert(opened_with <= sent) }
+  od
+}
