@@ -64,7 +64,6 @@ struct Auditor {
   tally::LossNotes notes;
   tally::Census census;
   tally::Overflows overflows;
-  Penalty penalty;
   Exchange exchange;
   Excuses excuses;
   Tracer tracer;

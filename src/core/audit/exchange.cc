@@ -128,7 +128,7 @@ bool Exchange::is_covered(const Summary& summary, size_t position) const {
   const Route route = summary.route();
   const Span span = span_of(summary);
   if (span.first >= span.end || span.end > census_.closed()) return false;
-  const Instant since = context_.clock.instant_of(start_of(span.first)) - limits::kEarliestArrival;
+  const Instant since = context_.clock.instant_of(start_of(span.first)) - limits::kStampSlack;
   const auto is_unbroken = [&](size_t place) {
     const link::Link* link = context_.links.find(route[place]);
     return link && link->was_up_since(since) && link->peer_generation() == summary.generation(place);
@@ -169,6 +169,13 @@ void Exchange::answer(const Summary& opening, const pb::Exchange& message) {
   judge(own, opening, message);
 }
 
+// A packet is queued within its lifetime, by a clock that may differ from ours.
+bool Exchange::saw_full(const link::Link& link, Span span) const {
+  const Instant from = context_.clock.instant_of(start_of(span.first)) - limits::kStampSlack;
+  const Instant to = context_.clock.instant_of(start_of(span.end)) + limits::kStampSlack;
+  return link.time_full(from, to) > 0s;
+}
+
 // And sends it.
 Exchange::Own Exchange::sign(const Route& route, const tally::Segment* segment, Span span, std::string after) {
   pb::Summary says;
@@ -181,11 +188,7 @@ Exchange::Own Exchange::sign(const Route& route, const tally::Segment* segment, 
   says.set_intervals(span.end - span.first);
   says.set_after(std::move(after));
   const uint64_t doomed = census_.summarise(segment, span, says);
-  // A packet is queued within its lifetime, by a clock that may differ from ours.
-  const link::Link& link = *context_.links.find(route[1]);
-  says.set_saw_full(
-      link.health().fullness.was_full(context_.clock.instant_of(start_of(span.first)) - limits::kEarliestArrival,
-                                      context_.clock.instant_of(start_of(span.end)) + limits::kEarliestArrival, false));
+  says.set_saw_full(saw_full(*context_.links.find(route[1]), span));
   if (edit_) edit_(says);
   ++context_.counters.summaries;
   Own own{{says, wire::sign(says, context_.self.key)}, doomed};

@@ -50,6 +50,7 @@ class Exchange {
   bool is_covered(const verdict::Summary& summary, size_t position) const;
   void relay(const verdict::Summary& summary, size_t position, const pb::Exchange& message);
   void answer(const verdict::Summary& opening, const pb::Exchange& message);
+  bool saw_full(const link::Link& link, tally::Span span) const;
   Own sign(const Route& route, const tally::Segment* segment, tally::Span span, std::string after);
   void send(RouterId to, pb::Exchange message);
 

@@ -152,7 +152,7 @@ void Forwarder::note_loss(const wire::Packet& packet, Fate fate) {
   auditor_.log.lost(packet.stamp.route[*position == 0 ? 0 : *position - 1], packet, fate);
   if (fate != Fate::kOverflow) return;
   auditor_.notes.on_overflow(packet.stamp);
-  auditor_.overflows.add(packet.stamp, *position);
+  if (!packet.payload.empty()) auditor_.overflows.add(packet.stamp, *position);
 }
 
 void Forwarder::on_given_up(Bytes frame) {

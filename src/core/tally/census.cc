@@ -58,30 +58,29 @@ Census::Census(Context& context)
       longest_(std::min<size_t>(context.self.certificate.max_adjacent + 2, limits::kLongestSegment)),
       blank_(number(context.self.id()) * 0x0001'0001'0001'0001ULL) {}
 
-MeshTime Census::stamped(const wire::Packet& packet) {
+// Empty if the packet has expired. It is then dropped, so one that was held up that long counts as lost.
+std::optional<Census::Dated> Census::date(const wire::Packet& packet) {
   const MeshTime now = context_.clock.mesh();
   if (now - limits::kLifetime >= start_of(closed_ + 1)) closed_ = interval_of(now - limits::kLifetime);
-  return wire::nearest(packet.stamp.time, now);
+  const MeshTime stamped = wire::nearest(packet.stamp.time, now);
+  const Dated dated{interval_of(stamped), std::chrono::abs(now - stamped)};
+  return dated.age <= limits::kLifetime && dated.interval >= closed_ ? std::optional(dated) : std::nullopt;
 }
 
-// To leave a packet out here is always safe. A correct predecessor sends none that lies outside these bounds.
 void Census::on_arrival(const wire::Packet& packet, size_t position) {
-  const MeshTime time = stamped(packet);
-  const Duration age = context_.clock.mesh() - time;
-  if (age > -2 * limits::kLifetime && age < limits::kSummaryDelay)
-    count<-1>(packet, position, interval_of(time), false);
+  if (const auto dated = date(packet)) count<-1>(packet, position, dated->interval, false);
 }
 
 bool Census::on_departure(const wire::Packet& packet, size_t position, bool is_barred) {
-  const MeshTime time = stamped(packet);
-  const Duration age = std::chrono::abs(context_.clock.mesh() - time);
-  if (age > limits::kLifetime || interval_of(time) < closed_) return false;
-  count<1>(packet, position, interval_of(time), is_barred || age > limits::kLifetime / 2);
-  return true;
+  const auto dated = date(packet);
+  if (dated) count<1>(packet, position, dated->interval, is_barred || dated->age > limits::kLifetime / 2);
+  return dated.has_value();
 }
 
+// Markers carry nothing, and steering sends them along so many routes that they would be most of the summaries' cost.
 template <int kStep>
 void Census::count(const wire::Packet& packet, size_t position, Interval interval, bool is_doomed) {
+  if (packet.payload.empty()) return;
   const wire::RouteView& route = packet.stamp.route;
   const size_t others = std::min(longest_ - 1, kStep > 0 ? route.size() - 1 - position : position);
   Key key = blank_;
@@ -98,6 +97,7 @@ void Census::count(const wire::Packet& packet, size_t position, Interval interva
       segment->last_used = closed_;
     }
     count.doomed += is_doomed;
+    if (packet.is_reserved()) ++count.reserved;
     add(count, packet, far_end);
   }
 }

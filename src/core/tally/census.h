@@ -85,12 +85,16 @@ class Census {
  private:
   // The segment's other routers, nearest first, 16 bits each. This router's id fills the rest.
   using Key = uint64_t;
+  struct Dated {
+    Interval interval;
+    Duration age;  // or how far ahead
+  };
   struct LinkTable {
     size_t segments = 0;
     Interval complete_from = 0;  // no packet since has gone uncounted
   };
 
-  MeshTime stamped(const wire::Packet& packet);
+  std::optional<Dated> date(const wire::Packet& packet);
   template <int kStep>
   void count(const wire::Packet& packet, size_t position, Interval interval, bool is_doomed);
   Segment* admit(Key key, bool may_be_made_up);
