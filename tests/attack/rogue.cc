@@ -25,6 +25,9 @@ class RogueRun::Puppet final : public Stage {
   void on_statement(Insider&, Bytes, pb::Statement& statement) override {
     if (run_.on_statement && statement.has_upstream() && statement.has_downstream()) run_.on_statement(statement);
   }
+  void on_summary(Insider&, pb::Summary& summary) override {
+    if (run_.on_summary) run_.on_summary(summary);
+  }
   bool on_control_in(Insider&, RouterId, pb::Control& message) override {
     if (message.has_testimony()) run_.testimonies_.push_back(message.testimony());
     return !run_.on_control_in || run_.on_control_in(message);
