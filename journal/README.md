@@ -28,6 +28,8 @@ the time of its decision; [the README](../README.md#results) has the latest. The
 | [scale.md](scale.md) | 640 routers on one machine and on sixteen, bottleneck by bottleneck |
 | [growth.md](growth.md) | 2,560 routers, spreading displaced traffic, and a machine lost |
 | [line-rate.md](line-rate.md) | What 100 Gbit/s would need |
+| [kernel-routes.md](kernel-routes.md) | Prefixes that fail over, and a full BGP table at the edge |
+| [offloads.md](offloads.md) | One TCP flow, and who may drop to keep its queue short |
 | [daemon.md](daemon.md) | When to wake, and what to believe of a disk |
 
 | finding out whether it works | |

@@ -18,7 +18,9 @@ bool is_off(std::string setting) {
 void check_forwarding(const DaemonConfig& config, std::vector<std::string>& warnings) {
   const auto certificate = wire::peek<pb::Certificate>(config.router.certificate).value();
   for (const auto& [family, setting] : {std::pair{'.', "net.ipv4.ip_forward"}, {':', "net.ipv6.conf.all.forwarding"}}) {
-    const auto is_of_family = [family](const std::string& prefix) { return prefix.find(family) != std::string::npos; };
+    const auto is_of_family = [mark = family](const std::string& prefix) {
+      return prefix.find(mark) != std::string::npos;
+    };
     if (std::ranges::none_of(certificate.prefixes(), is_of_family) || !is_off(setting)) continue;
     warnings.push_back(fmt::format("{} is 0, so only this host itself can use the mesh; set it to 1", setting));
   }

@@ -19,6 +19,7 @@ namespace {
 constexpr size_t kBatchChanges = 512;              // a fraction of a millisecond on the loop
 constexpr size_t kLargestRead = 64 << 10;          // the kernel fills at most half of this
 constexpr int kNotificationBytes = 32 << 20;       // some 60,000 of them, and used only while they wait
+constexpr auto kGathering = 5ms;                   // else each change would wake two threads, and slow whoever makes it
 constexpr auto kResyncSpacing = 1s;                // from the end of one to the next
 constexpr std::chrono::milliseconds kNap = 100ms;  // between looks at whether to stop
 
@@ -70,6 +71,7 @@ void RouteFollower::follow() {
     }
     read_notifications([this](const nlmsghdr& message) { on_message(message); });
     hand_over();
+    std::this_thread::sleep_for(kGathering);
     pollfd waiting{mnl_socket_get_fd(notifications_.get()), POLLIN};
     ::poll(&waiting, 1, kNap.count());
   }
