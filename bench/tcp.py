@@ -132,11 +132,13 @@ def measure(mesh, options):
     server.wait()
     times = sorted(map(float, re.findall(r"time=([\d.]+)", ping.communicate()[0])))
     cost = (cpu_seconds(mesh) - cpu) / received["bytes"] * 1e9
-    return received["bits_per_second"] / 1e6, cost, statistics.median(times), times[len(times) * 95 // 100]
+    verdicts = len({event["id"] for router in mesh if router.process for event in router.events("excluded")})
+    return received["bits_per_second"] / 1e6, cost, statistics.median(times), times[len(times) * 95 // 100], verdicts
 
 
 def spread(values, digits):
-    return f"{statistics.median(values):,.{digits}f} ({min(values):,.{digits}f} to {max(values):,.{digits}f})"
+    middle, least, most = (f"{pick(values):,.{digits}f}" for pick in (statistics.median, min, max))
+    return middle if least == most else f"{middle} ({least} to {most})"
 
 
 def main():
@@ -156,9 +158,10 @@ def main():
             for system in runs:
                 with network(system, links) as mesh:
                     runs[system].append(measure(mesh, options))
-        print(f"\n| {links} | Mbit/s | routers' CPU, ns a byte | median ping, ms | 95th percentile |\n|---|---|---|---|---|")
+        print(f"\n| {links} | Mbit/s | routers' CPU, ns a byte | median ping, ms | 95th percentile | verdicts |")
+        print("|---" * 6 + "|")
         for system, results in runs.items():
-            print(f"| {system} | " + " | ".join(map(spread, zip(*results), (0, 1, 1, 1))) + " |", flush=True)
+            print(f"| {system} | " + " | ".join(map(spread, zip(*results), (0, 1, 1, 1, 0))) + " |", flush=True)
 
 
 if __name__ == "__main__":

@@ -13,7 +13,7 @@ And certified prefixes had four faults of their own, each now a test in `tests/e
 | A reload of 50,000 stopped forwarding for 8 s | YAML, a system call for each route and a quadratic comparison, all on the loop | a thread does the first two, and a set the third |
 
 The bound is 128 KiB, some 7,000 IPv4 prefixes, which is lower than what used to forward. But evidence is one message of at
-most 1 MiB, and holds up to five certificates: a router with a larger one could not have been accused.
+most 1 MiB, and holds up to five certificates: larger ones could make it too large to send.
 
 ## Who looks up the next hop
 
@@ -30,7 +30,7 @@ never reaches us. The core gained one call, `Host::next_hops`: it resolves a nex
 
 The copy is a hash table in 256 shards, looked up once for each prefix length in use. One table would stop the loop
 while it doubled. A thread reads netlink and hands over 512 changes at a time, so the table has no lock.
-[The figures](../docs/results/full-table.md): 140 MB, and a whole table read in about a second.
+[The figures](../docs/results/full-table.md): 140 MB, and a whole table read in about two seconds.
 
 ## Traps
 

@@ -50,7 +50,7 @@ Someone has to drop a packet, and the question is who may.
 | **The ingress drops, before it stamps, on its own kernel's word** | built: CoDel on two signs that no one else can forge |
 
 The others were only argued. One sign is that the TUN device has not been emptied for 50 ms. The other is the time that a sampled datagram waits
-before the driver takes it, which tells the links apart although they share a socket.
+before the driver takes it, which tells the links apart although they share a socket. A packet that allows ECN is marked instead.
 
 | median ping beside one CUBIC flow, ms | before | now |
 |---|---|---|

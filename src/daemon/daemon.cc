@@ -186,7 +186,7 @@ bool Daemon::Loop::read_tun() {
       const Route route = router_->route_of(packet);
       return route.size() > 1 ? std::optional(route[1]) : std::nullopt;
     };
-    if (!early_drop_.drops(now_, packet, first_hop)) router_->on_packet(now_, packet);
+    if (const Bytes kept = early_drop_.filter(now_, packet, first_hop); !kept.empty()) router_->on_packet(now_, kept);
   }
   return false;
 }

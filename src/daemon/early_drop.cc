@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "wire/ip.h"
+
 namespace tallymesh {
 namespace {
 
@@ -35,16 +37,25 @@ void EarlyDrop::on_departure(Instant now, RouterId neighbor, Duration wait) {
   if (wait > kTarget || links_.contains(neighbor)) links_[neighbor].observe(now, wait > kTarget);
 }
 
-bool EarlyDrop::drops(Instant now, Bytes packet, const std::function<std::optional<RouterId>()>& first_hop) {
-  if (packet.size() < kBulkBytes) return false;
-  bool is_dropped = tun_.drops(now);
-  if (!is_dropped && std::ranges::any_of(links_, [&](const auto& link) { return link.second.is_due(now); })) {
-    const auto neighbor = first_hop();
-    const auto link = neighbor ? links_.find(*neighbor) : links_.end();
-    is_dropped = link != links_.end() && link->second.drops(now);
+Bytes EarlyDrop::filter(Instant now, Bytes packet, const FirstHop& first_hop) {
+  if (packet.size() < kBulkBytes || !picks(now, first_hop)) return packet;
+  const auto header = wire::IpHeader::parse(packet);
+  if (!header || header->is_expedited()) return packet;
+  if (!header->is_ecn_capable()) {
+    ++dropped_;
+    return {};
   }
-  dropped_ += is_dropped;
-  return is_dropped;
+  marked_.assign(packet.begin(), packet.end());
+  wire::mark_congested(marked_);
+  return marked_;
+}
+
+bool EarlyDrop::picks(Instant now, const FirstHop& first_hop) {
+  if (tun_.drops(now)) return true;
+  if (std::ranges::none_of(links_, [&](const auto& link) { return link.second.is_due(now); })) return false;
+  const auto neighbor = first_hop();
+  const auto link = neighbor ? links_.find(*neighbor) : links_.end();
+  return link != links_.end() && link->second.drops(now);
 }
 
 }  // namespace tallymesh

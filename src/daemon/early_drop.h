@@ -35,13 +35,18 @@ class EarlyDrop {
   // A datagram for this neighbour waited that long in the kernel.
   void on_departure(Instant now, RouterId neighbor, Duration wait);
 
-  // `first_hop` is asked only while some link has a queue.
-  bool drops(Instant now, Bytes packet, const std::function<std::optional<RouterId>()>& first_hop);
+  // The packet, or a copy with ECN's mark that is valid until the next call, or nothing. `first_hop` is asked only
+  // while some link has a queue.
+  using FirstHop = std::function<std::optional<RouterId>()>;
+  Bytes filter(Instant now, Bytes packet, const FirstHop& first_hop);
   uint64_t dropped() const { return dropped_; }
 
  private:
+  bool picks(Instant now, const FirstHop& first_hop);
+
   Codel tun_;
   std::map<RouterId, Codel> links_;
+  Buffer marked_;
   uint64_t dropped_ = 0;
 };
 

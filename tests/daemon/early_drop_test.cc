@@ -9,9 +9,11 @@ class EarlyDropTest : public testing::Test {
  protected:
   // Of a packet each millisecond.
   int dropped_in(Duration time, RouterId first_hop, size_t size = 1400) {
+    Buffer packet(size);
+    packet[0] = 0x60;  // IPv6
     int dropped = 0;
     for (const Instant end = now + time; now < end; now += 1ms) {
-      dropped += early.drops(now, Buffer(size), [&] { return first_hop; });
+      dropped += early.filter(now, packet, [&] { return first_hop; }).empty();
     }
     return dropped;
   }

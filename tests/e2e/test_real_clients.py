@@ -32,7 +32,7 @@ def mesh(request, tmp_path_factory):
         mesh.left, mesh.right = attach_host(mesh, "a", 1), attach_host(mesh, "c", 3)
         mesh.start()
         mesh.mtu = json.loads(mesh["a"].host.run("ip -j link show tally0"))[0]["mtu"]
-        assert mesh.mtu == 1400
+        assert mesh.mtu == 1400 - 20  # one cable is IPv6, whose header is longer
         yield mesh
         assert [event for router in mesh for event in router.events("excluded")] == []
 

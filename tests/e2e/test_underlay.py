@@ -1,4 +1,5 @@
 """Hosts and networks that are not as the configuration says, and what the operator is told of them."""
+import json
 import re
 import statistics
 import subprocess
@@ -36,7 +37,7 @@ def test_the_check_warns_of_forwarding_switched_off_and_of_routes_that_cover_the
         mesh["a"].host.run("sysctl -qw net.ipv4.ip_forward=0 net.ipv6.conf.all.forwarding=0")
         assert "net.ipv4.ip_forward is 0" in check(mesh["a"]) and "ipv6.conf.all.forwarding is 0" in check(mesh["a"])
         mesh["a"].host.run("sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1")
-        assert "warning" not in check(mesh["a"])
+        assert "warning" not in check(mesh["a"]) and "packets of up to 1400 bytes" in check(mesh["a"])
         assert "the route 198.0.0.0/8 covers the address of a, 198.18.1.1" in check(mesh["b"])
 
 
@@ -69,27 +70,31 @@ def test_a_way_that_loses_large_datagrams_in_silence_is_named_with_its_mtu(tmp_p
         assert "MTU of 1420" in eventually(lambda: a.events("alarm"), "the alarm")[0]["detail"] and not fault(b, "mtu")
 
 
-@pytest.mark.parametrize("slow", ["a", "b"], ids=["at_the_ingress", "in_transit"])
-def test_a_link_slower_than_its_capacity_is_named_with_its_rate(tmp_path, slow):
+@pytest.mark.parametrize("slow, capacity", [("a", 100), ("b", 100), ("b", None)])
+def test_a_link_slower_than_its_certificate_says_is_named_with_its_rate(tmp_path, slow, capacity):
     with Mesh(tmp_path, {"a-b": 1, "b-c": 1}) as mesh:
         towards = {"a": "b", "b": "c"}[slow]
-        mesh.description["links"]["ab".index(slow)]["capacity_mbps"] = 100
+        mesh.description["links"]["ab".index(slow)] |= {"capacity_mbps": capacity} if capacity else {}
         slow_down(mesh[slow], towards)
         mesh.start()
         start_bulk_tcp(mesh["a"], mesh["c"])
         said = eventually(lambda: fault(mesh[slow], "rate"), "the fault", 60)
-        rate = re.match(rf"the link to {towards} .* about (\d+) Mbit/s, but is certified for 100\.", said)
+        terms = "but is certified for 100" if capacity else "and has no certified capacity"
+        rate = re.match(rf"the link to {towards} .* about (\d+) Mbit/s, {terms}\.", said)
         assert 10 <= int(rate[1]) <= 25 and not fault(mesh[towards], "rate")
 
 
 @pytest.mark.alone
-def test_tcp_does_not_fill_the_kernels_queue_for_a_link_without_a_capacity(tmp_path):
+@pytest.mark.parametrize("ecn", [0, 1])
+def test_tcp_does_not_fill_the_kernels_queue_for_a_link_without_a_capacity(tmp_path, ecn):
     with Mesh(tmp_path, {"a-b": 1}) as mesh:
         a, b = mesh
+        a.host.run(f"sysctl -qw net.ipv4.tcp_ecn={ecn}")
         slow_down(a, "b")
         mesh.start()
         start_bulk_tcp(a, b)
         eventually(lambda: b.status()["counters"]["packets_delivered"] > 3000, "TCP to get going")
         times = re.findall(r"time=([\d.]+)", a.host.run(f"ping -c 100 -i 0.02 -I {a.address} {b.address}"))
         assert statistics.median(map(float, times)) < 50  # the queue holds 200 ms
-        assert a.status()["process"]["kernel_drops"]["early_drop"] > 0
+        marks = json.loads(b.host.run("nstat -ajsz"))["kernel"]["IpExtInCEPkts"]
+        assert (marks > 0, a.status()["process"]["kernel_drops"]["early_drop"] > 0) == (ecn, not ecn)
