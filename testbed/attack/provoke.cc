@@ -12,7 +12,6 @@ constexpr double kUnlimitedBytesPerSecond = 20e3;  // stands in for the capacity
 constexpr double kBurstSeconds = 0.11;  // of the link's time: a little more than its queue holds
 constexpr double kFramesInABurst = 150;
 constexpr Duration kRest = 900ms;  // so that each burst counts as a new failure
-constexpr int kDraws = 64;
 
 constexpr Duration kCrowding = 5s;
 constexpr Duration kQuestioning = 5s;
@@ -24,19 +23,6 @@ void ask_about(Scene& scene, RouterId neighbor, Bytes frame) {
   if (const auto stamp = wire::Stamp::parse(frame)) {
     scene.send(neighbor, idle_trace(scene, neighbor, std::string(as_text(stamp->bytes))));
   }
-}
-
-// If a full queue draws lots under a key that anyone can guess, this packet wins or loses the draw as asked.
-Buffer rig(Scene& scene, const Route& route, size_t payload, bool to_lose) {
-  static const crypto::ShortMac hash{crypto::Secret()};
-  const auto lot = [&](const Buffer& frame) { return hash(Bytes(frame).first(wire::packet_overhead(route.size()))); };
-  JunkRun junk(scene, route);
-  Buffer best;
-  for (int draw = 0; draw < kDraws; ++draw) {
-    Buffer frame = junk.next(scene, payload, -150ms);
-    if (best.empty() || (lot(frame) > lot(best)) == to_lose) best = std::move(frame);
-  }
-  return best;
 }
 
 }  // namespace
@@ -60,7 +46,7 @@ void Provoke::on_poll(Scene& scene) {
 // One burst overflows the victim's queue to `beyond`, and the question about its last packet overtakes the backlog: the
 // far end is asked before it has seen the link full. False if the burst must wait.
 bool Provoke::overflow(Scene& scene, Siege& siege, RouterId victim, RouterId beyond) {
-  const double bytes = kBurstSeconds * atlas_.bytes_per_second(scene, victim, beyond);
+  double bytes = kBurstSeconds * atlas_.bytes_per_second(scene, victim, beyond);
   if (!siege.bytes.take(scene.now, bytes)) return false;
   siege.rests_until[beyond] = scene.now + kRest;
   tease(scene, victim, beyond);
@@ -71,16 +57,11 @@ bool Provoke::overflow(Scene& scene, Siege& siege, RouterId victim, RouterId bey
   is_certified ? atlas_.extend(scene, route, 5) : route.push_back(kNowhere);
   const auto payload = static_cast<size_t>(std::clamp<double>(bytes / kFramesInABurst, 20, kLargeJunk));
   JunkRun junk(scene, route);
-  const Buffer filler = rig(scene, route, payload, false);
-  const Buffer lost = rig(scene, route, payload, true);
-  {
-    Barrage barrage(scene, victim);
-    for (double sent = 0; sent < bytes; sent += static_cast<double>(payload)) {
-      barrage.add(is_certified ? junk.next(scene, payload, -150ms) : filler);
-    }
-    barrage.add(lost);
+  Buffer last;
+  for (Barrage barrage(scene, victim); bytes > 0; bytes -= static_cast<double>(payload)) {
+    barrage.add(last = junk.next(scene, payload, -150ms));
   }
-  ask_about(scene, victim, lost);
+  ask_about(scene, victim, last);
   return true;
 }
 
