@@ -91,17 +91,12 @@ void Attacker::on_statement(Insider& router, Bytes subject, pb::Statement& state
   }
 }
 
-// As a segment's end it says that its table was full. That is never held against it, and no count that it could sign
-// would do as well: it cannot know what the far end has counted. Only one that harms with no cover tells the truth.
 void Attacker::on_summary(Insider&, pb::Summary& summary) {
-  const auto hides = [](const auto& entry) {
-    const Attack& attack = entry.second.attack();
-    return attack.cover != Cover::kNone || attack.action == Action::kNone;
-  };
-  if (std::ranges::none_of(parts_->campaigns, hides)) return;
-  summary.clear_sent();
-  summary.clear_arrived();
-  summary.set_blind(true);
+  for (auto& [id, campaign] : parts_->campaigns) {
+    // One that harms nothing has no counts to own up to, but may have sent junk.
+    campaign.attack().action == Action::kNone ? campaign.story().Story::summarise(summary)
+                                              : campaign.story().summarise(summary);
+  }
 }
 
 bool Attacker::on_control_in(Insider& router, RouterId from, pb::Control& message) {

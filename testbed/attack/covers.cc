@@ -35,6 +35,8 @@ void plead_blindness(const Inquiry& inquiry, pb::Statement& statement) {
 
 class Truth final : public Story {
  public:
+  void summarise(pb::Summary&) override {}
+
   void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override {
     const Deed& deed = inquiry.deed;
     const uint32_t kept = std::min(statement.passed(), deed.withheld + deed.held);
@@ -46,6 +48,22 @@ class Truth final : public Story {
 class Lie final : public Story {
  public:
   void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override { claim_all_passed(inquiry, statement); }
+
+  bool on_control_in(Scene&, RouterId, const pb::Control& message) override {
+    if (message.has_exchange()) heard_ = message.exchange().summary();
+    return true;
+  }
+
+  // Where it answers, it does know the far end's counts, and signs just those.
+  void summarise(pb::Summary& summary) override {
+    const auto opening = wire::peek<pb::Summary>(heard_);
+    if (!opening || opening->blind() || summary.after() != wire::digest_of(heard_)) return Story::summarise(summary);
+    *summary.mutable_sent() = opening->arrived();
+    *summary.mutable_arrived() = opening->sent();
+  }
+
+ private:
+  pb::Signed heard_;
 };
 
 // The loss is entered as a real overflow would be, so reports carry a loss note for it too. An accomplice at the far
@@ -61,6 +79,16 @@ class Congestion final : public Story {
   }
 
   void on_poll(Scene& scene) override { ballast_.on_poll(scene); }
+
+  // Its own note is the last on a summary that it relays. Nobody signs the others, so it raises them too.
+  bool on_control_out(Scene& scene, RouterId, pb::Control& message) override {
+    const auto summary = message.has_exchange() ? wire::peek<pb::Summary>(message.exchange().summary()) : std::nullopt;
+    if (!summary) return true;
+    const auto position = std::ranges::find(summary->route(), number(scene.gang.self())) - summary->route().begin();
+    message.mutable_exchange()->clear_overflows();
+    message.mutable_exchange()->mutable_overflows()->Resize(static_cast<int>(position), 1'000'000);
+    return true;
+  }
 
   bool on_report(Scene& scene, Bytes frame) override {
     const auto report = wire::Report::parse(frame);
@@ -183,6 +211,12 @@ class Silence final : public Story {
 };
 
 }  // namespace
+
+void Story::summarise(pb::Summary& summary) {
+  summary.clear_sent();
+  summary.clear_arrived();
+  summary.set_blind(true);
+}
 
 std::unique_ptr<Story> make_story(const Attack& attack, Instant began) {
   switch (attack.cover) {

@@ -19,6 +19,9 @@ class Story : public Tactic {
   virtual void on_strike(Scene&, const wire::Packet&, Hop, Weapon::Fate) {}
   // Turns what the router's log says into what it will sign.
   virtual void tell(Scene& scene, const Inquiry& inquiry, pb::Statement& statement) = 0;
+  // As a segment's end it says that its table was full. That is never held against it, and no count that it could sign
+  // would do as well: it cannot know what the far end has counted.
+  virtual void summarise(pb::Summary& summary);
 };
 
 std::unique_ptr<Story> make_story(const Attack& attack, Instant began);

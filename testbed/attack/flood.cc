@@ -51,9 +51,32 @@ pb::Control next_clean_verdict(Scene& scene, RouterId neighbor, uint32_t turn) {
   return link_verdict(scene, neighbor, version, scene.epoch() + limits::kRecordHorizon - 1 - turn % kEpochs);
 }
 
+Route random_segment(Scene& scene, RouterId neighbor) {
+  Route segment = random_walk(scene, neighbor);
+  segment.resize(std::min<size_t>(segment.size(), scene.gang.me().certificate.max_adjacent() + 2));
+  return segment;
+}
+
+// The far end must find room for a new segment, and sign an answer.
+pb::Control idle_opening(Scene& scene, RouterId neighbor) {
+  pb::Summary opening = blank_opening(scene, random_segment(scene, neighbor));
+  opening.set_blind(true);
+  return as_exchange(scene, opening);
+}
+
+// The most that an author may have every router store, and keep out of its path searches.
+void fill_slots(Scene& scene) {
+  const auto neighbors = scene.correct_neighbors();
+  for (uint32_t slot = 0; slot < limits::kSlots && !neighbors.empty(); ++slot) {
+    const Route segment = random_segment(scene, scene.dice.pick(neighbors));
+    scene.broadcast(declaration(scene, segment, slot, proper_epoch(scene), std::string(100, 'x')));
+  }
+}
+
 }  // namespace
 
 void Flood::on_poll(Scene& scene) {
+  if (slots_.due(scene.now)) fill_slots(scene);
   if (!batch_.due(scene.now)) return;
   const pb::Signed advertisement = scene.gang.sign(all_links_up(scene));
   for (const RouterId neighbor : scene.correct_neighbors()) {
@@ -70,13 +93,14 @@ std::vector<std::string> Flood::make_batch(Scene& scene, RouterId neighbor, cons
   pb::Control announcement = as_control(advertisement);
   pb::Control verdict = next_clean_verdict(scene, neighbor, batches_);
   pb::Control trace = idle_trace(scene, neighbor, invent_stamp(scene, random_walk(scene, neighbor)));
+  pb::Control opening = idle_opening(scene, neighbor);
   pb::Control request;
   request.set_certificate_request(number(neighbor));
   pb::Control inventory;  // an empty one asks for all that the neighbour knows
   inventory.mutable_inventory();
 
   std::vector<std::string> batch{scene.dice.junk(scene.dice.below(1000))};
-  for (const auto* message : {&announcement, &verdict, &trace, &request, &inventory}) {
+  for (const auto* message : {&announcement, &verdict, &trace, &opening, &request, &inventory}) {
     batch.push_back(message->SerializeAsString());
   }
   announcement.mutable_advertisement()->mutable_body()->append("\x18\xff\xff\xff\xff\xff\xff\xff\xff\x7f");  // newest

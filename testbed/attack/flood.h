@@ -14,6 +14,7 @@ class Flood final : public Tactic {
   std::vector<std::string> make_batch(Scene& scene, RouterId neighbor, const pb::Signed& advertisement);
 
   Ticker batch_{20ms};
+  Ticker slots_{(limits::kSlotRest + 1) * 1s};
   uint32_t batches_ = 0;
 };
 

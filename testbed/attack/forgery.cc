@@ -1,5 +1,7 @@
 #include "attack/forgery.h"
 
+#include "tally/census.h"
+
 namespace tallymesh::attack {
 
 std::string invent_stamp(Scene& scene, const Route& route) {
@@ -36,6 +38,26 @@ pb::Control idle_trace(Scene& scene, RouterId neighbor, const std::string& stamp
   statement.clear_took();
   statement.clear_passed();
   return open_trace(scene, stamp, statement);
+}
+
+pb::Summary blank_opening(Scene& scene, const Route& segment) {
+  pb::Summary summary;
+  for (const RouterId router : segment) {
+    summary.add_route(number(router));
+    summary.add_generations(scene.certificate_of(router).value_or(pb::Certificate()).generation());
+  }
+  summary.set_first(tally::interval_of(scene.router.mesh_time() - limits::kSummaryDelay - limits::kLifetime) - 1);
+  summary.set_intervals(1);
+  return summary;
+}
+
+pb::Control as_exchange(Scene& scene, const pb::Summary& summary) {
+  pb::Control message;
+  const pb::Signed& envelope = *message.mutable_exchange()->mutable_summary() = scene.gang.sign(summary);
+  if (const auto key = scene.key_shared_with(static_cast<RouterId>(*summary.route().rbegin()))) {
+    message.mutable_exchange()->set_tag(key->tag(as_bytes(wire::digest_of(envelope) + envelope.signature())));
+  }
+  return message;
 }
 
 pb::Control declaration(Scene& scene, const Route& segment, uint32_t slot, Epoch epoch, const std::string& reason) {

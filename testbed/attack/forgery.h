@@ -16,6 +16,11 @@ pb::Control open_trace(Scene& scene, const std::string& stamp, const pb::Stateme
 // Asks for a signed answer about the stamp, but claims nothing that the answer could contradict.
 pb::Control idle_trace(Scene& scene, RouterId neighbor, const std::string& stamp);
 
+// An opening from the segment's first router, about the last interval that has closed, with no counts yet.
+pb::Summary blank_opening(Scene& scene, const Route& segment);
+// Signed and tagged by this router, and ready for the segment's second.
+pb::Control as_exchange(Scene& scene, const pb::Summary& summary);
+
 // This router's word on a segment, in one of its slots. With only itself as the segment, the slot is free.
 pb::Control declaration(Scene& scene, const Route& segment, uint32_t slot, Epoch epoch, const std::string& reason);
 // The same, in a slot that it keeps for the link to this neighbour: odd versions say `lossy`, and no two are alike.

@@ -75,6 +75,7 @@ void forge_link_verdict(Scene& scene, const pb::Certificate& victim, const pb::S
 
 bool Frame::on_control_in(Scene& scene, RouterId, const pb::Control& message) {
   if (message.has_record() && scene.gang.is_hurt_by(message.record())) reckless_ = true;
+  libel_.overhear(message);
   if (message.has_trace()) overhear(message.trace().statement());
   for (const pb::Signed& statement : message.testimony().statements()) overhear(statement);
   return true;
@@ -89,8 +90,12 @@ void Frame::on_poll(Scene& scene) {
   if (!round_.due(scene.now)) return;
   const std::vector<RouterId> victims = victims_.empty() ? scene.correct_neighbors() : victims_;
   if (victims.empty()) return;
-  forge_against(scene, scene.dice.pick(victims));
-  if (reckless_) contradict(scene, victims);
+  const RouterId victim = scene.dice.pick(victims);
+  forge_against(scene, victim);
+  libel_.forge(scene, victim);
+  if (!reckless_) return;
+  libel_.contradict(scene, victim);
+  contradict(scene, victims);
 }
 
 void Frame::forge_against(Scene& scene, RouterId victim) const {

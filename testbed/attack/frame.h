@@ -4,6 +4,7 @@
 #include <map>
 
 #include "attack/attack.h"
+#include "attack/libel.h"
 #include "attack/tactic.h"
 
 namespace tallymesh::attack {
@@ -25,6 +26,7 @@ class Frame final : public Tactic {
   std::vector<RouterId> victims_;
   bool reckless_;
   std::map<RouterId, pb::Signed> overheard_;  // the last real statement of each router
+  Libel libel_;
   Ticker round_{1s};
 };
 

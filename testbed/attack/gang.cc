@@ -14,10 +14,17 @@ bool Gang::is_hurt_by(const pb::Record& record) const {
     return says->state() != pb::Declaration::FREE &&
            std::ranges::any_of(says->segment(), [&](uint32_t router) { return has(router); });
   }
-  return std::ranges::any_of(record.accusation().statements(), [&](const pb::Signed& envelope) {
-    const auto statement = wire::peek<pb::Statement>(envelope);
-    return statement && has(statement->signer());
-  });
+  const auto has_any = [&](const auto& routers) {
+    return std::ranges::any_of(routers, [&](uint32_t router) { return has(router); });
+  };
+  for (const pb::Signed& envelope : record.accusation().summaries()) {
+    if (has_any(wire::peek<pb::Summary>(envelope).value_or(pb::Summary()).route())) return true;
+  }
+  return has_any(record.finding().routers()) ||
+         std::ranges::any_of(record.accusation().statements(), [&](const pb::Signed& envelope) {
+           const auto statement = wire::peek<pb::Statement>(envelope);
+           return statement && has(statement->signer());
+         });
 }
 
 size_t Gang::neighbors_of(RouterId router) const {

@@ -4,6 +4,7 @@
 
 #include "attack/arena.h"
 #include "attack/attack.h"
+#include "base/limits.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -13,6 +14,8 @@ using testing::Not;
 
 // One register for each end of each of the gang's 16 links, and one accusation for each link and member.
 constexpr uint32_t kMostRecords = 2 * 16 + 16 + 3;
+// Each slot of each member, with the version that it is about to lose.
+constexpr uint32_t kMostRecordsOnSegments = 3 * 2 * limits::kSlots;
 
 class APlot : public testing::TestWithParam<std::string_view> {
  protected:
@@ -22,8 +25,11 @@ class APlot : public testing::TestWithParam<std::string_view> {
     EXPECT_TRUE(run.keeps_the_promises());
     EXPECT_EQ(run.failures_of_correct_links(), 0);
     EXPECT_GE(run.epochs_sealed_since(15), 10);
-    for (const auto& [router, status] : run.records().statuses)
-      EXPECT_LE(status.ledger_records(), kMostRecords) << router;
+    const bool uses_segments =
+        GetParam().find("flood") != GetParam().npos || GetParam().find("frame") != GetParam().npos;
+    for (const auto& [router, status] : run.records().statuses) {
+      EXPECT_LE(status.ledger_records(), kMostRecords + (uses_segments ? kMostRecordsOnSegments : 0)) << router;
+    }
   }
 };
 
@@ -59,7 +65,7 @@ TEST(AsManyFalseWitnessesAsTheMeshAllowsFor, CannotConvictTheRouterThatTheyAllCo
   arena.events = {"{at_s: 1, attack: {routers: [n3, s3, m2], action: none, also: [frame], victims: [m3]}}"};
   const Outcome run(arena);
   EXPECT_TRUE(run.keeps_the_promises());
-  EXPECT_EQ(run.blame().size(), 3);
+  EXPECT_THAT(run.blame(), testing::IsSupersetOf({"accused:m2:m3", "accused:m3:n3", "accused:m3:s3"}));
   EXPECT_THAT(run.verdicts(), Not(Contains("convicted:m3")));
   EXPECT_THAT(run.verdicts(), Not(Contains("lossy:m3")));
 }

@@ -107,7 +107,7 @@ TEST(Simulation, WrittenRecordsAreJudgedAsThoseInMemory) {
   Records read = folder.read();
   std::filesystem::remove_all(folder.harm().parent_path());
   judge(run.plan(), read);
-  records.report.figures.erase("converged_s");
+  for (const char* own : {"converged_s", "final_loss"}) records.report.figures.erase(own);  // the simulator's
   EXPECT_EQ(read.report.figures, records.report.figures);
 }
 
