@@ -14,7 +14,7 @@ groups:
         expr: max(tallymesh_exclusions{verdict="accused"}) > 0
         labels: {severity: critical}
         annotations:
-          summary: The ends of a link contradict each other, so one of them is lying
+          summary: The ends of a link or segment contradict each other, so one of its routers is faulty
           description: Run `tally show exclusions`.
 
       - alert: TallymeshLinkLossy
@@ -22,8 +22,23 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A link or router keeps losing packets, and is bypassed without blame
+          summary: A link, segment or router keeps losing packets, and is bypassed without blame
           description: Run `tally show exclusions`.
+
+      - alert: TallymeshLinkUnstable
+        expr: max(tallymesh_exclusions{verdict="unstable"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A link, segment or router keeps failing, and is bypassed without blame
+          description: Run `tally show exclusions`.
+
+      - alert: TallymeshTooManyFaulty
+        expr: max(tallymesh_too_many_faulty) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: More routers are compromised than max_compromised allows for
+          description: A conviction by witnesses may now be wrong. Run `tally explain`.
 
       - alert: TallymeshDiskFailing
         expr: tallymesh_disk_failing == 1

@@ -114,9 +114,8 @@ std::string consequence(const Story& story, const Accounts& accounts) {
 }
 
 std::string next_step(const Story& story) {
-  if (story.verdict == "lossy")
-    return "Check the wire and both ends. The verdict ends by itself after a clean probation.";
-  if (story.verdict == "accused") return "Inspect both routers. Reinstall the one at fault, then `tally pardon` it.";
+  if (!story.blames()) return "Check the wires and routers. The verdict ends by itself after a clean probation.";
+  if (story.verdict == "accused") return "Inspect these routers. Reinstall the one at fault, then `tally pardon` it.";
   return fmt::format("Verify the evidence, reinstall {0}, then run `tally pardon {0}`.", story.routers[0]);
 }
 
@@ -176,10 +175,21 @@ void print_overview(const std::vector<Story>& stories) {
   print_line("");
 }
 
+bool has_too_many_faulty(const Accounts& accounts) {
+  const size_t alarmed = std::ranges::count_if(accounts.heard, [](const incident::Account& account) {
+    return account.status && account.status->too_many_faulty();
+  });
+  return 2 * alarmed > accounts.witnesses();
+}
+
 void print(const Explanation& explanation, const std::string& router, const Accounts& accounts) {
   if (std::ranges::all_of(explanation.stories, [](const Story& story) { return story.until.has_value(); })) {
     print_line(router.empty() ? "No verdict is in force."
-                              : fmt::format("No verdict names {} or any of its links.", router));
+                              : fmt::format("No verdict names {} or any of its links or segments.", router));
+  }
+  if (has_too_many_faulty(accounts)) {
+    print_paragraph("Alarm", "More routers are compromised than max_compromised allows for, so a conviction by witnesses may be wrong.");
+    print_line("");
   }
   print_overview(explanation.stories);
   for (const Story& story : explanation.stories) print_story(story, accounts);
@@ -193,7 +203,7 @@ void print(const Explanation& explanation, const std::string& router, const Acco
 Json json_of(const Explanation& explanation, const Accounts& accounts) {
   Json verdicts = Json::array();
   for (const Story& story : explanation.stories) verdicts.push_back(incident::story_json(story));
-  return {{"verdicts", verdicts}, {"witnesses", accounts.witnesses()}, {"not_heard", explanation.not_heard}};
+  return {{"verdicts", verdicts}, {"witnesses", accounts.witnesses()}, {"not_heard", explanation.not_heard}, {"too_many_faulty", has_too_many_faulty(accounts)}};
 }
 
 void answer(const Request& request, const Target& target, const Accounts& accounts, const Names& everyone) {

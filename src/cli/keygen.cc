@@ -12,6 +12,7 @@ struct KeygenOptions {
   std::string mesh_file;
   std::string folder = "mesh";
   std::string replace;
+  std::vector<std::string> uphold;
 };
 
 void make_keys(const KeygenOptions& options) {
@@ -31,7 +32,7 @@ void make_keys(const KeygenOptions& options) {
 }
 
 void make_replacement(const KeygenOptions& options) {
-  const Replacement made = replace_key(options.folder, options.replace);
+  const Replacement made = replace_key(options.folder, options.replace, options.uphold);
   fmt::print("{} has a new key. Copy {}/* to it, restart its tallyd, and give any other router the pardon:\n  {}\n",
              options.replace, made.router_folder.string(), made.pardon_file.string());
 }
@@ -45,6 +46,7 @@ void add_keygen_commands(CLI::App& app, int&) {
   auto* mesh = command->add_option("mesh", options->mesh_file, "The mesh file: routers, addresses, prefixes and links");
   command->add_option("--out", options->folder, "The operator's folder; keys in it are kept")->capture_default_str();
   command->add_option("--replace", options->replace, "Give this router a new key, and sign its pardon")->excludes(mesh);
+  command->add_option("--uphold", options->uphold, "With --replace: a convicted router that is to stay so")->needs("--replace");
   command->callback([options] {
     if (options->mesh_file.empty() && options->replace.empty()) throw CLI::RequiredError("A mesh file or --replace");
     options->replace.empty() ? make_keys(*options) : make_replacement(*options);

@@ -22,7 +22,7 @@ std::vector<Story> blame_on(const std::string& what, const incident::Accounts& a
   std::vector<Story> stories = incident::verdicts_in(accounts);
   std::erase_if(stories, [&](const Story& story) {
     const bool meant = what.empty() || story.names(what) || incident::harmless(story.id) == incident::harmless(what);
-    return !meant || story.until || story.verdict == "lossy";
+    return !meant || story.until || !story.blames();
   });
   return stories;
 }
@@ -89,12 +89,13 @@ void submit(const pb::Signed& pardon, const fs::path& file, const incident::Mesh
                   terms->name(), all.answers.size(), mesh.contacts().size()));
 }
 
-void pardon_deployed(const PardonRequest& request, const incident::Mesh& mesh) {
+void pardon_deployed(const PardonRequest& request, const incident::Mesh& mesh, const incident::Names& convicted) {
   if (request.keys.empty()) {
     throw BadInput("a pardon is signed with the operator's key; add --keys DIR, the folder that `tally keygen` wrote");
   }
-  const Replacement replacement = replace_key(request.keys, request.router);
+  const Replacement replacement = replace_key(request.keys, request.router, convicted);
   submit(replacement.pardon, replacement.pardon_file, mesh);
+  if (!convicted.empty()) print_line("It upholds the conviction of " + incident::in_words(convicted) + ".");
   print_line(fmt::format("It rejoins with its new key: copy the files in {} to it, and restart tallyd there.",
                          replacement.router_folder.string()));
 }
@@ -104,13 +105,20 @@ void pardon(const PardonRequest& request, const Target& target) {
   if (request.router.empty()) throw BadInput("name the router to pardon, or give --file");
   incident::Inquiry inquiry(target.whole_mesh());
   // A pardon kills a key, so a slip of the finger would take a healthy router off the mesh.
-  if (blame_on(request.router, gather(inquiry)).empty()) {
+  const incident::Accounts& accounts = gather(inquiry);
+  if (blame_on(request.router, accounts).empty()) {
     throw BadInput(
         fmt::format("no accusation or conviction names '{}'; see `tally show exclusions`, or to change a key all the "
                     "same, `tally keygen --help`",
                     request.router));
   }
-  if (target.lab_folder().empty()) return pardon_deployed(request, inquiry.mesh());
+  incident::Names convicted;  // their evidence may name the key that is about to die
+  for (const Story& story : blame_on("", accounts)) {
+    if (story.verdict == "convicted" && !story.doubtful && !story.names(request.router)) {
+      convicted.push_back(story.routers[0]);
+    }
+  }
+  if (target.lab_folder().empty()) return pardon_deployed(request, inquiry.mesh(), convicted);
   lab::improvise(target.lab_folder(), Json{{"pardon", {request.router}}}.dump());
   print_line(request.router + " is pardoned, and restarts with a new key.");
 }
@@ -140,7 +148,7 @@ void add_pardon(CLI::App& app) {
       add_command(app, "pardon", "Readmit a repaired router: give it a new key, and void the evidence against the old",
                   "tally pardon kansas-city --keys /root/mesh");
   auto request = std::make_shared<PardonRequest>();
-  auto* router = command->add_option("ROUTER", request->router, "A convicted router, or an end of an accused link");
+  auto* router = command->add_option("ROUTER", request->router, "A convicted router, or one in an accused link or segment");
   command->add_option("--keys", request->keys, "The folder that `tally keygen` wrote; a lab needs none")
       ->type_name("DIR")
       ->envname("TALLY_KEYS");

@@ -102,19 +102,6 @@ Json segments_covered(const Json& tallies, size_t longest) {
   return rows;
 }
 
-Tables segments(const Answers& all) {
-  const Json tallies = rows_of(all, "tallies");
-  const size_t longest = all.answers.front().reply.at("max_adjacent").get<size_t>() + 2;
-  return {{"tallies",
-           {"routers", "sent", "arrived", "noted", "unexplained", "pending", "copies"},
-           "No route is in use.",
-           tallies},
-          {"segments",
-           {"segment", "routes", "sent", "unexplained_on_routes"},
-           "No segment is in use.",
-           segments_covered(tallies, longest)}};
-}
-
 Tables exclusions(const Answers& all) {
   std::map<std::string, Json> by_id;
   for (const Json& row : rows_of(all, "exclusions")) {
@@ -126,6 +113,26 @@ Tables exclusions(const Answers& all) {
   Table table{"exclusions", {"id", "verdict", "routers", "held_by", "epoch", "detail"}, "Nothing is excluded."};
   for (const auto& [id, row] : by_id) table.rows.push_back(row);
   return {table};
+}
+
+Tables segments(const Answers& all) {
+  const Json tallies = rows_of(all, "tallies");
+  const size_t longest = all.answers.front().reply.at("max_adjacent").get<size_t>() + 2;
+  Table excluded = exclusions(all)[0];
+  excluded.name = "excluded";
+  excluded.if_empty = "No segment is excluded.";
+  Json longer = Json::array();
+  std::ranges::copy_if(excluded.rows, std::back_inserter(longer), [](const Json& row) { return row.at("routers").size() > 2; });
+  excluded.rows = longer;
+  return {excluded,
+          {"tallies",
+           {"routers", "sent", "arrived", "noted", "unexplained", "pending", "copies"},
+           "No route is in use.",
+           tallies},
+          {"segments",
+           {"segment", "routes", "sent", "unexplained_on_routes"},
+           "No segment is in use.",
+           segments_covered(tallies, longest)}};
 }
 
 int64_t sum(const Json& counters, std::initializer_list<const char*> keys) {
@@ -204,9 +211,9 @@ void add_show_commands(CLI::App& app, int& /*status*/) {
       {"routes", "The routes to each egress, their shares, and why if not the shortest", " --router denver",
        Needs::kFullStatus, routes},
       {"links", "Every link of the mesh, as one router knows them", " --json", Needs::kOneMap, links},
-      {"segments", "The tallies of routes in use, and the segments that they cover", " --router denver",
+      {"segments", "Excluded segments, the tallies of routes in use, and the segments on those", " --router denver",
        Needs::kFullStatus, segments},
-      {"exclusions", "What is convicted, accused or lossy, and how many routers hold that", "", Needs::kBriefStatus,
+      {"exclusions", "What is convicted, accused, lossy or unstable, and how many routers hold that", "", Needs::kBriefStatus,
        exclusions},
       {"drops",
        "Packets dropped by the router, datagrams it rejected and the kernel's losses; and whether the router's add up",

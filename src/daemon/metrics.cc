@@ -48,9 +48,14 @@ void add_state(Families& all, const pb::Status& status) {
 
 void add_verdicts(Families& all, const pb::Status& status) {
   Family counts(all, "tallymesh_exclusions", "The size of the excluded set.");
-  for (const std::string verdict : {"lossy", "accused", "convicted"}) {
+  for (const std::string verdict : {"unstable", "lossy", "accused", "convicted"}) {
     counts.add(std::ranges::count(status.exclusions(), verdict, &pb::Exclusion::verdict), {{"verdict", verdict}});
   }
+  const auto is_segment = [](const pb::Exclusion& exclusion) { return exclusion.routers_size() > 2; };
+  Family(all, "tallymesh_excluded_segments", "How many of those are segments of three routers or more.")
+      .add(std::ranges::count_if(status.exclusions(), is_segment));
+  Family(all, "tallymesh_too_many_faulty", "1 if the accusations need more than max_compromised faulty routers.")
+      .add(status.too_many_faulty());
   Family culprits(all, "tallymesh_convicted", "1 for each router that is named as malicious.");
   for (const auto& exclusion : status.exclusions()) {
     if (exclusion.verdict() == "convicted") culprits.add(1, {{"culprit", exclusion.routers(0)}});

@@ -48,8 +48,10 @@ pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKeys& keys
   return wire::certify(old, operator_key);
 }
 
-pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key) {
+pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key, const Upheld& upheld) {
   pb::Pardon pardon;
+  pardon.mutable_upheld()->insert(upheld.begin(), upheld.end());
+  pardon.mutable_upheld()->erase(current.id());
   pardon.set_router(current.id());
   pardon.set_name(current.name());
   pardon.set_generation(current.generation());

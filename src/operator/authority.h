@@ -1,6 +1,7 @@
 // The two things that the operator's key signs: certificates and pardons.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,7 +39,11 @@ pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::Secret
 pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKeys& keys,
                              const crypto::SecretKey& operator_key);
 
+// By id, the key generations of routers whose convictions stand, although a pardoned router was a witness.
+using Upheld = std::map<uint32_t, uint32_t>;
+
 // Kills every key of this router that is older than the one in `current`, and all evidence that names them.
-pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key);
+pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key,
+                        const Upheld& upheld);
 
 }  // namespace tallymesh

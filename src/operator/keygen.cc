@@ -115,18 +115,21 @@ KeygenResult keygen(const fs::path& mesh_file, const fs::path& folder) {
   return result;
 }
 
-Replacement replace_key(const fs::path& folder, const std::string& router) {
+Replacement replace_key(const fs::path& folder, const std::string& router, const std::vector<std::string>& convicted) {
   const crypto::SecretKey signer(read_private_key(folder / "operator.key"));
   const Certificates issued = read_issued(folder, signer.public_key());
-  if (!issued.contains(router)) {
+  const auto find = [&](const std::string& name) -> const pb::Certificate& {
+    if (issued.contains(name)) return issued.at(name);
     std::vector<std::string_view> names;
     for (const auto& entry : issued) names.emplace_back(entry.first);
-    throw BadInput(folder, "no router here is called '" + router + "'; " + suggest(router, names));
-  }
+    throw BadInput(folder, "no router here is called '" + name + "'; " + suggest(name, names));
+  };
+  Upheld upheld;
+  for (const std::string& name : convicted) upheld[find(name).id()] = find(name).generation();
   const crypto::Secret seed = fresh_secret();
-  const pb::Signed envelope = rekey_certificate(issued.at(router), crypto::SecretKey(seed).public_keys(), signer);
+  const pb::Signed envelope = rekey_certificate(find(router), crypto::SecretKey(seed).public_keys(), signer);
   const pb::Certificate certificate = wire::peek<pb::Certificate>(envelope).value();
-  Replacement made{issue_pardon(certificate, std::chrono::time_point_cast<Duration>(MeshTime::clock::now()), signer),
+  Replacement made{issue_pardon(certificate, std::chrono::time_point_cast<Duration>(MeshTime::clock::now()), signer, upheld),
                    folder / "pardons" / (router + "-" + std::to_string(certificate.generation()) + ".pardon"),
                    folder / "routers" / router};
   write_private_key(made.router_folder / "router.key", seed, true);

@@ -30,7 +30,9 @@ struct Replacement {
   std::filesystem::path router_folder;
 };
 
-// Gives the router a new key and certificate, and signs the pardon that kills its old key. Throws BadInput.
-Replacement replace_key(const std::filesystem::path& folder, const std::string& router);
+// Gives the router a new key and certificate, and signs the pardon that kills its old key. It upholds the
+// convictions of the routers in `convicted`. Throws BadInput.
+Replacement replace_key(const std::filesystem::path& folder, const std::string& router,
+                        const std::vector<std::string>& convicted = {});
 
 }  // namespace tallymesh

@@ -139,12 +139,17 @@ RouterConfig Plan::config(RouterId router, uint32_t generation) const {
   return config;
 }
 
-pb::Signed Plan::pardon(RouterId router, uint32_t generation, MeshTime now) const {
+pb::Signed Plan::pardon(RouterId router, uint32_t generation, MeshTime now, const pb::Status& asked) const {
+  Upheld upheld;
+  for (const pb::Exclusion& exclusion : asked.exclusions()) {
+    const auto culprit = std::ranges::find(asked.routers(), exclusion.routers(0), &pb::KnownRouter::name);
+    if (exclusion.verdict() == "convicted" && culprit != asked.routers().end()) upheld[culprit->id()] = culprit->generation();
+  }
   pb::Certificate current;
   current.set_id(number(router));
   current.set_name(topology()[router].name);
   current.set_generation(generation);
-  return issue_pardon(current, now, operator_key_);
+  return issue_pardon(current, now, operator_key_, upheld);
 }
 
 Duration Plan::clock_skew(RouterId router) const {

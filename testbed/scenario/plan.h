@@ -6,6 +6,7 @@
 #include "scenario/addresses.h"
 #include "scenario/dice.h"
 #include "scenario/scenario.h"
+#include "wire/status.pb.h"
 
 namespace tallymesh::scenario {
 
@@ -29,8 +30,9 @@ class Plan {
   crypto::Secret key_seed(RouterId router, uint32_t generation = 1) const;
   pb::Signed certificate(RouterId router, uint32_t generation = 1) const;
   RouterConfig config(RouterId router, uint32_t generation = 1) const;
-  // Ends the router's keys before `generation`. `now` is true time.
-  pb::Signed pardon(RouterId router, uint32_t generation, MeshTime now) const;
+  // Ends the router's keys before `generation`. `now` is true time. Like `tally pardon`, it upholds the convictions
+  // that `asked` holds.
+  pb::Signed pardon(RouterId router, uint32_t generation, MeshTime now, const pb::Status& asked) const;
 
   // What the router's wall clock shows beyond true time.
   Duration clock_skew(RouterId router) const;

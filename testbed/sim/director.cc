@@ -112,7 +112,11 @@ void Director::surge(const Event& event, double factor) {
 
 // The router restarts with a new key. An attacker in it stays, and learns that key too.
 void Director::pardon(RouterId router, Duration now) {
-  pardons_.push_back(world_.plan.pardon(router, ++world_.generations[number(router)], true_time(now)));
+  pb::Status asked;
+  for (Machine& machine : machines_) {
+    if (machine.router() && !machine.is_paused()) asked.MergeFrom(machine.router()->status(Router::Detail::kFull));
+  }
+  pardons_.push_back(world_.plan.pardon(router, ++world_.generations[number(router)], true_time(now), asked));
   machine(router).crash(scenario::Disk::kKept);
   machine(router).restore_power();
   share_keys();

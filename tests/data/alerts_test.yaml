@@ -9,6 +9,8 @@ tests:
       - {series: 'tallymesh_responsive{instance="a"}', values: 1x13}
       - {series: 'tallymesh_exclusions{instance="a", verdict="accused"}', values: 0x13}
       - {series: 'tallymesh_exclusions{instance="a", verdict="lossy"}', values: 0 1 1 0x10}
+      - {series: 'tallymesh_exclusions{instance="a", verdict="unstable"}', values: 0 1 1 0x10}
+      - {series: 'tallymesh_too_many_faulty{instance="a"}', values: 0x13}
       - {series: 'tallymesh_disk_failing{instance="a"}', values: 0x13}
       - {series: 'tallymesh_epochs_sealed_total{instance="a"}', values: 0 60 _ 10+60x10}
       - {series: 'tallymesh_link_up{instance="a", neighbor="b"}', values: 1 0 0 1x10}
@@ -39,6 +41,8 @@ tests:
       - {series: 'tallymesh_responsive{instance="stuck"}', values: 0x10}
       - {series: 'tallymesh_exclusions{instance="a", verdict="accused"}', values: 1x10}
       - {series: 'tallymesh_exclusions{instance="a", verdict="lossy"}', values: 1x10}
+      - {series: 'tallymesh_exclusions{instance="a", verdict="unstable"}', values: 1x10}
+      - {series: 'tallymesh_too_many_faulty{instance="a"}', values: 1x10}
       - {series: 'tallymesh_disk_failing{instance="a"}', values: 1x10}
       - {series: 'tallymesh_epochs_sealed_total{instance="a"}', values: 60x10}
       - {series: 'tallymesh_link_up{instance="a", neighbor="b"}', values: 0x10}
@@ -52,6 +56,8 @@ tests:
           - {labels: '{alertname="TallymeshRouterDown"}', value: 2}
           - {labels: '{alertname="TallymeshLinkAccused"}', value: 1}
           - {labels: '{alertname="TallymeshLinkLossy"}', value: 1}
+          - {labels: '{alertname="TallymeshLinkUnstable"}', value: 1}
+          - {labels: '{alertname="TallymeshTooManyFaulty"}', value: 1}
           - {labels: '{alertname="TallymeshDiskFailing"}', value: 1}
           - {labels: '{alertname="TallymeshNotSealing"}', value: 1}
           - {labels: '{alertname="TallymeshLinkDown"}', value: 1}

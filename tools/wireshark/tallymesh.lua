@@ -35,6 +35,9 @@ field("held", "uint8", "Held (ms)")
 field("gap", "string", "Except")
 field("chunk", "uint32", "Chunk of the control stream")
 field("control", "bytes", "Control bytes")
+field("message", "string", "Message")
+field("verdict", "string", "Verdict")
+field("segment", "string", "Segment")
 field("frame", "uint8", "Frame", base.DEC, {[PACKET] = "packet", [REPORT] = "report"}, 0x80)
 field("route", "uint16", "Router")
 field("run", "uint32", "Run", base.HEX)
@@ -83,7 +86,7 @@ function Reader:since(start) return self.tvb(start, self.at - start) end
 
 function Reader:varint()
   local value = 0
-  for shift = 0, 28, 7 do
+  for shift = 0, 63, 7 do
     local byte = self:take(1):uint()
     value = value + byte % 128 * 2 ^ shift
     if byte < 128 then return value end
@@ -228,6 +231,70 @@ local function show_footer(footer, tree)
   return content
 end
 
+-- One message of Protocol Buffers: for each field number, the last number or the first reader that it holds.
+local function protobuf(reader)
+  local found = {}
+  while reader:left() > 0 do
+    local tag = reader:varint()
+    local number, form = math.floor(tag / 8), tag % 8
+    local value = form == 0 and reader:varint() or reader:part(form == 2 and reader:varint() or form == 1 and 8 or 4)
+    found[number] = form ~= 0 and found[number] or value
+  end
+  return found
+end
+
+local function body(signed) return protobuf(protobuf(signed)[1]) end
+
+local function show_segment(ids, tree, what)
+  local start, routers = ids.at, {}
+  while ids:left() > 0 do
+    local id = ids:varint()
+    routers[#routers + 1] = id == 65535 and "*" or string.format("%.0f", id)
+  end
+  tree:add(fields.segment, ids:since(start), table.concat(routers, ">"))
+  return what .. " " .. table.concat(routers, ">")
+end
+
+local function show_record(reader, tree)
+  local start, record = reader.at, protobuf(reader)
+  local verdict, ids = "pardon", nil
+  if record[5] then
+    local declaration = body(protobuf(record[5])[1])
+    verdict, ids = ({"unstable", "lossy"})[declaration[5]] or "lifted", declaration[1]
+  elseif record[6] then
+    verdict, ids = "finding", protobuf(record[6])[1]
+  elseif record[1] then
+    local summary = protobuf(record[1])[3]
+    verdict, ids = "accusation", summary and body(summary)[1]
+  end
+  tree:add(fields.verdict, reader:since(start), verdict)
+  return ids and show_segment(ids, tree, verdict) or verdict
+end
+
+local MESSAGES = {"inventory", "ledger_sent", "record", "advertisement", "certificate_request", "certificate", "trace",
+                  "testimony", "record_request", [15] = "summary"}
+
+local function show_message(reader, tree)
+  local start, control = reader.at, protobuf(reader)
+  for number, name in pairs(MESSAGES) do
+    if control[number] then
+      local branch = tree:add(fields.message, reader:since(start), name)
+      if name == "record" then return show_record(control[number], branch) end
+      return name == "summary" and show_segment(body(protobuf(control[number])[1])[1], branch, name) or name
+    end
+  end
+  error("no message begins here")
+end
+
+-- The stream is not reassembled. Nearly every chunk begins with a message, and those that it holds whole are read.
+local function show_messages(chunk, tree)
+  local summaries = {}
+  pcall(function()
+    while chunk:left() > 0 do summaries[#summaries + 1] = ", " .. show_message(chunk:part(chunk:varint()), tree) end
+  end)
+  return table.concat(summaries)
+end
+
 local function footer_size(tvb) return tvb(tvb:len() - TAG_SIZE - 2, 2):le_uint() end
 
 local function show_sealed(datagram, tree)
@@ -241,8 +308,9 @@ local function show_sealed(datagram, tree)
   if kind == FRAMES then return show_frames(content, tree) end
   assert(kind == CHUNK)
   local index = content:show(tree, "chunk", 4)
+  local messages = Reader.new(content.tvb, content.at, content.to)
   content:show(tree, "control", content:left())
-  return "control chunk " .. index
+  return "control chunk " .. index .. show_messages(messages, tree)
 end
 
 local function show_datagram(tvb, tree)

@@ -71,8 +71,9 @@ void infer_end(Story& story, const std::map<std::string, Story>& stories) {
 bool crosses(const Names& route, const Names& routers) {
   if (route.size() < 2 || routers.empty()) return false;
   if (routers.size() == 1) return std::count(route.begin() + 1, route.end() - 1, routers[0]) > 0;
-  return std::search(route.begin(), route.end(), routers.begin(), routers.end()) != route.end() ||
-         std::search(route.begin(), route.end(), routers.rbegin(), routers.rend()) != route.end();
+  const auto fits = [](const std::string& router, const std::string& wanted) { return wanted == router || wanted == "*"; };
+  return std::search(route.begin(), route.end(), routers.begin(), routers.end(), fits) != route.end() ||
+         std::search(route.begin(), route.end(), routers.rbegin(), routers.rend(), fits) != route.end();
 }
 
 uint64_t damage(const pb::Harm& harm) { return harm.dropped() + harm.altered() + harm.invented() + harm.duplicated(); }
@@ -96,8 +97,9 @@ void point_out_common_ends(std::vector<Story>& stories) {
     for (const std::string& end : story.routers) links[end] += counts(story);
   }
   for (Story& story : stories) {
-    const std::string &one = story.routers.front(), &other = story.routers.back();
-    if (counts(story) && links[one] != links[other]) story.likelier = links[one] > links[other] ? one : other;
+    const auto times = [&](const std::string& router) { return links[router]; };
+    const std::string most = std::ranges::max(story.routers, {}, times);
+    if (counts(story) && std::ranges::count(story.routers, times(most), times) == 1) story.likelier = most;
   }
 }
 
@@ -108,7 +110,7 @@ auto rank(const Story& story) {
 
 constexpr std::string_view kNoEvidence = "Nothing can be shown, as no router handed over the evidence.";
 constexpr std::string_view kHarmIsHearsay =
-    "The counts of harm are each ingress's word for a whole route; the evidence is about single packets.";
+    "The counts of harm are each ingress's word for a whole route; the evidence is about a few of the packets.";
 
 void word_conviction(Story& story, const std::optional<Exhibit>& exhibit) {
   const std::string& culprit = story.routers.at(0);
@@ -130,23 +132,38 @@ void word_conviction(Story& story, const std::optional<Exhibit>& exhibit) {
   story.suspected = fmt::format("Whether {} was broken into or is badly faulty. {}", culprit, kHarmIsHearsay);
 }
 
+std::string proof_of_accusation(const Story& story, const pb::Evidence& evidence) {
+  if (evidence.accusations_size() > 1) {
+    return fmt::format(
+        "{} segments that hold it are accused, and no {} other routers can have spoilt them all. So one of {} is "
+        "faulty, unless more routers than that are compromised.",
+        evidence.accusations_size(), most_compromised(evidence), in_words(story.routers));
+  }
+  if (story.routers.size() <= 2) {
+    return in_words(story.routers) + " signed statements that cannot both be true, so at least one of them lies.";
+  }
+  return fmt::format(
+      "By their signed summaries, {} received packets that {} did not send. So one of the two lies, or a router between "
+      "them alters or invents packets.",
+      story.routers.back(), story.routers.front());
+}
+
 void word_accusation(Story& story, const std::optional<Exhibit>& exhibit) {
-  story.proven = exhibit ? fmt::format("{} signed statements that cannot both be true, so at least one of them lies.",
-                                       in_words(story.routers))
-                         : std::string(kNoEvidence);
-  story.suspected = "Which of the two lies. One may well be innocent: this verdict is against the link alone.";
-  if (!story.narrowed_to.empty())
-    story.suspected = fmt::format("Which of the two lies. Later evidence convicted {}.", story.narrowed_to);
+  story.proven = exhibit ? proof_of_accusation(story, exhibit->evidence) : std::string(kNoEvidence);
+  story.suspected = story.routers.size() > 2 ? "Which of them is faulty. " : "Which of the two lies. ";
+  story.suspected += !story.narrowed_to.empty() ? fmt::format("Later evidence convicted {}.", story.narrowed_to)
+                     : story.routers.size() > 2 ? "The others may well be innocent, and still carry other routes."
+                                                : "One may well be innocent: this verdict is against the link alone.";
   if (!story.likelier.empty()) {
-    story.suspected +=
-        fmt::format(" Suspect {} first: it is an end of more accused links than the other.", story.likelier);
+    story.suspected += fmt::format(" Suspect {} first: it is in the most accusations.", story.likelier);
   }
 }
 
-void word_lossy(Story& story) {
-  story.proven =
-      fmt::format("Only that it is reported to keep losing packets, and not to congestion ({}).", story.detail);
+void word_blameless(Story& story) {
+  const std::string_view fault = story.verdict == "lossy" ? "losing packets, and not to congestion" : "failing";
+  story.proven = fmt::format("Only that it is reported to keep {} ({}).", fault, story.detail);
   story.suspected = "The cause. A failing wire and an attacker who imitates one look alike, so no one is blamed.";
+  if (story.names("*")) story.suspected += " The star stands for any router.";
 }
 
 }  // namespace
@@ -154,7 +171,7 @@ void word_lossy(Story& story) {
 bool Story::names(const std::string& router) const { return std::ranges::count(routers, router) > 0; }
 
 std::string Story::subject() const {
-  return fmt::format("{}{}", routers.size() > 1 ? "the link " : "", fmt::join(routers, " - "));
+  return fmt::format("{}{}", routers.size() > 2 ? "the segment " : routers.size() == 2 ? "the link " : "", fmt::join(routers, " - "));
 }
 
 std::vector<Story> verdicts_in(const Accounts& accounts) {
@@ -176,7 +193,7 @@ std::vector<Story> verdicts_in(const Accounts& accounts) {
 
 void tell(Story& story, const Accounts& accounts) {
   story.harm = harm_through(story.routers, accounts);
-  if (story.verdict == "lossy") return word_lossy(story);
+  if (!story.blames()) return word_blameless(story);
   const std::optional<Exhibit> exhibit = accounts.exhibit(story.id);
   (story.verdict == "convicted" ? word_conviction : word_accusation)(story, exhibit);
   if (!exhibit) return;

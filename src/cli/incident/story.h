@@ -17,7 +17,7 @@ struct Story {
   std::string narrowed_to;      // the router whose conviction replaced this accusation
   size_t holders = 0;
   bool doubtful = false;       // in force, but not at most of the routers that were heard
-  std::string likelier;        // of an accused link's ends, the one in more accusations: a hint, and no proof
+  std::string likelier;        // of the accused routers, the one in most accusations: a hint, and no proof
   std::vector<pb::Harm> harm;  // on routes through it, the worst first
 
   std::string proven;
@@ -26,7 +26,8 @@ struct Story {
   std::string check;             // the shell command that verifies the evidence
 
   bool names(const std::string& router) const;
-  std::string subject() const;  // "de", or "the link at - de"
+  bool blames() const { return verdict == "accused" || verdict == "convicted"; }
+  std::string subject() const;  // "de", "the link at - de" or "the segment at - de - nl"
 };
 
 // Those in force first, and the gravest first among them. The words and the evidence are left to tell().

@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
-#include "wire/signed.h"
+#include "verdict/summary.h"
 
 namespace tallymesh::incident {
 namespace {
@@ -45,6 +46,25 @@ std::string statement_in_words(const pb::Statement& said, const pb::Certificate&
                      said.question() == pb::MISSING ? "missing" : "forged or doubled", fmt::join(clauses, ", "));
 }
 
+// Only for the direction in which the two contradict each other.
+Names summaries_in_words(const pb::Accusation& accusation, const std::vector<pb::Certificate>& routers) {
+  const auto opening = verdict::Summary::read(accusation.summaries(0));
+  const auto answer = verdict::Summary::read(*accusation.summaries().rbegin());
+  if (!opening || !answer || routers.empty()) return {"(unreadable summaries)"};
+  const bool is_forward = verdict::contradict(*opening, *answer) == opening->route();
+  const pb::Summary::Count& sent = (is_forward ? opening : answer)->says.sent();
+  const pb::Summary::Count& arrived = (is_forward ? answer : opening)->says.arrived();
+  Names names;
+  for (const pb::Certificate& router : routers) names.push_back(router.name());
+  if (!is_forward) std::ranges::reverse(names);
+  const auto total = [](const pb::Summary::Count& count) {
+    return std::accumulate(count.packets().begin(), count.packets().end(), uint64_t{0});
+  };
+  return {fmt::format("{} signed that it sent {} packets along {}.", names.front(), total(sent), fmt::join(names, " > ")),
+          fmt::format("{} signed that {} arrived{}.", names.back(), total(arrived),
+                      total(arrived) > total(sent) ? "" : ", and by their fingerprints some are not those")};
+}
+
 }  // namespace
 
 std::vector<Names> testimony_in(const pb::Evidence& evidence) {
@@ -52,6 +72,7 @@ std::vector<Names> testimony_in(const pb::Evidence& evidence) {
   for (const pb::Accusation& accusation : evidence.accusations()) {
     const std::vector<pb::Certificate> signers = certificates_in(accusation);
     Names& sentences = testimony.emplace_back();
+    if (!accusation.summaries().empty()) sentences = summaries_in_words(accusation, signers);
     for (int i = 0; i < std::min<int>(accusation.statements_size(), signers.size()); ++i) {
       const auto statement = wire::peek<pb::Statement>(accusation.statements(i));
       sentences.push_back(statement ? statement_in_words(*statement, signers[i]) : "(an unreadable statement)");
@@ -63,7 +84,8 @@ std::vector<Names> testimony_in(const pb::Evidence& evidence) {
 Names signers_of(const pb::Evidence& evidence) {
   std::set<std::string> names;
   for (const pb::Accusation& accusation : evidence.accusations()) {
-    for (const pb::Certificate& signer : certificates_in(accusation)) names.insert(signer.name());
+    const std::vector<pb::Certificate> routers = certificates_in(accusation);
+    if (!routers.empty()) names.insert({routers.front().name(), routers.back().name()});
   }
   return {names.begin(), names.end()};
 }

@@ -6,7 +6,7 @@
 
 namespace tallymesh::incident {
 
-// For each accusation, one sentence for each statement.
+// For each accusation, one sentence for each statement or summary.
 std::vector<Names> testimony_in(const pb::Evidence& evidence);
 
 Names signers_of(const pb::Evidence& evidence);

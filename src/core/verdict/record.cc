@@ -171,7 +171,7 @@ bool read_pardon(const pb::Signed& envelope, Record& record) {
   record.kind = Record::Kind::kPardon;
   record.parties = {{wire::router_id(pardon->router()), pardon->generation(), pardon->name()}};
   record.epoch = pardon->epoch();
-  record.key = "pardon/" + key_of(record.parties);
+  record.key = "pardon/" + key_of(record.parties) + (pardon->upheld().empty() ? "" : "/" + hash_of(envelope.body()));
   return true;
 }
 

@@ -29,7 +29,7 @@ function headlineOf(view) {
     const are = verdicts.length === 1 ? 'is' : 'are';
     const routers = verdicts.filter(verdict => verdict.routers.length === 1).map(verdict => verdict.routers[0]);
     if (rank === 0 && routers.length === verdicts.length && routers.length <= 3) return `${new Intl.ListFormat('en-GB').format(routers)} ${are} ${kind}`;
-    if (rank === 0 && verdicts.length === 1) return `The link ${nameOf(verdicts[0].routers)} is ${kind}`;
+    if (rank === 0 && verdicts.length === 1) return `The ${verdicts[0].routers.length > 2 ? 'segment' : 'link'} ${nameOf(verdicts[0].routers)} is ${kind}`;
     const counted = [[routers.length, 'router'], [verdicts.length - routers.length, 'link']].filter(([n]) => n > 0);
     return `${counted.map(([n, noun]) => plural(n, noun)).join(' and ')} ${are} ${kind}`;
   };

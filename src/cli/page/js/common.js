@@ -2,8 +2,10 @@
 const {html, render, useState, useMemo, useEffect, useLayoutEffect, useRef} = htmPreact;
 
 // Mildest first.
-const STATES = ['congested', 'down', 'lossy', 'accused', 'convicted'];
+const STATES = ['congested', 'down', 'unstable', 'lossy', 'accused', 'convicted'];
 const severity = state => STATES.indexOf(state);
+
+const ANY_ROUTER = '*';  // inside a segment that stands for several
 
 const count = d3.format(',');
 const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? '' : 's'}`;

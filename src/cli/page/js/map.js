@@ -13,7 +13,7 @@ function notableRouters(troubles, routes) {
   const alone = routersOf(troubles.filter(spell => spell.routers.length === 1));
   const judged = routersOf(troubles.filter(spell => spell.verdict && !spell.routers.some(name => alone.includes(name))));
   const ends = routes.flatMap(route => route.length ? [route[0], route.at(-1)] : []);
-  return new Set([...alone, ...judged, ...ends, ...(down.length <= MOST_ROUTERS_FOR_DOWN_LINKS ? down : [])]);
+  return new Set([...alone, ...judged.filter(name => name !== ANY_ROUTER), ...ends, ...(down.length <= MOST_ROUTERS_FOR_DOWN_LINKS ? down : [])]);
 }
 
 // One line for all the links that join the same two dots.
@@ -57,6 +57,7 @@ function Glyph({state, isSite, small}) {
   if (state === 'convicted') return html`${shape(d3.symbolSquare, 220)}<path class="cross" d="M-3-3l6 6m0-6l-6 6" />`;
   if (state === 'accused') return shape(d3.symbolTriangle, 130);
   if (state === 'lossy') return shape(d3.symbolDiamond, 130);
+  if (state === 'unstable') return shape(d3.symbolWye, 130);
   if (state === 'down') return shape(d3.symbolCircle, 120);
   return html`<circle class="symbol ${isSite ? 'site' : ''}" r=${isSite ? 5.5 : small ? 3.2 : 5} />`;
 }
@@ -66,7 +67,7 @@ function Legend({hasSites, hasRoutes}) {
   const line = kind => html`<path class=${kind} d="M-13 0H13" />`;
   return html`<div class="legend">
     ${hasSites && entry('site (click to open)', html`<${Glyph} isSite />`)}
-    ${['down', 'congested', 'lossy', 'accused'].map(state => entry(state, line(`mark ${state}`)))}
+    ${['down', 'congested', 'unstable', 'lossy', 'accused'].map(state => entry(state, line(`mark ${state}`)))}
     ${entry('convicted', html`<${Glyph} state="convicted" />`)}
     ${hasRoutes && [entry('old path', line('route old')), entry('new path', line('route new'))]}
   </div>`;

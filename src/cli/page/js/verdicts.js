@@ -3,7 +3,7 @@
 const NEAR_S = 60;
 const SKEW_S = 0.25;
 
-const touches = (route, verdict) => verdict.routers.every(name => route.includes(name));
+const touches = (route, verdict) => verdict.routers.every(name => name === ANY_ROUTER || route.includes(name));
 
 function movesFor(view, verdict) {
   // In a large mesh some traffic is always leaving any hub, for congestion.
@@ -25,7 +25,7 @@ function stepsOf(view, verdict) {
                    : [verdict.noticed, 'An ingress first learns of damage'],
     [d3.max(strikes, strike => strike.until), `Last harmful packet, of ${count(d3.sum(strikes, strike => strike.packets))}`],
     [d3.min(movesFor(view, verdict), move => move.from), 'Traffic starts to move'],
-    [d3.min(accusations, other => other.from), 'First link accused'],
+    [d3.min(accusations, other => other.from), 'First link or segment accused'],
     [verdict.from, `First router holds it ${verdict.verdict}`],
     [verdict.spread, `${verdict.holders} of ${plural(view.witnesses, 'router')} exclude it`],
     [verdict.until, verdict.narrowed_to ? `Replaced by the conviction of ${verdict.narrowed_to}` : 'Verdict ends'],
@@ -75,7 +75,7 @@ function Story({view, verdict, detours, detour, onDetour}) {
 function Verdicts({view, selected, onSelect, ...story}) {
   return html`<aside class="card">
     <h2>Verdicts</h2>
-    ${view.verdicts.length === 0 && html`<p class="soft">None. No router or link is excluded.</p>`}
+    ${view.verdicts.length === 0 && html`<p class="soft">None. No router, link or segment is excluded.</p>`}
     ${view.verdicts.map(verdict => html`
       <div key=${verdict.id} class="verdict ${verdict.verdict} ${inForce(verdict) ? '' : 'ended'}" data-id=${verdict.id}>
         <button aria-expanded=${verdict === selected} onClick=${() => onSelect(verdict === selected ? null : verdict.id)}>
