@@ -188,7 +188,9 @@ void print(const Explanation& explanation, const std::string& router, const Acco
                               : fmt::format("No verdict names {} or any of its links or segments.", router));
   }
   if (has_too_many_faulty(accounts)) {
-    print_paragraph("Alarm", "More routers are compromised than max_compromised allows for, so a conviction by witnesses may be wrong.");
+    print_paragraph(
+        "Alarm",
+        "More routers are compromised than max_compromised allows for, so a conviction by witnesses may be wrong.");
     print_line("");
   }
   print_overview(explanation.stories);
@@ -203,7 +205,10 @@ void print(const Explanation& explanation, const std::string& router, const Acco
 Json json_of(const Explanation& explanation, const Accounts& accounts) {
   Json verdicts = Json::array();
   for (const Story& story : explanation.stories) verdicts.push_back(incident::story_json(story));
-  return {{"verdicts", verdicts}, {"witnesses", accounts.witnesses()}, {"not_heard", explanation.not_heard}, {"too_many_faulty", has_too_many_faulty(accounts)}};
+  return {{"verdicts", verdicts},
+          {"witnesses", accounts.witnesses()},
+          {"not_heard", explanation.not_heard},
+          {"too_many_faulty", has_too_many_faulty(accounts)}};
 }
 
 void answer(const Request& request, const Target& target, const Accounts& accounts, const Names& everyone) {

@@ -46,7 +46,8 @@ void add_keygen_commands(CLI::App& app, int&) {
   auto* mesh = command->add_option("mesh", options->mesh_file, "The mesh file: routers, addresses, prefixes and links");
   command->add_option("--out", options->folder, "The operator's folder; keys in it are kept")->capture_default_str();
   command->add_option("--replace", options->replace, "Give this router a new key, and sign its pardon")->excludes(mesh);
-  command->add_option("--uphold", options->uphold, "With --replace: a convicted router that is to stay so")->needs("--replace");
+  command->add_option("--uphold", options->uphold, "With --replace: a convicted router that is to stay so")
+      ->needs("--replace");
   command->callback([options] {
     if (options->mesh_file.empty() && options->replace.empty()) throw CLI::RequiredError("A mesh file or --replace");
     options->replace.empty() ? make_keys(*options) : make_replacement(*options);

@@ -148,7 +148,8 @@ void add_pardon(CLI::App& app) {
       add_command(app, "pardon", "Readmit a repaired router: give it a new key, and void the evidence against the old",
                   "tally pardon kansas-city --keys /root/mesh");
   auto request = std::make_shared<PardonRequest>();
-  auto* router = command->add_option("ROUTER", request->router, "A convicted router, or one in an accused link or segment");
+  auto* router =
+      command->add_option("ROUTER", request->router, "A convicted router, or one in an accused link or segment");
   command->add_option("--keys", request->keys, "The folder that `tally keygen` wrote; a lab needs none")
       ->type_name("DIR")
       ->envname("TALLY_KEYS");

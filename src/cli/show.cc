@@ -122,7 +122,8 @@ Tables segments(const Answers& all) {
   excluded.name = "excluded";
   excluded.if_empty = "No segment is excluded.";
   Json longer = Json::array();
-  std::ranges::copy_if(excluded.rows, std::back_inserter(longer), [](const Json& row) { return row.at("routers").size() > 2; });
+  std::ranges::copy_if(excluded.rows, std::back_inserter(longer),
+                       [](const Json& row) { return row.at("routers").size() > 2; });
   excluded.rows = longer;
   return {excluded,
           {"tallies",
@@ -213,8 +214,8 @@ void add_show_commands(CLI::App& app, int& /*status*/) {
       {"links", "Every link of the mesh, as one router knows them", " --json", Needs::kOneMap, links},
       {"segments", "Excluded segments, the tallies of routes in use, and the segments on those", " --router denver",
        Needs::kFullStatus, segments},
-      {"exclusions", "What is convicted, accused, lossy or unstable, and how many routers hold that", "", Needs::kBriefStatus,
-       exclusions},
+      {"exclusions", "What is convicted, accused, lossy or unstable, and how many routers hold that", "",
+       Needs::kBriefStatus, exclusions},
       {"drops",
        "Packets dropped by the router, datagrams it rejected and the kernel's losses; and whether the router's add up",
        " --router denver", Needs::kBriefStatus, drops},

@@ -48,7 +48,8 @@ pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKeys& keys
   return wire::certify(old, operator_key);
 }
 
-pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key, const Upheld& upheld) {
+pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key,
+                        const Upheld& upheld) {
   pb::Pardon pardon;
   pardon.mutable_upheld()->insert(upheld.begin(), upheld.end());
   pardon.mutable_upheld()->erase(current.id());

@@ -129,9 +129,10 @@ Replacement replace_key(const fs::path& folder, const std::string& router, const
   const crypto::Secret seed = fresh_secret();
   const pb::Signed envelope = rekey_certificate(find(router), crypto::SecretKey(seed).public_keys(), signer);
   const pb::Certificate certificate = wire::peek<pb::Certificate>(envelope).value();
-  Replacement made{issue_pardon(certificate, std::chrono::time_point_cast<Duration>(MeshTime::clock::now()), signer, upheld),
-                   folder / "pardons" / (router + "-" + std::to_string(certificate.generation()) + ".pardon"),
-                   folder / "routers" / router};
+  Replacement made{
+      issue_pardon(certificate, std::chrono::time_point_cast<Duration>(MeshTime::clock::now()), signer, upheld),
+      folder / "pardons" / (router + "-" + std::to_string(certificate.generation()) + ".pardon"),
+      folder / "routers" / router};
   write_private_key(made.router_folder / "router.key", seed, true);
   write_signed(made.router_folder / "router.cert", envelope, true);
   write_signed(made.pardon_file, made.pardon, true);

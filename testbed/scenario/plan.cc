@@ -143,7 +143,8 @@ pb::Signed Plan::pardon(RouterId router, uint32_t generation, MeshTime now, cons
   Upheld upheld;
   for (const pb::Exclusion& exclusion : asked.exclusions()) {
     const auto culprit = std::ranges::find(asked.routers(), exclusion.routers(0), &pb::KnownRouter::name);
-    if (exclusion.verdict() == "convicted" && culprit != asked.routers().end()) upheld[culprit->id()] = culprit->generation();
+    if (exclusion.verdict() == "convicted" && culprit != asked.routers().end())
+      upheld[culprit->id()] = culprit->generation();
   }
   pb::Certificate current;
   current.set_id(number(router));

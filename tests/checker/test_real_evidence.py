@@ -1,6 +1,7 @@
 """The two implementations meet: what simulated routers write, tally-verify accepts, and nothing near it."""
 import json
 import subprocess
+from pathlib import Path
 
 import pytest
 from forge import BIN, PROGRAM, pb
@@ -77,3 +78,11 @@ def test_a_conviction_cannot_be_replayed_in_another_mesh(run, tmp_path):
     _, other_key = conviction_and_key(simulate(tmp_path, ATTACKS["dropped"][0], seed=2))
     with pytest.raises(Invalid, match="not signed by this operator"):
         check_evidence(data, other_key)
+
+
+@pytest.mark.parametrize("name", ["accused_hub_b", "convicted_hub", "convicted_x"])
+def test_evidence_that_the_first_version_wrote_is_still_valid(name):
+    folder = Path(__file__).parents[1] / "data" / "first-version"
+    key = bytes.fromhex((folder / "operator.pub").read_text())
+    finding = check_evidence((folder / f"{name}.evidence").read_bytes(), key)
+    assert [finding.verdict, *sorted(finding.routers)] == [name.split("_")[0], *sorted(name.split("_")[1:])]

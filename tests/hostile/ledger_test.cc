@@ -113,5 +113,104 @@ TEST(AnAntedaterThatCorrectsAllItsVerdictsAtOnce, SplitsNoEpoch) {
   EXPECT_TRUE(outcome.keeps_the_promises());
 }
 
+size_t stored_at(const Outcome& outcome, std::string_view router) {
+  const auto& events = outcome.records().events.at(std::string(router));
+  return std::ranges::count_if(events, [](const auto& row) { return row.event.event() == "stored"; });
+}
+
+// Every half minute since long ago has a version for each slot, so each record outranks the last, and none is provably
+// too many. It signs them with an accomplice's key, so that its neighbours cannot tell it from a correct relay.
+TEST(AFlooderThatHandsOnAnAccomplicesPast, IsCutToOneRecordASecondAndSplitsNoEpoch) {
+  RogueRun run({id("m1"), id("m5")}, Arena{.duration_s = 30}.scenario());
+  run.wait(kAttackTime);
+  run.on_poll = [&, turn = 0U, pace = Ticker(10ms)](Scene& scene) mutable {
+    if (scene.gang.self() != id("m1") || !pace.due(scene.now)) return;
+    const Gang::Identity& author = scene.gang.members().at(id("m5"));
+    pb::Declaration says;
+    says.add_segment(number(id("m5")));
+    says.set_generation(1);
+    says.set_slot(turn % limits::kSlots);
+    says.set_epoch(limits::kSlotRest * (1 + turn++ / limits::kSlots));
+    pb::Control message;
+    pb::Record::Declared& declared = *message.mutable_record()->mutable_declared();
+    *declared.add_certificates() = author.envelope;
+    if (turn % 3 == 0) {
+      says.add_segment(number(id("m6")));
+      says.set_state(pb::Declaration::LOSSY);
+      *declared.add_certificates() = *scene.router.certificate_of(id("m6"));
+    }
+    *declared.mutable_declaration() = wire::sign(says, author.key);
+    scene.send(id("m0"), message);
+  };
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_GE(stored_at(outcome, "m0"), 1000);
+  EXPECT_LE(stored_at(outcome, "s4"), 2 * limits::kSlots + 30 + 6) << "a burst, one a second, and six complaints";
+  EXPECT_GE(outcome.epochs_sealed_since(18), 10);
+}
+
+TEST(ABeggarThatAsksForEverythingAgainAndAgain, IsAnsweredOnce) {
+  RogueRun run("m3", {.duration_s = 15, .background_pps = 0});
+  std::string key;
+  size_t answers = 0;
+  run.wait(kAttackTime);
+  run.on_control_in = [&](const pb::Control& message) {
+    if (message.has_record() && !message.abridged().empty()) key = message.abridged();
+    answers += message.has_certificate() || message.has_advertisement() || message.has_record();
+    return true;
+  };
+  run.act([](Scene& scene) { scene.send(id("m2"), link_verdict(scene, id("m2"), 1, proper_epoch(scene))); });
+  run.wait(1s);
+  ASSERT_FALSE(key.empty());
+  answers = 0;
+  for (int turn = 0; turn < 200; ++turn) {
+    run.act([&](Scene& scene) {
+      std::array<pb::Control, 3> requests;
+      requests[0].mutable_inventory();
+      requests[1].set_certificate_request(turn % 21);
+      requests[2].set_record_request(key);
+      for (const pb::Control& request : requests) scene.send(id("m2"), request);
+    });
+  }
+  run.wait(3s);
+  EXPECT_GE(answers, 1);
+  EXPECT_LE(answers, 21 + 1);
+}
+
+TEST(APhantomsOffer, IsAskedAboutOnceAndThenGivenUp) {
+  RogueRun run("m3", {.duration_s = 75, .victim_pps = 10, .background_pps = 0});
+  size_t questions = 0;
+  run.on_control_in = [&](const pb::Control& message) {
+    questions += message.certificate_request() == 999;
+    return true;
+  };
+  run.act([](Scene& scene) {
+    pb::Advertisement says = all_links_up(scene);
+    says.set_router(999);
+    scene.send(id("n3"), as_control(scene.gang.sign(says)));
+  });
+  const Outcome outcome = run.finish();
+  EXPECT_EQ(questions, 1);
+  EXPECT_THAT(outcome.events("link_down"), testing::SizeIs(1));
+}
+
+// With f = 2, two accusers convict the second attacker, as the first explains the rest.
+TEST(OneAttackerMoreThanF, LiftsNoConvictionAndRaisesTheAlarmEverywhere) {
+  Arena arena{.f = 2, .duration_s = 24};
+  arena.events = {"{at_s: 1, attack: {routers: [m1], action: none, also: [frame], victims: [m0]}}",
+                  "{at_s: 1, attack: {routers: [m5], action: none, also: [frame], victims: [n5, s5]}}",
+                  "{at_s: 8, attack: {routers: [n3], action: none, also: [frame], victims: [n2]}}",
+                  "{at_s: 12, crash: [s3], for_s: 1, disk: empty}"};
+  const Outcome outcome(arena);
+  EXPECT_THAT(outcome.events("readmitted"),
+              testing::Each(testing::ResultOf([](const auto& row) { return row.event.verdict(); },
+                                              testing::AnyOf("lossy", "unstable"))));
+  for (const auto& [router, status] : outcome.records().statuses) {
+    EXPECT_TRUE(status.too_many_faulty()) << router;
+    EXPECT_EQ(std::ranges::count(status.exclusions(), "convicted:m5", &pb::Exclusion::id), 1) << router;
+  }
+  EXPECT_GE(outcome.events("alarm").size(), 18);
+}
+
 }  // namespace
 }  // namespace tallymesh::attack

@@ -71,7 +71,9 @@ void infer_end(Story& story, const std::map<std::string, Story>& stories) {
 bool crosses(const Names& route, const Names& routers) {
   if (route.size() < 2 || routers.empty()) return false;
   if (routers.size() == 1) return std::count(route.begin() + 1, route.end() - 1, routers[0]) > 0;
-  const auto fits = [](const std::string& router, const std::string& wanted) { return wanted == router || wanted == "*"; };
+  const auto fits = [](const std::string& router, const std::string& wanted) {
+    return wanted == router || wanted == "*";
+  };
   return std::search(route.begin(), route.end(), routers.begin(), routers.end(), fits) != route.end() ||
          std::search(route.begin(), route.end(), routers.rbegin(), routers.rend(), fits) != route.end();
 }
@@ -143,7 +145,8 @@ std::string proof_of_accusation(const Story& story, const pb::Evidence& evidence
     return in_words(story.routers) + " signed statements that cannot both be true, so at least one of them lies.";
   }
   return fmt::format(
-      "By their signed summaries, {} received packets that {} did not send. So one of the two lies, or a router between "
+      "By their signed summaries, {} received packets that {} did not send. So one of the two lies, or a router "
+      "between "
       "them alters or invents packets.",
       story.routers.back(), story.routers.front());
 }
@@ -171,7 +174,11 @@ void word_blameless(Story& story) {
 bool Story::names(const std::string& router) const { return std::ranges::count(routers, router) > 0; }
 
 std::string Story::subject() const {
-  return fmt::format("{}{}", routers.size() > 2 ? "the segment " : routers.size() == 2 ? "the link " : "", fmt::join(routers, " - "));
+  return fmt::format("{}{}",
+                     routers.size() > 2    ? "the segment "
+                     : routers.size() == 2 ? "the link "
+                                           : "",
+                     fmt::join(routers, " - "));
 }
 
 std::vector<Story> verdicts_in(const Accounts& accounts) {

@@ -60,9 +60,10 @@ Names summaries_in_words(const pb::Accusation& accusation, const std::vector<pb:
   const auto total = [](const pb::Summary::Count& count) {
     return std::accumulate(count.packets().begin(), count.packets().end(), uint64_t{0});
   };
-  return {fmt::format("{} signed that it sent {} packets along {}.", names.front(), total(sent), fmt::join(names, " > ")),
-          fmt::format("{} signed that {} arrived{}.", names.back(), total(arrived),
-                      total(arrived) > total(sent) ? "" : ", and by their fingerprints some are not those")};
+  return {
+      fmt::format("{} signed that it sent {} packets along {}.", names.front(), total(sent), fmt::join(names, " > ")),
+      fmt::format("{} signed that {} arrived{}.", names.back(), total(arrived),
+                  total(arrived) > total(sent) ? "" : ", and by their fingerprints some are not those")};
 }
 
 }  // namespace

@@ -129,7 +129,7 @@ void Node::submit_pardons(const Cue& cue) {
   const MeshTime now(from_seconds(cue.t));
   for (const RouterId router : cue.targets.routers) {
     if (!setup_.topology().link_between(self_, router)) continue;
-    const pb::Status asked = daemon_->router().status(Router::Detail::kFull);
+    const auto asked = daemon_->router().status(Router::Detail::kFull);
     daemon_->router().submit_pardon(setup_.plan().pardon(router, compromise_.generation(router), now, asked));
   }
 }

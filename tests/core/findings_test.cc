@@ -1,0 +1,126 @@
+// Accused segments, and what follows from several accusations.
+#include <gmock/gmock.h>
+
+#include "core/keeper.h"
+
+namespace tallymesh::verdict {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+
+TEST(AnAccusedSegment, BarsOnlyRoutesThatCrossAllOfItEitherWay) {
+  Keeper keeper;
+  keeper.keep(segment_accusation({3, 2, 1}));
+  EXPECT_THAT(keeper.ids(), ElementsAre("accused:b:c:d"));
+  EXPECT_THAT(keeper.ledger.evidence("accused:b:c:d").value().routers(), ElementsAre("d", "c", "b"));
+  const ExcludedSet& excluded = keeper.ledger.excluded();
+  EXPECT_TRUE(excluded.bars(route({0, 1, 2, 3, 4})) && excluded.bars(route({3, 2, 1})));
+  EXPECT_FALSE(excluded.bars(route({1, 2, 4, 3})) || excluded.bars(route({0, 2, 3})));
+}
+
+TEST(AnAccusedSegment, IsRefusedIfForgedSplicedOrNotARealSegment) {
+  const auto refusal = [](
+                           pb::Record record, const std::function<void(pb::Accusation&)>& edit = [](auto&) {}) {
+    edit(*record.mutable_accusation());
+    return Keeper().ledger.submit(record, RouterId{0});
+  };
+  const pb::Record real = segment_accusation({1, 2, 3});
+  ASSERT_EQ(refusal(real), std::nullopt);
+  for (const int which : {0, 1}) {
+    const auto spoil = [](pb::Signed* envelope) { (*envelope->mutable_signature())[0] ^= 1; };
+    EXPECT_EQ(refusal(real, [&](auto& proof) { spoil(proof.mutable_summaries(which)); }), Reject::kBadSignature);
+    EXPECT_EQ(refusal(real, [&](auto& proof) { spoil(proof.mutable_certificates(which)); }), Reject::kBadSignature);
+  }
+  const pb::Signed other = segment_accusation({1, 4, 3}).accusation().summaries(1);
+  EXPECT_EQ(refusal(real, [&](auto& proof) { *proof.mutable_summaries(1) = other; }), Reject::kMalformed);
+  EXPECT_EQ(refusal(real, [](auto& proof) { *proof.mutable_certificates(1) = certificate_of(4); }), Reject::kMalformed);
+  EXPECT_EQ(refusal(segment_accusation({1, 24, 25})), Reject::kMalformed) << "no such link";
+  EXPECT_EQ(refusal(segment_accusation({1, 2, 3, 4, 5})), Reject::kMalformed) << "longer than k + 2";
+}
+
+TEST(AnAccusedSegment, EndsWithThePardonOfAnInnerRouterAndCannotBeReplayedAgainstItsNewKey) {
+  Keeper keeper;
+  pb::Record record = segment_accusation({1, 2, 3});
+  keeper.keep(record);
+  keeper.keep(pardon(2));
+  *record.mutable_accusation()->mutable_certificates(1) = certificate_of(2, 2);
+  keeper.keep(record);
+  EXPECT_THAT(keeper.ids(), IsEmpty());
+}
+
+TEST(AccusedSegments, ConvictTheRouterThatMoreThanFOfThemShareAndThenTakeNoMoreRoom) {
+  Keeper keeper;
+  for (const uint8_t side : {2, 4, 6}) keeper.keep(segment_accusation({side, 1, static_cast<uint8_t>(side + 1)}));
+  EXPECT_THAT(keeper.ids(), ElementsAre("convicted:b"));
+  EXPECT_EQ(keeper.ledger.submit(segment_accusation({8, 1, 9}), RouterId{0}), Reject::kRepeated);
+  EXPECT_TRUE(keeper.ledger.excluded().bars(route({8, 1, 9})));
+  EXPECT_FALSE(keeper.ledger.excluded().bars(route({1, 8, 9})));
+}
+
+TEST(AccusedSegments, ThatALiarSpoilsThroughOneNeighbourAccuseOnlyThatLink) {
+  Keeper keeper;
+  for (uint8_t far = 3; far < 20; ++far) keeper.keep(segment_accusation({1, 2, far}));
+  EXPECT_THAT(keeper.ids(), ElementsAre("accused:b:c"));
+  EXPECT_EQ(keeper.ledger.records().size(), 4);
+}
+
+TEST(AFinding, ThatDoesNotFollowIsRefused) {
+  pb::Record record;
+  record.mutable_finding()->add_routers(1);
+  for (const uint8_t far : {3, 4, 5}) {
+    *record.mutable_finding()->add_accusations() = segment_accusation({2, 1, far}).accusation();
+  }
+  EXPECT_EQ(Keeper().ledger.submit(record, RouterId{0}), Reject::kBadSignature);
+}
+
+// With f = 2, the link between e and f needs one faulty router. So b, with two accusers, must be the other.
+void convict_by_elimination(Keeper& keeper) {
+  for (const pb::Record& record : {accusation(1, 2), accusation(1, 3), accusation(4, 5)}) keeper.keep(record);
+}
+
+TEST(AConviction, OutlastsMoreThanFAttackersARestartAndAnEmptyDisk) {
+  Keeper keeper;
+  convict_by_elimination(keeper);
+  EXPECT_EQ(keeper.alarms, 0);
+  keeper.keep(accusation(6, 7));
+  keeper.keep(accusation(8, 9));
+  EXPECT_EQ(keeper.alarms, 1);
+  EXPECT_THAT(keeper.ids(), ElementsAre("accused:e:f", "accused:g:h", "accused:i:j", "convicted:b"));
+  Keeper restarted;
+  restarted.ledger.load(keeper.disk);
+  Keeper emptied;
+  for (auto record = keeper.ledger.records().rbegin(); record != keeper.ledger.records().rend(); ++record) {
+    emptied.keep(record->second.message);
+  }
+  for (const Keeper* other : {&restarted, &emptied}) {
+    EXPECT_EQ(other->ids(), keeper.ids());
+    EXPECT_TRUE(other->ledger.are_too_many_faulty());
+  }
+}
+
+TEST(AConviction, FallsWithAWitnesssKeyUnlessThePardonUpholdsIt) {
+  Keeper upheld;
+  Keeper fallen;
+  for (Keeper* keeper : {&upheld, &fallen}) convict_by_elimination(*keeper);
+  upheld.keep(pardon(4, {{1, 1}}));
+  fallen.keep(pardon(4));
+  EXPECT_THAT(upheld.ids(), ElementsAre("convicted:b"));
+  EXPECT_THAT(fallen.ids(), ElementsAre("accused:b:c", "accused:b:d"));
+  upheld.keep(pardon(1));
+  EXPECT_THAT(upheld.ids(), IsEmpty());
+}
+
+TEST(AConviction, CannotBeBuiltFromDeadKeys) {
+  Keeper earlier;
+  convict_by_elimination(earlier);
+  Keeper keeper;
+  keeper.keep(pardon(4));
+  for (const auto& [key, record] : earlier.ledger.records()) keeper.keep(record.message);
+  EXPECT_THAT(keeper.ids(), Not(Contains("convicted:b")));
+}
+
+}  // namespace
+}  // namespace tallymesh::verdict
