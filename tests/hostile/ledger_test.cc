@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "attack/rogue.h"
+#include "verdict/record.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -79,7 +80,12 @@ TEST(AnAntedaterThatSignsEveryVersionForEveryEpoch, HoldsUpNoCorrectLink) {
     }
   };
   for (int turn = 0; turn < 40; ++turn) {
-    const std::string stamp = run.send_packet(way);
+    std::string stamp;
+    run.act([&](Scene& scene) {  // its sends fail once its neighbours have shut it out
+      const Buffer frame = seal_packet(scene, way);
+      stamp = as_text(wire::Packet::parse(frame).value().stamp.bytes);
+      scene.router.send_frame(way[1], frame);
+    });
     run.wait(400ms);
     run.ask(stamp);
   }
@@ -142,8 +148,14 @@ TEST(AFlooderThatHandsOnAnAccomplicesPast, IsCutToOneRecordASecondAndSplitsNoEpo
     *declared.mutable_declaration() = wire::sign(says, author.key);
     scene.send(id("m0"), message);
   };
+  for (int turn = 0; turn < 40; ++turn) {  // questions that would wait behind all that
+    const std::string stamp = run.send_packet(route({"m1", "m0", "n0", "n1", "n2"}));
+    run.wait(400ms);
+    run.ask(stamp);
+  }
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_EQ(outcome.failures_of_correct_links(), 0);
   EXPECT_GE(stored_at(outcome, "m0"), 1000);
   EXPECT_LE(stored_at(outcome, "s4"), 2 * limits::kSlots + 30 + 6) << "a burst, one a second, and six complaints";
   EXPECT_GE(outcome.epochs_sealed_since(18), 10);
@@ -155,7 +167,7 @@ TEST(ABeggarThatAsksForEverythingAgainAndAgain, IsAnsweredOnce) {
   size_t answers = 0;
   run.wait(kAttackTime);
   run.on_control_in = [&](const pb::Control& message) {
-    if (message.has_record() && !message.abridged().empty()) key = message.abridged();
+    if (message.record().has_declared()) key = verdict::declaration_key(message.record().declared().declaration());
     answers += message.has_certificate() || message.has_advertisement() || message.has_record();
     return true;
   };
@@ -175,6 +187,27 @@ TEST(ABeggarThatAsksForEverythingAgainAndAgain, IsAnsweredOnce) {
   run.wait(3s);
   EXPECT_GE(answers, 1);
   EXPECT_LE(answers, 21 + 1);
+}
+
+TEST(AFlooder, IsShutOutByEachNeighbourAndComesBackAMinuteAfterItStops) {
+  RogueRun run("n3", {.duration_s = 75, .victim_pps = 10, .background_pps = 0});
+  run.wait(kAttackTime);
+  run.act([](Scene& scene) {
+    for (const RouterId neighbor : scene.router.neighbors_up()) {
+      for (int junk = 0; junk < 1000; ++junk) scene.router.send_control(neighbor, as_bytes("\xff"));
+    }
+  });
+  const auto links_up = [&] {
+    const pb::Status status = run.router("n3").status(Router::Detail::kBrief);
+    return std::ranges::count(status.neighbors(), "up", &pb::Neighbor::state);
+  };
+  run.wait(limits::kDistrustTime - 1s);
+  EXPECT_EQ(links_up(), 0);
+  run.wait(6s);
+  EXPECT_EQ(links_up(), 4);
+  const Outcome outcome = run.finish();
+  EXPECT_THAT(outcome.verdicts(), testing::Contains("lossy:n3"));
+  EXPECT_TRUE(outcome.keeps_the_promises());
 }
 
 TEST(APhantomsOffer, IsAskedAboutOnceAndThenGivenUp) {

@@ -138,8 +138,10 @@ inline constexpr Epoch kRecordHorizon = 20;  // how far ahead a record may name 
 // The ledger.
 inline constexpr size_t kSlots = 32;    // for one author's verdicts without blame: more than most routers have links
 inline constexpr Epoch kSlotRest = 30;  // between a slot's versions, so an author makes about one record a second
-inline constexpr size_t kLongestReason = 80;     // the words in one of them, which every router stores
-inline constexpr Duration kDistrustTime = 60s;   // of a neighbour that keeps spoiling epochs, or offers what it lacks
+inline constexpr size_t kLongestReason = 80;    // the words in one of them, which every router stores
+inline constexpr Duration kDistrustTime = 60s;  // of a neighbour that keeps spoiling epochs, or offers what it lacks
+inline constexpr double kWastePerSecond =
+    20;  // messages that a correct neighbour seldom sends; ten seconds may come at once
 inline constexpr size_t kNamingSteps = 1 << 18;  // of one search for culprits, some 10 ms; then nobody is named
 
 static_assert(kIdleDeadTime > 3 * kHelloPeriod);

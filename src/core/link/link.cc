@@ -15,6 +15,7 @@ Link::Link(Context& context, const wire::Certificate::Link& terms)
       next_complaint_(context.clock.now() + limits::kComplaintPause) {}
 
 void Link::on_greeting(Bytes datagram) {
+  if (is_shut()) return context_.counters.count(Reject::kOverBudget);
   const auto keys = handshake_.on_greeting(datagram);
   if (!keys) return;
   if (keys->is_renewal && session_) return session_->renew(*keys);
@@ -36,7 +37,14 @@ void Link::on_synced() {
   if (state_ == State::kSyncing) state_ = State::kHeld;
 }
 
+void Link::on_waste() {
+  if (waste_.take(context_.clock.now())) return;
+  shut_until_ = context_.clock.now() + limits::kDistrustTime;
+  close(why_not_up());
+}
+
 void Link::poll() {
+  if (is_shut()) return;
   handshake_.poll();
   if (!session_) return complain();
   if (handshake_.has_expired()) return close("its keys could not be renewed");
@@ -62,6 +70,7 @@ void Link::complain() {
 }
 
 std::string_view Link::why_not_up() const {
+  if (is_shut()) return "it flooded us with control messages";
   if (state_ == State::kDown) return describe(handshake_.obstacle());
   if (state_ == State::kSyncing) return "the two ends are comparing ledgers";
   if (state_ == State::kUp) return {};

@@ -27,6 +27,9 @@ class Link {
   bool is_held_long() const;
   void end_hold_down() { held_until_ = {}; }
   void close(std::string_view why);
+  // Counts one message of a kind that a correct neighbour seldom sends. Too many close the link, and keep it closed.
+  void on_waste();
+  bool is_shut() const { return context_.clock.now() < shut_until_; }
   // A new capacity takes a new session.
   void set_terms(const wire::Certificate::Link& terms);
 
@@ -71,6 +74,8 @@ class Link {
   wire::Certificate::Link terms_;
   Health health_;
   Budget work_{limits::kPublicKeyWorkPerLink, 8 * limits::kPublicKeyWorkPerLink};
+  Budget waste_{limits::kWastePerSecond, 10 * limits::kWastePerSecond};
+  Instant shut_until_{};
   Handshake handshake_;
   Incarnation peer_;  // of the last session
   uint32_t failures_ = 0;

@@ -18,6 +18,22 @@ uint64_t public_key_work() {
   return work.signatures + work.verifications + work.key_exchanges;
 }
 
+uint64_t faults_in(const Counters& counters) {
+  const auto count = [&](Reject reason) { return counters.rejects[static_cast<size_t>(reason)]; };
+  return count(Reject::kMalformed) + count(Reject::kBadSignature) + count(Reject::kUnexpected) +
+         count(Reject::kOverBudget);
+}
+
+// A correct router checks what it floods. What it passes along a route may be another's fault.
+bool is_its_own_doing(const pb::Control& message) {
+  return !message.has_trace() && !message.has_testimony() && !message.has_exchange();
+}
+
+bool is_advertisement_of(RouterId router, const pb::Control& message) {
+  const auto says = wire::peek<pb::Advertisement>(message.advertisement());
+  return message.has_advertisement() && says && says->router() == number(router);
+}
+
 }  // namespace
 
 void Inbox::poll() {
@@ -37,9 +53,11 @@ void Inbox::poll() {
 // Returns the work that it took.
 double Inbox::read(link::Link& link, Bytes bytes) {
   const uint64_t before = public_key_work();
+  const uint64_t faults = faults_in(counters_);
   pb::Control message;
   bool asker_pays = false;
   if (!wire::parse(message, bytes)) {
+    message.Clear();
     counters_.count(Reject::kMalformed);
   } else {
     asker_pays = dispatch_(link.neighbor(), message);
@@ -49,6 +67,10 @@ double Inbox::read(link::Link& link, Bytes bytes) {
                           (message.has_record() ? kWorkPerRecord : 0) +
                           (message.has_inventory() || message.has_record_request() ? kWorkPerInventory : 0);
   link.work().spend(handling + (asker_pays ? 0 : signatures));
+  if ((faults_in(counters_) > faults && is_its_own_doing(message)) || is_advertisement_of(link.neighbor(), message)) {
+    link.on_waste();
+    if (link.is_shut()) on_flooder_(link.neighbor());
+  }
   return handling + signatures;
 }
 

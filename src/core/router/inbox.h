@@ -1,5 +1,5 @@
 // Reads the neighbours' control messages: in turn, and from each only within its budget of work. One that floods us
-// fills its own stream, and nothing else.
+// fills its own stream, and soon loses its session.
 #pragma once
 
 #include "link/links.h"
@@ -11,8 +11,14 @@ class Inbox {
   // Returns whether the message was part of a trace that its asker has paid for.
   using Dispatch = std::function<bool(RouterId from, pb::Control&)>;
 
-  Inbox(link::Links& links, const Clock& clock, Counters& counters, Dispatch dispatch)
-      : links_(links), clock_(clock), counters_(counters), dispatch_(std::move(dispatch)) {}
+  using OnFlooder = std::function<void(RouterId)>;
+
+  Inbox(link::Links& links, const Clock& clock, Counters& counters, Dispatch dispatch, OnFlooder on_flooder)
+      : links_(links),
+        clock_(clock),
+        counters_(counters),
+        dispatch_(std::move(dispatch)),
+        on_flooder_(std::move(on_flooder)) {}
 
   void poll();
 
@@ -23,6 +29,7 @@ class Inbox {
   const Clock& clock_;
   Counters& counters_;
   Dispatch dispatch_;
+  OnFlooder on_flooder_;
   size_t next_reader_ = 0;
 };
 

@@ -46,7 +46,9 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
                  [&host](const wire::IpHeader& header) { return host.next_hops(header); }},
                 customer_mtu(config.datagram_bytes), [&host](Bytes packet) { host.deliver(packet); }),
       journal(host, self, topology),
-      inbox_(links, clock, counters, [this](RouterId from, pb::Control& message) { return dispatch(from, message); }),
+      inbox_(
+          links, clock, counters, [this](RouterId from, pb::Control& message) { return dispatch(from, message); },
+          [this](RouterId neighbor) { complain_of(neighbor, "it floods"); }),
       readiness_(self, clock, links, timekeeper, ledger.epochs(), journal, [this] { begin_new_boot(); }),
       seam_(stage ? std::make_unique<Seam>(*this, *stage) : nullptr) {
   begin_new_boot();
@@ -225,9 +227,13 @@ void Router::Parts::on_durable(const verdict::Record& record, RouterId from, con
   ledger_sync.announce(record, from);
   obey(before, record.id());
   if (ledger_sync.shows_author_faulty(record) && !links.strain().is_lagging()) {
-    ledger.declare({self.id(), record.author()}, verdict::Verdict::kLossy, "its verdicts come too late or too often");
+    complain_of(record.author(), "its verdicts come late or too often");
   }
   if (record.kind == verdict::Record::Kind::kPardon) disown_dead_keys(record.parties[0].id);
+}
+
+void Router::Parts::complain_of(RouterId neighbor, std::string_view why) {
+  ledger.declare({self.id(), neighbor}, verdict::Verdict::kLossy, why);
 }
 
 void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& stored_id) {

@@ -71,6 +71,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
 
   void begin_new_boot();
   bool dispatch(RouterId from, pb::Control& message);
+  void complain_of(RouterId neighbor, std::string_view why);
   void obey(const verdict::ExcludedSet& before, const std::string& stored_id);
   void disown_dead_keys(RouterId router);
   void leave();

@@ -7,8 +7,8 @@
 namespace tallymesh::verdict {
 namespace {
 
-uint64_t summary(const Record& record) {
-  return load<uint64_t>(crypto::sha256(as_bytes(record.key + "@" + std::to_string(record.epoch))).data());
+uint64_t hash_of(const Record& record, uint64_t salt = 0) {
+  return load<uint64_t>(crypto::sha256(as_bytes(fmt::format("{}@{}@{}", record.key, record.epoch, salt))).data());
 }
 
 // A declaration's author; or the two ends of an accused segment, who have many ways between them if both are faulty.
@@ -22,19 +22,20 @@ std::string source_of(const Record& record) {
 
 void LedgerSync::open(RouterId neighbor, pb::Inventory& inventory) {
   peers_[neighbor] = {};
-  for (const auto& [key, record] : ledger_.records()) inventory.add_records(summary(record));
+  inventory.set_salt(clock_.now().time_since_epoch().count());
+  for (const auto& [key, record] : ledger_.records()) inventory.add_records(hash_of(record, inventory.salt()));
 }
 
 bool LedgerSync::on_inventory(RouterId from, const pb::Inventory& inventory) {
   Peer& peer = peers_[from];
   if (std::exchange(peer.has_sent_inventory, true)) {
-    counters_.count(Reject::kRepeated);
+    counters_.count(Reject::kUnexpected);
     return false;
   }
   std::vector<uint64_t> theirs(inventory.records().begin(), inventory.records().end());
   std::ranges::sort(theirs);
   for (const auto& [key, record] : ledger_.records()) {
-    if (std::ranges::binary_search(theirs, summary(record))) continue;
+    if (std::ranges::binary_search(theirs, hash_of(record, inventory.salt()))) continue;
     peer.owed[key] = Form::kWhole;
     offer_again_if_early(record);
   }
@@ -47,11 +48,16 @@ void LedgerSync::on_ledger_sent(RouterId from) {
 }
 
 void LedgerSync::on_record(RouterId from, const pb::Control& message) {
-  if (ledger_.holds(message.abridged(), message.record().epoch())) return counters_.count(Reject::kRepeated);
   pb::Record whole = message.record();
-  const bool is_abridged = !message.abridged().empty();
-  auto record = !is_abridged || ledger_.complete(whole) ? Record::read(whole) : std::nullopt;
-  if (!record) return is_abridged ? request(from, message.abridged()) : counters_.count(Reject::kMalformed);
+  const bool is_bare = whole.has_declared() && whole.declared().certificates().empty();
+  const std::string key = is_bare ? declaration_key(whole.declared().declaration()) : message.abridged();
+  if (ledger_.holds(key, is_bare ? UINT32_MAX : whole.epoch())) {
+    // In a dense mesh most neighbours have it before our disk does, and need not be told.
+    if (is_bare && !ledger_.records().contains(key)) holders_[key].insert(from);
+    return counters_.count(Reject::kRepeated);
+  }
+  auto record = key.empty() || ledger_.complete(whole) ? Record::read(whole) : std::nullopt;
+  if (!record) return key.empty() ? counters_.count(Reject::kMalformed) : request(from, key);
   if (put_off(from, *record)) return counters_.count(Reject::kOutOfWindow);
   if (const auto refusal = ledger_.submit(std::move(*record), from)) counters_.count(*refusal);
 }
@@ -67,7 +73,7 @@ void LedgerSync::on_record_request(RouterId from, const std::string& key) {
   if (record == ledger_.records().end()) return;
   Peer& peer = peers_[from];
   if (peer.requested.size() > ledger_.records().size()) peer.requested.clear();
-  if (!peer.requested.insert(summary(record->second)).second) return counters_.count(Reject::kRepeated);
+  if (!peer.requested.insert(hash_of(record->second)).second) return counters_.count(Reject::kUnexpected);
   peer.owed[key] = Form::kWhole;
   any_owed_ = true;
 }
@@ -92,6 +98,7 @@ bool LedgerSync::put_off(RouterId from, const Record& record) {
   if (conduct == conduct_.end() || !conduct->second.distrusted_until || record.slot.empty()) return false;
   if (record.author() != from && record.epoch >= clock_.epoch() + limits::kDelta) return false;
   if (conduct->second.put_off.size() < 8 * limits::kSlots) conduct->second.put_off.insert(record.key);
+  if (record.author() == from) links_.find(from)->on_waste();
   return true;
 }
 
@@ -99,7 +106,10 @@ void LedgerSync::announce(const Record& record, RouterId except) {
   std::erase_if(unannounced_, [&](const std::string& key) { return !ledger_.records().contains(key); });
   unannounced_.insert(record.key);
   Source& source = sources_[source_of(record)];
-  source.relays.take(clock_.now()) ? owe_to_all(record, except) : void(source.held.insert(record.key));
+  std::set<RouterId> holders = std::move(holders_[record.key]);
+  holders_.erase(record.key);
+  holders.insert(except);
+  source.relays.take(clock_.now()) ? owe_to_all(record, holders) : void(source.held.insert(record.key));
   if (record.kind != Record::Kind::kPardon) return;
   // Others may have refused these for a finding that is now void.
   for (const auto& [key, other] : ledger_.records()) {
@@ -120,12 +130,12 @@ void LedgerSync::release(Source& source) {
   ledger_.epochs().on_record(record.epoch, record.author(), clock_.epoch());
   if (!source.relays.take(clock_.now())) return;
   source.held.erase(first);
-  owe_to_all(record, kAnyRouter);
+  owe_to_all(record);
 }
 
-void LedgerSync::owe_to_all(const Record& record, RouterId except) {
+void LedgerSync::owe_to_all(const Record& record, const std::set<RouterId>& except) {
   for (auto& [neighbor, peer] : peers_) {
-    if (neighbor != except) peer.owed.try_emplace(record.key, Form::kAbridged);
+    if (!except.contains(neighbor)) peer.owed.try_emplace(record.key, Form::kAbridged);
   }
   any_owed_ = true;
   offer_again_if_early(record);
@@ -150,7 +160,7 @@ void LedgerSync::poll() {
   }
   while (!repeats_.empty() && repeats_.begin()->first <= clock_.epoch()) {
     const auto record = ledger_.records().find(repeats_.extract(repeats_.begin()).value().second);
-    if (record != ledger_.records().end()) owe_to_all(record->second, kAnyRouter);
+    if (record != ledger_.records().end()) owe_to_all(record->second);
   }
   if (!std::exchange(any_owed_, false)) return;
   std::erase_if(peers_,
@@ -168,8 +178,7 @@ void LedgerSync::serve(link::Link& link, Peer& peer) {
     // While the link is syncing, its end mark must not overtake a request for the whole record.
     if (owed.mapped() == Form::kAbridged && link.state() != link::State::kSyncing) {
       set_certificates(*message.mutable_record(), [](RouterId) { return nullptr; });
-      message.mutable_record()->set_epoch(record->second.epoch);
-      message.set_abridged(owed.key());
+      if (record->second.slot.empty()) message.set_abridged(owed.key());
     }
     links_.send(link.neighbor(), message);
     if (unannounced_.erase(owed.key())) on_announced_(record->second.id());

@@ -52,7 +52,7 @@ class LedgerSync {
     std::set<std::string> put_off;  // keys, to ask for again in case it was only slow
   };
 
-  void owe_to_all(const Record& record, RouterId except);
+  void owe_to_all(const Record& record, const std::set<RouterId>& except = {});
   void release(Source& source);
   void request(RouterId neighbor, const std::string& key);
   bool put_off(RouterId from, const Record& record);
@@ -66,6 +66,7 @@ class LedgerSync {
   OnAnnounced on_announced_;
   std::set<std::string> unannounced_;  // keys
   std::map<RouterId, Peer> peers_;
+  std::map<std::string, std::set<RouterId>> holders_;  // of declarations that are on their way to the disk
   std::map<std::string, Source> sources_;
   std::map<RouterId, Conduct> conduct_;  // of neighbours
   std::set<std::pair<Epoch, std::string>> repeats_;

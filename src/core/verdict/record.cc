@@ -148,15 +148,14 @@ bool read_finding(const pb::Finding& finding, Record& record) {
 
 bool read_declaration(const pb::Record::Declared& declared, Record& record) {
   record.kind = Record::Kind::kDeclaration;
-  const std::string& body = declared.declaration().body();
   const auto says = wire::peek<pb::Declaration>(declared.declaration());
-  if (!says || body.size() > 2 * limits::kLongestReason) return false;
+  if (!says || declared.declaration().body().size() > 2 * limits::kLongestReason) return false;
   if (!read_parties(as_route(says->segment()), declared.certificates(), true, record)) return false;
   if (says->state() == pb::Declaration::LOSSY) record.verdict = Verdict::kLossy;
   if (says->state() == pb::Declaration::UNSTABLE) record.verdict = Verdict::kUnstable;
   record.epoch = says->epoch();
   record.slot = slot_key(record.author(), says->generation(), says->slot());
-  record.key = fmt::format("{}{:08x}{}", record.slot, record.epoch, hash_of(body));
+  record.key = declaration_key(declared.declaration());
   record.detail = says->reason();
   // The author's words reach every operator's terminal.
   std::ranges::replace_if(
@@ -246,6 +245,13 @@ Route route_of(std::span<const Party> parties) {
 
 std::string slot_key(RouterId author, uint32_t generation, size_t slot) {
   return fmt::format("slot/{}.{}/{}/", number(author), generation, slot);
+}
+
+std::string declaration_key(const pb::Signed& declaration) {
+  const auto says = wire::peek<pb::Declaration>(declaration);
+  if (!says || says->segment().empty()) return {};
+  const std::string slot = slot_key(wire::router_id(says->segment(0)), says->generation(), says->slot());
+  return fmt::format("{}{:08x}{}", slot, says->epoch(), hash_of(declaration.body()));
 }
 
 std::string exclusion_id(std::string_view verdict, std::vector<Party> parties) {

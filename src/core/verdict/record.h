@@ -45,6 +45,8 @@ struct Record {
 
 Route route_of(std::span<const Record::Party> parties);
 std::string slot_key(RouterId author, uint32_t generation, size_t slot);
+// Empty if it cannot be read.
+std::string declaration_key(const pb::Signed& declaration);
 // "accused:de:at": the verdict, then the routers' names from the end with the lower id.
 std::string exclusion_id(std::string_view verdict, std::vector<Record::Party> parties);
 
