@@ -32,7 +32,7 @@ def tcp_counter(router, name):
 
 
 @pytest.mark.parametrize("percent", [20, 2])
-def test_tcp_leaves_a_router_that_drops_datagrams(tmp_path, percent, record_property):
+def test_tcp_leaves_a_router_that_drops_datagrams(tmp_path, percent):
     with Mesh(tmp_path, LINKS) as mesh:
         for link in mesh.description["links"]:
             link["capacity_mbps"] = MBPS
@@ -50,7 +50,7 @@ def test_tcp_leaves_a_router_that_drops_datagrams(tmp_path, percent, record_prop
         rule = f"meta l4proto udp numgen random mod 100 < {percent} drop"
         dropper.host.run(f"nft 'table ip fault {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}'")
         eventually(lambda: "clean" in a.route_to(z) and a.excluded(), "a verdict, and TCP to leave", 60)
-        record_property("left_s", round(time.monotonic() - began, 1))
+        print(f"TCP left after {time.monotonic() - began:.1f} s")
 
         forwarded = int(dropper.status()["counters"]["packets_forwarded"])
         receive(z, 20)
