@@ -90,7 +90,7 @@ def lost_by_frr(fault, bfd_ms):
         return json.load(sink.stdout)
 
 
-def lost_by_tallymesh(fault, seed):
+def lost_by_tallymesh(fault, seed, dead_time_ms=250):
     watched_s, _, _, event = FAULTS[fault]
     stream = {"name": "acme", "customer": "acme", "from": "west", "to": "east", "pps": PPS, "size": SIZE}
     scenario = {
@@ -101,7 +101,7 @@ def lost_by_tallymesh(fault, seed):
             "routers": [{"name": name} for name in ROUTERS],
             "links": [{"ends": [a, b], "cost": cost, "delay_ms": 0} for a, b, cost in LINKS],
         },
-        "protocol": {"k": 1, "max_compromised": 1},
+        "protocol": {"k": 1, "max_compromised": 1, "dead_time_ms": dead_time_ms},
         "traffic": {"pps_per_router": 0, "streams": [stream]},
         "events": [{"at_s": BEFORE_S} | event],
     }
@@ -125,6 +125,7 @@ def compare(repeats):
         "FRR, default BFD (3 x 300 ms)": lambda fault, _: lost_by_frr(fault, bfd_ms=300),
         "FRR, BFD at 3 x 50 ms": lambda fault, _: lost_by_frr(fault, bfd_ms=50),
         "Tallymesh": lost_by_tallymesh,
+        "Tallymesh, `dead_time_ms: 100`": lambda fault, seed: lost_by_tallymesh(fault, seed, dead_time_ms=100),
     }
     print("| fault | watched for |", " | ".join(systems), "|\n" + "|---" * (2 + len(systems)) + "|")
     for fault, (watched_s, *_) in FAULTS.items():

@@ -20,18 +20,23 @@ inline constexpr Duration kIdleDeadTime = 900ms;
 inline constexpr Duration kOpeningGrace = 2s;       // the neighbour may not have opened its side of a session yet
 inline constexpr int kMostDeadTimes = 4;            // that a slow neighbour can earn: an attacker can act slow, too
 inline constexpr Duration kSlownessHalfLife = 10s;  // outlasts the gaps between a busy machine's stalls
-inline constexpr Duration kSlowProbing = 25ms;
-inline constexpr Duration kFastProbing = 3ms;  // in the last kFastProbingTime: more probes than a burst of loss takes
-inline constexpr Duration kFastProbingTime = 100ms;
+inline constexpr Duration kProbeSpacing =
+    3ms;                                   // at the least: a dead time holds more probes than a burst of loss takes
 inline constexpr int64_t kProbeBurst = 6;  // what falls due between two polls that are far apart
 // By then every neighbour of a dead router has given it up, even over an idle link.
 inline constexpr Duration kDeathKnown = kIdleDeadTime + kHelloPeriod;
 inline constexpr Duration kRepairTime = 600ms;
 // Longer than the dead time, whatever that is set to, so that a stall reads as `down` and not as a bad wire.
 constexpr Duration repair_time(Duration dead_time) { return std::max<Duration>(kRepairTime, dead_time + 350ms); }
-inline constexpr Duration kQueueTime = 80ms;      // a queue holds this much of its link's capacity: about a round trip
-inline constexpr Duration kQueueBurst = 5ms;      // what a link that was idle may send at once
-inline constexpr Duration kQueueTarget = 5ms;     // CoDel's: a line that stays longer than this is told to slow down,
+inline constexpr uint64_t kBlindRepairs =
+    2;  // without a receipt: a stalled neighbour must not wake to everything twice
+inline constexpr int kMostRepairsAtOnce = 128;  // in one poll: more would overflow a socket again
+inline constexpr size_t kMostGaps = 2048;       // that a receiver keeps. It refuses what would open another
+inline constexpr Duration kStuck = 5s;          // a neighbour that answers, but receipts nothing for this long, is down
+inline constexpr double kAllowedShare = 1.5;    // of a capacity, that a receiver takes: repairs do not wait their turn
+inline constexpr Duration kQueueTime = 80ms;    // a queue holds this much of its link's capacity: about a round trip
+inline constexpr Duration kQueueBurst = 5ms;    // what a link that was idle may send at once
+inline constexpr Duration kQueueTarget = 5ms;   // CoDel's: a line that stays longer than this is told to slow down,
 inline constexpr Duration kStandingTime = 100ms;  // once it has for this long (both from RFC 8289)
 inline constexpr size_t kLeastStanding = 3000;    // bytes: on a thin link, a wait for two full packets is no queue yet
 inline constexpr Duration kLongestWait = 250ms;   // for a turn, while others go first: half of kLate
@@ -53,9 +58,19 @@ inline constexpr size_t kLargestCertificate = kLargestMessage / 8;
 inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: about 6% of a core
 inline constexpr Duration kStall = 500ms;
 
+// Clocks: see link/timekeeper.h.
+inline constexpr Duration kCloseEnough = 30ms;   // delays bias the samples: chasing every one would drag the whole mesh
+inline constexpr Duration kSlewPerPeriod = 5ms;  // too little to disturb a packet's age
+inline constexpr int kPeriodsApart = 3;          // before a link closes: one sample may have waited in a socket
+inline constexpr Duration kStepPatience = 200ms;  // for advertisements that are on their way
+inline constexpr Duration kIslandPatience = 4s;   // some of its links work, and a step would take them down
+
 // Lag: see link/strain.h.
 inline constexpr Duration kEasyLag = 30ms;      // from one poll to the next
 inline constexpr Duration kBearableLag = 45ms;  // longer turns are cheaper for each packet, so shedding begins later
+inline constexpr Duration kSheddingTime = 1s;   // from everything to nothing, or back: many polls, so that it is steady
+inline constexpr Duration kLongestLag = 200ms;  // that counts toward it. So two pauses cost nothing, however long,
+inline constexpr double kLagInHand = 1.5;       // if a router at ease has this much of what it needs
 inline constexpr Duration kNoticeablePause = 100ms;  // five poll periods: no batch explains it
 inline constexpr Duration kLagMemory = 2s;           // until what waited has been answered, or has expired
 inline constexpr Duration kOverloadMemory = kLagMemory;

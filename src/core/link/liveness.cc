@@ -53,11 +53,14 @@ int Liveness::probes_due(Instant now, Duration round_trip) {
   const bool is_overdue =
       now - heard_ > 2 * limits::kHelloPeriod || (unanswered_since_ && now - *unanswered_since_ > usual_wait);
   if (!is_overdue) return 0;
-  if (!probed_since_) probed_since_ = now;
-  const bool is_thick = deadline(now, round_trip) - now < round_trip + limits::kFastProbingTime;
-  const int64_t probes = (now - last_probe_) / (is_thick ? limits::kFastProbing : limits::kSlowProbing);
+  if (!probed_since_) {
+    probed_since_ = last_probe_ = now;
+    return 1;
+  }
+  const Duration left = deadline(now, round_trip) - round_trip - now;
+  const int64_t probes = (now - last_probe_) / std::max(left / 16, limits::kProbeSpacing);
   if (probes > 0) last_probe_ = now;
-  return static_cast<int>(std::min(probes, is_thick ? limits::kProbeBurst : 1));
+  return static_cast<int>(std::min(probes, limits::kProbeBurst));
 }
 
 }  // namespace tallymesh::link

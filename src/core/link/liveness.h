@@ -29,7 +29,7 @@ class Liveness {
   void on_heard(Instant now, Duration round_trip);
   void on_pause(Duration pause);
 
-  // How many probes to send now. They go at first slowly and then thickly, to outlast a burst of loss.
+  // How many probes to send now. They go ever more thickly toward the deadline, to outlast a burst of loss.
   int probes_due(Instant now, Duration round_trip);
   // Once true, the session must end.
   bool has_expired(Instant now, Duration round_trip);

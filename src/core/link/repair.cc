@@ -3,14 +3,6 @@
 #include <cassert>
 
 namespace tallymesh::link {
-namespace {
-
-// Without a receipt only the oldest parcels are sent again: a stalled neighbour must not wake to everything twice.
-constexpr uint64_t kBlindRepairs = 2;
-constexpr int kMostRepairsAtOnce = 128;
-constexpr size_t kMostGaps = 2048;
-
-}  // namespace
 
 Parcel& Outbox::add(Instant now, Parcel parcel) {
   assert(has_window());
@@ -48,13 +40,13 @@ void Outbox::repair(Instant now, const Transmit& transmit) {
   int repairs = 0;
   const auto tend = [&](uint64_t number) {
     Flight& lost = flight(number);
-    if (now - lost.last_sent <= patience(lost, number < receipted_) || ++repairs > kMostRepairsAtOnce) return;
+    if (now - lost.last_sent <= patience(lost, number < receipted_) || ++repairs > limits::kMostRepairsAtOnce) return;
     lost.last_sent = now;
     ++lost.tries;
     transmit(number, lost.parcel);
   };
   for (const uint64_t number : missing_) tend(number);
-  for (uint64_t number = receipted_, waiting = 0; number < next() && waiting < kBlindRepairs; ++number) {
+  for (uint64_t number = receipted_, waiting = 0; number < next() && waiting < limits::kBlindRepairs; ++number) {
     if (flight(number).settled) continue;
     tend(number);
     ++waiting;
@@ -100,7 +92,7 @@ std::optional<Reject> Inbox::take(Instant now, uint64_t number, uint64_t floor) 
   gaps_.remove_below(floor);
   if (number != next_ || number - receipted_ >= limits::kReceiptDatagrams) receipt_due_ = {};
   if (number < next_) return gaps_.remove(number) ? std::nullopt : std::optional(Reject::kRepeated);
-  if (number > next_ && gaps_.size() >= kMostGaps) return Reject::kOutOfWindow;
+  if (number > next_ && gaps_.size() >= limits::kMostGaps) return Reject::kOutOfWindow;
   gaps_.add(std::max(next_, floor), number);
   next_ = number + 1;
   last_taken_ = now;

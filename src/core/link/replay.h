@@ -11,22 +11,20 @@ namespace tallymesh::link {
 class ReplayWindow {
  public:
   uint64_t highest() const { return highest_; }
-  bool is_too_old(uint64_t counter) const { return counter + kSize <= highest_; }
-  bool has_seen(uint64_t counter) const { return counter <= highest_ && seen_[counter % kSize]; }
+  bool is_too_old(uint64_t counter) const { return counter + limits::kReplayWindow <= highest_; }
+  bool has_seen(uint64_t counter) const { return counter <= highest_ && seen_[counter % limits::kReplayWindow]; }
 
   void add(uint64_t counter) {
-    if (counter >= highest_ + kSize) {
+    if (counter >= highest_ + limits::kReplayWindow) {
       seen_.reset();
       highest_ = counter;
     }
-    while (highest_ < counter) seen_.reset(++highest_ % kSize);
-    seen_.set(counter % kSize);
+    while (highest_ < counter) seen_.reset(++highest_ % limits::kReplayWindow);
+    seen_.set(counter % limits::kReplayWindow);
   }
 
  private:
-  static constexpr uint64_t kSize = limits::kReplayWindow;
-
-  std::bitset<kSize> seen_;
+  std::bitset<limits::kReplayWindow> seen_;
   uint64_t highest_ = 0;
 };
 

@@ -5,19 +5,13 @@
 namespace tallymesh::link {
 namespace {
 
-constexpr Duration kStuck = 5s;
-constexpr size_t kMostGapsSent = 256;
 // Numbers travel as 32 bits, so a taped datagram would one day speak for new ones, and forge a receipt. Each datagram
 // of the neighbour's lets the numbers advance by a window at most.
 static_assert(limits::kReplayWindow * limits::kWindowDatagrams < uint64_t{1} << 31);
 
-constexpr double kAllowedShare = 1.5;                // of the capacity
-constexpr double kAllowedBytesPerSecond = 64 << 10;  // besides, for reports and repairs, which do not wait
-constexpr Duration kLongestBunch = 2 * limits::kLifetime;
-
 // Probes of a suspect wire take at most a fiftieth of its capacity.
 Budget wire_tests_for(uint64_t capacity_bps) {
-  const double most = 1 / seconds(limits::kFastProbing);
+  const double most = 1 / seconds(limits::kProbeSpacing);
   const double affordable =
       static_cast<double>(capacity_bps) / 8 / 50 / (wire::kDatagramOverhead + wire::kUnderlayOverhead);
   return {capacity_bps == 0 ? most : std::min(most, affordable), limits::kProbeBurst};
@@ -27,8 +21,9 @@ Budget wire_tests_for(uint64_t capacity_bps) {
 
 std::optional<Budget> allowance_for(uint64_t capacity_bps) {
   if (capacity_bps == 0) return std::nullopt;
-  const double per_second = kAllowedShare * static_cast<double>(capacity_bps) / 8 + kAllowedBytesPerSecond;
-  return Budget(per_second, per_second * seconds(kLongestBunch));
+  const double per_second =
+      limits::kAllowedShare * static_cast<double>(capacity_bps) / 8 + 2 * limits::urgent_bytes_per_second(0);
+  return Budget(per_second, per_second * seconds(2 * limits::kLifetime));
 }
 
 Session::Session(Context& context, const wire::Certificate::Link& link, const SessionKeys& keys, Health& health)
@@ -105,7 +100,7 @@ std::string_view Session::poll() {
   if (!broken_.empty()) return broken_;
   if (liveness_.has_expired(now, round_trip())) return "it fell silent";
   if (stream_.has_unsent()) send_chunks();
-  if (outbox_.oldest_wait(now) > std::max(kStuck, 2 * liveness_.dead_time(now))) return "its receipts stopped";
+  if (outbox_.oldest_wait(now) > std::max(limits::kStuck, 2 * liveness_.dead_time(now))) return "its receipts stopped";
   if (outbox_.parcels() > 0) repair();
   while (outbox_.has_window()) {
     auto parcel = queue_.pop(now);
@@ -206,7 +201,7 @@ size_t Session::transmit(Buffer& datagram, wire::Footer footer, size_t charged) 
   if (footer.time) room -= wire::kTimesSize;
   if (context_.edit_footer) context_.edit_footer(neighbor_, footer);
   if (room >= wire::kReceiptSize + wire::kGapSize) {
-    footer.receipt = inbox_.receipt(now, std::min(kMostGapsSent, (room - wire::kReceiptSize) / wire::kGapSize));
+    footer.receipt = inbox_.receipt(now, (room - wire::kReceiptSize) / wire::kGapSize);
   }
   wire::finish_datagram(datagram, context_.self.id(), ++counter_, footer);
   append(datagram, tags_.make(counter_, datagram));

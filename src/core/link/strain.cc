@@ -3,19 +3,13 @@
 #include <utility>
 
 namespace tallymesh::link {
-namespace {
-
-constexpr Duration kResponseTime = 1s;  // from everything to nothing, or back
-// With what is in hand, this lets two pauses cost nothing, however long they are.
-constexpr Duration kLongestCounted = 200ms;
-
-}  // namespace
 
 void Strain::on_poll(uint64_t packets_offered) {
-  const Duration lag = std::min(clock_.now() - std::exchange(polled_, clock_.now()), kLongestCounted);
+  const Duration lag = std::min(clock_.now() - std::exchange(polled_, clock_.now()), limits::kLongestLag);
   // Each settles where half of the time passes in waits that are longer than its limit.
   const auto follow = [&](double& level, Duration limit) {
-    level = std::clamp(level + seconds(lag > limit ? -lag : lag) / seconds(kResponseTime), 0.0, kMostInHand);
+    level =
+        std::clamp(level + seconds(lag > limit ? -lag : lag) / seconds(limits::kSheddingTime), 0.0, limits::kLagInHand);
   };
   follow(ease_, limits::kEasyLag);
   if (ease_ < 1) lagged_at_ = clock_.now();

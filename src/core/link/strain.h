@@ -28,13 +28,11 @@ class Strain {
   bool was_overloaded_since(Instant since) const { return has_lagged_since(since); }
 
  private:
-  static constexpr double kMostInHand = 1.5;
-
   const Clock& clock_;
   Instant polled_;
-  double ease_ = kMostInHand;  // it lags while this is under 1
+  double ease_ = limits::kLagInHand;  // it lags while this is under 1
   uint64_t offered_ = 0;
-  double share_ = kMostInHand;
+  double share_ = limits::kLagInHand;
   Instant lagged_at_ = Instant::min();
 };
 

@@ -5,17 +5,6 @@ namespace {
 
 using Claim = Challenge::Claim;
 
-constexpr Duration kCloseEnough = 30ms;  // delays bias the samples: chasing every one would drag the whole mesh
-constexpr Duration kSlewPerPeriod = 5ms;
-constexpr Duration kTooFarOff = limits::kFarOff + 100ms;  // for a link that is already up
-constexpr int kPeriodsBeforeClosing = 3;
-
-constexpr Duration kPatience = 200ms;             // for advertisements that are on their way
-constexpr Duration kPatienceInATie = 600ms;       // for those that may break it
-constexpr Duration kPatienceWithinAnIsland = 4s;  // some of its links work, and a step would take them down
-// A liar that is the only way to a larger island can call one step after another, so each doubles the patience.
-constexpr Duration kStepMemory = 10min;
-
 // With our own clock as one of the votes.
 Duration median(std::vector<Duration> offsets) {
   offsets.emplace_back(0);
@@ -31,7 +20,7 @@ void Timekeeper::poll() {
   if (links_.caught_up()) slew();
   if (recent_steps_ > 0 && clock_.now() >= forget_step_at_) {
     --recent_steps_;
-    forget_step_at_ = clock_.now() + kStepMemory;
+    forget_step_at_ = clock_.now() + limits::kLongProbation;
   }
 }
 
@@ -54,19 +43,21 @@ void Timekeeper::slew() {
   const size_t agreeing = std::ranges::count_if(all, [&](Duration offset) { return (offset < 0s) == (target < 0s); });
   // Faulty neighbours alone cannot drag a clock, unless it has no others.
   const bool is_credible = agreeing == all.size() || agreeing > self_.certificate.max_compromised;
-  if (std::chrono::abs(target) > kCloseEnough && is_credible) {
-    clock_.adjust(std::clamp(target, -kSlewPerPeriod, kSlewPerPeriod));
+  if (std::chrono::abs(target) > limits::kCloseEnough && is_credible) {
+    clock_.adjust(std::clamp(target, -limits::kSlewPerPeriod, limits::kSlewPerPeriod));
   }
 }
 
-// Not on one sample, which may have waited in a socket during a stall.
+// Not on one sample, which may have waited in a socket during a stall. And not at the very limit at which links come
+// up, or they would flap.
 void Timekeeper::close_links_that_disagree() {
   if (links_.strain().is_lagging()) return periods_apart_.clear();
   for (const auto& link : links_.all()) {
     const auto reading = link->clock_reading();
-    if (link->state() < State::kHeld || !reading || (reading->is_usable() && !reading->is_beyond(kTooFarOff))) {
+    if (link->state() < State::kHeld || !reading ||
+        (reading->is_usable() && !reading->is_beyond(5 * limits::kFarOff / 4))) {
       periods_apart_.erase(link->neighbor());
-    } else if (++periods_apart_[link->neighbor()] == kPeriodsBeforeClosing) {
+    } else if (++periods_apart_[link->neighbor()] == limits::kPeriodsApart) {
       const bool is_clock = reading->is_beyond(limits::kFarOff);
       if (is_clock) on_disagreement_(link->neighbor(), reading->offset());
       if (link->state() == State::kUp) link->close(is_clock ? "its clock is too far from ours" : "it is too slow");
@@ -95,11 +86,13 @@ std::optional<Challenge> Timekeeper::find_challenge() const {
                              votes);
 }
 
+// A tie waits for the advertisements that may break it. A liar that is the only way to a larger island can call one
+// step after another, so each doubles the patience.
 Duration Timekeeper::patience(Claim claim) const {
-  const Duration growing = kPatience * ((int64_t{1} << recent_steps_) - 1);
-  if (claim == Claim::kTieBreak) return growing + kPatienceInATie;
+  const Duration growing = limits::kStepPatience * ((int64_t{1} << recent_steps_) - 1);
+  if (claim == Claim::kTieBreak) return growing + 3 * limits::kStepPatience;
   if (!links_.caught_up()) return growing;  // it has nothing to lose
-  return growing + (claim == Claim::kMajority ? kPatienceWithinAnIsland : kPatience);
+  return growing + (claim == Claim::kMajority ? limits::kIslandPatience : limits::kStepPatience);
 }
 
 std::optional<Duration> Timekeeper::hold_vote() {
@@ -113,7 +106,7 @@ std::optional<Duration> Timekeeper::hold_vote() {
   if (claim_ == Claim::kDoubt || now - *challenged_since_ < patience(claim_)) return std::nullopt;
   challenged_since_.reset();
   ++recent_steps_;
-  forget_step_at_ = now + kStepMemory;
+  forget_step_at_ = now + limits::kLongProbation;
   return challenge->offset;
 }
 
