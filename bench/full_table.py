@@ -50,21 +50,24 @@ class Bench:
 
     def has_followed(self, egresses):
         count = self.a.status()["process"]["kernel_routes"] - self.own_routes
-        return count == len(self.table) * bool(egresses) and {*map(self.a.egress_for, self.sample)} == set(egresses or [None])
+        if count != (len(self.table) if egresses else 0):
+            return False
+        return set(map(self.a.egress_for, self.sample)) == set(egresses or [None])
 
     def step(self, name, change, *egresses):
-        ping = self.a.host.start("ping", "-q", "-i", "0.002", self.mesh["east"].address, stdout=subprocess.PIPE, text=True)
+        ping = self.a.host.start("ping", "-qi0.002", self.mesh["east"].address, stdout=subprocess.PIPE, text=True)
         began = time.monotonic()
         change()
         commanded = time.monotonic() - began
         eventually(lambda: self.has_followed(egresses), name, 300)
         took = time.monotonic() - began
         ping.send_signal(signal.SIGINT)
-        sent, received, slowest = re.search(r"(\d+) packets.* (\d+) received.*= [\d.]+/[\d.]+/([\d.]+)", ping.communicate()[0], re.S).groups()
-        process = self.a.status()["process"]
+        summary = r"(\d+) packets.* (\d+) received.*= [\d.]+/[\d.]+/([\d.]+)"
+        sent, received, slowest = re.search(summary, ping.communicate()[0], re.S).groups()
+        memory = self.a.status()["process"]["max_rss_mb"]
         failures = sum(router.status()["counters"]["link_failures"] for router in self.mesh)
-        row = [name, f"{commanded:.1f}", f"{took:.1f}", f"{process['max_rss_mb']:.0f}", slowest, f"{received} of {sent}", failures]
-        print("|", " | ".join(map(str, [*row, process["route_resyncs"]])), "|", flush=True)
+        row = [name, f"{commanded:.1f}", f"{took:.1f}", f"{memory:.0f}", slowest, f"{received} of {sent}", failures]
+        print("|", " | ".join(map(str, row)), "|", flush=True)
 
     def force_resync(self):
         resyncs = lambda: self.a.status()["process"]["route_resyncs"]
@@ -93,8 +96,8 @@ def main():
     table = draw(options.ipv4, IPV4_LENGTHS, ipaddress.IPv4Network, "11.0.0.0", "126.0.0.0")
     table += draw(options.ipv6, IPV6_LENGTHS, ipaddress.IPv6Network, "2400::", "2c10::")
     print(f"{programs.processor()}\n")
-    print("| step | its command, s | followed after, s | peak memory, MB | slowest ping, ms | answered | link failures | resyncs |")
-    print("|---" * 8 + "|")
+    print("| step | its command, s | followed after, s | peak memory, MB | slowest ping, ms | answered | link failures |")
+    print("|---" * 7 + "|")
     cables = {"a-core": 1, "core-east": 1, "core-west": 1}
     with tempfile.TemporaryDirectory() as folder, Mesh(Path(folder), cables, log_level="info") as mesh:
         mesh.start()

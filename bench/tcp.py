@@ -126,7 +126,7 @@ def measure(mesh, options):
     server = mesh.right.start("iperf3", "--server", "--one-off", **QUIET)
     eventually(lambda: mesh.right.run("ss -Hltn sport = 5201"), "iperf3 to listen")
     cpu = cpu_seconds(mesh)
-    ping = mesh.left.start("ping", "-i", "0.02", "-w", str(options.seconds), FAR_HOST, stdout=subprocess.PIPE, text=True)
+    ping = mesh.left.start(*f"ping -i 0.02 -w {options.seconds} {FAR_HOST}".split(), stdout=subprocess.PIPE, text=True)
     flags = f"-t {options.seconds} -P {options.flows} -C {options.congestion}"
     received = json.loads(mesh.left.run(f"iperf3 --json -c {FAR_HOST} {flags}"))["end"]["sum_received"]
     server.wait()

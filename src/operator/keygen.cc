@@ -81,6 +81,7 @@ std::vector<std::string> cut_off_from_first(const std::vector<MeshRouter>& route
     for (const auto& link : reached.mapped()->links) next.push_back(link.name);
   }
   std::vector<std::string> names;
+  names.reserve(left.size());
   for (const auto& entry : left) names.push_back(entry.first);
   return names;
 }

@@ -1,4 +1,4 @@
-"""A BGP-free core:  a - core - east, core - west. The three edges speak iBGP, and no certificate holds what they learn."""
+"""A BGP-free core:  a - core - east, core - west. The edges speak iBGP; no certificate holds what they learn."""
 import pytest
 from bgp import Bird, Frr
 from namespaces import eventually, needs_root

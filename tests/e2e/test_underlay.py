@@ -64,7 +64,8 @@ def test_a_device_with_a_smaller_mtu_is_named_and_tcp_still_flows(tmp_path):
 def test_a_way_that_loses_large_datagrams_in_silence_is_named_with_its_mtu(tmp_path):
     with Mesh(tmp_path, {"a-b": 1}) as mesh:
         a, b = mesh
-        b.host.run("nft 'add table ip t; add chain ip t c { type filter hook input priority 0; ip length > 1420 drop; }'")
+        chain = "type filter hook input priority 0; ip length > 1420 drop;"
+        b.host.run(f"nft 'add table ip t; add chain ip t c {{ {chain} }}'")
         mesh.start()
         assert "the way to b has an MTU of 1420" in eventually(lambda: fault(a, "mtu"), "the fault")
         assert "MTU of 1420" in eventually(lambda: a.events("alarm"), "the alarm")[0]["detail"] and not fault(b, "mtu")
