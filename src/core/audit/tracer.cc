@@ -113,7 +113,8 @@ void Tracer::answer(const Subject& subject, Standing standing, std::optional<Sta
             .hop = subject.hop,
             .occasion = {stamped(subject), stamped(subject) + says.age_ms() * 1ms},
             .standing = standing,
-            .deadline = context_.clock.now() + limits::kTraceHopWait * (subject.trail.size() - 1 - subject.hop)};
+            .deadline = context_.clock.now() + limits::kTraceHopWait * (subject.trail.size() - 1 - subject.hop),
+            .is_reserved = subject.stamp.traffic_class() == wire::Class::kReserved};
   if (previous) open.statements.push_back(std::move(*previous));
   open.statements.push_back({says, wire::sign(says, context_.self.key)});
   has_next&& leads_on(says) && !says.busy() ? pass_on(subject, std::move(open), opening) : conclude(open);
@@ -185,7 +186,7 @@ Findings Tracer::judge_as_of(const Open& open, Instant concluded) const {
   const bool is_refusable = context_.refusal_of(open.trail).has_value();
   Findings findings = judge(open.statements, open.signers(), [&](RouterId a, RouterId b) {
     return LinkFacts{context_.is_steady_since(a, b, since) || context_.topology.has_flickered(a, b, concluded, since),
-                     routing::capacity_of(context_.topology, a, b) > 0, is_refusable};
+                     !open.is_reserved && routing::capacity_of(context_.topology, a, b) > 0, is_refusable};
   });
   // Contradictions count whatever the load.
   if (was_overloaded(open)) forgive(open, findings.excuses);

@@ -52,6 +52,7 @@ class Tracer {
     Occasion occasion;
     Standing standing;
     Instant deadline;
+    bool is_reserved = false;  // then no full queue excuses its loss
 
     size_t own() const { return hop > 0 ? 1 : 0; }
     std::span<const RouterId> signers() const { return std::span(trail).subspan(hop - own()); }

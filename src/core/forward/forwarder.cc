@@ -36,7 +36,9 @@ void Forwarder::on_customer_packet(Bytes packet) {
   const wire::Class traffic_class = header->is_expedited() ? wire::Class::kExpedited : wire::Class::kOrdinary;
   tally::Sender sender{customers_.of(header->source), bucket,        false,
                        header->is_ecn_capable(),      traffic_class, header->flow};
-  originate(route, packet, sender);
+  const Route* kept = reservations_.kept_route(route, sender.customer, sender.flow, packet.size());
+  if (kept) sender.bucket = tally::kNoBucket;
+  originate(kept ? *kept : route, packet, sender);
   sender.is_copy = true;
   for (const Route* through : auditor_.examiner.copies(*egress, sender.customer, packet.size())) {
     originate(*through, packet, sender);
@@ -62,6 +64,8 @@ void Forwarder::originate(const Route& chosen, Bytes payload, tally::Sender send
     ++counters_.copies_made;
     counters_.copy_packet_hops += route.size() - 1;
     counters_.copy_bytes += payload.size() * (route.size() - 1);
+  } else if (reservations_.covers(route, sender.customer, sender.flow, payload.size())) {
+    sender.traffic_class = wire::Class::kReserved;
   }
   if (payload.size() + wire::packet_overhead(route.size()) <= mtu_ + wire::packet_overhead(limits::kOrdinaryRoute)) {
     return send(route, payload, sender);
@@ -77,6 +81,7 @@ void Forwarder::send(const Route& route, Bytes payload, tally::Sender sender) {
   key->seal(frame_, payload, sender.is_copy ? wire::Sealed::kCopy : wire::Sealed::kReal);
   if (const auto packet = wire::Packet::parse(frame_)) {
     if (!auditor_.log.took(self_, *packet).is_logged) return counters_.count(Drop::kOverflow);
+    if (!is_admitted(*packet, 0)) return drop(*packet, Drop::kUnreserved, Fate::kRefused);
     pass_on(*packet, 0, false);
   }
 }
@@ -92,21 +97,29 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet, bool is_mar
   const wire::RouteView& route = packet.stamp.route;
   const size_t position = route.position_of(self_).value_or(0);
   if (position == 0 || route[position - 1] != from) return counters_.count(Drop::kOffRoute);
-  auditor_.census.on_arrival(packet, position);
+  // One that is refused must count as lost before it came here, or to withhold a request would be free.
+  const bool is_within_grant = is_admitted(packet, position);
+  if (is_within_grant) auditor_.census.on_arrival(packet, position);
   const auto [age, is_logged] = auditor_.log.took(from, packet);
   const bool has_expired = std::chrono::abs(age) > limits::kLifetime;
   if (!is_logged) return counters_.count(has_expired ? Drop::kExpired : Drop::kOverflow);
   if (has_expired) return drop(packet, Drop::kExpired, Fate::kExpired);
+  if (!is_within_grant) return drop(packet, Drop::kUnreserved, Fate::kRefused);
   if (position + 1 == route.size())
     return arrive(packet, age, is_marked && packet.stamp.ecn_capable && !packet.is_reserved());
   if (hooks_.on_transit && !hooks_.on_transit(packet)) return counters_.count(Drop::kTakenByStage);
   pass_on(packet, position, is_marked);
 }
 
+bool Forwarder::is_admitted(const wire::Packet& packet, size_t position) {
+  return !packet.is_reserved() || position + 1 == packet.stamp.route.size() || grants_.admits(packet);
+}
+
 void Forwarder::pass_on(const wire::Packet& packet, size_t position, bool is_marked) {
   const auto [objection, is_enforced] = filter_.check(packet.stamp.route);
   if (is_enforced) return drop(packet, *objection, Fate::kRefused);
-  if (!auditor_.census.on_departure(packet, position, objection.has_value())) {
+  const bool may_be_refused = objection || (packet.is_reserved() && grants_.is_bunched(packet));
+  if (!auditor_.census.on_departure(packet, position, may_be_refused)) {
     return drop(packet, Drop::kExpired, Fate::kExpired);
   }
   link::Link* link = context_.links.find(packet.stamp.route[position + 1]);
@@ -191,11 +204,16 @@ Route Forwarder::route_of(Bytes packet) {
   const auto header = wire::IpHeader::parse(packet);
   const auto egress = header ? egresses_.of(*header) : std::nullopt;
   if (!header || !egress) return {};
-  return steering_.route_of(*egress, header->flow);
+  const Route& route = steering_.route_of(*egress, header->flow);
+  const Route* kept =
+      route.empty() ? nullptr : reservations_.kept_route(route, customers_.of(header->source), header->flow, 0);
+  return kept ? *kept : route;
 }
 
 void Forwarder::poll() {
   filter_.poll();
+  reservations_.poll();
+  grants_.poll();
   for (const Route& route : steering_.poll()) originate(route, {}, {.is_copy = true});
   if (context_.summaries_only) return;
   auditor_.egress.poll([&](Bytes report) { on_report(std::nullopt, report); });

@@ -12,6 +12,7 @@
 #include "forward/halves.h"
 #include "forward/intake.h"
 #include "forward/route_filter.h"
+#include "steer/reservations.h"
 #include "steer/steering.h"
 
 namespace tallymesh::forward {
@@ -37,6 +38,8 @@ class Forwarder {
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
   RouteFilter& filter() { return filter_; }
+  steer::Grants& grants() { return grants_; }
+  const steer::Reservations& reservations() const { return reservations_; }
 
   void on_customer_packet(Bytes packet);
   // As link::Listener's.
@@ -56,6 +59,7 @@ class Forwarder {
   void originate(const Route& chosen, Bytes payload, tally::Sender sender);
   void send(const Route& route, Bytes payload, tally::Sender sender);
   void on_packet(RouterId from, const wire::Packet& packet, bool is_marked);
+  bool is_admitted(const wire::Packet& packet, size_t position);
   void pass_on(const wire::Packet& packet, size_t position, bool is_marked);
   void arrive(const wire::Packet& packet, Duration age, bool is_marked);
   void deliver_marked(Bytes packet);
@@ -73,6 +77,8 @@ class Forwarder {
   std::function<void(Bytes)> deliver_;
   Hooks hooks_;
   RouteFilter filter_{context_};
+  steer::Grants grants_{context_};
+  steer::Reservations reservations_{context_, steering_.claims(), grants_};
   // In bytes. What was on its way when a route was barred tells the ingress whose packets were harmed.
   Budget barred_reports_{4 << 10, 64 << 10};
   Intake intake_;

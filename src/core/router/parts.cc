@@ -164,6 +164,12 @@ bool Router::Parts::dispatch(RouterId from, pb::Control& message) {
     case pb::Control::kExchange:
       auditor.exchange.on_message(from, message.exchange());
       break;
+    case pb::Control::kRequest:
+      forwarder.grants().on_request(from, message.request());
+      break;
+    case pb::Control::kGrant:
+      forwarder.grants().on_grant(from, message.grant());
+      break;
     case pb::Control::KIND_NOT_SET:
       counters.count(Reject::kMalformed);
       break;
@@ -177,6 +183,7 @@ void Router::Parts::on_session_opened(RouterId neighbor, bool rebooted) {
   ledger_sync.open(neighbor, *message.mutable_inventory());
   flooding.open(neighbor, *message.mutable_inventory());
   links.send(neighbor, message);
+  forwarder.grants().on_session_opened(neighbor);
 }
 
 void Router::Parts::on_link_up(RouterId neighbor) {

@@ -1,4 +1,6 @@
 // Reads a router's parts out into status.proto.
+#include <absl/strings/ascii.h>
+
 #include "router/parts.h"
 
 namespace tallymesh {
@@ -24,6 +26,7 @@ void describe(const link::Link& link, Instant now, pb::Neighbor& out) {
   out.set_state(std::string(link::name_of(link.state())));
   out.set_why(std::string(link.why_not_up()));
   out.set_cost(link.terms().cost);
+  out.set_load(link.load());
   out.set_capacity_bps(link.terms().capacity_bps);
   if (const link::Session* session = link.session()) {
     out.set_rtt_ms(1000 * seconds(session->round_trip()));
@@ -129,6 +132,18 @@ void add_routes(const routing::Topology& topology, steer::Steering& steering, pb
   }
 }
 
+void add_reservations(const routing::Topology& topology, forward::Forwarder& forwarder,
+                      const forward::Customers& customers, pb::Status& status) {
+  for (const steer::Grants::Held* held : forwarder.grants().all()) {
+    pb::Reservation& out = *status.add_reservations();
+    name_all(topology, held->request.route, *out.mutable_routers());
+    out.set_reason(absl::AsciiStrToLower(pb::Request::Reason_Name(held->request.reason)));
+    out.set_customer(customers.name_of(forwarder.reservations().customer_of(held->request.route)));
+    out.set_asked_bps(static_cast<uint64_t>(8 * held->request.bytes_per_second));
+    out.set_granted_bps(static_cast<uint64_t>(8 * held->admitted));
+  }
+}
+
 void add_tallies(const routing::Topology& topology, const tally::IngressTallies& tallies, pb::Status& status) {
   tallies.for_each([&](const Route& route, const tally::IngressTallies::Totals& totals) {
     pb::Tally& out = *status.add_tallies();
@@ -198,6 +213,7 @@ pb::Status Router::status(Detail detail) const {
   *status.mutable_counters() = counters();
   add_neighbors(topology, parts.links, parts.auditor.census, parts.clock.now(), status);
   for (const auto& [id, exclusion] : parts.ledger.excluded().all()) describe(id, exclusion, *status.add_exclusions());
+  add_reservations(topology, parts.forwarder, parts.customers, status);
   for (const auto& [route, customer, harm] : parts.auditor.inquest.worst_harm(kMostHarmShown)) {
     pb::Harm& out = *status.add_harm();
     describe(harm, parts.clock, out);

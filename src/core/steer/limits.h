@@ -28,4 +28,25 @@ inline constexpr double kEagerness = 1;          // patience that a bucket loses
 inline constexpr Duration kHomesickness = 20s;   // the longest before a bucket asks whether it may go home
 inline constexpr Duration kStarvation = 3s;      // of heavy loss, before it tries what is only suspected
 
+// Claims. journal/reservations.md has the runs behind these and the next.
+inline constexpr double kClaimedLoss = 0.0125;  // well under the 2% of promise 2, so that chance cannot hide that
+inline constexpr size_t kLossOccasions = 6;  // losses, each at least kLossSpacing after the last: more than one burst
+inline constexpr Duration kLossSpacing = 250ms;
+inline constexpr double kSingledOut = 3;      // times what the rest of the route loses
+inline constexpr size_t kLossWatches = 16;    // for one route
+inline constexpr ptrdiff_t kMostClaims = 32;  // of each reason, for one egress: every packet is compared with them
+
+// Reservations.
+inline constexpr size_t kReservationSlots = 8;  // for one ingress, which bounds what it can make others hold
+inline constexpr Duration kReservationLife = 60s;
+inline constexpr Duration kIdleReservation = kReservationLife / 4;  // unused for this long, it is not renewed
+inline constexpr double kReservableShare = 0.8;    // of a link: the rest is for datagrams' headers, repair and control
+inline constexpr double kWeakerShare = 0.125;      // of that, kept for each weaker reason: enough for thin routes
+inline constexpr double kLeastRequest = 8000;      // bytes a second, so that a thin flow's largest packet fits
+inline constexpr Duration kReservedBurst = 400ms;  // of its rate: even the largest is sent before it is kLate
+inline constexpr Duration kGrantHop = 150ms;       // for a grant to cross a link, and the last packets to come back
+inline constexpr size_t kLongestReservedRoute = 16;  // routers: it bounds how long a cut, and so a newcomer, waits
+inline constexpr size_t kLargestRequest = 128;       // bytes: twice what such a route needs
+inline constexpr size_t kVerifiedRequests = 8192;    // remembered: all that a thousand routers hold
+
 }  // namespace tallymesh::limits

@@ -45,6 +45,8 @@ void Steering::check_routes(RouterId egress, Destination& destination, bool may_
   destination.homes = planner_.homes(egress);
   Buckets& buckets = destination.buckets;
   while (destination.homes.size() > 1 && buckets.size() <= limits::kFanOut) buckets.divide();
+  claims_.check_routes(egress,
+                       [&](const Route& route) { return planner_.allows(route, destination.home_of(0), false); });
   bool has_dared_in_vain = false;
   for (size_t index = 0; index < buckets.size(); ++index) {
     Bucket& bucket = buckets[index];
@@ -67,6 +69,7 @@ void Steering::check_all_routes() {
 
 void Steering::on_suspicion(const Route& route, std::vector<RouterId> suspects, std::string_view why) {
   if (table_.observe_only()) return;
+  claims_.on_suspicion(route);
   Destination& known = destination(route.back());
   const auto is_on_it = [&](const Bucket& bucket) { return bucket.route == route; };
   const size_t witness = (std::ranges::find_if(known.buckets, is_on_it) - known.buckets.begin()) % known.buckets.size();
@@ -96,6 +99,7 @@ void Steering::set_observe_only(bool observe_only) {
 
 void Steering::on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes) {
   prices_.on_outcomes(route, outcomes);
+  if (!table_.observe_only()) claims_.on_outcomes(route, outcomes);
   Buckets& buckets = destination(route.back()).buckets;
   std::array<std::pair<float, float>, limits::kMostBuckets> counts{};  // sent, lost
   for (const tally::Outcome& outcome : outcomes) {
@@ -116,6 +120,7 @@ std::vector<Route> Steering::poll() {
   const Duration elapsed = now - std::exchange(round_began_, now);
   const bool is_sweep = sweeps_.due(now);
   if (is_sweep) prices_.forget_stale();
+  if (is_sweep) claims_.forget_old();
   if (is_sweep && suspects_.forget([&](const Incident& one) { return one.until <= now; })) check_all_routes();
   if (std::exchange(surveyed_routers_, table_.reachable()) < table_.reachable() || is_sweep) planner_.survey();
 

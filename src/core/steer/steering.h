@@ -8,6 +8,7 @@
 #pragma once
 
 #include "audit/inquest.h"
+#include "steer/claims.h"
 #include "steer/planner.h"
 
 namespace tallymesh::steer {
@@ -53,6 +54,7 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
   std::vector<Route> poll();
 
   std::vector<Entry> entries();
+  Claims& claims() { return claims_; }
   bool is_congested(LinkId link) const { return prices_.is_congested(link); }
 
  private:
@@ -90,6 +92,7 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
   std::function<void(const Move&)> on_move_;
   Prices prices_{clock_, table_.topology()};
   Suspects suspects_;
+  Claims claims_{clock_};
   Planner planner_{self_.id(), random_, table_, prices_, suspects_};
   std::vector<std::unique_ptr<Destination>> destinations_;  // by egress
   uint64_t packets_ = 0;                                    // in this round

@@ -140,7 +140,7 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Rep
 
 void IngressTallies::settle(Run& run, Sent& sent, std::optional<Fate> fate, uint8_t dropped_at) {
   sent.settled = true;
-  if (fate && !sent.is_copy) outcomes_.push_back({sent.customer, sent.bucket, *fate, dropped_at, sent.flow});
+  if (fate && !sent.is_copy) outcomes_.push_back({sent.customer, sent.bucket, *fate, dropped_at, sent.flow, sent.time});
   run.check_at = {};
 }
 

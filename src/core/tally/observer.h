@@ -17,6 +17,7 @@ struct Outcome {
   Fate fate;
   uint8_t dropped_at;  // for kCongestion: the position on the route
   uint32_t flow = 0;
+  wire::StampTime time{};
 };
 
 class Observer {

@@ -1,0 +1,222 @@
+#include "steer/grants.h"
+
+#include "routing/paths.h"
+#include "steer/limits.h"
+#include "wire/signed.h"
+
+namespace tallymesh::steer {
+namespace {
+
+// What a packet uses up, in seconds. With a second at most, no debt outlives the reservation that made it.
+double time_for(size_t frame_bytes, double rate) { return std::min(1.0, static_cast<double>(frame_bytes) / rate); }
+
+Duration hops(size_t count) { return static_cast<int>(count) * limits::kGrantHop; }
+
+// Then no packet that it covers can still be on its way.
+bool is_over(MeshTime until, MeshTime now) { return now > until + limits::kLifetime; }
+
+}  // namespace
+
+double Grants::Reservation::rate_at(MeshTime stamped) const {
+  double rate = 0;
+  for (const Held& one : held) rate = stamped < one.request.until() ? std::max(rate, one.admitted) : rate;
+  return rate;
+}
+
+bool Grants::admits(const wire::Packet& packet) {
+  const auto found = reservations_.find(packet.stamp.route.copy());
+  if (found == reservations_.end()) return false;
+  const MeshTime stamped = wire::nearest(packet.stamp.time, context_.clock.mesh());
+  const double rate = found->second.rate_at(stamped);
+  const double due = std::max(found->second.due, seconds(stamped.time_since_epoch()));
+  if (rate == 0 || due > seconds(stamped.time_since_epoch() + limits::kReservedBurst)) return false;
+  const double time = time_for(packet.bytes.size(), rate);
+  found->second.due = due + time;
+  found->second.sent_by = std::max(found->second.sent_by, seconds(context_.clock.now().time_since_epoch())) + time;
+  return true;
+}
+
+bool Grants::is_bunched(const wire::Packet& packet) const {
+  const Instant limit = context_.clock.now() + limits::kLifetime / 2;
+  return reservations_.at(packet.stamp.route.copy()).sent_by > seconds(limit.time_since_epoch());
+}
+
+bool Grants::has_room(const Route& route, size_t payload_bytes, Duration ahead) const {
+  const auto found = reservations_.find(route);
+  const MeshTime now = context_.clock.mesh();
+  const double rate = found == reservations_.end() ? 0 : found->second.rate_at(now);
+  if (rate == 0) return false;
+  const double due = std::max(found->second.due, seconds(now.time_since_epoch()));
+  return due + time_for(payload_bytes + wire::packet_overhead(route.size()), rate) <
+         seconds(now.time_since_epoch() + ahead);
+}
+
+// Each request is cited against many others, and verified once.
+bool Grants::is_genuine(const Request& request) {
+  const std::string name = request.envelope.signature() + request.envelope.body();
+  if (verified_.contains(name)) return true;
+  const wire::Certificate* signer = context_.topology.certificate(request.ingress());
+  if (!signer || !wire::is_signed_by(request.envelope, *pb::Request::descriptor(), signer->key)) return false;
+  if (verified_.size() >= limits::kVerifiedRequests) verified_.clear();
+  verified_[name] = request.until();
+  return true;
+}
+
+void Grants::on_request(RouterId from, const pb::Signed& envelope) {
+  const auto request = Request::read(envelope);
+  if (!request) return context_.counters.count(Reject::kMalformed);
+  const Route& route = request->route;
+  const size_t position = std::ranges::find(route, context_.self.id()) - route.begin();
+  if (position == route.size() || route[position == 0 ? 0 : position - 1] != from ||
+      context_.refusal_of(route) == Drop::kBadRoute) {
+    return context_.counters.count(Reject::kOffRoute);
+  }
+  const MeshTime now = context_.clock.mesh();
+  if (is_over(request->until(), now) || MeshTime(request->epoch * 1s) > now + limits::kLifetime + hops(position)) {
+    return context_.counters.count(Reject::kOutOfWindow);
+  }
+  Held fresh{*request, context_.clock.now(), request->bytes_per_second};
+  if (position + 1 == route.size()) return tell(fresh, position);  // the egress has nothing to share or to police
+  for (auto& [other_route, other] : reservations_) {
+    for (Held& held : other.held) {
+      if (held.request.envelope.body() == envelope.body()) return held.told ? tell(held, position) : void();
+      if (!held.request.replaces(*request)) continue;
+      lower(fresh, position, std::array{&std::as_const(held.request)});
+      return tell(fresh, position);
+    }
+  }
+  if (!is_genuine(*request)) return context_.counters.count(Reject::kBadSignature);
+  for (auto& [other_route, other] : reservations_) {
+    for (Held& held : other.held) {
+      if (request->replaces(held.request)) lower(held, other.position, std::array{&*request});
+    }
+  }
+  Reservation& reservation = reservations_.try_emplace(route, position).first->second;
+  pass_on(reservation, reservation.held.emplace_back(std::move(fresh)));
+  to_share_.insert(reservation.next());
+}
+
+void Grants::on_grant(RouterId from, const pb::Grant& grant) {
+  const auto request = Request::read(grant.request());
+  const auto found = request ? reservations_.find(request->route) : reservations_.end();
+  if (found == reservations_.end() || found->second.next() != from) return context_.counters.count(Reject::kUnexpected);
+  const auto is_it = [&](const Held& one) { return one.request.envelope.body() == request->envelope.body(); };
+  const auto held = std::ranges::find_if(found->second.held, is_it);
+  if (held == found->second.held.end()) return context_.counters.count(Reject::kUnexpected);
+  if (grant.hop() >= request->route.size() - 1) return context_.counters.count(Reject::kMalformed);
+  std::map<Request::Place, Request> cited;
+  std::vector<const Request*> rivals;
+  for (const pb::Signed& envelope : grant.rivals()) {
+    auto rival = Request::read(envelope);
+    if (!rival || !rival->is_rival_of(*request, grant.hop()) || cited.contains(rival->place()) || !is_genuine(*rival)) {
+      return context_.counters.count(Reject::kBadSignature);
+    }
+    rivals.push_back(&cited.try_emplace(rival->place(), *rival).first->second);
+  }
+  lower(*held, grant.hop(), rivals);
+  held->is_answered = true;
+}
+
+void Grants::lower(Held& held, size_t hop, std::span<const Request* const> rivals) const {
+  const Route& route = held.request.route;
+  const double share =
+      share_of(held.request, rivals, routing::capacity_of(context_.topology, route[hop], route[hop + 1]));
+  if (share >= held.owed) return;
+  held.owed = share;
+  held.cause.set_hop(hop);
+  held.cause.clear_rivals();
+  for (const Request* rival : rivals) *held.cause.add_rivals() = rival->envelope;
+}
+
+// A rival about to expire is left out, as it could not be cited against a request from a clock that is ahead.
+void Grants::share_link(RouterId next) {
+  const MeshTime soon = context_.clock.mesh() + limits::kLifetime + hops(limits::kLongestReservedRoute);
+  std::map<Request::Place, const Request*> largest;
+  for (const auto& [route, reservation] : reservations_) {
+    for (const Held& held : reservation.held) {
+      if (reservation.next() != next || held.owed == 0 || held.request.until() <= soon) continue;
+      const Request*& rival = largest[held.request.place()];
+      if (!rival || rival->bytes_per_second < held.request.bytes_per_second) rival = &held.request;
+    }
+  }
+  std::vector<const Request*> rivals;
+  for (const auto& [place, rival] : largest) rivals.push_back(rival);
+  for (auto& [route, reservation] : reservations_) {
+    for (Held& held : reservation.held) {
+      if (reservation.next() == next && held.owed > 0) lower(held, reservation.position, rivals);
+    }
+  }
+}
+
+void Grants::poll() {
+  for (const RouterId next : std::exchange(to_share_, {})) share_link(next);
+  for (auto& [route, reservation] : reservations_) {
+    for (Held& held : reservation.held) tend(reservation, held);
+  }
+  if (!sweeps_.due(context_.clock.now())) return;
+  const MeshTime now = context_.clock.mesh();
+  verified_.erase_if([&](const auto& entry) { return is_over(entry.second, now); });
+  for (auto& [route, reservation] : reservations_) {
+    std::erase_if(reservation.held, [&](const Held& held) { return is_over(held.request.until(), now); });
+  }
+  std::erase_if(reservations_, [](const auto& entry) { return entry.second.held.empty(); });
+}
+
+// A cut waits longer, and silence less long, the further a router is from the ingress.
+void Grants::tend(Reservation& reservation, Held& held) {
+  const Instant now = context_.clock.now();
+  if (held.told ? held.owed < *held.told : held.owed == 0 || can_begin(reservation, held)) {
+    held.cuts.emplace_back(held.told ? now + hops(reservation.position) : now, held.owed);
+    held.told = held.owed;
+    tell(held, reservation.position);
+  }
+  for (; !held.cuts.empty() && held.cuts.front().first <= now; held.cuts.erase(held.cuts.begin())) {
+    held.admitted = held.cuts.front().second;
+  }
+}
+
+// Once the next router has answered, and there is room: at once, or when the cuts that it caused have been made.
+bool Grants::can_begin(const Reservation& reservation, const Held& held) const {
+  const Duration overdue = context_.clock.now() - held.heard - hops(limits::kLongestReservedRoute);
+  if (!held.is_answered) return overdue >= hops(held.request.route.size() - reservation.position);
+  double booked = held.owed;
+  for (const auto& [route, other] : reservations_) {
+    if (&other != &reservation && other.next() == reservation.next()) booked += other.rate_at(context_.clock.mesh());
+  }
+  const uint64_t capacity = routing::capacity_of(context_.topology, context_.self.id(), reservation.next());
+  return capacity == 0 || 8 * booked <= static_cast<double>(capacity) || overdue >= 0s;
+}
+
+void Grants::on_session_opened(RouterId neighbor) {
+  for (const auto& [route, reservation] : reservations_) {
+    for (const Held& held : reservation.held) {
+      if (reservation.next() == neighbor && held.owed > 0) pass_on(reservation, held);
+    }
+  }
+}
+
+void Grants::pass_on(const Reservation& reservation, const Held& held) {
+  pb::Control message;
+  *message.mutable_request() = held.request.envelope;
+  context_.links.send(reservation.next(), message);
+}
+
+void Grants::tell(const Held& held, size_t position) {
+  if (position == 0) return;
+  pb::Control message;
+  *message.mutable_grant() = held.cause;
+  message.mutable_grant()->mutable_request()->set_body(held.request.envelope.body());
+  context_.links.send(held.request.route[position - 1], message);
+}
+
+std::vector<const Grants::Held*> Grants::all() const {
+  std::vector<const Held*> all;
+  for (const auto& [route, reservation] : reservations_) {
+    const auto is_granted = [&](const Held& held) { return held.admitted > 0; };
+    const auto last = std::find_if(reservation.held.rbegin(), reservation.held.rend(), is_granted);
+    if (last != reservation.held.rend()) all.push_back(&*last);
+  }
+  return all;
+}
+
+}  // namespace tallymesh::steer
