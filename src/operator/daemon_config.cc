@@ -128,7 +128,7 @@ void read_settings(const Yaml& mapping, DaemonConfig& config) {
   config.offloads = mapping["offloads"].boolean_or(config.offloads);
   router.observe_only = mapping["observe_only"].boolean_or(router.observe_only);
   router.interval =
-      read_duration(mapping["interval_s"], 1s, router.interval, limits::kReportSpacing, limits::kLongestInterval);
+      read_duration(mapping["interval_s"], 1s, router.interval, limits::kReportSlack / 2, limits::kLongestInterval);
   router.dead_time = read_duration(mapping["dead_time_ms"], 1ms, router.dead_time, limits::kReceiptDelay, 2s);
   router.datagram_bytes =
       mapping["datagram_bytes"].integer_or(router.datagram_bytes, smallest_datagram(), kLargestDatagram);

@@ -157,7 +157,7 @@ TEST(ANeighbourThatWithholdsItsAnswer, DelaysNoOtherAndNotForLong) {
   run.wait(100ms);
   const std::string withheld = run.send_packet(route({"n1", "m2", "m3", "m4"}));
   const std::string answered = run.send_packet(route({"n1", "m2", "s2"}));
-  run.wait(limits::kGapAge);
+  run.wait(300ms);
   run.ask(withheld);
   run.ask(answered);
   run.wait(100ms);

@@ -8,7 +8,7 @@ local tallymesh = Proto("tallymesh", "Tallymesh")
 local PORT, GREETING, SEALED = 7475, 0x21, 0x22
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local NOTHING, FRAMES, CHUNK = 0, 1, 2
-local HAS_TIME, HAS_LAG, HAS_STRAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 4, 1, 2, 4 -- bit numbers
+local HAS_TIME, HAS_LAG, HAS_STRAY, HAS_DELAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 3, 4, 1, 2, 4 -- bit numbers
 local PACKET, REPORT = 1, 0
 local HAS_CARRIED, HAS_MARKED = 0, 5
 
@@ -54,7 +54,8 @@ field("congested", "bool", "Congestion mark", 16, nil, 0x8000)
 field("marked", "uint32", "Marked")
 field("stray", "uint32", "Stray")
 field("missing", "string", "Missing")
-field("late", "string", "Late")
+field("delay", "uint32", "Held up by (ms)")
+field("reordered", "bool", "Reordered", 8, nil, 64)
 field("forged", "string", "Forged")
 field("doubled", "string", "Doubled")
 field("note", "uint8", "Loss note from position")
@@ -171,10 +172,12 @@ local function show_report(frame, tree)
   local first = frame:show_varint(tree, "first")
   local count = frame:show_varint(tree, "count")
   local present, sets = frame:take(1):uint(), {}
-  for number, name in ipairs({"missing", "late", "forged", "doubled"}) do
+  tree:add(fields.reordered, frame:since(frame.at - 1))
+  for number, name in ipairs({"missing", "forged", "doubled"}) do
     if has(present, number - 1) then sets[name] = frame:show_set(tree, name, first) end
   end
   if has(present, HAS_STRAY) then frame:show_varint(tree, "stray") end
+  if has(present, HAS_DELAY) then frame:show_varint(tree, "delay") end
   if has(present, HAS_MARKED) then frame:show_varint(tree, "marked") end
   if sets.missing then frame:show(tree, "since", 4) end
   frame:show(tree, "tag", 8)

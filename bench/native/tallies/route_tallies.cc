@@ -62,7 +62,9 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally
       : nodes_(make_nodes(capacity_bps)),
         ingress_(nodes_[0]->context, *this, *this),
         egress_(nodes_.back()->context),
-        fullness_(const_cast<link::Health&>(nodes_[kMiddle + 1]->links.find(kRoute[kMiddle])->health()).fullness) {}
+        fullness_(const_cast<link::Health&>(nodes_[kMiddle + 1]->links.find(kRoute[kMiddle])->health()).fullness) {
+    egress_.set_sender([this](Bytes report) { send_back(Buffer(report.begin(), report.end())); });
+  }
 
   void carry(Bytes payload, Fate fate) override {
     frame_.clear();
@@ -81,7 +83,7 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally
   void advance(Duration now) override {
     clock_.advance(kStart + now);
     if (!polls_.due(clock_.now())) return;
-    egress_.poll([&](Bytes report) { send_back(Buffer(report.begin(), report.end())); });
+    egress_.poll();
     for ([[maybe_unused]] const auto& marker : ingress_.poll()) {
       costs.bytes += (kRouters - 1) * wire::packet_overhead(kRouters);
       carry({}, Fate::kArrives);
@@ -130,8 +132,7 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally
   }
   void on_outcomes(const Route&, std::span<const tally::Outcome>) override {}
   void on_report(const Route&, std::span<const wire::Note>) override {}
-  void on_silence(const Route&) override {}
-  void on_link_failure(const Route&, size_t) override {}
+  void on_disorder(const Route&, std::string_view) override {}
 
   Clock clock_{kStart, MeshTime(24h)};
   routing::Topology topology_;

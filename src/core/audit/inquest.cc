@@ -3,95 +3,46 @@
 #include <numeric>
 
 namespace tallymesh::audit {
-namespace {
 
-constexpr size_t kMostCases = 2048;
-constexpr size_t kMostVictims = 256;
-constexpr Duration kUnconfirmedMemory = 20s;
-constexpr Duration kConfirmedMemory = 24h;
-constexpr Duration kTraceSpacing = 200ms;  // on one route: the first answer usually makes the others needless
-constexpr size_t kTracesPerOccasion = 3;
-constexpr Duration kSurplusSpacing = limits::kOccasionSpacing / 2;
-constexpr size_t kMostToTrace = 8;
-constexpr Duration kFailureWindow = 15s;  // honest failures on the way to one egress are further apart
-
-}  // namespace
-
-std::vector<CustomerId> Inquest::Case::customers() const {
-  std::vector<CustomerId> all;
-  all.reserve(victims.size());
-  for (const auto& [customer, harm] : victims) all.push_back(customer);
-  return all;
+// A case that is forgotten begins again with its next damage.
+Inquest::Case& Inquest::case_of(const Route& route) {
+  if (cases_.size() >= limits::kMostCases && !cases_.contains(route)) {
+    const auto worth = [](const auto& entry) { return std::pair(entry.second.is_confirmed, entry.second.last_damage); };
+    cases_.erase(std::ranges::min_element(cases_, {}, worth));
+  }
+  Case& known = cases_[route];
+  known.last_damage = context_.clock.now();
+  return known;
 }
 
 void Inquest::on_damage(const Route& route, const tally::Damage& damage) {
-  if (cases_.size() >= kMostCases && !cases_.contains(route)) {
-    const auto by_worth = [](const auto& entry) {
-      return std::pair(entry.second.is_confirmed, entry.second.last_damage);
-    };
-    cases_.erase(std::ranges::min_element(cases_, {}, by_worth));
-  }
-  Case& known = cases_[route];
-  const Instant now = known.last_damage = context_.clock.now();
-  if (!damage.sender.is_copy &&
-      (known.victims.size() < kMostVictims || known.victims.contains(damage.sender.customer))) {
-    Harm& harm = known.victims.try_emplace(damage.sender.customer, Harm{.first = now}).first->second;
+  Case& known = case_of(route);
+  const Instant now = context_.clock.now();
+  const tally::Sender& sender = damage.sender;
+  if (!sender.is_copy && (known.victims.size() < limits::kMostVictims || known.victims.contains(sender.customer))) {
+    Harm& harm = known.victims.try_emplace(sender.customer, Harm{.first = now}).first->second;
     harm.packets[static_cast<size_t>(damage.kind)] += damage.count;
     harm.last = now;
-    harm.bucket = damage.sender.bucket;
+    harm.bucket = sender.bucket;
   }
-  known.saw_malice |= damage.kind != tally::Damage::Kind::kDropped;
-  if (const auto hop = accused_hop(route)) react(route, known, hop, "a link on it was accused");
-  if (damage.kind !=
-      tally::Damage::Kind::kDropped) {  // never happens between correct routers; the egress is asking where
-    react(route, known, std::nullopt, "packets came forged, altered or twice");
-  } else {
-    keep_for_tracing(known, damage);
-  }
+  const bool is_malice = damage.kind != tally::Damage::Kind::kDropped;
+  known.saw_malice |= is_malice;
+  // Another router's trace may have been quicker than our report.
+  const auto is_accused = [&](RouterId a, RouterId b) { return context_.ledger.excluded().is_accused(a, b); };
+  if (const auto hop = find_hop(route, is_accused)) react(route, known, hop, "a link on it was accused");
+  // The egress is asking where that happened.
+  if (is_malice) return react(route, known, std::nullopt, "packets came forged, altered or twice");
+  if (!known.to_trace || (known.to_trace->is_owned && !damage.is_owned)) known.to_trace = damage;
+  if (turn_of(known) <= now && missing_traces_.has_room(now)) trace(route, known);
 }
 
-// Only losses that will count as separate occasions at every router that may have to act, and the earliest of those.
-// More while excuses are being counted: colluders take turns to make them, and each link has its own count.
-void Inquest::keep_for_tracing(Case& known, const tally::Damage& damage) const {
-  Duration apart = limits::kOccasionSpacing + limits::kSpacingPerHop * context_.self.certificate.max_adjacent + 50ms;
-  if (known.is_confirmed && !known.is_proven) apart /= kTracesPerOccasion;
-  const auto is_close = [&](wire::StampTime other) {
-    return std::chrono::abs(wire::between(damage.time, other)) < apart;
-  };
-  if (std::ranges::any_of(known.traced, is_close)) return;
-  const auto close = std::ranges::find_if(known.to_trace, is_close, &tally::Damage::time);
-  if (close == known.to_trace.end()) {
-    if (known.to_trace.size() < kMostToTrace) known.to_trace.push_back(damage);
-  } else if (damage.sequence > close->sequence && age_of(*close) > context_.trace_age() - 1s) {
-    *close = damage;  // logs will hold it longer
-  }
-}
-
-Duration Inquest::age_of(const tally::Damage& damage) const {
-  const MeshTime now = context_.clock.mesh();
-  return now - wire::nearest(damage.time, now);
-}
-
-// The egress's own trace is often quicker than its report, so the verdict may come before the damage is known here.
-std::optional<size_t> Inquest::accused_hop(const Route& route) const {
-  return find_hop(route, [&](RouterId a, RouterId b) { return context_.ledger.excluded().is_accused(a, b); });
-}
-
-void Inquest::on_silence(const Route& route) {
-  if (const auto found = cases_.find(route); found != cases_.end()) {
-    react(route, found->second, std::nullopt, "the egress's reports stopped");
-  }
-}
-
-// A link that is down needs no excuse, and traffic goes round it, often through the same router. One that fails a
-// link after each strike is left only by remembering the failures. routing/flaps counts them by link, for every router;
-// here they count by egress, whichever links they were, and only if they cost us packets.
-void Inquest::on_link_failure(const Route& route, size_t hop) {
-  if (context_.links.strain().is_overloaded()) return;  // links then fail everywhere, and each detour costs a search
-  const Instant now = context_.clock.now();
-  Occasions& failures = failures_.try_emplace(route.back(), limits::kOccasionSpacing, kFailureWindow).first->second;
-  if (failures.any_since(now - limits::kOccasionSpacing) || failures.add(now) < limits::kOccasionsToAct) return;
-  listener_.on_suspicion(route, suspects_near(route, hop), "links on the way keep failing");
+void Inquest::on_disorder(const Route& route, std::string_view why) {
+  if (context_.links.strain().is_overloaded()) return;  // the slowness may be our own
+  Case& known = case_of(route);
+  if (!known.victims.empty()) return react(route, known, std::nullopt, why);
+  if (known.last_damage < known.next_reaction) return;
+  known.next_reaction = known.last_damage + limits::kCaseIdle;
+  listener_.on_suspicion(route, {}, why);
 }
 
 void Inquest::on_trouble(const Route& route, size_t hop, std::string_view why) {
@@ -106,21 +57,21 @@ void Inquest::on_trouble(const Route& route, size_t hop, std::string_view why) {
 
 // Another router's trace may have found what harmed our traffic.
 void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
-  if (exclusion.routers.size() > 2) return;
-  const RouterId a = exclusion.routers.front().id;
-  const RouterId b = exclusion.routers.back().id;
-  a == b ? examiner_.on_conviction(a) : examiner_.encourage(std::array{a, b});
+  Route routers;
+  for (const auto& party : exclusion.routers) routers.push_back(party.id);
+  routers.size() == 1 ? examiner_.on_conviction(routers[0]) : examiner_.encourage(routers);
   for (auto& [route, known] : cases_) {
-    if (context_.clock.now() - known.last_damage > kUnconfirmedMemory) continue;
-    for (size_t hop = 0; hop + 1 < route.size(); ++hop) {
-      if (a == b && route[hop] == a && hop > 0) known.is_confirmed = true;
-      if (link_between(route[hop], route[hop + 1]) == link_between(a, b)) react(route, known, hop, exclusion.detail);
-    }
+    if (context_.clock.now() - known.last_damage > limits::kCaseIdle) continue;
+    auto found = std::ranges::search(route, routers);
+    if (found.empty()) found = std::ranges::search(route, Route(routers.rbegin(), routers.rend()));
+    if (found.empty()) continue;
+    const size_t first = found.begin() - route.begin();
+    if (routers.size() > 1) react(route, known, first + (routers.size() - 2) / 2, exclusion.detail);
+    known.is_confirmed |= first > 0 && first + 1 < route.size();
   }
 }
 
 void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why) {
-  // An overload loses packets on every route, and would have every ingress examine every suspect.
   if (context_.links.strain().is_overloaded() && !known.saw_malice) return;
   const Instant now = context_.clock.now();
   // A mere excuse may be a fault's. Copies along the route itself settle that, before any are spent on suspects.
@@ -128,11 +79,12 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   const bool is_news = hop && (hop != known.located || is_proven != known.is_proven);
   if (known.victims.empty() || (now < known.next_reaction && !is_news)) return;
   known.is_confirmed = true;
-  known.next_reaction = now + kUnconfirmedMemory;
-  if (hop) known.located = hop;
-  if (hop) known.is_proven = is_proven;
+  known.next_reaction = now + limits::kCaseIdle;
+  if (hop) known.located = hop, known.is_proven = is_proven;
   std::vector<RouterId> suspects = hop ? suspects_near(route, *hop) : std::vector<RouterId>();
-  examiner_.examine(route, known.customers(), is_proven ? suspects : std::vector<RouterId>(), known.saw_malice);
+  std::vector<CustomerId> victims;
+  for (const auto& [customer, harm] : known.victims) victims.push_back(customer);
+  examiner_.examine(route, victims, is_proven ? suspects : std::vector<RouterId>(), known.saw_malice);
   listener_.on_suspicion(route, std::move(suspects), why);
 }
 
@@ -142,9 +94,6 @@ std::vector<RouterId> Inquest::suspects_near(const Route& route, size_t hop) con
   const size_t first = hop == 0 ? 0 : std::max(hop - std::min(hop, reach), size_t{1});
   return {route.begin() + first, route.begin() + std::min(hop + 2 + reach, route.size() - 1)};
 }
-
-// A route is never used again once it is accused or convicted. A lossy one may be, and may still hide a liar.
-bool Inquest::is_barred(const Route& route) const { return context_.ledger.excluded().bars(route); }
 
 // Even on a barred route: its ingress may be kept from hearing of that, by a second attacker.
 void Inquest::on_surplus(const wire::Packet& packet) {
@@ -158,48 +107,35 @@ void Inquest::on_surplus(const wire::Packet& packet) {
 
 void Inquest::poll() {
   const Instant now = context_.clock.now();
-  std::erase_if(surplus_asked_, [&](const auto& asked) { return now - asked.second > kSurplusSpacing; });
+  std::erase_if(surplus_asked_, [&](const auto& asked) { return now - asked.second > limits::kTraceSpacing; });
   std::erase_if(cases_, [&](const auto& entry) {
-    return now - entry.second.last_damage > (entry.second.is_confirmed ? kConfirmedMemory : kUnconfirmedMemory);
+    return now - entry.second.last_damage > (entry.second.is_confirmed ? limits::kCaseMemory : limits::kCaseIdle);
   });
-  // The route that has waited longest goes first. In an overload so many wait that an examination would never end.
-  const bool copies_first = context_.links.strain().is_overloaded();
-  while (missing_traces_.has_room(now)) {
-    const auto turn = [&](const auto& entry) {
-      const Case& known = entry.second;
-      if (known.to_trace.empty()) return Instant::max();
-      const bool is_urgent = copies_first && known.to_trace.front().sender.is_copy && known.next_trace <= now;
-      return is_urgent && examiner_.is_examining(entry.first.back()) ? Instant::min() : known.next_trace;
-    };
-    const auto next = std::ranges::min_element(cases_, {}, turn);
-    if (next == cases_.end() || turn(*next) > now) return;
+  // The route that has waited longest goes first.
+  while (!cases_.empty() && missing_traces_.has_room(now)) {
+    const auto next = std::ranges::min_element(cases_, {}, [&](const auto& entry) { return turn_of(entry.second); });
+    if (turn_of(next->second) > now) return;
     trace(next->first, next->second);
   }
 }
 
+// A drop that a queue owns up to waits until the next router can have seen the link full.
+Instant Inquest::turn_of(const Case& known) const {
+  if (!known.to_trace) return Instant::max();
+  const Instant stamped = context_.clock.instant_of(wire::nearest(known.to_trace->time, context_.clock.mesh()));
+  return known.to_trace->is_owned ? std::max(known.next_trace, stamped + limits::kReportSlack) : known.next_trace;
+}
+
 void Inquest::trace(const Route& route, Case& known) {
-  const auto oldest = std::ranges::min_element(known.to_trace, {}, &tally::Damage::sequence);
-  const tally::Damage damage = *oldest;
-  known.to_trace.erase(oldest);
-  if (is_barred(route) || age_of(damage) > context_.trace_age()) return;
-  if (known.traced.size() == kMostToTrace) known.traced.erase(known.traced.begin());
-  known.traced.push_back(damage.time);
-  known.next_trace = context_.clock.now() + kTraceSpacing;
-  missing_traces_.spend(limits::traces_worth(route.size()) *
-                        (context_.links.strain().is_overloaded() ? limits::kOverloadPatience : 1));
+  const tally::Damage damage = *std::exchange(known.to_trace, std::nullopt);
+  const Duration age = wire::between(damage.time, wire::stamp_time(context_.clock.mesh()));
+  // A route is never used again once it is barred. A lossy one may be, and may still hide a liar.
+  if (context_.ledger.excluded().bars(route) || age > context_.trace_age()) return;
+  known.next_trace = context_.clock.now() + limits::kTraceSpacing;
+  missing_traces_.spend(limits::traces_worth(route.size()));
   Buffer stamp;
   wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ecn_capable);
   tracer_.ask(pb::MISSING, stamp);
-  if (context_.links.strain().is_overloaded() || !is_young(route) || ++known.traces_while_young < 2) return;
-  examiner_.examine(route, known.customers(), {});
-  examiner_.keep_copying(route);
-}
-
-// No excuse is held against a link that has just come up. The victims may have left by the time that one would be, so
-// only copies can still show it.
-bool Inquest::is_young(const Route& route) const {
-  const Instant since = context_.clock.now() - limits::kSettling - context_.interval;
-  return any_hop(route, [&](RouterId a, RouterId b) { return !context_.is_steady_since(a, b, since); });
 }
 
 std::vector<std::tuple<Route, CustomerId, Inquest::Harm>> Inquest::worst_harm(size_t most) const {

@@ -27,29 +27,13 @@ class Inquest final : public tally::IngressTallies::Listener {
     Instant last{};
     tally::BucketId bucket = 0;
   };
-  struct Case {
-    std::map<CustomerId, Harm> victims;
-    bool is_confirmed = false;  // until then it may be nothing: packets that came late, or a report that was lost
-    bool is_proven = false;     // something on the route has been excluded
-    bool saw_malice = false;    // packets were forged, or our own trace found a contradiction
-    Instant last_damage{};
-    Instant next_trace{};
-    Instant next_reaction{};
-    std::vector<tally::Damage> to_trace;  // far enough apart to count as separate occasions
-    std::vector<wire::StampTime> traced;  // the last few
-    std::optional<size_t> located;        // the hop last reacted to
-    size_t traces_while_young = 0;
-
-    std::vector<CustomerId> customers() const;
-  };
 
   Inquest(tally::Context& context, Tracer& tracer, Listener& listener, Examiner& examiner)
       : context_(context), tracer_(tracer), listener_(listener), examiner_(examiner) {}
 
   // At the ingress.
   void on_damage(const Route& route, const tally::Damage& damage) override;
-  void on_silence(const Route& route) override;
-  void on_link_failure(const Route& route, size_t hop) override;
+  void on_disorder(const Route& route, std::string_view why) override;
   void on_trouble(const Route& route, size_t hop, std::string_view why);
   void on_excluded(const verdict::Exclusion& exclusion);
 
@@ -61,21 +45,29 @@ class Inquest final : public tally::IngressTallies::Listener {
   std::vector<std::tuple<Route, CustomerId, Harm>> worst_harm(size_t most) const;
 
  private:
+  struct Case {
+    std::map<CustomerId, Harm> victims;
+    bool is_confirmed = false;      // until then it may be nothing: a queue's drop that had no note
+    bool is_proven = false;         // something on the route has been excluded
+    bool saw_malice = false;        // packets were forged, or our own trace found a contradiction
+    std::optional<size_t> located;  // the hop last reacted to
+    Instant last_damage{};
+    Instant next_reaction{};
+    Instant next_trace{};
+    std::optional<tally::Damage> to_trace;
+  };
+
+  Case& case_of(const Route& route);
   void react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why);
   std::vector<RouterId> suspects_near(const Route& route, size_t hop) const;
-  void keep_for_tracing(Case& known, const tally::Damage& damage) const;
-  Duration age_of(const tally::Damage& damage) const;
+  Instant turn_of(const Case& known) const;
   void trace(const Route& route, Case& known);
-  std::optional<size_t> accused_hop(const Route& route) const;
-  bool is_young(const Route& route) const;
-  bool is_barred(const Route& route) const;
 
   tally::Context& context_;
   Tracer& tracer_;
   Listener& listener_;
   Examiner& examiner_;
   std::map<Route, Case> cases_;
-  std::map<RouterId, Occasions> failures_;  // by egress
   std::map<Route, Instant> surplus_asked_;
   Budget missing_traces_{limits::kTracesPerSecond, 2 * limits::kTracesPerSecond};
   Budget surplus_traces_{limits::kTracesPerSecond / 2, limits::kTracesPerSecond};

@@ -35,9 +35,12 @@ bool Ranges::contains(uint64_t number) const {
   return range != ranges_.end() && range->from <= number;
 }
 
-Ranges Ranges::within(uint64_t from, uint64_t to) const {
+Ranges Ranges::within(uint64_t from, uint64_t to, size_t most) const {
   Ranges part;
-  for (const Range& range : ranges_) part.add(std::max(from, range.from), std::min(to, range.to));
+  auto range = std::ranges::upper_bound(ranges_, from, {}, &Range::to);
+  for (; range != ranges_.end() && range->from < to && part.size() < most; ++range) {
+    part.add(std::max(from, range->from), std::min(to, range->to));
+  }
   return part;
 }
 

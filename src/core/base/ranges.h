@@ -22,7 +22,8 @@ class Ranges {
   void remove_below(uint64_t limit);
 
   bool contains(uint64_t number) const;
-  Ranges within(uint64_t from, uint64_t to) const;
+  // The first `most` ranges of those.
+  Ranges within(uint64_t from, uint64_t to, size_t most = SIZE_MAX) const;
 
   auto begin() const { return ranges_.begin(); }
   auto end() const { return ranges_.end(); }

@@ -17,7 +17,11 @@ Forwarder::Forwarder(audit::Auditor& auditor, steer::Steering& steering, const C
       customers_(customers),
       egresses_(std::move(egresses)),
       mtu_(mtu),
-      deliver_(std::move(deliver)) {}
+      deliver_(std::move(deliver)) {
+  auditor_.egress.set_sender([this](Bytes report) {
+    if (!context_.summaries_only) on_report(std::nullopt, report);
+  });
+}
 
 void Forwarder::on_customer_packet(Bytes packet) {
   ++counters_.packets_offered;
@@ -215,11 +219,9 @@ void Forwarder::poll() {
   reservations_.poll();
   grants_.poll();
   for (const Route& route : steering_.poll()) originate(route, {}, {.is_copy = true});
+  auditor_.egress.poll();
   if (context_.summaries_only) return;
-  auditor_.egress.poll([&](Bytes report) { on_report(std::nullopt, report); });
-  for (const auto& [route, traffic_class] : auditor_.ingress.poll()) {
-    originate(route, {}, {.is_copy = true, .traffic_class = traffic_class});
-  }
+  for (const auto& [route, sender] : auditor_.ingress.poll()) originate(route, {}, sender);
 }
 
 }  // namespace tallymesh::forward

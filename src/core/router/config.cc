@@ -42,8 +42,8 @@ std::string check_config(const RouterConfig& config) {
   if (config.datagram_bytes < smallest_datagram() || config.datagram_bytes > kLargestDatagram) {
     return fmt::format("datagrams must hold from {} to {} bytes", smallest_datagram(), kLargestDatagram);
   }
-  if (config.interval < limits::kReportSpacing || config.interval > limits::kLongestInterval) {
-    return fmt::format("the interval must be from {} to {} seconds", seconds(limits::kReportSpacing),
+  if (config.interval < limits::kReportSlack / 2 || config.interval > limits::kLongestInterval) {
+    return fmt::format("the interval must be from {} to {} seconds", seconds(limits::kReportSlack / 2),
                        seconds(limits::kLongestInterval));
   }
   if (config.dead_time < limits::kReceiptDelay || config.dead_time > 2s) {

@@ -1,25 +1,31 @@
 #include "tally/egress_tallies.h"
 
 namespace tallymesh::tally {
-namespace {
 
-constexpr size_t kMostRunsPerIngress = 256;
-constexpr size_t kMostGaps = 1 << 14;
-// A set is this many ranges or this many bits at most, which leaves room for the loss notes in the smallest datagram.
-constexpr size_t kMostRangesReported = 32;
-constexpr uint64_t kMostBitsReported = 1024;
-constexpr uint64_t kPacketsWorthAReport = 100;
-constexpr size_t kMostRangesKept = 1024;
-constexpr int kMostReportsAtOnce = 16;
-constexpr uint64_t kLeastHeavyLoss = 4;
-
-bool is_heavy(const Ranges& missing, uint64_t sent) {
-  uint64_t lost = 0;
-  for (const auto& range : missing) lost += range.to - range.from;
-  return lost >= kLeastHeavyLoss && static_cast<double>(lost) > limits::kHeavyLoss * static_cast<double>(sent);
+void Absent::add(uint32_t from, uint32_t to) {
+  const uint32_t oldest = to - std::min(to, limits::kMostOvertaken);
+  from = std::max(from, oldest);
+  forget_below(oldest);
+  if (words_.empty()) first_ = from - from % 64;
+  words_.resize((to - first_ + 63) / 64);
+  while (from < to) {
+    const uint32_t bits = std::min(to - from, 64 - from % 64);
+    words_[(from - first_) / 64] |= UINT64_MAX >> (64 - bits) << from % 64;
+    from += bits;
+  }
 }
 
-}  // namespace
+bool Absent::remove(uint32_t number) {
+  if (number < first_ || (number - first_) / 64 >= words_.size()) return false;
+  uint64_t& word = words_[(number - first_) / 64];
+  return std::exchange(word, word & ~(uint64_t{1} << number % 64)) >> number % 64 & 1;
+}
+
+void Absent::age() { forget_below(std::exchange(aged_, first_ + 64 * words_.size() - (words_.empty() ? 0 : 1))); }
+
+void Absent::forget_below(uint32_t number) {
+  for (; !words_.empty() && first_ + 64 <= number; first_ += 64) words_.pop_front();
+}
 
 EgressTallies::Run* EgressTallies::find(const wire::Stamp& stamp) {
   const auto found = index_.find(Key{stamp.route.ingress(), stamp.run});
@@ -28,7 +34,7 @@ EgressTallies::Run* EgressTallies::find(const wire::Stamp& stamp) {
 
 EgressTallies::Run* EgressTallies::open(const wire::Stamp& stamp) {
   size_t& count = runs_by_ingress_[stamp.route.ingress()];
-  if (count == kMostRunsPerIngress) return nullptr;
+  if (count == limits::kRunsPerIngress) return nullptr;
   ++count;
   index_[Key{stamp.route.ingress(), stamp.run}] = runs_.size();
   const auto unknown = wire::stamp_time(context_.clock.mesh() - context_.trace_age());
@@ -41,117 +47,101 @@ bool EgressTallies::on_packet(const wire::Packet& packet, Duration age, bool is_
   if (!found) found = open(stamp);
   if (!found) return true;
   Run& run = *found;
-  const Instant now = context_.clock.now();
-  if (stamp.sequence < run.next && !run.absent.remove(stamp.sequence)) {
-    blemish(run, run.blemishes.doubled, stamp.sequence);
+  run.last_heard = context_.clock.now();
+  run.blemishes.marked += is_marked;
+  run.reports.spend(-1.0 / limits::kPacketsPerEarlyReport);
+  if (stamp.sequence < run.next) {
+    const bool is_new = on_overtaken(run, stamp.sequence);
+    report_early(run);
+    return is_new;
+  }
+  if (run.next == run.reported) run.first_stamp = stamp.time;
+  if (stamp.sequence > run.next) on_gap(run, stamp.sequence);
+  run.next = stamp.sequence + 1;
+  weigh_delay(run, age, wire::between(std::exchange(run.last_stamp, stamp.time), stamp.time));
+  const bool is_due =
+      packet.payload.empty() || run.blemishes.missing.size() == limits::kReportRanges ||
+      wire::are_worth_a_report(run.next - run.reported, wire::between(run.first_stamp, stamp.time), context_.interval);
+  is_due ? report(run) : report_early(run);
+  return true;
+}
+
+bool EgressTallies::on_overtaken(Run& run, uint32_t sequence) {
+  if (!run.absent || !run.absent->remove(sequence)) {
+    name(run, run.blemishes.doubled, sequence);
     return false;
   }
-  if (run.next == run.reported) run.unreported_since = now;
-  if (stamp.sequence > run.next && run.gaps.size() < kMostGaps) {
-    run.gaps.push_back({run.next, stamp.sequence, now, run.last_stamp});
-    run.absent.add(run.next, stamp.sequence);
-  }
-  if (stamp.sequence >= run.next) {
-    run.next = uint64_t{stamp.sequence} + 1;
-    run.last_stamp = stamp.time;
-  }
-  if (age > limits::kLate && stamp.sequence >= run.reported) blemish(run, run.blemishes.late, stamp.sequence);
-  run.blemishes.marked += is_marked;
-  run.is_asked |= packet.payload.empty();
+  run.blemishes.reordered = true;  // it stays among the missing, which tells the ingress whose it was
   return true;
+}
+
+void EgressTallies::on_gap(Run& run, uint32_t until) {
+  if (run.blemishes.missing.empty()) run.blemishes.since = run.last_stamp;
+  run.blemishes.missing.add(run.next, until);
+  if (!run.absent) run.absent = std::make_unique<Absent>();
+  run.absent->add(run.next, until);
+}
+
+// Against the run's quickest packets, so that the clocks' difference cancels. One repair or stall slows a run for a
+// moment, so only what lasts is reported. The measure creeps upward, as the clocks may drift apart.
+void EgressTallies::weigh_delay(Run& run, Duration age, Duration since_last) {
+  const Duration step = std::clamp<Duration>(since_last, 0s, limits::kSlow);
+  run.least_age = std::min({run.least_age + step / 1000, age, limits::kLate - limits::kSlow});
+  const Duration delay = age - run.least_age;
+  if (delay <= limits::kSlow) {
+    run.slow_for = std::max<Duration>(run.slow_for - step / limits::kSlowOneIn, 0s);
+    return;
+  }
+  run.slow_by =
+      run.slow_for == 0s ? delay : run.slow_by + (delay - run.slow_by) * step.count() / limits::kSlowTime.count();
+  run.slow_for += step;
+  if (run.slow_for < limits::kSlowTime) return;
+  run.slow_for = 0s;
+  run.blemishes.delay = run.slow_by;
 }
 
 void EgressTallies::on_forged(const wire::Stamp& stamp) {
   Run* run = find(stamp);
   // Anyone can name a run, but only a router on its route can deliver by that route.
-  if (run && run->route == stamp.route.copy()) blemish(*run, run->blemishes.forged, stamp.sequence);
+  if (!run || run->route != stamp.route.copy()) return;
+  name(*run, run->blemishes.forged, stamp.sequence);
+  if (run->blemishes.stray > 0) report_early(*run);  // else the next packet shows whether the real one is missing
 }
 
-void EgressTallies::blemish(Run& run, Ranges& set, uint64_t sequence) {
-  if (sequence >= run.reported && sequence < run.next + limits::kReportPackets && set.size() < kMostRangesKept) {
+void EgressTallies::name(Run& run, Ranges& set, uint32_t sequence) {
+  if (sequence >= run.reported && sequence < run.next + limits::kReportPackets && set.size() < limits::kReportRanges) {
     set.add(sequence);
-  } else if (&set != &run.blemishes.late && run.blemishes.stray < UINT32_MAX) {
-    ++run.blemishes.stray;
+  } else {
+    run.blemishes.stray += run.blemishes.stray < UINT32_MAX;
   }
 }
 
-void EgressTallies::poll(const std::function<void(Bytes)>& send) {
+// A first blemish is reported at once. A run that keeps having them must earn its reports, or they would outweigh it.
+void EgressTallies::report_early(Run& run) {
+  if (!run.blemishes.empty() && run.reports.take(context_.clock.now())) report(run);
+}
+
+void EgressTallies::report(Run& run) {
+  wire::Blemishes told = std::exchange(run.blemishes, {});
+  // A forgery may bear a number that the run has not reached.
+  const Ranges forged = told.forged.within(run.reported, run.next);
+  told.stray += forged != std::exchange(told.forged, forged) && told.stray == 0;
+  const uint32_t first = std::exchange(run.reported, run.next);
+  if (const wire::PairKey* key = context_.keys.key_for(run.route.front())) {
+    send_(wire::Report::write(run.route, run.id, first, run.next - first, told, *key));
+  }
+}
+
+void EgressTallies::poll() {
   const Instant now = context_.clock.now();
+  if (!sweeps_.due(now)) return;
+  const bool is_ageing = ageing_.due(now);
   for (size_t index = 0; index < runs_.size(); ++index) {
     Run& run = runs_[index];
-    if (now - run.last_report < limits::kReportSpacing) continue;
-    if (run.next == run.reported && run.blemishes.stray == 0) {
-      if (now - run.last_report > 2 * limits::kRunIdle) close(index--);
-      continue;
-    }
-    const uint64_t until = reportable(run);
-    if (!is_due(run, until)) continue;
-    for (int sent = 0; sent == 0 || (sent < kMostReportsAtOnce && run.reported < until); ++sent) {
-      if (const Buffer frame = report(run, until); !frame.empty()) send(frame);
-    }
-    forget_old_gaps(run);
+    report_early(run);
+    if (is_ageing && run.absent) run.absent->age();
+    if (now - run.last_heard > 2 * limits::kRunIdle) close(index--);
   }
-}
-
-// Up to the first gap that repair may still fill.
-uint64_t EgressTallies::reportable(const Run& run) const {
-  for (const Gap& gap : run.gaps) {
-    if (context_.clock.now() - gap.noticed >= limits::kGapAge) continue;
-    const auto open = std::ranges::upper_bound(run.absent, gap.from, {}, &Ranges::Range::to);
-    return open == run.absent.end() ? run.next : std::max({run.reported, open->from, gap.from});
-  }
-  return run.next;
-}
-
-// A first loss is reported at once. A thin route that keeps losing waits, or its reports would outweigh its packets;
-// but not if it is losing heavily, as its ingress is looking for room.
-bool EgressTallies::is_due(Run& run, uint64_t until) const {
-  const Instant now = context_.clock.now();
-  if (run.blemishes.stray > 0) return true;
-  if (until == run.reported) return false;
-  if (run.is_asked || run.next - run.reported >= limits::kReportPackets ||
-      now - run.unreported_since >= context_.interval) {
-    return true;
-  }
-  const auto reaches = [&](const Ranges* set) { return !set->empty() && !set->within(run.reported, until).empty(); };
-  if (!reaches(&run.absent) && std::ranges::none_of(run.blemishes.sets(), reaches)) return false;
-  const uint64_t packets = until - run.reported;
-  const Ranges missing = run.absent.within(run.reported, until);
-  if (packets >= kPacketsWorthAReport && wire::is_light(missing, packets)) return true;
-  if (is_heavy(missing, packets) && now - run.last_report >= 2 * limits::kReportSpacing) return true;
-  return run.early_reports.take(now);
-}
-
-Buffer EgressTallies::report(Run& run, uint64_t until) {
-  wire::Blemishes told = run.blemishes;
-  told.since = run.last_stamp;
-  told.missing = run.absent.within(run.reported, until);
-  for (const Ranges* set : told.sets()) {
-    if (set->size() <= kMostRangesReported) continue;
-    until = std::min(until, std::max((*set)[kMostRangesReported].from, run.reported + kMostBitsReported));
-  }
-  for (Ranges* set : told.sets()) *set = set->within(run.reported, until);
-  for (Ranges* set : run.blemishes.sets()) set->remove_below(until);
-  run.blemishes.stray = run.blemishes.marked = 0;
-  if (!told.missing.empty()) {
-    const auto gap = std::ranges::upper_bound(run.gaps, told.missing[0].from, {}, &Gap::to);
-    if (gap != run.gaps.end()) told.since = gap->since;
-  }
-  const uint64_t first = std::exchange(run.reported, until);
-  run.is_asked &= until < run.next;
-  run.last_report = context_.clock.now();
-  if (until > first) run.unreported_since = std::max(run.unreported_since, run.last_report - limits::kGapAge);
-  const wire::PairKey* key = context_.keys.key_for(run.route.front());
-  return key ? wire::Report::write(run.route, run.id, first, until - first, told, *key) : Buffer();
-}
-
-void EgressTallies::forget_old_gaps(Run& run) const {
-  const auto young = std::ranges::find_if(run.gaps, [&](const Gap& gap) {
-    return gap.to > run.reported || context_.clock.now() - gap.noticed < 2 * limits::kLifetime;
-  });
-  if (young == run.gaps.begin()) return;
-  run.absent.remove_below(std::prev(young)->to);
-  run.gaps.erase(run.gaps.begin(), young);
 }
 
 void EgressTallies::close(size_t index) {

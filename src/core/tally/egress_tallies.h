@@ -1,6 +1,11 @@
-// The egress's half of each tally: which sequence numbers have come intact by each route.
+// The egress's half of each tally. Links and queues keep a run in order, so a gap is a loss the moment that it is seen,
+// and a packet that fills one has been tampered with.
+//
+// Nothing here can fill up and call a packet arrived: the list of gaps is sent off when it is long, and a packet of a
+// run that finds no room is in no report.
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "base/hash_map.h"
@@ -9,52 +14,71 @@
 
 namespace tallymesh::tally {
 
-class EgressTallies {
+// Which numbers of a run have not come, for as long as their packets could still be on their way.
+class Absent {
  public:
-  explicit EgressTallies(Context& context) : context_(context) {}
-
-  // For a packet with a good seal. False if it has come before.
-  bool on_packet(const wire::Packet& packet, Duration age, bool is_marked = false);
-  void on_forged(const wire::Stamp& stamp);
-
-  void poll(const std::function<void(Bytes report)>& send);
+  void add(uint32_t from, uint32_t to);
+  // False if the number has come before, or is forgotten.
+  bool remove(uint32_t number);
+  // Forgets those that were already here at the last call.
+  void age();
 
  private:
-  struct Gap {
-    uint64_t from;
-    uint64_t to;
-    Instant noticed;
-    wire::StampTime since;
-  };
+  void forget_below(uint32_t number);
+
+  uint32_t first_ = 0;
+  uint32_t aged_ = 0;
+  std::deque<uint64_t> words_;  // a bit for each number from first_, which is a multiple of 64
+};
+
+class EgressTallies {
+ public:
+  using Send = std::function<void(Bytes report)>;
+  explicit EgressTallies(Context& context) : context_(context) {}
+
+  // Reports leave during any of the calls below.
+  void set_sender(Send send) { send_ = std::move(send); }
+
+  // For a packet with a good tag. False if it has come before.
+  bool on_packet(const wire::Packet& packet, Duration age, bool is_marked = false);
+  void on_forged(const wire::Stamp& stamp);
+  void poll();
+
+ private:
   struct Run {
-    uint64_t reported = 0;  // all numbers below
-    uint64_t next = 0;
+    uint32_t reported = 0;  // all numbers below
+    uint32_t next = 0;
+    wire::StampTime first_stamp{};  // of those not reported
     wire::StampTime last_stamp{};
-    bool is_asked = false;
-    Instant unreported_since{};
-    Instant last_report{};
+    Instant last_heard{};
+    Duration least_age = limits::kLate - limits::kSlow;
+    Duration slow_for{};
+    Duration slow_by{};
+    Budget reports{limits::kEarlyReportsPerSecond, limits::kEarlyReports};
+    wire::Blemishes blemishes;
     wire::RunId id{};
     Route route;
-    std::vector<Gap> gaps;  // as they opened, until their packets have expired
-    Ranges absent;
-    wire::Blemishes blemishes;  // but for the missing, which are in `absent`
-    Budget early_reports{0.2, 2};
+    std::unique_ptr<Absent> absent;  // null until the first gap
   };
   using Key = std::pair<RouterId, wire::RunId>;
 
   Run* find(const wire::Stamp& stamp);
   Run* open(const wire::Stamp& stamp);
-  static void blemish(Run& run, Ranges& set, uint64_t sequence);
-  uint64_t reportable(const Run& run) const;
-  bool is_due(Run& run, uint64_t until) const;
-  Buffer report(Run& run, uint64_t until);
-  void forget_old_gaps(Run& run) const;
+  static bool on_overtaken(Run& run, uint32_t sequence);
+  static void on_gap(Run& run, uint32_t until);
+  static void weigh_delay(Run& run, Duration age, Duration since_last);
+  static void name(Run& run, Ranges& set, uint32_t sequence);
+  void report_early(Run& run);
+  void report(Run& run);
   void close(size_t index);
 
   Context& context_;
+  Send send_;
   std::vector<Run> runs_;  // a vector, so that reports leave in the same order in every simulation
   HashMap<Key, size_t> index_;
   HashMap<RouterId, size_t> runs_by_ingress_;
+  Ticker sweeps_{limits::kReportSlack / 2};
+  Ticker ageing_{2 * limits::kLifetime};
 };
 
 }  // namespace tallymesh::tally

@@ -1,6 +1,6 @@
 #include "tally/ingress_tallies.h"
 
-#include <cmath>
+#include <bitset>
 
 #include "routing/paths.h"
 
@@ -35,10 +35,10 @@ void IngressTallies::stamp(Buffer& frame, const Route& route, Sender sender) {
   const wire::StampTime time = wire::stamp_time(context_.clock.mesh());
   wire::Stamp::put(frame, route, run.id, run.next(), time, sender.ecn_capable);
   run.last_sent = context_.clock.now();
-  if (run.pending.empty()) run.check_at = run.last_sent + limits::kReportSlack;
+  if (!sender.is_copy) run.last_real = run.last_sent;
   run.pending.push_back({time, sender.flow, sender.customer, sender.bucket, sender.is_copy, sender.ecn_capable, false});
   ++run.totals.sent;
-  run.totals.copies = sender.is_copy;
+  run.totals.copies = run.last_sent - run.last_real > context_.trace_age();
 }
 
 void IngressTallies::on_report(const wire::Report& report) {
@@ -47,43 +47,42 @@ void IngressTallies::on_report(const wire::Report& report) {
   const wire::PairKey* key = context_.keys.key_for(report.route.egress());
   if (!key || !report.is_tagged_by(*key)) return context_.counters.count(Reject::kBadTag);
   Run& run = *found;
+  const wire::Blemishes& blemishes = report.blemishes;
   auto notes = report.notes([&](RouterId writer) { return context_.keys.key_for(writer); });
-  if (!report.blemishes.empty()) report_surplus(run, report);
-  // Full queues make packets late without anyone being at fault, and so does an overload.
-  const auto can_fill = [&](RouterId a, RouterId b) { return routing::capacity_of(context_.topology, a, b) > 0; };
-  run.may_queue = std::ranges::any_of(
-      notes, [](const wire::Note& note) { return note.carried > 0s || !note.dropped.empty() || note.load > 1; });
-  const bool is_congested = !report.blemishes.late.empty() && ((run.may_queue && any_hop(run.route, can_fill)) ||
-                                                               context_.links.strain().is_overloaded());
-  run.was_sound = report.blemishes.late.empty() && wire::is_light(report.blemishes.missing, report.count);
-  run.patience = is_congested ? limits::kLifetime : 0s;
+  if (!blemishes.empty()) weigh_surplus(run, report);
   const uint64_t until = std::min<uint64_t>(uint64_t{report.first} + report.count, run.next());
-  discard_unvouched(run, notes);
-  uint32_t marked = report.blemishes.marked;  // which ones does not matter
   const bool is_new = until > std::max(report.first, run.first);
+  const Ranges unvouched = take_unvouched(run, notes);
+  uint32_t marked = blemishes.marked;  // which ones does not matter
   for (uint32_t sequence = std::max(report.first, run.first); sequence < until; ++sequence) {
-    Sent& sent = run.pending[sequence - run.first];
-    if (sent.settled) continue;
-    if (!report.blemishes.missing.empty() && report.blemishes.missing.contains(sequence)) {
-      settle_missing(run, sequence, &report, notes);
-    } else if (!report.blemishes.late.empty() && report.blemishes.late.contains(sequence) && !is_congested) {
-      settle_missing(run, sequence, nullptr, {});
-    } else {
+    if (run[sequence].settled) continue;
+    if (blemishes.missing.empty() || !blemishes.missing.contains(sequence)) {
       ++run.totals.arrived;
-      const bool is_marked = sent.ecn_capable && marked > 0;
+      const bool is_marked = run[sequence].ecn_capable && marked > 0;
       marked -= is_marked;
-      settle(run, sent, is_marked ? Fate::kMarked : Fate::kArrived);
+      settle(run, sequence, is_marked ? Fate::kMarked : Fate::kArrived);
+      continue;
+    }
+    const bool is_altered = blemishes.forged.contains(sequence);
+    const auto note =
+        std::ranges::find_if(notes, [&](const wire::Note& one) { return one.dropped.contains(sequence); });
+    if (note == notes.end() || is_altered) {
+      settle_missing(run, sequence, is_altered, unvouched.contains(sequence));
+    } else {
+      ++run.totals.noted;
+      settle(run, sequence, Fate::kCongestion, note->position);
     }
   }
   finish_settling(run);
+  weigh_order(run, blemishes, notes);
   if (is_new) observer_.on_report(run.route, notes);
 }
 
-void IngressTallies::report_surplus(const Run& run, const wire::Report& report) {
+void IngressTallies::weigh_surplus(Run& run, const wire::Report& report) {
   const auto each_pending = [&](const Ranges& set, auto visit) {
     for (const auto& range : set.within(run.first, run.next())) {
-      for (uint64_t sequence = range.from; sequence < range.to; ++sequence) {
-        if (!run.pending[sequence - run.first].settled) visit(sequence);
+      for (uint32_t sequence = range.from; sequence < range.to; ++sequence) {
+        if (!run[sequence].settled) visit(sequence);
       }
     }
   };
@@ -92,15 +91,27 @@ void IngressTallies::report_surplus(const Run& run, const wire::Report& report) 
   each_pending(blemishes.forged, [&](uint32_t sequence) {
     if (!blemishes.missing.contains(sequence)) damage(run, sequence, Damage::Kind::kInvented);
   });
-  // A report that settles nothing new may be a replay.
-  if (blemishes.stray > 0 && report.first >= run.first && report.first < run.next()) {
-    damage(run, report.first, Damage::Kind::kInvented, blemishes.stray);
-  }
+  if (blemishes.stray == 0) return;
+  run.pending.empty() ? disorder(run, "packets came forged or twice")
+                      : damage(run, run.first, Damage::Kind::kInvented, blemishes.stray);
+}
+
+// Each link that says it is busy may have kept the packets waiting. A liar can say so of its own link only.
+void IngressTallies::weigh_order(const Run& run, const wire::Blemishes& blemishes, std::span<const wire::Note> notes) {
+  if (blemishes.reordered) return disorder(run, "packets came out of order");
+  const auto is_busy = [&](const wire::Note& note) {
+    return (note.load > 0 || !note.dropped.empty()) && note.position + 1U < run.route.size() &&
+           routing::capacity_of(context_.topology, run.route[note.position], run.route[note.position + 1]) > 0;
+  };
+  std::bitset<wire::kMaxRoute> busy;
+  for (const wire::Note& note : notes) busy[note.position] = is_busy(note);
+  if (blemishes.delay > limits::kSlow + 2 * limits::kQueueTime * busy.count()) disorder(run, "packets were held up");
 }
 
 // A queue that drops has kept its link busy for kQueueTime, so the more moments a note names, the more bytes the far
 // end must have seen. No correct queue drops a reserved packet.
-void IngressTallies::discard_unvouched(const Run& run, std::span<wire::Note> notes) const {
+Ranges IngressTallies::take_unvouched(const Run& run, std::span<wire::Note> notes) const {
+  Ranges unvouched;
   for (wire::Note& note : notes) {
     Duration busy{};
     std::optional<wire::StampTime> last;
@@ -115,40 +126,37 @@ void IngressTallies::discard_unvouched(const Run& run, std::span<wire::Note> not
     const bool is_vouched =
         far_end != notes.end() && far_end->carried >= std::min<Duration>(busy / 2, 2s) &&
         routing::capacity_of(context_.topology, run.route[note.position], run.route[far_end->position]) > 0;
-    if (!is_vouched || wire::class_of(run.id) == wire::Class::kReserved) note.dropped = {};
+    if (is_vouched && wire::class_of(run.id) != wire::Class::kReserved) continue;
+    for (const auto& range : std::exchange(note.dropped, {})) unvouched.add(range.from, range.to);
   }
+  return unvouched;
 }
 
-void IngressTallies::settle_missing(Run& run, uint32_t sequence, const wire::Report* report,
-                                    std::span<const wire::Note> notes) {
-  Sent& sent = run.pending[sequence - run.first];
-  const bool altered = report && report->blemishes.forged.contains(sequence);
-  const auto note = std::ranges::find_if(notes, [&](const wire::Note& one) { return one.dropped.contains(sequence); });
-  if (note != notes.end() && !altered) {
+void IngressTallies::settle_missing(Run& run, uint32_t sequence, bool is_altered, bool is_owned) {
+  // On a route that has been found to hold a liar, a failed link explains nothing.
+  if (!is_altered && was_broken(run.route, run[sequence]) && !context_.ledger.excluded().bars(run.route)) {
     ++run.totals.noted;
-    return settle(run, sent, Fate::kCongestion, note->position);
-  }
-  // On a route that has been found to hold a liar, a failed link explains nothing: it may have taken the report.
-  if (broken_hop(run.route, sent_at(sent)) && !altered && !context_.ledger.excluded().bars(run.route)) {
-    ++run.totals.noted;
-    return settle(run, sent, std::nullopt);
+    return settle(run, sequence, std::nullopt);
   }
   ++run.totals.unexplained;
-  damage(run, sequence, altered ? Damage::Kind::kAltered : Damage::Kind::kDropped);
-  settle(run, sent, Fate::kLost);
+  damage(run, sequence, is_altered ? Damage::Kind::kAltered : Damage::Kind::kDropped, 1, is_owned);
+  settle(run, sequence, Fate::kLost);
 }
 
-void IngressTallies::settle(Run& run, Sent& sent, std::optional<Fate> fate, uint8_t dropped_at) {
+void IngressTallies::settle(Run& run, uint32_t sequence, std::optional<Fate> fate, uint8_t dropped_at) {
+  Sent& sent = run[sequence];
   sent.settled = true;
   if (fate && !sent.is_copy) outcomes_.push_back({sent.customer, sent.bucket, *fate, dropped_at, sent.flow, sent.time});
-  run.check_at = {};
 }
 
-void IngressTallies::damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count) {
-  const Sent& sent = run.pending[sequence - run.first];
-  listener_.on_damage(
-      run.route,
-      {kind, {sent.customer, sent.bucket, sent.is_copy, sent.ecn_capable}, run.id, sequence, sent.time, count});
+void IngressTallies::damage(Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count, bool is_owned) {
+  const Sent& sent = run[sequence];
+  const Sender sender{sent.customer, sent.bucket, sent.is_copy, sent.ecn_capable, wire::class_of(run.id), sent.flow};
+  listener_.on_damage(run.route, {kind, sender, run.id, sequence, sent.time, count, is_owned});
+}
+
+void IngressTallies::disorder(const Run& run, std::string_view why) {
+  if (!run.totals.copies) listener_.on_disorder(run.route, why);
 }
 
 void IngressTallies::finish_settling(Run& run) {
@@ -160,88 +168,70 @@ void IngressTallies::finish_settling(Run& run) {
   outcomes_.clear();
 }
 
-std::vector<std::pair<Route, wire::Class>> IngressTallies::poll() {
+// The egress cannot see a gap at the end of a run, so an overdue report is demanded with a marker. Runs that are too
+// thin to be owed one share a few markers, the one with most at stake first: their cost does not grow with the mesh.
+std::vector<std::pair<Route, Sender>> IngressTallies::poll() {
   const Instant now = context_.clock.now();
-  notice_breaks();
-  std::vector<std::pair<Route, wire::Class>> markers;
+  const bool has_thin_marker = thin_markers_.due(now);
+  std::vector<std::pair<Route, Sender>> markers;
+  std::optional<size_t> thickest;
   for (size_t index = 0; index < runs_.size(); ++index) {
     Run& run = runs_[index];
-    if (now < run.check_at) continue;
-    if (!run.pending.empty()) {
-      if (needs_marker(run)) markers.emplace_back(run.route, wire::class_of(run.id));
-    } else {
-      run.check_at = run.last_sent + limits::kRunIdle;
-      if (now >= run.check_at) close(index--);
+    if (now < run.check_at && !has_thin_marker) continue;
+    run.check_at = now + limits::kReportSlack / 4;
+    if (run.marker) {
+      if (now >= run.marker->sent + limits::kMarkerWait) give_up(run, run.marker->sequence);
+    } else if (now - run.last_sent > limits::kRunIdle) {
+      close(index--);
+    } else if (const auto overdue = overdue_in(run)) {
+      // Something may be swallowing all its packets, and a trace does no harm.
+      if (!run[*overdue].settled && !was_broken(run.route, run[*overdue]))
+        damage(run, *overdue, Damage::Kind::kDropped, 0);
+      markers.push_back(mark(run));
+    } else if (has_thin_marker && !run.pending.empty() && age_of(run.pending.front()) > context_.interval) {
+      if (!thickest || run.pending.size() > runs_[*thickest].pending.size()) thickest = index;
     }
   }
+  if (thickest) markers.push_back(mark(runs_[*thickest]));
   return markers;
 }
 
-// At once: the report on what was lost cannot come back over a link that is down.
-void IngressTallies::notice_breaks() {
-  const Instant since = std::exchange(seen_at_, context_.clock.now());
-  if (std::exchange(seen_revision_, context_.topology.revision()) == context_.topology.revision()) return;
-  const auto has_failed = [&](RouterId a, RouterId b) {
-    const routing::Edge* link = context_.topology.edge(a, b);
-    return link && !link->up && link->changed > since;
-  };
-  for (const Run& run : runs_) {
-    if (run.pending.empty() || run.totals.copies || run.last_sent < since - limits::kLifetime) continue;
-    if (const auto hop = find_hop(run.route, has_failed)) listener_.on_link_failure(run.route, *hop);
-  }
+// The newest packet that has had time to draw a report, if one should have.
+std::optional<uint32_t> IngressTallies::overdue_in(const Run& run) const {
+  if (run.pending.size() < limits::kThinRun) return std::nullopt;
+  const auto is_old = [&](const Sent& sent) { return age_of(sent) > limits::kReportSlack; };
+  const size_t old = std::ranges::partition_point(run.pending, is_old) - run.pending.begin();
+  if (old == 0) return std::nullopt;
+  const Duration span = wire::between(run.pending.front().time, run.pending[old - 1].time);
+  return wire::are_worth_a_report(old, span, context_.interval) ? std::optional(run.first + old - 1) : std::nullopt;
 }
 
-// The egress cannot see a gap at the end of a run, so overdue packets are first followed by a marker.
-bool IngressTallies::needs_marker(Run& run) {
-  const Instant now = context_.clock.now();
-  if (run.marker) {
-    if (now >= run.marker->sent + limits::kMarkerWait + run.patience) give_up(run, run.marker->sequence);
-    return false;
-  }
-  Instant expected = sent_at(run.pending.front()) + context_.interval;
-  if (run.pending.size() > limits::kReportPackets) {
-    expected = std::min(expected, sent_at(run.pending[limits::kReportPackets]));
-  }
-  expected += run.patience / 2;
-  run.check_at = std::min(expected, now) + limits::kReportSlack;
-  if (now < expected + limits::kReportSlack) return false;
-  run.marker = {run.next(), now};
-  if (std::exchange(run.was_sound, false)) trace_overdue(run);
-  const bool can_fill = std::isfinite(routing::narrowest(context_.topology, run.route));
-  if (run.may_queue && can_fill) run.patience = std::max(run.patience, limits::kLifetime / 2);
-  return true;
+std::pair<Route, Sender> IngressTallies::mark(Run& run) {
+  run.marker = {run.next(), context_.clock.now()};
+  return {run.route, {.is_copy = true, .traffic_class = wire::class_of(run.id)}};
 }
 
-// Many overdue packets cannot be the last few of a run: something may be swallowing them all, and a trace does no harm.
-void IngressTallies::trace_overdue(const Run& run) {
-  if (run.pending.size() <= limits::kReportPackets / 8 || broken_hop(run.route, sent_at(run.pending.front()))) return;
-  const Instant now = context_.clock.now();
-  const auto old_enough = [&](const Sent& sent) { return now - sent_at(sent) >= limits::kReportSlack; };
-  const size_t old = std::ranges::partition_point(run.pending, old_enough) - run.pending.begin();
-  if (old > 0 && !run.pending[old - 1].settled) damage(run, run.first + old - 1, Damage::Kind::kDropped, 0);
-}
-
+// Either the marker drew no report, or an earlier report was lost.
 void IngressTallies::give_up(Run& run, uint32_t through) {
-  const bool marker_answered = through < run.next() && run.pending[through - run.first].settled;
-  const bool is_barred = context_.ledger.excluded().bars(run.route);  // then the last packets were refused
-  const bool is_silent = !marker_answered && !is_barred && !broken_hop(run.route, sent_at(run.pending.front()));
-  for (uint32_t sequence = run.first; sequence < std::min(through + 1, run.next()); ++sequence) {
-    Sent& sent = run.pending[sequence - run.first];
-    if (sent.settled) continue;
-    run.totals.noted += is_barred;
-    is_barred ? settle(run, sent, std::nullopt) : settle_missing(run, sequence, nullptr, {});
-  }
   run.marker.reset();
+  if (run.pending.empty()) return;
+  const bool is_explained = was_broken(run.route, run.pending.front()) || context_.ledger.excluded().bars(run.route);
+  for (uint32_t sequence = run.first; sequence < std::min(through + 1, run.next()); ++sequence) {
+    if (run[sequence].settled) continue;
+    run.totals.noted += is_explained;
+    is_explained ? settle(run, sequence, std::nullopt) : settle_missing(run, sequence);
+  }
   finish_settling(run);
-  if (is_silent) listener_.on_silence(run.route);
+  if (!is_explained) disorder(run, "the egress's reports went missing");
 }
 
-Instant IngressTallies::sent_at(const Sent& sent) const {
-  return context_.clock.instant_of(wire::nearest(sent.time, context_.clock.mesh()));
+Duration IngressTallies::age_of(const Sent& sent) const {
+  return wire::between(sent.time, wire::stamp_time(context_.clock.mesh()));
 }
 
-std::optional<size_t> IngressTallies::broken_hop(const Route& route, Instant since) const {
-  return find_hop(route, [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, since); });
+bool IngressTallies::was_broken(const Route& route, const Sent& sent) const {
+  const Instant since = context_.clock.now() - age_of(sent);
+  return any_hop(route, [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, since); });
 }
 
 void IngressTallies::close(size_t index) {

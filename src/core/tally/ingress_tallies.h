@@ -1,5 +1,5 @@
-// The ingress's half of each tally. Every packet that it stamps is settled exactly once: as arrived, as noted, or as
-// unexplained.
+// The ingress's half of each tally. A packet is settled once: as arrived, as noted, or as unexplained. Only a report
+// from the egress can settle it as arrived.
 #pragma once
 
 #include "base/hash_map.h"
@@ -26,7 +26,8 @@ struct Damage {
   wire::RunId run;
   uint32_t sequence;
   wire::StampTime time;
-  uint32_t count = 1;  // 0 for a packet that is only overdue
+  uint32_t count = 1;     // 0 for a packet that is only overdue
+  bool is_owned = false;  // a router says that its queue dropped it, but the next does not bear that out
 };
 
 class IngressTallies {
@@ -34,10 +35,8 @@ class IngressTallies {
   class Listener {
    public:
     virtual void on_damage(const Route& route, const Damage& damage) = 0;
-    // Not even a marker drew a report, although all the route's links stayed up.
-    virtual void on_silence(const Route& route) = 0;
-    // The link from route[hop] has failed under our customers' packets.
-    virtual void on_link_failure(const Route& route, size_t hop) = 0;
+    // Harm to our customers that no trace can show: reordering, delay, or reports that do not come.
+    virtual void on_disorder(const Route& route, std::string_view why) = 0;
 
    protected:
     ~Listener() = default;
@@ -55,8 +54,8 @@ class IngressTallies {
   // Appends the stamp for the next packet on this route.
   void stamp(Buffer& frame, const Route& route, Sender sender);
   void on_report(const wire::Report& report);
-  // Returns the runs that need a marker: each one's route, and its class.
-  std::vector<std::pair<Route, wire::Class>> poll();
+  // Returns the markers to send.
+  std::vector<std::pair<Route, Sender>> poll();
 
   template <typename Visit>
   void for_each(Visit visit) const {
@@ -78,11 +77,9 @@ class IngressTallies {
     Instant sent;
   };
   struct Run {
-    Instant check_at = Instant::max();
+    Instant check_at{};
     Instant last_sent{};
-    Duration patience{};     // more, while full queues are making its packets late
-    bool was_sound = false;  // by its last report
-    bool may_queue = true;   // by its last report, if it has had one
+    Instant last_real{};  // when it last carried a customer's packet
     wire::RunId id{};
     uint32_t first = 0;  // the number of pending[0]
     std::vector<Sent> pending;
@@ -92,34 +89,35 @@ class IngressTallies {
 
     uint32_t next() const { return first + pending.size(); }
     size_t index() const { return static_cast<size_t>(wire::class_of(id)); }
+    Sent& operator[](uint32_t sequence) { return pending[sequence - first]; }
   };
 
   Run& run_for(const Route& route, wire::Class traffic_class);
   Run* find(const Route& route, wire::RunId id);
-  void discard_unvouched(const Run& run, std::span<wire::Note> notes) const;
-  void settle_missing(Run& run, uint32_t sequence, const wire::Report* report, std::span<const wire::Note> notes);
-  void settle(Run& run, Sent& sent, std::optional<Outcome::Fate> fate, uint8_t dropped_at = 0);
-  void report_surplus(const Run& run, const wire::Report& report);
-  void damage(const Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count = 1);
+  void weigh_surplus(Run& run, const wire::Report& report);
+  void weigh_order(const Run& run, const wire::Blemishes& blemishes, std::span<const wire::Note> notes);
+  Ranges take_unvouched(const Run& run, std::span<wire::Note> notes) const;
+  void settle_missing(Run& run, uint32_t sequence, bool is_altered = false, bool is_owned = false);
+  void settle(Run& run, uint32_t sequence, std::optional<Outcome::Fate> fate, uint8_t dropped_at = 0);
+  void damage(Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count = 1, bool is_owned = false);
+  void disorder(const Run& run, std::string_view why);
   void finish_settling(Run& run);
-  void notice_breaks();
-  bool needs_marker(Run& run);
-  void trace_overdue(const Run& run);
+  std::optional<uint32_t> overdue_in(const Run& run) const;
+  std::pair<Route, Sender> mark(Run& run);
   void give_up(Run& run, uint32_t through);
-  Instant sent_at(const Sent& sent) const;
-  // The first link that has been down since then.
-  std::optional<size_t> broken_hop(const Route& route, Instant since) const;
+  Duration age_of(const Sent& sent) const;
+  // Whether a link of the route has been down since the packet was sent.
+  bool was_broken(const Route& route, const Sent& sent) const;
   void close(size_t index);
 
   Context& context_;
   Observer& observer_;
   Listener& listener_;
   std::vector<Run> runs_;
-  // By class. Classes overtake each other in queues, which within one run would look like gaps.
+  // By class. Classes overtake each other in queues, which within one run would be harm.
   std::array<HashMap<Route, size_t>, 3> indexes_;
   uint32_t next_run_;
-  uint64_t seen_revision_ = 0;  // of the topology
-  Instant seen_at_{};
+  Ticker thin_markers_{limits::kThinMarkerSpacing};
   std::vector<Outcome> outcomes_;
 };
 

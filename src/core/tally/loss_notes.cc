@@ -25,17 +25,15 @@ Buffer LossNotes::annotate(const wire::Report& report, Bytes frame, size_t posit
   const link::Link* next =
       position + 1 < report.route.size() ? context_.links.find(report.route[position + 1]) : nullptr;
   const double load = next && next->load() > limits::kNotedLoad ? next->load() : 0;
-  // One full link is enough to excuse lateness.
-  if (load == 0 && blemishes.missing.empty() && blemishes.late.empty()) return {};
+  if (load == 0 && blemishes.missing.empty()) return {};
   const Clock& clock = context_.clock;
-  const link::Link* upstream = position > 0 ? context_.links.find(report.route[position - 1]) : nullptr;
-  const Instant since = blemishes.missing.empty() ? clock.now() - context_.interval - limits::kLifetime
-                                                  : clock.instant_of(wire::nearest(blemishes.since, clock.mesh()));
+  const link::Link* upstream =
+      position > 0 && !blemishes.missing.empty() ? context_.links.find(report.route[position - 1]) : nullptr;
+  const Instant since = clock.instant_of(wire::nearest(blemishes.since, clock.mesh()));
   const Duration carried = upstream ? upstream->time_full(since - kSkew, clock.now()) : 0s;
   const wire::Note note{static_cast<uint8_t>(position), carried, take_dropped(report), load};
   // The next router's word is needed only beside our own note.
-  const bool needs_vouch = !note.dropped.empty() || (!blemishes.late.empty() && carried == 0s);
-  const size_t needless = needs_vouch ? 0 : report.trailing_vouch(position + 1);
+  const size_t needless = note.dropped.empty() ? report.trailing_vouch(position + 1) : 0;
   const bool has_note = carried > 0s || !note.dropped.empty() || load > 0;
   const wire::PairKey* key = has_note ? context_.keys.key_for(report.route.ingress()) : nullptr;
   if (!key && needless == 0) return {};
@@ -48,14 +46,9 @@ Ranges LossNotes::take_dropped(const wire::Report& report) {
   const auto found = dropped_.find(Key{report.route.copy(), report.run});
   if (found == dropped_.end()) return {};
   Ranges& sequences = found->second.sequences;
-  const uint64_t until = uint64_t{report.first} + report.count;
-  Ranges covered = sequences.within(report.first, until);
   // Reports may overtake each other, so drops before this one's are left for a while.
-  const uint32_t overtaken = report.first - std::min<uint32_t>(report.first, 4 * limits::kReportPackets);
-  const Ranges earlier = sequences.within(overtaken, report.first);
-  sequences.remove_below(until);
-  for (const auto& range : earlier) sequences.add(range.from, range.to);
-  return covered;
+  sequences.remove_below(report.first - std::min(report.first, 4 * limits::kReportPackets));
+  return sequences.within(report.first, uint64_t{report.first} + report.count, limits::kNoteRanges);
 }
 
 void LossNotes::poll() {

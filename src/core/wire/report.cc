@@ -3,8 +3,10 @@
 namespace tallymesh::wire {
 namespace {
 
-constexpr uint8_t kHasStray = 1 << 4;
-constexpr uint8_t kHasMarked = 1 << 5;
+constexpr uint8_t kHasStray = 8;
+constexpr uint8_t kHasDelay = 16;
+constexpr uint8_t kHasMarked = 32;
+constexpr uint8_t kReordered = 64;
 constexpr uint8_t kHasCarried = 1;
 constexpr uint8_t kDroppedSome = 2;
 constexpr uint8_t kDroppedAll = 4;
@@ -34,6 +36,7 @@ void put_set(Buffer& out, const Ranges& set, uint64_t first) {
 
 bool read_set(Reader& reader, Ranges& set, uint64_t first, uint64_t count) {
   const uint32_t form = reader.varint();
+  if (form > 4 * limits::kNoteRanges) return false;  // every router on the route would have to read it
   if (form % 2 == 1) {
     const Bytes bitmap = reader.take(form / 2);
     for (size_t bit = 0; bit < 8 * bitmap.size(); ++bit) {
@@ -66,7 +69,9 @@ std::optional<Report> Report::parse(Bytes frame) {
     if (present >> bit++ & 1 && !read_set(reader, *set, report.first, report.count)) return std::nullopt;
   }
   if (present & kHasStray) blemishes.stray = reader.varint();
+  if (present & kHasDelay) blemishes.delay = reader.varint() * 1ms;
   if (present & kHasMarked) blemishes.marked = reader.varint();
+  blemishes.reordered = present & kReordered;
   if (!blemishes.missing.empty()) blemishes.since = reader.get<StampTime>();
   report.tagged_ = frame.first(frame.size() - reader.rest().size());
   report.tag_ = reader.get<uint64_t>();
@@ -83,12 +88,14 @@ Buffer Report::write(const Route& route, RunId run, uint32_t first, uint32_t cou
   put_varint(frame, first);
   put_varint(frame, count);
   const size_t present = frame.size();
-  frame.push_back((blemishes.stray > 0 ? kHasStray : 0) | (blemishes.marked > 0 ? kHasMarked : 0));
+  frame.push_back((blemishes.stray > 0 ? kHasStray : 0) | (blemishes.delay > 0s ? kHasDelay : 0) |
+                  (blemishes.marked > 0 ? kHasMarked : 0) | (blemishes.reordered ? kReordered : 0));
   for (int bit = 0; const Ranges* set : blemishes.sets()) {
     frame[present] |= !set->empty() << bit++;
     if (!set->empty()) put_set(frame, *set, first);
   }
   if (blemishes.stray > 0) put_varint(frame, blemishes.stray);
+  if (blemishes.delay > 0s) put_varint(frame, blemishes.delay / 1ms);
   if (blemishes.marked > 0) put_varint(frame, blemishes.marked);
   if (!blemishes.missing.empty()) put(frame, blemishes.since);
   put(frame, key.tag(frame));

@@ -1,8 +1,8 @@
 // The egress's half of a tally, on its way back along the route, gathering loss notes. Numbers are varints.
 //
 //   kind and routers (1) | route (2 each) | run (4) | first | count | blemishes | tag (8) | notes
-//   blemishes:  a bit for each that follows (1) | missing | late | forged | doubled | stray | marked
-//               | since (4, with missing)
+//   blemishes:  a bit for each that follows (1) | missing | forged | doubled | stray | delay in ms | marked
+//               | since (4, with missing). A seventh bit says that packets were reordered
 //   a note:     position on the route (1) | flags (1) | carried in 10 ms (1), if flagged
 //               | dropped, if some but not all of the missing
 //               | load in 64ths (1), if flagged | tag (4)
@@ -15,30 +15,30 @@
 // leisure: the first copy of a report settles its packets, and one note for each router on the route is read.
 #pragma once
 
+#include "base/limits.h"
 #include "base/ranges.h"
 #include "wire/pair_key.h"
 
 namespace tallymesh::wire {
 
 struct Blemishes {
-  StampTime since{};    // nothing missing was stamped before this
-  uint32_t stray = 0;   // forged or doubled packets that the sets below cannot name
-  uint32_t marked = 0;  // packets that came with a congestion mark
+  StampTime since{};       // nothing missing was stamped before this
+  uint32_t stray = 0;      // forged or doubled packets that the sets below cannot name
+  uint32_t marked = 0;     // packets that came with a congestion mark
+  bool reordered = false;  // a packet came after a later one
+  Duration delay{};        // by which packets have kept coming later than the run's quickest
   Ranges missing;
-  Ranges late;
-  Ranges forged;  // a packet came with this number and a wrong seal
+  Ranges forged;  // a packet came with this number and a wrong tag
   Ranges doubled;
 
-  std::array<Ranges*, 4> sets() { return {&missing, &late, &forged, &doubled}; }
-  std::array<const Ranges*, 4> sets() const { return {&missing, &late, &forged, &doubled}; }
-  bool empty() const { return stray == 0 && std::ranges::all_of(sets(), &Ranges::empty); }
+  std::array<Ranges*, 3> sets() { return {&missing, &forged, &doubled}; }
+  std::array<const Ranges*, 3> sets() const { return {&missing, &forged, &doubled}; }
+  bool empty() const { return stray == 0 && !reordered && delay == 0s && std::ranges::all_of(sets(), &Ranges::empty); }
 };
 
-// Whether few enough are missing that one more could be news. Beyond that a route is simply congested.
-inline bool is_light(const Ranges& missing, uint64_t sent) {
-  uint64_t count = 0;
-  for (const auto& range : missing) count += range.to - range.from;
-  return 10 * count <= sent;
+// Whether the egress owes a report on so many packets, stamped over so long a time. Both ends of a run apply this.
+constexpr bool are_worth_a_report(size_t packets, Duration span, Duration interval) {
+  return packets >= limits::kReportPackets || (packets >= limits::kThinRun && span >= interval);
 }
 
 struct Note {
