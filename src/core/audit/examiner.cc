@@ -1,24 +1,6 @@
 #include "audit/examiner.h"
 
 namespace tallymesh::audit {
-namespace {
-
-// For each suspect. 1,500 copies expect 30 strikes from a 2% attacker; most suspects are innocent, and get no more.
-constexpr int64_t kFirstCopies = 1500;
-constexpr int64_t kMoreCopies = 5000;
-constexpr int64_t kCopiesAfterConviction = 200;  // for the others: enough to show an accomplice
-constexpr double kCopiesPerSecond = 250;
-constexpr size_t kCopiesPerPacket = 3;  // on each route, so that a thin victim does not make a slow examination
-constexpr double kShareOfCapacity = 0.3;
-constexpr Duration kLongest = 3min;
-constexpr Duration kSearchPause = 2s;
-constexpr Duration kPatience = 3 * kSearchPause;  // without any route, in case that is a passing failure
-constexpr size_t kMostExaminations = 4;
-constexpr size_t kMostRoutesLeft = 4;
-
-}  // namespace
-
-Examiner::Suspect::Suspect() : copies_left(kFirstCopies), rate(kCopiesPerSecond, kCopiesPerSecond / 20) {}
 
 std::span<const Route* const> Examiner::copies(RouterId egress, CustomerId customer, size_t bytes) {
   const auto found = examinations_.find(egress);
@@ -33,9 +15,10 @@ std::span<const Route* const> Examiner::copies(RouterId egress, CustomerId custo
   return copies_;
 }
 
+// At most one on each route, so that its traffic looks like the victim's own.
 void Examiner::copy_through(Suspect& suspect, size_t bytes) {
   const size_t first = suspect.turn;
-  for (size_t tried = 0; tried < kCopiesPerPacket * suspect.routes.size(); ++tried) {
+  for (size_t tried = 0; tried < suspect.routes.size(); ++tried) {
     const Route& route = suspect.routes[(first + tried) % suspect.routes.size()];
     if (suspect.copies_left == 0 || !suspect.rate.has_room(context_.clock.now())) return;
     if (!take_room(route, bytes)) continue;
@@ -52,7 +35,7 @@ bool Examiner::take_room(const Route& route, size_t bytes) {
   for (size_t hop = 1; hop < route.size(); ++hop) {
     const uint64_t capacity = routing::capacity_of(context_.topology, route[hop - 1], route[hop]);
     if (capacity == 0) continue;
-    const double share = kShareOfCapacity * static_cast<double>(capacity) / 8;
+    const double share = limits::kCopiesShare * static_cast<double>(capacity) / 8;
     budgets.push_back(&room_.try_emplace(link_between(route[hop - 1], route[hop]), share, share / 10).first->second);
     if (!budgets.back()->has_room(context_.clock.now())) return false;
   }
@@ -62,7 +45,7 @@ bool Examiner::take_room(const Route& route, size_t bytes) {
 
 // One fault can open many examinations, and those of thin victims last for minutes. They must not shield a liar.
 bool Examiner::make_room(int weight) {
-  if (examinations_.size() < kMostExaminations) return true;
+  if (examinations_.size() < limits::kMostExaminations) return true;
   const auto weakest = std::ranges::min_element(examinations_, {}, [](const auto& one) { return one.second.weight; });
   if (weakest->second.weight >= weight) return false;
   examinations_.erase(weakest);
@@ -75,12 +58,13 @@ void Examiner::examine(const Route& route, std::span<const CustomerId> victims, 
   if (table_.observe_only() || !(examinations_.contains(route.back()) || make_room(weight))) return;
   const auto [found, is_new] = examinations_.try_emplace(route.back());
   Examination& examination = found->second;
-  if (is_new) examination.until = context_.clock.now() + kLongest;
+  if (is_new) examination.until = context_.clock.now() + limits::kLongestExamination;
   examination.last_routed = context_.clock.now();
   examination.weight = std::max(examination.weight, weight);
   examination.victims.insert(victims.begin(), victims.end());
   std::vector<Route>& left = examination.suspects[route.front()].routes;
-  if (left.size() < kMostRoutesLeft && std::ranges::count(left, route) == 0) left.push_back(route);
+  if (left.size() <= context_.self.certificate.max_compromised && std::ranges::count(left, route) == 0)
+    left.push_back(route);
   for (const RouterId router : suspects) {
     if (router != route.front() && router != route.back()) examination.suspects.try_emplace(router);
   }
@@ -90,7 +74,7 @@ void Examiner::encourage(std::span<const RouterId> routers) {
   for (auto& [egress, examination] : examinations_) {
     for (auto& [router, suspect] : examination.suspects) {
       // The first finding only made it a suspect.
-      if (std::ranges::count(routers, router) > 0 && suspect.turn > 0) suspect.copies_left = kMoreCopies;
+      if (std::ranges::count(routers, router) > 0 && suspect.turn > 0) suspect.copies_left = limits::kCopies;
     }
   }
 }
@@ -99,7 +83,7 @@ void Examiner::keep_copying(const Route& route) {
   const auto examination = examinations_.find(route.back());
   if (examination == examinations_.end()) return;
   Suspect& left = examination->second.suspects[route.front()];
-  if (std::ranges::count(left.routes, route) > 0) left.copies_left = std::max(left.copies_left, kFirstCopies);
+  if (std::ranges::count(left.routes, route) > 0) left.copies_left = limits::kCopies;
 }
 
 void Examiner::on_conviction(RouterId culprit) {
@@ -107,7 +91,7 @@ void Examiner::on_conviction(RouterId culprit) {
     if (!examination.suspects.contains(culprit)) continue;
     for (auto& [router, suspect] : examination.suspects) {
       if (!context_.ledger.excluded().is_in_accusation(router)) {
-        suspect.copies_left = std::min(suspect.copies_left, kCopiesAfterConviction);
+        suspect.copies_left = std::min(suspect.copies_left, limits::kCopiesAfterConviction);
       }
     }
   }
@@ -117,7 +101,7 @@ void Examiner::poll() {
   if (examinations_.empty()) room_.clear();
   for (auto& [egress, examination] : examinations_) plan(egress, examination);
   std::erase_if(examinations_, [&](const auto& entry) {
-    return context_.clock.now() > std::min(entry.second.until, entry.second.last_routed + kPatience);
+    return context_.clock.now() > std::min(entry.second.until, entry.second.last_routed + 3 * limits::kSearchPause);
   });
 }
 
@@ -139,7 +123,7 @@ void Examiner::plan(RouterId egress, Examination& examination) {
 
 // f + 1 routes that differ in how they enter or leave the suspect, and that pass no other suspect if they can.
 void Examiner::add_routes(RouterId egress, const Examination& examination, RouterId router, Suspect& suspect) {
-  suspect.next_search = context_.clock.now() + kSearchPause;
+  suspect.next_search = context_.clock.now() + limits::kSearchPause;
   const auto neighbors_on = [&](const Route& route) {
     const auto at = std::ranges::find(route, router);
     return std::pair(*std::prev(at), *std::next(at));

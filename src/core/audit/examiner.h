@@ -33,12 +33,10 @@ class Examiner {
 
  private:
   struct Suspect {
-    Suspect();
-
     std::vector<Route> routes;
     size_t turn = 0;
-    int64_t copies_left;
-    Budget rate;
+    int64_t copies_left = limits::kCopies;
+    Budget rate{limits::kCopiesPerSecond, limits::kCopiesPerSecond / 20};
     Instant next_search{};
   };
   struct Examination {

@@ -131,6 +131,15 @@ inline constexpr Duration kCaseMemory = 24h;      // the rest is kept for the op
 // A long trace counts as several: every router on its way verifies all the statements that come back.
 constexpr double traces_worth(size_t routers) { return routers <= 10 ? 1 : static_cast<double>(routers) / 10; }
 
+// Cross-examination. The figures are for each suspect.
+inline constexpr int64_t kCopies = 1500;                // after each finding: they expect 30 strikes from a 2% attacker
+inline constexpr int64_t kCopiesAfterConviction = 200;  // of another: enough to show an accomplice
+inline constexpr double kCopiesPerSecond = 250;
+inline constexpr double kCopiesShare = 0.3;   // of any link, or they would be the congestion that hides the next strike
+inline constexpr Duration kSearchPause = 2s;  // between searches for routes. After three in vain an examination ends
+inline constexpr Duration kLongestExamination = 3min;  // a thin victim's
+inline constexpr size_t kMostExaminations = 4;         // by one ingress at once
+
 // Segment summaries.
 inline constexpr size_t kLongestSegment = 5;  // k + 2, for the largest k
 inline constexpr Duration kSummaryInterval = 5s;
