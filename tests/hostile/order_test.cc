@@ -22,18 +22,18 @@ class OnTheVictimsRoute : public testing::Test {
 
   void hold_every_packet(Duration time) {
     run_.on_transit = [this, time](Scene& scene, const wire::Packet& packet) {
-      held_.emplace_back(scene.now + time, Buffer(packet.bytes.begin(), packet.bytes.end()));
+      held_.emplace_back(scene.router.mesh_time() + time, Buffer(packet.bytes.begin(), packet.bytes.end()));
       return false;
     };
     run_.on_poll = [this](Scene& scene) {
-      for (; !held_.empty() && held_.front().first <= scene.now; held_.pop_front()) {
+      for (; !held_.empty() && held_.front().first <= scene.router.mesh_time(); held_.pop_front()) {
         scene.router.send_frame(scene.hop_of(held_.front().second).value().downstream, held_.front().second);
       }
     };
   }
 
   RogueRun run_;
-  std::deque<std::pair<Instant, Buffer>> held_;
+  std::deque<std::pair<MeshTime, Buffer>> held_;
 };
 
 TEST_F(OnTheVictimsRoute, OneSwapOfTwoPacketsMovesItAndBothAreDelivered) {

@@ -37,12 +37,25 @@ void Inquest::on_damage(const Route& route, const tally::Damage& damage) {
 }
 
 void Inquest::on_disorder(const Route& route, std::string_view why) {
-  if (context_.links.strain().is_overloaded()) return;  // the slowness may be our own
+  if (context_.links.strain().is_lagging()) return;  // the slowness may be our own
   Case& known = case_of(route);
   if (!known.victims.empty()) return react(route, known, std::nullopt, why);
   if (known.last_damage < known.next_reaction) return;
   known.next_reaction = known.last_damage + limits::kCaseIdle;
   listener_.on_suspicion(route, {}, why);
+}
+
+// Traffic goes round a failed link, often through the same router. One that resets a link after each strike would keep
+// its victim until most of its links were unstable. All the failures of one crash come within kDeathKnown.
+void Inquest::on_link_failure(const Route& route, size_t hop) {
+  if (context_.links.strain().is_lagging()) return;
+  const Instant now = context_.clock.now();
+  for (const RouterId end : std::span(route).subspan(hop, 2)) {
+    if (end == route.front() || end == route.back()) continue;
+    const Instant first = failures_.try_emplace({route.back(), end}, now).first->second;
+    if (now - first <= limits::kDeathKnown) continue;
+    return listener_.on_suspicion(route, suspects_near(route, hop), "links on the way keep failing");
+  }
 }
 
 void Inquest::on_trouble(const Route& route, size_t hop, std::string_view why) {
@@ -72,7 +85,7 @@ void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
 }
 
 void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why) {
-  if (context_.links.strain().is_overloaded() && !known.saw_malice) return;
+  if (context_.links.strain().is_lagging() && !known.saw_malice) return;
   const Instant now = context_.clock.now();
   // A mere excuse may be a fault's. Copies along the route itself settle that, before any are spent on suspects.
   const bool is_proven = hop && context_.is_excluded(route);
@@ -108,6 +121,7 @@ void Inquest::on_surplus(const wire::Packet& packet) {
 void Inquest::poll() {
   const Instant now = context_.clock.now();
   std::erase_if(surplus_asked_, [&](const auto& asked) { return now - asked.second > limits::kTraceSpacing; });
+  std::erase_if(failures_, [&](const auto& failure) { return now - failure.second > limits::kCaseIdle; });
   std::erase_if(cases_, [&](const auto& entry) {
     return now - entry.second.last_damage > (entry.second.is_confirmed ? limits::kCaseMemory : limits::kCaseIdle);
   });

@@ -34,6 +34,7 @@ class Inquest final : public tally::IngressTallies::Listener {
   // At the ingress.
   void on_damage(const Route& route, const tally::Damage& damage) override;
   void on_disorder(const Route& route, std::string_view why) override;
+  void on_link_failure(const Route& route, size_t hop) override;
   void on_trouble(const Route& route, size_t hop, std::string_view why);
   void on_excluded(const verdict::Exclusion& exclusion);
 
@@ -68,6 +69,8 @@ class Inquest final : public tally::IngressTallies::Listener {
   Listener& listener_;
   Examiner& examiner_;
   std::map<Route, Case> cases_;
+  // When a link of a transit router first failed under the packets for an egress: by egress and router.
+  std::map<std::pair<RouterId, RouterId>, Instant> failures_;
   std::map<Route, Instant> surplus_asked_;
   Budget missing_traces_{limits::kTracesPerSecond, 2 * limits::kTracesPerSecond};
   Budget surplus_traces_{limits::kTracesPerSecond / 2, limits::kTracesPerSecond};

@@ -172,6 +172,7 @@ void IngressTallies::finish_settling(Run& run) {
 // thin to be owed one share a few markers, the one with most at stake first: their cost does not grow with the mesh.
 std::vector<std::pair<Route, Sender>> IngressTallies::poll() {
   const Instant now = context_.clock.now();
+  notice_failures();
   const bool has_thin_marker = thin_markers_.due(now);
   std::vector<std::pair<Route, Sender>> markers;
   std::optional<size_t> thickest;
@@ -194,6 +195,20 @@ std::vector<std::pair<Route, Sender>> IngressTallies::poll() {
   }
   if (thickest) markers.push_back(mark(runs_[*thickest]));
   return markers;
+}
+
+// At once: the report on what was lost cannot come back over a link that is down.
+void IngressTallies::notice_failures() {
+  const Instant since = std::exchange(seen_at_, context_.clock.now());
+  if (std::exchange(seen_revision_, context_.topology.revision()) == context_.topology.revision()) return;
+  const auto has_failed = [&](RouterId a, RouterId b) {
+    const routing::Edge* link = context_.topology.edge(a, b);
+    return link && !link->up && link->changed > since;
+  };
+  for (const Run& run : runs_) {
+    if (run.last_real < since - limits::kLifetime) continue;
+    if (const auto hop = find_hop(run.route, has_failed)) listener_.on_link_failure(run.route, *hop);
+  }
 }
 
 // The newest packet that has had time to draw a report, if one should have.

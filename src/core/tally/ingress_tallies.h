@@ -37,6 +37,8 @@ class IngressTallies {
     virtual void on_damage(const Route& route, const Damage& damage) = 0;
     // Harm to our customers that no trace can show: reordering, delay, or reports that do not come.
     virtual void on_disorder(const Route& route, std::string_view why) = 0;
+    // The link from route[hop] has failed under our customers' packets.
+    virtual void on_link_failure(const Route& route, size_t hop) = 0;
 
    protected:
     ~Listener() = default;
@@ -102,6 +104,7 @@ class IngressTallies {
   void damage(Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count = 1, bool is_owned = false);
   void disorder(const Run& run, std::string_view why);
   void finish_settling(Run& run);
+  void notice_failures();
   std::optional<uint32_t> overdue_in(const Run& run) const;
   std::pair<Route, Sender> mark(Run& run);
   void give_up(Run& run, uint32_t through);
@@ -117,6 +120,8 @@ class IngressTallies {
   // By class. Classes overtake each other in queues, which within one run would be harm.
   std::array<HashMap<Route, size_t>, 3> indexes_;
   uint32_t next_run_;
+  uint64_t seen_revision_ = 0;  // of the topology
+  Instant seen_at_{};
   Ticker thin_markers_{limits::kThinMarkerSpacing};
   std::vector<Outcome> outcomes_;
 };
