@@ -107,13 +107,23 @@ void add_process(Families& all, const ProcessStatus& process) {
   Family(all, "tallymesh_kernel_drops_total", "Losses outside the router.").add_reasons(process.kernel_drops);
   Family(all, "tallymesh_kernel_routes", "Prefixes copied from the kernel's table.").add(process.kernel_routes);
   Family(all, "tallymesh_route_resyncs_total", "Times that the whole table was read.").add(process.route_resyncs);
-  Family underlay(all, "tallymesh_underlay_fault", "1 for each link whose MTU or rate is less than configured.");
-  for (const auto& fault : process.underlay) underlay.add(1, {{"neighbor", fault.neighbor}, {"kind", fault.kind}});
   Family(all, "tallymesh_alarms_total", "Alarms raised; the log says what each was.").add(process.alarms);
   Family(all, "tallymesh_disk_failing", "1 while writes to disk fail.").add(process.disk_failing);
   Family(all, "tallymesh_config_last_reload_successful", "0 if it was refused.").add(!process.reload_failed);
   Family(all, "process_cpu_seconds_total", "User and system CPU time.").add(process.cpu_s);
   Family(all, "process_resident_memory_bytes", "Resident memory.").add(process.rss_bytes);
+}
+
+void add_underlay(Families& all, const Snapshot& snapshot) {
+  Family family(all, "tallymesh_underlay_fault", "1 if the link's MTU or rate is less than configured.");
+  for (const auto& link : snapshot.router.neighbors()) {
+    for (const std::string kind : {"mtu", "rate"}) {
+      const auto is_it = [&](const UnderlayFault& fault) {
+        return fault.neighbor == link.name() && fault.kind == kind;
+      };
+      family.add(std::ranges::any_of(snapshot.process.underlay, is_it), {{"neighbor", link.name()}, {"kind", kind}});
+    }
+  }
 }
 
 class Collector : public prometheus::Collectable {
@@ -131,6 +141,7 @@ class Collector : public prometheus::Collectable {
     add_work(all, snapshot->router.counters());
     add_links(all, snapshot->router);
     add_process(all, snapshot->process);
+    add_underlay(all, *snapshot);
     return all;
   }
 
