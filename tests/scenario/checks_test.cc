@@ -104,23 +104,27 @@ TEST_F(Checks, DisturbedWitnessesSpeakOnlyForRoutersThatAttackersCutOff) {
   EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
 }
 
-TEST_F(Checks, AnAttackerThatResetsItsLinksMustLoseWhateverTrafficHasAnotherWay) {
-  plan = Plan(square("events: [{at_s: 5, attack: {routers: [b], action: drop, rate: 0.02, cover: restart}}]"));
+TEST_F(Checks, NoStoryExcusesAnAttackerOnTheOnlyWay) {
+  records.run.compromised = {"b", "d"};
+  records.report.routers["b"].queue_drops = 1000;
   records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}, .event = 0});
   for (int second = 5; second < 45; second += 7) records.harm.push_back({1.0 * second, "b", 1, {{kA, kB, kC}}});
-  EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
-  records.run.compromised = {"b", "d"};
-  EXPECT_THAT(broken(), IsEmpty());
+  for (const std::string cover : {"congestion", "restart", "silence"}) {
+    plan =
+        Plan(square("network: {congestion_loss: 0.01}\nevents: [{at_s: 5, attack: {routers: [b], action: drop, rate: "
+                    "0.02, cover: " +
+                    cover + "}}]"));
+    EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded")) << cover;
+  }
 }
 
-TEST_F(Checks, CongestionDoesNotExcuseAnAttackerWhoseLinksAreIdle) {
-  plan = Plan(square(R"(network: {congestion_loss: 0.01}
-events: [{at_s: 5, attack: {routers: [b], action: drop, rate: 0.02, cover: congestion}}])"));
-  records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}, .event = 0});
-  for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2, {{kA, kB, kC}}});
-  EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
-  records.report.routers["b"].queue_drops = 1;
+TEST_F(Checks, HarmIsOwedAnExclusionWhereverCorrectRoutersEncloseIt) {
+  records.run.compromised = {"b", "d"};
+  records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}});
+  for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2, {{kD, kB, kC}}});
   EXPECT_THAT(broken(), IsEmpty());
+  for (HarmRow& harm : records.harm) harm.routes = {{kD, kA, kB, kC}};
+  EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
 }
 
 TEST_F(Checks, NothingIsAnnouncedBeforeItIsStored) {
