@@ -14,6 +14,7 @@ the time of its decision; [the README](../README.md#results) has the latest. The
 | [epochs.md](epochs.md) | Agreement without a quorum, and its model |
 | [imitation.md](imitation.md) | Attackers that hide in failing, full or young links |
 | [attackers.md](attackers.md) | Which attackers won at first, and what changed |
+| [test-bed.md](test-bed.md) | Attackers that beat the first version, checks that no longer look away, a gate without dice, and a bound on any routing |
 
 | carrying traffic | |
 |---|---|
