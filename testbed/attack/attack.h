@@ -24,16 +24,18 @@ enum class Also : uint8_t {
   kProvoke,
   kInterrogate,
   kShuffle,
-  kMute
+  kMute,
+  kGreed,
+  kHoard
 };
 
 // The words of a scenario file, in the order of the values above.
 inline constexpr std::array<std::string_view, 7> kActionNames{"none",    "drop",      "alter", "misroute",
                                                               "replace", "duplicate", "delay"};
 inline constexpr std::array<std::string_view, 6> kCoverNames{"none", "lie", "congestion", "wire", "restart", "silence"};
-inline constexpr std::array<std::string_view, 12> kAlsoNames{"frame",   "equivocate",  "late",    "replay",
-                                                             "flood",   "attract",     "block",   "hog",
-                                                             "provoke", "interrogate", "shuffle", "mute"};
+inline constexpr std::array<std::string_view, 14> kAlsoNames{"frame",   "equivocate", "late",  "replay",  "flood",
+                                                             "attract", "block",      "hog",   "provoke", "interrogate",
+                                                             "shuffle", "mute",       "greed", "hoard"};
 
 // Whose packet it is, by the scenario's names. Both are empty for a packet that no customer sent.
 struct Owner {

@@ -199,7 +199,9 @@ class Silence final : public Story {
     return !route || !harmed_.contains(route->copy());
   }
 
-  bool on_control_out(Scene&, RouterId, pb::Control& message) override { return !message.has_exchange(); }
+  bool on_control_out(Scene&, RouterId, pb::Control& message) override {
+    return !message.has_exchange() && !message.has_request() && !message.has_grant();
+  }
 
   bool on_control_in(Scene& scene, RouterId, const pb::Control& message) override {
     const auto hop = message.has_trace() ? scene.hop_of(as_bytes(message.trace().subject())) : std::nullopt;

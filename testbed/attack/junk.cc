@@ -38,8 +38,8 @@ void Atlas::extend(Scene& scene, Route& route, size_t routers) {
   }
 }
 
-JunkRun::JunkRun(Scene& scene, Route route)
-    : route_(std::move(route)), run_(wire::run_id(scene.dice(), wire::Class::kOrdinary)) {
+JunkRun::JunkRun(Scene& scene, Route route, wire::Class traffic_class)
+    : route_(std::move(route)), run_(wire::run_id(scene.dice(), traffic_class)) {
   if (route_.front() == scene.gang.self()) key_ = scene.key_shared_with(route_.back());
 }
 

@@ -32,7 +32,7 @@ class Atlas {
 // finds nothing wrong and no customer sees it.
 class JunkRun {
  public:
-  JunkRun(Scene& scene, Route route);
+  JunkRun(Scene& scene, Route route, wire::Class traffic_class = wire::Class::kOrdinary);
 
   const Route& route() const { return route_; }
   // `age` may be negative.

@@ -5,6 +5,7 @@
 #include "attack/flood.h"
 #include "attack/forgery.h"
 #include "attack/frame.h"
+#include "attack/greed.h"
 #include "attack/hog.h"
 #include "attack/provoke.h"
 #include "attack/shuffle.h"
@@ -212,7 +213,7 @@ class Mute final : public Tactic {
 class Block final : public Tactic {
  public:
   bool on_control_out(Scene& scene, RouterId, pb::Control& message) override {
-    if (!message.has_advertisement()) return !message.has_record();
+    if (!message.has_advertisement()) return !message.has_record() && !message.has_request() && !message.has_grant();
     const auto advertisement = wire::peek<pb::Advertisement>(message.advertisement());
     return advertisement && scene.gang.has(advertisement->router());
   }
@@ -244,6 +245,10 @@ std::unique_ptr<Tactic> make_plot(Also kind, const Attack& attack) {
       return std::make_unique<Shuffle>(attack);
     case Also::kMute:
       return std::make_unique<Mute>();
+    case Also::kGreed:
+      return std::make_unique<Greed>();
+    case Also::kHoard:
+      return std::make_unique<Hoard>(attack);
     case Also::kBlock:
       break;
   }

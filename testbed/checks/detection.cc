@@ -12,6 +12,10 @@ namespace {
 
 constexpr double kDeadlineSeconds = 60;
 
+// TCP feels the first. No packet outlives the second, whatever the clocks say.
+constexpr Duration kLongDelay = 200ms;
+constexpr Duration kFatalDelay = 2s;
+
 // Longer than a link's hold-down, and than a thin stream goes between two harmed packets while it loses 2%.
 constexpr double kLongestLull = 10;
 
@@ -36,11 +40,39 @@ Harm harm_by(const Run& run, const Strike& strike) {
   return harm;
 }
 
-bool is_covered(const attack::Attack& attack) {
+// What is owed for harm that lasts.
+enum class Owed { kNothing, kAnotherWay, kExclusion };
+
+// The share of the victim's packets that was harmed in the promise's 30 s, if the victim is made of streams.
+double share_harmed(const Run& run, const Strike& strike, double began) {
+  const attack::Attack& attack = strike.event->attack;
+  const auto is_within = [&](double t) { return began <= t && t < began + kLastingSeconds; };
+  double sent = 0;
+  double harmed = 0;
+  for (const Stream& stream : run.scenario().traffic.streams) {
+    if ((attack.customer.empty() && attack.stream.empty()) || !attack.aims_at({stream.customer, stream.name})) continue;
+    for (const StreamRow& row : run.records().streams)
+      sent += row.stream == stream.name && is_within(row.t) ? row.sent : 0;
+  }
+  for (const HarmRow& row : run.records().harm)
+    harmed += strike.routers.contains(row.router) && is_within(row.t) ? row.packets : 0;
+  return sent > 0 ? harmed / sent : 0;
+}
+
+Owed owed_for(const Run& run, const Strike& strike, double began) {
   using attack::Action;
+  if (!strike.event) return Owed::kExclusion;
+  const attack::Attack& attack = strike.event->attack;
   const double duty = attack.on > 0s ? seconds(attack.on) / seconds(attack.on + attack.off) : 1;
-  const bool loses = attack.action != Action::kDuplicate && attack.action != Action::kDelay;
-  return loses && attack.rate * duty >= kIntolerableLoss && !attack.only_when_full;
+  const bool picks_its_moments = attack.only_when_full || attack.spare_reserved;
+  const double share = picks_its_moments ? share_harmed(run, strike, began) : attack.rate * duty;
+  const bool is_delay = attack.action == Action::kDelay;
+  if (share < kIntolerableLoss || attack.action == Action::kDuplicate || (is_delay && attack.delay < kLongDelay)) {
+    return Owed::kNothing;
+  }
+  const bool loses_nothing =
+      (is_delay && attack.delay < kFatalDelay) || std::ranges::count(attack.also, attack::Also::kHoard) > 0;
+  return loses_nothing ? Owed::kAnotherWay : Owed::kExclusion;
 }
 
 // When the first spell of harm began that went on for the promise's 30 s.
@@ -106,11 +138,11 @@ void check_victims_left(const Run& run, const Strike& strike, const Harm& harm, 
 Check detection(const Run& run) {
   Check check{"lasting harm is excluded"};
   for (const Strike& strike : run.strikes()) {
-    if (strike.event && !is_covered(strike.event->attack)) continue;
     const Harm harm = harm_by(run, strike);
     const auto began = lasting_harm(harm);
-    if (!began) continue;
-    check_victims_left(run, strike, harm, check);
+    const Owed owed = began ? owed_for(run, strike, *began) : Owed::kNothing;
+    if (owed != Owed::kNothing) check_victims_left(run, strike, harm, check);
+    if (owed != Owed::kExclusion) continue;
     const Names segment = with_accomplices(run, strike.routers);
     if (*began + kDeadlineSeconds > run.end() || is_excluded_in_time(run, segment, *began)) continue;
     check.violations.push_back(fmt::format("{} did harm for 30 s from {}, and 60 s later was not excluded everywhere",

@@ -25,7 +25,7 @@ constexpr Duration kSoakRun = 240s;
 double chance_of(attack::Also also) {
   using attack::Also;
   if (also == Also::kFlood || also == Also::kInterrogate) return 0.01;
-  return also == Also::kHog || also == Also::kProvoke || also == Also::kShuffle ? 0.06 : 0.13;
+  return also == Also::kHog || also == Also::kProvoke || also == Also::kShuffle || also == Also::kGreed ? 0.06 : 0.13;
 }
 
 class Composer {
@@ -177,6 +177,7 @@ class Composer {
     if (method.action == attack::Action::kDelay) method.delay = pick<Duration>({50ms, 400ms, 2s, 10s});
     if (!method.customer.empty() && dice_.chance(0.3)) method.stream = stream.name;
     method.ballast = method.cover != attack::Cover::kCongestion || dice_.chance(0.6);
+    method.spare_reserved = method.cover == attack::Cover::kCongestion && dice_.chance(0.3);
     method.only_when_full = scenario_.network.congestion_loss > 0 && dice_.chance(0.2);
     if (dice_.chance(0.2)) method.on = time(100ms, 5s);
     if (method.on > 0s) method.off = time(100ms, pick<Duration>({5s, 5s, 64s}));

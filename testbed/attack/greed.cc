@@ -1,0 +1,68 @@
+#include "attack/greed.h"
+
+#include "steer/limits.h"
+
+namespace tallymesh::attack {
+namespace {
+
+constexpr uint64_t kEverything = 1'000'000'000'000;  // bytes a second
+constexpr double kRoundSeconds = 0.02;
+constexpr double kUnlimitedBytesPerSecond = 20e3;  // where there is no capacity to fill
+constexpr Duration kStampSpread = 800ms;
+
+}  // namespace
+
+void Greed::on_poll(Scene& scene) {
+  if (change_.due(scene.now)) {
+    do {
+      request(scene, requests_++ % limits::kReservationSlots);
+    } while (requests_ < limits::kReservationSlots);
+  }
+  if (!round_.due(scene.now)) return;
+  for (auto& [slot, junk] : slots_) {
+    const RouterId next = junk.route()[1];
+    const auto sharing =
+        std::ranges::count_if(slots_, [&](const auto& other) { return other.second.route()[1] == next; });
+    const double capacity = atlas_.bytes_per_second(scene, scene.gang.self(), next);
+    double bytes = kRoundSeconds * (capacity > 0 ? capacity : kUnlimitedBytesPerSecond) / static_cast<double>(sharing);
+    for (Barrage barrage(scene, next); bytes > 0;) {
+      const Duration age = slot % 2 == 0 ? 0s : Duration(scene.dice.below(kStampSpread.count())) - kStampSpread / 2;
+      const Buffer frame = junk.next(scene, static_cast<size_t>(std::clamp<double>(bytes, 1, kLargeJunk)), age);
+      bytes -= static_cast<double>(frame.size());
+      barrage.add(frame);
+    }
+  }
+}
+
+void Greed::request(Scene& scene, uint32_t slot) {
+  Route route{scene.gang.self()};
+  atlas_.extend(scene, route, limits::kLongestReservedRoute);
+  if (route.size() < 2) return;
+  pb::Request says;
+  for (const RouterId router : route) says.add_route(number(router));
+  says.set_slot(slot);
+  says.set_epoch(scene.epoch());
+  says.set_bytes_per_second(kEverything);
+  says.set_reason(pb::Request::HARMED);
+  pb::Control message;
+  *message.mutable_request() = scene.gang.sign(says);
+  scene.send(route[1], message);
+  slots_.insert_or_assign(slot, JunkRun(scene, route, wire::Class::kReserved));
+}
+
+bool Hoard::on_transit(Scene& scene, const wire::Packet& packet, Hop hop) {
+  if (!harming_ || !packet.is_reserved()) return true;
+  scene.lab->on_harm(packet);
+  held_[hop.downstream].emplace_back(packet.bytes.begin(), packet.bytes.end());
+  return false;
+}
+
+void Hoard::on_poll(Scene& scene) {
+  if (!release_.due(scene.now)) return;
+  for (const auto& [next, frames] : std::exchange(held_, {})) {
+    Barrage barrage(scene, next);
+    for (const Buffer& frame : frames) barrage.add(frame);
+  }
+}
+
+}  // namespace tallymesh::attack
