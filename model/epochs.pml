@@ -12,7 +12,7 @@
  * NO_QUIET         seal straight after a stall or a boot
  * NO_LEAD          a correct author names an epoch less than DELTA ahead (with PEACE)
  * DELTA=2          forget the skew
- * HIGHEST_ONLY     keep only a register's highest version, even while its epoch lies ahead
+ * HIGHEST_ONLY     keep only a slot's latest version, even while its epoch lies ahead
  * SKIP_ON_CHANGE   skip only if the late record changes the excluded set
  */
 #define ROUTERS 3
@@ -28,11 +28,11 @@
 #define T 2 /* one tick before anyone's T is enough for the attacker to arrange any ledgers it likes */
 #endif
 
-/* Three versions of one link's register, as bits of a ledger. An accusation behaves as LOSSY does alone, and a
- * pardon as CLEAN or CLEAN_LATER. */
+/* Three versions of one slot, as bits of a ledger. An accusation or a finding behaves as LOSSY does alone, and a pardon
+ * as CLEAN or CLEAN_LATER. So does blame on a part of an accused segment, for which that is refused. */
 #define LOSSY 1       /* counts for T */
-#define CLEAN 2       /* a higher version; counts for T */
-#define CLEAN_LATER 4 /* the highest; counts only from an epoch after T */
+#define CLEAN 2       /* outranks it, by a later epoch or a higher hash; counts for T */
+#define CLEAN_LATER 4 /* the latest; counts only from an epoch after T */
 
 #define excluded(records) (((records) & (LOSSY | CLEAN)) == LOSSY)
 #define clock(r) (now + ahead[r])

@@ -10,7 +10,6 @@ namespace tallymesh::cli {
 namespace {
 
 using incident::Answers;
-using incident::Names;
 using Tables = std::vector<Table>;
 
 // One list of every router's status, as rows that name their router.
@@ -27,7 +26,7 @@ Json rows_of(const Answers& all, const std::string& list) {
 
 Json status_row(const std::string& router, const Json& status) {
   Json row = status;
-  for (const char* list : {"neighbors", "exclusions", "harm", "routers", "links", "routes", "tallies"}) row.erase(list);
+  for (const char* list : {"neighbors", "exclusions", "harm", "routers", "links", "routes", "tallies", "segments"}) row.erase(list);
   const Json& neighbors = status.at("neighbors");
   row["router"] = router;
   row["mode"] = status.at("drained") == true        ? "drained"
@@ -75,33 +74,6 @@ Tables links(const Answers& all) {
   return {{"links", {"ends", "cost", "state"}, "No links.", all.answers.front().reply.at("links")}};
 }
 
-// A tally is kept for a whole route. It vouches for every stretch of 3 to k+2 routers on that route.
-Json segments_covered(const Json& tallies, size_t longest) {
-  struct Sums {
-    uint64_t routes = 0, sent = 0, unexplained = 0;
-  };
-  std::map<Names, Sums> segments;
-  for (const Json& tally : tallies) {
-    const Names route = tally.at("routers");
-    for (size_t length = 3; length <= std::min(longest, route.size()); ++length) {
-      for (auto first = route.begin(); first + length <= route.end(); ++first) {
-        Sums& sums = segments[Names(first, first + length)];
-        ++sums.routes;
-        sums.sent += tally.at("sent").get<uint64_t>();
-        sums.unexplained += tally.at("unexplained").get<uint64_t>();
-      }
-    }
-  }
-  Json rows = Json::array();
-  for (const auto& [segment, sums] : segments) {
-    rows.push_back({{"segment", segment},
-                    {"routes", sums.routes},
-                    {"sent", sums.sent},
-                    {"unexplained_on_routes", sums.unexplained}});
-  }
-  return rows;
-}
-
 Tables exclusions(const Answers& all) {
   std::map<std::string, Json> by_id;
   for (const Json& row : rows_of(all, "exclusions")) {
@@ -116,8 +88,6 @@ Tables exclusions(const Answers& all) {
 }
 
 Tables segments(const Answers& all) {
-  const Json tallies = rows_of(all, "tallies");
-  const size_t longest = all.answers.front().reply.at("max_adjacent").get<size_t>() + 2;
   Table excluded = exclusions(all)[0];
   excluded.name = "excluded";
   excluded.if_empty = "No segment is excluded.";
@@ -126,14 +96,11 @@ Tables segments(const Answers& all) {
                        [](const Json& row) { return row.at("routers").size() > 2; });
   excluded.rows = longer;
   return {excluded,
+          {"segments", {"routers", "packets", "penalty"}, "No segment is in use.", rows_of(all, "segments")},
           {"tallies",
            {"routers", "sent", "arrived", "noted", "unexplained", "pending", "copies"},
            "No route is in use.",
-           tallies},
-          {"segments",
-           {"segment", "routes", "sent", "unexplained_on_routes"},
-           "No segment is in use.",
-           segments_covered(tallies, longest)}};
+           rows_of(all, "tallies")}};
 }
 
 int64_t sum(const Json& counters, std::initializer_list<const char*> keys) {
@@ -212,7 +179,7 @@ void add_show_commands(CLI::App& app, int& /*status*/) {
       {"routes", "The routes to each egress, their shares, and why if not the shortest", " --router denver",
        Needs::kFullStatus, routes},
       {"links", "Every link of the mesh, as one router knows them", " --json", Needs::kOneMap, links},
-      {"segments", "Excluded segments, the tallies of routes in use, and the segments on those", " --router denver",
+      {"segments", "Segments that are excluded or being counted, and the tallies of routes in use", " --router denver",
        Needs::kFullStatus, segments},
       {"exclusions", "What is convicted, accused, lossy or unstable, and how many routers hold that", "",
        Needs::kBriefStatus, exclusions},

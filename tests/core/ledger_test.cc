@@ -66,6 +66,18 @@ TEST(Ledger, SkipsEpochsForALateVerdictUnlessItMakesNoDifference) {
   }
 }
 
+// Another router may hold a version of d's slot that names e, and seal with it.
+TEST(Ledger, SkipsEpochsForALateVerdictWhoseAuthorCouldHaveTippedAnotherRouter) {
+  Keeper keeper;
+  keeper.ledger.epochs().resume(kNow);
+  for (uint8_t other = 0; other < 3; ++other) keeper.keep(declaration({other, 3}));
+  for (const uint8_t other : {5, 6}) keeper.keep(declaration({other, 4}));
+  keeper.run(10);
+  keeper.keep(declaration({3}, kNow));
+  keeper.run(10);
+  EXPECT_EQ(keeper.sealed.size(), 17 - limits::kDelta);
+}
+
 TEST(Ledger, SealsNoEpochTwiceThoughItsClockGoesBackOrItRestarts) {
   Keeper keeper;
   keeper.step_clock(0s);

@@ -106,9 +106,10 @@ def test_the_lab_is_found_in_the_working_folder_or_by_the_environment(calm, monk
 
 def test_segments_are_those_of_the_routes_in_use(calm):
     def segments():
-        return {"".join(row["segment"]) for row in calm.ask("show", "segments", "-r", "a")["segments"]}
+        rows = calm.ask("show", "segments")["segments"]
+        return {"".join(row["routers"]) for row in rows if row["packets"] > 0 and row["penalty"] == 0}
 
-    wait_until(lambda: {"abc", "bcd", "abcd"} <= segments())
+    wait_until(lambda: {"abc", "cba", "bcd", "dcb", "abcd", "dcba"} <= segments())
 
 
 def test_a_healthy_router_cannot_be_pardoned_by_mistake(calm):

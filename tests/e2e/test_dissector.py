@@ -14,7 +14,7 @@ BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
 BETWEEN_ROUTERS = "(tallymesh.type == 0x21 || tallymesh.type == 0x22)"
 RAW_IP = 101
 SCENARIO = """
-duration_s: 5
+duration_s: 15
 topology:
   routers: [{name: a}, {name: b}, {name: c}, {name: d}]
   links:
@@ -47,6 +47,15 @@ def dissect(capture, condition, *fields):
     return [[cell.split(",") for cell in line.split("\t")] for line in result.stdout.decode().splitlines()]
 
 
+def as_capture(payloads):
+    records = b""
+    for payload in payloads:
+        udp = struct.pack("!4H", 7475, 7475, 8 + len(payload), 0) + payload
+        ip = struct.pack("!BxH4xBB2x8x", 0x45, 20 + len(udp), 64, 17) + udp
+        records += struct.pack("<8xII", len(ip), len(ip)) + ip
+    return struct.pack("<IHH8xII", 0xA1B2C3D4, 2, 4, 65535, RAW_IP) + records
+
+
 def numbers_in(rows):
     spans = (span.split("-") for (cell,) in rows for span in cell)
     return {number for span in spans for number in range(int(span[0]), int(span[-1]) + 1)}
@@ -71,6 +80,22 @@ def test_each_part_of_the_protocol_is_seen(capture, field):
     assert dissect(capture, f"{BETWEEN_ROUTERS} && tallymesh.{field}")
 
 
+def test_summaries_show_their_segments(capture):
+    rows = dissect(capture, 'tallymesh.message == "summary"', "tallymesh.segment")
+    assert {"0>1>2", "2>1>0", "0>1>2>3", "3>2>1>0"} <= {segment for (segments,) in rows for segment in segments}
+
+
+def test_a_declaration_shows_its_verdict_and_segment():
+    def part(number, content):
+        return bytes([8 * number + 2, len(content)]) + content
+
+    message = part(3, part(5, part(1, part(1, part(1, b"\x07\xff\xff\x03\x09") + b"\x28\x01"))))
+    chunk = bytes(4) + bytes([len(message)]) + message
+    footer = b"\x02" + bytes(6)
+    datagram = b"\x22" + bytes(8) + chunk + footer + struct.pack("<H", len(footer)) + bytes(12)
+    assert dissect(as_capture([datagram]), "tallymesh", "tallymesh.verdict", "tallymesh.segment") == [[["unstable"], ["7>*>9"]]]
+
+
 def test_a_stamp_shows_its_route_and_number(capture):
     rows = dissect(capture, "tallymesh.sender == 0 && len(tallymesh.payload) == 400", "tallymesh.route", "tallymesh.sequence")
     assert {tuple(route[:4]) for route, _ in rows} == {("0", "1", "2", "3")}
@@ -85,13 +110,10 @@ def test_loss_notes_name_packets_that_never_left_the_full_router(capture):
 
 
 def test_damaged_datagrams_are_marked_and_never_break_the_script(capture):
-    dice, records = random.Random(1), b""
-    for (payloads,) in dissect(capture, BETWEEN_ROUTERS, "udp.payload"):
-        payload = bytearray.fromhex(payloads[0])
+    dice = random.Random(1)
+    payloads = [bytearray.fromhex(payloads[0]) for (payloads,) in dissect(capture, BETWEEN_ROUTERS, "udp.payload")]
+    for payload in payloads:
         payload[dice.randrange(-min(40, len(payload)), min(40, len(payload)))] = dice.randrange(256)
-        udp = struct.pack("!4H", 7475, 7475, 8 + len(payload), 0) + payload
-        ip = struct.pack("!BxH4xBB2x8x", 0x45, 20 + len(udp), 64, 17) + udp
-        records += struct.pack("<8xII", len(ip), len(ip)) + ip
-    damaged = struct.pack("<IHH8xII", 0xA1B2C3D4, 2, 4, 65535, RAW_IP) + records
+    damaged = as_capture(payloads)
     assert dissect(damaged, "tallymesh.malformed")
     assert dissect(damaged, "_ws.lua.error") == []

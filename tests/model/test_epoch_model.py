@@ -42,10 +42,10 @@ def test_epochs_are_skipped_if_authors_name_them_too_late(tmp_path):
     assert "assertion violated" in search(tmp_path, "PEACE", "NO_LEAD")
 
 
-def test_late_link_verdicts_that_make_no_difference_need_not_spoil_an_epoch(tmp_path):
+def test_late_declarations_that_make_no_difference_need_not_spoil_an_epoch(tmp_path):
     assert_holds(search(tmp_path, model="late_verdicts.pml"))
 
 
-@pytest.mark.parametrize("weakening", ["ONE_AT_A_TIME", "LOSSY_ONLY"])
+@pytest.mark.parametrize("weakening", ["ONE_AT_A_TIME", "NOT_OVERRULED", "NO_WORST_CASE"])
 def test_a_looser_test_of_no_difference_splits_an_epoch(tmp_path, weakening):
     assert "assertion violated" in search(tmp_path, weakening, model="late_verdicts.pml")

@@ -27,6 +27,8 @@ class Penalty {
 
   // About once a second. Of this router's verdicts in force, those that have passed their probation.
   std::vector<Route> review(std::span<const verdict::Declaration> declared);
+  // `subject` begins with this router.
+  double of(const Route& subject) const;
   // As a restart would.
   void clear() { accounts_.clear(); }
 

@@ -10,7 +10,6 @@ constexpr double kWorkPerPoll = 100;  // so that packets never wait long behind 
 constexpr double kWorkPerMessage = 0.02;
 constexpr double kWorkPerByte = 1.0 / 8192;
 constexpr double kWorkPerRecord = 0.5;
-constexpr double kWorkPerInventory = 20;
 
 // Whole, since it includes the work of whatever ran on this thread before: a fraction would be rounded by that.
 uint64_t public_key_work() {
@@ -64,8 +63,7 @@ double Inbox::read(link::Link& link, Bytes bytes) {
   }
   const auto signatures = static_cast<double>(public_key_work() - before);
   const double handling = kWorkPerMessage + kWorkPerByte * static_cast<double>(bytes.size()) +
-                          (message.has_record() ? kWorkPerRecord : 0) +
-                          (message.has_inventory() || message.has_record_request() ? kWorkPerInventory : 0);
+                          (message.has_record() ? kWorkPerRecord : 0);
   link.work().spend(handling + (asker_pays ? 0 : signatures));
   if ((faults_in(counters_) > faults && is_its_own_doing(message)) || is_advertisement_of(link.neighbor(), message)) {
     link.on_waste();

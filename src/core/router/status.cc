@@ -9,7 +9,7 @@ namespace {
 using Names = google::protobuf::RepeatedPtrField<std::string>;
 
 constexpr Duration kCongestionMemory = 2s;
-constexpr size_t kMostHarmShown = 256;
+constexpr size_t kMostShown = 256;
 
 void name_all(const routing::Topology& topology, const Route& route, Names& names) {
   for (const RouterId router : route) names.Add(topology.name_of(router));
@@ -109,6 +109,21 @@ void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excl
                   : steering.is_congested(link) ? "congested"
                                                 : "up");
   });
+}
+
+void add_segments(const routing::Topology& topology, audit::Auditor& auditor, pb::Status& status) {
+  const tally::Span kept{auditor.census.oldest(), auditor.census.oldest() + tally::Segment::kKept};
+  std::vector<std::tuple<double, uint64_t, Route>> all;
+  for (const tally::Segment* segment : auditor.census.segments()) {
+    all.emplace_back(auditor.penalty.of(segment->route), segment->packets(kept), segment->route);
+  }
+  std::ranges::sort(all, std::greater());
+  for (const auto& [penalty, packets, route] : std::span(all).first(std::min(all.size(), kMostShown))) {
+    pb::CountedSegment& out = *status.add_segments();
+    name_all(topology, route, *out.mutable_routers());
+    out.set_packets(packets);
+    out.set_penalty(penalty);
+  }
 }
 
 void add_neighbors(const routing::Topology& topology, const link::Links& links, const tally::Census& census,
@@ -214,7 +229,7 @@ pb::Status Router::status(Detail detail) const {
   add_neighbors(topology, parts.links, parts.auditor.census, parts.clock.now(), status);
   for (const auto& [id, exclusion] : parts.ledger.excluded().all()) describe(id, exclusion, *status.add_exclusions());
   add_reservations(topology, parts.forwarder, parts.customers, status);
-  for (const auto& [route, customer, harm] : parts.auditor.inquest.worst_harm(kMostHarmShown)) {
+  for (const auto& [route, customer, harm] : parts.auditor.inquest.worst_harm(kMostShown)) {
     pb::Harm& out = *status.add_harm();
     describe(harm, parts.clock, out);
     out.set_customer(parts.customers.name_of(customer));
@@ -225,6 +240,7 @@ pb::Status Router::status(Detail detail) const {
 
   add_map(topology, parts.ledger.excluded(), parts.steering, status);
   add_routes(topology, parts.steering, status);
+  add_segments(topology, parts.auditor, status);
   add_tallies(topology, parts.auditor.ingress, status);
   return status;
 }

@@ -6,18 +6,16 @@
 
 namespace tallymesh::verdict {
 
-ExcludedSet::ExcludedSet(const Records& records, size_t f, Epoch epoch, std::span<const Record> supposed) {
+ExcludedSet::ExcludedSet(const Records& records, size_t f, Epoch epoch, const Doubt& doubt) {
   for (const auto& [key, record] : records) {
     if (record.epoch <= epoch && record.kind == Record::Kind::kPardon) add_pardon(record);
   }
   std::vector<const Record*> in_force;
   for (const auto& [key, record] : records) {
-    if (record.epoch > epoch || voids(record) || std::ranges::count(supposed, record.author(), &Record::author))
-      continue;
+    if (record.epoch > epoch || voids(record) || doubt.authors.contains(record.author())) continue;
     if (!record.slot.empty() && !in_force.empty() && in_force.back()->slot == record.slot) in_force.pop_back();
     in_force.push_back(&record);
   }
-  for (const Record& record : supposed) in_force.push_back(&record);
   std::ranges::stable_sort(in_force, {}, [](const Record* record) {
     return std::tuple(!record->blames(), record->parties.size(), record->epoch);
   });
@@ -25,8 +23,8 @@ ExcludedSet::ExcludedSet(const Records& records, size_t f, Epoch epoch, std::spa
     const std::string author = record->slot.empty() ? "" : record->parties[0].name + " says: ";
     if (record->verdict) add({*record->verdict, record->parties, record->epoch, author + record->detail, record->key});
   }
-  name_routers(Verdict::kLossy, f);
-  name_routers(Verdict::kUnstable, f);
+  name_routers(Verdict::kLossy, f, doubt);
+  name_routers(Verdict::kUnstable, f, doubt);
 }
 
 void ExcludedSet::add_pardon(const Record& pardon) {
@@ -37,7 +35,7 @@ void ExcludedSet::add_pardon(const Record& pardon) {
 }
 
 // Merely counting a router's segments, or their authors, would let a liar frame its neighbour.
-void ExcludedSet::name_routers(Verdict verdict, size_t f) {
+void ExcludedSet::name_routers(Verdict verdict, size_t f, const Doubt& doubt) {
   struct Suspect {
     Exclusion exclusion;
     Segments segments;
@@ -55,8 +53,11 @@ void ExcludedSet::name_routers(Verdict verdict, size_t f) {
     }
   }
   for (auto& [router, suspect] : suspects) {
+    for (const RouterId author : doubt.at_worst ? doubt.authors : std::set<RouterId>()) {
+      suspect.segments.push_back({router, author});
+    }
     const size_t count = suspect.segments.size();
-    if (count <= f || !suspect.is_declared || verdict_on(Route{router})) continue;
+    if (count <= f || !(suspect.is_declared || doubt.at_worst) || verdict_on(Route{router})) continue;
     suspect.exclusion.detail = fmt::format("no {} other routers explain its {} excluded links or segments", f, count);
     if (is_named({router}, suspect.segments, f)) add(std::move(suspect.exclusion));
   }

@@ -20,11 +20,17 @@ struct Exclusion {
 
 using Records = std::map<std::string, Record>;  // by key
 
+// Authors whose declarations are left out, as they may differ from router to router.
+struct Doubt {
+  std::set<RouterId> authors;
+  bool at_worst = false;  // suppose that they speak against every router
+};
+
 class ExcludedSet {
  public:
   ExcludedSet() = default;
-  // From the records that count for `epoch`. Declarations in `supposed` stand in for all others by their authors.
-  ExcludedSet(const Records& records, size_t f, Epoch epoch = UINT32_MAX, std::span<const Record> supposed = {});
+  // From the records that count for `epoch`.
+  ExcludedSet(const Records& records, size_t f, Epoch epoch = UINT32_MAX, const Doubt& doubt = {});
 
   // By id.
   const std::map<std::string, Exclusion>& all() const { return exclusions_; }
@@ -51,7 +57,7 @@ class ExcludedSet {
 
  private:
   void add_pardon(const Record& pardon);
-  void name_routers(Verdict verdict, size_t f);
+  void name_routers(Verdict verdict, size_t f, const Doubt& doubt);
   void add(Exclusion exclusion);
 
   std::map<std::string, Exclusion> exclusions_;

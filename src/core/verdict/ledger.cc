@@ -149,25 +149,14 @@ void Ledger::recompute(Epoch due) {
 }
 
 // A router can sign late declarations at will, and must not be able to stop all sealing that way. So they do not spoil
-// an epoch whose set is the same whether their authors say nothing or call all their links lossy: whatever else they
-// could say lies between. Two routers that both seal it still agree, as each author's slots are either the same at
-// both, or make no difference to one of them.
+// an epoch if their authors are lossy on the word of others, and nothing that they could say would name anyone else. Two
+// routers that both seal it still agree: each author's slots are the same at both, or make no difference to one of them.
 bool Ledger::is_beyond_doubt(Epoch epoch, const std::set<RouterId>& late) const {
   if (late.empty()) return true;
-  std::vector<Record> least;
-  std::vector<Record> most;
-  for (const RouterId router : late) {
-    const wire::Certificate* certificate = listener_.certificate_of(router);
-    if (!certificate) return false;
-    const Record::Party author{router, certificate->generation, certificate->name};
-    least.push_back({Record::Kind::kDeclaration, {author}});
-    for (const pb::Certificate terms = certificate->message(); const auto& link : terms.links()) {
-      const Record::Party neighbor{wire::router_id(link.neighbor()), 0, link.name()};
-      most.push_back({Record::Kind::kDeclaration, {author, neighbor}, Verdict::kLossy});
-    }
-  }
-  return ExcludedSet(records_, f(), epoch, least).digest() == due_digest_ &&
-         ExcludedSet(records_, f(), epoch, most).digest() == due_digest_;
+  const ExcludedSet least(records_, f(), epoch, {late});
+  const auto is_overruled = [&](RouterId author) { return least.verdict_on(Route{author}) >= Verdict::kLossy; };
+  return late.size() <= f() && std::ranges::all_of(late, is_overruled) &&
+         least.digest() == ExcludedSet(records_, f(), epoch, {late, true}).digest();
 }
 
 // Only declarations that a later version has replaced for good. Evidence is never erased, not even after a pardon.
