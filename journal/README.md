@@ -12,6 +12,7 @@ the time of its decision; [the README](../README.md#results) has the latest. The
 | [digest.md](digest.md) | A private fingerprint in place of SHA-256 |
 | [link-repair.md](link-repair.md) | Repairing the wire's losses, against allowing for them |
 | [epochs.md](epochs.md) | Agreement without a quorum, and its model |
+| [ledger.md](ledger.md) | Slots for verdicts without blame, convictions that last, and a flooder that the mesh does not multiply |
 | [imitation.md](imitation.md) | Attackers that hide in failing, full or young links |
 | [attackers.md](attackers.md) | Which attackers won at first, and what changed |
 | [test-bed.md](test-bed.md) | Attackers that beat the first version, checks that no longer look away, a gate without dice, and a bound on any routing |

@@ -1,5 +1,7 @@
 # Agreeing on epochs without a quorum
 
+*Slots have since replaced the registers, and the exception for late verdicts is narrower: see [ledger.md](ledger.md).*
+
 **Problem.** Correct routers in one partition must seal the same excluded set, while an attacker chooses who gets each
 record, when, and in what order. The argument for the rule in [protocol.md](../docs/protocol.md) is two lines long and
 treats the ledger as a set that only grows. Ours does not: `clean` outranks `lossy`, and a pardon voids accusations. So

@@ -51,21 +51,28 @@ inline test(doubted) {
 
 init {
   byte i, choice;
-  for (i : 0 .. 2) {
-    select(choice : 0 .. F + 1);
-    given[i] = choice
+  atomic {
+    for (i : 0 .. 2) {
+      select(choice : 0 .. F + 1);
+      given[i] = choice
+    }
+    for (i : 0 .. 3) {
+      if
+      :: says[i] = 0
+      :: says[i] = ANY
+      :: says[i] = ANY | 1 << 1 - i % 2
+      :: says[i] = ANY | 4
+      :: says[i] = WORST
+      fi
+    }
+    for (i : 0 .. 1) { /* for each author, where it was late */
+      select(choice : 0 .. 3);
+      choice = (choice == 0 && says[i] != says[2 + i] -> 1 : choice);
+      late[0] = late[0] | (choice & 1) << i;
+      late[1] = late[1] | (choice >> 1) << i
+    }
+    skip
   }
-  for (i : 0 .. 3) {
-    select(choice : 0 .. 8);
-    says[i] = (choice == 0 -> 0 : ANY | choice - 1)
-  }
-  for (i : 0 .. 1) { /* for each author, where it was late */
-    select(choice : 0 .. 3);
-    choice = (choice == 0 && says[i] != says[2 + i] -> 1 : choice);
-    late[0] = late[0] | (choice & 1) << i;
-    late[1] = late[1] | (choice >> 1) << i
-  }
-  skip;
   d_step {
     for (holder : 0 .. 1) {
       is_harmless = true;

@@ -119,6 +119,22 @@ TEST(AnAntedaterThatCorrectsAllItsVerdictsAtOnce, SplitsNoEpoch) {
   EXPECT_TRUE(outcome.keeps_the_promises());
 }
 
+// One record a second, in slots that have rested, and each just in time for its neighbours but too late for the rest.
+TEST(ALateAuthorThatKeepsWithinItsSlots, StopsNoSealingForLong) {
+  RogueRun run("m1", {.duration_s = 45, .background_pps = 0, .network = "clock_skew_ms: 0, jitter_ms: 20"});
+  run.wait(kAttackTime);
+  for (uint32_t turn = 0; turn < 36; ++turn) {
+    act_at(run, 930ms, [&](Scene& scene) {
+      const Route segment = route({"m1", "m2", turn % 2 ? "n2" : "s2"});
+      scene.broadcast(declaration(scene, segment, turn % limits::kSlots, scene.epoch() + 1, ""));
+    });
+    run.wait(500ms);
+  }
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_GE(outcome.epochs_sealed_since(15), 27);
+}
+
 size_t stored_at(const Outcome& outcome, std::string_view router) {
   const auto& events = outcome.records().events.at(std::string(router));
   return std::ranges::count_if(events, [](const auto& row) { return row.event.event() == "stored"; });

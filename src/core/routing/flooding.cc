@@ -3,19 +3,7 @@
 namespace tallymesh::routing {
 namespace {
 
-constexpr Duration kGoodNewsDelay = 100ms;
-// Every router verifies every advertisement, so good news that keeps coming, as in a cold start, is spaced ever wider.
-constexpr Duration kGoodNewsSpacing = 600ms;
-constexpr Duration kWidestSpacing = 4 * kGoodNewsSpacing;
-constexpr Duration kSpacingPerRouter = 10ms;  // a small mesh can afford to hear of it sooner
-// For the same reason a router with many links waits, when it starts, while more of them keep coming up.
-constexpr size_t kManyLinks = 8;
-constexpr Duration kWaitForMoreLinks = 500ms;
-constexpr Duration kLongestFirstWait = 4s;
-constexpr Duration kCertificateWait = 1s;
-constexpr size_t kMostWaiting = 8192;
 constexpr size_t kLargestAdvertisement = 512;  // nearly 4,000 links
-const Budget kRelays(2, 6);                    // for each origin
 
 }  // namespace
 
@@ -25,7 +13,7 @@ Flooding::Flooding(const wire::Self& self, const Clock& clock, Counters& counter
   advertise();
   // With no link up yet, this one only lets the others fetch our certificate a little sooner. In a dense mesh, where
   // they would each get it over dozens of links, that is not worth it.
-  is_unheard_ = self.certificate.links.size() >= kManyLinks;
+  is_unheard_ = self.certificate.links.size() >= limits::kManyLinks;
   if (is_unheard_) fresh_.clear();
 }
 
@@ -96,7 +84,7 @@ void Flooding::accept(RouterId from, std::shared_ptr<const wire::Certificate> ce
 
 void Flooding::want_certificate(RouterId from, RouterId router, uint32_t serial, const pb::Signed& advertisement) {
   Peer& peer = peers_[from];
-  if (peer.waiting >= kMostWaiting) return counters_.count(Reject::kOverBudget);
+  if (peer.waiting >= limits::kMostOffers) return counters_.count(Reject::kOverBudget);
   std::vector<Offer>& offers = wanted_[router];
   if (const auto earlier = std::ranges::find(offers, from, &Offer::from); earlier != offers.end()) {
     earlier->advertisement = advertisement;
@@ -129,7 +117,7 @@ void Flooding::chase_certificates() {
       return false;
     });
     const auto next = std::ranges::find_if(offers, [](const Offer& offer) { return !offer.asked; });
-    if (next != offers.end() && last_asked <= clock_.now() - kCertificateWait) ask(router, *next);
+    if (next != offers.end() && last_asked <= clock_.now() - limits::kCertificateWait) ask(router, *next);
   }
   std::erase_if(wanted_, [](const auto& wanted) { return wanted.second.empty(); });
 }
@@ -173,14 +161,15 @@ void Flooding::readvertise(News news) {
     is_unheard_ = false;
   } else if (is_unheard_) {
     const bool expects_more = links_.count_at_least(link::State::kUp) < links_.all().size();
-    const Instant settled = now + (expects_more ? kWaitForMoreLinks : kGoodNewsDelay);
-    advertise_at_ = std::clamp(settled, advertised_ + kGoodNewsSpacing, advertised_ + kLongestFirstWait);
+    const Instant settled = now + (expects_more ? limits::kWaitForMoreLinks : limits::kGoodNewsDelay);
+    advertise_at_ = std::clamp(settled, advertised_ + limits::kGoodNewsSpacing, advertised_ + limits::kLongestFirstWait);
   } else if (advertise_at_ == Instant::max()) {
-    const bool keeps_coming = now - good_news_at_ < kWidestSpacing;
-    const Duration affordable = kSpacingPerRouter * topology_.size();
-    spacing_ = keeps_coming ? std::min(2 * spacing_, std::clamp(affordable, kGoodNewsSpacing, kWidestSpacing))
-                            : std::clamp(affordable, kGoodNewsDelay, kGoodNewsSpacing);
-    advertise_at_ = good_news_at_ = std::max(now + kGoodNewsDelay, advertised_ + spacing_);
+    const Duration widest = 4 * limits::kGoodNewsSpacing;
+    const bool keeps_coming = now - good_news_at_ < widest;
+    const Duration affordable = limits::kSpacingPerRouter * topology_.size();
+    spacing_ = keeps_coming ? std::min(2 * spacing_, std::clamp(affordable, limits::kGoodNewsSpacing, widest))
+                            : std::clamp(affordable, limits::kGoodNewsDelay, limits::kGoodNewsSpacing);
+    advertise_at_ = good_news_at_ = std::max(now + limits::kGoodNewsDelay, advertised_ + spacing_);
   }
 }
 
@@ -230,7 +219,7 @@ void Flooding::poll() {
 void Flooding::release() {
   std::erase_if(fresh_, [&](const auto& fresh) {
     const auto [router, source] = fresh;
-    if (!relays_.try_emplace(router, kRelays).first->second.take(clock_.now())) return false;
+    if (!relays_.try_emplace(router, limits::kAdvertisementsPerSecond, 3 * limits::kAdvertisementsPerSecond).first->second.take(clock_.now())) return false;
     for (auto& [neighbor, peer] : peers_) {
       if (neighbor != source) owe(peer, router);
     }

@@ -5,10 +5,7 @@
 namespace tallymesh::verdict {
 namespace {
 
-// The spent epochs. They are written every few seconds, so a disk that has filled up is found before a verdict needs
-// it.
-constexpr std::string_view kPulseKey = "pulse";
-constexpr Epoch kPulsePeriod = 4;
+constexpr std::string_view kPulseKey = "pulse";  // of the spent epochs
 
 }  // namespace
 
@@ -131,10 +128,10 @@ void Ledger::poll() {
   } else {
     ++counters_.epochs_skipped;
   }
-  is_pulse_owed_ |= due->epoch % kPulsePeriod == number(self_.id()) % kPulsePeriod;
+  is_pulse_owed_ |= due->epoch % limits::kPulsePeriod == number(self_.id()) % limits::kPulsePeriod;
   if (is_pulse_owed_ && is_stored(last_ticket_)) {
     is_pulse_owed_ = false;
-    listener_.store(++last_ticket_, std::string(kPulseKey), spent_.encode(due->epoch, kPulsePeriod));
+    listener_.store(++last_ticket_, std::string(kPulseKey), spent_.encode(due->epoch, limits::kPulsePeriod));
   }
 }
 

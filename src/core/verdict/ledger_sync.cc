@@ -85,7 +85,8 @@ bool LedgerSync::shows_author_faulty(const Record& record) {
   // Two versions of a slot may be the old and the new. A third has had no rest.
   const Records& records = ledger_.records();
   const bool is_restless = std::distance(records.lower_bound(record.slot), records.lower_bound(record.slot + '~')) > 2;
-  const bool is_lapse = record.epoch <= clock_.epoch() || !sources_[source_of(record)].held.empty();
+  // What is only just in time here is late further on.
+  const bool is_lapse = record.epoch <= clock_.epoch() + 1 || !sources_[source_of(record)].held.empty();
   Conduct& conduct = conduct_[record.author()];
   const bool is_new_lapse = is_lapse && std::exchange(conduct.last_lapse, clock_.epoch()) != clock_.epoch();
   if (!is_restless && (!is_new_lapse || conduct.lapses.take(clock_.now()))) return false;
