@@ -114,7 +114,7 @@ TEST(AnAntedaterThatCorrectsAllItsVerdictsAtOnce, SplitsNoEpoch) {
   run.wait(11s);  // until the early records have all been offered again
   act_at(run, 400ms, [&](Scene& scene) { sign_all(scene, scene.epoch() + 1); });
   const Outcome outcome = run.finish();
-  EXPECT_THAT(outcome.verdicts(), testing::Contains("lossy:rogue:r5"));
+  EXPECT_THAT(outcome.verdicts(), testing::Contains("lossy:rogue"));
   EXPECT_GE(outcome.epochs_sealed_since(20), 16) << "all but those that the corrections came late for";
   EXPECT_TRUE(outcome.keeps_the_promises());
 }
@@ -143,7 +143,7 @@ size_t stored_at(const Outcome& outcome, std::string_view router) {
 // Every half minute since long ago has a version for each slot, so each record outranks the last, and none is provably
 // too many. It signs them with an accomplice's key, so that its neighbours cannot tell it from a correct relay.
 TEST(AFlooderThatHandsOnAnAccomplicesPast, IsCutToOneRecordASecondAndSplitsNoEpoch) {
-  RogueRun run({id("m1"), id("m5")}, Arena{.duration_s = 30}.scenario());
+  RogueRun run({id("m1"), id("m5")}, Arena{.duration_s = 60, .background_pps = 10}.scenario());
   run.wait(kAttackTime);
   run.on_poll = [&, turn = 0U, pace = Ticker(10ms)](Scene& scene) mutable {
     if (scene.gang.self() != id("m1") || !pace.due(scene.now)) return;
@@ -169,12 +169,17 @@ TEST(AFlooderThatHandsOnAnAccomplicesPast, IsCutToOneRecordASecondAndSplitsNoEpo
     run.wait(400ms);
     run.ask(stamp);
   }
+  run.on_poll = nullptr;
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
   EXPECT_EQ(outcome.failures_of_correct_links(), 0);
+  const auto& statuses = outcome.records().statuses;
+  EXPECT_EQ(statuses.at("s4").exclusions_size(), statuses.at("m0").exclusions_size());
+  EXPECT_EQ(statuses.at("s4").ledger_records(), statuses.at("m0").ledger_records()) << "what was held back has come";
   EXPECT_GE(stored_at(outcome, "m0"), 1000);
-  EXPECT_LE(stored_at(outcome, "s4"), 2 * limits::kSlots + 30 + 6) << "a burst, one a second, and six complaints";
-  EXPECT_GE(outcome.epochs_sealed_since(18), 10);
+  EXPECT_LE(stored_at(outcome, "s4"), 2 * limits::kSlots + 54 * limits::kSlots / limits::kSlotRest + 6)
+      << "a burst, one a second, and six complaints";
+  EXPECT_GE(outcome.epochs_sealed_since(18), 40);
 }
 
 TEST(ABeggarThatAsksForEverythingAgainAndAgain, IsAnsweredOnce) {

@@ -98,7 +98,9 @@ std::vector<Route> Penalty::review(std::span<const verdict::Declaration> declare
 
 double Penalty::of(const Route& subject) const {
   const auto account = accounts_.find(subject);
-  return account == accounts_.end() ? 0 : account->second.strikes.at(clock_.now()) + account->second.failures.at(clock_.now());
+  return account == accounts_.end()
+             ? 0
+             : account->second.strikes.at(clock_.now()) + account->second.failures.at(clock_.now());
 }
 
 }  // namespace tallymesh::audit

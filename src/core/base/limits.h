@@ -178,12 +178,12 @@ inline constexpr Epoch kRecordHorizon = 20;  // how far ahead a record may name 
 // The ledger.
 inline constexpr size_t kSlots = 32;    // for one author's verdicts without blame: more than most routers have links
 inline constexpr Epoch kSlotRest = 30;  // between a slot's versions, so an author makes about one record a second
-inline constexpr size_t kLongestReason = 80;    // the words in one of them, which every router stores
-inline constexpr Epoch kPulsePeriod = 4;  // between writes of the spent epochs, which also find a full disk early
+inline constexpr size_t kLongestReason = 80;  // the words in one of them, which every router stores
+inline constexpr Epoch kPulsePeriod = 4;      // between writes of the spent epochs, which also find a full disk early
 inline constexpr size_t kNamingSteps = 1 << 18;  // of one search for culprits, some 10 ms; then nobody is named
 
-// Flooding. Every router verifies every advertisement, so good news that keeps coming, as in a cold start, is spaced ever
-// wider, and a router with many links waits, when it starts, while more of them keep coming up.
+// Flooding. Every router verifies every advertisement, so good news that keeps coming, as in a cold start, is spaced
+// ever wider, and a router with many links waits, when it starts, while more of them keep coming up.
 inline constexpr Duration kGoodNewsDelay = 100ms;
 inline constexpr Duration kGoodNewsSpacing = 600ms;  // it doubles twice
 inline constexpr Duration kSpacingPerRouter = 10ms;  // a small mesh can afford to hear of it sooner
@@ -193,7 +193,7 @@ inline constexpr Duration kLongestFirstWait = 4s;
 inline constexpr double kAdvertisementsPerSecond = 2;  // relayed for one router, with three seconds' worth in hand
 inline constexpr Duration kCertificateWait = 1s;       // for one neighbour, before the next is asked
 inline constexpr size_t kMostOffers = 8192;            // by one neighbour, of advertisements without their certificates
-inline constexpr double kWastePerSecond = 20;  // messages that correct routers seldom send, with ten seconds' worth
+inline constexpr double kWastePerSecond = 20;   // messages that correct routers seldom send, with ten seconds' worth
 inline constexpr Duration kDistrustTime = 60s;  // of a neighbour that floods, spoils epochs or offers what it lacks
 
 static_assert(kIdleDeadTime > 3 * kHelloPeriod);

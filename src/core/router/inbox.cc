@@ -62,8 +62,8 @@ double Inbox::read(link::Link& link, Bytes bytes) {
     asker_pays = dispatch_(link.neighbor(), message);
   }
   const auto signatures = static_cast<double>(public_key_work() - before);
-  const double handling = kWorkPerMessage + kWorkPerByte * static_cast<double>(bytes.size()) +
-                          (message.has_record() ? kWorkPerRecord : 0);
+  const double handling =
+      kWorkPerMessage + kWorkPerByte * static_cast<double>(bytes.size()) + (message.has_record() ? kWorkPerRecord : 0);
   link.work().spend(handling + (asker_pays ? 0 : signatures));
   if ((faults_in(counters_) > faults && is_its_own_doing(message)) || is_advertisement_of(link.neighbor(), message)) {
     link.on_waste();

@@ -241,9 +241,8 @@ void Router::Parts::on_durable(const verdict::Record& record, RouterId from, con
 
 // Its first 2f + 1 neighbours include enough correct ones to make it lossy. More would only add to the flood.
 void Router::Parts::complain_of(RouterId neighbor, std::string_view why) {
-  const size_t before_us = std::ranges::count_if(topology.node(neighbor).edges, [&](const routing::Edge& edge) {
-    return edge.to < self.id() && edge.up;
-  });
+  const size_t before_us = std::ranges::count_if(
+      topology.node(neighbor).edges, [&](const routing::Edge& edge) { return edge.to < self.id() && edge.up; });
   if (before_us > 2 * self.certificate.max_compromised) return;
   ledger.declare({self.id(), neighbor}, verdict::Verdict::kLossy, why);
 }

@@ -162,7 +162,8 @@ void Flooding::readvertise(News news) {
   } else if (is_unheard_) {
     const bool expects_more = links_.count_at_least(link::State::kUp) < links_.all().size();
     const Instant settled = now + (expects_more ? limits::kWaitForMoreLinks : limits::kGoodNewsDelay);
-    advertise_at_ = std::clamp(settled, advertised_ + limits::kGoodNewsSpacing, advertised_ + limits::kLongestFirstWait);
+    advertise_at_ =
+        std::clamp(settled, advertised_ + limits::kGoodNewsSpacing, advertised_ + limits::kLongestFirstWait);
   } else if (advertise_at_ == Instant::max()) {
     const Duration widest = 4 * limits::kGoodNewsSpacing;
     const bool keeps_coming = now - good_news_at_ < widest;
@@ -219,7 +220,9 @@ void Flooding::poll() {
 void Flooding::release() {
   std::erase_if(fresh_, [&](const auto& fresh) {
     const auto [router, source] = fresh;
-    if (!relays_.try_emplace(router, limits::kAdvertisementsPerSecond, 3 * limits::kAdvertisementsPerSecond).first->second.take(clock_.now())) return false;
+    if (!relays_.try_emplace(router, limits::kAdvertisementsPerSecond, 3 * limits::kAdvertisementsPerSecond)
+             .first->second.take(clock_.now()))
+      return false;
     for (auto& [neighbor, peer] : peers_) {
       if (neighbor != source) owe(peer, router);
     }

@@ -146,8 +146,9 @@ void Ledger::recompute(Epoch due) {
 }
 
 // A router can sign late declarations at will, and must not be able to stop all sealing that way. So they do not spoil
-// an epoch if their authors are lossy on the word of others, and nothing that they could say would name anyone else. Two
-// routers that both seal it still agree: each author's slots are the same at both, or make no difference to one of them.
+// an epoch if their authors are lossy on the word of others, and nothing that they could say would name anyone else.
+// Two routers that both seal it still agree: each author's slots are the same at both, or make no difference to one of
+// them.
 bool Ledger::is_beyond_doubt(Epoch epoch, const std::set<RouterId>& late) const {
   if (late.empty()) return true;
   const ExcludedSet least(records_, f(), epoch, {late});
