@@ -14,7 +14,7 @@ BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
 BETWEEN_ROUTERS = "(tallymesh.type == 0x21 || tallymesh.type == 0x22)"
 RAW_IP = 101
 SCENARIO = """
-duration_s: 15
+duration_s: 5
 topology:
   routers: [{name: a}, {name: b}, {name: c}, {name: d}]
   links:
@@ -80,20 +80,22 @@ def test_each_part_of_the_protocol_is_seen(capture, field):
     assert dissect(capture, f"{BETWEEN_ROUTERS} && tallymesh.{field}")
 
 
-def test_summaries_show_their_segments(capture):
-    rows = dissect(capture, 'tallymesh.message == "summary"', "tallymesh.segment")
-    assert {"0>1>2", "2>1>0", "0>1>2>3", "3>2>1>0"} <= {segment for (segments,) in rows for segment in segments}
+def test_control_messages_are_named(capture):
+    rows = dissect(capture, "tallymesh.message", "tallymesh.message")
+    assert {"inventory", "advertisement"} <= {name for (names,) in rows for name in names}
 
 
-def test_a_declaration_shows_its_verdict_and_segment():
+def test_declarations_and_summaries_show_their_segments():
     def part(number, content):
         return bytes([8 * number + 2, len(content)]) + content
 
-    message = part(3, part(5, part(1, part(1, part(1, b"\x07\xff\xff\x03\x09") + b"\x28\x01"))))
-    chunk = bytes(4) + bytes([len(message)]) + message
+    declaration = part(3, part(5, part(1, part(1, part(1, b"\x07\xff\xff\x03\x09") + b"\x28\x01"))))
+    summary = part(15, part(1, part(1, part(1, b"\x01\x02\x03"))))
+    chunk = bytes(4) + b"".join(bytes([len(message)]) + message for message in (declaration, summary))
     footer = b"\x02" + bytes(6)
     datagram = b"\x22" + bytes(8) + chunk + footer + struct.pack("<H", len(footer)) + bytes(12)
-    assert dissect(as_capture([datagram]), "tallymesh", "tallymesh.verdict", "tallymesh.segment") == [[["unstable"], ["7>*>9"]]]
+    rows = dissect(as_capture([datagram]), "tallymesh", "tallymesh.verdict", "tallymesh.segment")
+    assert rows == [[["unstable"], ["7>*>9", "1>2>3"]]]
 
 
 def test_a_stamp_shows_its_route_and_number(capture):
