@@ -45,7 +45,10 @@ bool Links::send(RouterId to, const pb::Control& message) {
   } else {
     message.SerializeToString(&scratch_);
   }
-  return link->send_message(as_bytes(scratch_));
+  const bool is_other = message.has_trace() || message.has_testimony() || message.has_request() || message.has_grant();
+  return link->send_message(as_bytes(scratch_), is_other                 ? Lane::kOther
+                                                : message.has_exchange() ? Lane::kSummaries
+                                                                         : Lane::kFlooded);
 }
 
 size_t Links::count_at_least(State state) const {

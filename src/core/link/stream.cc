@@ -16,14 +16,23 @@ void compact(Buffer& buffer, size_t& consumed) {
 
 }  // namespace
 
-bool Stream::write(Bytes message) {
-  if (message.size() > limits::kLargestMessage || outgoing_.size() - sent_ > kMostWaiting) return false;
-  put_varint(outgoing_, message.size());
-  append(outgoing_, message);
+bool Stream::write(Bytes message, Lane lane) {
+  const size_t backlog = lane == Lane::kFlooded ? outgoing_.size() - sent_ : waiting_bytes_;
+  if (message.size() > limits::kLargestMessage || backlog > kMostWaiting) return false;
+  Buffer& out = lane == Lane::kFlooded ? outgoing_ : waiting_[lane].emplace_back();
+  put_varint(out, message.size());
+  append(out, message);
+  if (lane != Lane::kFlooded) waiting_bytes_ += out.size();
   return true;
 }
 
 void Stream::put_chunk(Buffer& out, size_t most) {
+  for (auto& [lane, messages] : waiting_) {
+    for (; !messages.empty() && outgoing_.size() - sent_ < std::min(most, kRoom) / 2; messages.pop_front()) {
+      append(outgoing_, messages.front());
+      waiting_bytes_ -= messages.front().size();
+    }
+  }
   const size_t size = std::min(outgoing_.size() - sent_, std::min(most, kRoom) - sizeof chunks_sent_);
   put(out, chunks_sent_++);
   append(out, Bytes(outgoing_).subspan(sent_, size));

@@ -1,19 +1,24 @@
-// A link's control stream: messages of any size, in order, none lost while the session lasts.
+// A link's control stream: messages of any size, none lost while the session lasts, and in order within each lane.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "link/parcel.h"
 
 namespace tallymesh::link {
 
+// Epochs agree only if records cross the mesh in time, and a summary that is overdue counts against its segment.
+// Neither may wait behind traces and grants, which on a thin link can take seconds.
+enum class Lane : uint8_t { kFlooded, kSummaries, kOther };
+
 class Stream {
  public:
   // False if too much is waiting already.
-  bool write(Bytes message);
+  bool write(Bytes message, Lane lane = Lane::kFlooded);
   // Bulk senders wait for this, so that a verdict never queues behind them.
   bool has_room() const { return outgoing_.size() - sent_ < kRoom; }
-  bool has_unsent() const { return sent_ < outgoing_.size(); }
+  bool has_unsent() const { return sent_ < outgoing_.size() || waiting_bytes_ > 0; }
   // Appends the next chunk, of at most `most` bytes in all.
   void put_chunk(Buffer& out, size_t most);
 
@@ -31,6 +36,8 @@ class Stream {
 
   Buffer outgoing_;
   size_t sent_ = 0;
+  std::map<Lane, std::deque<Buffer>> waiting_;  // all but the first lane, until a chunk has room for them
+  size_t waiting_bytes_ = 0;
   uint32_t chunks_sent_ = 0;
 
   Buffer incoming_;
