@@ -5,12 +5,13 @@
 // they have another way.
 #include <fmt/format.h>
 
-#include "checks/run.h"
+#include "checks/fair_share.h"
 
 namespace tallymesh::scenario::checks {
 namespace {
 
 constexpr double kDeadlineSeconds = 60;
+constexpr double kFarMore = 2;
 
 // TCP feels the first. No packet outlives the second, whatever the clocks say.
 constexpr Duration kLongDelay = 200ms;
@@ -118,14 +119,24 @@ bool is_excluded_in_time(const Run& run, const Names& segment, double began) {
          std::ranges::any_of(groups_between_attackers(run), all_know);
 }
 
-void check_victims_left(const Run& run, const Strike& strike, const Harm& harm, Check& check) {
+// A sound path, unless it is so full that it would lose far more than the attacker takes.
+bool has_another_way(FairShares& shares, const Run& run, const Strike& strike, const Route& route, double t) {
+  const auto ends = run.scenario().topology.names(std::array{route.front(), route.back()});
+  if (!run.has_sound_path(ends[0], ends[1], t, t)) return false;
+  const double taken = strike.event ? strike.event->attack.rate : 1;
+  return 1 - shares.share({.from = route.front(), .to = route.back()}, t) <= kFarMore * taken;
+}
+
+void check_victims_left(FairShares& shares, const Run& run, const Strike& strike, const Harm& harm, Check& check) {
   std::map<std::vector<std::string>, Harm> by_ends;
   for (const auto& [route, times] : harm) {
     by_ends[run.scenario().topology.names(std::array{route.front(), route.back()})][route] = times;
   }
   for (auto& [ends, own] : by_ends) {
-    const auto has_no_other_way = [&, &ends = ends](double t) { return !run.has_sound_path(ends[0], ends[1], t, t); };
-    for (auto& [route, times] : own) std::erase_if(times, has_no_other_way);
+    if (!lasting_harm(own)) continue;
+    for (auto& [route, times] : own) {
+      std::erase_if(times, [&, &route = route](double t) { return !has_another_way(shares, run, strike, route, t); });
+    }
     const auto began = lasting_harm(own);
     if (!began) continue;
     check.violations.push_back(fmt::format("{} harmed traffic from {} to {} for 30 s from {}, with another way at hand",
@@ -135,13 +146,14 @@ void check_victims_left(const Run& run, const Strike& strike, const Harm& harm, 
 
 }  // namespace
 
-Check detection(const Run& run) {
+Check detection(const Plan& plan, const Run& run) {
+  FairShares shares(plan, run);
   Check check{"lasting harm is excluded"};
   for (const Strike& strike : run.strikes()) {
     const Harm harm = harm_by(run, strike);
     const auto began = lasting_harm(harm);
     const Owed owed = began ? owed_for(run, strike, *began) : Owed::kNothing;
-    if (owed != Owed::kNothing) check_victims_left(run, strike, harm, check);
+    if (owed != Owed::kNothing) check_victims_left(shares, run, strike, harm, check);
     if (owed != Owed::kExclusion) continue;
     const Names segment = with_accomplices(run, strike.routers);
     if (*began + kDeadlineSeconds > run.end() || is_excluded_in_time(run, segment, *began)) continue;

@@ -91,7 +91,7 @@ inline bool is_blame(const pb::Event& event) { return event.verdict() == "accuse
 
 // One for each promise, in the README's order, and one for the scenario's own limits.
 Check blame(const Run& run);
-Check detection(const Run& run);
+Check detection(const Plan& plan, const Run& run);
 Check durability(const Run& run);
 Check agreement(const Run& run);
 Check delivery(const Plan& plan, const Run& run);

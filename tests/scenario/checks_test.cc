@@ -12,8 +12,8 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 // The way through b, which is compromised, is the shorter and has no limit.
-Plan with_sound_way_of(uint64_t sound_bps) {
-  Scenario scenario = square();
+Plan with_sound_way_of(uint64_t sound_bps, const std::string& more = "") {
+  Scenario scenario = square(more);
   scenario.traffic.pps_per_router = 0;
   scenario.topology = {};
   for (const char* name : {"a", "b", "c", "d"}) scenario.topology.add_router({.name = name});
@@ -90,6 +90,15 @@ TEST_F(Checks, AVerdictDoesNotExcuseKeepingVictimsThatHaveAnotherWay) {
   for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2, {{kA, kB, kC}}});
   for (const char* router : {"a", "c", "d"}) convict(router, 6, "b");
   EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
+}
+
+TEST_F(Checks, AVictimMayStayOnlyIfTheOtherWayWouldLoseFarMore) {
+  records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}, .event = 0});
+  for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2, {{kA, kB, kC}}});
+  for (const char* router : {"a", "c", "d"}) convict(router, 6, "b");
+  const std::string events = "events: [{at_s: 5, attack: {routers: [b], action: drop, rate: 0.02}}]";
+  EXPECT_THAT(broken(with_sound_way_of(400'000, events)), ElementsAre("lasting harm is excluded"));
+  EXPECT_THAT(broken(with_sound_way_of(340'000, events)), IsEmpty());
 }
 
 TEST_F(Checks, DisturbedWitnessesSpeakOnlyForRoutersThatAttackersCutOff) {
