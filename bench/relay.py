@@ -112,7 +112,7 @@ def main():
         "from source to sink through the relay, less the same percentile without it.\n\n"
         + runs.table(["packets", "relay", "p50", "p99"], delays)
         + f"\n## Auditing's share of CPU\n\nAt {PPS:,} IMIX packets/s, by `perf record -e cpu-clock`, kernel included: "
-        "the samples with the packet log, a tally, a report, a seal or the route watch on the stack. The ends have no "
+        "the samples with the packet log, a tally, a report, a seal or the steering loop on the stack. The ends have no "
         f"TUN device here, which makes their share look larger. The target is {MOST_SHARE:.0%}.\n\n"
         + runs.table(["batch_ms", "role", "samples", "auditing", "target"], shares)))
     return any(row[-1] != "met" for row in rates + shares)

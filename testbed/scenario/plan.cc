@@ -127,6 +127,7 @@ RouterConfig Plan::config(RouterId router, uint32_t generation) const {
                       .key_seed = key_seed(router, generation),
                       .certificate = certificate(router, generation)};
   config.summaries_only = scenario_.protocol.summaries_only;
+  config.observe_only = scenario_.protocol.observe_only;
   config.interval = scenario_.protocol.interval.value_or(config.interval);
   config.dead_time = scenario_.protocol.dead_time.value_or(config.dead_time);
   config.datagram_bytes = scenario_.network.datagram_bytes;

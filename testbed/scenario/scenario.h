@@ -15,6 +15,7 @@ struct Protocol {
   std::optional<Duration> interval;
   std::optional<Duration> dead_time;
   bool summaries_only = false;
+  bool observe_only = false;
 };
 
 struct Network {

@@ -104,7 +104,7 @@ std::string details_text(const Event& event, const Scenario& scenario) {
 std::string protocol_text(const Protocol& protocol) {
   Fields fields;
   fields.real("k", protocol.max_adjacent).real("max_compromised", protocol.max_compromised);
-  fields.flag("summaries_only", protocol.summaries_only);
+  fields.flag("summaries_only", protocol.summaries_only).flag("observe_only", protocol.observe_only);
   return fields.s("interval_s", protocol.interval).ms("dead_time_ms", protocol.dead_time).text();
 }
 

@@ -56,6 +56,7 @@ void expect_queue_loss_near(double asked) {
   scenario.traffic.pps_per_router = 2000;
   scenario.traffic.burstiness = 3;
   scenario.network.congestion_loss = asked;
+  scenario.protocol.observe_only = true;  // links are sized for the shortest routes
   double sum = 0;
   uint64_t within_a_half = 0;
   for (scenario.seed = 1; scenario.seed <= kSeeds; ++scenario.seed) {

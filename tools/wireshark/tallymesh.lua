@@ -60,7 +60,8 @@ field("forged", "string", "Forged")
 field("doubled", "string", "Doubled")
 field("note", "uint8", "Loss note from position")
 field("carried", "uint8", "Carried while the link was full, in 10 ms of its capacity")
-field("load", "uint8", "Load of the next link, in 64ths of its capacity")
+field("recent_load", "uint8", "Recent load of the next link, in 64ths of its capacity")
+field("usual_load", "uint8", "Usual load of the next link, in 64ths of its capacity")
 field("dropped", "string", "Dropped from a full queue")
 tallymesh.fields = fields
 
@@ -164,7 +165,10 @@ local function show_note(frame, tree, first, missing)
   if has(flags, HAS_CARRIED) then frame:show(note, "carried", 1) end
   if has(flags, DROPPED_ALL) then note:add(fields.dropped, frame:since(frame.at - 1), missing or "") end
   if has(flags, DROPPED_SOME) then frame:show_set(note, "dropped", first) end
-  if has(flags, HAS_LOAD) then frame:show(note, "load", 1) end
+  if has(flags, HAS_LOAD) then
+    frame:show(note, "recent_load", 1)
+    frame:show(note, "usual_load", 1)
+  end
   frame:show(note, "tag", 4)
 end
 

@@ -2,31 +2,48 @@
 
 #include <cassert>
 
+#include "routing/paths.h"
+
 namespace tallymesh::steer {
 
-void Buckets::measure(Instant now, Duration elapsed) {
+void Bucket::set_route(const routing::Topology& topology, const Route& next) {
+  narrowest_bps = routing::narrowest(topology, next);
+  if (next == route) return;
+  route = next;
+  peak_load = 0;
+  loss = {};
+}
+
+double Bucket::pressure(Instant now) const {
+  const double load = std::max({1.0, peak_load, bps / narrowest_bps});
+  return std::max(1 - 1 / load, loss.lasting(now) - limits::kToleratedLoss);
+}
+
+Duration Buckets::measure(Instant now) {
+  const Duration elapsed = std::max<Duration>(now - std::exchange(measured_, now), 1ms);
+  packets_ = 0;
   for (Bucket& bucket : buckets_) {
     const double bps = 8 * static_cast<double>(std::exchange(bucket.bytes, 0)) / seconds(elapsed);
     if (bps > 0) bucket.last_used = now;
     if (now - bucket.last_used > limits::kPriceLife) {
       bucket.bps = 0;
-      bucket.rounds = 0;
+      bucket.samples = 0;
       continue;
     }
-    const double weight =
-        std::max(1.0 / ++bucket.rounds, seconds(elapsed) / seconds(elapsed + limits::kSteeringMemory));
+    const double weight = std::max(1.0 / ++bucket.samples, seconds(elapsed) / seconds(elapsed + limits::kRecentTime));
     bucket.bps += weight * (bps - bucket.bps);
     // It runs down no faster than it ran up, so the moment after a move, when nothing is known, does not end it.
-    bucket.starved += bucket.loss.at(now) >= limits::kHeavyLoss ? elapsed : -elapsed / 2;
-    bucket.starved = std::clamp(bucket.starved, Duration{}, 2 * limits::kStarvation);
+    bucket.starved += bucket.loss.recent(now) >= limits::kStarvingLoss ? elapsed : -elapsed / 2;
+    bucket.starved = std::clamp(bucket.starved, Duration{}, 2 * limits::kLastingTime);
   }
+  return elapsed;
 }
 
 void Buckets::divide() {
   assert(can_divide());
   for (Bucket& bucket : buckets_) {
     bucket.bps /= limits::kFanOut;
-    bucket.rounds = 0;
+    bucket.samples = 0;
     bucket.candidate.clear();
   }
   const std::vector<Bucket> parents = buckets_;
@@ -37,12 +54,12 @@ void Buckets::split(size_t index) {
   assert(!can_divide());
   Bucket& whole = buckets_[index];
   whole.is_split = true;
-  whole.bps /= limits::kSplitWays;
-  for (size_t next = 1; next < limits::kSplitWays; ++next) {
+  whole.bps /= limits::kMostWays;
+  for (size_t next = 1; next < limits::kMostWays; ++next) {
     Bucket& other = part(index, next);
     other.bps += whole.bps;
     other.last_used = whole.last_used;
-    other.rounds = whole.rounds;
+    other.samples = whole.samples;
   }
 }
 
@@ -50,10 +67,10 @@ void Buckets::try_to_join(Instant now, size_t index, double small_bps) {
   Bucket& whole = buckets_[index];
   double bps = 0;
   bool is_settled = whole.starved == Duration{};
-  for (size_t next = 0; next < limits::kSplitWays; ++next) {
+  for (size_t next = 0; next < limits::kMostWays; ++next) {
     const Bucket& other = part(index, next);
     bps += other.bps;
-    is_settled &= other.route == whole.route && other.loss.at(now) < limits::kFullLoss;
+    is_settled &= other.route == whole.route && other.loss.recent(now) < limits::kToleratedLoss;
   }
   if (is_settled || bps <= small_bps) whole.is_split = false;
 }

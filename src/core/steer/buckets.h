@@ -11,25 +11,36 @@ namespace tallymesh::steer {
 
 struct Bucket {
   Route route;
-  uint64_t bytes = 0;     // in this round
+  uint64_t bytes = 0;     // since it was last measured
   bool is_split = false;  // its packets take turns in this bucket and the next few
 
   bool is_away = false;  // the loop has moved it, so it no longer follows its home
-  bool dares = false;    // it starved, so its route and its candidate may pass what is suspected or a last resort
+  bool dares = false;    // it starved, so its route may pass what is suspected or a last resort
   Route candidate;       // which a probe is trying
   std::string why;       // it last moved
 
   double bps = 0;
-  uint32_t rounds = 0;  // that `bps` rests on
+  uint32_t samples = 0;  // that `bps` rests on
   Instant last_used{};
-  LossRate loss;        // on this route
-  Duration starved{};   // of late, on whichever routes
-  double patience = 0;  // worn down by loss and overload. When it is gone, the bucket looks for a better route
+  Duration starved{};  // of late, on whichever routes
+
+  // Of this route.
+  double narrowest_bps = 0;
+  double peak_load = 0;  // by the last report
+  LossRate loss;
+
+  double patience = 0;   // worn down by loss and overload. When it is gone, the bucket looks for a better route
+  Duration home_wait{};  // doubles each time that it must leave again soon after coming home
+  Instant came_home{};
+
+  void set_route(const routing::Topology& topology, const Route& next);
+  // What it loses; or what its fullest link does, since a fair queue drops nothing of a small ingress.
+  double pressure(Instant now) const;
 };
 
 class Buckets {
  public:
-  Buckets() : buckets_(1) {}
+  explicit Buckets(Instant now) : buckets_(1), measured_(now) {}
 
   // The id does not change when the buckets are divided.
   static tally::BucketId id_of(uint32_t flow) { return flow % limits::kMostBuckets; }
@@ -37,13 +48,17 @@ class Buckets {
   // Counts a packet, and says which bucket takes it.
   tally::BucketId take(uint32_t flow, size_t bytes) {
     tally::BucketId id = id_of(flow);
-    if (buckets_[index_of(id)].is_split) id = id_of(id + turn_++ % limits::kSplitWays);
-    buckets_[index_of(id)].bytes += bytes;
+    if (buckets_[index_of(id)].is_split) id = id_of(id + turn_++ % limits::kMostWays);
+    Bucket& bucket = buckets_[index_of(id)];
+    bucket.bytes += bytes + wire::packet_overhead(bucket.route.size());
+    ++packets_;
     return id;
   }
 
-  // Ends a round.
-  void measure(Instant now, Duration elapsed);
+  // Most egresses get so little that most rounds can pass them by.
+  bool has_news(Instant now) const { return packets_ >= limits::kFewPackets || now - measured_ > limits::kPriceLife; }
+  // Returns the time since the last call.
+  Duration measure(Instant now);
   bool can_divide() const { return buckets_.size() < limits::kMostBuckets; }
   // No flow changes its route by this.
   void divide();
@@ -62,7 +77,9 @@ class Buckets {
   Bucket& part(size_t index, size_t part) { return buckets_[(index + part) % buckets_.size()]; }
 
   std::vector<Bucket> buckets_;
+  uint32_t packets_ = 0;  // since they were last measured
   uint8_t turn_ = 0;
+  Instant measured_;
 };
 
 }  // namespace tallymesh::steer

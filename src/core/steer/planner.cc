@@ -30,7 +30,7 @@ std::vector<Route> Planner::homes(RouterId egress) {
     if (Route route = table_.search(self_, egress, heeded(egress, false)); !route.empty()) return {std::move(route)};
   }
   const routing::Topology& topology = table_.topology();
-  std::vector<Route> homes = table_.shortest().routes_to(egress, limits::kSplitWays);
+  std::vector<Route> homes = table_.shortest().routes_to(egress, limits::kMostWays);
   if (homes.size() < 2) return homes;
   // Each route costs a tally, so links that never fill are not shared.
   const std::vector<uint64_t> first = capacities(topology, homes[0]);
@@ -58,13 +58,13 @@ bool Planner::allows(const Route& route, const Route& home, bool dares) {
 
 void Planner::begin_round(double typical_bps) {
   typical_bps_ = typical_bps;
-  searches_left_ = limits::kLooksPerRound;
+  searches_left_ = limits::kSearchesPerRound;
   shared_.reset();
 }
 
 std::optional<Route> Planner::candidate(const Bucket& bucket, bool dares) {
   const RouterId egress = bucket.route.back();
-  if (!dares && !suspects_.latest(egress) && bucket.bps <= bucket_bps(bucket.route)) {
+  if (!dares && !suspects_.latest(egress) && bucket.bps <= most_bps(bucket)) {
     if (!shared_) shared_ = table_.tree(priced(table_.common(), typical_bps_, {}));
     return shared_->route_to(egress);
   }
@@ -110,10 +110,6 @@ void Planner::survey() {
   const auto middle = limited.begin() + std::ssize(limited) / 2;
   std::ranges::nth_element(limited, middle);
   median_bps_ = limited.empty() ? std::numeric_limits<double>::infinity() : *middle;
-}
-
-double Planner::bucket_bps(const Route& route) const {
-  return limits::kBucketShare * std::min(median_bps_, routing::narrowest(table_.topology(), route));
 }
 
 }  // namespace tallymesh::steer

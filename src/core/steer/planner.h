@@ -28,8 +28,10 @@ class Planner {
 
   // Learns the mesh's median capacity and mean cost.
   void survey();
-  // The most that one bucket on this route should carry.
-  double bucket_bps(const Route& route) const;
+  // The most that this bucket should carry.
+  double most_bps(const Bucket& bucket) const {
+    return limits::kBucketShare * std::min(median_bps_, bucket.narrowest_bps);
+  }
 
  private:
   routing::Avoid heeded(RouterId egress, bool dares);

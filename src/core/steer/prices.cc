@@ -2,40 +2,48 @@
 
 #include <cmath>
 
-#include "steer/limits.h"
-
 namespace tallymesh::steer {
 namespace {
 
 using Fate = tally::Outcome::Fate;
 
 // Of a link that notes nothing.
-constexpr double kQuietLoad = limits::kNotedLoad / 2;
+constexpr wire::OfferedLoad kQuiet{limits::kNotedLoad / 2, limits::kNotedLoad / 2};
 
-double faded(Duration age) { return std::exp2(-seconds(age) / seconds(limits::kSteeringMemory)); }
+double faded(Duration age, Duration half_life) { return std::exp2(-seconds(age) / seconds(half_life)); }
+
+bool crosses(const Route& route, RouterId from, RouterId to) {
+  return any_hop(route, [&](RouterId a, RouterId b) { return a == from && b == to; });
+}
 
 }  // namespace
 
 void LossRate::add(Instant now, double sent, double lost) {
-  const double kept = faded(now - std::exchange(added_, now));
-  sent_ = static_cast<float>(sent_ * kept + sent);
-  lost_ = static_cast<float>(lost_ * kept + lost);
+  const Duration age = now - std::exchange(added_, now);
+  recent_.add(age, limits::kRecentTime, sent, lost);
+  usual_.add(age, limits::kLastingTime, sent, lost);
 }
 
-double LossRate::at(Instant now) const {
-  if (lost_ == 0) return 0;
-  const double kept = faded(now - added_);
-  return lost_ * kept / (sent_ * kept + limits::kPriorPackets);
+void LossRate::Sums::add(Duration age, Duration half_life, double more_sent, double more_lost) {
+  const double kept = faded(age, half_life);
+  sent = static_cast<float>(sent * kept + more_sent);
+  lost = static_cast<float>(lost * kept + more_lost);
+}
+
+double LossRate::Sums::rate(Duration age, Duration half_life) const {
+  if (lost <= 0) return 0;
+  const double kept = faded(age, half_life);
+  return std::min(lost, sent) * kept / (sent * kept + limits::kFewPackets);
 }
 
 // Convex, so that several links with a little room are cheaper than one with none.
-double price_of_load(double load) {
-  if (load <= limits::kNotedLoad) return 0;
-  const double filled = std::min(1.0, (load - limits::kNotedLoad) / (limits::kFullLoad - limits::kNotedLoad));
-  return filled * filled + std::max(0.0, 1 - 1 / load);
+double price_of(double load, double shortfall) {
+  if (load <= limits::kNotedLoad && shortfall == 0) return 0;
+  const double filled = std::max(0.0, load - limits::kNotedLoad) / (limits::kFullLoad - limits::kNotedLoad);
+  const double delivered = (1 - shortfall) / std::max(1.0, load);
+  return std::min(1.0, std::max(filled * filled, shortfall / limits::kFullLoss)) -
+         limits::kFairness * std::log(delivered);
 }
-
-double price_of_loss(double loss) { return std::min(1.0, loss / limits::kFullLoss) + loss; }
 
 const Prices::Link* Prices::find(Hop hop) const {
   const auto found = links_.find(hop);
@@ -43,7 +51,7 @@ const Prices::Link* Prices::find(Hop hop) const {
 }
 
 Prices::Link& Prices::enter(Hop hop) {
-  if (!find(hop)) links_[hop] = {.load = kQuietLoad};
+  if (!find(hop)) links_[hop] = {.load = kQuiet};
   Link& link = links_[hop];
   link.heard = clock_.now();
   return link;
@@ -53,21 +61,21 @@ void Prices::on_report(const Route& route, std::span<const wire::Note> notes) {
   for (size_t at = 0; at + 1 < route.size(); ++at) {
     const Hop hop{route[at], route[at + 1]};
     const auto note = std::ranges::find(notes, at, &wire::Note::position);
-    if (note != notes.end() && note->load > 0) {
+    if (note != notes.end() && note->load.most() > 0) {
       enter(hop).load = note->load;
     } else if (const auto known = links_.find(hop); known != links_.end()) {
-      known->second.load = kQuietLoad;
+      known->second.load = kQuiet;
     }
   }
 }
 
-// A loss that no queue owns up to, or a congestion mark, could be anywhere, so it counts against every link of the
-// route.
+// A loss that no queue owns up to could be anywhere, so it counts against every link of the route. Congestion marks
+// count only for their bucket: the load notes say where they were made.
 void Prices::on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes) {
   size_t anywhere = 0;
   std::array<size_t, wire::kMaxRoute> dropped{};
   for (const tally::Outcome& outcome : outcomes) {
-    anywhere += outcome.fate == Fate::kLost || outcome.fate == Fate::kMarked;
+    anywhere += outcome.fate == Fate::kLost;
     if (outcome.fate == Fate::kCongestion) ++dropped[outcome.dropped_at];
   }
   size_t offered = outcomes.size();
@@ -75,7 +83,11 @@ void Prices::on_outcomes(const Route& route, std::span<const tally::Outcome> out
     const Hop hop{route[at], route[at + 1]};
     const size_t lost = dropped[at] + anywhere;
     if (lost > 0) enter(hop);
-    if (find(hop)) links_[hop].loss.add(clock_.now(), static_cast<double>(offered), static_cast<double>(lost));
+    if (find(hop)) {
+      Link& link = links_[hop];
+      const double expected = static_cast<double>(offered) / std::max(1.0, link.load.most());
+      link.shortfall.add(clock_.now(), expected, expected - static_cast<double>(offered) + static_cast<double>(lost));
+    }
     offered -= dropped[at];
   }
 }
@@ -88,7 +100,10 @@ void Prices::on_move(const Route& from, const Route& to, double bps) {
 void Prices::add_load(const Route& route, double bps) {
   for (size_t at = 0; at + 1 < route.size(); ++at) {
     const routing::Edge* edge = topology_.edge(route[at], route[at + 1]);
-    if (edge && edge->capacity_bps > 0) enter({route[at], edge->to}).load += bps / edge->capacity_bps;
+    if (!edge || edge->capacity_bps == 0) continue;
+    wire::OfferedLoad& load = enter({route[at], edge->to}).load;
+    load.recent += bps / edge->capacity_bps;
+    load.usual += bps / edge->capacity_bps;
   }
 }
 
@@ -96,20 +111,17 @@ void Prices::forget_stale() {
   links_.erase_if([&](const auto& entry) { return clock_.now() - entry.second.heard >= limits::kPriceLife; });
 }
 
-double Prices::load_with(const Link* link, RouterId from, const routing::Edge& edge, double bps,
-                         const Route& current) const {
+double Prices::load_with(const Link* link, const routing::Edge& edge, double bps, bool is_on_it) {
   if (edge.capacity_bps == 0) return 0;
   const double own = bps / edge.capacity_bps;
-  const double load = link ? link->load : kQuietLoad;
-  if (load + own <= limits::kNotedLoad) return load;
-  const bool is_counted = any_hop(current, [&](RouterId a, RouterId b) { return a == from && b == edge.to; });
-  return is_counted ? std::max(load, own) : load + own;
+  const wire::OfferedLoad& load = link ? link->load : kQuiet;
+  return is_on_it ? std::max(load.least(), own) : load.most() + own;
 }
 
 double Prices::of(RouterId from, const routing::Edge& edge, double bps, const Route& current) const {
   const Link* link = find({from, edge.to});
-  const double by_load = price_of_load(load_with(link, from, edge, bps, current));
-  return link ? std::max(by_load, price_of_loss(link->loss.at(clock_.now()))) : by_load;
+  return price_of(load_with(link, edge, bps, crosses(current, from, edge.to)),
+                  link ? link->shortfall.lasting(clock_.now()) : 0);
 }
 
 double Prices::of(const Route& route, double bps, const Route& current) const {
@@ -124,14 +136,16 @@ double Prices::peak_load(const Route& route, double bps, const Route& current) c
   double peak = 0;
   for (size_t at = 0; at + 1 < route.size(); ++at) {
     const routing::Edge* edge = topology_.edge(route[at], route[at + 1]);
-    if (edge) peak = std::max(peak, load_with(find({route[at], edge->to}), route[at], *edge, bps, current));
+    if (edge)
+      peak = std::max(peak, load_with(find({route[at], edge->to}), *edge, bps, crosses(current, route[at], edge->to)));
   }
   return peak;
 }
 
 bool Prices::is_congested(LinkId link) const {
   return std::ranges::any_of(std::array{find(link), find({link.second, link.first})}, [&](const Link* known) {
-    return known && known->load > limits::kNotedLoad && (known->load > 1 || known->loss.at(clock_.now()) > 0);
+    return known && known->load.recent > limits::kNotedLoad &&
+           (known->load.recent > 1 || known->shortfall.recent(clock_.now()) > 0);
   });
 }
 

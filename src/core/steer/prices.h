@@ -8,24 +8,34 @@
 #include "base/clock.h"
 #include "base/hash_map.h"
 #include "routing/topology.h"
+#include "steer/limits.h"
 #include "tally/observer.h"
 
 namespace tallymesh::steer {
 
-// The share of packets that were lost lately. With no news it fades to nothing.
+// The share of packets that were lost, over the last second or two and over a longer time. With no news both fade.
 class LossRate {
  public:
   void add(Instant now, double sent, double lost);
-  double at(Instant now) const;
+  double recent(Instant now) const { return recent_.rate(now - added_, limits::kRecentTime); }
+  // What is more than a burst, and not yet over.
+  double lasting(Instant now) const { return std::min(recent(now), usual_.rate(now - added_, limits::kLastingTime)); }
 
  private:
-  float sent_ = 0;
-  float lost_ = 0;
+  struct Sums {
+    float sent = 0;
+    float lost = 0;
+
+    void add(Duration age, Duration half_life, double more_sent, double more_lost);
+    double rate(Duration age, Duration half_life) const;
+  };
+  Sums recent_;
+  Sums usual_;
   Instant added_{};
 };
 
-double price_of_load(double load);
-double price_of_loss(double loss);
+// `shortfall` is the share of our packets that a link drops of those that, by its load, it should deliver.
+double price_of(double load, double shortfall);
 
 class Prices {
  public:
@@ -37,7 +47,8 @@ class Prices {
   void on_move(const Route& from, const Route& to, double bps);
   void forget_stale();
 
-  // For traffic of `bps` that now takes `current`, and so is already part of the load there.
+  // For traffic of `bps` that now takes `current`, and so is already part of the load there. Bursts must
+  // move nothing: so a link that it is on counts with the lower of its two averages, and any other with the higher.
   double of(RouterId from, const routing::Edge& edge, double bps, const Route& current) const;
   double of(const Route& route, double bps, const Route& current) const;
   // Of the route's fullest link, as a share of its capacity.
@@ -49,14 +60,14 @@ class Prices {
  private:
   using Hop = std::pair<RouterId, RouterId>;  // from, to
   struct Link {
-    double load = 0;
+    wire::OfferedLoad load;
     Instant heard{};
-    LossRate loss;
+    LossRate shortfall;
   };
 
   const Link* find(Hop hop) const;
   Link& enter(Hop hop);
-  double load_with(const Link* link, RouterId from, const routing::Edge& edge, double bps, const Route& current) const;
+  static double load_with(const Link* link, const routing::Edge& edge, double bps, bool is_on_it);
   void add_load(const Route& route, double bps);
 
   const Clock& clock_;

@@ -63,7 +63,7 @@ void Reservations::poll() {
     slot.time += seconds(std::min(elapsed, now - slot.taken));
     if (now - slot.taken < limits::kSteeringRound / 2) continue;
     slot.peak = std::max(slot.peak, slot.bytes / slot.time);
-    const double kept = std::exp2(-seconds(elapsed) / seconds(limits::kSteeringMemory));
+    const double kept = std::exp2(-seconds(elapsed) / seconds(limits::kRecentTime));
     slot.bytes *= kept;
     slot.time *= kept;
     const bool is_due = 1.25 * slot.peak > static_cast<double>(slot.asked.bytes_per_second()) ||

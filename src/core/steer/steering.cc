@@ -29,14 +29,13 @@ const Route& Steering::Destination::home_of(size_t bucket) const {
 }
 
 Steering::Destination& Steering::destination(RouterId egress) {
-  if (number(egress) >= destinations_.size()) destinations_.resize(number(egress) + 1);
-  std::unique_ptr<Destination>& known = destinations_[number(egress)];
-  if (!known) {
-    known = std::make_unique<Destination>();
-    known->buckets[0].patience = draw_patience();
+  while (number(egress) >= destinations_.size()) {
+    destinations_.push_back({Buckets(clock_.now())});
+    destinations_.back().buckets[0].patience = draw_patience();
   }
-  if (known->revision != table_.revision()) check_routes(egress, *known, true);
-  return *known;
+  Destination& known = destinations_[number(egress)];
+  if (known.revision != table_.revision()) check_routes(egress, known, true);
+  return known;
 }
 
 // A bucket that is away stays there for as long as that is allowed.
@@ -54,7 +53,7 @@ void Steering::check_routes(RouterId egress, Destination& destination, bool may_
     if (bucket.is_away && planner_.allows(bucket.route, home, bucket.dares && may_dare)) continue;
     has_dared_in_vain |= bucket.is_away && bucket.dares;
     bucket.is_away = bucket.dares = false;
-    if (std::exchange(bucket.route, home) != home) bucket.loss = {};
+    bucket.set_route(table_.topology(), home);
   }
   if (!has_dared_in_vain) return;
   destination.dare_pause = may_dare ? std::min(4 * destination.dare_pause, limits::kDetourTime) : limits::kDetourTime;
@@ -62,9 +61,7 @@ void Steering::check_routes(RouterId egress, Destination& destination, bool may_
 }
 
 void Steering::check_all_routes() {
-  for (const auto& destination : destinations_) {
-    if (destination) destination->revision = 0;
-  }
+  for (Destination& destination : destinations_) destination.revision = 0;
 }
 
 void Steering::on_suspicion(const Route& route, std::vector<RouterId> suspects, std::string_view why) {
@@ -118,35 +115,43 @@ std::vector<Route> Steering::poll() {
   const Instant now = clock_.now();
   if (now - round_began_ < limits::kSteeringRound) return {};
   const Duration elapsed = now - std::exchange(round_began_, now);
-  const bool is_sweep = sweeps_.due(now);
-  if (is_sweep) prices_.forget_stale();
-  if (is_sweep) claims_.forget_old();
-  if (is_sweep && suspects_.forget([&](const Incident& one) { return one.until <= now; })) check_all_routes();
-  if (std::exchange(surveyed_routers_, table_.reachable()) < table_.reachable() || is_sweep) planner_.survey();
+  if (sweeps_.due(now) || table_.reachable() > surveyed_routers_) sweep();
+
+  const double earned = seconds(elapsed) / seconds(2 * limits::kSteeringRound) +
+                        static_cast<double>(std::exchange(packets_, 0)) / limits::kPacketsPerProbe;
+  probes_allowed_ = std::min(probes_allowed_ + earned, earned * seconds(limits::kPriceLife) / seconds(elapsed));
 
   std::vector<Look> looks;
   for (size_t egress = 0; egress < destinations_.size(); ++egress) {
-    if (destinations_[egress]) tend(*destinations_[egress], elapsed, looks);
+    if (destinations_[egress].buckets.has_news(now)) tend(wire::router_id(egress), looks);
   }
-  const auto packets = static_cast<double>(std::exchange(packets_, 0));
   if (looks.empty() || table_.observe_only()) return {};
 
   // Those that lose most go first. The rest stay impatient until their turn comes.
   std::ranges::stable_sort(looks, std::greater(), &Look::worth);
   const Look& middle = looks[looks.size() / 2];
-  planner_.begin_round(middle.destination->buckets[middle.bucket].bps);
+  planner_.begin_round(destinations_[number(middle.egress)].buckets[middle.bucket].bps);
   std::vector<Route> probes;
   for (const Look& one : looks) {
-    if (static_cast<double>(probes.size()) >= limits::kLooksPerRound + packets / limits::kPacketsPerProbe) break;
-    look(one, probes);
+    if (static_cast<double>(probes.size() + 1) <= probes_allowed_) look(one, probes);
   }
+  probes_allowed_ -= static_cast<double>(probes.size());
   return probes;
 }
 
-void Steering::tend(Destination& destination, Duration elapsed, std::vector<Look>& looks) {
-  Buckets& buckets = destination.buckets;
-  buckets.measure(clock_.now(), elapsed);
-  const auto is_large = [&](const Bucket& one) { return one.bps > 0 && one.bps > planner_.bucket_bps(one.route); };
+void Steering::sweep() {
+  prices_.forget_stale();
+  claims_.forget_old();
+  if (suspects_.forget([&](const Incident& one) { return one.until <= clock_.now(); })) check_all_routes();
+  planner_.survey();
+  surveyed_routers_ = table_.reachable();
+}
+
+void Steering::tend(RouterId egress, std::vector<Look>& looks) {
+  Destination& known = destinations_[number(egress)];
+  Buckets& buckets = known.buckets;
+  const Duration elapsed = buckets.measure(clock_.now());
+  const auto is_large = [&](const Bucket& bucket) { return bucket.bps > planner_.most_bps(bucket); };
   if (buckets.can_divide() && std::ranges::any_of(buckets, is_large)) {
     buckets.divide();
     for (Bucket& bucket : buckets) bucket.patience = draw_patience();
@@ -154,37 +159,25 @@ void Steering::tend(Destination& destination, Duration elapsed, std::vector<Look
   }
   for (size_t index = 0; index < buckets.size(); ++index) {
     Bucket& bucket = buckets[index];
-    if (bucket.is_split) buckets.try_to_join(clock_.now(), index, planner_.bucket_bps(bucket.route));
+    if (bucket.is_split) buckets.try_to_join(clock_.now(), index, planner_.most_bps(bucket));
     if (bucket.bps == 0) {
       // Nothing can get out of order, so it needs no probe.
-      if (std::exchange(bucket.is_away, false)) bucket = {.route = destination.home_of(index)};
+      if (std::exchange(bucket.is_away, false)) bucket.set_route(table_.topology(), known.home_of(index));
       continue;
     }
-    const double pressure = pressure_on(bucket);
-    const double homesickness = bucket.is_away ? 1 / seconds(limits::kHomesickness) : 0;
-    const double wear = limits::kEagerness * std::sqrt(pressure) + homesickness;
+    // By the square root, so that slight loss is acted on within seconds and yet heavy loss causes no stampede.
+    const double pressure = bucket.pressure(clock_.now());
+    const double wear = std::sqrt(pressure) + (bucket.is_away ? 1 / seconds(bucket.home_wait) : 0);
     bucket.patience -= wear * seconds(elapsed);
-    if (wear > 0 && bucket.patience <= 0) looks.push_back({&destination, index, pressure, pressure * bucket.bps});
+    if (wear > 0 && bucket.patience <= 0) looks.push_back({egress, index, pressure, pressure * bucket.bps});
   }
 }
 
-// What it loses; or what its fullest link does, since a fair queue drops nothing of a small ingress.
-double Steering::pressure_on(const Bucket& bucket) const {
-  const double load = prices_.peak_load(bucket.route, bucket.bps, bucket.route);
-  const double loss = bucket.loss.at(clock_.now());
-  return std::max(loss > limits::kFullLoss / 20 ? loss : 0, load > 1 ? 1 - 1 / load : 0);
-}
-
 void Steering::look(const Look& look, std::vector<Route>& probes) {
-  const Route& was_at = look.destination->buckets[look.bucket].route;
-  if (was_at.empty()) return;
-  Destination& known = destination(was_at.back());
+  Destination& known = destination(look.egress);
   Bucket& bucket = known.buckets[look.bucket];
-  const Route& home = known.home_of(look.bucket);
-  if (home.empty()) return;
-  const bool dares = bucket.starved >= limits::kStarvation && clock_.now() >= known.next_dare;
-  std::optional<Route> found = home;
-  if (look.pressure > 0 && !is_better(home, bucket, home)) found = planner_.candidate(bucket, dares);
+  if (bucket.route.empty()) return;
+  const std::optional<Route> found = candidate(known, look);
   if (!found) return;
   bucket.patience = draw_patience();
   bucket.candidate.clear();
@@ -192,16 +185,28 @@ void Steering::look(const Look& look, std::vector<Route>& probes) {
   if (!known.buckets.can_divide() && !bucket.is_split && fits_nowhere(bucket, *found)) {
     return known.buckets.split(look.bucket);
   }
-  if (!is_better(*found, bucket, home)) return;
+  if (!is_better(*found, bucket, known.home_of(look.bucket))) return;
   bucket.candidate = *found;
-  if (std::ranges::count(probes, *found) == 0) probes.push_back(std::move(*found));
+  if (std::ranges::count(probes, *found) == 0) probes.push_back(*found);
+}
+
+// Home, if that will do; else the cheapest clean route; else, for one that starves, the cheapest that is not barred.
+std::optional<Route> Steering::candidate(const Destination& destination, const Look& look) {
+  const Bucket& bucket = destination.buckets[look.bucket];
+  const Route& home = destination.home_of(look.bucket);
+  if (look.pressure == 0 || is_better(home, bucket, home)) return home;
+  const std::optional<Route> clean = planner_.candidate(bucket, false);
+  if (!clean || bucket.starved < limits::kLastingTime || clock_.now() < destination.next_dare) return clean;
+  const bool works = prices_.of(*clean, bucket.bps, bucket.route) < price_of(0, limits::kStarvingLoss);
+  if (!clean->empty() && (works || is_better(*clean, bucket, home))) return clean;
+  return planner_.candidate(bucket, true).value_or(*clean);
 }
 
 // Home is better unless it is dearer: the mesh returns to rest.
 bool Steering::is_better(const Route& route, const Bucket& bucket, const Route& home) const {
   if (route == bucket.route) return false;
   const double here = prices_.of(bucket.route, bucket.bps, bucket.route);
-  const double felt = std::max(here, price_of_loss(bucket.loss.at(clock_.now())));
+  const double felt = std::max(here, price_of(0, bucket.loss.lasting(clock_.now())));
   const double gain = felt - prices_.of(route, bucket.bps, bucket.route);
   const double further = planner_.distance(route) - planner_.distance(bucket.route);
   return route == home ? gain - std::min(further, 0.0) >= 0 : gain - further > limits::kMargin;
@@ -213,18 +218,21 @@ bool Steering::fits_nowhere(const Bucket& bucket, const Route& best) const {
     return 2 * bucket.bps > routing::narrowest(table_.topology(), route) &&
            prices_.peak_load(route, bucket.bps, bucket.route) * (1 - limits::kHeavyLoss) > 1;
   };
-  return bucket.loss.at(clock_.now()) >= limits::kHeavyLoss && is_too_thin(best);
+  return bucket.loss.recent(clock_.now()) >= limits::kHeavyLoss && is_too_thin(best);
 }
 
 void Steering::on_report(const Route& route, std::span<const wire::Note> notes) {
   prices_.on_report(route, notes);
+  double peak_load = 0;
+  for (const wire::Note& note : notes) peak_load = std::max(peak_load, note.load.least());
   Destination& known = destination(route.back());
   for (size_t index = 0; index < known.buckets.size(); ++index) {
     Bucket& bucket = known.buckets[index];
+    if (bucket.route == route) bucket.peak_load = peak_load;
     if (bucket.candidate != route) continue;
     bucket.candidate.clear();
     const Route& home = known.home_of(index);
-    if (!is_better(route, bucket, home)) continue;
+    if (home.empty() || !is_better(route, bucket, home)) continue;
     const bool dares = !planner_.allows(route, home, false);
     const bool may_dare = bucket.starved > Duration{} && clock_.now() >= known.next_dare;
     if (dares && !(may_dare && planner_.allows(route, home, true))) continue;
@@ -233,18 +241,22 @@ void Steering::on_report(const Route& route, std::span<const wire::Note> notes) 
   }
 }
 
-void Steering::move(Bucket& bucket, Route to, const Route& home) {
-  const double loss = bucket.loss.at(clock_.now());
-  const double load = prices_.peak_load(bucket.route, bucket.bps, bucket.route);
+void Steering::move(Bucket& bucket, const Route& to, const Route& home) {
+  const double loss = bucket.loss.lasting(clock_.now());
+  if (to == home) bucket.came_home = clock_.now();
+  if (!bucket.is_away) {
+    const bool is_relapse = clock_.now() - bucket.came_home < bucket.home_wait;
+    bucket.home_wait = is_relapse ? std::min(2 * bucket.home_wait, limits::kDetourTime) : 2 * limits::kPriceLife;
+  }
   bucket.is_away = to != home;
   bucket.why = !bucket.is_away ? "the usual route has room again"
-               : loss >= limits::kFullLoss / 20
+               : loss >= limits::kToleratedLoss
                    ? fmt::format("its last route lost {:.1f}%", 100 * loss)
-                   : fmt::format("a link of its last route was offered {:.0f}% of its capacity", 100 * load);
+                   : fmt::format("a link of its last route was offered {:.0f}% of its capacity",
+                                 100 * std::max(bucket.peak_load, bucket.bps / bucket.narrowest_bps));
   prices_.on_move(bucket.route, to, bucket.bps);
   on_move_({bucket.route, to, bucket.why, true});
-  bucket.route = std::move(to);
-  bucket.loss = {};
+  bucket.set_route(table_.topology(), to);
   bucket.patience = 0.5 + draw_patience();  // it takes time to learn how the new route fares
 }
 

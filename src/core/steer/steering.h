@@ -59,16 +59,16 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
 
  private:
   struct Destination {
-    uint64_t revision = 0;  // of the route table, when the routes were last checked
     Buckets buckets;
+    uint64_t revision = 0;  // of the route table, when the routes were last checked
     std::vector<Route> homes;
-    Duration dare_pause = limits::kStarvation;  // grows each time that daring ends badly
+    Duration dare_pause = limits::kLastingTime;  // grows each time that daring ends badly
     Instant next_dare{};
 
     const Route& home_of(size_t bucket) const;
   };
   struct Look {
-    Destination* destination;
+    RouterId egress;
     size_t bucket;
     double pressure;
     double worth;
@@ -77,12 +77,13 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
   Destination& destination(RouterId egress);
   void check_routes(RouterId egress, Destination& destination, bool may_dare);
   void check_all_routes();
-  void tend(Destination& destination, Duration elapsed, std::vector<Look>& looks);
-  double pressure_on(const Bucket& bucket) const;
+  void sweep();
+  void tend(RouterId egress, std::vector<Look>& looks);
+  std::optional<Route> candidate(const Destination& destination, const Look& look);
   void look(const Look& look, std::vector<Route>& probes);
   bool is_better(const Route& route, const Bucket& bucket, const Route& home) const;
   bool fits_nowhere(const Bucket& bucket, const Route& best) const;
-  void move(Bucket& bucket, Route to, const Route& home);
+  void move(Bucket& bucket, const Route& to, const Route& home);
   double draw_patience();
 
   const wire::Self& self_;
@@ -94,8 +95,9 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
   Suspects suspects_;
   Claims claims_{clock_};
   Planner planner_{self_.id(), random_, table_, prices_, suspects_};
-  std::vector<std::unique_ptr<Destination>> destinations_;  // by egress
-  uint64_t packets_ = 0;                                    // in this round
+  std::vector<Destination> destinations_;  // by egress
+  uint64_t packets_ = 0;                   // in this round
+  double probes_allowed_ = 0;
   Instant round_began_ = clock_.now();
   size_t surveyed_routers_ = 0;
   Ticker sweeps_{limits::kPriceLife};

@@ -100,7 +100,7 @@ void IngressTallies::weigh_surplus(Run& run, const wire::Report& report) {
 void IngressTallies::weigh_order(const Run& run, const wire::Blemishes& blemishes, std::span<const wire::Note> notes) {
   if (blemishes.reordered) return disorder(run, "packets came out of order");
   const auto is_busy = [&](const wire::Note& note) {
-    return (note.load > 0 || !note.dropped.empty()) && note.position + 1U < run.route.size() &&
+    return (note.load.recent > 0 || !note.dropped.empty()) && note.position + 1U < run.route.size() &&
            routing::capacity_of(context_.topology, run.route[note.position], run.route[note.position + 1]) > 0;
   };
   std::bitset<wire::kMaxRoute> busy;

@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kMostRanges = 1 << 16;
 constexpr size_t kMostRangesPerRun = 1 << 12;
 
+constexpr Duration kUsualLoadTime = 4s;
 constexpr Duration kSkew = 150ms;
 
 }  // namespace
@@ -22,10 +23,9 @@ void LossNotes::on_overflow(const wire::Stamp& stamp) {
 
 Buffer LossNotes::annotate(const wire::Report& report, Bytes frame, size_t position) {
   const wire::Blemishes& blemishes = report.blemishes;
-  const link::Link* next =
-      position + 1 < report.route.size() ? context_.links.find(report.route[position + 1]) : nullptr;
-  const double load = next && next->load() > limits::kNotedLoad ? next->load() : 0;
-  if (load == 0 && blemishes.missing.empty()) return {};
+  const wire::OfferedLoad load =
+      position + 1 < report.route.size() ? load_toward(report.route[position + 1]) : wire::OfferedLoad();
+  if (load.most() == 0 && blemishes.missing.empty()) return {};
   const Clock& clock = context_.clock;
   const link::Link* upstream =
       position > 0 && !blemishes.missing.empty() ? context_.links.find(report.route[position - 1]) : nullptr;
@@ -34,7 +34,7 @@ Buffer LossNotes::annotate(const wire::Report& report, Bytes frame, size_t posit
   const wire::Note note{static_cast<uint8_t>(position), carried, take_dropped(report), load};
   // The next router's word is needed only beside our own note.
   const size_t needless = note.dropped.empty() ? report.trailing_vouch(position + 1) : 0;
-  const bool has_note = carried > 0s || !note.dropped.empty() || load > 0;
+  const bool has_note = carried > 0s || !note.dropped.empty() || load.most() > 0;
   const wire::PairKey* key = has_note ? context_.keys.key_for(report.route.ingress()) : nullptr;
   if (!key && needless == 0) return {};
   Buffer annotated(frame.begin(), frame.end() - static_cast<ptrdiff_t>(needless));
@@ -51,7 +51,23 @@ Ranges LossNotes::take_dropped(const wire::Report& report) {
   return sequences.within(report.first, uint64_t{report.first} + report.count, limits::kNoteRanges);
 }
 
+wire::OfferedLoad LossNotes::load_toward(RouterId neighbor) {
+  const link::Link* link = context_.links.find(neighbor);
+  if (!link) return {};
+  const wire::OfferedLoad load{link->load(), usual_loads_[neighbor]};
+  return load.most() > limits::kNotedLoad ? load : wire::OfferedLoad();
+}
+
+void LossNotes::average_loads() {
+  const Duration elapsed = context_.clock.now() - std::exchange(averaged_, context_.clock.now());
+  for (const auto& link : context_.links.all()) {
+    double& usual = usual_loads_[link->neighbor()];
+    usual += (link->load() - usual) * seconds(elapsed) / seconds(elapsed + kUsualLoadTime);
+  }
+}
+
 void LossNotes::poll() {
+  average_loads();
   if (!sweeps_.due(context_.clock.now())) return;
   dropped_.erase_if([&](const auto& run) { return context_.clock.now() - run.second.last > context_.trace_age(); });
   ranges_ = 0;

@@ -28,10 +28,14 @@ class LossNotes {
   using Key = std::pair<Route, wire::RunId>;
 
   Ranges take_dropped(const wire::Report& report);
+  wire::OfferedLoad load_toward(RouterId neighbor);
+  void average_loads();
 
   Context& context_;
   HashMap<Key, Dropped> dropped_;
   size_t ranges_ = 0;
+  HashMap<RouterId, double> usual_loads_;  // by neighbour
+  Instant averaged_ = context_.clock.now();
   Ticker sweeps_{1s};
 };
 

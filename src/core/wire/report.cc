@@ -106,11 +106,14 @@ void Report::add_note(Buffer& frame, const Note& note, const PairKey& key) const
   const size_t start = frame.size();
   frame.push_back(note.position);
   const uint8_t dropped = note.dropped.empty() ? 0 : note.dropped == blemishes.missing ? kDroppedAll : kDroppedSome;
-  frame.push_back(dropped | (note.carried > 0s ? kHasCarried : 0) | (note.load > 0 ? kHasLoad : 0));
+  frame.push_back(dropped | (note.carried > 0s ? kHasCarried : 0) | (note.load.most() > 0 ? kHasLoad : 0));
   if (note.carried > 0s)
     frame.push_back(static_cast<uint8_t>(std::min<int64_t>(note.carried / kCarriedUnit, UINT8_MAX)));
   if (dropped == kDroppedSome) put_set(frame, note.dropped, first);
-  if (note.load > 0) frame.push_back(static_cast<uint8_t>(std::min<double>(note.load / kLoadUnit + 0.5, UINT8_MAX)));
+  const auto in_units = [](double load) {
+    return static_cast<uint8_t>(std::min<double>(load / kLoadUnit + 0.5, UINT8_MAX));
+  };
+  if (note.load.most() > 0) frame.insert(frame.end(), {in_units(note.load.recent), in_units(note.load.usual)});
   put(frame, note_tag(Bytes(frame).subspan(start), key));
 }
 
@@ -130,7 +133,7 @@ std::optional<Report::WrittenNote> Report::read_note(Reader& reader) const {
   if (note.position >= route.size()) return std::nullopt;
   if (flags & kDroppedSome && !read_set(reader, note.dropped, first, count)) return std::nullopt;
   if (flags & kDroppedAll) note.dropped = blemishes.missing;
-  if (flags & kHasLoad) note.load = reader.get<uint8_t>() * kLoadUnit;
+  if (flags & kHasLoad) note.load = {reader.get<uint8_t>() * kLoadUnit, reader.get<uint8_t>() * kLoadUnit};
   const Bytes bytes = start.first(start.size() - reader.rest().size());
   const auto tag = reader.get<NoteTag>();
   return reader.ok() ? std::optional(WrittenNote{std::move(note), bytes, tag}) : std::nullopt;

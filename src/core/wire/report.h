@@ -5,7 +5,7 @@
 //               | since (4, with missing). A seventh bit says that packets were reordered
 //   a note:     position on the route (1) | flags (1) | carried in 10 ms (1), if flagged
 //               | dropped, if some but not all of the missing
-//               | load in 64ths (1), if flagged | tag (4)
+//               | recent and usual load in 64ths (2), if flagged | tag (4)
 //   a set of sequence numbers, in the shorter of two forms:
 //     2 x how many ranges, then for each its distance from the last one, and its length
 //     2 x how many bytes + 1, then a bit for each number from `first`
@@ -41,11 +41,20 @@ constexpr bool are_worth_a_report(size_t packets, Duration span, Duration interv
   return packets >= limits::kReportPackets || (packets >= limits::kThinRun && span >= interval);
 }
 
+// What a link is offered, as a share of its capacity. Two averages tell a burst from a lasting change.
+struct OfferedLoad {
+  double recent = 0;  // over about a second
+  double usual = 0;   // over several
+
+  double least() const { return std::min(recent, usual); }
+  double most() const { return std::max(recent, usual); }
+};
+
 struct Note {
   uint8_t position = 0;
   Duration carried{};  // by the link into this router while it was full, as time at its capacity
   Ranges dropped;      // from the full queue to the next one
-  double load = 0;     // offered to the link to the next one, as a share of its capacity; 0 if that has room
+  OfferedLoad load;    // of the link to the next one; zero if that has room
 };
 
 // Views into a frame, which must outlive it.

@@ -1,0 +1,176 @@
+// A mesh with nothing in it but steering loops. Traffic is a fluid, a full link drops the same share of everyone's, and
+// reports come back a moment later. What one link drops still counts as load on the next.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "steer/steering.h"
+
+namespace tallymesh::steer {
+
+inline Route route(std::initializer_list<int> routers) {
+  Route route;
+  for (const int router : routers) route.push_back(wire::router_id(router));
+  return route;
+}
+
+class FluidMesh {
+ public:
+  struct Link {
+    int a;
+    int b;
+    double mbps;
+    uint32_t cost = 1;
+  };
+  // What a router does on all its links.
+  struct Conduct {
+    std::optional<double> claimed_load;
+    double dropped = 0;
+  };
+
+  explicit FluidMesh(std::vector<Link> links) : links_(std::move(links)) {
+    for (const Link& link : links_) advertise(link.a), advertise(link.b);
+  }
+
+  // Replaces what `from` sends to `to`.
+  void offer(int from, int to, double mbps, uint32_t flows = 256) {
+    steering(from);
+    demands_[{from, to}] = {mbps, flows};
+  }
+  void cut(int a, int b) { cut_.insert({a, b}), advertise(a); }
+  void mend(int a, int b) { cut_.erase({a, b}), advertise(a); }
+
+  // Returns the share of the traffic that was lost in that time.
+  double run(Duration time) {
+    offered_ = delivered_ = 0;
+    for (Duration done{}; done < time; done += kStep) step();
+    return 1 - delivered_ / offered_;
+  }
+
+  Steering& steering(int router) {
+    auto& ingress = ingresses_[router];
+    if (!ingress) ingress = std::make_unique<Ingress>(*this, router);
+    return ingress->steering;
+  }
+  // Of all that `from` sends to `to`.
+  double share_through(int from, int to, int router) {
+    double share = 0;
+    for (const Steering::Entry& entry : steering(from).entries()) {
+      if (number(entry.egress) == to && std::ranges::count(entry.route, wire::router_id(router))) share += entry.share;
+    }
+    return share;
+  }
+
+  std::map<int, Conduct> conduct;
+  bool answers_probes = true;
+  size_t moves = 0;
+  size_t probes = 0;
+  Counters counters;
+
+ private:
+  using Hop = std::pair<RouterId, RouterId>;
+  static constexpr Duration kStep = 250ms;
+  static constexpr size_t kPacketsPerStep = 256;  // of each demand, whatever its rate
+
+  struct Ingress {
+    Ingress(FluidMesh& mesh, int router)
+        : self{{}, crypto::SecretKey({}), {.id = wire::router_id(router), .max_adjacent = 1}},
+          random({static_cast<uint8_t>(router)}),
+          table(self.id(), mesh.clock_, mesh.counters, mesh.topology_, mesh.excluded_),
+          steering(self, mesh.clock_, random, table, [&mesh](const Steering::Move&) { ++mesh.moves; }) {}
+
+    wire::Self self;
+    crypto::Random random;
+    routing::RouteTable table;
+    Steering steering;
+  };
+
+  void advertise(int router) {
+    auto certificate = std::make_shared<wire::Certificate>(wire::Certificate{.id = wire::router_id(router)});
+    std::string up(links_.size(), 0);
+    for (const Link& link : links_) {
+      if (link.a != router && link.b != router) continue;
+      const int neighbor = link.a + link.b - router;
+      const size_t index = certificate->links.size();
+      if (!cut_.contains({router, neighbor})) up[index / 8] = static_cast<char>(up[index / 8] | 1 << index % 8);
+      certificate->links.push_back({wire::router_id(neighbor), link.cost, static_cast<uint64_t>(link.mbps * 1e6)});
+    }
+    pb::Advertisement says;
+    says.set_up(up);
+    topology_.install(clock_.now(), certificate, says, {});
+  }
+
+  void step() {
+    clock_.advance(clock_.now() + kStep);
+    std::map<Route, std::vector<tally::Outcome>> sent;
+    std::map<Hop, double> loads;
+    for (const auto& [ends, demand] : demands_) {
+      const double bps = demand.first * 1e6 / kPacketsPerStep;
+      for (uint32_t packet = 0; packet < kPacketsPerStep && bps > 0; ++packet) {
+        const auto bytes = static_cast<size_t>(bps * seconds(kStep) / 8);
+        const auto choice = steering(ends.first).steer(wire::router_id(ends.second), packet % demand.second, bytes);
+        sent[choice.route].push_back({.bucket = choice.bucket});
+        for (size_t at = 1; at < choice.route.size(); ++at) {
+          const Hop hop{choice.route[at - 1], choice.route[at]};
+          loads[hop] += bps / static_cast<double>(routing::capacity_of(topology_, hop.first, hop.second));
+        }
+      }
+    }
+    for (const auto& [hop, load] : loads) loads_[hop];
+    for (auto& [hop, load] : loads_) {
+      load.recent += (loads[hop] - load.recent) / 2;
+      load.usual += (loads[hop] - load.usual) / 16;
+    }
+    for (auto& [route, outcomes] : sent) carry(route, outcomes, loads);
+    for (const Route& route : std::exchange(probes_, {})) report(route);
+    for (const auto& [router, ingress] : ingresses_) {
+      for (const Route& route : ingress->steering.poll()) {
+        ++probes;
+        if (answers_probes) probes_.push_back(route);
+      }
+    }
+  }
+
+  void carry(const Route& route, std::span<tally::Outcome> outcomes, std::map<Hop, double>& loads) {
+    const double mbps = demands_[{number(route.front()), number(route.back())}].first;
+    for (tally::Outcome& outcome : outcomes) {
+      for (size_t at = 0; at + 1 < route.size() && outcome.fate == tally::Outcome::Fate::kArrived; ++at) {
+        const double passed =
+            (1 - conduct[number(route[at])].dropped) / std::max(1.0, loads[{route[at], route[at + 1]}]);
+        if (static_cast<double>(dice_.below(1000)) < 1000 * passed) continue;
+        outcome.fate = tally::Outcome::Fate::kCongestion;
+        outcome.dropped_at = at;
+      }
+      offered_ += mbps;
+      delivered_ += outcome.fate == tally::Outcome::Fate::kArrived ? mbps : 0;
+    }
+    steering(number(route[0])).on_outcomes(route, outcomes);
+    report(route);
+  }
+
+  void report(const Route& route) {
+    std::vector<wire::Note> notes;
+    for (size_t at = 0; at + 1 < route.size(); ++at) {
+      const auto claim = conduct[number(route[at])].claimed_load;
+      const wire::OfferedLoad load = claim ? wire::OfferedLoad{*claim, *claim} : loads_[{route[at], route[at + 1]}];
+      if (load.most() > limits::kNotedLoad) notes.push_back({.position = static_cast<uint8_t>(at), .load = load});
+    }
+    steering(number(route[0])).on_report(route, notes);
+  }
+
+  std::vector<Link> links_;
+  std::set<std::pair<int, int>> cut_;
+  Clock clock_{Instant(1h), MeshTime(1h)};
+  crypto::Random dice_{{}};
+  routing::Topology topology_;
+  verdict::ExcludedSet excluded_;
+  std::map<int, std::unique_ptr<Ingress>> ingresses_;
+  std::map<std::pair<int, int>, std::pair<double, uint32_t>> demands_;  // Mbit/s and flows
+  std::map<Hop, wire::OfferedLoad> loads_;
+  std::vector<Route> probes_;
+  double offered_ = 0;
+  double delivered_ = 0;
+};
+
+}  // namespace tallymesh::steer

@@ -1,0 +1,199 @@
+#include <gmock/gmock.h>
+
+#include "core/fluid_mesh.h"
+
+namespace tallymesh::steer {
+namespace {
+
+// From 0 to 9 by way of 1, 2 or 3, in that order of cost. Routers 10 and up reach 0 by links that never fill.
+FluidMesh three_ways(double first_mbps = 100, double second_mbps = 100, double third_mbps = 100) {
+  std::vector<FluidMesh::Link> links{{0, 1, first_mbps, 10},  {1, 9, first_mbps, 10}, {0, 2, second_mbps, 11},
+                                     {2, 9, second_mbps, 11}, {0, 3, third_mbps, 12}, {3, 9, third_mbps, 12}};
+  for (int ingress = 10; ingress < 15; ++ingress) links.push_back({ingress, 0, 1000, 10});
+  return FluidMesh(links);
+}
+
+void offer_from_five(FluidMesh& mesh, double mbps) {
+  for (int ingress = 10; ingress < 15; ++ingress) mesh.offer(ingress, 9, mbps / 5);
+}
+
+TEST(Steering, CostsNothingWhileNoLinkIsFull) {
+  FluidMesh mesh = three_ways();
+  offer_from_five(mesh, 90);
+  EXPECT_EQ(mesh.run(60s), 0);
+  EXPECT_EQ(mesh.moves + mesh.probes, 0);
+  EXPECT_EQ(mesh.counters.path_searches, 5);
+}
+
+TEST(Steering, IngressesThatDoNotKnowOfEachOtherFindRoomForAllAndThenComeToRest) {
+  FluidMesh mesh = three_ways();
+  offer_from_five(mesh, 250);
+  EXPECT_GT(mesh.run(1s), 0.5);
+  mesh.run(20s);
+  EXPECT_LT(mesh.run(20s), 0.002);
+  const size_t moves = mesh.moves;
+  EXPECT_LT(mesh.run(60s), 0.002);
+  EXPECT_LT(mesh.moves - moves, moves / 5);
+}
+
+TEST(Steering, TrafficGoesHomeWhenTheOverloadEnds) {
+  FluidMesh mesh = three_ways();
+  offer_from_five(mesh, 250);
+  mesh.run(30s);
+  offer_from_five(mesh, 50);
+  mesh.run(90s);
+  for (int ingress = 10; ingress < 15; ++ingress) EXPECT_NEAR(mesh.share_through(ingress, 9, 1), 1, 1e-6);
+}
+
+// As telephone networks did: each detour takes two links, and so displaces two direct calls.
+TEST(Steering, AFullMeshDoesNotCollapseOntoDetours) {
+  std::vector<FluidMesh::Link> links;
+  for (int a = 0; a < 5; ++a) {
+    for (int b = 0; b < a; ++b) links.push_back({a, b, 100});
+  }
+  FluidMesh mesh(links);
+  for (const auto& link : links) mesh.offer(link.a, link.b, 125), mesh.offer(link.b, link.a, 125);
+  mesh.run(30s);
+  EXPECT_NEAR(mesh.run(10s), 0.2, 0.02);
+}
+
+TEST(Steering, EqualRoutesAreSharedFromTheFirstPacket) {
+  FluidMesh mesh({{0, 1, 100}, {1, 3, 100}, {0, 2, 100}, {2, 3, 100}});
+  mesh.offer(0, 3, 180);
+  EXPECT_EQ(mesh.run(10s), 0);
+  EXPECT_EQ(mesh.moves, 0);
+  EXPECT_NEAR(mesh.share_through(0, 3, 1), 0.5, 0.01);
+}
+
+TEST(Steering, ARouteThatIsAsCheapButThinnerGetsNothingUntilItIsNeeded) {
+  FluidMesh mesh({{0, 1, 100}, {1, 3, 100}, {0, 2, 10}, {2, 3, 10}});
+  mesh.offer(0, 3, 80);
+  EXPECT_EQ(mesh.run(10s), 0);
+  EXPECT_EQ(mesh.share_through(0, 3, 2), 0);
+}
+
+TEST(Steering, NothingMovesWithoutAnAnswerToItsProbe) {
+  FluidMesh mesh = three_ways();
+  mesh.answers_probes = false;
+  offer_from_five(mesh, 200);
+  mesh.run(20s);
+  EXPECT_GT(mesh.probes, 0);
+  EXPECT_EQ(mesh.moves, 0);
+}
+
+TEST(Steering, AProbeKeepsTrafficOffALinkThatOnlySeemedToHaveRoom) {
+  FluidMesh mesh({{0, 1, 1000}, {1, 9, 100}, {0, 2, 1000, 2}, {2, 9, 100}});
+  mesh.offer(2, 9, 130);
+  mesh.steering(2).set_observe_only(true);
+  mesh.run(20s);
+  mesh.offer(0, 9, 105);
+  mesh.run(40s);
+  EXPECT_GT(mesh.probes, 0);
+  EXPECT_EQ(mesh.moves, 0);
+}
+
+TEST(Steering, AStalePriceDoesNotKeepTrafficOffALinkThatHasEmptied) {
+  FluidMesh mesh({{0, 1, 1000}, {1, 9, 100}, {0, 2, 1000, 2}, {2, 9, 100}});
+  mesh.offer(2, 9, 200);
+  mesh.steering(2).set_observe_only(true);
+  mesh.run(20s);
+  mesh.offer(0, 9, 150);
+  mesh.run(20s);
+  EXPECT_EQ(mesh.share_through(0, 9, 2), 0);
+  mesh.offer(2, 9, 0);
+  mesh.run(limits::kPriceLife + 15s);
+  EXPECT_LT(mesh.run(5s), 0.01);
+}
+
+TEST(Steering, ARouterThatOverstatesItsLoadLosesOnlyItsOwnTraffic) {
+  FluidMesh mesh = three_ways();
+  mesh.conduct[1].claimed_load = 3;
+  offer_from_five(mesh, 150);
+  mesh.run(30s);
+  EXPECT_LT(mesh.run(30s), 0.002);
+  EXPECT_LT(mesh.share_through(10, 9, 1), 0.05);
+}
+
+TEST(Steering, ARouterThatHidesItsLoadIsPricedByWhatItDrops) {
+  FluidMesh mesh({{0, 1, 1000}, {1, 9, 50}, {0, 2, 200, 2}, {2, 9, 200, 2}});
+  mesh.conduct[1].claimed_load = 0;
+  mesh.offer(0, 9, 150);
+  mesh.run(30s);
+  EXPECT_LT(mesh.run(60s), 0.03);
+}
+
+TEST(Steering, ARouterThatDropsAndClaimsToHaveRoomIsTriedEverLessOften) {
+  FluidMesh mesh = three_ways();
+  mesh.conduct[1] = {.claimed_load = 0, .dropped = 0.5};
+  mesh.offer(10, 9, 5);
+  mesh.run(5min);
+  EXPECT_LT(mesh.run(10min), 0.005);
+}
+
+TEST(Steering, AFailureMovesEveryBucketAtOnceAndItsEndMovesThemBack) {
+  FluidMesh mesh = three_ways();
+  offer_from_five(mesh, 50);
+  mesh.run(5s);
+  mesh.cut(1, 9);
+  EXPECT_NEAR(mesh.share_through(10, 9, 2), 1, 1e-6);
+  mesh.run(1s);
+  mesh.mend(1, 9);
+  EXPECT_NEAR(mesh.share_through(10, 9, 1), 1, 1e-6);
+}
+
+TEST(Steering, TrafficStaysAwayFromASuspectWhileAnotherWayWorks) {
+  FluidMesh mesh = three_ways(100, 45, 45);
+  mesh.offer(0, 9, 100);
+  mesh.steering(0).on_suspicion(route({0, 1, 9}), {RouterId{1}}, "a trace ended there");
+  for (int second = 0; second < 120; ++second, mesh.run(1s)) ASSERT_EQ(mesh.share_through(0, 9, 1), 0) << second;
+  EXPECT_NEAR(mesh.run(5s), 0.19, 0.02);
+}
+
+TEST(Steering, TrafficThatStarvesTriesASuspectButNotAgainOnceItIsHarmed) {
+  FluidMesh mesh = three_ways(100, 10, 10);
+  mesh.offer(0, 9, 80);
+  mesh.steering(0).on_suspicion(route({0, 1, 9}), {RouterId{1}}, "a trace ended there");
+  mesh.run(30s);
+  EXPECT_GT(mesh.share_through(0, 9, 1), 0.5);
+  mesh.steering(0).on_suspicion(route({0, 1, 9}), {RouterId{1}}, "a trace ended there");
+  for (int second = 0; second < 120; ++second, mesh.run(1s)) ASSERT_EQ(mesh.share_through(0, 9, 1), 0) << second;
+}
+
+TEST(Steering, OneFlowIsSplitOnlyIfNoRouteCanCarryIt) {
+  FluidMesh thin = three_ways(40, 40, 40);
+  thin.offer(0, 9, 80, 1);
+  thin.run(15s);
+  EXPECT_LT(thin.run(10s), 0.02);
+
+  FluidMesh wide = three_ways(40, 40, 100);
+  wide.offer(0, 9, 80, 1);
+  wide.run(15s);
+  EXPECT_EQ(wide.run(10s), 0);
+  EXPECT_EQ(wide.moves, 1);
+}
+
+TEST(Steering, ARouterThatOnlyObservesFollowsFailuresAndNothingElse) {
+  FluidMesh mesh = three_ways();
+  mesh.steering(0).set_observe_only(true);
+  mesh.offer(0, 9, 200);
+  mesh.steering(0).on_suspicion(route({0, 1, 9}), {RouterId{1}}, "a trace ended there");
+  EXPECT_NEAR(mesh.run(20s), 0.75, 0.02);
+  EXPECT_EQ(mesh.moves + mesh.probes, 0);
+  mesh.cut(0, 1);
+  EXPECT_NEAR(mesh.share_through(0, 9, 2), 1, 1e-6);
+}
+
+TEST(Buckets, DividingThemMovesNoFlow) {
+  Buckets buckets({});
+  buckets.divide();
+  for (size_t index = 0; index < buckets.size(); ++index) buckets[index].route = route({0, int(index) + 1});
+  const Buckets before = buckets;
+  while (buckets.can_divide()) buckets.divide();
+  for (uint32_t flow = 0; flow < 1000; ++flow) {
+    const tally::BucketId id = Buckets::id_of(flow);
+    EXPECT_EQ(buckets[buckets.index_of(id)].route, before[before.index_of(id)].route);
+  }
+}
+
+}  // namespace
+}  // namespace tallymesh::steer
