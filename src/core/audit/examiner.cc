@@ -86,17 +86,6 @@ void Examiner::keep_copying(const Route& route) {
   if (std::ranges::count(left.routes, route) > 0) left.copies_left = limits::kCopies;
 }
 
-void Examiner::on_conviction(RouterId culprit) {
-  for (auto& [egress, examination] : examinations_) {
-    if (!examination.suspects.contains(culprit)) continue;
-    for (auto& [router, suspect] : examination.suspects) {
-      if (!context_.ledger.excluded().is_in_accusation(router)) {
-        suspect.copies_left = std::min(suspect.copies_left, limits::kCopiesAfterConviction);
-      }
-    }
-  }
-}
-
 void Examiner::poll() {
   if (examinations_.empty()) room_.clear();
   for (auto& [egress, examination] : examinations_) plan(egress, examination);

@@ -23,8 +23,6 @@ class Examiner {
   // The same for a route that victims have left.
   void keep_copying(const Route& route);
 
-  void on_conviction(RouterId culprit);
-
   // The routes that copies of this packet should take. Valid until the next call of anything here.
   std::span<const Route* const> copies(RouterId egress, CustomerId customer, size_t bytes);
 

@@ -41,7 +41,7 @@ void Inquest::on_disorder(const Route& route, std::string_view why) {
   Case& known = case_of(route);
   if (!known.victims.empty()) return react(route, known, std::nullopt, why);
   if (known.last_damage < known.next_reaction) return;
-  known.next_reaction = known.last_damage + limits::kCaseIdle;
+  known.next_reaction = known.last_damage + limits::kRunIdle;
   listener_.on_suspicion(route, {}, why);
 }
 
@@ -72,9 +72,9 @@ void Inquest::on_trouble(const Route& route, size_t hop, std::string_view why) {
 void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
   Route routers;
   for (const auto& party : exclusion.routers) routers.push_back(party.id);
-  routers.size() == 1 ? examiner_.on_conviction(routers[0]) : examiner_.encourage(routers);
+  if (routers.size() > 1) examiner_.encourage(routers);
   for (auto& [route, known] : cases_) {
-    if (context_.clock.now() - known.last_damage > limits::kCaseIdle) continue;
+    if (context_.clock.now() - known.last_damage > limits::kRunIdle) continue;
     auto found = std::ranges::search(route, routers);
     if (found.empty()) found = std::ranges::search(route, Route(routers.rbegin(), routers.rend()));
     if (found.empty()) continue;
@@ -92,7 +92,7 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   const bool is_news = hop && (hop != known.located || is_proven != known.is_proven);
   if (known.victims.empty() || (now < known.next_reaction && !is_news)) return;
   known.is_confirmed = true;
-  known.next_reaction = now + limits::kCaseIdle;
+  known.next_reaction = now + limits::kRunIdle;
   if (hop) known.located = hop, known.is_proven = is_proven;
   std::vector<RouterId> suspects = hop ? suspects_near(route, *hop) : std::vector<RouterId>();
   std::vector<CustomerId> victims;
@@ -121,9 +121,9 @@ void Inquest::on_surplus(const wire::Packet& packet) {
 void Inquest::poll() {
   const Instant now = context_.clock.now();
   std::erase_if(surplus_asked_, [&](const auto& asked) { return now - asked.second > limits::kTraceSpacing; });
-  std::erase_if(failures_, [&](const auto& failure) { return now - failure.second > limits::kCaseIdle; });
+  std::erase_if(failures_, [&](const auto& failure) { return now - failure.second > limits::kRunIdle; });
   std::erase_if(cases_, [&](const auto& entry) {
-    return now - entry.second.last_damage > (entry.second.is_confirmed ? limits::kCaseMemory : limits::kCaseIdle);
+    return now - entry.second.last_damage > (entry.second.is_confirmed ? limits::kCaseMemory : limits::kRunIdle);
   });
   // The route that has waited longest goes first.
   while (!cases_.empty() && missing_traces_.has_room(now)) {

@@ -91,49 +91,43 @@ inline constexpr double kWireStrike = 200;  // datagrams. At 1% in bursts of 5, 
 
 // Packets.
 inline constexpr size_t kOrdinaryRoute = 8;  // routers: the most that leave customers 1,400 bytes of a 1,500-byte link
-inline constexpr size_t kMostHalves = 64;    // that wait for their second, for each ingress: about one for each route
 inline constexpr Duration kPacketKeyPeriod = 10min;  // far fewer than the 2^32 packets that one AES-GCM key may seal
 inline constexpr size_t kLogBlock = 4096;            // entries that the log sorts at a time: they fit a cache
 inline constexpr Duration kLate = 500ms;             // an older packet is slow, whatever its route
 inline constexpr Duration kLifetime = 1s;            // older ones, and ones as far in the future, are dropped
 inline constexpr Duration kFarOff = 400ms;  // clocks further apart could pass for a slow link, so it does not come up
 inline constexpr Duration kLargestSkew = 750ms;  // with the delay, between neighbours whose link is used
+inline constexpr size_t kLogPage = 1 << 22;  // one neighbour's packets of one second: more than a core forwards
 
 // Tallies. A report has about 40 bytes.
 inline constexpr uint32_t kReportPackets = 256;        // a busy run does not wait for the interval
 inline constexpr uint32_t kThinRun = 32;               // fewer packets are owed no report: summaries cover them
-inline constexpr Duration kThinMarkerSpacing = 500ms;  // but an ingress asks about one such run this often
-inline constexpr double kEarlyReports = 3;             // of blemishes, that a run may have in hand,
-inline constexpr double kEarlyReportsPerSecond = 0.2;  // and earns with time
-inline constexpr double kPacketsPerEarlyReport = 100;  // and with packets: 0.1% of its bytes
+inline constexpr double kEarlyReports = 3;             // of blemishes, that a run may have in hand. It earns one an interval,
+inline constexpr double kPacketsPerEarlyReport = 100;  // and one for so many packets: 0.1% of their bytes
 inline constexpr size_t kReportRanges = 32;            // in one set, so that a report fits the smallest datagram
-inline constexpr size_t kNoteRanges = 128;             // two queues may take turns within one range
 inline constexpr Duration kReportSlack = 500ms;  // a round trip. Then the ingress demands the report with a marker
-inline constexpr Duration kMarkerWait = kLifetime + kReportSlack;  // and then the egress counts as silent
 inline constexpr Duration kLongestInterval = 10s;
 inline constexpr Duration kRunIdle = 20s;            // the ingress forgets an idle run; the egress waits twice as long
 inline constexpr size_t kRunsPerIngress = 256;       // at an egress: four for each bucket
 inline constexpr uint32_t kMostOvertaken = 1 << 20;  // a lifetime of packets at the most that one core forwards
+inline constexpr size_t kNotedRanges = 1 << 16;  // that a router keeps of its drops, and a sixteenth for one run
 inline constexpr Duration kSlow = 150ms;             // later than its run's quickest: less than TCP's shortest timeout
 inline constexpr int kSlowOneIn = 20;                // a run that is slow for more of the time than that
-inline constexpr Duration kSlowTime = 1s;  // is reported when this much has added up: longer than any one repair
 
 // Traces. A stamp is worth asking about for the interval and kTraceAge more; logs keep it for kLogSlack beyond that.
-inline constexpr Duration kTraceAge = kReportSlack + kMarkerWait + 1500ms;
+inline constexpr Duration kTraceAge = 3500ms;  // to give up on a marker, and then to ask
 inline constexpr Duration kLogSlack = 2s;
 inline constexpr Duration kTraceHopWait = 500ms;  // for each router still to be asked, so the nearest times out first
 inline constexpr double kTracesPerSecond = 8;     // that one router begins; others serve it twice as many
 inline constexpr Duration kTraceSpacing = 250ms;  // on one route: the first answer usually makes others needless
 inline constexpr size_t kMostCases = 2048;        // routes with damage that an ingress remembers,
 inline constexpr size_t kMostVictims = 256;       // and customers on each
-inline constexpr Duration kCaseIdle = 20s;        // then damage in which no trace found fault is forgotten
-inline constexpr Duration kCaseMemory = 24h;      // the rest is kept for the operator
+inline constexpr Duration kCaseMemory = 24h;      // for the operator, if a trace found fault
 // A long trace counts as several: every router on its way verifies all the statements that come back.
 constexpr double traces_worth(size_t routers) { return routers <= 10 ? 1 : static_cast<double>(routers) / 10; }
 
 // Cross-examination. The figures are for each suspect.
 inline constexpr int64_t kCopies = 1500;                // after each finding: they expect 30 strikes from a 2% attacker
-inline constexpr int64_t kCopiesAfterConviction = 200;  // of another: enough to show an accomplice
 inline constexpr double kCopiesPerSecond = 250;
 inline constexpr double kCopiesShare = 0.3;   // of any link, or they would be the congestion that hides the next strike
 inline constexpr Duration kSearchPause = 2s;  // between searches for routes. After three in vain an examination ends

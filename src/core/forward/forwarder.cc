@@ -195,10 +195,7 @@ void Forwarder::on_report(std::optional<RouterId> from, Bytes frame) {
     const auto whole = annotated.empty() ? std::nullopt : wire::Report::parse(annotated);
     return auditor_.ingress.on_report(whole ? *whole : *report);
   }
-  const auto [objection, is_enforced] = filter_.check(route);
-  if (is_enforced && (objection == Drop::kBadRoute || !barred_reports_.take(context_.clock.now(), frame.size()))) {
-    return counters_.count(Reject::kOffRoute);
-  }
+  if (filter_.check(route).is_enforced) return counters_.count(Reject::kOffRoute);
   link::Link* link = context_.links.find(route[*position - 1]);
   const bool note_fits = !annotated.empty() && annotated.size() <= mtu_;
   if (link) link->send_frame({route.egress()}, note_fits ? Bytes(annotated) : frame, 0);

@@ -79,8 +79,6 @@ class Forwarder {
   RouteFilter filter_{context_};
   steer::Grants grants_{context_};
   steer::Reservations reservations_{context_, steering_.claims(), grants_};
-  // In bytes. What was on its way when a route was barred tells the ingress whose packets were harmed.
-  Budget barred_reports_{4 << 10, 64 << 10};
   Intake intake_;
   Budget icmp_{1000, 100};
   Halves halves_;

@@ -25,7 +25,7 @@ class Halves {
     if (payload.empty() || payload[0] > static_cast<uint8_t>(Half::kSecond)) return payload;
     std::vector<First>& waiting = by_ingress_[stamp.route.ingress()];
     if (payload[0] == static_cast<uint8_t>(Half::kFirst)) {
-      if (waiting.size() == limits::kMostHalves) waiting.erase(waiting.begin());
+      if (waiting.size() == limits::kRunsPerIngress) waiting.erase(waiting.begin());
       waiting.push_back({stamp.run, stamp.sequence, Buffer(payload.begin() + 1, payload.end())});
       return {};
     }

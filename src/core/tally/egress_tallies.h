@@ -54,7 +54,7 @@ class EgressTallies {
     Duration least_age = limits::kLate - limits::kSlow;
     Duration slow_for{};
     Duration slow_by{};
-    Budget reports{limits::kEarlyReportsPerSecond, limits::kEarlyReports};
+    Budget reports;  // of blemishes
     wire::Blemishes blemishes;
     wire::RunId id{};
     Route route;

@@ -181,7 +181,7 @@ std::vector<std::pair<Route, Sender>> IngressTallies::poll() {
     if (now < run.check_at && !has_thin_marker) continue;
     run.check_at = now + limits::kReportSlack / 4;
     if (run.marker) {
-      if (now >= run.marker->sent + limits::kMarkerWait) give_up(run, run.marker->sequence);
+      if (now >= run.marker->sent + limits::kLifetime + limits::kReportSlack) give_up(run, run.marker->sequence);
     } else if (now - run.last_sent > limits::kRunIdle) {
       close(index--);
     } else if (const auto overdue = overdue_in(run)) {

@@ -122,7 +122,7 @@ class IngressTallies {
   uint32_t next_run_;
   uint64_t seen_revision_ = 0;  // of the topology
   Instant seen_at_{};
-  Ticker thin_markers_{limits::kThinMarkerSpacing};
+  Ticker thin_markers_{limits::kReportSlack};
   std::vector<Outcome> outcomes_;
 };
 

@@ -3,19 +3,15 @@
 namespace tallymesh::tally {
 namespace {
 
-// Beyond these a drop goes without a note. That costs a trace, in which the packet log still accounts for it.
-constexpr size_t kMostRanges = 1 << 16;
-constexpr size_t kMostRangesPerRun = 1 << 12;
-
 constexpr Duration kUsualLoadTime = 4s;
-constexpr Duration kSkew = 150ms;
 
 }  // namespace
 
+// Without room a drop gets no note. That costs a trace, in which the packet log still accounts for it.
 void LossNotes::on_overflow(const wire::Stamp& stamp) {
-  if (ranges_ >= kMostRanges) return;
+  if (ranges_ >= limits::kNotedRanges) return;
   Dropped& dropped = dropped_[Key{stamp.route.copy(), stamp.run}];
-  if (dropped.sequences.size() >= kMostRangesPerRun) return;
+  if (dropped.sequences.size() >= limits::kNotedRanges / 16) return;
   dropped.sequences.add(stamp.sequence);
   dropped.last = context_.clock.now();
   ++ranges_;
@@ -30,7 +26,7 @@ Buffer LossNotes::annotate(const wire::Report& report, Bytes frame, size_t posit
   const link::Link* upstream =
       position > 0 && !blemishes.missing.empty() ? context_.links.find(report.route[position - 1]) : nullptr;
   const Instant since = clock.instant_of(wire::nearest(blemishes.since, clock.mesh()));
-  const Duration carried = upstream ? upstream->time_full(since - kSkew, clock.now()) : 0s;
+  const Duration carried = upstream ? upstream->time_full(since - 2 * limits::kQueueTime, clock.now()) : 0s;
   const wire::Note note{static_cast<uint8_t>(position), carried, take_dropped(report), load};
   // The next router's word is needed only beside our own note.
   const size_t needless = note.dropped.empty() ? report.trailing_vouch(position + 1) : 0;
@@ -48,7 +44,7 @@ Ranges LossNotes::take_dropped(const wire::Report& report) {
   Ranges& sequences = found->second.sequences;
   // Reports may overtake each other, so drops before this one's are left for a while.
   sequences.remove_below(report.first - std::min(report.first, 4 * limits::kReportPackets));
-  return sequences.within(report.first, uint64_t{report.first} + report.count, limits::kNoteRanges);
+  return sequences.within(report.first, uint64_t{report.first} + report.count, limits::kReportPackets);
 }
 
 wire::OfferedLoad LossNotes::load_toward(RouterId neighbor) {

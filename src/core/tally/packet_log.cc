@@ -7,11 +7,10 @@
 namespace tallymesh::tally {
 namespace {
 
-constexpr size_t kMostPerPage = 1 << 22;  // more than one core forwards in a second
 constexpr size_t kMostBlindRanges = 32;
+constexpr Duration kFuture = 250ms;  // more than skew explains
 constexpr PacketLog::Account kVoid{.blind = true, .is_void = true};
 constexpr Duration kAgeUnit = 8ms;
-constexpr Duration kFuture = 250ms;  // more than skew explains
 
 uint8_t age_code(Duration age) { return age < -kFuture ? 0 : std::clamp<int64_t>(age / kAgeUnit, 1, UINT8_MAX); }
 
@@ -77,7 +76,7 @@ PacketLog::Taken PacketLog::took(RouterId from, const wire::Packet& packet) {
   const PageKey key{stamped.time_since_epoch() / 1s, from};
   Recent& recent = recent_[(2 * number(from) + key.first) % recent_.size()];
   if (!recent.page || recent.key != key) recent = {key, open_page(key)};
-  if (!recent.page || recent.page->took.size() == kMostPerPage) {  // taken but not logged, so we must never deny it
+  if (!recent.page || recent.page->took.size() == limits::kLogPage) {  // taken but not logged, so we must never deny it
     mark(blind_[from], key.first);
     return {age, false};
   }

@@ -36,7 +36,7 @@ void put_set(Buffer& out, const Ranges& set, uint64_t first) {
 
 bool read_set(Reader& reader, Ranges& set, uint64_t first, uint64_t count) {
   const uint32_t form = reader.varint();
-  if (form > 4 * limits::kNoteRanges) return false;  // every router on the route would have to read it
+  if (form > 4 * limits::kReportPackets) return false;  // every router on the route would have to read it
   if (form % 2 == 1) {
     const Bytes bitmap = reader.take(form / 2);
     for (size_t bit = 0; bit < 8 * bitmap.size(); ++bit) {
