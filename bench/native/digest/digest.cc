@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include "sha256.h"
+#include "tally/packet_log.h"
 #include "wire/pair_key.h"
 
 namespace tallymesh::bench {
@@ -44,6 +45,36 @@ void aes_gcm_seal(benchmark::State& state) {
   });
 }
 
+// One neighbour's page of the log, filled with so many packets of 64 bytes.
+struct FilledLog {
+  explicit FilledLog(int64_t packets) {
+    for (int64_t sequence = 0; sequence < packets; ++sequence) log.took(RouterId{1}, packet(sequence));
+  }
+  wire::Packet packet(uint32_t sequence) {
+    frame.clear();
+    wire::Stamp::put(frame, {RouterId{1}, RouterId{2}}, {}, sequence, wire::stamp_time(clock.mesh()));
+    frame.resize(frame.size() + wire::kPacketTagSize + 64);
+    return wire::Packet::parse(frame).value();
+  }
+
+  Clock clock{Instant(1h), MeshTime(24h)};
+  tally::PacketLog log{clock, kKey, 8s};
+  Buffer frame;
+};
+
+void log_fill(benchmark::State& state) {
+  for ([[maybe_unused]] auto pass : state) benchmark::DoNotOptimize(FilledLog(state.range(0)).frame.data());
+  state.SetItemsProcessed(state.iterations() * state.range(0));
+}
+
+void log_search(benchmark::State& state) {
+  FilledLog filled(state.range(0));
+  uint32_t sequence = 0;
+  for ([[maybe_unused]] auto pass : state) {
+    benchmark::DoNotOptimize(filled.log.account(RouterId{1}, filled.packet(sequence++).stamp));
+  }
+}
+
 void sha256_openssl(benchmark::State& state) { time(state, fast_sha256); }
 void sha256_libsodium(benchmark::State& state) { time(state, crypto::sha256); }
 void blake2b_libsodium(benchmark::State& state) { time(state, blake2b); }
@@ -57,6 +88,8 @@ BENCHMARK(blake2b_libsodium)->Apply(sizes);
 BENCHMARK(siphash_libsodium)->Apply(sizes);
 BENCHMARK(log_fingerprints)->Apply(sizes);
 BENCHMARK(aes_gcm_seal)->Apply(sizes);
+BENCHMARK(log_fill)->Arg(4000)->Arg(1 << 22);
+BENCHMARK(log_search)->Arg(4000)->Arg(1 << 22);
 
 }  // namespace
 }  // namespace tallymesh::bench
