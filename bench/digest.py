@@ -13,7 +13,7 @@ REPEATS = 7
 def main():
     argparse.ArgumentParser(description=__doc__).parse_args()
     options = ["--benchmark_format=json", f"--benchmark_repetitions={REPEATS}", "--benchmark_min_time=0.1",
-               "--benchmark_enable_random_interleaving"]
+               "--benchmark_enable_random_interleaving", "--benchmark_filter=/(64|400|1400)$"]
     times = defaultdict(dict)
     for result in json.loads(programs.output("digest", *options))["benchmarks"]:
         if result.get("aggregate_name") == "median":
@@ -23,7 +23,7 @@ def main():
     runs.publish("digest.md", (
         "# Fingerprinting a packet\n\n"
         f"From `bench/digest.py`, on one core of an {programs.processor()}: nanoseconds for a packet in the cache "
-        f"and its 34-byte header, the median of {REPEATS}.\n\n"
+        f"and its 36-byte header, the median of {REPEATS}.\n\n"
         + runs.table(["hash", *(f"{size} bytes" for size in sizes)],
                      [[name, *(f"{row[size]:.0f}" for size in sizes)] for name, row in sorted(times.items())])))
 

@@ -97,12 +97,12 @@ inline constexpr Duration kLate = 500ms;             // an older packet is slow,
 inline constexpr Duration kLifetime = 1s;            // older ones, and ones as far in the future, are dropped
 inline constexpr Duration kFarOff = 400ms;  // clocks further apart could pass for a slow link, so it does not come up
 inline constexpr Duration kLargestSkew = 750ms;  // with the delay, between neighbours whose link is used
-inline constexpr size_t kLogPage = 1 << 22;  // one neighbour's packets of one second: more than a core forwards
+inline constexpr size_t kLogPage = 1 << 22;      // one neighbour's packets of one second: more than a core forwards
 
 // Tallies. A report has about 40 bytes.
-inline constexpr uint32_t kReportPackets = 256;        // a busy run does not wait for the interval
-inline constexpr uint32_t kThinRun = 32;               // fewer packets are owed no report: summaries cover them
-inline constexpr double kEarlyReports = 3;             // of blemishes, that a run may have in hand. It earns one an interval,
+inline constexpr uint32_t kReportPackets = 256;  // a busy run does not wait for the interval
+inline constexpr uint32_t kThinRun = 32;         // fewer packets are owed no report: summaries cover them
+inline constexpr double kEarlyReports = 3;       // of blemishes, that a run may have in hand. It earns one an interval,
 inline constexpr double kPacketsPerEarlyReport = 100;  // and one for so many packets: 0.1% of their bytes
 inline constexpr size_t kReportRanges = 32;            // in one set, so that a report fits the smallest datagram
 inline constexpr Duration kReportSlack = 500ms;  // a round trip. Then the ingress demands the report with a marker
@@ -110,7 +110,7 @@ inline constexpr Duration kLongestInterval = 10s;
 inline constexpr Duration kRunIdle = 20s;            // the ingress forgets an idle run; the egress waits twice as long
 inline constexpr size_t kRunsPerIngress = 256;       // at an egress: four for each bucket
 inline constexpr uint32_t kMostOvertaken = 1 << 20;  // a lifetime of packets at the most that one core forwards
-inline constexpr size_t kNotedRanges = 1 << 16;  // that a router keeps of its drops, and a sixteenth for one run
+inline constexpr size_t kNotedRanges = 1 << 16;      // that a router keeps of its drops, and a sixteenth for one run
 inline constexpr Duration kSlow = 150ms;             // later than its run's quickest: less than TCP's shortest timeout
 inline constexpr int kSlowOneIn = 20;                // a run that is slow for more of the time than that
 
@@ -127,7 +127,7 @@ inline constexpr Duration kCaseMemory = 24h;      // for the operator, if a trac
 constexpr double traces_worth(size_t routers) { return routers <= 10 ? 1 : static_cast<double>(routers) / 10; }
 
 // Cross-examination. The figures are for each suspect.
-inline constexpr int64_t kCopies = 1500;                // after each finding: they expect 30 strikes from a 2% attacker
+inline constexpr int64_t kCopies = 1500;  // after each finding: they expect 30 strikes from a 2% attacker
 inline constexpr double kCopiesPerSecond = 250;
 inline constexpr double kCopiesShare = 0.3;   // of any link, or they would be the congestion that hides the next strike
 inline constexpr Duration kSearchPause = 2s;  // between searches for routes. After three in vain an examination ends

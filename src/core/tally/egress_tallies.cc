@@ -38,7 +38,10 @@ EgressTallies::Run* EgressTallies::open(const wire::Stamp& stamp) {
   ++count;
   index_[Key{stamp.route.ingress(), stamp.run}] = runs_.size();
   const auto unknown = wire::stamp_time(context_.clock.mesh() - context_.trace_age());
-  return &runs_.emplace_back(Run{.last_stamp = unknown, .reports = {1 / seconds(context_.interval), limits::kEarlyReports}, .id = stamp.run, .route = stamp.route.copy()});
+  return &runs_.emplace_back(Run{.last_stamp = unknown,
+                                 .reports = {1 / seconds(context_.interval), limits::kEarlyReports},
+                                 .id = stamp.run,
+                                 .route = stamp.route.copy()});
 }
 
 bool EgressTallies::on_packet(const wire::Packet& packet, Duration age, bool is_marked) {
@@ -83,7 +86,8 @@ void EgressTallies::on_gap(Run& run, uint32_t until) {
 }
 
 // Against the run's quickest packets, so that the clocks' difference cancels. One repair or stall slows a run for a
-// moment, so only what outlasts a packet's lifetime is reported. The measure creeps upward, as the clocks may drift apart.
+// moment, so only what outlasts a packet's lifetime is reported. The measure creeps upward, as the clocks may drift
+// apart.
 void EgressTallies::weigh_delay(Run& run, Duration age, Duration since_last) {
   const Duration step = std::clamp<Duration>(since_last, 0s, limits::kSlow);
   run.least_age = std::min({run.least_age + step / 1000, age, limits::kLate - limits::kSlow});
