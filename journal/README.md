@@ -9,6 +9,9 @@ the time of its decision; [the README](../README.md#results) has the latest. The
 | [traces.md](traces.md) | Tally each route and trace one packet, in place of signed summaries for each segment. **Start here** |
 | [baseline.md](baseline.md) | The published judge, with its loss threshold, and what it gets wrong |
 | [tallies.md](tallies.md) | Sequence numbers against keyed sums, full sets and sketches |
+| [gaps.md](gaps.md) | Reporting a gap at once, reordering and delay as harm, and no timer for thin routes |
+| [bounds.md](bounds.md) | Which way each bounded table fails, refusing bad routes, and indexing the packet log |
+| [packets.md](packets.md) | Encryption without stored nonces, and 1,400 bytes on any route |
 | [digest.md](digest.md) | A private fingerprint in place of SHA-256 |
 | [link-repair.md](link-repair.md) | Repairing the wire's losses, against allowing for them |
 | [epochs.md](epochs.md) | Agreement without a quorum, and its model |

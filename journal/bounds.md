@@ -1,0 +1,55 @@
+# What happens when a table is full
+
+Three attackers beat the first version without breaking any cipher. One filled the egress's table of gaps, and what it dropped after that
+was reported as arrived. One was convicted, and went on filling links in other routers' names. One made its neighbour search its packet
+log until that stalled. A larger table mends none of these. So we went through the core's bounds, and asked of each which way it fails.
+
+| bound | who can reach it | then |
+|---|---|---|
+| gaps in a report | a router on the route | the report leaves early. *It used to read as arrived* |
+| numbers that may still come late | the same | a late packet is taken for a duplicate; it stays missing |
+| forged and doubled numbers | the same | they are counted without their numbers, and still move the traffic |
+| early reports of a run | the same | the report waits for 100 packets at most, or an interval |
+| runs of one ingress at an egress | that ingress | its packets are delivered and in no report, so they count as missing |
+| first halves of split packets | a router on the route | the oldest is lost; its second half was reported missing |
+| a router's noted drops | anyone who overflows its queue | a drop has no note, so it is unexplained and is traced |
+| a page of the packet log | that neighbour | the packet is dropped, and the router is blind to that link for that second |
+| the log's blind seconds | a neighbour, a clock | it is blind to more |
+| the cache of sound routes | any ingress | the route is checked again |
+| traces that a router begins | attackers on its routes | routes take turns; the loss still counts, and summaries go on |
+| traces served for one asker | that asker | `busy`, which proves nothing |
+| cases and victims at an ingress | attackers on its routes | the oldest case begins again with its next loss; a victim is moved but not listed |
+| examinations, and their copies | the same | the attacker is not named yet; its victim has left |
+| suspects for one egress | the same | the oldest is tried again, and found again |
+| segments of one link | any ingress | the rest are blind |
+| overflows counted for segments | any ingress, on a full link | *unknown*: the router claims any number, which counts only as far as the far end saw the link full |
+| summaries relayed | a neighbour | they go unanswered |
+| a link's window, gaps and held datagrams | that neighbour | no receipt, so the sender is `unsure` |
+| a link's allowance and work | that neighbour | no receipt; its messages wait |
+| a control stream's backlog | that neighbour | the message is not sent, which reads as silence |
+| advertisements that wait for a certificate | that neighbour | refused |
+| one author's records relayed | that author | they wait, and epochs are skipped meanwhile |
+| how full a link was | time | older overflow is not vouched for |
+| verified requests for room | any ingress | they are verified again |
+| spent epochs | sixteen steps of the router's clock | the oldest range is forgotten. This is the one bound that fails open: those seconds could be sealed again |
+
+## Routes
+
+Every router now refuses a route that is barred, not simple or not certified. In `hog.yaml` the streams lose nothing at the end, where five
+lost 86 to 96% before. The first attempt refused as soon as a verdict was stored, and so dropped good packets that were already past the
+attacker. Now a verdict is enforced a quarter to half a second later. Reports obey the same rule, or they would be the next junk.
+The check walks the topology, so sound routes are cached under a keyed hash.
+
+## The log
+
+A search read a whole page of up to four million entries. A hash table would cost a cache miss for each packet, and a neighbour could
+still pile entries on one stamp. So each block of 4,096 is sorted when it is full. Most pages never fill one.
+
+| `bench_digest` | a page of 4,000 | of 4 million |
+|---|---|---|
+| nanoseconds to log a packet, with `std::sort` | 148 | 295 |
+| the same, dealing entries out by their top bits first | 140 | 171 |
+| microseconds for a search | 10 | 650 to 970 |
+
+At the small page's rate, reading the large one would take 10 ms. Fingerprints were raw GHASH, cut short. That is linear, so an asker who
+met one collision could have learned about the key. Both now pass through SipHash.
