@@ -14,6 +14,8 @@ the time of its decision; [the README](../README.md#results) has the latest. The
 | [packets.md](packets.md) | Encryption without stored nonces, and 1,400 bytes on any route |
 | [digest.md](digest.md) | A private fingerprint in place of SHA-256 |
 | [link-repair.md](link-repair.md) | Repairing the wire's losses, against allowing for them |
+| [order.md](order.md) | Keeping order on each link, against restoring it at the egress, with real TCP |
+| [penalty.md](penalty.md) | One penalty for bad wires, failing links and lossy segments, and a shortage of CPU without votes |
 | [epochs.md](epochs.md) | Agreement without a quorum, and its model |
 | [ledger.md](ledger.md) | Slots for verdicts without blame, convictions that last, and a flooder that the mesh does not multiply |
 | [imitation.md](imitation.md) | Attackers that hide in failing, full or young links |

@@ -24,4 +24,5 @@ cheaper at least in bytes, and it was not: control bytes rose from 0.32% to betw
 false alarms set off markers, traces and cross-examination; we did not measure how much each adds.
 
 The allowance was not tuned further. A wider one would spare the bursts, and hide more by just as much. What repair
-really costs is a copy of each datagram until its receipt comes, and packets that arrive late and out of order.
+really costs is a copy of each datagram until its receipt comes, and packets that arrive late. They also came out of order, until
+[links kept order](order.md).

@@ -2,7 +2,7 @@
 
 Two of three Harrowgate runs had collapsed on one machine: 18,000 false link failures, 1,500 `lossy` verdicts, a disputed
 epoch. The same happens to 128 routers on 6 cores at 28,000 packets/s, in 15 s, so it is no regression and needs no
-large machine. [The protocol](../docs/protocol.md#overload) has the rules that came of it.
+large machine. The votes on overload that came of it have since been [replaced](penalty.md#a-shortage-of-cpu).
 
 ## The loops
 
