@@ -134,12 +134,16 @@ TEST_F(APenalty, ForgetsRelapsesAfterALongCalm) {
   }
 }
 
-TEST_F(APenalty, CountsHalfWhileItsJudgeLags) {
-  for (int strike = 1; strike <= 6; ++strike) {
-    EXPECT_THAT(declared_, IsEmpty());
+TEST_F(APenalty, CountsNothingFromATimeWhenItsJudgeLagged) {
+  for (int interval = 0; interval < 20; ++interval) {
+    const Instant began = now();
     for (int poll = 0; poll < 5; ++poll, wait(1s)) strain_.on_poll(0);
-    penalty_.strike(kSegment, now());
+    penalty_.strike(kSegment, began);
+    penalty_.failure(kLink, now());
   }
+  EXPECT_THAT(declared_, IsEmpty());
+  wait(5s);
+  strike_each_interval(3);
   EXPECT_EQ(verdict(), Verdict::kLossy);
 }
 

@@ -146,7 +146,9 @@ void Inquest::trace(const Route& route, Case& known) {
   // A route is never used again once it is barred. A lossy one may be, and may still hide a liar.
   if (context_.ledger.excluded().bars(route) || age > context_.trace_age()) return;
   known.next_trace = context_.clock.now() + limits::kTraceSpacing;
-  missing_traces_.spend(limits::traces_worth(route.size()));
+  // Traces cost every router on the route its signatures, so one that is short of CPU begins only one a second.
+  missing_traces_.spend(context_.links.strain().is_lagging() ? limits::kTracesPerSecond
+                                                             : limits::traces_worth(route.size()));
   Buffer stamp;
   wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ecn_capable);
   tracer_.ask(pb::MISSING, stamp);

@@ -22,8 +22,9 @@ Penalty::Account& Penalty::account_of(Route subject) {
   return accounts_[subject];
 }
 
-// From Lifeguard: a judge that was itself behind may have been the cause.
-double Penalty::weight(Instant when) const { return strain_.has_lagged_since(when - limits::kLagMemory) ? 0.5 : 1; }
+// A judge that was itself behind may have been the cause. To count half, as Lifeguard would, only puts the verdicts
+// off.
+bool Penalty::is_fit_to_judge(Instant when) const { return !strain_.has_lagged_since(when - limits::kLagMemory); }
 
 void Penalty::strike(const Route& subject, Instant when) {
   add_strike(subject, when, limits::kLongProbation, "it keeps losing packets or summaries");
@@ -34,11 +35,12 @@ void Penalty::wire_strike(const Route& link, Instant when) {
 }
 
 void Penalty::add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason) {
+  if (!is_fit_to_judge(when)) return;
   Account& account = account_of(subject);
   Instant& last = account.strikes.last_offence;
   if (when - limits::kStrikeSpacing < last && last < when + limits::kStrikeSpacing) return;
   last = when;
-  account.strikes.add(clock_.now(), weight(when));
+  account.strikes.add(clock_.now(), 1);
   if (account.strikes.value <= limits::kVerdictPenalty) return judge_as_a_whole(subject, account);
   put_on_probation(account, probation, clock_.now());
   declare_(subject, Verdict::kLossy, reason);
@@ -47,12 +49,13 @@ void Penalty::add_strike(const Route& subject, Instant when, Duration probation,
 // One fault may fail a link twice, so an episode counts once. But a link that is down needs no excuse, and one that is
 // reset after every drop must not have its victims back in half a minute.
 void Penalty::failure(const Route& subject, Instant when) {
+  if (!is_fit_to_judge(when)) return;
   Account& account = account_of(subject);
   Instant& last = account.failures.last_offence;
   if (when - limits::kStall < last) return;
   const bool is_new_episode = when - limits::kEpisodeGap > std::exchange(last, when);
-  account.episode = (is_new_episode ? 0 : account.episode) + weight(when);
-  if (is_new_episode) account.failures.add(clock_.now(), weight(when) * limits::kFailurePenalty);
+  account.episode = is_new_episode ? 1 : account.episode + 1;
+  if (is_new_episode) account.failures.add(clock_.now(), limits::kFailurePenalty);
   if (account.episode > limits::kVerdictPenalty) {
     put_on_probation(account, limits::kLongProbation, clock_.now());
     declare_(subject, Verdict::kUnstable, "it fails again and again");

@@ -44,7 +44,7 @@ class Penalty {
   struct Account {
     Figure strikes;
     Figure failures;
-    double episode = 0;  // failures, each soon after the one before
+    int episode = 0;  // failures, each soon after the one before
     int verdicts = 0;
     Duration probation{};
     Instant until{};
@@ -52,7 +52,7 @@ class Penalty {
   };
 
   Account& account_of(Route subject);
-  double weight(Instant when) const;
+  bool is_fit_to_judge(Instant when) const;
   void add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason);
   void judge_as_a_whole(const Route& subject, Account& account);
   static void put_on_probation(Account& account, Duration first, Instant from);

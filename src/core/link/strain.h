@@ -1,8 +1,8 @@
 // Whether this router's processor keeps up.
 //
 // A processor that falls behind is a queue with no bound and no loss notes: packets in it look held up, and answers
-// look withheld. So a router that lags sheds its own customers' packets, and trusts its own judgement less. It tells
-// nobody, since an attacker could say the same.
+// look withheld. So a router that lags sheds its own customers' packets, and holds nothing but contradictions against
+// others. It tells nobody, since an attacker could say the same.
 #pragma once
 
 #include "base/clock.h"
