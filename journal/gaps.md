@@ -47,8 +47,11 @@ We deleted the ingress's own memory of failing links, as `unstable` seemed to re
 each strike then kept its victim for up to 7.7 s, one link after another. The rule came back in a smaller form: a router whose links fail twice under one
 egress's packets, further apart than one crash explains, is a suspect.
 
+Our first measure of delay let a run's quickest age grow by 1 ms a second, and called any age over 0.5 s slow. No test failed. But in 60 random runs
+without attackers it moved traffic 223 times, nearly all where clocks began 200 ms off and were being slewed together. It now allows for slewing, and moves it 23 times, in three runs with lossy, jittery or slow wires.
+
 ## What remains
 
 - Delay is noticed only from 150 ms, and from 310 ms on a link that says it is busy. A route that is slow from its first packet has nothing to be compared
-  with, and is left only at 0.5 s.
+  with, and is left only at 0.75 s. So is one whose delay grows by under 10 ms a second.
 - A packet that is held back is counted as dropped in `tally explain`, even if it arrives later.

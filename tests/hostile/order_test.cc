@@ -71,6 +71,11 @@ TEST(ALongLinkThatRepairsALossEveryFewSeconds, MovesNothing) {
   EXPECT_THAT(outcome.events("moved"), IsEmpty());
 }
 
+TEST(ClocksThatAreFarOffAndBeingSlewed, PassForNoDelay) {
+  const Outcome outcome(Arena{.duration_s = 40, .background_pps = 100, .network = "clock_skew_ms: 200"});
+  EXPECT_THAT(outcome.events("moved"), IsEmpty());
+}
+
 // It stays the only way, so the game goes on. Each swap opens a gap and fills it: 20,000 of them in two seconds.
 TEST(AShufflerThatOpensMoreGapsThanAnyTableHolds, HasEveryPacketThatItDropsReportedMissing) {
   scenario::Scenario scenario =

@@ -85,12 +85,12 @@ void EgressTallies::on_gap(Run& run, uint32_t until) {
   run.absent->add(run.next, until);
 }
 
-// Against the run's quickest packets, so that the clocks' difference cancels. One repair or stall slows a run for a
-// moment, so only what outlasts a packet's lifetime is reported. The measure creeps upward, as the clocks may drift
-// apart.
+// Against the run's quickest packets, so that the clocks' difference cancels. That measure creeps upward as fast as two
+// clocks can be slewed apart. One repair or stall slows a run for a moment, so only what lasts is reported.
 void EgressTallies::weigh_delay(Run& run, Duration age, Duration since_last) {
   const Duration step = std::clamp<Duration>(since_last, 0s, limits::kSlow);
-  run.least_age = std::min({run.least_age + step / 1000, age, limits::kLate - limits::kSlow});
+  const Duration drift = 2 * limits::kSlewPerPeriod * std::abs(since_last.count()) / Duration(1s).count();
+  run.least_age = std::min({run.least_age + drift, age, limits::kLargestSkew - limits::kSlow});
   const Duration delay = age - run.least_age;
   if (delay <= limits::kSlow) {
     run.slow_for = std::max<Duration>(run.slow_for - step / limits::kSlowOneIn, 0s);

@@ -51,7 +51,7 @@ class EgressTallies {
     wire::StampTime first_stamp{};  // of those not reported
     wire::StampTime last_stamp{};
     Instant last_heard{};
-    Duration least_age = limits::kLate - limits::kSlow;
+    Duration least_age = limits::kLifetime;
     Duration slow_for{};
     Duration slow_by{};
     Budget reports;  // of blemishes
