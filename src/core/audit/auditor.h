@@ -19,8 +19,7 @@ struct Auditor {
         census(context),
         overflows(context, census),
         exchange(context, census, overflows, penalty),
-        excuses(context),
-        tracer(context, log, excuses, [this](auto&&... trouble) { inquest.on_trouble(trouble...); }),
+        tracer(context, log, [this](auto&&... trouble) { inquest.on_trouble(trouble...); }),
         examiner(context, table),
         inquest(context, tracer, listener, examiner) {}
   Auditor(const Auditor&) = delete;
@@ -42,7 +41,6 @@ struct Auditor {
     overflows.poll();
     exchange.poll();
     tracer.poll();
-    excuses.poll();
     inquest.poll();
     examiner.poll();
   }
@@ -65,7 +63,6 @@ struct Auditor {
   tally::Census census;
   tally::Overflows overflows;
   Exchange exchange;
-  Excuses excuses;
   Tracer tracer;
   Examiner examiner;
   Inquest inquest;

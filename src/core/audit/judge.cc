@@ -37,24 +37,27 @@ std::string_view excuse_between(const Statement& earlier, const Statement& later
 
 bool leads_on(const pb::Statement& statement) { return statement.took() > 0 || statement.upstream().blind(); }
 
-Findings judge(std::span<const Statement> statements, std::span<const RouterId> trail,
-               const std::function<LinkFacts(RouterId, RouterId)>& facts_of) {
-  Findings findings;
+std::vector<std::span<const Statement>> contradictions_in(std::span<const Statement> statements) {
+  std::vector<std::span<const Statement>> found;
   for (size_t hop = 0; hop < statements.size(); ++hop) {
-    const Statement& here = statements[hop];
-    const bool has_next = hop + 1 < statements.size();
-    const LinkFacts facts = hop + 1 < trail.size() ? facts_of(trail[hop], trail[hop + 1]) : LinkFacts{};
-    if (!verdict::adds_up(here)) findings.accusations.push_back(statements.subspan(hop, 1));
-    if (has_next && verdict::contradict(here, statements[hop + 1])) {
-      findings.accusations.push_back(statements.subspan(hop, 2));
-    } else if (facts.is_steady) {
-      std::string_view why;
-      if (has_next) why = excuse_between(here, statements[hop + 1], facts);
-      if (!has_next && leads_on(here.says)) why = "traces go unanswered";
-      if (!why.empty()) findings.excuses.push_back({hop, why, !has_next && here.says.busy()});
+    if (!verdict::adds_up(statements[hop])) found.push_back(statements.subspan(hop, 1));
+    if (hop + 1 < statements.size() && verdict::contradict(statements[hop], statements[hop + 1])) {
+      found.push_back(statements.subspan(hop, 2));
     }
   }
-  return findings;
+  return found;
+}
+
+std::optional<Excuse> first_excuse(std::span<const Statement> statements, std::span<const RouterId> trail,
+                                   const std::function<LinkFacts(RouterId, RouterId)>& facts_of) {
+  for (size_t hop = 0; hop < statements.size() && hop + 1 < trail.size(); ++hop) {
+    const LinkFacts facts = facts_of(trail[hop], trail[hop + 1]);
+    const bool is_last = hop + 1 == statements.size();
+    std::string_view why = is_last ? "" : excuse_between(statements[hop], statements[hop + 1], facts);
+    if (is_last && leads_on(statements[hop].says)) why = "traces go unanswered";
+    if (facts.is_steady && !why.empty()) return Excuse{hop, why};
+  }
+  return std::nullopt;
 }
 
 }  // namespace tallymesh::audit

@@ -1,5 +1,4 @@
-// Reads the statements of one trace, and says what is wrong with them. Pure: every router on the trail applies it to
-// the part that it sees, and reaches the same findings.
+// Reads the statements of one trace, and says what is wrong with them. Pure.
 #pragma once
 
 #include <functional>
@@ -8,17 +7,10 @@
 
 namespace tallymesh::audit {
 
-// Something that a sound link between correct routers does not do. It proves nothing to a third party.
+// Something that a sound link between correct routers does not do. It proves nothing, so only the asker heeds it.
 struct Excuse {
   size_t hop;  // the link from trail[hop] to trail[hop + 1]
   std::string_view why;
-  bool may_be_provoked = false;  // by a faulty asker, so that it counts only once many askers have had it
-};
-
-struct Findings {
-  // Each is one statement that convicts its signer, or two that accuse a link.
-  std::vector<std::span<const verdict::Statement>> accusations;
-  std::vector<Excuse> excuses;
 };
 
 // Whether the signer must pass the question on.
@@ -31,8 +23,11 @@ struct LinkFacts {
   bool is_refusable = false;  // the packet's whole route is one that no correct router forwards on
 };
 
-// `statements[i]` is by `trail[i]`, and follows the one before; the trail may go on beyond them.
-Findings judge(std::span<const verdict::Statement> statements, std::span<const RouterId> trail,
-               const std::function<LinkFacts(RouterId, RouterId)>& facts_of);
+// Each is one statement that convicts its signer, or two that accuse a link. Every statement follows the one before.
+std::vector<std::span<const verdict::Statement>> contradictions_in(std::span<const verdict::Statement> statements);
+
+// `statements[i]` is by `trail[i]`; the trail may go on beyond them.
+std::optional<Excuse> first_excuse(std::span<const verdict::Statement> statements, std::span<const RouterId> trail,
+                                   const std::function<LinkFacts(RouterId, RouterId)>& facts_of);
 
 }  // namespace tallymesh::audit

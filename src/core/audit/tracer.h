@@ -1,12 +1,10 @@
 // Follows one packet along its route. The question goes out hop by hop, each router signing after the one before; the
-// statements come back the same way, and every router that they pass judges them.
+// statements come back the same way, and every router that they pass looks for contradictions in them.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 
-#include "audit/excuses.h"
 #include "audit/judge.h"
 #include "audit/witness.h"
 
@@ -20,8 +18,8 @@ class Tracer {
   using OnTrouble = std::function<void(const Route& route, size_t hop, std::string_view why)>;
   using Edit = std::function<void(Bytes subject, pb::Statement&)>;
 
-  Tracer(tally::Context& context, const tally::PacketLog& log, Excuses& excuses, OnTrouble on_trouble)
-      : context_(context), log_(log), excuses_(excuses), on_trouble_(std::move(on_trouble)) {}
+  Tracer(tally::Context& context, const tally::PacketLog& log, OnTrouble on_trouble)
+      : context_(context), log_(log), on_trouble_(std::move(on_trouble)) {}
 
   // Sees each statement before it is signed.
   void set_edit(Edit edit) { edit_ = std::move(edit); }
@@ -36,21 +34,11 @@ class Tracer {
   void poll();
 
  private:
-  // How a question stood when it came.
-  struct Standing {
-    Duration age;  // of the stamp
-    bool is_recent = true;
-    bool is_replay = false;
-    bool is_paid_for = true;
-    uint32_t watched = 0;  // as in pb::Trace
-  };
-
   struct Open {
     Route trail;
     size_t hop;
     std::vector<verdict::Statement> statements;  // the previous router's unless we asked, ours, then those beyond
-    Occasion occasion;
-    Standing standing;
+    Instant stamped;
     Instant deadline;
     bool is_reserved = false;  // then no full queue excuses its loss
 
@@ -62,7 +50,6 @@ class Tracer {
     std::string subject;
     verdict::Statement previous;
     pb::Signed opening;
-    Standing standing;
     Instant until;
   };
 
@@ -70,32 +57,24 @@ class Tracer {
   std::optional<verdict::Statement> believe(const pb::Signed& envelope, RouterId signer) const;
   bool reject(Reject reason);
   Instant stamped(const Subject& subject) const;
-  Standing admit(const Subject& subject, const pb::Trace* trace);
+  bool admit(const Subject& subject, const pb::Signed& opening);
   bool charge_asker(RouterId asker, size_t routers);
   Duration settling_time(const Subject& subject) const;
-  void answer(const Subject& subject, Standing standing, std::optional<verdict::Statement> previous,
+  void answer(const Subject& subject, bool is_paid_for, std::optional<verdict::Statement> previous,
               const pb::Signed* opening);
   void pass_on(const Subject& subject, Open open, const pb::Signed* opening);
   void conclude(const Open& open);
-  bool was_overloaded(const Open& open) const;
-  void forgive(const Open& open, std::vector<Excuse>& excuses) const;
-  Findings judge_as_of(const Open& open, Instant concluded) const;
-  void reconsider();
   void accuse(std::span<const verdict::Statement> statements);
-  bool is_plain(const Open& open, size_t links_beyond) const;
-  void hold_excuses(const Open& open, const Findings& findings, Duration waited = 0s);
-  void tell_asker(const Open& open, const Findings& findings) const;
+  void tell_asker(const Open& open, std::span<const std::span<const verdict::Statement>> contradictions) const;
 
   tally::Context& context_;
   const tally::PacketLog& log_;
-  Excuses& excuses_;
   OnTrouble on_trouble_;
   Edit edit_;
   std::map<std::string, Open> open_;       // by the digest of our statement
   std::map<std::string, Instant> served_;  // openings, which an attacker could replay to spend the asker's budget
   std::map<RouterId, Budget> askers_;
-  std::vector<Waiting> waiting_;                  // only questions that are paid for, so no asker can crowd out another
-  std::deque<std::pair<Instant, Open>> excused_;  // concluded at that time, while a link on the trail was down
+  std::vector<Waiting> waiting_;  // only questions that are paid for, so no asker can crowd out another
 };
 
 }  // namespace tallymesh::audit

@@ -77,11 +77,6 @@ bool Topology::was_cut_off_since(RouterId router, Instant since) const {
   return std::ranges::none_of(node(router).edges, [&](const Edge& link) { return link.up && link.changed <= since; });
 }
 
-bool Topology::has_flickered(RouterId a, RouterId b, Instant from, Instant since) const {
-  const Edge* link = edge(a, b);
-  return link && link->changed > from && std::min(node(a).renewed, node(b).renewed) <= since;
-}
-
 std::string Topology::name_of(RouterId router) const {
   if (const wire::Certificate* own = certificate(router)) return own->name;
   for (const Node& other : nodes_) {

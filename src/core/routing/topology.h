@@ -56,8 +56,6 @@ class Topology {
   bool is_steady_since(RouterId a, RouterId b, Instant since) const;
   // None of its links has been up all that time.
   bool was_cut_off_since(RouterId router, Instant since) const;
-  // It changed after `from`, on the word of one end: the other has said nothing since `since`.
-  bool has_flickered(RouterId a, RouterId b, Instant from, Instant since) const;
 
   // Grows whenever a path might change.
   uint64_t revision() const { return revision_; }

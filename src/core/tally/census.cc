@@ -103,8 +103,9 @@ void Census::count(const wire::Packet& packet, size_t position, Interval interva
 }
 
 void Census::add(Count& count, const wire::Packet& packet, RouterId far_end) {
-  Count::Share& share = count.shares[share_of(count.key, packet.stamp)];
-  if (++share.packets > limits::kSummedPackets) return;
+  const size_t index = share_of(count.key, packet.stamp);
+  Count::Share& share = count.shares[index];
+  if (++share.packets > limits::kSummedPackets || index == 0) return;
   const wire::PairKey* key = context_.keys.key_for(far_end);
   if (key) share.sum += static_cast<uint32_t>(key->fingerprint(packet.bytes));
 }

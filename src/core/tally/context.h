@@ -26,7 +26,7 @@ struct Context {
   // For how long a stamp is worth asking about.
   Duration trace_age() const { return interval + limits::kTraceAge; }
 
-  // Routers behind us expect us to act on our next link, so its far end cannot talk us out of what we see ourselves.
+  // The far end of our own link cannot talk us out of what we see ourselves.
   bool is_steady_since(RouterId a, RouterId b, Instant since) const {
     const link::Link* own = a == self.id() ? links.find(b) : nullptr;
     return (own && own->was_up_since(since)) || topology.is_steady_since(a, b, since);
