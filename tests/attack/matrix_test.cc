@@ -4,6 +4,7 @@
 
 #include "attack/arena.h"
 #include "attack/attack.h"
+#include "base/limits.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -25,17 +26,29 @@ std::string name_of(const testing::TestParamInfo<Cell>& cell) {
 // A link that really goes down is only `down`, and earns no verdict: traffic just leaves.
 bool leaves_a_trail(std::string_view cover) { return cover != "restart"; }
 
+// Where traces find only excuses, it takes three strikes. The first interval that counts begins up to 9 s after the
+// links came up, a thin segment saves up two, and the last is compared 4 s after its end. Silence is waited for too.
+double seconds_to_exclude(std::string_view action, std::string_view cover) {
+  constexpr double kByTrace = 15;
+  constexpr double kBySummaries = 25;
+  if (cover == "silence") return kBySummaries + seconds(limits::kSummaryWait);
+  const bool only_loses = action == "drop" || action == "misroute" || action == "delay";
+  const bool has_excuse = cover == "wire" || cover == "congestion" || (action == "delay" && cover == "none");
+  return only_loses && has_excuse ? kBySummaries : kByTrace;
+}
+
 class AnAttack : public testing::TestWithParam<Cell> {};
 
 TEST_P(AnAttack, IsBypassedAndNoCorrectRouterIsBlamed) {
   const auto [action, cover, k, start_ms] = GetParam();
   const std::string keys = fmt::format("action: {}, rate: 0.02, customer: acme, cover: {}{}", action, cover,
                                        action == "delay" ? ", delay_ms: 1000" : "");
-  const Outcome run(Arena{.k = k, .attack_time = start_ms * 1ms}.attack(k, keys));
+  const Outcome run(
+      Arena{.k = k, .attack_time = start_ms * 1ms, .duration_s = cover == "silence" ? 45 : 35}.attack(k, keys));
   EXPECT_TRUE(run.keeps_the_promises());
   EXPECT_LE(run.bypass(), 5);
   if (leaves_a_trail(cover)) {
-    EXPECT_LE(run.time_to_exclude(), 15);
+    EXPECT_LE(run.time_to_exclude(), seconds_to_exclude(action, cover));
   }
   EXPECT_EQ(run.loss_since(20), 0);
   if (action != "delay" && (cover == "none" || cover == "lie")) {

@@ -44,7 +44,8 @@ void Exchange::poll() {
     if (!segment) continue;
     const Span pending{std::max(segment->compared, census_.oldest()), end};
     const bool has_waited = segment->packets({pending.first, end + 1 - limits::kThinIntervals}) > 0;
-    if (has_waited || end <= segment->hurry_until || segment->packets(pending) >= limits::kThinPackets) {
+    const bool is_in_doubt = segment->is_awaited || end <= segment->hurry_until;
+    if (has_waited || is_in_doubt || segment->packets(pending) >= limits::kThinPackets) {
       open(*segment, end);
     }
   }
@@ -62,6 +63,7 @@ void Exchange::open(tally::Segment& segment, Interval end) {
   Own opening = sign(segment.route, &segment, span, "");
   std::string digest = wire::digest_of(opening.summary.envelope);
   if (!opening.summary.says.blind()) {
+    segment.is_awaited = true;
     waiting_[std::move(digest)] = {std::move(opening), tally::interval_of(start_of(opened_[0]) + limits::kSummaryWait)};
   }
 }
@@ -120,6 +122,7 @@ void Exchange::on_message(RouterId from, const pb::Exchange& message) {
   if (waiting == waiting_.end() || !verdict::answers(*summary, waiting->second.opening.summary)) {
     return counters.count(Reject::kUnexpected);
   }
+  if (tally::Segment* segment = census_.find(reversed(route))) segment->is_awaited = false;
   judge(waiting_.extract(waiting).mapped().opening, *summary, message);
 }
 

@@ -48,10 +48,11 @@ struct Segment {
   Interval complete_from;  // before that, some of its packets found no room in the table
   Interval last_used;
   // The exchange's place: every interval before `compared` has been dealt with, and before `answered` opened by the far
-  // end. Until `hurry_until` it is not treated as thin.
+  // end. It is not treated as thin for a while after a strike, nor while an answer is awaited.
   Interval compared = 0;
   Interval answered = 0;
   Interval hurry_until = 0;
+  bool is_awaited = false;
 
   uint64_t packets(Span span) const;
 };
