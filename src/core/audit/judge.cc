@@ -23,7 +23,9 @@ std::string_view excuse_for_loss(const Statement& up, const Statement& down, Lin
 }
 
 std::string_view excuse_between(const Statement& earlier, const Statement& later, LinkFacts facts) {
-  if (!verdict::are_comparable(earlier, later)) return "one end cannot remember packets, as if it had restarted";
+  if (!verdict::are_comparable(earlier, later)) {
+    return facts.is_settled ? "one end cannot remember packets, as if it had restarted" : "";
+  }
   if (earlier.says.question() == pb::SURPLUS) return "";
   if (later.says.took() == 0) return excuse_for_loss(earlier, later, facts);
   // An age of 0 stands for a stamp from the future, so the crossing can only have been longer than it seems.

@@ -192,7 +192,8 @@ void Tracer::tell_asker(const Open& open, std::span<const std::span<const Statem
   if (context_.links.strain().has_lagged_since(open.stamped)) return;  // the slowness may have been our own
   const bool is_refusable = context_.refusal_of(open.trail).has_value();
   const auto excuse = first_excuse(open.statements, open.trail, [&](RouterId a, RouterId b) {
-    return LinkFacts{context_.is_steady_since(a, b, open.stamped - limits::kSettling),
+    return LinkFacts{context_.is_steady_since(a, b, open.stamped),
+                     context_.is_steady_since(a, b, open.stamped - limits::kSettling),
                      !open.is_reserved && routing::capacity_of(context_.topology, a, b) > 0, is_refusable};
   });
   if (excuse) on_trouble_(open.trail, excuse->hop, excuse->why);
