@@ -34,7 +34,7 @@ TEST(AnAskerThatMakesCorrectRoutersBusy, GetsNoLinkOfTheirsCalledLossy) {
   EXPECT_THAT(run.finish().verdicts(), testing::IsEmpty());
 }
 
-TEST(ADelayerThatSaysEachStampCameFromTheFuture, IsStillChargedWithTheDelay) {
+TEST(ADelayerThatSaysEachStampCameFromTheFuture, IsStillLeft) {
   RogueRun run("m2", {.duration_s = 18});
   run.wait(kAttackTime);
   std::vector<Buffer> held;
@@ -63,9 +63,8 @@ TEST(ADelayerThatSaysEachStampCameFromTheFuture, IsStillChargedWithTheDelay) {
     release(packets, wire::FrameKind::kPacket);
     release(earlier_reports, wire::FrameKind::kReport);
   }
-  const Outcome outcome = run.finish();
-  EXPECT_TRUE(outcome.keeps_the_promises());
-  EXPECT_THAT(outcome.verdicts(), Contains("lossy:m2:m3"));
+  EXPECT_FALSE(run.stream_passes("m2")) << "delay moves traffic, and earns no verdict";
+  EXPECT_TRUE(run.finish().keeps_the_promises());
 }
 
 // One verdict a second, each for an epoch that is about to be sealed.

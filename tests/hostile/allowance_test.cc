@@ -47,7 +47,7 @@ TEST(AMalingererBesideARouterThatDoesLag, IsLeftAndIsTheOneCalledLossy) {
   EXPECT_THAT(outcome.events("lagging"), testing::Not(IsEmpty()));
   EXPECT_THAT(outcome.blame(), IsEmpty());
   EXPECT_TRUE(outcome.keeps_the_promises());
-  EXPECT_THAT(outcome.verdicts(), Contains("lossy:m2:m3"));
+  EXPECT_THAT(outcome.verdicts(), Contains("lossy:m2:m3:m4"));
   EXPECT_GT(outcome.loss_since(0), 0);
   EXPECT_LT(outcome.loss_since(12), 0.002);
 }

@@ -61,9 +61,9 @@ void flicker(Scene& scene) {
   for (const RouterId neighbor : scene.router.neighbors_up()) flicker_at(scene, neighbor);
 }
 
-// Its neighbours see its links go down and up in one breath, and relay only the last word. So they would excuse what
-// the routers behind them do not, and those would take them for accomplices.
-TEST(AFlickererThatOnlyItsNeighboursSeeGoDown, IsStillTheOneCalledLossy) {
+// Its neighbours see its links go down and up in one breath, and relay only the last word. So they see failures where
+// the routers behind them see only loss.
+TEST(AFlickererThatOnlyItsNeighboursSeeGoDown, IsStillTheOneExcluded) {
   RogueRun run("m3", {.duration_s = 24, .background_pps = 300});
   run.wait(kAttackTime);
   run.on_transit = [](Scene& scene, const wire::Packet&) { return !scene.dice.chance(0.05); };
@@ -74,10 +74,10 @@ TEST(AFlickererThatOnlyItsNeighboursSeeGoDown, IsStillTheOneCalledLossy) {
   }
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
-  EXPECT_THAT(outcome.verdicts(), testing::Contains("lossy:m2:m3"));
+  EXPECT_THAT(outcome.verdicts(), testing::Contains("unstable:m2:m3:m4"));
 }
 
-TEST(AFlickererThatPutsTheSilenceOnItsFarSide, IsStillTheOneCalledLossy) {
+TEST(AFlickererThatPutsTheSilenceOnItsFarSide, IsStillTheOneExcluded) {
   RogueRun run("m3", {.duration_s = 24, .background_pps = 300});
   run.wait(kAttackTime);
   run.on_transit = [](Scene& scene, const wire::Packet&) { return !scene.dice.chance(0.05); };
@@ -90,10 +90,10 @@ TEST(AFlickererThatPutsTheSilenceOnItsFarSide, IsStillTheOneCalledLossy) {
   }
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
-  EXPECT_THAT(outcome.verdicts(), testing::Contains("lossy:m3:m4"));
+  EXPECT_THAT(outcome.verdicts(), testing::Contains("unstable:m2:m3:m4"));
 }
 
-TEST(AFlickererWhoseFarLinkIsDownJustWhileItsTestimonyIsJudged, IsStillTheOneCalledLossy) {
+TEST(AFlickererWhoseFarLinkIsDownJustWhileItsTestimonyIsJudged, IsStillTheOneExcluded) {
   RogueRun run("m3", {.duration_s = 24, .background_pps = 300});
   run.wait(kAttackTime);
   std::vector<pb::Control> held;
@@ -112,7 +112,7 @@ TEST(AFlickererWhoseFarLinkIsDownJustWhileItsTestimonyIsJudged, IsStillTheOneCal
   }
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
-  EXPECT_THAT(outcome.verdicts(), testing::Contains("lossy:m3"));
+  EXPECT_THAT(outcome.verdicts(), testing::Contains("unstable:m2:m3:m4"));
 }
 
 TEST(ABursterThatOverflowsAFarQueueForAnInstant, IsBorneOutByTheFarEnd) {

@@ -73,8 +73,6 @@ inline constexpr Duration kLongestLag = 200ms;  // that counts toward it. So two
 inline constexpr double kLagInHand = 1.5;       // if a router at ease has this much of what it needs
 inline constexpr Duration kNoticeablePause = 100ms;  // five poll periods: no batch explains it
 inline constexpr Duration kLagMemory = 2s;           // until what waited has been answered, or has expired
-inline constexpr Duration kOverloadMemory = kLagMemory;
-inline constexpr int kOverloadPatience = 4;
 
 // The penalty: see audit/penalty.h. A strike is 1.
 inline constexpr double kFailurePenalty = 1.5;
@@ -147,18 +145,11 @@ inline constexpr uint32_t kThinPackets = 2000;  // a segment with fewer is not w
 inline constexpr uint32_t kThinIntervals = 4;   // until it has waited this long
 inline constexpr size_t kSegmentsPerLink = 1024;  // several times the most on a link of a mesh of 640 routers
 
-// Excuses.
+// Excuses in traces, which only move the asker's traffic.
 // A neighbour's reboot blinds a log to stamps up to 3 s ahead, so a link is steady only well after that.
 inline constexpr Duration kSettling = 5s;
 // Of one link. A correct one may queue a packet and then repair it several times; clocks take the rest.
 inline constexpr Duration kLongestCrossing = kRepairTime + kQueueTime;
-inline constexpr Duration kOccasionSpacing = 700ms;  // one stall is one occasion
-inline constexpr Duration kOccasionWindow = 60s;
-inline constexpr size_t kOccasionsToAct = 3;
-// For each link further on. A router that is further from an excuse counts more coarsely than a queue can blur, so it
-// never counts more than a nearer one; and it waits for the nearer one to act.
-inline constexpr Duration kSpacingPerHop = 150ms;
-inline constexpr Duration kPatiencePerHop = 750ms;
 
 // Steering.
 inline constexpr double kNotedLoad = 0.7;  // of its capacity. Below this a link has room, and reports do not mention it
@@ -192,8 +183,8 @@ inline constexpr Duration kDistrustTime = 60s;  // of a neighbour that floods, s
 
 static_assert(kIdleDeadTime > 3 * kHelloPeriod);
 static_assert(kLate < kLargestSkew && kLargestSkew < kLifetime);
-// Promise 2, for the slowest attacker to find: one that is silent, at the start of a 40-router route.
-static_assert(kLongestInterval + kTraceAge + 40 * kTraceHopWait + kOccasionsToAct * kOccasionSpacing + kDelta * 1s <
-              60s);
+// Promise 2, for the slowest attacker to find: one that withholds a thin segment's summaries, until three are overdue.
+static_assert((kThinIntervals + 2) * kSummaryInterval + kSummaryDelay + kSummaryWait + kDelta * 1s < 60s);
+static_assert(kVerdictPenalty < 3 && kStampSlack < kSummaryDelay);
 
 }  // namespace tallymesh::limits

@@ -1,8 +1,7 @@
-// Three ways to weigh things that happen over time.
+// Two ways to weigh things that happen over time.
 #pragma once
 
 #include <algorithm>
-#include <vector>
 
 #include "base/limits.h"
 
@@ -32,27 +31,6 @@ class Budget {
   double burst_;
   double tokens_;
   Instant filled_{};
-};
-
-// Counts the separate occasions on which something went wrong lately. However much one stall loses, it is one.
-class Occasions {
- public:
-  Occasions() = default;
-  Occasions(Duration spacing, Duration window) : spacing_(spacing), window_(window) {}
-
-  size_t add(Instant when) {
-    std::erase_if(times_, [&](Instant time) { return when - time > window_; });
-    const auto same = [&](Instant time) { return std::chrono::abs(when - time) < spacing_; };
-    if (std::ranges::none_of(times_, same)) times_.push_back(when);
-    return count();
-  }
-  size_t count() const { return times_.size(); }
-  bool any_since(Instant since) const { return !times_.empty() && times_.back() >= since; }
-
- private:
-  Duration spacing_ = limits::kOccasionSpacing;
-  Duration window_ = limits::kOccasionWindow;
-  std::vector<Instant> times_;
 };
 
 class Ticker {

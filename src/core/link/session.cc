@@ -62,8 +62,7 @@ void Session::on_datagram(Bytes datagram) {
 
 // One that was overtaken may have been held back, and so does not show that the neighbour is still alive.
 void Session::on_fresh(const wire::Footer& footer) {
-  heard_ = context_.clock.now();
-  liveness_.on_heard(heard_, round_trip());
+  liveness_.on_heard(context_.clock.now(), round_trip());
   if (footer.time && (!lag_in_ || !context_.strain.is_input_stale())) lag_in_ = context_.clock.mesh() - *footer.time;
   if (footer.lag) lag_out_ = footer.lag;
   is_peer_caught_up_ = footer.is_caught_up;

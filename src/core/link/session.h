@@ -62,7 +62,6 @@ class Session {
   void renew(const SessionKeys& keys) { tags_.renew(keys); }
   Stream& stream() { return stream_; }
   Instant opened() const { return opened_; }
-  Instant heard() const { return heard_; }
   Duration round_trip() const { return outbox_.round_trip(); }
   // Empty until each end has heard the other's time.
   std::optional<ClockReading> clock_reading() const;
@@ -86,7 +85,6 @@ class Session {
   Instant opened_;
   Liveness liveness_;
   Budget wire_tests_;
-  Instant heard_ = opened_;
   Instant last_sent_{};
   std::string_view broken_;
 

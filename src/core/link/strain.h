@@ -24,8 +24,6 @@ class Strain {
 
   bool has_lagged_since(Instant since) const { return lagged_at_ >= since; }
   bool is_lagging() const { return has_lagged_since(clock_.now() - limits::kLagMemory); }
-  bool is_overloaded() const { return is_lagging(); }
-  bool was_overloaded_since(Instant since) const { return has_lagged_since(since); }
 
  private:
   const Clock& clock_;

@@ -25,7 +25,7 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
           [this](std::span<const RouterId> routers, bool sound) {
             return islands_of(topology, routers, sound ? &ledger.excluded() : nullptr);
           },
-          [this](RouterId neighbor) { return !ledger.excluded().touches(self.id(), neighbor); },
+          [this](RouterId neighbor) { return !ledger.excluded().is_doubted(self.id(), neighbor); },
           [this](RouterId neighbor, Duration offset) {
             journal.note("alarm",
                          fmt::format("the clock of {} is {:+.1f} s from ours: that link is not used until they agree",

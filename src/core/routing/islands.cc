@@ -11,7 +11,7 @@ std::vector<RouterId> joined_to(const Topology& topology, RouterId router, const
   for (size_t next = 0; next < members.size(); ++next) {
     for (const Edge& edge : topology.node(members[next]).edges) {
       if (!edge.up || edge.to == router || seen[number(edge.to)]) continue;
-      if (excluded && excluded->touches(members[next], edge.to)) continue;
+      if (excluded && excluded->is_doubted(members[next], edge.to)) continue;
       seen[number(edge.to)] = true;
       members.push_back(edge.to);
     }

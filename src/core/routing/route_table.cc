@@ -26,7 +26,27 @@ void RouteTable::refresh() {
   common_ = {};
   add_drains(common_, topology_);
   if (!observe_only_) common_.add(excluded_);
+  add_suspects();
   tree_ = tree(common_);
+}
+
+// A router that harms all that it forwards loses one segment at a time, and its thinnest victims last. So a suspect
+// that also lies inside a lossy segment is avoided for every egress. A liar can declare such a segment, but it cannot
+// make us suspect a router unless it harms our packets close by.
+void RouteTable::add_suspects() {
+  std::set<RouterId> confirmed;
+  for (const auto& [id, exclusion] : excluded_.all()) {
+    for (size_t place = 1; exclusion.verdict == verdict::Verdict::kLossy && place + 1 < exclusion.routers.size();
+         ++place) {
+      if (suspects_.contains(exclusion.routers[place].id)) confirmed.insert(exclusion.routers[place].id);
+    }
+  }
+  for (const RouterId router : confirmed) common_.add(router, kSuspect);
+}
+
+void RouteTable::set_suspects(std::set<RouterId> suspects) {
+  if (suspects != suspects_ && !excluded_.all().empty()) topology_revision_.reset();
+  suspects_ = std::move(suspects);
 }
 
 Avoid RouteTable::lenient(Penalty penalty) const {

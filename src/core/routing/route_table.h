@@ -14,6 +14,8 @@ class RouteTable {
       : self_(self), clock_(clock), counters_(counters), topology_(topology), excluded_(excluded) {}
 
   void on_excluded_set_changed() { topology_revision_.reset(); }
+  // The routers near which this ingress's own traces have found trouble.
+  void set_suspects(std::set<RouterId> suspects);
   // Then no verdict is heeded.
   void set_observe_only(bool observe_only);
   bool observe_only() const { return observe_only_; }
@@ -34,6 +36,7 @@ class RouteTable {
 
  private:
   void refresh();
+  void add_suspects();
 
   RouterId self_;
   const Clock& clock_;
@@ -41,6 +44,7 @@ class RouteTable {
   const Topology& topology_;
   const verdict::ExcludedSet& excluded_;
   bool observe_only_ = false;
+  std::set<RouterId> suspects_;
 
   uint64_t revision_ = 1;
   std::optional<uint64_t> topology_revision_;

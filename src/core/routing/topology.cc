@@ -73,10 +73,6 @@ bool Topology::is_steady_since(RouterId a, RouterId b, Instant since) const {
   return was_up_since(a, b, since) || (is_up(a, b) && std::min(node(a).renewed, node(b).renewed) <= since);
 }
 
-bool Topology::was_cut_off_since(RouterId router, Instant since) const {
-  return std::ranges::none_of(node(router).edges, [&](const Edge& link) { return link.up && link.changed <= since; });
-}
-
 std::string Topology::name_of(RouterId router) const {
   if (const wire::Certificate* own = certificate(router)) return own->name;
   for (const Node& other : nodes_) {

@@ -54,8 +54,6 @@ class Topology {
   // The same, but for a link that is up again both ends must have spoken. One end alone could show a short failure to
   // some routers and not to others, as only its last word is relayed.
   bool is_steady_since(RouterId a, RouterId b, Instant since) const;
-  // None of its links has been up all that time.
-  bool was_cut_off_since(RouterId router, Instant since) const;
 
   // Grows whenever a path might change.
   uint64_t revision() const { return revision_; }

@@ -116,6 +116,7 @@ std::vector<Route> Steering::poll() {
   if (now - round_began_ < limits::kSteeringRound) return {};
   const Duration elapsed = now - std::exchange(round_began_, now);
   if (sweeps_.due(now) || table_.reachable() > surveyed_routers_) sweep();
+  table_.set_suspects(suspects_.all());
 
   const double earned = seconds(elapsed) / seconds(2 * limits::kSteeringRound) +
                         static_cast<double>(std::exchange(packets_, 0)) / limits::kPacketsPerProbe;

@@ -66,6 +66,14 @@ void Suspects::charge(RouterId egress, routing::Avoid& avoid, routing::Penalty m
   }
 }
 
+std::set<RouterId> Suspects::all() const {
+  std::set<RouterId> all;
+  for (const auto& [egress, incidents] : incidents_) {
+    for (const Incident& incident : incidents) all.insert(incident.suspects.begin(), incident.suspects.end());
+  }
+  return all;
+}
+
 const Incident* Suspects::latest(RouterId egress) const {
   const auto found = incidents_.find(egress);
   return found == incidents_.end() ? nullptr : &found->second.back();

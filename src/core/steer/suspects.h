@@ -27,6 +27,7 @@ class Suspects {
 
   // Charges the suspects, and less so the other routers of their routes. No charge is above `most`.
   void charge(RouterId egress, routing::Avoid& avoid, routing::Penalty most = routing::kSuspect) const;
+  std::set<RouterId> all() const;
   // Null if there is none.
   const Incident* latest(RouterId egress) const;
 

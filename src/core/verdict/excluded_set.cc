@@ -20,6 +20,8 @@ ExcludedSet::ExcludedSet(const Records& records, size_t f, Epoch epoch, const Do
     return std::tuple(!record->blames(), record->parties.size(), record->epoch);
   });
   for (const Record* record : in_force) {
+    if (record->verdict && !record->slot.empty())
+      doubted_.insert(link_between(record->parties[0].id, record->parties[1].id));
     const std::string author = record->slot.empty() ? "" : record->parties[0].name + " says: ";
     if (record->verdict) add({*record->verdict, record->parties, record->epoch, author + record->detail, record->key});
   }

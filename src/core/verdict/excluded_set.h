@@ -42,6 +42,8 @@ class ExcludedSet {
   bool is_accused(RouterId a, RouterId b) const { return verdict_on(std::array{a, b}) == Verdict::kAccused; }
   // Whether anything at all is held against this link or one of its ends.
   bool touches(RouterId a, RouterId b) const { return worst_in(std::array{a, b}).has_value(); }
+  // That, or one end has declared a segment that begins with this link. Its word counts for no other link.
+  bool is_doubted(RouterId a, RouterId b) const { return touches(a, b) || doubted_.contains(link_between(a, b)); }
   // Whether it is in an accused link or segment.
   bool is_in_accusation(RouterId router) const { return accused_.contains(router); }
   // Whether the route crosses an accused link or segment, or a convicted router in transit.
@@ -64,6 +66,7 @@ class ExcludedSet {
   SegmentIndex<Verdict> verdicts_;
   SegmentIndex<Verdict> blame_;  // the part of those that every packet is checked against
   std::set<RouterId> accused_;
+  std::set<LinkId> doubted_;
   std::map<RouterId, uint32_t> generations_;
   std::set<std::pair<uint32_t, uint32_t>> upheld_;  // routers, and their generations
 };
