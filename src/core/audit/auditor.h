@@ -19,7 +19,7 @@ struct Auditor {
         census(context),
         overflows(context, census),
         exchange(context, census, overflows, penalty),
-        tracer(context, log, [this](auto&&... trouble) { inquest.on_trouble(trouble...); }),
+        tracer(context, log, penalty, [this](auto&&... trouble) { inquest.on_trouble(trouble...); }),
         examiner(context, table),
         inquest(context, tracer, listener, examiner) {}
   Auditor(const Auditor&) = delete;

@@ -11,6 +11,12 @@ constexpr Duration kShortestSettling = limits::kTraceHopWait / 2;
 constexpr Duration kLongestSettling = limits::kTraceHopWait * 4 / 5;  // the router behind must not give up meanwhile
 constexpr double kServedPerSecond = 2 * limits::kTracesPerSecond;     // for each asker
 
+// Of a packet that we stamped and handed to it ourselves, though it tells us that our clocks agree. No third router has
+// a part in that. A liar that has lured us to a false time gives itself away so, long before any summary is due.
+bool denies_our_time(const pb::Statement& neighbor) {
+  return neighbor.upstream().blind() || neighbor.age_ms() * 1ms > limits::kLifetime + limits::kLargestSkew;
+}
+
 }  // namespace
 
 void Tracer::ask(pb::Question question, Bytes bytes) {
@@ -196,7 +202,11 @@ void Tracer::tell_asker(const Open& open, std::span<const std::span<const Statem
                      context_.is_steady_since(a, b, open.stamped - limits::kSettling),
                      !open.is_reserved && routing::capacity_of(context_.topology, a, b) > 0, is_refusable};
   });
-  if (excuse) on_trouble_(open.trail, excuse->hop, excuse->why);
+  if (!excuse) return;
+  on_trouble_(open.trail, excuse->hop, excuse->why);
+  if (excuse->hop == 0 && open.statements.size() > 1 && denies_our_time(open.statements[1].says)) {
+    penalty_.strike({open.trail[0], open.trail[1]}, open.stamped);
+  }
 }
 
 }  // namespace tallymesh::audit

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "audit/judge.h"
+#include "audit/penalty.h"
 #include "audit/witness.h"
 
 namespace tallymesh::audit {
@@ -18,8 +19,8 @@ class Tracer {
   using OnTrouble = std::function<void(const Route& route, size_t hop, std::string_view why)>;
   using Edit = std::function<void(Bytes subject, pb::Statement&)>;
 
-  Tracer(tally::Context& context, const tally::PacketLog& log, OnTrouble on_trouble)
-      : context_(context), log_(log), on_trouble_(std::move(on_trouble)) {}
+  Tracer(tally::Context& context, const tally::PacketLog& log, Penalty& penalty, OnTrouble on_trouble)
+      : context_(context), log_(log), penalty_(penalty), on_trouble_(std::move(on_trouble)) {}
 
   // Sees each statement before it is signed.
   void set_edit(Edit edit) { edit_ = std::move(edit); }
@@ -69,6 +70,7 @@ class Tracer {
 
   tally::Context& context_;
   const tally::PacketLog& log_;
+  Penalty& penalty_;
   OnTrouble on_trouble_;
   Edit edit_;
   std::map<std::string, Open> open_;       // by the digest of our statement
