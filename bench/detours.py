@@ -36,7 +36,8 @@ brings the bound under 3%.
 
 def simulate(scenario, folder, tally):
     (folder / "scenario.in").write_text(yaml.safe_dump(scenario))
-    command = [tally, "sim", "run", folder / "scenario.in", "--out", folder / "run", "--threads", "1"]
+    threads = 1 + len(scenario["topology"]["routers"]) // 200
+    command = [tally, "sim", "run", folder / "scenario.in", "--out", folder / "run", "--threads", str(threads)]
     ran = subprocess.run(command, capture_output=True, text=True)
     if ran.returncode not in (0, 1):
         sys.exit(ran.stderr)
