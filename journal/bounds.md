@@ -51,5 +51,11 @@ still pile entries on one stamp. So each block of 4,096 is sorted when it is ful
 | the same, dealing entries out by their top bits first | 140 | 171 |
 | microseconds for a search | 10 | 650 to 970 |
 
-At the small page's rate, reading the large one would take 10 ms. Fingerprints were raw GHASH, cut short. That is linear, so an asker who
+At the small page's rate, reading the large one would take 10 ms.
+
+A question also has the next link's frames searched, in case its packet is still among them. That search has no index: one would cost every packet
+an entry and a removal, and going by arrival times alone would make a trace wait for other people's packets. So its asker pays, one trace for every 16,384
+frames. An asker that cannot pay is told `unsure`, which is always true.
+
+Fingerprints were raw GHASH, cut short. That is linear, so an asker who
 met one collision could have learned about the key. Both now pass through SipHash.

@@ -108,5 +108,31 @@ TEST(ARefusal, IsNoCoverOnASoundRoute) {
   EXPECT_TRUE(outcome.keeps_the_promises());
 }
 
+// Each question has the link's frames searched, to see whether its packet is among them.
+TEST(AnAskerThatFillsALinkWithFramesInFlight, PaysForEachSearchOfThem) {
+  for (const int frames : {0, 80'000}) {
+    Arena arena = kQuiet;
+    arena.events = {"{at_s: 0, impair: {links: [[m2, m3]], delay_ms: 100}}"};
+    RogueRun run("n1", arena);
+    std::vector<std::string> stamps(60);
+    for (std::string& stamp : stamps) stamp = run.send_packet(route({"n1", "m2", "m3"}));
+    run.wait(500ms);
+    run.act([&](Scene& scene) {
+      const Buffer frame = seal_packet(scene, route({"n1", "m2", "m3"}));
+      for (int sent = 0; sent < frames; ++sent) scene.router.send_frame(id("m2"), frame);
+    });
+    run.act([&](Scene& scene) {
+      for (const std::string& stamp : stamps) {
+        scene.send(id("m2"), open_trace(scene, stamp, claim_of_passing(scene, id("m2"), stamp)));
+      }
+    });
+    run.wait(2s);
+    ASSERT_THAT(run.testimonies(), SizeIs(stamps.size()));
+    const auto refused = std::ranges::count(run.testimonies(), 1, &pb::Testimony::statements_size);
+    EXPECT_TRUE(frames == 0 ? refused == 0 : refused > 10) << refused;
+    EXPECT_THAT(run.finish().blame(), testing::Each(testing::HasSubstr("n1")));
+  }
+}
+
 }  // namespace
 }  // namespace tallymesh::attack

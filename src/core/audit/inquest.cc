@@ -58,13 +58,13 @@ void Inquest::on_link_failure(const Route& route, size_t hop) {
   }
 }
 
-void Inquest::on_trouble(const Route& route, size_t hop, std::string_view why) {
+void Inquest::on_trouble(const Route& route, size_t hop, bool is_contradiction, std::string_view why) {
   examiner_.encourage(std::span(route).subspan(hop, 2));
   examiner_.keep_copying(route);
   const auto found = cases_.find(route);
   if (found == cases_.end()) return;
   Case& known = found->second;
-  if (why == kContradiction && !std::exchange(known.saw_malice, true)) known.next_reaction = {};
+  if (is_contradiction && !std::exchange(known.saw_malice, true)) known.next_reaction = {};
   react(route, known, hop, why);
 }
 

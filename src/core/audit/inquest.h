@@ -35,7 +35,7 @@ class Inquest final : public tally::IngressTallies::Listener {
   void on_damage(const Route& route, const tally::Damage& damage) override;
   void on_disorder(const Route& route, std::string_view why) override;
   void on_link_failure(const Route& route, size_t hop) override;
-  void on_trouble(const Route& route, size_t hop, std::string_view why);
+  void on_trouble(const Route& route, size_t hop, bool is_contradiction, std::string_view why);
   void on_excluded(const verdict::Exclusion& exclusion);
 
   // At the egress: a packet came forged, or twice.

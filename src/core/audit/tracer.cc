@@ -23,7 +23,7 @@ void Tracer::ask(pb::Question question, Bytes bytes) {
   const auto subject = Subject::read(question, bytes, context_.self.id());
   if (!subject || subject->hop != 0 || context_.summaries_only) return;
   ++context_.counters.traces;
-  answer(*subject, true, std::nullopt, nullptr);
+  answer(*subject, {true, search_link(*subject)}, std::nullopt, nullptr);
 }
 
 bool Tracer::on_trace(RouterId from, const pb::Trace& trace) {
@@ -39,11 +39,12 @@ bool Tracer::on_trace(RouterId from, const pb::Trace& trace) {
     return reject(Reject::kBadSignature);
   }
   const bool is_paid_for = admit(*subject, trace.opening());
-  if (is_paid_for && is_in_flight(context_, *subject)) {
+  const bool may_be_held = !is_paid_for || search_link(*subject);
+  if (is_paid_for && may_be_held && subject->question == pb::MISSING) {
     const Instant until = context_.clock.now() + settling_time(*subject);
     waiting_.push_back({trace.subject(), std::move(*previous), trace.opening(), until});
   } else {
-    answer(*subject, is_paid_for, std::move(previous), &trace.opening());
+    answer(*subject, {is_paid_for, may_be_held}, std::move(previous), &trace.opening());
   }
   return is_paid_for;
 }
@@ -59,10 +60,11 @@ void Tracer::answer_waiting() {
   for (Waiting& waiting : std::exchange(waiting_, {})) {
     const auto subject = Subject::read(pb::MISSING, as_bytes(waiting.subject), context_.self.id());
     if (!subject) continue;
-    if (context_.clock.now() < waiting.until && is_in_flight(context_, *subject)) {
+    const bool may_be_held = !budget_of(subject->trail.front()).has_room(context_.clock.now()) || search_link(*subject);
+    if (may_be_held && context_.clock.now() < waiting.until) {
       waiting_.push_back(std::move(waiting));
     } else {
-      answer(*subject, true, std::move(waiting.previous), &waiting.opening);
+      answer(*subject, {true, may_be_held}, std::move(waiting.previous), &waiting.opening);
     }
   }
 }
@@ -82,7 +84,7 @@ bool Tracer::admit(const Subject& subject, const pb::Signed& opening) {
   const Duration age = context_.clock.now() - stamped(subject);
   const std::string digest = wire::digest_of(opening);
   if (age <= -limits::kLifetime || age >= context_.trace_age() + limits::kLogSlack / 2 || served_.contains(digest) ||
-      !charge_asker(subject.trail.front(), subject.trail.size())) {
+      !budget_of(subject.trail.front()).take(context_.clock.now(), limits::traces_worth(subject.trail.size()))) {
     return false;
   }
   served_[digest] = context_.clock.now();
@@ -90,25 +92,33 @@ bool Tracer::admit(const Subject& subject, const pb::Signed& opening) {
 }
 
 // A router on the way can save up a correct asker's questions for as long as they are recent, and pass them on at once.
-bool Tracer::charge_asker(RouterId asker, size_t routers) {
+Budget& Tracer::budget_of(RouterId asker) {
   const double burst = kServedPerSecond * seconds(context_.trace_age() + limits::kLogSlack + limits::kLifetime);
-  Budget& budget = askers_.try_emplace(asker, kServedPerSecond, burst).first->second;
-  return budget.take(context_.clock.now(), limits::traces_worth(routers));
+  return askers_.try_emplace(asker, kServedPerSecond, burst).first->second;
+}
+
+// Whether the next link holds the packet. To look at a window's worth of frames costs about as much as a trace.
+bool Tracer::search_link(const Subject& subject) {
+  const link::Session* session = session_ahead(context_, subject);
+  size_t searched = 0;
+  const bool is_held = session && session->holds(subject.bytes, &searched);
+  budget_of(subject.trail.front()).spend(static_cast<double>(searched) / limits::kWindowDatagrams);
+  return is_held;
 }
 
 // For a packet that is in flight to get its receipt.
 Duration Tracer::settling_time(const Subject& subject) const {
-  const Duration round_trip = context_.links.find(subject.trail[subject.hop + 1])->session()->round_trip();
+  const Duration round_trip = session_ahead(context_, subject)->round_trip();
   return std::clamp(limits::kQueueTime + round_trip + limits::kReceiptDelay, kShortestSettling, kLongestSettling);
 }
 
-void Tracer::answer(const Subject& subject, bool is_paid_for, std::optional<Statement> previous,
+void Tracer::answer(const Subject& subject, Standing standing, std::optional<Statement> previous,
                     const pb::Signed* opening) {
-  pb::Statement says = testify(context_, log_, subject, previous ? &*previous : nullptr);
+  pb::Statement says = testify(context_, log_, subject, previous ? &*previous : nullptr, standing.may_be_held);
   // Or a second question about one stamp would pass for a replay.
   if (!previous) says.set_after(std::to_string(context_.counters.traces));
   const bool has_next = subject.hop + 1 < subject.trail.size();
-  if (has_next && leads_on(says) && !is_paid_for) says.set_busy(true);
+  if (has_next && leads_on(says) && !standing.is_paid_for) says.set_busy(true);
   if (edit_) edit_(subject.bytes, says);
 
   Open open{.trail = subject.trail,
@@ -193,7 +203,8 @@ void Tracer::tell_asker(const Open& open, std::span<const std::span<const Statem
   if (open.statements.front().says.question() != pb::MISSING) return;
   if (!contradictions.empty()) {
     const size_t hop = contradictions.front().data() - open.statements.data();
-    return on_trouble_(open.trail, std::min(hop, open.trail.size() - 2), kContradiction);
+    return on_trouble_(open.trail, std::min(hop, open.trail.size() - 2), true,
+                       "signed statements contradict each other");
   }
   if (context_.links.strain().has_lagged_since(open.stamped)) return;  // the slowness may have been our own
   const bool is_refusable = context_.refusal_of(open.trail).has_value();
@@ -203,7 +214,7 @@ void Tracer::tell_asker(const Open& open, std::span<const std::span<const Statem
                      !open.is_reserved && routing::capacity_of(context_.topology, a, b) > 0, is_refusable};
   });
   if (!excuse) return;
-  on_trouble_(open.trail, excuse->hop, excuse->why);
+  on_trouble_(open.trail, excuse->hop, false, excuse->why);
   if (excuse->hop == 0 && open.statements.size() > 1 && denies_our_time(open.statements[1].says)) {
     penalty_.strike({open.trail[0], open.trail[1]}, open.stamped);
   }

@@ -11,12 +11,10 @@
 
 namespace tallymesh::audit {
 
-inline constexpr std::string_view kContradiction = "signed statements contradict each other";
-
 class Tracer {
  public:
   // For the asker: trouble lies on the link from route[hop], or at one of its ends.
-  using OnTrouble = std::function<void(const Route& route, size_t hop, std::string_view why)>;
+  using OnTrouble = std::function<void(const Route& route, size_t hop, bool is_contradiction, std::string_view why)>;
   using Edit = std::function<void(Bytes subject, pb::Statement&)>;
 
   Tracer(tally::Context& context, const tally::PacketLog& log, Penalty& penalty, OnTrouble on_trouble)
@@ -35,6 +33,11 @@ class Tracer {
   void poll();
 
  private:
+  struct Standing {
+    bool is_paid_for;  // by the asker's budget, so that the question may be passed on
+    bool may_be_held;  // as in testify()
+  };
+
   struct Open {
     Route trail;
     size_t hop;
@@ -59,9 +62,10 @@ class Tracer {
   bool reject(Reject reason);
   Instant stamped(const Subject& subject) const;
   bool admit(const Subject& subject, const pb::Signed& opening);
-  bool charge_asker(RouterId asker, size_t routers);
+  Budget& budget_of(RouterId asker);
+  bool search_link(const Subject& subject);
   Duration settling_time(const Subject& subject) const;
-  void answer(const Subject& subject, bool is_paid_for, std::optional<verdict::Statement> previous,
+  void answer(const Subject& subject, Standing standing, std::optional<verdict::Statement> previous,
               const pb::Signed* opening);
   void pass_on(const Subject& subject, Open open, const pb::Signed* opening);
   void conclude(const Open& open);

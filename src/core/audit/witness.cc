@@ -27,12 +27,6 @@ void enter(const tally::PacketLog::Account& account, pb::Statement& statement) {
   }
 }
 
-// Whether the subject is in our queue to that neighbour, or waiting for its receipt.
-bool is_held_for(const tally::Context& context, RouterId neighbor, const Subject& subject) {
-  const link::Link* link = context.links.find(neighbor);
-  return link && link->session() && link->session()->holds(subject.bytes);
-}
-
 bool saw_full(const tally::Context& context, const Subject& subject, const verdict::Statement& upstream) {
   const link::Link* link = context.links.find(upstream.signer());
   const MeshTime stamped = wire::nearest(subject.stamp.time, context.clock.mesh());
@@ -56,13 +50,15 @@ std::optional<Subject> Subject::read(pb::Question question, Bytes bytes, RouterI
   return subject;
 }
 
-bool is_in_flight(const tally::Context& context, const Subject& subject) {
-  if (subject.question != pb::MISSING || subject.hop + 1 == subject.trail.size()) return false;
-  return is_held_for(context, subject.trail[subject.hop + 1], subject);
+const link::Session* session_ahead(const tally::Context& context, const Subject& subject) {
+  const wire::RouteView& route = subject.stamp.route;
+  const size_t next = subject.question == pb::MISSING ? subject.hop + 1 : route.size() - subject.hop;
+  const link::Link* link = next < route.size() ? context.links.find(route[next]) : nullptr;
+  return link ? link->session() : nullptr;
 }
 
 pb::Statement testify(const tally::Context& context, const tally::PacketLog& log, const Subject& subject,
-                      const verdict::Statement* previous) {
+                      const verdict::Statement* previous, bool may_be_held) {
   const wire::RouteView& route = subject.stamp.route;
   const size_t position = subject.question == pb::MISSING ? subject.hop : route.size() - 1 - subject.hop;
   const RouterId from = route[position == 0 ? 0 : position - 1];
@@ -86,7 +82,7 @@ pb::Statement testify(const tally::Context& context, const tally::PacketLog& log
   }
   const RouterId to = route[position + 1];
   describe(context, to, account.is_void || log.is_blind_to(to, subject.stamp), *statement.mutable_downstream());
-  if (account.others() > 0 && is_held_for(context, to, subject)) {
+  if (account.others() > 0 && may_be_held) {
     statement.set_unsure(statement.unsure() + account.others());
     statement.set_busy(subject.question == pb::MISSING);  // it may yet arrive, so the link must not be judged
   } else {

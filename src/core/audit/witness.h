@@ -20,11 +20,12 @@ struct Subject {
   static std::optional<Subject> read(pb::Question question, Bytes bytes, RouterId router);
 };
 
-// Whether a packet that a MISSING question asks about is still in our queue, or waiting for its receipt.
-bool is_in_flight(const tally::Context& context, const Subject& subject);
+// With the router that the packet goes to next, if there is one.
+const link::Session* session_ahead(const tally::Context& context, const Subject& subject);
 
-// `previous` is the statement that came with the question, if any.
+// `previous` is the statement that came with the question, if any. `may_be_held` must be true unless that session is
+// known neither to queue the packet nor to wait for its receipt.
 pb::Statement testify(const tally::Context& context, const tally::PacketLog& log, const Subject& subject,
-                      const verdict::Statement* previous);
+                      const verdict::Statement* previous, bool may_be_held);
 
 }  // namespace tallymesh::audit

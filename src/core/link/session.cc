@@ -233,9 +233,12 @@ void Session::abandon() {
   outbox_.for_each([&](const Parcel& parcel) { give_up(parcel); });
 }
 
-bool Session::holds(Bytes prefix) const {
+bool Session::holds(Bytes prefix, size_t* searched) const {
   bool found = false;
-  const auto compare = [&](Bytes frame) { found |= as_text(frame).starts_with(as_text(prefix)); };
+  const auto compare = [&](Bytes frame) {
+    found |= as_text(frame).starts_with(as_text(prefix));
+    if (searched) ++*searched;
+  };
   queue_.for_each_frame(compare);
   outbox_.for_each([&](const Parcel& parcel) {
     if (parcel.content == wire::Content::kFrames) wire::for_each_frame(parcel.body(), compare);

@@ -57,7 +57,8 @@ class Session {
   bool is_full() const { return queue_.is_full(); }
   double load() const { return queue_.load(); }
   // Whether a frame that begins with these bytes is queued, or waiting for its receipt.
-  bool holds(Bytes prefix) const;
+  // That takes a look at each of them, which is added to `searched` so that someone can be made to pay.
+  bool holds(Bytes prefix, size_t* searched = nullptr) const;
 
   void renew(const SessionKeys& keys) { tags_.renew(keys); }
   Stream& stream() { return stream_; }
