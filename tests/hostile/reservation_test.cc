@@ -1,0 +1,236 @@
+// Attackers on a victim's only way, where nothing can be moved: each must stop, or be excluded.
+//
+//   m0 - m1 - m2 - m3 - m4 - m5 - m6      The victims go from m0 to m6. The link from m4 to m5 has 4 Mbit/s, and the
+//        |         |                      others 8.
+//    n0, n1, n2    n3
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "attack/junk.h"
+#include "attack/rogue.h"
+#include "wire/signed.h"
+
+namespace tallymesh::attack {
+namespace {
+
+scenario::Scenario only_way(std::string_view events, std::string_view more_streams = "") {
+  std::string links;
+  for (const std::string_view ends :
+       {"m0, m1", "m1, m2", "m2, m3", "m3, m4", "m4, m5", "m5, m6", "n0, m1", "n1, m1", "n2, m1", "n3, m3"}) {
+    links += fmt::format("{{ends: [{}], cost: 1, delay_ms: 5, capacity_mbps: {}}},", ends, ends == "m4, m5" ? 4 : 8);
+  }
+  return scenario::parse_scenario(fmt::format(R"(
+duration_s: 50
+topology:
+  routers: [{{name: m0}}, {{name: m1}}, {{name: m2}}, {{name: m3}}, {{name: m4}}, {{name: m5}}, {{name: m6}},
+            {{name: n0}}, {{name: n1}}, {{name: n2}}, {{name: n3}}]
+  links: [{}]
+protocol: {{k: 2, max_compromised: 4}}
+network: {{clock_skew_ms: 50, wire_loss: 0.002}}
+traffic:
+  pps_per_router: 0
+  streams:
+    - {{name: acme, customer: acme, from: m0, to: m6, pps: 200, size: 200}}
+    - {{name: needle, customer: acme, from: m0, to: m6, pps: 20, size: 100}}
+    {}
+events: [{}]
+)",
+                                              links, more_streams, events));
+}
+
+std::string drop(std::string_view keys) {
+  return fmt::format("{{at_s: 6, attack: {{action: drop, cover: congestion, {}}}}}", keys);
+}
+
+struct Dropper {
+  std::string name;
+  std::string keys;
+};
+
+// Each fills its link with junk, so that the far end bears it out, unless that is an accomplice.
+class AnExcuseOfCongestion : public testing::TestWithParam<Dropper> {};
+
+TEST_P(AnExcuseOfCongestion, LastsOnlySecondsIfReservedPacketsAreSpared) {
+  const Outcome run(sim::Simulation(only_way(drop(GetParam().keys + ", spare_reserved: true"))).finish());
+  EXPECT_TRUE(run.keeps_the_promises());
+  EXPECT_LE(run.bypass(), 5);
+  EXPECT_EQ(run.loss_since(12), 0);
+}
+
+TEST_P(AnExcuseOfCongestion, EndsInExclusionIfTheyAreNot) {
+  const Outcome run(sim::Simulation(only_way(drop(GetParam().keys))).finish());
+  EXPECT_TRUE(run.keeps_the_promises());
+  EXPECT_LE(run.time_to_exclude(), 30);
+}
+
+INSTANTIATE_TEST_SUITE_P(From, AnExcuseOfCongestion,
+                         testing::Values(Dropper{"OneFlow", "routers: [m2], rate: 1, customer: acme, stream: needle"},
+                                         Dropper{"EvenLoss", "routers: [m2], rate: 0.02"},
+                                         Dropper{"AnAccomplice", "routers: [m2, m3], rate: 0.02, customer: acme"},
+                                         Dropper{"AFullQueue", "routers: [m2], rate: 0.1, only_when_full: true"}),
+                         [](const auto& dropper) { return dropper.param.name; });
+
+// Drops a twentieth of what is not reserved, and fills its link to be believed.
+void drop_unreserved(RogueRun& run) {
+  const auto ballast = std::make_shared<Ballast>();
+  run.on_transit = [ballast](Scene& scene, const wire::Packet& packet) {
+    if (scene.gang.self() != id("m2") || packet.stamp.route.ingress() != id("m0")) return true;
+    if (packet.is_reserved() || packet.payload.empty() || !scene.dice.chance(0.05)) return true;
+    scene.router.note_loss(packet, pb::Statement::OVERFLOW);
+    ballast->fill(scene, id("m3"));
+    return false;
+  };
+  run.on_poll = [ballast](Scene& scene) {
+    if (scene.gang.self() == id("m2")) ballast->on_poll(scene);
+  };
+}
+
+// A rogue's run has no scripted attack, so the checks would take its harm for the mesh's fault.
+void expect_no_verdict_without_a_rogue(const Outcome& outcome) {
+  EXPECT_TRUE(outcome.passes_every_check_but("traffic keeps flowing"));
+  for (const auto& [t, event] : outcome.events("excluded")) {
+    EXPECT_THAT(event.routers(), testing::Contains(testing::AnyOfArray(outcome.records().run.compromised))) << event.id();
+  }
+}
+
+pb::Signed request_everything(Scene& scene, const Route& route, uint32_t slot = 0) {
+  pb::Request request;
+  for (const RouterId router : route) request.add_route(number(router));
+  request.set_slot(slot);
+  request.set_epoch(scene.epoch());
+  request.set_bytes_per_second(1'000'000'000);
+  request.set_reason(pb::Request::HARMED);
+  return wire::sign(request, scene.gang.key());
+}
+
+void ask_for_everything(Scene& scene, const Route& route, uint32_t slot = 0) {
+  pb::Control message;
+  *message.mutable_request() = request_everything(scene, route, slot);
+  scene.send(route[1], message);
+}
+
+// Past the rogue's own queue, with stamps from `from` to `to` ahead of its clock.
+void send_reserved(Scene& scene, const Route& route, int packets, Duration from = 0s, Duration to = 0s) {
+  Barrage barrage(scene, route[1]);
+  for (int packet = 0; packet < packets; ++packet) {
+    Buffer frame;
+    wire::Stamp::put(frame, route, wire::run_id(1, wire::Class::kReserved), scene.dice.below(wire::kSequences),
+                     wire::stamp_time(scene.router.mesh_time() + from + (to - from) * packet / packets));
+    scene.key_shared_with(route.back()).value().seal(frame, Buffer(kLargeJunk), wire::Sealed::kCopy);
+    barrage.add(frame);
+  }
+}
+
+Route from_here_to_m6(const Scene& scene) {
+  Route way = route({"m1", "m2", "m3", "m4", "m5", "m6"});
+  way.insert(way.begin(), scene.gang.self());
+  return way;
+}
+
+TEST(ADropperThatWithholdsRequests, IsExcluded) {
+  RogueRun run(route({"m2"}), only_way(""));
+  run.wait(kAttackTime);
+  drop_unreserved(run);
+  run.on_control_in = [](const pb::Control& message) { return !message.has_request(); };
+  const Outcome outcome = run.finish();
+  expect_no_verdict_without_a_rogue(outcome);
+  EXPECT_LE(outcome.time_to_exclude(), 30);
+}
+
+TEST(ADropperThatCitesRivalsWhichDoNotExist, IsNotBelieved) {
+  RogueRun run(route({"m2"}), only_way(""));
+  run.wait(kAttackTime);
+  drop_unreserved(run);
+  run.on_control_out = [](pb::Control& message) {
+    if (!message.has_grant()) return;
+    message.mutable_grant()->set_hop(2);
+    for (const std::string_view ingress : {"n0", "n1", "n2"}) {
+      for (const auto reason : {pb::Request::LOSING, pb::Request::SINGLED_OUT, pb::Request::HARMED}) {
+        pb::Request rival = wire::peek<pb::Request>(message.grant().request()).value();
+        rival.set_route(0, number(id(ingress)));
+        rival.set_bytes_per_second(1'000'000'000);
+        rival.set_reason(reason);
+        *message.mutable_grant()->add_rivals() = wire::sign(rival, crypto::SecretKey(crypto::Secret{}));
+      }
+    }
+  };
+  run.wait(20s);
+  EXPECT_GT(run.rejects("m1", "bad_signature"), 0);
+  const Outcome outcome = run.finish();
+  expect_no_verdict_without_a_rogue(outcome);
+  EXPECT_EQ(outcome.loss_since(15), 0);
+}
+
+// They change routes within their slots, so that shares keep changing, and pay no heed to their grants.
+TEST(IngressesThatAskForEverythingAndSendMore, NeitherUnseatAVictimNorFrameAnyone) {
+  RogueRun run(route({"m2", "n0", "n1", "n2"}), only_way(""));
+  run.wait(kAttackTime);
+  drop_unreserved(run);
+  std::map<RouterId, int> polls;
+  run.on_poll = [&, fill = run.on_poll](Scene& scene) {
+    if (scene.gang.self() == id("m2")) return fill(scene);
+    const int poll = polls[scene.gang.self()]++;
+    Route way = from_here_to_m6(scene);
+    if (poll / 600 % 2 == 1) way.pop_back();
+    if (poll % 200 == 0) ask_for_everything(scene, way, poll / 200 % 2);
+    send_reserved(scene, way, 3);
+  };
+  run.wait(30s);
+  EXPECT_GT(run.drops("m1", "unreserved"), 10'000);
+  for (const std::string_view later : {"m3", "m4", "m5"}) EXPECT_EQ(run.drops(later, "unreserved"), 0);
+  const Outcome outcome = run.finish();
+  expect_no_verdict_without_a_rogue(outcome);
+  EXPECT_LT(outcome.loss_since(20), 0.001);
+}
+
+// All that two seconds of stamps allow, at once. A correct router's thin link then needs more than a second for them.
+TEST(AnIngressThatSavesUpReservedPackets, FramesNoOne) {
+  RogueRun run(route({"n0"}), only_way(""));
+  run.wait(kAttackTime);
+  run.act([](Scene& scene) { ask_for_everything(scene, from_here_to_m6(scene)); });
+  for (int round = 0; round < 12; ++round) {
+    run.wait(3s);
+    run.act([](Scene& scene) { send_reserved(scene, from_here_to_m6(scene), 700, -400ms, 900ms); });
+  }
+  EXPECT_GT(run.router("m4").status(Router::Detail::kBrief).reservations_size(), 0);
+  EXPECT_GT(run.router("m6").counters().packets_received(), 220 * 36 + 3000);
+  const Outcome outcome = run.finish();
+  expect_no_verdict_without_a_rogue(outcome);
+  EXPECT_EQ(outcome.loss_since(30), 0);
+}
+
+TEST(ARouterThatSavesUpOthersReservedPackets, CostsAnotherReservationNothing) {
+  RogueRun run(route({"m2"}), only_way("", R"(
+    - {name: bank, from: n3, to: m6, pps: 200}
+    - {name: bulk, from: n0, to: m6, pps: 1500})"));
+  std::vector<Buffer> saved;
+  uint64_t released = 0;
+  run.on_transit = [&](Scene&, const wire::Packet& packet) {
+    if (packet.is_reserved()) saved.emplace_back(packet.bytes.begin(), packet.bytes.end());
+    return !packet.is_reserved();
+  };
+  for (int round = 0; round < 55; ++round) {
+    run.wait(800ms);
+    run.act([&](Scene& scene) {
+      Barrage barrage(scene, id("m3"));
+      for (const Buffer& frame : std::exchange(saved, {})) released += barrage.add(frame);
+    });
+  }
+  EXPECT_GT(released, 10'000);
+  const Outcome outcome = run.finish();
+  expect_no_verdict_without_a_rogue(outcome);
+  for (const scenario::StreamRow& row : outcome.records().streams) {
+    if (row.stream != "bank" || row.t < outcome.records().run.started_at + 20) continue;
+    EXPECT_EQ(row.delivered, row.sent) << row.t;
+  }
+}
+
+TEST(AReservation, IsTaughtAgainToARouterThatRestarts) {
+  const std::string events = drop("routers: [m2], rate: 0.05, spare_reserved: true") + ", {at_s: 15, crash: [m4], for_s: 1}";
+  const Outcome run(sim::Simulation(only_way(events)).finish());
+  EXPECT_TRUE(run.keeps_the_promises());
+  EXPECT_EQ(run.loss_since(22), 0);
+}
+
+}  // namespace
+}  // namespace tallymesh::attack
