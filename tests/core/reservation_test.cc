@@ -29,20 +29,22 @@ std::vector<double> shares(const std::vector<Request>& requests) {
 }
 
 TEST(Shares, ThoseThatAskForEverythingCostAModestRequestNothing) {
-  const auto got = shares({request(0, kRoom / 5), request(1, kEverything), request(2, kEverything), request(3, kEverything)});
+  const auto got =
+      shares({request(0, kRoom / 5), request(1, kEverything), request(2, kEverything), request(3, kEverything)});
   EXPECT_EQ(got[0], kRoom / 5);
   EXPECT_NEAR(got[1], 0.8 * kRoom / 3, kRoom / 30);
 }
 
 TEST(Shares, MoreSlotsGiveAnIngressNoMore) {
   std::vector requests{request(0, kEverything)};
-  for (uint32_t slot = 0; slot < limits::kReservationSlots; ++slot) requests.push_back(request(1, kEverything, {}, slot));
+  for (uint32_t slot = 0; slot < limits::kReservationSlots; ++slot)
+    requests.push_back(request(1, kEverything, {}, slot));
   EXPECT_EQ(shares(requests)[0], kRoom / 2);
 }
 
 TEST(Shares, AHarmedCustomerGoesFirstButLeavesTheOthersSomething) {
-  const auto got = shares({request(0, kEverything, pb::Request::HARMED), request(1, kEverything, pb::Request::SINGLED_OUT),
-                           request(2, kEverything)});
+  const auto got = shares({request(0, kEverything, pb::Request::HARMED),
+                           request(1, kEverything, pb::Request::SINGLED_OUT), request(2, kEverything)});
   EXPECT_EQ(got, (std::vector{0.75 * kRoom, 0.125 * kRoom, 0.125 * kRoom}));
 }
 
@@ -90,7 +92,8 @@ class ClaimsTest : public testing::Test {
       for (int packet = 0; packet < 250; ++packet) {
         clock_.advance(clock_.now() + 1ms);
         const uint32_t flow = random_() % 100;
-        outcomes.push_back({customer_of(flow), 0, is_lost(flow) ? fate : Fate::kArrived, 1, flow, wire::stamp_time(clock_.mesh())});
+        outcomes.push_back(
+            {customer_of(flow), 0, is_lost(flow) ? fate : Fate::kArrived, 1, flow, wire::stamp_time(clock_.mesh())});
       }
       claims_.on_outcomes(route_, outcomes);
     }
@@ -121,7 +124,8 @@ TEST_F(ClaimsTest, TwoPercentOfOneCustomerIsClaimed) {
 }
 
 TEST_F(ClaimsTest, EvenLossOrMarksClaimThatRouteOnly) {
-  send(3s, [&](uint32_t) { return chance(0.02); }, Fate::kMarked);
+  send(
+      3s, [&](uint32_t) { return chance(0.02); }, Fate::kMarked);
   EXPECT_EQ(reason_for(57, route_), pb::Request::LOSING);
   EXPECT_EQ(reason_for(57, detour_), -1);
 }
@@ -133,7 +137,8 @@ TEST_F(ClaimsTest, OneBurstIsNoClaim) {
 }
 
 TEST_F(ClaimsTest, OneUnexplainedLossIsEnoughOnceATraceHasFoundTroubleAndTheClaimEnds) {
-  send(250ms, [first = true](uint32_t flow) mutable { return flow < 10 && std::exchange(first, false); }, Fate::kLost);
+  send(
+      250ms, [first = true](uint32_t flow) mutable { return flow < 10 && std::exchange(first, false); }, Fate::kLost);
   EXPECT_EQ(reason_for(3, detour_), -1);
   claims_.on_suspicion(route_);
   EXPECT_EQ(reason_for(3, detour_), pb::Request::HARMED);

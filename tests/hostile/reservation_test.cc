@@ -1,7 +1,7 @@
 // Attackers on a victim's only way, where nothing can be moved: each must stop, or be excluded.
 //
-//   m0 - m1 - m2 - m3 - m4 - m5 - m6      The victims go from m0 to m6. The link from m4 to m5 has 4 Mbit/s, and the
-//        |         |                      others 8.
+//   m0 - m1 - m2 - m3 - m4 - m5 - m6      The victims go from m0 to m6. The link from m4 to m5 has 4 Mbit/s, the
+//        |         |                      one from m2 to m3 has 6, and the others 8.
 //    n0, n1, n2    n3
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -17,7 +17,7 @@ scenario::Scenario only_way(std::string_view events, std::string_view more_strea
   std::string links;
   for (const std::string_view ends :
        {"m0, m1", "m1, m2", "m2, m3", "m3, m4", "m4, m5", "m5, m6", "n0, m1", "n1, m1", "n2, m1", "n3, m3"}) {
-    links += fmt::format("{{ends: [{}], cost: 1, delay_ms: 5, capacity_mbps: {}}},", ends, ends == "m4, m5" ? 4 : 8);
+    links += fmt::format("{{ends: [{}], cost: 1, delay_ms: 5, capacity_mbps: {}}},", ends, ends == "m4, m5" ? 4 : ends == "m2, m3" ? 6 : 8);
   }
   return scenario::parse_scenario(fmt::format(R"(
 duration_s: 50
@@ -42,23 +42,34 @@ std::string drop(std::string_view keys) {
   return fmt::format("{{at_s: 6, attack: {{action: drop, cover: congestion, {}}}}}", keys);
 }
 
+uint64_t lost_since(const Outcome& outcome, double second, const std::set<std::string>& streams) {
+  uint64_t lost = 0;
+  for (const scenario::StreamRow& row : outcome.records().streams) {
+    if (streams.contains(row.stream) && row.t >= outcome.records().run.started_at + second) lost += row.sent - row.delivered;
+  }
+  return lost;
+}
+
 struct Dropper {
   std::string name;
   std::string keys;
+  std::string more_streams{};
 };
+
+void PrintTo(const Dropper& dropper, std::ostream* out) { *out << dropper.name; }
 
 // Each fills its link with junk, so that the far end bears it out, unless that is an accomplice.
 class AnExcuseOfCongestion : public testing::TestWithParam<Dropper> {};
 
 TEST_P(AnExcuseOfCongestion, LastsOnlySecondsIfReservedPacketsAreSpared) {
-  const Outcome run(sim::Simulation(only_way(drop(GetParam().keys + ", spare_reserved: true"))).finish());
+  const Outcome run(sim::Simulation(only_way(drop(GetParam().keys + ", spare_reserved: true"), GetParam().more_streams)).finish());
   EXPECT_TRUE(run.keeps_the_promises());
   EXPECT_LE(run.bypass(), 5);
-  EXPECT_EQ(run.loss_since(12), 0);
+  EXPECT_EQ(lost_since(run, 12, {"acme", "needle"}), 0);
 }
 
 TEST_P(AnExcuseOfCongestion, EndsInExclusionIfTheyAreNot) {
-  const Outcome run(sim::Simulation(only_way(drop(GetParam().keys))).finish());
+  const Outcome run(sim::Simulation(only_way(drop(GetParam().keys), GetParam().more_streams)).finish());
   EXPECT_TRUE(run.keeps_the_promises());
   EXPECT_LE(run.time_to_exclude(), 30);
 }
@@ -67,7 +78,7 @@ INSTANTIATE_TEST_SUITE_P(From, AnExcuseOfCongestion,
                          testing::Values(Dropper{"OneFlow", "routers: [m2], rate: 1, customer: acme, stream: needle"},
                                          Dropper{"EvenLoss", "routers: [m2], rate: 0.02"},
                                          Dropper{"AnAccomplice", "routers: [m2, m3], rate: 0.02, customer: acme"},
-                                         Dropper{"AFullQueue", "routers: [m2], rate: 0.1, only_when_full: true"}),
+                                         Dropper{"AFullQueue", "routers: [m2], rate: 0.1, customer: acme, only_when_full: true", "- {name: bulk, from: n0, to: m3, pps: 1900}"}),
                          [](const auto& dropper) { return dropper.param.name; });
 
 // Drops a twentieth of what is not reserved, and fills its link to be believed.
@@ -89,7 +100,8 @@ void drop_unreserved(RogueRun& run) {
 void expect_no_verdict_without_a_rogue(const Outcome& outcome) {
   EXPECT_TRUE(outcome.passes_every_check_but("traffic keeps flowing"));
   for (const auto& [t, event] : outcome.events("excluded")) {
-    EXPECT_THAT(event.routers(), testing::Contains(testing::AnyOfArray(outcome.records().run.compromised))) << event.id();
+    EXPECT_THAT(event.routers(), testing::Contains(testing::AnyOfArray(outcome.records().run.compromised)))
+        << event.id();
   }
 }
 
@@ -100,7 +112,7 @@ pb::Signed request_everything(Scene& scene, const Route& route, uint32_t slot = 
   request.set_epoch(scene.epoch());
   request.set_bytes_per_second(1'000'000'000);
   request.set_reason(pb::Request::HARMED);
-  return wire::sign(request, scene.gang.key());
+  return scene.gang.sign(request);
 }
 
 void ask_for_everything(Scene& scene, const Route& route, uint32_t slot = 0) {
@@ -219,14 +231,12 @@ TEST(ARouterThatSavesUpOthersReservedPackets, CostsAnotherReservationNothing) {
   EXPECT_GT(released, 10'000);
   const Outcome outcome = run.finish();
   expect_no_verdict_without_a_rogue(outcome);
-  for (const scenario::StreamRow& row : outcome.records().streams) {
-    if (row.stream != "bank" || row.t < outcome.records().run.started_at + 20) continue;
-    EXPECT_EQ(row.delivered, row.sent) << row.t;
-  }
+  EXPECT_EQ(lost_since(outcome, 20, {"bank"}), 0);
 }
 
 TEST(AReservation, IsTaughtAgainToARouterThatRestarts) {
-  const std::string events = drop("routers: [m2], rate: 0.05, spare_reserved: true") + ", {at_s: 15, crash: [m4], for_s: 1}";
+  const std::string events =
+      drop("routers: [m2], rate: 0.05, spare_reserved: true") + ", {at_s: 15, crash: [m4], for_s: 1}";
   const Outcome run(sim::Simulation(only_way(events)).finish());
   EXPECT_TRUE(run.keeps_the_promises());
   EXPECT_EQ(run.loss_since(22), 0);

@@ -183,11 +183,11 @@ void Router::Parts::on_session_opened(RouterId neighbor, bool rebooted) {
   ledger_sync.open(neighbor, *message.mutable_inventory());
   flooding.open(neighbor, *message.mutable_inventory());
   links.send(neighbor, message);
-  forwarder.grants().on_session_opened(neighbor);
 }
 
 void Router::Parts::on_link_up(RouterId neighbor) {
   flooding.readvertise(routing::Flooding::News::kGood);
+  forwarder.grants().on_link_up(neighbor);
   journal.link("link_up", neighbor, "");
 }
 

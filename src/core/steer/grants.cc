@@ -158,6 +158,9 @@ void Grants::poll() {
   verified_.erase_if([&](const auto& entry) { return is_over(entry.second, now); });
   for (auto& [route, reservation] : reservations_) {
     std::erase_if(reservation.held, [&](const Held& held) { return is_over(held.request.until(), now); });
+    for (const Held& held : reservation.held) {
+      if (!held.is_answered) pass_on(reservation, held);  // it may not have known the ingress yet
+    }
   }
   std::erase_if(reservations_, [](const auto& entry) { return entry.second.held.empty(); });
 }
@@ -187,15 +190,18 @@ bool Grants::can_begin(const Reservation& reservation, const Held& held) const {
   return capacity == 0 || 8 * booked <= static_cast<double>(capacity) || overdue >= 0s;
 }
 
-void Grants::on_session_opened(RouterId neighbor) {
-  for (const auto& [route, reservation] : reservations_) {
-    for (const Held& held : reservation.held) {
-      if (reservation.next() == neighbor && held.owed > 0) pass_on(reservation, held);
+void Grants::on_link_up(RouterId neighbor) {
+  for (auto& [route, reservation] : reservations_) {
+    for (Held& held : reservation.held) {
+      if (reservation.next() != neighbor) continue;
+      held.is_answered = false;
+      pass_on(reservation, held);
     }
   }
 }
 
 void Grants::pass_on(const Reservation& reservation, const Held& held) {
+  if (held.owed == 0) return;
   pb::Control message;
   *message.mutable_request() = held.request.envelope;
   context_.links.send(reservation.next(), message);

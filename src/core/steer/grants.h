@@ -35,7 +35,7 @@ class Grants {
   void on_request(RouterId from, const pb::Signed& envelope);
   void on_grant(RouterId from, const pb::Grant& grant);
   // The neighbour may have forgotten, or missed, what it was sent.
-  void on_session_opened(RouterId neighbor);
+  void on_link_up(RouterId neighbor);
   void poll();
 
   // Polices a reserved packet by its stamp's time, so that delay and bunching on the way change nothing.
