@@ -32,7 +32,7 @@ TEST(Shares, ThoseThatAskForEverythingCostAModestRequestNothing) {
   const auto got =
       shares({request(0, kRoom / 5), request(1, kEverything), request(2, kEverything), request(3, kEverything)});
   EXPECT_EQ(got[0], kRoom / 5);
-  EXPECT_NEAR(got[1], 0.8 * kRoom / 3, kRoom / 30);
+  EXPECT_EQ(got[1], kRoom / 4);  // a third of the rest, rounded down
 }
 
 TEST(Shares, MoreSlotsGiveAnIngressNoMore) {

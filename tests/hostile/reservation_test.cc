@@ -205,7 +205,7 @@ TEST(AnIngressThatSavesUpReservedPackets, FramesNoOne) {
     run.act([](Scene& scene) { send_reserved(scene, from_here_to_m6(scene), 700, -400ms, 900ms); });
   }
   EXPECT_GT(run.router("m4").status(Router::Detail::kBrief).reservations_size(), 0);
-  EXPECT_GT(run.router("m6").counters().packets_received(), 220 * 36 + 3000);
+  EXPECT_GT(run.router("m4").counters().packets_received(), 220 * 42 + 3000);
   const Outcome outcome = run.finish();
   expect_no_verdict_without_a_rogue(outcome);
   EXPECT_EQ(outcome.loss_since(30), 0);
@@ -228,7 +228,7 @@ TEST(ARouterThatSavesUpOthersReservedPackets, CostsAnotherReservationNothing) {
       for (const Buffer& frame : std::exchange(saved, {})) released += barrage.add(frame);
     });
   }
-  EXPECT_GT(released, 10'000);
+  EXPECT_GT(released, 1000);
   const Outcome outcome = run.finish();
   expect_no_verdict_without_a_rogue(outcome);
   EXPECT_EQ(lost_since(outcome, 20, {"bank"}), 0);

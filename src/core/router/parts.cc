@@ -178,6 +178,7 @@ bool Router::Parts::dispatch(RouterId from, pb::Control& message) {
 }
 
 void Router::Parts::on_session_opened(RouterId neighbor, bool rebooted) {
+  forwarder.grants().on_session_opened(neighbor);
   if (rebooted) auditor.log.on_reboot(neighbor);
   pb::Control message;
   ledger_sync.open(neighbor, *message.mutable_inventory());

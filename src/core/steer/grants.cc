@@ -12,6 +12,8 @@ double time_for(size_t frame_bytes, double rate) { return std::min(1.0, static_c
 
 Duration hops(size_t count) { return static_cast<int>(count) * limits::kGrantHop; }
 
+std::string name_of(const pb::Signed& request) { return request.signature().substr(0, 12); }
+
 // Then no packet that it covers can still be on its way.
 bool is_over(MeshTime until, MeshTime now) { return now > until + limits::kLifetime; }
 
@@ -51,15 +53,24 @@ bool Grants::has_room(const Route& route, size_t payload_bytes, Duration ahead) 
          seconds(now.time_since_epoch() + ahead);
 }
 
-// Each request is cited against many others, and verified once.
-bool Grants::is_genuine(const Request& request) {
-  const std::string name = request.envelope.signature() + request.envelope.body();
-  if (verified_.contains(name)) return true;
-  const wire::Certificate* signer = context_.topology.certificate(request.ingress());
-  if (!signer || !wire::is_signed_by(request.envelope, *pb::Request::descriptor(), signer->key)) return false;
-  if (verified_.size() >= limits::kVerifiedRequests) verified_.clear();
-  verified_[name] = request.until();
-  return true;
+bool Grants::is_cut(const Route& route) const {
+  const auto found = reservations_.find(route);
+  return found != reservations_.end() && found->second.held.back().cause.rivals_size() > 0;
+}
+
+// Each request is cited against many others, so it is verified once, and crosses each link once.
+const Request* Grants::recall(const pb::Signed& envelope) {
+  const auto known = verified_.find(name_of(envelope));
+  if (known != verified_.end()) {
+    return envelope.body().empty() || envelope.body() == known->second.envelope.body() ? &known->second : nullptr;
+  }
+  auto request = Request::read(envelope);
+  const wire::Certificate* signer = request ? context_.topology.certificate(request->ingress()) : nullptr;
+  if (!signer || request->until() > context_.clock.mesh() + 2 * limits::kReservationLife ||
+      !wire::is_signed_by(envelope, *pb::Request::descriptor(), signer->key)) {
+    return nullptr;
+  }
+  return &verified_.try_emplace(name_of(envelope), std::move(*request)).first->second;
 }
 
 void Grants::on_request(RouterId from, const pb::Signed& envelope) {
@@ -85,7 +96,7 @@ void Grants::on_request(RouterId from, const pb::Signed& envelope) {
       return tell(fresh, position);
     }
   }
-  if (!is_genuine(*request)) return context_.counters.count(Reject::kBadSignature);
+  if (!recall(envelope)) return context_.counters.count(Reject::kBadSignature);
   for (auto& [other_route, other] : reservations_) {
     for (Held& held : other.held) {
       if (request->replaces(held.request)) lower(held, other.position, std::array{&*request});
@@ -97,21 +108,20 @@ void Grants::on_request(RouterId from, const pb::Signed& envelope) {
 }
 
 void Grants::on_grant(RouterId from, const pb::Grant& grant) {
+  std::vector<const Request*> rivals;
+  for (const pb::Signed& envelope : grant.rivals()) {
+    if (!rivals.emplace_back(recall(envelope))) return context_.counters.count(Reject::kBadSignature);
+  }
   const auto request = Request::read(grant.request());
   const auto found = request ? reservations_.find(request->route) : reservations_.end();
   if (found == reservations_.end() || found->second.next() != from) return context_.counters.count(Reject::kUnexpected);
   const auto is_it = [&](const Held& one) { return one.request.envelope.body() == request->envelope.body(); };
   const auto held = std::ranges::find_if(found->second.held, is_it);
   if (held == found->second.held.end()) return context_.counters.count(Reject::kUnexpected);
-  if (grant.hop() >= request->route.size() - 1) return context_.counters.count(Reject::kMalformed);
-  std::map<Request::Place, Request> cited;
-  std::vector<const Request*> rivals;
-  for (const pb::Signed& envelope : grant.rivals()) {
-    auto rival = Request::read(envelope);
-    if (!rival || !rival->is_rival_of(*request, grant.hop()) || cited.contains(rival->place()) || !is_genuine(*rival)) {
-      return context_.counters.count(Reject::kBadSignature);
-    }
-    rivals.push_back(&cited.try_emplace(rival->place(), *rival).first->second);
+  std::set<Request::Place> places;
+  const auto counts = [&](const Request* one) { return one->is_rival_of(*request, grant.hop()) && places.insert(one->place()).second; };
+  if (grant.hop() >= request->route.size() - 1 || !std::ranges::all_of(rivals, counts)) {
+    return context_.counters.count(Reject::kMalformed);
   }
   lower(*held, grant.hop(), rivals);
   held->is_answered = true;
@@ -155,7 +165,10 @@ void Grants::poll() {
   }
   if (!sweeps_.due(context_.clock.now())) return;
   const MeshTime now = context_.clock.mesh();
-  verified_.erase_if([&](const auto& entry) { return is_over(entry.second, now); });
+  // A rival is cited for as long as the request that it was cited against lives.
+  const MeshTime earlier = now - limits::kReservationLife;
+  std::erase_if(verified_, [&](const auto& entry) { return is_over(entry.second.until(), earlier); });
+  std::erase_if(cited_, [&](const auto& entry) { return now > entry.second; });
   for (auto& [route, reservation] : reservations_) {
     std::erase_if(reservation.held, [&](const Held& held) { return is_over(held.request.until(), now); });
     for (const Held& held : reservation.held) {
@@ -190,6 +203,10 @@ bool Grants::can_begin(const Reservation& reservation, const Held& held) const {
   return capacity == 0 || 8 * booked <= static_cast<double>(capacity) || overdue >= 0s;
 }
 
+void Grants::on_session_opened(RouterId neighbor) {
+  std::erase_if(cited_, [&](const auto& entry) { return entry.first.first == neighbor; });
+}
+
 void Grants::on_link_up(RouterId neighbor) {
   for (auto& [route, reservation] : reservations_) {
     for (Held& held : reservation.held) {
@@ -212,7 +229,13 @@ void Grants::tell(const Held& held, size_t position) {
   pb::Control message;
   *message.mutable_grant() = held.cause;
   message.mutable_grant()->mutable_request()->set_body(held.request.envelope.body());
-  context_.links.send(held.request.route[position - 1], message);
+  const RouterId to = held.request.route[position - 1];
+  for (pb::Signed& rival : *message.mutable_grant()->mutable_rivals()) {
+    if (cited_.try_emplace({to, name_of(rival)}, context_.clock.mesh() + limits::kReservationLife / 2).second) continue;
+    rival.set_signature(name_of(rival));
+    rival.clear_body();
+  }
+  if (!context_.links.send(to, message)) on_session_opened(to);
 }
 
 std::vector<const Grants::Held*> Grants::all() const {

@@ -35,6 +35,7 @@ class Grants {
   void on_request(RouterId from, const pb::Signed& envelope);
   void on_grant(RouterId from, const pb::Grant& grant);
   // The neighbour may have forgotten, or missed, what it was sent.
+  void on_session_opened(RouterId neighbor);
   void on_link_up(RouterId neighbor);
   void poll();
 
@@ -44,6 +45,8 @@ class Grants {
   bool is_bunched(const wire::Packet& packet) const;
   // Whether a packet of that size, stamped now, would put its reservation no further ahead of its rate than this.
   bool has_room(const Route& route, size_t payload_bytes, Duration ahead) const;
+  // The latest request for that route got less than it asked.
+  bool is_cut(const Route& route) const;
 
   // The latest request for each route that has been granted anything.
   std::vector<const Held*> all() const;
@@ -60,7 +63,8 @@ class Grants {
     RouterId next() const { return held.front().request.route[position + 1]; }
   };
 
-  bool is_genuine(const Request& request);
+  // Null unless it is genuine. It may be given by name only.
+  const Request* recall(const pb::Signed& envelope);
   void lower(Held& held, size_t hop, std::span<const Request* const> rivals) const;
   void share_link(RouterId next);
   bool can_begin(const Reservation& reservation, const Held& held) const;
@@ -71,7 +75,8 @@ class Grants {
   tally::Context& context_;
   std::map<Route, Reservation> reservations_;
   std::set<RouterId> to_share_;              // next routers whose links have new requests
-  HashMap<std::string, MeshTime> verified_;  // signatures with their bodies, until they expire
+  std::map<std::string, Request> verified_;  // by name
+  std::map<std::pair<RouterId, std::string>, MeshTime> cited_;  // what each neighbour knows by name, and until when
   Ticker sweeps_{1s};
 };
 

@@ -50,6 +50,5 @@ inline constexpr Duration kReservedBurst = 400ms;  // of its rate: even the larg
 inline constexpr Duration kGrantHop = 150ms;       // for a grant to cross a link, and the last packets to come back
 inline constexpr size_t kLongestReservedRoute = 16;  // routers: it bounds how long a cut, and so a newcomer, waits
 inline constexpr size_t kLargestRequest = 128;       // bytes: twice what such a route needs
-inline constexpr size_t kVerifiedRequests = 8192;    // remembered: all that a thousand routers hold
 
 }  // namespace tallymesh::limits

@@ -39,11 +39,11 @@ double part_of(size_t own, double room, ByReason demands) {
   }
 }
 
-// Down to four significant bits, so that not every newcomer to a link changes every grant.
+// Down to two significant bits, so that not every newcomer to a link changes every grant.
 double rounded(double share) {
   int exponent = 0;
   const double mantissa = std::frexp(share, &exponent);
-  return std::ldexp(std::floor(16 * mantissa) / 16, exponent);
+  return std::ldexp(std::floor(4 * mantissa) / 4, exponent);
 }
 
 }  // namespace
