@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cli/commands.h"
+#include "cli/incident/crowding.h"
 #include "cli/incident/story.h"
 #include "cli/output.h"
 #include "cli/target.h"
@@ -18,6 +19,7 @@ using incident::names_of;
 using incident::Story;
 
 constexpr size_t kMostRoutesTold = 3;
+constexpr size_t kMostReservationsTold = 5;
 constexpr size_t kMostAccusationsTold = 4;
 
 struct Request {
@@ -182,6 +184,17 @@ bool has_too_many_faulty(const Accounts& accounts) {
   return 2 * alarmed > accounts.witnesses();
 }
 
+void print_crowding(const incident::Crowding& crowding, bool has_verdict) {
+  if (has_verdict || !crowding.full_links.empty()) print_paragraph("Cost", crowding.cost_text());
+  const size_t told = std::min(crowding.reservations.size(), kMostReservationsTold);
+  for (size_t i = 0; i < told; ++i) {
+    print_paragraph(i == 0 ? "Reserved" : "", incident::reservation_text(crowding.reservations[i]));
+  }
+  if (told < crowding.reservations.size()) {
+    print_paragraph("", fmt::format("`tally show reservations` has {} more.", crowding.reservations.size() - told));
+  }
+}
+
 void print(const Explanation& explanation, const std::string& router, const Accounts& accounts) {
   if (std::ranges::all_of(explanation.stories, [](const Story& story) { return story.until.has_value(); })) {
     print_line(router.empty() ? "No verdict is in force."
@@ -195,6 +208,8 @@ void print(const Explanation& explanation, const std::string& router, const Acco
   }
   print_overview(explanation.stories);
   for (const Story& story : explanation.stories) print_story(story, accounts);
+  const auto is_in_force = [](const Story& story) { return !story.until; };
+  print_crowding(incident::Crowding(accounts), std::ranges::any_of(explanation.stories, is_in_force));
   if (!explanation.not_heard.empty()) {
     print_paragraph("Not heard",
                     in_words(explanation.not_heard) +
@@ -205,7 +220,7 @@ void print(const Explanation& explanation, const std::string& router, const Acco
 Json json_of(const Explanation& explanation, const Accounts& accounts) {
   Json verdicts = Json::array();
   for (const Story& story : explanation.stories) verdicts.push_back(incident::story_json(story));
-  return {{"verdicts", verdicts},
+  return {{"verdicts", verdicts}, {"crowding", incident::Crowding(accounts).json()},
           {"witnesses", accounts.witnesses()},
           {"not_heard", explanation.not_heard},
           {"too_many_faulty", has_too_many_faulty(accounts)}};

@@ -9,7 +9,7 @@ import threading
 import pytest
 from labs import BIN, Lab, scenario_file, tally, wait_until
 
-SUBJECTS = ["status", "neighbors", "routes", "links", "segments", "exclusions", "drops"]
+SUBJECTS = ["status", "neighbors", "routes", "links", "segments", "exclusions", "reservations", "drops"]
 ATTACK = {"attack": {"routers": ["b"], "action": "drop", "rate": 0.2, "customer": "acme", "cover": "lie"}}
 
 

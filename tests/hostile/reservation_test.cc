@@ -17,7 +17,10 @@ scenario::Scenario only_way(std::string_view events, std::string_view more_strea
   std::string links;
   for (const std::string_view ends :
        {"m0, m1", "m1, m2", "m2, m3", "m3, m4", "m4, m5", "m5, m6", "n0, m1", "n1, m1", "n2, m1", "n3, m3"}) {
-    links += fmt::format("{{ends: [{}], cost: 1, delay_ms: 5, capacity_mbps: {}}},", ends, ends == "m4, m5" ? 4 : ends == "m2, m3" ? 6 : 8);
+    links += fmt::format("{{ends: [{}], cost: 1, delay_ms: 5, capacity_mbps: {}}},", ends,
+                         ends == "m4, m5"   ? 4
+                         : ends == "m2, m3" ? 6
+                                            : 8);
   }
   return scenario::parse_scenario(fmt::format(R"(
 duration_s: 50
@@ -45,7 +48,8 @@ std::string drop(std::string_view keys) {
 uint64_t lost_since(const Outcome& outcome, double second, const std::set<std::string>& streams) {
   uint64_t lost = 0;
   for (const scenario::StreamRow& row : outcome.records().streams) {
-    if (streams.contains(row.stream) && row.t >= outcome.records().run.started_at + second) lost += row.sent - row.delivered;
+    if (streams.contains(row.stream) && row.t >= outcome.records().run.started_at + second)
+      lost += row.sent - row.delivered;
   }
   return lost;
 }
@@ -62,7 +66,8 @@ void PrintTo(const Dropper& dropper, std::ostream* out) { *out << dropper.name; 
 class AnExcuseOfCongestion : public testing::TestWithParam<Dropper> {};
 
 TEST_P(AnExcuseOfCongestion, LastsOnlySecondsIfReservedPacketsAreSpared) {
-  const Outcome run(sim::Simulation(only_way(drop(GetParam().keys + ", spare_reserved: true"), GetParam().more_streams)).finish());
+  const Outcome run(
+      sim::Simulation(only_way(drop(GetParam().keys + ", spare_reserved: true"), GetParam().more_streams)).finish());
   EXPECT_TRUE(run.keeps_the_promises());
   EXPECT_LE(run.bypass(), 5);
   EXPECT_EQ(lost_since(run, 12, {"acme", "needle"}), 0);
@@ -78,7 +83,9 @@ INSTANTIATE_TEST_SUITE_P(From, AnExcuseOfCongestion,
                          testing::Values(Dropper{"OneFlow", "routers: [m2], rate: 1, customer: acme, stream: needle"},
                                          Dropper{"EvenLoss", "routers: [m2], rate: 0.02"},
                                          Dropper{"AnAccomplice", "routers: [m2, m3], rate: 0.02, customer: acme"},
-                                         Dropper{"AFullQueue", "routers: [m2], rate: 0.1, customer: acme, only_when_full: true", "- {name: bulk, from: n0, to: m3, pps: 1900}"}),
+                                         Dropper{"AFullQueue",
+                                                 "routers: [m2], rate: 0.1, customer: acme, only_when_full: true",
+                                                 "- {name: bulk, from: n0, to: m3, pps: 1900}"}),
                          [](const auto& dropper) { return dropper.param.name; });
 
 // Drops a twentieth of what is not reserved, and fills its link to be believed.
@@ -204,6 +211,7 @@ TEST(AnIngressThatSavesUpReservedPackets, FramesNoOne) {
     run.wait(3s);
     run.act([](Scene& scene) { send_reserved(scene, from_here_to_m6(scene), 700, -400ms, 900ms); });
   }
+  for (auto n : {"n0","m1","m2","m3","m4","m5"}) std::cerr << n << run.router(n).counters().ShortDebugString() << run.router(n).status(Router::Detail::kBrief).exclusions_size() << "\n"; //QD
   EXPECT_GT(run.router("m4").status(Router::Detail::kBrief).reservations_size(), 0);
   EXPECT_GT(run.router("m4").counters().packets_received(), 220 * 42 + 3000);
   const Outcome outcome = run.finish();

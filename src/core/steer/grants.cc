@@ -119,7 +119,9 @@ void Grants::on_grant(RouterId from, const pb::Grant& grant) {
   const auto held = std::ranges::find_if(found->second.held, is_it);
   if (held == found->second.held.end()) return context_.counters.count(Reject::kUnexpected);
   std::set<Request::Place> places;
-  const auto counts = [&](const Request* one) { return one->is_rival_of(*request, grant.hop()) && places.insert(one->place()).second; };
+  const auto counts = [&](const Request* one) {
+    return one->is_rival_of(*request, grant.hop()) && places.insert(one->place()).second;
+  };
   if (grant.hop() >= request->route.size() - 1 || !std::ranges::all_of(rivals, counts)) {
     return context_.counters.count(Reject::kMalformed);
   }

@@ -74,8 +74,8 @@ class Grants {
 
   tally::Context& context_;
   std::map<Route, Reservation> reservations_;
-  std::set<RouterId> to_share_;              // next routers whose links have new requests
-  std::map<std::string, Request> verified_;  // by name
+  std::set<RouterId> to_share_;                                 // next routers whose links have new requests
+  std::map<std::string, Request> verified_;                     // by name
   std::map<std::pair<RouterId, std::string>, MeshTime> cited_;  // what each neighbour knows by name, and until when
   Ticker sweeps_{1s};
 };

@@ -36,6 +36,8 @@ double LossRate::Sums::rate(Duration age, Duration half_life) const {
   return std::min(lost, sent) * kept / (sent * kept + limits::kFewPackets);
 }
 
+double LossRate::sent(Instant now) const { return sent_ * faded(now - added_); }
+
 // Convex, so that several links with a little room are cheaper than one with none.
 double price_of(double load, double shortfall) {
   if (load <= limits::kNotedLoad && shortfall == 0) return 0;

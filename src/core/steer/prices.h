@@ -20,6 +20,7 @@ class LossRate {
   double recent(Instant now) const { return recent_.rate(now - added_, limits::kRecentTime); }
   // What is more than a burst, and not yet over.
   double lasting(Instant now) const { return std::min(recent(now), usual_.rate(now - added_, limits::kLastingTime)); }
+  double sent(Instant now) const;
 
  private:
   struct Sums {

@@ -67,7 +67,7 @@ void Reservations::poll() {
     slot.bytes *= kept;
     slot.time *= kept;
     const bool is_outgrown = 1.25 * slot.peak > static_cast<double>(slot.asked.bytes_per_second());
- const bool is_due = slot.asked.route().empty() || (is_outgrown && !grants_.is_cut(slot.route)) ||
+    const bool is_due = slot.asked.route().empty() || (is_outgrown && !grants_.is_cut(slot.route)) ||
                         slot.reason != slot.asked.reason() ||
                         (epoch - slot.asked.epoch()) * 1s >= limits::kReservationLife / 2;
     if (is_due && epoch > slot.asked.epoch()) ask(slot, 2 * std::exchange(slot.peak, 0) + limits::kLeastRequest);

@@ -54,6 +54,7 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
   std::vector<Route> poll();
 
   std::vector<Entry> entries();
+  const LossRate& loss() const { return loss_; }
   Claims& claims() { return claims_; }
   bool is_congested(LinkId link) const { return prices_.is_congested(link); }
 
@@ -93,6 +94,7 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
   std::function<void(const Move&)> on_move_;
   Prices prices_{clock_, table_.topology()};
   Suspects suspects_;
+  LossRate loss_;  // of all our customers
   Claims claims_{clock_};
   Planner planner_{self_.id(), random_, table_, prices_, suspects_};
   std::vector<Destination> destinations_;  // by egress
