@@ -220,7 +220,8 @@ void print(const Explanation& explanation, const std::string& router, const Acco
 Json json_of(const Explanation& explanation, const Accounts& accounts) {
   Json verdicts = Json::array();
   for (const Story& story : explanation.stories) verdicts.push_back(incident::story_json(story));
-  return {{"verdicts", verdicts}, {"crowding", incident::Crowding(accounts).json()},
+  return {{"verdicts", verdicts},
+          {"crowding", incident::Crowding(accounts).json()},
           {"witnesses", accounts.witnesses()},
           {"not_heard", explanation.not_heard},
           {"too_many_faulty", has_too_many_faulty(accounts)}};

@@ -26,8 +26,7 @@ Json rows_of(const Answers& all, const std::string& list) {
 
 Json status_row(const std::string& router, const Json& status) {
   Json row = status;
-  for (const char* list : {"neighbors", "exclusions", "harm", "reservations", "routers", "links", "routes", "tallies", "segments"})
-    row.erase(list);
+  for (const char* list : {"neighbors", "exclusions", "harm", "reservations", "routers", "links", "routes", "tallies", "segments"}) row.erase(list);
   const Json& neighbors = status.at("neighbors");
   row["router"] = router;
   row["mode"] = status.at("drained") == true        ? "drained"
@@ -51,8 +50,8 @@ Tables status(const Answers& all) {
 
 Tables neighbors(const Answers& all) {
   Tables tables{{"neighbors",
-                 {"router", "name", "state", "cost", "rtt_ms", "load", "congested", "failures", "packets_sent", "queue_drops",
-                  "datagrams_repaired", "why"},
+                 {"router", "name", "state", "cost", "rtt_ms", "load", "congested", "failures", "packets_sent",
+                  "queue_drops", "datagrams_repaired", "why"},
                  "No neighbours.",
                  rows_of(all, "neighbors")}};
   Table underlay{"underlay", {"router", "neighbor", "kind", "detail"}};
@@ -72,7 +71,10 @@ Tables routes(const Answers& all) {
 }
 
 Tables reservations(const Answers& all) {
-  return {{"reservations", {"router", "routers", "reason", "customer", "asked_bps", "granted_bps"}, "Nothing is reserved.", rows_of(all, "reservations")}};
+  return {{"reservations",
+           {"router", "routers", "reason", "customer", "asked_bps", "granted_bps"},
+           "Nothing is reserved.",
+           rows_of(all, "reservations")}};
 }
 
 Tables links(const Answers& all) {
@@ -188,7 +190,8 @@ void add_show_commands(CLI::App& app, int& /*status*/) {
        Needs::kFullStatus, segments},
       {"exclusions", "What is convicted, accused, lossy or unstable, and how many routers hold that", "",
        Needs::kBriefStatus, exclusions},
-      {"reservations", "The room that each router keeps on its links, for whom and why", " --router denver", Needs::kBriefStatus, reservations},
+      {"reservations", "The room that each router keeps on its links, for whom and why", " --router denver",
+       Needs::kBriefStatus, reservations},
       {"drops",
        "Packets dropped by the router, datagrams it rejected and the kernel's losses; and whether the router's add up",
        " --router denver", Needs::kBriefStatus, drops},

@@ -131,9 +131,10 @@ void ask_for_everything(Scene& scene, const Route& route, uint32_t slot = 0) {
 // Past the rogue's own queue, with stamps from `from` to `to` ahead of its clock.
 void send_reserved(Scene& scene, const Route& route, int packets, Duration from = 0s, Duration to = 0s) {
   Barrage barrage(scene, route[1]);
+  const wire::RunId run = wire::run_id(scene.dice(), wire::Class::kReserved);
   for (int packet = 0; packet < packets; ++packet) {
     Buffer frame;
-    wire::Stamp::put(frame, route, wire::run_id(1, wire::Class::kReserved), scene.dice.below(wire::kSequences),
+    wire::Stamp::put(frame, route, run, packet,
                      wire::stamp_time(scene.router.mesh_time() + from + (to - from) * packet / packets));
     scene.key_shared_with(route.back()).value().seal(frame, Buffer(kLargeJunk), wire::Sealed::kCopy);
     barrage.add(frame);
@@ -211,7 +212,6 @@ TEST(AnIngressThatSavesUpReservedPackets, FramesNoOne) {
     run.wait(3s);
     run.act([](Scene& scene) { send_reserved(scene, from_here_to_m6(scene), 700, -400ms, 900ms); });
   }
-  for (auto n : {"n0","m1","m2","m3","m4","m5"}) std::cerr << n << run.router(n).counters().ShortDebugString() << run.router(n).status(Router::Detail::kBrief).exclusions_size() << "\n"; //QD
   EXPECT_GT(run.router("m4").status(Router::Detail::kBrief).reservations_size(), 0);
   EXPECT_GT(run.router("m4").counters().packets_received(), 220 * 42 + 3000);
   const Outcome outcome = run.finish();

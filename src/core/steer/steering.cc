@@ -97,7 +97,8 @@ void Steering::set_observe_only(bool observe_only) {
 void Steering::on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes) {
   prices_.on_outcomes(route, outcomes);
   const auto is_lost = [](const tally::Outcome& one) { return one.fate >= tally::Outcome::Fate::kCongestion; };
-  loss_.add(clock_.now(), static_cast<double>(outcomes.size()), static_cast<double>(std::ranges::count_if(outcomes, is_lost)));
+  loss_.add(clock_.now(), static_cast<double>(outcomes.size()),
+            static_cast<double>(std::ranges::count_if(outcomes, is_lost)));
   if (!table_.observe_only()) claims_.on_outcomes(route, outcomes);
   Buckets& buckets = destination(route.back()).buckets;
   std::array<std::pair<float, float>, limits::kMostBuckets> counts{};  // sent, lost
