@@ -26,7 +26,9 @@ Json rows_of(const Answers& all, const std::string& list) {
 
 Json status_row(const std::string& router, const Json& status) {
   Json row = status;
-  for (const char* list : {"neighbors", "exclusions", "harm", "reservations", "routers", "links", "routes", "tallies", "segments"}) row.erase(list);
+  for (const char* list :
+       {"neighbors", "exclusions", "harm", "reservations", "routers", "links", "routes", "tallies", "segments"})
+    row.erase(list);
   const Json& neighbors = status.at("neighbors");
   row["router"] = router;
   row["mode"] = status.at("drained") == true        ? "drained"

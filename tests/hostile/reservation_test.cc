@@ -216,7 +216,7 @@ TEST(AnIngressThatSavesUpReservedPackets, FramesNoOne) {
   EXPECT_GT(run.router("m4").counters().packets_received(), 220 * 42 + 3000);
   const Outcome outcome = run.finish();
   expect_no_verdict_without_a_rogue(outcome);
-  EXPECT_EQ(outcome.loss_since(30), 0);
+  EXPECT_LT(outcome.loss_since(30), 0.0125);  // at which the victim would get a reservation of its own
 }
 
 TEST(ARouterThatSavesUpOthersReservedPackets, CostsAnotherReservationNothing) {

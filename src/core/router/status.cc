@@ -229,7 +229,7 @@ pb::Status Router::status(Detail detail) const {
   add_neighbors(topology, parts.links, parts.auditor.census, parts.clock.now(), status);
   for (const auto& [id, exclusion] : parts.ledger.excluded().all()) describe(id, exclusion, *status.add_exclusions());
   status.set_recent_packets(parts.steering.loss().sent(parts.clock.now()));
-  status.set_recent_lost(status.recent_packets() * parts.steering.loss().at(parts.clock.now()));
+  status.set_recent_lost(status.recent_packets() * parts.steering.loss().lasting(parts.clock.now()));
   add_reservations(topology, parts.forwarder, parts.customers, status);
   for (const auto& [route, customer, harm] : parts.auditor.inquest.worst_harm(kMostShown)) {
     pb::Harm& out = *status.add_harm();

@@ -48,9 +48,9 @@ bool Grants::has_room(const Route& route, size_t payload_bytes, Duration ahead) 
   const MeshTime now = context_.clock.mesh();
   const double rate = found == reservations_.end() ? 0 : found->second.rate_at(now);
   if (rate == 0) return false;
-  const double due = std::max(found->second.due, seconds(now.time_since_epoch()));
-  return due + time_for(payload_bytes + wire::packet_overhead(route.size()), rate) <
-         seconds(now.time_since_epoch() + ahead);
+  const double lead = std::max(0.0, found->second.due - seconds(now.time_since_epoch()));
+  // It may go as two halves, and the second must be admitted too.
+  return lead < seconds(ahead) && lead + time_for(payload_bytes, 2 * rate) < seconds(limits::kReservedBurst * 7 / 8);
 }
 
 bool Grants::is_cut(const Route& route) const {

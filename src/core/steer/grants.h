@@ -43,7 +43,7 @@ class Grants {
   bool admits(const wire::Packet& packet);
   // So many came at once that this one may grow too old in a later queue, through no fault of that router.
   bool is_bunched(const wire::Packet& packet) const;
-  // Whether a packet of that size, stamped now, would put its reservation no further ahead of its rate than this.
+  // Whether a packet of that size would be admitted now, and its reservation is less far ahead of its rate than this.
   bool has_room(const Route& route, size_t payload_bytes, Duration ahead) const;
   // The latest request for that route got less than it asked.
   bool is_cut(const Route& route) const;

@@ -36,7 +36,7 @@ double LossRate::Sums::rate(Duration age, Duration half_life) const {
   return std::min(lost, sent) * kept / (sent * kept + limits::kFewPackets);
 }
 
-double LossRate::sent(Instant now) const { return sent_ * faded(now - added_); }
+double LossRate::sent(Instant now) const { return usual_.sent * faded(now - added_, limits::kLastingTime); }
 
 // Convex, so that several links with a little room are cheaper than one with none.
 double price_of(double load, double shortfall) {

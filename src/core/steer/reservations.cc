@@ -30,6 +30,7 @@ bool Reservations::covers(const Route& route, CustomerId customer, uint32_t flow
   if (claim->route != route) claim->route = route;
   if (claim->reason > slot->reason) std::tie(slot->reason, slot->customer) = std::pair(claim->reason, customer);
   slot->used = context_.clock.now();
+  slot->since_asked += static_cast<double>(bytes);
   slot->bytes += static_cast<double>(bytes + wire::packet_overhead(route.size()));
   return grants_.has_room(route, bytes, lead_of(*claim));
 }
@@ -66,16 +67,25 @@ void Reservations::poll() {
     const double kept = std::exp2(-seconds(elapsed) / seconds(limits::kRecentTime));
     slot.bytes *= kept;
     slot.time *= kept;
-    const bool is_outgrown = 1.25 * slot.peak > static_cast<double>(slot.asked.bytes_per_second());
-    const bool is_due = slot.asked.route().empty() || (is_outgrown && !grants_.is_cut(slot.route)) ||
-                        slot.reason != slot.asked.reason() ||
-                        (epoch - slot.asked.epoch()) * 1s >= limits::kReservationLife / 2;
-    if (is_due && epoch > slot.asked.epoch()) ask(slot, 2 * std::exchange(slot.peak, 0) + limits::kLeastRequest);
+    if (epoch > slot.asked.epoch() && is_due(slot)) ask(slot, 2 * std::exchange(slot.peak, 0) + limits::kLeastRequest);
   }
+}
+
+// A victim asks at once, and anyone renews in time. Any other request must be earned, or on thin links they would
+// outweigh the packets that they are for.
+bool Reservations::is_due(const Slot& slot) const {
+  const pb::Request& last = slot.asked;
+  if (slot.reason != last.reason()) return true;
+  if (!last.route().empty() && (context_.clock.epoch() - last.epoch()) * 1s >= limits::kReservationLife / 2)
+    return true;
+  const bool is_outgrown = 1.25 * slot.peak > static_cast<double>(last.bytes_per_second());
+  if (!is_outgrown || (!last.route().empty() && grants_.is_cut(slot.route))) return false;
+  return slot.reason != pb::Request::LOSING || slot.since_asked >= limits::kBytesPerRequest;
 }
 
 void Reservations::ask(Slot& slot, double bytes_per_second) {
   pb::Request& request = slot.asked;
+  slot.since_asked = 0;
   request.clear_route();
   for (const RouterId router : slot.route) request.add_route(number(router));
   request.set_slot(&slot - slots_.data());

@@ -31,11 +31,13 @@ class Reservations {
     Instant used{};
     double bytes = 0;  // of claimed packets, and the time in which they came: both fade
     double time = 0;
-    double peak = 0;  // bytes a second, since the last request
+    double since_asked = 0;  // bytes
+    double peak = 0;         // bytes a second, since the last request
     pb::Request asked{};
   };
 
   Slot* slot_for(const Route& route, const Claim& claim);
+  bool is_due(const Slot& slot) const;
   void ask(Slot& slot, double bytes_per_second);
 
   tally::Context& context_;
