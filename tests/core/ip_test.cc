@@ -80,5 +80,19 @@ TEST(AnOversizePacket, ThatMustNotBeCutIsAnsweredWithTheMtu) {
   EXPECT_TRUE(too_big_answer(answer, 100).empty());
 }
 
+TEST(Ip, ACongestionMarkKeepsTheDscpAndTheChecksumRight) {
+  Buffer ipv4{0x45, 46 << 2 | 2, 0, 20, 0, 0, 0, 0, 64, 17, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2};
+  Buffer ipv6(40);
+  ipv6[0] = 0x6b;
+  ipv6[1] = 0xa0;
+  for (Buffer* packet : {&ipv4, &ipv6}) {
+    EXPECT_TRUE(IpHeader::parse(*packet).value().is_ecn_capable());
+    mark_congested(*packet);
+    EXPECT_EQ(IpHeader::parse(*packet).value().traffic_class, 46 << 2 | 3);
+    EXPECT_TRUE(IpHeader::parse(*packet).value().is_expedited());
+  }
+  EXPECT_EQ(internet_checksum(ipv4), 0);
+}
+
 }  // namespace
 }  // namespace tallymesh::wire

@@ -54,6 +54,17 @@ uint64_t lost_since(const Outcome& outcome, double second, const std::set<std::s
   return lost;
 }
 
+// The routers beyond an attacker hear only what it lets through, so these are the ones on the victim's side.
+void expect_excluded_in_time(const Outcome& outcome) {
+  for (const std::string router : {"m0", "m1", "n0", "n1", "n2"}) {
+    const auto is_it = [&](const scenario::EventRow& row) {
+      return row.event.event() == "excluded" && std::ranges::count(row.event.routers(), "m2") > 0 &&
+             row.t <= outcome.records().run.started_at + seconds(kAttackTime) + 30;
+    };
+    EXPECT_TRUE(std::ranges::any_of(outcome.records().events.at(router), is_it)) << router;
+  }
+}
+
 struct Dropper {
   std::string name;
   std::string keys;
@@ -76,7 +87,7 @@ TEST_P(AnExcuseOfCongestion, LastsOnlySecondsIfReservedPacketsAreSpared) {
 TEST_P(AnExcuseOfCongestion, EndsInExclusionIfTheyAreNot) {
   const Outcome run(sim::Simulation(only_way(drop(GetParam().keys), GetParam().more_streams)).finish());
   EXPECT_TRUE(run.keeps_the_promises());
-  EXPECT_LE(run.time_to_exclude(), 30);
+  expect_excluded_in_time(run);
 }
 
 INSTANTIATE_TEST_SUITE_P(From, AnExcuseOfCongestion,
@@ -154,7 +165,7 @@ TEST(ADropperThatWithholdsRequests, IsExcluded) {
   run.on_control_in = [](const pb::Control& message) { return !message.has_request(); };
   const Outcome outcome = run.finish();
   expect_no_verdict_without_a_rogue(outcome);
-  EXPECT_LE(outcome.time_to_exclude(), 30);
+  expect_excluded_in_time(outcome);
 }
 
 TEST(ADropperThatCitesRivalsWhichDoNotExist, IsNotBelieved) {
