@@ -71,6 +71,7 @@ inline constexpr Duration kBearableLag = 45ms;  // longer turns are cheaper for 
 inline constexpr Duration kSheddingTime = 1s;   // from everything to nothing, or back: many polls, so that it is steady
 inline constexpr Duration kLongestLag = 200ms;  // that counts toward it. So two pauses cost nothing, however long,
 inline constexpr double kLagInHand = 1.5;       // if a router at ease has this much of what it needs
+inline constexpr double kLeastShare = 0.05;     // that it never sheds: the lag may be of others' making
 inline constexpr Duration kNoticeablePause = 100ms;  // five poll periods: no batch explains it
 inline constexpr Duration kLagMemory = 2s;           // until what waited has been answered, or has expired
 

@@ -215,7 +215,10 @@ void Forwarder::poll() {
   filter_.poll();
   reservations_.poll();
   grants_.poll();
-  for (const Route& route : steering_.poll()) originate(route, {}, {.is_copy = true});
+  // What a shortage of CPU loses, a longer route would lose too, and each new route costs more of it.
+  if (!context_.links.strain().is_lagging()) {
+    for (const Route& route : steering_.poll()) originate(route, {}, {.is_copy = true});
+  }
   auditor_.egress.poll();
   if (context_.summaries_only) return;
   for (const auto& [route, sender] : auditor_.ingress.poll()) originate(route, {}, sender);

@@ -17,8 +17,8 @@ class Strain {
   // Once for each poll, when all input has been read.
   void on_poll(uint64_t packets_offered);
 
-  // How much of its customers' traffic it can take on, from 0 to 1.
-  double share() const { return std::min(share_, 1.0); }
+  // How much of its customers' traffic it can take on, up to 1.
+  double share() const { return std::clamp(share_, limits::kLeastShare, 1.0); }
   // What is read now may have waited in the socket.
   bool is_input_stale() const { return clock_.now() - polled_ > limits::kNoticeablePause; }
 
