@@ -101,9 +101,9 @@ void Examiner::plan(RouterId egress, Examination& examination) {
     Suspect& suspect = entry.second;  // Clang 14 cannot capture a structured binding
     const size_t spent = std::erase_if(suspect.routes, [&](const Route& route) {
       return suspect.copies_left == 0 || !routing::is_up(context_.topology, route) ||
-             common.of(route) >= routing::kLossy;
+             common.of(route) >= routing::kUnstable;
     });
-    if (router == context_.self.id() || suspect.copies_left == 0 || common.of(router) >= routing::kLossy) continue;
+    if (router == context_.self.id() || suspect.copies_left == 0 || common.of(router) >= routing::kUnstable) continue;
     if (spent > 0 || context_.clock.now() >= suspect.next_search) add_routes(egress, examination, router, suspect);
   }
   const auto has_routes = [](const auto& suspect) { return !suspect.second.routes.empty(); };
@@ -141,7 +141,7 @@ Route Examiner::join(RouterId from, RouterId through, RouterId to, routing::Avoi
   const Route rest = route.empty() ? Route() : table_.search(through, to, avoid);
   if (rest.empty() || route.size() + rest.size() - 1 > wire::kMaxRoute) return {};
   route.insert(route.end(), rest.begin() + 1, rest.end());
-  return table_.common().of(route) < routing::kLossy ? route : Route();
+  return table_.common().of(route) < routing::kUnstable ? route : Route();
 }
 
 }  // namespace tallymesh::audit
