@@ -99,15 +99,21 @@ def test_declarations_and_summaries_show_their_segments():
 
 
 def test_a_stamp_shows_its_route_and_number(capture):
-    rows = dissect(capture, "tallymesh.sender == 0 && len(tallymesh.payload) == 400", "tallymesh.route", "tallymesh.sequence")
-    assert {tuple(route[:4]) for route, _ in rows} == {("0", "1", "2", "3")}
-    assert len({number for _, sequences in rows for number in sequences}) > 900
+    fields = ("tallymesh.route", "tallymesh.run", "tallymesh.sequence")
+    rows = dissect(capture, "tallymesh.sender == 0 && len(tallymesh.payload) == 400", *fields)
+    assert {tuple(route[:4]) for route, _, _ in rows} == {("0", "1", "2", "3")}
+    assert len({stamp for _, runs, sequences in rows for stamp in zip(runs, sequences)}) > 900
 
 
 def test_loss_notes_name_packets_that_never_left_the_full_router(capture):
-    missing = numbers_in(dissect(capture, "tallymesh.sender == 3 && tallymesh.missing", "tallymesh.missing"))
-    noted = numbers_in(dissect(capture, "tallymesh.sender == 1 && tallymesh.dropped", "tallymesh.dropped"))
-    passed = numbers_in(dissect(capture, "tallymesh.sender == 1 && tallymesh.sequence", "tallymesh.sequence"))
+    # Once the stream has a reservation, a second run uses the same numbers.
+    second_run = min((int(number) for ((number,),) in dissect(capture, "tallymesh.run >= 0x40000000")), default=10**9)
+
+    def numbers(sender, field):
+        condition = f"frame.number < {second_run} && tallymesh.sender == {sender} && tallymesh.{field}"
+        return numbers_in(dissect(capture, condition, f"tallymesh.{field}"))
+
+    missing, noted, passed = numbers(3, "missing"), numbers(1, "dropped"), numbers(1, "sequence")
     assert noted and noted <= missing and not noted & passed
 
 
