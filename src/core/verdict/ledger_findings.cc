@@ -57,7 +57,6 @@ void Ledger::conclude(const Route& part, std::vector<const Record*> grounds) {
     *finding.mutable_finding()->add_accusations() = ground->message.accusation();
     finding.set_epoch(std::max(finding.epoch(), ground->epoch));
   }
-  if (finding.ByteSizeLong() > limits::kLargestMessage / 2) return;  // no link would carry it
   // A link or segment must be given the way round that one of the accusations has it.
   for (const Route& routers : {part, reversed(part)}) {
     finding.mutable_finding()->clear_routers();
