@@ -42,7 +42,8 @@ std::optional<Reject> Ledger::submit(Record record, RouterId from) {
     record.message.set_epoch(record.epoch);
     from = self_.id();  // so that the sender, which may hold the later epoch, is told too
   }
-  if (record.message.ByteSizeLong() > limits::kLargestMessage - limits::kLargestCertificate) return Reject::kOutOfWindow;  // no link would carry it
+  if (record.message.ByteSizeLong() > limits::kLargestMessage - limits::kLargestCertificate)
+    return Reject::kOutOfWindow;  // no link would carry it
   if (!changes_anything(record)) return Reject::kRepeated;
   if (!record.is_true(self_.operator_key, f())) return Reject::kBadSignature;
   pending_.push_back({++last_ticket_, std::move(record), from});

@@ -1,0 +1,78 @@
+# Slots, findings, and a flooder that the mesh does not multiply
+
+**Problem.** Three things were wrong with the first ledger. Every router stored and relayed each `clean` record of a flooder, so
+one router took control traffic on Harrowgate from 0.4% to 36% and stopped all sealing. Convictions were worked out anew from
+all accusations, and lapsed when one attacker more than `f` appeared. And verdicts could name only links, while summaries need segments.
+
+## What bounds one author
+
+The design says that a slot takes one version for each half minute. That cannot be enforced from the records alone.
+
+| idea | why not |
+|---|---|
+| the version is the half minute; two for one are a conflict | An author can sign one version for every half minute since 1970, in rising order. Each outranks the last, and a correct author could have made them all. Old versions must be accepted, since partitions heal |
+| declarations expire unless renewed, as in OSPF | It makes that chain short. But a verdict would then lapse during a long partition, which promise 4 forbids |
+| the first `k` routers countersign a timely declaration | It is exact, and nothing could come late. But a verdict would need a path of `k` willing routers, which a star or a small partition lacks |
+| take late declarations only in the first seconds of each half minute | Any threshold in time can be hit so that one router is just in time and the next just late. Then they differ for 30 epochs, not one |
+| **the latest epoch wins, then the hash; each router relays one author at 32 in 30 s** | Chosen. The half minute is the author's discipline, which keeps a correct one inside that rate. There is no antedating, since the epoch is the version |
+
+These were weighed on paper; only the last was built. Its weak point is that a router which holds records back differs from
+those beyond it. [The protocol](../docs/protocol.md#flooding) says when that can show.
+
+## What the flood cost, step by step
+
+`flood.yaml` in the simulator at 300 packets/s a router, where nearly all control is independent of the data. The last column
+is the flood's bytes over the data of the full rate, 131 GB.
+
+| | control | of which the flooder sent | the flood's share |
+|---|---|---|---|
+| no flooder | 385 MB | | |
+| slots, the relay rate, and one answer to each request (b784653) | 6,593 MB | 4,054 MB | 4.7% |
+| and a flooder is shut out, declarations go without their keys, and not to neighbours that sent them (dc963e8) | 955 MB | 65 MB | 0.43% |
+
+We had guessed that relaying was the whole cost. After it was bounded, two thirds of the bytes were the flooder's own, and much of
+the rest was the mesh advertising the flooder's 75 links, which failed each time that its unread messages overran a stream. Reading
+it slowly helps neither. A neighbour that sends forged messages inside an authenticated session is provably faulty, so its link is now
+closed for a minute, as BGP would. Only flooded messages count: what is passed along a route may be another router's fault.
+
+What remained was mostly the defence: 75 neighbours each flooded a complaint. Now only the first 2`f` + 1 do.
+
+RESULTS
+
+## Late declarations
+
+A late record makes routers skip epochs, and slots are an endless supply. So the exception for records that make no difference had to stay, and it
+was wrong twice on the way.
+
+- We first tested whether the set is the same if the author says nothing, or calls all its links lossy, taking links for the
+  strongest thing that it can say. They are not: its segment `a b x` counts toward naming `x`, and its link `a b` does not. Now the
+  worst case is that it speaks against every router. [The model](../model/late_verdicts.pml) fails without that (`NO_WORST_CASE`).
+- Neighbours complained only of what was late for them. An author that is 50 ms early for its neighbours is late for everyone else,
+  once a second, within its rate. Now less than a second to spare is a lapse.
+
+## Convictions that last
+
+| idea | why not |
+|---|---|
+| each router remembers what it once concluded | A router with an empty disk, or another order of arrival, concludes something else |
+| convict if any subset of the accusations does | It is monotonic, but the search is over every set of `f` - 1 routers |
+| go through the accusations in the order of their epochs | Nobody signs those epochs, so an attacker can change the order afterwards |
+| **store and flood the accusations that convict, as a record** | Chosen. It costs one more fsync before a conviction. The search runs once for each new accusation, and may give up without splitting an epoch |
+
+A witness's pardon was the other way to lapse. Letting findings outlive their witnesses' keys would let dead keys, which no longer
+count among the `f`, convict anyone for ever. So the operator says in the pardon which convictions stand, and `tally pardon` fills that in.
+
+Once something is blamed, accusations that hold it are refused. That matters with segments: a hub that alters packets is accused in
+every segment through it within one interval. A liar that spoils only segments through one neighbour is never convicted, so the
+same rule accuses their common link after `f` + 1 of them, which ends that flood too.
+
+## When the slots are full
+
+Merging segments into their common first link is the obvious way, and frames the author: a liar three hops away spoils segments
+through each of the author's neighbours, until its sound links are all lossy. So a merger keeps the far router and forgets those between.
+
+## Size
+
+`verdict` was to stay at 1,230 lines. It has 1,800, of which 100 are summaries. Antedating and the registers went. Spent epochs
+stayed, as they guard against clocks that step back, which slots do not change. So did distrust: without it a late author with one
+accomplice among few neighbours stops all sealing.
