@@ -15,7 +15,7 @@ size_t Ledger::load(const std::map<std::string, std::string>& stored) {
     if (key == kPulseKey) continue;
     pb::Record message;
     auto record = wire::parse(message, as_bytes(value)) ? Record::read(message) : std::nullopt;
-    if (record && record->key == key && record->is_true(self_.operator_key, f())) {
+    if (record && record->key == key && record->is_true(self_.operator_key, f(), certificates())) {
       records_.emplace(key, std::move(*record));
     } else {
       damaged += !key.starts_with("link/");  // the first version's verdicts without blame are simply dropped
@@ -45,14 +45,10 @@ std::optional<Reject> Ledger::submit(Record record, RouterId from) {
   if (record.message.ByteSizeLong() > limits::kLargestMessage - limits::kLargestCertificate)
     return Reject::kOutOfWindow;  // no link would carry it
   if (!changes_anything(record)) return Reject::kRepeated;
-  if (!record.is_true(self_.operator_key, f())) return Reject::kBadSignature;
+  if (!record.is_true(self_.operator_key, f(), certificates())) return Reject::kBadSignature;
   pending_.push_back({++last_ticket_, std::move(record), from});
   listener_.store(last_ticket_, pending_.back().record.key, pending_.back().record.message.SerializeAsString());
   return std::nullopt;
-}
-
-bool Ledger::complete(pb::Record& message) const {
-  return set_certificates(message, [&](RouterId router) { return listener_.certificate_of(router); });
 }
 
 // A record is refused only if it could change no epoch that is still open. So the order of arrival never matters, and

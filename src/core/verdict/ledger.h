@@ -38,7 +38,7 @@ class Ledger {
   std::optional<Reject> submit(const pb::Record& message, RouterId from);
   std::optional<Reject> submit(Record record, RouterId from);
   // Attaches the certificates that this router knows. False if it lacks one.
-  bool complete(pb::Record& message) const;
+  bool complete(pb::Record& message) const { return set_certificates(message, certificates()); }
   // Of the records that are waiting for the disk to confirm this ticket, or an earlier one.
   std::vector<std::string> ids_written_by(uint64_t ticket) const;
   void on_stored(uint64_t ticket);
@@ -83,6 +83,9 @@ class Ledger {
   // Epochs before this are closed everywhere.
   Epoch oldest_open() const { return clock_.epoch() - std::min(clock_.epoch(), limits::kDelta + 1); }
   size_t f() const { return self_.certificate.max_compromised; }
+  CertificateOf certificates() const {
+    return [this](RouterId router) { return listener_.certificate_of(router); };
+  }
   void draw_conclusions();
   void conclude(const Route& part, std::vector<const Record*> grounds);
   std::vector<Declaration> slots() const;

@@ -180,12 +180,6 @@ bool is_signed_as(const pb::Signed& envelope, const pb::Signed& certificate) {
   return signer && wire::is_signed_by(envelope, *Message::descriptor(), signer->key);
 }
 
-bool are_certified(const Envelopes& certificates, const crypto::PublicKey& operator_key) {
-  return std::ranges::all_of(certificates, [&](const pb::Signed& certificate) {
-    return wire::is_signed_by(certificate, *pb::Certificate::descriptor(), operator_key);
-  });
-}
-
 bool is_signed(const pb::Accusation& accusation) {
   const Envelopes& certificates = accusation.certificates();
   if (accusation.summaries().empty())
@@ -210,15 +204,23 @@ std::optional<Record> Record::read(const pb::Record& message) {
   return sound ? std::optional(std::move(record)) : std::nullopt;
 }
 
-bool Record::is_true(const crypto::PublicKey& operator_key, size_t f) const {
+bool Record::is_true(const crypto::PublicKey& operator_key, size_t f, const CertificateOf& known) const {
+  const auto is_certified = [&](const pb::Signed& envelope) {
+    const auto is_known = [&](const Party& one) {
+      const wire::Certificate* own = known(one.id);
+      return own && own->envelope.signature() == envelope.signature() && own->envelope.body() == envelope.body();
+    };
+    return std::ranges::any_of(parties, is_known) ||
+           wire::is_signed_by(envelope, *pb::Certificate::descriptor(), operator_key);
+  };
   if (kind == Kind::kPardon) return wire::open<pb::Pardon>(message.pardon(), operator_key).has_value();
   if (kind == Kind::kAccusation) {
-    return is_signed(message.accusation()) && are_certified(message.accusation().certificates(), operator_key);
+    return is_signed(message.accusation()) && std::ranges::all_of(message.accusation().certificates(), is_certified);
   }
   if (kind == Kind::kDeclaration) {
     const pb::Record::Declared& declared = message.declared();
     return is_signed_as<pb::Declaration>(declared.declaration(), declared.certificates(0)) &&
-           are_certified(declared.certificates(), operator_key);
+           std::ranges::all_of(declared.certificates(), is_certified);
   }
   // Evidence against a router's old key must not convict its new one.
   const auto has_other_key = [&](const Party& one) {
@@ -227,7 +229,7 @@ bool Record::is_true(const crypto::PublicKey& operator_key, size_t f) const {
   };
   Segments segments;
   for (const Record& ground : grounds) {
-    if (std::ranges::any_of(ground.parties, has_other_key) || !ground.is_true(operator_key, f)) return false;
+    if (std::ranges::any_of(ground.parties, has_other_key) || !ground.is_true(operator_key, f, known)) return false;
     segments.push_back(route_of(ground.parties));
   }
   return is_named(route_of(parties), segments, f);
@@ -261,7 +263,7 @@ std::string exclusion_id(std::string_view verdict, std::vector<Party> parties) {
   return id;
 }
 
-bool set_certificates(pb::Record& record, const std::function<const wire::Certificate*(RouterId)>& find) {
+bool set_certificates(pb::Record& record, const CertificateOf& find) {
   bool has_all = true;
   size_t bytes = 0;
   const auto fill = [&](const Route& routers, Envelopes& certificates) {

@@ -12,6 +12,9 @@ enum class Verdict : uint8_t { kUnstable, kLossy, kAccused, kConvicted };
 std::string_view name_of(Verdict verdict);
 constexpr bool is_blame(Verdict verdict) { return verdict >= Verdict::kAccused; }
 
+// Null for a router that is not known.
+using CertificateOf = std::function<const wire::Certificate*(RouterId)>;
+
 struct Record {
   enum class Kind : uint8_t { kAccusation, kFinding, kDeclaration, kPardon };
   struct Party {
@@ -33,8 +36,9 @@ struct Record {
 
   // Empty unless it is well formed, and its accusations would prove what they claim, were their signatures good.
   static std::optional<Record> read(const pb::Record& message);
-  // Checks every signature, and that a finding follows if at most `f` routers are faulty.
-  bool is_true(const crypto::PublicKey& operator_key, size_t f) const;
+  // Checks every signature but those of certificates that are `known`, and that a finding follows if at most `f`
+  // routers are faulty.
+  bool is_true(const crypto::PublicKey& operator_key, size_t f, const CertificateOf& known) const;
 
   bool blames() const { return verdict && is_blame(*verdict); }
   // kAnyRouter unless it is a declaration.
@@ -52,6 +56,6 @@ std::string exclusion_id(std::string_view verdict, std::vector<Record::Party> pa
 
 // Certificates are most of a record's bytes, and nearly every router has them already. This puts in their place what
 // `find` returns, or nothing for null. False if any was null.
-bool set_certificates(pb::Record& record, const std::function<const wire::Certificate*(RouterId)>& find);
+bool set_certificates(pb::Record& record, const CertificateOf& find);
 
 }  // namespace tallymesh::verdict
