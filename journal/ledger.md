@@ -37,7 +37,8 @@ closed for a minute, as BGP would. Only flooded messages count: what is passed a
 
 What remained was mostly the defence: 75 neighbours each flooded a complaint. Now only the first 2`f` + 1 do.
 
-RESULTS
+At the full rate the simulator then holds every limit: control is 0.93% of the data at dc963e8, and 0.77% at 1fe2247, whose
+flooder also fills all its slots with segments.
 
 ## Late declarations
 
