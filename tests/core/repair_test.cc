@@ -65,6 +65,25 @@ TEST(Repair, AWireThatLosesOnePacketInTwentyLosesNothing) {
   EXPECT_TRUE(wire.given_up.empty());
 }
 
+TEST(Repair, IsNotRepeatedWhileTheLastTryMayStillWaitInAQueue) {
+  const auto tries_in_half_a_second = [](Duration least_round_trip) {
+    BufferPool pool;
+    Outbox outbox(pool);
+    Instant now{1h};
+    for (int sample = 0; sample < 50; ++sample) {
+      outbox.add(now, Parcel{pool.take()});
+      outbox.on_receipt(now += sample == 0 ? least_round_trip : 100ms, {.next = outbox.next()});
+    }
+    outbox.add(now, Parcel{pool.take()});
+    int tries = 0;
+    for (const Instant end = now + 500ms; now < end; now += 1ms)
+      outbox.repair(now, [&](uint64_t, Parcel&) { ++tries; });
+    return tries;
+  };
+  EXPECT_GT(tries_in_half_a_second(100ms), 10);
+  EXPECT_LE(tries_in_half_a_second(1ms), 4);
+}
+
 // Were this false, two correct neighbours could contradict each other.
 TEST(Repair, WhateverTheLossAParcelIsTakenAtMostOnceAndOtherwiseGivenUp) {
   size_t given_up = 0;

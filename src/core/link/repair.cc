@@ -53,9 +53,10 @@ void Outbox::repair(Instant now, const Transmit& transmit) {
   }
 }
 
-// Twice by the round trip, then in quick succession: losses come in bursts, which only many tries outlast.
+// Twice by the round trip, then in quick succession: losses come in bursts, which only many tries outlast. But never
+// while the last try may still wait in a queue on the way: that queue's overflow may be the loss.
 Duration Outbox::patience(const Flight& flight, bool reported_missing) const {
-  if (flight.tries > 2) return std::max<Duration>(round_trip_ / 8, 5ms);
+  if (flight.tries > 2) return std::max<Duration>({round_trip_ / 8, 5ms, round_trip_ - least_round_trip_});
   const Duration usual = round_trip_ + 3 * variation_ + 5ms;
   return flight.tries == 1 && !reported_missing ? usual + limits::kReceiptDelay + 20ms : usual;
 }
@@ -80,6 +81,7 @@ void Outbox::measure(Duration sample) {
     round_trip_ = sample;
     variation_ = sample / 4;
   }
+  least_round_trip_ = std::min(least_round_trip_, sample);
   variation_ += (std::chrono::abs(sample - round_trip_) - variation_) / 4;
   round_trip_ += (sample - round_trip_) / 8;
 }

@@ -65,6 +65,7 @@ class Outbox {
   size_t bytes_ = 0;
   bool measured_ = false;
   Duration round_trip_ = 100ms;
+  Duration least_round_trip_ = limits::kLate;
   Duration variation_ = 25ms;
 };
 
