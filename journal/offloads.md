@@ -52,14 +52,16 @@ Someone has to drop a packet, and the question is who may.
 The others were only argued. One sign is that the TUN device has not been emptied for 50 ms. The other is the time that a sampled datagram waits
 before the driver takes it, which tells the links apart although they share a socket. A packet that allows ECN is marked instead.
 
-| median ping beside one CUBIC flow, ms | before | now |
+| median ping beside one CUBIC flow, ms | bb59a2c | now |
 |---|---|---|
-| the processor is the limit (a loaded machine before, a quiet one now) | 7.1, or 26 without offloads | 3.9, or 5.2 |
-| every link is 100 Mbit/s with a queue of 100 ms | 81 for the kernel's own forwarding | 4.1 |
-| only a link in the middle is | | **95** |
+| the processor is the limit | 26 | 3.8 |
+| every link is 100 Mbit/s with a queue of 100 ms | 77 | 4.3 |
+| only a link in the middle is | 77 | **110** |
 
 The last row is a miss, and follows from the rule that no excuse is free. The router before that link raises an alarm, with the rate
-to certify. Sixteen flows are held less well than one: a median of 8 to 10 ms, and on the slow links a 95th percentile of 59.
+to certify. It is worse than before because links now keep order, so TCP no longer takes repairs for loss and goes on pushing. At first it was
+174 ms, at 65 Mbit/s, with as many repairs as packets: after the third try a datagram was repeated eight times a round trip, into the queue that had dropped it. Now a
+repeat waits as long as the queue seems to be, which halved the repairs and gives 83 Mbit/s (bb59a2c: 88). Sixteen flows are held less well than one: a median of 8 to 10 ms, and on the slow links a 95th percentile of 59.
 
 ## Naming a bad underlay
 
