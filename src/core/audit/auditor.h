@@ -1,4 +1,5 @@
-// The parts of the audit, joined. A packet meets the first four; the rest wake only when a tally does not balance.
+// The parts of the audit, joined. A packet meets those from tally/; the tracer and what follows it wake only when a
+// tally does not balance.
 #pragma once
 
 #include "audit/exchange.h"

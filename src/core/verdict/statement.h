@@ -1,4 +1,5 @@
-// The only two ways in which blame arises. Neither looks at a clock, a rate or a silence.
+// The two ways in which blame arises from a trace; summary.h has the only other. Neither looks at a clock, a rate or a
+// silence.
 #pragma once
 
 #include "wire/certificate.h"
