@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "fuzz.h"
 #include "mesh.h"
 #include "wire/signed.h"
@@ -30,7 +31,8 @@ enum class Move : uint8_t {
   kResetLink,
   kSpoilDatagram,  // as an outsider, without a key
   kSpoilDisk,      // of a correct router, which then restarts
-  kMaxValue = kSpoilDisk
+  kSummarise,
+  kMaxValue = kSummarise
 };
 
 class Puppet : public Stage {
@@ -131,7 +133,17 @@ class Puppet : public Stage {
     if (move == Move::kCallLossy) *control.mutable_record() = lossy(insider);
     if (move == Move::kAccuse) *control.mutable_record() = accusation(insider);
     if (move == Move::kTrace) *control.mutable_trace() = trace(insider, control.trace());
+    if (move == Move::kSummarise) *control.mutable_exchange()->mutable_summary() = summary(insider);
     return merged(control);
+  }
+
+  pb::Signed summary(Insider& insider) {
+    pb::Summary says;
+    for (const RouterId router : {kHostile, kB, kC}) says.add_route(number(router)), says.add_generations(1);
+    says.set_first(insider.mesh_time().time_since_epoch() / limits::kSummaryInterval -
+                   script_.ConsumeIntegral<uint8_t>());
+    says.set_intervals(script_.ConsumeIntegral<uint8_t>());
+    return sign(says);
   }
 
   pb::Signed advertisement() {

@@ -141,19 +141,22 @@ TEST(AnIngressThatInventsRoutes, FillsNoTableBlamesNobodyAndHidesNoBusySegment) 
 }
 
 TEST(ARouterThatReplaysOpenings, DrawsOneAnswerAndCrowdsOutNobody) {
-  RogueRun run("n1", {.duration_s = 45, .background_pps = 300});
-  std::vector<pb::Control> kept;
+  RogueRun run("n1", {.duration_s = 55, .background_pps = 300});
+  std::optional<pb::Control> kept;
   run.on_control_out = [&](pb::Control& message) {
-    if (message.has_exchange() && kept.size() < 50) kept.push_back(message);
+    const auto says = wire::peek<pb::Summary>(message.exchange().summary()).value();
+    if (says.route_size() > 0 && says.after().empty() && says.route(0) == number(id("n1")) &&
+        says.route(1) == number(id("m2")))
+      kept = message;
   };
+  run.wait(30s);
+  ASSERT_TRUE(kept);
   run.on_poll = [&](Scene& scene) {
-    for (const pb::Control& message : kept) {
-      const auto route = wire::peek<pb::Summary>(message.exchange().summary()).value().route();
-      scene.send(wire::router_id(*std::next(std::ranges::find(route, number(id("n1"))))), message);
-    }
+    for (int copy = 0; copy < 30; ++copy) scene.send(id("m2"), *kept);
   };
-  run.wait(40s);
-  EXPECT_GT(run.rejects("m2", "over_budget") + run.rejects("m1", "over_budget"), 0);
+  run.wait(10s);
+  run.on_poll = nullptr;
+  EXPECT_GT(run.rejects("m2", "over_budget"), 0);
   for (const char* name : {"m0", "m3", "s1", "s2"}) EXPECT_LT(run.router(name).counters().summaries(), 200) << name;
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
