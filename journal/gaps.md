@@ -50,6 +50,9 @@ egress's packets, further apart than one crash explains, is a suspect.
 Our first measure of delay let a run's quickest age grow by 1 ms a second, and called any age over 0.5 s slow. No test failed. But in 60 random runs
 without attackers it moved traffic 223 times, nearly all where clocks began 200 ms off and were being slewed together. It now allows for slewing, and moves it 23 times, in three runs with lossy, jittery or slow wires.
 
+Copies went through the suspects once anything on a route was excluded, with blame or without. In `calm-after-storm.yaml`, which has no attacker, false `lossy`
+verdicts from another fault set them off everywhere, and copies came to 54 to 98% of the data. Now only blame does: in the same runs they came to 6 or 7%.
+
 ## What remains
 
 - Delay is noticed only from 150 ms, and from 310 ms on a link that says it is busy. A route that is slow from its first packet has nothing to be compared

@@ -87,8 +87,8 @@ void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
 void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, std::string_view why) {
   if (context_.links.strain().is_lagging() && !known.saw_malice) return;
   const Instant now = context_.clock.now();
-  // A mere excuse may be a fault's. Copies along the route itself settle that, before any are spent on suspects.
-  const bool is_proven = hop && context_.is_excluded(route);
+  // Only a liar is worth copies through the suspects. Loss without blame may be congestion's, which they would add to.
+  const bool is_proven = hop && context_.ledger.excluded().bars(route);
   const bool is_news = hop && (hop != known.located || is_proven != known.is_proven);
   if (known.victims.empty() || (now < known.next_reaction && !is_news)) return;
   known.is_confirmed = true;

@@ -41,11 +41,6 @@ struct Context {
     if (any_hop(route, is_bad)) return Drop::kBadRoute;
     return ledger.excluded().bars(route) ? std::optional(Drop::kBarred) : std::nullopt;
   }
-
-  // Whether anything is held against a link or a router of the route, so that its losses are no news.
-  bool is_excluded(std::span<const RouterId> route) const {
-    return any_hop(route, [&](RouterId a, RouterId b) { return ledger.excluded().touches(a, b); });
-  }
 };
 
 }  // namespace tallymesh::tally
