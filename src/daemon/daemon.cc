@@ -158,7 +158,10 @@ Instant Daemon::Loop::turn() {
   flush();
   if (underlay_) underlay_->poll(now_, [this] { return router_->status(Router::Detail::kBrief); });
   save_new_evidence();
-  return socket_empty && tun_empty ? wanted : now_;
+  if (!socket_empty || !tun_empty) return now_;
+  // With a TCP flow's whole window in a queue, nothing else would wake us.
+  const bool hurries = config_.batch == 0us && router_->has_backlog();
+  return hurries ? std::min(wanted, now_ + 1ms) : wanted;
 }
 
 // The clock is read before the socket, so the router has seen all that arrived before now_, however long the

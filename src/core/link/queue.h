@@ -27,6 +27,7 @@ class Queue {
 
   // Between two batches it drains a little, however much is being turned away.
   bool is_full() const { return !lines_.empty() && backlog() >= 0.75 * bytes_in(limits::kQueueTime); }
+  bool has_backlog() const { return !lines_.empty() || !reserved_.empty(); }
   // What was charged has used up the link for a whole queue's time to come.
   bool is_overdrawn() const { return credit_ < -bytes_in(limits::kQueueTime); }
   // All that the link was lately asked to carry, over its capacity. 0 if it has none.

@@ -55,6 +55,7 @@ class Session {
   // For a Stage, since a compromised router need not keep to its capacity.
   bool send_unshaped(Bytes frames);
   bool is_full() const { return queue_.is_full(); }
+  bool has_backlog() const { return queue_.has_backlog(); }
   double load() const { return queue_.load(); }
   // Whether a frame that begins with these bytes is queued, or waiting for its receipt.
   // That takes a look at each of them, which is added to `searched` so that someone can be made to pay.

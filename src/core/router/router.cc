@@ -60,6 +60,11 @@ std::string Router::reconfigure(const RouterConfig& config) {
   return {};
 }
 
+bool Router::has_backlog() const {
+  return std::ranges::any_of(parts_->links.all(),
+                             [](const auto& link) { return link->session() && link->session()->has_backlog(); });
+}
+
 uint64_t Router::path_searches() const { return parts_->counters.path_searches; }
 
 Route Router::route_of(Bytes packet) const { return parts_->forwarder.route_of(packet); }
