@@ -25,6 +25,8 @@ the time of its decision; [the README](../README.md#results) has the latest. The
 | carrying traffic | |
 |---|---|
 | [full-links.md](full-links.md) | Who goes first on a full link, spreading a flow over several routes, and what a stream is owed |
+| [queue.md](queue.md) | What capacity counts, CoDel and ECN, and why ongoing flows lost their weight |
+| [reservations.md](reservations.md) | The last free excuse, and grants that nobody signs |
 | [starving-flows.md](starving-flows.md) | Seven mistakes that starved flows, which packet a queue drops, and trunk reservation |
 | [congestion.md](congestion.md) | Displaced traffic, fair queues, and control bytes under loss |
 | [links.md](links.md) | Liveness and flooding on 9,000 links |
