@@ -46,6 +46,11 @@ class Inquest final : public tally::IngressTallies::Listener {
   std::vector<std::tuple<Route, CustomerId, Harm>> worst_harm(size_t most) const;
 
  private:
+  struct Failure {
+    Instant when;
+    std::array<RouterId, 2> ends;
+  };
+
   struct Case {
     std::map<CustomerId, Harm> victims;
     bool is_confirmed = false;      // until then it may be nothing: a queue's drop that had no note
@@ -70,7 +75,7 @@ class Inquest final : public tally::IngressTallies::Listener {
   Examiner& examiner_;
   std::map<Route, Case> cases_;
   // When a link of a transit router first failed under the packets for an egress: by egress and router.
-  std::map<std::pair<RouterId, RouterId>, Instant> failures_;
+  std::map<std::pair<RouterId, RouterId>, Failure> failures_;
   std::map<Route, Instant> surplus_asked_;
   Budget missing_traces_{limits::kTracesPerSecond, 2 * limits::kTracesPerSecond};
   Budget surplus_traces_{limits::kTracesPerSecond / 2, limits::kTracesPerSecond};

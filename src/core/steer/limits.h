@@ -25,6 +25,9 @@ inline constexpr Duration kLastingTime = 4s;     // and of usual load and loss: 
 inline constexpr double kFewPackets = 4;         // fewer show neither a rate nor a loss
 inline constexpr double kToleratedLoss = 0.002;  // is not worth a reordering
 inline constexpr double kStarvingLoss = 0.4;     // for kLastingTime: then a suspect could hardly be worse
+inline constexpr double kLastResortPrice = 0.5;
+inline constexpr double kSuspectPrice = 0.5;
+inline constexpr double kDareBack = 4;
 
 // The loop.
 inline constexpr Duration kSteeringRound = 250ms;  // with one path search for all small buckets

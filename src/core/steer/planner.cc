@@ -5,8 +5,8 @@
 namespace tallymesh::steer {
 namespace {
 
-// A price of 1 in a search: far above any link's cost, and a route's sum stays below routing::kShared.
-constexpr routing::Penalty kUnitPrice = routing::kPercent;
+// Far above any link's cost, while a route's sum stays below routing::kShared.
+routing::Penalty in_units(double price) { return static_cast<routing::Penalty>(price * routing::kPercent); }
 
 // Between 0 and 1, and the same for one link throughout one search.
 double draw(uint64_t seed, RouterId from, RouterId to) {
@@ -42,8 +42,8 @@ std::vector<Route> Planner::homes(RouterId egress) {
 }
 
 routing::Avoid Planner::heeded(RouterId egress, bool dares) {
-  routing::Avoid avoid = dares ? table_.lenient(kUnitPrice / 2) : table_.common();
-  suspects_.charge(egress, avoid, dares ? kUnitPrice / 2 : routing::kSuspect);
+  routing::Avoid avoid = dares ? table_.lenient(in_units(limits::kLastResortPrice)) : table_.common();
+  suspects_.charge(egress, avoid, dares ? in_units(limits::kSuspectPrice) : routing::kSuspect);
   return avoid;
 }
 
@@ -77,7 +77,7 @@ std::optional<Route> Planner::candidate(const Bucket& bucket, bool dares) {
 routing::Avoid Planner::priced(routing::Avoid avoid, double bps, const Route& current) {
   avoid.set_surcharge([this, bps, current, seed = random_()](RouterId from, const routing::Edge& edge) {
     const double price = prices_.of(from, edge, bps, current) + distance(edge) * (1 + 2 * draw(seed, from, edge.to));
-    return static_cast<routing::Penalty>(price * kUnitPrice);
+    return in_units(price);
   });
   return avoid;
 }

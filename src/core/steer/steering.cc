@@ -56,7 +56,9 @@ void Steering::check_routes(RouterId egress, Destination& destination, bool may_
     bucket.set_route(table_.topology(), home);
   }
   if (!has_dared_in_vain) return;
-  destination.dare_pause = may_dare ? std::min(4 * destination.dare_pause, limits::kDetourTime) : limits::kDetourTime;
+  if (clock_.now() > destination.next_dare + 4 * destination.dare_pause) destination.dare_pause = limits::kLastingTime;
+  destination.dare_pause =
+      may_dare ? std::min(int(limits::kDareBack) * destination.dare_pause, limits::kDetourTime) : limits::kDetourTime;
   destination.next_dare = clock_.now() + destination.dare_pause;
 }
 
