@@ -10,12 +10,11 @@ void Bucket::set_route(const routing::Topology& topology, const Route& next) {
   narrowest_bps = routing::narrowest(topology, next);
   if (next == route) return;
   route = next;
-  peak_load = 0;
   loss = {};
 }
 
 double Bucket::pressure(Instant now) const {
-  const double load = std::max({1.0, peak_load, bps / narrowest_bps});
+  const double load = std::max(1.0, bps / narrowest_bps);
   return std::max(1 - 1 / load, loss.lasting(now) - limits::kToleratedLoss);
 }
 

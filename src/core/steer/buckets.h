@@ -26,15 +26,14 @@ struct Bucket {
 
   // Of this route.
   double narrowest_bps = 0;
-  double peak_load = 0;  // by the last report
   LossRate loss;
 
-  double patience = 0;   // worn down by loss and overload. When it is gone, the bucket looks for a better route
+  double patience = 0;   // worn down by loss. When it is gone, the bucket looks for a better route
   Duration home_wait{};  // doubles each time that it must leave again soon after coming home
   Instant came_home{};
 
   void set_route(const routing::Topology& topology, const Route& next);
-  // What it loses; or what its fullest link does, since a fair queue drops nothing of a small ingress.
+  // What it loses, or must lose by its size. A full link alone moves no one: else a hog could draw traffic onto itself.
   double pressure(Instant now) const;
 };
 

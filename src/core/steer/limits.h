@@ -14,8 +14,8 @@ inline constexpr size_t kMostWays = 8;       // side by side: equal routes, or t
 // Prices. A link that is just full costs about 1, since each packet that crosses it displaces another.
 inline constexpr double kFullLoad = 1.05;  // the price rises from kNotedLoad to here
 inline constexpr double kFullLoss = 0.1;   // our own loss that costs as much, whatever the link says of its load
-inline constexpr double kFairness = 3;     // beyond that, times -log(share delivered): no link starves to spare others
-inline constexpr double kHopPrice = 0.04;
+inline constexpr double kFairness = 2;     // beyond that, times -log(share delivered): no link starves to spare others
+inline constexpr double kHopPrice = 0.1;
 inline constexpr double kMargin = 0.2;       // a move must gain this much, so that noise moves nothing
 inline constexpr Duration kPriceLife = 10s;  // then a link is worth another probe, and home another look
 
@@ -24,10 +24,8 @@ inline constexpr Duration kRecentTime = 1s;      // the half-life of recent loss
 inline constexpr Duration kLastingTime = 4s;     // and of usual load and loss: well beyond a customer's burst
 inline constexpr double kFewPackets = 4;         // fewer show neither a rate nor a loss
 inline constexpr double kToleratedLoss = 0.002;  // is not worth a reordering
-inline constexpr double kStarvingLoss = 0.4;     // for kLastingTime: then a suspect could hardly be worse
-inline constexpr double kLastResortPrice = 0.5;
-inline constexpr double kSuspectPrice = 0.5;
-inline constexpr double kDareBack = 4;
+inline constexpr double kStarvingLoss = 0.15;    // for kLastingTime: then a bucket tries what is excluded without blame
+inline constexpr double kDesperateLoss = 0.4;    // and with this much, its own suspects too: they could hardly be worse
 
 // The loop.
 inline constexpr Duration kSteeringRound = 250ms;  // with one path search for all small buckets

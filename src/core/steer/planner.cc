@@ -27,7 +27,7 @@ std::vector<uint64_t> capacities(const routing::Topology& topology, const Route&
 
 std::vector<Route> Planner::homes(RouterId egress) {
   if (suspects_.latest(egress)) {
-    if (Route route = table_.search(self_, egress, heeded(egress, false)); !route.empty()) return {std::move(route)};
+    if (Route route = table_.search(self_, egress, strict(egress)); !route.empty()) return {std::move(route)};
   }
   const routing::Topology& topology = table_.topology();
   std::vector<Route> homes = table_.shortest().routes_to(egress, limits::kMostWays);
@@ -41,9 +41,16 @@ std::vector<Route> Planner::homes(RouterId egress) {
   return homes;
 }
 
-routing::Avoid Planner::heeded(RouterId egress, bool dares) {
-  routing::Avoid avoid = dares ? table_.lenient(in_units(limits::kLastResortPrice)) : table_.common();
-  suspects_.charge(egress, avoid, dares ? in_units(limits::kSuspectPrice) : routing::kSuspect);
+routing::Avoid Planner::strict(RouterId egress) {
+  routing::Avoid avoid = table_.common();
+  suspects_.charge(egress, avoid);
+  return avoid;
+}
+
+// A last resort then costs as much as half a full link, and a suspect as much as the loss that drove us to it.
+routing::Avoid Planner::lenient(RouterId egress, bool to_suspects) {
+  routing::Avoid avoid = table_.lenient(in_units(0.5));
+  suspects_.charge(egress, avoid, to_suspects ? in_units(price_of(0, limits::kDesperateLoss)) : routing::kSuspect);
   return avoid;
 }
 
@@ -52,8 +59,8 @@ bool Planner::allows(const Route& route, const Route& home, bool dares) {
   const auto is_no_worse = [&](const routing::Avoid& avoid) {
     return avoid.of(route) / routing::kShared <= avoid.of(home) / routing::kShared;
   };
-  return dares || suspects_.latest(route.back()) ? is_no_worse(heeded(route.back(), dares))
-                                                 : is_no_worse(table_.common());
+  if (dares) return is_no_worse(lenient(route.back(), true));
+  return suspects_.latest(route.back()) ? is_no_worse(strict(route.back())) : is_no_worse(table_.common());
 }
 
 void Planner::begin_round(double typical_bps) {
@@ -62,15 +69,21 @@ void Planner::begin_round(double typical_bps) {
   shared_.reset();
 }
 
-std::optional<Route> Planner::candidate(const Bucket& bucket, bool dares) {
+std::optional<Route> Planner::candidate(const Bucket& bucket) {
   const RouterId egress = bucket.route.back();
-  if (!dares && !suspects_.latest(egress) && bucket.bps <= most_bps(bucket)) {
-    if (!shared_) shared_ = table_.tree(priced(table_.common(), typical_bps_, {}));
-    return shared_->route_to(egress);
-  }
+  if (suspects_.latest(egress) || bucket.bps > most_bps(bucket)) return search(bucket, strict(egress));
+  if (!shared_) shared_ = table_.tree(priced(table_.common(), typical_bps_, {}));
+  return shared_->route_to(egress);
+}
+
+std::optional<Route> Planner::daring_candidate(const Bucket& bucket, bool dares_suspects) {
+  return search(bucket, lenient(bucket.route.back(), dares_suspects));
+}
+
+std::optional<Route> Planner::search(const Bucket& bucket, routing::Avoid avoid) {
   if (searches_left_ == 0) return std::nullopt;
   --searches_left_;
-  return table_.search(self_, egress, priced(heeded(egress, dares), bucket.bps, bucket.route));
+  return table_.search(self_, bucket.route.back(), priced(std::move(avoid), bucket.bps, bucket.route));
 }
 
 // Were every ingress to find the same cheapest route, it would not be cheap for long.

@@ -22,7 +22,9 @@ class Planner {
   // Begins a round, in which the buckets that look have about this rate.
   void begin_round(double typical_bps);
   // The cheapest route by prices and some chance. Nothing if this round has no search left for it.
-  std::optional<Route> candidate(const Bucket& bucket, bool dares);
+  std::optional<Route> candidate(const Bucket& bucket);
+  // The same, where what is excluded without blame is only dear.
+  std::optional<Route> daring_candidate(const Bucket& bucket, bool dares_suspects);
   // What a route costs beside its links' prices. It grows with both hops and certified cost.
   double distance(const Route& route) const;
 
@@ -34,7 +36,9 @@ class Planner {
   }
 
  private:
-  routing::Avoid heeded(RouterId egress, bool dares);
+  routing::Avoid strict(RouterId egress);
+  routing::Avoid lenient(RouterId egress, bool to_suspects);
+  std::optional<Route> search(const Bucket& bucket, routing::Avoid avoid);
   routing::Avoid priced(routing::Avoid avoid, double bps, const Route& current);
   double distance(const routing::Edge& edge) const;
 

@@ -41,7 +41,11 @@ Steering::Destination& Steering::destination(RouterId egress) {
 // A bucket that is away stays there for as long as that is allowed.
 void Steering::check_routes(RouterId egress, Destination& destination, bool may_dare) {
   destination.revision = table_.revision();
+  const Route old_home = destination.home_of(0);
   destination.homes = planner_.homes(egress);
+  // Detours were chosen for a mesh that was worse off. It was planned for the shorter route.
+  const routing::Topology& topology = table_.topology();
+  const bool has_healed = cost_of(topology, destination.home_of(0)) < cost_of(topology, old_home);
   Buckets& buckets = destination.buckets;
   while (destination.homes.size() > 1 && buckets.size() <= limits::kFanOut) buckets.divide();
   claims_.check_routes(egress,
@@ -50,15 +54,15 @@ void Steering::check_routes(RouterId egress, Destination& destination, bool may_
   for (size_t index = 0; index < buckets.size(); ++index) {
     Bucket& bucket = buckets[index];
     const Route& home = destination.home_of(index);
-    if (bucket.is_away && planner_.allows(bucket.route, home, bucket.dares && may_dare)) continue;
-    has_dared_in_vain |= bucket.is_away && bucket.dares;
+    const bool may_stay = bucket.is_away && planner_.allows(bucket.route, home, bucket.dares && may_dare);
+    if (may_stay && !has_healed) continue;
+    has_dared_in_vain |= bucket.is_away && bucket.dares && !may_stay;
     bucket.is_away = bucket.dares = false;
-    bucket.set_route(table_.topology(), home);
+    bucket.set_route(topology, home);
   }
   if (!has_dared_in_vain) return;
   if (clock_.now() > destination.next_dare + 4 * destination.dare_pause) destination.dare_pause = limits::kLastingTime;
-  destination.dare_pause =
-      may_dare ? std::min(int(limits::kDareBack) * destination.dare_pause, limits::kDetourTime) : limits::kDetourTime;
+  destination.dare_pause = may_dare ? std::min(4 * destination.dare_pause, limits::kDetourTime) : limits::kDetourTime;
   destination.next_dare = clock_.now() + destination.dare_pause;
 }
 
@@ -201,11 +205,11 @@ std::optional<Route> Steering::candidate(const Destination& destination, const L
   const Bucket& bucket = destination.buckets[look.bucket];
   const Route& home = destination.home_of(look.bucket);
   if (look.pressure == 0 || is_better(home, bucket, home)) return home;
-  const std::optional<Route> clean = planner_.candidate(bucket, false);
+  const std::optional<Route> clean = planner_.candidate(bucket);
   if (!clean || bucket.starved < limits::kLastingTime || clock_.now() < destination.next_dare) return clean;
   const bool works = prices_.of(*clean, bucket.bps, bucket.route) < price_of(0, limits::kStarvingLoss);
   if (!clean->empty() && (works || is_better(*clean, bucket, home))) return clean;
-  return planner_.candidate(bucket, true).value_or(*clean);
+  return planner_.daring_candidate(bucket, bucket.loss.recent(clock_.now()) >= limits::kDesperateLoss).value_or(*clean);
 }
 
 // Home is better unless it is dearer: the mesh returns to rest.
@@ -229,12 +233,9 @@ bool Steering::fits_nowhere(const Bucket& bucket, const Route& best) const {
 
 void Steering::on_report(const Route& route, std::span<const wire::Note> notes) {
   prices_.on_report(route, notes);
-  double peak_load = 0;
-  for (const wire::Note& note : notes) peak_load = std::max(peak_load, note.load.least());
   Destination& known = destination(route.back());
   for (size_t index = 0; index < known.buckets.size(); ++index) {
     Bucket& bucket = known.buckets[index];
-    if (bucket.route == route) bucket.peak_load = peak_load;
     if (bucket.candidate != route) continue;
     bucket.candidate.clear();
     const Route& home = known.home_of(index);
@@ -255,11 +256,9 @@ void Steering::move(Bucket& bucket, const Route& to, const Route& home) {
     bucket.home_wait = is_relapse ? std::min(2 * bucket.home_wait, limits::kDetourTime) : 2 * limits::kPriceLife;
   }
   bucket.is_away = to != home;
-  bucket.why = !bucket.is_away ? "the usual route has room again"
-               : loss >= limits::kToleratedLoss
-                   ? fmt::format("its last route lost {:.1f}%", 100 * loss)
-                   : fmt::format("a link of its last route was offered {:.0f}% of its capacity",
-                                 100 * std::max(bucket.peak_load, bucket.bps / bucket.narrowest_bps));
+  bucket.why = !bucket.is_away                     ? "the usual route has room again"
+               : bucket.bps > bucket.narrowest_bps ? "its last route was too thin for it"
+                                                   : fmt::format("its last route lost {:.1f}%", 100 * loss);
   prices_.on_move(bucket.route, to, bucket.bps);
   on_move_({bucket.route, to, bucket.why, true});
   bucket.set_route(table_.topology(), to);

@@ -1,7 +1,7 @@
 // The one writer of routes. Each bucket of flows starts at home, on the shortest route that is allowed, and follows it
 // at once when a link fails, a verdict comes or a trace finds trouble. Congestion moves buckets one by one:
 //
-//   loss or overload wears down its patience -> it finds a cheaper candidate -> a probe goes along that
+//   loss wears down its patience -> it finds a cheaper candidate -> a probe goes along that
 //     -> the probe's report brings fresh prices -> it moves, if those are better with its own load added
 //
 // This is Wardrop migration as in REPLEX (Fischer, Kammenhuber and Feldmann, 2006), with a probe before each move.
