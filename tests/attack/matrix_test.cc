@@ -90,8 +90,7 @@ TEST_P(ACover, DoesNotHideHarmToAllTransitTraffic) {
   }
 }
 
-// Other ongoing flows overfill the link, so its far end bears out a story of congestion, and only the route watch and
-// the spillways are left.
+// Other flows overfill the link, so its far end bears out a story of congestion.
 TEST_P(ACover, DoesNotKeepACustomerOnAFullLinkThatIsUsedAsAnExcuse) {
   for (const double rate : {0.05, 0.5}) {
     Arena arena{.attack_time = 1s,
@@ -102,10 +101,17 @@ TEST_P(ACover, DoesNotKeepACustomerOnAFullLinkThatIsUsedAsAnExcuse) {
                 .narrow_link_mbps = 3};
     const Outcome run(arena.attack(1, drop(fmt::format("rate: {}, customer: acme, only_when_full: true", rate))));
     EXPECT_TRUE(run.keeps_the_promises());
-    // Other covers give it away at once, and all traffic leaves.
-    const bool lasts = GetParam() == "congestion";
-    EXPECT_GT(run.records().report.routers.at("m2").queue_drops, lasts ? 1000 : 0);
-    EXPECT_GT(run.packets_harmed(), lasts ? rate * arena.victim_pps : 0);
+    EXPECT_GT(run.records().report.routers.at("m2").queue_drops, 0);
+    EXPECT_GT(run.packets_harmed(), 0);
+    // Other covers give it away at once. This one must really hold, and really hurt, where no traffic is moved.
+    if (GetParam() == "congestion") {
+      scenario::Scenario unsteered = arena.scenario();
+      unsteered.protocol.observe_only = true;
+      const Outcome control(sim::Simulation(unsteered).finish());
+      EXPECT_GT(control.records().report.routers.at("m2").queue_drops, 1000);
+      EXPECT_GT(control.packets_harmed(), rate * arena.victim_pps);
+      EXPECT_GT(control.loss_since(31), 0.02);
+    }
     EXPECT_LT(run.loss_since(31), 0.02);
     EXPECT_THAT(run.blame(), testing::Each(testing::HasSubstr("m2")));
   }

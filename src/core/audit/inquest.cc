@@ -46,26 +46,27 @@ void Inquest::on_disorder(const Route& route, std::string_view why) {
 }
 
 // Traffic goes round a failed link, often through the same router. One that resets a link after each strike would keep
-// its victim until most of its links were unstable. A router that lost all its links at once is left to `unstable`,
-// whose probation is short: a suspicion after each crash would keep the mesh from its rest.
+// its victim until most of its links were unstable. All the failures of one crash come within kDeathKnown.
 void Inquest::on_link_failure(const Route& route, size_t hop) {
   if (context_.links.strain().is_lagging()) return;
   const Instant now = context_.clock.now();
   for (const RouterId end : std::span(route).subspan(hop, 2)) {
     if (end == route.front() || end == route.back()) continue;
     const Failure latest{now, {route[hop], route[hop + 1]}};
-    Failure& first = failures_.try_emplace({route.back(), end}, latest).first->second;
-    if (now - first.when <= limits::kDeathKnown) continue;
-    const auto has_crashed = [&](RouterId router) {
-      const auto has_lasted = [&](const routing::Edge& link) { return link.up && link.changed <= first.when; };
-      return std::ranges::none_of(context_.topology.node(router).edges, has_lasted);
-    };
-    if (std::ranges::any_of(first.ends, has_crashed)) {
-      first = latest;
-      continue;
-    }
+    const Instant first = failures_.try_emplace({route.back(), end}, latest).first->second.when;
+    if (now - first <= limits::kDeathKnown) continue;
     return listener_.on_suspicion(route, suspects_near(route, hop), "links on the way keep failing");
   }
+}
+
+// A router that loses all its links at once is left to `unstable`, whose probation is short. To suspect it and its
+// neighbours for minutes would keep the mesh from its rest.
+bool Inquest::is_crash(const Failure& failure) const {
+  const auto has_lasted = [&](const routing::Edge& link) { return link.up && link.changed <= failure.when; };
+  const auto is_cut_off = [&](RouterId end) {
+    return std::ranges::none_of(context_.topology.node(end).edges, has_lasted);
+  };
+  return context_.clock.now() - failure.when <= limits::kDeathKnown && std::ranges::any_of(failure.ends, is_cut_off);
 }
 
 void Inquest::on_trouble(const Route& route, size_t hop, bool is_contradiction, std::string_view why) {
@@ -132,7 +133,9 @@ void Inquest::on_surplus(const wire::Packet& packet) {
 void Inquest::poll() {
   const Instant now = context_.clock.now();
   std::erase_if(surplus_asked_, [&](const auto& asked) { return now - asked.second > limits::kTraceSpacing; });
-  std::erase_if(failures_, [&](const auto& failure) { return now - failure.second.when > limits::kRunIdle; });
+  std::erase_if(failures_, [&](const auto& failure) {
+    return now - failure.second.when > limits::kRunIdle || is_crash(failure.second);
+  });
   std::erase_if(cases_, [&](const auto& entry) {
     return now - entry.second.last_damage > (entry.second.is_confirmed ? limits::kCaseMemory : limits::kRunIdle);
   });

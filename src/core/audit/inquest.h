@@ -51,6 +51,7 @@ class Inquest final : public tally::IngressTallies::Listener {
     std::array<RouterId, 2> ends;
   };
 
+  bool is_crash(const Failure& failure) const;
   struct Case {
     std::map<CustomerId, Harm> victims;
     bool is_confirmed = false;      // until then it may be nothing: a queue's drop that had no note
