@@ -81,7 +81,6 @@ void Inquest::on_trouble(const Route& route, size_t hop, bool is_contradiction, 
 
 // Another router's trace may have found what harmed our traffic.
 void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
-  if (exclusion.verdict == verdict::Verdict::kUnstable) return;
   Route routers;
   for (const auto& party : exclusion.routers) routers.push_back(party.id);
   if (routers.size() > 1) examiner_.encourage(routers);

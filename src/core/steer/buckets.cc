@@ -31,9 +31,10 @@ Duration Buckets::measure(Instant now) {
     }
     const double weight = std::max(1.0 / ++bucket.samples, seconds(elapsed) / seconds(elapsed + limits::kRecentTime));
     bucket.bps += weight * (bps - bucket.bps);
-    // It runs down no faster than it ran up, so the moment after a move, when nothing is known, does not end it.
-    bucket.starved += bucket.loss.recent(now) >= limits::kStarvingLoss ? elapsed : -elapsed / 2;
-    bucket.starved = std::clamp(bucket.starved, Duration{}, 2 * limits::kLastingTime);
+    // It runs down slowly, so the moment after a move, when nothing is known, does not end it.
+    const double hunger = bucket.loss.recent(now) / limits::kStarvingLoss;
+    bucket.starved += std::chrono::duration_cast<Duration>(elapsed * (hunger >= 1 ? hunger : -1));
+    bucket.starved = std::clamp(bucket.starved, Duration{}, 4 * limits::kLastingTime);
   }
   return elapsed;
 }

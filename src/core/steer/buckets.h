@@ -22,7 +22,7 @@ struct Bucket {
   double bps = 0;
   uint32_t samples = 0;  // that `bps` rests on
   Instant last_used{};
-  Duration starved{};  // of late, on whichever routes
+  Duration starved{};  // of late, on whichever routes. Twice the loss counts twice
 
   // Of this route.
   double narrowest_bps = 0;

@@ -30,7 +30,8 @@ inline constexpr double kDesperateLoss = 0.4;    // and with this much, its own 
 // The loop.
 inline constexpr Duration kSteeringRound = 250ms;  // with one path search for all small buckets
 inline constexpr size_t kSearchesPerRound = 4;     // for large or suspicious ones
-inline constexpr double kPacketsPerProbe = 200;  // about a thousandth of our traffic, beside a probe every other round
+inline constexpr double kPacketsPerProbe =
+    800;  // beside one every other round. With more, buckets only chase each other
 
 // Claims. journal/reservations.md has the runs behind these and the next.
 inline constexpr double kClaimedLoss = 0.0125;  // well under the 2% of promise 2, so that chance cannot hide that

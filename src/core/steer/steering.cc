@@ -209,7 +209,9 @@ std::optional<Route> Steering::candidate(const Destination& destination, const L
   if (!clean || bucket.starved < limits::kLastingTime || clock_.now() < destination.next_dare) return clean;
   const bool works = prices_.of(*clean, bucket.bps, bucket.route) < price_of(0, limits::kStarvingLoss);
   if (!clean->empty() && (works || is_better(*clean, bucket, home))) return clean;
-  return planner_.daring_candidate(bucket, bucket.loss.recent(clock_.now()) >= limits::kDesperateLoss).value_or(*clean);
+  const bool is_desperate =
+      bucket.starved >= 4 * limits::kLastingTime && bucket.loss.recent(clock_.now()) >= limits::kDesperateLoss;
+  return planner_.daring_candidate(bucket, is_desperate).value_or(*clean);
 }
 
 // Home is better unless it is dearer: the mesh returns to rest.
