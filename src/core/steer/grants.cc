@@ -209,6 +209,10 @@ void Grants::on_session_opened(RouterId neighbor) {
   std::erase_if(cited_, [&](const auto& entry) { return entry.first.first == neighbor; });
 }
 
+void Grants::forget(RouterId ingress) {
+  std::erase_if(reservations_, [&](const auto& entry) { return entry.first.front() == ingress; });
+}
+
 void Grants::on_link_up(RouterId neighbor) {
   for (auto& [route, reservation] : reservations_) {
     for (Held& held : reservation.held) {

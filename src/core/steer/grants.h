@@ -37,6 +37,8 @@ class Grants {
   // The neighbour may have forgotten, or missed, what it was sent.
   void on_session_opened(RouterId neighbor);
   void on_link_up(RouterId neighbor);
+  // Its key was replaced. Others could not check its requests, and would reject every grant that cited them.
+  void forget(RouterId ingress);
   void poll();
 
   // Polices a reserved packet by its stamp's time, so that delay and bunching on the way change nothing.
