@@ -109,9 +109,9 @@ void Grants::on_request(RouterId from, const pb::Signed& envelope) {
 
 void Grants::on_grant(RouterId from, const pb::Grant& grant) {
   std::vector<const Request*> rivals;
-  for (const pb::Signed& envelope : grant.rivals()) {
-    if (!rivals.emplace_back(recall(envelope))) return context_.counters.count(Reject::kBadSignature);
-  }
+  // All are recalled even if one is false, as the neighbour will cite them by name from now on.
+  for (const pb::Signed& envelope : grant.rivals()) rivals.push_back(recall(envelope));
+  if (std::ranges::count(rivals, nullptr) > 0) return context_.counters.count(Reject::kBadSignature);
   const auto request = Request::read(grant.request());
   const auto found = request ? reservations_.find(request->route) : reservations_.end();
   if (found == reservations_.end() || found->second.next() != from) return context_.counters.count(Reject::kUnexpected);
