@@ -35,12 +35,14 @@ bool may_forget(const Run& run, const std::string& router, double from, double t
          });
 }
 
-// A conviction stands in for the accusations that it explains.
+// A conviction, or the accusation of a part of a segment, stands in for the accusations that it explains.
 bool still_blames(const std::map<std::string, const EventRow*>& exclusions, const pb::Event& blame) {
   const Names suspects(blame.routers().begin(), blame.routers().end());
   return exclusions.contains(blame.id()) || std::ranges::any_of(exclusions, [&](const auto& entry) {
            const pb::Event& event = entry.second->event;
-           return event.verdict() == "convicted" && meets(suspects, event.routers());
+           const auto is_suspect = [&](const std::string& router) { return suspects.contains(router); };
+           return is_blame(event) && event.routers_size() < blame.routers_size() &&
+                  std::ranges::all_of(event.routers(), is_suspect);
          });
 }
 

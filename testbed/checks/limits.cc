@@ -95,6 +95,19 @@ size_t faults_met(const Run& run, const pb::Event& verdict) {
                                [&](const FaultRow* fault) { return meets(routers, fault->routers); });
 }
 
+// A scenario's bursts of loss have no longest length, and the rare one that outlasts a link's probes is a fault too.
+bool has_met_a_burst(const Run& run, const pb::Event& verdict) {
+  const Network& network = run.scenario().network;
+  if (network.wire_loss == 0 || network.wire_loss_burst <= 1) return false;
+  const Names routers(verdict.routers().begin(), verdict.routers().end());
+  return std::ranges::any_of(run.logged("link_down"), [&](const auto& entry) {
+    const auto& [t, event] = *entry.second;
+    const Names ends(event.routers().begin(), event.routers().end());
+    return std::ranges::includes(routers, ends) && event.detail() == "it fell silent" &&
+           !meets(run.touched(kDisturbances, t, t), ends);
+  });
+}
+
 // The verdicts of this kind that nothing in the run explains, by id.
 std::map<std::string, const pb::Event*> groundless(const Run& run, std::string_view verdict) {
   Names excused = run.compromised();
@@ -103,7 +116,8 @@ std::map<std::string, const pb::Event*> groundless(const Run& run, std::string_v
   for (const auto& [router, row] : run.logged("excluded")) {
     const pb::Event& event = row->event;
     if (event.verdict() != verdict || found.contains(event.id()) || meets(excused, event.routers())) continue;
-    if (verdict == "lossy" || faults_met(run, event) < 2) found.emplace(event.id(), &event);
+    if (verdict == "lossy" || faults_met(run, event) + has_met_a_burst(run, event) < 2)
+      found.emplace(event.id(), &event);
   }
   return found;
 }

@@ -72,11 +72,15 @@ void check_with_hindsight(const scenario::checks::Run& run, Trial& trial) {
   const double end = run.end();
   std::optional<scenario::Records> control;
   for (const scenario::Stream& stream : trial.scenario.traffic.streams) {
-    const auto hits_it = [&](const scenario::HarmRow& harm) {
-      return harm.t > end - kLastingSeconds / 3 && std::ranges::count(harm.customers, stream.customer) > 0;
+    const auto is_hit = [&](double from, double to) {
+      return std::ranges::any_of(records.harm, [&](const scenario::HarmRow& harm) {
+        return from < harm.t && harm.t <= to && std::ranges::count(harm.customers, stream.customer) > 0;
+      });
     };
+    // One blackout after a long rest is not loss that goes on.
+    const double lately = end - kLastingSeconds / 3;
     const double loss = final_loss(records, stream.name);
-    if (loss < kIntolerableLoss || std::ranges::none_of(records.harm, hits_it)) continue;
+    if (loss < kIntolerableLoss || !is_hit(lately, end + 1) || !is_hit(lately - kLastingSeconds, lately)) continue;
     if (!has_way_round(run, stream)) continue;
     if (!control) control = Simulation(with_hindsight(trial.scenario)).finish();
     const double otherwise = final_loss(*control, stream.name);
