@@ -1,6 +1,6 @@
 #include "attack/greed.h"
 
-#include "steer/limits.h"
+#include "base/limits.h"
 
 namespace tallymesh::attack {
 namespace {

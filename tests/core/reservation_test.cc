@@ -3,8 +3,8 @@
 #include <numeric>
 #include <random>
 
+#include "base/limits.h"
 #include "steer/claims.h"
-#include "steer/limits.h"
 #include "steer/shares.h"
 
 namespace tallymesh::steer {

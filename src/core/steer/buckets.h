@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "steer/limits.h"
+#include "base/limits.h"
 #include "steer/prices.h"
 
 namespace tallymesh::steer {

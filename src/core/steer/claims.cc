@@ -1,6 +1,6 @@
 #include "steer/claims.h"
 
-#include "steer/limits.h"
+#include "base/limits.h"
 
 namespace tallymesh::steer {
 namespace {

@@ -1,7 +1,7 @@
 #include "steer/grants.h"
 
+#include "base/limits.h"
 #include "routing/paths.h"
-#include "steer/limits.h"
 #include "wire/signed.h"
 
 namespace tallymesh::steer {

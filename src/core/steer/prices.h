@@ -7,8 +7,8 @@
 
 #include "base/clock.h"
 #include "base/hash_map.h"
+#include "base/limits.h"
 #include "routing/topology.h"
-#include "steer/limits.h"
 #include "tally/observer.h"
 
 namespace tallymesh::steer {

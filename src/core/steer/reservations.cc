@@ -2,8 +2,8 @@
 
 #include <cmath>
 
+#include "base/limits.h"
 #include "routing/paths.h"
-#include "steer/limits.h"
 #include "wire/signed.h"
 
 namespace tallymesh::steer {

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <map>
 
-#include "steer/limits.h"
+#include "base/limits.h"
 #include "wire/certificate.h"
 #include "wire/signed.h"
 

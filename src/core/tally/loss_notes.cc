@@ -1,11 +1,7 @@
 #include "tally/loss_notes.h"
 
 namespace tallymesh::tally {
-namespace {
-
-constexpr Duration kUsualLoadTime = 4s;
-
-}  // namespace
+namespace {}  // namespace
 
 // Without room a drop gets no note. That costs a trace, in which the packet log still accounts for it.
 void LossNotes::on_overflow(const wire::Stamp& stamp) {
@@ -58,7 +54,7 @@ void LossNotes::average_loads() {
   const Duration elapsed = context_.clock.now() - std::exchange(averaged_, context_.clock.now());
   for (const auto& link : context_.links.all()) {
     double& usual = usual_loads_[link->neighbor()];
-    usual += (link->load() - usual) * seconds(elapsed) / seconds(elapsed + kUsualLoadTime);
+    usual += (link->load() - usual) * seconds(elapsed) / seconds(elapsed + limits::kLastingTime);
   }
 }
 
