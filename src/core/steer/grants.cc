@@ -102,6 +102,7 @@ void Grants::on_request(RouterId from, const pb::Signed& envelope) {
       if (request->replaces(held.request)) lower(held, other.position, std::array{&*request});
     }
   }
+  if (const wire::Certificate* signer = context_.topology.certificate(route[0])) fresh.generation = signer->generation;
   Reservation& reservation = reservations_.try_emplace(route, position).first->second;
   pass_on(reservation, reservation.held.emplace_back(std::move(fresh)));
   to_share_.insert(reservation.next());
@@ -141,12 +142,15 @@ void Grants::lower(Held& held, size_t hop, std::span<const Request* const> rival
 }
 
 // A rival about to expire is left out, as it could not be cited against a request from a clock that is ahead.
+// So is one whose key a pardon has replaced, which others could not verify.
 void Grants::share_link(RouterId next) {
   const MeshTime soon = context_.clock.mesh() + limits::kLifetime + hops(limits::kLongestReservedRoute);
   std::map<Request::Place, const Request*> largest;
   for (const auto& [route, reservation] : reservations_) {
     for (const Held& held : reservation.held) {
       if (reservation.next() != next || held.owed == 0 || held.request.until() <= soon) continue;
+      const wire::Certificate* signer = context_.topology.certificate(held.request.ingress());
+      if (!signer || signer->generation != held.generation) continue;
       const Request*& rival = largest[held.request.place()];
       if (!rival || rival->bytes_per_second < held.request.bytes_per_second) rival = &held.request;
     }

@@ -21,7 +21,8 @@ class Grants {
   struct Held {
     Request request;
     Instant heard;
-    double owed;  // bytes a second: the least share that anyone has shown so far
+    double owed;              // bytes a second: the least share that anyone has shown so far
+    uint32_t generation = 0;  // of the key that signed it
     pb::Grant cause{};
     bool is_answered = false;      // by the next router
     std::optional<double> told{};  // to the router before
