@@ -57,12 +57,15 @@ void Claims::on_suspicion(const Route& route) {
 void Claims::judge(const Route& route, Losses& losses) {
   std::erase_if(losses.watches, [&](const Watch& one) {
     const double excess = one.own.lost - limits::kClaimedLoss * one.own.sent;
+    const double others_loss = (one.others.lost + 1) / (one.others.sent + 1);
+    const double times_worse = one.own.lost / (one.own.sent + 1) / others_loss;
+    // A glaring case is claimed in half the time: before the steering loop has moved it, only to bring it home later.
+    const size_t needed = limits::kLossOccasions / (times_worse >= limits::kSingledOut * limits::kSingledOut ? 2 : 1);
     if (one.is_unexplained && losses.is_suspected) {
       add(route, one.whose, pb::Request::HARMED);
-    } else if (one.occasions >= limits::kLossOccasions && excess > 0) {
-      const double others_loss = (one.others.lost + 1) / (one.others.sent + 1);
-      const bool is_singled_out = one.own.lost >= limits::kSingledOut * others_loss * one.own.sent;
-      is_singled_out ? add(route, one.whose, pb::Request::SINGLED_OUT) : add(route, {}, pb::Request::LOSING);
+    } else if (one.occasions >= needed && excess > 0) {
+      times_worse >= limits::kSingledOut ? add(route, one.whose, pb::Request::SINGLED_OUT)
+                                         : add(route, {}, pb::Request::LOSING);
     } else {
       return excess < -2 && !one.is_unexplained;
     }

@@ -189,6 +189,9 @@ std::vector<std::pair<Route, Sender>> IngressTallies::poll() {
       if (!run[*overdue].settled && !was_broken(run.route, run[*overdue]))
         damage(run, *overdue, Damage::Kind::kDropped, 0);
       markers.push_back(mark(run));
+    } else if (wire::class_of(run.id) == wire::Class::kReserved && run.first == 0 && !run.pending.empty() &&
+               age_of(run.pending.front()) > limits::kReportSlack) {
+      markers.push_back(mark(run));  // its packets were being lost, and now perhaps all of them are
     } else if (has_thin_marker && !run.pending.empty() && age_of(run.pending.front()) > context_.interval) {
       if (!thickest || run.pending.size() > runs_[*thickest].pending.size()) thickest = index;
     }
