@@ -6,7 +6,8 @@ the time of its decision; [the README](../README.md#results) has the latest. The
 
 | catching attackers | |
 |---|---|
-| [traces.md](traces.md) | Tally each route and trace one packet, in place of signed summaries for each segment. **Start here** |
+| [traces.md](traces.md) | Tally each route and trace one packet: the fast way to an attacker. **Start here** |
+| [summaries.md](summaries.md) | Signed counts at the ends of every segment, and what they cost |
 | [baseline.md](baseline.md) | The published judge, with its loss threshold, and what it gets wrong |
 | [tallies.md](tallies.md) | Sequence numbers against keyed sums, full sets and sketches |
 | [gaps.md](gaps.md) | Reporting a gap at once, reordering and delay as harm, and no timer for thin routes |

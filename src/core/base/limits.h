@@ -144,7 +144,7 @@ inline constexpr size_t kShares = 10;           // 3/4, 3/16 and so on: the last
 inline constexpr uint32_t kSummedPackets = 64;  // a larger share is only counted: it is seldom intact, and hashes cost
 inline constexpr uint32_t kThinPackets = 2000;  // a segment with fewer is not worth a summary yet,
 inline constexpr uint32_t kThinIntervals = 4;   // until it has waited this long
-inline constexpr size_t kSegmentsPerLink = 1024;  // several times the most on a link of a mesh of 640 routers
+inline constexpr size_t kSegmentsPerLink = 1024;  // a mesh of 640 routers needs 170 at rest, and this many on detours
 
 // Excuses in traces, which only move the asker's traffic.
 // A neighbour's reboot blinds a log to stamps up to 3 s ahead, so a link is steady only well after that.
