@@ -11,7 +11,7 @@ namespace tallymesh::steer {
 namespace {
 
 constexpr uint64_t kCapacity = 10'000'000;
-constexpr double kRoom = limits::kReservableShare * kCapacity / 8;
+constexpr double kRoom = limits::kReservableShare * kCapacity / 8 - limits::kLinkUpkeep;
 constexpr double kEverything = 1e12;
 
 Request request(uint16_t ingress, double rate, pb::Request::Reason reason = pb::Request::LOSING, uint32_t slot = 0) {

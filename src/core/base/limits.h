@@ -195,6 +195,9 @@ inline constexpr size_t kReservationSlots = 8;  // for one ingress, which bounds
 inline constexpr Duration kReservationLife = 60s;
 inline constexpr Duration kIdleReservation = kReservationLife / 4;  // unused for this long, it is not renewed
 inline constexpr double kReservableShare = 0.8;     // of a link: the rest is for datagrams' headers, repair and control
+// Bytes a second that are not reservable either. A link spends them on hellos, reports and small datagrams however thin
+// it is, and reserved packets that did not fit beside them would wait until they expired.
+inline constexpr double kLinkUpkeep = 6000;
 inline constexpr double kWeakerShare = 0.125;       // of that, kept for each weaker reason: enough for thin routes
 inline constexpr double kLeastRequest = 2500;       // bytes a second, so that a thin flow's largest packet fits
 inline constexpr double kBytesPerRequest = 50'000;  // of claimed packets: a request and its grants are 1% of that

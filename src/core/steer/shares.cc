@@ -93,7 +93,8 @@ double share_of(const Request& request, std::span<const Request* const> rivals, 
       other_slots[rival->slot] += rival->bytes_per_second;
     }
   }
-  const double room = limits::kReservableShare * static_cast<double>(capacity_bps) / 8;
+  const double reservable = limits::kReservableShare * static_cast<double>(capacity_bps) / 8;
+  const double room = std::max(reservable - limits::kLinkUpkeep, reservable / 4);
   const double share = level(level(part_of(request.reason, room, other_reasons), other_ingresses), other_slots);
   return share >= request.bytes_per_second ? request.bytes_per_second : room * rounded(share / room);
 }
