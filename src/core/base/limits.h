@@ -194,15 +194,15 @@ inline constexpr ptrdiff_t kMostClaims = 32;  // of each reason, for one egress:
 inline constexpr size_t kReservationSlots = 8;  // for one ingress, which bounds what it can make others hold
 inline constexpr Duration kReservationLife = 60s;
 inline constexpr Duration kIdleReservation = kReservationLife / 4;  // unused for this long, it is not renewed
-inline constexpr double kReservableShare = 0.8;     // of a link: the rest is for datagrams' headers, repair and control
+inline constexpr double kReservableShare = 0.8;  // of a link: the rest is for datagrams' headers, repair and control
 // Bytes a second that are not reservable either. A link spends them on hellos, reports and small datagrams however thin
 // it is, and reserved packets that did not fit beside them would wait until they expired.
 inline constexpr double kLinkUpkeep = 6000;
-inline constexpr double kWeakerShare = 0.125;       // of that, kept for each weaker reason: enough for thin routes
-inline constexpr double kLeastRequest = 2500;       // bytes a second, so that a thin flow's largest packet fits
-inline constexpr double kBytesPerRequest = 50'000;  // of claimed packets: a request and its grants are 1% of that
-inline constexpr Duration kReservedBurst = 400ms;   // of its rate: even the largest is sent before it is kLate
-inline constexpr Duration kGrantHop = 150ms;        // for a grant to cross a link, and the last packets to come back
+inline constexpr double kWeakerShare = 0.125;        // of that, kept for each weaker reason: enough for thin routes
+inline constexpr double kLeastRequest = 2500;        // bytes a second, so that a thin flow's largest packet fits
+inline constexpr double kBytesPerRequest = 50'000;   // of claimed packets: a request and its grants are 1% of that
+inline constexpr Duration kReservedBurst = 400ms;    // of its rate: even the largest is sent before it is kLate
+inline constexpr Duration kGrantHop = 150ms;         // for a grant to cross a link, and the last packets to come back
 inline constexpr size_t kLongestReservedRoute = 16;  // routers: it bounds how long a cut, and so a newcomer, waits
 inline constexpr size_t kLargestRequest = 128;       // bytes: twice what such a route needs
 
