@@ -37,16 +37,14 @@ void Link::on_synced() {
   if (state_ == State::kSyncing) state_ = State::kHeld;
 }
 
-// All its neighbours find a flooder at the same moment, and every router has to verify each one's advertisement.
 void Link::on_waste() {
-  if (is_shut() || waste_.take(context_.clock.now())) return;
+  if (waste_.take(context_.clock.now())) return;
   shut_until_ = context_.clock.now() + limits::kDistrustTime;
-  close_at_ = context_.clock.now() + Duration(context_.random() % Duration(limits::kDelta * 1s).count());
+  close(why_not_up());
 }
 
 void Link::poll() {
-  if (is_shut() && session_ && context_.clock.now() >= close_at_) close(why_not_up());
-  if (is_shut() && !session_) return;
+  if (is_shut()) return;
   handshake_.poll();
   if (!session_) return complain();
   if (handshake_.has_expired()) return close("its keys could not be renewed");

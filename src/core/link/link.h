@@ -78,7 +78,6 @@ class Link {
   Budget work_{limits::kPublicKeyWorkPerLink, 8 * limits::kPublicKeyWorkPerLink};
   Budget waste_{limits::kWastePerSecond, 10 * limits::kWastePerSecond};
   Instant shut_until_{};
-  Instant close_at_{};  // when shut; until then its messages are left unread
   Handshake handshake_;
   Incarnation peer_;  // of the last session
   uint32_t failures_ = 0;

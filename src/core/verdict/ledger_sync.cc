@@ -86,8 +86,7 @@ bool LedgerSync::shows_author_faulty(const Record& record) {
   const Records& records = ledger_.records();
   const bool is_restless = std::distance(records.lower_bound(record.slot), records.lower_bound(record.slot + '~')) > 2;
   // What is only just in time here is late further on.
-  const bool is_lapse =
-      record.epoch <= clock_.epoch() + 1 || !sources_[source_of(record)].relays.has_room(clock_.now());
+  const bool is_lapse = record.epoch <= clock_.epoch() + 1 || !sources_[source_of(record)].held.empty();
   Conduct& conduct = conduct_[record.author()];
   const bool is_new_lapse = is_lapse && std::exchange(conduct.last_lapse, clock_.epoch()) != clock_.epoch();
   if (!is_restless && (!is_new_lapse || conduct.lapses.take(clock_.now()))) return false;
@@ -111,7 +110,7 @@ void LedgerSync::announce(const Record& record, RouterId except) {
   std::set<RouterId> holders = std::move(holders_[record.key]);
   holders_.erase(record.key);
   holders.insert(except);
-  source.take(clock_.now()) ? owe_to_all(record, holders) : void(source.held.insert(record.key));
+  source.relays.take(clock_.now()) ? owe_to_all(record, holders) : void(source.held.insert(record.key));
   if (record.kind != Record::Kind::kPardon) return;
   // Others may have refused these for a finding that is now void.
   for (const auto& [key, other] : ledger_.records()) {
@@ -130,7 +129,7 @@ void LedgerSync::release(Source& source) {
   const auto first = std::ranges::min_element(source.held, {}, [&](auto& key) { return records.at(key).epoch; });
   const Record& record = records.at(*first);
   ledger_.epochs().on_record(record.epoch, record.author(), clock_.epoch());
-  if (!source.take(clock_.now())) return;
+  if (!source.relays.take(clock_.now())) return;
   source.held.erase(first);
   owe_to_all(record);
 }

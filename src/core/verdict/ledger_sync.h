@@ -43,11 +43,7 @@ class LedgerSync {
   // Whoever can make one kind of record at will. No correct router runs out of `relays`.
   struct Source {
     Budget relays{static_cast<double>(limits::kSlots) / limits::kSlotRest, 2 * limits::kSlots};
-    Budget pace{2.0 * limits::kSlots / limits::kDelta,
-                2};              // all slots go out in half their lead, not in one burst for every router
     std::set<std::string> held;  // keys
-
-    bool take(Instant now) { return pace.has_room(now) && relays.take(now) && pace.take(now); }
   };
   struct Conduct {
     Budget lapses{2 / seconds(limits::kDistrustTime), 2};  // a stall can cause one, and so can a partition's end
@@ -74,7 +70,7 @@ class LedgerSync {
   std::map<std::string, Source> sources_;
   std::map<RouterId, Conduct> conduct_;  // of neighbours
   std::set<std::pair<Epoch, std::string>> repeats_;
-  Ticker chores_{40ms};
+  Ticker chores_{100ms};
   bool any_owed_ = false;
 };
 
