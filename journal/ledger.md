@@ -40,6 +40,20 @@ What remained was mostly the defence: 75 neighbours each flooded a complaint. No
 At the full rate the simulator then holds every limit: control is 0.93% of the data at dc963e8, and 0.77% at 1fe2247, whose
 flooder also fills all its slots with segments.
 
+**As 640 processes it fails.** On four hosts of 8 cores (1fe2247), which were three quarters busy before the flood, and again on
+eight that were under half busy, the first second of the flood used up the hosts' CPU. Links then failed, and their advertisements and
+new sessions kept the hosts overloaded to the end: over half of all packets were lost, hundreds of sound links and segments were
+`unstable` or `lossy`, and most routers stopped sealing. On eight hosts six epochs were disputed. No correct router was blamed.
+
+The flood is about 130 items (45 records, and an advertisement from each neighbour that shuts the flooder out), and we estimate
+150 ms of CPU for each router. That is little for a router with a core of its own, and 15 core-seconds at once for a host with a hundred.
+We guessed at the path search, but a router made only 140 to 260 in the whole run. A profile of that second is flat: the kernel 38%, our
+code, signatures and the allocator 17% each. Not verifying known certificates again, which the second run had, did not save it.
+
+a1bb066 spreads those items over three seconds. In the simulator it adds about 250 MB to a short run, which
+would bring control to about 0.96%. It was not run as processes, so it was removed again. It is the first thing to try, and the second is
+why an overloaded mesh does not return to rest.
+
 ## Late declarations
 
 A late record makes routers skip epochs, and slots are an endless supply. So the exception for records that make no difference had to stay, and it
