@@ -38,6 +38,9 @@ Two things that we had not foreseen:
 - Copies for cross-examination went on through an `unstable` router, which went on resetting links that its neighbour's
   customers needed.
 
+Not mended: two routers in a row that drop 2% of *all* transit and reset a link each time are left by their busy routes in
+seconds. But a thin route fails its link too seldom for a verdict. On two seeds of six, a stray packet was still being harmed after 34 s.
+
 Doubt avoided a router that a neighbour had just lost, to save trying its links one by one. Now its other neighbours
 demand an answer as soon as they hear of it.
 
