@@ -1,0 +1,71 @@
+# The link's queue
+
+## Capacity is of the wire
+
+The first version counted only customers' bytes. A neighbour that sent one-byte payloads could make a correct router send 20
+times its capacity, and small packets on a real 100 Mbit/s link got sound links called `lossy`.
+
+Now one token bucket pays for every datagram: frames, headers, repairs, receipts and control, with 66 bytes for UDP, IPv4 and
+Ethernet. The far end polices by the same measure, and the lab sizes links by it. That also removed the parcels with due
+times, and the estimate of the time between polls that they needed.
+
+A link that is full would send one small frame to a datagram, with 100 bytes of headers each. So once a datagram is begun it
+is filled on credit, by at most 20 ms. Sizing allows 40 kbit/s a link for the datagrams that still leave partly empty.
+
+## Ongoing flows lost their weight
+
+Ongoing flows had 16 times the share of new ones, and a second gauge at the far end. Real traffic is nearly all ongoing, so
+the weight only favoured the measured stream in scenarios whose background opened a new flow with every packet. With long
+flows the rescued stream lost 23 to 54%. Both went, with the filter that told flows apart. [Reservations](reservations.md) took
+their place. We did not measure the weight with real TCP.
+
+One thing got worse. A stream whose transit router crashes now waits in the detour's full queues like everyone else. On six
+full links in a row its silence was 0.56 to 0.71 s, where it had been under 0.5.
+
+## Short queues
+
+A ping and a TCP flow of one ingress share a run, which must stay in order, so fair queueing cannot help the ping. The queue
+itself must stay short. Each line has CoDel, which measures the wait in bytes that the link has sent since, so that a stall of
+the router is not taken for congestion.
+
+`bench/queueing.py`: four plain `tallyd` in a row, the middle cable shaped to 100 Mbit/s by `tbf` and certified for 98. One run
+of 10 s each, at 47cc593, on a machine with more work than cores, which is most of the 95th percentiles. 86 Mbit/s of TCP
+is the whole capacity.
+
+| load | Mbit/s | median ping, ms | 95th percentile | retransmitted | marked | wire's drops | verdicts |
+|---|---|---|---|---|---|---|---|
+| one TCP flow | 86.3 | 8.7 | 13.3 | 32 | 0 | 0 | 0 |
+| one TCP flow with ECN | 86.2 | 9.2 | 15.1 | 12 | 18 | 0 | 0 |
+| 8 TCP flows | 85.9 | 14.6 | 30.6 | 415 | 0 | 0 | 0 |
+| 8 TCP flows with ECN | 86.1 | 15.0 | 43.0 | 91 | 381 | 0 | 0 |
+| UDP at 1.5 times the link | 86.9 | 85.9 | 231.0 | - | 0 | 0 | 0 |
+| the same, and the ping is expedited | 87.0 | 1.9 | 25.6 | - | 0 | 0 | 0 |
+| 100-byte UDP at 1.2 times the link | 31.6 | 68.6 | 387.0 | - | 0 | 0 | 0 |
+
+The first try gave 11.0 ms for one flow. With the whole window in the queue nothing woke the daemon for 10 ms, so it now wakes
+each millisecond while packets wait. **Eight flows miss the target of 10 ms**: CoDel raises its rate slowly.
+
+## Where the mark goes
+
+No byte of a packet may change, or two correct routers would contradict each other.
+
+| option | |
+|---|---|
+| a bit in the stamp that every fingerprint masks | each of the log, the tag and the summaries must remember to |
+| always mark, and let the egress drop what is not ECN-capable (RFC 6040) | needs no bit in the stamp, but lets any router have packets dropped with no excuse at all |
+| **a bit in the frame's length on each link** | chosen: nothing above the link can see it by mistake. Frames are limited to 32 KiB |
+
+## Whom a full line drops
+
+The lottery's key was zeros, so a sender could choose its lot. It is now secret. We first drew afresh for each drop, and of three
+equal flows in step one got 132 packets through where 167 were due. A lot that stays the same for a frame's life is fair.
+
+An impostor that sends in bursts in an ingress's name was spared when the last four packets happened to be the victim's. The
+busiest way is now found among the last 32, by bytes.
+
+## What the far end vouches for
+
+It was one bit, which a burst of 10 ms set. Now it is the bytes carried while the link was full. One overflow needs 40 ms of
+capacity, and a loss note needs that for each separate moment that it names. This raises the price of the excuse, and no more:
+a correct queue can drop any number of packets in one burst, so no amount bounds the count. Statements and summaries
+therefore still carry a bit, set by the same threshold.
