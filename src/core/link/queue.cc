@@ -80,8 +80,10 @@ bool Queue::serve(Instant now, size_t room) {
     const auto waited = static_cast<double>(sent_ - next->sent_before);
     const bool is_slow = !is_last && waited > std::max<double>(bytes_in(limits::kQueueTarget), limits::kLeastStanding);
     const bool signals = next->origin.traffic_class != wire::Class::kExpedited && codel->signals(now, is_slow);
-    next->origin.is_marked |= signals;
-    if ((signals && !next->origin.ecn_capable) || waited > bytes_in(limits::kLongestWait)) {
+    next->origin.is_marked |= signals && next->origin.ecn_capable;
+    // Not this one, which may be a victim's in a line that an impostor has filled.
+    if (const auto* other = signals && !next->origin.ecn_capable ? lines_.drop() : nullptr) drop(*other);
+    if (waited > bytes_in(limits::kLongestWait)) {
       lines_.refund(*next);
       drop(*next);
       return true;
