@@ -38,8 +38,16 @@ TEST(ManyAskers, DoNotMakeASoundLinkSeemSilent) {
     map.add(fmt::format("e{}", house), true);
     map.link(fmt::format("e{}", house), fmt::format("c{}", house % 2 * (kLine - 1)), "cost: 1, delay_ms: 1");
   }
-  Simulation run(map.with("duration_s: 11\nprotocol: {k: 2, max_compromised: 5, interval_s: 1}\n"
-                          "traffic: {pps_per_router: 100, zipf: 0}"),
+  // Runs that are thick enough to be owed reports, and so to be traced when none comes.
+  std::vector<std::string> streams;
+  for (int house = 0; house < 80; ++house) {
+    for (int far = house + 1; far < house + 20; far += 2) {
+      streams.push_back(fmt::format("{{name: s{0}-{1}, from: e{0}, to: e{1}, pps: 20, size: 64}}", house, far % 80));
+    }
+  }
+  Simulation run(map.with(fmt::format("duration_s: 11\nprotocol: {{k: 2, max_compromised: 5, interval_s: 1}}\n"
+                                      "traffic: {{pps_per_router: 100, zipf: 0, streams: [{}]}}",
+                                      fmt::join(streams, ", "))),
                  {.threads = 2});
   const scenario::Records records = run.finish();
   EXPECT_GT(records.statuses.at("e0").counters().traces(), 5 * limits::kTracesPerSecond);
