@@ -18,9 +18,9 @@ steps of 0.1 s, and rounded up.
 | | first version, worst of 21 | now | excluded everywhere |
 |---|---|---|---|
 | first-drop | 0.50 | 0.1 to 0.2 | 0.08 to 0.11 |
-| one-customer | 0.78 | 0 to 0.2 | 0.14 to 0.18 |
-| cascade | 1.6 | **0.4 to 0.5** | 0.23 to 0.30 |
-| out-of-order, the held stream (two seeds) | never | 0.1 to 0.2 | 0.11 |
+| one-customer | 0.78 | 0 to 0.2 | 0.12 to 0.18 |
+| cascade | 1.6 | **0.3 to 0.53** | 0.23 to 0.30 |
+| out-of-order, the held stream (three seeds) | never | 0.1 to 0.2 | 0.11 |
 
 Cascade misses the aim of 0.2 s. Its attacker harms everyone's traffic, so the harm ends only when the last ingress has heard.
 In one run the first accusation was stored after 0.155 s, the conviction after 0.205 s, and the last router had it after 0.365 s. The farthest router
