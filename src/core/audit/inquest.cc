@@ -66,7 +66,9 @@ bool Inquest::is_crash(const Failure& failure) const {
   const auto is_cut_off = [&](RouterId end) {
     return std::ranges::none_of(context_.topology.node(end).edges, has_lasted);
   };
-  return context_.clock.now() - failure.when <= limits::kDeathKnown && std::ranges::any_of(failure.ends, is_cut_off);
+  // A router that pauses is given up late by neighbours whose dead time has grown.
+  return context_.clock.now() - failure.when <= 3 * limits::kDeathKnown &&
+         std::ranges::any_of(failure.ends, is_cut_off);
 }
 
 void Inquest::on_trouble(const Route& route, size_t hop, bool is_contradiction, std::string_view why) {
@@ -81,6 +83,7 @@ void Inquest::on_trouble(const Route& route, size_t hop, bool is_contradiction, 
 
 // Another router's trace may have found what harmed our traffic.
 void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
+  if (exclusion.verdict == verdict::Verdict::kUnstable) return;  // no suspicion may outlast its probation
   Route routers;
   for (const auto& party : exclusion.routers) routers.push_back(party.id);
   if (routers.size() > 1) examiner_.encourage(routers);
