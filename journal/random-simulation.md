@@ -21,10 +21,23 @@ in which a link is called `lossy` that holds neither an attacker nor a fault. Th
 | `tally sim fuzz --no-attack --seed 1884850278 --runs 2000` | 8c03320 | 1,068 router-hours; **2 failed**, on promise 5 |
 | `tally sim fuzz --seed 3565125681 --runs 10000` | 534a0d5 | 1,784 router-hours; **4 failed**: two on promise 5, and two on harm that lasted |
 | `tally sim fuzz --no-attack --seed 3836152394 --runs 2000` | 534a0d5 | 1,072 router-hours; **3 failed**, on promise 5 |
+| `tally sim fuzz --seed 100000 --runs 3000`: the second design, with [new attackers and stricter checks](test-bed.md) | ebf11cd | 534 router-hours; **39 failed** |
+| `tally sim fuzz --no-attack --seed 200000 --runs 800` | ebf11cd | 438 router-hours; **21 failed** |
+| `tally sim fuzz --seed 300000 --runs 6000` | 8773bcb | 1,065 router-hours; **37 failed**: 24 on promise 5, 8 victims that stayed with their attacker, 3 attackers not excluded in time, and 2 sound segments or links called `lossy` |
+| `tally sim fuzz --no-attack --seed 400000 --runs 2000` | 8773bcb | 1,070 router-hours; **20 failed**: 18 on promise 5, and 2 on `unstable` |
 
 No run of any campaign, from the first on, blamed a correct router. The seeds that were open at db224f4 all pass, and are kept.
 
-**Still open**, and not in the test suite, as they fail:
+**Failed at 8773bcb**, not diagnosed, and not yet in the suite. `tally sim fuzz --seed N --runs 1` replays each.
+
+- An attacker was not excluded in time: 302064, 303531, 303988. A victim stayed with it: 300281, 301261, 301307, 301572, 302230,
+  302653, 302752, 304530.
+- Something sound was excluded: 302293, 304663; with `--no-attack`, 401364, 401663.
+- A stream was out, or got too little: 300184, 301028, 301154, 301632, 302329, 302558, 302624, 302664, 302676, 303244, 303292, 303572,
+  303608, 303800, 304390, 304653, 304876, 305025, 305169, 305227, 305671, 305835, 305861, 305949; with `--no-attack`, 400067, 400244,
+  400341, 400452, 400691, 400837, 400861, 400994, 401192, 401293, 401296, 401340, 401370, 401466, 401496, 401554, 401764, 401821.
+
+**Open at the end of the first design.** These are now files in `tests/sim/regressions`, since the generator has changed:
 
 - A stream gets under two thirds of its fair share for 6 s, nearly always where the background is ongoing flows and the mesh
   is deeply congested ([what we tried](starving-flows.md)): 51199, 91970, 7007639, 7012271, 7012859, 7034899, 618562294, 1043296783,

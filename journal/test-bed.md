@@ -82,3 +82,23 @@ HiGHS solves that exactly on the small maps. Sprint has 600,000 variables and Ha
 The lower figure needs no trust in the method: any prices on the links give a valid bound. On GEANT it comes within 0.05
 points of the exact optimum. `bench/bound.py` gives a run's streams their max-min fair shares under the best routing, which is
 the proof to bring before saying that a check asks too much.
+
+## What the new test bed found in the second design
+
+| what went wrong | the rule | mended by |
+|---|---|---|
+| On links of 120 kbit/s, traces and grants backed the control stream up for seconds, and epochs split | Records must cross the mesh within 3 s | The stream has lanes: flooded messages first, then summaries, then the rest |
+| `provoke` and `frame` had sound links called `lossy` in 8 of 300 runs | A liar can only hurt paths through itself | No excuse is held against a link any more |
+| After a pardon, grants cited requests under the dead key, and were rejected. The next router then refused reserved packets, and a sound segment became `lossy` | No router may admit what a later one will refuse | A pardoned ingress's reservations are forgotten, and one unknown rival no longer spoils later grants |
+| On links of 90 kbit/s, reserved packets and control together overfilled the link. Packets expired, and sound segments became `lossy` | No correct queue loses a reserved packet | 6,000 bytes a second of each link cannot be reserved. Of 12 failing scenarios, 7 then held and none had a sound segment excluded |
+
+For the last we first blamed the size of the control stream's chunks, one of which could hold such a link for 0.7 s. Smaller
+chunks changed nothing: 18 failures against 21 in 1,500 runs, and 22 against 21 in 800 without attackers.
+
+Three checks were wrong, and failed a run before they were changed. A shorter accusation replaces a longer one, as a conviction does.
+A burst of loss that silences a link is a fault. And one blackout after a minute's rest is not loss that goes on.
+One was loosened by argument: a victim need not leave its attacker for a sound path that would lose twice as much.
+
+**Not mended.** An attacker that calls its drops congestion, and spreads them over all the thin routes of a link that is really
+full, can stay unexcluded for more than 60 s (`seed-16000701`, `seed-5000426`). And [a search](../docs/results/unpunished.md) finds that rare
+blackouts take up to 5% of a customer that has no other way, and 1.6% of one that has, with no verdict.
