@@ -20,7 +20,7 @@ flows the rescued stream lost 23 to 54%. Both went, with the filter that told fl
 their place. We did not measure the weight with real TCP.
 
 One thing got worse. A stream whose transit router crashes now waits in the detour's full queues like everyone else. On six
-full links in a row its silence was 0.56 to 0.71 s, where it had been under 0.5.
+full links in a row its silence was 0.52 to 0.71 s, where it had been under 0.5.
 
 ## Short queues
 
@@ -44,6 +44,10 @@ is the whole capacity.
 
 The first try gave 11.0 ms for one flow. With the whole window in the queue nothing woke the daemon for 10 ms, so it now wakes
 each millisecond while packets wait. **Eight flows miss the target of 10 ms**: CoDel raises its rate slowly.
+
+CoDel first dropped the packet at the head, which in a line that an impostor fills is often the victim's. It now chooses as an
+overflow does (e026506). One flow then had 86.2 Mbit/s and 8.8 ms. Eight without ECN had 81.2 Mbit/s, 7.7 ms and 4,542 retransmissions,
+which is unexplained.
 
 ## Where the mark goes
 

@@ -55,10 +55,18 @@ At 2b03042, as `scripts/check-run` judges them: the file's seed and 1 to 10 in t
 |---|---|---|
 | `needle` | 11 of 11 hold; bypass 1.8 s at worst | holds; 1.6 s |
 | `only-way` | 11 of 11 hold; excluded in 23.7 s at worst | holds; 22.4 s |
-@@LF
+| `long-flows` | the victim loses nothing in the last 15 s; **10 of 11 miss the limit on control**, with up to 0.85% | the same; 0.63% |
+
+`bench/matrix.py` gives its victim four times what any detour can carry, so the victim starves and goes back to the suspect. With
+200 packets/s for it and 5,000 a router, the 22 runs that have the action `drop` or the cover `congestion` all hold. The slowest
+bypasses were 5.11 s, twice, by two colluders under `congestion`.
 
 ## Misses
 
-@@MISS
+- **Control in `long-flows` and `one-customer` is over its limit of 0.5%.** With the hub gone half of all packets are lost, and
+  most control is reports and markers: an earlier run with claims switched off had 0.59%.
+- **`bench/matrix.py` as it is: 14 of 72 runs break a promise**, and 47 have a bypass of over 5 s. In the three that we looked at, the
+  stream got less than its fair share of the thin detours. No correct router was blamed.
 - Only the upstream end of a segment judges its loss. Routers that can hear it only through the attacker do not learn the verdict.
-- A TCP flow that is larger than its grant is split between two queues, and may be reordered.
+- A TCP flow that is larger than its grant is split between two queues, and may be reordered. That may be why eight
+  flows through a full link once had 4,542 retransmissions ([queue.md](queue.md)); we did not check.
