@@ -1,6 +1,5 @@
 #include "steer/shares.h"
 
-#include <cmath>
 #include <map>
 
 #include "base/limits.h"
@@ -41,9 +40,9 @@ double part_of(size_t own, double room, ByReason demands) {
 
 // Down to two significant bits, so that not every newcomer to a link changes every grant.
 double rounded(double share) {
-  int exponent = 0;
-  const double mantissa = std::frexp(share, &exponent);
-  return std::ldexp(std::floor(4 * mantissa) / 4, exponent);
+  double step = 0.25;
+  while (share > 0 && share < 2 * step) step /= 2;
+  return share >= 3 * step ? (share >= 4 * step ? 4 : 3) * step : std::min(share, 2 * step);
 }
 
 }  // namespace
