@@ -4,6 +4,7 @@ import sys
 from hashlib import sha256
 from pathlib import Path
 
+import pytest
 from nacl.signing import SigningKey
 
 BIN = Path(os.environ.get("TALLYMESH_BIN", Path(__file__).parents[2] / "build" / "bin"))
@@ -11,6 +12,8 @@ PROGRAM = BIN / "tally-verify"
 sys.path.insert(0, str(PROGRAM))  # it is a zip file, so the tests import exactly what ships
 
 from tally_verify import messages_pb2 as pb
+from tally_verify.evidence import check_evidence, read_pardon
+from tally_verify.signed import Invalid
 
 SUBJECT = sha256(b"a stamp").digest()
 
@@ -30,10 +33,11 @@ def sign(message, key, kind=None):
 
 
 class Router:
-    def __init__(self, number, name, generation=1, f=2, operator=OPERATOR):
+    def __init__(self, number, name, generation=1, f=2, operator=OPERATOR, k=3, neighbors=range(12)):
         self.id, self.name, self.generation, self.boot = number, name, generation, 1000 + number
         self.key = key_for(f"{name}/{generation}")
         fields = {"id": number, "name": name, "generation": generation, "serial": 1, "max_compromised": f}
+        fields |= {"max_adjacent": k, "links": [{"neighbor": each} for each in neighbors if each != number]}
         self.certificate = sign(pb.Certificate(key=bytes(self.key.verify_key), **fields), operator)
 
     def side(self, **changes):
@@ -64,10 +68,40 @@ def surplus(upstream, downstream, up={}, down={}):
     return exchange(downstream, first, upstream, {"question": pb.SURPLUS, "downstream": downstream.side()} | up)
 
 
+def summary(route, /, **fields):
+    own = {"route": [each.id for each in route], "generations": [each.generation for each in route]}
+    return sign(pb.Summary(**own | {"first": 7, "intervals": 1} | fields), route[0].key)
+
+
+def segment(*route, opening={}, answer={}):
+    """Unless told otherwise, two packets went along the route and three came out."""
+    first = summary(route, **{"sent": {"packets": [2]}} | opening)
+    second = summary(route[::-1], **{"arrived": {"packets": [3]}, "after": sha256(first.body).digest()} | answer)
+    return pb.Accusation(summaries=[first, second], certificates=[each.certificate for each in route])
+
+
 def evidence(verdict, routers, *accusations, format=1):
     names = [router.name for router in routers]
     return pb.Evidence(format=format, verdict=verdict, routers=names, accusations=accusations).SerializeToString()
 
 
-def pardon(router, generation=2, operator=OPERATOR):
-    return sign(pb.Pardon(router=router.id, name=router.name, generation=generation), operator).SerializeToString()
+def pardon(router, generation=2, operator=OPERATOR, upheld=()):
+    standing = {each.id: each.generation for each in upheld}
+    body = pb.Pardon(router=router.id, name=router.name, generation=generation, upheld=standing)
+    return sign(body, operator).SerializeToString()
+
+
+def check(data, *pardons):
+    return check_evidence(data, OPERATOR_KEY, [read_pardon(each, OPERATOR_KEY) for each in pardons])
+
+
+def is_valid(data):
+    try:
+        return bool(check(data))
+    except Invalid:
+        return False
+
+
+def refused(reason, data, *pardons):
+    with pytest.raises(Invalid, match=reason):
+        check(data, *pardons)

@@ -17,7 +17,7 @@ ATTACKS = {
 }
 
 
-def simulate(folder, attack, seed=1):
+def simulate(folder, attack, seed=1, summaries_only=False):
     """A wheel whose hub attacks."""
     spokes = [{"ends": ["hub", side], "cost": 1, "delay_ms": 1} for side in SIDES]
     rim = [{"ends": [SIDES[i - 1], side], "cost": 5, "delay_ms": 1} for i, side in enumerate(SIDES)]
@@ -26,7 +26,7 @@ def simulate(folder, attack, seed=1):
         "seed": seed,
         "duration_s": 30,
         "topology": {"routers": [{"name": name} for name in ["hub", *SIDES]], "links": spokes + rim},
-        "protocol": {"k": 1, "max_compromised": 1},
+        "protocol": {"k": 1, "max_compromised": 1, "summaries_only": summaries_only},
         "traffic": {"pps_per_router": 0, "streams": streams},
         "events": [{"at_s": 1, "attack": {"routers": ["hub"], "rate": 0.05} | attack}],
     }
@@ -78,6 +78,30 @@ def test_a_conviction_cannot_be_replayed_in_another_mesh(run, tmp_path):
     _, other_key = conviction_and_key(simulate(tmp_path, ATTACKS["dropped"][0], seed=2))
     with pytest.raises(Invalid, match="not signed by this operator"):
         check_evidence(data, other_key)
+
+
+@pytest.fixture(scope="module")
+def summarised(tmp_path_factory):
+    return simulate(tmp_path_factory.mktemp("summarised"), ATTACKS["altered"][0], summaries_only=True)
+
+
+def test_what_routers_prove_by_summaries_alone_is_valid(summarised):
+    _, key = conviction_and_key(summarised)
+    for file in (summarised / "evidence").iterdir():
+        assert all(each.summaries for each in pb.Evidence.FromString(file.read_bytes()).accusations)
+        assert "hub" in check_evidence(file.read_bytes(), key).routers
+
+
+def test_real_summaries_cannot_be_spliced_or_used_after_a_pardon(summarised):
+    data, key = conviction_and_key(summarised)
+    evidence = pb.Evidence.FromString(data)
+    one, other = evidence.accusations[:2]
+    hub = pb.Certificate.FromString(one.certificates[1].body)
+    with pytest.raises(Invalid, match="pardon of hub"):
+        check_evidence(data, key, [pb.Pardon(router=hub.id, generation=hub.generation + 1)])
+    one.summaries[1].CopyFrom(other.summaries[1])
+    with pytest.raises(Invalid, match="a summary is not signed"):
+        check_evidence(evidence.SerializeToString(), key)
 
 
 @pytest.mark.parametrize("name", ["accused_hub_b", "convicted_hub", "convicted_x"])

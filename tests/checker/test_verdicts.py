@@ -2,11 +2,14 @@
 import itertools
 
 import pytest
-from forge import OPERATOR, OPERATOR_KEY, Router, confession, evidence, key_for, missing, pardon, pb, sign, surplus
-from tally_verify.evidence import check_evidence, read_pardon
+from forge import OPERATOR, Router, check, confession, evidence, is_valid, key_for, missing, pardon, pb, refused
+from forge import segment, sign, surplus
+from tally_verify.evidence import check_evidence
 from tally_verify.signed import Invalid
 
 X, A, B, C, D, E, F = (Router(number, name) for number, name in enumerate("xabcdef"))
+FALSE_X = Router(X.id, "x")
+FALSE_X.key = A.key
 MOST = 2**32 - 1
 
 VALID = {
@@ -16,24 +19,10 @@ VALID = {
     "three witnesses": (evidence("convicted", [X], missing(A, X), missing(X, B), surplus(X, C)), "witnesses"),
     "two of two liars": (evidence("convicted", [X], missing(A, X), missing(B, X), missing(C, D)), "witnesses"),
     "a liar known already": (evidence("convicted", [X], missing(A, X), missing(B, X), confession(C)), "witnesses"),
+    "segment": (evidence("accused", [A, X, B], segment(A, X, B)), "contradiction"),
+    "segment and links": (evidence("convicted", [X], segment(A, X, B), missing(C, X), missing(X, D)), "witnesses"),
 }
 each_valid_file = pytest.mark.parametrize("data", [data for data, _ in VALID.values()], ids=VALID)
-
-
-def check(data, *pardons):
-    return check_evidence(data, OPERATOR_KEY, [read_pardon(each, OPERATOR_KEY) for each in pardons])
-
-
-def is_valid(data):
-    try:
-        return bool(check(data))
-    except Invalid:
-        return False
-
-
-def refused(reason, data, *pardons):
-    with pytest.raises(Invalid, match=reason):
-        check(data, *pardons)
 
 
 @pytest.mark.parametrize("data, basis", VALID.values(), ids=VALID)
@@ -154,10 +143,12 @@ def test_no_splice_of_two_accusations_makes_a_third():
 @pytest.mark.parametrize(
     "reason, data",
     [
-        ("but its statements are about", evidence("accused", [A, B], missing(A, X))),
-        ("but its statements are about", evidence("accused", [X, A], missing(A, X))),
-        ("exactly one accusation", evidence("accused", [X], confession(X))),
-        ("exactly one accusation", evidence("accused", [A, X], missing(A, X), missing(B, X))),
+        ("not one router among", evidence("accused", [A, B], missing(A, X))),
+        ("no accusation has those", evidence("accused", [A, B], missing(A, X), missing(X, B))),
+        ("no accusation has those", evidence("accused", [X, A], missing(A, X))),
+        ("two or more different", evidence("accused", [X], confession(X))),
+        ("two or more different", evidence("accused", [X, X], missing(A, X))),
+        ("is not signed by x", evidence("accused", [A, X], missing(A, X), missing(B, FALSE_X))),
         ("not one router among", evidence("convicted", [A], confession(X))),
         ("not one router among", evidence("convicted", [X, A], confession(X))),
         ("not one router among", evidence("convicted", [X], confession(X), confession(Router(9, "x")))),

@@ -3,11 +3,12 @@ import json
 from dataclasses import dataclass
 
 from . import messages_pb2 as pb
-from .accusation import check_accusation
 from .signed import Invalid, open_signed, parse
+from .statements import check_statements
+from .summaries import check_summaries
 
 FORMAT = 1
-ONLY_THE_KEY = "It shows what a key signed, not who held the key, nor when or how much harm was done."
+ONLY_THE_KEY = "It shows what a key signed, not who held the key, nor how much harm was done."
 
 
 @dataclass(frozen=True)
@@ -30,76 +31,119 @@ def check_evidence(data, operator_key, pardons=()):
     evidence = parse(pb.Evidence, data, "the file")
     if evidence.format != FORMAT:
         raise Invalid(f"the file is not evidence of format {FORMAT}")
-    judge = {"accused": accused, "convicted": convicted}.get(evidence.verdict)
-    if not judge:
+    if evidence.verdict not in ("accused", "convicted"):
         raise Invalid(f"the verdict {quoted(evidence.verdict)} is neither accused nor convicted")
     if not evidence.accusations:
         raise Invalid("the file holds no accusation")
     contradictions = [check_accusation(accusation, operator_key) for accusation in evidence.accusations]
-    claimed = list(evidence.routers)
-    f = max(signer.max_compromised for each in contradictions for signer in each.signers)
-    finding = judge(claimed, contradictions, f)
+    certificates = [certificate for each in contradictions for certificate in each.certificates]
+    claim = identify(evidence.verdict, list(evidence.routers), certificates)
+    f = max(certificate.max_compromised for certificate in certificates)
+    finding = judge(claim, contradictions, f)
 
+    pardons = in_force(pardons, claim)
     standing = [each for each in contradictions if not pardoned(each, pardons)]
     if len(standing) == len(contradictions):
         return finding
     try:
-        return judge(claimed, standing, f)
+        return judge(claim, standing, f)
     except Invalid:
         names = sorted({name for each in contradictions for name in pardoned(each, pardons)})
         raise Invalid(f"it rests on a key that the operator's pardon of {listed(names)} has made void") from None
 
 
+def check_accusation(accusation, operator_key):
+    if not accusation.summaries:
+        return check_statements(accusation.statements, accusation.certificates, operator_key)
+    if accusation.statements:
+        raise Invalid("an accusation holds statements or summaries, never both")
+    return check_summaries(accusation.summaries, accusation.certificates, operator_key)
+
+
+def identify(verdict, names, certificates):
+    """A certificate for each router that the file names."""
+    if verdict == "convicted" and len(names) != 1:
+        raise Invalid(f"the file convicts {quoted(names)}, which is not one router among the suspects")
+    if verdict == "accused" and (len(names) < 2 or len(set(names)) != len(names)):
+        raise Invalid(f"the file accuses {quoted(names)}, which is not two or more different routers")
+    claim = []
+    for name in names:
+        bearers = {each.id: each for each in certificates if each.name == name}
+        if len(bearers) != 1:
+            raise Invalid(f"the file names {quoted(name)}, which is not one router among the suspects")
+        (router,) = bearers.values()
+        if any(each.id == router.id and each.generation != router.generation for each in certificates):
+            raise Invalid(f"the file mixes different generations of {name}'s key")
+        claim.append(router)
+    return claim
+
+
+def in_force(pardons, claim):
+    """A conviction that the operator has upheld outlasts the pardons of everyone else."""
+    if len(claim) == 1 and any((claim[0].id, claim[0].generation) in each.upheld.items() for each in pardons):
+        return [each for each in pardons if each.router == claim[0].id]
+    return pardons
+
+
 def pardoned(contradiction, pardons):
-    return [s.name for s in contradiction.signers for p in pardons if p.router == s.id and s.generation < p.generation]
+    certificates = contradiction.certificates
+    return [c.name for c in certificates for p in pardons if p.router == c.id and c.generation < p.generation]
 
 
-def accused(claimed, contradictions, _f):
-    if len(contradictions) != 1 or len(contradictions[0].signers) != 2:
-        raise Invalid("an accused link needs exactly one accusation, of two statements")
-    (link,) = contradictions
-    if claimed != link.names:
-        raise Invalid(f"the file accuses {quoted(claimed)}, but its statements are about {quoted(link.names)}")
-    proves = f"At least one of {listed(link.names)} lied: no loss, delay or restart makes correct routers sign both."
-    return Finding("accused", claimed, "contradiction", [link.story], proves, f"Which of the two. {ONLY_THE_KEY}")
+def judge(claim, contradictions, f):
+    ids, names = tuple(router.id for router in claim), [router.name for router in claim]
+    if not any(each.spans(ids) for each in contradictions):
+        raise Invalid(f"the file names {quoted(names)}, but no accusation has those routers in a row, in that order")
+    about = [each for each in contradictions if each.spans(ids) or each.spans(ids[::-1])]
+    if direct := [each for each in about if len(each.row) == len(ids)]:
+        return by_signatures(names, direct)
+    if not can_explain({each.suspects for each in about}, f, without=set(ids)):
+        return by_witnesses(names, about, f)
+
+    everything = {each.suspects for each in contradictions}
+    if len(ids) > 1 or can_explain(everything, f, without=set(ids)):
+        raise Invalid(f"{f} or fewer other routers could be behind this, with {listed(names)} correct")
+    if not can_explain(everything, f):
+        raise Invalid(f"more than f = {f} routers must have lied, and then this does not single out {listed(names)}")
+    return by_witnesses(names, contradictions, f)
 
 
-def convicted(claimed, contradictions, f):
-    culprit = identify(claimed, contradictions)
-    (name,) = claimed
-    if own := [each.story for each in contradictions if each.suspects == {culprit}]:
-        proves = f"{name} is faulty, by its own signature: a correct router's figures always add up."
-        return Finding("convicted", claimed, "own signature", own, proves, f"Intent. {ONLY_THE_KEY}")
-
-    suspects = {each.suspects for each in contradictions}
-    if can_explain(suspects, f, without=culprit):
-        raise Invalid(f"{f} or fewer other routers could be behind all of this, with {name} correct")
-    if sum(culprit in each for each in suspects) <= f and not can_explain(suspects, f):
-        raise Invalid(f"more than f = {f} routers must have lied, and then this does not single out {name}")
-    proves = f"{name} is faulty: were it correct, more than f = {f} other routers would have to be lying."
-    caveat = f"Anything against {name}, if more than {f} of the mesh's routers are compromised. {ONLY_THE_KEY}"
-    return Finding("convicted", claimed, "witnesses", [each.story for each in contradictions], proves, caveat)
+def by_signatures(names, contradictions):
+    facts = [each.story for each in contradictions]
+    if len(names) == 1:
+        proves = f"{names[0]} is faulty, by its own signature: a correct router's figures always add up."
+        return Finding("convicted", names, "own signature", facts, proves, f"Intent. {ONLY_THE_KEY}")
+    deed = "lied" if len(names) == 2 else "is faulty"
+    proves = f"At least one of {listed(names)} {deed}: no loss, delay or restart makes correct routers sign both."
+    return Finding("accused", names, "contradiction", facts, proves, f"{which_of(names)} {ONLY_THE_KEY}")
 
 
-def identify(claimed, contradictions):
-    ids = {signer.id for each in contradictions for signer in each.signers if [signer.name] == claimed}
-    if len(ids) != 1:
-        raise Invalid(f"the file convicts {quoted(claimed)}, which is not one router among the signers")
-    return ids.pop()
+def by_witnesses(names, contradictions, f):
+    facts, who = [each.story for each in contradictions], listed(names)
+    otherwise = f"more than f = {f} other routers would have to be faulty."
+    caveat = f"Anything against {who}, if more than {f} of the mesh's routers are compromised. {ONLY_THE_KEY}"
+    if len(names) == 1:
+        return Finding("convicted", names, "witnesses", facts, f"{who} is faulty: were it correct, {otherwise}", caveat)
+    proves = f"At least one of {who} is faulty: were they correct, {otherwise}"
+    return Finding("accused", names, "witnesses", facts, proves, f"{which_of(names)} {caveat}")
 
 
-def can_explain(suspects, most, without=None):
-    """Is there a set of at most `most` routers with a member in each of `suspects`? Takes 2 ** most steps."""
+def which_of(names):
+    return "Which of the two." if len(names) == 2 else "Which of them."
+
+
+def can_explain(suspects, most, without=frozenset()):
+    """Is there a set of at most `most` routers with a member in each of `suspects`? Up to 5 ** most steps."""
     if not suspects:
         return True
     return most > 0 and any(
         can_explain([each for each in suspects if liar not in each], most - 1, without)
-        for liar in min(suspects, key=len) - {without}
+        for liar in min(suspects, key=len) - without
     )
 
 
 def listed(names):
-    return " and ".join(names)
+    return " and ".join(filter(None, [", ".join(names[:-1]), *names[-1:]]))
 
 
 def quoted(unsigned):

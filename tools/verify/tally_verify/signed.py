@@ -3,6 +3,8 @@ from google.protobuf.message import DecodeError
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
+from . import messages_pb2 as pb
+
 KEY_BYTES = 32
 SIGNATURE_BYTES = 64
 
@@ -30,3 +32,7 @@ def open_signed(kind, envelope, key, what, signer):
     except BadSignatureError:
         raise Invalid(f"{what} is not signed by {signer}") from None
     return parse(kind, envelope.body, what)
+
+
+def open_certificate(envelope, operator_key):
+    return open_signed(pb.Certificate, envelope, operator_key, "a certificate", "this operator")

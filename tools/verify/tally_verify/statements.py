@@ -1,9 +1,10 @@
-"""One accusation: signed statements that correct routers cannot have made."""
+"""An accusation made of statements that correct routers cannot have signed."""
 from dataclasses import dataclass
 from hashlib import sha256
 
 from . import messages_pb2 as pb
-from .signed import Invalid, open_signed
+from .contradiction import Contradiction, packets
+from .signed import Invalid, open_certificate, open_signed
 
 
 @dataclass(frozen=True)
@@ -17,33 +18,17 @@ class Witness:
         return self.certificate.name
 
 
-@dataclass(frozen=True)
-class Contradiction:
-    """At least one of the signers lied."""
-
-    signers: tuple  # their certificates, upstream first
-    story: str
-
-    @property
-    def suspects(self):
-        return frozenset(signer.id for signer in self.signers)
-
-    @property
-    def names(self):
-        return [signer.name for signer in self.signers]
-
-
-def check_accusation(accusation, operator_key):
-    if len(accusation.statements) not in (1, 2):
-        raise Invalid(f"an accusation needs one statement or two, not {len(accusation.statements)}")
-    if len(accusation.certificates) != len(accusation.statements):
+def check_statements(statements, certificates, operator_key):
+    if len(statements) not in (1, 2):
+        raise Invalid(f"an accusation needs one statement or two, not {len(statements)}")
+    if len(certificates) != len(statements):
         raise Invalid("an accusation needs one certificate for each statement")
-    witnesses = [hear(*pair, operator_key) for pair in zip(accusation.statements, accusation.certificates)]
+    witnesses = [hear(*pair, operator_key) for pair in zip(statements, certificates)]
     return imbalance(*witnesses) if len(witnesses) == 1 else disagreement(*witnesses)
 
 
 def hear(signed_statement, signed_certificate, operator_key):
-    certificate = open_signed(pb.Certificate, signed_certificate, operator_key, "a certificate", "this operator")
+    certificate = open_certificate(signed_certificate, operator_key)
     name = certificate.name
     statement = open_signed(pb.Statement, signed_statement, certificate.key, "a statement", name)
     if (statement.signer, statement.generation) != (certificate.id, certificate.generation):
@@ -115,7 +100,3 @@ def appeared(upstream, downstream):
         f"{upstream.name}. {upstream.name} then signed that it sent at most {sent}."
     )
     return across_link(upstream, downstream, took > sent, story)
-
-
-def packets(count):
-    return "1 packet" if count == 1 else f"{count} packets"
