@@ -25,6 +25,7 @@ the time of its decision; [the README](../README.md#results) has the latest. The
 
 | carrying traffic | |
 |---|---|
+| [steering.md](steering.md) | One loop with buckets, prices and probes in place of three controllers, and the variants that lost |
 | [full-links.md](full-links.md) | Who goes first on a full link, spreading a flow over several routes, and what a stream is owed |
 | [queue.md](queue.md) | What capacity counts, CoDel and ECN, and why ongoing flows lost their weight |
 | [reservations.md](reservations.md) | The last free excuse, and grants that nobody signs |

@@ -1,0 +1,93 @@
+# One steering loop
+
+## The problem
+
+Three controllers moved the same traffic: a route watch, a balancer, and spillways, with nine private memories of failure
+between them and no unit test. After honest faults a mesh could stay congested for good, and two equal paths were never shared.
+They are replaced by [one loop](../docs/protocol.md#moving-traffic) (be83f5c).
+
+Figures are from the simulator unless they say otherwise. The first version (bb59a2c) counted only customers' bytes against a
+link's capacity, so in its runs every link has a tenth or more of extra room.
+
+## Old and new
+
+| | bb59a2c | new |
+|---|---|---|
+| `room-to-spare`, all loss | 0.18% | 0.16 to 0.22%; holds for 11 seeds of 11, and in the lab (2981835) |
+| `calm-after-storm`, the worst stream at the end | 9.1% | 0.5% in the lab; holds for the file's seed and 7 of 10 others (2981835) |
+| the same, all loss, seeds 1 to 8 | 14 to 17% | 17 to 24%: the hub is now `unstable` for half a minute |
+| `harrowgate`, seed 8, all loss | 11% | 7.05%, and 8.6% in the last 10 s (e16373f) |
+| 16 TCP flows, two equal paths of 100 Mbit/s (`bench/equal_paths.py`, real routers, one run before 4510fb4) | 96 Mbit/s | 176, with no move and no reordering |
+| the same, with the second path dearer | | 169, with one move |
+
+Loss 30 s after the hub is convicted (`bench/detours.py`, seed 1, just before e16373f, so probing four times as often). *Room* multiplies every capacity.
+
+| map | room | shortest paths | bound | new | bb59a2c |
+|---|---|---|---|---|---|
+| Abilene | 3 | 1.4% | 1.4% | 1.8% | 0.1% |
+| ladder | 8 | 0.0% | 0.0% | 0.4% | 0.2% |
+| GEANT | 3 | 18.7% | 0.0% | 0.8% | 0.9% |
+| Abilene | 1 | 38.4% | 29.1% | 32.5% | 29.5% |
+| ladder | 1 | 50.3% | 43.2% | 47.5% | 45.2% |
+| GEANT | 1 | 60.2% | 38.2% | 49.0% | 52.5% |
+| Harrowgate, 2,000 packets/s | 1 | 16.6% | 0.0% | 1.7% | |
+| Sprint | 1 | 25.9% | 10.0% | 14.3% | |
+
+## What the design got wrong
+
+**It chased bursts.** The first loop (be83f5c) had one average of load, and priced 2% of our own loss like a full link. With no fault at all it
+turned 1% of loss into 1.5%, and made 200 moves a second on 40 routers long after a storm. Customers burst for half a second,
+so a bucket left in a burst and arrived in a lull. A note now has two averages. A link counts with the lower for those on
+it and the higher for those who might come. With that, and a gentler price for loss, a mesh that is sized to lose 1% loses 0.7%.
+
+**Our own loss outlived its cause.** "A link that drops `l` has a load of at least `1 / (1 - l)`" kept a link dear for seconds after
+everyone had left it, so the herd could not come back. Now only the loss that the link's own notes do *not* explain is held against
+it. Five ingresses that offer 250 Mbit/s to three ways of 100 then lose nothing after 8 s; before it took 22 s (4510fb4).
+
+**Looking with probability half the loss** leaves a flow that loses 1% where it is for minutes. We use the square root, and a
+deadline drawn at random in place of a coin for each second, which has no long tail.
+
+**The price was linear from 0.7**, so eight links at 0.8 cost more than one that drops. It is now convex. That is argued, not measured.
+
+**Splitting needs no mechanism of its own.** A flow that fits nowhere deals its packets to eight buckets, which move like any other.
+
+## Variants that lost
+
+Harrowgate at full rate, cut to 42 s with all five attacks by second 6; loss in the last 10 s. Reservations were off. Differences of 0.2 are noise.
+
+| variant | loss | moves |
+|---|---|---|
+| a hop costs 0.04, and overload 3 ln u (4510fb4) | 9.7% | 318,000 |
+| a hop costs 0.1, and overload 1.5 ln u | 9.3% | 291,000 |
+| the same, with three times the random weight | 9.3% | 288,000 |
+| the same, and only buckets that lose may move (as in fed3f96) | 9.4% | 269,000 |
+| the same, with five times the probes | 10.1% | 420,000 |
+| fed3f96, looking 0.4 times as often | 9.4% | 196,000 |
+| fed3f96, looking in proportion to the loss | 9.6% | 246,000 |
+| **fed3f96, with a quarter of the probes** (e16373f) | **8.8%** | 115,000 |
+
+**Our wrong guess** was that the budget for probes held convergence back. The budget serves those that lose most first, so a smaller one
+moves the large buckets and leaves the small ones be. It also cut control bytes from 0.88% to 0.79% of data.
+
+At first a full link moved every bucket on it, since a fair queue drops nothing of a small ingress. That gained nothing here or on
+Sprint (11.9% either way), and let a hog push a healthy flow onto itself.
+
+## Suspicion must end too
+
+`calm-after-storm` held, and then lost 10 to 18% to the end once two failures near one router were enough to suspect it. A crash of one hub and
+a pause of the next made 350 routes avoid both for ten minutes. A failure now counts only if neither end lost all its links at once (c299793).
+Nor does an `unstable` verdict make suspects (2981835): we undid that once, for the sake of a test with a router that resets its links, and 9 seeds
+of 12 failed again. That test now passes only narrowly.
+
+Trying last resorts only at 40% of loss left meshes with many `unstable` links starving beside them. On the 107 kept scenarios with full links,
+15% for last resorts, with suspects dear, lowered all loss from 21.1% to 19.7%. With no daring at all it was 3 points worse.
+
+## What is left
+
+- **Random simulations.** Of 20,000 fresh ones at e16373f, 169 failed, and 88 of those first because a stream starved. Those that we read
+  have links of 100 to 200 kbit/s, where headers, copies and control are as many bytes as the data. The linear program does not excuse them: in four that we
+  checked it gives the stream 30 to 100%. So the check stands, and four of the 25 open seeds and several kept scenarios still fail.
+- **`calm-after-storm`** misses its 2% in three seeds of eleven. Two lose 2.6%, which a stream can also lose with no storm at all (one seed
+  of twelve). In seed 4 a stream loses 23%, and we have not found why.
+- **Deep overload.** Where the bound is 29% or more, the loop stays 3 to 11 points above it.
+- **Control bytes** on Harrowgate are 0.8 to 0.9% of data, against a limit of 0.5%. Each route in use costs reports and summaries.
