@@ -71,3 +71,5 @@ Four bugs are planted in the new code, and the fuzzer finds each: see `tests/sim
   end and expires inside the segment is a strike.
 - An accomplice that sends nearly expired packets through a segment buys as many free drops there.
 - A segment whose ingress fills a router's table of overflows is excused for that interval.
+- `excuses.yaml` held for 3 of 10 seeds. In the others a victim left in time, but then got under half of its packets through for 4 to 6 s, where 3 are
+  allowed. No sound segment was excluded.
