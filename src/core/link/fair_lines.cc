@@ -68,12 +68,14 @@ const FairLines::Waiting* FairLines::drop() {
   return &remove(line, draw(std::move(rivals)));
 }
 
+// The oldest, as in FQ-CoDel: what stays then waits less, and a large frame is no likelier to go for having caused the
+// drop.
 FairLines::Rivals FairLines::rivals_in(Line& line) {
-  Rivals last;
-  for (auto at = line.frames.end(); at != line.frames.begin() && last.size() < limits::kDropRivals;) {
-    if ((--at)->load > 0) last.push_back(at);
+  Rivals first;
+  for (auto at = line.frames.begin(); at != line.frames.end() && first.size() < limits::kDropRivals; ++at) {
+    if (at->load > 0) first.push_back(at);
   }
-  return last;
+  return first;
 }
 
 // Any router can send in an ingress's name, but not by the way that the real packets come, as it is on every route that
@@ -95,7 +97,7 @@ void FairLines::keep_busiest_branch(Rivals& rivals) {
   }
 }
 
-// Were it always the last frame that goes, of flows in step the last would bear all the loss. So the last few draw
+// Were it always the first frame that goes, of flows in step one would bear all the loss. So the first few draw
 // lots. A frame's lot is the same in every draw, and secret, so that no sender can choose it. Expedited frames go last.
 FairLines::Frames::iterator FairLines::draw(Rivals rivals) const {
   const auto ordinary_end = std::remove_if(rivals.begin(), rivals.end(), [](auto at) { return is_expedited(*at); });

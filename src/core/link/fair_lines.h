@@ -67,7 +67,7 @@ class FairLines {
 
  private:
   using Frames = std::list<Waiting>;
-  using Rivals = absl::InlinedVector<Frames::iterator, limits::kDropRivals>;  // newest first
+  using Rivals = absl::InlinedVector<Frames::iterator, limits::kDropRivals>;  // oldest first
   // A turn is a place in the order of service: all the bytes that the line was served before.
   struct Line {
     uint64_t turn = 0;
