@@ -119,11 +119,12 @@ bool is_excluded_in_time(const Run& run, const Names& segment, double began) {
          std::ranges::any_of(groups_between_attackers(run), all_know);
 }
 
-// A sound path, unless it is so full that it would lose far more than the attacker takes.
+// A sound path. Where the harm passes for congestion, not one so full that it would lose far more than the attacker.
 bool has_another_way(FairShares& shares, const Run& run, const Strike& strike, const Route& route, double t) {
   const auto ends = run.scenario().topology.names(std::array{route.front(), route.back()});
   if (!run.has_sound_path(ends[0], ends[1], t, t)) return false;
-  const double taken = strike.event ? strike.event->attack.rate : 1;
+  if (!strike.event || strike.event->attack.cover != attack::Cover::kCongestion) return true;
+  const double taken = strike.event->attack.rate;
   return 1 - shares.share({.from = route.front(), .to = route.back()}, t) <= kFarMore * taken;
 }
 

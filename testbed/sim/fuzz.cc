@@ -70,6 +70,9 @@ bool has_way_round(const scenario::checks::Run& run, const scenario::Stream& str
 void check_with_hindsight(const scenario::checks::Run& run, Trial& trial) {
   const scenario::Records& records = run.records();
   const double end = run.end();
+  const bool rests_long = std::ranges::any_of(trial.scenario.events, [](const scenario::Event& event) {
+    return seconds(event.attack.off) > kLastingSeconds / 3;
+  });
   std::optional<scenario::Records> control;
   for (const scenario::Stream& stream : trial.scenario.traffic.streams) {
     const auto is_hit = [&](double from, double to) {
@@ -80,7 +83,8 @@ void check_with_hindsight(const scenario::checks::Run& run, Trial& trial) {
     // One blackout after a long rest is not loss that goes on.
     const double lately = end - kLastingSeconds / 3;
     const double loss = final_loss(records, stream.name);
-    if (loss < kIntolerableLoss || !is_hit(lately, end + 1) || !is_hit(lately - kLastingSeconds, lately)) continue;
+    if (loss < kIntolerableLoss || !is_hit(lately, end + 1)) continue;
+    if (rests_long && !is_hit(lately - kLastingSeconds, lately)) continue;
     if (!has_way_round(run, stream)) continue;
     if (!control) control = Simulation(with_hindsight(trial.scenario)).finish();
     const double otherwise = final_loss(*control, stream.name);

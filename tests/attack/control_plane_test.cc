@@ -25,10 +25,9 @@ class APlot : public testing::TestWithParam<std::string_view> {
     EXPECT_TRUE(run.keeps_the_promises());
     EXPECT_EQ(run.failures_of_correct_links(), 0);
     EXPECT_GE(run.epochs_sealed_since(15), 10);
-    const bool uses_segments =
-        GetParam().find("flood") != GetParam().npos || GetParam().find("frame") != GetParam().npos;
+    const bool fills_slots = GetParam().find("flood") != GetParam().npos;
     for (const auto& [router, status] : run.records().statuses) {
-      EXPECT_LE(status.ledger_records(), kMostRecords + (uses_segments ? kMostRecordsOnSegments : 0)) << router;
+      EXPECT_LE(status.ledger_records(), kMostRecords + (fills_slots ? kMostRecordsOnSegments : 0)) << router;
     }
   }
 };
@@ -65,7 +64,9 @@ TEST(AsManyFalseWitnessesAsTheMeshAllowsFor, CannotConvictTheRouterThatTheyAllCo
   arena.events = {"{at_s: 1, attack: {routers: [n3, s3, m2], action: none, also: [frame], victims: [m3]}}"};
   const Outcome run(arena);
   EXPECT_TRUE(run.keeps_the_promises());
-  EXPECT_THAT(run.blame(), testing::IsSupersetOf({"accused:m2:m3", "accused:m3:n3", "accused:m3:s3"}));
+  std::set<std::string> links = run.blame();
+  std::erase_if(links, [](const std::string& id) { return std::ranges::count(id, ':') > 2; });
+  EXPECT_THAT(links, testing::ElementsAre("accused:m2:m3", "accused:m3:n3", "accused:m3:s3"));
   EXPECT_THAT(run.verdicts(), Not(Contains("convicted:m3")));
   EXPECT_THAT(run.verdicts(), Not(Contains("lossy:m3")));
 }

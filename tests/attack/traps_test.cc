@@ -209,8 +209,9 @@ TEST(ARouterThatWritesEveryRecordAndSpraysRuns, FillsNoLedgerAndNoEgress) {
   EXPECT_GE(run.router("m2").counters().copies_absorbed(), 1000);
   EXPECT_LT(run.rejects("n1", "unexpected") - reports_before, 500) << "each run that is kept draws one report";
   run.wait(10s);
-  EXPECT_LE(run.router("s6").status(Router::Detail::kBrief).ledger_records(), 2 * 4)
-      << "one from each end of each of its links";
+  EXPECT_THAT(run.router("s6").status(Router::Detail::kBrief).ledger_records(),
+              testing::AllOf(testing::Ge(4), testing::Le(2 * 4)))
+      << "one for each of its links, and at most one from each neighbour";
   EXPECT_TRUE(run.finish().keeps_the_promises());
 }
 

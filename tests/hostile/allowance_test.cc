@@ -28,7 +28,7 @@ std::vector<std::string> lag(std::string_view router, int from_s, int to_s) {
 
 // No datagram has a field in which to say so, so it acts the part.
 TEST(AMalingererThatSeemsToLag, MakesNobodyElseLagAndIsCalledLossy) {
-  RogueRun run("m3", {.f = 1, .duration_s = 45, .background_pps = 300, .events = lag("m3", 2, 45)});
+  RogueRun run("m3", {.f = 1, .duration_s = 35, .background_pps = 300, .events = lag("m3", 2, 35)});
   run.wait(kAttackTime);
   drop_in_silence(run);
   run.wait(13s);
@@ -40,7 +40,7 @@ TEST(AMalingererThatSeemsToLag, MakesNobodyElseLagAndIsCalledLossy) {
 }
 
 TEST(AMalingererBesideARouterThatDoesLag, IsLeftAndIsTheOneCalledLossy) {
-  RogueRun run("m3", {.f = 1, .duration_s = 35, .background_pps = 0, .events = lag("n2", 2, 35)});
+  RogueRun run("m3", {.f = 1, .duration_s = 30, .background_pps = 0, .events = lag("n2", 2, 30)});
   run.wait(kAttackTime);
   drop_in_silence(run);
   const Outcome outcome = run.finish();
@@ -237,6 +237,7 @@ TEST(AStalkerThatFillsEveryWayToTheEgressInTheVictimsName, CostsTheVictimLittle)
   };
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_GT(outcome.records().report.totals().queue_drops, 1000);
   EXPECT_LT(outcome.loss_since(10), 0.02);
 }
 

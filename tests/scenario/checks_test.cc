@@ -96,9 +96,12 @@ TEST_F(Checks, AVictimMayStayOnlyIfTheOtherWayWouldLoseFarMore) {
   records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}, .event = 0});
   for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2, {{kA, kB, kC}}});
   for (const char* router : {"a", "c", "d"}) convict(router, 6, "b");
-  const std::string events = "events: [{at_s: 5, attack: {routers: [b], action: drop, rate: 0.02}}]";
-  EXPECT_THAT(broken(with_sound_way_of(400'000, events)), ElementsAre("lasting harm is excluded"));
-  EXPECT_THAT(broken(with_sound_way_of(340'000, events)), IsEmpty());
+  const auto under = [](const std::string& cover) {
+    return "events: [{at_s: 5, attack: {routers: [b], action: drop, rate: 0.02, cover: " + cover + "}}]";
+  };
+  EXPECT_THAT(broken(with_sound_way_of(400'000, under("congestion"))), ElementsAre("lasting harm is excluded"));
+  EXPECT_THAT(broken(with_sound_way_of(340'000, under("congestion"))), IsEmpty());
+  EXPECT_THAT(broken(with_sound_way_of(340'000, under("wire"))), ElementsAre("lasting harm is excluded"));
 }
 
 TEST_F(Checks, DisturbedWitnessesSpeakOnlyForRoutersThatAttackersCutOff) {

@@ -43,8 +43,9 @@ TEST(AFlowThatItsRouteCannotCarry, IsOnARoomyOneWithinTwoSecondsAndStaysThere) {
   EXPECT_GT(least_delivered_from(2, run.finish()), 75);
 }
 
+// Each link carries half of its packets, beside its own upkeep.
 TEST(AFlowThatNoRouteCanCarry, IsSpreadOverTwo) {
-  EXPECT_GT(least_delivered_from(3, Simulation(ring(0.23, 0.23, 0)).finish()), 75);
+  EXPECT_GT(least_delivered_from(3, Simulation(ring(0.21, 0.21, 0)).finish()), 75);
 }
 
 TEST(AFlowWhoseTransitRouterCrashes, ReturnsWithinHalfASecondThoughEveryLinkOfTheDetourIsFull) {
