@@ -31,7 +31,7 @@ log until that stalled. A larger table mends none of these. So we went through t
 | one author's records relayed | that author | they wait, and epochs are skipped meanwhile |
 | how full a link was | time | older overflow is not vouched for |
 | verified requests for room | any ingress | they are verified again |
-| spent epochs | sixteen steps of the router's clock | the oldest range is forgotten. This is the one bound that fails open: those seconds could be sealed again |
+| spent epochs | sixteen steps of the router's clock | the narrowest gap between two ranges counts as spent too, so those seconds are never sealed |
 
 ## Routes
 

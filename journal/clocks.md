@@ -52,10 +52,20 @@ It had seldom let a wrong clock meet a boot. Once it did, and judged promise 5 a
 
 At 1b70963, `tally sim fuzz --no-attack --seed 7000000 --runs 3000` (1,606 router-hours) had no failure.
 
+## Epochs that others sealed
+
+A soak then found the same fault again (`epochs-that-come-twice.yaml`). A router was down while the others sealed an epoch, the
+mesh went back 30 s, and it sealed that epoch with newer records. Its own disk cannot tell it, so neighbours now do, and pass
+it on, since all of its neighbours may have been down too. Nothing is sent unless a clock has gone back.
+
+A claim has no proof, so the question was how much to believe. Asking for more than f witnesses fails when one router survives.
+A budget of epochs could be used up by a liar before the truth came. So the bound is by place: ten minutes from a boot or a step,
+and ten from the router's own last epoch. A liar can stop sealing for that long after a cold start. Routing does not wait for it.
+
 ## What is left
 
 - The larger island wins, right or wrong, and the first site to boot is the largest. After a step back, sealing rests
-  until the spent seconds have passed. A router that has lost its disk does not know which those are.
+  until the spent seconds have passed. A router that has lost its disk learns only the next ten minutes of them.
 - Each ring of a losing island waits for the last one's advertisements, so a deep island takes longer.
 - A faulty router that is the only way to a larger island can make those behind it step. Each time takes twice as long.
 - A router whose correct neighbours are all away follows a liar, and may then stay with it in a tie.

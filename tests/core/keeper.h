@@ -121,6 +121,7 @@ class Keeper final : Ledger::Listener {
   }
   void step_clock(Duration by) {
     clock_.adjust(by);
+    ledger.spent().on_return(clock_.epoch());
     ledger.epochs().resume(clock_.epoch());
   }
   std::vector<std::string> ids() const {

@@ -98,6 +98,29 @@ TEST(Ledger, SealsNoEpochTwiceThoughItsClockGoesBackOrItRestarts) {
   }
 }
 
+TEST(Ledger, SealsNoEpochTwiceHoweverOftenItsClockIsStepped) {
+  Keeper keeper;
+  for (size_t step = 0; step < 2 * SpentEpochs::kMostRanges; ++step) {
+    keeper.step_clock(1h);
+    keeper.run(10);
+  }
+  keeper.sealed.clear();
+  keeper.step_clock(-2 * static_cast<int>(SpentEpochs::kMostRanges) * (1h + 10s) + 1h);
+  keeper.run(10);
+  EXPECT_THAT(keeper.sealed, IsEmpty());
+}
+
+TEST(Ledger, BelievesThatEpochsAreSpentOnlyForTenMinutesAfterItsReturn) {
+  Keeper keeper;
+  keeper.step_clock(0s);
+  for (int second = 0; second < 610; ++second) {
+    EXPECT_EQ(keeper.ledger.spent().learn(kNow + second, UINT32_MAX), second == 0);
+    keeper.run(1);
+  }
+  ASSERT_FALSE(keeper.sealed.empty());
+  EXPECT_EQ(keeper.sealed.begin()->first, kNow + 600);
+}
+
 TEST(Ledger, SealsOnAfterAClockThatWasAnHourAheadIsPutRight) {
   Keeper keeper;
   keeper.step_clock(1h);

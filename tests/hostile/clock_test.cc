@@ -66,5 +66,23 @@ TEST_P(ATwoFacedClock, DoesNotKeepASiteThatFollowedIt) {
 
 INSTANTIATE_TEST_SUITE_P(BySeconds, ATwoFacedClock, testing::Values(-3600, -5, 5, 3600));
 
+// All but m6 come back with empty disks, 15 s behind, and m6 gives way. Only it knows what has been sealed, and it is
+// up to six links away.
+TEST(AMeshThatGoesBackInTime, SealsNoEpochAgainThatOneRouterRemembers) {
+  const std::string rest = "[m0, m1, m2, m3, m4, m5, n0, n1, n2, n3, n4, n5, n6, s0, s1, s2, s3, s4, s5, s6]";
+  const Outcome outcome(Arena{
+      .duration_s = 45,
+      .background_pps = 0,
+      .events = {"{at_s: 20, clock_step: {routers: " + rest + ", by_ms: -15000}}",
+                 "{at_s: 20, crash: " + rest + ", for_s: 1, disk: empty}", "{at_s: 20, pause: [m6], for_s: 2.5}"}});
+  ASSERT_THAT(outcome.events("stalled"),
+              testing::Contains(testing::ResultOf([](const scenario::EventRow& row) { return row.event.detail(); },
+                                                  testing::HasSubstr("stepped by -15"))));
+  std::map<Epoch, std::set<double>> times;
+  for (const scenario::EventRow& row : outcome.events("epoch")) times[row.event.epoch()].insert(row.t);
+  for (const auto& [epoch, sealed] : times) EXPECT_LT(*sealed.rbegin() - *sealed.begin(), 1) << epoch;
+  EXPECT_GE(outcome.epochs_sealed_since(38), 6);
+}
+
 }  // namespace
 }  // namespace tallymesh::attack

@@ -279,7 +279,7 @@ local function show_record(reader, tree)
 end
 
 local MESSAGES = {"inventory", "ledger_sent", "record", "advertisement", "certificate_request", "certificate", "trace",
-                  "testimony", "record_request", [13] = "request", [14] = "grant", [15] = "summary"}
+                  "testimony", "record_request", [13] = "request", [14] = "grant", [15] = "summary", [16] = "spent"}
 
 local function show_message(reader, tree)
   local start, control = reader.at, protobuf(reader)

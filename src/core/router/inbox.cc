@@ -25,7 +25,7 @@ uint64_t faults_in(const Counters& counters) {
 
 // A correct router checks what it floods. What it passes along a route may be another's fault.
 bool is_its_own_doing(const pb::Control& message) {
-  return message.has_inventory() || message.has_record() || message.has_record_request() ||
+  return message.has_inventory() || message.has_record() || message.has_record_request() || message.has_spent() ||
          message.has_advertisement() || message.has_certificate() || message.has_certificate_request() ||
          message.kind_case() == pb::Control::KIND_NOT_SET;
 }

@@ -49,7 +49,11 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
       inbox_(
           links, clock, counters, [this](RouterId from, pb::Control& message) { return dispatch(from, message); },
           [this](RouterId neighbor) { complain_of(neighbor, "it floods"); }),
-      readiness_(self, clock, links, timekeeper, ledger.epochs(), journal, [this] { begin_new_boot(); }),
+      readiness_(self, clock, links, timekeeper, ledger.epochs(), journal,
+                 [this] {
+                   begin_new_boot();
+                   ledger.spent().on_return(clock.epoch());
+                 }),
       seam_(stage ? std::make_unique<Seam>(*this, *stage) : nullptr) {
   begin_new_boot();
   configure(config);
@@ -141,6 +145,9 @@ bool Router::Parts::dispatch(RouterId from, pb::Control& message) {
       break;
     case pb::Control::kLedgerSent:
       ledger_sync.on_ledger_sent(from);
+      break;
+    case pb::Control::kSpent:
+      ledger_sync.on_spent(message.spent());
       break;
     case pb::Control::kRecord:
       ledger_sync.on_record(from, message);

@@ -25,6 +25,7 @@ size_t Ledger::load(const std::map<std::string, std::string>& stored) {
   if (const auto pulse = stored.find(std::string(kPulseKey)); pulse != stored.end()) {
     spent_ = SpentEpochs::decode(pulse->second);
   }
+  spent_.on_return(clock_.epoch());
   excluded_ = ExcludedSet(records_, f());
   draw_conclusions();
   return damaged;

@@ -66,6 +66,7 @@ class Ledger {
   // The epoch that a record made now must name.
   Epoch next_epoch() const { return clock_.epoch() + limits::kDelta + 1; }
   Epochs& epochs() { return epochs_; }
+  SpentEpochs& spent() { return spent_; }
 
   // For asking whether everything submitted until now is durable yet.
   uint64_t last_ticket() const { return last_ticket_; }

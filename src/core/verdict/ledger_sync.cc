@@ -18,6 +18,8 @@ std::string source_of(const Record& record) {
   return fmt::format("{}:{}:{}:{}", static_cast<int>(record.kind), record.parties.size(), number(a), number(b));
 }
 
+Epoch next_due(const Clock& clock) { return clock.epoch() + 1 - limits::kDelta; }
+
 }  // namespace
 
 void LedgerSync::open(RouterId neighbor, pb::Inventory& inventory) {
@@ -45,6 +47,14 @@ bool LedgerSync::on_inventory(RouterId from, const pb::Inventory& inventory) {
 void LedgerSync::on_ledger_sent(RouterId from) {
   peers_[from].level_at = ledger_.last_ticket();
   any_owed_ = true;
+}
+
+void LedgerSync::on_spent(const pb::Spent& spent) {
+  if (spent.bounds_size() > 2 * static_cast<int>(SpentEpochs::kMostRanges)) return counters_.count(Reject::kMalformed);
+  for (int i = 0; i + 1 < spent.bounds_size(); i += 2) {
+    if (!ledger_.spent().learn(std::max(spent.bounds(i), next_due(clock_)), spent.bounds(i + 1))) continue;
+    for (auto& [neighbor, peer] : peers_) peer.owes_spent = any_owed_ = true;
+  }
 }
 
 void LedgerSync::on_record(RouterId from, const pb::Control& message) {
@@ -169,7 +179,16 @@ void LedgerSync::poll() {
   for (auto& [neighbor, peer] : peers_) serve(*links_.find(neighbor), peer);
 }
 
+void LedgerSync::tell_spent(RouterId neighbor, Peer& peer) {
+  pb::Control message;
+  for (const auto& [from, to] : ledger_.spent().ahead(next_due(clock_))) {
+    for (const uint64_t bound : {from, to}) message.mutable_spent()->add_bounds(static_cast<Epoch>(bound));
+  }
+  peer.owes_spent = message.has_spent() && !links_.send(neighbor, message);
+}
+
 void LedgerSync::serve(link::Link& link, Peer& peer) {
+  if (peer.owes_spent) tell_spent(link.neighbor(), peer);
   while (!peer.owed.empty() && link.has_room()) {
     const auto owed = peer.owed.extract(peer.owed.begin());
     const auto record = ledger_.records().find(owed.key());
@@ -184,7 +203,7 @@ void LedgerSync::serve(link::Link& link, Peer& peer) {
     links_.send(link.neighbor(), message);
     if (unannounced_.erase(owed.key())) on_announced_(record->second.id());
   }
-  if (peer.owed.empty() && peer.owes_end_mark) {
+  if (peer.owed.empty() && !peer.owes_spent && peer.owes_end_mark) {
     pb::Control message;
     message.set_ledger_sent(true);
     peer.owes_end_mark = !links_.send(link.neighbor(), message);
@@ -193,7 +212,7 @@ void LedgerSync::serve(link::Link& link, Peer& peer) {
     peer.level_at.reset();
     link.on_synced();
   }
-  any_owed_ |= !peer.owed.empty() || peer.owes_end_mark || peer.level_at;
+  any_owed_ |= !peer.owed.empty() || peer.owes_spent || peer.owes_end_mark || peer.level_at;
 }
 
 }  // namespace tallymesh::verdict

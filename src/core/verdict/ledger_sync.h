@@ -21,6 +21,7 @@ class LedgerSync {
   // False if the session has had one: each costs us all that we know.
   bool on_inventory(RouterId from, const pb::Inventory& inventory);
   void on_ledger_sent(RouterId from);
+  void on_spent(const pb::Spent& spent);
   void on_record(RouterId from, const pb::Control& message);
   void on_record_request(RouterId from, const std::string& key);
 
@@ -37,6 +38,7 @@ class LedgerSync {
     std::map<std::string, Form> owed;  // by key: a record that changes while it waits is sent once
     std::set<uint64_t> requested;      // each is sent once
     bool has_sent_inventory = false;
+    bool owes_spent = true;
     bool owes_end_mark = false;
     std::optional<uint64_t> level_at;  // the ticket that makes all of its ledger durable here
   };
@@ -57,6 +59,7 @@ class LedgerSync {
   void request(RouterId neighbor, const std::string& key);
   bool put_off(RouterId from, const Record& record);
   void offer_again_if_early(const Record& record);
+  void tell_spent(RouterId neighbor, Peer& peer);
   void serve(link::Link& link, Peer& peer);
 
   Ledger& ledger_;

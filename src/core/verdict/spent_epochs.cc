@@ -1,6 +1,9 @@
 #include "verdict/spent_epochs.h"
 
+#include <ranges>
+
 #include "base/codec.h"
+#include "base/limits.h"
 #include "crypto/keys.h"
 
 namespace tallymesh::verdict {
@@ -8,7 +11,6 @@ namespace {
 
 // A longer gap is left open: a clock that was once an hour ahead must not cost the hour between.
 constexpr Epoch kLongestAbsence = 600;
-constexpr size_t kMostRanges = 16;
 
 uint64_t checksum(Bytes bytes) { return load<uint64_t>(crypto::sha256(bytes).data()); }
 
@@ -17,7 +19,31 @@ uint64_t checksum(Bytes bytes) { return load<uint64_t>(crypto::sha256(bytes).dat
 void SpentEpochs::add(Epoch epoch) {
   const Ranges recent = epochs_.within(epoch - std::min(epoch, kLongestAbsence), epoch);
   epochs_.add(recent.empty() ? epoch : recent[0].from, uint64_t{epoch} + 1);
-  if (epochs_.size() > kMostRanges) epochs_.remove_below(epochs_[0].to);
+  close_gaps();
+}
+
+void SpentEpochs::on_return(Epoch now) {
+  const uint64_t end = epochs_.empty() ? now : epochs_[epochs_.size() - 1].to;
+  has_gone_back_ |= end > uint64_t{now} + limits::kDelta + 1;  // a record made now would count for one of them
+  unknown_ = {};
+  for (const uint64_t from : {uint64_t{now}, end}) unknown_.add(from, from + kLongestAbsence);
+}
+
+bool SpentEpochs::learn(uint64_t from, uint64_t to) {
+  const Ranges before = epochs_;
+  for (const Ranges::Range& range : unknown_.within(from, to)) epochs_.add(range.from, range.to);
+  close_gaps();
+  has_gone_back_ |= epochs_ != before;
+  return epochs_ != before;
+}
+
+// Nothing is forgotten to make room: the narrowest gap is given up for spent.
+void SpentEpochs::close_gaps() {
+  while (epochs_.size() > kMostRanges) {
+    const auto gap_before = [&](size_t index) { return epochs_[index].from - epochs_[index - 1].to; };
+    const size_t index = std::ranges::min(std::views::iota(size_t{1}, epochs_.size()), {}, gap_before);
+    epochs_.add(epochs_[index - 1].to, epochs_[index].from);
+  }
 }
 
 std::string SpentEpochs::encode(Epoch latest, Epoch until_next) const {
