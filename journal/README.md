@@ -4,50 +4,57 @@ One page for each decision: the problem, what was tried, the numbers, and what w
 the time of its decision; [the README](../README.md#results) has the latest. The protocol has
 [a glossary](../docs/protocol.md#glossary).
 
-| catching attackers | |
-|---|---|
-| [traces.md](traces.md) | Tally each route and trace one packet: the fast way to an attacker. **Start here** |
-| [summaries.md](summaries.md) | Signed counts at the ends of every segment, and what they cost |
-| [baseline.md](baseline.md) | The published judge, with its loss threshold, and what it gets wrong |
-| [tallies.md](tallies.md) | Sequence numbers against keyed sums, full sets and sketches |
-| [gaps.md](gaps.md) | Reporting a gap at once, reordering and delay as harm, and no timer for thin routes |
-| [bounds.md](bounds.md) | Which way each bounded table fails, refusing bad routes, and indexing the packet log |
-| [packets.md](packets.md) | Encryption without stored nonces, and 1,400 bytes on any route |
-| [digest.md](digest.md) | A private fingerprint in place of SHA-256 |
-| [link-repair.md](link-repair.md) | Repairing the wire's losses, against allowing for them |
-| [order.md](order.md) | Keeping order on each link, against restoring it at the egress, with real TCP |
-| [penalty.md](penalty.md) | One penalty for bad wires, failing links and lossy segments, and a shortage of CPU without votes |
-| [epochs.md](epochs.md) | Agreement without a quorum, and its model |
-| [ledger.md](ledger.md) | Slots for verdicts without blame, convictions that last, and a flooder that the mesh does not multiply |
-| [imitation.md](imitation.md) | Attackers that hide in failing, full or young links |
-| [attackers.md](attackers.md) | Which attackers won at first, and what changed |
-| [test-bed.md](test-bed.md) | Attackers that beat the first version, checks that no longer look away, a gate without dice, and a bound on any routing |
+The router was rewritten after its *first version*, `bb59a2c`. Pages whose decisions were replaced then are kept as they were
+written, so they name mechanisms and files that are gone.
 
-| carrying traffic | |
-|---|---|
-| [steering.md](steering.md) | One loop with buckets, prices and probes in place of three controllers, and the variants that lost |
-| [full-links.md](full-links.md) | Who goes first on a full link, spreading a flow over several routes, and what a stream is owed |
-| [queue.md](queue.md) | What capacity counts, CoDel and ECN, and why ongoing flows lost their weight |
-| [reservations.md](reservations.md) | The last free excuse, and grants that nobody signs |
-| [starving-flows.md](starving-flows.md) | Seven mistakes that starved flows, which packet a queue drops, and trunk reservation |
-| [congestion.md](congestion.md) | Displaced traffic, fair queues, and control bytes under loss |
-| [links.md](links.md) | Liveness and flooding on 9,000 links |
-| [handshake.md](handshake.md) | Noise with cookies in place of a home-made handshake, and renewing keys within a session |
-| [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns |
-| [forwarding.md](forwarding.md), [batching.md](batching.md) | One router on one core, and how packets share datagrams |
-| [overload.md](overload.md) | Why a mesh that was short of CPU collapsed, and what broke the loops |
-| [scale.md](scale.md) | 640 routers on one machine and on sixteen, bottleneck by bottleneck |
-| [growth.md](growth.md) | 2,560 routers, spreading displaced traffic, and a machine lost |
-| [line-rate.md](line-rate.md) | What 100 Gbit/s would need |
-| [kernel-routes.md](kernel-routes.md) | Prefixes that fail over, and a full BGP table at the edge |
-| [offloads.md](offloads.md) | One TCP flow, and who may drop to keep its queue short |
-| [daemon.md](daemon.md) | When to wake, and what to believe of a disk |
+| catching attackers | | its decision |
+|---|---|---|
+| [traces.md](traces.md) | Tally each route and trace one packet: the fast way to an attacker. **Start here** | Stands. What followed an excuse was replaced by [summaries](summaries.md) |
+| [summaries.md](summaries.md) | Signed counts at the ends of every segment, and what they cost | Stands |
+| [baseline.md](baseline.md) | The published judge, with its loss threshold, and what it gets wrong | Stands, as the yardstick |
+| [tallies.md](tallies.md) | Sequence numbers against keyed sums, full sets and sketches | Stands. [summaries](summaries.md) adds the counts on segments that it rejected |
+| [gaps.md](gaps.md) | Reporting a gap at once, reordering and delay as harm, and no timer for thin routes | Stands |
+| [bounds.md](bounds.md) | Which way each bounded table fails, refusing bad routes, and indexing the packet log | Stands |
+| [packets.md](packets.md) | Encryption without stored nonces, and 1,400 bytes on any route | Stands |
+| [digest.md](digest.md) | A private fingerprint in place of SHA-256 | Stands, amended by [bounds](bounds.md) and [packets](packets.md) |
+| [link-repair.md](link-repair.md) | Repairing the wire's losses, against allowing for them | Stands. [order](order.md) adds to it |
+| [order.md](order.md) | Keeping order on each link, against restoring it at the egress, with real TCP | Stands |
+| [penalty.md](penalty.md) | One penalty for bad wires, failing links and lossy segments, and a shortage of CPU without votes | Stands |
+| [epochs.md](epochs.md) | Agreement without a quorum, and its model | Stands. Its registers were replaced by [ledger](ledger.md) |
+| [ledger.md](ledger.md) | Slots for verdicts without blame, convictions that last, and a flooder that the mesh does not multiply | Stands |
+| [imitation.md](imitation.md) | Attackers that hide in failing, full or young links | **Replaced** by [summaries](summaries.md), [penalty](penalty.md) and [reservations](reservations.md) |
+| [attackers.md](attackers.md) | Which attackers won at first, and what changed | Its counting of excuses was **replaced** by [summaries](summaries.md) and [penalty](penalty.md) |
+| [test-bed.md](test-bed.md) | Attackers that beat the first version, checks that no longer look away, a gate without dice, and a bound on any routing | Stands |
 
-| finding out whether it works | |
-|---|---|
-| [promise-audit.md](promise-audit.md) | The promises, checked from outside on real machines |
-| [check-review.md](check-review.md) | Whether the checks and attack tests are still strict after their changes |
-| [hostile-review.md](hostile-review.md) | Attacks designed from the protocol alone |
-| [random-simulation.md](random-simulation.md), [fuzzing.md](fuzzing.md) | Random scenarios, planted bugs, and hostile bytes |
-| [simulator.md](simulator.md), [lab.md](lab.md) | The two ways to run a scenario |
-| [operator-view.md](operator-view.md), [incident-drill.md](incident-drill.md) | What the operator sees, and a newcomer's drill |
+| carrying traffic | | its decision |
+|---|---|---|
+| [steering.md](steering.md) | One loop with buckets, prices and probes in place of three controllers, and the variants that lost | Stands |
+| [full-links.md](full-links.md) | Who goes first on a full link, spreading a flow over several routes, and what a stream is owed | **Replaced** by [steering](steering.md), [queue](queue.md) and [reservations](reservations.md) |
+| [queue.md](queue.md) | What capacity counts, CoDel and ECN, and why ongoing flows lost their weight | Stands |
+| [reservations.md](reservations.md) | The last free excuse, and grants that nobody signs | Stands |
+| [starving-flows.md](starving-flows.md) | Seven mistakes that starved flows, which packet a queue drops, and trunk reservation | **Replaced** by [steering](steering.md) and [queue](queue.md) |
+| [congestion.md](congestion.md) | Displaced traffic, fair queues, and control bytes under loss | **Replaced** by [steering](steering.md) and [queue](queue.md). Fair queueing between ingresses stays |
+| [links.md](links.md) | Liveness and flooding on 9,000 links | Stands. The fixed dead time, and avoiding a router that was just lost, were replaced by [penalty](penalty.md) |
+| [handshake.md](handshake.md) | Noise with cookies in place of a home-made handshake, and renewing keys within a session | Stands |
+| [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns | Stands |
+| [forwarding.md](forwarding.md) | One router on one core | Stands |
+| [batching.md](batching.md) | How packets share datagrams | Stands. When reports leave is now in [gaps](gaps.md) |
+| [overload.md](overload.md) | Why a mesh that was short of CPU collapsed, and what broke the loops | **Replaced** by [penalty](penalty.md). Shedding stays |
+| [scale.md](scale.md) | 640 routers on one machine and on sixteen, bottleneck by bottleneck | A record of the first version |
+| [growth.md](growth.md) | 2,560 routers, spreading displaced traffic, and a machine lost | A record of the first version. Its spreading of traffic was **replaced** by [steering](steering.md) |
+| [line-rate.md](line-rate.md) | What 100 Gbit/s would need | Arithmetic, from the first version's costs |
+| [kernel-routes.md](kernel-routes.md) | Prefixes that fail over, and a full BGP table at the edge | Stands |
+| [offloads.md](offloads.md) | One TCP flow, and who may drop to keep its queue short | Stands |
+| [daemon.md](daemon.md) | When to wake, and what to believe of a disk | Stands |
+
+| finding out whether it works | | its decision |
+|---|---|---|
+| [promise-audit.md](promise-audit.md) | The promises, checked from outside on real machines | A record. The convictions that it saw lapse are mended in [ledger](ledger.md) |
+| [check-review.md](check-review.md) | Whether the checks and attack tests are still strict after their changes | A record. [test-bed](test-bed.md) has the later checks |
+| [hostile-review.md](hostile-review.md) | Attacks designed from the protocol alone | A record. Its rules for excuses, overload and dating records were **replaced** by [summaries](summaries.md), [penalty](penalty.md) and [ledger](ledger.md) |
+| [random-simulation.md](random-simulation.md) | Random scenarios and planted bugs | Stands. Fresh seeds in the test suite were replaced by [test-bed](test-bed.md) |
+| [fuzzing.md](fuzzing.md) | Hostile bytes from a peer that holds a real key | Stands |
+| [simulator.md](simulator.md) | A scenario in virtual time | Stands. Links are now sized as in [queue](queue.md) |
+| [lab.md](lab.md) | A scenario as real processes | Stands |
+| [operator-view.md](operator-view.md) | What the operator sees | Stands |
+| [incident-drill.md](incident-drill.md) | A newcomer's drill | A record of the first version |
