@@ -65,7 +65,12 @@ The lottery's key was zeros, so a sender could choose its lot. It is now secret.
 equal flows in step one got 132 packets through where 167 were due. A lot that stays the same for a frame's life is fair.
 
 An impostor that sends in bursts in an ingress's name was spared when the last four packets happened to be the victim's. The
-busiest way is now found among the last 32, by bytes.
+busiest way is now found among 32, by bytes.
+
+Those were at first the line's newest frames. With ongoing flows no longer favoured, a stream whose router crashed then took
+515 ms to return over six full links, against a limit of 500. Dropping the oldest, as FQ-CoDel does, shortens the wait of those that
+stay, and that test holds again. We also guessed that dropping the newest was biased against large frames, and so starved the streams of
+some kept scenarios. It made no difference to those: eight or nine failed either way. The figures with real TCP above are from before this change.
 
 ## What the far end vouches for
 
