@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/search.h"
+
 namespace tallymesh::audit {
 
 // A case that is forgotten begins again with its next damage.
@@ -89,10 +91,10 @@ void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
   if (routers.size() > 1) examiner_.encourage(routers);
   for (auto& [route, known] : cases_) {
     if (context_.clock.now() - known.last_damage > limits::kRunIdle) continue;
-    auto found = std::ranges::search(route, routers);
-    if (found.empty()) found = std::ranges::search(route, Route(routers.rbegin(), routers.rend()));
-    if (found.empty()) continue;
-    const size_t first = found.begin() - route.begin();
+    auto found = position_in(route, routers);
+    if (!found) found = position_in(route, Route(routers.rbegin(), routers.rend()));
+    if (!found) continue;
+    const size_t first = *found;
     if (routers.size() > 1) react(route, known, first + (routers.size() - 2) / 2, exclusion.detail);
     known.is_confirmed |= first > 0 && first + 1 < route.size();
   }

@@ -141,7 +141,9 @@ std::vector<Route> Tree::routes_to(RouterId egress, size_t most) const {
   for (size_t next = 0; next < routes.size(); ++next) {
     const Route known = routes[next];
     for (auto at = known.begin(); at != known.end(); ++at) {
-      for (const auto& tie : std::ranges::equal_range(ties_, *at, {}, &std::pair<RouterId, RouterId>::first)) {
+      constexpr auto router_of = &std::pair<RouterId, RouterId>::first;
+      for (const auto& tie : std::span(std::ranges::lower_bound(ties_, *at, {}, router_of),
+                                       std::ranges::upper_bound(ties_, *at, {}, router_of))) {
         Route route = branch_to(tie.second);
         if (route.empty() || routes.size() == most) continue;
         route.insert(route.end(), at, known.end());

@@ -103,7 +103,7 @@ void Grants::on_request(RouterId from, const pb::Signed& envelope) {
     }
   }
   if (const wire::Certificate* signer = context_.topology.certificate(route[0])) fresh.generation = signer->generation;
-  Reservation& reservation = reservations_.try_emplace(route, position).first->second;
+  Reservation& reservation = reservations_.try_emplace(route, Reservation{position}).first->second;
   pass_on(reservation, reservation.held.emplace_back(std::move(fresh)));
   to_share_.insert(reservation.next());
 }

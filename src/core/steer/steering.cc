@@ -205,7 +205,7 @@ std::optional<Route> Steering::candidate(const Destination& destination, const L
   const Bucket& bucket = destination.buckets[look.bucket];
   const Route& home = destination.home_of(look.bucket);
   if (look.pressure == 0 || is_better(home, bucket, home)) return home;
-  const std::optional<Route> clean = planner_.candidate(bucket);
+  std::optional<Route> clean = planner_.candidate(bucket);
   if (!clean || bucket.starved < limits::kLastingTime || clock_.now() < destination.next_dare) return clean;
   const bool works = prices_.of(*clean, bucket.bps, bucket.route) < price_of(0, limits::kStarvingLoss);
   if (!clean->empty() && (works || is_better(*clean, bucket, home))) return clean;

@@ -26,18 +26,18 @@ void mark(Ranges& seconds, int64_t second) {
 void PacketLog::Entries::add(Entry entry) {
   entries_.push_back(entry);
   if (entries_.size() % limits::kLogBlock != 0) return;
-  const auto block = std::ranges::subrange(entries_.end() - limits::kLogBlock, entries_.end());
+  const auto block = entries_.end() - limits::kLogBlock;
   const auto pile_of = [](const Entry& one) { return one.stamp / (UINT64_MAX / limits::kLogBlock + 1); };
   std::vector<uint32_t> ends(limits::kLogBlock);
-  for (const Entry& one : block) ++ends[pile_of(one)];
+  for (auto one = block; one != entries_.end(); ++one) ++ends[pile_of(*one)];
   std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), 0U);
   std::vector<Entry> sorted(limits::kLogBlock);
-  for (const Entry& one : block) sorted[ends[pile_of(one)]++] = one;
+  for (auto one = block; one != entries_.end(); ++one) sorted[ends[pile_of(*one)]++] = *one;
   for (uint32_t from = 0; const uint32_t to : ends) {
     if (to - from > 1) std::ranges::sort(sorted.begin() + from, sorted.begin() + to, {}, &Entry::prints);
     from = to;
   }
-  std::ranges::copy(sorted, block.begin());
+  std::ranges::copy(sorted, block);
 }
 
 uint32_t PacketLog::Entries::count(Entry first, Entry last, uint8_t& age) const {

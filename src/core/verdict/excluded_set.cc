@@ -48,7 +48,7 @@ void ExcludedSet::name_routers(Verdict verdict, size_t f, const Doubt& doubt) {
     const Route segment = route_of(exclusion.routers);
     if (exclusion.verdict < verdict || segment.size() == 1 || std::ranges::count(segment, kAnyRouter)) continue;
     for (const Record::Party& router : exclusion.routers) {
-      Suspect& suspect = suspects.try_emplace(router.id, Exclusion{verdict, {router}}).first->second;
+      Suspect& suspect = suspects.try_emplace(router.id, Suspect{{verdict, {router}}}).first->second;
       suspect.exclusion.epoch = std::max(suspect.exclusion.epoch, exclusion.epoch);
       suspect.segments.push_back(segment);
       suspect.is_declared |= exclusion.verdict == verdict;

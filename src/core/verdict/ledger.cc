@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/search.h"
+
 namespace tallymesh::verdict {
 namespace {
 
@@ -62,7 +64,7 @@ bool Ledger::changes_anything(const Record& record) const {
   return std::ranges::none_of(excluded_.all(), [&](const auto& entry) {
     const Exclusion& known = entry.second;
     return is_blame(known.verdict) && known.epoch <= std::max(record.epoch, oldest_open()) &&
-           (std::ranges::search(record.parties, known.routers) || std::ranges::search(backward, known.routers));
+           (position_in(record.parties, known.routers) || position_in(backward, known.routers));
   });
 }
 

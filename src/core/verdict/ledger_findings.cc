@@ -33,6 +33,7 @@ void Ledger::draw_conclusions() {
     }
   }
   std::vector<const Record*> accusations;
+  accusations.reserve(by_key.size());
   for (const auto& [key, record] : by_key) accusations.push_back(record);
   const Segments segments = segments_of(accusations);
   const bool were_too_many = std::exchange(are_too_many_faulty_, need_more_than(f(), segments));

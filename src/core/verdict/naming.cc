@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/limits.h"
+#include "base/search.h"
 #include "base/segments.h"
 
 namespace tallymesh::verdict {
@@ -11,7 +12,7 @@ namespace {
 bool holds(const Route& segment, RouterId router) { return std::ranges::count(segment, router) > 0; }
 
 bool holds_part(const Route& segment, const Route& part) {
-  return std::ranges::search(segment, part) || std::ranges::search(segment, reversed(part));
+  return position_in(segment, part) || position_in(segment, reversed(part));
 }
 
 void acquit(Segments& segments, RouterId router) {

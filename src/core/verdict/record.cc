@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/limits.h"
+#include "base/search.h"
 #include "verdict/naming.h"
 #include "verdict/statement.h"
 #include "verdict/summary.h"
@@ -134,8 +135,9 @@ bool read_finding(const pb::Finding& finding, Record& record) {
     *one.mutable_accusation() = accusation;
     auto ground = Record::read(one);
     if (!ground || !keys.insert(ground->key).second) return false;
-    const auto part = std::ranges::search(ground->parties, named, {}, &Party::id);
-    if (record.parties.empty()) record.parties.assign(part.begin(), part.end());
+    const auto part = position_in(ground->parties, named, [](const Party& one, RouterId id) { return one.id == id; });
+    if (record.parties.empty() && part)
+      std::copy_n(&ground->parties[*part], named.size(), std::back_inserter(record.parties));
     record.grounds.push_back(std::move(*ground));
   }
   if (record.parties.empty()) return false;
