@@ -168,3 +168,32 @@ A known neighbour is now greeted ten times a second.
 - For `MISSING`, a second packet that overtakes the question still makes the nearer router excuse a `busy`.
 - A router remembers excuses for 4,096 paths. In a dense mesh, colluders might fill a nearer router's table.
 - If one end of a link is certified for much more than the other, what it sends beyond that is refused, and looks like a bad wire.
+
+## A fourth review: summaries, reservations and the new links
+
+A reviewer read the second design with the code in hand, looking first for a way to get a correct router blamed. None was
+found. Two attackers got a sound segment struck, and each ran with one seed.
+
+| attacker | before | the mend |
+|---|---|---|
+| spoiler cites its request as a rival to two routers, and then sends it with a spoilt signature | the two knew it by its first 12 bytes, and admitted it. The third refused it, and then the packets: **two sound segments `lossy`** | a request's name is a hash of all its bytes |
+| funnel replays one opening through 8 neighbours, for a segment too long to be kept | the far end signed an answer for each, at the cost of one correct link: **3 strikes on sound segments** | a relay passes on 8 for one segment between its turns |
+| the same with large untagged answers through 20 neighbours, k = 2 | held; not kept, as it runs for 12 s | |
+| a liar cites a rival from the very edge of the future (argued, not run) | a router would take the cut, and the one before it, whose clock is behind, would refuse it | what is a rival depends on no clock |
+
+The first and last have one root. Silence grants everything, and a refused packet is a loss, so **any request or grant that one
+correct router takes and the next refuses frames their segment**. That is the place to look for more.
+
+**Read, and nothing found:** the census (closing, trimming, shares, changes of key); `is_covered` across reboots and steps; naming, and
+findings with void or mixed keys; held packets and receipts; the log's blocks and full pages; renewal of keys; halves; every
+assertion in the core, for a peer's input; and each refusal that counts as waste, for one that a liar could provoke in a correct relay.
+
+**What remains**, all argued and not run:
+
+- A name has 96 bits. An ingress that signs some 2^48 requests finds two with one name, and the spoiler works again.
+- A cut gets 150 ms a link to go back and for the last packets to follow. On a link with a longer round trip, a liar that keeps
+  causing cuts may get packets refused that were admitted.
+- Routers with different datagram sizes: an ingress can send a frame that fits one link and not the next. That is an overflow
+  which nobody vouches for.
+- A packet's nonce is its run, sequence and millisecond, and runs begin at a random number in each boot. Only a router restored
+  with its memory, and with its clock set back, repeats one.

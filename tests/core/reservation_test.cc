@@ -77,6 +77,9 @@ TEST(Shares, OnlyALiveRequestForTheSameLinkIsARival) {
   Request other = request(1, 1000);
   EXPECT_TRUE(other.is_rival_of(own, 1));
   EXPECT_FALSE(other.is_rival_of(own, 0));
+  Request far_ahead = other;
+  far_ahead.epoch = own.epoch + 2 * limits::kReservationLife / 1s;
+  EXPECT_FALSE(far_ahead.is_rival_of(own, 1));
   other.epoch -= limits::kReservationLife / 1s;
   EXPECT_FALSE(other.is_rival_of(own, 1));
 }

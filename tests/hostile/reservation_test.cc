@@ -214,6 +214,30 @@ TEST(IngressesThatAskForEverythingAndSendMore, NeitherUnseatAVictimNorFrameAnyon
   EXPECT_LT(outcome.loss_since(20), 0.001);
 }
 
+// Its two neighbours on the route first meet the request as a rival, and then with a spoilt signature. If they passed
+// that on, the third would be silent, and refuse all that they admit.
+TEST(AnIngressThatSpoilsARequestWhichSomeHaveVerified, FramesNoOne) {
+  RogueRun run("n1", {.duration_s = 45});
+  const Route way = route({"n1", "m1", "m2", "m3", "m4"});
+  run.wait(kAttackTime);
+  run.act([&](Scene& scene) {
+    pb::Control message;
+    const pb::Signed request = request_everything(scene, way);
+    *message.mutable_grant()->add_rivals() = request;
+    for (const RouterId neighbor : {way[1], way[2]}) scene.send(neighbor, message);
+    *message.mutable_request() = request;
+    message.mutable_request()->mutable_signature()->at(40) ^= 1;
+    scene.send(way[1], message);
+  });
+  run.wait(5s);
+  run.on_poll = [&, pace = Ticker(100ms)](Scene& scene) mutable {
+    if (pace.due(scene.now)) send_reserved(scene, way, 1);
+  };
+  run.wait(30s);
+  EXPECT_EQ(run.drops("m3", "unreserved"), 0);
+  expect_no_verdict_without_a_rogue(run.finish());
+}
+
 // All that two seconds of stamps allow, at once. A correct router's thin link then needs more than a second for them.
 TEST(AnIngressThatSavesUpReservedPackets, FramesNoOne) {
   RogueRun run(route({"n0"}), only_way(""));

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "attack/rogue.h"
+#include "wire/certificate.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -161,6 +162,53 @@ TEST(ARouterThatReplaysOpenings, DrawsOneAnswerAndCrowdsOutNobody) {
   const Outcome outcome = run.finish();
   EXPECT_TRUE(outcome.keeps_the_promises());
   for (const char* end : {"m3", "s2"}) EXPECT_EQ(outcome.records().statuses.at(end).counters().strikes(), 0) << end;
+}
+
+// The rogue has many neighbours, which all reach the far side over the one link from `near` to `far`.
+scenario::Scenario funnel(uint32_t spokes) {
+  std::string routers = "{name: rogue}, {name: near}, {name: far}, {name: end}";
+  std::string links = "{ends: [near, far], cost: 1, delay_ms: 2}, {ends: [far, end], cost: 1, delay_ms: 2}";
+  for (uint32_t spoke = 0; spoke < spokes; ++spoke) {
+    routers += fmt::format(", {{name: r{}}}", spoke);
+    for (const char* hub : {"rogue", "near"}) {
+      links += fmt::format(", {{ends: [r{}, {}], cost: 1, delay_ms: 2}}", spoke, hub);
+    }
+  }
+  return scenario::parse_scenario(fmt::format(R"(
+duration_s: 55
+topology: {{routers: [{}], links: [{}]}}
+protocol: {{k: 1, max_compromised: 1}}
+traffic: {{pps_per_router: 0, streams: [{{name: acme, customer: acme, from: r0, to: end, pps: 500}}]}})",
+                                              routers, links));
+}
+
+// Each neighbour gets no more than it will relay, and it all meets on one correct link. The segment is too long for
+// `far` to keep, so it signs an answer for every copy.
+TEST(AFunnelOfOpenings, HoldsUpNoCorrectSegmentsExchange) {
+  constexpr uint32_t kSpokes = 8;
+  RogueRun run({RouterId{0}}, funnel(kSpokes));
+  run.wait(15s);
+  uint32_t first = 0;
+  run.act([&](Scene& scene) { first = scene.router.mesh_time().time_since_epoch() / limits::kSummaryInterval - 2; });
+  run.on_poll = [&, pace = Ticker(20ms)](Scene& scene) mutable {
+    if (!pace.due(scene.now)) return;
+    for (uint32_t spoke = 4; spoke < 4 + kSpokes; ++spoke) {
+      pb::Summary says;
+      for (const uint32_t router : {0U, spoke, 1U, 2U}) says.add_route(router), says.add_generations(1);
+      says.set_first(first);
+      says.set_intervals(1);
+      pb::Control message;
+      const pb::Signed& summary = *message.mutable_exchange()->mutable_summary() = scene.gang.sign(says);
+      message.mutable_exchange()->set_tag(
+          scene.key_shared_with(RouterId{2}).value().tag(as_bytes(wire::digest_of(summary) + summary.signature())));
+      for (int copy = 0; copy < 8; ++copy) scene.send(wire::router_id(spoke), message);
+    }
+  };
+  run.wait(35s);
+  EXPECT_GT(run.rejects("r1", "over_budget"), 0);
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_EQ(strikes_by_correct_routers(outcome, "rogue"), 0);
 }
 
 TEST(AnEndThatSignsFalseCounts, GetsOnlyItsOwnSegmentsExcluded) {

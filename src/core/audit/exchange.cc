@@ -32,6 +32,7 @@ void Exchange::poll() {
     const Interval end = tally::interval_of(context_.clock.mesh() - limits::kSummaryDelay - turn * 1s);
     if (end <= opened_[turn]) continue;
     opened_[turn] = end;
+    repeats_.clear();
     give_up_waiting();
     for (const tally::Segment* segment : census_.segments()) {
       if ((segment->route.front() > segment->route.back()) == (turn == 1)) due_.emplace_back(segment->route, end);
@@ -141,14 +142,17 @@ bool Exchange::is_covered(const Summary& summary, size_t position) const {
 }
 
 // A neighbour's own openings have the smallest budget. Each later step has room for several neighbours' worth, so what
-// a faulty router gets past its first correct neighbour crowds out nothing further on.
+// a faulty router gets past its first correct neighbour crowds out nothing further on. And it can name
+// only segments that hold itself, each a few times, so what it sends by many neighbours does not add up on one link.
 void Exchange::relay(const Summary& summary, size_t position, const pb::Exchange& message) {
   const Route route = summary.route();
   const size_t step = position + summary.is_answer();
   const auto most = static_cast<double>(limits::kSegmentsPerLink << (2 * step));
   Budget& budget =
       relayed_.try_emplace({route[position - 1], step}, most / seconds(limits::kSummaryWait), most).first->second;
-  if (!budget.take(context_.clock.now())) return context_.counters.count(Reject::kOverBudget);
+  if (!budget.take(context_.clock.now()) || ++repeats_[{route, summary.is_answer()}] > tally::Segment::kKept) {
+    return context_.counters.count(Reject::kOverBudget);
+  }
   pb::Exchange onward;
   *onward.mutable_summary() = summary.envelope;
   onward.set_tag(message.tag());

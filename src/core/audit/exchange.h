@@ -67,6 +67,7 @@ class Exchange {
   std::deque<std::pair<Route, tally::Interval>> due_;
   std::map<std::string, Waiting> waiting_;  // by the opening's digest
   std::map<std::pair<RouterId, size_t>, Budget> relayed_;
+  std::map<std::pair<Route, bool>, size_t> repeats_;  // openings and answers relayed since the last turn
 };
 
 }  // namespace tallymesh::audit

@@ -12,7 +12,11 @@ double time_for(size_t frame_bytes, double rate) { return std::min(1.0, static_c
 
 Duration hops(size_t count) { return static_cast<int>(count) * limits::kGrantHop; }
 
-std::string name_of(const pb::Signed& request) { return request.signature().substr(0, 12); }
+// A signer can choose how its signatures begin, and anyone can spoil their end, so the name covers every byte.
+std::string name_of(const pb::Signed& request) {
+  if (request.body().empty()) return request.signature();
+  return std::string(as_text(crypto::sha256(as_bytes(request.body() + request.signature()))).substr(0, 12));
+}
 
 // Then no packet that it covers can still be on its way.
 bool is_over(MeshTime until, MeshTime now) { return now > until + limits::kLifetime; }
@@ -66,7 +70,7 @@ const Request* Grants::recall(const pb::Signed& envelope) {
   }
   auto request = Request::read(envelope);
   const wire::Certificate* signer = request ? context_.topology.certificate(request->ingress()) : nullptr;
-  if (!signer || request->until() > context_.clock.mesh() + 2 * limits::kReservationLife ||
+  if (!signer || request->until() > context_.clock.mesh() + 3 * limits::kReservationLife ||
       !wire::is_signed_by(envelope, *pb::Request::descriptor(), signer->key)) {
     return nullptr;
   }

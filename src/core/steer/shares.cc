@@ -73,7 +73,9 @@ bool Request::replaces(const Request& other) const {
   return epoch == other.epoch ? envelope.body() != other.envelope.body() : epoch > other.epoch && route != other.route;
 }
 
+// By no clock, or a liar could cite one that a router takes and the one before it refuses as too far ahead.
 bool Request::is_rival_of(const Request& other, size_t hop) const {
+  if (MeshTime(epoch * 1s) > other.until() + limits::kReservationLife / 2) return false;
   return replaces(other) || (until() > MeshTime(other.epoch * 1s) && crosses(other.route[hop], other.route[hop + 1]));
 }
 

@@ -1,7 +1,5 @@
 #include "verdict/spent_epochs.h"
 
-#include <ranges>
-
 #include "base/codec.h"
 #include "base/limits.h"
 #include "crypto/keys.h"
@@ -41,8 +39,11 @@ bool SpentEpochs::learn(uint64_t from, uint64_t to) {
 void SpentEpochs::close_gaps() {
   while (epochs_.size() > kMostRanges) {
     const auto gap_before = [&](size_t index) { return epochs_[index].from - epochs_[index - 1].to; };
-    const size_t index = std::ranges::min(std::views::iota(size_t{1}, epochs_.size()), {}, gap_before);
-    epochs_.add(epochs_[index - 1].to, epochs_[index].from);
+    size_t narrowest = 1;
+    for (size_t index = 2; index < epochs_.size(); ++index) {
+      if (gap_before(index) < gap_before(narrowest)) narrowest = index;
+    }
+    epochs_.add(epochs_[narrowest - 1].to, epochs_[narrowest].from);
   }
 }
 
