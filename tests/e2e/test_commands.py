@@ -4,6 +4,7 @@ import re
 import shutil
 import socketserver
 import subprocess
+import time
 import threading
 
 import pytest
@@ -238,7 +239,10 @@ def test_a_deployment_is_pardoned_with_only_sockets_and_the_operators_keys(opera
     assert "b" not in operator.path()  # its old key is dead
     tally("pardon", "--file", keys / "pardons/b-2.pardon", "--socket", home / "a/control.sock")
 
+    attack = json.loads((operator.lab.folder / "faults.jsonl").read_text().splitlines()[0])
+    wait_until(lambda: time.time() > attack["until"])  # or b would attack with its new key, and be convicted again
     for name in ("router.key", "router.cert"):
         shutil.copy(keys / "routers/b" / name, home / "b")
     operator.lab.do({"crash": ["b"], "for_s": 0.1})
     wait_until(lambda: operator.path() == "abcd")
+    assert not operator.verdicts()
