@@ -63,12 +63,25 @@ it is silent. The first version took under 15 s. Its victims still leave as fast
 
 Four bugs are planted in the new code, and the fuzzer finds each: see `tests/sim/planted`.
 
+## What random runs found next
+
+| what went wrong | the rule that was broken | mended by |
+|---|---|---|
+| A router that stalled for about 1 s at a time had the segments that end at it called `lossy` | a segment answers only for what happens inside it | the downstream end counts a packet that may have expired in its own socket. To answer `blind` after any lag would also have hidden alteration |
+| Packets expired after four full queues, and the segment was `lossy` | every loss to a correct queue has a note | an inner router notes the old packets that it queues for a busy link. The note is believed only where an overflow would be, so a liar gains nothing |
+| A router called a link `unstable` as it closed it to step its clock | the penalty is for what the link did | those closings are not counted |
+| Misrouting under the cover of congestion went on for a minute | an end flags what it saw itself | a packet that comes over a link which is not on its route is a strike |
+| A victim left a delay of 400 ms for a route through the same router, and stayed | a new route is no new clock | a new run is measured against its ingress's other runs |
+
+For the last, allowing every new route 150 ms for its length was not enough: with the 160 ms for a link that claims to be busy, it hid the
+delay. So a run that follows one that was held up gets no such allowance. Not counting the failure that a pardon causes was tried and removed: the ends of segments count it anyway.
+
 ## What is left
 
 - In 2,000 random runs without an attacker (1,042 router-hours) nobody was blamed, but three called a sound segment `lossy`. In two, reserved
   packets were lost after a pardon. Before a pardoned ingress's requests were forgotten, that was the usual cause, in about one run in a hundred. In the third, unreserved packets went
-  missing on links that were half reserved and dropping half of all packets. Probably they expired: one that is under 0.5 s old at the upstream
-  end and expires inside the segment is a strike.
+  missing on links that were half reserved and dropping half of all packets. Probably they expired in those queues, which is now noted.
+- A route that is delayed from its first packet, with no quicker one to compare, is not left.
 - An accomplice that sends nearly expired packets through a segment buys as many free drops there.
 - A segment whose ingress fills a router's table of overflows is excused for that interval.
 - `excuses.yaml` held for 3 of 10 seeds. In the others a victim left in time, but then got under half of its packets through for 4 to 6 s, where 3 are

@@ -84,6 +84,14 @@ TEST(AMeshThatIsShortOfProcessors, StillConvictsALiar) {
   EXPECT_THAT(ids_of(records, "excluded"), ElementsAre("convicted:" + records.run.compromised.at(0)));
 }
 
+// Its waits are about as long as a packet lives, and its links may stay up.
+TEST(ARouterThatLagsAlone, DoesNotPassItsOwnWaitsOffAsLossOnTheWayToIt) {
+  for (const double wait_s : {1.0, 1.05, 1.1}) {
+    const Records records = Simulation(ring(starve(2, wait_s))).finish();
+    EXPECT_THAT(ids_of(records, "excluded"), testing::Each(testing::StartsWith("unstable:"))) << wait_s;
+  }
+}
+
 TEST(ARouterThatLagsAlone, EarnsNoMoreThanFourDeadTimesAndIsNotCalledLossy) {
   const Records records = Simulation(ring(starve(2, 1.5))).finish();
   EXPECT_THAT(ids_of(records, "link_down"), testing::Contains("r2"));

@@ -34,6 +34,10 @@ void Penalty::wire_strike(const Route& link, Instant when) {
   add_strike(link, when, limits::kShortProbation, "the wire keeps needing repair");
 }
 
+void Penalty::misrouted(const Route& link, Instant when) {
+  add_strike(link, when, limits::kLongProbation, "packets keep coming off their route");
+}
+
 void Penalty::add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason) {
   if (!is_fit_to_judge(when)) return;
   Account& account = account_of(subject);

@@ -22,6 +22,7 @@ class Penalty {
   // reported more than once.
   void strike(const Route& subject, Instant when);
   void wire_strike(const Route& link, Instant when);
+  void misrouted(const Route& link, Instant when);
   // Can lead only to `unstable`.
   void failure(const Route& subject, Instant when);
 

@@ -1,5 +1,7 @@
 #include "forward/forwarder.h"
 
+#include "base/search.h"
+
 namespace tallymesh::forward {
 namespace {
 
@@ -100,7 +102,7 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet, bool is_mar
   ++counters_.packets_received;
   const wire::RouteView& route = packet.stamp.route;
   const size_t position = route.position_of(self_).value_or(0);
-  if (position == 0 || route[position - 1] != from) return counters_.count(Drop::kOffRoute);
+  if (position == 0 || route[position - 1] != from) return on_off_route(from, route.copy());
   // One that is refused must count as lost before it came here, or to withhold a request would be free.
   const bool is_within_grant = is_admitted(packet, position);
   if (is_within_grant) auditor_.census.on_arrival(packet, position);
@@ -113,6 +115,13 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet, bool is_mar
     return arrive(packet, age, is_marked && packet.stamp.ecn_capable && !packet.is_reserved());
   if (hooks_.on_transit && !hooks_.on_transit(packet)) return counters_.count(Drop::kTakenByStage);
   pass_on(packet, position, is_marked);
+}
+
+// Whatever an ingress writes, a correct router sends a packet only over a link of its route. So no queue excuses this.
+void Forwarder::on_off_route(RouterId from, const Route& route) {
+  counters_.count(Drop::kOffRoute);
+  const Route link{from, self_};
+  if (!position_in(route, link)) auditor_.penalty.misrouted(link, context_.clock.now());
 }
 
 bool Forwarder::is_admitted(const wire::Packet& packet, size_t position) {
@@ -129,7 +138,9 @@ void Forwarder::pass_on(const wire::Packet& packet, size_t position, bool is_mar
   link::Link* link = context_.links.find(packet.stamp.route[position + 1]);
   const link::Origin origin = link::Origin::of(packet.stamp, position, is_marked);
   const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
-  if (refusal) drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
+  if (refusal) return drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
+  if (link->load() > limits::kNotedLoad && !packet.payload.empty())
+    auditor_.overflows.on_queued(packet.stamp, position);
 }
 
 void Forwarder::arrive(const wire::Packet& packet, Duration age, bool is_marked) {

@@ -59,6 +59,7 @@ class Forwarder {
   void originate(const Route& chosen, Bytes payload, tally::Sender sender);
   void send(const Route& route, Bytes payload, tally::Sender sender);
   void on_packet(RouterId from, const wire::Packet& packet, bool is_marked);
+  void on_off_route(RouterId from, const Route& route);
   bool is_admitted(const wire::Packet& packet, size_t position);
   void pass_on(const wire::Packet& packet, size_t position, bool is_marked);
   void arrive(const wire::Packet& packet, Duration age, bool is_marked);

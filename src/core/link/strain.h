@@ -20,7 +20,8 @@ class Strain {
   // How much of its customers' traffic it can take on, up to 1.
   double share() const { return std::clamp(share_, limits::kLeastShare, 1.0); }
   // What is read now may have waited in the socket.
-  bool is_input_stale() const { return clock_.now() - polled_ > limits::kNoticeablePause; }
+  Duration input_wait() const { return clock_.now() - polled_; }
+  bool is_input_stale() const { return input_wait() > limits::kNoticeablePause; }
 
   bool has_lagged_since(Instant since) const { return lagged_at_ >= since; }
   bool is_lagging() const { return has_lagged_since(clock_.now() - limits::kLagMemory); }

@@ -202,7 +202,7 @@ void Router::Parts::on_link_up(RouterId neighbor) {
 void Router::Parts::on_link_down(RouterId neighbor, std::string_view why) {
   flooding.readvertise(routing::Flooding::News::kBad);
   journal.link("link_down", neighbor, why);
-  auditor.link_watch.on_link_down(neighbor);
+  if (!readiness_.is_stepping()) auditor.link_watch.on_link_down(neighbor);
 }
 
 bool Router::Parts::is_dead_key(RouterId router, uint32_t generation) const {

@@ -20,7 +20,9 @@ void Readiness::on_stall(std::string_view why) {
 
 // By the wrong time records may have been refused as too far ahead, so the ledgers are compared again.
 void Readiness::step_clock(Duration by) {
+  is_stepping_ = true;
   for (const auto& link : links_.all()) link->close("this router's clock was stepped");
+  is_stepping_ = false;
   clock_.adjust(by);
   on_step_();
   first_synced_.reset();

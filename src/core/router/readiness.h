@@ -24,6 +24,7 @@ class Readiness {
   void poll();
   void keep_time();
   void on_stall(std::string_view why);
+  bool is_stepping() const { return is_stepping_; }
 
  private:
   void catch_up();
@@ -41,6 +42,7 @@ class Readiness {
   std::function<void()> on_step_;
   std::optional<Instant> first_synced_;
   Instant may_resume_at_{};
+  bool is_stepping_ = false;
 };
 
 }  // namespace tallymesh

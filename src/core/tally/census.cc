@@ -67,8 +67,13 @@ std::optional<Census::Dated> Census::date(const wire::Packet& packet) {
   return dated.age <= limits::kLifetime && dated.interval >= closed_ ? std::optional(dated) : std::nullopt;
 }
 
+// A packet that may have expired in our own socket was not lost by the segment.
 void Census::on_arrival(const wire::Packet& packet, size_t position) {
-  if (const auto dated = date(packet)) count<-1>(packet, position, dated->interval, false);
+  if (const auto dated = date(packet)) return count<-1>(packet, position, dated->interval, false);
+  const MeshTime stamped = wire::nearest(packet.stamp.time, context_.clock.mesh());
+  const Duration age = context_.clock.mesh() - stamped;
+  const Duration oldest = std::min(limits::kLifetime + context_.links.strain().input_wait(), limits::kSummaryDelay);
+  if (age > limits::kLifetime && age <= oldest) count<-1>(packet, position, interval_of(stamped), false);
 }
 
 bool Census::on_departure(const wire::Packet& packet, size_t position, bool is_barred) {

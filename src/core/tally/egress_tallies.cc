@@ -1,6 +1,14 @@
 #include "tally/egress_tallies.h"
 
+#include "routing/paths.h"
+
 namespace tallymesh::tally {
+namespace {
+
+// How far two clocks can be slewed apart in that time.
+Duration drift_in(Duration time) { return 2 * limits::kSlewPerPeriod * std::abs(time.count()) / Duration(1s).count(); }
+
+}  // namespace
 
 void Absent::add(uint32_t from, uint32_t to) {
   const uint32_t oldest = to - std::min(to, limits::kMostOvertaken);
@@ -33,12 +41,13 @@ EgressTallies::Run* EgressTallies::find(const wire::Stamp& stamp) {
 }
 
 EgressTallies::Run* EgressTallies::open(const wire::Stamp& stamp) {
-  size_t& count = runs_by_ingress_[stamp.route.ingress()];
+  size_t& count = ingresses_[stamp.route.ingress()].runs;
   if (count == limits::kRunsPerIngress) return nullptr;
   ++count;
   index_[Key{stamp.route.ingress(), stamp.run}] = runs_.size();
   const auto unknown = wire::stamp_time(context_.clock.mesh() - context_.trace_age());
   return &runs_.emplace_back(Run{.last_stamp = unknown,
+                                 .least_age = first_measure(stamp.route.copy()),
                                  .reports = {1 / seconds(context_.interval), limits::kEarlyReports},
                                  .id = stamp.run,
                                  .route = stamp.route.copy()});
@@ -85,12 +94,30 @@ void EgressTallies::on_gap(Run& run, uint32_t until) {
   run.absent->add(run.next, until);
 }
 
+// A run may be held up from its first packet. So it starts from the quickest of its ingress's other runs, with room for
+// a longer route unless it is to escape a delay. A link that has come up since may mean that a clock was set anew.
+Duration EgressTallies::first_measure(const Route& route) {
+  const Ingress& ingress = ingresses_[route.front()];
+  const auto is_new = [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, ingress.measured); };
+  if (any_hop(route, is_new)) return limits::kLifetime;
+  const Instant now = context_.clock.now();
+  const bool is_escape = ingress.held_up > now - limits::kRunIdle;
+  return ingress.least_age + drift_in(now - ingress.measured) + (is_escape ? 0s : limits::kSlow);
+}
+
+void EgressTallies::remember_measure(const Run& run) {
+  Ingress& ingress = ingresses_[run.route.front()];
+  if (run.last_heard < ingress.measured) return;
+  if (run.least_age > ingress.least_age + drift_in(run.last_heard - ingress.measured)) return;
+  ingress.least_age = run.least_age;
+  ingress.measured = run.last_heard;
+}
+
 // Against the run's quickest packets, so that the clocks' difference cancels. That measure creeps upward as fast as two
 // clocks can be slewed apart. One repair or stall slows a run for a moment, so only what lasts is reported.
 void EgressTallies::weigh_delay(Run& run, Duration age, Duration since_last) {
   const Duration step = std::clamp<Duration>(since_last, 0s, limits::kSlow);
-  const Duration drift = 2 * limits::kSlewPerPeriod * std::abs(since_last.count()) / Duration(1s).count();
-  run.least_age = std::min({run.least_age + drift, age, limits::kLargestSkew - limits::kSlow});
+  run.least_age = std::min({run.least_age + drift_in(since_last), age, limits::kLargestSkew - limits::kSlow});
   const Duration delay = age - run.least_age;
   if (delay <= limits::kSlow) {
     run.slow_for = std::max<Duration>(run.slow_for - step / limits::kSlowOneIn, 0s);
@@ -102,6 +129,7 @@ void EgressTallies::weigh_delay(Run& run, Duration age, Duration since_last) {
   if (run.slow_for < limits::kLifetime) return;
   run.slow_for = 0s;
   run.blemishes.delay = run.slow_by;
+  ingresses_[run.route.front()].held_up = context_.clock.now();
 }
 
 void EgressTallies::on_forged(const wire::Stamp& stamp) {
@@ -143,6 +171,7 @@ void EgressTallies::poll() {
   for (size_t index = 0; index < runs_.size(); ++index) {
     Run& run = runs_[index];
     report_early(run);
+    remember_measure(run);
     if (is_ageing && run.absent) run.absent->age();
     if (now - run.last_heard > 2 * limits::kRunIdle) close(index--);
   }
@@ -150,7 +179,7 @@ void EgressTallies::poll() {
 
 void EgressTallies::close(size_t index) {
   const auto key_of = [](const Run& run) { return Key{run.route.front(), run.id}; };
-  --runs_by_ingress_[runs_[index].route.front()];
+  --ingresses_[runs_[index].route.front()].runs;
   index_[key_of(runs_.back())] = index;
   index_.erase(key_of(runs_[index]));
   std::swap(runs_[index], runs_.back());

@@ -60,13 +60,21 @@ class EgressTallies {
     Route route;
     std::unique_ptr<Absent> absent;  // null until the first gap
   };
+  struct Ingress {
+    size_t runs = 0;
+    Duration least_age = limits::kLifetime;  // of all its runs
+    Instant measured{};
+    Instant held_up = Instant::min();
+  };
   using Key = std::pair<RouterId, wire::RunId>;
 
   Run* find(const wire::Stamp& stamp);
   Run* open(const wire::Stamp& stamp);
   static bool on_overtaken(Run& run, uint32_t sequence);
   static void on_gap(Run& run, uint32_t until);
-  static void weigh_delay(Run& run, Duration age, Duration since_last);
+  Duration first_measure(const Route& route);
+  void remember_measure(const Run& run);
+  void weigh_delay(Run& run, Duration age, Duration since_last);
   static void name(Run& run, Ranges& set, uint32_t sequence);
   void report_early(Run& run);
   void report(Run& run);
@@ -76,7 +84,7 @@ class EgressTallies {
   Send send_;
   std::vector<Run> runs_;  // a vector, so that reports leave in the same order in every simulation
   HashMap<Key, size_t> index_;
-  HashMap<RouterId, size_t> runs_by_ingress_;
+  HashMap<RouterId, Ingress> ingresses_;
   Ticker sweeps_{limits::kReportSlack / 2};
   Ticker ageing_{2 * limits::kLifetime};
 };
