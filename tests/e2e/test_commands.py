@@ -4,8 +4,8 @@ import re
 import shutil
 import socketserver
 import subprocess
-import time
 import threading
+import time
 
 import pytest
 from labs import BIN, Lab, scenario_file, tally, wait_until
