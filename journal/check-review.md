@@ -117,7 +117,7 @@ they could be run. No check of wrong blame was eased. **These are looser than th
 
 | test | change | judgement |
 |---|---|---|
-| Links sized by `congestion_loss`, and a stream's fair share | Each link gets 40 kbit/s more for its own upkeep, and the check owes that much less, up to a fifth | Capacity is now of the wire, so some allowance is due. But a full link with one stream spends about 12. **Five kept scenarios pass only by the check's discount, and twelve only on the wider links** |
+| Links sized by `congestion_loss`, and a stream's fair share | Each link gets 40 kbit/s more for its own upkeep, and the check owes that much less, up to a fifth | Capacity is now of the wire, so some allowance is due. But a full link with one stream spends about 12. Five kept scenarios passed only by the discount, and twelve only on the wider links. **Both are now 12**, and what then fails is listed as open |
 | `ACover.DoesNotHideHarmToAllTransitTraffic`, silence | Bypass within 40 s, from 30 | **A real miss.** It takes 38 s, and the design asks for seconds where there is another way |
 | `ATwoFacedClock` | Lured routers are freed by second 25 and 33, from 18 and 23 | **A known miss that grew**, to 24 and 32, since it waits for three strikes |
 | `ARouterThatLagsAlone` | Stalls of 1.5 s, from 0.8 | The dead time now adapts, up to 1 s. But **stalls of 1.0 to 1.1 s make sound segments `lossy`**, which 1.5 s does not show |

@@ -10,7 +10,7 @@ Ethernet. The far end polices by the same measure, and the lab sizes links by it
 times, and the estimate of the time between polls that they needed.
 
 A link that is full would send one small frame to a datagram, with 100 bytes of headers each. So once a datagram is begun it
-is filled on credit, by at most 20 ms. Sizing allows 40 kbit/s a link for the datagrams that still leave partly empty.
+is filled on credit, by at most 20 ms. Sizing allows 12 kbit/s a link for the datagrams that still leave partly empty, as measured. It was 40 at first, which [made kept scenarios easier](check-review.md).
 
 ## Ongoing flows lost their weight
 

@@ -12,8 +12,9 @@ namespace tallymesh::scenario {
 double wire_bits(const Scenario& scenario, size_t size);
 // Of the background's packets.
 double mean_wire_bits(const Scenario& scenario);
-// What a full link spends besides, on datagrams that leave before they are full.
-inline constexpr double kUpkeepBps = 40e3;
+// What a full link spends besides, on control and on datagrams that leave before they are full: measured with one
+// stream.
+inline constexpr double kUpkeepBps = 12e3;
 
 // On shortest paths, in the busier direction.
 struct LinkLoad {

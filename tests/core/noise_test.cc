@@ -19,7 +19,7 @@ std::vector<Vector> published_vectors() {
   for (std::string name, hex; std::getline(file >> std::ws, name, '=') && std::getline(file, hex);) {
     if (name == "handshake") vectors.emplace_back();
     Buffer& value = vectors.back()[name] = Buffer(hex.size() / 2);
-    sodium_hex2bin(value.data(), value.size(), hex.data(), hex.size(), nullptr, nullptr, nullptr);
+    if (!value.empty()) sodium_hex2bin(value.data(), value.size(), hex.data(), hex.size(), nullptr, nullptr, nullptr);
   }
   return vectors;
 }

@@ -217,8 +217,8 @@ TEST_F(Checks, OnThinLinksAStreamIsOwedHalfOrMostOfItsFairShare) {
   EXPECT_TRUE(is_out(320'000, 49));
   EXPECT_FALSE(is_out(320'000, 51));
   // With its headers, 30% of the stream.
-  EXPECT_TRUE(is_out(129'000, 19));
-  EXPECT_FALSE(is_out(129'000, 21));
+  EXPECT_TRUE(is_out(115'200, 19));
+  EXPECT_FALSE(is_out(115'200, 21));
 }
 
 TEST_F(Checks, CapacitiesExcuseLastingLossOnlyIfNoSoundPathHasRoom) {
