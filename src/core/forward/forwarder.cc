@@ -70,6 +70,8 @@ void Forwarder::originate(const Route& chosen, Bytes payload, tally::Sender send
     ++counters_.copies_made;
     counters_.copy_packet_hops += route.size() - 1;
     counters_.copy_bytes += payload.size() * (route.size() - 1);
+    if (!payload.empty() && reservations_.covers_copy(route, payload.size()))
+      sender.traffic_class = wire::Class::kReserved;
   } else if (reservations_.covers(route, sender.customer, sender.flow, payload.size())) {
     sender.traffic_class = wire::Class::kReserved;
   }

@@ -11,16 +11,16 @@ namespace tallymesh::steer {
 namespace {
 
 // The stronger its claim, the further a packet may run ahead of the rate. So victims are the last to be left out.
-Duration lead_of(const Claim& claim) {
-  return limits::kReservedBurst * (1 + claim.reason) / (1 + pb::Request::Reason_ARRAYSIZE);
+Duration lead_of(pb::Request::Reason reason) {
+  return limits::kReservedBurst * (1 + reason) / (1 + pb::Request::Reason_ARRAYSIZE);
 }
 
 }  // namespace
 
 const Route* Reservations::kept_route(const Route& route, CustomerId customer, uint32_t flow, size_t bytes) const {
   const Claim* claim = claims_.find(route, customer, flow);
-  return claim && claim->route != route && grants_.has_room(claim->route, bytes, lead_of(*claim)) ? &claim->route
-                                                                                                  : nullptr;
+  const bool stays = claim && claim->route != route && grants_.has_room(claim->route, bytes, lead_of(claim->reason));
+  return stays ? &claim->route : nullptr;
 }
 
 bool Reservations::covers(const Route& route, CustomerId customer, uint32_t flow, size_t bytes) {
@@ -29,10 +29,19 @@ bool Reservations::covers(const Route& route, CustomerId customer, uint32_t flow
   if (!slot) return false;
   if (claim->route != route) claim->route = route;
   if (claim->reason > slot->reason) std::tie(slot->reason, slot->customer) = std::pair(claim->reason, customer);
-  slot->used = context_.clock.now();
-  slot->since_asked += static_cast<double>(bytes);
-  slot->bytes += static_cast<double>(bytes + wire::packet_overhead(route.size()));
-  return grants_.has_room(route, bytes, lead_of(*claim));
+  return use(*slot, bytes, claim->reason);
+}
+
+bool Reservations::covers_copy(const Route& route, size_t bytes) {
+  const auto slot = std::ranges::find(slots_, route, &Slot::route);
+  return slot != slots_.end() && use(*slot, bytes, pb::Request::LOSING);
+}
+
+bool Reservations::use(Slot& slot, size_t bytes, pb::Request::Reason reason) {
+  slot.used = context_.clock.now();
+  slot.since_asked += static_cast<double>(bytes);
+  slot.bytes += static_cast<double>(bytes + wire::packet_overhead(slot.route.size()));
+  return grants_.has_room(slot.route, bytes, lead_of(reason));
 }
 
 // A slot goes to a stronger claim at once, and to an equal one after a lifetime, so that every route has its turn.
@@ -71,15 +80,14 @@ void Reservations::poll() {
   }
 }
 
-// A victim asks at once, and anyone renews in time. Any other request must be earned, or on thin links they would
-// outweigh the packets that they are for.
+// A slot's first request goes at once, however thin the route, and so do a victim's and a renewal. A route that only
+// wants more must earn that, or on thin links the requests would outweigh the packets that they are for.
 bool Reservations::is_due(const Slot& slot) const {
   const pb::Request& last = slot.asked;
-  if (slot.reason != last.reason()) return true;
-  if (!last.route().empty() && (context_.clock.epoch() - last.epoch()) * 1s >= limits::kReservationLife / 2)
-    return true;
+  if (last.route().empty() || slot.reason != last.reason()) return true;
+  if ((context_.clock.epoch() - last.epoch()) * 1s >= limits::kReservationLife / 2) return true;
   const bool is_outgrown = 1.25 * slot.peak > static_cast<double>(last.bytes_per_second());
-  if (!is_outgrown || (!last.route().empty() && grants_.is_cut(slot.route))) return false;
+  if (!is_outgrown || grants_.is_cut(slot.route)) return false;
   return slot.reason != pb::Request::LOSING || slot.since_asked >= limits::kBytesPerRequest;
 }
 

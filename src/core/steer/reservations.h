@@ -17,6 +17,8 @@ class Reservations {
   const Route* kept_route(const Route& route, CustomerId customer, uint32_t flow, size_t bytes) const;
   // For each customer's packet, just before it is stamped: whether it goes as reserved.
   bool covers(const Route& route, CustomerId customer, uint32_t flow, size_t bytes);
+  // A copy shares the reservation that its route has, and opens none. An ordinary one could be dropped as congestion.
+  bool covers_copy(const Route& route, size_t bytes);
   void poll();
 
   // Whose packets this router's reservation on that route is chiefly for.
@@ -37,6 +39,7 @@ class Reservations {
   };
 
   Slot* slot_for(const Route& route, const Claim& claim);
+  bool use(Slot& slot, size_t bytes, pb::Request::Reason reason);
   bool is_due(const Slot& slot) const;
   void ask(Slot& slot, double bytes_per_second);
 
