@@ -94,7 +94,18 @@ void Examiner::poll() {
   });
 }
 
+// A conviction explains every finding that holds the culprit. Who stands in no other accusation is examined no further.
+void Examiner::dismiss_bystanders(Examination& examination) const {
+  const verdict::ExcludedSet& excluded = context_.ledger.excluded();
+  const auto is_convicted = [&](const auto& one) { return excluded.is_convicted(one.first); };
+  if (std::ranges::none_of(examination.suspects, is_convicted)) return;
+  std::erase_if(examination.suspects, [&](const auto& one) {
+    return one.first != context_.self.id() && !excluded.is_in_accusation(one.first);
+  });
+}
+
 void Examiner::plan(RouterId egress, Examination& examination) {
+  dismiss_bystanders(examination);
   const routing::Avoid& common = table_.common();
   for (auto& entry : examination.suspects) {
     const RouterId router = entry.first;

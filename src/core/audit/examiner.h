@@ -47,6 +47,7 @@ class Examiner {
   };
 
   bool make_room(int weight);
+  void dismiss_bystanders(Examination& examination) const;
   void plan(RouterId egress, Examination& examination);
   void add_routes(RouterId egress, const Examination& examination, RouterId router, Suspect& suspect);
   void copy_through(Suspect& suspect, size_t bytes);
