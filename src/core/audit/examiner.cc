@@ -4,8 +4,12 @@ namespace tallymesh::audit {
 
 std::span<const Route* const> Examiner::copies(RouterId egress, CustomerId customer, size_t bytes) {
   const auto found = examinations_.find(egress);
-  if (found == examinations_.end() || !found->second.victims.contains(customer)) return {};
+  if (found == examinations_.end()) return {};
   copies_.clear();
+  if (!found->second.victims.contains(customer)) {
+    copy_through(found->second.for_others, bytes);
+    return copies_;
+  }
   // Suspects share links, so they take turns at going first.
   auto& suspects = found->second.suspects;
   const auto first = std::next(suspects.begin(), static_cast<ptrdiff_t>(found->second.turn % suspects.size()));
@@ -70,6 +74,11 @@ void Examiner::examine(const Route& route, std::span<const CustomerId> victims, 
   }
 }
 
+void Examiner::copy_everyone(const Route& route) {
+  const auto examination = examinations_.find(route.back());
+  if (examination != examinations_.end()) examination->second.for_others.routes = {route};
+}
+
 void Examiner::encourage(std::span<const RouterId> routers) {
   for (auto& [egress, examination] : examinations_) {
     for (auto& [router, suspect] : examination.suspects) {
@@ -82,8 +91,9 @@ void Examiner::encourage(std::span<const RouterId> routers) {
 void Examiner::keep_copying(const Route& route) {
   const auto examination = examinations_.find(route.back());
   if (examination == examinations_.end()) return;
-  Suspect& left = examination->second.suspects[route.front()];
-  if (std::ranges::count(left.routes, route) > 0) left.copies_left = limits::kCopies;
+  for (Suspect* left : {&examination->second.suspects[route.front()], &examination->second.for_others}) {
+    if (std::ranges::count(left->routes, route) > 0) left->copies_left = limits::kCopies;
+  }
 }
 
 void Examiner::poll() {
@@ -117,6 +127,8 @@ void Examiner::plan(RouterId egress, Examination& examination) {
     if (router == context_.self.id() || suspect.copies_left == 0 || common.of(router) >= routing::kUnstable) continue;
     if (spent > 0 || context_.clock.now() >= suspect.next_search) add_routes(egress, examination, router, suspect);
   }
+  const std::vector<Route>& left = examination.suspects[context_.self.id()].routes;
+  std::erase_if(examination.for_others.routes, [&](const Route& route) { return std::ranges::count(left, route) == 0; });
   const auto has_routes = [](const auto& suspect) { return !suspect.second.routes.empty(); };
   if (std::ranges::any_of(examination.suspects, has_routes)) examination.last_routed = context_.clock.now();
 }

@@ -29,6 +29,7 @@ void Inquest::on_damage(const Route& route, const tally::Damage& damage) {
   }
   const bool is_malice = damage.kind != tally::Damage::Kind::kDropped;
   known.saw_malice |= is_malice;
+  known.lost_reserved |= damage.count > 0 && sender.traffic_class == wire::Class::kReserved;
   // Another router's trace may have been quicker than our report.
   const auto is_accused = [&](RouterId a, RouterId b) { return context_.ledger.excluded().is_accused(a, b); };
   if (const auto hop = find_hop(route, is_accused)) react(route, known, hop, "a link on it was accused");
@@ -114,6 +115,7 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   std::vector<CustomerId> victims;
   for (const auto& [customer, harm] : known.victims) victims.push_back(customer);
   examiner_.examine(route, victims, is_proven ? suspects : std::vector<RouterId>(), known.saw_malice);
+  if (hop && known.lost_reserved) examiner_.copy_everyone(route);
   listener_.on_suspicion(route, std::move(suspects), why);
 }
 
