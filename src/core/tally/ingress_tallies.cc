@@ -9,6 +9,13 @@ namespace {
 
 using Fate = Outcome::Fate;
 
+// A queue that drops is full. Only the notes that are borne out count, and a liar's adds no more than one queue's time.
+Duration queueing_in(std::span<const wire::Note> notes) {
+  std::bitset<wire::kMaxRoute> full;
+  for (const wire::Note& note : notes) full[note.position] = !note.dropped.empty();
+  return 2 * limits::kQueueTime * full.count();
+}
+
 }  // namespace
 
 IngressTallies::IngressTallies(Context& context, Observer& observer, Listener& listener)
@@ -53,6 +60,7 @@ void IngressTallies::on_report(const wire::Report& report) {
   const uint64_t until = std::min<uint64_t>(uint64_t{report.first} + report.count, run.next());
   const bool is_new = until > std::max(report.first, run.first);
   const Ranges unvouched = take_unvouched(run, notes);
+  run.queueing = queueing_in(notes);
   uint32_t marked = blemishes.marked;  // which ones does not matter
   for (uint32_t sequence = std::max(report.first, run.first); sequence < until; ++sequence) {
     if (run[sequence].settled) continue;
@@ -217,7 +225,7 @@ void IngressTallies::notice_failures() {
 // The newest packet that has had time to draw a report, if one should have.
 std::optional<uint32_t> IngressTallies::overdue_in(const Run& run) const {
   if (run.pending.size() < limits::kThinRun) return std::nullopt;
-  const auto is_old = [&](const Sent& sent) { return age_of(sent) > limits::kReportSlack; };
+  const auto is_old = [&](const Sent& sent) { return age_of(sent) > limits::kReportSlack + run.queueing; };
   const size_t old = std::ranges::partition_point(run.pending, is_old) - run.pending.begin();
   if (old == 0) return std::nullopt;
   const Duration span = wire::between(run.pending.front().time, run.pending[old - 1].time);

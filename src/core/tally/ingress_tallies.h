@@ -82,6 +82,7 @@ class IngressTallies {
     Instant check_at{};
     Instant last_sent{};
     Instant last_real{};  // when it last carried a customer's packet
+    Duration queueing{};  // by which full queues may delay the next report
     wire::RunId id{};
     uint32_t first = 0;  // the number of pending[0]
     std::vector<Sent> pending;
