@@ -114,7 +114,9 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   std::vector<RouterId> suspects = hop ? suspects_near(route, *hop) : std::vector<RouterId>();
   std::vector<CustomerId> victims;
   for (const auto& [customer, harm] : known.victims) victims.push_back(customer);
-  examiner_.examine(route, victims, is_proven ? suspects : std::vector<RouterId>(), known.saw_malice);
+  // Copies show nothing about reports that go missing, or disorder. If packets are lost too, a trace will say where.
+  if (known.located || known.saw_malice)
+    examiner_.examine(route, victims, is_proven ? suspects : std::vector<RouterId>(), known.saw_malice);
   if (hop && known.lost_reserved) examiner_.copy_everyone(route);
   listener_.on_suspicion(route, std::move(suspects), why);
 }
