@@ -61,7 +61,7 @@ bool EgressTallies::on_packet(const wire::Packet& packet, Duration age, bool is_
   Run& run = *found;
   run.last_heard = context_.clock.now();
   run.blemishes.marked += is_marked;
-  if (run.blemishes.missing.size() < limits::kReportRanges / 4) run.reports.spend(-1.0 / limits::kPacketsPerEarlyReport);
+  run.reports.spend(-1.0 / limits::kPacketsPerEarlyReport);
   if (stamp.sequence < run.next) {
     const bool is_new = on_overtaken(run, stamp.sequence);
     report_early(run);
@@ -149,7 +149,6 @@ void EgressTallies::name(Run& run, Ranges& set, uint32_t sequence) {
 }
 
 // A first blemish is reported at once. A run that keeps having them must earn its reports, or they would outweigh it.
-// Packets earn nothing once many gaps are waiting: such heavy loss is no news, and soon fills a report anyway.
 void EgressTallies::report_early(Run& run) {
   if (!run.blemishes.empty() && run.reports.take(context_.clock.now())) report(run);
 }
