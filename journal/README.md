@@ -32,6 +32,7 @@ written, so they name mechanisms and files that are gone.
 | [full-links.md](full-links.md) | Who goes first on a full link, spreading a flow over several routes, and what a stream is owed | **Replaced** by [steering](steering.md), [queue](queue.md) and [reservations](reservations.md) |
 | [queue.md](queue.md) | What capacity counts, CoDel and ECN, and why ongoing flows lost their weight | Stands |
 | [reservations.md](reservations.md) | The last free excuse, and grants that nobody signs | Stands |
+| [thin-routes-and-control.md](thin-routes-and-control.md) | Congestion as an excuse on thin routes, and the cost of control on full links | Stands |
 | [starving-flows.md](starving-flows.md) | Seven mistakes that starved flows, which packet a queue drops, and trunk reservation | **Replaced** by [steering](steering.md) and [queue](queue.md) |
 | [congestion.md](congestion.md) | Displaced traffic, fair queues, and control bytes under loss | **Replaced** by [steering](steering.md) and [queue](queue.md). Fair queueing between ingresses stays |
 | [links.md](links.md) | Liveness and flooding on 9,000 links | Stands. The fixed dead time, and avoiding a router that was just lost, were replaced by [penalty](penalty.md) |

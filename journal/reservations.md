@@ -36,7 +36,7 @@ counting bunched packets as doomed. `tests/hostile/reservation_test.cc` has the 
   | to two bits, and no asking for more once cut | 8,641 | 21.1 |
 
   On the thin links of `calm-after-storm` they starved the data, and control reached 22 to 56%. Now a rival crosses a link once
-  and is named after that (a650eaf), and a whole route must carry 50 kB for each request (ebf11cd). Requests and grants are then 4.7 MB there,
+  and is named after that (a650eaf), and a whole route must carry 50 kB for each request (ebf11cd; [the first is free again](thin-routes-and-control.md)). Requests and grants are then 4.7 MB there,
   beside 27 MB of reports.
 - **A restarted router refused reserved packets for 10 s.** It was sent the requests before it knew any certificate. They are now
   repeated until answered.
@@ -64,7 +64,7 @@ bypasses were 5.11 s, twice, by two colluders under `congestion`.
 ## Misses
 
 - **Control in `long-flows` and `one-customer` is over its limit of 0.5%.** With the hub gone half of all packets are lost, and
-  most control is reports and markers: an earlier run with claims switched off had 0.59%.
+  most control is reports and markers: an earlier run with claims switched off had 0.59%. [A later count](thin-routes-and-control.md) found copies to be as many, and cut those.
 - **`bench/matrix.py` as it is: 14 of 72 runs break a promise**, and 47 have a bypass of over 5 s. In the three that we looked at, the
   stream got less than its fair share of the thin detours. No correct router was blamed.
 - Only the upstream end of a segment judges its loss. Routers that can hear it only through the attacker do not learn the verdict.

@@ -100,5 +100,5 @@ A burst of loss that silences a link is a fault. And one blackout after a minute
 One was loosened by argument: a victim need not leave its attacker for a sound path that would lose twice as much.
 
 **Not mended.** An attacker that calls its drops congestion, and spreads them over all the thin routes of a link that is really
-full, can stay unexcluded for more than 60 s (`seed-16000701`, `seed-5000426`). And [a search](../docs/results/unpunished.md) finds that rare
+full, could stay unexcluded for more than 60 s (`seed-16000701`, `seed-5000426`); that is [now rare](thin-routes-and-control.md). And [a search](../docs/results/unpunished.md) finds that rare
 blackouts take up to 5% of a customer that has no other way, and 1.6% of one that has, with no verdict.

@@ -128,7 +128,8 @@ void Examiner::plan(RouterId egress, Examination& examination) {
     if (spent > 0 || context_.clock.now() >= suspect.next_search) add_routes(egress, examination, router, suspect);
   }
   const std::vector<Route>& left = examination.suspects[context_.self.id()].routes;
-  std::erase_if(examination.for_others.routes, [&](const Route& route) { return std::ranges::count(left, route) == 0; });
+  std::erase_if(examination.for_others.routes,
+                [&](const Route& route) { return std::ranges::count(left, route) == 0; });
   const auto has_routes = [](const auto& suspect) { return !suspect.second.routes.empty(); };
   if (std::ranges::any_of(examination.suspects, has_routes)) examination.last_routed = context_.clock.now();
 }

@@ -18,7 +18,8 @@ class Examiner {
   // it is excluded. `saw_malice`: these victims met with something that no fault can cause.
   void examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects,
                bool saw_malice = false);
-  // Whoever drops a reserved packet may be harming all on that route, and one thin victim's copies would draw no strikes.
+  // Whoever drops a reserved packet may be harming all on that route, and one thin victim's copies would draw no
+  // strikes.
   void copy_everyone(const Route& route);
   // Trouble was found at these routers, so more copies through them are worth their cost.
   void encourage(std::span<const RouterId> routers);
