@@ -10,12 +10,14 @@ from record import DELTA_S, covers, in_force, is_blame, is_crossed_by, named_in
 
 EXCLUSION_LIMIT_S = 60
 LASTING_HARM_S = 30
+HARM_LAG_S = 0.1  # harm is recorded up to this late
 
 
 def first_seen(run):
     seen = {}
     for _, event in sorted(run.events("stored", "announced", "excluded"), key=lambda pair: pair[1]["t"]):
-        seen.setdefault(event["id"], event["t"])
+        if not event["id"].startswith("lifted:") or event["event"] == "excluded":  # a record that frees a slot is no verdict
+            seen.setdefault(event["id"], event["t"])
     return seen
 
 
@@ -44,7 +46,9 @@ def harm_spans(run):
 
 
 def excluded_at(run, router, attacker):
-    events = [event for life in run.lives[router] for event in life.all("excluded")]
+    """What was held against it before its first harm does not count: it may have crashed earlier, and been `unstable`."""
+    since = harm_spans(run)[attacker][0] - HARM_LAG_S
+    events = [event for life in run.lives[router] for event in life.all("excluded") if event["t"] >= since]
     return min((event["t"] for event in events if attacker in event["routers"]), default=None)
 
 

@@ -12,6 +12,7 @@ CORRECT = ["a", "b", "c"]
 LINKS = [["a", "b"], ["b", "c"], ["a", "x"], ["x", "c"]]
 VERDICT = {"id": "convicted:x", "verdict": "convicted", "routers": ["x"]}
 LOSSY = {"id": "lossy:a:x", "verdict": "lossy", "routers": ["a", "x"]}
+UNSTABLE = {"id": "unstable:a", "verdict": "unstable", "routers": ["a"]}
 # tally-verify has tests of its own. Here a file holds the answer to give, and an empty one is invalid.
 VERIFIER = '#!/bin/sh\ntest -s "$4" && cat "$4"\n'
 
@@ -53,6 +54,10 @@ class Record:
             self.add(name, second, "link_down", routers=[name, neighbour])
         self.add("a", 11, "alarm", detail="cannot write the ledger")
         self.add("a", 12, "moved", route=["a", "b", "c"])
+        self.add("a", -50, "link_up", routers=["a", "x"])  # so its keys are renewed at 70
+        self.learn("a", 20.5, UNSTABLE)
+        self.add("a", 22, "stored", id="lifted:a")
+        self.add("a", 22, "readmitted", **UNSTABLE)
         self.learn("a", 91, LOSSY)
         self.add("a", 92, "moved", route=["a", "b", "c"])
 
@@ -166,6 +171,12 @@ DOCTORED = [
     ("a quiet router seals", lambda r: r.change("a", "epoch", 60, 60, epoch=0)),
     ("crash costs half a second", lambda r: r.crash_x(costing=0.6)),
     ("routes are simple", lambda r: r.change("a", "moved", 12, 12, route=["a", "c"])),
+    ("reordered only when it moves", lambda r: r.deliver([80], reordered=1)),
+    ("harm ends and is excluded", lambda r: (r.change("a", "excluded", 11, 11, t=START + 71), r.learn("a", 5, LOSSY))),
+    ("honest faults are only", lambda r: r.learn("a", 70, {"id": "lifted:c", "routers": ["c"]})),
+    ("reordered for good", lambda r: r.deliver(range(70, 80), reordered=1)),
+    ("keys are renewed", lambda r: r.deliver([70], delivered=99)),
+    ("unstable ends by itself", lambda r: r.change("a", "readmitted", 22, 22, t=START + 84)),
 ]
 
 

@@ -1,0 +1,69 @@
+"""What the documents say of a mesh at rest: order is kept, keys are renewed unnoticed, and `unstable` ends by itself."""
+
+from record import DELTA_S, named_in
+from traffic import counts, harmed_near, is_recovering, seconds_with_a_path
+from verdicts import first_seen
+
+RENEWAL_S = 120  # docs/protocol.md, "The handshake"
+SECOND_PROBATION_S = 60  # docs/protocol.md, "The penalty"
+SPLIT_LOSS = 0.25  # docs/protocol.md, "Moving traffic"
+FOR_GOOD_S = 10  # longer than any few moves explain
+NEWS = ("link_up", "link_down", "excluded", "readmitted")
+
+
+def calm_seconds(run):
+    """A stream's seconds with no fault, harm, news or move near them. Full queues drop, and let classes overtake."""
+    if run.scenario.get("network", {}).get("congestion_loss"):
+        return
+    streams = {stream["name"]: stream for stream in run.scenario["traffic"]["streams"]}
+    news = {int(event["t"]) for _, event in run.events(*NEWS)}
+    moves = {(router, move["route"][-1], int(move["t"])) for router, move in run.events("moved") if move.get("route")}
+    for name, t, row in seconds_with_a_path(run):
+        near = range(int(t) - 1, int(t) + 3)
+        is_moving = any(second in news or (streams[name]["from"], streams[name]["to"], second) in moves for second in near)
+        if row and not (is_moving or is_recovering(run, t) or harmed_near(run, t) or run.starved(t, t + 1)):
+            yield name, t, row
+
+
+def a_flow_is_reordered_only_when_it_moves(run):
+    for stream, t, row in calm_seconds(run):
+        yield f"{stream} at {run.at(t)}: {row['reordered']} reordered" if row.get("reordered") else None
+
+
+def only_a_flow_that_loses_a_quarter_is_reordered_for_good(run):
+    """This holds on full links too. A loss of a quarter, in a second with a path, excuses the spell that follows it."""
+    spells = {}
+    for stream, t, row in seconds_with_a_path(run):
+        length, was_split = spells.get(stream, (0, False))
+        loses = bool(row) and row["delivered"] <= (1 - SPLIT_LOSS) * row["sent"]
+        length, was_split = (length + 1, was_split or loses) if row and row.get("reordered") else (0, loses)
+        spells[stream] = (length, was_split)
+        yield f"{stream} had been reordered for {length} s at {run.at(t + 1)}" if length >= FOR_GOOD_S and not was_split else None
+
+
+def renewals(run):
+    for life in run.all_lives():
+        for up in life.all("link_up"):
+            downs = [e for e in life.all("link_down") if e["routers"] == up["routers"]]
+            due = up["t"] + RENEWAL_S
+            if not any(up["t"] < e["t"] < due - DELTA_S for e in downs) and life.events[-1]["t"] > due:
+                yield due
+
+
+def keys_are_renewed_without_loss(run):
+    """A session is a little older than its link. A link that fell at a renewal would fail "no sound link goes down"."""
+    times = set(renewals(run))
+    for stream, t, row in calm_seconds(run):
+        if any(abs(t - due) <= DELTA_S for due in times):
+            yield None if row["delivered"] >= row["sent"] else f"{stream} at {run.at(t)}: {counts(row)}"
+
+
+def unstable_ends_by_itself(run):
+    """Two faults earn at most the second probation. More may earn ten minutes, which no run here outlasts."""
+    for verdict in first_seen(run):
+        named = named_in(verdict)
+        faults = [fault for fault in run.faults if named & fault.routers and fault.kind != "clock_step"]
+        if verdict.startswith("unstable:") and 0 < len(faults) <= 2 and not named & run.compromised:
+            due = max(fault.until for fault in faults) + SECOND_PROBATION_S + DELTA_S
+            for router in run.correct if due < run.end else []:
+                yield f"{router} still held {verdict} at {run.at(due)}" if verdict in run.held(router, due) else None
