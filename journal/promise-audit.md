@@ -1,7 +1,50 @@
 # The promise audit
 
 By outsiders who had read the documents and none of the routers' code. The checker and the timetables of faults are in
-[audit/](../testbed/audit/README.md). Its tests doctor a record in 48 ways, at least one for each of its 35 checks.
+[audit/](../testbed/audit/README.md). Its tests doctor a record at least once for each of its 36 checks.
+
+## The second design
+
+Each scenario was played once, on six virtual machines as [below](#the-runs), by an auditor who had not read the routers' code.
+The programs were of 4db3498, perhaps with the change to the queue that became d3e3800. **Promises 1 to 4 held in all five runs. Promise 5 broke
+on starved machines, and full links reordered flows for good.** Later changes to the routers are not judged here.
+
+| scenario | blame | harm lasted | all had excluded it after | longest silence | checks that failed |
+|---|---|---|---|---|---|
+| `scenario.yaml` | 9 verdicts, none wrong | 0.1 s; 13.2 s | 0.15 s; as the partition healed | 0.67 s | finding 17 |
+| `hostile.yaml` | none; both attackers `lossy` | 0.0 s; 1.9 s | 0.1 s; 24 s | 0.37 s | none |
+| `strain.yaml` | 10, none wrong | 0.0 s | 0.13 s | 0.61 s | **finding 14** |
+| `full.yaml` | 5, none wrong | 0.1 s | 0.14 s | 0.37 s | **finding 15**, finding 18 |
+| `rest.yaml` | 10, none wrong | 0.0 s; 39 s behind a mute ingress | 0.14 s; 17 s, by summaries alone | 0.37 s | none |
+
+No accusation was lost from a disk (427 cases), no epoch was split (821), and none of the 1.5 million packets that arrived was damaged.
+In `scenario.yaml` the power failed as the third attacker harmed its first packet, so it got no verdict.
+
+| newly promised | wrong / examined |
+|---|---|
+| Away from full links, a flow is reordered only when it moves | 0 / 2,570 seconds of a stream |
+| Only a flow that loses a quarter is reordered for good | **262 / 1,134** in `full.yaml` |
+| Keys are renewed after 2 minutes without loss | 0 / 221 |
+| `unstable` ends by itself | 0 / 389 |
+| Convictions last when more than `f` routers are accused (finding 13) | 0 / 202, with three convicted where `f` is 2 |
+| Summaries exclude a segment whose ingress notices nothing | 0 / 19 routers |
+
+Real TCP also ran both ways through eight plain `tallyd` routers (b856e50, in namespaces), while the transit routers in use were
+killed, paused and restarted with empty disks, six times in all. 1.5 GB arrived with the right checksums, and no stall passed 0.69 s. A UDP
+stream beside it lost about 0.25 s at each fault, and none of 116,319 packets while keys were renewed. None of its packets was reordered or doubled.
+
+| | what was seen at that commit |
+|---|---|
+| 14 | **A router that runs for 5 ms in every 60 sheds 95% of its own customers' packets** for as long as that lasts: all nine streams, for 20 s. The first design held when so starved, on one machine (run 26). The waits are not of the router's making, so shedding cannot shorten them |
+| 15 | **On full links, flows that lost about 1% were reordered in every second**, for over a minute and by up to half. Probably a flow is split between reserved and ordinary packets |
+| 16 | An attacker whose links were `unstable` from earlier crashes was accused in 0.04 s, but convicted only after 15 s. Its victim came back through it, and one more packet was altered. The first design took 0.8 s |
+| 17 | A router that was paused once became `unstable` as a whole for 30 s, because its neighbours had failed before. That follows the rule for naming, but the protocol also says that one stall gives no verdict |
+| 18 | Two buckets that lost 17% moved onto an `unstable` link. The protocol allows that to a starving bucket. The check does not know the exception, and was left as it is |
+
+Two checks were changed after the first run. Records called `lifted:NAME` free a slot, and are no longer taken for verdicts unless one is
+`excluded`. And a verdict from before an attacker's first harm no longer counts as its exclusion: an earlier crash had made that check unable to fail.
+
+## The first design
 
 **At 534a0d5, the last change to the routers, three runs of four held, and one failed three checks.** It had four attackers
 where `f` is 3, by an accident of the lab, and the evidence against the fourth lifted two convictions:
