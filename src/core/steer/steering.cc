@@ -34,12 +34,12 @@ Steering::Destination& Steering::destination(RouterId egress) {
     destinations_.back().buckets[0].patience = draw_patience();
   }
   Destination& known = destinations_[number(egress)];
-  if (known.revision != table_.revision()) check_routes(egress, known, true);
+  if (known.revision != table_.revision()) check_routes(egress, known);
   return known;
 }
 
 // A bucket that is away stays there for as long as that is allowed.
-void Steering::check_routes(RouterId egress, Destination& destination, bool may_dare) {
+void Steering::check_routes(RouterId egress, Destination& destination) {
   destination.revision = table_.revision();
   const Route old_home = destination.home_of(0);
   destination.homes = planner_.homes(egress);
@@ -50,20 +50,17 @@ void Steering::check_routes(RouterId egress, Destination& destination, bool may_
   while (destination.homes.size() > 1 && buckets.size() <= limits::kFanOut) buckets.divide();
   claims_.check_routes(egress,
                        [&](const Route& route) { return planner_.allows(route, destination.home_of(0), false); });
-  bool has_dared_in_vain = false;
+  const bool may_dare = clock_.now() >= destination.next_dare;
   for (size_t index = 0; index < buckets.size(); ++index) {
     Bucket& bucket = buckets[index];
     const Route& home = destination.home_of(index);
     const bool may_stay = bucket.is_away && planner_.allows(bucket.route, home, bucket.dares && may_dare);
-    if (may_stay && !has_healed) continue;
-    has_dared_in_vain |= bucket.is_away && bucket.dares && !may_stay;
+    // One that has starved looks before it goes back.
+    if (may_stay && has_healed) bucket.patience = 0;
+    if (may_stay && (!has_healed || bucket.dares)) continue;
     bucket.is_away = bucket.dares = false;
     bucket.set_route(topology, home);
   }
-  if (!has_dared_in_vain) return;
-  if (clock_.now() > destination.next_dare + 4 * destination.dare_pause) destination.dare_pause = limits::kLastingTime;
-  destination.dare_pause = may_dare ? std::min(4 * destination.dare_pause, limits::kDetourTime) : limits::kDetourTime;
-  destination.next_dare = clock_.now() + destination.dare_pause;
 }
 
 void Steering::check_all_routes() {
@@ -78,7 +75,9 @@ void Steering::on_suspicion(const Route& route, std::vector<RouterId> suspects, 
   const size_t witness = (std::ranges::find_if(known.buckets, is_on_it) - known.buckets.begin()) % known.buckets.size();
   const Route before = known.buckets[witness].route;
   suspects_.add(clock_.now(), {route, std::move(suspects), std::string(why)});
-  check_routes(route.back(), known, false);
+  const auto has_dared_it = [&](const Bucket& bucket) { return bucket.dares && is_on_it(bucket); };
+  if (std::ranges::any_of(known.buckets, has_dared_it)) known.next_dare = clock_.now() + limits::kDetourTime;
+  check_routes(route.back(), known);
   const Route& after = known.buckets[witness].route;
   if (after != before) on_move_({before, after, why, false});
 }

@@ -63,8 +63,7 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
     Buckets buckets;
     uint64_t revision = 0;  // of the route table, when the routes were last checked
     std::vector<Route> homes;
-    Duration dare_pause = limits::kLastingTime;  // grows each time that daring ends badly
-    Instant next_dare{};
+    Instant next_dare{};  // after a route that was dared came under suspicion
 
     const Route& home_of(size_t bucket) const;
   };
@@ -76,7 +75,7 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
   };
 
   Destination& destination(RouterId egress);
-  void check_routes(RouterId egress, Destination& destination, bool may_dare);
+  void check_routes(RouterId egress, Destination& destination);
   void check_all_routes();
   void sweep();
   void tend(RouterId egress, std::vector<Look>& looks);
