@@ -64,7 +64,9 @@ const FairLines::Waiting* FairLines::drop() {
   Line& line =
       **std::ranges::max_element(busy_, {}, [](const Line* one) { return one->load ? one->last_turn() + 1 : 0; });
   Rivals rivals = rivals_in(line);
-  keep_busiest_branch(rivals);
+  // A few small frames show no flood: the busiest branch would merely be that of the largest.
+  if (static_cast<double>(rivals.size()) > limits::kFewPackets || 2 * line.load > limits::kLeastStanding)
+    keep_busiest_branch(rivals);
   return &remove(line, draw(std::move(rivals)));
 }
 

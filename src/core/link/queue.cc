@@ -50,7 +50,10 @@ std::optional<Parcel> Queue::pop(Instant now) {
 
 void Queue::charge(size_t bytes) {
   if (bytes_per_second_ == 0) return;
-  credit_ -= static_cast<double>(bytes);
+  // Repairs do not wait their turn. Were all that they overdraw owed, a wire that has healed would stay idle for
+  // seconds.
+  const double most_owed = bytes_in(limits::kLongestWait) + static_cast<double>(content_bytes_);
+  credit_ = std::max(credit_ - static_cast<double>(bytes), -most_owed);
   sent_ += bytes;
   offered_ += bytes;
 }
@@ -65,7 +68,7 @@ void Queue::serve_lines(Instant now) {
 
 // On credit: else a full link would send a datagram, with its headers, for each small frame.
 void Queue::fill_last_parcel(Instant now) {
-  while (!ready_.empty() && credit_ > -bytes_in(limits::kQueueTime / 4)) {
+  while (!ready_.empty() && credit_ > -bytes_in(limits::kQueueTime / 2)) {
     if (!serve(now, content_bytes_ - ready_.back().body().size())) return;
   }
 }
