@@ -82,6 +82,30 @@ of 12 failed again. That test now passes only narrowly.
 Trying last resorts only at 40% of loss left meshes with many `unstable` links starving beside them. On the 107 kept scenarios with full links,
 15% for last resorts, with suspects dear, lowered all loss from 21.1% to 19.7%. With no daring at all it was 3 points worse.
 
+## Why streams starved
+
+Streams on thin links got under two thirds of their fair share, in a set of seeds that changed with every commit. So we judged each change
+on 15 such scenarios with four seeds each, and counted each link's bytes by kind. There were five causes.
+
+- **The pause after daring was too wide and too long.** Any suspicion of any route to an egress ended all daring for ten minutes, and two honest
+  failures for a minute. Now only the dared route counts, and failures pause it for 1, 4 and then 16 s. With no pause, or at most 8 s, an attacker that resets its links
+  kept its victim (`streams-in-step`).
+- **A healed home took back buckets that had starved**, with no probe.
+- **Headers took 22 to 31 kbit/s of every full link**, a quarter of the thinnest. A datagram may now be filled on 40 ms of credit and not 20, and they take 14 to 26.
+- **Large packets lost more.** In one line 10% of the large got through, and 33% of the small. The defence against impostors drops from
+  the way that brought most bytes, and among three packets that is the way of the largest. It now needs more than four packets, or 1,500 bytes.
+- **Repairs ran up a debt**, so a wire that had healed carried no data for three more seconds. The debt is now bounded.
+
+The last three took the failures from 18 of 60 to between 6 and 8, and all loss from 19.8% to 17.6%. That was with 40 kbit/s of upkeep in each link's size;
+with 12 kbit/s, 17 of 60 fail.
+
+**Wrong guesses**, none of which gained beyond noise: no reservations for losing routes; reserving at the ingress's own queue; ten times the
+searches; cheaper last resorts or suspects; pricing a link by its recent load alone, or by our own loss on it.
+
+**Not mended.** Queues are fair to ingresses, but a price knows only a link's load. So a small ingress shuns a link that another overloads, although it
+would lose nothing there (seed 7029620). A note that gave the link's fair share would tell it. And an honest router that all suspect after a bad wire
+stays dear for ten minutes (seed 618562294).
+
 ## What is left
 
 - **Random simulations.** Of 20,000 fresh ones at e16373f, 169 failed, and 88 of those first because a stream starved. Those that we read

@@ -51,6 +51,7 @@ void Steering::check_routes(RouterId egress, Destination& destination) {
   claims_.check_routes(egress,
                        [&](const Route& route) { return planner_.allows(route, destination.home_of(0), false); });
   const bool may_dare = clock_.now() >= destination.next_dare;
+  bool has_dared_in_vain = false;
   for (size_t index = 0; index < buckets.size(); ++index) {
     Bucket& bucket = buckets[index];
     const Route& home = destination.home_of(index);
@@ -58,9 +59,17 @@ void Steering::check_routes(RouterId egress, Destination& destination) {
     // One that has starved looks before it goes back.
     if (may_stay && has_healed) bucket.patience = 0;
     if (may_stay && (!has_healed || bucket.dares)) continue;
+    has_dared_in_vain |= bucket.dares && may_dare && !routing::is_up(topology, bucket.route);
     bucket.is_away = bucket.dares = false;
     bucket.set_route(topology, home);
   }
+  if (!has_dared_in_vain) return;
+  // A failure may be an attacker's. But it costs a moment, and starving goes on, so the pause stays short.
+  const bool is_relapse = clock_.now() < destination.next_dare + limits::kPenaltyHalfLife;
+  destination.dare_pause = is_relapse
+                               ? std::clamp(4 * destination.dare_pause, limits::kRecentTime, 4 * limits::kLastingTime)
+                               : limits::kRecentTime;
+  destination.next_dare = clock_.now() + destination.dare_pause;
 }
 
 void Steering::check_all_routes() {

@@ -63,7 +63,8 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
     Buckets buckets;
     uint64_t revision = 0;  // of the route table, when the routes were last checked
     std::vector<Route> homes;
-    Instant next_dare{};  // after a route that was dared came under suspicion
+    Duration dare_pause{};  // grows each time that a dared route fails
+    Instant next_dare{};
 
     const Route& home_of(size_t bucket) const;
   };
