@@ -70,17 +70,25 @@ Four bugs are planted in the new code, and the fuzzer finds each: see `tests/sim
 | A router that stalled for about 1 s at a time had the segments that end at it called `lossy` | a segment answers only for what happens inside it | the downstream end counts a packet that may have expired in its own socket. To answer `blind` after any lag would also have hidden alteration |
 | Packets expired after four full queues, and the segment was `lossy` | every loss to a correct queue has a note | an inner router notes the old packets that it queues for a busy link. The note is believed only where an overflow would be, so a liar gains nothing |
 | A router called a link `unstable` as it closed it to step its clock | the penalty is for what the link did | those closings are not counted |
+| A router stepped 30 s back and kept a request that the next one refused as from the future | no router admits what a later one refuses | a step ends its reservations |
 | Misrouting under the cover of congestion went on for a minute | an end flags what it saw itself | a packet that comes over a link which is not on its route is a strike |
 | A victim left a delay of 400 ms for a route through the same router, and stayed | a new route is no new clock | a new run is measured against its ingress's other runs |
 
 For the last, allowing every new route 150 ms for its length was not enough: with the 160 ms for a link that claims to be busy, it hid the
 delay. So a run that follows one that was held up gets no such allowance. Not counting the failure that a pardon causes was tried and removed: the ends of segments count it anyway.
 
+On the same 6,000 runs with attackers, failures other than starving streams fell from 16 to 12; in 2,400 without, they rose from 0 to 2. One of those
+is the step above. Links have since been made thinner, and its kept scenario no longer meets the moment.
+
 ## What is left
 
 - In 2,000 random runs without an attacker (1,042 router-hours) nobody was blamed, but three called a sound segment `lossy`. In two, reserved
   packets were lost after a pardon. Before a pardoned ingress's requests were forgotten, that was the usual cause, in about one run in a hundred. In the third, unreserved packets went
   missing on links that were half reserved and dropping half of all packets. Probably they expired in those queues, which is now noted.
+- A router that has just booted may not know a rival's ingress, and rejects the grant. Its neighbour cites that rival only by name for the next 30 s, so
+  it misses every cut, reserved packets are refused, and sound segments become `lossy` (seed 5700559 without attackers, at 2b4ad5a). Asking again, and
+  answering a repeated request in full, mended that run. But 19 kept scenarios then failed in place of 15, so it was left out. A guess: a rival
+  with a replaced key is asked about each second in vain.
 - A route that is delayed from its first packet, with no quicker one to compare, is not left.
 - An accomplice that sends nearly expired packets through a segment buys as many free drops there.
 - A segment whose ingress fills a router's table of overflows is excused for that interval.

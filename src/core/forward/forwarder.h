@@ -53,6 +53,10 @@ class Forwarder {
   Route route_of(Bytes packet);
   // Sends the tallies' reports and markers, and the steering loop's probes.
   void poll();
+  void forget_reservations() {
+    grants_.clear();
+    reservations_.clear();
+  }
 
  private:
   void on_oversize(Bytes packet);

@@ -70,6 +70,7 @@ void Router::Parts::begin_new_boot() {
   self.boot = BootId{random() | 1};
   auditor.penalty.clear();  // a step fails every link, and a liar may have brought it about
   auditor.forget();
+  forwarder.forget_reservations();
 }
 
 void Router::Parts::configure(const RouterConfig& config) {

@@ -221,6 +221,12 @@ void Grants::forget(RouterId ingress) {
   std::erase_if(reservations_, [&](const auto& entry) { return entry.first.front() == ingress; });
 }
 
+void Grants::clear() {
+  reservations_.clear();
+  verified_.clear();
+  cited_.clear();
+}
+
 void Grants::on_link_up(RouterId neighbor) {
   for (auto& [route, reservation] : reservations_) {
     for (Held& held : reservation.held) {

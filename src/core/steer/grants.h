@@ -40,6 +40,8 @@ class Grants {
   void on_link_up(RouterId neighbor);
   // Its key was replaced. Others could not check its requests, and would reject every grant that cited them.
   void forget(RouterId ingress);
+  // When the clock is stepped: a request from what is now the future would be admitted here, and refused further on.
+  void clear();
   void poll();
 
   // Polices a reserved packet by its stamp's time, so that delay and bunching on the way change nothing.

@@ -20,6 +20,8 @@ class Reservations {
   // A copy shares the reservation that its route has, and opens none. An ordinary one could be dropped as congestion.
   bool covers_copy(const Route& route, size_t bytes);
   void poll();
+  // Together with the grants.
+  void clear() { slots_.clear(); }
 
   // Whose packets this router's reservation on that route is chiefly for.
   CustomerId customer_of(const Route& route) const;
