@@ -97,6 +97,8 @@ void Examiner::keep_copying(const Route& route) {
 }
 
 void Examiner::poll() {
+  // The trouble that a convicted router meets is the mesh's answer to it, and no sign of another culprit.
+  if (context_.ledger.excluded().is_convicted(context_.self.id())) examinations_.clear();
   if (examinations_.empty()) room_.clear();
   for (auto& [egress, examination] : examinations_) plan(egress, examination);
   std::erase_if(examinations_, [&](const auto& entry) {
