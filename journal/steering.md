@@ -106,6 +106,10 @@ searches; cheaper last resorts or suspects; pricing a link by its recent load al
 would lose nothing there (seed 7029620). A note that gave the link's fair share would tell it. And an honest router that all suspect after a bad wire
 stays dear for ten minutes (seed 618562294).
 
+**`honest-storm`** went from an outage of 18 s to 10 s, against a limit of 2. The stream now dares `de` a second or so after it is back. What remains is
+while `at` or `de` is down: it then gets a tenth of its packets through. We think that it shares the thin detours equally with every other ingress, reserved or not,
+where the first version's 16-to-1 weight favoured it.
+
 ## What is left
 
 - **Random simulations.** Of 20,000 fresh ones at e16373f, 169 failed, and 88 of those first because a stream starved. Those that we read
