@@ -29,10 +29,7 @@ bool Reservations::covers(const Route& route, CustomerId customer, uint32_t flow
   if (!slot) return false;
   if (claim->route != route) claim->route = route;
   if (claim->reason > slot->reason) std::tie(slot->reason, slot->customer) = std::pair(claim->reason, customer);
-  const bool has_room = use(*slot, bytes, claim->reason);
-  // Reserved packets overtake the others. So a grant that is too small serves only victims, or it would reorder every
-  // flow.
-  return has_room && (claim->reason != pb::Request::LOSING || !grants_.is_cut(route));
+  return use(*slot, bytes, claim->reason);
 }
 
 bool Reservations::covers_copy(const Route& route, size_t bytes) {
