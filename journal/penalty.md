@@ -71,5 +71,6 @@ make a segment's end lag is safe from that end's strikes, though not from contra
 
 **What is left.** The two runs that did not recover were short of CPU again as soon as a hub was convicted, on machines that had
 little to spare before the surge. We have not shown that the detours alone explain that. A router that stalls for half a second again and again, behind a judge that keeps up, does lose packets, and its segments become
-`lossy`. Nothing that the judge can see tells it from a dropper. And an ingress that lags sheds all its customers alike, so a
-thin stream may get a twentieth while the mesh as a whole delivers half.
+`lossy`. Nothing that the judge can see tells it from a dropper. And an ingress that lagged at first shed all its customers alike, so a
+thin stream could get a twentieth. [The promise audit](promise-audit.md) found that on a router that was only scheduled badly, so the first version's rule is back: flows
+that are under way keep 2,000 packets/s.
