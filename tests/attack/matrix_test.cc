@@ -81,10 +81,9 @@ TEST_P(ACover, DoesNotHideShortPulses) {
 }
 
 TEST_P(ACover, DoesNotHideHarmToAllTransitTraffic) {
-  const int waited_s = GetParam() == "silence" ? limits::kSummaryWait / 1s : 0;
-  const Outcome run(Arena{.duration_s = 55 + waited_s, .background_pps = 300}.attack(2, drop("rate: 0.02")));
+  const Outcome run(Arena{.duration_s = 55, .background_pps = 300}.attack(2, drop("rate: 0.02")));
   EXPECT_TRUE(run.keeps_the_promises());
-  EXPECT_LE(run.bypass(), 30 + waited_s);
+  EXPECT_LE(run.bypass(), 30);
   if (leaves_a_trail(GetParam())) {
     EXPECT_LE(run.time_to_exclude(), 30);
   }

@@ -26,7 +26,8 @@ uint64_t tag_of(const wire::PairKey& key, const pb::Signed& envelope) {
 
 }  // namespace
 
-// The end with the lower id has the first turn. The other opens only what is still left a second later.
+// The end with the lower id has the first turn. The other opens only what is still left a second later. An accused
+// router may be harming all that it forwards, so its thin segments do not save up.
 void Exchange::poll() {
   for (const size_t turn : {0, 1}) {
     const Interval end = tally::interval_of(context_.clock.mesh() - limits::kSummaryDelay - turn * 1s);
@@ -45,7 +46,9 @@ void Exchange::poll() {
     if (!segment) continue;
     const Span pending{std::max(segment->compared, census_.oldest()), end};
     const bool has_waited = segment->packets({pending.first, end + 1 - limits::kThinIntervals}) > 0;
-    const bool is_in_doubt = segment->is_awaited || end <= segment->hurry_until;
+    const auto is_accused = [&](RouterId router) { return context_.ledger.excluded().is_in_accusation(router); };
+    const bool is_in_doubt =
+        segment->is_awaited || end <= segment->hurry_until || std::ranges::any_of(route, is_accused);
     if (has_waited || is_in_doubt || segment->packets(pending) >= limits::kThinPackets) {
       open(*segment, end);
     }
