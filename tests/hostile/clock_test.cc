@@ -39,7 +39,7 @@ TEST_P(ATwoFacedClock, StepsNoRouterThatHasACorrectNeighbour) {
   EXPECT_LT(outcome.loss_since(12), 0.002);
 }
 
-// It takes three strikes and a verdict to free the lured routers, so their traffic is out for longer than the 3 s that
+// It takes a trace on a settled link to free the lured routers, so their traffic is out for longer than the 3 s that
 // promise 5 allows after a fault. That known miss is bounded here, and everything else must hold.
 void expect_freed(const Outcome& outcome, size_t lured, double by_second) {
   EXPECT_THAT(outcome.events("stalled"), testing::SizeIs(2 * lured)) << "one step there, and one back";
@@ -53,7 +53,7 @@ TEST_P(ATwoFacedClock, DoesNotKeepARouterThatFollowedItWhileItHadNoOtherNeighbou
   RogueRun run("m1", {.duration_s = 50, .events = {"{at_s: 3, cut: [[m0, n0], [m0, s0]], for_s: 7}"}});
   run.wait(2s);
   show_two_faces(run, route({"m0"}), error_, 47s);
-  expect_freed(run.finish(), 1, 25);
+  expect_freed(run.finish(), 1, 18);
 }
 
 // These three vouch for each other's time.
@@ -61,7 +61,7 @@ TEST_P(ATwoFacedClock, DoesNotKeepASiteThatFollowedIt) {
   RogueRun run("m1", {.duration_s = 60, .events = {"{at_s: 3, cut: [[n0, n1], [s0, s1]], for_s: 7}"}});
   run.wait(2s);
   show_two_faces(run, route({"m0", "n0", "s0"}), error_, 57s);
-  expect_freed(run.finish(), 3, 33);
+  expect_freed(run.finish(), 3, 23);
 }
 
 INSTANTIATE_TEST_SUITE_P(BySeconds, ATwoFacedClock, testing::Values(-3600, -5, 5, 3600));

@@ -199,7 +199,7 @@ void Tracer::accuse(std::span<const Statement> statements) {
 }
 
 // An excuse only moves the asker's own traffic. Whether it is made too often is for the segments' summaries to show.
-void Tracer::tell_asker(const Open& open, std::span<const std::span<const Statement>> contradictions) const {
+void Tracer::tell_asker(const Open& open, std::span<const std::span<const Statement>> contradictions) {
   if (open.statements.front().says.question() != pb::MISSING) return;
   if (!contradictions.empty()) {
     const size_t hop = contradictions.front().data() - open.statements.data();
@@ -217,7 +217,16 @@ void Tracer::tell_asker(const Open& open, std::span<const std::span<const Statem
   on_trouble_(open.trail, excuse->hop, false, excuse->why);
   if (excuse->hop == 0 && open.statements.size() > 1 && denies_our_time(open.statements[1].says)) {
     penalty_.strike({open.trail[0], open.trail[1]}, open.stamped);
+    denials_[open.trail[1]] = open.stamped;
   }
+}
+
+// One long pause can look the same, so a verdict takes three. But the clock vote need not wait for it: to leave a
+// neighbour out of that gives it no power that it lacks, since it could take its links down.
+bool Tracer::has_denied_our_time(RouterId neighbor) const {
+  const auto denial = denials_.find(neighbor);
+  return denial != denials_.end() && context_.clock.now() - denial->second < limits::kShortProbation &&
+         context_.is_steady_since(context_.self.id(), neighbor, denial->second);
 }
 
 }  // namespace tallymesh::audit

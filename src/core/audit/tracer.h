@@ -31,6 +31,8 @@ class Tracer {
   bool on_trace(RouterId from, const pb::Trace& trace);
   bool on_testimony(RouterId from, const pb::Testimony& testimony);
   void poll();
+  // Lately, and in the session that is still open.
+  bool has_denied_our_time(RouterId neighbor) const;
 
  private:
   struct Standing {
@@ -70,7 +72,7 @@ class Tracer {
   void pass_on(const Subject& subject, Open open, const pb::Signed* opening);
   void conclude(const Open& open);
   void accuse(std::span<const verdict::Statement> statements);
-  void tell_asker(const Open& open, std::span<const std::span<const verdict::Statement>> contradictions) const;
+  void tell_asker(const Open& open, std::span<const std::span<const verdict::Statement>> contradictions);
 
   tally::Context& context_;
   const tally::PacketLog& log_;
@@ -80,7 +82,8 @@ class Tracer {
   std::map<std::string, Open> open_;       // by the digest of our statement
   std::map<std::string, Instant> served_;  // openings, which an attacker could replay to spend the asker's budget
   std::map<RouterId, Budget> askers_;
-  std::vector<Waiting> waiting_;  // only questions that are paid for, so no asker can crowd out another
+  std::vector<Waiting> waiting_;         // only questions that are paid for, so no asker can crowd out another
+  std::map<RouterId, Instant> denials_;  // by neighbour: the last stamp whose time it denied
 };
 
 }  // namespace tallymesh::audit

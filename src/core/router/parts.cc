@@ -23,9 +23,9 @@ Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, 
       timekeeper(
           clock, links, self,
           [this](std::span<const RouterId> routers, bool sound) {
-            return islands_of(topology, routers, sound ? &ledger.excluded() : nullptr);
+            return islands_of(topology, routers, [&](RouterId a, RouterId b) { return sound && is_unsound(a, b); });
           },
-          [this](RouterId neighbor) { return !ledger.excluded().is_doubted(self.id(), neighbor); },
+          [this](RouterId neighbor) { return !is_unsound(self.id(), neighbor); },
           [this](RouterId neighbor, Duration offset) {
             journal.note("alarm",
                          fmt::format("the clock of {} is {:+.1f} s from ours: that link is not used until they agree",
@@ -95,6 +95,12 @@ void Router::Parts::advance(Instant now) {
     if (link->session()) link->session()->on_pause(pause);
   }
   if (pause >= limits::kStall) readiness_.on_stall(fmt::format("it did not run for {} ms", pause / 1ms));
+}
+
+// For the clock vote.
+bool Router::Parts::is_unsound(RouterId a, RouterId b) const {
+  const audit::Tracer& tracer = auditor.tracer;
+  return ledger.excluded().is_doubted(a, b) || tracer.has_denied_our_time(a) || tracer.has_denied_our_time(b);
 }
 
 // A hold-down keeps traffic on better ways. Where there is no other, it would only add to the outage.

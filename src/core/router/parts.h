@@ -76,6 +76,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   void disown_dead_keys(RouterId router);
   void leave();
   void weigh_strain();
+  bool is_unsound(RouterId a, RouterId b) const;
   void release_only_ways();
 
   Inbox inbox_;

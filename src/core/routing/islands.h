@@ -1,14 +1,17 @@
 // Which routers are joined by links that are up.
 #pragma once
 
+#include <functional>
+
 #include "link/clock_vote.h"
 #include "routing/topology.h"
-#include "verdict/excluded_set.h"
 
 namespace tallymesh::routing {
 
-// One for each of `routers`. Links that `excluded` touches join nothing.
+using IsLeftOut = std::function<bool(RouterId, RouterId)>;  // of a link, which then joins nothing
+
+// One for each of `routers`.
 std::vector<link::Island> islands_of(const Topology& topology, std::span<const RouterId> routers,
-                                     const verdict::ExcludedSet* excluded = nullptr);
+                                     const IsLeftOut& is_left_out = {});
 
 }  // namespace tallymesh::routing
