@@ -118,9 +118,6 @@ they could be run. No check of wrong blame was eased. **These are looser than th
 | test | change | judgement |
 |---|---|---|
 | Links sized by `congestion_loss`, and a stream's fair share | Each link gets 40 kbit/s more for its own upkeep, and the check owes that much less, up to a fifth | Capacity is now of the wire, so some allowance is due. But a full link with one stream spends about 12. Five kept scenarios passed only by the discount, and twelve only on the wider links. **Both are now 12**, and what then fails is listed as open |
-| `ACover.DoesNotHideHarmToAllTransitTraffic`, silence | Bypass within 40 s, from 30 | **A real miss.** It takes 38 s, and the design asks for seconds where there is another way |
-| `ATwoFacedClock` | Lured routers are freed by second 25 and 33, from 18 and 23 | **A known miss that grew**, to 24 and 32, since it waits for three strikes |
-| `ARouterThatLagsAlone` | Stalls of 1.5 s, from 0.8 | The dead time now adapts, up to 1 s. But **stalls of 1.0 to 1.1 s make sound segments `lossy`**, which 1.5 s does not show |
 | The audit's check that an overloaded router seals nothing soon after a record | Removed with that rule | **Nothing replaces either.** Twelve starved simulations split no epoch, but [overloaded hosts did](ledger.md) |
 | `AnAttack`, where only excuses are found | Excluded within 25 s, or 35 under silence, from 15 | Follows from three strikes, one an interval, and the 10 s wait for a summary. The worst are 23.4 and 33.3 s. Bypass is still 5 s |
 | Two malingerers, three flickerers, one delayer | Later verdicts; a segment or `unstable` in place of a `lossy` link or router; none for delay | Follows from the one penalty, and from "delay only moves traffic". The malingerers' runs had slack, and are **cut to 35 and 30 s** (at first 20 and 24) |
@@ -129,7 +126,7 @@ they could be run. No check of wrong blame was eased. **These are looser than th
 | The queue's tests of ongoing flows, and their weight in the fair share | Removed with the 16-to-1 weight | Carried over to reserved packets. An unreserved flow has lost that protection |
 | Verdicts on sound links | `unstable` is allowed after two faults, and a burst that silences a link counts as one | The first is flap damping. The second is more than `scripts/check-run` allows |
 
-These had been eased without need, and are strict again:
+These are strict again, most with no change to the routers:
 
 | test | change | now |
 |---|---|---|
@@ -137,6 +134,9 @@ These had been eased without need, and are strict again:
 | The second run with hindsight | Skipped if the harm began in the last 10 s | Only if an attacker rests for over 10 s, which none did before |
 | `AFlowThatNoRouteCanCarry` | Links of 0.23 Mbit/s, from 0.16 of payload | 0.21, which carries half the stream's packets as before |
 | False witnesses | At least three accusations, from exactly three | Exactly those three links, beside segments |
+| `ACover.DoesNotHideHarmToAllTransitTraffic`, silence | Bypass within 40 s, from 30. It took 38 s | 30 s, in the old run of 55 s. [The routers were mended](summaries.md), and take 27.5 |
+| `ATwoFacedClock` | Lured routers were freed by second 25 and 33, from 18 and 23 | 18 and 23. [The routers were mended](summaries.md), and take 14 and 21 |
+| `ARouterThatLagsAlone` | Stalls of 1.5 s, from 0.8, while 1.0 to 1.1 s made sound segments `lossy` | The routers were mended. No stall of 0.8, 1.0, 1.05, 1.1, 1.2 or 1.5 s makes anything `lossy`. Only 1.5 s must fail a link, as the dead time now adapts |
 | The stalker | Moved to certified routes, with no sign that it still fills them | Queues must overflow |
 
 The rest are as strict or stricter. Promise 2's check has lost its exemptions, and lasting loss is checked on links with a

@@ -59,7 +59,11 @@ it is silent. The first version took under 15 s. Its victims still leave as fast
 - Two routers that drop 2% of *all* transit with the excuse `wire` lost one segment at a time, and harmed thin flows for 60 s. Now an ingress
   avoids for every egress a router that it suspects itself and that lies inside a `lossy` segment: under 30 s.
 - A router that a liar has lured to a false time was freed by a verdict on its link, by second 18 of the test. With summaries alone it was
-  second 44. A strike for a neighbour that denies the time of a packet makes it 24.
+  second 44. A strike for a neighbour that denies the time of a packet makes it 24. The clock vote now leaves such a neighbour out at the
+  first denial, which gives it no power that taking its links down would not: second 14, and 21 for a site of three, from 32.
+- Under `silence` the same two droppers harmed for 37.7 s, since thin segments saved up four intervals before their first strike. A segment
+  with a router that is in an accusation no longer saves up: 27.5 s. Steering harder away from the ends of an accused link was tried first. It
+  halved the loss, but left 34.5 to 37.7 s: an ingress that seldom passes the attacker has no suspicion to act on.
 
 Four bugs are planted in the new code, and the fuzzer finds each: see `tests/sim/planted`.
 

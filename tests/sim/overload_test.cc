@@ -84,9 +84,9 @@ TEST(AMeshThatIsShortOfProcessors, StillConvictsALiar) {
   EXPECT_THAT(ids_of(records, "excluded"), ElementsAre("convicted:" + records.run.compromised.at(0)));
 }
 
-// Its waits are about as long as a packet lives, and its links may stay up.
+// Its waits are a little shorter or longer than a packet lives, and its links may stay up.
 TEST(ARouterThatLagsAlone, DoesNotPassItsOwnWaitsOffAsLossOnTheWayToIt) {
-  for (const double wait_s : {1.0, 1.05, 1.1}) {
+  for (const double wait_s : {0.8, 1.0, 1.05, 1.1, 1.2, 1.5}) {
     const Records records = Simulation(ring(starve(2, wait_s))).finish();
     EXPECT_THAT(ids_of(records, "excluded"), testing::Each(testing::StartsWith("unstable:"))) << wait_s;
   }
