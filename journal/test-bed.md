@@ -98,6 +98,7 @@ chunks changed nothing: 18 failures against 21 in 1,500 runs, and 22 against 21 
 Three checks were wrong, and failed a run before they were changed. A shorter accusation replaces a longer one, as a conviction does.
 A burst of loss that silences a link is a fault. And one blackout after a minute's rest is not loss that goes on.
 One was loosened by argument: a victim need not leave its attacker for a sound path that would lose twice as much.
+[A review](check-review.md) narrowed that to harm that passes for congestion.
 
 **Not mended.** An attacker that calls its drops congestion, and spreads them over all the thin routes of a link that is really
 full, could stay unexcluded for more than 60 s (`seed-16000701`, `seed-5000426`); that is [now rare](thin-routes-and-control.md). And [a search](../docs/results/unpunished.md) finds that rare
