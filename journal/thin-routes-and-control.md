@@ -24,7 +24,7 @@ Runs that failed the check of promise 2, of those five scenarios and one more, w
 The third rule's gain is within chance there. We kept it since `seed-5000426` fails without it, for the reason above. The check was not changed.
 
 **What remains.** A claim needs six losses on one route, which at 15 packets/s and 2% can take 30 s. And a thin segment's first summary waits 20 s.
-`tally sim fuzz --seed 102634 --runs 1` held with these rules, and failed again after other changes; we have not looked at why.
+`tally sim fuzz --seed 102634 --runs 1` held with these rules, failed after other changes, and holds again at d52fc58, as do the other four. So the margin is thin.
 Counting the six losses for each link, not for each route, is the next thing to try.
 
 ## Control with the hub gone
@@ -45,9 +45,11 @@ Counting the six losses for each link, not for each route, is the next thing to 
 - **"The egress's reports went missing" set off copies**, up to 10 MB for one false alarm. Copies show nothing about reports, so they now need a trace's finding.
 
 With ten seeds each, 16 of 20 runs then held, and the other four had 0.502 to 0.514%. Both files' own seeds were among those four.
+The convicted router was itself sending 2 to 3 MB of copies, and now sends none. At d52fc58, 17 of 20 hold, `one-customer` with its own seed at 0.449%.
+**`long-flows` with its own seed still misses, at 0.502%**, as do two other runs, at 0.509 and 0.513%. The slowest bypass is 0.32 s.
 
 **The option that lost: fewer early reports under heavy loss.** If packets earn none while a gap is waiting, early reports fall from 17 to 10 MB, but
-full ones take half of that back. The slowest bypass of 20 runs with it was 0.44 s. With the milder rule that 8 gaps must be waiting, two kept
+full ones take half of that back. The slowest bypass of 20 runs with it was 0.44 s (a073838), against 0.32 s. With the milder rule that 8 gaps must be waiting (1c8fcd6), two kept
 scenarios broke promise 2 (`misrouted-by-a-pair`, `full-with-one-packet`) that held without it. So reports are as they were.
 
 **Not mended.** A probe on a route that was left seconds ago shows the losses at its old tail, whose notes are forgotten by then, so they seem to count as
