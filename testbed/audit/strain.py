@@ -1,7 +1,28 @@
-"""What the documents say of routers that are short of disk."""
+"""What the documents say of routers that are short of CPU or of disk."""
 
+import math
+
+from epochs import DATING_ERROR_S
 from record import DELTA_S, covers, is_blame
 from verdicts import first_seen
+
+QUIET_S = 10  # docs/protocol.md, "A shortage of CPU"
+
+
+def lags(life):
+    for begin in life.all("lagging"):
+        yield begin["t"], min((e["t"] for e in life.all("relieved") if e["t"] > begin["t"]), default=math.inf)
+
+
+def a_lagging_router_seals_nothing_soon_after_a_record(run):
+    for life in run.all_lives():
+        for begin, end in lags(life):
+            records = [event["t"] for event in life.all("stored") if begin < event["t"] < end]
+            seals = [event["t"] for event in life.all("epoch") if begin < event["t"] < end]
+            # A record is dated when it is durable, which may be a second after it came.
+            early = [t for t in seals if any(DATING_ERROR_S < t - record < QUIET_S - 1 for record in records)]
+            if records:
+                yield f"{life.router} sealed at {run.at(early[0])}" if early else None
 
 
 def live_links(life, t):

@@ -20,7 +20,7 @@ VERIFIER = '#!/bin/sh\ntest -s "$4" && cat "$4"\n'
 class Record:
     """x attacks at second 10 and is convicted at 11. b loses power at 30, and c its disk at 50, each for 2 s.
 
-    a has a full disk at the verdict and is starved from 19 to 20, and its wall clock jumps at 85.
+    a has a full disk at the verdict and is starved from 19 to 20, lags from 22 to 25, and its wall clock jumps at 85.
     """
 
     def __init__(self):
@@ -58,6 +58,9 @@ class Record:
         self.learn("a", 20.5, UNSTABLE)
         self.add("a", 22, "stored", id="lifted:a")
         self.add("a", 22, "readmitted", **UNSTABLE)
+        self.add("a", 22.2, "lagging")
+        self.add("a", 24.5, "stored", id="lossy:a:x")
+        self.add("a", 25, "relieved")
         self.learn("a", 91, LOSSY)
         self.add("a", 92, "moved", route=["a", "b", "c"])
 
@@ -143,6 +146,7 @@ DOCTORED = [
     ("traffic flows", lambda r: r.deliver([70], delivered=98)),
     ("traffic flows", lambda r: r.streams.pop(70)),
     ("no outage outlasts", lambda r: r.deliver(range(53, 57), delivered=0)),
+    ("seals nothing soon after a record", lambda r: r.add("a", 22.5, "stored", id="lossy:a:x")),
     ("never moves onto", lambda r: r.change("a", "moved", 12, 12, route=["a", "x", "c"])),
     ("never moves onto", lambda r: r.learn("a", 11.5, {"id": "accused:b:c", "routers": ["b", "c"]})),
     ("never moves onto", lambda r: r.learn("a", 11.5, {"id": "accused:c:b:a", "routers": ["c", "b", "a"]})),

@@ -73,6 +73,12 @@ TEST_F(ANeighbour, ThatSlowsDownGetsLongerButNoMoreThanFourDeadTimes) {
   EXPECT_THAT(stay_silent(), is_about(4 * kDeadTime + kRoundTrip));
 }
 
+TEST_F(ANeighbour, ThatIsKnownToBeBusyGetsFourDeadTimesAtOnce) {
+  liveness_.set_patient(true);
+  liveness_.expect_answer(now_);
+  EXPECT_THAT(stay_silent(), is_about(4 * kDeadTime + kRoundTrip));
+}
+
 TEST_F(ANeighbour, ThatWasSlowAMinuteAgoGetsNoLongerNow) {
   ASSERT_TRUE(answers_after(kDeadTime));
   EXPECT_GT(liveness_.dead_time(now_), 2 * kDeadTime);

@@ -39,6 +39,23 @@ TEST_F(AStrain, StopsLaggingSoonAfterItKeepsUp) {
   EXPECT_EQ(strain_.share(), 1);
 }
 
+TEST_F(AStrain, SeesNoStormInWhatOneAuthorMayKeepUp) {
+  for (int item = 0; item < 300; ++item) {
+    poll_after(333ms);
+    strain_.on_news(640);
+    ASSERT_FALSE(strain_.is_in_storm());
+  }
+}
+
+TEST_F(AStrain, SeesAStormInOneAuthorsSlotsOnlyIfTheMeshIsLargeAndNotForLong) {
+  for (size_t slot = 0; slot < limits::kSlots; ++slot) strain_.on_news(40);
+  EXPECT_FALSE(strain_.is_in_storm());
+  for (size_t slot = 0; slot < limits::kSlots; ++slot) strain_.on_news(640);
+  EXPECT_TRUE(strain_.is_in_storm());
+  poll_after(limits::kLagMemory + 1ms);
+  EXPECT_FALSE(strain_.is_in_storm());
+}
+
 // Each turn lasts as long as the work that came in during the one before.
 TEST_F(AStrain, SettlesAtWhatTheProcessorCanCarry) {
   constexpr double kOverload = 2;

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "base/limits.h"
 #include "scenario/dice.h"
 #include "sim/simulation.h"
 
@@ -90,6 +91,25 @@ TEST(ARouterThatLagsAlone, DoesNotPassItsOwnWaitsOffAsLossOnTheWayToIt) {
     const Records records = Simulation(ring(starve(2, wait_s))).finish();
     EXPECT_THAT(ids_of(records, "excluded"), testing::Each(testing::StartsWith("unstable:"))) << wait_s;
   }
+}
+
+TEST(AMeshThatIsShortOfProcessors, SealsNothingSoonAfterARecord) {
+  const std::string attack =
+      "{at_s: 10, attack: {routers: [{stream: s, hop: 2}], action: drop, rate: 0.05, cover: none}}";
+  const Records records = Simulation(ring(starve(kRouters, 0.2) + attack)).finish();
+  int checked = 0;
+  for (const auto& [router, rows] : records.events) {
+    bool is_lagging = false;
+    std::optional<double> stored;
+    for (const auto& [time, event] : rows) {
+      if (event.event() == "lagging" || event.event() == "relieved") is_lagging = event.event() == "lagging";
+      if (event.event() == "stored" && is_lagging) stored = time;
+      if (event.event() != "epoch" || !is_lagging || !stored) continue;
+      EXPECT_GE(time - *stored, seconds(limits::kLaggingDelta) - 1) << router;
+      ++checked;
+    }
+  }
+  EXPECT_GT(checked, 0);
 }
 
 TEST(ARouterThatLagsAlone, EarnsNoMoreThanFourDeadTimesAndIsNotCalledLossy) {

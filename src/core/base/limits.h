@@ -74,6 +74,12 @@ inline constexpr double kLagInHand = 1.5;       // if a router at ease has this 
 inline constexpr double kLeastShare = 0.05;     // that it never sheds: the lag may be of others' making
 inline constexpr Duration kNoticeablePause = 100ms;  // five poll periods: no batch explains it
 inline constexpr Duration kLagMemory = 2s;           // until what waited has been answered, or has expired
+// News times the routers that must each check it, a second and in hand: more is a storm. In a mesh of 640 that is 16
+// items, five times what one author may keep up.
+inline constexpr double kStormWork = 10'000;
+inline constexpr Duration kStormFlooding = 100ms;   // between sendings in a storm: ten hops take a third of kDelta
+inline constexpr Duration kStormSearching = 500ms;  // between path searches then, but for blame: half its dead time
+inline constexpr Duration kLaggingDelta = 10s;      // what a record may take to cross a mesh that is short of CPU
 
 // The penalty: see audit/penalty.h. A strike is 1.
 inline constexpr double kFailurePenalty = 1.5;

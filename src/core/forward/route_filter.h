@@ -2,6 +2,8 @@
 // convicted router can send only in its own name, and a packet crosses each real link once at most.
 #pragma once
 
+#include <bit>
+
 #include "crypto/fast.h"
 #include "tally/context.h"
 
@@ -9,15 +11,18 @@ namespace tallymesh::forward {
 
 class RouteFilter {
  public:
-  explicit RouteFilter(tally::Context& context) : context_(context), hash_(crypto::derive(context.secret, "routes")) {}
+  explicit RouteFilter(tally::Context& context)
+      : context_(context),
+        hash_(crypto::derive(context.secret, "routes")),
+        admitted_(std::bit_ceil(limits::kSegmentsPerLink * context.self.certificate.links.size())) {}
 
   struct Ruling {
     std::optional<Drop> objection;
     bool is_enforced = false;  // if not, a router further on may be enforcing it already
   };
   Ruling check(const wire::RouteView& view) {
-    const uint64_t print = hash_(view.bytes()) + context_.topology.revision() + changes_;
-    uint64_t& slot = admitted_[print % admitted_.size()];
+    const uint64_t print = hash_(view.bytes()) + context_.topology.certificates_seen() + changes_;
+    uint64_t& slot = admitted_[print & (admitted_.size() - 1)];
     if (slot == print) return {};
     const Route route = view.copy();
     const auto objection = context_.refusal_of(route);
@@ -25,7 +30,7 @@ class RouteFilter {
     return {objection, objection == Drop::kBadRoute || (objection && !observe_only_ && enforced_.excluded.bars(route))};
   }
 
-  void on_excluded_set_changed() { ++changes_; }
+  void on_blame_changed() { ++changes_; }
   void set_observe_only(bool observe_only) { observe_only_ = observe_only; }
 
   // A verdict is enforced one tick late, so that the ingresses leave first and what is on its way still arrives.
@@ -48,7 +53,7 @@ class RouteFilter {
   Snapshot enforced_;
   Ticker ticks_{limits::kLate / 2};
   bool observe_only_ = false;
-  std::array<uint64_t, 2048> admitted_{};  // only a cache: it saves a walk through the topology for each packet
+  std::vector<uint64_t> admitted_;  // only a cache: it saves a walk through the topology for each packet
 };
 
 }  // namespace tallymesh::forward

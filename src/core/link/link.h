@@ -25,6 +25,7 @@ class Link {
   void poll();
   // It waits only for its hold-down, and has done so for as long as the only way may be held.
   bool is_held_long() const;
+  Duration slowness() const { return health_.slowness.at(context_.clock.now()); }
   void end_hold_down() { held_until_ = {}; }
   void close(std::string_view why);
   // Counts one message of a kind that a correct neighbour seldom sends. Too many close the link, and keep it closed.

@@ -24,6 +24,7 @@ class Links {
   void on_datagram(Bytes datagram);
   // Before anything else in a poll.
   void weigh_strain() { context_.strain.on_poll(context_.counters.packets_offered); }
+  void on_news(size_t routers) { context_.strain.on_news(routers); }
   const Strain& strain() const { return context_.strain; }
   // False if the link is down, or its stream is backed up.
   bool send(RouterId to, const pb::Control& message);

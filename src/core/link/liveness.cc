@@ -30,7 +30,8 @@ void Liveness::on_pause(Duration pause) {
 }
 
 Duration Liveness::dead_time(Instant now) const {
-  return std::min(configured_ + 2 * slowness_.at(now), limits::kMostDeadTimes * configured_);
+  const Duration longest = limits::kMostDeadTimes * configured_;
+  return is_patient_ ? longest : std::min(configured_ + 2 * slowness_.at(now), longest);
 }
 
 // However late this router was in asking, the neighbour has half of the dead time to answer.

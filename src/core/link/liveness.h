@@ -28,6 +28,8 @@ class Liveness {
   void expect_answer(Instant now) { unanswered_since_ = unanswered_since_.value_or(now); }
   void on_heard(Instant now, Duration round_trip);
   void on_pause(Duration pause);
+  // The neighbour is known to be busy, and gets the longest dead time before it has shown itself slow.
+  void set_patient(bool is_patient) { is_patient_ = is_patient; }
 
   // How many probes to send now. They go ever more thickly toward the deadline, to outlast a burst of loss.
   int probes_due(Instant now, Duration round_trip);
@@ -40,6 +42,7 @@ class Liveness {
 
   Duration configured_;
   Slowness& slowness_;
+  bool is_patient_ = false;
   Instant heard_;
   Instant grace_until_ = heard_ + limits::kOpeningGrace;
   Instant last_probe_{};

@@ -97,6 +97,7 @@ void Session::on_content(const wire::Footer& footer, Bytes content, size_t wire_
 std::string_view Session::poll() {
   const Instant now = context_.clock.now();
   if (!broken_.empty()) return broken_;
+  liveness_.set_patient(context_.strain.is_in_storm());
   if (liveness_.has_expired(now, round_trip())) return "it fell silent";
   if (stream_.has_unsent()) send_chunks();
   if (outbox_.oldest_wait(now) > std::max(limits::kStuck, 2 * liveness_.dead_time(now))) return "its receipts stopped";

@@ -17,4 +17,8 @@ void Strain::on_poll(uint64_t packets_offered) {
   follow(share_, std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag);
 }
 
+void Strain::on_news(size_t routers) {
+  if (!news_.take(clock_.now(), static_cast<double>(routers))) stormed_at_ = clock_.now();
+}
+
 }  // namespace tallymesh::link

@@ -3,10 +3,14 @@
 // A processor that falls behind is a queue with no bound and no loss notes: packets in it look held up, and answers
 // look withheld. So a router that lags sheds its own customers' packets, and holds nothing but contradictions against
 // others. It tells nobody, since an attacker could say the same.
+//
+// Flooded news is work for every router at once. So one that sees a storm of it knows, without anybody's word, that its
+// neighbours are busy too.
 #pragma once
 
 #include "base/clock.h"
 #include "base/limits.h"
+#include "base/pacing.h"
 
 namespace tallymesh::link {
 
@@ -26,6 +30,10 @@ class Strain {
   bool has_lagged_since(Instant since) const { return lagged_at_ >= since; }
   bool is_lagging() const { return has_lagged_since(clock_.now() - limits::kLagMemory); }
 
+  // A new record or advertisement, which all those routers must check.
+  void on_news(size_t routers);
+  bool is_in_storm() const { return stormed_at_ >= clock_.now() - limits::kLagMemory; }
+
  private:
   const Clock& clock_;
   Instant polled_;
@@ -33,6 +41,8 @@ class Strain {
   uint64_t offered_ = 0;
   double share_ = limits::kLagInHand;
   Instant lagged_at_ = Instant::min();
+  Budget news_{limits::kStormWork, limits::kStormWork};
+  Instant stormed_at_ = Instant::min();
 };
 
 }  // namespace tallymesh::link

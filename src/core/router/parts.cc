@@ -10,6 +10,14 @@ namespace {
 
 constexpr Duration kTimeToLeave = 300ms;  // for the news to reach the ingresses, and their last packets to pass
 
+std::vector<std::string_view> blame_in(const verdict::ExcludedSet& excluded) {
+  std::vector<std::string_view> ids;
+  for (const auto& [id, exclusion] : excluded.all()) {
+    if (verdict::is_blame(exclusion.verdict)) ids.push_back(id);
+  }
+  return ids;
+}
+
 }  // namespace
 
 Router::Parts::Parts(const RouterConfig& config, const Boot& start, Host& host, Stage* stage)
@@ -118,6 +126,7 @@ void Router::Parts::release_only_ways() {
 
 void Router::Parts::weigh_strain() {
   links.weigh_strain();
+  table.set_in_storm(links.strain().is_in_storm());
   const bool is_lagging = links.strain().is_lagging();
   if (std::exchange(was_lagging_, is_lagging) == is_lagging) return;
   is_lagging ? journal.note("lagging", "it is short of CPU, and may shed its own customers' packets")
@@ -138,9 +147,11 @@ void Router::Parts::poll() {
   }
   if (releases_.due(clock.now())) release_only_ways();
   if (reviews_.due(clock.now())) auditor.review(host.socket_drops());
-  ledger_sync.poll();
+  // In a storm many items share each datagram, and more neighbours turn out to have them already.
+  const bool may_flood = !links.strain().is_in_storm() || floods_.due(clock.now());
+  if (may_flood) ledger_sync.poll();
   if (!leave_at_) readiness_.poll();
-  flooding.poll();
+  if (may_flood) flooding.poll();
   for (const auto& link : links.all()) link->poll();
 }
 
@@ -246,6 +257,8 @@ void Router::Parts::leave() {
 }
 
 void Router::Parts::on_durable(const verdict::Record& record, RouterId from, const verdict::ExcludedSet& before) {
+  links.on_news(topology.size());
+  readiness_.on_record();
   ledger_sync.announce(record, from);
   obey(before, record.id());
   if (ledger_sync.shows_author_faulty(record) && !links.strain().is_lagging()) {
@@ -264,9 +277,10 @@ void Router::Parts::complain_of(RouterId neighbor, std::string_view why) {
 
 void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& stored_id) {
   const verdict::ExcludedSet& now = ledger.excluded();
-  table.on_excluded_set_changed();
+  const bool has_blame_changed = blame_in(before) != blame_in(now);
+  table.on_excluded_set_changed(has_blame_changed);
   steering.on_excluded_set_changed(now);
-  forwarder.filter().on_excluded_set_changed();
+  if (has_blame_changed) forwarder.filter().on_blame_changed();
   for (const auto& [id, exclusion] : now.all()) {
     if (before.all().contains(id)) continue;
     if (id != stored_id) journal.record("stored", id);  // it follows from records that are stored

@@ -86,6 +86,7 @@ class Router::Parts final : link::Listener, verdict::Ledger::Listener {
   bool was_lagging_ = false;
   Ticker audits_{40ms};
   Ticker reviews_{1s};
+  Ticker floods_{limits::kStormFlooding};
   Ticker releases_{200ms};
 };
 

@@ -18,6 +18,11 @@ void Readiness::on_stall(std::string_view why) {
   journal_.note("stalled", why);
 }
 
+void Readiness::on_record() {
+  last_record_ = clock_.now();
+  if (may_flooding_be_behind()) epochs_.suspend();
+}
+
 // By the wrong time records may have been refused as too far ahead, so the ledgers are compared again.
 void Readiness::step_clock(Duration by) {
   is_stepping_ = true;
@@ -61,7 +66,17 @@ void Readiness::catch_up() {
   journal_.note("caught_up", fmt::format("with {} of {} neighbours", synced, links_.all().size()));
 }
 
+// Agreement rests on every record crossing the mesh within delta. A router that lags has reason to doubt that for a
+// while after each record. So has one with a slow neighbour, but only in a storm, as an attacker can act slow.
+bool Readiness::may_flooding_be_behind() const {
+  const bool is_record_fresh = clock_.now() < last_record_ + limits::kLaggingDelta - limits::kDelta * 1s;
+  if (!links_.strain().is_in_storm()) return is_record_fresh && links_.strain().is_lagging();
+  const auto is_slow = [](const auto& link) { return link->slowness() > limits::kNoticeablePause; };
+  return links_.strain().is_lagging() || std::ranges::any_of(links_.all(), is_slow);
+}
+
 void Readiness::decide_on_sealing() {
+  if (may_flooding_be_behind()) return epochs_.suspend();
   if (timekeeper_.is_in_doubt()) return epochs_.suspend();  // it would seal epochs that have not yet come
   if (epochs_.is_suspended() && clock_.now() >= may_resume_at_ &&
       (links_.all().empty() || links_.count_at_least(link::State::kHeld) > 0)) {

@@ -25,12 +25,14 @@ class Readiness {
   void keep_time();
   void on_stall(std::string_view why);
   bool is_stepping() const { return is_stepping_; }
+  void on_record();
 
  private:
   void catch_up();
   bool has_heard_enough();
   bool has_waited(Duration wait) const;
   void step_clock(Duration by);
+  bool may_flooding_be_behind() const;
   void decide_on_sealing();
 
   const wire::Self& self_;
@@ -43,6 +45,7 @@ class Readiness {
   std::optional<Instant> first_synced_;
   Instant may_resume_at_{};
   bool is_stepping_ = false;
+  Instant last_record_ = Instant::min();
 };
 
 }  // namespace tallymesh

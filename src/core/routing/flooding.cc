@@ -75,6 +75,7 @@ void Flooding::accept(RouterId from, std::shared_ptr<const wire::Certificate> ce
   }
   topology_.install(clock_.now(), std::move(certificate), *says, envelope);
   fresh_[router] = from;
+  links_.on_news(topology_.size());
   // If a neighbour that it has just lost is dead, we would find out only by sending it the traffic that has moved.
   for (const Edge& edge : topology_.node(router).edges) {
     const link::Link* link = edge.advertised || edge.changed != clock_.now() ? nullptr : links_.find(edge.to);

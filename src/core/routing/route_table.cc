@@ -1,5 +1,7 @@
 #include "routing/route_table.h"
 
+#include "base/limits.h"
+
 namespace tallymesh::routing {
 namespace {
 
@@ -17,9 +19,16 @@ Route RouteTable::search(RouterId from, RouterId to, const Avoid& avoid) const {
   return Tree(topology_, from, avoid, counters_, to).route_to(to);
 }
 
+void RouteTable::on_excluded_set_changed(bool has_blame_changed) {
+  is_stale_ = true;
+  if (has_blame_changed || !is_in_storm_) topology_revision_.reset();
+}
+
 void RouteTable::refresh() {
-  if (topology_revision_ == topology_.revision()) return;
-  if (topology_revision_ && clock_.now() - refreshed_ < kRefreshSpacing) return;
+  if (topology_revision_ == topology_.revision() && !is_stale_) return;
+  const Duration spacing = is_in_storm_ ? limits::kStormSearching : kRefreshSpacing;
+  if (topology_revision_ && clock_.now() - refreshed_ < spacing) return;
+  is_stale_ = false;
   topology_revision_ = topology_.revision();
   refreshed_ = clock_.now();
   ++revision_;

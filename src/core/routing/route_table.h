@@ -13,7 +13,9 @@ class RouteTable {
              const verdict::ExcludedSet& excluded)
       : self_(self), clock_(clock), counters_(counters), topology_(topology), excluded_(excluded) {}
 
-  void on_excluded_set_changed() { topology_revision_.reset(); }
+  void on_excluded_set_changed(bool has_blame_changed = true);
+  // Then only blame is heeded at once, and other news shares a search.
+  void set_in_storm(bool is_in_storm) { is_in_storm_ = is_in_storm; }
   // The routers near which this ingress's own traces have found trouble.
   void set_suspects(std::set<RouterId> suspects);
   // Then no verdict is heeded.
@@ -44,6 +46,8 @@ class RouteTable {
   const Topology& topology_;
   const verdict::ExcludedSet& excluded_;
   bool observe_only_ = false;
+  bool is_in_storm_ = false;
+  bool is_stale_ = false;
   std::set<RouterId> suspects_;
 
   uint64_t revision_ = 1;

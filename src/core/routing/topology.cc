@@ -21,6 +21,7 @@ void Topology::install(Instant now, std::shared_ptr<const wire::Certificate> cer
 
   Node& node = nodes_[number(certificate->id)];
   if (node.certificate != certificate || node.drained != says.drained()) ++revision_;
+  certificates_seen_ += node.certificate != certificate;
   node.certificate = std::move(certificate);
   node.advertisement.set_body(envelope.body());
   node.advertisement.set_signature(envelope.signature());

@@ -57,6 +57,8 @@ class Topology {
 
   // Grows whenever a path might change.
   uint64_t revision() const { return revision_; }
+  // Grows whenever a link might become certified, or cease to be.
+  uint64_t certificates_seen() const { return certificates_seen_; }
 
  private:
   void set_edges(Instant now, RouterId router, std::vector<Edge> edges);
@@ -65,6 +67,7 @@ class Topology {
   std::vector<Node> nodes_;
   Node unknown_;
   uint64_t revision_ = 0;
+  uint64_t certificates_seen_ = 0;
 };
 
 }  // namespace tallymesh::routing

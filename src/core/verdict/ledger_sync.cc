@@ -64,6 +64,7 @@ void LedgerSync::on_record(RouterId from, const pb::Control& message) {
   if (ledger_.holds(key, is_bare ? UINT32_MAX : whole.epoch())) {
     // In a dense mesh most neighbours have it before our disk does, and need not be told.
     if (is_bare && !ledger_.records().contains(key)) holders_[key].insert(from);
+    if (is_bare && links_.strain().is_in_storm()) peers_[from].owed.erase(key);  // it has waited to be sent
     return counters_.count(Reject::kRepeated);
   }
   auto record = key.empty() || ledger_.complete(whole) ? Record::read(whole) : std::nullopt;
