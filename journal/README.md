@@ -41,6 +41,7 @@ written, so they name mechanisms and files that are gone.
 | [forwarding.md](forwarding.md) | One router on one core | Stands |
 | [batching.md](batching.md) | How packets share datagrams | Stands. When reports leave is now in [gaps](gaps.md) |
 | [overload.md](overload.md) | Why a mesh that was short of CPU collapsed, and what broke the loops | **Replaced** by [penalty](penalty.md). Shedding stays |
+| [storms.md](storms.md) | A burst of flooded news that 640 processes did not get over, and what still fails there | Stands |
 | [scale.md](scale.md) | 640 routers on one machine and on sixteen, bottleneck by bottleneck | A record of the first version |
 | [growth.md](growth.md) | 2,560 routers, spreading displaced traffic, and a machine lost | A record of the first version. Its spreading of traffic was **replaced** by [steering](steering.md) |
 | [line-rate.md](line-rate.md) | What 100 Gbit/s would need | Arithmetic, from the first version's costs |

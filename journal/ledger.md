@@ -52,7 +52,7 @@ code, signatures and the allocator 17% each. Not verifying known certificates ag
 
 a1bb066 spreads those items over three seconds. In the simulator it adds about 250 MB to a short run, which
 would bring control to about 0.96%. It was not run as processes, so it was removed again. It is the first thing to try, and the second is
-why an overloaded mesh does not return to rest.
+why an overloaded mesh does not return to rest. [That was found later](storms.md).
 
 ## Late declarations
 
