@@ -119,7 +119,6 @@ they could be run. No check of wrong blame was eased. **These are looser than th
 |---|---|---|
 | The kept scenarios | Five that held at bb59a2c starve a stream at d52fc58: seeds 1043289473, 618561174, 7010566, 7029620 and 9002190 | **A real loss.** To list them in `expected-failures.txt` is looser than the old gate, which had no such list |
 | Links sized by `congestion_loss`, and a stream's fair share | Each link got 40 kbit/s more for its own upkeep, and the check owed that much less | Capacity is now of the wire, so some allowance is due. But a full link with one stream spends about 12, and a dozen failing scenarios hid in the difference. **It is now 12** |
-| The audit's check that an overloaded router seals nothing soon after a record | Removed with that rule | **Nothing replaces either.** Twelve starved simulations split no epoch, but [overloaded hosts did](ledger.md) |
 | `AnAttack`, where only excuses are found | Excluded within 25 s, or 35 under silence, from 15 | Follows from three strikes, one an interval, and the 10 s wait for a summary. The worst are 23.4 and 33.3 s. Bypass is still 5 s |
 | Two malingerers, three flickerers, one delayer | Later verdicts; a segment or `unstable` in place of a `lossy` link or router; none for delay | Follows from the one penalty, and from "delay only moves traffic". The malingerers' runs had slack, and are **cut to 35 and 30 s** (at first 20 and 24) |
 | Bounds on a flooder's records | 192 more; 8 for 4 | Follows from 32 slots and neighbours' complaints. **`frame` is back at the old bound**, and the least of 4 is restored |
@@ -139,6 +138,7 @@ These are strict again, most with no change to the routers:
 | `ATwoFacedClock` | Lured routers were freed by second 25 and 33, from 18 and 23 | 18 and 23. [The routers were mended](summaries.md), and take 14 and 21 |
 | `ARouterThatLagsAlone` | Stalls of 1.5 s must fail a link, from 0.8 | Follows from the dead time that adapts, up to 1 s. The jump hid that stalls of 1.0 to 1.1 s made sound segments `lossy`. **That is mended, and those stalls are a test** |
 | The stalker | Moved to certified routes, with no sign that it still fills them | Queues must overflow |
+| The audit's check that an overloaded router seals nothing soon after a record | Removed with that rule, and [overloaded hosts split epochs](ledger.md) | The rule and the check are back, for a router that lags |
 
 The rest are as strict or stricter. Promise 2's check has lost its exemptions, and lasting loss is checked on links with a
 capacity. Fixed seeds replace as many fresh ones. Attackers moved to the new formats with the same loads, and the proofs that an
