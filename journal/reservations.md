@@ -70,3 +70,7 @@ bypasses were 5.11 s, twice, by two colluders under `congestion`.
 - Only the upstream end of a segment judges its loss. Routers that can hear it only through the attacker do not learn the verdict.
 - A TCP flow that is larger than its grant is split between two queues, and may be reordered. That may be why eight
   flows through a full link once had 4,542 retransmissions ([queue.md](queue.md)); we did not check.
+
+  The promise audit then saw 30 to 50% of a stream reordered on full links, and the simulator up to 9%. We tried leaving a grant unused
+  when it is too small, unless it is for a victim (d0c9b1b). Reordering fell to 0.1% at most on three seeds. But two hostile tests failed, in one of which a customer
+  lost 19%, and a dropper could escape by having the grant cut. So it was removed, and the reordering stays open.
