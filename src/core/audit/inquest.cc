@@ -39,9 +39,10 @@ void Inquest::on_damage(const Route& route, const tally::Damage& damage) {
   if (turn_of(known) <= now && missing_traces_.has_room(now)) trace(route, known);
 }
 
-void Inquest::on_disorder(const Route& route, std::string_view why) {
+void Inquest::on_disorder(const Route& route, std::string_view why, bool is_reordering) {
   if (context_.links.strain().is_lagging()) return;  // the slowness may be our own
   Case& known = case_of(route);
+  known.saw_reordering |= is_reordering;
   if (!known.victims.empty()) return react(route, known, std::nullopt, why);
   if (known.last_damage < known.next_reaction) return;
   known.next_reaction = known.last_damage + limits::kRunIdle;
@@ -114,8 +115,8 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   std::vector<RouterId> suspects = hop ? suspects_near(route, *hop) : std::vector<RouterId>();
   std::vector<CustomerId> victims;
   for (const auto& [customer, harm] : known.victims) victims.push_back(customer);
-  // Copies show nothing about reports that go missing, or disorder. If packets are lost too, a trace will say where.
-  if (known.located || known.saw_malice)
+  // Full links delay packets and lose reports, and copies would add to that. Reordering may be a screen for drops.
+  if (known.located || known.saw_malice || known.saw_reordering)
     examiner_.examine(route, victims, is_proven ? suspects : std::vector<RouterId>(), known.saw_malice);
   if (hop && known.lost_reserved) examiner_.copy_everyone(route);
   listener_.on_suspicion(route, std::move(suspects), why);

@@ -33,7 +33,7 @@ class Inquest final : public tally::IngressTallies::Listener {
 
   // At the ingress.
   void on_damage(const Route& route, const tally::Damage& damage) override;
-  void on_disorder(const Route& route, std::string_view why) override;
+  void on_disorder(const Route& route, std::string_view why, bool is_reordering) override;
   void on_link_failure(const Route& route, size_t hop) override;
   void on_trouble(const Route& route, size_t hop, bool is_contradiction, std::string_view why);
   void on_excluded(const verdict::Exclusion& exclusion);
@@ -54,8 +54,9 @@ class Inquest final : public tally::IngressTallies::Listener {
   bool is_crash(const Failure& failure) const;
   struct Case {
     std::map<CustomerId, Harm> victims;
-    bool is_confirmed = false;  // until then it may be nothing: a queue's drop that had no note
-    bool is_proven = false;     // something on the route is accused or convicted
+    bool is_confirmed = false;    // until then it may be nothing: a queue's drop that had no note
+    bool is_proven = false;       // something on the route is accused or convicted
+    bool saw_reordering = false;  // which links that keep order never cause
     bool lost_reserved = false;
     bool saw_malice = false;        // packets were forged, or our own trace found a contradiction
     std::optional<size_t> located;  // the hop last reacted to

@@ -106,7 +106,7 @@ void IngressTallies::weigh_surplus(Run& run, const wire::Report& report) {
 
 // Each link that says it is busy may have kept the packets waiting. A liar can say so of its own link only.
 void IngressTallies::weigh_order(const Run& run, const wire::Blemishes& blemishes, std::span<const wire::Note> notes) {
-  if (blemishes.reordered) return disorder(run, "packets came out of order");
+  if (blemishes.reordered) return disorder(run, "packets came out of order", true);
   const auto is_busy = [&](const wire::Note& note) {
     return (note.load.recent > 0 || !note.dropped.empty()) && note.position + 1U < run.route.size() &&
            routing::capacity_of(context_.topology, run.route[note.position], run.route[note.position + 1]) > 0;
@@ -163,8 +163,8 @@ void IngressTallies::damage(Run& run, uint32_t sequence, Damage::Kind kind, uint
   listener_.on_damage(run.route, {kind, sender, run.id, sequence, sent.time, count, is_owned});
 }
 
-void IngressTallies::disorder(const Run& run, std::string_view why) {
-  if (!run.totals.copies) listener_.on_disorder(run.route, why);
+void IngressTallies::disorder(const Run& run, std::string_view why, bool is_reordering) {
+  if (!run.totals.copies) listener_.on_disorder(run.route, why, is_reordering);
 }
 
 void IngressTallies::finish_settling(Run& run) {

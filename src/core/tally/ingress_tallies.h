@@ -36,7 +36,7 @@ class IngressTallies {
    public:
     virtual void on_damage(const Route& route, const Damage& damage) = 0;
     // Harm to our customers that no trace can show: reordering, delay, or reports that do not come.
-    virtual void on_disorder(const Route& route, std::string_view why) = 0;
+    virtual void on_disorder(const Route& route, std::string_view why, bool is_reordering) = 0;
     // The link from route[hop] has failed under our customers' packets.
     virtual void on_link_failure(const Route& route, size_t hop) = 0;
 
@@ -103,7 +103,7 @@ class IngressTallies {
   void settle_missing(Run& run, uint32_t sequence, bool is_altered = false, bool is_owned = false);
   void settle(Run& run, uint32_t sequence, std::optional<Outcome::Fate> fate, uint8_t dropped_at = 0);
   void damage(Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count = 1, bool is_owned = false);
-  void disorder(const Run& run, std::string_view why);
+  void disorder(const Run& run, std::string_view why, bool is_reordering = false);
   void finish_settling(Run& run);
   void notice_failures();
   std::optional<uint32_t> overdue_in(const Run& run) const;
