@@ -133,7 +133,7 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally
   void on_outcomes(const Route&, std::span<const tally::Outcome>) override {}
   void on_report(const Route&, std::span<const wire::Note>) override {}
   void on_link_failure(const Route&, size_t) override {}
-  void on_disorder(const Route&, std::string_view) override {}
+  void on_disorder(const Route&, std::string_view, bool) override {}
 
   Clock clock_{kStart, MeshTime(24h)};
   routing::Topology topology_;
