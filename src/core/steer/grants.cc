@@ -160,6 +160,7 @@ void Grants::share_link(RouterId next) {
     }
   }
   std::vector<const Request*> rivals;
+  rivals.reserve(largest.size());
   for (const auto& [place, rival] : largest) rivals.push_back(rival);
   for (auto& [route, reservation] : reservations_) {
     for (Held& held : reservation.held) {
