@@ -25,8 +25,20 @@ in which a link is called `lossy` that holds neither an attacker nor a fault. Th
 | `tally sim fuzz --no-attack --seed 200000 --runs 800` | ebf11cd | 438 router-hours; **21 failed** |
 | `tally sim fuzz --seed 300000 --runs 6000` | 8773bcb | 1,065 router-hours; **37 failed**: 24 on promise 5, 8 victims that stayed with their attacker, 3 attackers not excluded in time, and 2 sound segments or links called `lossy` |
 | `tally sim fuzz --no-attack --seed 400000 --runs 2000` | 8773bcb | 1,070 router-hours; **20 failed**: 18 on promise 5, and 2 on `unstable` |
+| 25 times `tally sim fuzz --runs 400`, from seeds 88000000, 88010000 and so on | 6c97f6a | 1,779 router-hours; no wrong blame, no split epoch; **47 failed**: 30 on promise 5, 13 on promise 2, and 6 with a verdict on something sound (two failed twice) |
+| 25 times `tally sim fuzz --no-attack --runs 80`, from 89000000 likewise | 6c97f6a | 1,059 router-hours; no blame, nothing sound excluded; **14 failed**, on promise 5 |
 
 No run of any campaign, from the first on, blamed a correct router. The seeds that were open at db224f4 all pass, and are kept.
+
+**Failed at 6c97f6a**, not diagnosed, and not yet in the suite: 88000022, 88000303, 88010097, 88020078, 88020297, 88030007,
+88030110, 88030310, 88030383, 88040063, 88040162, 88040332, 88050076, 88050160, 88050284, 88070137, 88070346, 88080235, 88080267,
+88080388, 88100266, 88110112, 88110237, 88110287, 88110319, 88130270, 88130319, 88140150, 88140358, 88150230, 88160110, 88160116,
+88160220, 88170137, 88180112, 88180224, 88190080, 88190252, 88200176, 88200290, 88210166, 88210337, 88220148, 88230038, 88230360,
+88240100, 88240132; with `--no-attack`, 89000058, 89010051, 89020076, 89060074, 89120032, 89130012, 89130049, 89170056, 89170073,
+89180047, 89220019, 89220054, 89230001, 89230061.
+
+**The suite has eleven [expected failures](../tests/sim/expected-failures.txt), and five of them held at bb59a2c.** So it is weaker than it was. Those five
+still run unchanged, and must not blame a correct router. In each a stream starves on full, thin links, where the first version gave ongoing flows 16 times the weight.
 
 **Failed at 8773bcb**, not diagnosed, and not yet in the suite. `tally sim fuzz --seed N --runs 1` replays each.
 
