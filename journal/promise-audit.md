@@ -176,3 +176,24 @@ partition or with a full disk, which did as that ended. In run 23 the silent att
 - Liars that lure clocks or say that they lag, epochs held up, snapshots of memory, an empty disk among faulty neighbours.
 - Plain `tallyd` with a TUN device, its control socket, pardons, drains, reloads, alerts, the limits on routes and MTU,
   and the figures in `docs/results`.
+
+### Repeated at 6c97f6a
+
+Five scenarios, once each, on six machines. One later change of behaviour, that copies follow a route which reorders, was not in this run.
+
+| promise | result |
+|---|---|
+| 1 | none of 38 verdicts was wrong |
+| 2 | mostly within 0.6 s, and 20 s at worst |
+| 3 | none of 510 stored verdicts was lost, and all 38 verified |
+| 4 | none of 801 epochs was split |
+| 5 | the longest silence was 1.37 s. Real TCP delivered 1.5 GB intact through kills, pauses and empty disks, and stalled for 0.66 s at most |
+
+**Five of the 36 checks failed**, and none is mended:
+
+- On full links, flows stay reordered: up to 24% of one stream.
+- With every host starved of CPU, sealing paused for 18 s. The audit allows 15.
+- Two correct routers became `unstable` as a whole, after at most one fault of their own.
+- Starving buckets used an `unstable` segment, and digests leave out `unstable` verdicts that hold a convicted router. The protocol now allows both, and these two checks have not followed it.
+
+No check judged two other findings. With one host starved, its stream delivered 0 to 43% for 11 s. And in a partition, an accused attacker harmed again 13 s later.
