@@ -1,6 +1,7 @@
 #include "audit/exchange.h"
 
 #include "audit/strike.h"
+#include "base/segments.h"
 #include "routing/paths.h"
 
 namespace tallymesh::audit {
@@ -12,8 +13,6 @@ using tally::start_of;
 using verdict::Summary;
 
 Span span_of(const Summary& summary) { return {summary.says.first(), summary.says.first() + summary.says.intervals()}; }
-
-Route reversed(const Route& route) { return {route.rbegin(), route.rend()}; }
 
 uint32_t noted(const pb::Exchange& message, size_t position) {
   return std::cmp_less_equal(position, message.overflows_size()) ? message.overflows(static_cast<int>(position) - 1)

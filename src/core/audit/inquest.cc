@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/search.h"
+#include "base/segments.h"
 
 namespace tallymesh::audit {
 
@@ -94,7 +95,7 @@ void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
   for (auto& [route, known] : cases_) {
     if (context_.clock.now() - known.last_damage > limits::kRunIdle) continue;
     auto found = position_in(route, routers);
-    if (!found) found = position_in(route, Route(routers.rbegin(), routers.rend()));
+    if (!found) found = position_in(route, reversed(routers));
     if (!found) continue;
     const size_t first = *found;
     if (routers.size() > 1) react(route, known, first + (routers.size() - 2) / 2, exclusion.detail);

@@ -40,7 +40,7 @@ inline constexpr Duration kQueueTarget = 5ms;   // CoDel's: a line that stays lo
 inline constexpr Duration kStandingTime = 100ms;  // once it has for this long (both from RFC 8289)
 inline constexpr size_t kLeastStanding = 3000;    // bytes: on a thin link, a wait for two full packets is no queue yet
 inline constexpr Duration kLongestWait = 250ms;   // for a turn, while others go first: half of kLate
-inline constexpr size_t kDropRivals = 32;         // the last frames of a line, among which one to drop is sought
+inline constexpr size_t kDropRivals = 32;         // the oldest frames of a line, among which one to drop is sought
 inline constexpr Duration kLoadMemory = 500ms;  // of a link's offered load: several queues' time, so that it is smooth
 // Of reports and markers, which go before data. A thin link needs a floor, since each route has its reports.
 constexpr double urgent_bytes_per_second(double capacity) { return (32 << 10) + 0.05 * capacity; }
