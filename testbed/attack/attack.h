@@ -1,6 +1,7 @@
 // One attack as a scenario describes it: what is done to packets, what is said about it, and what else is tried.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -26,7 +27,18 @@ enum class Also : uint8_t {
   kShuffle,
   kMute,
   kGreed,
-  kHoard
+  kHoard,
+  // review.cc
+  kErase,
+  kCrowd,
+  kForestall,
+  kChatter,
+  kWander,
+  kImpostor,
+  kVisit,
+  kStale,
+  kEdge,
+  kBlink
 };
 
 // The words of a scenario file, in the order of the values above.
@@ -36,6 +48,20 @@ inline constexpr std::array<std::string_view, 6> kCoverNames{"none", "lie", "con
 inline constexpr std::array<std::string_view, 14> kAlsoNames{"frame",   "equivocate", "late",  "replay",  "flood",
                                                              "attract", "block",      "hog",   "provoke", "interrogate",
                                                              "shuffle", "mute",       "greed", "hoard"};
+// With those of review.cc, which need a scenario that is made for them. Random scenarios leave them out.
+inline constexpr auto kEveryAlsoName = [] {
+  constexpr std::array<std::string_view, 10> kMore{"erase",    "crowd", "forestall", "chatter", "wander",
+                                                   "impostor", "visit", "stale",     "edge",    "blink"};
+  std::array<std::string_view, kAlsoNames.size() + kMore.size()> all;
+  std::ranges::copy(kMore, std::ranges::copy(kAlsoNames, all.begin()).out);
+  return all;
+}();
+
+// The fewest `victims`: a router, or a route.
+constexpr size_t victims_needed(Also kind) {
+  if (kind == Also::kImpostor || kind == Also::kStale) return 2;
+  return kind == Also::kCrowd || kind == Also::kForestall || kind == Also::kChatter || kind == Also::kBlink ? 1 : 0;
+}
 
 // Whose packet it is, by the scenario's names. Both are empty for a packet that no customer sent.
 struct Owner {
@@ -49,17 +75,21 @@ struct Attack {
   double rate = 0;       // the share of the customer's transit packets that is harmed
   std::string customer;  // empty for all transit traffic
   std::string stream;    // empty for all of the customer's flows
-  Duration on{};         // with `off`: harm for this long, rest for that long, and so on
+  // The shortest and the longest payload that is harmed. Any router can read that length, of a copy as well.
+  std::optional<std::array<size_t, 2>> size;
+  Duration on{};  // with `off`: harm for this long, rest for that long, and so on
   Duration off{};
   bool only_when_full = false;  // strike only while the queue to the packet's next router really is full
   bool spare_reserved = false;  // leave alone the packets whose loss no full queue can explain
   Duration delay{};             // for Action::kDelay
+  double effort = 0;            // see review.cc
   Cover cover = Cover::kNone;
   bool ballast = true;     // for Cover::kCongestion: junk keeps the link full, which may also drive traffic off it
   std::vector<Also> also;  // these begin with the first harmful packet, or at once for Action::kNone
   std::vector<RouterId> victims;  // of frame, provoke and interrogate; empty for the attacker's neighbours
 
   bool rests_after(Duration time) const { return off > 0s && time % (on + off) >= on; }
+  bool picks_size(size_t bytes) const { return !size || ((*size)[0] <= bytes && bytes <= (*size)[1]); }
   bool aims_at(Owner owner) const {
     return (customer.empty() || owner.customer == customer) && (stream.empty() || owner.stream == stream);
   }

@@ -8,6 +8,7 @@
 #include "attack/greed.h"
 #include "attack/hog.h"
 #include "attack/provoke.h"
+#include "attack/review.h"
 #include "attack/shuffle.h"
 #include "wire/report.h"
 
@@ -251,6 +252,8 @@ std::unique_ptr<Tactic> make_plot(Also kind, const Attack& attack) {
       return std::make_unique<Hoard>(attack);
     case Also::kBlock:
       break;
+    default:
+      return make_review_plot(kind, attack);
   }
   return std::make_unique<Block>();
 }

@@ -45,6 +45,7 @@ std::vector<RouterId> Scene::victims_next_door(const Attack& attack) const {
 }
 
 bool Scene::is_victims(const Attack& attack, const wire::Packet& packet) const {
+  if (!attack.picks_size(packet.payload.size())) return false;
   return (attack.customer.empty() && attack.stream.empty()) || attack.aims_at(lab->owner_of(packet));
 }
 

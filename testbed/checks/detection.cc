@@ -65,7 +65,7 @@ Owed owed_for(const Run& run, const Strike& strike, double began) {
   if (!strike.event) return Owed::kExclusion;
   const attack::Attack& attack = strike.event->attack;
   const double duty = attack.on > 0s ? seconds(attack.on) / seconds(attack.on + attack.off) : 1;
-  const bool picks_its_moments = attack.only_when_full || attack.spare_reserved;
+  const bool picks_its_moments = attack.only_when_full || attack.spare_reserved || attack.size;
   const double share = picks_its_moments ? share_harmed(run, strike, began) : attack.rate * duty;
   const bool is_delay = attack.action == Action::kDelay;
   if (share < kIntolerableLoss || attack.action == Action::kDuplicate || (is_delay && attack.delay < kLongDelay)) {

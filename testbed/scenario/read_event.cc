@@ -107,15 +107,18 @@ class EventReader {
 
   void read_attack(const Yaml& yaml) {
     yaml.allow_keys({"routers", "action", "rate", "customer", "stream", "on_s", "off_s", "only_when_full",
-                     "spare_reserved", "delay_ms", "cover", "ballast", "also", "victims"});
+                     "spare_reserved", "delay_ms", "cover", "ballast", "also", "victims", "effort", "size"});
     event_.routers = selectors(yaml["routers"]);
     if (const auto value = yaml["victims"]) event_.victims = selectors(value);
     attack::Attack& attack = event_.attack;
     read_harm(yaml, attack);
     if (const auto value = yaml["cover"]) attack.cover = read_choice<attack::Cover>(value, attack::kCoverNames);
+    if (const auto value = yaml["effort"]) attack.effort = value.number(0, 1e9);
     if (const auto value = yaml["ballast"]) attack.ballast = value.boolean();
     for (const Yaml& entry : yaml["also"].items()) {
-      attack.also.push_back(read_choice<attack::Also>(entry, attack::kAlsoNames));
+      attack.also.push_back(read_choice<attack::Also>(entry, attack::kEveryAlsoName));
+      if (event_.victims.size() < attack::victims_needed(attack.also.back()))
+        entry.fail("this needs more 'victims': testbed/attack/review.cc says what they stand for");
     }
   }
 
@@ -130,6 +133,12 @@ class EventReader {
         value.fail(fmt::format("this stream belongs to '{}'; name that customer, or none", stream.customer));
       }
       attack.stream = stream.name;
+    }
+    if (const auto value = yaml["size"]) {
+      const std::vector<Yaml> ends = value.items();
+      if (ends.size() != 2) value.fail("give the shortest and the longest IP packet, in bytes: [min, max]");
+      const int64_t least = ends[0].integer(1, UINT16_MAX);
+      attack.size = {static_cast<size_t>(least), static_cast<size_t>(ends[1].integer(least, UINT16_MAX))};
     }
     if (const auto value = yaml["only_when_full"]) attack.only_when_full = value.boolean();
     if (const auto value = yaml["spare_reserved"]) attack.spare_reserved = value.boolean();

@@ -73,12 +73,14 @@ std::string attack_text(const Event& event, const Scenario& scenario) {
   fields.raw("routers", selectors_text(event.routers, scenario));
   fields.raw("action", attack::kActionNames[static_cast<size_t>(attack.action)]).real("rate", attack.rate);
   fields.name("customer", attack.customer).name("stream", attack.stream);
+  if (attack.size) fields.raw("size", fmt::format("[{}]", fmt::join(*attack.size, ", ")));
   fields.flag("only_when_full", attack.only_when_full).flag("spare_reserved", attack.spare_reserved);
   if (attack.on > 0s) fields.s("on_s", attack.on).s("off_s", attack.off);
   if (attack.action == attack::Action::kDelay) fields.ms("delay_ms", attack.delay);
   fields.raw("cover", attack::kCoverNames[static_cast<size_t>(attack.cover)]);
+  if (attack.effort > 0) fields.real("effort", attack.effort);
   if (!attack.ballast) fields.raw("ballast", "false");
-  const auto word = [](attack::Also also) { return attack::kAlsoNames[static_cast<size_t>(also)]; };
+  const auto word = [](attack::Also also) { return attack::kEveryAlsoName[static_cast<size_t>(also)]; };
   if (!attack.also.empty()) fields.raw("also", list(attack.also, word));
   if (!event.victims.empty()) fields.raw("victims", selectors_text(event.victims, scenario));
   return fields.text();
