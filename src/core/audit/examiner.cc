@@ -2,13 +2,14 @@
 
 namespace tallymesh::audit {
 
-std::span<const Route* const> Examiner::copies(RouterId egress, CustomerId customer, size_t bytes) {
+Examiner::Copies Examiner::copies(RouterId egress, CustomerId customer, size_t bytes) {
   const auto found = examinations_.find(egress);
   if (found == examinations_.end()) return {};
   copies_.clear();
+  if (found->second.harmed_length > 0) bytes = found->second.harmed_length;
   if (!found->second.victims.contains(customer)) {
     copy_through(found->second.for_others, bytes);
-    return copies_;
+    return {copies_, bytes};
   }
   // Suspects share links, so they take turns at going first.
   auto& suspects = found->second.suspects;
@@ -16,7 +17,7 @@ std::span<const Route* const> Examiner::copies(RouterId egress, CustomerId custo
   for (auto at = first; at != suspects.end(); ++at) copy_through(at->second, bytes);
   for (auto at = suspects.begin(); at != first; ++at) copy_through(at->second, bytes);
   found->second.turn += !copies_.empty();
-  return copies_;
+  return {copies_, bytes};
 }
 
 // At most one on each route, so that its traffic looks like the victim's own.
@@ -57,7 +58,7 @@ bool Examiner::make_room(int weight) {
 }
 
 void Examiner::examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects,
-                       bool saw_malice) {
+                       size_t harmed_length, bool saw_malice) {
   const int weight = (saw_malice ? 2 : 0) + (suspects.empty() ? 0 : 1);
   if (table_.observe_only() || !(examinations_.contains(route.back()) || make_room(weight))) return;
   const auto [found, is_new] = examinations_.try_emplace(route.back());
@@ -65,6 +66,7 @@ void Examiner::examine(const Route& route, std::span<const CustomerId> victims, 
   if (is_new) examination.until = context_.clock.now() + limits::kLongestExamination;
   examination.last_routed = context_.clock.now();
   examination.weight = std::max(examination.weight, weight);
+  if (harmed_length > 0) examination.harmed_length = harmed_length;
   examination.victims.insert(victims.begin(), victims.end());
   std::vector<Route>& left = examination.suspects[route.front()].routes;
   if (left.size() <= context_.self.certificate.max_compromised && std::ranges::count(left, route) == 0)

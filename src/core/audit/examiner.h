@@ -17,7 +17,7 @@ class Examiner {
   // Begins or widens the examination for the route's egress. Copies also follow the route itself, until something on
   // it is excluded. `saw_malice`: these victims met with something that no fault can cause.
   void examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects,
-               bool saw_malice = false);
+               size_t harmed_length, bool saw_malice);
   // Whoever drops a reserved packet may be harming all on that route, and one thin victim's copies would draw no
   // strikes.
   void copy_everyone(const Route& route);
@@ -26,8 +26,12 @@ class Examiner {
   // The same for a route that victims have left.
   void keep_copying(const Route& route);
 
-  // The routes that copies of this packet should take. Valid until the next call of anything here.
-  std::span<const Route* const> copies(RouterId egress, CustomerId customer, size_t bytes);
+  // A suspect can read a packet's length, and may pick by that. So each copy is cut or padded to that of a harmed one.
+  struct Copies {
+    std::span<const Route* const> routes;  // valid until the next call of anything here
+    size_t length = 0;
+  };
+  Copies copies(RouterId egress, CustomerId customer, size_t bytes);
 
   bool is_examining(RouterId egress) const { return examinations_.contains(egress); }
   void poll();
@@ -47,7 +51,8 @@ class Examiner {
     Instant until;
     Instant last_routed;
     size_t turn = 0;
-    int weight = 0;  // of its grounds
+    size_t harmed_length = 0;  // 0 if no packet is known to be harmed
+    int weight = 0;            // of its grounds
   };
 
   bool make_room(int weight);

@@ -161,7 +161,7 @@ void Exchange::relay(const Summary& summary, size_t position, const pb::Exchange
   for (size_t place = 1; place < position; ++place) onward.add_overflows(noted(message, place));
   onward.add_overflows(overflows_.of(reversed(route), span_of(summary)));
   if (std::ranges::max(onward.overflows()) == 0) onward.clear_overflows();
-  send(route[position + 1], std::move(onward));
+  send(route, position, std::move(onward));
 }
 
 void Exchange::answer(const Summary& opening, const pb::Exchange& message) {
@@ -205,14 +205,15 @@ Exchange::Own Exchange::sign(const Route& route, const tally::Segment* segment, 
   *message.mutable_summary() = own.summary.envelope;
   if (const wire::PairKey* key = context_.keys.key_for(route.back()))
     message.set_tag(tag_of(*key, own.summary.envelope));
-  send(route[1], std::move(message));
+  send(route, 0, std::move(message));
   return own;
 }
 
-void Exchange::send(RouterId to, pb::Exchange message) {
+void Exchange::send(const Route& route, size_t position, pb::Exchange message) {
   pb::Control control;
   *control.mutable_exchange() = std::move(message);
-  if (context_.links.send(to, control)) context_.counters.summary_bytes += control.ByteSizeLong();
+  if (context_.links.send(route[position + 1], control, route))
+    context_.counters.summary_bytes += control.ByteSizeLong();
 }
 
 // A contradiction that its author has not signed properly proves nothing to others, but we have seen it.

@@ -52,7 +52,7 @@ class Exchange {
   void answer(const verdict::Summary& opening, const pb::Exchange& message);
   bool saw_full(const link::Link& link, tally::Span span) const;
   Own sign(const Route& route, const tally::Segment* segment, tally::Span span, std::string after);
-  void send(RouterId to, pb::Exchange message);
+  void send(const Route& route, size_t position, pb::Exchange message);
 
   void judge(const Own& own, const verdict::Summary& theirs, const pb::Exchange& message);
   uint64_t overflowed(const Route& route, const verdict::Summary& theirs, const pb::Exchange& message) const;

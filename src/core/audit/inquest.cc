@@ -27,6 +27,7 @@ void Inquest::on_damage(const Route& route, const tally::Damage& damage) {
     harm.packets[static_cast<size_t>(damage.kind)] += damage.count;
     harm.last = now;
     harm.bucket = sender.bucket;
+    if (damage.count > 0) known.harmed_length = sender.length;
   }
   const bool is_malice = damage.kind != tally::Damage::Kind::kDropped;
   known.saw_malice |= is_malice;
@@ -118,7 +119,8 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   for (const auto& [customer, harm] : known.victims) victims.push_back(customer);
   // Full links delay packets and lose reports, and copies would add to that. Reordering may be a screen for drops.
   if (known.located || known.saw_malice || known.saw_reordering)
-    examiner_.examine(route, victims, is_proven ? suspects : std::vector<RouterId>(), known.saw_malice);
+    examiner_.examine(route, victims, is_proven ? suspects : std::vector<RouterId>(), known.harmed_length,
+                      known.saw_malice);
   if (hop && known.lost_reserved) examiner_.copy_everyone(route);
   listener_.on_suspicion(route, std::move(suspects), why);
 }

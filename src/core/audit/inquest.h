@@ -60,6 +60,7 @@ class Inquest final : public tally::IngressTallies::Listener {
     bool lost_reserved = false;
     bool saw_malice = false;        // packets were forged, or our own trace found a contradiction
     std::optional<size_t> located;  // the hop last reacted to
+    size_t harmed_length = 0;       // of the latest of a customer's packets
     Instant last_damage{};
     Instant next_reaction{};
     Instant next_trace{};

@@ -47,9 +47,11 @@ void Forwarder::on_customer_packet(Bytes packet) {
   if (kept) sender.bucket = tally::kNoBucket;
   originate(kept ? *kept : route, packet, sender);
   sender.is_copy = true;
-  for (const Route* through : auditor_.examiner.copies(*egress, sender.customer, packet.size())) {
-    originate(*through, packet, sender);
-  }
+  const auto [routes, length] = auditor_.examiner.copies(*egress, sender.customer, packet.size());
+  if (routes.empty()) return;
+  copy_.assign(packet.begin(), packet.end());
+  copy_.resize(length);
+  for (const Route* through : routes) originate(*through, copy_, sender);
 }
 
 void Forwarder::on_oversize(Bytes packet) {
@@ -86,6 +88,7 @@ void Forwarder::send(const Route& route, Bytes payload, tally::Sender sender) {
   const wire::PairKey* key = context_.keys.key_for(route.back());
   if (!key) return counters_.count(Drop::kNoRoute);
   frame_.clear();
+  sender.length = static_cast<uint16_t>(payload.size());
   auditor_.ingress.stamp(frame_, route, sender);
   key->seal(frame_, payload, sender.is_copy ? wire::Sealed::kCopy : wire::Sealed::kReal);
   if (const auto packet = wire::Packet::parse(frame_)) {
@@ -142,8 +145,7 @@ void Forwarder::pass_on(const wire::Packet& packet, size_t position, bool is_mar
   const link::Origin origin = link::Origin::of(packet.stamp, position, is_marked);
   const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
   if (refusal) return drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
-  if (link->load() > limits::kNotedLoad && !packet.payload.empty())
-    auditor_.overflows.on_queued(packet.stamp, position);
+  if (link->load() > limits::kNotedLoad) auditor_.overflows.on_queued(packet.stamp, position);
 }
 
 void Forwarder::arrive(const wire::Packet& packet, Duration age, bool is_marked) {
@@ -183,7 +185,7 @@ void Forwarder::note_loss(const wire::Packet& packet, Fate fate) {
   auditor_.log.lost(packet.stamp.route[*position == 0 ? 0 : *position - 1], packet, fate);
   if (fate != Fate::kOverflow) return;
   auditor_.notes.on_overflow(packet.stamp);
-  if (!packet.payload.empty()) auditor_.overflows.add(packet.stamp, *position);
+  auditor_.overflows.add(packet.stamp, *position);
 }
 
 void Forwarder::on_given_up(Bytes frame) {

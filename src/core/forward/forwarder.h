@@ -88,6 +88,7 @@ class Forwarder {
   Budget icmp_{1000, 100};
   Halves halves_;
   Buffer frame_;
+  Buffer copy_;
   Buffer opened_;
 };
 

@@ -35,7 +35,7 @@ void Links::on_datagram(Bytes datagram) {
   counters.count(Reject::kMalformed);
 }
 
-bool Links::send(RouterId to, const pb::Control& message) {
+bool Links::send(RouterId to, const pb::Control& message, const Route& segment) {
   Link* link = find(to);
   if (!link || !link->session()) return false;
   if (filter_) {
@@ -45,10 +45,9 @@ bool Links::send(RouterId to, const pb::Control& message) {
   } else {
     message.SerializeToString(&scratch_);
   }
+  if (message.has_exchange()) return link->session()->summaries().add(segment, as_bytes(scratch_));
   const bool is_other = message.has_trace() || message.has_testimony() || message.has_request() || message.has_grant();
-  return link->send_message(as_bytes(scratch_), is_other                 ? Lane::kOther
-                                                : message.has_exchange() ? Lane::kSummaries
-                                                                         : Lane::kFlooded);
+  return link->send_message(as_bytes(scratch_), is_other ? Lane::kOther : Lane::kFlooded);
 }
 
 size_t Links::count_at_least(State state) const {

@@ -27,7 +27,7 @@ class Links {
   void on_news(size_t routers) { context_.strain.on_news(routers); }
   const Strain& strain() const { return context_.strain; }
   // False if the link is down, or its stream is backed up.
-  bool send(RouterId to, const pb::Control& message);
+  bool send(RouterId to, const pb::Control& message, const Route& segment = {});
 
   // Null unless it is a certified neighbour.
   Link* find(RouterId neighbor) const {

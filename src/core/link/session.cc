@@ -17,6 +17,11 @@ Budget wire_tests_for(uint64_t capacity_bps) {
   return {capacity_bps == 0 ? most : std::min(most, affordable), limits::kProbeBurst};
 }
 
+std::optional<Budget> summary_bytes_for(uint64_t capacity_bps) {
+  const double per_second = limits::urgent_bytes_per_second(static_cast<double>(capacity_bps) / 8);
+  return capacity_bps == 0 ? std::nullopt : std::optional(Budget(per_second, per_second));
+}
+
 }  // namespace
 
 std::optional<Budget> allowance_for(uint64_t capacity_bps) {
@@ -33,6 +38,7 @@ Session::Session(Context& context, const wire::Certificate::Link& link, const Se
       opened_(context.clock.now()),
       liveness_(opened_, context.dead_time, health.slowness),
       wire_tests_(wire_tests_for(link.capacity_bps)),
+      summary_bytes_(summary_bytes_for(link.capacity_bps)),
       queue_(link.capacity_bps, context.content_bytes(), context.pool, context.random,
              [this](const FairLines::Waiting& dropped) { on_overflow(dropped); }),
       outbox_(context.pool),
@@ -99,6 +105,7 @@ std::string_view Session::poll() {
   if (!broken_.empty()) return broken_;
   liveness_.set_patient(context_.strain.is_in_storm());
   if (liveness_.has_expired(now, round_trip())) return "it fell silent";
+  admit_summaries();
   if (stream_.has_unsent()) send_chunks();
   if (outbox_.oldest_wait(now) > std::max(limits::kStuck, 2 * liveness_.dead_time(now))) return "its receipts stopped";
   if (outbox_.parcels() > 0) repair();
@@ -150,6 +157,15 @@ void Session::on_overflow(const FairLines::Waiting& dropped) {
   health_.queue_drops += dropped.data_bytes > 0;
   health_.last_overflow = context_.clock.now();
   context_.listener.on_overflow(dropped.frame);
+}
+
+// They go before data, so they get no more of the link than reports do.
+void Session::admit_summaries() {
+  while (!summaries_.empty() && (!summary_bytes_ || summary_bytes_->has_room(context_.clock.now()))) {
+    const Buffer message = summaries_.next();
+    if (summary_bytes_) summary_bytes_->spend(static_cast<double>(message.size()));
+    stream_.write(message, Lane::kSummaries);
+  }
 }
 
 void Session::send_chunks() {

@@ -12,6 +12,7 @@
 #include "link/repair.h"
 #include "link/replay.h"
 #include "link/stream.h"
+#include "link/turns.h"
 #include "link/wire_loss.h"
 
 namespace tallymesh::link {
@@ -63,6 +64,7 @@ class Session {
 
   void renew(const SessionKeys& keys) { tags_.renew(keys); }
   Stream& stream() { return stream_; }
+  Turns& summaries() { return summaries_; }
   Instant opened() const { return opened_; }
   Duration round_trip() const { return outbox_.round_trip(); }
   // Empty until each end has heard the other's time.
@@ -73,6 +75,7 @@ class Session {
   void on_content(const wire::Footer& footer, Bytes content, size_t wire_bytes);
   void on_overflow(const FairLines::Waiting& dropped);
   void repair();
+  void admit_summaries();
   void send_chunks();
   void send_new(Parcel parcel);
   void send_empty(bool probe);
@@ -87,6 +90,7 @@ class Session {
   Instant opened_;
   Liveness liveness_;
   Budget wire_tests_;
+  std::optional<Budget> summary_bytes_;  // if the link has a capacity
   Instant last_sent_{};
   std::string_view broken_;
 
@@ -95,6 +99,7 @@ class Session {
   Inbox inbox_;
   Order order_;
   Stream stream_;
+  Turns summaries_;
   std::deque<uint64_t> chunks_in_flight_;  // their numbers
 
   SessionTags tags_;

@@ -82,10 +82,9 @@ bool Census::on_departure(const wire::Packet& packet, size_t position, bool is_b
   return dated.has_value();
 }
 
-// Markers carry nothing, and steering sends them along so many routes that they would be most of the summaries' cost.
+// Markers too: whatever takes room in an ingress's name must be counted, or it could be forged unseen.
 template <int kStep>
 void Census::count(const wire::Packet& packet, size_t position, Interval interval, bool is_doomed) {
-  if (packet.payload.empty()) return;
   const wire::RouteView& route = packet.stamp.route;
   const size_t others = std::min(longest_ - 1, kStep > 0 ? route.size() - 1 - position : position);
   Key key = blank_;

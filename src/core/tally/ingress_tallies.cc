@@ -43,7 +43,8 @@ void IngressTallies::stamp(Buffer& frame, const Route& route, Sender sender) {
   wire::Stamp::put(frame, route, run.id, run.next(), time, sender.ecn_capable);
   run.last_sent = context_.clock.now();
   if (!sender.is_copy) run.last_real = run.last_sent;
-  run.pending.push_back({time, sender.flow, sender.customer, sender.bucket, sender.is_copy, sender.ecn_capable, false});
+  run.pending.push_back(
+      {time, sender.flow, sender.length, sender.customer, sender.bucket, sender.is_copy, sender.ecn_capable, false});
   ++run.totals.sent;
   run.totals.copies = run.last_sent - run.last_real > context_.trace_age();
 }
@@ -159,7 +160,8 @@ void IngressTallies::settle(Run& run, uint32_t sequence, std::optional<Fate> fat
 
 void IngressTallies::damage(Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count, bool is_owned) {
   const Sent& sent = run[sequence];
-  const Sender sender{sent.customer, sent.bucket, sent.is_copy, sent.ecn_capable, wire::class_of(run.id), sent.flow};
+  const Sender sender{sent.customer,          sent.bucket, sent.is_copy, sent.ecn_capable,
+                      wire::class_of(run.id), sent.flow,   sent.length};
   listener_.on_damage(run.route, {kind, sender, run.id, sequence, sent.time, count, is_owned});
 }
 
@@ -257,7 +259,7 @@ Duration IngressTallies::age_of(const Sent& sent) const {
 
 bool IngressTallies::was_broken(const Route& route, const Sent& sent) const {
   const Instant since = context_.clock.now() - age_of(sent);
-  return any_hop(route, [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, since); });
+  return any_hop(route, [&](RouterId a, RouterId b) { return !context_.is_steady_since(a, b, since); });
 }
 
 void IngressTallies::close(size_t index) {

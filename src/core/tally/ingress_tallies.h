@@ -17,6 +17,7 @@ struct Sender {
   bool ecn_capable = false;
   wire::Class traffic_class = wire::Class::kOrdinary;
   uint32_t flow = 0;
+  uint16_t length = 0;  // of the payload
 };
 
 struct Damage {
@@ -68,6 +69,7 @@ class IngressTallies {
   struct Sent {
     wire::StampTime time;
     uint32_t flow;
+    uint16_t length;
     CustomerId customer;
     BucketId bucket;
     bool is_copy : 1;

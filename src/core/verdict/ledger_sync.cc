@@ -89,17 +89,21 @@ void LedgerSync::on_record_request(RouterId from, const std::string& key) {
   any_owed_ = true;
 }
 
-// In an open session, even on a link that is held down, a correct author's declarations come directly and in time.
+// A correct author's declarations come directly and in time, except when it returns. All that is late in a session's
+// first seconds is one lapse. It is not free, since the author can begin sessions at will.
 bool LedgerSync::shows_author_faulty(const Record& record) {
   const link::Link* link = links_.find(record.author());
-  if (!link || !link->session() || link->session()->opened() > clock_.now() - limits::kDelta * 1s) return false;
+  if (!link || !link->session()) return false;
   // Two versions of a slot may be the old and the new. A third has had no rest.
   const Records& records = ledger_.records();
   const bool is_restless = std::distance(records.lower_bound(record.slot), records.lower_bound(record.slot + '~')) > 2;
   // What is only just in time here is late further on.
   const bool is_lapse = record.epoch <= clock_.epoch() + 1 || !sources_[source_of(record)].held.empty();
   Conduct& conduct = conduct_[record.author()];
-  const bool is_new_lapse = is_lapse && std::exchange(conduct.last_lapse, clock_.epoch()) != clock_.epoch();
+  const Instant opened = link->session()->opened();
+  const bool is_return = clock_.now() < opened + limits::kDelta * 1s;
+  const Instant occasion = is_return ? opened : Instant(std::chrono::floor<std::chrono::seconds>(clock_.now()));
+  const bool is_new_lapse = is_lapse && std::exchange(conduct.last_lapse, occasion) != occasion;
   if (!is_restless && (!is_new_lapse || conduct.lapses.take(clock_.now()))) return false;
   if (!conduct.distrusted_until) conduct.distrusted_until = clock_.now() + limits::kDistrustTime;
   return true;

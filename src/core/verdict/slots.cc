@@ -49,12 +49,9 @@ bool has_rested(const Declaration& slot, Epoch epoch) {
   return slot.since == 0 || slot.since + limits::kSlotRest <= epoch;
 }
 
-// A link's two ends each speak for themselves.
+// Short of blame, each router speaks for itself: another's word may be a liar's, and be taken back.
 bool is_needless(const Declaration& wanted, std::span<const Declaration> slots, const ExcludedSet& excluded) {
-  const std::span<const RouterId> segment = wanted.segment;
-  const auto inside =
-      std::max(excluded.worst_in(segment.subspan(1)), excluded.worst_in(segment.first(segment.size() - 1)));
-  return excluded.worst_in(segment) >= Verdict::kAccused || (segment.size() > 2 && inside >= wanted.verdict) ||
+  return excluded.worst_in(wanted.segment) >= Verdict::kAccused ||
          std::ranges::any_of(slots, [&](const Declaration& slot) { return covers(slot, wanted); });
 }
 
