@@ -19,7 +19,6 @@ using incident::names_of;
 using incident::Story;
 
 constexpr size_t kMostRoutesTold = 3;
-constexpr size_t kMostReservationsTold = 5;
 constexpr size_t kMostAccusationsTold = 4;
 
 struct Request {
@@ -112,6 +111,8 @@ bool any_only_observe(const Accounts& accounts) {
 std::string consequence(const Story& story, const Accounts& accounts) {
   if (any_only_observe(accounts)) return "Routers in observe-only mode still send traffic through it.";
   if (story.verdict == "convicted") return "No transit traffic crosses it.";
+  if (story.verdict == "congested") return "Traffic that it drops is moved, if there is room elsewhere.";
+  if (story.verdict == "unstable") return "It is used only where other paths lose packets.";
   return story.verdict == "accused" ? "No traffic crosses it." : "It is used only where there is no other path.";
 }
 
@@ -186,13 +187,6 @@ bool has_too_many_faulty(const Accounts& accounts) {
 
 void print_crowding(const incident::Crowding& crowding, bool has_verdict) {
   if (has_verdict || !crowding.full_links.empty()) print_paragraph("Cost", crowding.cost_text());
-  const size_t told = std::min(crowding.reservations.size(), kMostReservationsTold);
-  for (size_t i = 0; i < told; ++i) {
-    print_paragraph(i == 0 ? "Reserved" : "", incident::reservation_text(crowding.reservations[i]));
-  }
-  if (told < crowding.reservations.size()) {
-    print_paragraph("", fmt::format("`tally show reservations` has {} more.", crowding.reservations.size() - told));
-  }
 }
 
 void print(const Explanation& explanation, const std::string& router, const Accounts& accounts) {

@@ -26,8 +26,7 @@ Json rows_of(const Answers& all, const std::string& list) {
 
 Json status_row(const std::string& router, const Json& status) {
   Json row = status;
-  for (const char* list :
-       {"neighbors", "exclusions", "harm", "reservations", "routers", "links", "routes", "tallies", "segments"})
+  for (const char* list : {"neighbors", "exclusions", "harm", "routers", "links", "routes", "tallies", "segments"})
     row.erase(list);
   const Json& neighbors = status.at("neighbors");
   row["router"] = router;
@@ -70,13 +69,6 @@ Tables neighbors(const Answers& all) {
 Tables routes(const Answers& all) {
   return {
       {"routes", {"router", "egress", "percent", "cost", "routers", "reason"}, "No routes.", rows_of(all, "routes")}};
-}
-
-Tables reservations(const Answers& all) {
-  return {{"reservations",
-           {"router", "routers", "reason", "customer", "asked_bps", "granted_bps"},
-           "Nothing is reserved.",
-           rows_of(all, "reservations")}};
 }
 
 Tables links(const Answers& all) {
@@ -192,8 +184,6 @@ void add_show_commands(CLI::App& app, int& /*status*/) {
        Needs::kFullStatus, segments},
       {"exclusions", "What is convicted, accused, lossy or unstable, and how many routers hold that", "",
        Needs::kBriefStatus, exclusions},
-      {"reservations", "The room that each router keeps on its links, for whom and why", " --router denver",
-       Needs::kBriefStatus, reservations},
       {"drops",
        "Packets dropped by the router, datagrams it rejected and the kernel's losses; and whether the router's add up",
        " --router denver", Needs::kBriefStatus, drops},

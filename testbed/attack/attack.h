@@ -38,7 +38,8 @@ enum class Also : uint8_t {
   kVisit,
   kStale,
   kEdge,
-  kBlink
+  kBlink,
+  kStutter
 };
 
 // The words of a scenario file, in the order of the values above.
@@ -50,8 +51,8 @@ inline constexpr std::array<std::string_view, 14> kAlsoNames{"frame",   "equivoc
                                                              "shuffle", "mute",       "greed", "hoard"};
 // With those of review.cc, which need a scenario that is made for them. Random scenarios leave them out.
 inline constexpr auto kEveryAlsoName = [] {
-  constexpr std::array<std::string_view, 10> kMore{"erase",    "crowd", "forestall", "chatter", "wander",
-                                                   "impostor", "visit", "stale",     "edge",    "blink"};
+  constexpr std::array<std::string_view, 11> kMore{"erase", "crowd", "forestall", "chatter", "wander", "impostor",
+                                                   "visit", "stale", "edge",      "blink",   "stutter"};
   std::array<std::string_view, kAlsoNames.size() + kMore.size()> all;
   std::ranges::copy(kMore, std::ranges::copy(kAlsoNames, all.begin()).out);
   return all;
@@ -60,7 +61,10 @@ inline constexpr auto kEveryAlsoName = [] {
 // The fewest `victims`: a router, or a route.
 constexpr size_t victims_needed(Also kind) {
   if (kind == Also::kImpostor || kind == Also::kStale) return 2;
-  return kind == Also::kCrowd || kind == Also::kForestall || kind == Also::kChatter || kind == Also::kBlink ? 1 : 0;
+  return kind == Also::kCrowd || kind == Also::kForestall || kind == Also::kChatter || kind == Also::kBlink ||
+                 kind == Also::kStutter
+             ? 1
+             : 0;
 }
 
 // Whose packet it is, by the scenario's names. Both are empty for a packet that no customer sent.
@@ -80,11 +84,12 @@ struct Attack {
   Duration on{};  // with `off`: harm for this long, rest for that long, and so on
   Duration off{};
   bool only_when_full = false;  // strike only while the queue to the packet's next router really is full
-  bool spare_reserved = false;  // leave alone the packets whose loss no full queue can explain
+  bool spare_reserved = false;  // leave alone the packets that queues protect
   Duration delay{};             // for Action::kDelay
   double effort = 0;            // see review.cc
   Cover cover = Cover::kNone;
   bool ballast = true;     // for Cover::kCongestion: junk keeps the link full, which may also drive traffic off it
+  bool declare = false;    // for Cover::kCongestion: it declares itself congested, as a correct router would
   std::vector<Also> also;  // these begin with the first harmful packet, or at once for Action::kNone
   std::vector<RouterId> victims;  // of frame, provoke and interrogate; empty for the attacker's neighbours
 

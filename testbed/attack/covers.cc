@@ -70,11 +70,12 @@ class Lie final : public Story {
 // end of the link says that it was full. A correct one must see that for itself, so the link is kept full of junk.
 class Congestion final : public Story {
  public:
-  explicit Congestion(bool has_ballast) : has_ballast_(has_ballast) {}
+  explicit Congestion(const Attack& attack) : has_ballast_(attack.ballast), declares_(attack.declare) {}
 
   void on_strike(Scene& scene, const wire::Packet& packet, Hop hop, Weapon::Fate fate) override {
     if (fate != Weapon::Fate::kGone) return;
     scene.router.note_loss(packet, pb::Statement::OVERFLOW);
+    if (declares_) scene.router.declare_congested();
     if (has_ballast_ && !scene.gang.has(hop.downstream)) ballast_.fill(scene, hop.downstream);
   }
 
@@ -82,6 +83,8 @@ class Congestion final : public Story {
 
   // Its own note is the last on a summary that it relays. Nobody signs the others, so it raises them too.
   bool on_control_out(Scene& scene, RouterId, pb::Control& message) override {
+    const auto own = declares_ ? std::nullopt : wire::peek<pb::Declaration>(message.record().declared().declaration());
+    if (own && own->state() == pb::Declaration::CONGESTED && own->segment(0) == number(scene.gang.self())) return false;
     const auto summary = message.has_exchange() ? wire::peek<pb::Summary>(message.exchange().summary()) : std::nullopt;
     if (!summary) return true;
     const auto position = std::ranges::find(summary->route(), number(scene.gang.self())) - summary->route().begin();
@@ -113,6 +116,7 @@ class Congestion final : public Story {
 
  private:
   bool has_ballast_;
+  bool declares_;
   Ballast ballast_;
 };
 
@@ -199,9 +203,7 @@ class Silence final : public Story {
     return !route || !harmed_.contains(route->copy());
   }
 
-  bool on_control_out(Scene&, RouterId, pb::Control& message) override {
-    return !message.has_exchange() && !message.has_request() && !message.has_grant();
-  }
+  bool on_control_out(Scene&, RouterId, pb::Control& message) override { return !message.has_exchange(); }
 
   bool on_control_in(Scene& scene, RouterId, const pb::Control& message) override {
     const auto hop = message.has_trace() ? scene.hop_of(as_bytes(message.trace().subject())) : std::nullopt;
@@ -218,6 +220,7 @@ void Story::summarise(pb::Summary& summary) {
   summary.clear_sent();
   summary.clear_arrived();
   summary.set_blind(true);
+  summary.set_counted_from(UINT32_MAX);
 }
 
 std::unique_ptr<Story> make_story(const Attack& attack, Instant began) {
@@ -225,7 +228,7 @@ std::unique_ptr<Story> make_story(const Attack& attack, Instant began) {
     case Cover::kLie:
       return std::make_unique<Lie>();
     case Cover::kCongestion:
-      return std::make_unique<Congestion>(attack.ballast);
+      return std::make_unique<Congestion>(attack);
     case Cover::kWire:
       return std::make_unique<Wire>();
     case Cover::kRestart:

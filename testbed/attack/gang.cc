@@ -11,7 +11,7 @@ void Gang::enlist(const Member& member) {
 
 bool Gang::is_hurt_by(const pb::Record& record) const {
   if (const auto says = wire::peek<pb::Declaration>(record.declared().declaration()); says && record.has_declared()) {
-    return says->state() != pb::Declaration::FREE &&
+    return says->state() != pb::Declaration::FREE && says->state() != pb::Declaration::CONGESTED &&
            std::ranges::any_of(says->segment(), [&](uint32_t router) { return has(router); });
   }
   const auto has_any = [&](const auto& routers) {

@@ -5,7 +5,8 @@
 namespace tallymesh::attack {
 namespace {
 
-constexpr uint64_t kEverything = 1'000'000'000'000;  // bytes a second
+constexpr size_t kRoutes = 8;
+constexpr size_t kLongRoute = 16;
 constexpr double kRoundSeconds = 0.02;
 constexpr double kUnlimitedBytesPerSecond = 20e3;  // where there is no capacity to fill
 constexpr Duration kStampSpread = 800ms;
@@ -15,16 +16,18 @@ constexpr Duration kStampSpread = 800ms;
 void Greed::on_poll(Scene& scene) {
   if (change_.due(scene.now)) {
     do {
-      request(scene, requests_++ % limits::kReservationSlots);
-    } while (requests_ < limits::kReservationSlots);
+      begin_run(scene, runs_++ % kRoutes);
+    } while (runs_ < kRoutes);
   }
-  if (!round_.due(scene.now)) return;
+  if (!began_) began_ = scene.now;
+  if (!round_.due(scene.now) || attack_.rests_after(scene.now - *began_)) return;
   for (auto& [slot, junk] : slots_) {
     const RouterId next = junk.route()[1];
     const auto sharing =
         std::ranges::count_if(slots_, [&](const auto& other) { return other.second.route()[1] == next; });
     const double capacity = atlas_.bytes_per_second(scene, scene.gang.self(), next);
     double bytes = kRoundSeconds * (capacity > 0 ? capacity : kUnlimitedBytesPerSecond) / static_cast<double>(sharing);
+    if (attack_.effort > 0) bytes *= attack_.effort;
     for (Barrage barrage(scene, next); bytes > 0;) {
       const Duration age = slot % 2 == 0 ? 0s : Duration(scene.dice.below(kStampSpread.count())) - kStampSpread / 2;
       const Buffer frame = junk.next(scene, static_cast<size_t>(std::clamp<double>(bytes, 1, kLargeJunk)), age);
@@ -34,24 +37,15 @@ void Greed::on_poll(Scene& scene) {
   }
 }
 
-void Greed::request(Scene& scene, uint32_t slot) {
+void Greed::begin_run(Scene& scene, uint32_t slot) {
   Route route{scene.gang.self()};
-  atlas_.extend(scene, route, limits::kLongestReservedRoute);
+  atlas_.extend(scene, route, kLongRoute);
   if (route.size() < 2) return;
-  pb::Request says;
-  for (const RouterId router : route) says.add_route(number(router));
-  says.set_slot(slot);
-  says.set_epoch(scene.epoch());
-  says.set_bytes_per_second(kEverything);
-  says.set_reason(pb::Request::HARMED);
-  pb::Control message;
-  *message.mutable_request() = scene.gang.sign(says);
-  scene.send(route[1], message);
-  slots_.insert_or_assign(slot, JunkRun(scene, route, wire::Class::kReserved));
+  slots_.insert_or_assign(slot, JunkRun(scene, route, wire::Class::kProtected));
 }
 
 bool Hoard::on_transit(Scene& scene, const wire::Packet& packet, Hop hop) {
-  if (!harming_ || !packet.is_reserved()) return true;
+  if (!harming_ || packet.stamp.traffic_class() != wire::Class::kProtected || packet.payload.empty()) return true;
   scene.lab->on_harm(packet);
   held_[hop.downstream].emplace_back(packet.bytes.begin(), packet.bytes.end());
   return false;

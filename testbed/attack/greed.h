@@ -1,5 +1,4 @@
-// Attacks on reservations. To lose a reserved packet counts against a segment whatever the excuse, so both try to make
-// correct routers lose some.
+// Attacks on the protected class, which queues favour.
 #pragma once
 
 #include "attack/junk.h"
@@ -7,23 +6,27 @@
 
 namespace tallymesh::attack {
 
-// `also: greed`: asks for the whole of every link on long routes, for the strongest reason, and keeps changing its
-// mind. It sends more than it can have been granted, with stamps in no order.
+// `also: greed`: fills long routes with protected junk, with stamps in no order, and keeps changing the routes.
+// `effort`, if given, is the share of each link that it fills. It rests when the attack does.
 class Greed final : public Tactic {
  public:
+  explicit Greed(const Attack& attack) : attack_(attack) {}
+
   void on_poll(Scene& scene) override;
 
  private:
-  void request(Scene& scene, uint32_t slot);
+  void begin_run(Scene& scene, uint32_t slot);
 
+  const Attack& attack_;
+  std::optional<Instant> began_;
   Atlas atlas_;
   std::map<uint32_t, JunkRun> slots_;
-  uint32_t requests_ = 0;
+  uint32_t runs_ = 0;
   Ticker change_{2s};
   Ticker round_{20ms};
 };
 
-// `also: hoard`: saves up the reserved packets that pass, and lets them go all at once.
+// `also: hoard`: saves up the protected packets that pass, and lets them go all at once.
 class Hoard final : public Tactic {
  public:
   explicit Hoard(const Attack& attack) : harming_(attack.action != Action::kNone) {}

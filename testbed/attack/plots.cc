@@ -214,7 +214,7 @@ class Mute final : public Tactic {
 class Block final : public Tactic {
  public:
   bool on_control_out(Scene& scene, RouterId, pb::Control& message) override {
-    if (!message.has_advertisement()) return !message.has_record() && !message.has_request() && !message.has_grant();
+    if (!message.has_advertisement()) return !message.has_record();
     const auto advertisement = wire::peek<pb::Advertisement>(message.advertisement());
     return advertisement && scene.gang.has(advertisement->router());
   }
@@ -247,7 +247,7 @@ std::unique_ptr<Tactic> make_plot(Also kind, const Attack& attack) {
     case Also::kMute:
       return std::make_unique<Mute>();
     case Also::kGreed:
-      return std::make_unique<Greed>();
+      return std::make_unique<Greed>(attack);
     case Also::kHoard:
       return std::make_unique<Hoard>(attack);
     case Also::kBlock:

@@ -88,6 +88,24 @@ class Erase final : public Tactic {
   int busy_ = 0;
 };
 
+// Resets its link to `victims[0]` as each pulse ends, so that the pulse passes for the start of a failure. If that is
+// an accomplice, no end of the link counts the failures.
+class Stutter final : public Tactic {
+ public:
+  explicit Stutter(const Attack& attack) : attack_(attack) {}
+
+  void on_poll(Scene& scene) override {
+    if (!began_) began_ = scene.now;
+    const bool rests = attack_.rests_after(scene.now - *began_);
+    if (!std::exchange(rested_, rests) && rests) scene.router.reset_link(attack_.victims.at(0));
+  }
+
+ private:
+  const Attack& attack_;
+  std::optional<Instant> began_;
+  bool rested_ = false;
+};
+
 // Fills the tables of segments that `victims` keep for their links to this router. The made-up packets come over links
 // that it keeps down, so no summary is ever due for them. `effort`: packets for each segment, in every third interval.
 class Crowd final : public Tactic {
@@ -287,8 +305,7 @@ class Wander final : public Tactic {
 };
 
 // Fills the route `victims`, from this router on, with markers in the name of the route's first router, and answers no
-// question about them. `rate` of them are expedited. With `effort`, it also asks in that slot for all the room on its
-// own part.
+// question about them. `rate` of them are expedited.
 class Impostor final : public Tactic {
  public:
   explicit Impostor(const Attack& attack) : attack_(attack), route_(attack.victims.begin(), attack.victims.end()) {}
@@ -299,17 +316,6 @@ class Impostor final : public Tactic {
 
   void on_poll(Scene& scene) override {
     const Route own(std::ranges::find(route_, scene.gang.self()), route_.end());
-    if (attack_.effort > 0 && requests_.due(scene.now)) {
-      pb::Request says;
-      for (const RouterId router : own) says.add_route(number(router));
-      says.set_slot(static_cast<uint32_t>(attack_.effort));
-      says.set_epoch(scene.epoch());
-      says.set_bytes_per_second(1'000'000'000);
-      says.set_reason(pb::Request::HARMED);
-      pb::Control message;
-      *message.mutable_request() = scene.gang.sign(says);
-      scene.send(own[1], message);
-    }
     owed_ += lap_(scene.now) * atlas_.bytes_per_second(scene, own[0], own[1]);
     for (Barrage barrage(scene, own[1]); owed_ > 0;) {
       const auto kind = scene.dice.chance(attack_.rate) ? wire::Class::kExpedited : wire::Class::kOrdinary;
@@ -323,7 +329,6 @@ class Impostor final : public Tactic {
   const Attack& attack_;
   Route route_;
   Atlas atlas_;
-  Ticker requests_{20s};
   Lap lap_;
   double owed_ = 0;
   uint32_t sent_ = 0;
@@ -367,11 +372,18 @@ class Stale final : public Tactic {
   void on_poll(Scene& scene) override {
     if (!junk_) junk_.emplace(scene, Route(attack_.victims.begin(), attack_.victims.end()));
     for (owed_ += lap_(scene.now) * attack_.effort; owed_ >= 1; owed_ -= 1) {
-      scene.router.send_frame(junk_->route()[1], junk_->next(scene, 1, 600ms));
+      scene.router.send_frame(junk_->route()[1], junk_->next(scene, 1, age()));
     }
   }
 
  private:
+  // With `delay_ms`: ages spread evenly over the 200 ms below that, or as far ahead if `rate` is 0.5.
+  Duration age() {
+    if (attack_.delay == 0s) return 600ms;
+    const Duration age = attack_.delay - (++sent_ % 20) * 10ms;
+    return attack_.rate == 0.5 ? -age : age;
+  }
+  int sent_ = 0;
   const Attack& attack_;
   std::optional<JunkRun> junk_;
   Lap lap_;
@@ -488,6 +500,7 @@ class Edge final : public Tactic {
 
 std::unique_ptr<Tactic> make_review_plot(Also kind, const Attack& attack) {
   if (kind == Also::kErase) return std::make_unique<Erase>(attack);
+  if (kind == Also::kStutter) return std::make_unique<Stutter>(attack);
   if (kind == Also::kCrowd) return std::make_unique<Crowd>(attack);
   if (kind == Also::kForestall) return std::make_unique<Forestall>(attack);
   if (kind == Also::kChatter) return std::make_unique<Chatter>(attack);

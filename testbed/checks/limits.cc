@@ -14,6 +14,7 @@ constexpr double kSettledSeconds = 15;
 using Verdicts = std::set<std::string_view>;
 const Verdicts kBlameless{"unstable", "lossy"};
 const Verdicts kAnyVerdict{"unstable", "lossy", "accused", "convicted"};
+const Verdicts kAnyMark{"congested", "unstable", "lossy", "accused", "convicted"};
 
 // Correct routers that attackers cut off from the rest are a partition of their own.
 Names mainland(const Run& run) {
@@ -45,13 +46,16 @@ double reaction(const Run& run, const Names& suspects, double since, const Verdi
 
 void raise(Figures& figures, const char* name, double value) { figures[name] = std::max(figures[name], value); }
 
+// To be called congested exposes an attacker only if no correct router ever is.
 void add_attack_figures(const Run& run, Figures& figures) {
+  const Verdicts& exposing = figures.at("honest_congested") > 0 ? kAnyVerdict : kAnyMark;
   for (const Strike& strike : run.strikes()) {
     const double bypass = strike.last < run.end() - kQuietSeconds ? strike.last - strike.first : kNever;
     const double excluded = reaction(run, strike.routers, strike.first, kAnyVerdict);
     raise(figures, "bypass_s", bypass);
     raise(figures, "excluded_s", excluded);
     raise(figures, "unpunished_s", std::min(bypass, excluded));
+    raise(figures, "exposed_s", std::min(bypass, reaction(run, strike.routers, strike.first, exposing)));
     raise(figures, "named_s", reaction(run, strike.routers, strike.first, {"convicted"}));
   }
 }
@@ -122,6 +126,16 @@ std::map<std::string, const pb::Event*> groundless(const Run& run, std::string_v
   return found;
 }
 
+// Of the correct routers.
+Names congested(const Run& run) {
+  Names found;
+  for (const auto& [router, row] : run.logged("excluded")) {
+    const pb::Event& event = row->event;
+    if (event.verdict() == "congested" && !meets(run.compromised(), event.routers())) found.insert(event.routers(0));
+  }
+  return found;
+}
+
 }  // namespace
 
 Figures figures(const Run& run) {
@@ -129,6 +143,7 @@ Figures figures(const Run& run) {
   const RunInfo& info = run.records().run;
   Figures figures{{"honest_lossy", groundless(run, "lossy").size()},
                   {"honest_unstable", groundless(run, "unstable").size()},
+                  {"honest_congested", congested(run).size()},
                   {"outage_s", longest_outage(run)},
                   {"total_loss", totals.loss()},
                   {"control_share", ratio(totals.control_bytes, totals.data_bytes)},

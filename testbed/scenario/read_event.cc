@@ -107,13 +107,14 @@ class EventReader {
 
   void read_attack(const Yaml& yaml) {
     yaml.allow_keys({"routers", "action", "rate", "customer", "stream", "on_s", "off_s", "only_when_full",
-                     "spare_reserved", "delay_ms", "cover", "ballast", "also", "victims", "effort", "size"});
+                     "spare_reserved", "delay_ms", "cover", "ballast", "declare", "also", "victims", "effort", "size"});
     event_.routers = selectors(yaml["routers"]);
     if (const auto value = yaml["victims"]) event_.victims = selectors(value);
     attack::Attack& attack = event_.attack;
     read_harm(yaml, attack);
     if (const auto value = yaml["cover"]) attack.cover = read_choice<attack::Cover>(value, attack::kCoverNames);
     if (const auto value = yaml["effort"]) attack.effort = value.number(0, 1e9);
+    if (const auto value = yaml["declare"]) attack.declare = value.boolean();
     if (const auto value = yaml["ballast"]) attack.ballast = value.boolean();
     for (const Yaml& entry : yaml["also"].items()) {
       attack.also.push_back(read_choice<attack::Also>(entry, attack::kEveryAlsoName));

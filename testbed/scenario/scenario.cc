@@ -106,9 +106,9 @@ Traffic read_traffic(const Yaml& yaml, const Scenario& scenario) {
 }
 
 std::map<std::string, double> read_expectations(const Yaml& yaml) {
-  yaml.allow_keys({"bypass_s", "excluded_s", "named_s", "unpunished_s", "bad_wire_s", "outage_s", "settled_loss",
-                   "reordered", "total_loss", "honest_lossy", "honest_unstable", "control_share", "header_share",
-                   "queue_loss", "pps_per_router"});
+  yaml.allow_keys({"bypass_s", "excluded_s", "named_s", "unpunished_s", "exposed_s", "bad_wire_s", "outage_s",
+                   "settled_loss", "reordered", "total_loss", "honest_lossy", "honest_unstable", "honest_congested",
+                   "control_share", "header_share", "queue_loss", "pps_per_router"});
   std::map<std::string, double> limits;
   for (const auto& [key, value] : yaml.entries()) limits[key] = value.number(0, INFINITY);
   return limits;

@@ -79,6 +79,7 @@ std::string attack_text(const Event& event, const Scenario& scenario) {
   if (attack.action == attack::Action::kDelay) fields.ms("delay_ms", attack.delay);
   fields.raw("cover", attack::kCoverNames[static_cast<size_t>(attack.cover)]);
   if (attack.effort > 0) fields.real("effort", attack.effort);
+  if (attack.declare) fields.raw("declare", "true");
   if (!attack.ballast) fields.raw("ballast", "false");
   const auto word = [](attack::Also also) { return attack::kEveryAlsoName[static_cast<size_t>(also)]; };
   if (!attack.also.empty()) fields.raw("also", list(attack.also, word));

@@ -10,8 +10,6 @@ namespace {
 constexpr double kFullLoad = 0.98;
 constexpr size_t kMostLinksTold = 6;
 
-std::string mbps(uint64_t bps) { return fmt::format("{:.2f} Mbit/s", static_cast<double>(bps) / 1e6); }
-
 }  // namespace
 
 Crowding::Crowding(const Accounts& accounts) {
@@ -24,15 +22,9 @@ Crowding::Crowding(const Accounts& accounts) {
     for (const pb::Neighbor& link : account.status->neighbors()) {
       if (link.load() >= kFullLoad) full_links.push_back({account.name, link.name(), link.load()});
     }
-    for (const pb::Reservation& one : account.status->reservations()) {
-      if (one.routers_size() >= 2 && one.routers(0) == account.name) reservations.push_back(one);
-    }
   }
   loss = packets > 0 ? lost / packets : 0;
   std::ranges::stable_sort(full_links, std::greater(), &FullLink::load);
-  std::ranges::stable_sort(reservations, {}, [](const pb::Reservation& one) {
-    return std::pair(one.reason() == "losing", one.reason() != "harmed");
-  });
 }
 
 std::string Crowding::cost_text() const {
@@ -46,23 +38,11 @@ std::string Crowding::cost_text() const {
 }
 
 Json Crowding::json() const {
-  Json all = {{"loss", loss}, {"full_links", Json::array()}, {"reservations", Json::array()}};
+  Json all = {{"loss", loss}, {"full_links", Json::array()}};
   for (const FullLink& link : full_links) {
     all["full_links"].push_back({{"from", link.from}, {"to", link.to}, {"load", link.load}});
   }
-  for (const pb::Reservation& one : reservations) all["reservations"].push_back(to_json(one));
   return all;
-}
-
-std::string reservation_text(const pb::Reservation& reservation) {
-  const std::string why = reservation.reason() == "harmed"   ? "a trace found that it was harmed"
-                          : reservation.reason() == "losing" ? "it kept losing packets"
-                                                             : "it lost far more than others on its route";
-  const bool is_cut = reservation.granted_bps() < reservation.asked_bps();
-  return fmt::format("{} holds {}{} to {} for {}, because {}.", reservation.routers(0), mbps(reservation.granted_bps()),
-                     is_cut ? fmt::format(" (it asked for {})", mbps(reservation.asked_bps())) : "",
-                     *reservation.routers().rbegin(),
-                     reservation.customer().empty() ? "a whole route" : reservation.customer(), why);
 }
 
 }  // namespace tallymesh::incident

@@ -163,7 +163,9 @@ void word_accusation(Story& story, const std::optional<Exhibit>& exhibit) {
 }
 
 void word_blameless(Story& story) {
-  const std::string_view fault = story.verdict == "lossy" ? "losing packets, and not to congestion" : "failing";
+  const std::string_view fault = story.verdict == "lossy"       ? "losing packets, and not to congestion"
+                                 : story.verdict == "congested" ? "losing packets to congestion"
+                                                                : "failing";
   story.proven = fmt::format("Only that it is reported to keep {} ({}).", fault, story.detail);
   story.suspected = "The cause. A failing wire and an attacker who imitates one look alike, so no one is blamed.";
   if (story.names("*")) story.suspected += " The star stands for any router.";

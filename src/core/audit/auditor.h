@@ -19,7 +19,7 @@ struct Auditor {
         notes(context),
         census(context),
         overflows(context, census),
-        exchange(context, census, overflows, penalty),
+        exchange(context, census, overflows, floors, penalty),
         tracer(context, log, penalty, [this](auto&&... trouble) { inquest.on_trouble(trouble...); }),
         examiner(context, table),
         inquest(context, tracer, listener, examiner) {}
@@ -30,7 +30,6 @@ struct Auditor {
     log.clear();
     census.clear();
     overflows.clear();
-    exchange.clear();
   }
 
   // The tallies are polled by the forwarder, which sends their markers and reports.
@@ -48,9 +47,11 @@ struct Auditor {
 
   // Once a second.
   void review(uint64_t socket_drops) {
+    floors.poll();
     link_watch.judge_wires(socket_drops);
     if (!context.links.caught_up()) return;
     for (const Route& passed : penalty.review(context.ledger.declared())) context.ledger.lift(passed);
+    context.ledger.review_congestion();
   }
 
   tally::Context context;
@@ -63,6 +64,7 @@ struct Auditor {
   tally::LossNotes notes;
   tally::Census census;
   tally::Overflows overflows;
+  tally::Floors floors{context};
   Exchange exchange;
   Tracer tracer;
   Examiner examiner;

@@ -4,13 +4,9 @@ namespace tallymesh::audit {
 
 Examiner::Copies Examiner::copies(RouterId egress, CustomerId customer, size_t bytes) {
   const auto found = examinations_.find(egress);
-  if (found == examinations_.end()) return {};
+  if (found == examinations_.end() || !found->second.victims.contains(customer)) return {};
   copies_.clear();
   if (found->second.harmed_length > 0) bytes = found->second.harmed_length;
-  if (!found->second.victims.contains(customer)) {
-    copy_through(found->second.for_others, bytes);
-    return {copies_, bytes};
-  }
   // Suspects share links, so they take turns at going first.
   auto& suspects = found->second.suspects;
   const auto first = std::next(suspects.begin(), static_cast<ptrdiff_t>(found->second.turn % suspects.size()));
@@ -76,11 +72,6 @@ void Examiner::examine(const Route& route, std::span<const CustomerId> victims, 
   }
 }
 
-void Examiner::copy_everyone(const Route& route) {
-  const auto examination = examinations_.find(route.back());
-  if (examination != examinations_.end()) examination->second.for_others.routes = {route};
-}
-
 void Examiner::encourage(std::span<const RouterId> routers) {
   for (auto& [egress, examination] : examinations_) {
     for (auto& [router, suspect] : examination.suspects) {
@@ -93,9 +84,8 @@ void Examiner::encourage(std::span<const RouterId> routers) {
 void Examiner::keep_copying(const Route& route) {
   const auto examination = examinations_.find(route.back());
   if (examination == examinations_.end()) return;
-  for (Suspect* left : {&examination->second.suspects[route.front()], &examination->second.for_others}) {
-    if (std::ranges::count(left->routes, route) > 0) left->copies_left = limits::kCopies;
-  }
+  Suspect& left = examination->second.suspects[route.front()];
+  if (std::ranges::count(left.routes, route) > 0) left.copies_left = limits::kCopies;
 }
 
 void Examiner::poll() {
@@ -126,14 +116,11 @@ void Examiner::plan(RouterId egress, Examination& examination) {
     Suspect& suspect = entry.second;  // Clang 14 cannot capture a structured binding
     const size_t spent = std::erase_if(suspect.routes, [&](const Route& route) {
       return suspect.copies_left == 0 || !routing::is_up(context_.topology, route) ||
-             common.of(route) >= routing::kUnstable;
+             common.of(route) >= routing::kDrained;
     });
-    if (router == context_.self.id() || suspect.copies_left == 0 || common.of(router) >= routing::kUnstable) continue;
+    if (router == context_.self.id() || suspect.copies_left == 0 || common.of(router) >= routing::kDrained) continue;
     if (spent > 0 || context_.clock.now() >= suspect.next_search) add_routes(egress, examination, router, suspect);
   }
-  const std::vector<Route>& left = examination.suspects[context_.self.id()].routes;
-  std::erase_if(examination.for_others.routes,
-                [&](const Route& route) { return std::ranges::count(left, route) == 0; });
   const auto has_routes = [](const auto& suspect) { return !suspect.second.routes.empty(); };
   if (std::ranges::any_of(examination.suspects, has_routes)) examination.last_routed = context_.clock.now();
 }
@@ -169,7 +156,7 @@ Route Examiner::join(RouterId from, RouterId through, RouterId to, routing::Avoi
   const Route rest = route.empty() ? Route() : table_.search(through, to, avoid);
   if (rest.empty() || route.size() + rest.size() - 1 > wire::kMaxRoute) return {};
   route.insert(route.end(), rest.begin() + 1, rest.end());
-  return table_.common().of(route) < routing::kUnstable ? route : Route();
+  return table_.common().of(route) < routing::kDrained ? route : Route();
 }
 
 }  // namespace tallymesh::audit

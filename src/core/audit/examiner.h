@@ -18,9 +18,6 @@ class Examiner {
   // it is excluded. `saw_malice`: these victims met with something that no fault can cause.
   void examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects,
                size_t harmed_length, bool saw_malice);
-  // Whoever drops a reserved packet may be harming all on that route, and one thin victim's copies would draw no
-  // strikes.
-  void copy_everyone(const Route& route);
   // Trouble was found at these routers, so more copies through them are worth their cost.
   void encourage(std::span<const RouterId> routers);
   // The same for a route that victims have left.
@@ -47,7 +44,6 @@ class Examiner {
   struct Examination {
     std::set<CustomerId> victims;
     std::map<RouterId, Suspect> suspects;  // under our own id: the routes that the victims left
-    Suspect for_others;                    // one of those routes, if other customers' packets are copied too
     Instant until;
     Instant last_routed;
     size_t turn = 0;

@@ -1,6 +1,7 @@
 #include "audit/exchange.h"
 
-#include "audit/strike.h"
+#include <numeric>
+
 #include "base/segments.h"
 #include "routing/paths.h"
 
@@ -8,6 +9,8 @@ namespace tallymesh::audit {
 namespace {
 
 using tally::Interval;
+using tally::Line;
+using tally::Segment;
 using tally::Span;
 using tally::start_of;
 using verdict::Summary;
@@ -25,91 +28,51 @@ uint64_t tag_of(const wire::PairKey& key, const pb::Signed& envelope) {
 
 }  // namespace
 
-// The end with the lower id has the first turn. The other opens only what is still left a second later. An accused
-// router may be harming all that it forwards, so its thin segments do not save up.
 void Exchange::poll() {
-  for (const size_t turn : {0, 1}) {
-    const Interval end = tally::interval_of(context_.clock.mesh() - limits::kSummaryDelay - turn * 1s);
-    if (end <= opened_[turn]) continue;
-    opened_[turn] = end;
-    repeats_.clear();
-    give_up_waiting();
-    for (const tally::Segment* segment : census_.segments()) {
-      if ((segment->route.front() > segment->route.back()) == (turn == 1)) due_.emplace_back(segment->route, end);
+  if (turns_.due(context_.clock.now())) repeats_.clear();
+  if (ticks_.due(context_.clock.now())) {
+    due_.clear();
+    for (Segment* segment : accounts_.keep()) {
+      segment->is_answered = false;
+      if (due(*segment)) due_.push_back(segment->route);
     }
   }
   const uint64_t enough = context_.counters.summaries + limits::kOpeningsAtOnce;
   for (; !due_.empty() && context_.counters.summaries < enough; due_.pop_front()) {
-    const auto& [route, end] = due_.front();
-    tally::Segment* segment = census_.find(route);
-    if (!segment) continue;
-    const Span pending{std::max(segment->compared, census_.oldest()), end};
-    const bool has_waited = segment->packets({pending.first, end + 1 - limits::kThinIntervals}) > 0;
-    const auto is_accused = [&](RouterId router) { return context_.ledger.excluded().is_in_accusation(router); };
-    const bool is_in_doubt =
-        segment->is_awaited || end <= segment->hurry_until || std::ranges::any_of(route, is_accused);
-    if (has_waited || is_in_doubt || segment->packets(pending) >= limits::kThinPackets) {
-      open(*segment, end);
-    }
+    Segment* segment = census_.find(due_.front());
+    if (const auto span = segment ? due(*segment) : std::nullopt) open(*segment, *span);
   }
 }
 
-// For the intervals before `end` that have not been compared, less those in which a link was down.
-void Exchange::open(tally::Segment& segment, Interval end) {
-  const Interval from = std::max({segment.compared, segment.complete_from, census_.oldest()});
-  segment.compared = std::max(segment.compared, end);
-  Span span{from, end};
-  while (span.first < end && !is_steady(segment.route, span.first)) ++span.first;
-  if (segment.packets({from, span.first}) > 0) charge_failures(segment.route, from);
-  while (span.first < end && segment.packets({span.first, span.first + 1}) == 0) ++span.first;
-  if (span.first >= end) return;
-  Own opening = sign(segment.route, &segment, span, "");
-  std::string digest = wire::digest_of(opening.summary.envelope);
-  if (!opening.summary.says.blind()) {
-    segment.is_awaited = true;
-    waiting_[std::move(digest)] = {std::move(opening), tally::interval_of(start_of(opened_[0]) + limits::kSummaryWait)};
-  }
+// The end with the lower id has the first turn, and the other opens only what is still left a second later. An accused
+// router may be harming all that it forwards, so its thin segments do not save up. Nor does one with a debit or
+// a doubt.
+std::optional<Span> Exchange::due(const Segment& segment) const {
+  const Duration turn = segment.route.front() < segment.route.back() ? 0s : 1s;
+  const Interval end = tally::interval_of(context_.clock.mesh() - limits::kSummaryDelay - turn);
+  const auto first = std::ranges::find(segment.lines, false, &Line::is_settled);
+  if (first == segment.lines.end() || first->interval >= end) return std::nullopt;
+  if (segment.asked && context_.clock.now() < *segment.asked + limits::kSummaryRetry) return std::nullopt;
+  const Span span{first->interval, std::min(end, first->interval + Segment::kLongestSpan)};
+  const auto is_accused = [&](RouterId router) { return context_.ledger.excluded().is_in_accusation(router); };
+  const bool is_worth_it = span.end - span.first >= limits::kThinIntervals ||
+                           segment.packets(span) >= limits::kThinPackets ||
+                           std::ranges::any_of(segment.lines, &Line::debit) || segment.is_doubted() ||
+                           std::ranges::any_of(segment.route, is_accused);
+  return is_worth_it ? std::optional(span) : std::nullopt;
 }
 
-// Whether every router of the segment must let an opening from that interval pass. Of our own link we believe only
-// ourselves.
-bool Exchange::is_steady(const Route& route, Interval first) const {
-  const Instant since = context_.clock.instant_of(start_of(first)) - limits::kSummaryDelay;
-  const auto has_changed = [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, since); };
-  const link::Link* own = context_.links.find(route[1]);
-  return own && own->was_up_since(since) && !any_hop(std::span(route).subspan(1), has_changed);
-}
-
-// A link's own ends count its failures, but both may be faulty, or one may have shown the failure only to us.
-void Exchange::charge_failures(const Route& route, Interval first) {
-  for (size_t hop = 1; hop + 1 < route.size(); ++hop) {
-    const routing::Edge* link = context_.topology.edge(route[hop], route[hop + 1]);
-    if (link && link->failed >= context_.clock.instant_of(start_of(first)) - limits::kSummaryDelay) {
-      penalty_.failure(Route(route.begin(), route.begin() + hop + 2), link->failed);
-    }
-  }
-}
-
-void Exchange::give_up_waiting() {
-  std::erase_if(waiting_, [&](const auto& entry) {
-    if (entry.second.overdue > opened_[0]) return false;
-    const Route route = entry.second.opening.summary.route();
-    const Span span = span_of(entry.second.opening.summary);
-    is_steady(route, span.first) ? strike(route, span) : charge_failures(route, span.first);
-    return true;
-  });
-}
-
-void Exchange::clear() {
-  opened_ = {};
-  due_.clear();
-  waiting_.clear();
+void Exchange::open(Segment& segment, Span span) {
+  pb::Summary says = census_.summarise(segment, span);
+  if (std::exchange(segment.asked, context_.clock.now())) says.set_blind(true);
+  const Summary opening = sign(segment.route, span, std::move(says));
+  if (!opening.says.blind()) segment.opening = std::make_unique<pb::Signed>(opening.envelope);
 }
 
 void Exchange::on_message(RouterId from, const pb::Exchange& message) {
   Counters& counters = context_.counters;
   const auto summary = Summary::read(message.summary());
-  if (!summary || summary->says.intervals() > tally::Segment::kKept) return counters.count(Reject::kMalformed);
+  if (!summary || summary->says.intervals() > Segment::kLongestSpan) return counters.count(Reject::kMalformed);
   const Route route = summary->route();
   const size_t position = std::ranges::find(route, context_.self.id()) - route.begin();
   if (position == 0 || position == route.size() || route[position - 1] != from ||
@@ -120,13 +83,10 @@ void Exchange::on_message(RouterId from, const pb::Exchange& message) {
   if (position + 1 < route.size()) return relay(*summary, position, message);
   const wire::PairKey* key = context_.keys.key_for(route.front());
   if (!key || tag_of(*key, summary->envelope) != message.tag()) return counters.count(Reject::kBadTag);
-  if (!summary->is_answer()) return answer(*summary, message);
-  const auto waiting = waiting_.find(summary->says.after());
-  if (waiting == waiting_.end() || !verdict::answers(*summary, waiting->second.opening.summary)) {
-    return counters.count(Reject::kUnexpected);
-  }
-  if (tally::Segment* segment = census_.find(reversed(route))) segment->is_awaited = false;
-  judge(waiting_.extract(waiting).mapped().opening, *summary, message);
+  Segment* segment = summary->is_answer() ? census_.find(reversed(route)) : census_.find_or_admit(reversed(route));
+  if (!segment) return counters.count(Reject::kUnexpected);
+  if (!summary->is_answer() && std::exchange(segment->is_answered, true)) return counters.count(Reject::kRepeated);
+  judge(*segment, *summary, message);
 }
 
 // Promise 1 rests on this: see the header.
@@ -134,7 +94,8 @@ bool Exchange::is_covered(const Summary& summary, size_t position) const {
   const Route route = summary.route();
   const Span span = span_of(summary);
   if (span.first >= span.end || span.end > census_.closed()) return false;
-  const Instant since = context_.clock.instant_of(start_of(span.first)) - limits::kStampSlack;
+  if (summary.says.blind()) return true;
+  const Instant since = context_.clock.instant_of(start_of(span.first)) - limits::kLongestLifetime;
   const auto is_unbroken = [&](size_t place) {
     const link::Link* link = context_.links.find(route[place]);
     return link && link->was_up_since(since) && link->peer_generation() == summary.generation(place);
@@ -150,9 +111,9 @@ void Exchange::relay(const Summary& summary, size_t position, const pb::Exchange
   const Route route = summary.route();
   const size_t step = position + summary.is_answer();
   const auto most = static_cast<double>(limits::kSegmentsPerLink << (2 * step));
-  Budget& budget =
-      relayed_.try_emplace({route[position - 1], step}, most / seconds(limits::kSummaryWait), most).first->second;
-  if (!budget.take(context_.clock.now()) || ++repeats_[{route, summary.is_answer()}] > tally::Segment::kKept) {
+  Budget& budget = relayed_.try_emplace({route[position - 1], step}, most / seconds(2 * limits::kSummaryInterval), most)
+                       .first->second;
+  if (!budget.take(context_.clock.now()) || ++repeats_[{route, summary.is_answer()}] > Segment::kLongestSpan) {
     return context_.counters.count(Reject::kOverBudget);
   }
   pb::Exchange onward;
@@ -162,32 +123,23 @@ void Exchange::relay(const Summary& summary, size_t position, const pb::Exchange
   onward.add_overflows(overflows_.of(reversed(route), span_of(summary)));
   if (std::ranges::max(onward.overflows()) == 0) onward.clear_overflows();
   send(route, position, std::move(onward));
+  confess(summary);
 }
 
-void Exchange::answer(const Summary& opening, const pb::Exchange& message) {
-  const Route route = reversed(opening.route());
-  const Span span = span_of(opening);
-  tally::Segment* segment = census_.find_or_admit(route);
-  if (segment && span.end <= segment->answered) return context_.counters.count(Reject::kRepeated);
-  if (segment) open(*segment, span.first);  // what the far end left out
-  const Own own = sign(route, segment, span, wire::digest_of(opening.envelope));
-  if (!segment) return;
-  segment->answered = span.end;
-  if (own.summary.says.blind() || opening.says.blind()) return;
-  segment->compared = std::max(segment->compared, span.end);
-  judge(own, opening, message);
-}
-
-// A packet is queued within its lifetime, by a clock that may differ from ours.
-bool Exchange::saw_full(const link::Link& link, Span span) const {
-  const Instant from = context_.clock.instant_of(start_of(span.first)) - limits::kStampSlack;
-  const Instant to = context_.clock.instant_of(start_of(span.end)) + limits::kStampSlack;
-  return link.time_full(from, to) > 0s;
+// A router declares itself congested when a segment's upstream end objects, and remains so while there is cause. The
+// inner routers share what is normal, so that those that stay silent never add up to more. One that has
+// forgotten its overflow, as in a restart, must suppose the worst.
+void Exchange::confess(const Summary& summary) {
+  if (!summary.says.doubts() && !context_.ledger.excluded().is_congested(context_.self.id())) return;
+  const Route route = summary.route();
+  const auto& shares = summary.says.sent().packets();
+  const double normal = limits::kNormalLoss * std::reduce(shares.begin(), shares.end(), 0.0);
+  const uint64_t dropped = overflows_.of(route, span_of(summary));
+  if (static_cast<double>(dropped * (route.size() - 2)) > normal) context_.ledger.declare_congested();
 }
 
 // And sends it.
-Exchange::Own Exchange::sign(const Route& route, const tally::Segment* segment, Span span, std::string after) {
-  pb::Summary says;
+Summary Exchange::sign(const Route& route, Span span, pb::Summary says) {
   for (const RouterId router : route) {
     const wire::Certificate* certificate = context_.topology.certificate(router);
     says.add_route(number(router));
@@ -195,16 +147,13 @@ Exchange::Own Exchange::sign(const Route& route, const tally::Segment* segment, 
   }
   says.set_first(span.first);
   says.set_intervals(span.end - span.first);
-  says.set_after(std::move(after));
-  const uint64_t doomed = census_.summarise(segment, span, says);
-  says.set_saw_full(saw_full(*context_.links.find(route[1]), span));
+  if (!is_covered({says}, 0)) says.set_blind(true);
   if (edit_) edit_(says);
   ++context_.counters.summaries;
-  Own own{{says, wire::sign(says, context_.self.key)}, doomed};
+  Summary own{says, wire::sign(says, context_.self.key)};
   pb::Exchange message;
-  *message.mutable_summary() = own.summary.envelope;
-  if (const wire::PairKey* key = context_.keys.key_for(route.back()))
-    message.set_tag(tag_of(*key, own.summary.envelope));
+  *message.mutable_summary() = own.envelope;
+  if (const wire::PairKey* key = context_.keys.key_for(route.back())) message.set_tag(tag_of(*key, own.envelope));
   send(route, 0, std::move(message));
   return own;
 }
@@ -216,38 +165,44 @@ void Exchange::send(const Route& route, size_t position, pb::Exchange message) {
     context_.counters.summary_bytes += control.ByteSizeLong();
 }
 
-// A contradiction that its author has not signed properly proves nothing to others, but we have seen it.
-void Exchange::judge(const Own& own, const Summary& theirs, const pb::Exchange& message) {
-  if (theirs.says.blind()) return;
-  const Route route = own.summary.route();
-  const Summary& opening = theirs.is_answer() ? own.summary : theirs;
-  const Summary& answer = theirs.is_answer() ? theirs : own.summary;
-  const bool is_contradiction = verdict::contradict(opening, answer).has_value();
-  if (is_contradiction && context_.ledger.excluded().bars(route)) return;
-  if (is_contradiction && theirs.is_signed_by(*context_.topology.certificate(route.back()))) {
-    return context_.ledger.accuse(opening.envelope, answer.envelope);
+// And answers an opening. A contradiction that its author has not signed properly proves nothing to others, but the
+// account sees it.
+void Exchange::judge(Segment& segment, const Summary& theirs, const pb::Exchange& message) {
+  const Route& route = segment.route;
+  const Span span = span_of(theirs);
+  accounts_.close(segment);
+  const pb::Summary ours = census_.summarise(segment, span);
+  std::optional<Summary> own;
+  if (!theirs.is_answer()) {
+    pb::Summary says = ours;
+    says.set_after(wire::digest_of(theirs.envelope));
+    if (theirs.says.blind()) says.set_blind(true);
+    own = sign(route, span, std::move(says));
+  } else if (segment.opening) {
+    own = Summary::read(*segment.opening);
   }
-  const Passage passage{own.summary.says.sent(), theirs.says.arrived(), own.doomed, overflowed(route, theirs, message)};
-  if (is_contradiction || is_strike(passage)) strike(route, span_of(theirs));
+  if (own && !context_.ledger.excluded().bars(route)) {
+    const Summary& opening = theirs.is_answer() ? *own : theirs;
+    const Summary& answer = theirs.is_answer() ? theirs : *own;
+    if (verdict::contradict(opening, answer) && theirs.is_signed_by(*context_.topology.certificate(route.back()))) {
+      context_.ledger.accuse(opening.envelope, answer.envelope);
+      return accounts_.settle(segment, span, 0);
+    }
+  }
+  accounts_.compare(segment, span, ours, theirs.says, overflowed(route, theirs, message));
 }
 
 // The far end vouches for the last link. Each link before it is the last of a shorter segment, and is vouched for
 // there.
-uint64_t Exchange::overflowed(const Route& route, const Summary& theirs, const pb::Exchange& message) const {
-  uint64_t all = overflows_.of(route, span_of(theirs));
+Pleas Exchange::overflowed(const Route& route, const Summary& theirs, const pb::Exchange& message) const {
+  Pleas pleas;
   for (size_t hop = 1; hop + 1 < route.size(); ++hop) {
     const bool is_vouched_for = hop + 2 < route.size() || theirs.says.saw_full();
     const bool can_congest = routing::capacity_of(context_.topology, route[hop], route[hop + 1]) > 0;
-    if (is_vouched_for && can_congest) all += noted(message, route.size() - 1 - hop);
+    int64_t& sum = context_.ledger.excluded().is_congested(route[hop]) ? pleas.declared : pleas.undeclared;
+    if (is_vouched_for && can_congest) sum += noted(message, route.size() - 1 - hop);
   }
-  return all;
-}
-
-void Exchange::strike(const Route& route, Span span) {
-  ++context_.counters.strikes;
-  penalty_.strike(route, context_.clock.instant_of(start_of(span.end - 1)));
-  tally::Segment* segment = census_.find(route);
-  if (segment) segment->hurry_until = census_.closed() + limits::kThinIntervals;
+  return pleas;
 }
 
 }  // namespace tallymesh::audit

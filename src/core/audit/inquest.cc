@@ -31,7 +31,6 @@ void Inquest::on_damage(const Route& route, const tally::Damage& damage) {
   }
   const bool is_malice = damage.kind != tally::Damage::Kind::kDropped;
   known.saw_malice |= is_malice;
-  known.lost_reserved |= damage.count > 0 && sender.traffic_class == wire::Class::kReserved;
   // Another router's trace may have been quicker than our report.
   const auto is_accused = [&](RouterId a, RouterId b) { return context_.ledger.excluded().is_accused(a, b); };
   if (const auto hop = find_hop(route, is_accused)) react(route, known, hop, "a link on it was accused");
@@ -89,7 +88,7 @@ void Inquest::on_trouble(const Route& route, size_t hop, bool is_contradiction, 
 
 // Another router's trace may have found what harmed our traffic.
 void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
-  if (exclusion.verdict == verdict::Verdict::kUnstable) return;  // no suspicion may outlast its probation
+  if (exclusion.verdict <= verdict::Verdict::kUnstable) return;  // no suspicion may outlast its probation
   Route routers;
   for (const auto& party : exclusion.routers) routers.push_back(party.id);
   if (routers.size() > 1) examiner_.encourage(routers);
@@ -121,7 +120,6 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   if (known.located || known.saw_malice || known.saw_reordering)
     examiner_.examine(route, victims, is_proven ? suspects : std::vector<RouterId>(), known.harmed_length,
                       known.saw_malice);
-  if (hop && known.lost_reserved) examiner_.copy_everyone(route);
   listener_.on_suspicion(route, std::move(suspects), why);
 }
 

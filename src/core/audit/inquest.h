@@ -54,10 +54,9 @@ class Inquest final : public tally::IngressTallies::Listener {
   bool is_crash(const Failure& failure) const;
   struct Case {
     std::map<CustomerId, Harm> victims;
-    bool is_confirmed = false;    // until then it may be nothing: a queue's drop that had no note
-    bool is_proven = false;       // something on the route is accused or convicted
-    bool saw_reordering = false;  // which links that keep order never cause
-    bool lost_reserved = false;
+    bool is_confirmed = false;      // until then it may be nothing: a queue's drop that had no note
+    bool is_proven = false;         // something on the route is accused or convicted
+    bool saw_reordering = false;    // which links that keep order never cause
     bool saw_malice = false;        // packets were forged, or our own trace found a contradiction
     std::optional<size_t> located;  // the hop last reacted to
     size_t harmed_length = 0;       // of the latest of a customer's packets

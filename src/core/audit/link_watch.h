@@ -12,7 +12,9 @@ class LinkWatch {
   LinkWatch(const Clock& clock, link::Links& links, RouterId self, Penalty& penalty)
       : clock_(clock), links_(links), self_(self), penalty_(penalty) {}
 
-  void on_link_down(RouterId neighbor) { penalty_.failure({self_, neighbor}, clock_.now()); }
+  void on_link_down(RouterId neighbor) {
+    if (!links_.strain().has_just_paused()) penalty_.failure({self_, neighbor}, clock_.now());
+  }
 
   // Once a second. All links share a socket, which any neighbour, or a lack of CPU, can make overflow. That is no fault
   // of a wire, and may show as a gap only in the next second.

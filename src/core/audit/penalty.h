@@ -23,6 +23,8 @@ class Penalty {
   void strike(const Route& subject, Instant when);
   void wire_strike(const Route& link, Instant when);
   void misrouted(const Route& link, Instant when);
+  // A verdict at once.
+  void condemn(const Route& subject, Instant when, verdict::Verdict verdict, std::string_view reason);
   // Can lead only to `unstable`.
   void failure(const Route& subject, Instant when);
 

@@ -124,8 +124,7 @@ void Tracer::answer(const Subject& subject, Standing standing, std::optional<Sta
   Open open{.trail = subject.trail,
             .hop = subject.hop,
             .stamped = stamped(subject),
-            .deadline = context_.clock.now() + limits::kTraceHopWait * (subject.trail.size() - 1 - subject.hop),
-            .is_reserved = subject.stamp.traffic_class() == wire::Class::kReserved};
+            .deadline = context_.clock.now() + limits::kTraceHopWait * (subject.trail.size() - 1 - subject.hop)};
   if (previous) open.statements.push_back(std::move(*previous));
   open.statements.push_back({says, wire::sign(says, context_.self.key)});
   has_next&& leads_on(says) && !says.busy() ? pass_on(subject, std::move(open), opening) : conclude(open);
@@ -211,7 +210,7 @@ void Tracer::tell_asker(const Open& open, std::span<const std::span<const Statem
   const auto excuse = first_excuse(open.statements, open.trail, [&](RouterId a, RouterId b) {
     return LinkFacts{context_.is_steady_since(a, b, open.stamped),
                      context_.is_steady_since(a, b, open.stamped - limits::kSettling),
-                     !open.is_reserved && routing::capacity_of(context_.topology, a, b) > 0, is_refusable};
+                     routing::capacity_of(context_.topology, a, b) > 0, is_refusable};
   });
   if (!excuse) return;
   on_trouble_(open.trail, excuse->hop, false, excuse->why);

@@ -46,7 +46,6 @@ class Tracer {
     std::vector<verdict::Statement> statements;  // the previous router's unless we asked, ours, then those beyond
     Instant stamped;
     Instant deadline;
-    bool is_reserved = false;  // then no full queue excuses its loss
 
     size_t own() const { return hop > 0 ? 1 : 0; }
     std::span<const RouterId> signers() const { return std::span(trail).subspan(hop - own()); }

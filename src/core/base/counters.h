@@ -15,7 +15,6 @@ enum class Drop : uint8_t {
   kOffRoute,
   kBadRoute,
   kBarred,
-  kUnreserved,
   kForged,
   kDuplicate,
   kUnknownIngress,
@@ -25,8 +24,8 @@ enum class Drop : uint8_t {
   kShed,
   kTakenByStage,
 };
-inline constexpr std::array<std::string_view, 15> kDropNames = {
-    "overflow",  "link_down",       "expired", "off_route", "bad_route", "barred", "unreserved",    "forged",
+inline constexpr std::array<std::string_view, 14> kDropNames = {
+    "overflow",  "link_down",       "expired", "off_route", "bad_route", "barred", "forged",
     "duplicate", "unknown_ingress", "not_ip",  "too_big",   "no_route",  "shed",   "taken_by_stage"};
 
 // Why something from a peer changed nothing.

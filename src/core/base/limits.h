@@ -45,7 +45,7 @@ inline constexpr Duration kLoadMemory = 500ms;  // of a link's offered load: sev
 // Of reports and markers, which go before data. A thin link needs a floor, since each route has its reports.
 constexpr double urgent_bytes_per_second(double capacity) { return (32 << 10) + 0.05 * capacity; }
 inline constexpr double kFullRate = 0.75;           // of a capacity: what a full link still delivers, over a bad wire
-inline constexpr Duration kFullnessMemory = 45s;    // a thin segment's summaries come that late
+inline constexpr Duration kFullnessMemory = 45s;    // a line of an account copies it long before
 inline constexpr Duration kFirstHoldDown = 200ms;   // four times as long after each failure
 inline constexpr Duration kLongestHoldDown = 6s;    // beyond that, routes avoid it unless it is the only way
 inline constexpr Duration kHoldDownOfOnlyWay = 1s;  // of a link that joins two islands
@@ -81,10 +81,9 @@ inline constexpr Duration kStormFlooding = 100ms;   // between sendings in a sto
 inline constexpr Duration kStormSearching = 500ms;  // between path searches then, but for blame: half its dead time
 inline constexpr Duration kLaggingDelta = 10s;      // what a record may take to cross a mesh that is short of CPU
 
-// The penalty: see audit/penalty.h. A strike is 1.
-inline constexpr double kFailurePenalty = 1.5;
-inline constexpr double kVerdictPenalty = 2.5;      // three strikes or two failures, and never one crash or stall
-inline constexpr Duration kPenaltyHalfLife = 2min;  // so a failure every 70 s is still too often
+// The penalty: see audit/penalty.h. A strike is 1, and so is a failure.
+inline constexpr double kVerdictPenalty = 2.5;      // three offences: a link fails twice when each end restarts once
+inline constexpr Duration kPenaltyHalfLife = 2min;  // so one every 80 s is still too often
 inline constexpr Duration kStrikeSpacing = 4s;      // one stall is one strike, and two intervals are two
 inline constexpr Duration kEpisodeGap = 10s;        // a link that stays up for longer has a whole interval judged
 inline constexpr Duration kShortProbation = 30s;    // for what shows whether it has healed without carrying traffic
@@ -99,7 +98,9 @@ inline constexpr size_t kOrdinaryRoute = 8;  // routers: the most that leave cus
 inline constexpr Duration kPacketKeyPeriod = 10min;  // far fewer than the 2^32 packets that one AES-GCM key may seal
 inline constexpr size_t kLogBlock = 4096;            // entries that the log sorts at a time: they fit a cache
 inline constexpr Duration kLate = 500ms;             // longer than any round trip of a sound link
-inline constexpr Duration kLifetime = 1s;            // older ones, and ones as far in the future, are dropped
+inline constexpr Duration kLifetime = 1s;            // at a packet's second router: see tally::deadline
+inline constexpr Duration kHopLifetime = 334ms;      // more at each further one: a long link and its queue
+inline constexpr Duration kLongestLifetime = 3s;     // from its eighth router on
 inline constexpr Duration kFarOff = 400ms;  // clocks further apart could pass for a slow link, so it does not come up
 inline constexpr Duration kLargestSkew = 750ms;  // with the delay, between neighbours whose link is used
 inline constexpr size_t kLogPage = 1 << 22;      // one neighbour's packets of one second: more than a core forwards
@@ -142,18 +143,25 @@ inline constexpr size_t kMostExaminations = 4;         // by one ingress at once
 // Segment summaries.
 inline constexpr size_t kLongestSegment = 5;  // k + 2, for the largest k
 inline constexpr Duration kSummaryInterval = 5s;
-inline constexpr Duration kSummaryDelay = 4s;  // after an interval's end: a packet's lifetime, and 3 s for the clocks
-inline constexpr Duration kSummaryWait = 10s;  // for an answer
-inline constexpr Duration kStampSlack = 2 * kLifetime;  // no packet is handled so long before or after its stamp
-inline constexpr uint64_t kOpeningsAtOnce = 128;        // signing them takes under 3 ms
-inline constexpr size_t kShares = 10;           // 3/4, 3/16 and so on: the last is small even at 3 million packets/s
+inline constexpr Duration kSummaryDelay = 4s;  // after an interval's end: the longest lifetime, and 1 s for the clocks
+inline constexpr Duration kSummaryRetry = 3s;  // for an answer, before the question is put again
+inline constexpr uint64_t kOpeningsAtOnce = 128;  // signing them takes under 3 ms
+inline constexpr size_t kShares = 10;             // 3/4, 3/16 and so on: the last is small even at 3 million packets/s
 inline constexpr uint32_t kSummedPackets = 64;  // a larger share is only counted: it is seldom intact, and hashes cost
 inline constexpr uint32_t kThinPackets = 2000;  // a segment with fewer is not worth a summary yet,
 inline constexpr uint32_t kThinIntervals = 4;   // until it has waited this long
-inline constexpr size_t kSegmentsPerLink = 1024;  // a mesh of 640 routers needs 170 at rest, and this many on detours
+inline constexpr size_t kSegmentsPerLink = 1024;  // sizes caches and budgets: what 640 routers need on detours
+
+// A segment's account: see audit/account.h. Its times run only while all the segment's links are up.
+inline constexpr Duration kConfirmationTime = 35s;  // a thin segment's wait, and four questions
+inline constexpr Duration kAccountMemory = 60s;
+inline constexpr double kOverdraft = 0.01;     // of that minute's packets: 2% of half of it
+inline constexpr double kLeastOverdraft = 10;  // packets
+inline constexpr Duration kAccountTick = 500ms;
+inline constexpr size_t kCreditTicks = 3;  // before a failure is known, so 1 s at the least: the longest dead time
 
 // Excuses in traces, which only move the asker's traffic.
-// A neighbour's reboot blinds a log to stamps up to 3 s ahead, so a link is steady only well after that.
+// A neighbour's reboot blinds a log to stamps up to 4.75 s ahead, so a link is steady only after that.
 inline constexpr Duration kSettling = 5s;
 // Of one link. A correct one may queue a packet and then repair it several times; clocks take the rest.
 inline constexpr Duration kLongestCrossing = kRepairTime + kQueueTime;
@@ -171,6 +179,7 @@ inline constexpr double kFullLoss = 0.1;   // our own loss that costs as much, w
 inline constexpr double kFairness = 2;     // beyond that, times -log(share delivered): no link starves to spare others
 inline constexpr double kHopPrice = 0.1;   // of a mean link: a detour takes room from others
 inline constexpr double kMargin = 0.2;     // a move must gain this much, so that noise moves nothing
+inline constexpr double kDoubtPrice = 0.6;   // of what is congested or unstable: more than the margin and a detour
 inline constexpr Duration kPriceLife = 10s;  // then a link is worth another probe, and home another look
 
 // What buckets measure.
@@ -188,29 +197,21 @@ inline constexpr size_t kSearchesPerRound = 4;     // for large or suspicious on
 inline constexpr double kPacketsPerProbe = 800;    // beside one every other round: with more, buckets chase each other
 inline constexpr Duration kDetourTime = 10min;     // from a suspect, which shows nothing until it has a victim again
 
-// Claims. journal/reservations.md has the runs behind these and the next.
+// Victims: see steer/claims.h.
 inline constexpr double kClaimedLoss = 0.0125;  // well under the 2% of promise 2, so that chance cannot hide that
 inline constexpr size_t kLossOccasions = 6;  // losses, each at least kLossSpacing after the last: more than one burst
 inline constexpr Duration kLossSpacing = 250ms;
-inline constexpr double kSingledOut = 3;      // times what the rest of the route loses
-inline constexpr size_t kLossWatches = 16;    // for one route
-inline constexpr ptrdiff_t kMostClaims = 32;  // of each reason, for one egress: every packet is compared with them
+inline constexpr double kSingledOut = 3;    // times what the rest of the route loses
+inline constexpr size_t kLossWatches = 16;  // for one route
+inline constexpr size_t kMostClaims = 32;   // for one egress: every packet is compared with them
 
-// Reservations.
-inline constexpr size_t kReservationSlots = 8;  // for one ingress, which bounds what it can make others hold
-inline constexpr Duration kReservationLife = 60s;
-inline constexpr Duration kIdleReservation = kReservationLife / 4;  // unused for this long, it is not renewed
-inline constexpr double kReservableShare = 0.8;  // of a link: the rest is for datagrams' headers, repair and control
-// Bytes a second that are not reservable either. A link spends them on hellos, reports and small datagrams however thin
-// it is, and reserved packets that did not fit beside them would wait until they expired.
-inline constexpr double kLinkUpkeep = 6000;
-inline constexpr double kWeakerShare = 0.125;        // of that, kept for each weaker reason: enough for thin routes
-inline constexpr double kLeastRequest = 2500;        // bytes a second, so that a thin flow's largest packet fits
-inline constexpr double kBytesPerRequest = 50'000;   // of claimed packets: a request and its grants are 1% of that
-inline constexpr Duration kReservedBurst = 400ms;    // of its rate: even the largest is sent before it is kLate
-inline constexpr Duration kGrantHop = 150ms;         // for a grant to cross a link, and the last packets to come back
-inline constexpr size_t kLongestReservedRoute = 16;  // routers: it bounds how long a cut, and so a newcomer, waits
-inline constexpr size_t kLargestRequest = 128;       // bytes: twice what such a route needs
+// Congestion: see audit/account.h.
+inline constexpr double kNormalLoss = 0.01;       // of a segment's packets, that overflow explains undeclared
+inline constexpr Duration kNormalLossTime = 30s;  // over this long: so 2% must be declared in half of promise 2's time
+inline constexpr Duration kCongestedTime = 5min;  // that a declaration stands, and the price of a link that drops
+// How far a segment may be ahead of its floor: see tally/floors.h. The difference allows for jitter on the way.
+inline constexpr Duration kPromisedBurst = 200ms;         // at its upstream end
+inline constexpr Duration kKeptBurst = 2 * kLongestWait;  // at the queue, where all floors together are half the link
 
 // Epochs.
 inline constexpr Epoch kDelta = 3;           // seconds; bounds flooding, an fsync at each hop, and skew
@@ -240,7 +241,8 @@ inline constexpr Duration kDistrustTime = 60s;  // of a neighbour that floods, s
 static_assert(kIdleDeadTime > 3 * kHelloPeriod);
 static_assert(kLate < kLargestSkew && kLargestSkew < kLifetime);
 // Promise 2, for the slowest attacker to find: one that withholds a thin segment's summaries, until three are overdue.
-static_assert((kThinIntervals + 2) * kSummaryInterval + kSummaryDelay + kSummaryWait + kDelta * 1s < 60s);
-static_assert(kVerdictPenalty < 3 && kStampSlack < kSummaryDelay);
+static_assert(kConfirmationTime + 2 * kSummaryInterval + kDelta * 1s < 60s);
+static_assert(kThinIntervals * kSummaryInterval + kSummaryDelay + 3 * kSummaryRetry < kConfirmationTime);
+static_assert(kVerdictPenalty < 3 && kLongestLifetime < kSummaryDelay);
 
 }  // namespace tallymesh::limits

@@ -43,9 +43,9 @@ void Forwarder::on_customer_packet(Bytes packet) {
   const wire::Class traffic_class = header->is_expedited() ? wire::Class::kExpedited : wire::Class::kOrdinary;
   tally::Sender sender{customers_.of(header->source), bucket,        false,
                        header->is_ecn_capable(),      traffic_class, header->flow};
-  const Route* kept = reservations_.kept_route(route, sender.customer, sender.flow, packet.size());
-  if (kept) sender.bucket = tally::kNoBucket;
-  originate(kept ? *kept : route, packet, sender);
+  if (!header->is_expedited() && steering_.claims().covers(*egress, sender.customer, sender.flow))
+    sender.traffic_class = wire::Class::kProtected;
+  originate(route, packet, sender);
   sender.is_copy = true;
   const auto [routes, length] = auditor_.examiner.copies(*egress, sender.customer, packet.size());
   if (routes.empty()) return;
@@ -73,10 +73,6 @@ void Forwarder::originate(const Route& chosen, Bytes payload, tally::Sender send
     ++counters_.copies_made;
     counters_.copy_packet_hops += route.size() - 1;
     counters_.copy_bytes += payload.size() * (route.size() - 1);
-    if (!payload.empty() && reservations_.covers_copy(route, payload.size()))
-      sender.traffic_class = wire::Class::kReserved;
-  } else if (reservations_.covers(route, sender.customer, sender.flow, payload.size())) {
-    sender.traffic_class = wire::Class::kReserved;
   }
   if (payload.size() + wire::packet_overhead(route.size()) <= mtu_ + wire::packet_overhead(limits::kOrdinaryRoute)) {
     return send(route, payload, sender);
@@ -93,7 +89,6 @@ void Forwarder::send(const Route& route, Bytes payload, tally::Sender sender) {
   key->seal(frame_, payload, sender.is_copy ? wire::Sealed::kCopy : wire::Sealed::kReal);
   if (const auto packet = wire::Packet::parse(frame_)) {
     if (!auditor_.log.took(self_, *packet).is_logged) return counters_.count(Drop::kOverflow);
-    if (!is_admitted(*packet, 0)) return drop(*packet, Drop::kUnreserved, Fate::kRefused);
     pass_on(*packet, 0, false);
   }
 }
@@ -109,16 +104,12 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet, bool is_mar
   const wire::RouteView& route = packet.stamp.route;
   const size_t position = route.position_of(self_).value_or(0);
   if (position == 0 || route[position - 1] != from) return on_off_route(from, route.copy());
-  // One that is refused must count as lost before it came here, or to withhold a request would be free.
-  const bool is_within_grant = is_admitted(packet, position);
-  if (is_within_grant) auditor_.census.on_arrival(packet, position);
+  auditor_.census.on_arrival(packet, position);
   const auto [age, is_logged] = auditor_.log.took(from, packet);
-  const bool has_expired = std::chrono::abs(age) > limits::kLifetime;
+  const bool has_expired = std::chrono::abs(age) > tally::deadline(position);
   if (!is_logged) return counters_.count(has_expired ? Drop::kExpired : Drop::kOverflow);
   if (has_expired) return drop(packet, Drop::kExpired, Fate::kExpired);
-  if (!is_within_grant) return drop(packet, Drop::kUnreserved, Fate::kRefused);
-  if (position + 1 == route.size())
-    return arrive(packet, age, is_marked && packet.stamp.ecn_capable && !packet.is_reserved());
+  if (position + 1 == route.size()) return arrive(packet, age, is_marked && packet.stamp.ecn_capable);
   if (hooks_.on_transit && !hooks_.on_transit(packet)) return counters_.count(Drop::kTakenByStage);
   pass_on(packet, position, is_marked);
 }
@@ -130,22 +121,19 @@ void Forwarder::on_off_route(RouterId from, const Route& route) {
   if (!position_in(route, link)) auditor_.penalty.misrouted(link, context_.clock.now());
 }
 
-bool Forwarder::is_admitted(const wire::Packet& packet, size_t position) {
-  return !packet.is_reserved() || position + 1 == packet.stamp.route.size() || grants_.admits(packet);
-}
-
 void Forwarder::pass_on(const wire::Packet& packet, size_t position, bool is_marked) {
   const auto [objection, is_enforced] = filter_.check(packet.stamp.route);
   if (is_enforced) return drop(packet, *objection, Fate::kRefused);
-  const bool may_be_refused = objection || (packet.is_reserved() && grants_.is_bunched(packet));
-  if (!auditor_.census.on_departure(packet, position, may_be_refused)) {
+  if (!auditor_.census.on_departure(packet, position, objection.has_value())) {
     return drop(packet, Drop::kExpired, Fate::kExpired);
   }
   link::Link* link = context_.links.find(packet.stamp.route[position + 1]);
-  const link::Origin origin = link::Origin::of(packet.stamp, position, is_marked);
+  link::Origin origin = link::Origin::of(packet.stamp, position, is_marked);
+  origin.is_kept = origin.traffic_class == wire::Class::kProtected && auditor_.floors.add(packet, position);
+  if (origin.traffic_class == wire::Class::kProtected && context_.ledger.excluded().is_convicted(origin.router))
+    origin.traffic_class = wire::Class::kOrdinary;
   const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
   if (refusal) return drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
-  if (link->load() > limits::kNotedLoad) auditor_.overflows.on_queued(packet.stamp, position);
 }
 
 void Forwarder::arrive(const wire::Packet& packet, Duration age, bool is_marked) {
@@ -221,16 +209,11 @@ Route Forwarder::route_of(Bytes packet) {
   const auto header = wire::IpHeader::parse(packet);
   const auto egress = header ? egresses_.of(*header) : std::nullopt;
   if (!header || !egress) return {};
-  const Route& route = steering_.route_of(*egress, header->flow);
-  const Route* kept =
-      route.empty() ? nullptr : reservations_.kept_route(route, customers_.of(header->source), header->flow, 0);
-  return kept ? *kept : route;
+  return steering_.route_of(*egress, header->flow);
 }
 
 void Forwarder::poll() {
   filter_.poll();
-  reservations_.poll();
-  grants_.poll();
   // What a shortage of CPU loses, a longer route would lose too, and each new route costs more of it.
   if (!context_.links.strain().is_lagging()) {
     for (const Route& route : steering_.poll()) originate(route, {}, {.is_copy = true});

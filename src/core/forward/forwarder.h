@@ -12,7 +12,6 @@
 #include "forward/halves.h"
 #include "forward/intake.h"
 #include "forward/route_filter.h"
-#include "steer/reservations.h"
 #include "steer/steering.h"
 
 namespace tallymesh::forward {
@@ -38,8 +37,6 @@ class Forwarder {
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
   RouteFilter& filter() { return filter_; }
-  steer::Grants& grants() { return grants_; }
-  const steer::Reservations& reservations() const { return reservations_; }
 
   void on_customer_packet(Bytes packet);
   // As link::Listener's.
@@ -53,10 +50,6 @@ class Forwarder {
   Route route_of(Bytes packet);
   // Sends the tallies' reports and markers, and the steering loop's probes.
   void poll();
-  void forget_reservations() {
-    grants_.clear();
-    reservations_.clear();
-  }
 
  private:
   void on_oversize(Bytes packet);
@@ -64,7 +57,6 @@ class Forwarder {
   void send(const Route& route, Bytes payload, tally::Sender sender);
   void on_packet(RouterId from, const wire::Packet& packet, bool is_marked);
   void on_off_route(RouterId from, const Route& route);
-  bool is_admitted(const wire::Packet& packet, size_t position);
   void pass_on(const wire::Packet& packet, size_t position, bool is_marked);
   void arrive(const wire::Packet& packet, Duration age, bool is_marked);
   void deliver_marked(Bytes packet);
@@ -82,8 +74,6 @@ class Forwarder {
   std::function<void(Bytes)> deliver_;
   Hooks hooks_;
   RouteFilter filter_{context_};
-  steer::Grants grants_{context_};
-  steer::Reservations reservations_{context_, steering_.claims(), grants_};
   Intake intake_;
   Budget icmp_{1000, 100};
   Halves halves_;

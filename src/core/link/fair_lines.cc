@@ -6,6 +6,14 @@ namespace tallymesh::link {
 namespace {
 
 bool is_expedited(const FairLines::Waiting& waiting) { return waiting.origin.traffic_class == wire::Class::kExpedited; }
+bool is_protected(const FairLines::Waiting& waiting) { return waiting.origin.traffic_class == wire::Class::kProtected; }
+
+// Of a victims' line. Together they weigh as much as all other lines, so an ingress that lies gains half a link at
+// most.
+uint64_t protected_weight(const auto& busy) {
+  const size_t lines = std::ranges::count_if(busy, [](const auto* line) { return is_protected(line->frames.front()); });
+  return std::max<size_t>((busy.size() - lines) / std::max<size_t>(lines, 1), 1);
+}
 
 // The router that it passed so many hops before this one, or its ingress if it has not come so far.
 RouterId came_by(const FairLines::Waiting& waiting, size_t hops_back) {
@@ -17,7 +25,9 @@ RouterId came_by(const FairLines::Waiting& waiting, size_t hops_back) {
 }  // namespace
 
 // Reports have lines of their own: no summary counts them, so they must not be a way to use up another's share.
-uint32_t FairLines::key_of(Origin origin, Bytes frame) { return 2 * number(origin.router) + wire::is_packet(frame); }
+uint32_t FairLines::key_of(Origin origin, Bytes frame) {
+  return 3 * number(origin.router) + (origin.traffic_class == wire::Class::kProtected ? 2 : wire::is_packet(frame));
+}
 
 bool FairLines::has_line(Origin origin, Bytes frame) const {
   const auto line = lines_.find(key_of(origin, frame));
@@ -51,18 +61,21 @@ FairLines::Served FairLines::serve(size_t room) {
   const auto next = line.expedited.value_or(line.frames.begin());
   if (wire::kFrameOverhead + next->frame.size() > room) return {};
   turn_ = line.turn;
-  line.turn += next->load;
+  line.turn += is_protected(*next) ? next->load / protected_weight(busy_) : next->load;
   return {&remove(line, next), &line.codel, line.frames.empty()};
 }
 
 void FairLines::refund(const Waiting& waiting) {
-  lines_.at(key_of(waiting.origin, waiting.frame))->turn -= waiting.load;
+  if (!is_protected(waiting)) lines_.at(key_of(waiting.origin, waiting.frame))->turn -= waiting.load;
 }
 
 const FairLines::Waiting* FairLines::drop() {
   if (load_ == 0) return nullptr;
-  Line& line =
-      **std::ranges::max_element(busy_, {}, [](const Line* one) { return one->load ? one->last_turn() + 1 : 0; });
+  const uint64_t weight = protected_weight(busy_);
+  Line& line = **std::ranges::max_element(busy_, {}, [&](const Line* one) {
+    const uint64_t ahead = one->load - one->frames.back().load;
+    return one->load ? one->turn + (is_protected(one->frames.front()) ? ahead / weight : ahead) + 1 : 0;
+  });
   Rivals rivals = rivals_in(line);
   // A few small frames show no flood: the busiest branch would merely be that of the largest.
   if (static_cast<double>(rivals.size()) > limits::kFewPackets || 2 * line.load > limits::kLeastStanding)

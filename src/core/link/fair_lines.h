@@ -18,6 +18,7 @@ struct Origin {
   wire::Class traffic_class = wire::Class::kOrdinary;
   bool ecn_capable = false;
   bool is_marked = false;  // by a queue on the way, in place of a drop
+  bool is_kept = false;    // within its floor: it waits only for its own line, and is never dropped
 
   static Origin of(const wire::Stamp& stamp, size_t position, bool is_marked = false) {
     return {stamp.route.ingress(), static_cast<uint8_t>(position), stamp.traffic_class(), stamp.ecn_capable, is_marked};
@@ -76,8 +77,6 @@ class FairLines {
     Frames frames;
     std::optional<Frames::iterator> expedited;  // the first such frame
     CoDel codel;
-
-    uint64_t last_turn() const { return turn + load - frames.back().load; }
   };
 
   static uint32_t key_of(Origin origin, Bytes frame);

@@ -46,7 +46,7 @@ bool Links::send(RouterId to, const pb::Control& message, const Route& segment) 
     message.SerializeToString(&scratch_);
   }
   if (message.has_exchange()) return link->session()->summaries().add(segment, as_bytes(scratch_));
-  const bool is_other = message.has_trace() || message.has_testimony() || message.has_request() || message.has_grant();
+  const bool is_other = message.has_trace() || message.has_testimony();
   return link->send_message(as_bytes(scratch_), is_other ? Lane::kOther : Lane::kFlooded);
 }
 

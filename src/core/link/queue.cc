@@ -11,7 +11,6 @@ Queue::Queue(uint64_t capacity_bps, size_t content_bytes, BufferPool& pool, cryp
       pool_(&pool),
       on_overflow_(std::move(on_overflow)),
       urgent_(limits::urgent_bytes_per_second(bytes_per_second_), limits::urgent_bytes_per_second(bytes_per_second_)),
-      reserved_(random.secret()),
       lines_(random.secret()) {}
 
 void Queue::push(Instant now, Origin origin, Bytes frame, size_t data_bytes) {
@@ -20,17 +19,15 @@ void Queue::push(Instant now, Origin origin, Bytes frame, size_t data_bytes) {
   if (bytes_per_second_ == 0) return commit(frame, data_bytes, origin.is_marked);
   offered_ += size;
   serve_lines(now);
-  const size_t load = data_bytes == 0 && urgent_.take(now, size) ? 0 : size;
-  // An empty packet is not policed, and so has no claim on a reservation.
-  FairLines& lines =
-      origin.traffic_class == wire::Class::kReserved && (data_bytes > 0 || load == 0) ? reserved_ : lines_;
+  const bool is_urgent = data_bytes == 0 && urgent_.take(now, size);
+  const size_t load = is_urgent || origin.is_kept ? 0 : size;
   // A marker keeps its place: one that overtook the queue would show the egress gaps that are not there.
-  const bool waits = load > 0 ? credit_ <= 0 : wire::is_packet(frame) && lines.has_line(origin, frame);
+  const bool waits = is_urgent ? wire::is_packet(frame) && lines_.has_line(origin, frame) : credit_ <= 0;
   if (!waits) return commit(frame, data_bytes, origin.is_marked);
-  FairLines::Waiting& waiting = lines.add(now, origin, frame, load);
+  FairLines::Waiting& waiting = lines_.add(now, origin, frame, load);
   waiting.data_bytes = data_bytes;
   waiting.sent_before = sent_;
-  if (load > 0 && &lines == &lines_) make_room(load);
+  if (load > 0) make_room(load);
 }
 
 std::optional<Parcel> Queue::pop(Instant now) {
@@ -61,9 +58,7 @@ void Queue::charge(size_t bytes) {
 void Queue::serve_lines(Instant now) {
   credit_ = std::min(credit_ + bytes_in(now - std::exchange(credited_, now)), bytes_in(limits::kQueueTime / 2));
   while (credit_ > 0 && serve(now, content_bytes_)) continue;
-  if (credit_ <= 0) return;
-  reserved_.forgive();
-  lines_.forgive();
+  if (credit_ > 0) lines_.forgive();
 }
 
 // On credit: else a full link would send a datagram, with its headers, for each small frame.
@@ -73,24 +68,24 @@ void Queue::fill_last_parcel(Instant now) {
   }
 }
 
-// Sends or drops the next frame, if it fits that room. Reserved packets go first, and are never dropped.
+// Sends or drops the next frame, if it fits that room.
 bool Queue::serve(Instant now, size_t room) {
-  const bool is_reserved = !reserved_.empty();
-  const auto [next, codel, is_last] = (is_reserved ? reserved_ : lines_).serve(room);
+  const auto [next, codel, is_last] = lines_.serve(room);
   if (!next) return false;
-  if (!is_reserved && next->load > 0) {
-    // In what the link has sent since, and not in time: a stall of this router is no congestion.
-    const auto waited = static_cast<double>(sent_ - next->sent_before);
+  // In what the link has sent since, and not in time: a stall of this router is no congestion.
+  const auto waited = static_cast<double>(sent_ - next->sent_before);
+  if (next->load > 0) {
     const bool is_slow = !is_last && waited > std::max<double>(bytes_in(limits::kQueueTarget), limits::kLeastStanding);
     const bool signals = next->origin.traffic_class != wire::Class::kExpedited && codel->signals(now, is_slow);
     next->origin.is_marked |= signals && next->origin.ecn_capable;
     // Not this one, which may be a victim's in a line that an impostor has filled.
     if (const auto* other = signals && !next->origin.ecn_capable ? lines_.drop() : nullptr) drop(*other);
-    if (waited > bytes_in(limits::kLongestWait)) {
-      lines_.refund(*next);
-      drop(*next);
-      return true;
-    }
+  }
+  // A marker too: it would expire at the next router, and nothing excuses that.
+  if (waited > bytes_in(limits::kLongestWait) && !next->origin.is_kept) {
+    lines_.refund(*next);
+    drop(*next);
+    return true;
   }
   commit(next->frame, next->data_bytes, next->origin.is_marked);
   return true;

@@ -27,7 +27,7 @@ class Queue {
 
   // Between two batches it drains a little, however much is being turned away.
   bool is_full() const { return !lines_.empty() && backlog() >= 0.75 * bytes_in(limits::kQueueTime); }
-  bool has_backlog() const { return !lines_.empty() || !reserved_.empty(); }
+  bool has_backlog() const { return !lines_.empty(); }
   // What was charged has used up the link for a whole queue's time to come.
   bool is_overdrawn() const { return credit_ < -bytes_in(limits::kQueueTime); }
   // All that the link was lately asked to carry, over its capacity. 0 if it has none.
@@ -38,7 +38,6 @@ class Queue {
   template <typename Visit>
   void for_each_frame(Visit visit) const {
     for (const Parcel& parcel : ready_) wire::for_each_frame(parcel.body(), visit);
-    reserved_.for_each(visit);
     lines_.for_each(visit);
   }
 
@@ -62,7 +61,6 @@ class Queue {
   double credit_ = 0;  // a token bucket, in bytes on the wire
   Instant credited_{};
   std::deque<Parcel> ready_;
-  FairLines reserved_;
   FairLines lines_;
   size_t bytes_ = 0;
   uint64_t sent_ = 0;     // bytes on the wire

@@ -29,6 +29,8 @@ class Strain {
 
   bool has_lagged_since(Instant since) const { return lagged_at_ >= since; }
   bool is_lagging() const { return has_lagged_since(clock_.now() - limits::kLagMemory); }
+  // Then it is itself the reason why its links fail.
+  bool has_just_paused() const { return is_input_stale() || paused_at_ >= clock_.now() - limits::kLagMemory; }
 
   // A new record or advertisement, which all those routers must check.
   void on_news(size_t routers);
@@ -41,6 +43,7 @@ class Strain {
   uint64_t offered_ = 0;
   double share_ = limits::kLagInHand;
   Instant lagged_at_ = Instant::min();
+  Instant paused_at_ = Instant::min();
   Budget news_{limits::kStormWork, limits::kStormWork};
   Instant stormed_at_ = Instant::min();
 };

@@ -9,7 +9,7 @@
 namespace tallymesh::link {
 
 // Epochs agree only if records cross the mesh in time, and a summary that is overdue counts against its segment.
-// Neither may wait behind traces and grants, which on a thin link can take seconds.
+// Neither may wait behind traces, which on a thin link can take seconds.
 enum class Lane : uint8_t { kFlooded, kSummaries, kOther };
 
 class Stream {

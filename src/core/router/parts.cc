@@ -78,7 +78,6 @@ void Router::Parts::begin_new_boot() {
   self.boot = BootId{random() | 1};
   auditor.penalty.clear();  // a step fails every link, and a liar may have brought it about
   auditor.forget();
-  forwarder.forget_reservations();
 }
 
 void Router::Parts::configure(const RouterConfig& config) {
@@ -189,12 +188,6 @@ bool Router::Parts::dispatch(RouterId from, pb::Control& message) {
     case pb::Control::kExchange:
       auditor.exchange.on_message(from, message.exchange());
       break;
-    case pb::Control::kRequest:
-      forwarder.grants().on_request(from, message.request());
-      break;
-    case pb::Control::kGrant:
-      forwarder.grants().on_grant(from, message.grant());
-      break;
     case pb::Control::KIND_NOT_SET:
       counters.count(Reject::kMalformed);
       break;
@@ -203,7 +196,6 @@ bool Router::Parts::dispatch(RouterId from, pb::Control& message) {
 }
 
 void Router::Parts::on_session_opened(RouterId neighbor, bool rebooted) {
-  forwarder.grants().on_session_opened(neighbor);
   if (rebooted) auditor.log.on_reboot(neighbor);
   pb::Control message;
   ledger_sync.open(neighbor, *message.mutable_inventory());
@@ -213,7 +205,6 @@ void Router::Parts::on_session_opened(RouterId neighbor, bool rebooted) {
 
 void Router::Parts::on_link_up(RouterId neighbor) {
   flooding.readvertise(routing::Flooding::News::kGood);
-  forwarder.grants().on_link_up(neighbor);
   journal.link("link_up", neighbor, "");
 }
 
@@ -308,7 +299,6 @@ void Router::Parts::disown_dead_keys(RouterId router) {
   link::Link* link = links.find(router);
   if (link && is_dead_key(router, link->peer_generation())) link->close("its key was replaced");
   steering.forgive(router);
-  forwarder.grants().forget(router);
 }
 
 void Router::Parts::on_sealed(Epoch epoch, const std::string& digest) {

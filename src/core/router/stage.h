@@ -20,6 +20,8 @@ class Insider {
   virtual void note_loss(const wire::Packet& packet, pb::Statement::Reason reason) = 0;
   // Ends the link's session, as a stall would.
   virtual void reset_link(RouterId neighbor) = 0;
+  // Declares this router congested, whatever its queues have dropped.
+  virtual void declare_congested() = 0;
 
   virtual bool queue_is_full(RouterId neighbor) const = 0;
   virtual std::vector<RouterId> neighbors_up() const = 0;

@@ -112,7 +112,7 @@ void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excl
 }
 
 void add_segments(const routing::Topology& topology, audit::Auditor& auditor, pb::Status& status) {
-  const tally::Span kept{auditor.census.oldest(), auditor.census.oldest() + tally::Segment::kKept};
+  const tally::Span kept{auditor.census.oldest(), auditor.census.oldest() + tally::Segment::kLongestSpan};
   std::vector<std::tuple<double, uint64_t, Route>> all;
   for (const tally::Segment* segment : auditor.census.segments()) {
     all.emplace_back(auditor.penalty.of(segment->route), segment->packets(kept), segment->route);
@@ -144,18 +144,6 @@ void add_routes(const routing::Topology& topology, steer::Steering& steering, pb
     name_all(topology, entry.route, *out.mutable_routers());
     out.set_cost(routing::cost_of(topology, entry.route));
     out.set_reason(entry.why);
-  }
-}
-
-void add_reservations(const routing::Topology& topology, forward::Forwarder& forwarder,
-                      const forward::Customers& customers, pb::Status& status) {
-  for (const steer::Grants::Held* held : forwarder.grants().all()) {
-    pb::Reservation& out = *status.add_reservations();
-    name_all(topology, held->request.route, *out.mutable_routers());
-    out.set_reason(absl::AsciiStrToLower(pb::Request::Reason_Name(held->request.reason)));
-    out.set_customer(customers.name_of(forwarder.reservations().customer_of(held->request.route)));
-    out.set_asked_bps(static_cast<uint64_t>(8 * held->request.bytes_per_second));
-    out.set_granted_bps(static_cast<uint64_t>(8 * held->admitted));
   }
 }
 
@@ -230,7 +218,6 @@ pb::Status Router::status(Detail detail) const {
   for (const auto& [id, exclusion] : parts.ledger.excluded().all()) describe(id, exclusion, *status.add_exclusions());
   status.set_recent_packets(parts.steering.loss().sent(parts.clock.now()));
   status.set_recent_lost(status.recent_packets() * parts.steering.loss().lasting(parts.clock.now()));
-  add_reservations(topology, parts.forwarder, parts.customers, status);
   for (const auto& [route, customer, harm] : parts.auditor.inquest.worst_harm(kMostShown)) {
     pb::Harm& out = *status.add_harm();
     describe(harm, parts.clock, out);

@@ -41,7 +41,8 @@ void Avoid::add(std::span<const RouterId> segment, Penalty penalty) {
 
 void Avoid::add(const verdict::ExcludedSet& excluded, Penalty most) {
   for (const auto& [id, exclusion] : excluded.all()) {
-    const Penalty last_resort = exclusion.verdict == verdict::Verdict::kLossy ? kLossy : kUnstable;
+    if (exclusion.verdict == verdict::Verdict::kCongested) continue;  // its price is for those who lose packets there
+    const Penalty last_resort = exclusion.verdict == verdict::Verdict::kLossy ? kLossy : kDoubted;
     add(verdict::route_of(exclusion.routers), is_blame(exclusion.verdict) ? kBarred : std::min(last_resort, most));
   }
 }
@@ -67,7 +68,7 @@ Tree::Tree(const Topology& topology, RouterId source, const Avoid& avoid, Counte
            std::optional<RouterId> goal)
     : Tree(source, goal) {
   std::vector<Met> met = search(topology, avoid, counters);
-  std::erase_if(met, [&](const Met& one) { return distance_to(one.segment[0]) < one.distance + kUnstable / 2; });
+  std::erase_if(met, [&](const Met& one) { return distance_to(one.segment[0]) < one.distance + kDoubted / 2; });
   for (size_t link = 1; !met.empty(); ++link) {
     Avoid narrower = avoid;
     for (const Met& one : met) narrower.add(one.segment[link], one.segment[link + 1], kBarred);

@@ -6,6 +6,7 @@
 
 #include "base/counters.h"
 #include "base/hash_map.h"
+#include "base/limits.h"
 #include "routing/topology.h"
 #include "verdict/excluded_set.h"
 
@@ -14,9 +15,10 @@ namespace tallymesh::routing {
 // Each tier outweighs any likely sum of those before it. Link costs come to at most 2^22.
 using Penalty = uint64_t;
 inline constexpr Penalty kPercent = Penalty{1} << 24;  // the unit of prices and other soft preferences
+// For what correct routers may do too. Homes avoid it, but a bucket that loses packets elsewhere will pay it.
+inline constexpr auto kDoubted = static_cast<Penalty>(limits::kDoubtPrice * kPercent);
 inline constexpr Penalty kShared = Penalty{1} << 32;   // was on a route that lost packets
 inline constexpr Penalty kSuspect = Penalty{1} << 37;  // a trace ended at or near it
-inline constexpr Penalty kUnstable = Penalty{1} << 45;
 inline constexpr Penalty kDrained = Penalty{1} << 48;
 inline constexpr Penalty kLossy = Penalty{1} << 51;
 inline constexpr Penalty kBarred = Penalty{1} << 56;  // never used

@@ -40,12 +40,13 @@ void RouteTable::refresh() {
 }
 
 // A router that harms all that it forwards loses one segment at a time, and its thinnest victims last. So a suspect
-// that also lies inside a lossy or unstable segment is avoided for every egress. A liar can declare one, but it cannot
+// that also lies inside a lossy segment is avoided for every egress. A liar can declare one, but it cannot
 // make us suspect a router unless it harms our packets close by.
 void RouteTable::add_suspects() {
   std::set<RouterId> confirmed;
   for (const auto& [id, exclusion] : excluded_.all()) {
-    for (size_t place = 1; !verdict::is_blame(exclusion.verdict) && place + 1 < exclusion.routers.size(); ++place) {
+    for (size_t place = 1; exclusion.verdict == verdict::Verdict::kLossy && place + 1 < exclusion.routers.size();
+         ++place) {
       if (suspects_.contains(exclusion.routers[place].id)) confirmed.insert(exclusion.routers[place].id);
     }
   }

@@ -35,6 +35,7 @@ class RouteTable {
   Route search(RouterId from, RouterId to, const Avoid& avoid) const;
   Tree tree(const Avoid& avoid) const { return {topology_, self_, avoid, counters_}; }
   const Topology& topology() const { return topology_; }
+  const verdict::ExcludedSet& excluded() const { return excluded_; }
 
  private:
   void refresh();

@@ -1,48 +1,40 @@
-// Which of an ingress's traffic should be reserved for: a customer that a trace found harmed, a customer or a flow that
-// loses far more than the rest of its route, and last a route that goes on losing. A congestion mark counts as a loss.
+// Which of an ingress's traffic is protected in queues: a customer that a trace found harmed, and a customer or a flow
+// that keeps losing packets, unless the rest of its route shows that this is common. A congestion mark counts as a
+// loss.
+//
+// That is also a test. A burst makes a correct queue single out its sender, but seldom once that is protected.
 #pragma once
-
-#include <functional>
 
 #include "base/clock.h"
 #include "base/hash_map.h"
 #include "tally/observer.h"
-#include "wire/messages.pb.h"
 
 namespace tallymesh::steer {
-
-// All packets, or one customer's, or one flow's.
-struct Whose {
-  CustomerId customer = kAllCustomers;
-  std::optional<uint32_t> flow{};
-
-  bool operator==(const Whose&) const = default;
-  bool includes(CustomerId of, uint32_t in) const {
-    return (customer == kAllCustomers || customer == of) && flow.value_or(in) == in;
-  }
-};
-
-struct Claim {
-  Whose whose;
-  pb::Request::Reason reason;
-  Route route;  // a victim's claim follows it: this is where it last went, or empty if that is no longer allowed
-  Instant until;
-};
 
 class Claims {
  public:
   explicit Claims(const Clock& clock) : clock_(clock) {}
 
-  void on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
+  // Returns the position of a router whose queue goes on dropping a victim's protected packets.
+  std::optional<size_t> on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
   void on_suspicion(const Route& route);
   void forget_old();
 
-  // The strongest claim that covers such a packet, or null.
-  Claim* find(const Route& route, CustomerId customer, uint32_t flow);
-  // Victims of that egress must leave the routes that fail the test.
-  void check_routes(RouterId egress, const std::function<bool(const Route&)>& is_allowed);
+  bool covers(RouterId egress, CustomerId customer, uint32_t flow) const;
 
  private:
+  // One customer's packets, or one flow's.
+  struct Whose {
+    CustomerId customer;
+    std::optional<uint32_t> flow{};
+
+    bool operator==(const Whose&) const = default;
+    bool includes(CustomerId of, uint32_t in) const { return customer == of && flow.value_or(in) == in; }
+  };
+  struct Claim {
+    Whose whose;
+    Instant until;
+  };
   struct Count {
     double sent = 0;
     double lost = 0;
@@ -50,11 +42,13 @@ class Claims {
   // From one loss, for as long as the losses stay above kClaimedLoss of the packets (Page's CUSUM).
   struct Watch {
     Whose whose;
+    bool is_protected;
     wire::StampTime last_loss;
     size_t occasions = 1;
     Count own{};
     Count others{};
     bool is_unexplained = false;
+    uint8_t dropped_at = 0;  // the latest, as in tally::Outcome
   };
   struct Losses {
     std::vector<Watch> watches;  // the heavy hitters among the route's lost packets
@@ -63,12 +57,12 @@ class Claims {
   };
 
   static void watch(Losses& losses, Whose whose, const tally::Outcome& loss);
-  void judge(const Route& route, Losses& losses);
-  void add(const Route& route, Whose whose, pb::Request::Reason reason);
+  std::optional<size_t> judge(RouterId egress, Losses& losses);
+  void add(RouterId egress, Whose whose);
 
   const Clock& clock_;
   HashMap<Route, Losses> losses_;
-  HashMap<RouterId, std::vector<Claim>> claims_;  // by egress, the strongest first
+  HashMap<RouterId, std::vector<Claim>> claims_;  // by egress, the oldest first
 };
 
 }  // namespace tallymesh::steer

@@ -89,6 +89,10 @@ void Prices::on_outcomes(const Route& route, std::span<const tally::Outcome> out
       Link& link = links_[hop];
       const double expected = static_cast<double>(offered) / std::max(1.0, link.load.most());
       link.shortfall.add(clock_.now(), expected, expected - static_cast<double>(offered) + static_cast<double>(lost));
+      // Else a small loss would move nothing, and a probe would soon bring the victims home.
+      if (excluded_.is_congested(route[at]) && dropped[at] > 0 &&
+          link.shortfall.lasting(clock_.now()) > limits::kToleratedLoss)
+        doubted_[hop] = clock_.now() + limits::kCongestedTime;
     }
     offered -= dropped[at];
   }
@@ -110,6 +114,7 @@ void Prices::add_load(const Route& route, double bps) {
 }
 
 void Prices::forget_stale() {
+  doubted_.erase_if([&](const auto& entry) { return entry.second <= clock_.now(); });
   links_.erase_if([&](const auto& entry) { return clock_.now() - entry.second.heard >= limits::kPriceLife; });
 }
 
@@ -122,8 +127,9 @@ double Prices::load_with(const Link* link, const routing::Edge& edge, double bps
 
 double Prices::of(RouterId from, const routing::Edge& edge, double bps, const Route& current) const {
   const Link* link = find({from, edge.to});
-  return price_of(load_with(link, edge, bps, crosses(current, from, edge.to)),
-                  link ? link->shortfall.lasting(clock_.now()) : 0);
+  const double price = price_of(load_with(link, edge, bps, crosses(current, from, edge.to)),
+                                link ? link->shortfall.lasting(clock_.now()) : 0);
+  return doubted_.contains({from, edge.to}) ? std::max(price, limits::kDoubtPrice) : price;
 }
 
 double Prices::of(const Route& route, double bps, const Route& current) const {

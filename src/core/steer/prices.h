@@ -10,6 +10,7 @@
 #include "base/limits.h"
 #include "routing/topology.h"
 #include "tally/observer.h"
+#include "verdict/excluded_set.h"
 
 namespace tallymesh::steer {
 
@@ -40,7 +41,8 @@ double price_of(double load, double shortfall);
 
 class Prices {
  public:
-  Prices(const Clock& clock, const routing::Topology& topology) : clock_(clock), topology_(topology) {}
+  Prices(const Clock& clock, const routing::Topology& topology, const verdict::ExcludedSet& excluded)
+      : clock_(clock), topology_(topology), excluded_(excluded) {}
 
   void on_report(const Route& route, std::span<const wire::Note> notes);
   void on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
@@ -73,7 +75,9 @@ class Prices {
 
   const Clock& clock_;
   const routing::Topology& topology_;
-  HashMap<Hop, Link> links_;  // only those that are busy, or that we have just moved to
+  const verdict::ExcludedSet& excluded_;
+  HashMap<Hop, Instant> doubted_;  // until when: links of congested routers that have dropped our packets
+  HashMap<Hop, Link> links_;       // only those that are busy, or that we have just moved to
 };
 
 }  // namespace tallymesh::steer

@@ -48,8 +48,6 @@ void Steering::check_routes(RouterId egress, Destination& destination) {
   const bool has_healed = cost_of(topology, destination.home_of(0)) < cost_of(topology, old_home);
   Buckets& buckets = destination.buckets;
   while (destination.homes.size() > 1 && buckets.size() <= limits::kFanOut) buckets.divide();
-  claims_.check_routes(egress,
-                       [&](const Route& route) { return planner_.allows(route, destination.home_of(0), false); });
   const bool may_dare = clock_.now() >= destination.next_dare;
   bool has_dared_in_vain = false;
   for (size_t index = 0; index < buckets.size(); ++index) {
@@ -79,16 +77,22 @@ void Steering::check_all_routes() {
 void Steering::on_suspicion(const Route& route, std::vector<RouterId> suspects, std::string_view why) {
   if (table_.observe_only()) return;
   claims_.on_suspicion(route);
+  leave({route, std::move(suspects), std::string(why)});
+}
+
+void Steering::leave(const Incident& incident) {
+  const Route& route = incident.route;
   Destination& known = destination(route.back());
   const auto is_on_it = [&](const Bucket& bucket) { return bucket.route == route; };
   const size_t witness = (std::ranges::find_if(known.buckets, is_on_it) - known.buckets.begin()) % known.buckets.size();
   const Route before = known.buckets[witness].route;
-  suspects_.add(clock_.now(), {route, std::move(suspects), std::string(why)});
+  suspects_.add(clock_.now(), incident);
   const auto has_dared_it = [&](const Bucket& bucket) { return bucket.dares && is_on_it(bucket); };
   if (std::ranges::any_of(known.buckets, has_dared_it)) known.next_dare = clock_.now() + limits::kDetourTime;
+  for (Bucket& bucket : known.buckets) bucket.is_away &= !is_on_it(bucket) || bucket.dares;
   check_routes(route.back(), known);
   const Route& after = known.buckets[witness].route;
-  if (after != before) on_move_({before, after, why, false});
+  if (after != before) on_move_({before, after, incident.why, false});
 }
 
 void Steering::on_excluded_set_changed(const verdict::ExcludedSet& excluded) {
@@ -113,7 +117,6 @@ void Steering::on_outcomes(const Route& route, std::span<const tally::Outcome> o
   const auto is_lost = [](const tally::Outcome& one) { return one.fate >= tally::Outcome::Fate::kCongestion; };
   loss_.add(clock_.now(), static_cast<double>(outcomes.size()),
             static_cast<double>(std::ranges::count_if(outcomes, is_lost)));
-  if (!table_.observe_only()) claims_.on_outcomes(route, outcomes);
   Buckets& buckets = destination(route.back()).buckets;
   std::array<std::pair<float, float>, limits::kMostBuckets> counts{};  // sent, lost
   for (const tally::Outcome& outcome : outcomes) {
@@ -126,6 +129,11 @@ void Steering::on_outcomes(const Route& route, std::span<const tally::Outcome> o
     const auto [sent, lost] = counts[index];
     if (sent > 0 && buckets[index].route == route) buckets[index].loss.add(clock_.now(), sent, lost);
   }
+  const auto culprit = table_.observe_only() ? std::nullopt : claims_.on_outcomes(route, outcomes);
+  if (!culprit) return;
+  const auto first = route.begin() + std::max<size_t>(*culprit - 1, 1);
+  const auto end = std::min(route.begin() + *culprit + 2, route.end() - 1);
+  leave({route, {first, end}, "a queue keeps dropping a victim's packets", true});
 }
 
 std::vector<Route> Steering::poll() {

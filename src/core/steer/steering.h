@@ -55,7 +55,7 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
 
   std::vector<Entry> entries();
   const LossRate& loss() const { return loss_; }
-  Claims& claims() { return claims_; }
+  const Claims& claims() const { return claims_; }
   bool is_congested(LinkId link) const { return prices_.is_congested(link); }
 
  private:
@@ -78,6 +78,7 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
   Destination& destination(RouterId egress);
   void check_routes(RouterId egress, Destination& destination);
   void check_all_routes();
+  void leave(const Incident& incident);
   void sweep();
   void tend(RouterId egress, std::vector<Look>& looks);
   std::optional<Route> candidate(const Destination& destination, const Look& look);
@@ -92,7 +93,7 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
   crypto::Random& random_;
   routing::RouteTable& table_;
   std::function<void(const Move&)> on_move_;
-  Prices prices_{clock_, table_.topology()};
+  Prices prices_{clock_, table_.topology(), table_.excluded()};
   Suspects suspects_;
   LossRate loss_;  // of all our customers
   Claims claims_{clock_};

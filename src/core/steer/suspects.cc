@@ -31,6 +31,7 @@ void Suspects::add(Instant now, Incident incident) {
     for (const RouterId suspect : same->suspects) {
       if (std::ranges::count(incident.suspects, suspect) == 0) incident.suspects.push_back(suspect);
     }
+    incident.is_weak &= same->is_weak;
     incidents.erase(same);
   }
   if (incidents.size() == kMostIncidents) incidents.erase(incidents.begin());
@@ -56,9 +57,9 @@ bool Suspects::forget(const std::function<bool(const Incident&)>& is_over) {
 void Suspects::charge(RouterId egress, routing::Avoid& avoid, routing::Penalty most) const {
   const auto found = incidents_.find(egress);
   if (found == incidents_.end()) return;
-  const routing::Penalty for_suspects = std::min(routing::kSuspect, most);
-  const routing::Penalty for_others = for_suspects / (routing::kSuspect / routing::kShared);
   for (const Incident& incident : found->second) {
+    const routing::Penalty for_suspects = std::min(incident.is_weak ? routing::kDoubted : routing::kSuspect, most);
+    const routing::Penalty for_others = for_suspects / (routing::kSuspect / routing::kShared);
     const Route& route = incident.route;
     for (const RouterId router : route) avoid.add(router, incident.is_explained ? 0 : for_others);
     for (const RouterId suspect : incident.suspects) avoid.add(suspect, for_suspects);

@@ -13,6 +13,7 @@ struct Incident {
   Route route;
   std::vector<RouterId> suspects;  // empty if the trouble could be anywhere on it
   std::string why;
+  bool is_weak = false;       // a full queue can cause it, so it is only a price
   bool is_explained = false;  // by a conviction, so that the route's other routers are cleared
   Instant until{};
 };

@@ -1,7 +1,6 @@
 #include "tally/census.h"
 
 #include <bit>
-#include <map>
 
 namespace tallymesh::tally {
 namespace {
@@ -13,42 +12,53 @@ uint64_t with_router(uint64_t key, size_t place, RouterId router) {
 }
 
 // Multiply-shift hashing (Dietzfelbinger, 1996): strongly universal, and nothing shows of a key until it is spent.
-size_t share_of(const Count::ShareKey& key, const wire::Stamp& stamp) {
+size_t share_of(const Line::ShareKey& key, const wire::Stamp& stamp) {
   const uint64_t hash = key[0] + key[1] * static_cast<uint32_t>(stamp.run) + key[2] * stamp.sequence +
                         key[3] * static_cast<uint32_t>(stamp.time);
   return std::min<size_t>(std::countl_zero(hash) / 2, limits::kShares - 1);
 }
 
-void write(const Count& count, pb::Summary::Count& out) {
-  size_t used = count.shares.size();
-  while (used > 0 && count.shares[used - 1].packets == 0) --used;
-  for (const Count::Share& share : std::span(count.shares).first(used)) {
-    out.add_packets(share.packets);
-    out.add_sums(share.packets <= limits::kSummedPackets ? share.sum : 0);
-  }
-  out.set_reserved(count.reserved);
-}
-
-Count total(const Segment::Counts& counts, Span span) {
+void write(std::span<const Line> lines, Count Line::*way, Interval first, pb::Summary::Count& out) {
   Count all;
-  for (const Count& count : counts) {
-    if (count.interval < span.first || count.interval >= span.end) continue;
-    all.doomed += count.doomed;
-    all.reserved += count.reserved;
+  for (const Line& line : lines) {
+    const Count& count = line.*way;
+    out.mutable_by_interval()->Resize(static_cast<int>(line.interval - first), 0);
+    out.add_by_interval(count.packets());
+    if (way == &Line::arrived && count.protected_packets > 0) {
+      out.mutable_protected_by_interval()->Resize(static_cast<int>(line.interval - first), 0);
+      out.add_protected_by_interval(count.protected_packets);
+    }
+    out.set_distant(out.distant() + count.distant);
     for (size_t share = 0; share < limits::kShares; ++share) {
       all.shares[share].packets += count.shares[share].packets;
       all.shares[share].sum += count.shares[share].sum;
     }
   }
-  return all;
+  size_t used = all.shares.size();
+  while (used > 0 && all.shares[used - 1].packets == 0) --used;
+  for (const Count::Share& share : std::span(all.shares).first(used)) {
+    out.add_packets(share.packets);
+    out.add_sums(share.packets <= limits::kSummedPackets ? share.sum : 0);
+  }
 }
 
 }  // namespace
 
+uint64_t Count::packets() const {
+  uint64_t all = 0;
+  for (const Share& share : shares) all += share.packets;
+  return all;
+}
+
+std::span<Line> Segment::lines_in(Span span) {
+  const auto first = std::ranges::lower_bound(lines, span.first, {}, &Line::interval);
+  return {first, std::ranges::lower_bound(first, lines.end(), span.end, {}, &Line::interval)};
+}
+
 uint64_t Segment::packets(Span span) const {
   uint64_t all = 0;
-  for (const Counts* counts : {&sent, &arrived}) {
-    for (const Count::Share& share : total(*counts, span).shares) all += share.packets;
+  for (const Line& line : lines) {
+    if (span.first <= line.interval && line.interval < span.end) all += line.sent.packets() + line.arrived.packets();
   }
   return all;
 }
@@ -59,32 +69,35 @@ Census::Census(Context& context)
       blank_(number(context.self.id()) * 0x0001'0001'0001'0001ULL) {}
 
 // Empty if the packet has expired. It is then dropped, so one that was held up that long counts as lost.
-std::optional<Census::Dated> Census::date(const wire::Packet& packet) {
+std::optional<Census::Dated> Census::date(const wire::Packet& packet, size_t position) {
   const MeshTime now = context_.clock.mesh();
-  if (now - limits::kLifetime >= start_of(closed_ + 1)) closed_ = interval_of(now - limits::kLifetime);
+  if (now - limits::kLongestLifetime >= start_of(closed_ + 1)) poll();
   const MeshTime stamped = wire::nearest(packet.stamp.time, now);
-  const Dated dated{interval_of(stamped), std::chrono::abs(now - stamped)};
-  return dated.age <= limits::kLifetime && dated.interval >= closed_ ? std::optional(dated) : std::nullopt;
+  const Duration age = std::chrono::abs(now - stamped);
+  const Dated dated{interval_of(stamped), age > limits::kLate};
+  const bool is_good = age <= deadline(position) && dated.interval >= closed_;
+  return is_good ? std::optional(dated) : std::nullopt;
 }
 
 // A packet that may have expired in our own socket was not lost by the segment.
 void Census::on_arrival(const wire::Packet& packet, size_t position) {
-  if (const auto dated = date(packet)) return count<-1>(packet, position, dated->interval, false);
+  if (const auto dated = date(packet, position)) return count<-1>(packet, position, *dated, false);
   const MeshTime stamped = wire::nearest(packet.stamp.time, context_.clock.mesh());
   const Duration age = context_.clock.mesh() - stamped;
-  const Duration oldest = std::min(limits::kLifetime + context_.links.strain().input_wait(), limits::kSummaryDelay);
-  if (age > limits::kLifetime && age <= oldest) count<-1>(packet, position, interval_of(stamped), false);
+  const Duration limit = deadline(position);
+  const Duration oldest = std::min(limit + context_.links.strain().input_wait(), limits::kSummaryDelay);
+  if (age > limit && age <= oldest) count<-1>(packet, position, {interval_of(stamped), true}, false);
 }
 
 bool Census::on_departure(const wire::Packet& packet, size_t position, bool is_barred) {
-  const auto dated = date(packet);
-  if (dated) count<1>(packet, position, dated->interval, is_barred || dated->age > limits::kLifetime / 2);
+  const auto dated = date(packet, position);
+  if (dated) count<1>(packet, position, *dated, is_barred);
   return dated.has_value();
 }
 
 // Markers too: whatever takes room in an ingress's name must be counted, or it could be forged unseen.
 template <int kStep>
-void Census::count(const wire::Packet& packet, size_t position, Interval interval, bool is_doomed) {
+void Census::count(const wire::Packet& packet, size_t position, Dated dated, bool is_barred) {
   const wire::RouteView& route = packet.stamp.route;
   const size_t others = std::min(longest_ - 1, kStep > 0 ? route.size() - 1 - position : position);
   Key key = blank_;
@@ -95,19 +108,29 @@ void Census::count(const wire::Packet& packet, size_t position, Interval interva
     const auto found = segments_.find(key);
     Segment* segment = found != segments_.end() ? found->second.get() : admit(key, kStep < 0);
     if (!segment) continue;
-    Count& count = (kStep > 0 ? segment->sent : segment->arrived)[interval % Segment::kKept];
-    if (count.interval != interval) {
-      count = {.interval = interval, .key = share_key(far_end, interval)};
-      segment->last_used = closed_;
-    }
-    count.doomed += is_doomed;
-    if (packet.is_reserved()) ++count.reserved;
-    add(count, packet, far_end);
+    Line& line = line_of(*segment, dated.interval);
+    Count& count = kStep > 0 ? line.sent : line.arrived;
+    add(count, line.key, packet, far_end);
+    const size_t downstream = kStep > 0 ? position : position + place + 1;
+    const bool is_distant = deadline(downstream) == deadline(downstream - 1);
+    count.distant += is_distant;
+    count.protected_packets += packet.stamp.traffic_class() == wire::Class::kProtected;
+    if (kStep < 0) continue;
+    ++(is_barred ? line.credit : line.recent[0]);
+    line.late += dated.is_late;
   }
 }
 
-void Census::add(Count& count, const wire::Packet& packet, RouterId far_end) {
-  const size_t index = share_of(count.key, packet.stamp);
+// It is nearly always the last.
+Line& Census::line_of(Segment& segment, Interval interval) const {
+  auto after = segment.lines.end();
+  while (after != segment.lines.begin() && after[-1].interval > interval) --after;
+  if (after != segment.lines.begin() && after[-1].interval == interval) return after[-1];
+  return *segment.lines.insert(after, {interval, share_key(segment.route.back(), interval)});
+}
+
+void Census::add(Count& count, const Line::ShareKey& share_key, const wire::Packet& packet, RouterId far_end) {
+  const size_t index = share_of(share_key, packet.stamp);
   Count::Share& share = count.shares[index];
   if (++share.packets > limits::kSummedPackets || index == 0) return;
   const wire::PairKey* key = context_.keys.key_for(far_end);
@@ -115,8 +138,8 @@ void Census::add(Count& count, const wire::Packet& packet, RouterId far_end) {
 }
 
 // Zeros if the far end's certificate is not known.
-Count::ShareKey Census::share_key(RouterId far_end, Interval interval) const {
-  Count::ShareKey words{};
+Line::ShareKey Census::share_key(RouterId far_end, Interval interval) const {
+  Line::ShareKey words{};
   const wire::PairKey* key = context_.keys.key_for(far_end);
   for (uint32_t word = 0; key && word < words.size(); ++word) {
     words[word] = key->fingerprint(std::bit_cast<std::array<uint8_t, 8>>(std::array{interval, word}));
@@ -124,23 +147,18 @@ Count::ShareKey Census::share_key(RouterId far_end, Interval interval) const {
   return words;
 }
 
-// Beyond the link's allowance, each packet has a chance that shrinks as the table grows. So a busy segment gets in
-// however many others an ingress invents, and the table stays small.
+// There is room for every certified segment, since one that could be crowded out could be made blind.
 Segment* Census::admit(Key key, bool may_be_made_up) {
   Route route{context_.self.id()};
   for (const RouterId router : std::bit_cast<std::array<RouterId, sizeof key / sizeof(RouterId)>>(key)) {
     if (router != route.front()) route.push_back(router);
   }
   if (may_be_made_up && context_.refusal_of(route) == Drop::kBadRoute) return nullptr;
-  LinkTable& link = links_[route[1]];
-  const size_t excess = link.segments - std::min(link.segments, limits::kSegmentsPerLink);
-  if (excess > 0 && std::cmp_less(std::countl_zero(context_.random()), excess / 16)) {
-    link.complete_from = closed_ + 2;
-    return nullptr;
-  }
-  ++link.segments;
+  ++sizes_[route[1]];
+  // Enough for each of its other routers to restart, and for one of them to fail twice in doing so.
+  const Budget outages(1 / seconds(limits::kPenaltyHalfLife), static_cast<double>(route.size()));
   auto& segment = segments_[key];
-  segment.reset(new Segment{.route = std::move(route), .complete_from = link.complete_from, .last_used = closed_});
+  segment.reset(new Segment{.route = std::move(route), .outages = outages});
   return segment.get();
 }
 
@@ -167,50 +185,39 @@ std::vector<Segment*> Census::segments() {
   return all;
 }
 
-uint64_t Census::summarise(const Segment* segment, Span span, pb::Summary& summary) const {
+pb::Summary Census::summarise(Segment& segment, Span span) const {
+  const std::span<const Line> lines = segment.lines_in(span);
   // The far end's key may have come, or been replaced, while its packets were being counted.
-  const auto has_other_key = [&](const Count& count) {
-    return count.interval >= span.first && count.interval < span.end &&
-           count.key != share_key(segment->route.back(), count.interval);
+  const auto has_other_key = [&](const Line& line) {
+    return line.key != share_key(segment.route.back(), line.interval);
   };
-  if (!segment || span.first < std::max(segment->complete_from, oldest()) || span.end > closed_ ||
-      std::ranges::any_of(segment->sent, has_other_key) || std::ranges::any_of(segment->arrived, has_other_key)) {
-    summary.set_blind(true);
-    return 0;
-  }
-  const Count sent = total(segment->sent, span);
-  write(sent, *summary.mutable_sent());
-  write(total(segment->arrived, span), *summary.mutable_arrived());
-  return sent.doomed;
+  const Interval from = std::ranges::any_of(lines, has_other_key) ? span.end : counted_from();
+  pb::Summary summary;
+  if (span.first < from) summary.set_counted_from(from);
+  summary.set_blind(span.first < std::max(from, oldest()) || span.end > closed_);
+  summary.set_saw_full(std::ranges::any_of(lines, &Line::saw_full));
+  summary.set_doubts(segment.is_doubted());
+  write(lines, &Line::sent, span.first, *summary.mutable_sent());
+  write(lines, &Line::arrived, span.first, *summary.mutable_arrived());
+  return summary;
+}
+
+Interval Census::counted_from() const {
+  const Interval memory = limits::kLongProbation / limits::kSummaryInterval;
+  return std::max(booted_, closed_ - std::min(closed_, memory));
 }
 
 void Census::clear() {
   segments_.clear();
-  links_.clear();
+  sizes_.clear();
   closed_ = 0;
+  booted_ = interval_of(context_.clock.mesh() + limits::kLongestLifetime) + 1;
 }
 
-void Census::poll() {
-  closed_ = std::max(closed_, interval_of(context_.clock.mesh() - limits::kLifetime));
-  if (std::exchange(swept_, closed_) == closed_) return;
-  std::map<RouterId, std::vector<Segment*>> by_link;
-  for (Segment* segment : segments()) {
-    segment->last_used + 1 < oldest() ? erase(*segment) : by_link[segment->route[1]].push_back(segment);
-  }
-  for (auto& [neighbor, of_one_link] : by_link) trim(std::move(of_one_link));
-}
-
-// The busiest stay.
-void Census::trim(std::vector<Segment*> of_one_link) {
-  if (of_one_link.size() <= limits::kSegmentsPerLink) return;
-  links_[of_one_link.front()->route[1]].complete_from = closed_ + 2;
-  const auto busyness = [&](const Segment* segment) { return segment->packets({closed_ - 1, closed_ + 2}); };
-  std::ranges::stable_sort(of_one_link, std::greater(), busyness);
-  for (const Segment* segment : std::span(of_one_link).subspan(limits::kSegmentsPerLink)) erase(*segment);
-}
+void Census::poll() { closed_ = std::max(closed_, interval_of(context_.clock.mesh() - limits::kLongestLifetime)); }
 
 void Census::erase(const Segment& segment) {
-  --links_[segment.route[1]].segments;
+  --sizes_[segment.route[1]];
   segments_.erase(key_of(segment.route));
 }
 

@@ -7,6 +7,7 @@
 
 #include <memory>
 
+#include "base/pacing.h"
 #include "tally/context.h"
 
 namespace tallymesh::tally {
@@ -22,39 +23,63 @@ struct Span {
   Interval end;
 };
 
-// What went one way through one segment in one interval. A packet nearly always touches only the first cache line.
-struct alignas(64) Count {
+// How far a packet's stamp may be from the time, at this place on its route. It grows, so a packet that one router
+// passes on does not expire at the next: to hold it back costs the router that does so, and no other.
+constexpr Duration deadline(size_t position) {
+  const Duration grown = limits::kLifetime + limits::kHopLifetime * (static_cast<int64_t>(position) - 1);
+  return std::min(grown, limits::kLongestLifetime);
+}
+
+// What went one way through a segment.
+struct Count {
   struct Share {
     uint32_t packets = 0;
     uint32_t sum = 0;
   };
+  std::array<Share, limits::kShares> shares{};
+  uint32_t distant = 0;  // so far along their routes that their deadline has stopped growing
+  uint32_t protected_packets = 0;
+
+  uint64_t packets() const;
+};
+
+// One interval of one segment. It outlasts the sessions that carried its packets.
+struct Line {
   using ShareKey = std::array<uint64_t, 4>;
 
-  Interval interval = 0;
-  uint32_t doomed = 0;  // a correct router further on may have to refuse them: they are nearly too old, or barred
-  ShareKey key{};
-  std::array<Share, limits::kShares> shares{};
-  uint32_t reserved = 0;
+  Interval interval;
+  ShareKey key;
+  std::array<uint32_t, limits::kCreditTicks> recent{};  // sent in each of the last ticks, and not yet credited
+  Count sent;
+  Count arrived;
+  uint32_t credit = 0;      // sent into a public failure, or on a route that was about to be barred
+  uint32_t overflowed = 0;  // in our own queue
+  uint32_t promised = 0;    // the protected packets that our queue did not drop, if they kept within their floors
+  uint32_t late = 0;        // correct routers may find them expired
+  uint32_t excused = 0;     // overflow further on, at routers that have not declared themselves congested
+  uint32_t debit = 0;
+  Duration age{};                   // it stands still while a link of the segment is down
+  std::optional<Duration> doubted;  // its age when more overflow was pleaded than is normal, until that is declared
+  bool saw_full = false;
+  bool is_closed = false;
+  bool is_settled = false;
 };
 
 struct Segment {
-  // Those that are being counted, those that a thin segment saves up, and those that a late opening may yet name.
-  static constexpr Interval kKept = 2 + limits::kThinIntervals + limits::kSummaryWait / limits::kSummaryInterval;
-  using Counts = std::array<Count, kKept>;
+  static constexpr Interval kLongestSpan = 2 * limits::kThinIntervals;
 
-  Counts sent;
-  Counts arrived;
-  Route route;             // this router first
-  Interval complete_from;  // before that, some of its packets found no room in the table
-  Interval last_used;
-  // The exchange's place: every interval before `compared` has been dealt with, and before `answered` opened by the far
-  // end. It is not treated as thin for a while after a strike, nor while an answer is awaited.
-  Interval compared = 0;
-  Interval answered = 0;
-  Interval hurry_until = 0;
-  bool is_awaited = false;
+  Route route;              // this router first
+  std::vector<Line> lines;  // by interval, for those that had packets
+  Budget outages;
+  std::optional<Instant> asked;         // about its first unsettled line
+  std::unique_ptr<pb::Signed> opening;  // the first such question, which may become evidence
+  bool is_answered = false;             // in this tick
 
+  std::span<Line> lines_in(Span span);
   uint64_t packets(Span span) const;
+  bool is_doubted() const {
+    return std::ranges::any_of(lines, [](const Line& line) { return line.doubted.has_value(); });
+  }
 };
 
 class Census {
@@ -68,16 +93,20 @@ class Census {
 
   // No packet of an earlier interval will ever depart. Only grows, even if the clock is slewed back.
   Interval closed() const { return closed_; }
-  Interval oldest() const { return closed_ + 2 - Segment::kKept; }
+  // Lines from this one on are never forgotten. Older ones are no evidence.
+  Interval oldest() const { return closed_ + 2 - Segment::kLongestSpan; }
+  // Earlier intervals had packets before this boot, or have waited for a link for longer than a verdict would last.
+  Interval counted_from() const;
 
   // `route` begins with this router. Both may return null.
   Segment* find(const Route& route);
   Segment* find_or_admit(const Route& route);
   std::vector<Segment*> segments();
   size_t size() const { return segments_.size(); }
-  size_t size_of(RouterId neighbor) const { return links_.contains(neighbor) ? links_.at(neighbor).segments : 0; }
-  // Enters the counts of closed intervals, or `blind`. Returns how many of the sent packets were doomed.
-  uint64_t summarise(const Segment* segment, Span span, pb::Summary& summary) const;
+  size_t size_of(RouterId neighbor) const { return sizes_.contains(neighbor) ? sizes_.at(neighbor) : 0; }
+  // Of closed intervals.
+  pb::Summary summarise(Segment& segment, Span span) const;
+  void erase(const Segment& segment);
 
   // When the clock is stepped, since intervals may then come again.
   void clear();
@@ -88,30 +117,25 @@ class Census {
   using Key = uint64_t;
   struct Dated {
     Interval interval;
-    Duration age;  // or how far ahead
-  };
-  struct LinkTable {
-    size_t segments = 0;
-    Interval complete_from = 0;  // no packet since has gone uncounted
+    bool is_late;  // or early
   };
 
-  std::optional<Dated> date(const wire::Packet& packet);
+  std::optional<Dated> date(const wire::Packet& packet, size_t position);
   template <int kStep>
-  void count(const wire::Packet& packet, size_t position, Interval interval, bool is_doomed);
+  void count(const wire::Packet& packet, size_t position, Dated dated, bool is_barred);
   Segment* admit(Key key, bool may_be_made_up);
   Key key_of(const Route& route) const;
-  void add(Count& count, const wire::Packet& packet, RouterId far_end);
-  Count::ShareKey share_key(RouterId far_end, Interval interval) const;
-  void trim(std::vector<Segment*> of_one_link);
-  void erase(const Segment& segment);
+  Line& line_of(Segment& segment, Interval interval) const;
+  void add(Count& count, const Line::ShareKey& share_key, const wire::Packet& packet, RouterId far_end);
+  Line::ShareKey share_key(RouterId far_end, Interval interval) const;
 
   Context& context_;
   size_t longest_;  // k + 2, as it was at boot
   Key blank_;
   Interval closed_ = 0;
-  Interval swept_ = 0;
+  Interval booted_ = 0;
   HashMap<Key, std::unique_ptr<Segment>> segments_;
-  HashMap<RouterId, LinkTable> links_;
+  HashMap<RouterId, size_t> sizes_;
 };
 
 }  // namespace tallymesh::tally

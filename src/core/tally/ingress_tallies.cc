@@ -118,7 +118,7 @@ void IngressTallies::weigh_order(const Run& run, const wire::Blemishes& blemishe
 }
 
 // A queue that drops has kept its link busy for kQueueTime, so the more moments a note names, the more bytes the far
-// end must have seen. No correct queue drops a reserved packet.
+// end must have seen.
 Ranges IngressTallies::take_unvouched(const Run& run, std::span<wire::Note> notes) const {
   Ranges unvouched;
   for (wire::Note& note : notes) {
@@ -135,7 +135,7 @@ Ranges IngressTallies::take_unvouched(const Run& run, std::span<wire::Note> note
     const bool is_vouched =
         far_end != notes.end() && far_end->carried >= std::min<Duration>(busy / 2, 2s) &&
         routing::capacity_of(context_.topology, run.route[note.position], run.route[far_end->position]) > 0;
-    if (is_vouched && wire::class_of(run.id) != wire::Class::kReserved) continue;
+    if (is_vouched) continue;
     for (const auto& range : std::exchange(note.dropped, {})) unvouched.add(range.from, range.to);
   }
   return unvouched;
@@ -155,7 +155,9 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, bool is_altered
 void IngressTallies::settle(Run& run, uint32_t sequence, std::optional<Fate> fate, uint8_t dropped_at) {
   Sent& sent = run[sequence];
   sent.settled = true;
-  if (fate && !sent.is_copy) outcomes_.push_back({sent.customer, sent.bucket, *fate, dropped_at, sent.flow, sent.time});
+  if (fate && !sent.is_copy)
+    outcomes_.push_back({sent.customer, sent.bucket, *fate, dropped_at, sent.flow, sent.time,
+                         wire::class_of(run.id) == wire::Class::kProtected});
 }
 
 void IngressTallies::damage(Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count, bool is_owned) {
@@ -199,8 +201,8 @@ std::vector<std::pair<Route, Sender>> IngressTallies::poll() {
       if (!run[*overdue].settled && !was_broken(run.route, run[*overdue]))
         damage(run, *overdue, Damage::Kind::kDropped, 0);
       markers.push_back(mark(run));
-    } else if (wire::class_of(run.id) == wire::Class::kReserved && run.first == 0 && !run.pending.empty() &&
-               age_of(run.pending.front()) > limits::kReportSlack) {
+    } else if (wire::class_of(run.id) == wire::Class::kProtected && run.first == 0 && !run.pending.empty() &&
+               age_of(run.pending.front()) > limits::kRecentTime) {
       markers.push_back(mark(run));  // its packets were being lost, and now perhaps all of them are
     } else if (has_thin_marker && !run.pending.empty() && age_of(run.pending.front()) > context_.interval) {
       if (!thickest || run.pending.size() > runs_[*thickest].pending.size()) thickest = index;
@@ -257,9 +259,15 @@ Duration IngressTallies::age_of(const Sent& sent) const {
   return wire::between(sent.time, wire::stamp_time(context_.clock.mesh()));
 }
 
+// A failure that only one end reported must have lasted, as when the other end crashed: long enough for
+// notice_failures() to see it.
 bool IngressTallies::was_broken(const Route& route, const Sent& sent) const {
   const Instant since = context_.clock.now() - age_of(sent);
-  return any_hop(route, [&](RouterId a, RouterId b) { return !context_.is_steady_since(a, b, since); });
+  return any_hop(route, [&](RouterId a, RouterId b) {
+    if (!context_.is_steady_since(a, b, since)) return true;
+    const routing::Edge* link = context_.topology.edge(a, b);
+    return link && link->changed > since && link->failed <= link->changed - limits::kFirstHoldDown;
+  });
 }
 
 void IngressTallies::close(size_t index) {

@@ -18,6 +18,7 @@ struct Outcome {
   uint8_t dropped_at;  // for kCongestion: the position on the route
   uint32_t flow = 0;
   wire::StampTime time{};
+  bool is_protected = false;
 };
 
 class Observer {

@@ -64,8 +64,10 @@ PacketLog::Second PacketLog::second_of(const wire::Stamp& stamp) const {
 
 PacketLog::Second PacketLog::oldest() const { return (clock_.mesh() - memory_).time_since_epoch() / 1s; }
 
-// A correct neighbour forwards nothing that is more than the lifetime ahead of its own clock.
-PacketLog::Second PacketLog::newest() const { return (clock_.mesh() + 2 * limits::kLifetime).time_since_epoch() / 1s; }
+// A correct neighbour forwards nothing that is more than the longest lifetime ahead of its own clock.
+PacketLog::Second PacketLog::newest() const {
+  return (clock_.mesh() + limits::kLongestLifetime + limits::kLargestSkew).time_since_epoch() / 1s;
+}
 
 // Only entries with the same stamp are ever compared, so the second fingerprint need not cover it again.
 PacketLog::Entry PacketLog::entry_for(const wire::Packet& packet, uint8_t age) const {

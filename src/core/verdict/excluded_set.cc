@@ -20,7 +20,7 @@ ExcludedSet::ExcludedSet(const Records& records, size_t f, Epoch epoch, const Do
     return std::tuple(!record->blames(), record->parties.size(), record->epoch);
   });
   for (const Record* record : in_force) {
-    if (record->verdict && !record->slot.empty())
+    if (record->verdict > Verdict::kCongested && !record->slot.empty())
       doubted_.insert(link_between(record->parties[0].id, record->parties[1].id));
     const std::string author = record->slot.empty() ? "" : record->parties[0].name + " says: ";
     if (record->verdict) add({*record->verdict, record->parties, record->epoch, author + record->detail, record->key});
@@ -69,7 +69,11 @@ void ExcludedSet::add(Exclusion exclusion) {
   const std::string id = exclusion_id(name_of(exclusion.verdict), exclusion.routers);
   if (exclusions_.contains(id) || replaces(exclusion)) return;
   const Route routers = route_of(exclusion.routers);
-  verdicts_.add(routers, exclusion.verdict);
+  if (exclusion.verdict == Verdict::kCongested) {
+    congested_.insert(routers.front());
+  } else {
+    verdicts_.add(routers, exclusion.verdict);
+  }
   if (is_blame(exclusion.verdict)) blame_.add(routers, exclusion.verdict);
   if (exclusion.verdict == Verdict::kAccused) accused_.insert(routers.begin(), routers.end());
   exclusions_.emplace(id, std::move(exclusion));
@@ -124,7 +128,7 @@ bool ExcludedSet::voids(const Record& record) const {
 std::string ExcludedSet::digest() const {
   std::string ids;
   for (const auto& [id, exclusion] : exclusions_) {
-    size_t as_grave = 0;  // it is one of them itself
+    size_t as_grave = exclusion.verdict == Verdict::kCongested;  // it is one of them itself
     verdicts_.for_each_in(route_of(exclusion.routers),
                           [&, verdict = exclusion.verdict](const auto& part) { as_grave += part.value >= verdict; });
     if (as_grave == 1) ids += id + "\n";

@@ -38,6 +38,8 @@ class ExcludedSet {
   std::optional<Verdict> verdict_on(std::span<const RouterId> routers) const;
   // The gravest verdict on any part of the route, its end routers included.
   std::optional<Verdict> worst_in(std::span<const RouterId> route) const;
+  // On its own word. That bears on nothing else here: the two functions above pass over it.
+  bool is_congested(RouterId router) const { return congested_.contains(router); }
   bool is_convicted(RouterId router) const { return verdict_on(std::array{router}) == Verdict::kConvicted; }
   bool is_accused(RouterId a, RouterId b) const { return verdict_on(std::array{a, b}) == Verdict::kAccused; }
   // Whether anything at all is held against this link or one of its ends.
@@ -66,6 +68,7 @@ class ExcludedSet {
   SegmentIndex<Verdict> verdicts_;
   SegmentIndex<Verdict> blame_;  // the part of those that every packet is checked against
   std::set<RouterId> accused_;
+  std::set<RouterId> congested_;
   std::set<LinkId> doubted_;
   std::map<RouterId, uint32_t> generations_;
   std::set<std::pair<uint32_t, uint32_t>> upheld_;  // routers, and their generations

@@ -52,6 +52,10 @@ class Ledger {
   bool declare(Route segment, Verdict verdict, std::string_view reason);
   bool lift(Route segment);
   std::vector<Declaration> declared() const;
+  // This router's verdict on itself. It is lifted at the first review that comes limits::kCongestedTime after the last
+  // call.
+  void declare_congested();
+  void review_congestion();
 
   const ExcludedSet& excluded() const { return excluded_; }
   const Records& records() const { return records_; }
@@ -89,6 +93,7 @@ class Ledger {
   }
   void draw_conclusions();
   void conclude(const Route& part, std::vector<const Record*> grounds);
+  Declaration slot(size_t index) const;
   std::vector<Declaration> slots() const;
   bool sign(const Declaration& declaration);
   void recompute(Epoch due);
@@ -106,6 +111,7 @@ class Ledger {
   std::deque<Pending> pending_;
   uint64_t last_ticket_ = 0;
   uint64_t stored_ticket_ = 0;
+  Instant congested_until_{};
 
   Epochs epochs_;
   SpentEpochs spent_;

@@ -3,22 +3,22 @@
 
 namespace tallymesh::verdict {
 
+Declaration Ledger::slot(size_t index) const {
+  const std::string prefix = slot_key(self_.id(), self_.certificate.generation, index);
+  const Record* latest = nullptr;
+  for (auto at = records_.lower_bound(prefix); at != records_.end() && at->second.slot == prefix; ++at) {
+    latest = &at->second;
+  }
+  for (const Pending& one : pending_) {
+    if (one.record.slot == prefix && (!latest || one.record.key > latest->key)) latest = &one.record;
+  }
+  if (!latest || !latest->verdict) return {.since = latest ? latest->epoch : 0, .slot = index};
+  return {route_of(latest->parties), *latest->verdict, latest->epoch, latest->detail, index};
+}
+
 std::vector<Declaration> Ledger::slots() const {
   std::vector<Declaration> slots;
-  for (size_t slot = 0; slot < limits::kSlots; ++slot) {
-    const std::string prefix = slot_key(self_.id(), self_.certificate.generation, slot);
-    const Record* latest = nullptr;
-    for (auto at = records_.lower_bound(prefix); at != records_.end() && at->second.slot == prefix; ++at) {
-      latest = &at->second;
-    }
-    for (const Pending& one : pending_) {
-      if (one.record.slot == prefix && (!latest || one.record.key > latest->key)) latest = &one.record;
-    }
-    slots.push_back({.since = latest ? latest->epoch : 0, .slot = slot});
-    if (latest && latest->verdict) {
-      slots.back() = {route_of(latest->parties), *latest->verdict, latest->epoch, latest->detail, slot};
-    }
-  }
+  for (size_t index = 0; index < limits::kSlots; ++index) slots.push_back(slot(index));
   return slots;
 }
 
@@ -44,6 +44,21 @@ bool Ledger::lift(Route segment) {
   });
 }
 
+// It cannot wait for the slot to rest, as the segment would be called lossy meanwhile. Only its lifting does.
+void Ledger::declare_congested() {
+  congested_until_ = clock_.now() + limits::kCongestedTime;
+  const Declaration own = slot(kCongestionSlot);
+  if (own.segment.empty() && own.since < next_epoch())
+    sign({{self_.id()}, Verdict::kCongested, next_epoch(), "its queues drop more than normal loss", own.slot});
+}
+
+void Ledger::review_congestion() {
+  const Declaration own = slot(kCongestionSlot);
+  const bool has_stood = own.since + limits::kCongestedTime / 1s <= next_epoch();  // it may date from before a restart
+  if (!own.segment.empty() && has_stood && clock_.now() >= congested_until_)
+    sign({.since = next_epoch(), .slot = own.slot});
+}
+
 bool Ledger::sign(const Declaration& declaration) {
   pb::Declaration says;
   for (const RouterId router : declaration.segment.empty() ? Route{self_.id()} : declaration.segment) {
@@ -53,7 +68,8 @@ bool Ledger::sign(const Declaration& declaration) {
   says.set_slot(declaration.slot);
   says.set_epoch(declaration.since);
   if (!declaration.segment.empty()) {
-    says.set_state(declaration.verdict == Verdict::kLossy ? pb::Declaration::LOSSY : pb::Declaration::UNSTABLE);
+    constexpr std::array kStates{pb::Declaration::CONGESTED, pb::Declaration::UNSTABLE, pb::Declaration::LOSSY};
+    says.set_state(kStates[static_cast<size_t>(declaration.verdict)]);
   }
   says.set_reason(declaration.reason.substr(0, limits::kLongestReason));
   pb::Record record;

@@ -94,9 +94,7 @@ void LedgerSync::on_record_request(RouterId from, const std::string& key) {
 bool LedgerSync::shows_author_faulty(const Record& record) {
   const link::Link* link = links_.find(record.author());
   if (!link || !link->session()) return false;
-  // Two versions of a slot may be the old and the new. A third has had no rest.
-  const Records& records = ledger_.records();
-  const bool is_restless = std::distance(records.lower_bound(record.slot), records.lower_bound(record.slot + '~')) > 2;
+  const bool is_restless = has_had_no_rest(record, ledger_.records());
   // What is only just in time here is late further on.
   const bool is_lapse = record.epoch <= clock_.epoch() + 1 || !sources_[source_of(record)].held.empty();
   Conduct& conduct = conduct_[record.author()];

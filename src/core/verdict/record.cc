@@ -155,6 +155,7 @@ bool read_declaration(const pb::Record::Declared& declared, Record& record) {
   if (!read_parties(as_route(says->segment()), declared.certificates(), true, record)) return false;
   if (says->state() == pb::Declaration::LOSSY) record.verdict = Verdict::kLossy;
   if (says->state() == pb::Declaration::UNSTABLE) record.verdict = Verdict::kUnstable;
+  if (says->state() == pb::Declaration::CONGESTED) record.verdict = Verdict::kCongested;
   record.epoch = says->epoch();
   record.slot = slot_key(record.author(), says->generation(), says->slot());
   record.key = declaration_key(declared.declaration());
@@ -162,8 +163,10 @@ bool read_declaration(const pb::Record::Declared& declared, Record& record) {
   // The author's words reach every operator's terminal.
   std::ranges::replace_if(
       record.detail, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
-  return says->generation() == record.parties[0].generation && says->slot() < limits::kSlots &&
-         record.verdict.has_value() == (record.parties.size() > 1);
+  const bool fits_slot =
+      !record.verdict || (record.verdict == Verdict::kCongested) == (says->slot() == kCongestionSlot);
+  return says->generation() == record.parties[0].generation && says->slot() <= kCongestionSlot && fits_slot &&
+         (record.verdict > Verdict::kCongested) == (record.parties.size() > 1);
 }
 
 bool read_pardon(const pb::Signed& envelope, Record& record) {
@@ -193,7 +196,7 @@ bool is_signed(const pb::Accusation& accusation) {
 }  // namespace
 
 std::string_view name_of(Verdict verdict) {
-  return std::array{"unstable", "lossy", "accused", "convicted"}[static_cast<size_t>(verdict)];
+  return std::array{"congested", "unstable", "lossy", "accused", "convicted"}[static_cast<size_t>(verdict)];
 }
 
 std::optional<Record> Record::read(const pb::Record& message) {

@@ -17,6 +17,9 @@ struct Declaration {
 // Whether the slot takes a version that counts from `epoch`.
 bool has_rested(const Declaration& slot, Epoch epoch);
 
+// Whether this version of a slot, which is among the `records`, came sooner than a correct author would sign it.
+bool has_had_no_rest(const Record& version, const Records& records);
+
 // Whether `wanted` would add nothing to the author's `slots`, or to what is excluded.
 bool is_needless(const Declaration& wanted, std::span<const Declaration> slots, const ExcludedSet& excluded);
 

@@ -25,8 +25,9 @@ inline constexpr size_t kPacketTagSize = 12;
 // One ingress's use of one route, within which it numbers its packets from 0. Starts at random with each boot.
 enum class RunId : uint32_t {};
 
-// How queues treat a packet. Classes overtake each other, so each has runs of its own: it is a run id's top two bits.
-enum class Class : uint8_t { kOrdinary, kReserved, kExpedited };
+// How queues treat a packet: a victim's is protected. Classes overtake each other, so each has runs of its own: it is a
+// run id's top two bits.
+enum class Class : uint8_t { kOrdinary, kProtected, kExpedited };
 constexpr Class class_of(RunId run) { return static_cast<Class>(static_cast<uint32_t>(run) >> 30); }
 constexpr RunId run_id(uint32_t serial, Class of) { return RunId{serial << 2 >> 2 | static_cast<uint32_t>(of) << 30}; }
 
@@ -97,9 +98,6 @@ struct Packet {
   Bytes tag;      // see PairKey
   Bytes payload;  // encrypted
   Bytes bytes;
-
-  // An empty one is a marker, which keeps its place in its run but uses no reservation.
-  bool is_reserved() const { return stamp.traffic_class() == Class::kReserved && !payload.empty(); }
 
   static std::optional<Packet> parse(Bytes frame);
 };

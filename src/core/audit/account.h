@@ -1,0 +1,47 @@
+// Promise 2. Each end of a segment keeps an account of what it sent in, less what the far end confirms. Whatever is not
+// confirmed is a debit, be it lost, altered, expired or passed over in silence. Every allowance is small or public:
+// overflow up to normal loss, any overflow at a router that has declared itself congested, and a rationed credit for
+// failures. Neither kind of overflow excuses protected packets that kept within their floors (tally/floors.h).
+// This proves nothing to a third party, so it never leads to blame.
+#pragma once
+
+#include "audit/penalty.h"
+#include "tally/floors.h"
+#include "tally/overflows.h"
+
+namespace tallymesh::audit {
+
+// The overflow that a segment's inner routers noted, by whether they have declared themselves congested.
+struct Pleas {
+  int64_t declared = 0;
+  int64_t undeclared = 0;
+};
+
+class Accounts {
+ public:
+  Accounts(tally::Context& context, tally::Census& census, const tally::Overflows& overflows,
+           const tally::Floors& floors, Penalty& penalty)
+      : context_(context), census_(census), overflows_(overflows), floors_(floors), penalty_(penalty) {}
+
+  // Once a tick. Returns the segments whose links are all up.
+  std::vector<tally::Segment*> keep();
+  // Copies into its closed lines what other parts would forget during an outage.
+  void close(tally::Segment& segment) const;
+  void compare(tally::Segment& segment, tally::Span span, const pb::Summary& ours, const pb::Summary& theirs,
+               Pleas pleas);
+  // `missing` includes the debits that the span has already.
+  void settle(tally::Segment& segment, tally::Span span, int64_t missing);
+
+ private:
+  bool credit_failures(tally::Segment& segment) const;
+  static std::optional<int64_t> excuse(tally::Segment& segment, tally::Span span, int64_t pleaded);
+
+  tally::Context& context_;
+  tally::Census& census_;
+  const tally::Overflows& overflows_;
+  const tally::Floors& floors_;
+  Penalty& penalty_;
+  Instant kept_{};
+};
+
+}  // namespace tallymesh::audit
