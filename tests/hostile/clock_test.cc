@@ -1,7 +1,9 @@
 // Attackers that lie about the time. See journal/hostile-review.md.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "attack/rogue.h"
+#include "tally/census.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -82,6 +84,58 @@ TEST(AMeshThatGoesBackInTime, SealsNoEpochAgainThatOneRouterRemembers) {
   for (const scenario::EventRow& row : outcome.events("epoch")) times[row.event.epoch()].insert(row.t);
   for (const auto& [epoch, sealed] : times) EXPECT_LT(*sealed.rbegin() - *sealed.begin(), 1) << epoch;
   EXPECT_GE(outcome.epochs_sealed_since(38), 6);
+}
+
+// The rogue r6 makes r7, r8 and r9 the eighth to tenth routers of a route, where stamps may be 3 s ahead. Those three
+// boot with clocks that are 0.39 s fast, so r8 is slewed back all the time. At `restart` r7 restarts, and just before
+// r8's hold-down ends it does so again, with the right time.
+scenario::Scenario slewed_segment(Duration restart) {
+  std::string routers = "{name: r0}";
+  std::string links = "{ends: [r0, r8], cost: 9, delay_ms: 1}";
+  for (int router = 1; router < 10; ++router) {
+    routers += fmt::format(", {{name: r{}}}", router);
+    links += fmt::format(", {{ends: [r{}, r{}], cost: 1, delay_ms: 1}}", router - 1, router);
+    if (router < 4) links += fmt::format(", {{ends: [r{}, r8], cost: 9, delay_ms: 1}}", router);
+  }
+  return scenario::parse_scenario(fmt::format(R"(
+duration_s: 55
+topology: {{routers: [{0}], links: [{1}]}}
+protocol: {{k: 1, max_compromised: 1}}
+traffic: {{pps_per_router: 0}}
+events:
+  - {{at_s: 0, clock_step: {{routers: [r7, r8, r9], by_ms: 390}}, for_s: {3}}}
+  - {{at_s: 0.1, crash: [r7, r8, r9], for_s: 0.01}}
+  - {{at_s: {2}, crash: [r7], for_s: 0.01}}
+  - {{at_s: {3}, crash: [r7], for_s: 0.01}})",
+                                              routers, links, seconds(restart), seconds(restart + 160ms)));
+}
+
+// Between the restarts r7 passes on a packet that r8 only just takes. Half a minute of slewing later, it would seem to
+// r8 that its new session with r7, which has forgotten the packet, began before that.
+TEST(AStampFromTheFuture, FramesNoSegmentWhoseClocksAreSlewedBackAfterARestart) {
+  const Route rogue{RouterId{6}};
+  Route whole;
+  for (uint16_t router = 0; router < 10; ++router) whole.push_back(RouterId{router});
+  MeshTime zero;
+  RogueRun(rogue, slewed_segment(10s)).act([&](Scene& scene) { zero = scene.router.mesh_time(); });
+  const MeshTime stamped = tally::start_of(tally::interval_of(zero + 18s));
+  uint64_t refused = 0;
+  for (Duration lead = 300ms; lead < 600ms; lead += 20ms) {
+    const Duration restart = stamped - limits::kLongestLifetime - zero - lead;
+    RogueRun run(rogue, slewed_segment(restart));
+    run.wait(restart);
+    run.on_poll = [&](Scene& scene) {
+      Buffer frames;
+      wire::put_frame(frames, seal_packet(scene, whole, scene.router.mesh_time() - stamped));
+      scene.router.send_unshaped(whole[7], frames);
+    };
+    run.wait(160ms);
+    run.on_poll = nullptr;
+    run.wait(35s);
+    refused += run.rejects("r8", "out_of_window");
+    EXPECT_THAT(run.finish().blame(), testing::Each(testing::HasSubstr("r6"))) << lead / 1ms;
+  }
+  EXPECT_GT(refused, 0) << "no packet got through, so nothing was tried";
 }
 
 }  // namespace

@@ -95,10 +95,11 @@ bool Exchange::is_covered(const Summary& summary, size_t position) const {
   const Span span = span_of(summary);
   if (span.first >= span.end || span.end > census_.closed()) return false;
   if (summary.says.blind()) return true;
-  const Instant since = context_.clock.instant_of(start_of(span.first)) - limits::kLongestLifetime;
+  // The clock may have been slewed back once between taking a packet and the link's coming up.
+  const MeshTime first_taken = start_of(span.first) - limits::kLongestLifetime - limits::kSlewPerPeriod;
   const auto is_unbroken = [&](size_t place) {
     const link::Link* link = context_.links.find(route[place]);
-    return link && link->was_up_since(since) && link->peer_generation() == summary.generation(place);
+    return link && link->came_up_before(first_taken) && link->peer_generation() == summary.generation(place);
   };
   return summary.generation(position) == context_.self.certificate.generation &&
          (position == 0 || is_unbroken(position - 1)) && (position + 1 == route.size() || is_unbroken(position + 1));

@@ -52,6 +52,7 @@ void Link::poll() {
   if (state_ == State::kHeld && context_.caught_up && context_.clock.now() >= held_until_ && clocks_agree()) {
     state_ = State::kUp;
     up_since_ = context_.clock.now();
+    came_up_ = context_.clock.mesh();
     context_.listener.on_link_up(neighbor());
   }
 }

@@ -53,6 +53,8 @@ class Link {
   // The neighbour has been heard from since this router started.
   bool has_answered() const { return handshake_.knows_peer(); }
   bool was_up_since(Instant since) const { return state_ == State::kUp && up_since_ <= since; }
+  // As the clock stood then: its later slews change nothing.
+  bool came_up_before(MeshTime time) const { return state_ == State::kUp && came_up_ < time; }
   BootId peer_boot() const { return peer_.boot; }
   uint32_t peer_generation() const { return peer_.generation; }
   uint32_t failures() const { return failures_; }
@@ -85,6 +87,7 @@ class Link {
   Duration hold_down_{};
   Instant held_until_{};
   Instant up_since_{};
+  MeshTime came_up_{};
   Instant next_complaint_;
   std::optional<Obstacle> complained_of_;
 };
