@@ -3,8 +3,9 @@
  * counts have equal sums.
  *
  * No clock is related to any other, and nothing has to happen in time: that covers all skew, delay and pauses. A router
- * that restarts, or steps its clock, may come back at any time of day. A link loses and reorders, and a summary may
- * overtake packets or be overtaken. An eavesdropper keeps every summary that is ever signed.
+ * that restarts, or steps its clock, may come back at any time of day, and a clock may be slewed back. A link loses and
+ * reorders, and a summary may overtake packets or be overtaken. An eavesdropper keeps every summary that is ever signed.
+ * Whoever stamps a packet also writes its route, and so may give it the longest deadline at every router.
  *
  *   spin -run model/summaries.pml                     checks the rule
  *   spin -DNO_HASH -run model/summaries.pml           removes a guard; `spin -DNO_HASH -t model/summaries.pml` replays
@@ -14,8 +15,14 @@
  * NEW_DOWNSTREAM     the downstream end signs although its session did
  * OPEN_UPSTREAM      the upstream end signs before the interval is closed
  * OPEN_INNER         an inner router relays before it is
+ * SHORT_AHEAD        a session is old enough if it began before a packet with the shortest deadline could be taken
+ * SHORT_BEHIND       an interval is closed once the shortest deadline has passed
+ * NO_MARGIN          a session is old enough if it began just before a packet could be taken, by a clock slewed back
+ * REDATED            the time at which a session began is worked out by the clock as it is now
+ * REOPENED           a clock that is slewed back opens a closed interval again
+ * BELIEVE_REPEAT     a repeated opening, which crosses any session, is evidence like the first
  * SEND_UNCOUNTED     a packet that is too old to be counted is sent all the same
- * NEVER_BLIND        an end signs its count although a packet found no room in its table
+ * NEVER_BLIND        an end signs its count as evidence although it has forgotten the interval
  * KEEP_COUNTS        a step of the clock keeps the count of what arrived
  * TAKE_TWICE         a link takes a datagram twice
  * NO_HASH            any two summaries of the interval are compared, and not only an opening and its answer
@@ -29,10 +36,22 @@
 #endif
 #define NONE 255
 
-/* By a router's own clock, the interval's packets are too far ahead, are taken, or are too old. */
-#define EARLY 0
+/* How the interval's stamps look by a router's own clock. */
+#define EARLY 0  /* too far ahead */
+#if ROUTERS == 3
+#define BRINK 1  /* still too far ahead, but by less than one slew */
+#define AHEAD 2  /* within the longest deadline, and not the shortest */
+#define OPEN 3   /* within both */
+#define BEHIND 4 /* within the longest, and not the shortest */
+#define CLOSED 5 /* too old */
+#else /* No router is bound to take a packet, so one phase can do all that those four do. It keeps the search short. */
+#define BRINK 1
+#define AHEAD 1
 #define OPEN 1
+#define BEHIND 1
 #define CLOSED 2
+#endif
+#define takes(r) (AHEAD <= phase[r] && phase[r] <= BEHIND)
 byte phase[ROUTERS];
 
 /* Link l joins router l, on its left, to router l + 1. An end is UNBROKEN if its session began while it was EARLY.
@@ -50,6 +69,7 @@ byte arrived;
 
 byte opening = NONE; /* the link that it is crossing */
 bit goes_right;
+bit is_repeat;
 byte opened_with; /* its count */
 
 #ifdef NO_HASH
@@ -73,15 +93,32 @@ byte most_arrived;
 #else
 #define DOWNSTREAM_SESSION UNBROKEN
 #endif
+#ifdef SHORT_BEHIND
+#define CLOSING BEHIND
+#else
+#define CLOSING CLOSED
+#endif
 #ifdef OPEN_UPSTREAM
 #define UPSTREAM_PHASE OPEN
 #else
-#define UPSTREAM_PHASE CLOSED
+#define UPSTREAM_PHASE CLOSING
 #endif
 #ifdef OPEN_INNER
 #define INNER_PHASE OPEN
 #else
-#define INNER_PHASE CLOSED
+#define INNER_PHASE CLOSING
+#endif
+#if defined(SHORT_AHEAD)
+#define OLD_ENOUGH AHEAD
+#elif defined(NO_MARGIN)
+#define OLD_ENOUGH BRINK
+#else
+#define OLD_ENOUGH EARLY
+#endif
+#ifdef BELIEVE_REPEAT
+#define is_evidence true
+#else
+#define is_evidence (!is_repeat)
 #endif
 #ifdef NEVER_BLIND
 #define is_complete true
@@ -89,11 +126,12 @@ byte most_arrived;
 #define is_complete (!is_blind)
 #endif
 
-#define upstream_signs (phase[0] >= UPSTREAM_PHASE && left[0] && is_complete)
-#define relays(r) (phase[r] >= INNER_PHASE && right[r - 1] >= INNER_SESSION && left[r])
-#define downstream_signs (phase[LAST] == CLOSED && right[LAST - 1] >= DOWNSTREAM_SESSION)
+/* A repeat needs only some session. */
+#define upstream_signs(repeat) (phase[0] >= UPSTREAM_PHASE && left[0] && (repeat || is_complete))
+#define relays(r) (phase[r] >= INNER_PHASE && right[r - 1] >= (is_repeat -> NEW : INNER_SESSION) && left[r])
+#define downstream_signs(repeat) (phase[LAST] >= CLOSING && right[LAST - 1] >= (repeat -> NEW : DOWNSTREAM_SESSION))
 #define has_room(l) (left[l] && under_way[l] < PACKETS)
-#define began(r) (phase[r] == EARLY -> UNBROKEN : NEW)
+#define began(r) (phase[r] <= OLD_ENOUGH -> UNBROKEN : NEW)
 
 /* A restart, or a step of the clock. The neighbours do not know of it yet. */
 inline begin_anew(r, new_phase) {
@@ -117,6 +155,13 @@ active [ROUTERS] proctype clock() {
   do
   :: d_step { phase[_pid] < CLOSED -> phase[_pid]++ }
   :: d_step { begin_anew(_pid, EARLY) } /* time passing makes the later phases */
+  :: d_step { phase[_pid] == AHEAD -> phase[_pid] = BRINK } /* a slew: no clock is ever more than one below its peak */
+#ifdef REDATED
+  :: d_step { _pid > 0 && right[_pid - 1] == NEW -> right[_pid - 1] = UNBROKEN } /* many slews add up */
+#endif
+#ifdef REOPENED
+  :: d_step { phase[_pid] == CLOSED -> phase[_pid] = BEHIND }
+#endif
   od
 }
 
@@ -128,39 +173,54 @@ active [LAST] proctype link() {
        right[L] = began(L + 1);
        under_way[L] = 0;
        if
-       :: opening == L -> opening = NONE; goes_right = 0; opened_with = 0
+       :: opening == L -> opening = NONE; goes_right = 0; is_repeat = 0; opened_with = 0
        :: else -> skip
        fi
      }
   :: d_step { under_way[L] > 0 -> under_way[L]-- } /* lost, refused, or dropped from a full queue */
   :: d_step {
-       under_way[L] > 0 && right[L] != NO_SESSION && L + 1 < LAST && phase[L + 1] == OPEN && has_room(L + 1) ->
+       under_way[L] > 0 && right[L] != NO_SESSION && L + 1 < LAST && takes(L + 1) && has_room(L + 1) ->
 #ifndef TAKE_TWICE
        under_way[L]--;
 #endif
        under_way[L + 1]++
      }
   :: d_step {
-       under_way[L] > 0 && right[L] != NO_SESSION && L + 1 == LAST && phase[LAST] != EARLY && arrived <= PACKETS ->
+       under_way[L] > 0 && right[L] != NO_SESSION && L + 1 == LAST && phase[LAST] >= AHEAD && arrived <= PACKETS ->
        under_way[L]--;
        arrived++
      }
   od
 }
 
+inline open(rightward, repeat, count) {
+  opening = (rightward -> 0 : LAST - 1);
+  goes_right = rightward;
+  is_repeat = repeat;
+  opened_with = count
+}
+
 active proctype ends() {
   do
-  :: d_step { phase[0] == OPEN && has_room(0) && sent < PACKETS -> sent++; under_way[0]++ }
-  :: d_step { phase[0] == OPEN && has_room(0) -> is_blind = 1; under_way[0]++ }
+  :: d_step { takes(0) && has_room(0) && sent < PACKETS -> sent++; under_way[0]++ }
+  :: d_step { phase[0] == CLOSED -> is_blind = 1; sent = 0 }
 #ifdef SEND_UNCOUNTED
   :: d_step { phase[0] == CLOSED && has_room(0) -> under_way[0]++ }
 #endif
-  :: d_step { upstream_signs -> opening = 0; goes_right = 1; opened_with = sent; signed_sent() }
-  :: d_step { downstream_signs -> opening = LAST - 1; goes_right = 0; opened_with = arrived; signed_arrived() }
+  :: d_step { upstream_signs(false) -> open(1, false, sent); signed_sent() }
+  :: d_step { upstream_signs(true) -> open(1, true, sent) }
+  :: d_step { downstream_signs(false) -> open(0, false, arrived); signed_arrived() }
+  :: d_step { downstream_signs(true) -> open(0, true, arrived) }
   :: d_step { opening != NONE && goes_right && opening < LAST - 1 && relays(opening + 1) -> opening++ }
   :: d_step { opening != NONE && !goes_right && opening > 0 && relays(opening) -> opening-- }
   /* The answers. Some must be about packets that did arrive, or the search would prove nothing. */
-  :: d_step { opening == LAST - 1 && goes_right && downstream_signs && arrived > 0 -> assert(arrived <= opened_with) }
-  :: d_step { opening == 0 && !goes_right && upstream_signs && opened_with > 0 -> assert(opened_with <= sent) }
+  :: d_step {
+       opening == LAST - 1 && goes_right && is_evidence && downstream_signs(false) && arrived > 0 ->
+       assert(arrived <= opened_with)
+     }
+  :: d_step {
+       opening == 0 && !goes_right && is_evidence && upstream_signs(false) && opened_with > 0 ->
+       assert(opened_with <= sent)
+     }
   od
 }

@@ -78,6 +78,7 @@ def test_if_both_directions_contradict_the_openings_is_accused():
         ("different intervals", {}, {"intervals": 2}),
         ("a says that its counts may lack", {"blind": True}, {}),
         ("b says that its counts may lack", {}, {"blind": True}),
+        ("is a repeat", {"blind": True}, {"blind": True}),
         ("another route", {"route": [A.id, Y.id, B.id]}, {}),
         ("another route", {}, {"route": [B.id, Y.id, A.id]}),
         ("another route", {}, {"route": [A.id, X.id, B.id]}),

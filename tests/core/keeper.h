@@ -53,7 +53,8 @@ inline pb::Record accusation(uint8_t up, uint8_t down, Epoch epoch = kNow + 4) {
 }
 
 // The last router signs that a packet arrived, which the first did not send.
-inline pb::Record segment_accusation(const std::vector<uint8_t>& segment, Epoch epoch = kNow + 4) {
+inline pb::Record segment_accusation(const std::vector<uint8_t>& segment, Epoch epoch = kNow + 4,
+                                     std::array<bool, 2> blind = {}) {
   pb::Record record;
   record.set_epoch(epoch);
   pb::Accusation& proof = *record.mutable_accusation();
@@ -63,7 +64,9 @@ inline pb::Record segment_accusation(const std::vector<uint8_t>& segment, Epoch 
     says.add_generations(1);
     *proof.add_certificates() = certificate_of(router);
   }
+  says.set_blind(blind[0]);
   *proof.add_summaries() = wire::sign(says, key_of(segment.front()));
+  says.set_blind(blind[1]);
   std::ranges::reverse(*says.mutable_route());
   says.set_after(wire::digest_of(proof.summaries(0)));
   says.mutable_arrived()->add_packets(1);

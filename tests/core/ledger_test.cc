@@ -25,6 +25,16 @@ TEST(Ledger, RefusesAnAccusationWithOneSignatureWrong) {
   EXPECT_EQ(Keeper().ledger.submit(record, RouterId{0}), Reject::kBadSignature);
 }
 
+TEST(Ledger, RefusesARepeatedSummaryAsEvidence) {
+  const auto submit = [](bool is_repeat, bool answers_one) {
+    return Keeper().ledger.submit(segment_accusation({1, 2, 3}, kNow + 4, {is_repeat, answers_one}), RouterId{0});
+  };
+  EXPECT_EQ(submit(false, false), std::nullopt);
+  EXPECT_EQ(submit(true, true), Reject::kMalformed);
+  EXPECT_EQ(submit(true, false), Reject::kMalformed);
+  EXPECT_EQ(submit(false, true), Reject::kMalformed);
+}
+
 TEST(Ledger, ConvictsOnMoreThanFAccusersAndAPardonVoidsThemForGood) {
   Keeper keeper;
   for (const uint8_t accuser : {2, 3}) keeper.keep(accusation(1, accuser));

@@ -15,7 +15,7 @@ def search(folder, *switches, model="epochs.pml"):
     (folder / model).write_text((MODELS / model).read_text())
     run("spin", *(f"-D{switch}" for switch in switches), "-a", model)
     run("gcc", "-O2", "-w", "-DSAFETY", "-o", "pan", "pan.c")
-    return run("./pan", "-m1000000")
+    return run("./pan", "-m4000000")
 
 
 def assert_holds(report):

@@ -53,7 +53,7 @@ def read_summary(envelope, route):
     if list(summary.generations) != [router.generation for router in route]:
         raise Invalid(f"{name}'s summary names other generations than the certificates")
     if summary.blind:
-        raise Invalid(f"{name} says that its counts may lack packets")
+        raise Invalid(f"{name} says that its counts may lack packets: its summary is a repeat, or otherwise no evidence")
     return summary
 
 
