@@ -28,6 +28,12 @@ class APacketLog : public testing::Test {
   std::vector<Buffer> frames_;
 };
 
+// Else a router far along a route could hold a packet for a second, and no trace would show it.
+TEST_F(APacketLog, RemembersAnyAgeUpToTheLongestLifetime) {
+  log_.took(kUpstream, packet(1, -limits::kLongestLifetime));
+  EXPECT_NEAR(log_.account(kUpstream, packet(1, -limits::kLongestLifetime)).age_ms, limits::kLongestLifetime / 1ms, 16);
+}
+
 TEST_F(APacketLog, CountsTwinsAndTellsAnAlteredPacketFromItsOriginal) {
   log_.took(kUpstream, packet(1));
   log_.took(kUpstream, packet(1));

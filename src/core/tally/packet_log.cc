@@ -10,7 +10,8 @@ namespace {
 constexpr size_t kMostBlindRanges = 32;
 constexpr Duration kFuture = 250ms;  // more than skew explains
 constexpr PacketLog::Account kVoid{.blind = true, .is_void = true};
-constexpr Duration kAgeUnit = 8ms;
+constexpr Duration kAgeUnit = 12ms;
+static_assert(UINT8_MAX * kAgeUnit > limits::kLongestLifetime);
 
 uint8_t age_code(Duration age) { return age < -kFuture ? 0 : std::clamp<int64_t>(age / kAgeUnit, 1, UINT8_MAX); }
 
