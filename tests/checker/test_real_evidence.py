@@ -104,9 +104,13 @@ def test_real_summaries_cannot_be_spliced_or_used_after_a_pardon(summarised):
         check_evidence(evidence.SerializeToString(), key)
 
 
-@pytest.mark.parametrize("name", ["accused_hub_b", "convicted_hub", "convicted_x"])
-def test_evidence_that_the_first_version_wrote_is_still_valid(name):
-    folder = Path(__file__).parents[1] / "data" / "first-version"
+OLD_EVIDENCE = [("first", "accused_hub_b"), ("first", "convicted_hub"), ("first", "convicted_x"),
+                ("second", "accused_a_m_b"), ("second", "convicted_x")]
+
+
+@pytest.mark.parametrize("version, name", OLD_EVIDENCE)
+def test_evidence_that_an_earlier_version_wrote_is_still_valid(version, name):
+    folder = Path(__file__).parents[1] / "data" / f"{version}-version"
     key = bytes.fromhex((folder / "operator.pub").read_text())
     finding = check_evidence((folder / f"{name}.evidence").read_bytes(), key)
     assert [finding.verdict, *sorted(finding.routers)] == [name.split("_")[0], *sorted(name.split("_")[1:])]

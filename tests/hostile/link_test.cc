@@ -1,103 +1,11 @@
 // The two facts that blame rests on, attacked below the reach of a Stage: a receipt means that the neighbour took the
 // frame, and one boot id means one unbroken log.
-#include <gmock/gmock.h>
-
 #include <random>
 
-#include "link/links.h"
-#include "operator/authority.h"
+#include "hostile/two_ends.h"
 
 namespace tallymesh {
 namespace {
-
-constexpr RouterId kUpstream{0};
-constexpr RouterId kDownstream{1};
-
-struct Who {
-  RouterId id;
-  uint32_t generation = 1;
-  BootId boot{1};
-  uint64_t capacity_bps = 0;
-  crypto::Secret operator_seed{};
-};
-
-wire::Certificate certificate(Who who, const crypto::SecretKey& key, const crypto::SecretKey& operator_key) {
-  CertificateTerms terms{.id = who.id, .name = "r" + std::to_string(number(who.id)), .keys = key.public_keys()};
-  terms.links.push_back({who.id == kUpstream ? kDownstream : kUpstream, "other", 1, who.capacity_bps});
-  pb::Certificate message = wire::peek<pb::Certificate>(issue_certificate(terms, operator_key)).value();
-  message.set_generation(who.generation);
-  return wire::Certificate::read(wire::certify(message, operator_key)).value();
-}
-
-wire::Self self_of(Who who) {
-  const crypto::SecretKey operator_key(who.operator_seed);
-  const crypto::SecretKey key(crypto::Secret{1, static_cast<uint8_t>(who.id), static_cast<uint8_t>(who.generation)});
-  return {operator_key.public_key(), key, certificate(who, key, operator_key), who.boot};
-}
-
-Buffer frame_named(uint16_t name, wire::FrameKind kind = wire::FrameKind::kPacket) {
-  Buffer frame{static_cast<uint8_t>(kind)};
-  put(frame, name);
-  return frame;
-}
-
-uint16_t name_of(Bytes frame) { return load<uint16_t>(&frame[1]); }
-
-// The link layer of a router with one neighbour.
-class End final : link::Listener {
- public:
-  End(const Clock& clock, Who who)
-      : self(self_of(who)),
-        random_(crypto::Secret{2, static_cast<uint8_t>(who.id), static_cast<uint8_t>(who.generation),
-                               static_cast<uint8_t>(who.boot)}),
-        links({self, clock, random_, counters, *this, 250ms, 1400, true}) {}
-
-  link::Link& link() const { return *links.all().front(); }
-  void deliver_to(End& other) {
-    for (const Buffer& datagram : std::exchange(sent, {})) other.links.on_datagram(datagram);
-  }
-
-  wire::Self self;
-  Counters counters;
-  std::vector<Buffer> sent;
-  std::vector<bool> rebooted;  // for each session
-  size_t bytes_taken = 0;
-  std::vector<uint16_t> taken;  // the names of frames
-  std::vector<uint16_t> given_up;
-
- private:
-  void transmit(RouterId, Bytes datagram) override { sent.emplace_back(datagram.begin(), datagram.end()); }
-  void on_frame(RouterId, Bytes frame, bool) override {
-    bytes_taken += frame.size();
-    taken.push_back(name_of(frame));
-  }
-  void on_overflow(Bytes) override {}
-  void on_given_up(Bytes frame) override { given_up.push_back(name_of(frame)); }
-  void on_session_opened(RouterId, bool has_rebooted) override { rebooted.push_back(has_rebooted); }
-  void on_link_up(RouterId) override {}
-  void on_link_down(RouterId, std::string_view) override {}
-  bool is_dead_key(RouterId, uint32_t) const override { return false; }
-
-  crypto::Random random_;
-
- public:
-  link::Links links;
-};
-
-class TwoEnds : public testing::Test {
- protected:
-  void exchange(End& downstream, int rounds = 20, Duration pause = 20ms) {
-    for (int round = 0; round < rounds; ++round) {
-      clock_.advance(clock_.now() + pause);
-      for (End* end : {&upstream_, &downstream}) end->link().poll();
-      upstream_.deliver_to(downstream);
-      downstream.deliver_to(upstream_);
-    }
-  }
-
-  Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
-  End upstream_{clock_, {kUpstream}};
-};
 
 // Greetings show the boot id. Else the thief could give receipts for the router that has just replaced its key.
 TEST_F(TwoEnds, AThiefOfTheOldKeyDoesNotPassForTheSameBootAsTheNewKey) {
@@ -245,6 +153,19 @@ TEST_F(TwoEnds, ALinkThatStaysDownSaysWhy) {
   EXPECT_EQ(upstream_.link().why_not_up(), describe(Obstacle::kUnanswered));
   clock_.advance(clock_.now() + 2s);
   EXPECT_EQ(upstream_.link().why_not_up(), describe(Obstacle::kSilence));
+}
+
+TEST_F(TwoEnds, ARouterOfTheSecondVersionIsRefusedAndTheReasonIsPlain) {
+  End old(clock_, {kDownstream});
+  for (int round = 0; round < 20; ++round) {
+    clock_.advance(clock_.now() + 20ms);
+    for (End* end : {&upstream_, &old}) end->link().poll();
+    upstream_.deliver_to(old);
+    for (Buffer& datagram : old.sent) datagram[0] = 0x20 | (datagram[0] & 0xf);
+    old.deliver_to(upstream_);
+  }
+  EXPECT_EQ(upstream_.link().state(), link::State::kDown);
+  EXPECT_THAT(std::string(upstream_.link().why_not_up()), testing::HasSubstr("another version"));
 }
 
 // Upstream takes the link for unlimited, and so shapes nothing.

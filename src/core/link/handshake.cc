@@ -164,7 +164,7 @@ std::optional<SessionKeys> Handshake::complete(const Peer& peer, const pb::Greet
 crypto::NoiseKK Handshake::begin_noise(const Peer& peer) const {
   using Role = crypto::NoiseKK::Role;
   const std::string identities = is_initiator() ? identity_.body() + peer.identity : peer.identity + identity_.body();
-  return {is_initiator() ? Role::kInitiator : Role::kResponder, as_bytes("tallymesh/2" + identities),
+  return {is_initiator() ? Role::kInitiator : Role::kResponder, as_bytes("tallymesh/3" + identities),
           context_.self.key.exchange(), peer.key};
 }
 

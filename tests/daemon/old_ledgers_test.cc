@@ -20,15 +20,23 @@ struct Disk final : Ledger::Listener {
   std::vector<std::string> erased;
 };
 
-TEST(ALedgerOfTheFirstVersion, KeepsItsConvictionsAndPardonsAndDropsItsVerdictsWithoutBlame) {
-  const std::filesystem::path data = TALLYMESH_SOURCE_DIR "/tests/data/first-version";
+Entries entries_in(const std::filesystem::path& data) {
   const TempFolder folder;
   std::filesystem::copy(data / "store.db", folder.path());
-  Entries entries = Database(folder.path()).entries();
+  return Database(folder.path()).entries();
+}
+
+wire::Self self_in(const std::filesystem::path& data) {
+  return {read_public_key(data / "operator.pub"), crypto::SecretKey({}),
+          wire::Certificate::read(read_signed(data / "router.cert")).value()};
+}
+
+TEST(ALedgerOfTheFirstVersion, KeepsItsConvictionsAndPardonsAndDropsItsVerdictsWithoutBlame) {
+  const std::filesystem::path data = TALLYMESH_SOURCE_DIR "/tests/data/first-version";
+  Entries entries = entries_in(data);
   entries["link/2.1/0/01"] = "\x12\x02\x0a\x00";
 
-  const wire::Self self{read_public_key(data / "operator.pub"), crypto::SecretKey({}),
-                        wire::Certificate::read(read_signed(data / "router.cert")).value()};
+  const wire::Self self = self_in(data);
   const Clock clock(Instant(1h), MeshTime(1'900'000'000s));
   Counters counters;
   Disk disk;
@@ -40,6 +48,21 @@ TEST(ALedgerOfTheFirstVersion, KeepsItsConvictionsAndPardonsAndDropsItsVerdictsW
   EXPECT_TRUE(ledger.excluded().is_dead_key(RouterId{6}, 1));
   EXPECT_TRUE(ledger.evidence("convicted:x"));
   EXPECT_THAT(disk.erased, testing::ElementsAre("link/2.1/0/01"));
+}
+
+TEST(ALedgerOfTheSecondVersion, KeepsEveryVerdictWithItsEvidence) {
+  const std::filesystem::path data = TALLYMESH_SOURCE_DIR "/tests/data/second-version";
+  const wire::Self self = self_in(data);
+  const Clock clock(Instant(1h), MeshTime(1'900'000'000s));
+  Counters counters;
+  Disk disk;
+  Ledger ledger(self, clock, counters, disk);
+  EXPECT_EQ(ledger.load(entries_in(data)), 0);
+  using testing::Key;
+  EXPECT_THAT(ledger.excluded().all(),
+              testing::ElementsAre(Key("accused:a:m:b"), Key("convicted:x"), Key("unstable:b:c")));
+  EXPECT_EQ(ledger.evidence("accused:a:m:b").value().accusations(0).summaries_size(), 2);
+  EXPECT_THAT(disk.erased, testing::IsEmpty());
 }
 
 }  // namespace
