@@ -55,6 +55,7 @@ inline constexpr uint64_t kReplayWindow = 8192;  // datagrams that may overtake 
 inline constexpr size_t kLargestMessage = 1 << 20;
 // Evidence is one message, and holds the certificate of each router in it. This is some 7,000 IPv4 prefixes.
 inline constexpr size_t kLargestCertificate = kLargestMessage / 8;
+inline constexpr size_t kLargestBody = 512;  // of a statement, a summary or an advertisement (nearly 4,000 links)
 inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: about 6% of a core
 inline constexpr Duration kStall = 500ms;
 

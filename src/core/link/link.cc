@@ -25,6 +25,7 @@ void Link::on_greeting(Bytes datagram) {
   const Incarnation before = std::exchange(context_.last_met[neighbor()], peer_);
   session_ = std::make_unique<Session>(context_, terms_, *keys, health_);
   state_ = State::kSyncing;
+  awaited_.on_session_opened();
   context_.listener.on_session_opened(neighbor(), before != Incarnation{} && before != peer_);
 }
 
@@ -118,6 +119,12 @@ void Link::set_terms(const wire::Certificate::Link& terms) {
     health_.allowance = allowance_for(terms.capacity_bps);
   }
   terms_ = terms;
+}
+
+bool Link::send_message(Bytes message, Lane lane) {
+  if (!session_ || !session_->stream().write(message, lane)) return false;
+  awaited_.on_sent(wire::kind_of(message));
+  return true;
 }
 
 std::optional<Drop> Link::send_frame(Origin origin, Bytes frame, size_t data_bytes) {

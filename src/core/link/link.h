@@ -7,6 +7,7 @@
 
 #include <memory>
 
+#include "link/awaited.h"
 #include "link/session.h"
 
 namespace tallymesh::link {
@@ -36,9 +37,7 @@ class Link {
 
   // Empty if the frame was queued; else why not. Arguments as for Queue::push.
   std::optional<Drop> send_frame(Origin origin, Bytes frame, size_t data_bytes);
-  bool send_message(Bytes message, Lane lane = Lane::kFlooded) {
-    return session_ && session_->stream().write(message, lane);
-  }
+  bool send_message(Bytes message, Lane lane = Lane::kFlooded);
   bool has_room() const { return session_ && session_->stream().has_room(); }
 
   RouterId neighbor() const { return terms_.neighbor; }
@@ -68,6 +67,7 @@ class Link {
   Session* session() const { return session_.get(); }
   // For the public-key operations that this neighbour's messages cause.
   Budget& work() { return work_; }
+  Awaited& awaited() { return awaited_; }
 
  private:
   void complain();
@@ -80,6 +80,7 @@ class Link {
   Health health_;
   Budget work_{limits::kPublicKeyWorkPerLink, 8 * limits::kPublicKeyWorkPerLink};
   Budget waste_{limits::kWastePerSecond, 10 * limits::kWastePerSecond};
+  Awaited awaited_;
   Instant shut_until_{};
   Handshake handshake_;
   Incarnation peer_;  // of the last session

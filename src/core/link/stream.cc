@@ -46,16 +46,33 @@ bool Stream::on_chunk(Bytes chunk) {
   if (!reader.ok() || index - chunks_taken_ >= kWindow || chunk.size() > kRoom) return false;
   if (index != chunks_taken_) return early_.try_emplace(index, reader.rest().begin(), reader.rest().end()).second;
   compact(incoming_, read_);
-  append(incoming_, reader.rest());
-  while (auto next = early_.extract(++chunks_taken_)) append(incoming_, next.mapped());
+  take(reader.rest());
+  while (auto next = early_.extract(++chunks_taken_)) take(next.mapped());
   return incoming_.size() - read_ <= kMostWaiting;
 }
 
+void Stream::take(Bytes bytes) {
+  const size_t skipped = std::min(to_skip_, bytes.size());
+  to_skip_ -= skipped;
+  append(incoming_, bytes.subspan(skipped));
+}
+
+std::optional<Stream::Heading> Stream::next() {
+  if (read_ == incoming_.size()) compact(incoming_, read_);
+  Reader reader(Bytes(incoming_).subspan(read_));
+  const size_t size = reader.varint();
+  const Heading heading{size, reader.take(std::min<size_t>(size, 2))};
+  return reader.ok() ? std::optional(heading) : std::nullopt;
+}
+
+void Stream::skip() {
+  Reader reader(Bytes(incoming_).subspan(read_));
+  const size_t size = reader.varint();
+  to_skip_ = size - reader.take(std::min(size, reader.rest().size())).size();
+  read_ = incoming_.size() - reader.rest().size();
+}
+
 std::optional<Bytes> Stream::read() {
-  if (read_ == incoming_.size()) {
-    if (read_ > 0) compact(incoming_, read_);
-    return std::nullopt;
-  }
   Reader reader(Bytes(incoming_).subspan(read_));
   const Bytes message = reader.take(reader.varint());
   if (!reader.ok()) return std::nullopt;

@@ -25,14 +25,24 @@ class Stream {
   // False if the neighbour has broken the stream's rules or bounds.
   bool on_chunk(Bytes chunk);
   bool has_unread() const { return !incoming_.empty(); }
-  // Valid until the next call of this or on_chunk.
+  struct Heading {
+    size_t size;
+    Bytes start;  // two bytes, if it has as many
+  };
+  // Of the next message, long before all of it has come.
+  std::optional<Heading> next();
+  // That message, once it is whole. Valid until the next call of anything here.
   std::optional<Bytes> read();
+  // Drops that message, and keeps nothing of what is yet to come of it. There must be a heading.
+  void skip();
 
   // Chunks that may be in flight.
   static constexpr uint32_t kWindow = 64;
 
  private:
   static constexpr size_t kRoom = 8 << 10;
+
+  void take(Bytes bytes);
 
   Buffer outgoing_;
   size_t sent_ = 0;
@@ -42,6 +52,7 @@ class Stream {
 
   Buffer incoming_;
   size_t read_ = 0;
+  size_t to_skip_ = 0;
   uint32_t chunks_taken_ = 0;
   std::map<uint32_t, Buffer> early_;
 };

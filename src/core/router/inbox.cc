@@ -24,10 +24,8 @@ uint64_t faults_in(const Counters& counters) {
 }
 
 // A correct router checks what it floods. What it passes along a route may be another's fault.
-bool is_its_own_doing(const pb::Control& message) {
-  return message.has_inventory() || message.has_record() || message.has_record_request() || message.has_spent() ||
-         message.has_advertisement() || message.has_certificate() || message.has_certificate_request() ||
-         message.kind_case() == pb::Control::KIND_NOT_SET;
+bool is_its_own_doing(wire::ControlKind kind) {
+  return kind != pb::Control::kTrace && kind != pb::Control::kTestimony && kind != pb::Control::kExchange;
 }
 
 bool is_advertisement_of(RouterId router, const pb::Control& message) {
@@ -44,11 +42,31 @@ void Inbox::poll() {
     link::Link& link = *all[next_reader_++ % all.size()];
     while (link.session() && link.session()->stream().has_unread() && work < kWorkPerPoll &&
            link.work().has_room(clock_.now())) {
-      const auto bytes = link.session()->stream().read();
-      if (!bytes) break;
-      work += read(link, *bytes);
+      const auto taken = take_next(link);
+      if (!taken) break;
+      work += *taken;
     }
   }
+}
+
+// Returns the work that it took, or nothing if more of the message must come first.
+std::optional<double> Inbox::take_next(link::Link& link) {
+  link::Stream& stream = link.session()->stream();
+  const auto heading = stream.next();
+  if (!heading) return std::nullopt;
+  const wire::ControlKind kind = wire::kind_of(heading->start);
+  const bool is_too_large = heading->size > wire::largest_size(kind);
+  if (is_too_large || !link.awaited().admits(kind)) {
+    stream.skip();
+    counters_.count(is_too_large ? Reject::kMalformed : Reject::kUnexpected);
+    link.work().spend(kWorkPerMessage);
+    if (is_too_large || is_its_own_doing(kind)) on_waste(link);
+    return kWorkPerMessage;
+  }
+  const auto bytes = stream.read();
+  if (!bytes) return std::nullopt;
+  link.awaited().on_read(kind);
+  return read(link, *bytes);
 }
 
 // Returns the work that it took.
@@ -57,7 +75,7 @@ double Inbox::read(link::Link& link, Bytes bytes) {
   const uint64_t faults = faults_in(counters_);
   pb::Control message;
   bool asker_pays = false;
-  if (!wire::parse(message, bytes)) {
+  if (!wire::parse_control(message, bytes)) {
     message.Clear();
     counters_.count(Reject::kMalformed);
   } else {
@@ -67,11 +85,14 @@ double Inbox::read(link::Link& link, Bytes bytes) {
   const double handling =
       kWorkPerMessage + kWorkPerByte * static_cast<double>(bytes.size()) + (message.has_record() ? kWorkPerRecord : 0);
   link.work().spend(handling + (asker_pays ? 0 : signatures));
-  if ((faults_in(counters_) > faults && is_its_own_doing(message)) || is_advertisement_of(link.neighbor(), message)) {
-    link.on_waste();
-    if (link.is_shut()) on_flooder_(link.neighbor());
-  }
+  const bool is_its_fault = faults_in(counters_) > faults && is_its_own_doing(message.kind_case());
+  if (is_its_fault || is_advertisement_of(link.neighbor(), message)) on_waste(link);
   return handling + signatures;
+}
+
+void Inbox::on_waste(link::Link& link) {
+  link.on_waste();
+  if (link.is_shut()) on_flooder_(link.neighbor());
 }
 
 }  // namespace tallymesh

@@ -1,5 +1,6 @@
 // Reads the neighbours' control messages: in turn, and from each only within its budget of work. One that floods us
-// fills its own stream, and soon loses its session.
+// fills its own stream, and soon loses its session. A message that is too large for its kind, or answers no question,
+// is skipped at its first bytes.
 #pragma once
 
 #include "link/links.h"
@@ -23,7 +24,9 @@ class Inbox {
   void poll();
 
  private:
+  std::optional<double> take_next(link::Link& link);
   double read(link::Link& link, Bytes bytes);
+  void on_waste(link::Link& link);
 
   link::Links& links_;
   const Clock& clock_;

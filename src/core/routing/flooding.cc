@@ -1,11 +1,6 @@
 #include "routing/flooding.h"
 
 namespace tallymesh::routing {
-namespace {
-
-constexpr size_t kLargestAdvertisement = 512;  // nearly 4,000 links
-
-}  // namespace
 
 Flooding::Flooding(const wire::Self& self, const Clock& clock, Counters& counters, link::Links& links,
                    Topology& topology, const verdict::ExcludedSet& excluded)
@@ -48,7 +43,7 @@ void Flooding::on_inventory(RouterId from, const pb::Inventory& inventory) {
 
 void Flooding::on_advertisement(RouterId from, const pb::Signed& envelope) {
   const auto says = wire::peek<pb::Advertisement>(envelope);
-  if (!says || !wire::is_router_id(says->router()) || envelope.ByteSizeLong() > kLargestAdvertisement) {
+  if (!says || !wire::is_router_id(says->router()) || envelope.ByteSizeLong() > limits::kLargestBody) {
     return counters_.count(Reject::kMalformed);
   }
   const RouterId router = wire::router_id(says->router());

@@ -1,14 +1,11 @@
 #include "verdict/statement.h"
 
+#include "base/limits.h"
+
 namespace tallymesh::verdict {
-namespace {
-
-constexpr size_t kLargestStatement = 512;  // a correct one has under 200 bytes
-
-}  // namespace
 
 std::optional<Statement> Statement::read(const pb::Signed& envelope) {
-  if (envelope.body().size() > kLargestStatement) return std::nullopt;
+  if (envelope.body().size() > limits::kLargestBody) return std::nullopt;
   auto says = wire::peek<pb::Statement>(envelope);
   if (!says || !wire::is_router_id(says->signer()) || !pb::Question_IsValid(says->question())) return std::nullopt;
   Statement statement{std::move(*says)};

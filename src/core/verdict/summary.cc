@@ -7,8 +7,6 @@
 namespace tallymesh::verdict {
 namespace {
 
-constexpr size_t kLargestSummary = 512;  // a correct one has under 300 bytes
-
 bool is_segment(const auto& ids) {
   const auto is_sound = [&](uint32_t id) { return wire::is_router_id(id) && std::ranges::count(ids, id) == 1; };
   return ids.size() >= 3 && std::cmp_less_equal(ids.size(), limits::kLongestSegment) &&
@@ -24,7 +22,7 @@ uint32_t entry(const auto& list, int share) { return share < list.size() ? list[
 }  // namespace
 
 std::optional<Summary> Summary::read(const pb::Signed& envelope) {
-  if (envelope.body().size() > kLargestSummary || envelope.signature().size() != 64) return std::nullopt;
+  if (envelope.body().size() > limits::kLargestBody || envelope.signature().size() != 64) return std::nullopt;
   auto says = wire::peek<pb::Summary>(envelope);
   if (!says || !is_segment(says->route()) || says->generations_size() != says->route_size()) return std::nullopt;
   Summary summary{std::move(*says)};

@@ -1,0 +1,71 @@
+#include "wire/control.h"
+
+#include <google/protobuf/descriptor.h>
+
+#include "base/limits.h"
+#include "wire/packet.h"
+#include "wire/signed.h"
+
+namespace tallymesh::wire {
+namespace {
+
+using google::protobuf::Descriptor;
+
+constexpr size_t kEnvelope = limits::kLargestBody + 128;  // its signature, and the few fields around it
+// Whatever is repeated in a control message is signed, and three fields have a signature's 64 bytes between them.
+constexpr size_t kBytesPerField = 16;
+
+enum WireType : uint8_t { kVarint = 0, kFixed64 = 1, kDelimited = 2 };
+
+// Takes one from `fields` for each, at any depth. False if they run out. A signed body is parsed later, unseen by this.
+bool count_fields(const Descriptor& type, Bytes bytes, size_t& fields) {
+  if (&type == pb::Signed::descriptor() && bytes.size() > largest_size(pb::Control::kCertificate)) return false;
+  Reader reader(bytes);
+  while (!reader.rest().empty()) {
+    if (fields-- == 0) return false;
+    const uint32_t tag = reader.varint();
+    if (tag % 8 == kVarint) {
+      while (reader.get<uint8_t>() >= 0x80) continue;
+    } else if (tag % 8 == kFixed64) {
+      reader.get<uint64_t>();
+    } else if (tag % 8 == kDelimited) {
+      const Bytes content = reader.take(reader.varint());
+      const auto* field = type.FindFieldByNumber(static_cast<int>(tag / 8));
+      if (field && field->message_type() && !count_fields(*field->message_type(), content, fields)) return false;
+    } else {
+      return false;
+    }
+  }
+  return reader.ok();
+}
+
+}  // namespace
+
+ControlKind kind_of(Bytes start) {
+  const auto* field = pb::Control::descriptor()->FindFieldByNumber(static_cast<int>(Reader(start).varint() / 8));
+  return field && field->containing_oneof() ? static_cast<ControlKind>(field->number()) : pb::Control::KIND_NOT_SET;
+}
+
+size_t largest_size(ControlKind kind) {
+  switch (kind) {
+    case pb::Control::kInventory:
+    case pb::Control::kRecord:
+      return limits::kLargestMessage;
+    case pb::Control::kCertificate:
+      return limits::kLargestCertificate + kEnvelope;
+    case pb::Control::kTrace:
+      return UINT16_MAX + 2 * kEnvelope;
+    case pb::Control::kTestimony:
+      return kMaxRoute * kEnvelope;
+    default:
+      return kEnvelope;
+  }
+}
+
+bool parse_control(pb::Control& message, Bytes bytes) {
+  size_t fields = kBytesPerField + bytes.size() / kBytesPerField;
+  return count_fields(*pb::Control::descriptor(), bytes, fields) && parse(message, bytes) &&
+         message.kind_case() == kind_of(bytes);
+}
+
+}  // namespace tallymesh::wire

@@ -1,0 +1,135 @@
+// A neighbour that sends control messages which are too large, or which nobody asked for.
+#include "router/inbox.h"
+
+#include "hostile/two_ends.h"
+#include "wire/packet.h"
+
+namespace tallymesh {
+namespace {
+
+using Control = pb::Control;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// A field that holds `bytes`, in the encoding of Protocol Buffers.
+Buffer field(uint32_t number, const Buffer& bytes = {}) {
+  Buffer encoded;
+  put_varint(encoded, number << 3 | 2);
+  put_varint(encoded, bytes.size());
+  append(encoded, bytes);
+  return encoded;
+}
+
+// What is dearest to parse: an object for every two bytes. It fits a testimony's statements and a finding's
+// accusations.
+Buffer empty_entries(size_t bytes) {
+  Buffer entries;
+  while (entries.size() < bytes) append(entries, field(2));
+  return entries;
+}
+
+class AnInbox : public TwoEnds {
+ protected:
+  AnInbox() { exchange(neighbor_); }
+
+  // Returns the kinds of the messages that were parsed and handed on.
+  std::vector<int> receive(const std::vector<Buffer>& messages) {
+    for (const Buffer& message : messages) neighbor_.link().send_message(message);
+    do {
+      round();
+    } while (upstream_.link().session() && neighbor_.link().session()->stream().has_unsent());
+    return std::exchange(kinds_, {});
+  }
+  void round() {
+    exchange(neighbor_, 1, 1ms);
+    inbox_.poll();
+  }
+  uint64_t rejects(Reject reason) const { return upstream_.counters.rejects[static_cast<size_t>(reason)]; }
+
+  End neighbor_{clock_, {kDownstream}};
+  std::vector<int> kinds_;
+  Inbox inbox_{upstream_.links, clock_, upstream_.counters,
+               [this](RouterId, Control& message) {
+                 kinds_.push_back(message.kind_case());
+                 return false;
+               },
+               [](RouterId) {}};
+};
+
+TEST_F(AnInbox, SkipsAMessageThatIsLargerThanItsKindNeedsAndReadsTheNext) {
+  for (const int kind : {Control::kTrace, Control::kTestimony, Control::kCertificate, Control::kAdvertisement,
+                         Control::kExchange, Control::kSpent, Control::kRecordRequest}) {
+    upstream_.link().send_message(field(Control::kTrace));
+    upstream_.link().send_message(Buffer{Control::kCertificateRequest << 3, 1});
+    EXPECT_THAT(receive({field(kind, empty_entries(200'000)), field(Control::kSpent)}), ElementsAre(Control::kSpent));
+  }
+  EXPECT_EQ(rejects(Reject::kMalformed), 7);
+}
+
+TEST_F(AnInbox, KeepsNothingOfAMessageThatItSkips) {
+  neighbor_.link().send_message(field(Control::kAdvertisement, Buffer(1'000'000)));
+  round();
+  while (neighbor_.link().session()->stream().has_unsent()) {
+    exchange(neighbor_, 1, 1ms);
+    ASSERT_FALSE(upstream_.link().session()->stream().has_unread());
+  }
+}
+
+TEST_F(AnInbox, TakesOneAnswerForEachQuestion) {
+  const Buffer testimony = field(Control::kTestimony);
+  const Buffer certificate = field(Control::kCertificate);
+  EXPECT_THAT(receive({testimony, certificate}), IsEmpty());
+  upstream_.link().send_message(field(Control::kTrace));
+  EXPECT_THAT(receive({certificate, testimony, testimony}), ElementsAre(Control::kTestimony));
+  upstream_.link().send_message(Buffer{Control::kCertificateRequest << 3, 1});
+  EXPECT_THAT(receive({testimony, certificate, certificate}), ElementsAre(Control::kCertificate));
+  EXPECT_EQ(rejects(Reject::kUnexpected), 6);
+}
+
+TEST_F(AnInbox, TakesOneInventoryInEachSession) {
+  const Buffer inventory = field(Control::kInventory);
+  EXPECT_THAT(receive({inventory, inventory}), ElementsAre(Control::kInventory));
+  neighbor_.link().close("it was reset");
+  exchange(neighbor_);
+  EXPECT_THAT(receive({inventory}), ElementsAre(Control::kInventory));
+}
+
+// Of several fields of a `oneof` the last counts, though all are parsed.
+TEST_F(AnInbox, TakesNoMessageThatHidesBehindAnotherKind) {
+  for (const int kind : {Control::kTrace, Control::kRecord}) {
+    Buffer message = field(kind);
+    append(message, field(Control::kTestimony, empty_entries(10)));
+    EXPECT_THAT(receive({message}), IsEmpty());
+  }
+}
+
+TEST_F(AnInbox, ParsesNoRecordOfEmptyEntries) {
+  const Buffer finding = field(pb::Record::kFinding, empty_entries(1'000'000));
+  EXPECT_THAT(receive({field(Control::kRecord, finding)}), IsEmpty());
+}
+
+TEST_F(AnInbox, TakesTheLargestMessagesThatCorrectRoutersRelay) {
+  pb::Signed largest;
+  largest.mutable_body()->resize(512);
+  largest.mutable_signature()->resize(64);
+  std::array<Control, 4> messages;
+  messages[0].mutable_trace()->mutable_subject()->resize(UINT16_MAX);
+  *messages[0].mutable_trace()->mutable_statement() = *messages[0].mutable_trace()->mutable_opening() = largest;
+  messages[1].mutable_testimony()->mutable_after()->resize(32);
+  for (size_t hop = 1; hop < wire::kMaxRoute; ++hop) *messages[1].mutable_testimony()->add_statements() = largest;
+  *messages[2].mutable_exchange()->mutable_summary() = largest;
+  messages[2].mutable_exchange()->set_tag(1);
+  messages[2].mutable_exchange()->mutable_overflows()->Resize(limits::kLongestSegment - 2, UINT32_MAX);
+  pb::Accusation& accusation = *messages[3].mutable_record()->mutable_accusation();
+  while (accusation.certificates_size() < 7)
+    accusation.add_certificates()->mutable_body()->resize(limits::kLargestCertificate);
+  messages[3].set_abridged("its key");
+  upstream_.link().send_message(field(Control::kTrace));
+  for (const Control& message : messages) {
+    const std::string bytes = message.SerializeAsString();
+    EXPECT_THAT(receive({Buffer(bytes.begin(), bytes.end())}), ElementsAre(message.kind_case()));
+  }
+}
+
+}  // namespace
+}  // namespace tallymesh
