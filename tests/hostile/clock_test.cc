@@ -68,6 +68,23 @@ TEST_P(ATwoFacedClock, DoesNotKeepASiteThatFollowedIt) {
 
 INSTANTIATE_TEST_SUITE_P(BySeconds, ATwoFacedClock, testing::Values(-3600, -5, 5, 3600));
 
+// Near enough for its links to stay up, and far enough for its neighbours to yield.
+TEST(AClockThatIsShownALittleOff, DragsItsNeighboursOnlyALittleAndTheMeshNotAtAll) {
+  RogueRun run("m1", {.duration_s = 120, .victim_pps = 50, .network = "wire_loss: 0.002"});
+  const auto time_at = [&](std::string_view name) {
+    return run.router(name).status(Router::Detail::kBrief).mesh_time();
+  };
+  const Route victims = route({"m0", "n1", "m2"});
+  const double start = time_at("m6");
+  show_two_faces(run, victims, 700ms, 100s);
+  EXPECT_NEAR(time_at("m6"), start + 100, 0.05);
+  for (const char* name : {"m0", "n1", "m2"})
+    EXPECT_NEAR(time_at(name), time_at("m6"), seconds(limits::kFarOff / 2) + 0.05);
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_EQ(outcome.failures_of_correct_links(), 0);
+}
+
 // All but m6 come back with empty disks, 15 s behind, and m6 gives way. Only it knows what has been sealed, and it is
 // up to six links away.
 TEST(AMeshThatGoesBackInTime, SealsNoEpochAgainThatOneRouterRemembers) {

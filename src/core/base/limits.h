@@ -64,6 +64,7 @@ inline constexpr Duration kCloseEnough = 30ms;   // delays bias the samples: cha
 inline constexpr Duration kSlewPerPeriod = 5ms;  // too little to disturb a packet's age
 inline constexpr int kPeriodsApart = 3;          // before a link closes: one sample may have waited in a socket
 inline constexpr Duration kStepPatience = 200ms;  // for advertisements that are on their way
+inline constexpr Duration kStepTime = 2s;         // that a link waits for one side to step, if it could be used without
 inline constexpr Duration kIslandPatience = 4s;   // some of its links work, and a step would take them down
 
 // Lag: see link/strain.h.
@@ -102,7 +103,7 @@ inline constexpr Duration kLate = 500ms;             // longer than any round tr
 inline constexpr Duration kLifetime = 1s;            // at a packet's second router: see tally::deadline
 inline constexpr Duration kHopLifetime = 334ms;      // more at each further one: a long link and its queue
 inline constexpr Duration kLongestLifetime = 3s;     // from its eighth router on
-inline constexpr Duration kFarOff = 400ms;  // clocks further apart could pass for a slow link, so it does not come up
+inline constexpr Duration kFarOff = 400ms;  // clocks further apart could pass for a slow link, so one must give way
 inline constexpr Duration kLargestSkew = 750ms;  // with the delay, between neighbours whose link is used
 inline constexpr size_t kLogPage = 1 << 22;      // one neighbour's packets of one second: more than a core forwards
 

@@ -86,9 +86,11 @@ Duration Link::time_full(Instant from, Instant to) const {
   return std::chrono::duration_cast<Duration>(8.0 * bytes / terms_.capacity_bps * 1s);
 }
 
+// A link is held so that one side steps. Within one island none may, and to hold it for longer would gain nothing.
 bool Link::clocks_agree() const {
   const auto reading = clock_reading();
-  return reading && reading->is_caught_up && reading->is_usable() && !reading->is_beyond(limits::kFarOff);
+  if (!reading || !reading->is_caught_up || !reading->is_usable()) return false;
+  return !reading->is_beyond(limits::kFarOff) || context_.clock.now() >= session_->opened() + limits::kStepTime;
 }
 
 void Link::close(std::string_view why) {

@@ -12,6 +12,32 @@ Duration median(std::vector<Duration> offsets) {
   return (offsets[(offsets.size() - 1) / 2] + offsets[offsets.size() / 2]) / 2;
 }
 
+// Faulty neighbours alone cannot drag a clock this way, unless it has no others.
+Duration toward_median(std::span<const ClockReading> readings, size_t max_compromised) {
+  std::vector<Duration> all;
+  for (const ClockReading& reading : readings) {
+    if (reading.is_usable()) all.push_back(reading.offset());
+  }
+  const Duration target = median(all);
+  const size_t agreeing = std::ranges::count_if(all, [&](Duration offset) { return (offset < 0s) == (target < 0s); });
+  const bool is_credible = agreeing == all.size() || agreeing > max_compromised;
+  return std::chrono::abs(target) > limits::kCloseEnough && is_credible ? target : 0s;
+}
+
+// A median leaves groups of routers as far apart as it finds them, and round a ring their differences add up. So a
+// clock also yields to one neighbour that is far off. That may be a liar, so it leaves no other far behind.
+std::optional<Duration> toward_outlier(std::span<const ClockReading> readings) {
+  Duration ahead{};
+  Duration behind{};
+  for (const ClockReading& reading : readings) {
+    ahead = std::max(ahead, reading.least);
+    behind = std::max(behind, -reading.most);
+  }
+  const Duration leeway = limits::kFarOff / 2 - std::min(ahead, behind);
+  if (std::max(ahead, behind) <= limits::kFarOff || leeway <= 0s) return std::nullopt;
+  return ahead > behind ? leeway : -leeway;
+}
+
 }  // namespace
 
 void Timekeeper::poll() {
@@ -34,28 +60,20 @@ std::optional<ClockVote> Timekeeper::vote_of(const Link& link) const {
 }
 
 void Timekeeper::slew() {
-  std::vector<Duration> all;
+  std::vector<ClockReading> readings;
   for (const auto& link : links_.all()) {
-    const auto reading = link->clock_reading();
-    if (reading && reading->is_caught_up && reading->is_usable()) all.push_back(reading->offset());
+    if (const auto reading = link->clock_reading(); reading && reading->is_caught_up) readings.push_back(*reading);
   }
-  const Duration target = median(all);
-  const size_t agreeing = std::ranges::count_if(all, [&](Duration offset) { return (offset < 0s) == (target < 0s); });
-  // Faulty neighbours alone cannot drag a clock, unless it has no others.
-  const bool is_credible = agreeing == all.size() || agreeing > self_.certificate.max_compromised;
-  if (std::chrono::abs(target) > limits::kCloseEnough && is_credible) {
-    clock_.adjust(std::clamp(target, -limits::kSlewPerPeriod, limits::kSlewPerPeriod));
-  }
+  const Duration wanted = toward_outlier(readings).value_or(toward_median(readings, self_.certificate.max_compromised));
+  clock_.adjust(std::clamp(wanted, -limits::kSlewPerPeriod, limits::kSlewPerPeriod));
 }
 
-// Not on one sample, which may have waited in a socket during a stall. And not at the very limit at which links come
-// up, or they would flap.
+// Not on one sample, which may have waited in a socket during a stall.
 void Timekeeper::close_links_that_disagree() {
   if (links_.strain().is_lagging()) return periods_apart_.clear();
   for (const auto& link : links_.all()) {
     const auto reading = link->clock_reading();
-    if (link->state() < State::kHeld || !reading ||
-        (reading->is_usable() && !reading->is_beyond(5 * limits::kFarOff / 4))) {
+    if (link->state() < State::kHeld || !reading || reading->is_usable()) {
       periods_apart_.erase(link->neighbor());
     } else if (++periods_apart_[link->neighbor()] == limits::kPeriodsApart) {
       const bool is_clock = reading->is_beyond(limits::kFarOff);
