@@ -103,6 +103,9 @@ void Session::on_content(const wire::Footer& footer, Bytes content, size_t wire_
 std::string_view Session::poll() {
   const Instant now = context_.clock.now();
   if (!broken_.empty()) return broken_;
+  // A choked wire still lets the small probes through. But its packets expire, and so draw no report that would move
+  // them.
+  if (last_given_up_ - giving_up_since_ > limits::kLifetime) return "it keeps losing datagrams beyond repair";
   liveness_.set_patient(context_.strain.is_in_storm());
   if (liveness_.has_expired(now, round_trip())) return "it fell silent";
   admit_summaries();
@@ -132,8 +135,11 @@ void Session::repair() {
     ++health_.datagrams_repaired;
     context_.counters.bytes.repair += transmit(number, parcel);
   });
+  if (!has_given_up) return;
+  const bool is_anew = now - std::exchange(last_given_up_, now) > limits::kRepairTime;
+  if (is_anew || context_.strain.is_lagging()) giving_up_since_ = now;
   // Only a numbered datagram carries the floor, which releases what the neighbour holds.
-  if (has_given_up && outbox_.has_window()) send_new({context_.pool.take()});
+  if (outbox_.has_window()) send_new({context_.pool.take()});
 }
 
 bool Session::push(Origin origin, Bytes frame, size_t data_bytes) {

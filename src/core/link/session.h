@@ -92,6 +92,8 @@ class Session {
   Budget wire_tests_;
   std::optional<Budget> summary_bytes_;  // if the link has a capacity
   Instant last_sent_{};
+  Instant giving_up_since_{};  // on datagrams, with no pause longer than a repair
+  Instant last_given_up_{};
   std::string_view broken_;
 
   Queue queue_;
