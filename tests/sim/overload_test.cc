@@ -17,7 +17,7 @@ constexpr int kRouters = 16;
 constexpr Duration kRecovered = 32s;
 
 // A ring in which each router has four neighbours.
-scenario::Scenario ring(const std::string& events) {
+scenario::Scenario ring(const std::string& events, const std::string& more_streams = "") {
   std::string routers;
   std::string links;
   for (int router = 0; router < kRouters; ++router) {
@@ -30,9 +30,9 @@ scenario::Scenario ring(const std::string& events) {
 duration_s: 45
 topology: {{routers: [{}], links: [{}]}}
 protocol: {{k: 1, max_compromised: 2}}
-traffic: {{pps_per_router: 1000, new_flows: 1, streams: [{{name: s, customer: acme, from: r0, to: r8, pps: 200}}]}}
+traffic: {{pps_per_router: 1000, new_flows: 1, streams: [{{name: s, customer: acme, from: r0, to: r8, pps: 200}}, {}]}}
 events: [{}])",
-                                              routers, links, events));
+                                              routers, links, more_streams, events));
 }
 
 // From second 5 to second 25. The waits grow to their longest within the first four.
@@ -60,11 +60,11 @@ std::set<std::string> ids_of(const Records& records, std::string_view kind) {
 
 uint64_t shed_by(Simulation& run, std::string_view router) { return run.router(router)->counters().drops().at("shed"); }
 
-TEST(AMeshThatIsShortOfProcessors, FailsNoLinkCallsNoneLossyAndRecovers) {
-  Simulation run(ring(starve(kRouters, 0.8)));
+void expect_recovery(const std::string& more_streams, const testing::Matcher<uint64_t>& sheds) {
+  Simulation run(ring(starve(kRouters, 0.8), more_streams));
   run.run_until(kRecovered);
   const uint64_t shed = shed_by(run, "r0");
-  EXPECT_GT(shed, 0);
+  EXPECT_THAT(shed, sheds);
   run.run_until(44s);
   EXPECT_EQ(shed_by(run, "r0"), shed);
 
@@ -72,7 +72,16 @@ TEST(AMeshThatIsShortOfProcessors, FailsNoLinkCallsNoneLossyAndRecovers) {
   EXPECT_THAT(ids_of(records, "link_down"), IsEmpty());
   EXPECT_THAT(ids_of(records, "excluded"), IsEmpty());
   EXPECT_EQ(ids_of(records, "epoch").size(), kRouters);
-  for (const auto& row : std::span(records.streams).subspan(kRecovered / 1s)) EXPECT_EQ(row.delivered, row.sent);
+  for (const auto& row : records.streams) {
+    if (row.t < records.run.started_at + seconds(kRecovered)) continue;
+    EXPECT_EQ(row.delivered, row.sent);
+  }
+}
+
+TEST(AMeshThatIsShortOfProcessors, FailsNoLinkCallsNoneLossyAndRecovers) { expect_recovery("", 0); }
+
+TEST(AMeshThatIsShortOfProcessors, ShedsAHeavyLoadOnlyUntilItRecovers) {
+  expect_recovery("{name: heavy, from: r0, to: r1, pps: 50000, size: 64}", testing::Gt(0));
 }
 
 TEST(AMeshThatIsShortOfProcessors, StillConvictsALiar) {

@@ -36,8 +36,7 @@ void Forwarder::on_customer_packet(Bytes packet) {
     ++counters_.packets_delivered;
     return deliver_(packet);
   }
-  if (!intake_.admits(context_.clock.now(), context_.links.strain().share(), header->flow))
-    return counters_.count(Drop::kShed);
+  if (!intake_.admits(context_.clock.now(), context_.links.strain().share())) return counters_.count(Drop::kShed);
   const auto [route, bucket] = steering_.steer(*egress, header->flow, packet.size());
   if (route.empty()) return counters_.count(Drop::kNoRoute);
   const wire::Class traffic_class = header->is_expedited() ? wire::Class::kExpedited : wire::Class::kOrdinary;
