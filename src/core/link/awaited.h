@@ -1,6 +1,7 @@
 // The control messages that a neighbour may send only in answer, so that any others can be skipped unread.
 #pragma once
 
+#include <cassert>
 #include <map>
 
 #include "wire/control.h"
@@ -17,6 +18,7 @@ class Awaited {
   }
   bool admits(wire::ControlKind kind) const { return !answers_.contains(kind) || answers_.at(kind) > 0; }
   void on_read(wire::ControlKind kind) {
+    assert(admits(kind));
     if (answers_.contains(kind)) --answers_[kind];
   }
 

@@ -1,5 +1,7 @@
 #include "link/link.h"
 
+#include <cassert>
+
 namespace tallymesh::link {
 
 std::string_view name_of(State state) {
@@ -45,6 +47,7 @@ void Link::on_waste() {
 }
 
 void Link::poll() {
+  assert((state_ == State::kDown) == !session_);
   if (is_shut()) return;
   handshake_.poll();
   if (!session_) return complain();

@@ -72,6 +72,7 @@ void Outbox::raise_floor() {
   std::erase_if(missing_, [&](uint64_t number) { return flight(number).settled; });
   for (; !flights_.empty() && flights_.front().settled; ++floor_) flights_.pop_front();
   receipted_ = std::max(receipted_, floor_);
+  assert(receipted_ <= next() && (bytes_ == 0 || !flights_.empty()));
 }
 
 // RFC 6298.

@@ -1,5 +1,7 @@
 #include "link/stream.h"
 
+#include <cassert>
+
 #include "base/limits.h"
 
 namespace tallymesh::link {
@@ -58,6 +60,7 @@ void Stream::take(Bytes bytes) {
 }
 
 std::optional<Stream::Heading> Stream::next() {
+  assert(to_skip_ == 0 || read_ == incoming_.size());
   if (read_ == incoming_.size()) compact(incoming_, read_);
   Reader reader(Bytes(incoming_).subspan(read_));
   const size_t size = reader.varint();

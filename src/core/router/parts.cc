@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cassert>
+
 #include "router/seam.h"
 #include "routing/islands.h"
 
@@ -302,6 +304,7 @@ void Router::Parts::disown_dead_keys(RouterId router) {
 }
 
 void Router::Parts::on_sealed(Epoch epoch, const std::string& digest) {
+  assert(links.caught_up());  // promise 4
   sealed_epoch = epoch;
   sealed_set = digest;
   journal.epoch(epoch, digest);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cassert>
+
 namespace tallymesh {
 namespace {
 
@@ -28,6 +30,7 @@ void Readiness::step_clock(Duration by) {
   is_stepping_ = true;
   for (const auto& link : links_.all()) link->close("this router's clock was stepped");
   is_stepping_ = false;
+  assert(links_.count_at_least(link::State::kSyncing) == 0);  // promise 1: no session outlives a step
   clock_.adjust(by);
   on_step_();
   first_synced_.reset();
