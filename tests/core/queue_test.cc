@@ -112,7 +112,7 @@ TEST(Queue, AFloodFromOneIngressCostsAModestOneNothing) {
 }
 
 TEST(Queue, ReservedPacketsLoseNothingAndDoNotWaitWhateverElseIsOffered) {
-  std::vector<Source> sources{Source{from(0, Class::kReserved), 1500}, Source{from(0), 20000}};
+  std::vector<Source> sources{Source{from(0, Class::kProtected), 1500}, Source{from(0), 20000}};
   for (uint16_t router = 1; router < 250; ++router) sources.push_back({from(router), 20});
   EXPECT_TRUE(offer(sources).is_every_drop_explained);
   EXPECT_EQ(sources[0].passed, 5 * 1500);
@@ -121,7 +121,7 @@ TEST(Queue, ReservedPacketsLoseNothingAndDoNotWaitWhateverElseIsOffered) {
 }
 
 TEST(Queue, ReservedPacketsThatWereSavedUpDelayNoOtherReservation) {
-  std::array sources{Source{from(1, Class::kReserved), 1000, kPacket, 2000}, Source{from(2, Class::kReserved), 600},
+  std::array sources{Source{from(1, Class::kProtected), 1000, kPacket, 2000}, Source{from(2, Class::kProtected), 600},
                      Source{from(3), 400}};
   EXPECT_TRUE(offer(sources).is_every_drop_explained);
   EXPECT_EQ(sources[0].dropped + sources[1].dropped, 0);

@@ -22,6 +22,7 @@ class Victim final : link::Listener {
       if (moves & 2) session_.push({static_cast<RouterId>(moves % 3), script_.ConsumeBool()}, filler(), 100);
       if (moves & 4) session_.stream().write(filler());
       clock_.advance(clock_.now() + (moves >> 3) * 1ms);
+      if (session_.stream().next() && script_.ConsumeBool()) session_.stream().skip();
       while (const auto message = session_.stream().read()) touch(*message);
       session_.clock_reading();
       if (!session_.poll().empty()) break;

@@ -10,6 +10,7 @@ constexpr double kWorkPerPoll = 100;  // so that packets never wait long behind 
 constexpr double kWorkPerMessage = 0.02;
 constexpr double kWorkPerByte = 1.0 / 8192;
 constexpr double kWorkPerRecord = 0.5;
+constexpr double kRecordByteWeight = 4;  // the dearest megabyte takes 27 ms
 
 // Whole, since it includes the work of whatever ran on this thread before: a fraction would be rounded by that.
 uint64_t public_key_work() {
@@ -82,8 +83,9 @@ double Inbox::read(link::Link& link, Bytes bytes) {
     asker_pays = dispatch_(link.neighbor(), message);
   }
   const auto signatures = static_cast<double>(public_key_work() - before);
+  const double parsing = kWorkPerByte * static_cast<double>(bytes.size());
   const double handling =
-      kWorkPerMessage + kWorkPerByte * static_cast<double>(bytes.size()) + (message.has_record() ? kWorkPerRecord : 0);
+      kWorkPerMessage + (message.has_record() ? kWorkPerRecord + kRecordByteWeight * parsing : parsing);
   link.work().spend(handling + (asker_pays ? 0 : signatures));
   const bool is_its_fault = faults_in(counters_) > faults && is_its_own_doing(message.kind_case());
   if (is_its_fault || is_advertisement_of(link.neighbor(), message)) on_waste(link);

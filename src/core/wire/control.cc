@@ -42,7 +42,8 @@ bool count_fields(const Descriptor& type, Bytes bytes, size_t& fields) {
 }  // namespace
 
 ControlKind kind_of(Bytes start) {
-  const auto* field = pb::Control::descriptor()->FindFieldByNumber(static_cast<int>(Reader(start).varint() / 8));
+  Reader reader(start.first(std::min<size_t>(start.size(), 2)));
+  const auto* field = pb::Control::descriptor()->FindFieldByNumber(static_cast<int>(reader.varint() / 8));
   return field && field->containing_oneof() ? static_cast<ControlKind>(field->number()) : pb::Control::KIND_NOT_SET;
 }
 

@@ -9,7 +9,7 @@ namespace tallymesh::wire {
 
 using ControlKind = pb::Control::KindCase;
 
-// By its first field, of which two bytes are enough.
+// By its first field, from no more than two bytes.
 ControlKind kind_of(Bytes start);
 
 // Of any message of that kind that a correct router sends or relays.
