@@ -74,3 +74,7 @@ little to spare before the surge. We have not shown that the detours alone expla
 `lossy`. Nothing that the judge can see tells it from a dropper. And an ingress that lagged at first shed all its customers alike, so a
 thin stream could get a twentieth. [The promise audit](promise-audit.md) found that on a router that was only scheduled badly, so the first version's rule is back: flows
 that are under way keep 2,000 packets/s.
+
+*Since amended.* That favoured the measured streams, which are one flow each, over a background of new flows. The 2,000 packets/s are now spared whoever sends them. With one of two
+ingresses scheduled badly for 20 s, at a light load, the share of all offered packets that was lost was 9% with nothing spared; 3% with old flows spared, or 7% if all
+flows were new; and is now 0%.
