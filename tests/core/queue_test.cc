@@ -26,6 +26,10 @@ struct Source {
 
 Origin from(uint16_t router, Class traffic_class = Class::kOrdinary) { return {RouterId{router}, 0, traffic_class}; }
 
+Origin within_its_floor(uint16_t router) {
+  return {.router = RouterId{router}, .traffic_class = Class::kProtected, .is_kept = true};
+}
+
 struct Outcome {
   bool is_every_drop_explained;
   uint64_t carried_while_full;
@@ -111,8 +115,8 @@ TEST(Queue, AFloodFromOneIngressCostsAModestOneNothing) {
   EXPECT_LT(sources[0].longest_wait, 2 * limits::kQueueTime);
 }
 
-TEST(Queue, ReservedPacketsLoseNothingAndDoNotWaitWhateverElseIsOffered) {
-  std::vector<Source> sources{Source{from(0, Class::kReserved), 1500}, Source{from(0), 20000}};
+TEST(Queue, KeptPacketsLoseNothingAndDoNotWaitWhateverElseIsOffered) {
+  std::vector<Source> sources{Source{within_its_floor(0), 1500}, Source{from(0), 20000}};
   for (uint16_t router = 1; router < 250; ++router) sources.push_back({from(router), 20});
   EXPECT_TRUE(offer(sources).is_every_drop_explained);
   EXPECT_EQ(sources[0].passed, 5 * 1500);
@@ -120,8 +124,8 @@ TEST(Queue, ReservedPacketsLoseNothingAndDoNotWaitWhateverElseIsOffered) {
   EXPECT_LT(sources[1].longest_wait, limits::kLate);
 }
 
-TEST(Queue, ReservedPacketsThatWereSavedUpDelayNoOtherReservation) {
-  std::array sources{Source{from(1, Class::kReserved), 1000, kPacket, 2000}, Source{from(2, Class::kReserved), 600},
+TEST(Queue, KeptPacketsThatWereSavedUpDelayNoOtherVictim) {
+  std::array sources{Source{within_its_floor(1), 1000, kPacket, 2000}, Source{within_its_floor(2), 600},
                      Source{from(3), 400}};
   EXPECT_TRUE(offer(sources).is_every_drop_explained);
   EXPECT_EQ(sources[0].dropped + sources[1].dropped, 0);
