@@ -31,7 +31,7 @@ bool leaves_a_trail(std::string_view cover) { return cover != "restart"; }
 double seconds_to_exclude(std::string_view action, std::string_view cover) {
   constexpr double kByTrace = 15;
   constexpr double kBySummaries = 25;
-  if (cover == "silence") return seconds(limits::kConfirmationTime + limits::kSummaryInterval);
+  if (cover == "silence") return kBySummaries + 10;
   const bool only_loses = action == "drop" || action == "misroute" || action == "delay";
   const bool has_excuse = cover == "wire" || cover == "congestion" || (action == "delay" && cover == "none");
   return only_loses && has_excuse ? kBySummaries : kByTrace;

@@ -17,7 +17,10 @@ class RogueRun {
   std::function<bool(Scene&, Bytes)> on_report;
   std::function<void(pb::Statement&)> on_statement;
   // What a rogue sends by hand is in no count, so unless told otherwise it does not give itself away.
-  std::function<void(pb::Summary&)> on_summary = [](pb::Summary& summary) { summary.set_blind(true); };
+  std::function<void(pb::Summary&)> on_summary = [](pb::Summary& summary) {
+    summary.set_blind(true);
+    summary.set_counted_from(UINT32_MAX);
+  };
   std::function<bool(const pb::Control&)> on_control_in;
   std::function<void(pb::Control&)> on_control_out;
   std::function<void(Scene&)> on_poll;

@@ -7,45 +7,69 @@
 namespace tallymesh::audit {
 namespace {
 
+using tally::Entry;
 using tally::Interval;
-using tally::Line;
 using tally::Segment;
 using tally::Span;
-using tally::start_of;
 using verdict::Verdict;
 
-int64_t sum(auto&& lines, auto figure) {
+int64_t sum(std::span<const Entry> entries, auto figure) {
   int64_t all = 0;
-  for (const Line& line : lines) all += static_cast<int64_t>(std::invoke(figure, line));
+  for (const Entry& entry : entries) all += std::invoke(figure, entry);
   return all;
 }
 
-int64_t recent(const Line& line) { return std::reduce(line.recent.begin(), line.recent.end()); }
+int64_t sent(const Entry& entry) { return entry.sent.packets(); }
 
-int64_t owed(const Line& line) { return std::max<int64_t>(0, line.sent.packets() - line.credit - line.overflowed); }
+int64_t recent(const Entry& entry) { return std::reduce(entry.recent.begin(), entry.recent.end()); }
 
-int64_t promised(const Line& line) { return int64_t{line.promised} - line.credit; }
+int64_t owed(const Entry& entry) { return std::max<int64_t>(0, sent(entry) - entry.credit - entry.overflowed); }
+
+int64_t promised(const Entry& entry) { return int64_t{entry.promised} - entry.credit; }
+
+// Interval by interval, so that what is credited in one covers nothing in another.
+int64_t shortfall(std::span<const Entry> entries, Interval first, auto due, const auto& arrived) {
+  return sum(entries, [&](const Entry& entry) {
+    const auto index = static_cast<int>(entry.interval - first);
+    return std::max<int64_t>(0, due(entry) - (index < arrived.size() ? arrived[index] : 0));
+  });
+}
+
+// How much undeclared overflow is normal: the span's own part, and what the intervals before it have left unused.
+int64_t normal_loss(Segment& segment, Span span) {
+  const Interval first = std::min<Interval>(span.first, span.end - limits::kNormalLossTime / limits::kSummaryInterval);
+  const std::span<const Entry> before = segment.entries_in({first, span.first});
+  const auto part_of = [](std::span<const Entry> some) {
+    return limits::kNormalLoss * static_cast<double>(sum(some, sent));
+  };
+  const double unused = part_of(before) + limits::kFewPackets - static_cast<double>(sum(before, &Entry::excused));
+  return static_cast<int64_t>(part_of(segment.entries_in(span)) + std::max(unused, 0.0));
+}
+
+// Only this account shows a correct router that it must declare itself congested. So the entries stay open while their
+// summaries object, and the declaration has time to come back. Returns false once a segment has had that chance.
+bool object(Segment& segment, std::span<Entry> entries) {
+  const auto has_waited = [](const Entry& entry) { return entry.is_doubted && entry.questions >= limits::kObjections; };
+  if (std::ranges::any_of(segment.entries, has_waited)) return false;
+  if (!segment.is_doubted()) segment.next_question = {};
+  for (Entry& entry : entries) {
+    if (!std::exchange(entry.is_doubted, true)) entry.questions = 0;
+  }
+  return true;
+}
 
 }  // namespace
 
 std::vector<Segment*> Accounts::keep() {
   std::vector<Segment*> whole;
   for (Segment* segment : census_.segments()) {
-    const bool is_whole = credit_failures(*segment);
+    credit_outage(*segment);
     close(*segment);
-    for (Line& line : segment->lines) {
-      if (is_whole) line.age += limits::kAccountTick;
-      if (line.is_settled || line.age <= limits::kConfirmationTime) continue;
-      // What arrived counts too: it may have been invented.
-      settle(*segment, {line.interval, line.interval + 1}, owed(line) + line.arrived.packets());
-    }
-    std::erase_if(segment->lines, [&](const Line& line) {
-      const bool is_old = line.age > limits::kAccountMemory || line.interval < census_.counted_from();
-      return is_old && line.interval < census_.oldest();
-    });
-    if (segment->lines.empty()) {
+    forget_old(*segment);
+    if (segment->entries.empty()) {
       census_.erase(*segment);
-    } else if (is_whole) {
+    } else if (is_whole(segment->route)) {
+      for (Entry& entry : segment->entries) ++entry.ticks;
       whole.push_back(segment);
     }
   }
@@ -53,126 +77,123 @@ std::vector<Segment*> Accounts::keep() {
   return whole;
 }
 
+bool Accounts::is_whole(const Route& route) const {
+  return !any_hop(route, [&](RouterId a, RouterId b) { return !context_.topology.is_up(a, b); });
+}
+
 // Credits what was sent while a link was down, and just before that was known. Outages are rationed here, since both
-// ends of a link may be faulty. Returns whether all links are up.
-bool Accounts::credit_failures(Segment& segment) const {
-  bool is_whole = true;
-  bool has_changed = false;
+// ends of a link may be faulty. Failures that overlap are one outage.
+void Accounts::credit_outage(Segment& segment) const {
+  bool is_disturbed = false;
   bool has_failed = false;
   bool stayed_down = false;
   for (size_t hop = 0; hop + 1 < segment.route.size(); ++hop) {
     const routing::Edge* link = context_.topology.edge(segment.route[hop], segment.route[hop + 1]);
-    is_whole &= link && link->up;
-    has_changed |= link && link->changed > kept_;
+    is_disturbed |= !link || !link->up || link->changed > kept_;
     has_failed |= link && link->failed > kept_;
     stayed_down |= !link || (!link->up && link->changed <= kept_);
   }
-  const bool is_outage = (has_changed || !is_whole) && sum(segment.lines, recent) > 0;
+  const bool is_outage = is_disturbed && sum(segment.entries, recent) > 0;
   const bool is_new = has_failed && !stayed_down && !context_.links.strain().has_just_paused();
   if (is_outage && is_new && !segment.outages.take(context_.clock.now())) {
-    penalty_.condemn(segment.route, context_.clock.now(), Verdict::kUnstable, "its links keep failing");
+    penalty_.condemn(segment.route, context_.clock.now(), Verdict::kUnstable, limits::kLongProbation,
+                     "its links keep failing");
   }
-  for (Line& line : segment.lines) {
+  for (Entry& entry : segment.entries) {
     if (is_outage) {
-      line.credit += recent(line);
-      line.recent = {};
+      entry.credit += recent(entry);
+      entry.recent = {};
     }
-    std::shift_right(line.recent.begin(), line.recent.end(), 1);
-    line.recent[0] = 0;
+    std::shift_right(entry.recent.begin(), entry.recent.end(), 1);
+    entry.recent[0] = 0;
   }
-  return is_whole;
 }
 
-// A packet is queued within its lifetime, by a clock that may differ from ours.
 void Accounts::close(Segment& segment) const {
-  for (Line& line : segment.lines_in({0, census_.closed()})) {
-    if (std::exchange(line.is_closed, true)) continue;
-    const Instant from = context_.clock.instant_of(start_of(line.interval)) - limits::kLongestLifetime;
+  for (Entry& entry : segment.entries_in({0, census_.closed()})) {
+    if (std::exchange(entry.is_closed, true)) continue;
+    // A packet is queued within its lifetime, by a clock that may differ from ours.
+    const Instant from = context_.clock.instant_of(tally::start_of(entry.interval)) - limits::kLongestLifetime;
     const link::Link* link = context_.links.find(segment.route[1]);
-    line.saw_full = link && link->time_full(from, context_.clock.now()) > 0s;
-    line.overflowed = overflows_.of(segment.route, {line.interval, line.interval + 1});
-    const uint32_t dropped = overflows_.of(segment.route, {line.interval, line.interval + 1}, true);
-    if (dropped < line.sent.protected_packets && floors_.held(segment.route, from))
-      line.promised = line.sent.protected_packets - dropped;
-    line.is_settled |= line.interval < census_.counted_from();
+    entry.saw_full = link && link->time_full(from, context_.clock.now()) > 0s;
+    const auto dropped = overflows_.of(segment.route, {entry.interval, entry.interval + 1});
+    entry.overflowed = dropped.packets;
+    if (dropped.protected_packets < entry.sent.protected_packets && floors_.held(segment.route, from)) {
+      entry.promised = entry.sent.protected_packets - dropped.protected_packets;
+    }
+    entry.is_settled |= entry.interval < census_.counted_from();
   }
 }
 
-// A far end that says it has restarted gains nothing that it could not have by confirming everything.
+// A settled entry is kept for the overdraft, and because the far end may not have had our answer.
+void Accounts::forget_old(Segment& segment) const {
+  std::erase_if(segment.entries, [&](const Entry& entry) {
+    const bool has_served = entry.is_settled && entry.ticks * limits::kAccountTick > limits::kAccountMemory;
+    return entry.interval < census_.oldest() && (has_served || entry.interval < census_.counted_from());
+  });
+}
+
 void Accounts::compare(Segment& segment, Span span, const pb::Summary& ours, const pb::Summary& theirs, Pleas pleas) {
+  // A far end that says it has restarted gains nothing that it could not have by confirming everything.
   const Interval from = std::max(ours.counted_from(), theirs.counted_from());
   if (span.first < from) return settle(segment, {span.first, std::min(from, span.end)}, 0);
-  const std::span<const Line> lines = segment.lines_in(span);
-  if (std::ranges::all_of(lines, &Line::is_settled)) return;
+  const std::span<Entry> entries = segment.entries_in(span);
+  if (std::ranges::all_of(entries, &Entry::is_settled)) return;
   if (!verdict::is_subset(theirs.arrived(), ours.sent()) || !verdict::is_subset(ours.arrived(), theirs.sent())) {
-    return settle(segment, span,
-                  sum(lines, [](const Line& line) { return line.sent.packets() + line.arrived.packets(); }));
+    return settle(segment, span, static_cast<int64_t>(segment.packets(span)));
   }
-  // An allowance holds only in its own interval, so that a burst before a failure covers no more than that.
-  const auto short_of = [&](auto due, const auto& arrived) {
-    return sum(lines, [&](const Line& line) {
-      const auto index = static_cast<int>(line.interval - span.first);
-      return std::max<int64_t>(0, due(line) - (index < arrived.size() ? arrived[index] : 0));
-    });
-  };
-  const int64_t lost = short_of(owed, theirs.arrived().by_interval());
   // Late packets are allowed for only as far as distant ones are missing, so junk that arrives covers no other loss.
   const int64_t distant = int64_t{ours.sent().distant()} - theirs.arrived().distant();
-  const int64_t expired = std::clamp<int64_t>(distant, 0, sum(lines, &Line::late));
+  const int64_t expired = std::clamp<int64_t>(distant, 0, sum(entries, &Entry::late));
+  const int64_t lost = shortfall(entries, span.first, owed, theirs.arrived().by_interval()) - expired;
+  const int64_t missing = std::max<int64_t>(0, lost - pleas.declared);
   // No overflow explains a packet that was within its floors.
-  const int64_t broken = short_of(promised, theirs.arrived().protected_by_interval()) - expired;
-  const int64_t missing = std::max<int64_t>(0, lost - pleas.declared - expired);
+  const int64_t broken = shortfall(entries, span.first, promised, theirs.arrived().protected_by_interval()) - expired;
   if (broken > 0) return settle(segment, span, std::max(broken, missing - pleas.undeclared));
-  if (const auto excused = excuse(segment, span, std::min(missing, pleas.undeclared)))
-    settle(segment, span, missing - *excused);
-}
 
-// How much of that undeclared overflow is normal loss. The rest is a debit. But only this account shows a correct
-// router that it must declare itself, so the first time the span stays open for a while, and its summaries say why.
-std::optional<int64_t> Accounts::excuse(Segment& segment, Span span, int64_t pleaded) {
-  const auto normal = [](std::span<const Line> some) {
-    const int64_t sent = sum(some, [](const Line& line) { return line.sent.packets(); });
-    return limits::kNormalLoss * static_cast<double>(sent);
-  };
-  const std::span<Line> lines = segment.lines_in(span);
-  const Interval first = std::min<Interval>(span.first, span.end - limits::kNormalLossTime / limits::kSummaryInterval);
-  const std::span<const Line> before = segment.lines_in({first, span.first});
-  const double saved = normal(before) + limits::kFewPackets - static_cast<double>(sum(before, &Line::excused));
-  const auto excused = std::min(pleaded, static_cast<int64_t>(normal(lines) + std::max(saved, 0.0)));
-  const auto has_waited = [](const Line& line) {
-    return line.doubted && line.age >= *line.doubted + limits::kLaggingDelta;
-  };
-  if (excused == pleaded) {
-    for (Line& line : lines) line.doubted.reset();
-  } else if (std::ranges::none_of(segment.lines, has_waited)) {
-    if (!segment.is_doubted()) segment.asked.reset();
-    for (Line& line : lines) line.doubted = line.doubted.value_or(line.age);
-    return std::nullopt;
+  const int64_t pleaded = std::min(missing, pleas.undeclared);
+  const int64_t excused = std::min(pleaded, normal_loss(segment, span));
+  if (excused < pleaded && object(segment, entries)) return;
+  for (Entry& entry : entries) {
+    entry.is_doubted &= excused < pleaded;
+    entry.excused = &entry == &entries.back() ? excused : 0;
   }
-  for (Line& line : lines) line.excused = &line == &lines.back() ? excused : 0;
-  return excused;
+  settle(segment, span, missing - excused);
 }
 
-// One packet is a strike, since the victim may be a small part of the segment's traffic. But a late one may expire in a
-// repair.
+// What arrived counts too: it may have been invented.
+void Accounts::give_up(Segment& segment) {
+  for (const Entry& entry : segment.entries) {
+    if (entry.questions < limits::kQuestions) continue;
+    settle(segment, {entry.interval, entry.interval + 1}, owed(entry) + entry.arrived.packets());
+  }
+}
+
 void Accounts::settle(Segment& segment, Span span, int64_t missing) {
-  const std::span<Line> lines = segment.lines_in(span);
-  if (std::ranges::all_of(lines, &Line::is_settled)) return;
-  for (Line& line : lines) line.is_settled = true;
-  segment.asked.reset();
+  const std::span<Entry> entries = segment.entries_in(span);
+  if (std::ranges::all_of(entries, &Entry::is_settled)) return;
+  for (Entry& entry : entries) entry.is_settled = true;
   segment.opening.reset();
-  const int64_t debit = missing - sum(lines, &Line::debit);
+  const int64_t debit = missing - sum(entries, &Entry::debit);
   if (debit <= 0) return;
-  lines.back().debit += debit;
+  entries.back().debit += debit;
+  charge(segment, entries, debit);
+}
+
+// One packet is a strike, since the victim may be a small part of the segment's traffic. But a late one may have
+// expired in a repair.
+void Accounts::charge(const Segment& segment, std::span<const Entry> entries, int64_t debit) {
   ++context_.counters.strikes;
-  const Instant when = context_.clock.instant_of(start_of(span.end - 1));
-  const int64_t sent = sum(segment.lines, [](const Line& line) { return line.is_settled ? line.sent.packets() : 0; });
-  const double limit = std::max(limits::kOverdraft * static_cast<double>(sent), limits::kLeastOverdraft);
-  if (debit > sum(lines, &Line::late)) penalty_.strike(segment.route, when);
-  if (static_cast<double>(sum(segment.lines, &Line::debit)) < limit) return;
+  const Instant when = context_.clock.instant_of(tally::start_of(entries.back().interval));
+  if (debit > sum(entries, &Entry::late)) penalty_.strike(segment.route, when);
+  const int64_t judged = sum(segment.entries, [](const Entry& entry) { return entry.is_settled ? sent(entry) : 0; });
+  const double overdraft = std::max(limits::kOverdraft * static_cast<double>(judged), limits::kLeastOverdraft);
+  if (static_cast<double>(sum(segment.entries, &Entry::debit)) < overdraft) return;
   // A failure that became known late can leave a debit, and is treated only as a failure.
-  const Verdict verdict = std::ranges::any_of(lines, &Line::credit) ? Verdict::kUnstable : Verdict::kLossy;
-  penalty_.condemn(segment.route, when, verdict, "too many of its packets are not confirmed");
+  const bool has_failed = std::ranges::any_of(entries, &Entry::credit);
+  penalty_.condemn(segment.route, when, has_failed ? Verdict::kUnstable : Verdict::kLossy,
+                   has_failed ? limits::kShortProbation : limits::kLongProbation,
+                   "too many of its packets are not confirmed");
 }
 
 }  // namespace tallymesh::audit

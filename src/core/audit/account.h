@@ -23,18 +23,23 @@ class Accounts {
            const tally::Floors& floors, Penalty& penalty)
       : context_(context), census_(census), overflows_(overflows), floors_(floors), penalty_(penalty) {}
 
-  // Once a tick. Returns the segments whose links are all up.
+  // Every limits::kAccountTick. Returns the segments whose links are all up.
   std::vector<tally::Segment*> keep();
-  // Copies into its closed lines what other parts would forget during an outage.
+  // Copies into its closed entries what other parts would forget during an outage.
   void close(tally::Segment& segment) const;
+  // Settles the span by both ends' summaries of it, unless an inner router must first declare itself congested.
   void compare(tally::Segment& segment, tally::Span span, const pb::Summary& ours, const pb::Summary& theirs,
                Pleas pleas);
+  // Debits all of each interval about which limits::kQuestions have gone unanswered.
+  void give_up(tally::Segment& segment);
   // `missing` includes the debits that the span has already.
   void settle(tally::Segment& segment, tally::Span span, int64_t missing);
 
  private:
-  bool credit_failures(tally::Segment& segment) const;
-  static std::optional<int64_t> excuse(tally::Segment& segment, tally::Span span, int64_t pleaded);
+  bool is_whole(const Route& route) const;
+  void credit_outage(tally::Segment& segment) const;
+  void forget_old(tally::Segment& segment) const;
+  void charge(const tally::Segment& segment, std::span<const tally::Entry> entries, int64_t debit);
 
   tally::Context& context_;
   tally::Census& census_;

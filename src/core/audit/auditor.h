@@ -64,7 +64,7 @@ struct Auditor {
   tally::LossNotes notes;
   tally::Census census;
   tally::Overflows overflows;
-  tally::Floors floors{context};
+  tally::Floors floors{context.clock, context.topology, context.self.certificate};
   Exchange exchange;
   Tracer tracer;
   Examiner examiner;

@@ -8,8 +8,8 @@
 namespace tallymesh::audit {
 namespace {
 
+using tally::Entry;
 using tally::Interval;
-using tally::Line;
 using tally::Segment;
 using tally::Span;
 using tally::start_of;
@@ -31,16 +31,16 @@ uint64_t tag_of(const wire::PairKey& key, const pb::Signed& envelope) {
 void Exchange::poll() {
   if (turns_.due(context_.clock.now())) repeats_.clear();
   if (ticks_.due(context_.clock.now())) {
-    due_.clear();
+    const bool is_new_round = due_.empty();  // else a crowd of segments could keep the same ones waiting for ever
     for (Segment* segment : accounts_.keep()) {
       segment->is_answered = false;
-      if (due(*segment)) due_.push_back(segment->route);
+      if (is_new_round && due(*segment)) due_.push_back(segment->route);
     }
   }
   const uint64_t enough = context_.counters.summaries + limits::kOpeningsAtOnce;
   for (; !due_.empty() && context_.counters.summaries < enough; due_.pop_front()) {
     Segment* segment = census_.find(due_.front());
-    if (const auto span = segment ? due(*segment) : std::nullopt) open(*segment, *span);
+    if (segment && due(*segment)) open(*segment);
   }
 }
 
@@ -50,22 +50,28 @@ void Exchange::poll() {
 std::optional<Span> Exchange::due(const Segment& segment) const {
   const Duration turn = segment.route.front() < segment.route.back() ? 0s : 1s;
   const Interval end = tally::interval_of(context_.clock.mesh() - limits::kSummaryDelay - turn);
-  const auto first = std::ranges::find(segment.lines, false, &Line::is_settled);
-  if (first == segment.lines.end() || first->interval >= end) return std::nullopt;
-  if (segment.asked && context_.clock.now() < *segment.asked + limits::kSummaryRetry) return std::nullopt;
+  const auto first = std::ranges::find(segment.entries, false, &Entry::is_settled);
+  if (first == segment.entries.end() || first->interval >= end) return std::nullopt;
+  if (context_.clock.now() < segment.next_question) return std::nullopt;
   const Span span{first->interval, std::min(end, first->interval + Segment::kLongestSpan)};
   const auto is_accused = [&](RouterId router) { return context_.ledger.excluded().is_in_accusation(router); };
   const bool is_worth_it = span.end - span.first >= limits::kThinIntervals ||
                            segment.packets(span) >= limits::kThinPackets ||
-                           std::ranges::any_of(segment.lines, &Line::debit) || segment.is_doubted() ||
+                           std::ranges::any_of(segment.entries, &Entry::debit) || segment.is_doubted() ||
                            std::ranges::any_of(segment.route, is_accused);
   return is_worth_it ? std::optional(span) : std::nullopt;
 }
 
-void Exchange::open(Segment& segment, Span span) {
-  pb::Summary says = census_.summarise(segment, span);
-  if (std::exchange(segment.asked, context_.clock.now())) says.set_blind(true);
-  const Summary opening = sign(segment.route, span, std::move(says));
+void Exchange::open(Segment& segment) {
+  accounts_.give_up(segment);
+  const auto span = due(segment);
+  if (!span) return;
+  pb::Summary says = census_.summarise(segment, *span);
+  for (Entry& entry : segment.entries_in(*span)) {
+    if (entry.questions++ > 0 || entry.is_doubted) says.set_blind(true);
+  }
+  segment.next_question = context_.clock.now() + limits::kSummaryRetry;
+  const Summary opening = sign(segment.route, *span, std::move(says));
   if (!opening.says.blind()) segment.opening = std::make_unique<pb::Signed>(opening.envelope);
 }
 
@@ -120,21 +126,23 @@ void Exchange::relay(const Summary& summary, size_t position, const pb::Exchange
   *onward.mutable_summary() = summary.envelope;
   onward.set_tag(message.tag());
   for (size_t place = 1; place < position; ++place) onward.add_overflows(noted(message, place));
-  onward.add_overflows(overflows_.of(reversed(route), span_of(summary)));
+  onward.add_overflows(overflows_.of(reversed(route), span_of(summary)).packets);
   if (std::ranges::max(onward.overflows()) == 0) onward.clear_overflows();
   send(route, position, std::move(onward));
   confess(summary);
 }
 
 // A router declares itself congested when a segment's upstream end objects, and remains so while there is cause. The
-// inner routers share what is normal, so that those that stay silent never add up to more. One that has
-// forgotten its overflow, as in a restart, must suppose the worst.
+// inner routers share what is normal, so that those that stay silent never add up to more. One that has forgotten its
+// overflow, as in a restart, supposes the worst only when the others have had their turn and the objection stands.
 void Exchange::confess(const Summary& summary) {
-  if (!summary.says.doubts() && !context_.ledger.excluded().is_congested(context_.self.id())) return;
+  const uint32_t objections = summary.says.objections();
+  if (objections == 0 && !context_.ledger.excluded().is_congested(context_.self.id())) return;
   const Route route = summary.route();
   const auto& shares = summary.says.sent().packets();
   const double normal = limits::kNormalLoss * std::reduce(shares.begin(), shares.end(), 0.0);
-  const uint64_t dropped = overflows_.of(route, span_of(summary));
+  const uint64_t dropped = overflows_.of(route, span_of(summary)).packets;
+  if (dropped == tally::Overflows::kAnyNumber && objections + 1 < limits::kObjections) return;
   if (static_cast<double>(dropped * (route.size() - 2)) > normal) context_.ledger.declare_congested();
 }
 

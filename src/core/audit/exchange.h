@@ -38,7 +38,7 @@ class Exchange {
 
  private:
   std::optional<tally::Span> due(const tally::Segment& segment) const;
-  void open(tally::Segment& segment, tally::Span span);
+  void open(tally::Segment& segment);
 
   bool is_covered(const verdict::Summary& summary, size_t position) const;
   void relay(const verdict::Summary& summary, size_t position, const pb::Exchange& message);

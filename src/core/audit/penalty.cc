@@ -38,9 +38,9 @@ void Penalty::misrouted(const Route& link, Instant when) {
   add_strike(link, when, limits::kLongProbation, "packets keep coming off their route");
 }
 
-void Penalty::condemn(const Route& subject, Instant when, Verdict verdict, std::string_view reason) {
+void Penalty::condemn(const Route& subject, Instant when, Verdict verdict, Duration probation,
+                      std::string_view reason) {
   if (!is_fit_to_judge(when)) return;
-  const Duration probation = verdict == Verdict::kLossy ? limits::kLongProbation : limits::kShortProbation;
   put_on_probation(account_of(subject), probation, clock_.now());
   declare_(subject, verdict, reason);
 }
@@ -66,7 +66,7 @@ void Penalty::failure(const Route& subject, Instant when) {
   if (when - limits::kStall < last) return;
   const bool is_new_episode = when - limits::kEpisodeGap > std::exchange(last, when);
   account.episode = is_new_episode ? 1 : account.episode + 1;
-  if (is_new_episode) account.failures.add(clock_.now(), 1);
+  if (is_new_episode) account.failures.add(clock_.now(), limits::kFailurePenalty);
   if (account.episode > limits::kVerdictPenalty) {
     put_on_probation(account, limits::kLongProbation, clock_.now());
     declare_(subject, Verdict::kUnstable, "it fails again and again");

@@ -24,7 +24,8 @@ class Penalty {
   void wire_strike(const Route& link, Instant when);
   void misrouted(const Route& link, Instant when);
   // A verdict at once.
-  void condemn(const Route& subject, Instant when, verdict::Verdict verdict, std::string_view reason);
+  void condemn(const Route& subject, Instant when, verdict::Verdict verdict, Duration probation,
+               std::string_view reason);
   // Can lead only to `unstable`.
   void failure(const Route& subject, Instant when);
 

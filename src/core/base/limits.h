@@ -45,7 +45,7 @@ inline constexpr Duration kLoadMemory = 500ms;  // of a link's offered load: sev
 // Of reports and markers, which go before data. A thin link needs a floor, since each route has its reports.
 constexpr double urgent_bytes_per_second(double capacity) { return (32 << 10) + 0.05 * capacity; }
 inline constexpr double kFullRate = 0.75;           // of a capacity: what a full link still delivers, over a bad wire
-inline constexpr Duration kFullnessMemory = 45s;    // a line of an account copies it long before
+inline constexpr Duration kFullnessMemory = 45s;    // an entry of an account copies it long before
 inline constexpr Duration kFirstHoldDown = 200ms;   // four times as long after each failure
 inline constexpr Duration kLongestHoldDown = 6s;    // beyond that, routes avoid it unless it is the only way
 inline constexpr Duration kHoldDownOfOnlyWay = 1s;  // of a link that joins two islands
@@ -81,9 +81,10 @@ inline constexpr Duration kStormFlooding = 100ms;   // between sendings in a sto
 inline constexpr Duration kStormSearching = 500ms;  // between path searches then, but for blame: half its dead time
 inline constexpr Duration kLaggingDelta = 10s;      // what a record may take to cross a mesh that is short of CPU
 
-// The penalty: see audit/penalty.h. A strike is 1, and so is a failure.
-inline constexpr double kVerdictPenalty = 2.5;      // three offences: a link fails twice when each end restarts once
-inline constexpr Duration kPenaltyHalfLife = 2min;  // so one every 80 s is still too often
+// The penalty: see audit/penalty.h. A strike is 1.
+inline constexpr double kVerdictPenalty = 2.5;      // three strikes
+inline constexpr double kFailurePenalty = 1.5;      // two failures: the second of a blackout must not be free too
+inline constexpr Duration kPenaltyHalfLife = 2min;  // so a failure every 70 s is still too often
 inline constexpr Duration kStrikeSpacing = 4s;      // one stall is one strike, and two intervals are two
 inline constexpr Duration kEpisodeGap = 10s;        // a link that stays up for longer has a whole interval judged
 inline constexpr Duration kShortProbation = 30s;    // for what shows whether it has healed without carrying traffic
@@ -98,9 +99,10 @@ inline constexpr size_t kOrdinaryRoute = 8;  // routers: the most that leave cus
 inline constexpr Duration kPacketKeyPeriod = 10min;  // far fewer than the 2^32 packets that one AES-GCM key may seal
 inline constexpr size_t kLogBlock = 4096;            // entries that the log sorts at a time: they fit a cache
 inline constexpr Duration kLate = 500ms;             // longer than any round trip of a sound link
-inline constexpr Duration kLifetime = 1s;            // at a packet's second router: see tally::deadline
+inline constexpr Duration kLifetime = 1s;            // at a packet's second router: see tally/deadline.h
 inline constexpr Duration kHopLifetime = 334ms;      // more at each further one: a long link and its queue
 inline constexpr Duration kLongestLifetime = 3s;     // from its eighth router on
+inline constexpr Duration kLongRouteDue = 2s;        // see tally::due. It leaves 1 s for the rest of the route
 inline constexpr Duration kFarOff = 400ms;  // clocks further apart could pass for a slow link, so it does not come up
 inline constexpr Duration kLargestSkew = 750ms;  // with the delay, between neighbours whose link is used
 inline constexpr size_t kLogPage = 1 << 22;      // one neighbour's packets of one second: more than a core forwards
@@ -153,7 +155,8 @@ inline constexpr uint32_t kThinIntervals = 4;   // until it has waited this long
 inline constexpr size_t kSegmentsPerLink = 1024;  // sizes caches and budgets: what 640 routers need on detours
 
 // A segment's account: see audit/account.h. Its times run only while all the segment's links are up.
-inline constexpr Duration kConfirmationTime = 35s;  // a thin segment's wait, and four questions
+inline constexpr int kObjections = 4;  // to undeclared overflow: about as long as a record may take in a lagging mesh
+inline constexpr int kQuestions = 5;   // that go unanswered before all is a debit
 inline constexpr Duration kAccountMemory = 60s;
 inline constexpr double kOverdraft = 0.01;     // of that minute's packets: 2% of half of it
 inline constexpr double kLeastOverdraft = 10;  // packets
@@ -240,9 +243,10 @@ inline constexpr Duration kDistrustTime = 60s;  // of a neighbour that floods, s
 
 static_assert(kIdleDeadTime > 3 * kHelloPeriod);
 static_assert(kLate < kLargestSkew && kLargestSkew < kLifetime);
-// Promise 2, for the slowest attacker to find: one that withholds a thin segment's summaries, until three are overdue.
-static_assert(kConfirmationTime + 2 * kSummaryInterval + kDelta * 1s < 60s);
-static_assert(kThinIntervals * kSummaryInterval + kSummaryDelay + 3 * kSummaryRetry < kConfirmationTime);
+// Promise 2, for the slowest attacker to find: it withholds a thin segment's summaries, pleads overflow at the
+// last moment, and falls silent again.
+static_assert(kThinIntervals * kSummaryInterval + kSummaryDelay + 2 * kQuestions * kSummaryRetry + kDelta * 1s < 60s);
+static_assert(kObjections < kQuestions);
 static_assert(kVerdictPenalty < 3 && kLongestLifetime < kSummaryDelay);
 
 }  // namespace tallymesh::limits

@@ -106,7 +106,7 @@ void Forwarder::on_packet(RouterId from, const wire::Packet& packet, bool is_mar
   if (position == 0 || route[position - 1] != from) return on_off_route(from, route.copy());
   auditor_.census.on_arrival(packet, position);
   const auto [age, is_logged] = auditor_.log.took(from, packet);
-  const bool has_expired = std::chrono::abs(age) > tally::deadline(position);
+  const bool has_expired = std::chrono::abs(age) > auditor_.census.deadline_at(position);
   if (!is_logged) return counters_.count(has_expired ? Drop::kExpired : Drop::kOverflow);
   if (has_expired) return drop(packet, Drop::kExpired, Fate::kExpired);
   if (position + 1 == route.size()) return arrive(packet, age, is_marked && packet.stamp.ecn_capable);

@@ -26,8 +26,11 @@ class RouteFilter {
     if (slot == print) return {};
     const Route route = view.copy();
     const auto objection = context_.refusal_of(route);
-    if (!objection) slot = print;
-    return {objection, objection == Drop::kBadRoute || (objection && !observe_only_ && enforced_.excluded.bars(route))};
+    const bool was_barred = enforced_.excluded.bars(route);
+    if (!objection && !was_barred) slot = print;
+    // A conviction can replace what barred the route, and a router further on may not have heard of it yet.
+    if (!objection) return {was_barred ? std::optional(Drop::kBarred) : std::nullopt};
+    return {objection, objection == Drop::kBadRoute || (was_barred && !observe_only_)};
   }
 
   void on_blame_changed() { ++changes_; }

@@ -12,20 +12,20 @@ uint64_t with_router(uint64_t key, size_t place, RouterId router) {
 }
 
 // Multiply-shift hashing (Dietzfelbinger, 1996): strongly universal, and nothing shows of a key until it is spent.
-size_t share_of(const Line::ShareKey& key, const wire::Stamp& stamp) {
+size_t share_of(const Entry::ShareKey& key, const wire::Stamp& stamp) {
   const uint64_t hash = key[0] + key[1] * static_cast<uint32_t>(stamp.run) + key[2] * stamp.sequence +
                         key[3] * static_cast<uint32_t>(stamp.time);
   return std::min<size_t>(std::countl_zero(hash) / 2, limits::kShares - 1);
 }
 
-void write(std::span<const Line> lines, Count Line::*way, Interval first, pb::Summary::Count& out) {
+void write(std::span<const Entry> entries, Count Entry::*way, Interval first, pb::Summary::Count& out) {
   Count all;
-  for (const Line& line : lines) {
-    const Count& count = line.*way;
-    out.mutable_by_interval()->Resize(static_cast<int>(line.interval - first), 0);
+  for (const Entry& entry : entries) {
+    const Count& count = entry.*way;
+    out.mutable_by_interval()->Resize(static_cast<int>(entry.interval - first), 0);
     out.add_by_interval(count.packets());
-    if (way == &Line::arrived && count.protected_packets > 0) {
-      out.mutable_protected_by_interval()->Resize(static_cast<int>(line.interval - first), 0);
+    if (way == &Entry::arrived && count.protected_packets > 0) {
+      out.mutable_protected_by_interval()->Resize(static_cast<int>(entry.interval - first), 0);
       out.add_protected_by_interval(count.protected_packets);
     }
     out.set_distant(out.distant() + count.distant);
@@ -44,53 +44,33 @@ void write(std::span<const Line> lines, Count Line::*way, Interval first, pb::Su
 
 }  // namespace
 
-uint64_t Count::packets() const {
-  uint64_t all = 0;
-  for (const Share& share : shares) all += share.packets;
-  return all;
-}
-
-std::span<Line> Segment::lines_in(Span span) {
-  const auto first = std::ranges::lower_bound(lines, span.first, {}, &Line::interval);
-  return {first, std::ranges::lower_bound(first, lines.end(), span.end, {}, &Line::interval)};
-}
-
-uint64_t Segment::packets(Span span) const {
-  uint64_t all = 0;
-  for (const Line& line : lines) {
-    if (span.first <= line.interval && line.interval < span.end) all += line.sent.packets() + line.arrived.packets();
-  }
-  return all;
-}
-
 Census::Census(Context& context)
     : context_(context),
       longest_(std::min<size_t>(context.self.certificate.max_adjacent + 2, limits::kLongestSegment)),
       blank_(number(context.self.id()) * 0x0001'0001'0001'0001ULL) {}
 
-// Empty if the packet has expired. It is then dropped, so one that was held up that long counts as lost.
-std::optional<Census::Dated> Census::date(const wire::Packet& packet, size_t position) {
+// Empty if the packet is further from the time than `limit`.
+std::optional<Census::Dated> Census::date(const wire::Packet& packet, Duration limit) {
   const MeshTime now = context_.clock.mesh();
   if (now - limits::kLongestLifetime >= start_of(closed_ + 1)) poll();
   const MeshTime stamped = wire::nearest(packet.stamp.time, now);
   const Duration age = std::chrono::abs(now - stamped);
   const Dated dated{interval_of(stamped), age > limits::kLate};
-  const bool is_good = age <= deadline(position) && dated.interval >= closed_;
-  return is_good ? std::optional(dated) : std::nullopt;
+  return age <= limit && dated.interval >= closed_ ? std::optional(dated) : std::nullopt;
 }
 
-// A packet that may have expired in our own socket was not lost by the segment.
+// A packet that may have become overdue in our own socket was not lost by the segment.
 void Census::on_arrival(const wire::Packet& packet, size_t position) {
-  if (const auto dated = date(packet, position)) return count<-1>(packet, position, *dated, false);
+  const Duration limit = due(position, packet.stamp.route.size());
+  if (const auto dated = date(packet, limit)) return count<-1>(packet, position, *dated, false);
   const MeshTime stamped = wire::nearest(packet.stamp.time, context_.clock.mesh());
   const Duration age = context_.clock.mesh() - stamped;
-  const Duration limit = deadline(position);
   const Duration oldest = std::min(limit + context_.links.strain().input_wait(), limits::kSummaryDelay);
   if (age > limit && age <= oldest) count<-1>(packet, position, {interval_of(stamped), true}, false);
 }
 
 bool Census::on_departure(const wire::Packet& packet, size_t position, bool is_barred) {
-  const auto dated = date(packet, position);
+  const auto dated = date(packet, deadline_at(position));
   if (dated) count<1>(packet, position, *dated, is_barred);
   return dated.has_value();
 }
@@ -108,28 +88,27 @@ void Census::count(const wire::Packet& packet, size_t position, Dated dated, boo
     const auto found = segments_.find(key);
     Segment* segment = found != segments_.end() ? found->second.get() : admit(key, kStep < 0);
     if (!segment) continue;
-    Line& line = line_of(*segment, dated.interval);
-    Count& count = kStep > 0 ? line.sent : line.arrived;
-    add(count, line.key, packet, far_end);
+    Entry& entry = entry_of(*segment, dated.interval);
+    Count& count = kStep > 0 ? entry.sent : entry.arrived;
+    add(count, entry.key, packet, far_end);
     const size_t downstream = kStep > 0 ? position : position + place + 1;
-    const bool is_distant = deadline(downstream) == deadline(downstream - 1);
-    count.distant += is_distant;
+    count.distant += due(downstream, route.size()) == due(downstream - 1, route.size());
     count.protected_packets += packet.stamp.traffic_class() == wire::Class::kProtected;
     if (kStep < 0) continue;
-    ++(is_barred ? line.credit : line.recent[0]);
-    line.late += dated.is_late;
+    ++(is_barred ? entry.credit : entry.recent[0]);
+    entry.late += dated.is_late;
   }
 }
 
 // It is nearly always the last.
-Line& Census::line_of(Segment& segment, Interval interval) const {
-  auto after = segment.lines.end();
-  while (after != segment.lines.begin() && after[-1].interval > interval) --after;
-  if (after != segment.lines.begin() && after[-1].interval == interval) return after[-1];
-  return *segment.lines.insert(after, {interval, share_key(segment.route.back(), interval)});
+Entry& Census::entry_of(Segment& segment, Interval interval) const {
+  auto after = segment.entries.end();
+  while (after != segment.entries.begin() && after[-1].interval > interval) --after;
+  if (after != segment.entries.begin() && after[-1].interval == interval) return after[-1];
+  return *segment.entries.insert(after, {share_key(segment.route.back(), interval), interval});
 }
 
-void Census::add(Count& count, const Line::ShareKey& share_key, const wire::Packet& packet, RouterId far_end) {
+void Census::add(Count& count, const Entry::ShareKey& share_key, const wire::Packet& packet, RouterId far_end) {
   const size_t index = share_of(share_key, packet.stamp);
   Count::Share& share = count.shares[index];
   if (++share.packets > limits::kSummedPackets || index == 0) return;
@@ -138,8 +117,8 @@ void Census::add(Count& count, const Line::ShareKey& share_key, const wire::Pack
 }
 
 // Zeros if the far end's certificate is not known.
-Line::ShareKey Census::share_key(RouterId far_end, Interval interval) const {
-  Line::ShareKey words{};
+Entry::ShareKey Census::share_key(RouterId far_end, Interval interval) const {
+  Entry::ShareKey words{};
   const wire::PairKey* key = context_.keys.key_for(far_end);
   for (uint32_t word = 0; key && word < words.size(); ++word) {
     words[word] = key->fingerprint(std::bit_cast<std::array<uint8_t, 8>>(std::array{interval, word}));
@@ -186,19 +165,21 @@ std::vector<Segment*> Census::segments() {
 }
 
 pb::Summary Census::summarise(Segment& segment, Span span) const {
-  const std::span<const Line> lines = segment.lines_in(span);
+  const std::span<const Entry> entries = segment.entries_in(span);
   // The far end's key may have come, or been replaced, while its packets were being counted.
-  const auto has_other_key = [&](const Line& line) {
-    return line.key != share_key(segment.route.back(), line.interval);
+  const auto has_other_key = [&](const Entry& entry) {
+    return entry.key != share_key(segment.route.back(), entry.interval);
   };
-  const Interval from = std::ranges::any_of(lines, has_other_key) ? span.end : counted_from();
+  const Interval from = std::ranges::any_of(entries, has_other_key) ? span.end : counted_from();
   pb::Summary summary;
   if (span.first < from) summary.set_counted_from(from);
   summary.set_blind(span.first < std::max(from, oldest()) || span.end > closed_);
-  summary.set_saw_full(std::ranges::any_of(lines, &Line::saw_full));
-  summary.set_doubts(segment.is_doubted());
-  write(lines, &Line::sent, span.first, *summary.mutable_sent());
-  write(lines, &Line::arrived, span.first, *summary.mutable_arrived());
+  summary.set_saw_full(std::ranges::any_of(entries, &Entry::saw_full));
+  for (const Entry& entry : segment.entries) {
+    if (entry.is_doubted) summary.set_objections(std::max<uint32_t>(summary.objections(), entry.questions + 1));
+  }
+  write(entries, &Entry::sent, span.first, *summary.mutable_sent());
+  write(entries, &Entry::arrived, span.first, *summary.mutable_arrived());
   return summary;
 }
 

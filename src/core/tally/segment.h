@@ -1,0 +1,93 @@
+// What one end of a segment remembers of it: an entry for each interval that had packets. tally/census.h fills the
+// entries in, and audit/account.h settles them.
+#pragma once
+
+#include <memory>
+
+#include "base/pacing.h"
+#include "wire/messages.pb.h"
+
+namespace tallymesh::tally {
+
+// Interval N begins at N times limits::kSummaryInterval of mesh time.
+using Interval = uint32_t;
+constexpr Interval interval_of(MeshTime time) { return time.time_since_epoch() / limits::kSummaryInterval; }
+constexpr MeshTime start_of(Interval interval) { return MeshTime(interval * limits::kSummaryInterval); }
+
+// From `first` until before `end`.
+struct Span {
+  Interval first;
+  Interval end;
+};
+
+// What went one way through a segment.
+struct Count {
+  struct Share {
+    uint32_t packets = 0;
+    uint32_t sum = 0;
+  };
+  std::array<Share, limits::kShares> shares{};
+  uint32_t distant = 0;  // so far along their routes that the segment gives them no more time than they had before it
+  uint32_t protected_packets = 0;
+
+  int64_t packets() const {
+    int64_t all = 0;
+    for (const Share& share : shares) all += share.packets;
+    return all;
+  }
+};
+
+// One interval of one segment. It outlasts the sessions that carried its packets.
+struct Entry {
+  using ShareKey = std::array<uint64_t, 4>;
+
+  ShareKey key;
+  Interval interval;
+  Count sent;
+  Count arrived;
+
+  // Of what was sent:
+  std::array<uint32_t, limits::kCreditTicks> recent{};  // in each of the last ticks, and not yet credited
+  uint32_t credit = 0;      // into a public failure, or on a route that was about to be barred
+  uint32_t late = 0;        // older than limits::kLate already
+  uint32_t overflowed = 0;  // dropped by our own queue
+  uint32_t promised = 0;    // protected, not dropped by our queue, and within their floors
+  uint32_t excused = 0;     // dropped further on, by routers that have not declared themselves congested
+  uint32_t debit = 0;
+
+  uint16_t ticks = 0;       // its age, which stands still while a link of the segment is down
+  uint8_t questions = 0;    // openings since the last answer
+  bool saw_full = false;    // the link by which packets arrived
+  bool is_closed = false;   // no more can be sent
+  bool is_doubted = false;  // more overflow was pleaded than is normal, and nobody has declared it
+  bool is_settled = false;
+};
+
+struct Segment {
+  static constexpr Interval kLongestSpan = 2 * limits::kThinIntervals;
+
+  Route route;                          // this router first
+  std::vector<Entry> entries;           // by interval
+  Budget outages;                       // that may still be credited
+  Instant next_question{};              // at the earliest
+  std::unique_ptr<pb::Signed> opening;  // ours, for as long as its answer could make it evidence
+  bool is_answered = false;             // in this tick
+
+  std::span<Entry> entries_in(Span span) {
+    const auto first = std::ranges::lower_bound(entries, span.first, {}, &Entry::interval);
+    return {first, std::ranges::lower_bound(first, entries.end(), span.end, {}, &Entry::interval)};
+  }
+  // Both ways.
+  uint64_t packets(Span span) const {
+    uint64_t all = 0;
+    for (const Entry& entry : entries) {
+      if (span.first <= entry.interval && entry.interval < span.end) {
+        all += entry.sent.packets() + entry.arrived.packets();
+      }
+    }
+    return all;
+  }
+  bool is_doubted() const { return std::ranges::any_of(entries, &Entry::is_doubted); }
+};
+
+}  // namespace tallymesh::tally
