@@ -57,11 +57,13 @@ FairLines::Waiting& FairLines::add(Instant now, Origin origin, Bytes frame, size
 
 FairLines::Served FairLines::serve(size_t room) {
   if (busy_.empty()) return {};
-  Line& line = **std::ranges::min_element(busy_, {}, &Line::turn);
+  // Kept frames go first, one from each line in turn. All floors together are half of the link.
+  const auto rank = [](const Line* one) { return std::pair(!one->frames.front().origin.is_kept, one->turn); };
+  Line& line = **std::ranges::min_element(busy_, {}, rank);
   const auto next = line.expedited.value_or(line.frames.begin());
   if (wire::kFrameOverhead + next->frame.size() > room) return {};
-  turn_ = line.turn;
-  line.turn += is_protected(*next) ? next->load / protected_weight(busy_) : next->load;
+  if (!next->origin.is_kept) turn_ = line.turn;
+  line.turn += next->origin.is_kept + (is_protected(*next) ? next->load / protected_weight(busy_) : next->load);
   return {&remove(line, next), &line.codel, line.frames.empty()};
 }
 
