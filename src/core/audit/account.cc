@@ -73,7 +73,6 @@ std::vector<Segment*> Accounts::keep() {
       whole.push_back(segment);
     }
   }
-  kept_ = context_.clock.now();
   return whole;
 }
 
@@ -84,14 +83,16 @@ bool Accounts::is_whole(const Route& route) const {
 // Credits what was sent while a link was down, and just before that was known. Outages are rationed here, since both
 // ends of a link may be faulty. Failures that overlap are one outage.
 void Accounts::credit_outage(Segment& segment) const {
+  const Instant seen = segment.last_change;
   bool is_disturbed = false;
   bool has_failed = false;
   bool stayed_down = false;
   for (size_t hop = 0; hop + 1 < segment.route.size(); ++hop) {
     const routing::Edge* link = context_.topology.edge(segment.route[hop], segment.route[hop + 1]);
-    is_disturbed |= !link || !link->up || link->changed > kept_;
-    has_failed |= link && link->failed > kept_;
-    stayed_down |= !link || (!link->up && link->changed <= kept_);
+    is_disturbed |= !link || !link->up || link->changed > seen;
+    has_failed |= link && link->failed > seen;
+    stayed_down |= !link || (!link->up && link->changed <= seen);
+    if (link) segment.last_change = std::max(segment.last_change, link->changed);
   }
   const bool is_outage = is_disturbed && sum(segment.entries, recent) > 0;
   const bool is_new = has_failed && !stayed_down && !context_.links.strain().has_just_paused();

@@ -46,7 +46,6 @@ class Accounts {
   const tally::Overflows& overflows_;
   const tally::Floors& floors_;
   Penalty& penalty_;
-  Instant kept_{};
 };
 
 }  // namespace tallymesh::audit

@@ -137,7 +137,8 @@ Segment* Census::admit(Key key, bool may_be_made_up) {
   // Enough for each of its other routers to restart, and for one of them to fail twice in doing so.
   const Budget outages(1 / seconds(limits::kPenaltyHalfLife), static_cast<double>(route.size()));
   auto& segment = segments_[key];
-  segment.reset(new Segment{.route = std::move(route), .outages = outages});
+  segment.reset(new Segment{
+      .route = std::move(route), .outages = outages, .last_change = context_.clock.now() - limits::kAccountTick});
   return segment.get();
 }
 

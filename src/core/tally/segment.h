@@ -69,6 +69,7 @@ struct Segment {
   Route route;                          // this router first
   std::vector<Entry> entries;           // by interval
   Budget outages;                       // that may still be credited
+  Instant last_change;                  // of any of its links, that the account has seen
   Instant next_question{};              // at the earliest
   std::unique_ptr<pb::Signed> opening;  // ours, for as long as its answer could make it evidence
   bool is_answered = false;             // in this tick
