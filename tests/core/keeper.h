@@ -134,7 +134,7 @@ class Keeper final : Ledger::Listener {
   void store(uint64_t, const std::string& key, const std::string& value) override {
     value.empty() ? void(disk.erase(key)) : void(disk[key] = value);
   }
-  void on_durable(const Record&, RouterId, const ExcludedSet&) override {}
+  void on_durable(const Record& record, RouterId, const ExcludedSet&) override { announced.push_back(record.id()); }
   void on_sealed(Epoch epoch, const std::string& digest) override { sealed[epoch] = digest; }
   void on_too_many_faulty() override { ++alarms; }
   const wire::Certificate* certificate_of(RouterId router) const override {
@@ -152,6 +152,7 @@ class Keeper final : Ledger::Listener {
  public:
   Ledger ledger{self_, clock_, counters_, *this};
   std::map<std::string, std::string> disk;
+  std::vector<std::string> announced;  // what a router would now tell its neighbours
   std::map<Epoch, std::string> sealed;
   int alarms = 0;
 };

@@ -36,13 +36,24 @@ TEST(ADeclaration, IsSignedOnceByEitherEndAndLiftedOnlyWhenItsSlotHasRested) {
   EXPECT_EQ(restarted.ledger.declared().at(0).segment, route({0, 1, 2}));
 }
 
-TEST(ADeclaration, IsNotSignedForASegmentThatHoldsSomethingAsGrave) {
+TEST(ADeclaration, IsNotSignedForASegmentThatHoldsBlameOrItsAuthorsOwnVerdictAsGrave) {
   Keeper keeper;
-  keeper.keep(declaration({1, 2}, kNow + 4, 0, pb::Declaration::UNSTABLE));
-  EXPECT_TRUE(declare(keeper, {0, 1, 2}, Verdict::kUnstable));
+  keeper.keep(accusation(3, 4));
+  EXPECT_TRUE(declare(keeper, {0, 3, 4}));
   EXPECT_THAT(keeper.ledger.declared(), IsEmpty());
+  EXPECT_TRUE(declare(keeper, {0, 1}, Verdict::kUnstable));
+  EXPECT_TRUE(declare(keeper, {0, 1, 2}, Verdict::kUnstable));
+  EXPECT_EQ(keeper.ledger.declared().size(), 1);
   EXPECT_TRUE(declare(keeper, {0, 1, 2}));
   EXPECT_THAT(keeper.ids(), Contains("lossy:a:b:c"));
+}
+
+// Or a liar could speak first, and take it back when the judge has moved on.
+TEST(ADeclaration, IsSignedWhateverAnotherRouterHasDeclared) {
+  Keeper keeper;
+  keeper.keep(declaration({1, 2}));
+  EXPECT_TRUE(declare(keeper, {0, 1, 2}));
+  EXPECT_EQ(keeper.ledger.declared().at(0).segment, route({0, 1, 2}));
 }
 
 TEST(ADeclaration, IsRefusedOutsideTheSlotsOrTheCertifiedLinks) {

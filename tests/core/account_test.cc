@@ -1,0 +1,189 @@
+// The account that a keeps of a, b, c. The test hands it c's summaries and b's pleas; the exchange is cut off.
+#include <gmock/gmock.h>
+
+#include "core/chain.h"
+
+namespace tallymesh::audit {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using wire::Class;
+
+constexpr size_t kInner = 1;
+constexpr size_t kFarEnd = 2;
+
+class AnAccount : public testing::Test {
+ protected:
+  AnAccount() {
+    chain_.on_control = [](RouterId, RouterId, pb::Control&) { return false; };
+  }
+
+  void send(int packets, int lost, Class traffic_class = Class::kOrdinary) {
+    chain_.send(packets - lost, kFarEnd, traffic_class);
+    chain_.send(lost, kInner, traffic_class);
+  }
+  // Waits until the interval that is next in turn has closed, and returns all of a's debits.
+  int64_t compare(Pleas pleas = {}) {
+    while (own_.census.closed() <= next_) chain_.wait(Chain::kStep);
+    const tally::Span span{next_, next_ + 1};
+    tally::Census& far = chain_[kFarEnd].auditor.census;
+    accounts_.close(segment());
+    accounts_.compare(segment(), span, own_.census.summarise(segment(), span),
+                      far.summarise(*far.find_or_admit(route({2, 1, 0})), span), pleas);
+    if (is_settled()) next_ = chain_.interval();
+    int64_t debits = 0;
+    for (const tally::Entry& entry : segment().entries) debits += entry.debit;
+    return debits;
+  }
+  void fail_a_link(Duration time = 1s) {
+    chain_.advertise(kInner, false);
+    chain_.wait(time);
+    chain_.advertise(kInner, true);
+    chain_.wait(limits::kAccountTick);
+  }
+  tally::Segment& segment() { return *own_.census.find(chain_.whole()); }
+  bool is_settled() { return std::ranges::all_of(segment().entries, &tally::Entry::is_settled); }
+  std::vector<std::string> verdicts() {
+    chain_.wait(Chain::kStep);
+    return chain_[0].verdicts();
+  }
+
+  Chain chain_{3};
+  Auditor& own_ = chain_[0].auditor;
+  Accounts accounts_{own_.context, own_.census, own_.overflows, own_.floors, own_.penalty};
+  tally::Interval next_ = chain_.interval();
+};
+
+TEST_F(AnAccount, OwesNothingForWhatIsConfirmedOrWhatItsOwnQueueDropped) {
+  send(100, 0);
+  chain_.overflow(50, 0);
+  EXPECT_EQ(compare(), 0);
+  EXPECT_TRUE(is_settled());
+}
+
+TEST_F(AnAccount, CountsAStrikeForOnePacketThatNothingExplainsAndIsLossyAtTheThird) {
+  for (int strikes = 1; strikes <= 3; ++strikes) {
+    EXPECT_THAT(verdicts(), IsEmpty());
+    send(1000, 1);
+    EXPECT_EQ(compare(), strikes);
+  }
+  EXPECT_THAT(verdicts(), ElementsAre("lossy:a:b:c"));
+}
+
+TEST_F(AnAccount, IsLossyAtOnceAtOnePercent) {
+  send(1000, 19);
+  send(1000, 0);
+  compare();
+  EXPECT_THAT(verdicts(), IsEmpty());
+  send(100, 2);
+  compare();
+  EXPECT_THAT(verdicts(), ElementsAre("lossy:a:b:c"));
+}
+
+TEST_F(AnAccount, IsNotLossyAtOnceForFewerThanTenPackets) {
+  send(9, 9);
+  EXPECT_EQ(compare(), 9);
+  EXPECT_THAT(verdicts(), IsEmpty());
+}
+
+TEST_F(AnAccount, DebitsAllOfASummaryWhoseCountsCannotBeTrue) {
+  send(100, 0);
+  chain_.carry(chain_.packet(), kFarEnd, kFarEnd);
+  EXPECT_EQ(compare(), 100);
+}
+
+TEST_F(AnAccount, ExcusesDeclaredOverflowToThePacket) {
+  send(100, 6);
+  chain_.overflow(4, 0);
+  EXPECT_EQ(compare({.declared = 6}), 0);
+  send(100, 7);
+  chain_.overflow(4, 0);
+  EXPECT_EQ(compare({.declared = 6}), 1);
+}
+
+TEST_F(AnAccount, ExcusesUndeclaredOverflowOfOnePercentAndFourPacketsOnlyOnce) {
+  send(1000, 14);
+  EXPECT_EQ(compare({.undeclared = 1000}), 0);
+  EXPECT_TRUE(is_settled());
+  send(1000, 11);
+  compare({.undeclared = 1000});
+  EXPECT_TRUE(segment().is_doubted());
+}
+
+TEST_F(AnAccount, WaitsForADeclarationAndThenOwesNothing) {
+  send(1000, 100);
+  EXPECT_EQ(compare({.undeclared = 100}), 0);
+  EXPECT_FALSE(is_settled());
+  EXPECT_EQ(compare({.declared = 100}), 0);
+  EXPECT_TRUE(is_settled());
+  EXPECT_FALSE(segment().is_doubted());
+}
+
+TEST_F(AnAccount, WaitsForADeclarationOnlyOnce) {
+  send(1000, 100);
+  compare({.undeclared = 100});
+  chain_.wait(limits::kObjections * limits::kSummaryRetry);
+  EXPECT_EQ(compare({.undeclared = 100}), 86);
+  send(1000, 100);
+  EXPECT_EQ(compare({.undeclared = 100}), 86 + 90);
+}
+
+TEST_F(AnAccount, TakesNoOverflowForAProtectedPacketWithinItsFloor) {
+  send(90, 50);
+  send(10, 0, Class::kProtected);
+  EXPECT_EQ(compare({.declared = 50}), 0);
+  send(90, 50);
+  send(10, 1, Class::kProtected);
+  EXPECT_EQ(compare({.declared = UINT32_MAX}), 1);
+}
+
+TEST_F(AnAccount, ExpectsNeitherAProtectedPacketThatItsOwnQueueDroppedNorAFlood) {
+  send(9, 0, Class::kProtected);
+  chain_.overflow(1, 0, Class::kProtected);
+  EXPECT_EQ(compare(), 0);
+  send(5000, 1000, Class::kProtected);
+  EXPECT_EQ(compare({.declared = 1000}), 0);
+}
+
+TEST_F(AnAccount, TakesNoLatePacketForALostOne) {
+  for (int junk = 0; junk < 500; ++junk) chain_.carry(chain_.packet(Class::kOrdinary, -600ms), 0, kFarEnd);
+  send(100, 100);
+  EXPECT_EQ(compare(), 100);
+}
+
+TEST_F(AnAccount, CreditsTheSecondBeforeAFailureAndNothingEarlier) {
+  send(20, 20);
+  chain_.wait(limits::kAccountTick);
+  send(100, 100);
+  chain_.wait(1s);
+  fail_a_link();
+  EXPECT_EQ(compare(), 20);
+  EXPECT_THAT(verdicts(), ElementsAre("unstable:a:b:c")) << "the failure may only have become known late";
+}
+
+TEST_F(AnAccount, AllowsOneOutageForEachOfItsRouters) {
+  for (int outage = 0; outage < 4; ++outage) {
+    EXPECT_THAT(verdicts(), IsEmpty());
+    send(10, 10);
+    fail_a_link();
+  }
+  EXPECT_THAT(verdicts(), ElementsAre("unstable:a:b:c"));
+}
+
+TEST_F(AnAccount, StandsStillWhileALinkIsDown) {
+  send(5000, 3);
+  chain_.wait(2s);
+  fail_a_link(5min);
+  EXPECT_EQ(compare(), 3);
+}
+
+TEST_F(AnAccount, AsksNothingOfAFarEndForTheTimeBeforeItsRestart) {
+  send(100, 0);
+  chain_[kFarEnd].auditor.forget();
+  EXPECT_EQ(compare(), 0);
+  EXPECT_TRUE(is_settled());
+}
+
+}  // namespace
+}  // namespace tallymesh::audit

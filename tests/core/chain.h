@@ -1,0 +1,101 @@
+// The audits of a few routers in a row, with real links, ledgers and keys. A test carries packets from one to the next
+// by hand, and may hold back or change any control message.
+#pragma once
+
+#include <deque>
+
+#include "audit/auditor.h"
+
+namespace tallymesh::audit {
+
+inline Route route(std::initializer_list<uint16_t> routers) {
+  Route made;
+  for (const uint16_t router : routers) made.push_back(RouterId{router});
+  return made;
+}
+
+class Chain {
+ public:
+  static constexpr uint64_t kCapacity = 8'000'000;
+  static constexpr Duration kStep = 20ms;
+
+  struct Suspicion {
+    Route route;
+    std::vector<RouterId> suspects;
+  };
+
+  // Named a, b, c and so on. Its disk confirms every write within a step.
+  class Node final : link::Listener, verdict::Ledger::Listener, tally::Observer, Inquest::Listener {
+   public:
+    Node(Chain& chain, wire::Self who);
+    std::vector<std::string> verdicts() const;
+    void poll();
+
+    wire::Self self;
+    Counters counters;
+    crypto::Random random;
+    link::Links links;
+    verdict::Ledger ledger;
+    routing::RouteTable table;
+    Auditor auditor;
+    std::vector<Suspicion> suspicions;
+
+   private:
+    void transmit(RouterId to, Bytes datagram) override;
+    void on_frame(RouterId, Bytes, bool) override {}
+    void on_given_up(Bytes) override {}
+    void on_overflow(Bytes) override {}
+    void on_session_opened(RouterId, bool) override {}
+    void on_link_up(RouterId) override {}
+    void on_link_down(RouterId, std::string_view) override {}
+    bool is_dead_key(RouterId, uint32_t) const override { return false; }
+    void store(uint64_t, const std::string&, const std::string&) override {}
+    void on_durable(const verdict::Record& record, RouterId, const verdict::ExcludedSet&) override;
+    void on_sealed(Epoch, const std::string&) override {}
+    void on_too_many_faulty() override {}
+    const wire::Certificate* certificate_of(RouterId router) const override;
+    void on_outcomes(const Route&, std::span<const tally::Outcome>) override {}
+    void on_report(const Route&, std::span<const wire::Note>) override {}
+    void on_suspicion(const Route& route, std::vector<RouterId> suspects, std::string_view) override {
+      suspicions.push_back({route, std::move(suspects)});
+    }
+
+    Chain& chain_;
+  };
+
+  // Returns at the start of an interval, with all links long up.
+  explicit Chain(size_t routers, uint32_t k = 1);
+
+  Node& operator[](size_t position) { return *nodes_.at(position); }
+  // Through all the routers.
+  Route whole() const;
+  tally::Interval interval() const { return tally::interval_of(clock.mesh()); }
+
+  // A new packet for the whole route.
+  Buffer packet(wire::Class traffic_class = wire::Class::kOrdinary, Duration age = 0s);
+  // The routers from `first` to `last` log and count it, as their forwarders would.
+  void carry(Bytes frame, size_t first, size_t last);
+  // So many new packets, each of which goes no further than `last`.
+  void send(int packets, size_t last, wire::Class traffic_class = wire::Class::kOrdinary);
+  // The same, but that router's queue owns up to dropping them.
+  void overflow(int packets, size_t last, wire::Class traffic_class = wire::Class::kOrdinary);
+  // The router says so to everyone, of the link to its successor.
+  void advertise(size_t position, bool is_up);
+  void wait(Duration time);
+
+  Clock clock{Instant(1h), MeshTime(1'800'000'000s)};
+  routing::Topology topology;
+  // Lets a summary, trace or testimony go on its way with true.
+  std::function<bool(RouterId from, RouterId to, pb::Control&)> on_control;
+
+ private:
+  void step();
+  void deliver(RouterId from, RouterId to, pb::Control& message);
+
+  std::vector<std::unique_ptr<Node>> nodes_;
+  std::deque<std::function<void()>> in_flight_;
+  Ticker reviews_{1s};
+  uint32_t sequence_ = 0;
+};
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,177 @@
+// Summaries between a and the router at the other end of the chain.
+#include <gmock/gmock.h>
+
+#include "core/chain.h"
+
+namespace tallymesh::audit {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr int kThick = limits::kThinPackets;
+constexpr Duration kFirstOpening = limits::kSummaryInterval + limits::kSummaryDelay + limits::kAccountTick;
+
+pb::Summary said_in(const pb::Control& message) {
+  return wire::peek<pb::Summary>(message.exchange().summary()).value();
+}
+
+void alter(Chain& chain, int packets) {
+  for (; packets > 0; --packets) {
+    Buffer frame = chain.packet();
+    chain.carry(frame, 0, 1);
+    frame.back() ^= 1;
+    chain.carry(frame, 2, 2);
+  }
+}
+
+uint64_t rejects(Chain::Node& node, Reject reason) { return node.counters.rejects[static_cast<size_t>(reason)]; }
+
+// No packet really crosses these links, so the far ends must be told that they saw them full.
+void vouch_for_full_links(Chain& chain) {
+  for (const RouterId router : chain.whole()) {
+    chain[number(router)].auditor.exchange.set_edit([](pb::Summary& summary) { summary.set_saw_full(true); });
+  }
+}
+
+TEST(AnExchange, IsOneOpeningAndOneAnswerFourSecondsAfterTheInterval) {
+  Chain chain(3);
+  chain.send(kThick, 2);
+  chain.wait(kFirstOpening - 1s);
+  EXPECT_EQ(chain[0].counters.summaries, 0);
+  chain.wait(1s);
+  EXPECT_EQ(chain[0].counters.summaries, 1);
+  chain.wait(1min);
+  EXPECT_EQ(chain[0].counters.summaries + chain[2].counters.summaries, 2);
+  EXPECT_EQ(chain[0].counters.strikes + chain[2].counters.strikes, 0);
+}
+
+TEST(AnExchange, OfAThinSegmentWaitsForFourIntervals) {
+  Chain chain(3);
+  chain.send(1, 2);
+  chain.wait(kFirstOpening + 3 * limits::kSummaryInterval - 1s);
+  EXPECT_EQ(chain[0].counters.summaries, 0);
+  chain.wait(1s);
+  EXPECT_EQ(chain[0].counters.summaries, 1);
+}
+
+TEST(AnExchange, AccusesASegmentThatAltersPackets) {
+  Chain chain(3);
+  alter(chain, kThick);
+  chain.wait(kFirstOpening + 1s);
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("accused:a:b:c"));
+}
+
+TEST(AnExchange, IsRepeatedEveryThreeSecondsAsNoEvidenceAndThenAllIsADebit) {
+  Chain chain(3);
+  std::vector<bool> blind;
+  chain.on_control = [&](RouterId from, RouterId, pb::Control& message) {
+    if (from == RouterId{0}) blind.push_back(said_in(message).blind());
+    return false;
+  };
+  chain.send(kThick, 2);
+  chain.wait(kFirstOpening + 14s);
+  EXPECT_THAT(blind, ElementsAre(false, true, true, true, true));
+  EXPECT_THAT(chain[0].verdicts(), IsEmpty());
+  chain.wait(1500ms);
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("lossy:a:b:c"));
+}
+
+TEST(AnExchange, CostsNothingIfOnlyItsLastRepeatIsAnswered) {
+  Chain chain(3);
+  chain.on_control = [](RouterId, RouterId, pb::Control&) { return false; };
+  chain.send(kThick, 2);
+  chain.wait(kFirstOpening + 11s);
+  chain.on_control = nullptr;
+  chain.wait(1min);
+  EXPECT_EQ(chain[0].counters.strikes + chain[2].counters.strikes, 0);
+}
+
+TEST(AnExchange, AcrossANewSessionStillShowsAlterationButBlamesNobody) {
+  Chain chain(3);
+  alter(chain, kThick);
+  chain.wait(3s);
+  chain[1].links.find(RouterId{2})->close("a reset");
+  chain.wait(kFirstOpening + limits::kSummaryRetry);
+  EXPECT_GT(rejects(chain[1], Reject::kOutOfWindow), 0);
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("lossy:a:b:c"));
+}
+
+TEST(AnExchange, TakesNoAnswerThatAnInnerRouterHasChanged) {
+  Chain chain(3);
+  chain.on_control = [](RouterId, RouterId to, pb::Control& message) {
+    pb::Summary says = said_in(message);
+    says.set_counted_from(UINT32_MAX);
+    if (to == RouterId{0}) message.mutable_exchange()->mutable_summary()->set_body(says.SerializeAsString());
+    return true;
+  };
+  chain.send(kThick, 1);
+  chain.wait(30s);
+  EXPECT_GT(rejects(chain[0], Reject::kBadTag), 0);
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("lossy:a:b:c"));
+}
+
+TEST(AnExchange, BelievesNoOverflowUnlessTheFarEndSawTheLinkFull) {
+  Chain chain(3);
+  chain.send(kThick, 2);
+  chain.overflow(100, 1);
+  chain.wait(kFirstOpening + 1s);
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("lossy:a:b:c"));
+}
+
+TEST(AnExchange, MakesARouterSayThatItIsCongestedOnlyBeyondNormalLoss) {
+  for (const int dropped : {20, 40}) {
+    Chain chain(3);
+    vouch_for_full_links(chain);
+    chain.send(kThick - dropped, 2);
+    chain.overflow(dropped, 1);
+    chain.wait(1min);
+    EXPECT_EQ(chain[0].verdicts(),
+              dropped == 20 ? std::vector<std::string>() : std::vector<std::string>{"congested:b"});
+    EXPECT_EQ(chain[0].counters.strikes, 0);
+  }
+}
+
+TEST(AnExchange, CallsASegmentLossyWhosePleasAreNeverDeclared) {
+  Chain chain(3);
+  vouch_for_full_links(chain);
+  chain.on_control = [](RouterId from, RouterId, pb::Control& message) {
+    if (from == RouterId{1}) message.mutable_exchange()->add_overflows(100);
+    return true;
+  };
+  chain.send(kThick, 2);
+  chain.send(100, 1);
+  chain.wait(kFirstOpening + 11s);
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("lossy:a:b:c"));
+}
+
+TEST(ARouterThatHasForgottenItsOverflow, SaysThatItIsCongestedOnlyIfNoOtherExplainsTheLoss) {
+  for (const size_t dropper : {1, 2}) {
+    Chain chain(4, 2);
+    vouch_for_full_links(chain);
+    chain.send(kThick, 3);
+    chain.overflow(100, dropper);
+    chain[2].auditor.forget();
+    chain.wait(1min);
+    EXPECT_THAT(chain[0].verdicts(), ElementsAre(dropper == 1 ? "congested:b" : "congested:c"));
+    EXPECT_EQ(chain[0].counters.strikes, 0);
+  }
+}
+
+TEST(ACongestedRouter, StaysSoWhileItOverflowsAndForFiveMinutesMore) {
+  Chain chain(3);
+  vouch_for_full_links(chain);
+  for (int minute = 0; minute < 7; ++minute) {
+    chain.overflow(100, 1);
+    chain.wait(1min);
+    EXPECT_THAT(chain[0].verdicts(), ElementsAre("congested:b"));
+  }
+  chain.wait(4min + 20s);
+  EXPECT_THAT(chain[0].verdicts(), Contains("congested:b"));
+  chain.wait(10s);
+  EXPECT_THAT(chain[0].verdicts(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tallymesh::audit

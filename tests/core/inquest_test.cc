@@ -1,0 +1,97 @@
+// What the ingress a does about damage on the way to f.
+#include <gmock/gmock.h>
+
+#include "core/chain.h"
+
+namespace tallymesh::audit {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+using Kind = tally::Damage::Kind;
+
+class AnInquest : public testing::Test {
+ protected:
+  // A packet that goes no further than `last`, and that the egress reports so.
+  void damage(size_t last, Kind kind = Kind::kDropped, tally::Sender sender = {CustomerId{7}}) {
+    const Buffer frame = chain_.packet();
+    chain_.carry(frame, 0, last);
+    const wire::Stamp stamp = wire::Stamp::parse(frame).value();
+    inquest_.on_damage(chain_.whole(), {kind, sender, stamp.run, stamp.sequence, stamp.time});
+  }
+  std::vector<RouterId> suspects() const {
+    return suspicions_.empty() ? std::vector<RouterId>() : suspicions_.back().suspects;
+  }
+
+  Chain chain_{6, 2};
+  Inquest& inquest_ = chain_[0].auditor.inquest;
+  const std::vector<Chain::Suspicion>& suspicions_ = chain_[0].suspicions;
+};
+
+TEST_F(AnInquest, TracesALossAndSuspectsAllWhoCouldHavePlacedItThere) {
+  damage(2);
+  chain_.wait(1s);
+  EXPECT_THAT(suspects(), ElementsAre(RouterId{1}, RouterId{2}, RouterId{3}, RouterId{4}));
+  EXPECT_TRUE(chain_[0].auditor.examiner.is_examining(RouterId{5}));
+}
+
+TEST_F(AnInquest, NeverSuspectsTheEgress) {
+  damage(4);
+  chain_.wait(1s);
+  EXPECT_THAT(suspects(), ElementsAre(RouterId{3}, RouterId{4}));
+}
+
+TEST_F(AnInquest, MovesNothingAndRecordsNoHarmIfTheTraceFindsNoTrouble) {
+  damage(5);
+  chain_.wait(3s);
+  EXPECT_EQ(chain_[0].counters.traces, 1);
+  EXPECT_THAT(suspicions_, IsEmpty());
+  EXPECT_THAT(inquest_.worst_harm(10), IsEmpty());
+}
+
+TEST_F(AnInquest, SpacesTheTracesOfOneRoute) {
+  for (int step = 0; step < 100; ++step, chain_.wait(Chain::kStep)) damage(5);
+  EXPECT_THAT(chain_[0].counters.traces, testing::AllOf(testing::Ge(4), testing::Le(2s / limits::kTraceSpacing)));
+}
+
+TEST_F(AnInquest, LeavesARouteThatAltersPacketsWithoutWaitingForATrace) {
+  damage(5, Kind::kAltered);
+  ASSERT_THAT(suspicions_, SizeIs(1));
+  EXPECT_EQ(suspicions_[0].route, chain_.whole());
+  EXPECT_EQ(chain_[0].counters.traces, 0);
+}
+
+TEST_F(AnInquest, RecordsWhichCustomersWereHurtMostAndCountsNoCopy) {
+  damage(2);
+  for (int packet = 0; packet < 3; ++packet) damage(2, Kind::kDropped, {CustomerId{8}});
+  for (int packet = 0; packet < 5; ++packet) damage(2, Kind::kDropped, {.customer = CustomerId{7}, .is_copy = true});
+  chain_.wait(1s);
+  std::vector<std::pair<CustomerId, uint64_t>> hurt;
+  for (const auto& [route, customer, harm] : inquest_.worst_harm(10)) hurt.emplace_back(customer, harm.packets[0]);
+  EXPECT_THAT(hurt, ElementsAre(std::pair(CustomerId{8}, 3), std::pair(CustomerId{7}, 1)));
+}
+
+TEST_F(AnInquest, TakesAnothersLossyVerdictForATraceButNotAMilderOne) {
+  using verdict::Verdict;
+  damage(5);
+  for (const Verdict verdict : {Verdict::kUnstable, Verdict::kLossy}) {
+    EXPECT_THAT(suspicions_, IsEmpty());
+    inquest_.on_excluded({verdict, {{RouterId{3}}, {RouterId{2}}}});
+  }
+  EXPECT_THAT(suspects(), testing::IsSupersetOf({RouterId{2}, RouterId{3}}));
+}
+
+TEST_F(AnInquest, AtTheEgressAsksOnceAboutABurstOfForgedPackets) {
+  for (int packet = 0; packet < 10; ++packet) {
+    const Buffer frame = chain_.packet();
+    chain_.carry(frame, 3, 5);
+    chain_[5].auditor.inquest.on_surplus(wire::Packet::parse(frame).value());
+  }
+  chain_.wait(100ms);
+  EXPECT_EQ(chain_[5].counters.traces, 1);
+  EXPECT_THAT(chain_[0].verdicts(), ElementsAre("accused:c:d"));
+}
+
+}  // namespace
+}  // namespace tallymesh::audit
