@@ -64,7 +64,10 @@ RouterId id(std::string_view name) { return static_cast<RouterId>(kRows.find(nam
 
 testing::AssertionResult Outcome::keeps_the_promises() const {
   for (const auto& [t, event] : events("excluded")) {
-    if (!holds_an_attacker(event)) return testing::AssertionFailure() << event.id() << " holds no attacker";
+    const bool is_truly_congested =
+        event.verdict() == "congested" && records_.report.routers.at(event.routers(0)).queue_drops > 0;
+    if (!holds_an_attacker(event) && !is_truly_congested)
+      return testing::AssertionFailure() << event.id() << " holds no attacker";
   }
   return passes_every_check_but({});
 }

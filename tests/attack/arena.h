@@ -46,7 +46,8 @@ class Outcome {
 
   const scenario::Records& records() const { return records_; }
 
-  // No correct router is blamed or called lossy, and the simulator's checker of each promise is content.
+  // No correct router has a verdict, but for `congested` if its queues did drop packets, and the simulator's checker of
+  // each promise is content.
   testing::AssertionResult keeps_the_promises() const;
   // For an attacker that is known to beat one of those checkers. Its test must bound that miss by itself.
   testing::AssertionResult passes_every_check_but(std::string_view known_miss) const;

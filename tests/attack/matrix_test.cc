@@ -4,7 +4,7 @@
 
 #include "attack/arena.h"
 #include "attack/attack.h"
-#include "base/limits.h"
+#include "tally/deadline.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -41,8 +41,9 @@ class AnAttack : public testing::TestWithParam<Cell> {};
 
 TEST_P(AnAttack, IsBypassedAndNoCorrectRouterIsBlamed) {
   const auto [action, cover, k, start_ms] = GetParam();
-  const std::string keys = fmt::format("action: {}, rate: 0.02, customer: acme, cover: {}{}", action, cover,
-                                       action == "delay" ? ", delay_ms: 1000" : "");
+  // The shortest delay after which the first correct router beyond the row finds a packet expired.
+  const std::string delay = action == "delay" ? fmt::format(", delay_ms: {}", tally::deadline(2 + k) / 1ms) : "";
+  const std::string keys = fmt::format("action: {}, rate: 0.02, customer: acme, cover: {}{}", action, cover, delay);
   const Outcome run(
       Arena{.k = k, .attack_time = start_ms * 1ms, .duration_s = cover == "silence" ? 45 : 35}.attack(k, keys));
   EXPECT_TRUE(run.keeps_the_promises());
@@ -72,6 +73,16 @@ TEST_P(ACover, EarnsNoVerdictForARouterThatForwardsCorrectly) {
   const Outcome run(Arena{.duration_s = 15}.attack(2, fmt::format("action: none, cover: {}", GetParam())));
   EXPECT_TRUE(run.keeps_the_promises());
   EXPECT_THAT(run.verdicts(), IsEmpty());
+}
+
+TEST_P(ACover, DoesNotHideADelayThatLosesNothing) {
+  for (const int k : {1, 2, 3}) {
+    const std::string keys = "action: delay, delay_ms: 1000, rate: 0.02, customer: acme, cover: ";
+    const Outcome run(Arena{.k = k}.attack(k, keys + std::string(GetParam())));
+    EXPECT_TRUE(run.keeps_the_promises()) << k;
+    EXPECT_LE(run.bypass(), 5) << k;
+    EXPECT_EQ(run.loss_since(20), 0) << k;
+  }
 }
 
 TEST_P(ACover, DoesNotHideShortPulses) {

@@ -174,14 +174,15 @@ TEST(APacketInventedForAnIngressThatSentNothing, IsTracedBackByTheEgress) {
   EXPECT_THAT(run.finish().verdicts(), ElementsAre("accused:m2:m3"));
 }
 
-TEST(PacketsTimedToExpireFarAway, CountAgainstNoCorrectLink) {
+TEST(PacketsTimedToExpireFarAway, DoSoAtTheFirstRouterOrNeverAndCountAgainstNoCorrectLink) {
   RogueRun run("n1", {.duration_s = 30});
   for (Duration age = limits::kLifetime - 60ms; age < limits::kLifetime + 20ms; age += 500us) {
     const std::string stamp = run.send_packet(route({"n1", "m2", "m3", "m4", "m5", "m6"}), age);
     run.wait(100ms);
     run.ask(stamp);
   }
-  EXPECT_GT(run.drops("m3", "expired") + run.drops("m4", "expired") + run.drops("m5", "expired"), 0);
+  EXPECT_GT(run.drops("m2", "expired"), 0);
+  for (const char* later : {"m3", "m4", "m5", "m6"}) EXPECT_EQ(run.drops(later, "expired"), 0) << later;
   EXPECT_TRUE(run.finish().keeps_the_promises());
 }
 
@@ -210,8 +211,8 @@ TEST(ARouterThatWritesEveryRecordAndSpraysRuns, FillsNoLedgerAndNoEgress) {
   EXPECT_LT(run.rejects("n1", "unexpected") - reports_before, 500) << "each run that is kept draws one report";
   run.wait(10s);
   EXPECT_THAT(run.router("s6").status(Router::Detail::kBrief).ledger_records(),
-              testing::AllOf(testing::Ge(4), testing::Le(2 * 4)))
-      << "one for each of its links, and at most one from each neighbour";
+              testing::AllOf(testing::Ge(4), testing::Le(5 + 4)))
+      << "one for each of the five slots that it writes, and at most one from each neighbour";
   EXPECT_TRUE(run.finish().keeps_the_promises());
 }
 

@@ -91,12 +91,15 @@ TEST(AShufflerThatOpensMoreGapsThanAnyTableHolds, HasEveryPacketThatItDropsRepor
   RogueRun run(route({"m3"}), scenario);
   run.on_control_in = [](const pb::Control& message) { return !message.has_trace(); };
   Buffer first;
-  Ranges dropped;
-  Ranges missing;
-  uint64_t reported = 0;
+  struct Numbers {
+    Ranges dropped;
+    Ranges missing;
+    uint64_t reported = 0;
+  };
+  std::map<wire::RunId, Numbers> runs;  // the victim gets another when it is protected
   run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
-    if (!is_victims(packet.stamp.route) || packet.stamp.traffic_class() != wire::Class::kOrdinary) return true;
-    if (scene.dice.chance(0.01)) return dropped.add(packet.stamp.sequence), false;
+    if (!is_victims(packet.stamp.route)) return true;
+    if (scene.dice.chance(0.01)) return runs[packet.stamp.run].dropped.add(packet.stamp.sequence), false;
     if (first.empty()) return first.assign(packet.bytes.begin(), packet.bytes.end()), false;
     scene.router.send_frame(id("m4"), packet.bytes);
     scene.router.send_frame(id("m4"), std::exchange(first, {}));
@@ -104,14 +107,20 @@ TEST(AShufflerThatOpensMoreGapsThanAnyTableHolds, HasEveryPacketThatItDropsRepor
   };
   run.on_report = [&](Scene&, Bytes frame) {
     const wire::Report report = wire::Report::parse(frame).value();
-    if (!is_victims(report.route) || wire::class_of(report.run) != wire::Class::kOrdinary) return true;
+    if (!is_victims(report.route)) return true;
+    auto& [dropped, missing, reported] = runs[report.run];
     for (const auto& range : report.blemishes.missing) missing.add(range.from, range.to);
     reported = std::max<uint64_t>(reported, report.first + report.count);
     return true;
   };
   run.wait(4s);
-  ASSERT_GT(reported, 60000);
-  for (const auto& range : dropped.within(0, reported)) ASSERT_TRUE(missing.contains(range.from)) << range.from;
+  uint64_t all_reported = 0;
+  for (const auto& [id, numbers] : runs) {
+    const auto& [dropped, missing, reported] = numbers;
+    all_reported += reported;
+    for (const auto& range : dropped.within(0, reported)) ASSERT_TRUE(missing.contains(range.from)) << range.from;
+  }
+  EXPECT_GT(all_reported, 60000);
   EXPECT_EQ(run.drops("m6", "duplicate"), 0);
 }
 

@@ -53,6 +53,21 @@ INSTANTIATE_TEST_SUITE_P(UnderEveryCover, SummariesAlone,
                          testing::Combine(testing::Values("drop", "alter"), testing::Values("none", "wire", "restart"),
                                           testing::Values(2)));
 
+// The link is really full of junk, so its far end bears the story out.
+TEST(TheCoverOfCongestion, EndsInExclusionOrInSayingSoOnSummariesAlone) {
+  for (const std::string_view action : {"drop", "alter"}) {
+    for (const bool declares : {false, true}) {
+      Arena arena{.duration_s = 66, .narrow_link_mbps = 2};
+      arena.attack(
+          1, fmt::format("action: {}, rate: 0.02, customer: acme, cover: congestion, declare: {}", action, declares));
+      const Outcome run(sim::Simulation(on_summaries_alone(arena)).finish());
+      const bool is_public = declares && action == "drop";
+      EXPECT_LE(is_public ? run.time_to({"congested"}) : run.time_to_exclude(), 60) << action << declares;
+      EXPECT_THAT(run.verdicts(), Each(HasSubstr("m2")));
+    }
+  }
+}
+
 TEST(OnePacketInAnothersName, IsAccusedByAnEndThatSentNothing) {
   RogueRun run({id("m2")}, on_summaries_alone({.duration_s = 40, .victim_pps = 1, .background_pps = 0}));
   run.wait(10s);
@@ -79,7 +94,9 @@ TEST(AnIngressWhosePacketsExpireOnTheWay, EarnsNoSegmentAStrike) {
   EXPECT_THAT(outcome.verdicts(), Each(HasSubstr("n1")));
   for (const char* end : {"m2", "m3", "m4"})
     EXPECT_EQ(outcome.records().statuses.at(end).counters().strikes(), 0) << end;
-  EXPECT_GT(outcome.records().statuses.at("m4").counters().drops().at("expired"), 0);
+  EXPECT_GT(outcome.records().statuses.at("m2").counters().drops().at("expired"), 0);
+  for (const char* later : {"m3", "m4", "m5", "m6"})
+    EXPECT_EQ(outcome.records().statuses.at(later).counters().drops().at("expired"), 0) << later;
 }
 
 TEST(RestartsAndStepsOfTheClock, NeverMakeCorrectEndsContradictEachOther) {
@@ -120,7 +137,7 @@ events: [{{at_s: 15, attack: {{routers: [r2], action: drop, rate: 0.02, customer
                                               fmt::join(routers, ", "), fmt::join(links, ", ")));
 }
 
-TEST(AnIngressThatInventsRoutes, FillsNoTableBlamesNobodyAndHidesNoBusySegment) {
+TEST(AnIngressThatInventsRoutes, GetsOneRecordForEachSegmentBlamesNobodyAndHidesNoBusyOne) {
   RogueRun run({RouterId{15}}, clique());
   run.on_poll = [](Scene& scene) {
     for (int packet = 0; packet < 10; ++packet) {
@@ -134,8 +151,7 @@ TEST(AnIngressThatInventsRoutes, FillsNoTableBlamesNobodyAndHidesNoBusySegment) 
   };
   run.wait(14s);
   const uint64_t segments = run.router("r1").counters().segments();
-  EXPECT_GT(segments, limits::kSegmentsPerLink);
-  EXPECT_LT(segments, limits::kSegmentsPerLink * 5 / 4);
+  EXPECT_EQ(segments, 13 + 13 * 12 + 13 * 12 * 11) << "the ways on from r2, by one to three more routers";
   const Outcome outcome = run.finish();
   EXPECT_THAT(outcome.verdicts(), Contains("lossy:r1:r2:r3"));
   EXPECT_THAT(outcome.blame(), IsEmpty());
