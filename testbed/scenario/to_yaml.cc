@@ -76,7 +76,7 @@ std::string attack_text(const Event& event, const Scenario& scenario) {
   if (attack.size) fields.raw("size", fmt::format("[{}]", fmt::join(*attack.size, ", ")));
   fields.flag("only_when_full", attack.only_when_full).flag("spare_reserved", attack.spare_reserved);
   if (attack.on > 0s) fields.s("on_s", attack.on).s("off_s", attack.off);
-  if (attack.action == attack::Action::kDelay) fields.ms("delay_ms", attack.delay);
+  if (attack.action == attack::Action::kDelay || attack.delay > 0s) fields.ms("delay_ms", attack.delay);
   fields.raw("cover", attack::kCoverNames[static_cast<size_t>(attack.cover)]);
   if (attack.effort > 0) fields.real("effort", attack.effort);
   if (attack.declare) fields.raw("declare", "true");
