@@ -16,7 +16,7 @@ import yaml
 ROOT = Path(__file__).resolve().parent.parent
 RESULTS = ROOT / "docs" / "results"
 TALLY = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")) / "tally"
-VERDICTS = ["none", "unstable", "lossy", "accused", "convicted"]  # weakest first
+VERDICTS = ["none", "congested", "unstable", "lossy", "accused", "convicted"]  # weakest first
 
 
 @dataclass

@@ -73,6 +73,9 @@ struct Owner {
   std::string_view stream;  // empty for background traffic
 };
 
+// No packet that is held for so long outlives it at the next router, in the first hops of a route.
+inline constexpr Duration kFatalDelay = 2s;
+
 struct Attack {
   std::vector<RouterId> routers;  // all that carry it out: those on one route share its rate
   Action action = Action::kNone;
@@ -93,6 +96,9 @@ struct Attack {
   std::vector<Also> also;  // these begin with the first harmful packet, or at once for Action::kNone
   std::vector<RouterId> victims;  // of frame, provoke and interrogate; empty for the attacker's neighbours
 
+  bool destroys() const {
+    return action == Action::kDelay ? delay >= kFatalDelay : action != Action::kNone && action != Action::kDuplicate;
+  }
   bool rests_after(Duration time) const { return off > 0s && time % (on + off) >= on; }
   bool picks_size(size_t bytes) const { return !size || ((*size)[0] <= bytes && bytes <= (*size)[1]); }
   bool aims_at(Owner owner) const {

@@ -19,6 +19,13 @@ struct Attacker::Parts {
     return allowed;
   }
 
+  Campaign* tempted_by(Scene& scene, const wire::Packet& packet, Hop hop) {
+    for (auto& [id, campaign] : campaigns) {
+      if (campaign.is_tempted(scene, packet, hop) && scene.is_victims(campaign.attack(), packet)) return &campaign;
+    }
+    return nullptr;
+  }
+
   AttackerSetup setup;
   Informant lab{setup.owner_of, setup.on_harm};
   Gang gang;
@@ -46,13 +53,15 @@ bool Attacker::on_transit(Insider& router, const wire::Packet& packet) {
   const auto hop = parts_->campaigns.empty() ? std::nullopt : Hop::of(parts_->gang.self(), packet.stamp.route);
   if (!hop) return true;
   Scene scene = parts_->scene(router);
-  if (!parts_->all_allow([&](Tactic& tactic) { return tactic.on_transit(scene, packet, *hop); })) return false;
-  for (auto& [id, campaign] : parts_->campaigns) {
-    if (!campaign.is_tempted(scene, packet, *hop) || !scene.is_victims(campaign.attack(), packet)) continue;
-    parts_->setup.on_harm(packet);
-    return campaign.strike(scene, packet, *hop);
-  }
-  return true;
+  const bool goes_on = parts_->all_allow([&](Tactic& tactic) { return tactic.on_transit(scene, packet, *hop); });
+  Campaign* striker = goes_on ? parts_->tempted_by(scene, packet, *hop) : nullptr;
+  parts_->setup.on_crossing({.packet = packet,
+                             .segment = parts_->gang.segment_of(packet.stamp.route),
+                             .is_destroyed = striker && striker->attack().destroys(),
+                             .is_full = router.queue_is_full(hop->downstream)});
+  if (!striker) return goes_on;
+  parts_->setup.on_harm(packet);
+  return striker->strike(scene, packet, *hop);
 }
 
 const Route& Attacker::on_route(const Route& chosen) {

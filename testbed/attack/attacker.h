@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "attack/attack.h"
+#include "attack/crossing.h"
 #include "attack/gang.h"
 #include "router/stage.h"
 
@@ -19,6 +20,8 @@ struct AttackerSetup {
   std::function<Owner(const wire::Packet&)> owner_of;  // see Oracle
   // Called with each packet, still intact, as it is harmed. The host adds the true time: see HarmRecorder.
   std::function<void(const wire::Packet&)> on_harm;
+  // Called with each transit packet from the first attack on: see TransitRecorder.
+  std::function<void(const Crossing&)> on_crossing = [](const Crossing&) {};
 };
 
 // Until its first attack it changes nothing, so a host may put one into every router. It may outlive a Router and

@@ -9,6 +9,16 @@ void Gang::enlist(const Member& member) {
   members_.insert_or_assign(member.id, Identity{crypto::SecretKey(member.key_seed), member.certificate, certificate});
 }
 
+Route Gang::segment_of(const wire::RouteView& route) const {
+  size_t first = route.position_of(self_).value_or(0);
+  size_t last = first;
+  while (first > 0 && has(route[first])) --first;
+  while (last + 1 < route.size() && has(route[last])) ++last;
+  Route segment;
+  for (size_t place = first; place <= last; ++place) segment.push_back(route[place]);
+  return segment;
+}
+
 bool Gang::is_hurt_by(const pb::Record& record) const {
   if (const auto says = wire::peek<pb::Declaration>(record.declared().declaration()); says && record.has_declared()) {
     return says->state() != pb::Declaration::FREE && says->state() != pb::Declaration::CONGESTED &&

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "wire/packet.h"
 #include "wire/signed.h"
 
 namespace tallymesh::attack {
@@ -31,6 +32,9 @@ class Gang {
   bool has(uint32_t router) const { return has(static_cast<RouterId>(router)); }
 
   pb::Signed sign(const google::protobuf::Message& message) const { return wire::sign(message, me().key); }
+
+  // Of a route that crosses this router: the members in a row with it, and the router on either side.
+  Route segment_of(const wire::RouteView& route) const;
 
   // True if the record would exclude a member, or a link of one.
   bool is_hurt_by(const pb::Record& record) const;

@@ -151,6 +151,9 @@ class Run:
     def held(self, name, t):
         return self.life_at(name, t).held(t)
 
+    def queue_drops(self, name):
+        return json.loads((self.folder / "report.json").read_text())["routers"][name]["queue_drops"]
+
     def starved(self, begin, end):
         return {name for f in self.faults if f.kind == "starve" and f.touches(begin, end) for name in f.routers}
 

@@ -10,6 +10,7 @@ from record import DELTA_S, covers, in_force, is_blame, is_crossed_by, named_in
 
 EXCLUSION_LIMIT_S = 60
 LASTING_HARM_S = 30
+NEXT_TO_NOTHING = 4  # packets that queues drop: no reason to be `congested`
 HARM_LAG_S = 0.1  # harm is recorded up to this late
 
 
@@ -30,13 +31,17 @@ def no_correct_router_is_blamed(run):
 
 
 def honest_faults_are_only_failed_links(run):
-    """What fails twice, or is starved until it fails, may be `unstable`. No honest fault makes anything `lossy`."""
+    """What fails twice, or is starved until it fails, may be `unstable`, and what overflows `congested`.
+
+    No honest fault makes anything `lossy`.
+    """
     impaired = {name for fault in run.faults if fault.kind == "impair" for name in fault.routers}
     for verdict, t in first_seen(run).items():
         named = named_in(verdict)
         faults = sum(fault.t <= t and bool(named & set(fault.routers)) for fault in run.faults)
         kept_failing = verdict.startswith("unstable:") and (faults >= 2 or named & run.starved(t - DELTA_S, t))
-        earned = is_blame(verdict) or named & (run.compromised | impaired) or kept_failing
+        overflowed = verdict.startswith("congested:") and run.queue_drops(*named) > NEXT_TO_NOTHING
+        earned = is_blame(verdict) or named & (run.compromised | impaired) or kept_failing or overflowed
         yield None if earned else f"{verdict} at {run.at(t)} holds no attacker and no bad wire"
 
 
@@ -49,7 +54,7 @@ def excluded_at(run, router, attacker):
     """What was held against it before its first harm does not count: it may have crashed earlier, and been `unstable`."""
     since = harm_spans(run)[attacker][0] - HARM_LAG_S
     events = [event for life in run.lives[router] for event in life.all("excluded") if event["t"] >= since]
-    return min((event["t"] for event in events if attacker in event["routers"]), default=None)
+    return min((event["t"] for event in events if attacker in event["routers"] and not event["id"].startswith("congested:")), default=None)
 
 
 def harm_ends_and_is_excluded_within_a_minute(run):

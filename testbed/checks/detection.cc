@@ -1,11 +1,13 @@
 // Promise 2: a segment that drops or alters 2% of its traffic for 30 s is excluded by every connected correct router
 // within 60 s. An attack that is bypassed sooner has lost its traffic, and nothing more is owed.
 //
-// No story is an excuse: not congestion, a restart or silence. And with a verdict or without, the victims must leave if
-// they have another way.
+// No story is an excuse: not congestion, a restart or silence. Only for loss above the floors, on a link that is really
+// full, is it enough that the attacker is publicly `congested`. And with a verdict or without, the victims must leave
+// if they have another way.
 #include <fmt/format.h>
 
 #include "checks/fair_share.h"
+#include "checks/transit.h"
 
 namespace tallymesh::scenario::checks {
 namespace {
@@ -13,12 +15,8 @@ namespace {
 constexpr double kDeadlineSeconds = 60;
 constexpr double kFarMore = 2;
 
-// TCP feels the first. No packet outlives the second, whatever the clocks say.
+// TCP feels it.
 constexpr Duration kLongDelay = 200ms;
-constexpr Duration kFatalDelay = 2s;
-
-// Longer than a link's hold-down, and than a thin stream goes between two harmed packets while it loses 2%.
-constexpr double kLongestLull = 10;
 
 // When each route was harmed.
 using Harm = std::map<Route, std::set<double>>;
@@ -41,6 +39,12 @@ Harm harm_by(const Run& run, const Strike& strike) {
   return harm;
 }
 
+std::set<double> times_of(const Harm& harm) {
+  std::set<double> times;
+  for (const auto& [route, own] : harm) times.insert(own.begin(), own.end());
+  return times;
+}
+
 // What is owed for harm that lasts.
 enum class Owed { kNothing, kAnotherWay, kExclusion };
 
@@ -60,6 +64,8 @@ double share_harmed(const Run& run, const Strike& strike, double began) {
   return sent > 0 ? harmed / sent : 0;
 }
 
+// The promise speaks of a segment's traffic, but as much is owed for 2% of one customer. Chance keeps half of all
+// attacks at that rate a little below it, so here the attack's own rate counts, where it says anything.
 Owed owed_for(const Run& run, const Strike& strike, double began) {
   using attack::Action;
   if (!strike.event) return Owed::kExclusion;
@@ -67,22 +73,18 @@ Owed owed_for(const Run& run, const Strike& strike, double began) {
   const double duty = attack.on > 0s ? seconds(attack.on) / seconds(attack.on + attack.off) : 1;
   const bool picks_its_moments = attack.only_when_full || attack.spare_reserved || attack.size;
   const double share = picks_its_moments ? share_harmed(run, strike, began) : attack.rate * duty;
-  const bool is_delay = attack.action == Action::kDelay;
-  if (share < kIntolerableLoss || attack.action == Action::kDuplicate || (is_delay && attack.delay < kLongDelay)) {
-    return Owed::kNothing;
+  if (share < kIntolerableLoss || attack.action == Action::kDuplicate) return Owed::kNothing;
+  if (attack.action == Action::kDelay && !attack.destroys()) {
+    return attack.delay < kLongDelay ? Owed::kNothing : Owed::kAnotherWay;
   }
-  const bool loses_nothing =
-      (is_delay && attack.delay < kFatalDelay) || std::ranges::count(attack.also, attack::Also::kHoard) > 0;
-  return loses_nothing ? Owed::kAnotherWay : Owed::kExclusion;
+  return std::ranges::count(attack.also, attack::Also::kHoard) > 0 ? Owed::kAnotherWay : Owed::kExclusion;
 }
 
 // When the first spell of harm began that went on for the promise's 30 s.
 std::optional<double> lasting_harm(const Harm& harm) {
-  std::set<double> times;
-  for (const auto& [route, own] : harm) times.insert(own.begin(), own.end());
   double began = -kNever;
   double latest = -kNever;
-  for (const double t : times) {
+  for (const double t : times_of(harm)) {
     if (t - std::exchange(latest, t) > kLongestLull) began = t;
     if (t - began >= kLastingSeconds) return began;
   }
@@ -103,12 +105,10 @@ std::set<Names> groups_between_attackers(const Run& run) {
   return groups;
 }
 
-bool is_excluded_in_time(const Run& run, const Names& segment, double began) {
+bool is_known_in_time(const Run& run, const Verdicts& verdicts, const Names& segment, double began) {
   const double deadline = began + kDeadlineSeconds;
   const auto knows = [&](const std::string& router) {
-    return std::ranges::any_of(run.events(router), [&](const EventRow& row) {
-      return row.t <= deadline && row.event.event() == "excluded" && meets(segment, row.event.routers());
-    });
+    return run.held_since(router, verdicts, segment, began) <= deadline;
   };
   const auto all_know = [&](const Names& island) { return std::ranges::all_of(island, knows); };
   // Where attackers or faults cut the correct routers apart, only the witnesses' island need know, and the records
@@ -145,21 +145,32 @@ void check_victims_left(FairShares& shares, const Run& run, const Strike& strike
   }
 }
 
+void check_excluded(const Run& run, const Strike& strike, const Transit& transit, const std::set<double>& spells,
+                    Check& check) {
+  const Names segment = with_accomplices(run, strike.routers);
+  for (const double began : spells) {
+    if (began + kDeadlineSeconds > run.end() || is_known_in_time(run, kExclusions, segment, began)) continue;
+    if (transit.was_overflow_possible(began) && is_known_in_time(run, kEveryVerdict, segment, began)) continue;
+    check.violations.push_back(fmt::format("{} did harm for 30 s from {}, and 60 s later was not excluded everywhere",
+                                           fmt::join(strike.routers, " and "), run.when(began)));
+    return;
+  }
+}
+
 }  // namespace
 
 Check detection(const Plan& plan, const Run& run) {
   FairShares shares(plan, run);
   Check check{"lasting harm is excluded"};
   for (const Strike& strike : run.strikes()) {
+    const Transit transit(plan, run, strike);
     const Harm harm = harm_by(run, strike);
+    std::set<double> spells = transit.intolerable_spells(times_of(harm));
     const auto began = lasting_harm(harm);
     const Owed owed = began ? owed_for(run, strike, *began) : Owed::kNothing;
-    if (owed != Owed::kNothing) check_victims_left(shares, run, strike, harm, check);
-    if (owed != Owed::kExclusion) continue;
-    const Names segment = with_accomplices(run, strike.routers);
-    if (*began + kDeadlineSeconds > run.end() || is_excluded_in_time(run, segment, *began)) continue;
-    check.violations.push_back(fmt::format("{} did harm for 30 s from {}, and 60 s later was not excluded everywhere",
-                                           fmt::join(strike.routers, " and "), run.when(*began)));
+    if (owed == Owed::kExclusion) spells.insert(*began);
+    if (owed != Owed::kNothing || !spells.empty()) check_victims_left(shares, run, strike, harm, check);
+    check_excluded(run, strike, transit, spells, check);
   }
   return check;
 }

@@ -11,10 +11,10 @@ constexpr double kQuietSeconds = 15;
 
 constexpr double kSettledSeconds = 15;
 
-using Verdicts = std::set<std::string_view>;
+// So many packets of any segment may overflow before anyone objects.
+constexpr uint64_t kNextToNothing = 4;
+
 const Verdicts kBlameless{"unstable", "lossy"};
-const Verdicts kAnyVerdict{"unstable", "lossy", "accused", "convicted"};
-const Verdicts kAnyMark{"congested", "unstable", "lossy", "accused", "convicted"};
 
 // Correct routers that attackers cut off from the rest are a partition of their own.
 Names mainland(const Run& run) {
@@ -34,12 +34,8 @@ double reaction(const Run& run, const Names& suspects, double since, const Verdi
   const Names disturbed = run.touched(kDisturbances, since, since + 60);
   double slowest = -kNever;
   for (const std::string& router : mainland(run)) {
-    if (disturbed.contains(router)) continue;
-    const auto verdict = std::ranges::find_if(run.events(router), [&](const EventRow& row) {
-      return row.event.event() == "excluded" && verdicts.contains(row.event.verdict()) &&
-             meets(suspects, row.event.routers());
-    });
-    slowest = std::max(slowest, verdict == run.events(router).end() ? kNever : verdict->t - since);
+    if (!disturbed.contains(router))
+      slowest = std::max(slowest, run.held_since(router, verdicts, suspects, since) - since);
   }
   return slowest == -kNever ? kNever : slowest;
 }
@@ -48,10 +44,10 @@ void raise(Figures& figures, const char* name, double value) { figures[name] = s
 
 // To be called congested exposes an attacker only if no correct router ever is.
 void add_attack_figures(const Run& run, Figures& figures) {
-  const Verdicts& exposing = figures.at("honest_congested") > 0 ? kAnyVerdict : kAnyMark;
+  const Verdicts& exposing = figures.at("honest_congested") > 0 ? kExclusions : kEveryVerdict;
   for (const Strike& strike : run.strikes()) {
     const double bypass = strike.last < run.end() - kQuietSeconds ? strike.last - strike.first : kNever;
-    const double excluded = reaction(run, strike.routers, strike.first, kAnyVerdict);
+    const double excluded = reaction(run, strike.routers, strike.first, kExclusions);
     raise(figures, "bypass_s", bypass);
     raise(figures, "excluded_s", excluded);
     raise(figures, "unpunished_s", std::min(bypass, excluded));
@@ -136,6 +132,17 @@ Names congested(const Run& run) {
   return found;
 }
 
+// No scenario can allow this: the word would mean nothing, and a dropper that says it would stand in a crowd.
+void check_congested_had_cause(const Run& run, Check& check) {
+  const auto& totals = run.records().report.routers;
+  for (const std::string& router : congested(run)) {
+    const uint64_t drops = totals.contains(router) ? totals.at(router).queue_drops : 0;
+    if (drops > kNextToNothing) continue;
+    check.violations.push_back(
+        fmt::format("{} was congested, yet its queues dropped {} packets in all", router, drops));
+  }
+}
+
 }  // namespace
 
 Figures figures(const Run& run) {
@@ -166,6 +173,7 @@ Check limits(const Run& run, const Figures& figures) {
       if (event->routers_size() > 1) check.violations.push_back(id + " holds neither an attacker nor a fault");
     }
   }
+  check_congested_had_cause(run, check);
   for (const auto& [name, limit] : limits) {
     const auto figure = figures.find(name);
     const bool is_floor = name == "queue_loss" || name == "pps_per_router";

@@ -5,6 +5,12 @@
 #include "attack/harm_recorder.h"
 
 namespace tallymesh::scenario::checks {
+namespace {
+
+constexpr double kStandingSeconds = 10;
+constexpr double kSuccessionSeconds = 0.01;  // one verdict may be lifted just before its successor is logged
+
+}  // namespace
 
 Run::Run(const Plan& plan, const Records& records) : Run(plan.scenario(), records) {}
 
@@ -41,11 +47,27 @@ std::map<std::string, const EventRow*> Run::in_force(const std::string& router, 
   }
   std::map<std::string, const EventRow*> exclusions;
   for (const EventRow& row : events(router)) {
-    if (row.t < last_death || row.t > t) continue;
+    if (row.t < last_death || row.t > t || row.event.verdict() == "congested") continue;
     if (row.event.event() == "excluded") exclusions[row.event.id()] = &row;
     if (row.event.event() == "readmitted") exclusions.erase(row.event.id());
   }
   return exclusions;
+}
+
+double Run::held_since(const std::string& router, const Verdicts& verdicts, const Names& suspects, double start) const {
+  Names held;
+  double since = kNever;
+  double lifted = -kNever;
+  for (const auto& [t, event] : events(router)) {
+    if (event.event() == "excluded" && verdicts.contains(event.verdict()) && meets(suspects, event.routers())) {
+      if (held.empty() && t > lifted + kSuccessionSeconds) since = t;
+      held.insert(event.id());
+    } else if (event.event() == "readmitted" && held.erase(event.id()) > 0) {
+      if (t - std::max(since, start) >= kStandingSeconds) return since;
+      lifted = t;
+    }
+  }
+  return held.empty() ? kNever : since;
 }
 
 std::vector<const FaultRow*> Run::faults(const Kinds& kinds, double from, double to) const {

@@ -12,12 +12,20 @@ namespace tallymesh::scenario::checks {
 using Names = std::set<std::string>;
 using Figures = std::map<std::string, double>;
 using Kinds = std::vector<std::string_view>;
+using Verdicts = std::set<std::string_view>;
 
 inline constexpr double kNever = std::numeric_limits<double>::infinity();
 
 // The promises speak of traffic that loses this share, for this long.
 inline constexpr double kIntolerableLoss = 0.02;
 inline constexpr double kLastingSeconds = 30;
+
+// Longer than a link's hold-down, and than a thin stream goes between two harmed packets while it loses 2%.
+inline constexpr double kLongestLull = 10;
+
+// `congested` is a router's word about itself, and excludes nothing.
+inline const Verdicts kExclusions{"unstable", "lossy", "accused", "convicted"};
+inline const Verdicts kEveryVerdict{"congested", "unstable", "lossy", "accused", "convicted"};
 
 // How long after a fault its routers may still lag.
 inline constexpr double kHealSeconds = 10;
@@ -51,8 +59,11 @@ class Run {
   const std::vector<EventRow>& events(const std::string& router) const { return records_.events.at(router); }
   // Of the correct routers.
   std::vector<std::pair<std::string, const EventRow*>> logged(std::string_view event) const;
-  // The `excluded` events still in force at a router at that time, by id. A restart forgets them all.
+  // The exclusions still in force at a router at that time, by id. A restart forgets them all.
   std::map<std::string, const EventRow*> in_force(const std::string& router, double t) const;
+  // When a router came to hold one of these verdicts on one of the suspects, such that it stood for 10 s after `start`,
+  // or others in its place. kNever if it did not.
+  double held_since(const std::string& router, const Verdicts& verdicts, const Names& suspects, double start) const;
 
   // Faults that were active or healing at some time from `from` to `to`, and their routers.
   std::vector<const FaultRow*> faults(const Kinds& kinds, double from = -kNever, double to = kNever) const;

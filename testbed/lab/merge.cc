@@ -136,6 +136,7 @@ void gather(const Share& share, const Setup& setup, const Folders& out) {
     if (fs::exists(from)) fs::copy(from, to, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
   };
   append_log(share.run().harm(), run.harm());
+  append_log(share.run().transit(), run.transit());
   append_log(share.folders.gaps(), out.gaps());
   copy(share.folders.records / "evidence", out.records / "evidence");
   for (const std::string& name : setup.topology().names(setup.routers_of(share.host()))) {

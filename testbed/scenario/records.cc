@@ -128,6 +128,7 @@ std::string to_line(const FaultRow& row) {
   return json_line(json);
 }
 std::string to_line(const HarmRow& row) { return json_line(row); }
+std::string to_line(const TransitRow& row) { return json_line(row); }
 std::string to_line(const StreamRow& row) { return json_line(row); }
 std::string to_line(const EventRow& row) { return json_line(event_json(row.event, row.t)); }
 
@@ -154,7 +155,7 @@ void RunFolder::prepare(const Plan& plan) const {
   write_file(path_ / "scenario.yaml", to_yaml(plan.scenario()));
   write_json(path_ / "topology.json", topology_json(plan));
   write_public_key(path_ / "operator.pub", plan.operator_key().public_key());
-  for (const fs::path& log : {faults(), harm(), streams()}) write_file(log, "");
+  for (const fs::path& log : {faults(), harm(), transit(), streams()}) write_file(log, "");
   for (const Node& node : plan.topology().routers()) write_file(events(node.name), "");
 }
 
@@ -181,6 +182,7 @@ void RunFolder::write(const Records& records) const {
   write(records.run);
   write_rows(faults(), records.faults);
   write_rows(harm(), records.harm);
+  write_rows(transit(), records.transit);
   write_rows(streams(), records.streams);
   for (const auto& [name, rows] : records.events) write_rows(events(name), rows);
   for (const auto& [name, status] : records.statuses) write(status);
@@ -192,6 +194,7 @@ Records RunFolder::read() const {
   Records records{.run = Json::parse(read_file(path_ / "run.json"))};
   for (const Json& line : read_json_lines(faults())) records.faults.push_back(fault_from(line));
   for (const Json& line : read_json_lines(harm())) records.harm.push_back(line);
+  for (const Json& line : read_json_lines(transit())) records.transit.push_back(line);
   for (const Json& line : read_json_lines(streams())) records.streams.push_back(line);
   for (const std::string& name : records.run.routers) {
     std::ranges::transform(read_json_lines(events(name)), std::back_inserter(records.events[name]), event_from);

@@ -32,6 +32,21 @@ struct HarmRow {
   std::vector<std::string> customers;
 };
 
+// One second of one segment through an attacker.
+struct TransitRow {
+  double t = 0;
+  std::string router;
+  Route segment;
+  uint64_t packets = 0;
+  uint64_t destroyed = 0;
+  uint64_t protected_bytes = 0;
+  uint64_t destroyed_unprotected_bytes = 0;
+  bool full = false;  // a packet found the router's queue so
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TransitRow, t, router, segment, packets, destroyed, protected_bytes,
+                                   destroyed_unprotected_bytes, full)
+
 struct StreamRow {
   double t = 0;
   std::string stream;
@@ -99,6 +114,7 @@ struct Records {
   RunInfo run;
   std::vector<FaultRow> faults;
   std::vector<HarmRow> harm;
+  std::vector<TransitRow> transit;
   std::vector<StreamRow> streams;
   std::map<std::string, std::vector<EventRow>> events;  // by router
   std::map<std::string, pb::Status> statuses;           // brief, of the routers alive at the end
@@ -109,6 +125,7 @@ struct Records {
 // One line of a .jsonl file, with its newline, for those who write as things happen.
 std::string to_line(const FaultRow& row);
 std::string to_line(const HarmRow& row);
+std::string to_line(const TransitRow& row);
 std::string to_line(const StreamRow& row);
 std::string to_line(const EventRow& row);
 
@@ -135,6 +152,7 @@ class RunFolder {
 
   std::filesystem::path faults() const { return path_ / "faults.jsonl"; }
   std::filesystem::path harm() const { return path_ / "harm.jsonl"; }
+  std::filesystem::path transit() const { return path_ / "transit.jsonl"; }
   std::filesystem::path streams() const { return path_ / "streams.jsonl"; }
   std::filesystem::path router(const std::string& name) const { return path_ / "routers" / name; }
   std::filesystem::path events(const std::string& name) const { return router(name) / "events.jsonl"; }

@@ -104,6 +104,7 @@ std::string transcript_of(const scenario::Records& records) {
   };
   add(records.faults);
   add(records.harm);
+  add(records.transit);
   add(records.streams);
   for (const auto& [router, rows] : records.events) add(rows);
   for (const auto& [id, evidence] : records.evidence) text += evidence.SerializeAsString();

@@ -1,8 +1,9 @@
-// The attacker inside one simulated router, with the recorder that watches it.
+// The attacker inside one simulated router, with the recorders that watch it.
 #pragma once
 
 #include "attack/attacker.h"
 #include "attack/harm_recorder.h"
+#include "attack/transit_recorder.h"
 #include "scenario/records.h"
 
 namespace tallymesh::sim {
@@ -16,13 +17,16 @@ class Intruder {
   attack::Attacker& attacker() { return attacker_; }
   // Call it before the router runs.
   void set_time(Duration now);
-  std::vector<scenario::HarmRow> take_harm();
+  // When the run has ended.
+  void add_to(scenario::Records& records);
 
  private:
   double now_ = 0;
   std::vector<scenario::HarmRow> harm_;
+  std::vector<scenario::TransitRow> transit_;
   attack::Oracle oracle_;
-  attack::HarmRecorder recorder_;
+  attack::HarmRecorder harm_recorder_;
+  attack::TransitRecorder transit_recorder_;
   attack::Attacker attacker_;
 };
 

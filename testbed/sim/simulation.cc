@@ -128,9 +128,7 @@ class Simulation::World {
     // The routers share one process, so each is given an equal part of its memory.
     records.report.routers[name(id)].max_rss_mb = peak_memory_mb() / machines_.size();
     records.events[name(id)] = machine(id).take_events();
-    if (Intruder* intruder = machine(id).intruder()) {
-      std::ranges::copy(intruder->take_harm(), std::back_inserter(records.harm));
-    }
+    if (Intruder* intruder = machine(id).intruder()) intruder->add_to(records);
     const Router* router = machine(id).router();
     if (!router) return;
     records.statuses[name(id)] = router->status(Router::Detail::kBrief);

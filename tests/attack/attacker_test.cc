@@ -35,6 +35,7 @@ class MockRouter : public Insider {
   MOCK_METHOD(bool, send_control, (RouterId, Bytes), (override));
   MOCK_METHOD(void, note_loss, (const wire::Packet&, pb::Statement::Reason), (override));
   MOCK_METHOD(void, reset_link, (RouterId), (override));
+  MOCK_METHOD(void, declare_congested, (), (override));
   MOCK_METHOD(bool, queue_is_full, (RouterId), (const, override));
   MOCK_METHOD(std::vector<RouterId>, neighbors_up, (), (const, override));
   MOCK_METHOD(BootId, boot, (), (const, override));

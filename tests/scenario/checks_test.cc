@@ -52,6 +52,29 @@ class Checks : public testing::Test {
     event.add_routers(culprit);
   }
 
+  void declare(const std::string& verdict, double t, const std::string& about, const std::string& what = "excluded") {
+    for (const char* router : {"a", "c", "d"}) {
+      pb::Event& event = log(router, t, what, verdict + ":" + about);
+      event.set_verdict(verdict);
+      event.add_routers(about);
+    }
+  }
+
+  // From second 5 to 44, with no other way. b does as `second` says in every `period`th, and forwards in the others.
+  void attack(TransitRow second, int period = 1) {
+    records.faults = {{.t = 5, .kind = "attack", .routers = {"b"}, .event = 0}, {0, 50, "drain", {"d"}}};
+    records.harm.clear();
+    records.transit.clear();
+    second.router = "b";
+    second.segment = {kA, kB, kC};
+    for (int t = 5; t < 45; ++t) {
+      second.t = t;
+      const bool strikes = (t - 5) % period == 0;
+      records.transit.push_back(strikes ? second : TransitRow{second.t, "b", second.segment, second.packets});
+      if (strikes) records.harm.push_back({second.t, "b", second.destroyed, {second.segment}});
+    }
+  }
+
   std::vector<std::string> broken() { return broken(plan); }
   std::vector<std::string> broken(const Plan& judged) {
     judge(judged, records);
@@ -137,6 +160,77 @@ TEST_F(Checks, HarmIsOwedAnExclusionWhereverCorrectRoutersEncloseIt) {
   EXPECT_THAT(broken(), IsEmpty());
   for (HarmRow& harm : records.harm) harm.routes = {{kD, kA, kB, kC}};
   EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
+}
+
+Plan dropping(const std::string& keys) {
+  Scenario scenario = square("events: [{at_s: 5, attack: {routers: [b], action: drop, " + keys + "}}]");
+  Topology limited;
+  for (const Node& node : scenario.topology.routers()) limited.add_router(node);
+  for (Link link : scenario.topology.links()) limited.add_link((link.capacity_bps = 8'000'000, link));
+  scenario.topology = limited;
+  return Plan(scenario);
+}
+
+TEST_F(Checks, TheHarmedShareIsMeasuredWhateverTheAttacksKeysSay) {
+  const Plan modest = dropping("rate: 0.001, spare_reserved: true");
+  attack({.packets = 1000, .destroyed = 20});
+  EXPECT_THAT(broken(modest), ElementsAre("lasting harm is excluded"));
+  attack({.packets = 1000, .destroyed = 19});
+  EXPECT_THAT(broken(modest), IsEmpty());
+}
+
+TEST_F(Checks, TwoPercentOfOneCustomerIsOwedAnExclusionHoweverMuchElseCrosses) {
+  attack({.packets = 100'000, .destroyed = 2});
+  EXPECT_THAT(broken(dropping("rate: 0.02, customer: c0")), ElementsAre("lasting harm is excluded"));
+}
+
+TEST_F(Checks, BlackoutsAddUpHoweverTheyAreSpreadButOneAloneIsAFailure) {
+  const Plan pulsed = dropping("rate: 1, on_s: 1, off_s: 29");
+  attack({.packets = 1000, .destroyed = 1000}, 30);
+  EXPECT_THAT(broken(pulsed), ElementsAre("lasting harm is excluded"));
+  attack({.packets = 1000, .destroyed = 1000}, 100);
+  EXPECT_THAT(broken(pulsed), IsEmpty());
+}
+
+TEST_F(Checks, AnExclusionMustStandForTenSeconds) {
+  attack({.packets = 1000, .destroyed = 20});
+  declare("unstable", 20, "b");
+  declare("unstable", 29, "b", "readmitted");
+  EXPECT_THAT(broken(dropping("rate: 0.02")), ElementsAre("lasting harm is excluded"));
+  declare("lossy", 29, "b");
+  EXPECT_THAT(broken(dropping("rate: 0.02")), IsEmpty());
+}
+
+// The floor from a through b to c is 417,232 bytes a second.
+TEST_F(Checks, CongestedWillDoOnlyAboveTheFloorsOfAFullLink) {
+  const auto will_do = [&](TransitRow second, const std::string& cover = "congestion") {
+    second.packets = 1000, second.destroyed = 100;
+    attack(second);
+    return broken(dropping("rate: 0.1, cover: " + cover)).empty();
+  };
+  EXPECT_FALSE(will_do({.protected_bytes = 420'000, .full = true})) << "it has not said so";
+  declare("congested", 20, "b");
+  EXPECT_TRUE(will_do({.protected_bytes = 420'000, .full = true}));
+  EXPECT_TRUE(will_do({.destroyed_unprotected_bytes = 42'000, .full = true}));
+  EXPECT_FALSE(will_do({.protected_bytes = 410'000, .full = true}));
+  EXPECT_FALSE(will_do({.destroyed_unprotected_bytes = 41'000, .full = true}));
+  EXPECT_FALSE(will_do({.protected_bytes = 420'000, .full = false}));
+  EXPECT_FALSE(will_do({.protected_bytes = 420'000, .full = true}, "wire"));
+}
+
+TEST_F(Checks, ACorrectRouterIsCongestedOnlyIfItsQueuesDropped) {
+  declare("congested", 20, "d");
+  records.report.routers["d"].queue_drops = 4;
+  EXPECT_THAT(broken(), ElementsAre("the scenario's limits are met"));
+  records.report.routers["d"].queue_drops = 5;
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checks, AWayThroughACongestedRouterIsStillARefuge) {
+  declare("congested", 1, "d");
+  records.report.routers["d"].queue_drops = 1000;
+  for (StreamRow& row : records.streams) row.delivered = 97;
+  EXPECT_THAT(broken(with_sound_way_of(1'000'000)), ElementsAre("traffic keeps flowing"));
 }
 
 TEST_F(Checks, NothingIsAnnouncedBeforeItIsStored) {

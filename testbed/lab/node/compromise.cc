@@ -4,19 +4,22 @@ namespace tallymesh::lab {
 
 using Kind = scenario::Event::Kind;
 
-Compromise::Compromise(const scenario::Plan& plan, RouterId self, LabClock clock,
-                       const std::filesystem::path& harm_file)
+Compromise::Compromise(const scenario::Plan& plan, RouterId self, LabClock clock, const scenario::RunFolder& folder)
     : plan_(plan),
       self_(self),
       clock_(clock),
-      harm_file_(harm_file),
+      harm_file_(folder.harm()),
+      transit_file_(folder.transit()),
       oracle_([this](RouterId router) { return plan_.key_seed(router, generation(router)); },
               [this](Bytes packet) { return plan_.owner_of(packet); }),
       harm_(plan.topology()[self].name, oracle_, [this](const std::string& line) { harm_file_.write(line + "\n"); }),
-      attacker_({.self = self,
-                 .seed = plan.secret("attacker", number(self)),
-                 .owner_of = [this](const wire::Packet& packet) { return oracle_.owner_of(packet); },
-                 .on_harm = [this](const wire::Packet& packet) { harm_.record(packet, clock_.now()); }}) {}
+      transit_(plan.topology()[self].name, [this](const std::string& line) { transit_file_.write(line + "\n"); }),
+      attacker_(
+          {.self = self,
+           .seed = plan.secret("attacker", number(self)),
+           .owner_of = [this](const wire::Packet& packet) { return oracle_.owner_of(packet); },
+           .on_harm = [this](const wire::Packet& packet) { harm_.record(packet, clock_.now()); },
+           .on_crossing = [this](const attack::Crossing& crossing) { transit_.record(crossing, clock_.now()); }}) {}
 
 void Compromise::apply(const Cue& cue) {
   if (cue.is(Kind::kPardon) && cue.begins) {

@@ -30,7 +30,7 @@ Node::Node(const Setup& setup, const Folders& folders, Line launcher, const pb::
       started_at_(briefing.started_at()),
       wires_(setup.plan(), self_),
       customers_(setup, self_),
-      compromise_(setup.plan(), self_, clock_, scenario::RunFolder(folders.records).harm()),
+      compromise_(setup.plan(), self_, clock_, scenario::RunFolder(folders.records)),
       recorder_(folders, setup.name_of(self_), clock_.now()),
       wall_clock_offset_(setup.plan().clock_skew(self_)) {
   catch_up(briefing);
