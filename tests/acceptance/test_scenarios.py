@@ -1,0 +1,43 @@
+"""Every file of examples/scenarios holds in the simulator, by the project's checks and by scripts/check-run."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+import yaml
+
+ROOT = Path(__file__).resolve().parents[2]
+TALLY = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")) / "tally"
+FOLDER = ROOT / "examples" / "scenarios"
+BENCHMARKS = {"harrowgate", "flood"}  # of 640 routers: see bench/
+LARGE = {"cascade", "excuses"}  # ten minutes of one core, or more
+SMALL = {file.stem for file in FOLDER.glob("*.yaml")} - BENCHMARKS - LARGE
+FURTHER_SEEDS = [101, 102]
+
+pytestmark = pytest.mark.scenario
+
+
+def own_seed(name):
+    return yaml.safe_load((FOLDER / f"{name}.yaml").read_text()).get("seed", 1)
+
+
+def expect_to_hold(name, seed, threads, out):
+    file = FOLDER / f"{name}.yaml"
+    simulate = [TALLY, "sim", "run", file, "--seed", str(seed), "--threads", str(threads), "--out", out]
+    for command in simulate, [ROOT / "scripts" / "check-run", file, out]:
+        result = subprocess.run(command, capture_output=True, text=True)
+        if result.returncode != 0:
+            pytest.fail(f"{' '.join(map(str, command))}\n{result.stdout}{result.stderr[-1000:]}", pytrace=False)
+
+
+@pytest.mark.parametrize("name, seed", [(name, seed) for name in sorted(SMALL) for seed in [own_seed(name), *FURTHER_SEEDS]])
+def test_a_scenario_holds(name, seed, tmp_path):
+    expect_to_hold(name, seed, 1, tmp_path)
+
+
+@pytest.mark.large
+@pytest.mark.parametrize("name", sorted(LARGE))
+def test_a_large_scenario_holds(name, tmp_path):
+    cores = int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))
+    expect_to_hold(name, own_seed(name), max(1, cores // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))), tmp_path)
