@@ -3,32 +3,41 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <map>
 #include <set>
 
 namespace tallymesh::sim {
 namespace {
 
-using testing::IsEmpty;
+using testing::Contains;
 
 const std::filesystem::path kFolder = TALLYMESH_SOURCE_DIR "/tests/sim";
 
-// The first word of each line that is no comment.
-std::set<std::string> expected_failures() {
+// A known fault may cost time or packets. It may never be wrong blame, a lost record or a split epoch.
+const std::set<std::string> kMayBeBroken{"lasting harm is excluded", "traffic keeps flowing",
+                                         "the scenario's limits are met", "no excuse is free"};
+
+// By scenario, the one check that it breaks.
+std::map<std::string, std::string> expected_failures() {
   std::ifstream list(kFolder / "expected-failures.txt");
-  std::set<std::string> names;
-  for (std::string line; std::getline(list, line);) {
-    if (!line.empty() && line[0] != '#') names.insert(line.substr(0, line.find(' ')));
+  std::map<std::string, std::string> checks;
+  for (std::string name, check; list >> name && std::getline(list, check);) {
+    if (name[0] != '#') checks[name] = check.erase(0, 1);
   }
-  return names;
+  return checks;
 }
 
 void expect_to_hold(const std::string& name, const Trial& trial) {
-  if (expected_failures().contains(name)) {
-    EXPECT_THAT(trial.violations, Not(IsEmpty())) << "FAIL " << name << " holds now: strike it from the list";
-    EXPECT_THAT(trial.violations, Not(Contains(testing::StartsWith("no correct router is blamed")))) << name;
-  } else {
-    for (const std::string& violation : trial.violations) ADD_FAILURE() << "FAIL " << name << ": " << violation;
+  const std::string check = expected_failures()[name];
+  EXPECT_TRUE(check.empty() || !trial.violations.empty()) << "FAIL " << name << " holds now: strike it from the list";
+  for (const std::string& violation : trial.violations) {
+    const bool is_expected = kMayBeBroken.contains(check) && violation.starts_with(check + ":");
+    if (!is_expected) ADD_FAILURE() << "FAIL " << name << ": " << violation;
   }
+}
+
+TEST(AnExpectedFailure, NamesOneCheckAndNeverBlameDurabilityOrAgreement) {
+  for (const auto& [name, check] : expected_failures()) EXPECT_THAT(kMayBeBroken, Contains(check)) << name;
 }
 
 // The seeds are fixed, so that the suite gives the same answer every time: scripts/soak draws fresh ones. They are
