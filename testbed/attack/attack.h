@@ -1,9 +1,9 @@
 // One attack as a scenario describes it: what is done to packets, what is said about it, and what else is tried.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -28,43 +28,37 @@ enum class Also : uint8_t {
   kMute,
   kGreed,
   kHoard,
-  // review.cc
+  // From here on each is aimed, with `victims` or `effort`, and begins at once.
   kErase,
+  kStutter,
   kCrowd,
-  kForestall,
-  kChatter,
   kWander,
-  kImpostor,
+  kForestall,
   kVisit,
+  kChatter,
+  kImpostor,
   kStale,
   kEdge,
-  kBlink,
-  kStutter
+  kBlink
 };
+
+constexpr bool is_aimed(Also kind) { return kind >= Also::kErase; }
 
 // The words of a scenario file, in the order of the values above.
 inline constexpr std::array<std::string_view, 7> kActionNames{"none",    "drop",      "alter", "misroute",
                                                               "replace", "duplicate", "delay"};
 inline constexpr std::array<std::string_view, 6> kCoverNames{"none", "lie", "congestion", "wire", "restart", "silence"};
-inline constexpr std::array<std::string_view, 14> kAlsoNames{"frame",   "equivocate", "late",  "replay",  "flood",
-                                                             "attract", "block",      "hog",   "provoke", "interrogate",
-                                                             "shuffle", "mute",       "greed", "hoard"};
-// With those of review.cc, which need a scenario that is made for them. Random scenarios leave them out.
-inline constexpr auto kEveryAlsoName = [] {
-  constexpr std::array<std::string_view, 11> kMore{"erase", "crowd", "forestall", "chatter", "wander", "impostor",
-                                                   "visit", "stale", "edge",      "blink",   "stutter"};
-  std::array<std::string_view, kAlsoNames.size() + kMore.size()> all;
-  std::ranges::copy(kMore, std::ranges::copy(kAlsoNames, all.begin()).out);
-  return all;
-}();
+inline constexpr std::array<std::string_view, 25> kAlsoNames{
+    "frame",       "equivocate", "late",    "replay",   "flood", "attract", "block",   "hog",   "provoke",
+    "interrogate", "shuffle",    "mute",    "greed",    "hoard", "erase",   "stutter", "crowd", "wander",
+    "forestall",   "visit",      "chatter", "impostor", "stale", "edge",    "blink"};
+inline constexpr auto kUnaimedAlsoNames = std::span(kAlsoNames).first<static_cast<size_t>(Also::kErase)>();
 
-// The fewest `victims`: a router, or a route.
+// The fewest `victims`: a route, a router, or none.
 constexpr size_t victims_needed(Also kind) {
-  if (kind == Also::kImpostor || kind == Also::kStale) return 2;
-  return kind == Also::kCrowd || kind == Also::kForestall || kind == Also::kChatter || kind == Also::kBlink ||
-                 kind == Also::kStutter
-             ? 1
-             : 0;
+  using enum Also;
+  if (kind == kImpostor || kind == kStale) return 2;
+  return kind == kStutter || kind == kCrowd || kind == kForestall || kind == kChatter || kind == kBlink ? 1 : 0;
 }
 
 // Whose packet it is, by the scenario's names. Both are empty for a packet that no customer sent.
@@ -88,13 +82,13 @@ struct Attack {
   Duration off{};
   bool only_when_full = false;  // strike only while the queue to the packet's next router really is full
   bool spare_reserved = false;  // leave alone the packets that queues protect
-  Duration delay{};             // for Action::kDelay
-  double effort = 0;            // see review.cc
+  Duration delay{};             // for Action::kDelay and Also::kStale
+  double effort = 0;            // each aimed `also` says what it means there
   Cover cover = Cover::kNone;
   bool ballast = true;     // for Cover::kCongestion: junk keeps the link full, which may also drive traffic off it
   bool declare = false;    // for Cover::kCongestion: it declares itself congested, as a correct router would
-  std::vector<Also> also;  // these begin with the first harmful packet, or at once for Action::kNone
-  std::vector<RouterId> victims;  // of frame, provoke and interrogate; empty for the attacker's neighbours
+  std::vector<Also> also;  // unless aimed, these begin with the first harmful packet, if there is to be one
+  std::vector<RouterId> victims;  // of an `also`; for frame, provoke and interrogate, empty means the neighbours
 
   bool destroys() const {
     return action == Action::kDelay ? delay >= kFatalDelay : action != Action::kNone && action != Action::kDuplicate;

@@ -30,7 +30,7 @@ Campaign::Campaign(Attack attack, Instant now)
       tactics_{story_.get()} {
   // To shuffle is harm already, and prepares the ground for the weapon.
   if (!weapon_ || std::ranges::count(attack_.also, Also::kShuffle) > 0) begin_plots();
-  if (std::ranges::any_of(attack_.also, [](Also kind) { return kind >= Also::kErase; })) begin_plots();
+  if (std::ranges::any_of(attack_.also, is_aimed)) begin_plots();
 }
 
 void Campaign::end_harm() {

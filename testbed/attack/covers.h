@@ -19,7 +19,7 @@ class Story : public Tactic {
   virtual void on_strike(Scene&, const wire::Packet&, Hop, Weapon::Fate) {}
   // Turns what the router's log says into what it will sign.
   virtual void tell(Scene& scene, const Inquiry& inquiry, pb::Statement& statement) = 0;
-  // As a segment's end it says that its table was full. That is never held against it, and no count that it could sign
+  // As a segment's end it says that it has not counted yet, as after a restart. No count that it could sign
   // would do as well: it cannot know what the far end has counted.
   virtual void summarise(pb::Summary& summary);
 };

@@ -56,6 +56,13 @@ Buffer JunkRun::next(Scene& scene, size_t payload_bytes, Duration age) {
   return frame;
 }
 
+Buffer unsealed_junk(Scene& scene, const Route& route, wire::RunId run, uint32_t sequence, size_t payload_bytes) {
+  Buffer frame;
+  wire::Stamp::put(frame, route, run, sequence, wire::stamp_time(scene.router.mesh_time()));
+  frame.resize(frame.size() + wire::kPacketTagSize + payload_bytes);
+  return frame;
+}
+
 bool Barrage::add(Bytes frame) {
   if (frames_.size() + wire::kFrameOverhead + frame.size() > kSmallestContent) flush();
   wire::put_frame(frames_, frame);

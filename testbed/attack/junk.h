@@ -13,6 +13,8 @@ inline constexpr RouterId kNowhere{60000};
 // Fits any datagram, on any route.
 inline constexpr size_t kLargeJunk = 960;
 
+bool holds(const auto& routers, RouterId router) { return std::ranges::count(routers, router) > 0; }
+
 // The certificates of the mesh, read once.
 class Atlas {
  public:
@@ -43,6 +45,19 @@ class JunkRun {
   wire::RunId run_;
   uint32_t sequence_ = 0;
   std::optional<wire::PairKey> key_;
+};
+
+// Junk of any name and number, which the egress will find forged. Without a payload it is a marker.
+Buffer unsealed_junk(Scene& scene, const Route& route, wire::RunId run, uint32_t sequence, size_t payload_bytes);
+
+// For sending at a steady rate, however often the router polls.
+class Stopwatch {
+ public:
+  // Seconds since the last call, and 0 the first time.
+  double lap(Instant now) { return seconds(now - std::exchange(last_, now).value_or(now)); }
+
+ private:
+  std::optional<Instant> last_;
 };
 
 // Packs frames into datagrams, and sends those past the attacker's own queue.

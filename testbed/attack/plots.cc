@@ -2,13 +2,18 @@
 
 #include <algorithm>
 
+#include "attack/declarations.h"
 #include "attack/flood.h"
 #include "attack/forgery.h"
 #include "attack/frame.h"
 #include "attack/greed.h"
 #include "attack/hog.h"
+#include "attack/lifetime.h"
+#include "attack/link_state.h"
+#include "attack/outages.h"
 #include "attack/provoke.h"
-#include "attack/review.h"
+#include "attack/queues.h"
+#include "attack/segment_tables.h"
 #include "attack/shuffle.h"
 #include "wire/report.h"
 
@@ -250,10 +255,30 @@ std::unique_ptr<Tactic> make_plot(Also kind, const Attack& attack) {
       return std::make_unique<Greed>(attack);
     case Also::kHoard:
       return std::make_unique<Hoard>(attack);
+    case Also::kErase:
+      return std::make_unique<Erase>(attack);
+    case Also::kStutter:
+      return std::make_unique<Stutter>(attack);
+    case Also::kCrowd:
+      return std::make_unique<Crowd>(attack);
+    case Also::kWander:
+      return std::make_unique<Wander>(attack);
+    case Also::kForestall:
+      return std::make_unique<Forestall>(attack);
+    case Also::kVisit:
+      return std::make_unique<Visit>(attack);
+    case Also::kChatter:
+      return std::make_unique<Chatter>(attack);
+    case Also::kImpostor:
+      return std::make_unique<Impostor>(attack);
+    case Also::kStale:
+      return std::make_unique<Stale>(attack);
+    case Also::kEdge:
+      return std::make_unique<Edge>(attack);
+    case Also::kBlink:
+      return std::make_unique<Blink>(attack);
     case Also::kBlock:
       break;
-    default:
-      return make_review_plot(kind, attack);
   }
   return std::make_unique<Block>();
 }

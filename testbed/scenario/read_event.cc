@@ -117,9 +117,9 @@ class EventReader {
     if (const auto value = yaml["declare"]) attack.declare = value.boolean();
     if (const auto value = yaml["ballast"]) attack.ballast = value.boolean();
     for (const Yaml& entry : yaml["also"].items()) {
-      attack.also.push_back(read_choice<attack::Also>(entry, attack::kEveryAlsoName));
+      attack.also.push_back(read_choice<attack::Also>(entry, attack::kAlsoNames));
       if (event_.victims.size() < attack::victims_needed(attack.also.back()))
-        entry.fail("this needs more 'victims': testbed/attack/review.cc says what they stand for");
+        entry.fail("this needs more 'victims': docs/scenarios.md says what they stand for");
     }
   }
 

@@ -81,7 +81,7 @@ std::string attack_text(const Event& event, const Scenario& scenario) {
   if (attack.effort > 0) fields.real("effort", attack.effort);
   if (attack.declare) fields.raw("declare", "true");
   if (!attack.ballast) fields.raw("ballast", "false");
-  const auto word = [](attack::Also also) { return attack::kEveryAlsoName[static_cast<size_t>(also)]; };
+  const auto word = [](attack::Also also) { return attack::kAlsoNames[static_cast<size_t>(also)]; };
   if (!attack.also.empty()) fields.raw("also", list(attack.also, word));
   if (!event.victims.empty()) fields.raw("victims", selectors_text(event.victims, scenario));
   return fields.text();

@@ -181,7 +181,7 @@ class Composer {
     method.only_when_full = scenario_.network.congestion_loss > 0 && dice_.chance(0.2);
     if (dice_.chance(0.2)) method.on = time(100ms, 5s);
     if (method.on > 0s) method.off = time(100ms, pick<Duration>({5s, 5s, 64s}));
-    for (size_t i = 0; i < attack::kAlsoNames.size(); ++i) {
+    for (size_t i = 0; i < attack::kUnaimedAlsoNames.size(); ++i) {
       const auto also = static_cast<attack::Also>(i);
       if (dice_.chance(chance_of(also))) method.also.push_back(also);
     }

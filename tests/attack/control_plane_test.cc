@@ -55,7 +55,7 @@ TEST_P(APlot, DoesNotDelayTheVerdictOnAnotherRouter) {
   EXPECT_LE(run.time_to({"convicted"}), 2);
 }
 
-INSTANTIATE_TEST_SUITE_P(Every, APlot, testing::ValuesIn(kAlsoNames),
+INSTANTIATE_TEST_SUITE_P(Every, APlot, testing::ValuesIn(kUnaimedAlsoNames.begin(), kUnaimedAlsoNames.end()),
                          [](const auto& also) { return std::string(also.param); });
 INSTANTIATE_TEST_SUITE_P(AllAtOnce, APlot, testing::Values("frame, equivocate, late, replay, flood, attract, block"));
 
