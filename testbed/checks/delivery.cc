@@ -30,7 +30,7 @@ bool is_out(FairShares& shares, const Run& run, const Stream& stream, const Stre
 }
 
 void check_outages(FairShares& shares, const Run& run, const Stream& stream, Check& check) {
-  size_t outage = 0;
+  std::vector<const StreamRow*> outage;
   std::vector<const StreamRow*> unjudged;
   for (const StreamRow& row : run.records().streams) {
     if (row.stream != stream.name) continue;
@@ -39,13 +39,14 @@ void check_outages(FairShares& shares, const Run& run, const Stream& stream, Che
     }
     // A fair share takes long to work out in a large mesh, so it waits until the seconds could add up to too many.
     unjudged.push_back(&row);
-    if (2 * row.delivered >= row.sent) unjudged.clear(), outage = 0;
-    if (outage + unjudged.size() <= kLongestOutage) continue;
+    if (2 * row.delivered >= row.sent) unjudged.clear(), outage.clear();
+    if (outage.size() + unjudged.size() <= kLongestOutage) continue;
     for (const StreamRow* second : std::exchange(unjudged, {}))
-      outage = is_out(shares, run, stream, *second) ? outage + 1 : 0;
-    if (outage > kLongestOutage && (outage > kLongestOutageUnderAttack || !run.is_harmed(stream.customer, row.t, 2))) {
-      check.violations.push_back(
-          fmt::format("{} had a sound path, yet was out for {} s up to {}", stream.name, outage, run.when(row.t)));
+      is_out(shares, run, stream, *second) ? outage.push_back(second) : outage.clear();
+    if (outage.size() <= kLongestOutage || shares.may_get_nothing(stream, outage)) continue;
+    if (outage.size() > kLongestOutageUnderAttack || !run.is_harmed(stream.customer, row.t, 2)) {
+      check.violations.push_back(fmt::format("{} had a sound path, yet was out for {} s up to {}", stream.name,
+                                             outage.size(), run.when(row.t)));
       return;
     }
   }
@@ -88,7 +89,7 @@ Check delivery(const Plan& plan, const Run& run) {
     check_outages(shares, run, stream, check);
     check_lasting_loss(shares, run, stream, check);
   }
-  check_recovery(run, check);
+  check_recovery(shares, run, check);
   return check;
 }
 

@@ -13,6 +13,8 @@ constexpr uint64_t kLastResort = uint64_t{1} << 32;
 constexpr double kRoomy = 0.7;
 constexpr double kQueueSeconds = 0.08;
 constexpr double kLargePacketBits = 8 * 900;  // the size of the packet that the usual mix's average byte is in
+// A silence that chance alone would make more often than this shows nothing.
+constexpr double kUnlikely = 1e-3;
 
 using Demands = std::map<RouterId, double>;  // on one link in one direction, in bits a second, by ingress
 
@@ -177,6 +179,13 @@ FairShares::~FairShares() = default;
 
 double FairShares::share(const Stream& stream, double t) {
   return run_.can_congest() ? fluid_for(stream, t).share(stream) : 1;
+}
+
+// A queue in transit cannot tell a stream from the rest of its ingress's traffic, so each packet has the same chance.
+bool FairShares::may_get_nothing(const Stream& stream, std::span<const StreamRow* const> seconds) {
+  double chance = 1;
+  for (const StreamRow* row : seconds) chance *= std::pow(1 - share(stream, row->t), row->sent);
+  return chance > kUnlikely;
 }
 
 bool FairShares::has_room(const Stream& stream, double t) {

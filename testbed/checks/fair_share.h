@@ -18,6 +18,8 @@ class FairShares {
   // The part of the stream that its roomiest sound path would carry in the second from `t`, with each link shared
   // max-min fairly among the ingresses.
   double share(const Stream& stream, double t);
+  // Whether that part is so few packets of these seconds that chance may leave none.
+  bool may_get_nothing(const Stream& stream, std::span<const StreamRow* const> seconds);
   // Whether some sound path had room for all of the stream, even with everyone else at their peak.
   bool has_room(const Stream& stream, double t);
 
@@ -41,5 +43,8 @@ class FairShares {
   const Run& run_;
   std::map<State, std::unique_ptr<Fluid>> fluids_;
 };
+
+// The part of delivery() that looks close to the faults.
+void check_recovery(FairShares& shares, const Run& run, Check& check);
 
 }  // namespace tallymesh::scenario::checks

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/limits.h"
-#include "checks/run.h"
+#include "checks/fair_share.h"
 
 namespace tallymesh::scenario::checks {
 namespace {
@@ -87,16 +87,25 @@ bool is_under_attack(const Run& run, double t) {
 // A test's own attacker does not write down what it does.
 bool is_all_harm_recorded(const Run& run) { return run.touched({"attack"}) == run.compromised(); }
 
-std::optional<std::string> first_failure(const Run& run, const Stream& stream) {
-  size_t outage = 0;
+// Near a fault the fair share overlooks paths that count here, and then nothing is left to chance.
+bool may_be_chance(FairShares& shares, const Run& run, const Stream& stream, std::span<const StreamRow* const> outage) {
+  const double from = outage.front()->t;
+  const double to = outage.back()->t + 1;
+  return run.faults(kDisturbances, from, to).empty() && run.faults({"impair", "drain"}, from, to).empty() &&
+         shares.may_get_nothing(stream, outage);
+}
+
+std::optional<std::string> first_failure(FairShares& shares, const Run& run, const Stream& stream) {
+  std::vector<const StreamRow*> outage;
   for (const StreamRow& row : run.records().streams) {
     if (row.stream != stream.name) continue;
     const bool is_lossy = static_cast<double>(row.delivered) <= (1 - kIntolerableLoss) * static_cast<double>(row.sent);
     const bool is_owed = is_lossy && !run.is_harmed(stream.customer, row.t, 3) && has_path(run, stream, row.t);
     const bool is_out = run.can_congest() ? row.delivered == 0 : 2 * row.delivered <= row.sent;
-    outage = is_owed && is_out ? outage + 1 : 0;
-    if (static_cast<double>(outage) > kRecoverySeconds) {
-      return fmt::format("{} had a path, yet was out for {} s up to {}", stream.name, outage, run.when(row.t + 1));
+    is_owed&& is_out ? outage.push_back(&row) : outage.clear();
+    if (static_cast<double>(outage.size()) > kRecoverySeconds && !may_be_chance(shares, run, stream, outage)) {
+      return fmt::format("{} had a path, yet was out for {} s up to {}", stream.name, outage.size(),
+                         run.when(row.t + 1));
     }
     if (is_owed && !run.can_congest() && is_all_harm_recorded(run) && !is_under_attack(run, row.t) &&
         !is_recovering(run, row.t) && !has_lost_a_link_to_a_burst(run, row.t) &&
@@ -110,9 +119,9 @@ std::optional<std::string> first_failure(const Run& run, const Stream& stream) {
 
 }  // namespace
 
-void check_recovery(const Run& run, Check& check) {
+void check_recovery(FairShares& shares, const Run& run, Check& check) {
   for (const Stream& stream : run.scenario().traffic.streams) {
-    if (auto failure = first_failure(run, stream)) check.violations.push_back(std::move(*failure));
+    if (auto failure = first_failure(shares, run, stream)) check.violations.push_back(std::move(*failure));
   }
 }
 

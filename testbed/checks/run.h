@@ -108,9 +108,6 @@ Check agreement(const Run& run);
 Check delivery(const Plan& plan, const Run& run);
 Check limits(const Run& run, const Figures& figures);
 
-// The part of delivery() that looks close to the faults.
-void check_recovery(const Run& run, Check& check);
-
 // What scripts/check-run measures, under the same names.
 Figures figures(const Run& run);
 

@@ -315,6 +315,19 @@ TEST_F(Checks, OnThinLinksAStreamIsOwedHalfOrMostOfItsFairShare) {
   EXPECT_FALSE(is_out(115'200, 21));
 }
 
+// 3,840 bit/s carry 1% of the stream: one packet a second, and in one second of three none.
+TEST_F(Checks, ASilenceCountsOnceItsFairShareMakesItUnlikely) {
+  const auto may_be_silent = [&](uint64_t sound_bps, int seconds) {
+    for (StreamRow& row : records.streams) row.delivered = 50 <= row.t && row.t < 50 + seconds ? 0 : 100;
+    return broken(with_sound_way_of(sound_bps)).empty();
+  };
+  EXPECT_TRUE(may_be_silent(3'840, 6));
+  EXPECT_FALSE(may_be_silent(7'680, 4));
+  EXPECT_FALSE(may_be_silent(3'840, 8));
+  records.faults.push_back({45, 46, "pause", {"b"}});
+  EXPECT_FALSE(may_be_silent(3'840, 4));
+}
+
 TEST_F(Checks, CapacitiesExcuseLastingLossOnlyIfNoSoundPathHasRoom) {
   for (StreamRow& row : records.streams) row.delivered = 97;
   EXPECT_THAT(broken(with_sound_way_of(1'000'000)), ElementsAre("traffic keeps flowing"));

@@ -1,0 +1,38 @@
+// What no router can give, the checks must not ask for. See journal/harmed-share.md.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "sim/fuzz.h"
+
+namespace tallymesh::sim {
+namespace {
+
+using testing::IsEmpty;
+
+// From a, or from x, over the hub's one link to c.
+std::vector<std::string> violations(double mbps, const std::string& streams, const std::string& events = "") {
+  constexpr std::string_view kText = R"(
+name: one-link
+duration_s: 60
+topology:
+  routers: [{{name: a}}, {{name: x}}, {{name: hub}}, {{name: c}}]
+  links:
+    - {{ends: [a, hub], cost: 1, delay_ms: 1, capacity_mbps: 20}}
+    - {{ends: [x, hub], cost: 1, delay_ms: 1, capacity_mbps: 4}}
+    - {{ends: [hub, c], cost: 1, delay_ms: 1, capacity_mbps: {}}}
+protocol: {{k: 1, max_compromised: 1}}
+traffic: {{pps_per_router: 0, streams: [{}]}}
+events: [{}]
+)";
+  return try_scenario(scenario::parse_scenario(fmt::format(kText, mbps, streams, events))).violations;
+}
+
+// The link carries fewer than 80 of their packets in four seconds.
+TEST(AHundredStreams, AreNotEachOwedAPacketInEveryFourSecondsOfALinkThatCarriesFewer) {
+  std::string streams;
+  for (int i = 0; i < 100; ++i) streams += fmt::format("{{name: s{}, from: a, to: c, pps: 20, size: 1000}}, ", i);
+  EXPECT_THAT(violations(0.16, streams), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tallymesh::sim
