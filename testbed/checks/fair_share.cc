@@ -40,6 +40,15 @@ double surge_of(const Run& run, const std::string& customer, double t) {
   return factor;
 }
 
+// Whether this attack fills long routes with junk at that time, which it does from its first harm on.
+bool hogs(const Run& run, const FaultRow& fault, double t) {
+  const Event* event = run.event_of(fault);
+  const auto fills = [](attack::Also also) { return also == attack::Also::kHog || also == attack::Also::kGreed; };
+  if (!event || std::ranges::none_of(event->attack.also, fills)) return false;
+  const auto has_struck = [&](const HarmRow& harm) { return harm.t <= t && meets({harm.router}, fault.routers); };
+  return event->attack.action == attack::Action::kNone || std::ranges::any_of(run.records().harm, has_struck);
+}
+
 }  // namespace
 
 class FairShares::Fluid {
@@ -53,11 +62,16 @@ class FairShares::Fluid {
   // An excluded link is used only where no other path exists.
   double share(const Stream& stream) {
     const auto [entry, is_new] = shares_.try_emplace({stream.from, stream.to});
-    if (is_new) entry->second = widest(stream, false, share_of);
-    if (is_new && entry->second == 0) entry->second = widest(stream, true, share_of);
+    const auto beside_junk = [&](RouterId ingress, Demands demands, double capacity) {
+      for (const RouterId hog : state_.hogs) demands[hog] += capacity;
+      return share_of(ingress, demands, capacity);
+    };
+    if (is_new) entry->second = widest(stream, false, beside_junk);
+    if (is_new && entry->second == 0) entry->second = widest(stream, true, beside_junk);
     return entry->second;
   }
 
+  // Junk takes no room here: a fair queue drops it first.
   bool has_room(const Stream& stream) const {
     double peak = plan_.scenario().traffic.burstiness;
     for (const Stream& other : plan_.scenario().traffic.streams) peak = std::max(peak, other.burstiness);
@@ -210,6 +224,10 @@ FairShares::State FairShares::state_at(const std::string& ingress, double t) con
     if (routers.size() != 2) continue;
     const std::array ends{id_of(routers[0]), id_of(routers[1])};
     state.excluded_links.insert({std::ranges::min(ends), std::ranges::max(ends)});
+  }
+  for (const FaultRow* attack : run_.faults({"attack"}, -kNever, t + 1)) {
+    if (!hogs(run_, *attack, t + 1)) continue;
+    for (const std::string& router : attack->routers) state.hogs.insert(id_of(router));
   }
   const Traffic& traffic = plan_.scenario().traffic;
   const std::vector<double> shares = zipf_shares(traffic.customers, traffic.zipf);

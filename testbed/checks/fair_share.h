@@ -16,7 +16,7 @@ class FairShares {
   ~FairShares();
 
   // The part of the stream that its roomiest sound path would carry in the second from `t`, with each link shared
-  // max-min fairly among the ingresses.
+  // max-min fairly among the ingresses. One that fills long routes with junk has a share like any other.
   double share(const Stream& stream, double t);
   // Whether that part is so few packets of these seconds that chance may leave none.
   bool may_get_nothing(const Stream& stream, std::span<const StreamRow* const> seconds);
@@ -31,6 +31,7 @@ class FairShares {
     std::set<std::array<RouterId, 2>> excluded_links;
     double background_surge = 1;
     std::vector<double> stream_bps;
+    std::set<RouterId> hogs;
 
     auto operator<=>(const State&) const = default;
   };

@@ -315,6 +315,18 @@ TEST_F(Checks, OnThinLinksAStreamIsOwedHalfOrMostOfItsFairShare) {
   EXPECT_FALSE(is_out(115'200, 21));
 }
 
+TEST_F(Checks, AHogIsOwedItsShareOfALinkAndNoMore) {
+  records.faults.push_back({.t = 0, .kind = "attack", .routers = {"b"}, .event = 0});
+  const auto is_out = [&](const std::string& also, uint64_t delivered) {
+    for (StreamRow& row : records.streams) row.delivered = delivered;
+    const std::string events = "events: [{at_s: 0, attack: {routers: [b], action: none, also: [" + also + "]}}]";
+    return !broken(with_sound_way_of(115'200, events)).empty();
+  };
+  EXPECT_FALSE(is_out("hog", 11));
+  EXPECT_TRUE(is_out("hog", 9));
+  EXPECT_TRUE(is_out("replay", 11));
+}
+
 // 3,840 bit/s carry 1% of the stream: one packet a second, and in one second of three none.
 TEST_F(Checks, ASilenceCountsOnceItsFairShareMakesItUnlikely) {
   const auto may_be_silent = [&](uint64_t sound_bps, int seconds) {

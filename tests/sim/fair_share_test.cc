@@ -34,5 +34,12 @@ TEST(AHundredStreams, AreNotEachOwedAPacketInEveryFourSecondsOfALinkThatCarriesF
   EXPECT_THAT(violations(0.16, streams), IsEmpty());
 }
 
+// The hub sees the same in both, and the stream gets 41% in both.
+TEST(AStream, IsOwedNoMoreBesideAnAttackersJunkThanBesideAsManyOfItsCustomersPackets) {
+  const std::string acme = "{name: acme, from: a, to: c, pps: 350}";
+  EXPECT_THAT(violations(1, acme + ", {name: bulk, from: x, to: c, pps: 250, size: 960}"), IsEmpty());
+  EXPECT_THAT(violations(1, acme, "{at_s: 5, attack: {routers: [x], action: none, also: [greed]}}"), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tallymesh::sim
