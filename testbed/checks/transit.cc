@@ -43,6 +43,12 @@ uint64_t packets_in(std::span<const TransitRow* const> rows) {
   return sum;
 }
 
+// While nothing crosses them, as when the routers around them are down, attackers do not go on with their harm.
+bool has_lull(std::span<const TransitRow* const> rows) {
+  const auto are_apart = [](const TransitRow* one, const TransitRow* next) { return next->t - one->t > kLongestLull; };
+  return std::ranges::adjacent_find(rows, are_apart) != rows.end();
+}
+
 }  // namespace
 
 Transit::Transit(const Plan& plan, const Run& run, const Strike& strike) : plan_(plan), strike_(strike) {
@@ -64,6 +70,7 @@ std::set<double> Transit::intolerable_spells(const std::set<double>& harm) const
     const auto later = harm.lower_bound(*began + kLastingSeconds);
     if (later == harm.end() || *later > *began + kLastingSeconds + kLongestLull) continue;
     const Rows rows = spell_from(*began);
+    if (has_lull(rows)) continue;
     const auto destroyed = static_cast<double>(destroyed_in(rows));
     if (destroyed >= std::max<double>(kLeastDestroyed, kIntolerableLoss * packets_in(rows))) spells.insert(*began);
   }
