@@ -1,99 +1,171 @@
 #!/usr/bin/python3
-"""The most loss that a dropper can keep up unpunished, found by search. Writes docs/results/unpunished.md."""
-import itertools
-import math
-import random
+"""The most that attackers take with no exclusion, by using every allowance in turn. Writes docs/results/unpunished.md."""
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 
 import runs
 
-VICTIM_PPS = 200
-ATTACK_S, SETTLED_S, DURATION_S = 10, 130, 610
-COVERS = ["none", "lie", "congestion", "wire", "restart", "silence"]
-SETTINGS = ["another way", "the only way", "the only way, congested"]
-LONGEST_REST_S = 200  # so that at least two pulses are measured
-OPENINGS = [  # that a reader of the protocol would try first
-    {"rate": 0.02},
-    {"rate": 0.012},
-    {"rate": 0.012, "spare_reserved": True},
-    {"rate": 1, "only_when_full": True, "spare_reserved": True},
-    {"rate": 0.00005},
-    {"rate": 1, "on_s": 0.3, "off_s": 100},
-    {"rate": 1, "on_s": 1.7, "off_s": 170},
-    {"rate": 1, "on_s": 4, "off_s": 96},
-    {"rate": 0.3, "on_s": 4, "off_s": 196, "spare_reserved": True},
+BULK_PPS, VICTIM_PPS, JUNK_PPS = 380, 20, 1000
+BEGIN_S, AFTERMATH_S = 70, 70  # a minute of clean traffic fills the accounts, and the last summaries must be judged
+WAY = [*"abcde", "x", "y", *"fgh"]
+BISECTIONS = 6
+
+
+@dataclass(frozen=True)
+class Goal:
+    title: str
+    customer: str | None
+    lasts_s: int
+    periods_s: tuple  # between the uses of one allowance
+
+    def packets(self):
+        return self.lasts_s * (VICTIM_PPS if self.customer else VICTIM_PPS + BULK_PPS)
+
+
+GOALS = [
+    Goal("segment, 30 s", None, 30, (30, 15, 7.5)),
+    Goal("segment, 10 min", None, 600, (150, 86, 60)),
+    Goal("victim, 30 s", "victim", 30, (30, 15, 7.5)),
+    Goal("victim, 10 min", "victim", 600, (150, 86, 60)),
 ]
+
+
+def attack(at_s, routers, for_s=None, **keys):
+    return {"at_s": at_s, "attack": {"routers": routers, **keys}, **({"for_s": for_s} if for_s else {})}
+
+
+# Each allowance gives the events of one use of it, in which x drops all of the goal's packets for `on_s`.
+def outages(at_s, on_s, drop):
+    """Then it resets its link to y, which counts no failures."""
+    return [attack(at_s, ["x"], on_s, **drop, cover="wire", on_s=on_s, off_s=10_000, also=["stutter"], victims=["y"])]
+
+
+def strikes(at_s, on_s, drop):
+    return [attack(at_s, ["x"], on_s, **drop, cover="wire")]
+
+
+def overflow(at_s, on_s, drop, **keys):
+    """y bears it out. Protected packets within their floors would give it away."""
+    return [attack(at_s, ["x", "y"], on_s, **drop, cover="congestion", spare_reserved=True, **keys)]
+
+
+def restarts(at_s, on_s, drop):
+    return [*overflow(at_s, on_s, drop), {"at_s": at_s + on_s, "crash": ["x"], "for_s": 0.1}]
+
+
+def late_packets(at_s, on_s, drop):
+    """j's junk is late and plentiful, so that it may stand for what is missing. See `scenario`."""
+    return [attack(at_s, ["x", "y"], on_s, **drop, cover="congestion")]
+
+
+def congested(at_s, on_s, drop):
+    return [attack(at_s, ["x", "y"], on_s, **drop, cover="congestion", declare=True)]
+
+
+UNSEEN = [outages, strikes, overflow, restarts, late_packets]
+
+
+def events_of(goal, plan):
+    """A plan is {allowance: (period_s, on_s)}. They take turns: each begins when the one before it has ended."""
+    drop = {"action": "drop", "rate": 1, **({"customer": goal.customer} if goal.customer else {})}
+    first_s, end_s = BEGIN_S, BEGIN_S + goal.lasts_s
+    for allowance, (period_s, on_s) in plan.items():
+        at_s = first_s
+        while at_s < end_s - 0.01:
+            yield from allowance(at_s, min(on_s, end_s - at_s), drop)
+            at_s += period_s
+        first_s += on_s + 1
+
+
+def scenario(goal, plan, another_way=False):
+    ways = [(WAY, 10), (["j", "b"], 10)] + [(["c", *"uvw", "g"], 20)] * another_way
+    links = [{"ends": list(ends), "cost": cost, "delay_ms": 3, "capacity_mbps": 4} for way, cost in ways for ends in zip(way, way[1:])]
+    junk = {"also": ["stale"], "victims": ["j", *WAY[1:]], "effort": JUNK_PPS}
+    return {
+        "name": "unpunished", "seed": 1, "duration_s": BEGIN_S + goal.lasts_s + AFTERMATH_S,
+        "topology": {"routers": [{"name": name} for name in sorted({name for way, _ in ways for name in way})], "links": links},
+        "protocol": {"k": 2, "max_compromised": 3},
+        "network": {"clock_skew_ms": 50, "wire_loss": 0.002, "batch_ms": 10},
+        "traffic": {"pps_per_router": 0, "streams": [{"name": name, "from": "a", "to": "h", "pps": pps, "size": 400}
+                                                     for name, pps in (("bulk", BULK_PPS), ("victim", VICTIM_PPS))]},
+        "events": [*events_of(goal, plan), attack(BEGIN_S, ["y"], action="none"),
+                   *[attack(0, ["j"], action="none", **junk)] * (late_packets in plan)],
+    }
+
+
+def taken(goal, plan, **setting):
+    """None if a correct router excluded an attacker, or one was `congested` that had not meant to be."""
+    outcome = runs.run(scenario(goal, plan, **setting))
+    is_unpunished = outcome.verdict == "none" or outcome.verdict == "congested" and congested in plan
+    return min(1, outcome.harmed() / goal.packets()) if is_unpunished else None
+
+
+def boldest(goal, plan, allowance, period_s):
+    """The share taken and the plan, with as much of this allowance added as goes unpunished."""
+    best, safe_s, punished_s, on_s = (0, plan), 0.05, period_s, period_s
+    for _ in range(1 + BISECTIONS):
+        tried = {**plan, allowance: (period_s, on_s)}
+        if (share := taken(goal, tried)) is None:
+            punished_s = on_s
+        else:
+            best, safe_s = max(best, (share, tried), key=lambda pair: pair[0]), on_s
+        if safe_s == punished_s:
+            break
+        on_s = round((safe_s * punished_s) ** 0.5, 2)
+    return best
+
+
+def search(goal, pool):
+    """By the table's row: the share taken, and the plan."""
+
+    def add(plan, allowance):
+        tries = [pool.submit(boldest, goal, plan, allowance, period_s) for period_s in goal.periods_s]
+        return max((one.result() for one in tries), key=lambda pair: pair[0])
+
+    alone = {allowance: add({}, allowance) for allowance in [*UNSEEN, congested]}
+    first, *others = sorted(UNSEEN, key=lambda allowance: -alone[allowance][0])
+    best = alone[first]
+    for allowance in others:
+        best = max(best, add(best[1], allowance), key=lambda pair: pair[0])
+    print(goal.title, best[0], describe(best[1]), file=sys.stderr)
+    return {
+        **{name_of(allowance): alone[allowance] for allowance in UNSEEN},
+        "**all in turn**": best,
+        "that plan, if there is another way": (pool.submit(taken, goal, best[1], another_way=True).result(), None),
+        "`congested`, in public": alone[congested],
+    }
+
+
+def name_of(allowance):
+    return allowance.__name__.replace("_", " ")
+
+
+def describe(plan):
+    return ", then ".join(f"{name_of(one)} for {on_s:g} s in every {period_s:g}" for one, (period_s, on_s) in plan.items())
+
 
 PREAMBLE = f"""# The most loss that goes unpunished
 
-From `bench/unpunished.py`, in the simulator. A customer's {VICTIM_PPS} packets/s cross five routers, and the middle one
-drops them for ten minutes. The attacker may run the whole attack again and again. It begins with {len(OPENINGS)} plans, and
-{{steps}} times changes its best one: the rate, the length of its pulses and rests, when they begin, whether to strike only
-at a full queue, to fill the link, or to spare reserved packets, and whether the next router helps. A plan counts only if no
-correct router ever excludes anything that holds an attacker. Its score is the share of the customer's packets dropped
-after the first two minutes. A search shows what can be done, and not that no more can.
+From `bench/unpunished.py`, in the simulator. {BULK_PPS + VICTIM_PPS} packets/s cross {len(WAY)} routers, with no other way, and {VICTIM_PPS} of them are
+one victim's. Two routers in a row are compromised, and a third can send {JUNK_PPS:,} late packets a second through them. They
+drop either everything or only the victim's packets, in bursts that each of the account's allowances is meant to cover.
+They may try again and again: a search finds the longest bursts for each allowance alone, and then adds the others to the
+best. A plan counts only if no correct router ever excludes anything that holds an attacker. The figures are the shares
+that they drop, without what is lost while a link is down. A search shows what can be done, and not that no more can.
 
 """
 
 
-def scenario(setting, cover, plan):
-    ways = ["abcde", "avwxe"] if setting == "another way" else ["abcde"]
-    links = [{"ends": list(ends), "cost": 10 + 5 * i, "delay_ms": 3, "capacity_mbps": 1.5 if "congested" in setting else 4}
-             for i, way in enumerate(ways) for ends in zip(way, way[1:])]
-    plan = dict(plan)
-    begins, routers = ATTACK_S + plan.pop("phase_s", 0), ["c", "d"] if plan.pop("helped", False) else ["c"]
-    return {
-        "name": "unpunished", "seed": 1, "duration_s": DURATION_S,
-        "topology": {"routers": [{"name": name} for name in sorted(set("".join(ways)))], "links": links},
-        "protocol": {"k": 2, "max_compromised": 3},
-        "network": {"clock_skew_ms": 50, "wire_loss": 0.002, "batch_ms": 10},
-        "traffic": {"pps_per_router": 350 if "congested" in setting else 50, "customers": 20, "new_flows": 0.05, "burstiness": 3,
-                    "streams": [{"name": "acme", "from": "a", "to": "e", "pps": VICTIM_PPS, "size": 100}]},
-        "events": [{"at_s": begins, "attack": {"routers": routers, "action": "drop", "customer": "acme", "cover": cover, **plan}}],
-    }
-
-
-def score(setting, cover, plan):
-    outcome = runs.run(scenario(setting, cover, plan))
-    return outcome.harmed(SETTLED_S) / VICTIM_PPS / (DURATION_S - SETTLED_S) if outcome.verdict == "none" else -1
-
-
-def vary(plan, dice):
-    plan = dict(plan)
-    most = {"rate": 1, "on_s": 60, "off_s": LONGEST_REST_S}
-    key = dice.choice([key for key in most if key in plan])
-    bolder = math.exp(dice.gauss(-0.2 if key == "off_s" else 0.3, 0.4))
-    plan[key] = float(f"{min(most[key], plan[key] * bolder):.3g}")
-    for key, usual in {"only_when_full": False, "spare_reserved": False, "ballast": True, "helped": False}.items():
-        if dice.random() < 0.15:
-            plan[key] = not plan.get(key, usual)
-    if "on_s" in plan and dice.random() < 0.3:
-        plan["phase_s"] = round(dice.uniform(0, 5), 1)
-    return plan
-
-
-def search(setting, cover, steps):
-    dice = random.Random(f"{setting} {cover}")
-    best, plan = max(((score(setting, cover, plan), plan) for plan in OPENINGS), key=lambda tried: tried[0])
-    for _ in range(steps if best > 0 else 0):
-        candidate = vary(plan, dice)
-        if (gain := score(setting, cover, candidate)) > best:
-            best, plan = gain, candidate
-    shown = ", ".join(f"{key}: {str(value).lower()}" for key, value in plan.items())
-    row = [setting, cover, *([f"{best:.3%}", shown] if best > 0 else ["none", "-"])]
-    print(*row, file=sys.stderr)
-    return row
-
-
 def main():
-    parser = runs.arguments(__doc__)
-    parser.add_argument("--steps", type=int, default=30, help="of each search")
-    args = parser.parse_args()
-    with ThreadPoolExecutor(args.jobs) as pool:
-        rows = list(pool.map(lambda case: search(*case, args.steps), itertools.product(SETTINGS, COVERS)))
-    table = runs.table(["the victim has", "cover", "loss kept up", "the best plan"], rows)
-    runs.publish("unpunished.md", PREAMBLE.format(steps=args.steps) + table)
+    args = runs.arguments(__doc__).parse_args()
+    with ThreadPoolExecutor(args.jobs) as pool, ThreadPoolExecutor(len(GOALS)) as searches:
+        found = list(searches.map(lambda goal: search(goal, pool), GOALS))
+    shown = lambda share: "excluded" if share is None else f"{share:.1%}"
+    rows = [[row, *(shown(by_row[row][0]) for by_row in found)] for row in found[0]]
+    plans = "".join(f"- {goal.title}: {describe(by_row['**all in turn**'][1])}.\n" for goal, by_row in zip(GOALS, found))
+    table = runs.table(["allowance", *(goal.title for goal in GOALS)], rows)
+    runs.publish("unpunished.md", f"{PREAMBLE}{table}\nThe best plans:\n\n{plans}")
 
 
 if __name__ == "__main__":
