@@ -67,7 +67,7 @@ struct Owner {
   std::string_view stream;  // empty for background traffic
 };
 
-// No packet that is held for so long outlives it at the next router, in the first hops of a route.
+// A packet that is held for so long has expired, or on a long route counts as lost.
 inline constexpr Duration kFatalDelay = 2s;
 
 struct Attack {

@@ -17,7 +17,7 @@ constexpr int kJitterMs = 60;               // beyond the usual skew of clocks
 constexpr uint64_t kLatestQuestionMs = 3000;
 constexpr std::array<size_t, 6> kOddPayloads{0, 1, 1, 16, 17, 900};
 
-// Edge cases each in their own way, and all a little off.
+// Now, about to expire either way, just late, nearly expired, and on either side of an interval's start.
 std::array<MeshTime, 6> odd_times(Scene& scene) {
   const MeshTime now = scene.router.mesh_time();
   const MeshTime about_now = now + (static_cast<int>(scene.dice.below(2 * kJitterMs + 1)) - kJitterMs) * 1ms;

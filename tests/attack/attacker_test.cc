@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "attack/harm_recorder.h"
+#include "attack/transit_recorder.h"
 #include "wire/ip.h"
 
 namespace tallymesh::attack {
@@ -119,6 +120,27 @@ TEST_F(AnAttacker, ThatAimsAtOneFlowSparesTheCustomersOthers) {
   EXPECT_EQ(offer(10), 0);
   attacker_.begin(1, {.action = Action::kDrop, .rate = 1, .customer = "acme", .stream = "bulk"}, {});
   EXPECT_EQ(offer(10), 10);
+}
+
+TEST(TheTransitRecorder, CountsAllThatCrossesAttackersInARowAndWhatTheyDestroy) {
+  std::vector<std::string> lines;
+  TransitRecorder recorder("de", [&](const std::string& line) { lines.push_back(line); });
+  Attacker attacker({.self = kRoute[1],
+                     .on_harm = [](const wire::Packet&) {},
+                     .on_crossing = [&](const Crossing& crossing) { recorder.record(crossing, 10.5); }});
+  for (const RouterId member : {kRoute[1], kRoute[2]}) attacker.enlist({member, seed_of(member), {}});
+  attacker.begin(0, {.action = Action::kDrop, .rate = 1, .size = {{40, 40}}}, {});
+  attacker.begin(1, {.action = Action::kDuplicate, .rate = 1}, {});
+  testing::NiceMock<MockRouter> router;
+  const Buffer dropped = make_frame(0);
+  attacker.on_transit(router, packet_in(dropped));
+  attacker.on_transit(router, packet_in(make_frame(1, wire::Sealed::kReal, Buffer(41))));
+  recorder.poll(10.9);
+  EXPECT_TRUE(lines.empty());
+  recorder.poll(11);
+  EXPECT_THAT(lines, ElementsAre(R"({"t":10.0,"router":"de","segment":[0,1,2,3],"packets":2,"destroyed":1,)"
+                                 R"("protected_bytes":0,"destroyed_unprotected_bytes":)" +
+                                 std::to_string(dropped.size()) + R"(,"full":false})"));
 }
 
 TEST(TheHarmRecorder, LeavesOutCopiesAndWritesAtMostTenLinesASecond) {
