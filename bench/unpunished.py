@@ -60,6 +60,7 @@ def late_packets(at_s, on_s, drop):
 
 
 def congested(at_s, on_s, drop):
+    """All the traffic together is above the floors, and the victim alone is not."""
     return [attack(at_s, ["x", "y"], on_s, **drop, cover="congestion", declare=True)]
 
 
@@ -80,7 +81,7 @@ def events_of(goal, plan):
 
 def scenario(goal, plan, another_way=False):
     ways = [(WAY, 10), (["j", "b"], 10)] + [(["c", *"uvw", "g"], 20)] * another_way
-    links = [{"ends": list(ends), "cost": cost, "delay_ms": 3, "capacity_mbps": 4} for way, cost in ways for ends in zip(way, way[1:])]
+    links = [{"ends": list(ends), "cost": cost, "delay_ms": 3, "capacity_mbps": 3} for way, cost in ways for ends in zip(way, way[1:])]
     junk = {"also": ["stale"], "victims": ["j", *WAY[1:]], "effort": JUNK_PPS}
     return {
         "name": "unpunished", "seed": 1, "duration_s": BEGIN_S + goal.lasts_s + AFTERMATH_S,
@@ -147,7 +148,7 @@ def describe(plan):
 
 PREAMBLE = f"""# The most loss that goes unpunished
 
-From `bench/unpunished.py`, in the simulator. {BULK_PPS + VICTIM_PPS} packets/s cross {len(WAY)} routers, with no other way, and {VICTIM_PPS} of them are
+From `bench/unpunished.py` (an hour of one core), in the simulator. {BULK_PPS + VICTIM_PPS} packets/s cross {len(WAY)} routers, with no other way, and {VICTIM_PPS} of them are
 one victim's. Two routers in a row are compromised, and a third can send {JUNK_PPS:,} late packets a second through them. They
 drop either everything or only the victim's packets, in bursts that each of the account's allowances is meant to cover.
 They may try again and again: a search finds the longest bursts for each allowance alone, and then adds the others to the
