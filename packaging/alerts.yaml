@@ -33,6 +33,14 @@ groups:
           summary: A link, segment or router keeps failing, and is bypassed without blame
           description: Run `tally show exclusions`.
 
+      - alert: TallymeshRouterCongested
+        expr: count by (router) (tallymesh_congested) > 0
+        for: 1m
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.router }} says that its queues drop more than normal loss. It is still used, and not blamed"
+          description: "Run `tally explain {{ $labels.router }}` to see whether its neighbours bear that out."
+
       - alert: TallymeshTooManyFaulty
         expr: max(tallymesh_too_many_faulty) > 0
         labels: {severity: critical}

@@ -13,6 +13,7 @@ namespace tallymesh::cli {
 namespace {
 
 using incident::Accounts;
+using incident::Congestion;
 using incident::in_words;
 using incident::Names;
 using incident::names_of;
@@ -20,6 +21,8 @@ using incident::Story;
 
 constexpr size_t kMostRoutesTold = 3;
 constexpr size_t kMostAccusationsTold = 4;
+constexpr size_t kMostLinksTold = 4;
+constexpr size_t kMostCongestedTold = 3;
 
 struct Request {
   std::string router;
@@ -102,6 +105,17 @@ void print_evidence(const Story& story) {
   if (!story.check.empty()) print_labelled("Verify it", story.check);
 }
 
+void print_congestion(const Congestion& congestion) {
+  print_paragraph("Neighbours", congestion.reading_text());
+  for (size_t i = 0; i < std::min(congestion.links.size(), kMostLinksTold); ++i) {
+    print_paragraph(i == 0 ? "Links" : "", congestion.link_text(congestion.links[i]));
+  }
+  if (congestion.links.size() > kMostLinksTold) {
+    print_paragraph(
+        "", fmt::format("--json has {} more, which are handed less.", congestion.links.size() - kMostLinksTold));
+  }
+}
+
 bool any_only_observe(const Accounts& accounts) {
   return std::ranges::any_of(accounts.heard, [](const incident::Account& account) {
     return account.status && account.status->observe_only();
@@ -109,14 +123,27 @@ bool any_only_observe(const Accounts& accounts) {
 }
 
 std::string consequence(const Story& story, const Accounts& accounts) {
+  if (!story.excludes()) return "That is its own word. It is not blamed, and is still used.";
   if (any_only_observe(accounts)) return "Routers in observe-only mode still send traffic through it.";
   if (story.verdict == "convicted") return "No transit traffic crosses it.";
-  if (story.verdict == "congested") return "Traffic that it drops is moved, if there is room elsewhere.";
   if (story.verdict == "unstable") return "It is used only where other paths lose packets.";
   return story.verdict == "accused" ? "No traffic crosses it." : "It is used only where there is no other path.";
 }
 
+std::string next_step(const Congestion& congestion) {
+  switch (congestion.reading) {
+    case Congestion::Reading::kBusy:
+      return "Add capacity, or send less from those ingresses. It withdraws its word after 5 quiet minutes.";
+    case Congestion::Reading::kUnfounded:
+      return fmt::format("Inspect {0}. `tally drain {0}` takes transit off it, unless it disobeys.", congestion.router);
+    case Congestion::Reading::kUnclear:
+      break;
+  }
+  return fmt::format("Ask all of its neighbours, and compare what {}'s own customers send.", congestion.router);
+}
+
 std::string next_step(const Story& story) {
+  if (story.congestion) return next_step(*story.congestion);
   if (!story.blames()) return "Check the wires and routers. The verdict ends by itself after a clean probation.";
   if (story.verdict == "accused") return "Inspect these routers. Reinstall the one at fault, then `tally pardon` it.";
   return fmt::format("Verify the evidence, reinstall {0}, then run `tally pardon {0}`.", story.routers[0]);
@@ -148,10 +175,12 @@ void print_story(const Story& story, const Accounts& accounts) {
   print_paragraph("Since", fmt::format("{}. {}", clock_text(story.from), spread_text(story, accounts)));
   print_paragraph("Proven", story.proven);
   print_paragraph("Not proven", story.suspected);
-  print_harm(story.harm);
+  if (story.congestion) print_congestion(*story.congestion);
+  if (story.excludes() || !story.harm.empty()) print_harm(story.harm);
   print_evidence(story);
   if (!story.doubtful)
-    print_paragraph("Next", std::string(any_only_observe(accounts) ? kEnforce : "") + next_step(story));
+    print_paragraph("Next",
+                    std::string(story.excludes() && any_only_observe(accounts) ? kEnforce : "") + next_step(story));
   print_line("");
 }
 
@@ -170,12 +199,31 @@ Explanation explain(const std::string& router, const Accounts& accounts, const N
 void print_overview(const std::vector<Story>& stories) {
   Names in_force;
   for (const Story& story : stories) {
-    if (!story.until)
+    if (!story.until && story.excludes())
       in_force.push_back(story.subject() + (story.doubtful ? " is said to be " : " is ") + story.verdict);
   }
   if (in_force.size() < 2) return;
-  print_paragraph(fmt::format("{} verdicts", in_force.size()), in_words(in_force) + ".");
+  print_paragraph(fmt::format("{} excluded", in_force.size()), in_words(in_force) + ".");
   print_line("");
+}
+
+// A busy mesh may have hundreds. Those that their neighbours do not bear out come first, and only a few are told in
+// full.
+void print_congested(std::span<const Story> stories, const Accounts& accounts) {
+  std::map<Congestion::Reading, Names> by_reading;
+  size_t told = 0;
+  for (const Story& story : stories) {
+    if (story.excludes()) continue;
+    if (story.congestion) by_reading[story.congestion->reading].push_back(story.subject());
+    if (told++ < kMostCongestedTold) print_story(story, accounts);
+  }
+  if (told <= kMostCongestedTold || by_reading.empty()) return;
+  constexpr std::array kReadings = {"Not borne out by their neighbours", "Unclear", "Busy"};
+  std::string text;
+  for (const auto& [reading, routers] : by_reading) {
+    text += fmt::format("{}: {}. ", kReadings[static_cast<size_t>(reading)], in_words(routers));
+  }
+  print_paragraph("Congested", text + "`tally explain ROUTER` tells of each.");
 }
 
 bool has_too_many_faulty(const Accounts& accounts) {
@@ -187,6 +235,7 @@ bool has_too_many_faulty(const Accounts& accounts) {
 
 void print_crowding(const incident::Crowding& crowding, bool has_verdict) {
   if (has_verdict || !crowding.full_links.empty()) print_paragraph("Cost", crowding.cost_text());
+  if (!crowding.protections.empty()) print_paragraph("Protected", in_words(crowding.protections) + ".");
 }
 
 void print(const Explanation& explanation, const std::string& router, const Accounts& accounts) {
@@ -201,7 +250,10 @@ void print(const Explanation& explanation, const std::string& router, const Acco
     print_line("");
   }
   print_overview(explanation.stories);
-  for (const Story& story : explanation.stories) print_story(story, accounts);
+  for (const Story& story : explanation.stories) {
+    if (story.excludes()) print_story(story, accounts);
+  }
+  print_congested(explanation.stories, accounts);
   const auto is_in_force = [](const Story& story) { return !story.until; };
   print_crowding(incident::Crowding(accounts), std::ranges::any_of(explanation.stories, is_in_force));
   if (!explanation.not_heard.empty()) {

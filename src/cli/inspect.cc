@@ -40,15 +40,32 @@ int path(const Ends& ends, const Target& target) {
 
 // The routers, grouped by the set that their routing obeys now.
 Json camps_in(const Accounts& accounts) {
-  std::map<std::set<std::string>, Names> camps;
+  using Sorted = std::set<std::string>;
+  std::map<std::pair<Sorted, Sorted>, Names> camps;
   for (const incident::Account& account : accounts.heard) {
-    std::set<std::string> ids;
-    for (const pb::Exclusion& exclusion : account.status->exclusions()) ids.insert(exclusion.id());
-    camps[ids].push_back(account.name);
+    Sorted excluded;
+    Sorted congested;
+    for (const pb::Exclusion& one : account.status->exclusions()) {
+      if (one.verdict() == "congested") {
+        congested.insert(one.routers().begin(), one.routers().end());
+      } else {
+        excluded.insert(one.id());
+      }
+    }
+    camps[{excluded, congested}].push_back(account.name);
   }
   Json rows = Json::array();
-  for (const auto& [ids, routers] : camps) rows.push_back({{"excluded", ids}, {"routers", routers}});
+  for (const auto& [held, routers] : camps) {
+    rows.push_back({{"excluded", held.first}, {"routers", routers}});
+    if (!held.second.empty()) rows.back()["congested"] = held.second;
+  }
   return rows;
+}
+
+std::string verdicts_text(const Json& camp) {
+  const std::string excluded = in_words(camp["excluded"], 20);
+  return camp.contains("congested") ? excluded + ". Congested, and still used: " + in_words(camp["congested"], 20)
+                                    : excluded;
 }
 
 // Of the epochs that routers sealed last, those for which two of them sealed different sets.
@@ -65,14 +82,13 @@ std::set<uint32_t> disputed_epochs(const Accounts& accounts) {
 
 void print_agreement(const Json& camps, const std::set<uint32_t>& disputed, const Accounts& accounts) {
   if (camps.size() == 1) {
-    print_line(fmt::format("All {} routers heard exclude the same: {}.", accounts.heard.size(),
-                           in_words(camps[0]["excluded"], 20)));
+    print_line(
+        fmt::format("All {} routers heard exclude the same: {}.", accounts.heard.size(), verdicts_text(camps[0])));
   } else {
     print_line(
         "The routers disagree. News takes a moment to spread; if this lasts, look for a split with `tally show "
         "links`.");
-    for (const Json& camp : camps)
-      print_line(fmt::format("  {}: {}", in_words(camp["routers"]), in_words(camp["excluded"], 20)));
+    for (const Json& camp : camps) print_line(fmt::format("  {}: {}", in_words(camp["routers"]), verdicts_text(camp)));
   }
   for (const uint32_t epoch : disputed) print_line(fmt::format("Epoch {} was sealed with different sets.", epoch));
   if (!accounts.silent.empty()) print_line("Not every router answered, so agreement is not shown.");
@@ -153,7 +169,7 @@ class Watch {
     std::vector<Json> events;
     for (const auto& [router, reply] : all.answers) {
       if (silent_.erase(router) > 0) print_warning(router + " answers again");
-      for (const Json& event : reply) events.emplace_back(event)["router"] = router;
+      for (const Json& event : reply) events.emplace_back(for_people(event))["router"] = router;
     }
     for (const incident::Silence& silence : all.silent) {
       if (silent_.insert(silence.router).second) print_warning(silence.router + " has stopped answering");
@@ -186,7 +202,7 @@ void add_path(CLI::App& app, int& status) {
 
 void add_agree(CLI::App& app, int& status) {
   CLI::App* command = add_command(
-      app, "agree", "Check that all routers answer and exclude the same; exit status 1 if not", "tally agree");
+      app, "agree", "Check that all routers answer and hold the same verdicts; exit status 1 if not", "tally agree");
   const auto target = add_target(*command);
   command->add_flag("--json", target->json, "Print JSON");
   command->callback([=, &status] { status = agree(*target); });

@@ -47,6 +47,9 @@ std::vector<std::string> column_text(const Table& table, const std::string& key)
 
 void print_table(const Table& table) {
   if (table.rows.empty()) return print_line(table.if_empty);
+  if (!table.caption.empty()) {
+    for (const auto line : absl::StrSplit(table.caption, '\n')) print_line(std::string(line));
+  }
   std::vector<std::string> lines(table.rows.size() + 1);
   for (const std::string& key : table.columns) {
     const std::vector<std::string> cells = column_text(table, key);

@@ -13,6 +13,7 @@ struct Table {
   std::vector<std::string> columns;  // the keys of each row that are shown
   std::string if_empty;
   Json rows = Json::array();
+  std::string caption;  // says what the columns mean, where their headings cannot
 };
 
 void print_table(const Table& table);

@@ -24,9 +24,12 @@ Json rows_of(const Answers& all, const std::string& list) {
   return rows;
 }
 
+bool is_congestion(const Json& verdict) { return verdict.at("verdict") == "congested"; }
+
 Json status_row(const std::string& router, const Json& status) {
   Json row = status;
-  for (const char* list : {"neighbors", "exclusions", "harm", "routers", "links", "routes", "tallies", "segments"})
+  for (const char* list :
+       {"neighbors", "exclusions", "harm", "protections", "routers", "links", "routes", "tallies", "segments"})
     row.erase(list);
   const Json& neighbors = status.at("neighbors");
   row["router"] = router;
@@ -35,14 +38,15 @@ Json status_row(const std::string& router, const Json& status) {
                                                     : "normal";
   row["neighbors"] = neighbors.size();
   row["up"] = std::ranges::count_if(neighbors, [](const Json& neighbor) { return neighbor.at("state") == "up"; });
-  row["excluded"] = status.at("exclusions").size();
+  row["excluded"] = std::ranges::count_if(status.at("exclusions"), std::not_fn(is_congestion));
+  row["congested"] = std::ranges::count_if(status.at("exclusions"), is_congestion);
   row["forwarded"] = status.at("counters").at("packets_forwarded");
   return row;
 }
 
 Tables status(const Answers& all) {
   Table table{"status",
-              {"router", "state", "mode", "uptime_s", "neighbors", "up", "reachable_routers", "excluded",
+              {"router", "state", "mode", "uptime_s", "neighbors", "up", "reachable_routers", "excluded", "congested",
                "sealed_epoch", "forwarded"}};
   for (const auto& [router, reply] : all.answers) table.rows.push_back(status_row(router, reply));
   for (const auto& silence : all.silent) table.rows.push_back({{"router", silence.router}, {"state", "unreachable"}});
@@ -51,7 +55,7 @@ Tables status(const Answers& all) {
 
 Tables neighbors(const Answers& all) {
   Tables tables{{"neighbors",
-                 {"router", "name", "state", "cost", "rtt_ms", "load", "congested", "failures", "packets_sent",
+                 {"router", "name", "state", "cost", "rtt_ms", "load", "full", "failures", "packets_sent",
                   "queue_drops", "datagrams_repaired", "why"},
                  "No neighbours.",
                  rows_of(all, "neighbors")}};
@@ -75,33 +79,65 @@ Tables links(const Answers& all) {
   return {{"links", {"ends", "cost", "state"}, "No links.", all.answers.front().reply.at("links")}};
 }
 
-Tables exclusions(const Answers& all) {
+// Each verdict that passes the test once, with the routers that hold it.
+Json verdicts(const Answers& all, const std::function<bool(const Json&)>& test) {
   std::map<std::string, Json> by_id;
   for (const Json& row : rows_of(all, "exclusions")) {
+    if (!test(row)) continue;
     Json& merged = by_id.try_emplace(row.at("id"), row).first->second;
     merged["holders"].push_back(row.at("router"));
     merged["held_by"] = fmt::format("{} of {}", merged["holders"].size(), all.answers.size());
     merged.erase("router");
   }
-  Table table{"exclusions", {"id", "verdict", "routers", "held_by", "epoch", "detail"}, "Nothing is excluded."};
-  for (const auto& [id, row] : by_id) table.rows.push_back(row);
-  return {table};
+  Json rows = Json::array();
+  for (const auto& [id, row] : by_id) rows.push_back(row);
+  return rows;
+}
+
+const std::vector<std::string> kExclusionColumns = {"id", "verdict", "routers", "held_by", "epoch", "detail"};
+
+Tables exclusions(const Answers& all) {
+  return {{"exclusions", kExclusionColumns, "Nothing is excluded.", verdicts(all, std::not_fn(is_congestion))}};
+}
+
+Tables congested(const Answers& all) {
+  return {{"congested",
+           {"routers", "held_by", "epoch"},
+           "No router says that it is congested.",
+           verdicts(all, is_congestion),
+           "These say that their queues drop more than normal loss. They are not blamed, and are still used.\n"
+           "`tally explain ROUTER` sets that beside what its neighbours saw."}};
+}
+
+Tables protections(const Answers& all) {
+  Json rows = rows_of(all, "protections");
+  for (Json& row : rows)
+    row["flow"] = row.contains("flow") ? fmt::format("{:08x}", row["flow"].get<uint32_t>()) : "all";
+  return {{"protected",
+           {"router", "customer", "flow", "egress", "remaining_s"},
+           "No customer or flow is protected.",
+           rows}};
 }
 
 Tables segments(const Answers& all) {
-  Table excluded = exclusions(all)[0];
-  excluded.name = "excluded";
-  excluded.if_empty = "No segment is excluded.";
-  Json longer = Json::array();
-  std::ranges::copy_if(excluded.rows, std::back_inserter(longer),
-                       [](const Json& row) { return row.at("routers").size() > 2; });
-  excluded.rows = longer;
-  return {excluded,
-          {"segments", {"routers", "packets", "penalty"}, "No segment is in use.", rows_of(all, "segments")},
+  const auto is_segment = [](const Json& verdict) { return verdict.at("routers").size() > 2; };
+  return {{"excluded", kExclusionColumns, "No segment is excluded.", verdicts(all, is_segment), "Excluded segments:"},
+          {"segments",
+           {"routers", "sent", "unconfirmed", "debits", "penalty"},
+           "No segment is in use.",
+           rows_of(all, "segments"),
+           "Each segment's account at its first router, in packets of the last minute:\n"
+           "  unconfirmed  the far end has yet to answer for them, which normally takes 5 to 25 s\n"
+           "  debits       never confirmed, and with no allowance. At 1% of those sent the segment is excluded\n"
+           "  penalty      its smaller debits and its failures, as they fade. Above 2.5 it is excluded too"},
           {"tallies",
            {"routers", "sent", "arrived", "noted", "unexplained", "pending", "copies"},
            "No route is in use.",
-           rows_of(all, "tallies")}};
+           rows_of(all, "tallies"),
+           "Each route's tally at its ingress, in packets:\n"
+           "  noted        lost to a full queue or a failed link\n"
+           "  pending      not yet reported on\n"
+           "  copies       the route carries only copies, which test a suspect"}};
 }
 
 int64_t sum(const Json& counters, std::initializer_list<const char*> keys) {
@@ -180,10 +216,14 @@ void add_show_commands(CLI::App& app, int& /*status*/) {
       {"routes", "The routes to each egress, their shares, and why if not the shortest", " --router denver",
        Needs::kFullStatus, routes},
       {"links", "Every link of the mesh, as one router knows them", " --json", Needs::kOneMap, links},
-      {"segments", "Segments that are excluded or being counted, and the tallies of routes in use", " --router denver",
-       Needs::kFullStatus, segments},
+      {"segments", "Excluded segments, the accounts of those in use, and the tallies of routes in use",
+       " --router denver", Needs::kFullStatus, segments},
       {"exclusions", "What is convicted, accused, lossy or unstable, and how many routers hold that", "",
        Needs::kBriefStatus, exclusions},
+      {"congested", "The routers that say that their queues drop more than normal loss", "", Needs::kBriefStatus,
+       congested},
+      {"protected", "The customers and flows whose packets each ingress marks, so that queues keep them",
+       " --router denver", Needs::kBriefStatus, protections},
       {"drops",
        "Packets dropped by the router, datagrams it rejected and the kernel's losses; and whether the router's add up",
        " --router denver", Needs::kBriefStatus, drops},

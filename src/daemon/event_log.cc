@@ -50,9 +50,10 @@ EventLog::EventLog(std::filesystem::path file) : path_(std::move(file)), boot_(s
 void EventLog::record(const pb::Event& event) {
   const double t = unix_time();
   remember(event, t);
-  in_background([this, level = level_of(event.event()), json = event_json(event, t)] {
+  in_background([this, json = event_json(event, t)] {
     append(json_line(json));
-    write_log(level, json);
+    const Json shown = for_people(json);
+    write_log(level_of(shown.value("event", "")), shown);
   });
 }
 

@@ -60,6 +60,12 @@ void add_verdicts(Families& all, const pb::Status& status) {
   for (const auto& exclusion : status.exclusions()) {
     if (exclusion.verdict() == "convicted") culprits.add(1, {{"culprit", exclusion.routers(0)}});
   }
+  Family congested(all, "tallymesh_congested", "1 for each router that says it is congested. That excludes nothing.");
+  for (const auto& exclusion : status.exclusions()) {
+    if (exclusion.verdict() == "congested") congested.add(1, {{"router", exclusion.routers(0)}});
+  }
+  Family(all, "tallymesh_protections", "Customers and flows that this ingress protects, up to 256.")
+      .add(status.protections_size());
 }
 
 void add_traffic(Families& all, const pb::Counters& counters) {
@@ -95,7 +101,7 @@ void add_links(Families& all, const pb::Status& status) {
     for (const Link& link : status.neighbors()) family.add(std::invoke(value, link), {{"neighbor", link.name()}});
   };
   add("up", "1 if the link is up.", [](const Link& link) { return link.state() == "up"; });
-  add("congested", "1 if the link's queue overflowed lately.", &Link::congested);
+  add("full", "1 if the link's queue overflowed lately.", &Link::full);
   add("rtt_seconds", "The link's round trip.", [](const Link& link) { return link.rtt_ms() / 1000; });
   add("failures_total", "Times that the link went down.", &Link::failures);
   add("data_bytes_total", "Customers' bytes sent on the link.", &Link::data_bytes);

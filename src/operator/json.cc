@@ -82,6 +82,12 @@ Json event_json(const pb::Event& event, double t) {
   return json;
 }
 
+Json for_people(Json event) {
+  if (event.value("verdict", "") == "congested")
+    event["event"] = event["event"] == "excluded" ? "declared" : "withdrawn";
+  return event;
+}
+
 std::string json_line(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"; }
 
 std::vector<Json> read_json_lines(const std::filesystem::path& file) {

@@ -34,6 +34,18 @@ tests:
               summary: x is convicted of harming traffic
               description: Run `tally explain x` on another router.
 
+  - name: a congested router is one notice, and raises no alert of exclusion or blame
+    interval: 1m
+    input_series:
+      - {series: 'tallymesh_congested{instance="a", router="x"}', values: 1x10}
+      - {series: 'tallymesh_congested{instance="b", router="x"}', values: 1x10}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 10m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TallymeshRouterCongested", alertstate="firing", router="x", severity="info"}'
+            value: 1
+
   - name: each lasting fault raises its own alert
     interval: 1m
     input_series:

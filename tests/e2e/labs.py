@@ -71,11 +71,11 @@ def routers_in(folder):
 
 
 class Lab:
-    def __init__(self, file, folder):
-        self.file, self.folder = file, folder
+    def __init__(self, file, folder, *options):
+        self.file, self.folder, self.options = file, folder, options
 
     def __enter__(self):
-        tally("lab", "up", self.file, "--dir", self.folder)
+        tally("lab", "up", self.file, "--dir", self.folder, *self.options)
         return self
 
     def __exit__(self, *_):

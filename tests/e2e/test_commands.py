@@ -10,7 +10,7 @@ import time
 import pytest
 from labs import BIN, Lab, scenario_file, tally, wait_until
 
-SUBJECTS = ["status", "neighbors", "routes", "links", "segments", "exclusions", "reservations", "drops"]
+SUBJECTS = ["status", "neighbors", "routes", "links", "segments", "exclusions", "congested", "protected", "drops"]
 ATTACK = {"attack": {"routers": ["b"], "action": "drop", "rate": 0.2, "customer": "acme", "cover": "lie"}}
 
 
@@ -111,6 +111,17 @@ def test_segments_are_those_of_the_routes_in_use(calm):
         return {"".join(row["routers"]) for row in rows if row["packets"] > 0 and row["penalty"] == 0}
 
     wait_until(lambda: {"abc", "cba", "bcd", "dcb", "abcd", "dcba"} <= segments())
+
+
+def test_a_segments_account_shows_what_is_not_yet_confirmed_and_what_never_was(operator):
+    def account():
+        return next((row for row in operator.ask("show", "segments", "-r", "a")["segments"] if row["routers"] == list("abc")), {})
+
+    wait_until(lambda: (row := account()) and 0 < row["unconfirmed"] < row["sent"])
+    assert account()["debits"] == 0
+    operator.lab.do({"attack": {"routers": ["b"], "action": "drop", "rate": 0.2, "customer": "acme", "cover": "congestion"}})
+    wait_until(lambda: account()["debits"] > 0)
+    assert re.search(r"ROUTERS +SENT +UNCONFIRMED +DEBITS +PENALTY\n", operator.run("show", "segments").stdout)
 
 
 def test_a_healthy_router_cannot_be_pardoned_by_mistake(calm):

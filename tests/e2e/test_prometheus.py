@@ -1,4 +1,5 @@
 """The metrics and the alert rules, with a real Prometheus."""
+import contextlib
 import json
 import re
 import socket
@@ -24,8 +25,13 @@ def lab(tmp_path_factory):
     tally("lab", "down", "--dir", folder / "lab")
 
 
-@pytest.fixture
-def prometheus(lab, tmp_path):
+def alerts_at(prometheus):
+    """Those that fire, and those that will if their cause lasts."""
+    return json.loads(fetch(prometheus, "/api/v1/alerts"))["data"]["alerts"]
+
+
+@contextlib.contextmanager
+def prometheus_of(lab, tmp_path):
     """Its address."""
     scrape = {"job_name": "tallymesh", "file_sd_configs": [{"files": [str(lab / "targets.json")]}]}
     every_second = {"scrape_interval": "1s", "evaluation_interval": "1s"}
@@ -35,8 +41,16 @@ def prometheus(lab, tmp_path):
         address = "%s:%d" % probe.getsockname()
     options = [f"--config.file={config}", f"--storage.tsdb.path={tmp_path}/data", f"--web.listen-address={address}"]
     with subprocess.Popen(["prometheus", *options], stderr=subprocess.DEVNULL) as server:
+        try:
+            yield address
+        finally:
+            server.kill()
+
+
+@pytest.fixture
+def prometheus(lab, tmp_path):
+    with prometheus_of(lab, tmp_path) as address:
         yield address
-        server.kill()
 
 
 def test_the_alert_rules_pass_their_tests():
@@ -55,7 +69,7 @@ def test_prometheus_scrapes_a_lab_and_the_alert_names_the_attacker(lab, promethe
         return json.loads(fetch(prometheus, "/api/v1/" + path))["data"]
 
     def firing():
-        return [alert["labels"] for alert in api("alerts")["alerts"] if alert["state"] == "firing"]
+        return [alert["labels"] for alert in alerts_at(prometheus) if alert["state"] == "firing"]
 
     wait_until(lambda: len(api("query?query=tallymesh_responsive==1")["result"]) == 6)
     assert firing() == []

@@ -111,6 +111,50 @@ TEST(Story, PointsAtTheEndThatAccusedLinksShare) {
   EXPECT_THAT(likelier, ElementsAre("x", "", "x"));
 }
 
+const Json kCongestedX = {{"id", "congested:x"}, {"verdict", "congested"}, {"routers", {"x"}}, {"epoch", 900}};
+
+// x has links of 100 bit/s to a, b and c. This neighbour handed it so much for the link to c.
+Account neighbor_of_x(const std::string& name, int bps, const Json& differences = Json::object()) {
+  const Json load = {{"to", "c"}, {"capacity_bps", 100}, {"bps", bps}, {"ingresses", {{name + "'s", bps}}}};
+  Json status = {{"mesh_time", 1000}, {"uptime_s", 200}, {"exclusions", holding(kCongestedX)}};
+  Json view = {{"name", "x"}, {"neighbors", {"a", "b", "c"}}, {"onward", List(1, load)}, {"seen_full", name == "c"}};
+  view.update(differences);
+  status.update(differences);
+  status["neighbors"] = List(1, view);
+  Account made{name};
+  EXPECT_TRUE(from_json(status, made.status.emplace()));
+  return made;
+}
+
+std::string_view reading(const Account& a, const Account& b, const Account& c = neighbor_of_x("c", 0)) {
+  return Congestion("x", accounts_of({a, b, c})).reading_name();
+}
+
+TEST(Congestion, IsReadFromTheSumOfWhatTheNeighboursHandedOver) {
+  EXPECT_EQ(reading(neighbor_of_x("a", 45), neighbor_of_x("b", 45)), "busy");
+  EXPECT_EQ(reading(neighbor_of_x("a", 30), neighbor_of_x("b", 30)), "unclear");
+  EXPECT_EQ(reading(neighbor_of_x("a", 20), neighbor_of_x("b", 20)), "unfounded");
+}
+
+TEST(Congestion, IsNotBorneOutByAnAccompliceUpstreamIfTheFarEndSawRoom) {
+  EXPECT_EQ(reading(neighbor_of_x("a", 200), neighbor_of_x("b", 0), neighbor_of_x("c", 0, {{"seen_full", false}})),
+            "unclear");
+}
+
+TEST(Congestion, CountsNoMoreFromANeighbourThanItsLinkCarries) {
+  EXPECT_EQ(reading(neighbor_of_x("a", 200, {{"capacity_bps", 30}}), neighbor_of_x("b", 0)), "unfounded");
+}
+
+TEST(Congestion, IsNotDoubtedOnTheWordOfANeighbourThatHasRestartedSince) {
+  EXPECT_EQ(reading(neighbor_of_x("a", 10), neighbor_of_x("b", 0, {{"uptime_s", 50}})), "unclear");
+}
+
+TEST(Story, OfCongestionComesAfterEveryExclusion) {
+  const std::vector<Story> stories = verdicts_in(accounts_of({account("a", {kCongestedX, kLossyAX})}));
+  EXPECT_EQ(stories.at(0).verdict, "lossy");
+  EXPECT_FALSE(stories.at(1).excludes() || stories.at(1).blames());
+}
+
 TEST(Accounts, OfAConvictedRouterAreNotBelieved) {
   const Accounts accounts = accounts_of(
       {account("a", holding(kConvictedX)), account("b", holding(kConvictedX)), account("x", holding(kConvictedA))});

@@ -7,7 +7,6 @@
 namespace tallymesh::incident {
 namespace {
 
-constexpr double kFullLoad = 0.98;
 constexpr size_t kMostLinksTold = 6;
 
 }  // namespace
@@ -21,6 +20,10 @@ Crowding::Crowding(const Accounts& accounts) {
     lost += account.status->recent_lost();
     for (const pb::Neighbor& link : account.status->neighbors()) {
       if (link.load() >= kFullLoad) full_links.push_back({account.name, link.name(), link.load()});
+    }
+    for (const pb::Protection& one : account.status->protections()) {
+      const std::string whose = (one.has_flow() ? "a flow of " : "") + one.customer();
+      protections.push_back(fmt::format("{} from {} to {}", whose, account.name, one.egress()));
     }
   }
   loss = packets > 0 ? lost / packets : 0;
@@ -38,7 +41,7 @@ std::string Crowding::cost_text() const {
 }
 
 Json Crowding::json() const {
-  Json all = {{"loss", loss}, {"full_links", Json::array()}};
+  Json all = {{"loss", loss}, {"full_links", Json::array()}, {"protections", protections}};
   for (const FullLink& link : full_links) {
     all["full_links"].push_back({{"from", link.from}, {"to", link.to}, {"load", link.load}});
   }

@@ -1,4 +1,4 @@
-// What a mesh that is short of room does to its customers: which links are full, and what is lost.
+// What a mesh that is short of room does to its customers: which links are full, what is lost, and who is protected.
 #pragma once
 
 #include "cli/incident/accounts.h"
@@ -6,6 +6,8 @@
 namespace tallymesh::incident {
 
 struct Crowding {
+  static constexpr double kFullLoad = 0.98;
+
   struct FullLink {
     std::string from;
     std::string to;
@@ -13,6 +15,7 @@ struct Crowding {
   };
   std::vector<FullLink> full_links;  // the fullest first
   double loss = 0;                   // of all customers' packets, in the last few seconds
+  Names protections;                 // "acme from a to d"
 
   explicit Crowding(const Accounts& accounts);
 

@@ -107,7 +107,9 @@ void point_out_common_ends(std::vector<Story>& stories) {
 
 auto rank(const Story& story) {
   const int mildness = story.verdict == "convicted" ? 0 : story.verdict == "accused" ? 1 : 2;
-  return std::tuple(story.until.has_value(), story.doubtful, mildness, story.routers.size(), story.from);
+  const bool is_borne_out = !story.congestion || story.congestion->reading != Congestion::Reading::kUnfounded;
+  return std::tuple(story.until.has_value(), !story.excludes(), story.doubtful, mildness, is_borne_out,
+                    story.routers.size(), story.from);
 }
 
 constexpr std::string_view kNoEvidence = "Nothing can be shown, as no router handed over the evidence.";
@@ -163,12 +165,17 @@ void word_accusation(Story& story, const std::optional<Exhibit>& exhibit) {
 }
 
 void word_blameless(Story& story) {
-  const std::string_view fault = story.verdict == "lossy"       ? "losing packets, and not to congestion"
-                                 : story.verdict == "congested" ? "losing packets to congestion"
-                                                                : "failing";
+  const std::string_view fault = story.verdict == "lossy" ? "losing packets, and not to congestion" : "failing";
   story.proven = fmt::format("Only that it is reported to keep {} ({}).", fault, story.detail);
   story.suspected = "The cause. A failing wire and an attacker who imitates one look alike, so no one is blamed.";
   if (story.names("*")) story.suspected += " The star stands for any router.";
+}
+
+void word_congestion(Story& story) {
+  story.proven = fmt::format("Only that {} says that its queues drop more than normal loss.", story.subject());
+  story.suspected =
+      "That full queues are the cause. A router that drops on purpose can say the same, and can hide among real "
+      "congestion too.";
 }
 
 }  // namespace
@@ -193,7 +200,9 @@ std::vector<Story> verdicts_in(const Accounts& accounts) {
   for (auto& [id, story] : by_id) {
     story.doubtful = !story.until && 2 * story.holders <= accounts.witnesses();
     if (story.until == kEndUnknown) infer_end(story, by_id);
-    if (!story.routers.empty()) stories.push_back(story);
+    if (story.routers.empty()) continue;
+    if (!story.excludes() && !story.until) story.congestion.emplace(story.routers[0], accounts);
+    stories.push_back(story);
   }
   point_out_common_ends(stories);
   std::ranges::stable_sort(stories, {}, rank);
@@ -202,6 +211,7 @@ std::vector<Story> verdicts_in(const Accounts& accounts) {
 
 void tell(Story& story, const Accounts& accounts) {
   story.harm = harm_through(story.routers, accounts);
+  if (!story.excludes()) return word_congestion(story);
   if (!story.blames()) return word_blameless(story);
   const std::optional<Exhibit> exhibit = accounts.exhibit(story.id);
   (story.verdict == "convicted" ? word_conviction : word_accusation)(story, exhibit);
@@ -235,6 +245,7 @@ Json story_json(const Story& story) {
           {"proven", story.proven},
           {"suspected", story.suspected},
           {"testimony", story.testimony},
+          {"congestion", story.congestion ? story.congestion->json() : Json()},
           {"check", story.check}};
 }
 

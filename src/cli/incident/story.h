@@ -2,7 +2,7 @@
 // where traffic went. `tally explain` and the web page both tell it from here, so they cannot differ.
 #pragma once
 
-#include "cli/incident/accounts.h"
+#include "cli/incident/congestion.h"
 
 namespace tallymesh::incident {
 
@@ -22,11 +22,13 @@ struct Story {
 
   std::string proven;
   std::string suspected;
-  std::vector<Names> testimony;  // for each accusation, its statements in words
-  std::string check;             // the shell command that verifies the evidence
+  std::vector<Names> testimony;          // for each accusation, its statements in words
+  std::string check;                     // the shell command that verifies the evidence
+  std::optional<Congestion> congestion;  // while a router is `congested`
 
   bool names(const std::string& router) const;
   bool blames() const { return verdict == "accused" || verdict == "convicted"; }
+  bool excludes() const { return verdict != "congested"; }
   std::string subject() const;  // "de", "the link at - de" or "the segment at - de - nl"
 };
 

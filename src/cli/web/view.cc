@@ -41,10 +41,10 @@ void add_link_failures(Json& troubles, const Account& account, double end) {
   }
 }
 
-void add_congestion(Json& troubles, const Account& account, double end) {
+void add_full_links(Json& troubles, const Account& account, double end) {
   if (!account.status) return;
   for (const pb::Neighbor& neighbor : account.status->neighbors()) {
-    if (neighbor.congested()) troubles.push_back(spell("congested", {account.name, neighbor.name()}, end));
+    if (neighbor.full()) troubles.push_back(spell("full", {account.name, neighbor.name()}, end));
   }
 }
 
@@ -95,7 +95,7 @@ Json view_of_accounts(const Accounts& accounts, double end) {
   }
   for (const Account& account : accounts.heard) {
     add_link_failures(view["troubles"], account, end);
-    add_congestion(view["troubles"], account, end);
+    add_full_links(view["troubles"], account, end);
   }
   return view;
 }
@@ -148,8 +148,7 @@ void add_map(Json& view, const pb::Status& full, double now) {
     const Names ends = names_of(link.ends());
     view["links"].push_back(ends);
     if (link.state() != "down") linked.insert(ends.begin(), ends.end());
-    if (link.state() == "down" || link.state() == "congested")
-      view["troubles"].push_back(spell(link.state(), ends, now));
+    if (link.state() == "down" || link.state() == "full") view["troubles"].push_back(spell(link.state(), ends, now));
   }
   for (const pb::KnownRouter& router : full.routers()) {
     view["routers"].push_back(to_json(router));

@@ -134,6 +134,7 @@ void Forwarder::pass_on(const wire::Packet& packet, size_t position, bool is_mar
     origin.traffic_class = wire::Class::kOrdinary;
   const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
   if (refusal) return drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
+  onward_loads_.add(packet, position);
 }
 
 void Forwarder::arrive(const wire::Packet& packet, Duration age, bool is_marked) {

@@ -11,6 +11,7 @@
 #include "forward/egresses.h"
 #include "forward/halves.h"
 #include "forward/intake.h"
+#include "forward/onward_loads.h"
 #include "forward/route_filter.h"
 #include "steer/steering.h"
 
@@ -37,6 +38,7 @@ class Forwarder {
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
   RouteFilter& filter() { return filter_; }
+  const OnwardLoads& onward_loads() const { return onward_loads_; }
 
   void on_customer_packet(Bytes packet);
   // As link::Listener's.
@@ -75,6 +77,7 @@ class Forwarder {
   Hooks hooks_;
   RouteFilter filter_{context_};
   Intake intake_;
+  OnwardLoads onward_loads_{context_};
   Budget icmp_{1000, 100};
   Halves halves_;
   Buffer frame_;

@@ -1,6 +1,4 @@
 // Reads a router's parts out into status.proto.
-#include <absl/strings/ascii.h>
-
 #include "router/parts.h"
 
 namespace tallymesh {
@@ -8,7 +6,7 @@ namespace {
 
 using Names = google::protobuf::RepeatedPtrField<std::string>;
 
-constexpr Duration kCongestionMemory = 2s;
+constexpr Duration kOverflowMemory = 2s;
 constexpr size_t kMostShown = 256;
 
 void name_all(const routing::Topology& topology, const Route& route, Names& names) {
@@ -17,8 +15,8 @@ void name_all(const routing::Topology& topology, const Route& route, Names& name
 
 double unix_seconds(const Clock& clock, Instant instant) { return seconds(clock.mesh_of(instant).time_since_epoch()); }
 
-bool is_congested(const link::Link& link, Instant now) {
-  return link.health().queue_drops > 0 && now - link.health().last_overflow < kCongestionMemory;
+bool is_full(const link::Link& link, Instant now) {
+  return link.health().queue_drops > 0 && now - link.health().last_overflow < kOverflowMemory;
 }
 
 void describe(const link::Link& link, Instant now, pb::Neighbor& out) {
@@ -32,7 +30,7 @@ void describe(const link::Link& link, Instant now, pb::Neighbor& out) {
     out.set_rtt_ms(1000 * seconds(session->round_trip()));
     out.set_clock_offset_ms(1000 * seconds(session->clock_reading().value_or(link::ClockReading()).offset()));
   }
-  out.set_congested(is_congested(link, now));
+  out.set_full(is_full(link, now));
   out.set_failures(link.failures());
   out.set_packets_sent(health.packets_sent);
   out.set_data_bytes(health.data_bytes);
@@ -106,9 +104,17 @@ void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excl
     out.set_cost(std::max(edge.cost, edge.certified_cost));
     out.set_state(verdict                       ? std::string(verdict::name_of(*verdict))
                   : !edge.up                    ? "down"
-                  : steering.is_congested(link) ? "congested"
+                  : steering.is_congested(link) ? "full"
                                                 : "up");
   });
+}
+
+void describe_account(const tally::Segment& segment, pb::CountedSegment& out) {
+  for (const tally::Line& line : segment.lines) {
+    out.set_sent(out.sent() + line.sent.packets());
+    if (!line.is_settled) out.set_unconfirmed(out.unconfirmed() + line.sent.packets());
+    out.set_debits(out.debits() + line.debit);
+  }
 }
 
 void add_segments(const routing::Topology& topology, audit::Auditor& auditor, pb::Status& status) {
@@ -123,16 +129,53 @@ void add_segments(const routing::Topology& topology, audit::Auditor& auditor, pb
     name_all(topology, route, *out.mutable_routers());
     out.set_packets(packets);
     out.set_penalty(penalty);
+    describe_account(*auditor.census.find(route), out);
   }
 }
 
-void add_neighbors(const routing::Topology& topology, const link::Links& links, const tally::Census& census,
-                   Instant now, pb::Status& status) {
-  for (const auto& link : links.all()) {
+void add_onward_loads(const routing::Topology& topology, const forward::OnwardLoads& loads, RouterId neighbor,
+                      pb::Neighbor& view) {
+  for (const routing::Edge& edge : topology.node(neighbor).edges) {
+    view.add_neighbors(topology.name_of(edge.to));
+    const forward::OnwardLoads::Second busiest = loads.busiest(neighbor, edge.to);
+    if (busiest.bytes == 0) continue;
+    pb::OnwardLoad& out = *view.add_onward();
+    out.set_to(topology.name_of(edge.to));
+    out.set_capacity_bps(routing::capacity_of(topology, neighbor, edge.to));
+    out.set_bps(8 * busiest.bytes);
+    for (const auto& [ingress, bytes] : busiest.largest) {
+      if (bytes > 0) (*out.mutable_ingresses())[topology.name_of(ingress)] = 8 * bytes;
+    }
+  }
+}
+
+void add_neighbors(const audit::Auditor& auditor, const forward::OnwardLoads& loads, pb::Status& status) {
+  const routing::Topology& topology = auditor.context.topology;
+  const Instant now = auditor.context.clock.now();
+  for (const auto& link : auditor.context.links.all()) {
     pb::Neighbor& out = *status.add_neighbors();
     out.set_name(topology.name_of(link->neighbor()));
     describe(*link, now, out);
-    out.set_segments(census.size_of(link->neighbor()));
+    out.set_segments(auditor.census.size_of(link->neighbor()));
+    if (!auditor.context.ledger.excluded().is_congested(link->neighbor())) continue;
+    out.set_seen_full(link->time_full(now - 2 * limits::kCongestedTime, now) > 0s);
+    add_onward_loads(topology, loads, link->neighbor(), out);
+  }
+}
+
+void add_protections(const routing::Topology& topology, const steer::Claims& claims,
+                     const forward::Customers& customers, Instant now, pb::Status& status) {
+  std::vector<std::tuple<Instant, RouterId, CustomerId, std::optional<uint32_t>>> all;
+  claims.for_each([&](RouterId egress, CustomerId customer, std::optional<uint32_t> flow, Instant until) {
+    if (until > now) all.emplace_back(until, egress, customer, flow);
+  });
+  std::ranges::sort(all, std::greater());
+  for (const auto& [until, egress, customer, flow] : std::span(all).first(std::min(all.size(), kMostShown))) {
+    pb::Protection& out = *status.add_protections();
+    out.set_customer(customers.name_of(customer));
+    out.set_egress(topology.name_of(egress));
+    if (flow) out.set_flow(*flow);
+    out.set_remaining_s((until - now) / 1s);
   }
 }
 
@@ -214,7 +257,8 @@ pb::Status Router::status(Detail detail) const {
   status.set_too_many_faulty(parts.ledger.are_too_many_faulty());
   status.set_ledger_records(parts.ledger.records().size());
   *status.mutable_counters() = counters();
-  add_neighbors(topology, parts.links, parts.auditor.census, parts.clock.now(), status);
+  add_neighbors(parts.auditor, parts.forwarder.onward_loads(), status);
+  add_protections(topology, parts.steering.claims(), parts.customers, parts.clock.now(), status);
   for (const auto& [id, exclusion] : parts.ledger.excluded().all()) describe(id, exclusion, *status.add_exclusions());
   status.set_recent_packets(parts.steering.loss().sent(parts.clock.now()));
   status.set_recent_lost(status.recent_packets() * parts.steering.loss().lasting(parts.clock.now()));

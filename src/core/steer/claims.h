@@ -21,6 +21,13 @@ class Claims {
   void forget_old();
 
   bool covers(RouterId egress, CustomerId customer, uint32_t flow) const;
+  // For the operator: visit(egress, customer, flow or nothing, until).
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    for (const auto& [egress, claims] : claims_.in_order()) {
+      for (const Claim& claim : claims) visit(egress, claim.whose.customer, claim.whose.flow, claim.until);
+    }
+  }
 
  private:
   // One customer's packets, or one flow's.

@@ -23,7 +23,7 @@ function useView() {
 function headlineOf(view) {
   if (view.witnesses === 0) return ['down', 'No router answers'];
   const kinds = d3.groups(view.verdicts.filter(verdict => inForce(verdict) && !verdict.doubtful), verdict => verdict.verdict);
-  if (kinds.length === 0 && view.verdicts.some(inForce)) return ['accused', 'The routers disagree'];
+  if (kinds.length === 0 && view.verdicts.some(verdict => inForce(verdict) && excludes(verdict))) return ['accused', 'The routers disagree'];
   if (kinds.length === 0) return [view.silent.length ? 'down' : 'well', 'Nothing is excluded'];
   const phrase = ([kind, verdicts], rank) => {
     const are = verdicts.length === 1 ? 'is' : 'are';
@@ -33,7 +33,8 @@ function headlineOf(view) {
     const counted = [[routers.length, 'router'], [verdicts.length - routers.length, 'link']].filter(([n]) => n > 0);
     return `${counted.map(([n, noun]) => plural(n, noun)).join(' and ')} ${are} ${kind}`;
   };
-  return [kinds[0][0], kinds.map(phrase).join('; ')];
+  const phrases = kinds.map(phrase).join('; ');
+  return [kinds[0][0], kinds[0][0] === 'congested' ? `Nothing is excluded; ${phrases}` : phrases];
 }
 
 function figuresOf({totals, strikes, mode, answering, silent}) {

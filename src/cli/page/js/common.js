@@ -2,7 +2,7 @@
 const {html, render, useState, useMemo, useEffect, useLayoutEffect, useRef} = htmPreact;
 
 // Mildest first.
-const STATES = ['congested', 'down', 'unstable', 'lossy', 'accused', 'convicted'];
+const STATES = ['full', 'congested', 'down', 'unstable', 'lossy', 'accused', 'convicted'];
 const severity = state => STATES.indexOf(state);
 
 const ANY_ROUTER = '*';  // inside a segment that stands for several
@@ -13,6 +13,8 @@ const span = s => `${s.toFixed(Math.abs(s) < 10 ? 2 : 1)} s`;
 const nameOf = routers => routers.join(' – ');
 const holdsAt = (spell, t) => spell.from <= t && (spell.until == null || t < spell.until);
 const inForce = verdict => verdict.until == null;
+const excludes = verdict => verdict.verdict !== 'congested';
+const isUnfounded = verdict => verdict.congestion?.reading === 'unfounded';
 
 // A run counts from its second 0; a live mesh goes by the clock on the wall.
 const timeLabel = (view, t) => view.mode === 'live' ? d3.timeFormat('%H:%M:%S')(t * 1000) : span(t - view.start);

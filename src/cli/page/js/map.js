@@ -1,10 +1,13 @@
 // The network at one moment: what is wrong where, and the old and new path of the selected verdict.
 const MOST_ROUTERS_FOR_DOWN_LINKS = 24;
+const MOST_CONGESTED = 24;  // beyond that, only those that their neighbours do not bear out are drawn
 
 // Everything that is wrong at time t, mildest first, so that the worst is drawn on top.
 function troublesAt(view, t) {
   const verdicts = view.verdicts.filter(verdict => !verdict.doubtful).map(verdict => ({...verdict, state: verdict.verdict}));
-  return d3.sort([...view.troubles, ...verdicts].filter(spell => holdsAt(spell, t)), spell => severity(spell.state));
+  const troubles = [...view.troubles, ...verdicts].filter(spell => holdsAt(spell, t));
+  const isCrowd = troubles.filter(spell => !excludes(spell)).length > MOST_CONGESTED;
+  return d3.sort(troubles.filter(spell => !isCrowd || excludes(spell) || isUnfounded(spell)), spell => severity(spell.state));
 }
 
 function notableRouters(troubles, routes) {
@@ -47,7 +50,7 @@ function sceneOf(view, layout, opened, troubles, routes) {
     b.neighbors.push(a);
   }
   const marks = d3.groups(troubles.filter(spell => spell.routers.length > 1), spell => spell.state).flatMap(
-      ([state, spells]) => Array.from(bundle(spells.flatMap(spell => d3.pairs(spell.routers)), state === 'congested' ? homeOf : nodeOf),
+      ([state, spells]) => Array.from(bundle(spells.flatMap(spell => d3.pairs(spell.routers)), state === 'full' ? homeOf : nodeOf),
           ([key, line]) => ({...line, state, of: lines.get(key)?.links ?? line.links})));
   return {nodes, nodeOf, lines: [...lines.values()], marks};
 }
@@ -58,16 +61,19 @@ function Glyph({state, isSite, small}) {
   if (state === 'accused') return shape(d3.symbolTriangle, 130);
   if (state === 'lossy') return shape(d3.symbolDiamond, 130);
   if (state === 'unstable') return shape(d3.symbolWye, 130);
-  if (state === 'down') return shape(d3.symbolCircle, 120);
+  if (state === 'down' || state === 'congested') return shape(d3.symbolCircle, 120);
   return html`<circle class="symbol ${isSite ? 'site' : ''}" r=${isSite ? 5.5 : small ? 3.2 : 5} />`;
 }
 
 function Legend({hasSites, hasRoutes}) {
   const entry = (name, drawing) => html`<span><svg width="26" height="20" viewBox="-13 -10 26 20">${drawing}</svg>${name}</span>`;
   const line = kind => html`<path class=${kind} d="M-13 0H13" />`;
+  const link = state => entry(state, line(`mark ${state}`));
   return html`<div class="legend">
     ${hasSites && entry('site (click to open)', html`<${Glyph} isSite />`)}
-    ${['down', 'congested', 'unstable', 'lossy', 'accused'].map(state => entry(state, line(`mark ${state}`)))}
+    ${['down', 'full'].map(link)}
+    ${entry('congested', html`<${Glyph} state="congested" />`)}
+    ${['unstable', 'lossy', 'accused'].map(link)}
     ${entry('convicted', html`<${Glyph} state="convicted" />`)}
     ${hasRoutes && [entry('old path', line('route old')), entry('new path', line('route new'))]}
   </div>`;
@@ -96,8 +102,8 @@ function arcs(points, bend) {
   return hops.length ? `M${points[0]}${hops.join('')}` : '';
 }
 
-// A line between two sites stands for many links, and is only as strongly congested as their share.
-const strengthOf = mark => mark.state === 'congested' ? 0.15 + 0.7 * Math.sqrt(Math.min(1, mark.links / mark.of)) : 1;
+// A line between two sites stands for many links, and is marked only as strongly as the share of them that is full.
+const strengthOf = mark => mark.state === 'full' ? 0.15 + 0.7 * Math.sqrt(Math.min(1, mark.links / mark.of)) : 1;
 
 function Drawing({scene, land, zoom, routes, width, height, onNode}) {
   const pointOf = node => [zoom.applyX(node.place.x) + node.dx, zoom.applyY(node.place.y) + node.dy];

@@ -27,7 +27,7 @@ function stepsOf(view, verdict) {
     [d3.min(movesFor(view, verdict), move => move.from), 'Traffic starts to move'],
     [d3.min(accusations, other => other.from), 'First link or segment accused'],
     [verdict.from, `First router holds it ${verdict.verdict}`],
-    [verdict.spread, `${verdict.holders} of ${plural(view.witnesses, 'router')} exclude it`],
+    [verdict.spread, `${verdict.holders} of ${plural(view.witnesses, 'router')} ${excludes(verdict) ? 'exclude' : 'have heard'} it`],
     [verdict.until, verdict.narrowed_to ? `Replaced by the conviction of ${verdict.narrowed_to}` : 'Verdict ends'],
   ];
   return d3.sort(steps.filter(([t]) => t != null).map(([t, text]) => ({t, text})), step => step.t);
@@ -58,13 +58,19 @@ function Evidence({verdict}) {
     ${verdict.check && html`<p class="soft">Check it yourself, with only the operator's public key:</p><code>${verdict.check}</code>`}`;
 }
 
+function Neighbours({congestion}) {
+  return html`<p class="reading">${congestion.text}</p>${congestion.links.map(link => html`<p class="load">${link.text}</p>`)}`;
+}
+
 function Story({view, verdict, detours, detour, onDetour}) {
   const steps = stepsOf(view, verdict);
   const part = (title, body) => html`<div><h3>${title}</h3>${body}</div>`;
   return html`<div class="story">
+    ${!excludes(verdict) && html`<p class="soft">This is its own word. It is not blamed, and is still used.</p>`}
     ${part('Proven', html`<p>${verdict.proven}</p>`)}
     ${part('Not proven', html`<p>${verdict.suspected}</p>`)}
-    ${part('Whom it hurt', html`<${Harm} ...${{verdict, detours, detour, onDetour}} />`)}
+    ${verdict.congestion && part('What its neighbours saw', html`<${Neighbours} congestion=${verdict.congestion} />`)}
+    ${(excludes(verdict) || verdict.harm.length > 0) && part('Whom it hurt', html`<${Harm} ...${{verdict, detours, detour, onDetour}} />`)}
     ${detour && part('Where traffic went', html`<${Paths} ...${{verdict, detour}} />`)}
     ${part(`What happened, from ${timeLabel(view, steps[0].t)}`,
            html`<ol class="steps">${steps.map(step => html`<li><span>+${span(step.t - steps[0].t)}</span>${step.text}</li>`)}</ol>`)}
@@ -80,6 +86,7 @@ function Verdicts({view, selected, onSelect, ...story}) {
       <div key=${verdict.id} class="verdict ${verdict.verdict} ${inForce(verdict) ? '' : 'ended'}" data-id=${verdict.id}>
         <button aria-expanded=${verdict === selected} onClick=${() => onSelect(verdict === selected ? null : verdict.id)}>
           <span class="badge">${verdict.verdict}${verdict.doubtful && '?'}</span><b>${nameOf(verdict.routers)}</b>
+          ${isUnfounded(verdict) && html`<span class="soft">not borne out</span>`}
           <span class="soft">${timeLabel(view, verdict.from)}${inForce(verdict) ? '' : ` to ${timeLabel(view, verdict.until)}`}</span>
         </button>
         ${verdict === selected && html`<${Story} ...${{view, verdict, ...story}} />`}

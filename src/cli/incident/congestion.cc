@@ -1,0 +1,144 @@
+#include "cli/incident/congestion.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/limits.h"
+#include "cli/incident/crowding.h"
+#include "cli/incident/story.h"
+
+namespace tallymesh::incident {
+namespace {
+
+using Link = Congestion::Link;
+using Links = std::map<std::string, Link>;
+
+// Packets fill a link before they reach its capacity, which counts headers and control messages too.
+constexpr double kFills = 0.85;
+// Queues are fair, so a router's own traffic leaves at least this much of a link to the rest.
+constexpr double kFits = 0.5;
+constexpr size_t kMostIngressesTold = 4;
+
+template <typename Messages>
+const auto* named(const Messages& all, const std::string& name) {
+  const auto found = std::ranges::find(all, name, &Messages::value_type::name);
+  return found == all.end() ? nullptr : &*found;
+}
+
+// Whether it holds the verdict, and has run since before that or for as long as it would remember.
+bool can_speak_of(const pb::Status& status, const std::string& router) {
+  const auto verdict = std::ranges::find(status.exclusions(), "congested:" + router, &pb::Exclusion::id);
+  return verdict != status.exclusions().end() &&
+         status.uptime_s() >= std::min(status.mesh_time() - verdict->epoch(), seconds(limits::kCongestedTime));
+}
+
+// What a neighbour's own queue turned away was never handed over.
+void add_view(Links& links, const std::string& neighbor, const pb::Neighbor& view) {
+  links[neighbor].seen_full = view.seen_full();
+  for (const pb::OnwardLoad& load : view.onward()) {
+    if (load.capacity_bps() == 0 || load.bps() == 0) continue;
+    const uint64_t passed = view.capacity_bps() > 0 ? std::min(load.bps(), view.capacity_bps()) : load.bps();
+    const double handed = static_cast<double>(passed) / static_cast<double>(load.capacity_bps());
+    Link& link = links[load.to()];
+    link.handed += handed;
+    for (const auto& [ingress, bps] : load.ingresses()) {
+      link.ingresses[ingress] += handed * static_cast<double>(bps) / static_cast<double>(load.bps());
+    }
+  }
+}
+
+bool is_called_full(const Link& link) {
+  return link.handed >= kFills || link.seen_full == true || link.said >= Crowding::kFullLoad;
+}
+
+std::vector<Link> worth_telling(const Links& links) {
+  std::vector<Link> all;
+  for (const auto& [to, link] : links) all.emplace_back(link).to = to;
+  std::ranges::stable_sort(all, std::greater(), &Link::handed);
+  if (all.empty()) return all;
+  const bool was_handed_any = all[0].handed > 0;
+  all.erase(std::remove_if(all.begin() + was_handed_any, all.end(), std::not_fn(is_called_full)), all.end());
+  return all;
+}
+
+std::string percent(double share) { return fmt::format("{:.0f}%", 100 * share); }
+
+std::string ingresses_text(const Link& link) {
+  std::vector<std::pair<double, std::string>> largest;
+  for (const auto& [ingress, share] : link.ingresses) largest.emplace_back(share, ingress);
+  std::ranges::sort(largest, std::greater());
+  Names parts;
+  for (const auto& [share, ingress] : largest) parts.push_back(fmt::format("{} ({})", ingress, percent(share)));
+  return parts.empty() ? "" : ", which entered at " + in_words(parts, kMostIngressesTold);
+}
+
+}  // namespace
+
+Congestion::Congestion(std::string name, const Accounts& accounts) : router(std::move(name)) {
+  Links all;
+  std::set<std::string> missing;
+  Names heard;
+  for (const Account& account : accounts.heard) {
+    if (!account.status) continue;
+    if (account.name == router) {
+      for (const pb::Neighbor& link : account.status->neighbors()) all[link.name()].said = link.load();
+    } else if (const pb::Neighbor* view = named(account.status->neighbors(), router)) {
+      missing.insert(account.name);
+      missing.insert(view->neighbors().begin(), view->neighbors().end());
+      if (!can_speak_of(*account.status, router)) continue;
+      add_view(all, account.name, *view);
+      heard.push_back(account.name);
+    }
+  }
+  for (const std::string& neighbor : heard) missing.erase(neighbor);
+  not_heard = {missing.begin(), missing.end()};
+  links = worth_telling(all);
+  if (std::ranges::any_of(links, [](const Link& link) { return link.handed >= kFills && link.seen_full != false; })) {
+    reading = Reading::kBusy;
+  } else if (!heard.empty() && not_heard.empty() && (links.empty() || links[0].handed < kFits)) {
+    reading = Reading::kUnfounded;
+  }
+}
+
+std::string_view Congestion::reading_name() const {
+  return std::array{"unfounded", "unclear", "busy"}[static_cast<size_t>(reading)];
+}
+
+std::string Congestion::reading_text() const {
+  if (reading == Reading::kBusy) return "They bear it out: they handed it enough to fill a link.";
+  if (reading == Reading::kUnfounded) {
+    return "They do not bear it out: in no second of the last minutes did they hand it enough to fill half of a link. "
+           "A correct router has room for that much, whatever it sends itself.";
+  }
+  if (!not_heard.empty()) return fmt::format("Too few were heard to tell: {} had nothing to say.", in_words(not_heard));
+  if (links.empty() || links[0].handed == 0) return "None of them was heard.";
+  return "They leave it open: what they handed it would overflow only in bursts, or beside traffic of its own.";
+}
+
+std::string Congestion::link_text(const Link& link) const {
+  std::string text = fmt::format("{} to {}: neighbours handed it up to {} of the link's capacity{}. ", router, link.to,
+                                 percent(link.handed), ingresses_text(link));
+  text += link.to + (!link.seen_full ? " was not heard." : *link.seen_full ? " saw it full." : " did not see it full.");
+  if (link.seen_full == true && reading == Reading::kUnfounded) {
+    text += fmt::format(" The rest is {}'s own: its customers' packets, or junk.", router);
+  }
+  if (link.said < Crowding::kFullLoad) return text;
+  return fmt::format("{} {} says that it is offered {} now.", text, router, percent(*link.said));
+}
+
+Json Congestion::json() const {
+  Json all = {
+      {"reading", reading_name()}, {"text", reading_text()}, {"not_heard", not_heard}, {"links", Json::array()}};
+  for (const Link& link : links) {
+    all["links"].push_back({{"to", link.to},
+                            {"handed", link.handed},
+                            {"ingresses", link.ingresses},
+                            {"seen_full", link.seen_full ? Json(*link.seen_full) : Json()},
+                            {"said", link.said ? Json(*link.said) : Json()},
+                            {"text", link_text(link)}});
+  }
+  return all;
+}
+
+}  // namespace tallymesh::incident

@@ -1,0 +1,43 @@
+// What this router hands each neighbour for each of that neighbour's own links, and from which ingresses. A router that
+// says it is congested can fill its link with junk, but cannot make its neighbours say that they sent it that much.
+// This is for the operator alone: no decision of the router's rests on it.
+#pragma once
+
+#include "base/hash_map.h"
+#include "tally/context.h"
+#include "wire/packet.h"
+
+namespace tallymesh::forward {
+
+class OnwardLoads {
+ public:
+  struct Part {
+    RouterId ingress{};
+    uint64_t bytes = 0;
+  };
+  struct Second {
+    int64_t number = 0;
+    uint64_t bytes = 0;
+    std::array<Part, 4> largest{};  // a newcomer takes the place of the least, so these are lower bounds
+  };
+
+  explicit OnwardLoads(const tally::Context& context) : context_(context) {}
+
+  // `position` is this router's.
+  void add(const wire::Packet& packet, size_t position);
+  // Of the last one to two limits::kCongestedTime: traffic leaves a full link long before the verdict ends.
+  Second busiest(RouterId neighbor, RouterId beyond) const;
+
+ private:
+  struct Load {
+    Second current;
+    std::array<Second, 2> busiest;  // of an even and an odd period
+  };
+
+  int64_t second() const { return context_.clock.now().time_since_epoch() / 1s; }
+
+  const tally::Context& context_;
+  HashMap<std::pair<RouterId, RouterId>, Load> loads_;  // certified links only, which bounds it
+};
+
+}  // namespace tallymesh::forward

@@ -1,0 +1,104 @@
+"""`congested` as an operator meets it: never as an exclusion, and with the neighbours' view beside the router's word."""
+import json
+import re
+import subprocess
+
+import pytest
+from congestion import BLUFFER, STUFFER, crowded_lab
+from labs import BIN, rows, tally, wait_until
+from test_commands import Operator
+from test_page import page  # noqa: F401
+from test_prometheus import alerts_at, fetch, prometheus_of
+
+CONGESTED = ["bluffer", "busy", "stuffer"]
+
+
+@pytest.fixture(scope="module")
+def operator(tmp_path_factory):
+    with crowded_lab(tmp_path_factory.mktemp("crowded"), "--metrics") as lab:
+        lab.do(STUFFER)
+        lab.do(BLUFFER)
+        operator = Operator(lab)
+        wait_until(lambda: [row["held_by"] for row in operator.ask("show", "congested")["congested"]] == ["8 of 8"] * 3)
+        yield operator
+
+
+def congestion_of(operator, router):
+    return operator.verdicts()[f"congested:{router}"]["congestion"]
+
+
+def told(operator, *words):
+    return " ".join(operator.run(*words).stdout.split())
+
+
+def test_a_busy_router_is_borne_out_with_its_full_link_and_the_ingresses_that_fill_it(operator):
+    congestion = congestion_of(operator, "busy")
+    [link] = congestion["links"]
+    assert (congestion["reading"], link["to"], link["seen_full"]) == ("busy", "d", True)
+    assert link["ingresses"]["b"] > 1 and 0.15 < link["ingresses"]["a"] < 0.5  # 3.2 and 0.48 of 3 Mbit/s
+    story = told(operator, "explain", "busy")
+    assert story.startswith("busy is congested.") and "They bear it out" in story and "which entered at b (" in story
+
+
+@pytest.mark.parametrize("router, to, seen_full", [("stuffer", "e", True), ("bluffer", "f", False)])
+def test_a_router_that_only_says_so_is_not_borne_out_even_if_it_fills_its_link_with_junk(operator, router, to, seen_full):
+    congestion = congestion_of(operator, router)
+    [link] = congestion["links"]
+    assert (congestion["reading"], link["to"], link["seen_full"]) == ("unfounded", to, seen_full)
+    story = told(operator, "explain", router)
+    assert "They do not bear it out" in story and ("or junk" in story) == seen_full
+
+
+def test_a_neighbour_that_is_not_heard_leaves_it_open(operator):
+    socket = operator.lab.folder / "routers/a/control.sock"
+    [verdict] = json.loads(tally("explain", "busy", "--json", "--socket", socket).stdout)["verdicts"]
+    assert (verdict["congestion"]["reading"], verdict["congestion"]["not_heard"]) == ("unclear", ["b", "d"])
+
+
+def test_no_command_shows_it_as_an_exclusion(operator):
+    assert [row["routers"] for row in operator.ask("show", "congested")["congested"]] == [[name] for name in CONGESTED]
+    assert told(operator, "show", "exclusions") == "Nothing is excluded."
+    assert {(row["excluded"], row["congested"]) for row in operator.ask("show", "status")["status"]} == {(0, 3)}
+    assert [(camp["excluded"], camp["congested"]) for camp in operator.ask("agree")["sets"]] == [([], CONGESTED)]
+    assert "exclu" not in told(operator, "explain")
+    assert operator.run("pardon", "stuffer", check=False).returncode == 2
+
+
+def test_it_is_stored_first_and_people_see_it_declared(operator):
+    kinds = [row["event"] for row in rows(operator.lab.folder / "routers/busy/events.jsonl") if row.get("id") == "congested:busy"]
+    assert kinds[0] == "stored" and "announced" in kinds
+    command = ["timeout", "60", BIN / "tally", "watch", "--recent", "--json", "--lab", operator.lab.folder]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as watch:
+        event = next(event for event in map(json.loads, watch.stdout) if event.get("id") == "congested:busy")
+        watch.terminate()
+    assert event["event"] == "declared"
+
+
+def test_an_ingress_shows_whom_it_protects(operator):
+    def protected():
+        return {(row["router"], row["customer"], row["egress"]) for row in operator.ask("show", "protected")["protected"]}
+
+    wait_until(lambda: {("a", "bank", "e"), ("b", "shop", "f")} <= protected())
+    assert "bank from a to e" in told(operator, "explain")
+
+
+def test_prometheus_has_one_notice_for_each_and_no_other_alert(operator, tmp_path):
+    text = fetch(rows(operator.lab.folder / "targets.json", whole=True)[0]["targets"][0], "/metrics").decode()
+    assert {line.split()[1] for line in text.splitlines() if line.startswith("tallymesh_exclusions")} == {"0"}
+    notices = [{"alertname": "TallymeshRouterCongested", "router": name, "severity": "info"} for name in CONGESTED]
+    with prometheus_of(operator.lab.folder, tmp_path) as address:
+        wait_until(lambda: sorted((alert["labels"] for alert in alerts_at(address)), key=str) == notices)
+
+
+def test_the_page_marks_them_and_excludes_nothing(operator, page):
+    with subprocess.Popen([BIN / "tally", "web", "--port", "0", "--lab", operator.lab.folder], stdout=subprocess.PIPE, text=True) as server:
+        try:
+            page.open(re.search(r"http://\S+", server.stdout.readline())[0])
+            page.keep("congested")
+            assert page.text("h1").startswith("Nothing is excluded; ") and page.text("h1").endswith(" are congested")
+            assert sorted(page.names(".node.congested")) == CONGESTED and page.each(".map > svg .mark.full", "1")
+            assert "do not bear it out" in page.text(".reading") and "exclude" not in page.text("aside")
+            page.click(".node[data-name=busy]")
+            wait_until(lambda: "They bear it out" in page.text(".reading") and "busy to d" in page.text(".load"))
+        finally:
+            server.terminate()
