@@ -1,6 +1,6 @@
 """What the documents say of links that fail, and of the routes that an ingress chooses."""
 
-from record import STOPS, is_blame, is_crossed_by, named_in
+from record import STOPS, is_blame, is_congestion, is_crossed_by, named_in
 from strain import live_links
 
 SILENCE_S = 1  # an idle link may be silent for 0.9 s, and a slow neighbour earns four dead times
@@ -54,7 +54,7 @@ def routes_are_simple_and_follow_certified_links(run):
 def a_lossy_link_is_a_last_resort(run):
     for router, move in run.events("moved"):
         route, t = move.get("route"), move["t"]
-        held = run.held(router, t - 0.001)
+        held = {verdict for verdict in run.held(router, t - 0.001) if not is_congestion(verdict)}
         lossy = [verdict for verdict in held if not is_blame(verdict)]
         if not route or not lossy:
             continue

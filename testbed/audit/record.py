@@ -24,6 +24,11 @@ def is_blame(verdict_id):
     return verdict_id.split(":")[0] in BLAME
 
 
+def is_congestion(verdict_id):
+    """The one verdict that excludes nothing, though its events are called `excluded` and `readmitted` too."""
+    return verdict_id.startswith("congested:")
+
+
 def named_in(verdict_id):
     return set(verdict_id.split(":")[1:])
 
@@ -45,7 +50,7 @@ def covers(held, verdict_id):
 
 def in_force(held):
     """No event marks that replacement, since nothing is readmitted."""
-    return frozenset(v for v in held if not (v.startswith("accused") and covers(held - {v}, v)))
+    return frozenset(v for v in held if not (v.startswith(("accused", "congested")) and covers(held - {v}, v)))
 
 
 @dataclass(frozen=True)
@@ -114,6 +119,11 @@ class Run:
 
     def lines(self, name):
         return read_lines(self.folder / name)
+
+    def queue_drops(self, name):
+        """In its last life, if it was running when the run ended."""
+        file = self.folder / f"routers/{name}/status.json"
+        return sum(int(link.get("queue_drops", 0)) for link in json.loads(file.read_text())["neighbors"]) if file.exists() else None
 
     def scripted_faults(self):
         """What `merge` inferred about dead hosts is left out, so that a death that nobody inflicted excuses nothing."""

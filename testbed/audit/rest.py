@@ -1,6 +1,6 @@
 """What the documents say of a mesh at rest: order is kept, keys are renewed unnoticed, and `unstable` ends by itself."""
 
-from record import DELTA_S, named_in
+from record import DELTA_S, is_congestion, named_in
 from traffic import counts, harmed_near, is_recovering, seconds_with_a_path
 from verdicts import first_seen
 
@@ -16,7 +16,7 @@ def calm_seconds(run):
     if run.scenario.get("network", {}).get("congestion_loss"):
         return
     streams = {stream["name"]: stream for stream in run.scenario["traffic"]["streams"]}
-    news = {int(event["t"]) for _, event in run.events(*NEWS)}
+    news = {int(event["t"]) for _, event in run.events(*NEWS) if not is_congestion(event.get("id", ""))}
     moves = {(router, move["route"][-1], int(move["t"])) for router, move in run.events("moved") if move.get("route")}
     for name, t, row in seconds_with_a_path(run):
         near = range(int(t) - 1, int(t) + 3)

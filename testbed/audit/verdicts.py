@@ -6,7 +6,7 @@ A check yields one entry for each case that it examined: None if the promise hel
 import json
 import subprocess
 
-from record import DELTA_S, covers, in_force, is_blame, is_crossed_by, named_in
+from record import DEATHS, DELTA_S, covers, in_force, is_blame, is_congestion, is_crossed_by, named_in
 
 EXCLUSION_LIMIT_S = 60
 LASTING_HARM_S = 30
@@ -36,8 +36,22 @@ def honest_faults_are_only_failed_links(run):
         named = named_in(verdict)
         faults = sum(fault.t <= t and bool(named & set(fault.routers)) for fault in run.faults)
         kept_failing = verdict.startswith("unstable:") and (faults >= 2 or named & run.starved(t - DELTA_S, t))
-        earned = is_blame(verdict) or named & (run.compromised | impaired) or kept_failing
+        earned = is_blame(verdict) or is_congestion(verdict) or named & (run.compromised | impaired) or kept_failing
         yield None if earned else f"{verdict} at {run.at(t)} holds no attacker and no bad wire"
+
+
+def a_correct_router_is_congested_only_if_its_queues_drop(run):
+    """A restart is no cause. One that came later has erased the count, and then only a mesh without full links can tell."""
+    can_fill = run.scenario.get("network", {}).get("congestion_loss") or "capacity_mbps" in json.dumps(run.scenario)
+    for verdict, t in first_seen(run).items():
+        if is_congestion(verdict):
+            [name, *others] = named_in(verdict)
+            if others:
+                yield f"{verdict} at {run.at(t)} names more than its author"
+            elif name not in run.compromised:
+                is_erased = any(death.t > t for death in run.faults_of(name, DEATHS))
+                has_cause = can_fill if is_erased else run.queue_drops(name)
+                yield None if has_cause else f"{name} was congested at {run.at(t)}, though its queues dropped nothing"
 
 
 def harm_spans(run):
@@ -46,10 +60,13 @@ def harm_spans(run):
 
 
 def excluded_at(run, router, attacker):
-    """What was held against it before its first harm does not count: it may have crashed earlier, and been `unstable`."""
+    """What was held against it before its first harm does not count: it may have crashed earlier, and been `unstable`.
+
+    Nor does `congested`. The documents allow it for loss above the floors, which these records do not show.
+    """
     since = harm_spans(run)[attacker][0] - HARM_LAG_S
     events = [event for life in run.lives[router] for event in life.all("excluded") if event["t"] >= since]
-    return min((event["t"] for event in events if attacker in event["routers"]), default=None)
+    return min((event["t"] for event in events if attacker in event["routers"] and not is_congestion(event["id"])), default=None)
 
 
 def harm_ends_and_is_excluded_within_a_minute(run):

@@ -13,6 +13,7 @@ LINKS = [["a", "b"], ["b", "c"], ["a", "x"], ["x", "c"]]
 VERDICT = {"id": "convicted:x", "verdict": "convicted", "routers": ["x"]}
 LOSSY = {"id": "lossy:a:x", "verdict": "lossy", "routers": ["a", "x"]}
 UNSTABLE = {"id": "unstable:a", "verdict": "unstable", "routers": ["a"]}
+CONGESTED = {"id": "congested:b", "verdict": "congested", "routers": ["b"]}
 # tally-verify has tests of its own. Here a file holds the answer to give, and an empty one is invalid.
 VERIFIER = '#!/bin/sh\ntest -s "$4" && cat "$4"\n'
 
@@ -21,6 +22,7 @@ class Record:
     """x attacks at second 10 and is convicted at 11. b loses power at 30, and c its disk at 50, each for 2 s.
 
     a has a full disk at the verdict and is starved from 19 to 20, lags from 22 to 25, and its wall clock jumps at 85.
+    b says at 90 that it is congested, and is still used.
     """
 
     def __init__(self):
@@ -30,6 +32,7 @@ class Record:
         self.evidence = json.dumps(VERDICT)
         self.absences = []
         self.gaps = []
+        self.queue_drops = 50
         self.faults = [
             {"t": START + 30, "until": START + 32.1, "kind": "power_loss", "routers": ["b"]},
             {"t": START + 50, "until": START + 52, "kind": "crash", "routers": ["c"], "disk": "empty"},
@@ -61,6 +64,7 @@ class Record:
         self.add("a", 22.2, "lagging")
         self.add("a", 24.5, "stored", id="lossy:a:x")
         self.add("a", 25, "relieved")
+        self.learn("a", 90, CONGESTED)
         self.learn("a", 91, LOSSY)
         self.add("a", 92, "moved", route=["a", "b", "c"])
 
@@ -108,6 +112,7 @@ class Record:
             "inflicted.jsonl": self.faults,
             "harm.jsonl": self.harm,
             "gaps.jsonl": self.gaps,
+            "routers/b/status.json": [{"neighbors": [{"queue_drops": self.queue_drops}]}],
             "streams.jsonl": self.streams,
             **{f"routers/{name}/events.jsonl": sorted(rows, key=lambda row: row["t"]) for name, rows in self.events.items()},
         }
@@ -181,6 +186,13 @@ DOCTORED = [
     ("reordered for good", lambda r: r.deliver(range(70, 80), reordered=1)),
     ("keys are renewed", lambda r: r.deliver([70], delivered=99)),
     ("unstable ends by itself", lambda r: r.change("a", "readmitted", 22, 22, t=START + 84)),
+    ("congested only if its queues drop", lambda r: setattr(r, "queue_drops", 0)),
+    ("congested only if its queues drop", lambda r: r.learn("a", 25, {"id": "congested:c", "routers": ["c"]})),
+    ("congested only if its queues drop", lambda r: r.learn("a", 95, {"id": "congested:x:a", "routers": ["x", "a"]})),
+    ("verdicts are stored before", lambda r: r.erase("a", "stored", 90, 90)),
+    ("harm ends and is excluded", lambda r: (r.change("a", "excluded", 11, 11, t=START + 71),
+                                             r.learn("a", 10.5, {"id": "congested:x", "routers": ["x"]}))),
+    ("reordered only when it moves", lambda r: (r.learn("c", 80, CONGESTED), r.deliver([80], reordered=1))),
 ]
 
 
