@@ -83,7 +83,8 @@ class Bench:
         self.step("it moves every route", self.batch("replace", "west"), "west")
         self.step("it gives every route two next hops", self.batch("replace", "east", "west"), "east", "west")
         self.step("the table is read again", self.force_resync, "east", "west")
-        self.step("it deletes the table", self.batch("delete"))
+        self.step("`tallyd` is killed, and its service starts it again", self.a.crash_service, "east", "west")
+        self.step("`ip -batch` deletes the table", self.batch("delete"))
         Bird(self.mesh["west"], [self.a], 100).announce(*self.table)
         self.step("BIRD learns it by iBGP across the mesh", lambda: Bird(self.a, [self.mesh["west"]], 100), "west")
 
@@ -100,7 +101,10 @@ def main():
     print("|---" * 7 + "|")
     cables = {"a-core": 1, "core-east": 1, "core-west": 1}
     with tempfile.TemporaryDirectory() as folder, Mesh(Path(folder), cables, log_level="info") as mesh:
-        mesh.start()
+        mesh.keygen()
+        for router in mesh:
+            router.start(as_service=router.name == "a")
+        mesh.converge()
         Bench(mesh, table).run()
 
 

@@ -54,6 +54,9 @@ dead_time_ms: 250            # restart
 # 0 forwards at once. N wakes only every N ms, up to 20: each hop adds up to that delay, and uses less CPU.
 batch_ms: 0                  # restart
 
+# The DSCP of every datagram to a neighbour, customers' packets and control alike: 0 to 63.
+dscp: 0                      # restart
+
 # Hand the kernel many datagrams, or TCP segments, as one, where it can take them. The wire is the same either way, but
 # this host's own packet filters and captures see them joined.
 offloads: true               # restart

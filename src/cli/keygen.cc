@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.h"
+#include "cli/incident/story.h"
 #include "cli/output.h"
 
 namespace tallymesh::cli {
@@ -23,6 +24,11 @@ void make_keys(const KeygenOptions& options) {
   if (!result.cut_off.empty()) {
     print_warning(
         fmt::format("the mesh is disconnected: no links join its first router to {}", fmt::join(result.cut_off, ", ")));
+  }
+  if (!result.unshaped.empty()) {
+    print_warning(
+        fmt::format("no capacity_mbps is given for {}; if transit fills such a link, its loss looks like a bad wire",
+                    incident::in_words(result.unshaped)));
   }
   if (result.created.empty() && result.updated.empty()) return;
   fmt::print(

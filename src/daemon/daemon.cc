@@ -106,6 +106,7 @@ Daemon::Loop::Loop(Daemon& daemon, const std::filesystem::path& config_file, Wra
       reloader_(io_, config_file, std::bind_front(&Loop::apply, this), tun_) {
   ::signal(SIGPIPE, SIG_IGN);  // whoever reads the log may go away
   set_log_level(config_.log_level);
+  socket_.set_dscp(config_.dscp);
   turns_.wake_on(socket_.descriptor());
   if (!config_.tun.empty()) open_tun();
   // A wrapper's wires are not the kernel's.

@@ -10,6 +10,7 @@ std::string needs_restart(const DaemonConfig& old, const DaemonConfig& next) {
       {"key", old.router.key_seed == next.router.key_seed},
       {"listen", old.listen == next.listen},
       {"tun", old.tun == next.tun},
+      {"dscp", old.dscp == next.dscp},
       {"state_dir", old.state_dir == next.state_dir},
       {"control_socket", old.control_socket == next.control_socket},
       {"events", old.events == next.events},

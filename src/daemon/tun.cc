@@ -11,6 +11,7 @@
 #include <fstream>
 
 #include "base/codec.h"
+#include "daemon/descriptor_store.h"
 
 namespace tallymesh {
 namespace {
@@ -32,6 +33,18 @@ void configure(int family, unsigned long command, void* argument, const std::str
   const Descriptor socket(checked(::socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0), what));
   const int result = ::ioctl(socket.get(), command, argument);
   if (result < 0 && errno != EEXIST && errno != ESRCH) checked(result, what);
+}
+
+Descriptor open_device(const std::string& name) {
+  ifreq request{};
+  auto kept = take_stored_descriptor();
+  if (kept && ::ioctl(kept->get(), TUNGETIFF, &request) == 0 && request.ifr_name == name) return std::move(*kept);
+  Descriptor device(checked(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "open /dev/net/tun"));
+  request = request_for(name);
+  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
+  checked(::ioctl(device.get(), TUNSETIFF, &request), "make the device " + name + " (this needs CAP_NET_ADMIN)");
+  store_descriptor(device);
+  return device;
 }
 
 void bring_up(const std::string& device, size_t mtu) {
@@ -86,13 +99,10 @@ uint64_t queue_overflows(const std::string& device) {
 
 Tun::Tun(std::string name, size_t mtu, bool offloads)
     : name_(std::move(name)),
-      device_(checked(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "open /dev/net/tun")),
+      device_(open_device(name_)),
       offloads_(offloads),
       read_(kLargestOffloaded),
       coalescer_([this](Bytes bytes) { write_errors_ += ::write(device_.get(), bytes.data(), bytes.size()) < 0; }) {
-  ifreq request = request_for(name_);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
-  checked(::ioctl(device_.get(), TUNSETIFF, &request), "make the device " + name_ + " (this needs CAP_NET_ADMIN)");
   offloads_ &= ::ioctl(device_.get(), TUNSETOFFLOAD, offloads ? TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6 : 0) == 0;
   bring_up(name_, mtu);
 }

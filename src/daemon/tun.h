@@ -8,7 +8,8 @@ namespace tallymesh {
 
 class Tun {
  public:
-  // Makes the device, or attaches to one of that name, and brings it up. Needs CAP_NET_ADMIN.
+  // Takes over the last run's device, makes one, or attaches to one of that name, and brings it up. Needs
+  // CAP_NET_ADMIN.
   Tun(std::string name, size_t mtu, bool offloads);
   Tun(const Tun&) = delete;
 

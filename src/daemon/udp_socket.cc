@@ -80,6 +80,12 @@ UdpSocket::UdpSocket(const Endpoint& listen, size_t datagram_bytes, bool offload
   checked(::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), what);
 }
 
+// An IPv6 socket may have IPv4 neighbours too.
+void UdpSocket::set_dscp(int dscp) {
+  set_option(socket_, IPPROTO_IP, IP_TOS, dscp << 2);
+  if (!ipv4_) set_option(socket_, IPPROTO_IPV6, IPV6_TCLASS, dscp << 2);
+}
+
 std::span<const UdpSocket::Datagram> UdpSocket::receive() {
   for (size_t i = 0; i < received_at_once_ && receives_trains_; ++i)
     in_.headers[i].msg_hdr.msg_controllen = sizeof(Control);

@@ -32,6 +32,8 @@ class UdpSocket {
 
   UdpSocket(const Endpoint& listen, size_t datagram_bytes, bool offloads);
 
+  void set_dscp(int dscp);
+
   // Never waits. Valid until the next call. An oversize datagram is cut to one byte more than the limit.
   std::span<const Datagram> receive();
   bool was_emptied() const { return was_emptied_; }  // by that call

@@ -13,9 +13,9 @@
 namespace tallymesh {
 
 const std::vector<std::string_view> kSettingKeys = {
-    "customers",  "tun",          "routes",   "state_dir",      "control_socket",
-    "events",     "evidence_dir", "metrics",  "log_level",      "observe_only",
-    "interval_s", "dead_time_ms", "batch_ms", "datagram_bytes", "offloads"};
+    "customers", "tun",       "routes",       "state_dir",  "control_socket", "events",   "evidence_dir",
+    "metrics",   "log_level", "observe_only", "interval_s", "dead_time_ms",   "batch_ms", "datagram_bytes",
+    "offloads",  "dscp"};
 
 namespace {
 
@@ -87,7 +87,8 @@ void emit_settings(YAML::Emitter& out, const DaemonConfig& config) {
   out << "events" << config.events.string() << "evidence_dir" << config.evidence_dir.string();
   out << "observe_only" << config.router.observe_only << "datagram_bytes" << config.router.datagram_bytes;
   out << "interval_s" << in(1s, config.router.interval) << "dead_time_ms" << in(1ms, config.router.dead_time);
-  out << "batch_ms" << in(1ms, config.batch) << "offloads" << config.offloads << "log_level" << config.log_level;
+  out << "batch_ms" << in(1ms, config.batch) << "offloads" << config.offloads << "dscp" << config.dscp;
+  out << "log_level" << config.log_level;
 }
 
 }  // namespace
@@ -118,6 +119,7 @@ void read_settings(const Yaml& mapping, DaemonConfig& config) {
   config.tun = mapping["tun"].text_or(config.tun);
   if (config.tun.size() >= IFNAMSIZ) mapping["tun"].fail("a device's name has at most 15 characters; shorten it");
   if (mapping["routes"]) config.routes = read_prefixes(mapping["routes"]);
+  config.dscp = mapping["dscp"].integer_or(config.dscp, 0, 63);
   config.state_dir = mapping["state_dir"].text_or(config.state_dir);
   config.control_socket = mapping["control_socket"].text_or(config.control_socket);
   config.events = mapping["events"].text_or(config.events);

@@ -30,6 +30,7 @@ struct DaemonConfig {
   // Zero: answer every batch of input at once. Else wake only this often, which costs delay and saves CPU.
   Duration batch{};
   bool offloads = true;  // UDP's and the TUN device's, where the kernel has them
+  int dscp = 0;          // of every datagram: a link keeps order, so one that overtook others would only wait for them
   std::string log_level = "info";
 };
 

@@ -86,6 +86,17 @@ std::vector<std::string> cut_off_from_first(const std::vector<MeshRouter>& route
   return names;
 }
 
+std::vector<std::string> links_without_capacity(const std::vector<MeshRouter>& routers) {
+  std::vector<std::string> links;
+  for (const MeshRouter& router : routers) {
+    for (const auto& link : router.terms.links) {
+      if (link.capacity_bps == 0 && router.terms.name < link.name)
+        links.push_back(router.terms.name + " - " + link.name);
+    }
+  }
+  return links;
+}
+
 bool holds(const fs::path& file, const std::string& text) { return fs::exists(file) && read_file(file) == text; }
 
 }  // namespace
@@ -96,7 +107,7 @@ KeygenResult keygen(const fs::path& mesh_file, const fs::path& folder) {
   const Certificates issued = read_issued(folder, signer.public_key());
   assign_ids(routers, issued);
 
-  KeygenResult result{.cut_off = cut_off_from_first(routers)};
+  KeygenResult result{.cut_off = cut_off_from_first(routers), .unshaped = links_without_capacity(routers)};
   std::vector<const MeshRouter*> changed;
   for (MeshRouter& router : routers) {
     const std::string& name = router.terms.name;

@@ -17,7 +17,8 @@ struct KeygenResult {
   std::vector<std::string> created;  // routers to install
   std::vector<std::string> updated;  // routers whose files changed: copy them again and reload
   size_t unchanged = 0;
-  std::vector<std::string> cut_off;  // routers that no links join to the first in the file
+  std::vector<std::string> cut_off;   // routers that no links join to the first in the file
+  std::vector<std::string> unshaped;  // links without a capacity, as "a - b"
 };
 
 // Keeps every key and id that is already in `folder`, and reissues only the certificates whose terms changed.

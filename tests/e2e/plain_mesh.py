@@ -37,14 +37,23 @@ class Router:
         self.host.run(f"ip address add {self.address} dev lo; ip address add {self.address6} dev lo nodad")
         self.config, self.state = folder / "tallyd.yaml", folder / "state"
 
-    def start(self):
+    def start(self, as_service=False):
+        service = [ROOT / "tests/e2e/descriptor_store.py", self.folder / "pid"] if as_service else []
         with open(self.folder / "log", "a") as log:
-            self.process = self.host.start(BIN / "tallyd", "--config", self.config, stderr=log)
+            self.process = self.host.start(*service, BIN / "tallyd", "--config", self.config, stderr=log)
         eventually(self.status, f"{self.name} to answer")
 
     def kill(self):
         self.process.kill()
         self.process.wait()
+
+    def crash_service(self):
+        """Returns once the next tallyd answers."""
+        old = os.pidfd_open(int((self.folder / "pid").read_text()))
+        signal.pidfd_send_signal(old, signal.SIGKILL)
+        select.select([old], [], [])
+        os.close(old)
+        eventually(self.status, f"{self.name} to start again")
 
     def pause(self):
         self.process.send_signal(signal.SIGSTOP)

@@ -47,6 +47,23 @@ def test_keygen_warns_of_a_disconnected_mesh(tmp_path, capfd):
     assert "disconnected: no links join its first router to c, d" in capfd.readouterr().err
 
 
+def test_keygen_warns_of_just_the_links_that_have_no_capacity(tmp_path, capfd):
+    with Mesh(tmp_path, {"a-b": 1, "b-c": 1}) as mesh:
+        mesh.description["links"][0]["capacity_mbps"] = 100
+        mesh.keygen()
+        assert "no capacity_mbps is given for b - c;" in capfd.readouterr().err
+        mesh.description["links"][1]["capacity_mbps"] = 100
+        mesh.keygen()
+        assert capfd.readouterr().err == ""
+
+
+def test_datagrams_carry_the_chosen_dscp_over_either_family(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1, "b-c": 1}, over_ipv6=["b-c"], dscp=48) as mesh:
+        mesh.start()
+        for device, marked in (("to-a", "ip[1] == 0xc0"), ("to-c", "ip6[0:2] & 0xff0 == 0xc00")):
+            mesh["b"].host.run(f"timeout 20 dumpcap -q -c 5 -i {device} -w - -f 'udp and outbound and {marked}' > /dev/null")
+
+
 def test_a_device_with_a_smaller_mtu_is_named_and_tcp_still_flows(tmp_path):
     with Mesh(tmp_path, {"a-b": 1}) as mesh:
         a, b = mesh

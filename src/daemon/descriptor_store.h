@@ -1,0 +1,20 @@
+// systemd can hold a descriptor for a service from one run to the next: see FileDescriptorStoreMax in
+// systemd.service(5). tallyd has it hold the TUN device, and so a restart keeps every route through that device. A
+// routing daemon needs up to a minute to install a full table again.
+//
+// A persistent device will not do. With no descriptor open it loses its carrier, and the kernel deletes FRR's routes.
+#pragma once
+
+#include <optional>
+
+#include "operator/files.h"
+
+namespace tallymesh {
+
+// What the last run stored, if anything. Call it once.
+std::optional<Descriptor> take_stored_descriptor();
+
+// In place of any earlier one. Without systemd this does nothing.
+void store_descriptor(const Descriptor& descriptor);
+
+}  // namespace tallymesh
