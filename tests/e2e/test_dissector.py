@@ -11,10 +11,10 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
-BETWEEN_ROUTERS = "(tallymesh.type == 0x21 || tallymesh.type == 0x22)"
+BETWEEN_ROUTERS = "(tallymesh.type == 0x31 || tallymesh.type == 0x32)"
 RAW_IP = 101
 SCENARIO = """
-duration_s: 5
+duration_s: 30
 topology:
   routers: [{name: a}, {name: b}, {name: c}, {name: d}]
   links:
@@ -93,9 +93,23 @@ def test_declarations_and_summaries_show_their_segments():
     summary = part(15, part(1, part(1, part(1, b"\x01\x02\x03"))))
     chunk = bytes(4) + b"".join(bytes([len(message)]) + message for message in (declaration, summary))
     footer = b"\x02" + bytes(6)
-    datagram = b"\x22" + bytes(8) + chunk + footer + struct.pack("<H", len(footer)) + bytes(12)
+    datagram = b"\x32" + bytes(8) + chunk + footer + struct.pack("<H", len(footer)) + bytes(12)
     rows = dissect(as_capture([datagram]), "tallymesh", "tallymesh.verdict", "tallymesh.segment")
     assert rows == [[["unstable"], ["7>*>9", "1>2>3"]]]
+
+
+def test_a_summary_shows_its_counts_and_the_overflow_that_makes_a_router_say_it_is_congested(capture):
+    def seen(condition, field):
+        return [value for (values,) in dissect(capture, f"{condition} && tallymesh.{field}", f"tallymesh.{field}") for value in values]
+
+    assert any(900 < int(packets) < 1100 for packets in seen("tallymesh.sender == 0", "sent"))  # 200 a second, for 5 s
+    assert all(seen("tallymesh.sender == 3", field) for field in ("arrived", "by_interval", "protected", "counted_from"))
+    assert seen("tallymesh.sender == 2", "saw_full") and seen("tallymesh.sender == 1", "overflows")
+    assert seen("tallymesh.sender == 0", "doubts") and "congested" in seen("tallymesh.sender == 1", "verdict")
+
+
+def test_a_victims_packets_are_shown_as_protected(capture):
+    assert dissect(capture, 'tallymesh.class == "protected" && tallymesh.payload')
 
 
 def test_a_stamp_shows_its_route_and_number(capture):
@@ -106,7 +120,7 @@ def test_a_stamp_shows_its_route_and_number(capture):
 
 
 def test_loss_notes_name_packets_that_never_left_the_full_router(capture):
-    # Once the stream has a reservation, a second run uses the same numbers.
+    # Once the stream is protected, a second run uses the same numbers.
     second_run = min((int(number) for ((number,),) in dissect(capture, "tallymesh.run >= 0x40000000")), default=10**9)
 
     def numbers(sender, field):

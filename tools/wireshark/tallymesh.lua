@@ -5,7 +5,7 @@
 --   tallymesh.route == 7 && tallymesh.missing             reports of loss on routes through router 7
 local tallymesh = Proto("tallymesh", "Tallymesh")
 
-local PORT, GREETING, SEALED = 7475, 0x21, 0x22
+local PORT, GREETING, SEALED = 7475, 0x31, 0x32
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local NOTHING, FRAMES, CHUNK = 0, 1, 2
 local HAS_TIME, HAS_LAG, HAS_STRAY, HAS_DELAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 3, 4, 1, 2, 4 -- bit numbers
@@ -38,6 +38,19 @@ field("control", "bytes", "Control bytes")
 field("message", "string", "Message")
 field("verdict", "string", "Verdict")
 field("segment", "string", "Segment")
+field("interval", "uint32", "First interval")
+field("intervals", "uint32", "Intervals")
+field("answer", "bool", "Answer")
+field("blind", "bool", "No evidence, as a repeat is")
+field("saw_full", "bool", "The link by which packets arrived was full")
+field("counted_from", "uint32", "Counted from interval")
+field("doubts", "bool", "Objects to the overflow that is pleaded")
+field("sent", "uint64", "Sent")
+field("arrived", "uint64", "Arrived")
+field("distant", "uint32", "Past their eighth router")
+field("by_interval", "string", "In each interval")
+field("protected", "string", "Protected, in each interval")
+field("overflows", "string", "Overflow at each inner router")
 field("frame", "uint8", "Frame", base.DEC, {[PACKET] = "packet", [REPORT] = "report"}, 0x80)
 field("route", "uint16", "Router")
 field("run", "uint32", "Run", base.HEX)
@@ -49,7 +62,7 @@ field("payload", "bytes", "Encrypted packet")
 field("first", "uint32", "First sequence")
 field("count", "uint32", "Count")
 field("since", "uint32", "Since (ms)")
-field("class", "uint32", "Class", base.DEC, {[0] = "ordinary", "reserved", "expedited"}, 0xc0000000)
+field("class", "uint32", "Class", base.DEC, {[0] = "ordinary", "protected", "expedited"}, 0xc0000000)
 field("congested", "bool", "Congestion mark", 16, nil, 0x8000)
 field("marked", "uint32", "Marked")
 field("stray", "uint32", "Stray")
@@ -267,7 +280,7 @@ local function show_record(reader, tree)
   local verdict, ids = "pardon", nil
   if record[5] then
     local declaration = body(protobuf(record[5])[1])
-    verdict, ids = ({"unstable", "lossy"})[declaration[5]] or "lifted", declaration[1]
+    verdict, ids = ({"unstable", "lossy", "congested"})[declaration[5]] or "lifted", declaration[1]
   elseif record[6] then
     verdict, ids = "finding", protobuf(record[6])[1]
   elseif record[1] then
@@ -278,8 +291,47 @@ local function show_record(reader, tree)
   return ids and show_segment(ids, tree, verdict) or verdict
 end
 
+-- A packed list of numbers, which may be absent. Returns them, and where they lie.
+local function packed(reader)
+  if not reader then return {} end
+  local start, numbers = reader.at, {}
+  while reader:left() > 0 do numbers[#numbers + 1] = string.format("%.0f", reader:varint()) end
+  return numbers, reader:since(start)
+end
+
+local function show_list(reader, tree, name)
+  local numbers, range = packed(reader)
+  if range then tree:add(fields[name], range, table.concat(numbers, " ")) end
+end
+
+local function show_count(reader, tree, name)
+  if not reader then return end
+  local start, count, packets = reader.at, protobuf(reader), 0
+  for _, share in ipairs((packed(count[1]))) do packets = packets + tonumber(share) end
+  local branch = tree:add(fields[name], reader:since(start), UInt64.new(packets))
+  if count[4] then branch:add(fields.distant, reader:since(start), count[4]) end
+  show_list(count[5], branch, "by_interval")
+  show_list(count[6], branch, "protected")
+end
+
+local function show_summary(reader, tree)
+  local start, exchange = reader.at, protobuf(reader)
+  local range, summary = reader:since(start), body(exchange[1])
+  local text = show_segment(summary[1], tree, summary[7] and "answer" or summary[8] and "repeat" or "summary")
+  tree:add(fields.interval, range, summary[3] or 0)
+  tree:add(fields.intervals, range, summary[4] or 0)
+  tree:add(fields.counted_from, range, summary[10] or 0)
+  for number, name in pairs({[7] = "answer", [8] = "blind", [9] = "saw_full", [11] = "doubts"}) do
+    if summary[number] then tree:add(fields[name], range, 1) end
+  end
+  show_count(summary[5], tree, "sent")
+  show_count(summary[6], tree, "arrived")
+  show_list(exchange[3], tree, "overflows")
+  return text
+end
+
 local MESSAGES = {"inventory", "ledger_sent", "record", "advertisement", "certificate_request", "certificate", "trace",
-                  "testimony", "record_request", [13] = "request", [14] = "grant", [15] = "summary", [16] = "spent"}
+                  "testimony", "record_request", [15] = "summary", [16] = "spent"}
 
 local function show_message(reader, tree)
   local start, control = reader.at, protobuf(reader)
@@ -287,7 +339,7 @@ local function show_message(reader, tree)
     if control[number] then
       local branch = tree:add(fields.message, reader:since(start), name)
       if name == "record" then return show_record(control[number], branch) end
-      return name == "summary" and show_segment(body(protobuf(control[number])[1])[1], branch, name) or name
+      return name == "summary" and show_summary(control[number], branch) or name
     end
   end
   error("no message begins here")
