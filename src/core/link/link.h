@@ -7,6 +7,7 @@
 
 #include <memory>
 
+#include "link/awaited.h"
 #include "link/session.h"
 
 namespace tallymesh::link {
@@ -36,9 +37,7 @@ class Link {
 
   // Empty if the frame was queued; else why not. Arguments as for Queue::push.
   std::optional<Drop> send_frame(Origin origin, Bytes frame, size_t data_bytes);
-  bool send_message(Bytes message, Lane lane = Lane::kFlooded) {
-    return session_ && session_->stream().write(message, lane);
-  }
+  bool send_message(Bytes message, Lane lane = Lane::kFlooded);
   bool has_room() const { return session_ && session_->stream().has_room(); }
 
   RouterId neighbor() const { return terms_.neighbor; }
@@ -53,6 +52,8 @@ class Link {
   // The neighbour has been heard from since this router started.
   bool has_answered() const { return handshake_.knows_peer(); }
   bool was_up_since(Instant since) const { return state_ == State::kUp && up_since_ <= since; }
+  // As the clock stood then: its later slews change nothing.
+  bool came_up_before(MeshTime time) const { return state_ == State::kUp && came_up_ < time; }
   BootId peer_boot() const { return peer_.boot; }
   uint32_t peer_generation() const { return peer_.generation; }
   uint32_t failures() const { return failures_; }
@@ -66,6 +67,7 @@ class Link {
   Session* session() const { return session_.get(); }
   // For the public-key operations that this neighbour's messages cause.
   Budget& work() { return work_; }
+  Awaited& awaited() { return awaited_; }
 
  private:
   void complain();
@@ -78,6 +80,7 @@ class Link {
   Health health_;
   Budget work_{limits::kPublicKeyWorkPerLink, 8 * limits::kPublicKeyWorkPerLink};
   Budget waste_{limits::kWastePerSecond, 10 * limits::kWastePerSecond};
+  Awaited awaited_;
   Instant shut_until_{};
   Handshake handshake_;
   Incarnation peer_;  // of the last session
@@ -85,6 +88,7 @@ class Link {
   Duration hold_down_{};
   Instant held_until_{};
   Instant up_since_{};
+  MeshTime came_up_{};
   Instant next_complaint_;
   std::optional<Obstacle> complained_of_;
 };
