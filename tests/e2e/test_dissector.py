@@ -14,7 +14,6 @@ BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
 BETWEEN_ROUTERS = "(tallymesh.type == 0x31 || tallymesh.type == 0x32)"
 RAW_IP = 101
 SCENARIO = """
-duration_s: 30
 topology:
   routers: [{name: a}, {name: b}, {name: c}, {name: d}]
   links:
@@ -61,14 +60,23 @@ def numbers_in(rows):
     return {number for span in spans for number in range(int(span[0]), int(span[-1]) + 1)}
 
 
-@pytest.fixture(scope="module")
-def capture(tmp_path_factory):
+def capture_for(seconds, folder):
     if os.geteuid() != 0:
         pytest.skip("capturing needs root")
-    folder = tmp_path_factory.mktemp("capture")
-    (folder / "scenario.yaml").write_text(SCENARIO)
+    (folder / "scenario.yaml").write_text(f"duration_s: {seconds}{SCENARIO}")
     subprocess.run(["unshare", "--net", "sh", "-ec", CAPTURE, BIN / "tally"], cwd=folder, check=True)
     return (folder / "lab.pcapng").read_bytes()
+
+
+@pytest.fixture(scope="module")
+def capture(tmp_path_factory):
+    return capture_for(5, tmp_path_factory.mktemp("capture"))
+
+
+@pytest.fixture(scope="module")
+def long_capture(tmp_path_factory):
+    """Long enough for summaries, and for b to declare itself congested."""
+    return capture_for(30, tmp_path_factory.mktemp("capture"))
 
 
 def test_every_datagram_between_routers_is_read_to_its_end(capture):
@@ -98,18 +106,20 @@ def test_declarations_and_summaries_show_their_segments():
     assert rows == [[["unstable"], ["7>*>9", "1>2>3"]]]
 
 
-def test_a_summary_shows_its_counts_and_the_overflow_that_makes_a_router_say_it_is_congested(capture):
+def test_a_summary_shows_its_counts_and_the_overflow_that_makes_a_router_say_it_is_congested(long_capture):
     def seen(condition, field):
-        return [value for (values,) in dissect(capture, f"{condition} && tallymesh.{field}", f"tallymesh.{field}") for value in values]
+        return [value for (values,) in dissect(long_capture, f"{condition} && tallymesh.{field}", f"tallymesh.{field}") for value in values]
 
-    assert any(900 < int(packets) < 1100 for packets in seen("tallymesh.sender == 0", "sent"))  # 200 a second, for 5 s
+    intervals = [list(map(int, counts.split())) for counts in seen("tallymesh.sender == 0", "by_interval")]
+    assert any(900 < packets < 1100 for counts in intervals for packets in counts)  # 200 a second, for 5 s
+    assert set(map(int, seen("tallymesh.sender == 0", "sent"))) - {0} == set(map(sum, intervals)) - {0}
     assert all(seen("tallymesh.sender == 3", field) for field in ("arrived", "by_interval", "protected", "counted_from"))
     assert seen("tallymesh.sender == 2", "saw_full") and seen("tallymesh.sender == 1", "overflows")
     assert seen("tallymesh.sender == 0", "doubts") and "congested" in seen("tallymesh.sender == 1", "verdict")
 
 
-def test_a_victims_packets_are_shown_as_protected(capture):
-    assert dissect(capture, 'tallymesh.class == "protected" && tallymesh.payload')
+def test_a_victims_packets_are_shown_as_protected(long_capture):
+    assert dissect(long_capture, 'tallymesh.class == "protected" && tallymesh.payload')
 
 
 def test_a_stamp_shows_its_route_and_number(capture):

@@ -77,7 +77,7 @@ class Forwarder {
   Hooks hooks_;
   RouteFilter filter_{context_};
   Intake intake_;
-  OnwardLoads onward_loads_{context_};
+  OnwardLoads onward_loads_{context_.clock, context_.topology};
   Budget icmp_{1000, 100};
   Halves halves_;
   Buffer frame_;

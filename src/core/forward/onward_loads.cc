@@ -1,5 +1,7 @@
 #include "forward/onward_loads.h"
 
+#include "base/limits.h"
+
 namespace tallymesh::forward {
 namespace {
 
@@ -13,7 +15,7 @@ void OnwardLoads::add(const wire::Packet& packet, size_t position) {
   const std::pair link(route[position + 1], route[position + 2]);
   auto load = loads_.find(link);
   if (load == loads_.end()) {
-    if (!context_.topology.edge(link.first, link.second)) return;
+    if (!topology_.edge(link.first, link.second)) return;
     load = loads_.try_emplace(link).first;
   }
   auto& [current, busiest] = load->second;

@@ -3,8 +3,9 @@
 // This is for the operator alone: no decision of the router's rests on it.
 #pragma once
 
+#include "base/clock.h"
 #include "base/hash_map.h"
-#include "tally/context.h"
+#include "routing/topology.h"
 #include "wire/packet.h"
 
 namespace tallymesh::forward {
@@ -21,7 +22,7 @@ class OnwardLoads {
     std::array<Part, 4> largest{};  // a newcomer takes the place of the least, so these are lower bounds
   };
 
-  explicit OnwardLoads(const tally::Context& context) : context_(context) {}
+  OnwardLoads(const Clock& clock, const routing::Topology& topology) : clock_(clock), topology_(topology) {}
 
   // `position` is this router's.
   void add(const wire::Packet& packet, size_t position);
@@ -34,9 +35,10 @@ class OnwardLoads {
     std::array<Second, 2> busiest;  // of an even and an odd period
   };
 
-  int64_t second() const { return context_.clock.now().time_since_epoch() / 1s; }
+  int64_t second() const { return clock_.now().time_since_epoch() / 1s; }
 
-  const tally::Context& context_;
+  const Clock& clock_;
+  const routing::Topology& topology_;
   HashMap<std::pair<RouterId, RouterId>, Load> loads_;  // certified links only, which bounds it
 };
 
