@@ -121,9 +121,9 @@ class Run:
         return read_lines(self.folder / name)
 
     def queue_drops(self, name):
-        """In its last life, if it was running when the run ended."""
+        """In its last life. 0 if it was dead when the run ended."""
         file = self.folder / f"routers/{name}/status.json"
-        return sum(int(link.get("queue_drops", 0)) for link in json.loads(file.read_text())["neighbors"]) if file.exists() else None
+        return sum(int(link.get("queue_drops", 0)) for link in json.loads(file.read_text())["neighbors"]) if file.exists() else 0
 
     def scripted_faults(self):
         """What `merge` inferred about dead hosts is left out, so that a death that nobody inflicted excuses nothing."""

@@ -10,6 +10,7 @@ from record import DEATHS, DELTA_S, covers, in_force, is_blame, is_congestion, i
 
 EXCLUSION_LIMIT_S = 60
 LASTING_HARM_S = 30
+NEXT_TO_NOTHING = 4  # packets that queues drop: no reason to be `congested`
 HARM_LAG_S = 0.1  # harm is recorded up to this late
 
 
@@ -50,8 +51,8 @@ def a_correct_router_is_congested_only_if_its_queues_drop(run):
                 yield f"{verdict} at {run.at(t)} names more than its author"
             elif name not in run.compromised:
                 is_erased = any(death.t > t for death in run.faults_of(name, DEATHS))
-                has_cause = can_fill if is_erased else run.queue_drops(name)
-                yield None if has_cause else f"{name} was congested at {run.at(t)}, though its queues dropped nothing"
+                has_cause = can_fill if is_erased else run.queue_drops(name) > NEXT_TO_NOTHING
+                yield None if has_cause else f"{name} was congested at {run.at(t)}, though its queues dropped next to nothing"
 
 
 def harm_spans(run):

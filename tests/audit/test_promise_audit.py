@@ -186,7 +186,7 @@ DOCTORED = [
     ("reordered for good", lambda r: r.deliver(range(70, 80), reordered=1)),
     ("keys are renewed", lambda r: r.deliver([70], delivered=99)),
     ("unstable ends by itself", lambda r: r.change("a", "readmitted", 22, 22, t=START + 84)),
-    ("congested only if its queues drop", lambda r: setattr(r, "queue_drops", 0)),
+    ("congested only if its queues drop", lambda r: setattr(r, "queue_drops", 4)),
     ("congested only if its queues drop", lambda r: r.learn("a", 25, {"id": "congested:c", "routers": ["c"]})),
     ("congested only if its queues drop", lambda r: r.learn("a", 95, {"id": "congested:x:a", "routers": ["x", "a"]})),
     ("verdicts are stored before", lambda r: r.erase("a", "stored", 90, 90)),

@@ -115,7 +115,7 @@ def test_a_summary_shows_its_counts_and_the_overflow_that_makes_a_router_say_it_
     assert set(map(int, seen("tallymesh.sender == 0", "sent"))) - {0} == set(map(sum, intervals)) - {0}
     assert all(seen("tallymesh.sender == 3", field) for field in ("arrived", "by_interval", "protected", "counted_from"))
     assert seen("tallymesh.sender == 2", "saw_full") and seen("tallymesh.sender == 1", "overflows")
-    assert seen("tallymesh.sender == 0", "doubts") and "congested" in seen("tallymesh.sender == 1", "verdict")
+    assert seen("tallymesh.sender == 0", "objections") and "congested" in seen("tallymesh.sender == 1", "verdict")
 
 
 def test_a_victims_packets_are_shown_as_protected(long_capture):

@@ -44,10 +44,10 @@ field("answer", "bool", "Answer")
 field("blind", "bool", "No evidence, as a repeat is")
 field("saw_full", "bool", "The link by which packets arrived was full")
 field("counted_from", "uint32", "Counted from interval")
-field("doubts", "bool", "Objects to the overflow that is pleaded")
+field("objections", "uint32", "Objections to the overflow that is pleaded")
 field("sent", "uint64", "Sent")
 field("arrived", "uint64", "Arrived")
-field("distant", "uint32", "Past their eighth router")
+field("distant", "uint32", "Far along their routes")
 field("by_interval", "string", "In each interval")
 field("protected", "string", "Protected, in each interval")
 field("overflows", "string", "Overflow at each inner router")
@@ -321,9 +321,10 @@ local function show_summary(reader, tree)
   tree:add(fields.interval, range, summary[3] or 0)
   tree:add(fields.intervals, range, summary[4] or 0)
   tree:add(fields.counted_from, range, summary[10] or 0)
-  for number, name in pairs({[7] = "answer", [8] = "blind", [9] = "saw_full", [11] = "doubts"}) do
+  for number, name in pairs({[7] = "answer", [8] = "blind", [9] = "saw_full"}) do
     if summary[number] then tree:add(fields[name], range, 1) end
   end
+  if summary[11] then tree:add(fields.objections, range, summary[11]) end
   show_count(summary[5], tree, "sent")
   show_count(summary[6], tree, "arrived")
   show_list(exchange[3], tree, "overflows")

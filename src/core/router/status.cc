@@ -110,10 +110,10 @@ void add_map(const routing::Topology& topology, const verdict::ExcludedSet& excl
 }
 
 void describe_account(const tally::Segment& segment, pb::CountedSegment& out) {
-  for (const tally::Line& line : segment.lines) {
-    out.set_sent(out.sent() + line.sent.packets());
-    if (!line.is_settled) out.set_unconfirmed(out.unconfirmed() + line.sent.packets());
-    out.set_debits(out.debits() + line.debit);
+  for (const tally::Entry& entry : segment.entries) {
+    out.set_sent(out.sent() + entry.sent.packets());
+    if (!entry.is_settled) out.set_unconfirmed(out.unconfirmed() + entry.sent.packets());
+    out.set_debits(out.debits() + entry.debit);
   }
 }
 
