@@ -50,6 +50,21 @@ TEST_P(ARouterThatHoldsPackets, EitherLosesNoneOrIsExcludedAndFramesNoOne) {
 
 INSTANTIATE_TEST_SUITE_P(AtPosition, ARouterThatHoldsPackets, testing::Values(3, 6, 11));
 
+TEST(ADropperOfPacketsThatAreLateButNotDoomed, IsExcluded) {
+  const Outcome run = on_a_long_line(
+      "{at_s: 6, attack: {routers: [r2], action: delay, delay_ms: 600, rate: 1, cover: wire}},"
+      "{at_s: 6, attack: {routers: [r8], action: drop, rate: 0.02, cover: wire}}");
+  EXPECT_TRUE(is_excluded(run, 8));
+}
+
+// About half way they become too late to count, among routers that are not at fault.
+TEST(ARouterThatHoldsPacketsUntilTheyAreAlmostDue, FramesNoOne) {
+  const Outcome run =
+      on_a_long_line("{at_s: 6, attack: {routers: [r3], action: delay, delay_ms: 1720, rate: 1, cover: wire}}");
+  EXPECT_THAT(run.verdicts(), testing::IsEmpty());
+  EXPECT_EQ(run.records().statuses.at("r10").counters().strikes(), 0);
+}
+
 TEST(AnIngressThatSendsOldPacketsFar, FramesNoOne) {
   std::vector<std::string> route;
   for (int at = 0; at < 16; ++at) route.push_back(fmt::format("r{}", at));

@@ -143,9 +143,9 @@ void Accounts::compare(Segment& segment, Span span, const pb::Summary& ours, con
   if (!verdict::is_subset(theirs.arrived(), ours.sent()) || !verdict::is_subset(ours.arrived(), theirs.sent())) {
     return settle(segment, span, static_cast<int64_t>(segment.packets(span)));
   }
-  // Late packets are allowed for only as far as distant ones are missing, so junk that arrives covers no other loss.
+  // Doomed packets are allowed for only as far as distant ones are missing, so junk that arrives covers no other loss.
   const int64_t distant = int64_t{ours.sent().distant()} - theirs.arrived().distant();
-  const int64_t expired = std::clamp<int64_t>(distant, 0, sum(entries, &Entry::late));
+  const int64_t expired = std::clamp<int64_t>(distant, 0, sum(entries, &Entry::doomed));
   const int64_t lost = shortfall(entries, span.first, owed, theirs.arrived().by_interval()) - expired;
   const int64_t missing = std::max<int64_t>(0, lost - pleas.declared);
   // No overflow explains a packet that was within its floors.

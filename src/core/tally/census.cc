@@ -55,7 +55,7 @@ std::optional<Census::Dated> Census::date(const wire::Packet& packet, Duration l
   if (now - limits::kLongestLifetime >= start_of(closed_ + 1)) poll();
   const MeshTime stamped = wire::nearest(packet.stamp.time, now);
   const Duration age = std::chrono::abs(now - stamped);
-  const Dated dated{interval_of(stamped), age > limits::kLate};
+  const Dated dated{interval_of(stamped), age};
   return age <= limit && dated.interval >= closed_ ? std::optional(dated) : std::nullopt;
 }
 
@@ -66,7 +66,7 @@ void Census::on_arrival(const wire::Packet& packet, size_t position) {
   const MeshTime stamped = wire::nearest(packet.stamp.time, context_.clock.mesh());
   const Duration age = context_.clock.mesh() - stamped;
   const Duration oldest = std::min(limit + context_.links.strain().input_wait(), limits::kSummaryDelay);
-  if (age > limit && age <= oldest) count<-1>(packet, position, {interval_of(stamped), true}, false);
+  if (age > limit && age <= oldest) count<-1>(packet, position, {interval_of(stamped), age}, false);
 }
 
 bool Census::on_departure(const wire::Packet& packet, size_t position, bool is_barred) {
@@ -92,11 +92,14 @@ void Census::count(const wire::Packet& packet, size_t position, Dated dated, boo
     Count& count = kStep > 0 ? entry.sent : entry.arrived;
     add(count, entry.key, packet, far_end);
     const size_t downstream = kStep > 0 ? position : position + place + 1;
-    count.distant += due(downstream, route.size()) == due(downstream - 1, route.size());
+    const Duration limit = due(downstream, route.size());
+    const bool is_distant = limit == due(downstream - 1, route.size());
+    count.distant += is_distant;
     count.protected_packets += packet.stamp.traffic_class() == wire::Class::kProtected;
     if (kStep < 0) continue;
     ++(is_barred ? entry.credit : entry.recent[0]);
-    entry.late += dated.is_late;
+    entry.late += dated.age > limits::kLate;
+    entry.doomed += is_distant && dated.age > limit - limits::kHopLifetime * static_cast<int64_t>(place + 1);
   }
 }
 

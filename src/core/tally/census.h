@@ -48,7 +48,7 @@ class Census {
   using Key = uint64_t;
   struct Dated {
     Interval interval;
-    bool is_late;  // or early
+    Duration age;  // or how early it is
   };
 
   std::optional<Dated> date(const wire::Packet& packet, Duration limit);

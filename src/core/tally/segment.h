@@ -50,6 +50,7 @@ struct Entry {
   std::array<uint32_t, limits::kCreditTicks> recent{};  // in each of the last ticks, and not yet credited
   uint32_t credit = 0;      // into a public failure, or on a route that was about to be barred
   uint32_t late = 0;        // older than limits::kLate already
+  uint32_t doomed = 0;      // distant, and with less time left than correct routers may need
   uint32_t overflowed = 0;  // dropped by our own queue
   uint32_t promised = 0;    // protected, not dropped by our queue, and within their floors
   uint32_t excused = 0;     // dropped further on, by routers that have not declared themselves congested
