@@ -30,6 +30,7 @@ class RogueRun {
   // Lets the rogue act once, and 20 ms pass.
   void act(const std::function<void(Scene&)>& action);
   void wait(Duration time) { simulation_.run_until(simulation_.now() + time); }
+  Duration now() const { return simulation_.now(); }
 
   // Sends a well-sealed packet from the rogue, and returns its stamp.
   std::string send_packet(const Route& route, Duration age = 0s);

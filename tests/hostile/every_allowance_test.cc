@@ -1,0 +1,119 @@
+// What promise 2 leaves to two routers in a row, m2 and m3, on the only way from m0 to m6. They take every allowance of
+// the account in turn. The stream is above its floor, so overflow can be pleaded for it.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "attack/rogue.h"
+
+namespace tallymesh::attack {
+namespace {
+
+constexpr Duration kStart = 70s;  // the account then holds a full minute, of which 1% is the overdraft
+constexpr Duration kLength = 10min;
+
+struct Appetite {
+  Duration before_outage = 950ms;
+  Duration between_outages = limits::kPenaltyHalfLife + 2s;  // once the ration is used up
+  int strike = 110;                                          // packets
+  Duration between_strikes = 95s;
+  double overflow = 0.0095;
+};
+
+struct Haul {
+  double of_half_a_minute;
+  double of_ten_minutes;
+  std::set<std::string> verdicts;
+};
+
+scenario::Scenario only_way() {
+  std::vector<std::string> routers{"{name: m0}"};
+  std::vector<std::string> links;
+  for (int at = 1; at <= 6; ++at) {
+    routers.push_back(fmt::format("{{name: m{}}}", at));
+    links.push_back(fmt::format("{{ends: [m{}, m{}], cost: 1, delay_ms: 3, capacity_mbps: 1.2}}", at - 1, at));
+  }
+  return scenario::parse_scenario(fmt::format(R"(
+duration_s: {}
+topology: {{routers: [{}], links: [{}]}}
+protocol: {{k: 2, max_compromised: 2}}
+network: {{clock_skew_ms: 50}}
+traffic: {{pps_per_router: 0, streams: [{{name: acme, customer: acme, from: m0, to: m6, pps: 200, size: 200}}]}})",
+                                              seconds(kStart + kLength + 30s), fmt::join(routers, ", "),
+                                              fmt::join(links, ", ")));
+}
+
+// Of the stream, from kStart on. That includes what it loses while a link is down.
+double loss_in(const Outcome& outcome, Duration time) {
+  double sent = 0;
+  double delivered = 0;
+  for (const scenario::StreamRow& row : outcome.records().streams) {
+    const double since = row.t - outcome.records().run.started_at - seconds(kStart);
+    if (since >= 0 && since < seconds(time)) sent += row.sent, delivered += row.delivered;
+  }
+  return 1 - delivered / sent;
+}
+
+Haul take(const Appetite& appetite) {
+  RogueRun run(route({"m2", "m3"}), only_way());
+  bool drops_all = false;
+  int to_strike = 0;
+  double owed = 0;
+  const auto drop_all_for = [&](Duration time) {
+    drops_all = true;
+    run.wait(time);
+    drops_all = false;
+  };
+  run.wait(kStart);
+  run.on_control_in = [](const pb::Control& message) { return !message.has_trace(); };
+  run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
+    if (scene.gang.self() != id("m2") || packet.payload.empty()) return true;
+    if (drops_all || to_strike-- > 0) return false;
+    owed += appetite.overflow;
+    if (owed < 1) return true;
+    --owed;
+    scene.router.note_loss(packet, pb::Statement::OVERFLOW);
+    return false;
+  };
+  std::optional<std::pair<RouterId, RouterId>> to_reset;
+  run.on_poll = [&](Scene& scene) {
+    if (to_reset && to_reset->first == scene.gang.self()) scene.router.reset_link(std::exchange(to_reset, {})->second);
+  };
+  // The segment from m1 to m3 has a ration of three outages, and the one to m4 has one more.
+  std::map<Duration, std::function<void()>> plan;
+  const auto outage = [&](std::string_view from, std::string_view to) {
+    return [&, link = std::pair(id(from), id(to))] { drop_all_for(appetite.before_outage), to_reset = link; };
+  };
+  for (const Duration at : {5s, 12s, 19s}) plan[at] = outage("m2", "m3");
+  plan[27s] = outage("m3", "m4");
+  for (Duration at = 5s + appetite.between_outages; at < kLength; at += appetite.between_outages) {
+    plan[at] = outage("m2", "m3");
+  }
+  for (Duration at = 500ms; at < kLength; at += appetite.between_strikes)
+    plan[at] = [&] { to_strike = appetite.strike; };
+  for (const auto& [at, step] : plan) {
+    run.wait(std::max<Duration>(kStart + at - run.now(), 0s));
+    step();
+  }
+  const Outcome outcome = run.finish();
+  return {loss_in(outcome, 30s), loss_in(outcome, kLength), outcome.verdicts()};
+}
+
+// docs/limits.md gives these figures.
+TEST(AGangThatTakesEveryAllowanceInTurn, HidesThisMuch) {
+  const Haul haul = take({});
+  EXPECT_THAT(haul.verdicts, testing::IsEmpty());
+  EXPECT_NEAR(haul.of_half_a_minute, 0.246, 0.01);
+  EXPECT_NEAR(haul.of_ten_minutes, 0.034, 0.002);
+}
+
+TEST(AGangThatTakesEveryAllowanceInTurn, IsExcludedIfItOverdrawsAnyOfThem) {
+  const auto is_excluded = testing::Contains(testing::ContainsRegex("(lossy|unstable).*m2"));
+  EXPECT_THAT(take({.before_outage = 1600ms}).verdicts, is_excluded);
+  EXPECT_THAT(take({.between_outages = 90s}).verdicts, is_excluded);
+  EXPECT_THAT(take({.strike = 160}).verdicts, is_excluded);
+  EXPECT_THAT(take({.between_strikes = 70s}).verdicts, is_excluded);
+  EXPECT_THAT(take({.overflow = 0.013}).verdicts, testing::Contains(testing::HasSubstr("m2")));
+}
+
+}  // namespace
+}  // namespace tallymesh::attack
