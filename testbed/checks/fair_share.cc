@@ -13,6 +13,8 @@ constexpr uint64_t kLastResort = uint64_t{1} << 32;
 constexpr double kRoomy = 0.7;
 constexpr double kQueueSeconds = 0.08;
 constexpr double kLargePacketBits = 8 * 900;  // the size of the packet that the usual mix's average byte is in
+// A silence that chance alone would make more often than this shows nothing.
+constexpr double kUnlikely = 1e-3;
 
 using Demands = std::map<RouterId, double>;  // on one link in one direction, in bits a second, by ingress
 
@@ -38,6 +40,15 @@ double surge_of(const Run& run, const std::string& customer, double t) {
   return factor;
 }
 
+// Whether this attack fills long routes with junk at that time, which it does from its first harm on.
+bool hogs(const Run& run, const FaultRow& fault, double t) {
+  const Event* event = run.event_of(fault);
+  const auto fills = [](attack::Also also) { return also == attack::Also::kHog || also == attack::Also::kGreed; };
+  if (!event || std::ranges::none_of(event->attack.also, fills)) return false;
+  const auto has_struck = [&](const HarmRow& harm) { return harm.t <= t && meets({harm.router}, fault.routers); };
+  return event->attack.action == attack::Action::kNone || std::ranges::any_of(run.records().harm, has_struck);
+}
+
 }  // namespace
 
 class FairShares::Fluid {
@@ -51,11 +62,16 @@ class FairShares::Fluid {
   // An excluded link is used only where no other path exists.
   double share(const Stream& stream) {
     const auto [entry, is_new] = shares_.try_emplace({stream.from, stream.to});
-    if (is_new) entry->second = widest(stream, false, share_of);
-    if (is_new && entry->second == 0) entry->second = widest(stream, true, share_of);
+    const auto beside_junk = [&](RouterId ingress, Demands demands, double capacity) {
+      for (const RouterId hog : state_.hogs) demands[hog] += capacity;
+      return share_of(ingress, demands, capacity);
+    };
+    if (is_new) entry->second = widest(stream, false, beside_junk);
+    if (is_new && entry->second == 0) entry->second = widest(stream, true, beside_junk);
     return entry->second;
   }
 
+  // Junk takes no room here: a fair queue drops it first.
   bool has_room(const Stream& stream) const {
     double peak = plan_.scenario().traffic.burstiness;
     for (const Stream& other : plan_.scenario().traffic.streams) peak = std::max(peak, other.burstiness);
@@ -179,6 +195,13 @@ double FairShares::share(const Stream& stream, double t) {
   return run_.can_congest() ? fluid_for(stream, t).share(stream) : 1;
 }
 
+// A queue in transit cannot tell a stream from the rest of its ingress's traffic, so each packet has the same chance.
+bool FairShares::may_get_nothing(const Stream& stream, std::span<const StreamRow* const> seconds) {
+  double chance = 1;
+  for (const StreamRow* row : seconds) chance *= std::pow(1 - share(stream, row->t), row->sent);
+  return chance > kUnlikely;
+}
+
 bool FairShares::has_room(const Stream& stream, double t) {
   return !run_.can_congest() || fluid_for(stream, t).has_room(stream);
 }
@@ -201,6 +224,10 @@ FairShares::State FairShares::state_at(const std::string& ingress, double t) con
     if (routers.size() != 2) continue;
     const std::array ends{id_of(routers[0]), id_of(routers[1])};
     state.excluded_links.insert({std::ranges::min(ends), std::ranges::max(ends)});
+  }
+  for (const FaultRow* attack : run_.faults({"attack"}, -kNever, t + 1)) {
+    if (!hogs(run_, *attack, t + 1)) continue;
+    for (const std::string& router : attack->routers) state.hogs.insert(id_of(router));
   }
   const Traffic& traffic = plan_.scenario().traffic;
   const std::vector<double> shares = zipf_shares(traffic.customers, traffic.zipf);

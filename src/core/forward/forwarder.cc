@@ -36,8 +36,7 @@ void Forwarder::on_customer_packet(Bytes packet) {
     ++counters_.packets_delivered;
     return deliver_(packet);
   }
-  if (!intake_.admits(context_.clock.now(), context_.links.strain().share(), header->flow))
-    return counters_.count(Drop::kShed);
+  if (!intake_.admits(context_.clock.now(), context_.links.strain().share())) return counters_.count(Drop::kShed);
   const auto [route, bucket] = steering_.steer(*egress, header->flow, packet.size());
   if (route.empty()) return counters_.count(Drop::kNoRoute);
   const wire::Class traffic_class = header->is_expedited() ? wire::Class::kExpedited : wire::Class::kOrdinary;
@@ -134,6 +133,7 @@ void Forwarder::pass_on(const wire::Packet& packet, size_t position, bool is_mar
     origin.traffic_class = wire::Class::kOrdinary;
   const auto refusal = link ? link->send_frame(origin, packet.bytes, packet.payload.size()) : Drop::kLinkDown;
   if (refusal) return drop(packet, *refusal, refusal == Drop::kOverflow ? Fate::kOverflow : Fate::kUnroutable);
+  onward_loads_.add(packet, position);
 }
 
 void Forwarder::arrive(const wire::Packet& packet, Duration age, bool is_marked) {
