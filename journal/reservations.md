@@ -1,7 +1,9 @@
 # Reservations
 
+*Replaced by [floors](floors.md). The last commit with reservations is 27361cb, and this page describes that.*
+
 Congestion was the last free excuse. Junk kept a link full, and behind that an attacker dropped all of one flow for good.
-[The protocol](../docs/protocol.md#reservations) says how it works now. This page says why.
+`docs/protocol.md` at that commit says how reservations worked. This page says why.
 
 ## Designs, compared on paper
 

@@ -1,0 +1,90 @@
+# One account for each segment
+
+## The problem
+
+At 27361cb every guard against a false verdict had become an allowance without a cap, and one router could take 40 to 100% of a victim for good.
+
+| guard | attack | scenario |
+|---|---|---|
+| an interval in which a link failed was skipped | withhold summaries for 40 s, then reset one link | `erase`, `erase-alter`, `blackout` |
+| a packet that left late excused a lost one | an accomplice sends old junk | `stale` |
+| a full table made an end `blind` | fill it with busier segments | `crowd` |
+| one lifetime for all routers | hold packets until they expire beyond the segment | `expire` |
+| a full link excused all that was not reserved | plead congestion on more routes than an ingress has slots | `many-routes`, `bulk-drop` |
+
+So the question was turned round: [all that is not confirmed is a debit](../docs/protocol.md#the-account), and each allowance is rationed or public. This page has
+the choices that were made after the first version of that, cb62847, which still broke promise 2 in two ways.
+
+## Silence
+
+The first version debited an interval 35 s after it began. That was simple, but a busy segment, which is asked about after 9 s, then waited as long as a thin one: 40.4 s to exclude a silent router,
+where the tests allow 35. Its queue of openings also began anew every 0.5 s, so in a crowd the same segments would never have been asked about, and been debited for it.
+
+Now each interval counts its own unanswered openings, and five are too many. A count for the whole segment would not do: an inner router could save up the far end's openings, and
+hand on one every 14 s that settles a single interval.
+
+## Blackouts
+
+A failure excuses the second before it, so an attacker can drop for a second and then reset a link. The first version had lowered a failure's penalty from 1.5 to 1, which made the second blackout free as well.
+
+| seconds to a verdict, for 1 s in every | 30 | 60 | 80 | 120 | 240 |
+|---|---|---|---|---|---|
+| a failure weighs 1 | 61 | 181 | 401 | never | never |
+| **1.5** | 31 | 61 | 161 | 241 | never |
+
+The price is that a link which really fails twice within 70 s is avoided for 30 s. In 400 random runs without attackers (213 router-hours, a fault every few seconds):
+
+| | `unstable` in all | of those, on segments |
+|---|---|---|
+| 27361cb | 2,141 | 723 |
+| a failure weighs 1 | 758 | 485 |
+| **1.5** | 1,556 | 289 |
+
+I looked for something that tells a blackout from an honest second failure, and found nothing that an attacker cannot imitate. Charging the credit that was really used would take two
+summaries longer and a second memory for each link. The reason that had been given for the lower weight was wrong: a link does fail twice when each end restarts once, but each end counts only the other's.
+
+An overdrawn ration first had the short probation, and a pair that reset a link after each drop had its victims back after 30 s. It now has the long one, like an episode.
+
+Two faulty routers can still reset the link between them, which only the ration counts: 1 s in every 30 is excluded after 91 s, and 1 s in every 120 never.
+
+## The far end of the deadline
+
+The deadline must stop growing somewhere, as intervals must close. Beyond that place correct routers can find a packet expired, so they need an allowance. The twelfth router of sixteen
+held packets for 2.4 s, and they expired beyond its segments with no verdict.
+
+| option | why not |
+|---|---|
+| spread the growth over the route's length | on 40 routers a step is 53 ms, less than the clocks differ. A faulty ingress could frame any segment |
+| let it grow for ever, and shift a packet's interval by its position | the only complete answer. But the packet log would have to reach back 14 s, sessions be as old before a summary is evidence, and promise 1 be argued anew |
+| a second of grace after the 3 s | every summary would come a second later, for the sake of routes that hardly exist |
+| **on routes of over eight routers, count a packet as lost after 2 s, but forward it until 3 s** | chosen |
+
+That holder is now excluded after 12 s, before it loses anything. The allowance was at first for all packets over 0.5 s old, so on a slow route any dropper was free. It is now only for
+those with less than a step left for each link of the segment. Two routers can still use it: one that delays by 1.2 s, and one from the sixth place on that then drops all. At 1.0 s the second is excluded.
+
+A stall of 1.05 s is just too short to fail a router's links, and just long enough to expire what waited in its socket: ten packets, and `lossy`. A longer first deadline would have left less for the
+steps. Instead a router that has just stalled allows one step more, which can only save packets that were lost otherwise.
+
+The step does not follow a link's delay, since certificates hold none. With full links that lose 1% and an ingress that floods them with nearly expired packets (`edge-of-life`), links of 100 ms give
+no false verdict, 150 ms one or two `lossy` segments, and 250 ms five to seven.
+
+## Who says `congested`
+
+`rolling-upgrade` left 10 to 12 routers `congested`, and we blamed restarts: a router that has forgotten its overflow supposed the worst at the first objection. That was true of one router. It now waits for the third, by
+which time the real cause has spoken. The other 9 to 11 do overflow while a neighbour is away, by 2 to 65% of a segment's packets for some seconds. On plain shortest paths 12 do.
+
+To excuse one burst would quieten them. It was not built: an attacker can give its drops any shape, and a burst that goes undeclared is 2% of half a minute that stays private.
+
+## A race between verdicts
+
+A conviction replaces the accusation of a link, and so opens the routes that begin at the convicted router. One router had heard of it and the next had not: 51 packets of junk were refused inside a sound segment, which
+became `lossy`. What is sent on a route that was barred until a moment ago is now credited, like what is sent on one that is about to be.
+
+## What is left
+
+[One test](../tests/hostile/every_allowance_test.cc) has two routers take every allowance in turn, on a stream that is above its floor and has no other way. The stream loses 25% of the first half minute and 3.4% of ten
+minutes, the outages included, with no verdict. One or two thirds more of any one allowance ends in one.
+
+A record costs 120 bytes, and 264 for each interval that had packets. To keep a thin one's shares inline would save two fifths, and cost every packet of a busy one another cache miss, so it was not done. Harrowgate's largest router
+ends 244,000 segments, or 11 million if `k` is 3. But a packet makes at most 2`k` records at a router, for a minute: an ingress that sends 1,000 packets/s through it, each on a new route, holds 90 MB there, or 140 MB if `k` is 3.
+On Sprint, 200 such packets a second double the mesh's control traffic.
