@@ -49,30 +49,26 @@ Census::Census(Context& context)
       longest_(std::min<size_t>(context.self.certificate.max_adjacent + 2, limits::kLongestSegment)),
       blank_(number(context.self.id()) * 0x0001'0001'0001'0001ULL) {}
 
-// Empty if the packet is further from the time than `limit`.
-std::optional<Census::Dated> Census::date(const wire::Packet& packet, Duration limit) {
+Census::Dated Census::date(const wire::Packet& packet) {
   const MeshTime now = context_.clock.mesh();
   if (now - limits::kLongestLifetime >= start_of(closed_ + 1)) poll();
   const MeshTime stamped = wire::nearest(packet.stamp.time, now);
-  const Duration age = std::chrono::abs(now - stamped);
-  const Dated dated{interval_of(stamped), age};
-  return age <= limit && dated.interval >= closed_ ? std::optional(dated) : std::nullopt;
+  return {interval_of(stamped), now - stamped};
 }
 
 // A packet that may have become overdue in our own socket was not lost by the segment.
 void Census::on_arrival(const wire::Packet& packet, size_t position) {
-  const Duration limit = due(position, packet.stamp.route.size());
-  if (const auto dated = date(packet, limit)) return count<-1>(packet, position, *dated, false);
-  const MeshTime stamped = wire::nearest(packet.stamp.time, context_.clock.mesh());
-  const Duration age = context_.clock.mesh() - stamped;
-  const Duration oldest = std::min(limit + context_.links.strain().input_wait(), limits::kSummaryDelay);
-  if (age > limit && age <= oldest) count<-1>(packet, position, {interval_of(stamped), age}, false);
+  const Dated dated = date(packet);
+  const Duration oldest = due(position, packet.stamp.route.size()) + context_.links.strain().input_wait();
+  if (dated.age < -deadline(position) || dated.age > std::min(oldest, limits::kSummaryDelay)) return;
+  count<-1>(packet, position, dated, false);
 }
 
 bool Census::on_departure(const wire::Packet& packet, size_t position, bool is_barred) {
-  const auto dated = date(packet, deadline_at(position));
-  if (dated) count<1>(packet, position, *dated, is_barred);
-  return dated.has_value();
+  const Dated dated = date(packet);
+  if (std::chrono::abs(dated.age) > deadline_at(position) || dated.interval < closed_) return false;
+  count<1>(packet, position, dated, is_barred);
+  return true;
 }
 
 // Markers too: whatever takes room in an ingress's name must be counted, or it could be forged unseen.
@@ -98,8 +94,9 @@ void Census::count(const wire::Packet& packet, size_t position, Dated dated, boo
     count.protected_packets += packet.stamp.traffic_class() == wire::Class::kProtected;
     if (kStep < 0) continue;
     ++(is_barred ? entry.credit : entry.recent[0]);
-    entry.late += dated.age > limits::kLate;
-    entry.doomed += is_distant && dated.age > limit - limits::kHopLifetime * static_cast<int64_t>(place + 1);
+    const Duration off = std::chrono::abs(dated.age);
+    entry.late += off > limits::kLate;
+    entry.doomed += is_distant && off > limit - limits::kHopLifetime * static_cast<int64_t>(place + 1);
   }
 }
 

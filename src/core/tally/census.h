@@ -48,10 +48,10 @@ class Census {
   using Key = uint64_t;
   struct Dated {
     Interval interval;
-    Duration age;  // or how early it is
+    Duration age;  // negative if it is early
   };
 
-  std::optional<Dated> date(const wire::Packet& packet, Duration limit);
+  Dated date(const wire::Packet& packet);
   template <int kStep>
   void count(const wire::Packet& packet, size_t position, Dated dated, bool is_barred);
   Segment* admit(Key key, bool may_be_made_up);
