@@ -75,6 +75,9 @@ which time the real cause has spoken. The other 9 to 11 do overflow while a neig
 
 To excuse one burst would quieten them. It was not built: an attacker can give its drops any shape, and a burst that goes undeclared is 2% of half a minute that stays private.
 
+A declaration takes 625 bytes on disk, with the certificate of a router that has 25 links; Harrowgate's have 28 on average. So 310 of them are some 0.2 MB at each router, and an fsync each at most. A router that stays
+congested signs nothing more.
+
 ## A race between verdicts
 
 A conviction replaces the accusation of a link, and so opens the routes that begin at the convicted router. One router had heard of it and the next had not: 51 packets of junk were refused inside a sound segment, which
