@@ -40,8 +40,11 @@ of it only when its markers time out. `choked-link.yaml` was out for 4 s.
 | | runs that broke promise 5 | mean outage | all packets lost |
 |---|---|---|---|
 | before | 18 | 2.51 s | 2.7% |
-| **a link fails once it has kept giving datagrams up for a second** | 0 | 2.24 s | 2.7% |
+| a link fails once it has kept giving datagrams up for a second | 0 | 2.24 s | 2.7% |
 | and is then held down for the longest time, since it seems sound while idle | 1 | 2.24 s | 2.4% |
+
+A second was still too long where a whole hub was choked: a stream that left one of its links waited as long again at the next (`choked-hub.yaml`). The limit is now **the time of one
+repair, 0.6 s**. Of 1,500 further meshes one failed with a second, and none with that; the mean outage went from 2.31 s to 2.18 s.
 
 The longer hold-down is one more rule and mended nothing: the usual one grows fourfold with each failure. A router that lags does not count the time, as the
 missing receipts may be in its own socket.

@@ -105,7 +105,7 @@ std::string_view Session::poll() {
   if (!broken_.empty()) return broken_;
   // A choked wire still lets the small probes through. But its packets expire, and so draw no report that would move
   // them.
-  if (last_given_up_ - giving_up_since_ > limits::kLifetime) return "it keeps losing datagrams beyond repair";
+  if (last_given_up_ - giving_up_since_ > limits::kRepairTime) return "it keeps losing datagrams beyond repair";
   liveness_.set_patient(context_.strain.is_in_storm());
   if (liveness_.has_expired(now, round_trip())) return "it fell silent";
   admit_summaries();
