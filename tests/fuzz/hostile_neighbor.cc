@@ -88,9 +88,11 @@ class Puppet : public Stage {
  private:
   static constexpr int kMostMoves = 40;
 
-  static void check(const Mesh::Node& node) {
+  void check(const Mesh::Node& node) const {
     for (const pb::Event& event : node.exclusions) {
-      require(event.verdict() == "lossy" || std::ranges::count(event.routers(), "h") > 0, "only h is blamed");
+      const auto holds = [&](const char* router) { return std::ranges::count(event.routers(), router) > 0; };
+      const bool is_for_restarts = event.verdict() == "unstable" && holds("b") && restarts_of_b_ >= 3;
+      require(event.verdict() == "lossy" || holds("h") || is_for_restarts, "only h is blamed");
       node.router->evidence(event.id());
     }
     node.router->status(Router::Detail::kFull);
@@ -109,6 +111,7 @@ class Puppet : public Stage {
         return mesh_[kB].router->on_datagram(mesh_.now(), spoiled(mesh_.last_datagram()));
       case Move::kSpoilDisk:
         for (auto& [key, value] : mesh_[kB].disk) value = as_text(spoiled(as_bytes(value)));
+        ++restarts_of_b_;
         return mesh_.boot(kB);
       default:
         pending_ = move;
@@ -264,6 +267,7 @@ class Puppet : public Stage {
   }
 
   FuzzedDataProvider script_;
+  int restarts_of_b_ = 0;
   std::optional<Move> pending_;  // for the next poll
   std::vector<Move> armed_;      // for the next thing of their kind to pass
   Buffer last_packet_;
