@@ -5,7 +5,7 @@ deadline grew from 1 s to 3 s, the age that this asks for went from 2 s to 3 s. 
 
 That margin had hidden a mistake. A session's start was kept in monotonic time, and compared with the interval by the clock *as it is now*. Every
 slew back therefore made a session look 5 ms older. Reading the code for the proof raised the doubt, and `AStampFromTheFuture` in
-`tests/hostile/clock_test.cc` confirmed it: on 3 of its 15 timings, three correct routers were `accused`. It takes a faulty router upstream, with a stamp
+`tests/hostile/clock_test.cc` confirmed it: on 4 of its 15 timings, a segment of correct routers was `accused`. It takes a faulty router upstream, with a stamp
 3 s ahead on a long route; two quick restarts of the segment's first router; and a clock that is slewed back for half a minute. No random run had found it,
 and the model could not, as its clocks never went back.
 

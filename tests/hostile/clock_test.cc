@@ -103,25 +103,27 @@ TEST(AMeshThatGoesBackInTime, SealsNoEpochAgainThatOneRouterRemembers) {
   EXPECT_GE(outcome.epochs_sealed_since(38), 6);
 }
 
-// The rogue r6 makes r7, r8 and r9 the eighth to tenth routers of a route, where stamps may be 3 s ahead. Those three
-// boot with clocks that are 0.39 s fast, so r8 is slewed back all the time. At `restart` r7 restarts, and just before
-// r8's hold-down ends it does so again, with the right time.
+// The rogue r6 puts the segment from r7 to r11 so far along a route that stamps may be 3 s ahead. Its long links and
+// fast clocks take a second off that, so that r11 counts them. Most of r8's neighbours are behind it, so it is slewed
+// back all the time. At `restart` r7 restarts, and just before r8's hold-down ends it does so again, with the right
+// time.
 scenario::Scenario slewed_segment(Duration restart) {
   std::string routers = "{name: r0}";
   std::string links = "{ends: [r0, r8], cost: 9, delay_ms: 1}";
-  for (int router = 1; router < 10; ++router) {
+  for (int router = 1; router < 12; ++router) {
     routers += fmt::format(", {{name: r{}}}", router);
-    links += fmt::format(", {{ends: [r{}, r{}], cost: 1, delay_ms: 1}}", router - 1, router);
+    links += fmt::format(", {{ends: [r{}, r{}], cost: 1, delay_ms: {}}}", router - 1, router, router > 8 ? 245 : 1);
     if (router < 4) links += fmt::format(", {{ends: [r{}, r8], cost: 9, delay_ms: 1}}", router);
   }
   return scenario::parse_scenario(fmt::format(R"(
 duration_s: 55
 topology: {{routers: [{0}], links: [{1}]}}
-protocol: {{k: 1, max_compromised: 1}}
+protocol: {{k: 3, max_compromised: 3}}
 traffic: {{pps_per_router: 0}}
 events:
-  - {{at_s: 0, clock_step: {{routers: [r7, r8, r9], by_ms: 390}}, for_s: {3}}}
-  - {{at_s: 0.1, crash: [r7, r8, r9], for_s: 0.01}}
+  - {{at_s: 0, clock_step: {{routers: [r7, r8], by_ms: 390}}, for_s: {3}}}
+  - {{at_s: 0, clock_step: {{routers: [r9, r10, r11], by_ms: 690}}}}
+  - {{at_s: 0.1, crash: [r7, r8, r9, r10, r11], for_s: 0.01}}
   - {{at_s: {2}, crash: [r7], for_s: 0.01}}
   - {{at_s: {3}, crash: [r7], for_s: 0.01}})",
                                               routers, links, seconds(restart), seconds(restart + 160ms)));
@@ -132,7 +134,7 @@ events:
 TEST(AStampFromTheFuture, FramesNoSegmentWhoseClocksAreSlewedBackAfterARestart) {
   const Route rogue{RouterId{6}};
   Route whole;
-  for (uint16_t router = 0; router < 10; ++router) whole.push_back(RouterId{router});
+  for (uint16_t router = 0; router < 12; ++router) whole.push_back(RouterId{router});
   MeshTime zero;
   RogueRun(rogue, slewed_segment(10s)).act([&](Scene& scene) { zero = scene.router.mesh_time(); });
   const MeshTime stamped = tally::start_of(tally::interval_of(zero + 18s));
