@@ -168,14 +168,16 @@ TEST_F(TwoEnds, ARouterOfTheSecondVersionIsRefusedAndTheReasonIsPlain) {
   EXPECT_THAT(std::string(upstream_.link().why_not_up()), testing::HasSubstr("another version"));
 }
 
-// Upstream takes the link for unlimited, and so shapes nothing.
+// Upstream takes the link for unlimited, and so shapes nothing. To it the link seems choked, and it keeps beginning
+// anew.
 TEST_F(TwoEnds, ANeighbourThatSendsTenTimesTheCapacityGetsLittleOverItTaken) {
   constexpr size_t kBytesPerSecond = 1'000'000;
   End downstream(clock_, {.id = kDownstream, .capacity_bps = 8 * kBytesPerSecond});
   exchange(downstream);
   const Buffer frame(1000);
   for (int round = 0; round < 1000; ++round) {
-    for (int frames = 0; frames < 200; ++frames) upstream_.link().session()->push({kUpstream}, frame, frame.size());
+    link::Session* session = upstream_.link().session();
+    for (int frames = 0; session && frames < 200; ++frames) session->push({kUpstream}, frame, frame.size());
     exchange(downstream, 1, 20ms);
   }
   EXPECT_THAT(downstream.bytes_taken / 20,
