@@ -50,7 +50,7 @@ def test_more_packets_or_other_packets_in_any_share_contradict(sent, arrived):
         ({"packets": [5, 2], "sums": [0, 7]}, {"packets": [5, 2, 0], "sums": [0, 7, 0]}),
         ({"packets": [5, 2], "sums": [0, 7]}, {"packets": [5, 1], "sums": [0, 3]}),
         ({"packets": [5, 2], "sums": [0, 7]}, None),
-        ({"packets": [5]}, {"packets": [5], "distant": 5, "by_interval": [6], "protected_by_interval": [5]}),
+        ({"packets": [5]}, {"packets": [5], "overdue": 5, "by_interval": [6], "protected_by_interval": [5]}),
     ],
 )
 def test_loss_is_no_contradiction(sent, arrived):

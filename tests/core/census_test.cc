@@ -75,13 +75,13 @@ TEST(ACensus, AllowsOneStepMoreAfterAStallButNeverMoreThanTheLongestLifetime) {
   EXPECT_EQ(census.deadline_at(20), limits::kLongestLifetime);
 }
 
-TEST(ACensus, CountsAPacketAsLostOnALongRouteASecondBeforeItIsDropped) {
+TEST(ACensus, CountsAPacketAsOverdueOnALongRouteASecondBeforeItIsDropped) {
   for (const size_t routers : {8, 9}) {
     Chain chain(routers);
     const Interval first = chain.interval();
     chain.wait(4s);
     chain.carry(chain.packet(wire::Class::kOrdinary, 2500ms), 7, 7);
-    EXPECT_EQ(summary_of(chain, route({7, 6, 5}), first).arrived().by_interval_size(), routers == 8);
+    EXPECT_EQ(summary_of(chain, route({7, 6, 5}), first).arrived().overdue(), routers > 8);
   }
 }
 

@@ -50,11 +50,22 @@ TEST_P(ARouterThatHoldsPackets, EitherLosesNoneOrIsExcludedAndFramesNoOne) {
 
 INSTANTIATE_TEST_SUITE_P(AtPosition, ARouterThatHoldsPackets, testing::Values(3, 6, 11));
 
-TEST(ADropperOfPacketsThatAreLateButNotDoomed, IsExcluded) {
+TEST(ADropperOfPacketsThatAnotherHasHeld, IsExcluded) {
+  for (const int delay_ms : {600, 1200, 1400}) {
+    const Outcome run = on_a_long_line(
+        fmt::format("{{at_s: 6, attack: {{routers: [r2], action: delay, delay_ms: {}, rate: 1, cover: wire}}}},"
+                    "{{at_s: 6, attack: {{routers: [r8], action: drop, rate: 0.02, cover: wire}}}}",
+                    delay_ms));
+    EXPECT_TRUE(is_excluded(run, 8)) << delay_ms;
+  }
+}
+
+// Half way, they are overdue already.
+TEST(ADropperOfOverduePackets, IsExcluded) {
   const Outcome run = on_a_long_line(
-      "{at_s: 6, attack: {routers: [r2], action: delay, delay_ms: 600, rate: 1, cover: wire}},"
-      "{at_s: 6, attack: {routers: [r8], action: drop, rate: 0.02, cover: wire}}");
-  EXPECT_TRUE(is_excluded(run, 8));
+      "{at_s: 6, attack: {routers: [r3], action: delay, delay_ms: 1720, rate: 1, cover: wire}},"
+      "{at_s: 6, attack: {routers: [r13], action: drop, rate: 0.02, cover: wire}}");
+  EXPECT_TRUE(is_excluded(run, 13));
 }
 
 // About half way they become too late to count, among routers that are not at fault.

@@ -47,7 +47,7 @@ field("counted_from", "uint32", "Counted from interval")
 field("objections", "uint32", "Objections to the overflow that is pleaded")
 field("sent", "uint64", "Sent")
 field("arrived", "uint64", "Arrived")
-field("distant", "uint32", "Far along their routes")
+field("overdue", "uint32", "Overdue on a long route")
 field("by_interval", "string", "In each interval")
 field("protected", "string", "Protected, in each interval")
 field("overflows", "string", "Overflow at each inner router")
@@ -309,7 +309,7 @@ local function show_count(reader, tree, name)
   local start, count, packets = reader.at, protobuf(reader), 0
   for _, share in ipairs((packed(count[1]))) do packets = packets + tonumber(share) end
   local branch = tree:add(fields[name], reader:since(start), UInt64.new(packets))
-  if count[4] then branch:add(fields.distant, reader:since(start), count[4]) end
+  if count[4] then branch:add(fields.overdue, reader:since(start), count[4]) end
   show_list(count[5], branch, "by_interval")
   show_list(count[6], branch, "protected")
 end

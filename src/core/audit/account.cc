@@ -35,6 +35,13 @@ int64_t shortfall(std::span<const Entry> entries, Interval first, auto due, cons
   });
 }
 
+// What long routes add to a shortfall, or take from it: see tally/deadline.h. Doomed packets are allowed for only as
+// far as overdue ones are missing, so junk that arrives covers no other loss.
+int64_t overdue(std::span<const Entry> entries, int64_t sent, int64_t arrived) {
+  const int64_t held = std::max<int64_t>(0, arrived - sum(entries, &Entry::nearly_due));
+  return held - std::clamp<int64_t>(sent - arrived, 0, sum(entries, &Entry::doomed));
+}
+
 // How much undeclared overflow is normal: the span's own part, and what the intervals before it have left unused.
 int64_t normal_loss(Segment& segment, Span span) {
   const Interval first = std::min<Interval>(span.first, span.end - limits::kNormalLossTime / limits::kSummaryInterval);
@@ -143,13 +150,11 @@ void Accounts::compare(Segment& segment, Span span, const pb::Summary& ours, con
   if (!verdict::is_subset(theirs.arrived(), ours.sent()) || !verdict::is_subset(ours.arrived(), theirs.sent())) {
     return settle(segment, span, static_cast<int64_t>(segment.packets(span)));
   }
-  // Doomed packets are allowed for only as far as distant ones are missing, so junk that arrives covers no other loss.
-  const int64_t distant = int64_t{ours.sent().distant()} - theirs.arrived().distant();
-  const int64_t expired = std::clamp<int64_t>(distant, 0, sum(entries, &Entry::doomed));
-  const int64_t lost = shortfall(entries, span.first, owed, theirs.arrived().by_interval()) - expired;
+  const int64_t held = overdue(entries, ours.sent().overdue(), theirs.arrived().overdue());
+  const int64_t lost = shortfall(entries, span.first, owed, theirs.arrived().by_interval()) + held;
   const int64_t missing = std::max<int64_t>(0, lost - pleas.declared);
-  // No overflow explains a packet that was within its floors.
-  const int64_t broken = shortfall(entries, span.first, promised, theirs.arrived().protected_by_interval()) - expired;
+  // No overflow explains a packet that was within its floors, and nor do late packets: anyone can send those.
+  const int64_t broken = shortfall(entries, span.first, promised, theirs.arrived().protected_by_interval()) + held;
   if (broken > 0) return settle(segment, span, std::max(broken, missing - pleas.undeclared));
 
   const int64_t pleaded = std::min(missing, pleas.undeclared);
@@ -159,7 +164,7 @@ void Accounts::compare(Segment& segment, Span span, const pb::Summary& ours, con
     entry.is_doubted &= excused < pleaded;
     entry.excused = &entry == &entries.back() ? excused : 0;
   }
-  settle(segment, span, missing - excused);
+  settle(segment, span, missing - excused, sum(entries, &Entry::late));
 }
 
 // What arrived counts too: it may have been invented.
@@ -170,7 +175,7 @@ void Accounts::give_up(Segment& segment) {
   }
 }
 
-void Accounts::settle(Segment& segment, Span span, int64_t missing) {
+void Accounts::settle(Segment& segment, Span span, int64_t missing, int64_t late) {
   const std::span<Entry> entries = segment.entries_in(span);
   if (std::ranges::all_of(entries, &Entry::is_settled)) return;
   for (Entry& entry : entries) entry.is_settled = true;
@@ -178,15 +183,14 @@ void Accounts::settle(Segment& segment, Span span, int64_t missing) {
   const int64_t debit = missing - sum(entries, &Entry::debit);
   if (debit <= 0) return;
   entries.back().debit += debit;
-  charge(segment, entries, debit);
+  charge(segment, entries, debit > late);
 }
 
-// One packet is a strike, since the victim may be a small part of the segment's traffic. But a late one may have
-// expired in a repair.
-void Accounts::charge(const Segment& segment, std::span<const Entry> entries, int64_t debit) {
+// One packet is a strike, since the victim may be a small part of the segment's traffic.
+void Accounts::charge(const Segment& segment, std::span<const Entry> entries, bool is_strike) {
   ++context_.counters.strikes;
   const Instant when = context_.clock.instant_of(tally::start_of(entries.back().interval));
-  if (debit > sum(entries, &Entry::late)) penalty_.strike(segment.route, when);
+  if (is_strike) penalty_.strike(segment.route, when);
   const int64_t judged = sum(segment.entries, [](const Entry& entry) { return entry.is_settled ? sent(entry) : 0; });
   const double overdraft = std::max(limits::kOverdraft * static_cast<double>(judged), limits::kLeastOverdraft);
   if (static_cast<double>(sum(segment.entries, &Entry::debit)) < overdraft) return;

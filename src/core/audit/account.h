@@ -32,14 +32,15 @@ class Accounts {
                Pleas pleas);
   // Debits all of each interval about which limits::kQuestions have gone unanswered.
   void give_up(tally::Segment& segment);
-  // `missing` includes the debits that the span has already.
-  void settle(tally::Segment& segment, tally::Span span, int64_t missing);
+  // `missing` includes the debits that the span has already. No more than `late`, which may have expired in a repair,
+  // are no strike.
+  void settle(tally::Segment& segment, tally::Span span, int64_t missing, int64_t late = 0);
 
  private:
   bool is_whole(const Route& route) const;
   void credit_outage(tally::Segment& segment) const;
   void forget_old(tally::Segment& segment) const;
-  void charge(const tally::Segment& segment, std::span<const tally::Entry> entries, int64_t debit);
+  void charge(const tally::Segment& segment, std::span<const tally::Entry> entries, bool is_strike);
 
   tally::Context& context_;
   tally::Census& census_;

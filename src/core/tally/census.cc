@@ -28,7 +28,7 @@ void write(std::span<const Entry> entries, Count Entry::*way, Interval first, pb
       out.mutable_protected_by_interval()->Resize(static_cast<int>(entry.interval - first), 0);
       out.add_protected_by_interval(count.protected_packets);
     }
-    out.set_distant(out.distant() + count.distant);
+    out.set_overdue(out.overdue() + count.overdue);
     for (size_t share = 0; share < limits::kShares; ++share) {
       all.shares[share].packets += count.shares[share].packets;
       all.shares[share].sum += count.shares[share].sum;
@@ -56,11 +56,12 @@ Census::Dated Census::date(const wire::Packet& packet) {
   return {interval_of(stamped), now - stamped};
 }
 
-// A packet that may have become overdue in our own socket was not lost by the segment.
+// The time that a packet may have spent in our own socket is not held against the segment.
 void Census::on_arrival(const wire::Packet& packet, size_t position) {
-  const Dated dated = date(packet);
-  const Duration oldest = due(position, packet.stamp.route.size()) + context_.links.strain().input_wait();
-  if (dated.age < -deadline(position) || dated.age > std::min(oldest, limits::kSummaryDelay)) return;
+  Dated dated = date(packet);
+  if (dated.age < -deadline(position) || dated.age > limits::kSummaryDelay) return;
+  dated.age -= context_.links.strain().input_wait();
+  if (dated.age > deadline(position)) return;
   count<-1>(packet, position, dated, false);
 }
 
@@ -87,16 +88,14 @@ void Census::count(const wire::Packet& packet, size_t position, Dated dated, boo
     Entry& entry = entry_of(*segment, dated.interval);
     Count& count = kStep > 0 ? entry.sent : entry.arrived;
     add(count, entry.key, packet, far_end);
-    const size_t downstream = kStep > 0 ? position : position + place + 1;
-    const Duration limit = due(downstream, route.size());
-    const bool is_distant = limit == due(downstream - 1, route.size());
-    count.distant += is_distant;
+    count.overdue += is_overdue(dated.age, route.size());
     count.protected_packets += packet.stamp.traffic_class() == wire::Class::kProtected;
     if (kStep < 0) continue;
     ++(is_barred ? entry.credit : entry.recent[0]);
-    const Duration off = std::chrono::abs(dated.age);
-    entry.late += off > limits::kLate;
-    entry.doomed += is_distant && off > limit - limits::kHopLifetime * static_cast<int64_t>(place + 1);
+    entry.late += std::chrono::abs(dated.age) > limits::kLate;
+    const Duration at_worst = dated.age + limits::kHopLifetime * static_cast<int64_t>(place + 1);
+    entry.nearly_due += is_overdue(at_worst, route.size());
+    entry.doomed += at_worst > limits::kLongestLifetime;
   }
 }
 

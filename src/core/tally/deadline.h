@@ -15,11 +15,10 @@ constexpr Duration deadline(size_t position) {
   return std::min(grown, limits::kLongestLifetime);
 }
 
-// A packet that is older counts as lost. On an ordinary route that is the deadline. On a longer one the deadline stops
-// growing, and a packet that was held until just before it would expire beyond its holder's segments. So there it is
-// due earlier, and is forwarded all the same.
-constexpr Duration due(size_t position, size_t routers) {
-  return std::min(deadline(position), routers > limits::kOrdinaryRoute ? limits::kLongRouteDue : Duration::max());
+// On a route that is longer than ordinary the deadline stops growing, and a packet that was held until just before it
+// would expire beyond its holder's segments. So there a segment is debited for making it overdue, a second earlier.
+constexpr bool is_overdue(Duration age, size_t routers) {
+  return routers > limits::kOrdinaryRoute && age > limits::kLongRouteDue;
 }
 
 static_assert(deadline(limits::kOrdinaryRoute - 1) > deadline(limits::kOrdinaryRoute - 2));

@@ -27,7 +27,7 @@ struct Count {
     uint32_t sum = 0;
   };
   std::array<Share, limits::kShares> shares{};
-  uint32_t distant = 0;  // so far along their routes that the segment gives them no more time than they had before it
+  uint32_t overdue = 0;  // see tally/deadline.h
   uint32_t protected_packets = 0;
 
   int64_t packets() const {
@@ -50,7 +50,8 @@ struct Entry {
   std::array<uint32_t, limits::kCreditTicks> recent{};  // in each of the last ticks, and not yet credited
   uint32_t credit = 0;      // into a public failure, or on a route that was about to be barred
   uint32_t late = 0;        // older than limits::kLate already
-  uint32_t doomed = 0;      // distant, and with less time left than correct routers may need
+  uint32_t nearly_due = 0;  // correct routers may take long enough to make it overdue,
+  uint32_t doomed = 0;      // or to let it expire
   uint32_t overflowed = 0;  // dropped by our own queue
   uint32_t promised = 0;    // protected, not dropped by our queue, and within their floors
   uint32_t excused = 0;     // dropped further on, by routers that have not declared themselves congested
