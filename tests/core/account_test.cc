@@ -36,6 +36,13 @@ class AnAccount : public testing::Test {
     for (const tally::Entry& entry : segment().entries) debits += entry.debit;
     return debits;
   }
+  void use_up_the_burst() {
+    send(1000, 100);
+    compare({.undeclared = 100});
+    chain_.wait(limits::kNormalLossTime);
+    next_ = chain_.interval() + 1;
+    while (chain_.interval() < next_) chain_.wait(Chain::kStep);
+  }
   void fail_a_link(Duration time = 1s) {
     chain_.advertise(kInner, false);
     chain_.wait(time);
@@ -103,6 +110,7 @@ TEST_F(AnAccount, ExcusesDeclaredOverflowToThePacket) {
 }
 
 TEST_F(AnAccount, ExcusesUndeclaredOverflowOfOnePercentAndFourPacketsOnlyOnce) {
+  use_up_the_burst();
   send(1000, 14);
   EXPECT_EQ(compare({.undeclared = 1000}), 0);
   EXPECT_TRUE(is_settled());
@@ -111,7 +119,17 @@ TEST_F(AnAccount, ExcusesUndeclaredOverflowOfOnePercentAndFourPacketsOnlyOnce) {
   EXPECT_TRUE(segment().is_doubted());
 }
 
+TEST_F(AnAccount, ExcusesTheOverflowOfOneIntervalButNotOfTheNext) {
+  send(1000, 900);
+  EXPECT_EQ(compare({.undeclared = 899}), 1);
+  EXPECT_TRUE(is_settled());
+  send(1000, 20);
+  compare({.undeclared = 20});
+  EXPECT_TRUE(segment().is_doubted());
+}
+
 TEST_F(AnAccount, WaitsForADeclarationAndThenOwesNothing) {
+  use_up_the_burst();
   send(1000, 100);
   EXPECT_EQ(compare({.undeclared = 100}), 0);
   EXPECT_FALSE(is_settled());
@@ -121,6 +139,7 @@ TEST_F(AnAccount, WaitsForADeclarationAndThenOwesNothing) {
 }
 
 TEST_F(AnAccount, WaitsForADeclarationOnlyOnce) {
+  use_up_the_burst();
   send(1000, 100);
   compare({.undeclared = 100});
   chain_.wait(limits::kObjections * limits::kSummaryRetry);
@@ -136,6 +155,8 @@ TEST_F(AnAccount, TakesNoOverflowForAProtectedPacketWithinItsFloor) {
   send(90, 50);
   send(10, 1, Class::kProtected);
   EXPECT_EQ(compare({.declared = UINT32_MAX}), 1);
+  send(10, 10, Class::kProtected);
+  EXPECT_EQ(compare({.undeclared = 10}), 1 + 10) << "nor is it a burst";
 }
 
 TEST_F(AnAccount, ExpectsNeitherAProtectedPacketThatItsOwnQueueDroppedNorAFlood) {

@@ -112,6 +112,28 @@ TEST(AnExchange, TakesNoAnswerThatAnInnerRouterHasChanged) {
   EXPECT_THAT(chain[0].verdicts(), ElementsAre("lossy:a:b:c"));
 }
 
+// After it, overflow is as normal again as it was before.
+void have_a_burst(Chain& chain) {
+  chain.send(kThick, chain.whole().size() - 1);
+  chain.overflow(100, 1);
+  chain.wait(limits::kNormalLossTime + limits::kSummaryInterval);
+}
+
+TEST(AnExchange, TakesABurstOfOverflowUndeclaredOnlyOnceInTenMinutes) {
+  for (const Duration apart : {9min, 10min}) {
+    Chain chain(3);
+    vouch_for_full_links(chain);
+    for (const Instant next = chain.clock.now() + apart; chain.clock.now() < next; chain.wait(30s)) {
+      chain.clock.now() + apart == next ? chain.overflow(100, 1) : chain.send(1, 2);
+    }
+    EXPECT_THAT(chain[0].verdicts(), IsEmpty());
+    chain.overflow(100, 1);
+    chain.wait(1min);
+    EXPECT_EQ(chain[0].verdicts().size(), apart < limits::kBurstSpacing);
+    EXPECT_EQ(chain[0].counters.strikes, 0);
+  }
+}
+
 TEST(AnExchange, BelievesNoOverflowUnlessTheFarEndSawTheLinkFull) {
   Chain chain(3);
   chain.send(kThick, 2);
@@ -124,6 +146,7 @@ TEST(AnExchange, MakesARouterSayThatItIsCongestedOnlyBeyondNormalLoss) {
   for (const int dropped : {20, 40}) {
     Chain chain(3);
     vouch_for_full_links(chain);
+    have_a_burst(chain);
     chain.send(kThick - dropped, 2);
     chain.overflow(dropped, 1);
     chain.wait(1min);
@@ -136,6 +159,7 @@ TEST(AnExchange, MakesARouterSayThatItIsCongestedOnlyBeyondNormalLoss) {
 TEST(AnExchange, CallsASegmentLossyWhosePleasAreNeverDeclared) {
   Chain chain(3);
   vouch_for_full_links(chain);
+  have_a_burst(chain);
   chain.on_control = [](RouterId from, RouterId, pb::Control& message) {
     if (from == RouterId{1}) message.mutable_exchange()->add_overflows(100);
     return true;
@@ -150,6 +174,7 @@ TEST(ARouterThatHasForgottenItsOverflow, SaysThatItIsCongestedOnlyIfNoOtherExpla
   for (const size_t dropper : {1, 2}) {
     Chain chain(4, 2);
     vouch_for_full_links(chain);
+    have_a_burst(chain);
     chain.send(kThick, 3);
     chain.overflow(100, dropper);
     chain[2].auditor.forget();
@@ -162,6 +187,7 @@ TEST(ARouterThatHasForgottenItsOverflow, SaysThatItIsCongestedOnlyIfNoOtherExpla
 TEST(ACongestedRouter, StaysSoWhileItOverflowsAndForFiveMinutesMore) {
   Chain chain(3);
   vouch_for_full_links(chain);
+  have_a_burst(chain);
   for (int minute = 0; minute < 7; ++minute) {
     chain.overflow(100, 1);
     chain.wait(1min);

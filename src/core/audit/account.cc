@@ -53,6 +53,19 @@ int64_t normal_loss(Segment& segment, Span span) {
   return static_cast<int64_t>(part_of(segment.entries_in(span)) + std::max(unused, 0.0));
 }
 
+// Queues overflow for a moment when traffic moves, as it does around a router that restarts. So one interval may
+// explain what is beyond normal loss, but not another soon after it.
+bool take_burst(Segment& segment, Span span, const auto& arrived, int64_t excess) {
+  for (const Entry& entry : segment.entries_in(span)) {
+    const bool is_allowed = entry.interval == segment.burst ||
+                            entry.interval >= segment.burst + limits::kBurstSpacing / limits::kSummaryInterval;
+    if (!is_allowed || shortfall({&entry, 1}, span.first, owed, arrived) < excess) continue;
+    segment.burst = entry.interval;
+    return true;
+  }
+  return false;
+}
+
 // Only this account shows a correct router that it must declare itself congested. So the entries stay open while their
 // summaries object, and the declaration has time to come back. Returns false once a segment has had that chance.
 bool object(Segment& segment, std::span<Entry> entries) {
@@ -158,10 +171,13 @@ void Accounts::compare(Segment& segment, Span span, const pb::Summary& ours, con
   if (broken > 0) return settle(segment, span, std::max(broken, missing - pleas.undeclared));
 
   const int64_t pleaded = std::min(missing, pleas.undeclared);
-  const int64_t excused = std::min(pleaded, normal_loss(segment, span));
-  if (excused < pleaded && object(segment, entries)) return;
+  const int64_t normal = normal_loss(segment, span);
+  const bool is_excused =
+      pleaded <= normal || take_burst(segment, span, theirs.arrived().by_interval(), pleaded - normal);
+  const int64_t excused = is_excused ? pleaded : normal;
+  if (!is_excused && object(segment, entries)) return;
   for (Entry& entry : entries) {
-    entry.is_doubted &= excused < pleaded;
+    entry.is_doubted &= !is_excused;
     entry.excused = &entry == &entries.back() ? excused : 0;
   }
   settle(segment, span, missing - excused, sum(entries, &Entry::late));

@@ -1,7 +1,7 @@
 // Promise 2. Each end of a segment keeps an account of what it sent in, less what the far end confirms. Whatever is not
-// confirmed is a debit, be it lost, altered, expired or passed over in silence. Every allowance is small or public:
-// overflow up to normal loss, any overflow at a router that has declared itself congested, and a rationed credit for
-// failures. Neither kind of overflow excuses protected packets that kept within their floors (tally/floors.h).
+// confirmed is a debit, be it lost, altered, expired or passed over in silence. Every allowance is rationed or
+// public: overflow up to normal loss, a rare burst of it, any overflow at a router that has declared itself congested,
+// and a credit for failures. No overflow excuses protected packets that kept within their floors (tally/floors.h).
 // This proves nothing to a third party, so it never leads to blame.
 #pragma once
 

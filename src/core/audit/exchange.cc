@@ -45,8 +45,8 @@ void Exchange::poll() {
 }
 
 // The end with the lower id has the first turn, and the other opens only what is still left a second later. An accused
-// router may be harming all that it forwards, so its thin segments do not save up. Nor does one with a debit or
-// a doubt.
+// router may be harming all that it forwards, so its thin segments do not save up. Nor does one with a debit, a
+// doubt or a recent burst.
 std::optional<Span> Exchange::due(const Segment& segment) const {
   const Duration turn = segment.route.front() < segment.route.back() ? 0s : 1s;
   const Interval end = tally::interval_of(context_.clock.mesh() - limits::kSummaryDelay - turn);
@@ -55,10 +55,10 @@ std::optional<Span> Exchange::due(const Segment& segment) const {
   if (context_.clock.now() < segment.next_question) return std::nullopt;
   const Span span{first->interval, std::min(end, first->interval + Segment::kLongestSpan)};
   const auto is_accused = [&](RouterId router) { return context_.ledger.excluded().is_in_accusation(router); };
-  const bool is_worth_it = span.end - span.first >= limits::kThinIntervals ||
-                           segment.packets(span) >= limits::kThinPackets ||
-                           std::ranges::any_of(segment.entries, &Entry::debit) || segment.is_doubted() ||
-                           std::ranges::any_of(segment.route, is_accused);
+  const bool is_worth_it =
+      span.end - span.first >= limits::kThinIntervals || segment.packets(span) >= limits::kThinPackets ||
+      std::ranges::any_of(segment.entries, &Entry::debit) || segment.is_doubted() ||
+      span.first <= segment.burst + limits::kThinIntervals || std::ranges::any_of(segment.route, is_accused);
   return is_worth_it ? std::optional(span) : std::nullopt;
 }
 

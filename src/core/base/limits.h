@@ -104,7 +104,7 @@ inline constexpr Duration kLate = 500ms;             // longer than any round tr
 inline constexpr Duration kLifetime = 1s;            // at a packet's second router: see tally/deadline.h
 inline constexpr Duration kHopLifetime = 334ms;      // more at each further one: a long link and its queue
 inline constexpr Duration kLongestLifetime = 3s;     // from its eighth router on
-inline constexpr Duration kLongRouteDue = 2s;        // see tally::due. It leaves 1 s for the rest of the route
+inline constexpr Duration kLongRouteDue = 2s;        // see tally/deadline.h. It leaves 1 s for the rest of the route
 inline constexpr Duration kFarOff = 400ms;  // clocks further apart could pass for a slow link, so one must give way
 inline constexpr Duration kLargestSkew = 750ms;  // with the delay, between neighbours whose link is used
 inline constexpr size_t kLogPage = 1 << 22;      // one neighbour's packets of one second: more than a core forwards
@@ -213,6 +213,7 @@ inline constexpr size_t kMostClaims = 32;   // for one egress: every packet is c
 // Congestion: see audit/account.h.
 inline constexpr double kNormalLoss = 0.01;       // of a segment's packets, that overflow explains undeclared
 inline constexpr Duration kNormalLossTime = 30s;  // over this long: so 2% must be declared in half of promise 2's time
+inline constexpr Duration kBurstSpacing = 10min;  // one interval's overflow in this time need not be: under 1% of it
 inline constexpr Duration kCongestedTime = 5min;  // that a declaration stands, and the price of a link that drops
 // How far a segment may be ahead of its floor: see tally/floors.h. The difference allows for jitter on the way.
 inline constexpr Duration kPromisedBurst = 200ms;         // at its upstream end

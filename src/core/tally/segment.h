@@ -74,6 +74,7 @@ struct Segment {
   Instant last_change;                  // of any of its links, that the account has seen
   Instant next_question{};              // at the earliest
   std::unique_ptr<pb::Signed> opening;  // ours, for as long as its answer could make it evidence
+  Interval burst = 0;                   // the last whose overflow was excused whole
   bool is_answered = false;             // in this tick
 
   std::span<Entry> entries_in(Span span) {
