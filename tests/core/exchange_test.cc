@@ -184,6 +184,28 @@ TEST(ARouterThatHasForgottenItsOverflow, SaysThatItIsCongestedOnlyIfNoOtherExpla
   }
 }
 
+// c drops, and pleads overflow, but never declares it. Summaries may wait for longer than exact figures are kept.
+TEST(ARouterWhoseQueuesHardlyDropped, DoesNotSayThatItIsCongestedForAnothersLoss) {
+  for (const auto& [dropped, wait] : {std::pair<int, Duration>{1, 0s}, {0, 1min}}) {
+    Chain chain(4, 2);
+    vouch_for_full_links(chain);
+    chain.on_control = [](RouterId from, RouterId to, pb::Control& message) {
+      if (from == RouterId{2} && to == RouterId{1}) message.mutable_exchange()->add_overflows(100);
+      return true;
+    };
+    for (int interval = 0; interval < 2; ++interval) {
+      chain.overflow(dropped, 1);
+      chain.send(20, 2);
+      chain.wait(limits::kSummaryInterval);
+    }
+    chain.advertise(2, wait == 0s);
+    chain.wait(wait);
+    chain.advertise(2, true);
+    chain.wait(1min);
+    EXPECT_THAT(chain[0].verdicts(), ElementsAre("lossy:a:b:c:d", "lossy:b:c:d")) << dropped;
+  }
+}
+
 TEST(ACongestedRouter, StaysSoWhileItOverflowsAndForFiveMinutesMore) {
   Chain chain(3);
   vouch_for_full_links(chain);

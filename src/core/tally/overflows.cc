@@ -5,25 +5,42 @@ namespace tallymesh::tally {
 void Overflows::add(const wire::Stamp& stamp, size_t position) {
   const Route route = stamp.route.copy();
   const size_t longest = context_.self.certificate.max_adjacent + 2;
-  auto& page = pages_[interval_of(wire::nearest(stamp.time, context_.clock.mesh()))];
+  Page& page = pages_[interval_of(wire::nearest(stamp.time, context_.clock.mesh()))];
+  const Drops one{1, stamp.traffic_class() == wire::Class::kProtected};
+  page.all += one;
   for (size_t first = position - std::min(position, longest - 2); first <= position; ++first) {
     for (size_t end = std::max(first + 3, position + 2); end <= std::min(first + longest, route.size()); ++end) {
-      Drops& drops = page[Route(route.begin() + first, route.begin() + end)];
-      ++drops.packets;
-      drops.protected_packets += stamp.traffic_class() == wire::Class::kProtected;
+      page.segments[Route(route.begin() + first, route.begin() + end)] += one;
     }
   }
 }
 
 Overflows::Drops Overflows::of(const Route& segment, Span span) const {
-  if (span.first < std::max(census_.counted_from(), census_.oldest())) return {kAnyNumber, kAnyNumber};
-  Drops all;
-  for (auto page = pages_.lower_bound(span.first); page != pages_.end() && page->first < span.end; ++page) {
-    if (!page->second.contains(segment)) continue;
-    all.packets += page->second.at(segment).packets;
-    all.protected_packets += page->second.at(segment).protected_packets;
+  if (span.first < census_.counted_from()) return {kAnyNumber, kAnyNumber};
+  Drops drops;
+  for (auto at = pages_.lower_bound(span.first); at != pages_.end() && at->first < span.end; ++at) {
+    const auto& [interval, page] = *at;
+    if (interval < census_.oldest()) {
+      drops += page.all;
+    } else if (page.segments.contains(segment)) {
+      drops += page.segments.at(segment);
+    }
   }
-  return all;
+  return drops;
+}
+
+uint64_t Overflows::total() const {
+  uint64_t packets = 0;
+  for (const auto& [interval, page] : pages_) packets += page.all.packets;
+  return packets;
+}
+
+void Overflows::poll() {
+  if (std::exchange(trimmed_, census_.oldest()) == census_.oldest()) return;
+  pages_.erase(pages_.begin(), pages_.lower_bound(census_.counted_from()));
+  for (auto& [interval, page] : pages_) {
+    if (interval < census_.oldest()) page.segments = {};
+  }
 }
 
 }  // namespace tallymesh::tally

@@ -10,24 +10,35 @@ class Overflows {
   struct Drops {
     uint32_t packets = 0;
     uint32_t protected_packets = 0;
+
+    void operator+=(Drops more) { packets += more.packets, protected_packets += more.protected_packets; }
   };
-  // What has been forgotten, as in a restart, may have been any number.
+  // What was forgotten in a restart may have been any number.
   static constexpr uint32_t kAnyNumber = UINT32_MAX;
 
   Overflows(const Context& context, const Census& census) : context_(context), census_(census) {}
 
   // Counts for every segment in which this router is not the last.
   void add(const wire::Stamp& stamp, size_t position);
-  // `segment` is in the packets' direction.
+  // `segment` is in the packets' direction. For a span that is not exact, this is the most that it may have been.
   Drops of(const Route& segment, Span span) const;
+  bool is_exact(Span span) const { return span.first >= std::max(census_.counted_from(), census_.oldest()); }
+  // Of all segments, for as far back as any is asked about.
+  uint64_t total() const;
 
   void clear() { pages_.clear(); }
-  void poll() { pages_.erase(pages_.begin(), pages_.lower_bound(census_.oldest())); }
+  void poll();
 
  private:
+  struct Page {
+    Drops all;
+    HashMap<Route, Drops> segments;  // not kept as long: an ingress can make many
+  };
+
   const Context& context_;
   const Census& census_;
-  std::map<Interval, HashMap<Route, Drops>> pages_;
+  std::map<Interval, Page> pages_;
+  Interval trimmed_ = 0;
 };
 
 }  // namespace tallymesh::tally
