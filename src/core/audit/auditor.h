@@ -3,6 +3,7 @@
 #pragma once
 
 #include "audit/exchange.h"
+#include "audit/holdoff.h"
 #include "audit/inquest.h"
 #include "audit/link_watch.h"
 #include "tally/egress_tallies.h"
@@ -40,6 +41,7 @@ struct Auditor {
     census.poll();
     overflows.poll();
     exchange.poll();
+    holdoff.poll(penalty);
     tracer.poll();
     inquest.poll();
     examiner.poll();
@@ -55,8 +57,9 @@ struct Auditor {
   }
 
   tally::Context context;
+  Holdoff holdoff{context.clock, context.random, context.topology, context.ledger};
   Penalty penalty{context.clock, context.links.strain(), context.self.id(),
-                  [this](auto&&... verdict) { context.ledger.declare(verdict...); }};
+                  [this](auto&&... verdict) { holdoff.declare(verdict...); }};
   LinkWatch link_watch{context.clock, context.links, context.self.id(), penalty};
   tally::PacketLog log;
   tally::IngressTallies ingress;

@@ -110,6 +110,11 @@ std::vector<Route> Penalty::review(std::span<const verdict::Declaration> declare
   return passed;
 }
 
+bool Penalty::is_on_probation(const Route& subject) const {
+  const auto account = accounts_.find(subject);
+  return account != accounts_.end() && clock_.now() < account->second.until;
+}
+
 double Penalty::of(const Route& subject) const {
   const auto account = accounts_.find(subject);
   return account == accounts_.end()

@@ -33,6 +33,7 @@ class Penalty {
   std::vector<Route> review(std::span<const verdict::Declaration> declared);
   // `subject` begins with this router.
   double of(const Route& subject) const;
+  bool is_on_probation(const Route& subject) const;
   // As a restart would.
   void clear() { accounts_.clear(); }
 

@@ -92,6 +92,11 @@ inline constexpr Duration kEpisodeGap = 10s;        // a link that stays up for 
 inline constexpr Duration kShortProbation = 30s;    // for what shows whether it has healed without carrying traffic
 inline constexpr Duration kLongProbation = 10min;   // for a dropper, which shows nothing until it has a victim again
 inline constexpr int kMostDoublings = 6;            // half an hour, and half a day
+// Before a verdict on a segment is signed: see audit/holdoff.h.
+inline constexpr double kVerdictsAtOnce = 16;        // a mesh whose routers have four links has no crowd to wait for
+inline constexpr Duration kHoldoffDoubling = 400ms;  // about what a record takes to reach a segment's other judges
+inline constexpr int kHoldoffDoublings = 6;          // all that promise 2 has time for
+inline constexpr Duration kHoldoffTick = 100ms;      // to be covered at each one, and not between, takes restless slots
 // Half way between a sound wire's 1% and a bad one's 2%, which is where a cumulative sum tells them apart soonest.
 inline constexpr double kSoundWireLoss = 0.015;
 inline constexpr double kWireStrike = 200;  // datagrams. At 1% in bursts of 5, one excursion in 500,000 gets there
@@ -247,7 +252,9 @@ static_assert(kIdleDeadTime > 3 * kHelloPeriod);
 static_assert(kLate < kLargestSkew && kLargestSkew < kLifetime);
 // Promise 2, for the slowest attacker to find: it withholds a thin segment's summaries, pleads overflow at the
 // last moment, and falls silent again.
-static_assert(kThinIntervals * kSummaryInterval + kSummaryDelay + 2 * kQuestions * kSummaryRetry + kDelta * 1s < 60s);
+static_assert(kThinIntervals * kSummaryInterval + kSummaryDelay + 2 * kQuestions * kSummaryRetry +
+                  kHoldoffDoublings * kHoldoffDoubling + kHoldoffTick + kDelta * 1s <
+              60s);
 static_assert(kObjections < kQuestions);
 static_assert(kVerdictPenalty < 3 && kLongestLifetime < kSummaryDelay);
 
