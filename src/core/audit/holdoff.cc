@@ -19,6 +19,7 @@ void Holdoff::declare(const Route& subject, Verdict verdict, std::string_view re
   const auto [found, is_new] = waiting_.try_emplace(subject);
   Waiting& waiting = found->second;
   if (verdict >= waiting.verdict) waiting = {verdict, std::string(reason), is_new ? draw(subject) : waiting.left};
+  if (count_down(subject, waiting, 0s)) waiting_.erase(found);
 }
 
 void Holdoff::poll(const Penalty& penalty) {
@@ -26,11 +27,15 @@ void Holdoff::poll(const Penalty& penalty) {
   const Duration passed = clock_.now() - std::exchange(last_tick_, clock_.now());
   std::erase_if(waiting_, [&](const auto& one) { return !penalty.is_on_probation(one.first); });
   for (auto at = waiting_.begin(); at != waiting_.end();) {
-    auto& [segment, waiting] = *at;
-    const bool is_due = !is_covered(segment, waiting.verdict) && (waiting.left -= passed) < 0s;
-    if (is_due) ledger_.declare(segment, waiting.verdict, waiting.reason);
-    at = is_due ? waiting_.erase(at) : std::next(at);
+    at = count_down(at->first, at->second, passed) ? waiting_.erase(at) : std::next(at);
   }
+}
+
+// True once it has gone to the ledger.
+bool Holdoff::count_down(const Route& segment, Waiting& waiting, Duration passed) {
+  if (is_covered(segment, waiting.verdict) || (waiting.left -= passed) > 0s) return false;
+  ledger_.declare(segment, waiting.verdict, waiting.reason);
+  return true;
 }
 
 Duration Holdoff::draw(const Route& segment) {

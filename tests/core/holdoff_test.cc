@@ -1,0 +1,108 @@
+// The router is a, and its verdict is on a, b, c.
+#include "audit/holdoff.h"
+
+#include <gmock/gmock.h>
+
+#include "core/keeper.h"
+
+namespace tallymesh::audit {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+using verdict::declaration;
+using verdict::kNow;
+using verdict::route;
+using verdict::Verdict;
+
+constexpr Duration kLongestHoldoff = limits::kHoldoffDoublings * limits::kHoldoffDoubling;
+
+class AHoldoff : public testing::Test {
+ protected:
+  void condemn(const Route& subject = route({0, 1, 2})) {
+    penalty_.condemn(subject, clock_.now(), Verdict::kLossy, limits::kLongProbation, "because");
+  }
+  void wait(Duration time) {
+    for (const Instant end = clock_.now() + time; clock_.now() < end;) {
+      clock_.advance(clock_.now() + limits::kHoldoffTick);
+      holdoff_.poll(penalty_);
+    }
+  }
+  // b has 25 links.
+  void make_a_hub() {
+    const pb::Signed envelope = verdict::certificate_of(1);
+    const auto certificate = std::make_shared<wire::Certificate>(wire::Certificate::read(envelope).value());
+    topology_.install(clock_.now(), certificate, {}, {});
+  }
+  void b_declares(pb::Declaration::State state = pb::Declaration::LOSSY) {
+    keeper_.keep(declaration({1, 2}, ++epoch_, 0, state));
+  }
+  void b_takes_it_back() { keeper_.keep(declaration({1}, ++epoch_)); }
+  std::vector<verdict::Declaration> declared() const { return keeper_.ledger.declared(); }
+
+  Clock clock_{Instant(1h), MeshTime(kNow * 1s)};
+  link::Strain strain_{clock_};
+  crypto::Random random_{{}};
+  routing::Topology topology_;
+  verdict::Keeper keeper_;
+  Epoch epoch_ = kNow - 1000;
+  Holdoff holdoff_{clock_, random_, topology_, keeper_.ledger};
+  Penalty penalty_{clock_, strain_, RouterId{0}, [this](auto&&... verdict) { holdoff_.declare(verdict...); }};
+};
+
+TEST_F(AHoldoff, KeepsAVerdictWhileAPartHasOneAndSignsItWhenThatIsTakenBack) {
+  b_declares();
+  condemn();
+  wait(limits::kLongProbation - 1s);
+  EXPECT_THAT(declared(), IsEmpty());
+  b_takes_it_back();
+  wait(limits::kHoldoffTick);
+  EXPECT_THAT(declared(), SizeIs(1));
+}
+
+TEST_F(AHoldoff, DropsAVerdictWhoseProbationHasEnded) {
+  b_declares();
+  condemn();
+  wait(limits::kLongProbation);
+  b_takes_it_back();
+  wait(1min);
+  EXPECT_THAT(declared(), IsEmpty());
+}
+
+TEST_F(AHoldoff, HeedsNoMilderVerdictAndNoneByTheOtherEndOnTheSameSegment) {
+  b_declares(pb::Declaration::UNSTABLE);
+  keeper_.keep(declaration({2, 1, 0}));
+  condemn();
+  EXPECT_THAT(declared(), SizeIs(1));
+}
+
+TEST_F(AHoldoff, NeverDelaysAVerdictOnALink) {
+  make_a_hub();
+  condemn(route({0, 1}));
+  EXPECT_THAT(declared(), SizeIs(1));
+}
+
+TEST_F(AHoldoff, IsNotBegunAgainByALiarThatKeepsSpeakingAndTakingItBack) {
+  make_a_hub();
+  Duration uncovered = 0s;
+  for (; declared().empty() && uncovered <= kLongestHoldoff; uncovered += limits::kHoldoffTick) {
+    b_declares();
+    condemn();
+    wait(1s);
+    ASSERT_THAT(declared(), IsEmpty());
+    b_takes_it_back();
+    wait(limits::kHoldoffTick);
+  }
+  EXPECT_GT(uncovered, limits::kHoldoffTick) << "a hub's judges do wait";
+  EXPECT_LE(uncovered, kLongestHoldoff);
+}
+
+TEST(TheHoldoffTime, IsNoneAmongSmallRoutersAndAtAHubLetsTwiceAsManySpeakAtEachStep) {
+  EXPECT_EQ(holdoff_time(4, 1), 0s);
+  EXPECT_EQ(holdoff_time(1000, 1), kLongestHoldoff);
+  EXPECT_EQ(holdoff_time(1000, 0.5), kLongestHoldoff - limits::kHoldoffDoubling);
+  EXPECT_EQ(holdoff_time(1000, 1.0 / 64), 0s);
+}
+
+}  // namespace
+}  // namespace tallymesh::audit
