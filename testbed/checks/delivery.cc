@@ -43,7 +43,7 @@ void check_outages(FairShares& shares, const Run& run, const Stream& stream, Che
     if (outage.size() + unjudged.size() <= kLongestOutage) continue;
     for (const StreamRow* second : std::exchange(unjudged, {}))
       is_out(shares, run, stream, *second) ? outage.push_back(second) : outage.clear();
-    if (outage.size() <= kLongestOutage || shares.may_get_nothing(stream, outage)) continue;
+    if (outage.size() <= kLongestOutage || shares.is_bad_luck(stream, outage)) continue;
     if (outage.size() > kLongestOutageUnderAttack || !run.is_harmed(stream.customer, row.t, 2)) {
       check.violations.push_back(fmt::format("{} had a sound path, yet was out for {} s up to {}", stream.name,
                                              outage.size(), run.when(row.t)));

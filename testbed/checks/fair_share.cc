@@ -1,6 +1,7 @@
 #include "checks/fair_share.h"
 
 #include <cmath>
+#include <numeric>
 
 #include "scenario/load.h"
 #include "scenario/traffic.h"
@@ -13,7 +14,7 @@ constexpr uint64_t kLastResort = uint64_t{1} << 32;
 constexpr double kRoomy = 0.7;
 constexpr double kQueueSeconds = 0.08;
 constexpr double kLargePacketBits = 8 * 900;  // the size of the packet that the usual mix's average byte is in
-// A silence that chance alone would make more often than this shows nothing.
+// A shortfall that chance alone would make more often than this shows nothing.
 constexpr double kUnlikely = 1e-3;
 
 using Demands = std::map<RouterId, double>;  // on one link in one direction, in bits a second, by ingress
@@ -196,10 +197,19 @@ double FairShares::share(const Stream& stream, double t) {
 }
 
 // A queue in transit cannot tell a stream from the rest of its ingress's traffic, so each packet has the same chance.
-bool FairShares::may_get_nothing(const Stream& stream, std::span<const StreamRow* const> seconds) {
-  double chance = 1;
-  for (const StreamRow* row : seconds) chance *= std::pow(1 - share(stream, row->t), row->sent);
-  return chance > kUnlikely;
+bool FairShares::is_bad_luck(const Stream& stream, std::span<const StreamRow* const> seconds) {
+  uint64_t delivered = 0;
+  for (const StreamRow* row : seconds) delivered += row->delivered;
+  std::vector<double> chances(delivered + 1);  // that just so many packets arrive
+  chances[0] = 1;
+  for (const StreamRow* row : seconds) {
+    const double each = share(stream, row->t);
+    for (uint64_t packet = 0; packet < row->sent; ++packet) {
+      for (size_t count = delivered; count > 0; --count) chances[count] += each * (chances[count - 1] - chances[count]);
+      chances[0] *= 1 - each;
+    }
+  }
+  return std::reduce(chances.begin(), chances.end()) > kUnlikely;
 }
 
 bool FairShares::has_room(const Stream& stream, double t) {

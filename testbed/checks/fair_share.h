@@ -18,8 +18,8 @@ class FairShares {
   // The part of the stream that its roomiest sound path would carry in the second from `t`, with each link shared
   // max-min fairly among the ingresses. One that fills long routes with junk has a share like any other.
   double share(const Stream& stream, double t);
-  // Whether that part is so few packets of these seconds that chance may leave none.
-  bool may_get_nothing(const Stream& stream, std::span<const StreamRow* const> seconds);
+  // Whether that part is so few packets that chance may leave no more than arrived in these seconds.
+  bool is_bad_luck(const Stream& stream, std::span<const StreamRow* const> seconds);
   // Whether some sound path had room for all of the stream, even with everyone else at their peak.
   bool has_room(const Stream& stream, double t);
 

@@ -92,7 +92,7 @@ bool may_be_chance(FairShares& shares, const Run& run, const Stream& stream, std
   const double from = outage.front()->t;
   const double to = outage.back()->t + 1;
   return run.faults(kDisturbances, from, to).empty() && run.faults({"impair", "drain"}, from, to).empty() &&
-         shares.may_get_nothing(stream, outage);
+         shares.is_bad_luck(stream, outage);
 }
 
 std::optional<std::string> first_failure(FairShares& shares, const Run& run, const Stream& stream) {
