@@ -8,13 +8,6 @@ namespace {
 bool is_expedited(const FairLines::Waiting& waiting) { return waiting.origin.traffic_class == wire::Class::kExpedited; }
 bool is_protected(const FairLines::Waiting& waiting) { return waiting.origin.traffic_class == wire::Class::kProtected; }
 
-// Of a victims' line. Together they weigh as much as all other lines, so an ingress that lies gains half a link at
-// most.
-uint64_t protected_weight(const auto& busy) {
-  const size_t lines = std::ranges::count_if(busy, [](const auto* line) { return is_protected(line->frames.front()); });
-  return std::max<size_t>((busy.size() - lines) / std::max<size_t>(lines, 1), 1);
-}
-
 // The router that it passed so many hops before this one, or its ingress if it has not come so far.
 RouterId came_by(const FairLines::Waiting& waiting, size_t hops_back) {
   if (hops_back >= waiting.origin.hops) return waiting.origin.router;
@@ -38,8 +31,9 @@ FairLines::Waiting& FairLines::add(Instant now, Origin origin, Bytes frame, size
   std::unique_ptr<Line>& known = lines_[key_of(origin, frame)];
   if (!known) known = std::make_unique<Line>();
   Line& line = *known;
+  Group& group = group_of(origin.traffic_class);
   if (line.frames.empty()) {
-    line.turn = std::exchange(line.era, era_) == era_ ? std::max(line.turn, turn_) : turn_;
+    line.turn = std::exchange(line.era, era_) == era_ ? std::max(line.turn, group.turn) : group.turn;
     busy_.push_back(&line);
   }
   if (spare_.empty()) spare_.emplace_back();
@@ -51,32 +45,49 @@ FairLines::Waiting& FairLines::add(Instant now, Origin origin, Bytes frame, size
   waiting.since = now;
   if (!line.expedited && is_expedited(waiting)) line.expedited = std::prev(line.frames.end());
   line.load += load;
-  load_ += load;
+  group.load += load;
   return waiting;
 }
 
-FairLines::Served FairLines::serve(size_t room) {
+FairLines::Served FairLines::serve(size_t room, uint64_t stale_before) {
   if (busy_.empty()) return {};
-  // Kept frames go first, one from each line in turn. All floors together are half of the link.
-  const auto rank = [](const Line* one) { return std::pair(!one->frames.front().origin.is_kept, one->turn); };
+  // Kept frames and markers go first, one from each line in turn. Floors and a budget bound them.
+  const auto is_due = [&](const Waiting& one) { return one.load == 0 || one.sent_before < stale_before; };
+  const auto rank = [&](const Line* one) {
+    const Waiting& first = one->frames.front();
+    return std::tuple(!is_due(first), is_protected(first) == (lead_ > 0), one->turn);
+  };
   Line& line = **std::ranges::min_element(busy_, {}, rank);
   const auto next = line.expedited.value_or(line.frames.begin());
   if (wire::kFrameOverhead + next->frame.size() > room) return {};
-  if (!next->origin.is_kept) turn_ = line.turn;
-  line.turn += next->origin.is_kept + (is_protected(*next) ? next->load / protected_weight(busy_) : next->load);
+  if (!is_due(*next)) group_of(next->origin.traffic_class).turn = line.turn;
+  line.turn += next->origin.is_kept + next->load;
+  if (next->sent_before >= stale_before) charge_group(*next, next->load);
   return {&remove(line, next), &line.codel, line.frames.empty()};
 }
 
-void FairLines::refund(const Waiting& waiting) {
-  if (!is_protected(waiting)) lines_.at(key_of(waiting.origin, waiting.frame))->turn -= waiting.load;
+// A group that has the link to itself runs up no debt.
+void FairLines::charge_group(const Waiting& waiting, int64_t bytes) {
+  if (is_protected(waiting)) {
+    lead_ = std::min(lead_ + bytes, others_.load > 0 ? INT64_MAX : 0);
+  } else {
+    lead_ = std::max(lead_ - limits::kVictimsWeight * bytes, victims_.load > 0 ? INT64_MIN : 0);
+  }
 }
 
-const FairLines::Waiting* FairLines::drop() {
-  if (load_ == 0) return nullptr;
-  const uint64_t weight = protected_weight(busy_);
+void FairLines::refund(const Waiting& waiting) {
+  lines_.at(key_of(waiting.origin, waiting.frame))->turn -= waiting.load;
+}
+
+const FairLines::Waiting* FairLines::drop(std::optional<wire::Class> beside) {
+  const int64_t lead =
+      lead_ + static_cast<int64_t>(victims_.load) - limits::kVictimsWeight * static_cast<int64_t>(others_.load);
+  const bool are_victims_ahead = others_.load == 0 || (victims_.load > 0 && lead > 0);
+  const bool of_victims = beside ? beside == wire::Class::kProtected : are_victims_ahead;
+  if ((of_victims ? victims_ : others_).load == 0) return nullptr;
   Line& line = **std::ranges::max_element(busy_, {}, [&](const Line* one) {
-    const uint64_t ahead = one->load - one->frames.back().load;
-    return one->load ? one->turn + (is_protected(one->frames.front()) ? ahead / weight : ahead) + 1 : 0;
+    const bool may_lose = one->load > 0 && is_protected(one->frames.front()) == of_victims;
+    return may_lose ? one->turn + one->load - one->frames.back().load + 1 : 0;
   });
   Rivals rivals = rivals_in(line);
   // A few small frames show no flood: the busiest branch would merely be that of the largest.
@@ -132,7 +143,7 @@ FairLines::Waiting& FairLines::remove(Line& line, Frames::iterator which) {
   }
   spare_.splice(spare_.begin(), line.frames, which);
   line.load -= which->load;
-  load_ -= which->load;
+  group_of(which->origin.traffic_class).load -= which->load;
   if (line.frames.empty()) std::erase(busy_, &line);
   return *which;
 }

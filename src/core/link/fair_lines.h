@@ -1,5 +1,8 @@
 // The frames that wait for a busy link, in a line for each ingress. The line that has been served least goes first, and
 // the one that asks for most gives way when there is no room: start-time fair queueing (Goyal, Vin and Cheng, 1996).
+//
+// The same holds one level up, between two groups of lines: the victims' and all others. Weights for single lines would
+// not do, as many thin ingresses that each have one frame waiting would all go first.
 #pragma once
 
 #include <list>
@@ -46,18 +49,19 @@ class FairLines {
 
   // The caller fills in the rest.
   Waiting& add(Instant now, Origin origin, Bytes frame, size_t load);
-  // The frame whose turn it is, unless it needs more than that room in a datagram.
-  Served serve(size_t room);
+  // The frame whose turn it is, unless it needs more than that room in a datagram. One that has waited since before
+  // the link had sent `stale_before` bytes needs no turn, as the caller will drop it.
+  Served serve(size_t room, uint64_t stale_before);
   // The line that the last frame was served from does not pay for it after all.
   void refund(const Waiting& waiting);
-  // Null if nothing can be dropped.
-  const Waiting* drop();
+  // From the group of that class, or else from the one that is further beyond its part. Null if nothing can be dropped.
+  const Waiting* drop(std::optional<wire::Class> beside = {});
   // The link has room for everyone again, so no one owes anything.
   void forgive() { ++era_; }
 
   bool empty() const { return busy_.empty(); }
   bool has_line(Origin origin, Bytes frame) const;
-  uint64_t load() const { return load_; }
+  uint64_t load() const { return victims_.load + others_.load; }
 
   template <typename Visit>
   void for_each(Visit visit) const {
@@ -79,6 +83,13 @@ class FairLines {
     CoDel codel;
   };
 
+  struct Group {
+    uint64_t turn = 0;  // of its line that was served last
+    uint64_t load = 0;
+  };
+
+  Group& group_of(wire::Class traffic_class) { return traffic_class == wire::Class::kProtected ? victims_ : others_; }
+  void charge_group(const Waiting& waiting, int64_t bytes);
   static uint32_t key_of(Origin origin, Bytes frame);
   static Rivals rivals_in(Line& line);
   static void keep_busiest_branch(Rivals& rivals);
@@ -89,8 +100,9 @@ class FairLines {
   HashMap<uint32_t, std::unique_ptr<Line>> lines_;
   std::vector<Line*> busy_;  // those that hold frames
   Frames spare_;
-  uint64_t load_ = 0;
-  uint64_t turn_ = 0;
+  Group victims_;
+  Group others_;
+  int64_t lead_ = 0;  // the victims' bytes less limits::kVictimsWeight times the others', while both groups wait
   uint64_t era_ = 0;
 };
 

@@ -70,7 +70,8 @@ void Queue::fill_last_parcel(Instant now) {
 
 // Sends or drops the next frame, if it fits that room.
 bool Queue::serve(Instant now, size_t room) {
-  const auto [next, codel, is_last] = lines_.serve(room);
+  const uint64_t stale_before = sent_ - std::min(sent_, static_cast<uint64_t>(bytes_in(limits::kLongestWait)));
+  const auto [next, codel, is_last] = lines_.serve(room, stale_before);
   if (!next) return false;
   // In what the link has sent since, and not in time: a stall of this router is no congestion.
   const auto waited = static_cast<double>(sent_ - next->sent_before);
@@ -79,10 +80,11 @@ bool Queue::serve(Instant now, size_t room) {
     const bool signals = next->origin.traffic_class != wire::Class::kExpedited && codel->signals(now, is_slow);
     next->origin.is_marked |= signals && next->origin.ecn_capable;
     // Not this one, which may be a victim's in a line that an impostor has filled.
-    if (const auto* other = signals && !next->origin.ecn_capable ? lines_.drop() : nullptr) drop(*other);
+    if (const auto* other = signals && !next->origin.ecn_capable ? lines_.drop(next->origin.traffic_class) : nullptr)
+      drop(*other);
   }
-  // A marker too: it would expire at the next router, and nothing excuses that.
-  if (waited > bytes_in(limits::kLongestWait) && !next->origin.is_kept) {
+  // A marker has waited no longer than the frame before it. To drop it would look like an attack on the whole route.
+  if (next->sent_before < stale_before && next->load > 0) {
     lines_.refund(*next);
     drop(*next);
     return true;

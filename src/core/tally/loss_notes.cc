@@ -1,7 +1,6 @@
 #include "tally/loss_notes.h"
 
 namespace tallymesh::tally {
-namespace {}  // namespace
 
 // Without room a drop gets no note. That costs a trace, in which the packet log still accounts for it.
 void LossNotes::on_overflow(const wire::Stamp& stamp) {
