@@ -56,8 +56,8 @@ class Chain {
     const wire::Certificate* certificate_of(RouterId router) const override;
     void on_outcomes(const Route&, std::span<const tally::Outcome>) override {}
     void on_report(const Route&, std::span<const wire::Note>) override {}
-    void on_suspicion(const Route& route, std::vector<RouterId> suspects, std::string_view) override {
-      suspicions.push_back({route, std::move(suspects)});
+    void on_suspicion(const audit::Incident& incident) override {
+      suspicions.push_back({incident.route, incident.suspects});
     }
 
     Chain& chain_;

@@ -48,6 +48,7 @@ class FluidMesh {
     return 1 - delivered_ / offered_;
   }
 
+  Instant now() const { return clock_.now(); }
   Steering& steering(int router) {
     auto& ingress = ingresses_[router];
     if (!ingress) ingress = std::make_unique<Ingress>(*this, router);

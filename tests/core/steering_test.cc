@@ -17,6 +17,11 @@ void offer_from_five(FluidMesh& mesh, double mbps) {
   for (int ingress = 10; ingress < 15; ++ingress) mesh.offer(ingress, 9, mbps / 5);
 }
 
+// A trace of what 0 sent to 9 has just ended at that router.
+void harm_at(FluidMesh& mesh, int router) {
+  mesh.steering(0).on_suspicion({route({0, router, 9}), {wire::router_id(router)}, "a trace ended there", mesh.now()});
+}
+
 TEST(Steering, CostsNothingWhileNoLinkIsFull) {
   FluidMesh mesh = three_ways();
   offer_from_five(mesh, 90);
@@ -144,19 +149,53 @@ TEST(Steering, AFailureMovesEveryBucketAtOnceAndItsEndMovesThemBack) {
 TEST(Steering, TrafficStaysAwayFromASuspectWhileAnotherWayWorks) {
   FluidMesh mesh = three_ways(100, 45, 45);
   mesh.offer(0, 9, 100);
-  mesh.steering(0).on_suspicion(route({0, 1, 9}), {RouterId{1}}, "a trace ended there");
+  harm_at(mesh, 1);
   for (int second = 0; second < 120; ++second, mesh.run(1s)) ASSERT_EQ(mesh.share_through(0, 9, 1), 0) << second;
   EXPECT_NEAR(mesh.run(5s), 0.19, 0.02);
 }
 
-TEST(Steering, TrafficThatStarvesTriesASuspectButNotAgainOnceItIsHarmed) {
+// In seconds, and no more than a quarter of an hour.
+int time_until_it_tries(FluidMesh& mesh, int router) {
+  int second = 0;
+  for (; second < 900 && mesh.share_through(0, 9, router) == 0; ++second) mesh.run(1s);
+  return second;
+}
+
+TEST(Steering, TrafficThatStarvesTriesASuspectAfterAPauseThatGrowsWithEachHarm) {
   FluidMesh mesh = three_ways(100, 10, 10);
   mesh.offer(0, 9, 80);
-  mesh.steering(0).on_suspicion(route({0, 1, 9}), {RouterId{1}}, "a trace ended there");
+  for (const int pause : {12, 48, 192, 600, 600}) {
+    harm_at(mesh, 1);
+    const int waited = time_until_it_tries(mesh, 1);
+    EXPECT_GE(waited, pause);
+    EXPECT_LE(waited, pause + 15);
+  }
+}
+
+TEST(Steering, TrafficThatStarvesStaysWithASuspectThatDoesNoMoreHarm) {
+  FluidMesh mesh = three_ways(100, 10, 10);
+  mesh.offer(0, 9, 80);
+  harm_at(mesh, 1);
   mesh.run(30s);
-  EXPECT_GT(mesh.share_through(0, 9, 1), 0.5);
-  mesh.steering(0).on_suspicion(route({0, 1, 9}), {RouterId{1}}, "a trace ended there");
-  for (int second = 0; second < 120; ++second, mesh.run(1s)) ASSERT_EQ(mesh.share_through(0, 9, 1), 0) << second;
+  for (int second = 0; second < 120; ++second, mesh.run(1s)) ASSERT_GT(mesh.share_through(0, 9, 1), 0.5) << second;
+}
+
+TEST(Steering, NewsOfTheSameHarmDoesNotLengthenThePause) {
+  FluidMesh mesh = three_ways(100, 10, 10);
+  mesh.offer(0, 9, 80);
+  const audit::Incident incident{route({0, 1, 9}), {RouterId{1}}, "a trace ended there", mesh.now()};
+  for (int second = 0; second < 10; ++second, mesh.run(1s)) mesh.steering(0).on_suspicion(incident);
+  EXPECT_LE(time_until_it_tries(mesh, 1), 15);
+}
+
+TEST(Steering, AmongSuspectsTrafficAvoidsTheOneWhoseTroubleGoesOn) {
+  FluidMesh mesh = three_ways();
+  mesh.offer(0, 9, 10);
+  for (const int router : {1, 2, 3}) harm_at(mesh, router);
+  mesh.run(limits::kStrikeSpacing + 1s);
+  EXPECT_NEAR(mesh.share_through(0, 9, 1), 1, 1e-6);
+  harm_at(mesh, 1);
+  EXPECT_NEAR(mesh.share_through(0, 9, 2), 1, 1e-6);
 }
 
 TEST(Steering, OneFlowIsSplitOnlyIfNoRouteCanCarryIt) {
@@ -176,7 +215,7 @@ TEST(Steering, ARouterThatOnlyObservesFollowsFailuresAndNothingElse) {
   FluidMesh mesh = three_ways();
   mesh.steering(0).set_observe_only(true);
   mesh.offer(0, 9, 200);
-  mesh.steering(0).on_suspicion(route({0, 1, 9}), {RouterId{1}}, "a trace ended there");
+  harm_at(mesh, 1);
   EXPECT_NEAR(mesh.run(20s), 0.75, 0.02);
   EXPECT_EQ(mesh.moves + mesh.probes, 0);
   mesh.cut(0, 1);

@@ -25,7 +25,7 @@ void Inquest::on_damage(const Route& route, const tally::Damage& damage) {
   if (!sender.is_copy && (known.victims.size() < limits::kMostVictims || known.victims.contains(sender.customer))) {
     Harm& harm = known.victims.try_emplace(sender.customer, Harm{.first = now}).first->second;
     harm.packets[static_cast<size_t>(damage.kind)] += damage.count;
-    harm.last = now;
+    harm.last = known.last_harm = now;
     harm.bucket = sender.bucket;
     if (damage.count > 0) known.harmed_length = sender.length;
   }
@@ -44,10 +44,11 @@ void Inquest::on_disorder(const Route& route, std::string_view why, bool is_reor
   if (context_.links.strain().is_lagging()) return;  // the slowness may be our own
   Case& known = case_of(route);
   known.saw_reordering |= is_reordering;
+  known.last_harm = known.last_damage;
   if (!known.victims.empty()) return react(route, known, std::nullopt, why);
-  if (known.last_damage < known.next_reaction) return;
-  known.next_reaction = known.last_damage + limits::kRunIdle;
-  listener_.on_suspicion(route, {}, why);
+  if (known.last_harm < known.next_reaction) return;
+  known.next_reaction = known.last_harm + limits::kStrikeSpacing;
+  listener_.on_suspicion({route, {}, why, known.last_harm});
 }
 
 // Traffic goes round a failed link, often through the same router. One that resets a link after each strike would keep
@@ -55,13 +56,14 @@ void Inquest::on_disorder(const Route& route, std::string_view why, bool is_reor
 void Inquest::on_link_failure(const Route& route, size_t hop) {
   if (context_.links.strain().is_lagging()) return;
   const Instant now = context_.clock.now();
+  std::vector<RouterId> suspects;  // only its own ends can reset a link
   for (const RouterId end : std::span(route).subspan(hop, 2)) {
     if (end == route.front() || end == route.back()) continue;
     const Failure latest{now, {route[hop], route[hop + 1]}};
     const Instant first = failures_.try_emplace({route.back(), end}, latest).first->second.when;
-    if (now - first <= limits::kDeathKnown) continue;
-    return listener_.on_suspicion(route, suspects_near(route, hop), "links on the way keep failing");
+    if (now - first > limits::kDeathKnown) suspects.push_back(end);
   }
+  if (!suspects.empty()) listener_.on_suspicion(Incident::of_failure(route, std::move(suspects), now));
 }
 
 // A router that loses all its links at once is left to `unstable`, whose probation is short. To suspect it and its
@@ -111,7 +113,7 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   const bool is_news = hop && (hop != known.located || is_proven != known.is_proven);
   if (known.victims.empty() || (now < known.next_reaction && !is_news)) return;
   known.is_confirmed = true;
-  known.next_reaction = now + limits::kRunIdle;
+  known.next_reaction = now + limits::kStrikeSpacing;
   if (hop) known.located = hop, known.is_proven = is_proven;
   std::vector<RouterId> suspects = hop ? suspects_near(route, *hop) : std::vector<RouterId>();
   std::vector<CustomerId> victims;
@@ -120,7 +122,7 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   if (known.located || known.saw_malice || known.saw_reordering)
     examiner_.examine(route, victims, is_proven ? suspects : std::vector<RouterId>(), known.harmed_length,
                       known.saw_malice);
-  listener_.on_suspicion(route, std::move(suspects), why);
+  listener_.on_suspicion({route, std::move(suspects), why, known.last_harm});
 }
 
 // Up to k routers in a row can agree on where the trouble shall seem to lie.

@@ -10,13 +10,25 @@
 
 namespace tallymesh::audit {
 
+// Harm to an ingress's customers, which should make them leave a route.
+struct Incident {
+  Route route;
+  std::vector<RouterId> suspects;  // empty if the trouble could be anywhere on it
+  std::string_view why;
+  Instant when;  // the last of their packets was harmed. Copies may find out more long after that
+  bool is_link_failure = false;
+
+  static Incident of_failure(const Route& route, std::vector<RouterId> suspects, Instant when) {
+    return {route, std::move(suspects), "links on the way keep failing", when, true};
+  }
+};
+
 class Inquest final : public tally::IngressTallies::Listener {
  public:
   // Whoever chooses routes.
   class Listener {
    public:
-    // Traffic to the route's egress should leave it. Without suspects, the trouble could be anywhere on it.
-    virtual void on_suspicion(const Route& route, std::vector<RouterId> suspects, std::string_view why) = 0;
+    virtual void on_suspicion(const Incident& incident) = 0;
 
    protected:
     ~Listener() = default;
@@ -61,6 +73,7 @@ class Inquest final : public tally::IngressTallies::Listener {
     std::optional<size_t> located;  // the hop last reacted to
     size_t harmed_length = 0;       // of the latest of a customer's packets
     Instant last_damage{};
+    Instant last_harm{};  // to a customer, and not to a copy
     Instant next_reaction{};
     Instant next_trace{};
     std::optional<tally::Damage> to_trace;

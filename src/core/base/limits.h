@@ -189,7 +189,7 @@ inline constexpr double kFullLoss = 0.1;   // our own loss that costs as much, w
 inline constexpr double kFairness = 2;     // beyond that, times -log(share delivered): no link starves to spare others
 inline constexpr double kHopPrice = 0.1;   // of a mean link: a detour takes room from others
 inline constexpr double kMargin = 0.2;     // a move must gain this much, so that noise moves nothing
-inline constexpr double kDoubtPrice = 0.6;   // of what is congested or unstable: more than the margin and a detour
+inline constexpr double kDoubtPrice = 0.6;   // of what is unstable or was suspected: more than the margin and a detour
 inline constexpr Duration kPriceLife = 10s;  // then a link is worth another probe, and home another look
 
 // What buckets measure.
@@ -197,14 +197,15 @@ inline constexpr Duration kRecentTime = 1s;      // the half-life of recent loss
 inline constexpr Duration kLastingTime = 4s;     // and of usual load and loss: well beyond a customer's burst
 inline constexpr double kFewPackets = 4;         // fewer show neither a rate nor a loss
 inline constexpr double kToleratedLoss = 0.002;  // is not worth a reordering
-inline constexpr double kStarvingLoss = 0.15;    // for kLastingTime: then a bucket tries what is excluded without blame
-inline constexpr double kDesperateLoss = 0.4;    // and with this much, its own suspects too: they could hardly be worse
-inline constexpr double kHeavyLoss = 0.25;       // TCP never loses this much for long, so no TCP flow is split
+inline constexpr double kStarvingLoss =
+    0.4;  // then a bucket may try suspects and last resorts: they could hardly be worse
+inline constexpr double kHeavyLoss = 0.25;  // TCP never loses this much for long, so no TCP flow is split
 
 // The steering loop.
 inline constexpr Duration kSteeringRound = 250ms;  // with one path search for all small buckets
 inline constexpr size_t kSearchesPerRound = 4;     // for large or suspicious ones
 inline constexpr double kPacketsPerProbe = 800;    // beside one every other round: with more, buckets chase each other
+inline constexpr Duration kFirstPause = 12s;       // before a suspect is tried again: most faults are over by then
 inline constexpr Duration kDetourTime = 10min;     // from a suspect, which shows nothing until it has a victim again
 
 // Victims: see steer/claims.h.
@@ -213,12 +214,14 @@ inline constexpr size_t kLossOccasions = 6;  // losses, each at least kLossSpaci
 inline constexpr Duration kLossSpacing = 250ms;
 inline constexpr double kSingledOut = 3;    // times what the rest of the route loses
 inline constexpr size_t kLossWatches = 16;  // for one route
-inline constexpr size_t kMostClaims = 32;   // for one egress: every packet is compared with them
+inline constexpr int64_t kVictimsWeight =
+    4;                                     // of a full link, against all other traffic: a false claim leaves it a fifth
+inline constexpr size_t kMostClaims = 32;  // for one egress: every packet is compared with them
 
 // Congestion: see audit/account.h.
 inline constexpr double kNormalLoss = 0.01;       // of a segment's packets, that overflow explains undeclared
 inline constexpr Duration kNormalLossTime = 30s;  // over this long: so 2% must be declared in half of promise 2's time
-inline constexpr Duration kCongestedTime = 5min;  // that a declaration stands, and the price of a link that drops
+inline constexpr Duration kCongestedTime = 5min;  // that a declaration stands
 // How far a segment may be ahead of its floor: see tally/floors.h. The difference allows for jitter on the way.
 inline constexpr Duration kPromisedBurst = 200ms;         // at its upstream end
 inline constexpr Duration kKeptBurst = 2 * kLongestWait;  // at the queue, where all floors together are half the link

@@ -19,9 +19,10 @@ inline constexpr Penalty kPercent = Penalty{1} << 24;  // the unit of prices and
 inline constexpr auto kDoubted = static_cast<Penalty>(limits::kDoubtPrice * kPercent);
 inline constexpr Penalty kShared = Penalty{1} << 32;   // was on a route that lost packets
 inline constexpr Penalty kSuspect = Penalty{1} << 37;  // a trace ended at or near it
-inline constexpr Penalty kDrained = Penalty{1} << 48;
-inline constexpr Penalty kLossy = Penalty{1} << 51;
-inline constexpr Penalty kBarred = Penalty{1} << 56;  // never used
+inline constexpr Penalty kDrained = Penalty{1} << 41;
+inline constexpr Penalty kLossy = Penalty{1} << 44;
+inline constexpr Penalty kPersistent = Penalty{1} << 50;  // a suspect that we see go on, against others' word
+inline constexpr Penalty kBarred = Penalty{1} << 57;      // never used
 
 class Avoid {
  public:

@@ -58,10 +58,10 @@ void RouteTable::set_suspects(std::set<RouterId> suspects) {
   suspects_ = std::move(suspects);
 }
 
-Avoid RouteTable::lenient(Penalty penalty) const {
+Avoid RouteTable::lenient() const {
   Avoid avoid;
   add_drains(avoid, topology_);
-  avoid.add(excluded_, penalty);
+  avoid.add(excluded_, kDoubted);
   return avoid;
 }
 

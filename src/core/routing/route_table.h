@@ -25,8 +25,8 @@ class RouteTable {
   // Grows whenever one of the next three might change.
   uint64_t revision() { return refresh(), revision_; }
   const Avoid& common() { return refresh(), common_; }
-  // As common(), but what is excluded without blame costs only `penalty`.
-  Avoid lenient(Penalty penalty) const;
+  // As common(), but what is excluded without blame is only dear.
+  Avoid lenient() const;
   const Tree& shortest() { return refresh(), tree_; }
   size_t reachable() { return shortest().reachable(); }
   // As forward::Egresses::Distance. A router that is drained or excluded is the last choice, not none.

@@ -2,8 +2,6 @@
 
 #include <cassert>
 
-#include "routing/paths.h"
-
 namespace tallymesh::steer {
 
 void Bucket::set_route(const routing::Topology& topology, const Route& next) {
@@ -11,6 +9,12 @@ void Bucket::set_route(const routing::Topology& topology, const Route& next) {
   if (next == route) return;
   route = next;
   loss = {};
+}
+
+void Bucket::go_home(const routing::Topology& topology, const Route& home) {
+  is_away = is_at_risk = false;
+  set_route(topology, home);
+  if (bps > narrowest_bps) patience = 0;
 }
 
 double Bucket::pressure(Instant now) const {
@@ -31,10 +35,6 @@ Duration Buckets::measure(Instant now) {
     }
     const double weight = std::max(1.0 / ++bucket.samples, seconds(elapsed) / seconds(elapsed + limits::kRecentTime));
     bucket.bps += weight * (bps - bucket.bps);
-    // It runs down slowly, so the moment after a move, when nothing is known, does not end it.
-    const double hunger = bucket.loss.recent(now) / limits::kStarvingLoss;
-    bucket.starved += std::chrono::duration_cast<Duration>(elapsed * (hunger >= 1 ? hunger : -1));
-    bucket.starved = std::clamp(bucket.starved, Duration{}, 4 * limits::kLastingTime);
   }
   return elapsed;
 }
@@ -50,23 +50,24 @@ void Buckets::divide() {
   while (buckets_.size() < limits::kFanOut * parents.size()) buckets_.insert(end(), parents.begin(), parents.end());
 }
 
+// The parts begin on its route, so nothing is put on a route that has not been probed.
 void Buckets::split(size_t index) {
   assert(!can_divide());
   Bucket& whole = buckets_[index];
-  whole.is_split = true;
   whole.bps /= limits::kMostWays;
+  whole.patience = 0;
   for (size_t next = 1; next < limits::kMostWays; ++next) {
-    Bucket& other = part(index, next);
-    other.bps += whole.bps;
-    other.last_used = whole.last_used;
-    other.samples = whole.samples;
+    const Bucket before = std::exchange(part(index, next), whole);
+    part(index, next).bps += before.bps;
+    part(index, next).is_split = before.is_split;
   }
+  whole.is_split = true;
 }
 
 void Buckets::try_to_join(Instant now, size_t index, double small_bps) {
   Bucket& whole = buckets_[index];
   double bps = 0;
-  bool is_settled = whole.starved == Duration{};
+  bool is_settled = true;
   for (size_t next = 0; next < limits::kMostWays; ++next) {
     const Bucket& other = part(index, next);
     bps += other.bps;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/limits.h"
+#include "routing/paths.h"
 #include "steer/prices.h"
 
 namespace tallymesh::steer {
@@ -14,27 +15,29 @@ struct Bucket {
   uint64_t bytes = 0;     // since it was last measured
   bool is_split = false;  // its packets take turns in this bucket and the next few
 
-  bool is_away = false;  // the loop has moved it, so it no longer follows its home
-  bool dares = false;    // it starved, so its route may pass what is suspected or a last resort
-  Route candidate;       // which a probe is trying
-  std::string why;       // it last moved
+  bool is_away = false;           // it does not follow its home, but stays until it finds a better route
+  bool is_at_risk = false;        // and this one is riskier than its home
+  routing::Penalty verdicts = 0;  // the public risk of this one, when it chose to stay
+  Route candidate;                // which a probe is trying
+  std::string why;                // it last moved
 
   double bps = 0;
   uint32_t samples = 0;  // that `bps` rests on
   Instant last_used{};
-  Duration starved{};  // of late, on whichever routes. Twice the loss counts twice
 
   // Of this route.
   double narrowest_bps = 0;
   LossRate loss;
 
-  double patience = 0;   // worn down by loss. When it is gone, the bucket looks for a better route
-  Duration home_wait{};  // doubles each time that it must leave again soon after coming home
+  double patience = 0;  // worn down by loss. When it is gone, the bucket looks for a better route
+  Duration home_wait = 2 * limits::kPriceLife;  // doubles each time that it must leave again soon after coming home
   Instant came_home{};
 
+  void go_home(const routing::Topology& topology, const Route& home);
   void set_route(const routing::Topology& topology, const Route& next);
   // What it loses, or must lose by its size. A full link alone moves no one: else a hog could draw traffic onto itself.
   double pressure(Instant now) const;
+  bool is_starving(Instant now) const { return loss.lasting(now) >= limits::kStarvingLoss; }
 };
 
 class Buckets {

@@ -7,10 +7,7 @@ namespace {
 
 using Fate = tally::Outcome::Fate;
 
-// The ingress does not suspect its own queue.
-bool is_loss(const tally::Outcome& outcome) {
-  return outcome.fate != Fate::kArrived && (outcome.fate != Fate::kCongestion || outcome.dropped_at > 0);
-}
+bool is_loss(const tally::Outcome& outcome) { return outcome.fate != Fate::kArrived; }
 
 }  // namespace
 
@@ -24,7 +21,7 @@ std::optional<size_t> Claims::on_outcomes(const Route& route, std::span<const ta
     for (Watch& one : losses.watches) {
       Count& count = one.whose.includes(outcome.customer, outcome.flow) ? one.own : one.others;
       ++count.sent;
-      count.lost += is_lost;
+      count.lost += is_lost && one.is_for(outcome);
     }
     if (!is_lost) continue;
     for (const Whose& whose : {Whose{outcome.customer}, {outcome.customer, outcome.flow}})
@@ -35,17 +32,17 @@ std::optional<size_t> Claims::on_outcomes(const Route& route, std::span<const ta
 
 void Claims::watch(Losses& losses, Whose whose, const tally::Outcome& loss) {
   std::vector<Watch>& watches = losses.watches;
-  auto known = std::ranges::find_if(
-      watches, [&](const Watch& one) { return one.whose == whose && one.is_protected == loss.is_protected; });
+  auto known = std::ranges::find_if(watches, [&](const Watch& one) {
+    return one.whose == whose && one.is_protected == loss.is_protected && one.is_for(loss);
+  });
   if (known == watches.end()) {
     const auto weight = [](const Watch& one) { return std::pair(one.own.lost, one.is_unexplained); };
     if (watches.size() == limits::kLossWatches) watches.erase(std::ranges::min_element(watches, {}, weight));
-    known = watches.insert(watches.end(), {whose, loss.is_protected, loss.time});
+    known = watches.insert(watches.end(), {whose, loss.is_protected, loss.dropped_at, loss.time});
   } else if (wire::between(known->last_loss, loss.time) >= limits::kLossSpacing) {
     known->last_loss = loss.time;
     ++known->occasions;
   }
-  if (loss.fate == Fate::kCongestion) known->dropped_at = loss.dropped_at;
   known->is_unexplained |= loss.fate == Fate::kLost && !whose.flow;
 }
 

@@ -50,12 +50,15 @@ class Claims {
   struct Watch {
     Whose whose;
     bool is_protected;
+    uint8_t dropped_at;  // as in tally::Outcome
     wire::StampTime last_loss;
     size_t occasions = 1;
     Count own{};
     Count others{};
     bool is_unexplained = false;
-    uint8_t dropped_at = 0;  // the latest, as in tally::Outcome
+
+    // Protected packets are watched at each queue by itself, since one is then to be left.
+    bool is_for(const tally::Outcome& loss) const { return !is_protected || loss.dropped_at == dropped_at; }
   };
   struct Losses {
     std::vector<Watch> watches;  // the heavy hitters among the route's lost packets

@@ -26,7 +26,7 @@ std::vector<uint64_t> capacities(const routing::Topology& topology, const Route&
 }  // namespace
 
 std::vector<Route> Planner::homes(RouterId egress) {
-  if (suspects_.latest(egress)) {
+  if (suspects_.has_any(egress)) {
     if (Route route = table_.search(self_, egress, strict(egress)); !route.empty()) return {std::move(route)};
   }
   const routing::Topology& topology = table_.topology();
@@ -35,7 +35,7 @@ std::vector<Route> Planner::homes(RouterId egress) {
   // Each route costs a tally, so links that never fill are not shared.
   const std::vector<uint64_t> first = capacities(topology, homes[0]);
   const auto is_unlike = [&](const Route& other) {
-    return first.back() == 0 || capacities(topology, other) != first || !allows(other, homes[0], false);
+    return first.back() == 0 || capacities(topology, other) != first || risk(other) > risk(homes[0]);
   };
   homes.erase(std::remove_if(homes.begin() + 1, homes.end(), is_unlike), homes.end());
   return homes;
@@ -47,20 +47,15 @@ routing::Avoid Planner::strict(RouterId egress) {
   return avoid;
 }
 
-// A last resort then costs as much as half a full link, and a suspect as much as the loss that drove us to it.
-routing::Avoid Planner::lenient(RouterId egress, bool to_suspects) {
-  routing::Avoid avoid = table_.lenient(in_units(0.5));
-  suspects_.charge(egress, avoid, to_suspects ? in_units(price_of(0, limits::kDesperateLoss)) : routing::kSuspect);
+// For traffic that starves. It minds only blame, drains, and suspects whose pause is not over.
+routing::Avoid Planner::lenient(RouterId egress) {
+  routing::Avoid avoid = table_.lenient();
+  suspects_.charge(egress, avoid, clock_.now());
   return avoid;
 }
 
-bool Planner::allows(const Route& route, const Route& home, bool dares) {
-  if (home.empty() || !routing::is_up(table_.topology(), route)) return false;
-  const auto is_no_worse = [&](const routing::Avoid& avoid) {
-    return avoid.of(route) / routing::kShared <= avoid.of(home) / routing::kShared;
-  };
-  if (dares) return is_no_worse(lenient(route.back(), true));
-  return suspects_.latest(route.back()) ? is_no_worse(strict(route.back())) : is_no_worse(table_.common());
+routing::Penalty Planner::risk(const Route& route) {
+  return suspects_.has_any(route.back()) ? strict(route.back()).of(route) / routing::kShared : public_risk(route);
 }
 
 void Planner::begin_round(double typical_bps) {
@@ -69,15 +64,49 @@ void Planner::begin_round(double typical_bps) {
   shared_.reset();
 }
 
-std::optional<Route> Planner::candidate(const Bucket& bucket) {
+std::optional<Route> Planner::candidate(const Bucket& bucket, const Route& home) {
+  const bool is_content = bucket.pressure(clock_.now()) == 0 && !bucket.is_at_risk;
+  if (is_content || is_better(home, bucket, home)) return home;
+  std::optional<Route> safe = safe_candidate(bucket);
+  if (!safe || safe->empty() || !bucket.is_starving(clock_.now()) || is_better(*safe, bucket, home)) return safe;
+  return search(bucket, lenient(home.back())).value_or(*safe);
+}
+
+std::optional<Route> Planner::safe_candidate(const Bucket& bucket) {
   const RouterId egress = bucket.route.back();
-  if (suspects_.latest(egress) || bucket.bps > most_bps(bucket)) return search(bucket, strict(egress));
+  if (suspects_.has_any(egress) || bucket.bps > most_bps(bucket)) return search(bucket, strict(egress));
   if (!shared_) shared_ = table_.tree(priced(table_.common(), typical_bps_, {}));
   return shared_->route_to(egress);
 }
 
-std::optional<Route> Planner::daring_candidate(const Bucket& bucket, bool dares_suspects) {
-  return search(bucket, lenient(bucket.route.back(), dares_suspects));
+// Nothing moves to a route that cannot carry it. Home is better unless it is dearer: the mesh returns to rest.
+bool Planner::is_better(const Route& route, const Bucket& bucket, const Route& home) {
+  if (route == bucket.route) return false;
+  const double loss = std::max(bucket.loss.lasting(clock_.now()), bucket.pressure(clock_.now()));
+  const double overflow = prices_.overflow(route, bucket.bps, bucket.route);
+  const routing::Penalty present_risk = risk(bucket.route);
+  // An attacker chooses what it drops. So to leave one is worth twice the loss, short of starving.
+  if (risk(route) < present_risk) return overflow <= std::clamp(limits::kStarvingLoss, loss, 2 * loss);
+  if (overflow > loss || (risk(route) > std::max(present_risk, risk(home)) && !may_risk(route, bucket))) return false;
+  const double here = prices_.of(bucket.route, bucket.bps, bucket.route);
+  const double felt = std::max(here, price_of(0, bucket.loss.lasting(clock_.now())));
+  const double gain = felt - prices_.of(route, bucket.bps, bucket.route);
+  const double further = distance(route) - distance(bucket.route);
+  return route == home ? gain - std::min(further, 0.0) >= 0 : gain - further > limits::kMargin;
+}
+
+bool Planner::may_risk(const Route& route, const Bucket& bucket) {
+  if (!bucket.is_starving(clock_.now())) return false;
+  const routing::Avoid avoid = lenient(route.back());
+  return avoid.of(route) / routing::kShared <= avoid.of(bucket.route) / routing::kShared;
+}
+
+// TCP would have slowed down long before.
+bool Planner::fits_nowhere(const Bucket& bucket, const Route& best) {
+  if (2 * bucket.bps <= routing::narrowest(table_.topology(), best)) return false;
+  const double overflow = prices_.overflow(best, bucket.bps, bucket.route);
+  if (bucket.loss.recent(clock_.now()) >= limits::kHeavyLoss) return overflow > limits::kHeavyLoss;
+  return risk(best) < risk(bucket.route) && overflow > bucket.loss.lasting(clock_.now());
 }
 
 std::optional<Route> Planner::search(const Bucket& bucket, routing::Avoid avoid) {

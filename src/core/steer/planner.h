@@ -1,4 +1,4 @@
-// Which routes this ingress's traffic may take, and which would be worth a probe. It searches; it moves nothing.
+// Which routes this ingress's traffic may take, and which are better than those that it has. It moves nothing.
 #pragma once
 
 #include "crypto/keys.h"
@@ -9,24 +9,26 @@ namespace tallymesh::steer {
 
 class Planner {
  public:
-  Planner(RouterId self, crypto::Random& random, routing::RouteTable& table, const Prices& prices,
+  Planner(RouterId self, const Clock& clock, crypto::Random& random, routing::RouteTable& table, const Prices& prices,
           const Suspects& suspects)
-      : self_(self), random_(random), table_(table), prices_(prices), suspects_(suspects) {}
+      : self_(self), clock_(clock), random_(random), table_(table), prices_(prices), suspects_(suspects) {}
 
   // Where traffic goes when nothing is full: the shortest route that avoids the suspects, with any that are just as
   // cheap and as wide. Empty if there is no route.
   std::vector<Route> homes(RouterId egress);
-  // Whether it is up, and passes nothing worse than `home` does. One who `dares` minds only blame and drains.
-  bool allows(const Route& route, const Route& home, bool dares);
+  // How much it passes that is drained, excluded or suspected. Only the order of two routes' risks means anything.
+  routing::Penalty risk(const Route& route);
+  // The same without our own suspects.
+  routing::Penalty public_risk(const Route& route) { return table_.common().of(route) / routing::kShared; }
 
   // Begins a round, in which the buckets that look have about this rate.
   void begin_round(double typical_bps);
-  // The cheapest route by prices and some chance. Nothing if this round has no search left for it.
-  std::optional<Route> candidate(const Bucket& bucket);
-  // The same, where what is excluded without blame is only dear.
-  std::optional<Route> daring_candidate(const Bucket& bucket, bool dares_suspects);
-  // What a route costs beside its links' prices. It grows with both hops and certified cost.
-  double distance(const Route& route) const;
+  // Home, if that will do; else the cheapest route that is as safe; else, for one that starves, a riskier one. Nothing
+  // if this round has no search left for it.
+  std::optional<Route> candidate(const Bucket& bucket, const Route& home);
+  bool is_better(const Route& route, const Bucket& bucket, const Route& home);
+  // It must leave its route, but is too large for the best other one.
+  bool fits_nowhere(const Bucket& bucket, const Route& best);
 
   // Learns the mesh's median capacity and mean cost.
   void survey();
@@ -37,12 +39,17 @@ class Planner {
 
  private:
   routing::Avoid strict(RouterId egress);
-  routing::Avoid lenient(RouterId egress, bool to_suspects);
+  routing::Avoid lenient(RouterId egress);
+  std::optional<Route> safe_candidate(const Bucket& bucket);
+  bool may_risk(const Route& route, const Bucket& bucket);
   std::optional<Route> search(const Bucket& bucket, routing::Avoid avoid);
   routing::Avoid priced(routing::Avoid avoid, double bps, const Route& current);
+  // What a route costs beside its links' prices. It grows with both hops and certified cost.
+  double distance(const Route& route) const;
   double distance(const routing::Edge& edge) const;
 
   RouterId self_;
+  const Clock& clock_;
   crypto::Random& random_;
   routing::RouteTable& table_;
   const Prices& prices_;

@@ -89,10 +89,6 @@ void Prices::on_outcomes(const Route& route, std::span<const tally::Outcome> out
       Link& link = links_[hop];
       const double expected = static_cast<double>(offered) / std::max(1.0, link.load.most());
       link.shortfall.add(clock_.now(), expected, expected - static_cast<double>(offered) + static_cast<double>(lost));
-      // Else a small loss would move nothing, and a probe would soon bring the victims home.
-      if (excluded_.is_congested(route[at]) && dropped[at] > 0 &&
-          link.shortfall.lasting(clock_.now()) > limits::kToleratedLoss)
-        doubted_[hop] = clock_.now() + limits::kCongestedTime;
     }
     offered -= dropped[at];
   }
@@ -114,7 +110,6 @@ void Prices::add_load(const Route& route, double bps) {
 }
 
 void Prices::forget_stale() {
-  doubted_.erase_if([&](const auto& entry) { return entry.second <= clock_.now(); });
   links_.erase_if([&](const auto& entry) { return clock_.now() - entry.second.heard >= limits::kPriceLife; });
 }
 
@@ -127,9 +122,8 @@ double Prices::load_with(const Link* link, const routing::Edge& edge, double bps
 
 double Prices::of(RouterId from, const routing::Edge& edge, double bps, const Route& current) const {
   const Link* link = find({from, edge.to});
-  const double price = price_of(load_with(link, edge, bps, crosses(current, from, edge.to)),
-                                link ? link->shortfall.lasting(clock_.now()) : 0);
-  return doubted_.contains({from, edge.to}) ? std::max(price, limits::kDoubtPrice) : price;
+  return price_of(load_with(link, edge, bps, crosses(current, from, edge.to)),
+                  link ? link->shortfall.lasting(clock_.now()) : 0);
 }
 
 double Prices::of(const Route& route, double bps, const Route& current) const {
@@ -140,14 +134,15 @@ double Prices::of(const Route& route, double bps, const Route& current) const {
   return sum;
 }
 
-double Prices::peak_load(const Route& route, double bps, const Route& current) const {
-  double peak = 0;
+double Prices::overflow(const Route& route, double bps, const Route& current) const {
+  double left = 1;
   for (size_t at = 0; at + 1 < route.size(); ++at) {
     const routing::Edge* edge = topology_.edge(route[at], route[at + 1]);
-    if (edge)
-      peak = std::max(peak, load_with(find({route[at], edge->to}), *edge, bps, crosses(current, route[at], edge->to)));
+    if (!edge) continue;
+    const bool is_on_it = crosses(current, route[at], edge->to);
+    left /= std::max(1.0, load_with(find({route[at], edge->to}), *edge, left * bps, is_on_it));
   }
-  return peak;
+  return 1 - left;
 }
 
 bool Prices::is_congested(LinkId link) const {

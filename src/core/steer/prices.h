@@ -10,7 +10,6 @@
 #include "base/limits.h"
 #include "routing/topology.h"
 #include "tally/observer.h"
-#include "verdict/excluded_set.h"
 
 namespace tallymesh::steer {
 
@@ -41,8 +40,7 @@ double price_of(double load, double shortfall);
 
 class Prices {
  public:
-  Prices(const Clock& clock, const routing::Topology& topology, const verdict::ExcludedSet& excluded)
-      : clock_(clock), topology_(topology), excluded_(excluded) {}
+  Prices(const Clock& clock, const routing::Topology& topology) : clock_(clock), topology_(topology) {}
 
   void on_report(const Route& route, std::span<const wire::Note> notes);
   void on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
@@ -54,8 +52,8 @@ class Prices {
   // move nothing: so a link that it is on counts with the lower of its two averages, and any other with the higher.
   double of(RouterId from, const routing::Edge& edge, double bps, const Route& current) const;
   double of(const Route& route, double bps, const Route& current) const;
-  // Of the route's fullest link, as a share of its capacity.
-  double peak_load(const Route& route, double bps, const Route& current) const;
+  // The share of it that would not fit the route's links.
+  double overflow(const Route& route, double bps, const Route& current) const;
 
   // Whether it has lately dropped our packets, or said that it is overloaded, in either direction.
   bool is_congested(LinkId link) const;
@@ -75,9 +73,7 @@ class Prices {
 
   const Clock& clock_;
   const routing::Topology& topology_;
-  const verdict::ExcludedSet& excluded_;
-  HashMap<Hop, Instant> doubted_;  // until when: links of congested routers that have dropped our packets
-  HashMap<Hop, Link> links_;       // only those that are busy, or that we have just moved to
+  HashMap<Hop, Link> links_;  // only those that are busy, or that we have just moved to
 };
 
 }  // namespace tallymesh::steer

@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "base/search.h"
+
 namespace tallymesh::steer {
 
 Steering::Steering(const wire::Self& self, const Clock& clock, crypto::Random& random, routing::RouteTable& table,
@@ -38,61 +40,76 @@ Steering::Destination& Steering::destination(RouterId egress) {
   return known;
 }
 
-// A bucket that is away stays there for as long as that is allowed.
 void Steering::check_routes(RouterId egress, Destination& destination) {
   destination.revision = table_.revision();
+  const routing::Topology& topology = table_.topology();
+  Buckets& buckets = destination.buckets;
+  for (const Bucket& bucket : buckets) check_for_relapse(bucket);
   const Route old_home = destination.home_of(0);
   destination.homes = planner_.homes(egress);
   // Detours were chosen for a mesh that was worse off. It was planned for the shorter route.
-  const routing::Topology& topology = table_.topology();
-  const bool has_healed = cost_of(topology, destination.home_of(0)) < cost_of(topology, old_home);
-  Buckets& buckets = destination.buckets;
+  const bool has_healed =
+      !suspects_.has_any(egress) && cost_of(topology, destination.home_of(0)) < cost_of(topology, old_home);
   while (destination.homes.size() > 1 && buckets.size() <= limits::kFanOut) buckets.divide();
-  const bool may_dare = clock_.now() >= destination.next_dare;
-  bool has_dared_in_vain = false;
   for (size_t index = 0; index < buckets.size(); ++index) {
-    Bucket& bucket = buckets[index];
     const Route& home = destination.home_of(index);
-    const bool may_stay = bucket.is_away && planner_.allows(bucket.route, home, bucket.dares && may_dare);
-    // One that has starved looks before it goes back.
-    if (may_stay && has_healed) bucket.patience = 0;
-    if (may_stay && (!has_healed || bucket.dares)) continue;
-    has_dared_in_vain |= bucket.dares && may_dare && !routing::is_up(topology, bucket.route);
-    bucket.is_away = bucket.dares = false;
-    bucket.set_route(topology, home);
+    if (has_healed || !may_stay(buckets[index], home)) buckets[index].go_home(topology, home);
   }
-  if (!has_dared_in_vain) return;
-  // A failure may be an attacker's. But it costs a moment, and starving goes on, so the pause stays short.
-  const bool is_relapse = clock_.now() < destination.next_dare + limits::kPenaltyHalfLife;
-  destination.dare_pause = is_relapse
-                               ? std::clamp(4 * destination.dare_pause, limits::kRecentTime, 4 * limits::kLastingTime)
-                               : limits::kRecentTime;
-  destination.next_dare = clock_.now() + destination.dare_pause;
+}
+
+// Away from home, unless its route has failed or has a new verdict. A suspect on it only makes the bucket look around.
+bool Steering::may_stay(Bucket& bucket, const Route& home) {
+  if (!bucket.is_away || home.empty() || bucket.route == home) return false;
+  if (!routing::is_up(table_.topology(), bucket.route)) return false;
+  bucket.is_at_risk = planner_.risk(bucket.route) > planner_.risk(home);
+  const routing::Penalty verdicts = planner_.public_risk(bucket.route);
+  return verdicts <= std::max(std::exchange(bucket.verdicts, verdicts), planner_.public_risk(home));
+}
+
+// A suspect may reset a link to cover what it drops. So for a bucket that has gone back to one, one failure is enough.
+void Steering::check_for_relapse(const Bucket& bucket) {
+  if (!bucket.is_at_risk) return;
+  const Route& route = bucket.route;
+  const auto hop = find_hop(route, [&](RouterId a, RouterId b) { return !table_.topology().is_up(a, b); });
+  if (!hop) return;
+  std::vector<RouterId> ends{route[*hop], route[*hop + 1]};
+  std::erase_if(ends, [&](RouterId end) { return !suspects_.holds(route.back(), end); });
+  if (!ends.empty()) suspects_.add(audit::Incident::of_failure(route, std::move(ends), clock_.now()));
 }
 
 void Steering::check_all_routes() {
   for (Destination& destination : destinations_) destination.revision = 0;
 }
 
-void Steering::on_suspicion(const Route& route, std::vector<RouterId> suspects, std::string_view why) {
+void Steering::on_suspicion(const audit::Incident& incident) {
+  const Route& route = incident.route;
   if (table_.observe_only()) return;
   claims_.on_suspicion(route);
-  leave({route, std::move(suspects), std::string(why)});
-}
-
-void Steering::leave(const Incident& incident) {
-  const Route& route = incident.route;
   Destination& known = destination(route.back());
   const auto is_on_it = [&](const Bucket& bucket) { return bucket.route == route; };
   const size_t witness = (std::ranges::find_if(known.buckets, is_on_it) - known.buckets.begin()) % known.buckets.size();
   const Route before = known.buckets[witness].route;
-  suspects_.add(clock_.now(), incident);
-  const auto has_dared_it = [&](const Bucket& bucket) { return bucket.dares && is_on_it(bucket); };
-  if (std::ranges::any_of(known.buckets, has_dared_it)) known.next_dare = clock_.now() + limits::kDetourTime;
-  for (Bucket& bucket : known.buckets) bucket.is_away &= !is_on_it(bucket) || bucket.dares;
+  suspects_.add(incident);
+  for (Bucket& bucket : known.buckets) bucket.is_away &= !is_on_it(bucket);
   check_routes(route.back(), known);
   const Route& after = known.buckets[witness].route;
   if (after != before) on_move_({before, after, incident.why, false});
+}
+
+// A queue need not drop a victim that leaves room on a link that is not overloaded, unless other victims fill it. That
+// may be so, and therefore nothing is moved at once: each bucket leaves when it has found a route that can carry it.
+void Steering::doubt_queue(const Route& route, size_t position) {
+  Destination& known = destination(route.back());
+  const Route link{route[position], route[position + 1]};
+  double own_bps = 0;
+  for (const Bucket& bucket : known.buckets) own_bps += position_in(bucket.route, link) ? bucket.bps : 0;
+  if (own_bps > limits::kNotedLoad * routing::narrowest(table_.topology(), link)) return;
+  if (prices_.overflow(link, own_bps, route) > limits::kHeavyLoss) return;
+  suspects_.doubt(clock_.now(), route, link[0], "a queue keeps dropping a victim's packets");
+  for (Bucket& bucket : known.buckets) {
+    if (bucket.bps > 0 && !std::exchange(bucket.is_away, true)) bucket.verdicts = planner_.public_risk(bucket.route);
+  }
+  check_routes(route.back(), known);
 }
 
 void Steering::on_excluded_set_changed(const verdict::ExcludedSet& excluded) {
@@ -100,9 +117,7 @@ void Steering::on_excluded_set_changed(const verdict::ExcludedSet& excluded) {
 }
 
 void Steering::forgive(RouterId router) {
-  if (suspects_.forget([&](const Incident& one) { return std::ranges::count(one.route, router) > 0; })) {
-    check_all_routes();
-  }
+  if (suspects_.forgive(router)) check_all_routes();
 }
 
 void Steering::set_observe_only(bool observe_only) {
@@ -130,10 +145,7 @@ void Steering::on_outcomes(const Route& route, std::span<const tally::Outcome> o
     if (sent > 0 && buckets[index].route == route) buckets[index].loss.add(clock_.now(), sent, lost);
   }
   const auto culprit = table_.observe_only() ? std::nullopt : claims_.on_outcomes(route, outcomes);
-  if (!culprit) return;
-  const auto first = route.begin() + std::max<size_t>(*culprit - 1, 1);
-  const auto end = std::min(route.begin() + *culprit + 2, route.end() - 1);
-  leave({route, {first, end}, "a queue keeps dropping a victim's packets", true});
+  if (culprit) doubt_queue(route, *culprit);
 }
 
 std::vector<Route> Steering::poll() {
@@ -168,7 +180,7 @@ std::vector<Route> Steering::poll() {
 void Steering::sweep() {
   prices_.forget_stale();
   claims_.forget_old();
-  if (suspects_.forget([&](const Incident& one) { return one.until <= clock_.now(); })) check_all_routes();
+  if (suspects_.forget_old(clock_.now())) check_all_routes();
   planner_.survey();
   surveyed_routers_ = table_.reachable();
 }
@@ -188,65 +200,32 @@ void Steering::tend(RouterId egress, std::vector<Look>& looks) {
     if (bucket.is_split) buckets.try_to_join(clock_.now(), index, planner_.most_bps(bucket));
     if (bucket.bps == 0) {
       // Nothing can get out of order, so it needs no probe.
-      if (std::exchange(bucket.is_away, false)) bucket.set_route(table_.topology(), known.home_of(index));
+      if (bucket.is_away) bucket.go_home(table_.topology(), known.home_of(index));
       continue;
     }
     // By the square root, so that slight loss is acted on within seconds and yet heavy loss causes no stampede.
-    const double pressure = bucket.pressure(clock_.now());
+    const double pressure = std::max(bucket.pressure(clock_.now()), bucket.is_at_risk ? 1.0 : 0);
     const double wear = std::sqrt(pressure) + (bucket.is_away ? 1 / seconds(bucket.home_wait) : 0);
     bucket.patience -= wear * seconds(elapsed);
-    if (wear > 0 && bucket.patience <= 0) looks.push_back({egress, index, pressure, pressure * bucket.bps});
+    if (wear > 0 && bucket.patience <= 0) looks.push_back({egress, index, pressure * bucket.bps});
   }
 }
 
 void Steering::look(const Look& look, std::vector<Route>& probes) {
   Destination& known = destination(look.egress);
   Bucket& bucket = known.buckets[look.bucket];
-  if (bucket.route.empty()) return;
-  const std::optional<Route> found = candidate(known, look);
+  const Route& home = known.home_of(look.bucket);
+  const std::optional<Route> found = home.empty() ? std::nullopt : planner_.candidate(bucket, home);
   if (!found) return;
   bucket.patience = draw_patience();
   bucket.candidate.clear();
   if (found->empty()) return;
-  if (!known.buckets.can_divide() && !bucket.is_split && fits_nowhere(bucket, *found)) {
+  if (!known.buckets.can_divide() && !bucket.is_split && planner_.fits_nowhere(bucket, *found)) {
     return known.buckets.split(look.bucket);
   }
-  if (!is_better(*found, bucket, known.home_of(look.bucket))) return;
+  if (!planner_.is_better(*found, bucket, home)) return;
   bucket.candidate = *found;
   if (std::ranges::count(probes, *found) == 0) probes.push_back(*found);
-}
-
-// Home, if that will do; else the cheapest clean route; else, for one that starves, the cheapest that is not barred.
-std::optional<Route> Steering::candidate(const Destination& destination, const Look& look) {
-  const Bucket& bucket = destination.buckets[look.bucket];
-  const Route& home = destination.home_of(look.bucket);
-  if (look.pressure == 0 || is_better(home, bucket, home)) return home;
-  std::optional<Route> clean = planner_.candidate(bucket);
-  if (!clean || bucket.starved < limits::kLastingTime || clock_.now() < destination.next_dare) return clean;
-  const bool works = prices_.of(*clean, bucket.bps, bucket.route) < price_of(0, limits::kStarvingLoss);
-  if (!clean->empty() && (works || is_better(*clean, bucket, home))) return clean;
-  const bool is_desperate =
-      bucket.starved >= 4 * limits::kLastingTime && bucket.loss.recent(clock_.now()) >= limits::kDesperateLoss;
-  return planner_.daring_candidate(bucket, is_desperate).value_or(*clean);
-}
-
-// Home is better unless it is dearer: the mesh returns to rest.
-bool Steering::is_better(const Route& route, const Bucket& bucket, const Route& home) const {
-  if (route == bucket.route) return false;
-  const double here = prices_.of(bucket.route, bucket.bps, bucket.route);
-  const double felt = std::max(here, price_of(0, bucket.loss.lasting(clock_.now())));
-  const double gain = felt - prices_.of(route, bucket.bps, bucket.route);
-  const double further = planner_.distance(route) - planner_.distance(bucket.route);
-  return route == home ? gain - std::min(further, 0.0) >= 0 : gain - further > limits::kMargin;
-}
-
-// It is so large beside the links that it would lose heavily on the best route too. TCP would have slowed down.
-bool Steering::fits_nowhere(const Bucket& bucket, const Route& best) const {
-  const auto is_too_thin = [&](const Route& route) {
-    return 2 * bucket.bps > routing::narrowest(table_.topology(), route) &&
-           prices_.peak_load(route, bucket.bps, bucket.route) * (1 - limits::kHeavyLoss) > 1;
-  };
-  return bucket.loss.recent(clock_.now()) >= limits::kHeavyLoss && is_too_thin(best);
 }
 
 void Steering::on_report(const Route& route, std::span<const wire::Note> notes) {
@@ -257,12 +236,8 @@ void Steering::on_report(const Route& route, std::span<const wire::Note> notes) 
     if (bucket.candidate != route) continue;
     bucket.candidate.clear();
     const Route& home = known.home_of(index);
-    if (home.empty() || !is_better(route, bucket, home)) continue;
-    const bool dares = !planner_.allows(route, home, false);
-    const bool may_dare = bucket.starved > Duration{} && clock_.now() >= known.next_dare;
-    if (dares && !(may_dare && planner_.allows(route, home, true))) continue;
-    bucket.dares = dares;
-    move(bucket, route, home);
+    if (home.empty() || !routing::is_up(table_.topology(), route)) continue;
+    if (planner_.is_better(route, bucket, home)) move(bucket, route, home);
   }
 }
 
@@ -274,6 +249,8 @@ void Steering::move(Bucket& bucket, const Route& to, const Route& home) {
     bucket.home_wait = is_relapse ? std::min(2 * bucket.home_wait, limits::kDetourTime) : 2 * limits::kPriceLife;
   }
   bucket.is_away = to != home;
+  bucket.verdicts = planner_.public_risk(to);
+  bucket.is_at_risk = planner_.risk(to) > planner_.risk(home);
   bucket.why = !bucket.is_away                     ? "the usual route has room again"
                : bucket.bps > bucket.narrowest_bps ? "its last route was too thin for it"
                                                    : fmt::format("its last route lost {:.1f}%", 100 * loss);
@@ -294,16 +271,12 @@ std::vector<Steering::Entry> Steering::entries() {
     Buckets& buckets = destination(egress).buckets;
     double total = 0;
     for (const Bucket& bucket : buckets) total += bucket.bps;
-    const Incident* incident = suspects_.latest(egress);
     const auto first = std::ssize(entries);
     for (const Bucket& bucket : buckets) {
       if (total > 0 && bucket.bps == 0) continue;
       auto entry = std::ranges::find(entries.begin() + first, entries.end(), bucket.route, &Entry::route);
       if (entry == entries.end()) {
-        entry = entries.insert(entry, {egress, bucket.route, 0,
-                                       bucket.is_away ? bucket.why
-                                       : incident     ? incident->why
-                                                      : ""});
+        entry = entries.insert(entry, {egress, bucket.route, 0, bucket.is_away ? bucket.why : suspects_.why(egress)});
       }
       entry->share += total > 0 ? bucket.bps / total : 1 / static_cast<double>(buckets.size());
     }

@@ -43,7 +43,7 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
 
   void on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes) override;
   void on_report(const Route& route, std::span<const wire::Note> notes) override;
-  void on_suspicion(const Route& route, std::vector<RouterId> suspects, std::string_view why) override;
+  void on_suspicion(const audit::Incident& incident) override;
   void on_excluded_set_changed(const verdict::ExcludedSet& excluded);
   // After a pardon: forgets the trouble on routes through this router.
   void forgive(RouterId router);
@@ -63,28 +63,24 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
     Buckets buckets;
     uint64_t revision = 0;  // of the route table, when the routes were last checked
     std::vector<Route> homes;
-    Duration dare_pause{};  // grows each time that a dared route fails
-    Instant next_dare{};
 
     const Route& home_of(size_t bucket) const;
   };
   struct Look {
     RouterId egress;
     size_t bucket;
-    double pressure;
     double worth;
   };
 
   Destination& destination(RouterId egress);
   void check_routes(RouterId egress, Destination& destination);
   void check_all_routes();
-  void leave(const Incident& incident);
+  bool may_stay(Bucket& bucket, const Route& home);
+  void check_for_relapse(const Bucket& bucket);
+  void doubt_queue(const Route& route, size_t position);
   void sweep();
   void tend(RouterId egress, std::vector<Look>& looks);
-  std::optional<Route> candidate(const Destination& destination, const Look& look);
   void look(const Look& look, std::vector<Route>& probes);
-  bool is_better(const Route& route, const Bucket& bucket, const Route& home) const;
-  bool fits_nowhere(const Bucket& bucket, const Route& best) const;
   void move(Bucket& bucket, const Route& to, const Route& home);
   double draw_patience();
 
@@ -93,11 +89,11 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
   crypto::Random& random_;
   routing::RouteTable& table_;
   std::function<void(const Move&)> on_move_;
-  Prices prices_{clock_, table_.topology(), table_.excluded()};
+  Prices prices_{clock_, table_.topology()};
   Suspects suspects_;
   LossRate loss_;  // of all our customers
   Claims claims_{clock_};
-  Planner planner_{self_.id(), random_, table_, prices_, suspects_};
+  Planner planner_{self_.id(), clock_, random_, table_, prices_, suspects_};
   std::vector<Destination> destinations_;  // by egress
   uint64_t packets_ = 0;                   // in this round
   double probes_allowed_ = 0;

@@ -1,83 +1,111 @@
 #include "steer/suspects.h"
 
-#include "base/limits.h"
-
 namespace tallymesh::steer {
-namespace {
 
-constexpr size_t kMostIncidents = 8;  // for one egress
-
-bool narrow_one(Incident& incident, const verdict::ExcludedSet& excluded, size_t k) {
-  const Route& route = incident.route;
-  const auto culprit =
-      std::find_if(route.begin() + 1, route.end() - 1, [&](RouterId router) { return excluded.is_convicted(router); });
-  if (culprit == route.end() - 1 || incident.is_explained) return false;
-  if (incident.suspects.empty()) incident.suspects.assign(route.begin() + 1, route.end() - 1);
-  // A trace that ended elsewhere on the route is not explained by this conviction.
-  if (std::ranges::count(incident.suspects, *culprit) == 0) return false;
-  std::erase_if(incident.suspects, [&](RouterId suspect) {
-    return static_cast<size_t>(std::abs(std::ranges::find(route, suspect) - culprit)) >= std::max<size_t>(k, 1);
-  });
-  incident.is_explained = true;
-  return true;
+void Suspects::Suspect::raise(const audit::Incident& incident) {
+  const bool goes_on = incident.when >= raised + limits::kStrikeSpacing && incident.when < watched_until();
+  const int next = std::clamp(level + goes_on, incident.suspects.empty() ? 0 : 1, limits::kMostDoublings);
+  if (std::exchange(level, next) != next) raised = incident.when;
 }
 
-}  // namespace
-
-// More on the same route adds to what is known. Each other incident that is still remembered doubles the time.
-void Suspects::add(Instant now, Incident incident) {
-  std::vector<Incident>& incidents = incidents_[incident.route.back()];
-  if (const auto same = std::ranges::find(incidents, incident.route, &Incident::route); same != incidents.end()) {
-    for (const RouterId suspect : same->suspects) {
-      if (std::ranges::count(incident.suspects, suspect) == 0) incident.suspects.push_back(suspect);
-    }
-    incident.is_weak &= same->is_weak;
-    incidents.erase(same);
+// It grows only if traffic has gone back and been harmed again. Most links that fail do so honestly, however often.
+void Suspects::Suspect::begin_pause(const audit::Incident& incident) {
+  if (incident.when >= paused_until) {
+    const bool is_relapse = incident.when < paused_until + limits::kRunIdle && !incident.is_link_failure;
+    pause = is_relapse ? std::min(4 * pause, limits::kDetourTime) : limits::kFirstPause;
   }
-  if (incidents.size() == kMostIncidents) incidents.erase(incidents.begin());
-  incident.until = now + limits::kDetourTime * (1 << incidents.size());
-  incidents.push_back(std::move(incident));
+  paused_until = std::max(paused_until, incident.when + pause);
+}
+
+routing::Penalty Suspects::Suspect::charge() const {
+  if (level > 1) return (level - 1) * routing::kPersistent;
+  return level == 1 ? routing::kSuspect : routing::kShared;
+}
+
+void Suspects::add(const audit::Incident& incident) {
+  const Route& route = incident.route;
+  Known& known = by_egress_[route.back()];
+  known.why = incident.why;
+  const auto transit = std::span(route).subspan(1, std::max<size_t>(route.size() - 2, 1));
+  const bool is_all = route.size() == 2 || incident.suspects.empty();
+  for (const RouterId router : transit) {
+    const bool is_near = is_all || std::ranges::count(incident.suspects, router) > 0;
+    Suspect& suspect = known.suspects.try_emplace(router, Suspect{.raised = incident.when}).first->second;
+    if (!is_near && suspect.level > 0) continue;
+    if (is_near) suspect.raise(incident);
+    if (suspect.level > 0) suspect.begin_pause(incident);
+    suspect.last_harm = std::max(suspect.last_harm, incident.when);
+    suspect.route = route;
+  }
+}
+
+void Suspects::doubt(Instant now, const Route& route, RouterId router, std::string_view why) {
+  Known& known = by_egress_[route.back()];
+  known.why = why;
+  Suspect& suspect = known.suspects[router];
+  if (suspect.level == 0) suspect = {.level = 1, .raised = now, .last_harm = now, .route = route};
 }
 
 bool Suspects::narrow(const verdict::ExcludedSet& excluded, size_t k) {
-  bool has_changed = false;
-  for (auto& [egress, incidents] : incidents_) {
-    for (Incident& incident : incidents) has_changed |= narrow_one(incident, excluded, k);
-  }
-  return has_changed;
+  return forget([&](RouterId router, const Suspect& suspect) {
+    const Route& route = suspect.route;
+    const auto is_convicted = [&](RouterId one) { return excluded.is_convicted(one); };
+    const auto culprit = std::find_if(route.begin() + 1, route.end() - 1, is_convicted);
+    const auto distance = static_cast<size_t>(std::abs(std::ranges::find(route, router) - culprit));
+    return culprit != route.end() - 1 && distance >= std::max<size_t>(k, 1);
+  });
 }
 
-bool Suspects::forget(const std::function<bool(const Incident&)>& is_over) {
+bool Suspects::forgive(RouterId pardoned) {
+  return forget([&](RouterId, const Suspect& suspect) { return std::ranges::count(suspect.route, pardoned) > 0; });
+}
+
+// Only trouble that still goes on outweighs a drain, or another router's word.
+bool Suspects::forget_old(Instant now) {
+  bool has_fallen = false;
+  for (auto& [egress, known] : by_egress_) {
+    for (auto& [router, suspect] : known.suspects) {
+      if (suspect.level <= 1 || now <= suspect.watched_until()) continue;
+      suspect.level = 1;
+      has_fallen = true;
+    }
+  }
+  const auto is_old = [&](RouterId, const Suspect& one) { return now >= one.watched_until() + limits::kDetourTime; };
+  return forget(is_old) || has_fallen;
+}
+
+bool Suspects::forget(const std::function<bool(RouterId, const Suspect&)>& is_cleared) {
   size_t forgotten = 0;
-  for (auto& [egress, incidents] : incidents_) forgotten += std::erase_if(incidents, is_over);
-  std::erase_if(incidents_, [](const auto& entry) { return entry.second.empty(); });
+  for (auto& [egress, known] : by_egress_) {
+    forgotten += std::erase_if(known.suspects, [&](const auto& one) { return is_cleared(one.first, one.second); });
+  }
+  std::erase_if(by_egress_, [](const auto& entry) { return entry.second.suspects.empty(); });
   return forgotten > 0;
 }
 
-void Suspects::charge(RouterId egress, routing::Avoid& avoid, routing::Penalty most) const {
-  const auto found = incidents_.find(egress);
-  if (found == incidents_.end()) return;
-  for (const Incident& incident : found->second) {
-    const routing::Penalty for_suspects = std::min(incident.is_weak ? routing::kDoubted : routing::kSuspect, most);
-    const routing::Penalty for_others = for_suspects / (routing::kSuspect / routing::kShared);
-    const Route& route = incident.route;
-    for (const RouterId router : route) avoid.add(router, incident.is_explained ? 0 : for_others);
-    for (const RouterId suspect : incident.suspects) avoid.add(suspect, for_suspects);
-    if (route.size() == 2) avoid.add(route[0], route[1], for_suspects);
+void Suspects::charge(RouterId egress, routing::Avoid& avoid, std::optional<Instant> lenient_at) const {
+  if (!has_any(egress)) return;
+  for (const auto& [router, suspect] : by_egress_.at(egress).suspects) {
+    const bool is_only_dear = lenient_at >= suspect.paused_until;
+    const routing::Penalty charge = is_only_dear ? suspect.level * routing::kDoubted : suspect.charge();
+    router == egress ? avoid.add(suspect.route.front(), egress, charge) : avoid.add(router, charge);
   }
+}
+
+bool Suspects::holds(RouterId egress, RouterId router) const {
+  if (!has_any(egress) || router == egress) return false;
+  const auto& suspects = by_egress_.at(egress).suspects;
+  return suspects.contains(router) && suspects.at(router).level > 0;
 }
 
 std::set<RouterId> Suspects::all() const {
   std::set<RouterId> all;
-  for (const auto& [egress, incidents] : incidents_) {
-    for (const Incident& incident : incidents) all.insert(incident.suspects.begin(), incident.suspects.end());
+  for (const auto& [egress, known] : by_egress_) {
+    for (const auto& [router, suspect] : known.suspects) {
+      if (suspect.level > 0 && router != egress) all.insert(router);
+    }
   }
   return all;
-}
-
-const Incident* Suspects::latest(RouterId egress) const {
-  const auto found = incidents_.find(egress);
-  return found == incidents_.end() ? nullptr : &found->second.back();
 }
 
 }  // namespace tallymesh::steer

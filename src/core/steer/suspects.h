@@ -1,39 +1,63 @@
-// Where this ingress's traffic has met trouble, for each egress. That needs no proof, as it moves only our own traffic.
+// The routers near which this ingress's traffic has met trouble, for each egress. That needs no proof, as it moves only
+// our own traffic.
+//
+// A suspect may well be correct: a neighbour of the culprit, or a router whose wire was bad for a while. So traffic
+// that starves elsewhere may try it again after a pause. The culprit is the one that is there each time.
 #pragma once
 
 #include <functional>
 #include <map>
 
+#include "audit/inquest.h"
 #include "routing/route_table.h"
 
 namespace tallymesh::steer {
 
-// Why traffic left a route, and so what its next one should stay away from.
-struct Incident {
-  Route route;
-  std::vector<RouterId> suspects;  // empty if the trouble could be anywhere on it
-  std::string why;
-  bool is_weak = false;       // a full queue can cause it, so it is only a price
-  bool is_explained = false;  // by a conviction, so that the route's other routers are cleared
-  Instant until{};
-};
-
 class Suspects {
  public:
-  void add(Instant now, Incident incident);
-  // Once a router on a route is convicted, only the `k` - 1 on either side of it could have been its accomplices.
-  // Returns whether anything changed, as does the next.
-  bool narrow(const verdict::ExcludedSet& excluded, size_t k);
-  bool forget(const std::function<bool(const Incident&)>& is_over);
+  void add(const audit::Incident& incident);
+  // For what a full queue may have caused: the router becomes a suspect, but has no pause and does not relapse.
+  void doubt(Instant now, const Route& route, RouterId router, std::string_view why);
 
-  // Charges the suspects, and less so the other routers of their routes. No charge is above `most`.
-  void charge(RouterId egress, routing::Avoid& avoid, routing::Penalty most = routing::kSuspect) const;
+  // These three return whether anything changed.
+  // Once a router on a route is convicted, only the `k` - 1 on either side of it could have been its accomplices.
+  bool narrow(const verdict::ExcludedSet& excluded, size_t k);
+  bool forgive(RouterId pardoned);
+  bool forget_old(Instant now);
+
+  // With `lenient_at`, those whose pause is over by then are only dear.
+  void charge(RouterId egress, routing::Avoid& avoid, std::optional<Instant> lenient_at = {}) const;
+  bool has_any(RouterId egress) const { return by_egress_.contains(egress); }
+  // These two leave out routers that were merely on a route with trouble.
+  bool holds(RouterId egress, RouterId router) const;
   std::set<RouterId> all() const;
-  // Null if there is none.
-  const Incident* latest(RouterId egress) const;
+  // The latest reason; empty if there is no suspect.
+  std::string why(RouterId egress) const { return has_any(egress) ? by_egress_.at(egress).why : ""; }
 
  private:
-  std::map<RouterId, std::vector<Incident>> incidents_;  // by egress; none is empty
+  struct Suspect {
+    // 0: it was on a route with trouble. 1: the trouble was near it, or came again. More: it goes on.
+    int level = 0;
+    Instant raised{};  // to that level
+    Instant last_harm{};
+    Duration pause{};
+    Instant paused_until{};
+    Route route;  // of the last harm
+
+    // Until then, more harm is more of the same trouble.
+    Instant watched_until() const { return std::max(last_harm, paused_until) + limits::kRunIdle; }
+    void raise(const audit::Incident& incident);
+    void begin_pause(const audit::Incident& incident);
+    routing::Penalty charge() const;
+  };
+  struct Known {
+    std::map<RouterId, Suspect> suspects;  // the egress's own entry stands for our link to it
+    std::string why;
+  };
+
+  bool forget(const std::function<bool(RouterId, const Suspect&)>& is_cleared);
+
+  std::map<RouterId, Known> by_egress_;  // none is empty
 };
 
 }  // namespace tallymesh::steer

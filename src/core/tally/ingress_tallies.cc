@@ -193,7 +193,8 @@ std::vector<std::pair<Route, Sender>> IngressTallies::poll() {
     if (now < run.check_at && !has_thin_marker) continue;
     run.check_at = now + limits::kReportSlack / 4;
     if (run.marker) {
-      if (now >= run.marker->sent + limits::kLifetime + limits::kReportSlack) give_up(run, run.marker->sequence);
+      const Duration patience = limits::kLifetime + limits::kReportSlack + run.queueing;
+      if (now >= run.marker->sent + patience) give_up(run, run.marker->sequence);
     } else if (now - run.last_sent > limits::kRunIdle) {
       close(index--);
     } else if (const auto overdue = overdue_in(run)) {
@@ -204,7 +205,7 @@ std::vector<std::pair<Route, Sender>> IngressTallies::poll() {
     } else if (wire::class_of(run.id) == wire::Class::kProtected && run.first == 0 && !run.pending.empty() &&
                age_of(run.pending.front()) > limits::kRecentTime) {
       markers.push_back(mark(run));  // its packets were being lost, and now perhaps all of them are
-    } else if (has_thin_marker && !run.pending.empty() && age_of(run.pending.front()) > context_.interval) {
+    } else if (has_thin_marker && !run.pending.empty() && age_of(run.pending.front()) > limits::kRecentTime) {
       if (!thickest || run.pending.size() > runs_[*thickest].pending.size()) thickest = index;
     }
   }
