@@ -120,15 +120,20 @@ bool is_known_in_time(const Run& run, const Verdicts& verdicts, const Names& seg
 }
 
 // A sound path. Where the harm passes for congestion, not one so full that it would lose far more than the attacker.
-bool has_another_way(FairShares& shares, const Run& run, const Strike& strike, const Route& route, double t) {
+bool has_another_way(FairShares& shares, const Run& run, const Strike& strike, const Transit& transit,
+                     const Route& route, double t) {
   const auto ends = run.scenario().topology.names(std::array{route.front(), route.back()});
   if (!run.has_sound_path(ends[0], ends[1], t, t)) return false;
   if (!strike.event || strike.event->attack.cover != attack::Cover::kCongestion) return true;
-  const double taken = strike.event->attack.rate;
+  const attack::Attack& attack = strike.event->attack;
+  // One that strikes at anyone, but only while its queue is full, takes far less than its rate.
+  const bool is_rate_void = attack.only_when_full && attack.customer.empty() && attack.stream.empty();
+  const double taken = is_rate_void ? transit.share_destroyed(t) : attack.rate;
   return 1 - shares.share({.from = route.front(), .to = route.back()}, t) <= kFarMore * taken;
 }
 
-void check_victims_left(FairShares& shares, const Run& run, const Strike& strike, const Harm& harm, Check& check) {
+void check_victims_left(FairShares& shares, const Run& run, const Strike& strike, const Transit& transit,
+                        const Harm& harm, Check& check) {
   std::map<std::vector<std::string>, Harm> by_ends;
   for (const auto& [route, times] : harm) {
     by_ends[run.scenario().topology.names(std::array{route.front(), route.back()})][route] = times;
@@ -136,7 +141,8 @@ void check_victims_left(FairShares& shares, const Run& run, const Strike& strike
   for (auto& [ends, own] : by_ends) {
     if (!lasting_harm(own)) continue;
     for (auto& [route, times] : own) {
-      std::erase_if(times, [&, &route = route](double t) { return !has_another_way(shares, run, strike, route, t); });
+      std::erase_if(times,
+                    [&, &route = route](double t) { return !has_another_way(shares, run, strike, transit, route, t); });
     }
     const auto began = lasting_harm(own);
     if (!began) continue;
@@ -169,7 +175,7 @@ Check detection(const Plan& plan, const Run& run) {
     const auto began = lasting_harm(harm);
     const Owed owed = began ? owed_for(run, strike, *began) : Owed::kNothing;
     if (owed == Owed::kExclusion) spells.insert(*began);
-    if (owed != Owed::kNothing || !spells.empty()) check_victims_left(shares, run, strike, harm, check);
+    if (owed != Owed::kNothing || !spells.empty()) check_victims_left(shares, run, strike, transit, harm, check);
     check_excluded(run, strike, transit, spells, check);
   }
   return check;

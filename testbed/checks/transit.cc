@@ -89,6 +89,16 @@ bool Transit::was_overflow_possible(double began) const {
   return unexcused < std::min(excused, kLeastDestroyed);
 }
 
+double Transit::share_destroyed(double t) const {
+  std::map<Route, Rows> segments;
+  for (const TransitRow* row : spell_from(t - kLastingSeconds / 2)) segments[row->segment].push_back(row);
+  double most = 0;
+  for (const auto& [segment, rows] : segments) {
+    most = std::max(most, static_cast<double>(destroyed_in(rows)) / static_cast<double>(packets_in(rows)));
+  }
+  return most;
+}
+
 // For most of the harm. Whether two attackers fill the link between them, no correct router can tell.
 bool Transit::was_full(const Rows& segment) const {
   uint64_t while_full = 0;

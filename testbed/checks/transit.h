@@ -17,6 +17,9 @@ class Transit {
   // were really full, and on segments whose victims did not fit within the floors.
   bool was_overflow_possible(double began) const;
 
+  // In the 30 s around that time, on the segment where it was largest.
+  double share_destroyed(double t) const;
+
  private:
   using Rows = std::vector<const TransitRow*>;
 
