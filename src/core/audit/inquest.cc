@@ -51,19 +51,21 @@ void Inquest::on_disorder(const Route& route, std::string_view why, bool is_reor
   listener_.on_suspicion({route, {}, why, known.last_harm});
 }
 
-// Traffic goes round a failed link, often through the same router. One that resets a link after each strike would keep
-// its victim until most of its links were unstable. All the failures of one crash come within kDeathKnown.
+// Traffic goes round a failed link, often through the same router. One that resets a link after each strike, or whose
+// links all ail, would keep its victim until most of them were unstable. Only its own ends can reset a link.
+// One failure is enough if it was no clean break. Then traffic goes round the far end, as in node-protecting repair.
 void Inquest::on_link_failure(const Route& route, size_t hop) {
   if (context_.links.strain().is_lagging()) return;
   const Instant now = context_.clock.now();
-  std::vector<RouterId> suspects;  // only its own ends can reset a link
+  const auto known = cases_.find(route);
+  const bool was_losing = known != cases_.end() && known->second.harmed_length > 0;
   for (const RouterId end : std::span(route).subspan(hop, 2)) {
     if (end == route.front() || end == route.back()) continue;
-    const Failure latest{now, {route[hop], route[hop + 1]}};
-    const Instant first = failures_.try_emplace({route.back(), end}, latest).first->second.when;
-    if (now - first > limits::kDeathKnown) suspects.push_back(end);
+    Failure& first =
+        failures_.try_emplace({route.back(), end}, Failure{now, {route[hop], route[hop + 1]}}).first->second;
+    if (now > first.when || (was_losing && end == route[hop + 1]))
+      first.again = Incident::of_failure(route, {end}, now);
   }
-  if (!suspects.empty()) listener_.on_suspicion(Incident::of_failure(route, std::move(suspects), now));
 }
 
 // A router that loses all its links at once is left to `unstable`, whose probation is short. To suspect it and its
@@ -148,6 +150,10 @@ void Inquest::poll() {
   std::erase_if(failures_, [&](const auto& failure) {
     return now - failure.second.when > limits::kRunIdle || is_crash(failure.second);
   });
+  // All the failures of one crash come within kDeathKnown.
+  for (auto& [key, first] : failures_) {
+    if (first.again && now - first.when > limits::kDeathKnown) listener_.on_suspicion(*std::exchange(first.again, {}));
+  }
   std::erase_if(cases_, [&](const auto& entry) {
     return now - entry.second.last_damage > (entry.second.is_confirmed ? limits::kCaseMemory : limits::kRunIdle);
   });

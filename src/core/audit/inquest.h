@@ -61,6 +61,7 @@ class Inquest final : public tally::IngressTallies::Listener {
   struct Failure {
     Instant when;
     std::array<RouterId, 2> ends;
+    std::optional<Incident> again;  // another link of the same router has failed the same traffic
   };
 
   bool is_crash(const Failure& failure) const;
