@@ -62,7 +62,7 @@ bool has_had_no_rest(const Record& version, const Records& records) {
   return std::distance(first, end) > 3 || (!version.verdict && std::any_of(first, end, is_cut_short));
 }
 
-// Short of blame, each router speaks for itself: another's word may be a liar's, and be taken back.
+// Short of blame, another's word may be a liar's, and be taken back. It only puts ours off: see audit/holdoff.h.
 bool is_needless(const Declaration& wanted, std::span<const Declaration> slots, const ExcludedSet& excluded) {
   return excluded.worst_in(wanted.segment) >= Verdict::kAccused ||
          std::ranges::any_of(slots, [&](const Declaration& slot) { return covers(slot, wanted); });
