@@ -39,3 +39,6 @@ Run on to 760 s, the small mesh stored 50 more, the liftings included. Of 1,500 
 - A waiting verdict is not on disk, so a restart forgets it, as it forgets the penalty.
 - Cover is judged by what routing obeys now. A liar that keeps replacing its own verdicts before they count is avoided all that time, but by argument need appear in no sealed epoch.
 - A verdict on a segment's end router covers it too. While that stands, a dropper in the middle is left by its victims, but only other segments can exclude it.
+
+**Not mended: records still go before data, without a cap.** Five routers that each fill their slots at once (350 records in all) stopped the data on a link of 80 kbit/s for 4 s, and on one of 0.33 Mbit/s for 1 s.
+A router behind that link which then restarted with an empty disk fetched the ledger with its certificates: its customers were out for 7 s at 0.33 Mbit/s, and still 15 s after the restart at 80 kbit/s.
