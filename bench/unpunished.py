@@ -50,6 +50,11 @@ def overflow(at_s, on_s, drop, **keys):
     return [attack(at_s, ["x", "y"], on_s, **drop, cover="congestion", spare_reserved=True, **keys)]
 
 
+def one_burst(at_s, on_s, drop):
+    """Of overflow. It is used only once."""
+    return overflow(at_s, on_s, drop)
+
+
 def restarts(at_s, on_s, drop):
     return [*overflow(at_s, on_s, drop), {"at_s": at_s + on_s, "crash": ["x"], "for_s": 0.1}]
 
@@ -64,7 +69,7 @@ def congested(at_s, on_s, drop):
     return [attack(at_s, ["x", "y"], on_s, **drop, cover="congestion", declare=True)]
 
 
-UNSEEN = [outages, strikes, overflow, restarts, late_packets]
+UNSEEN = [outages, strikes, overflow, one_burst, restarts, late_packets]
 
 
 def events_of(goal, plan):
@@ -75,7 +80,7 @@ def events_of(goal, plan):
         at_s = first_s
         while at_s < end_s - 0.01:
             yield from allowance(at_s, min(on_s, end_s - at_s), drop)
-            at_s += period_s
+            at_s += goal.lasts_s if allowance is one_burst else period_s
         first_s += on_s + 1
 
 
@@ -121,7 +126,8 @@ def search(goal, pool):
     """By the table's row: the share taken, and the plan."""
 
     def add(plan, allowance):
-        tries = [pool.submit(boldest, goal, plan, allowance, period_s) for period_s in goal.periods_s]
+        periods_s = goal.periods_s[-1:] if allowance is one_burst else goal.periods_s
+        tries = [pool.submit(boldest, goal, plan, allowance, period_s) for period_s in periods_s]
         return max((one.result() for one in tries), key=lambda pair: pair[0])
 
     alone = {allowance: add({}, allowance) for allowance in [*UNSEEN, congested]}
