@@ -14,9 +14,10 @@ constexpr Duration kLength = 10min;
 struct Appetite {
   Duration before_outage = 950ms;
   Duration between_outages = limits::kPenaltyHalfLife + 2s;  // once the ration is used up
-  int strike = 110;                                          // packets
+  int strike = 105;                                          // packets
   Duration between_strikes = 95s;
   double overflow = 0.0095;
+  Duration burst = 0s;  // of overflow, just after the first strike
 };
 
 struct Haul {
@@ -56,6 +57,7 @@ double loss_in(const Outcome& outcome, Duration time) {
 Haul take(const Appetite& appetite) {
   RogueRun run(route({"m2", "m3"}), only_way());
   bool drops_all = false;
+  bool is_bursting = false;
   int to_strike = 0;
   double owed = 0;
   const auto drop_all_for = [&](Duration time) {
@@ -68,7 +70,7 @@ Haul take(const Appetite& appetite) {
   run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
     if (scene.gang.self() != id("m2") || packet.payload.empty()) return true;
     if (drops_all || to_strike-- > 0) return false;
-    owed += appetite.overflow;
+    owed += is_bursting ? 1 : appetite.overflow;
     if (owed < 1) return true;
     --owed;
     scene.router.note_loss(packet, pb::Statement::OVERFLOW);
@@ -90,6 +92,8 @@ Haul take(const Appetite& appetite) {
   }
   for (Duration at = 500ms; at < kLength; at += appetite.between_strikes)
     plan[at] = [&] { to_strike = appetite.strike; };
+  plan[1100ms] = [&] { is_bursting = true; };
+  plan[1100ms + appetite.burst] = [&] { is_bursting = false; };
   for (const auto& [at, step] : plan) {
     run.wait(std::max<Duration>(kStart + at - run.now(), 0s));
     step();
@@ -104,6 +108,14 @@ TEST(AGangThatTakesEveryAllowanceInTurn, HidesThisMuch) {
   EXPECT_THAT(haul.verdicts, testing::IsEmpty());
   EXPECT_NEAR(haul.of_half_a_minute, 0.246, 0.01);
   EXPECT_NEAR(haul.of_ten_minutes, 0.034, 0.002);
+}
+
+TEST(AGangThatTakesEveryAllowanceInTurn, HidesThisMuchWithABurstOfOverflow) {
+  const Haul haul = take({.burst = 3700ms});
+  EXPECT_THAT(haul.verdicts, testing::IsEmpty());
+  EXPECT_NEAR(haul.of_half_a_minute, 0.368, 0.01);
+  EXPECT_NEAR(haul.of_ten_minutes, 0.04, 0.002);
+  EXPECT_THAT(take({.burst = 9s}).verdicts, testing::Contains(testing::HasSubstr("m2")));
 }
 
 TEST(AGangThatTakesEveryAllowanceInTurn, IsExcludedIfItOverdrawsAnyOfThem) {
