@@ -204,10 +204,13 @@ void Steering::tend(RouterId egress, std::vector<Look>& looks) {
       continue;
     }
     // By the square root, so that slight loss is acted on within seconds and yet heavy loss causes no stampede.
-    const double pressure = std::max(bucket.pressure(clock_.now()), bucket.is_at_risk ? 1.0 : 0);
-    const double wear = std::sqrt(pressure) + (bucket.is_away ? 1 / seconds(bucket.home_wait) : 0);
+    const double pressure = bucket.pressure(clock_.now());
+    const double wear =
+        (bucket.is_at_risk ? 1 : std::sqrt(pressure)) + (bucket.is_away ? 1 / seconds(bucket.home_wait) : 0);
     bucket.patience -= wear * seconds(elapsed);
-    if (wear > 0 && bucket.patience <= 0) looks.push_back({egress, index, pressure * bucket.bps});
+    // One that is at risk may look in vain for long, and must not use up the searches of those that starve.
+    const double urgency = std::max(pressure, bucket.is_at_risk ? limits::kStarvingLoss : 0);
+    if (wear > 0 && bucket.patience <= 0) looks.push_back({egress, index, urgency * bucket.bps});
   }
 }
 
