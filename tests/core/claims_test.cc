@@ -1,0 +1,74 @@
+#include "steer/claims.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/limits.h"
+
+namespace tallymesh::steer {
+namespace {
+
+// A thousand packets a second, from 10 customers with 10 flows each.
+class AClaim : public testing::Test {
+ protected:
+  using Fate = tally::Outcome::Fate;
+
+  void send(Duration time, const std::function<bool(uint32_t flow)>& is_lost, Fate fate = Fate::kCongestion) {
+    for (const Instant end = clock_.now() + time; clock_.now() < end;) {
+      std::vector<tally::Outcome> outcomes;
+      for (int packet = 0; packet < 250; ++packet) {
+        clock_.advance(clock_.now() + 1ms);
+        const uint32_t flow = random_() % 100;
+        outcomes.push_back(
+            {customer_of(flow), 0, is_lost(flow) ? fate : Fate::kArrived, 1, flow, wire::stamp_time(clock_.mesh())});
+      }
+      claims_.on_outcomes(route_, outcomes);
+    }
+  }
+  bool chance(double share) { return static_cast<double>(random_() % 10000) < 10000 * share; }
+  static CustomerId customer_of(uint32_t flow) { return static_cast<CustomerId>(flow / 10); }
+  bool covers(uint32_t flow) const { return claims_.covers(route_.back(), customer_of(flow), flow); }
+
+  Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
+  Claims claims_{clock_};
+  const Route route_{RouterId{0}, RouterId{1}, RouterId{2}};
+  std::mt19937 random_{1};
+};
+
+TEST_F(AClaim, IsMadeForOneThinFlowAmidOthersLoss) {
+  send(3s, [&](uint32_t flow) { return flow == 7 || chance(0.01); });
+  EXPECT_TRUE(covers(7));
+  EXPECT_FALSE(covers(57));
+}
+
+TEST_F(AClaim, IsMadeForTwoPercentOfOneCustomer) {
+  send(15s, [&](uint32_t flow) { return flow < 10 && chance(0.02); });
+  EXPECT_TRUE(covers(3));
+}
+
+TEST_F(AClaim, IsMadeForMarksAsForLoss) {
+  send(
+      15s, [&](uint32_t flow) { return flow < 10 && chance(0.02); }, Fate::kMarked);
+  EXPECT_TRUE(covers(3));
+}
+
+TEST_F(AClaim, IsNotMadeForOneBurst) {
+  send(750ms, [&](uint32_t) { return chance(0.5); });
+  send(20s, [&](uint32_t) { return false; });
+  EXPECT_FALSE(covers(57));
+}
+
+TEST_F(AClaim, NeedsOnlyOneUnexplainedLossOnceATraceHasFoundTroubleAndEnds) {
+  send(
+      250ms, [first = true](uint32_t flow) mutable { return flow < 10 && std::exchange(first, false); }, Fate::kLost);
+  EXPECT_FALSE(covers(3));
+  claims_.on_suspicion(route_);
+  EXPECT_TRUE(covers(3));
+  clock_.advance(clock_.now() + limits::kDetourTime);
+  claims_.forget_old();
+  EXPECT_FALSE(covers(3));
+}
+
+}  // namespace
+}  // namespace tallymesh::steer
