@@ -49,6 +49,13 @@ bool has_lull(std::span<const TransitRow* const> rows) {
   return std::ranges::adjacent_find(rows, are_apart) != rows.end();
 }
 
+// A full queue loses packets. It does not change or invent them.
+bool looks_like_overflow(const attack::Attack& attack) {
+  using attack::Action;
+  return attack.cover == attack::Cover::kCongestion && attack.action != Action::kAlter &&
+         attack.action != Action::kReplace;
+}
+
 }  // namespace
 
 Transit::Transit(const Plan& plan, const Run& run, const Strike& strike) : plan_(plan), strike_(strike) {
@@ -78,7 +85,7 @@ std::set<double> Transit::intolerable_spells(const std::set<double>& harm) const
 }
 
 bool Transit::was_overflow_possible(double began) const {
-  if (strike_.event && strike_.event->attack.cover != attack::Cover::kCongestion) return false;
+  if (strike_.event && !looks_like_overflow(strike_.event->attack)) return false;
   std::map<Route, Rows> segments;
   for (const TransitRow* row : spell_from(began)) segments[row->segment].push_back(row);
   uint64_t excused = 0;

@@ -162,14 +162,16 @@ TEST_F(Checks, HarmIsOwedAnExclusionWhereverCorrectRoutersEncloseIt) {
   EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
 }
 
-Plan dropping(const std::string& keys) {
-  Scenario scenario = square("events: [{at_s: 5, attack: {routers: [b], action: drop, " + keys + "}}]");
+Plan attacking(const std::string& keys) {
+  Scenario scenario = square("events: [{at_s: 5, attack: {routers: [b], " + keys + "}}]");
   Topology limited;
   for (const Node& node : scenario.topology.routers()) limited.add_router(node);
   for (Link link : scenario.topology.links()) limited.add_link((link.capacity_bps = 8'000'000, link));
   scenario.topology = limited;
   return Plan(scenario);
 }
+
+Plan dropping(const std::string& keys) { return attacking("action: drop, " + keys); }
 
 TEST_F(Checks, TheHarmedShareIsMeasuredWhateverTheAttacksKeysSay) {
   const Plan modest = dropping("rate: 0.001, spare_reserved: true");
@@ -216,6 +218,15 @@ TEST_F(Checks, CongestedWillDoOnlyAboveTheFloorsOfAFullLink) {
   EXPECT_FALSE(will_do({.destroyed_unprotected_bytes = 41'000, .full = true}));
   EXPECT_FALSE(will_do({.protected_bytes = 420'000, .full = false}));
   EXPECT_FALSE(will_do({.protected_bytes = 420'000, .full = true}, "wire"));
+}
+
+TEST_F(Checks, CongestedWillNotDoForWhatNoQueueDoes) {
+  attack({.packets = 1000, .destroyed = 100, .protected_bytes = 420'000, .full = true});
+  declare("congested", 20, "b");
+  for (const std::string action : {"alter", "replace"}) {
+    EXPECT_THAT(broken(attacking("rate: 0.1, cover: congestion, action: " + action)),
+                ElementsAre("lasting harm is excluded"));
+  }
 }
 
 TEST_F(Checks, ACorrectRouterIsCongestedOnlyIfItsQueuesDropped) {
@@ -338,6 +349,23 @@ TEST_F(Checks, ASilenceCountsOnceItsFairShareMakesItUnlikely) {
   EXPECT_FALSE(may_be_silent(3'840, 8));
   records.faults.push_back({45, 46, "pause", {"b"}});
   EXPECT_FALSE(may_be_silent(3'840, 4));
+}
+
+// 7,680 bit/s carry nearly two packets a second, and 38,400 carry nine.
+TEST_F(Checks, ATrickleCountsOnceItsFairShareMakesItUnlikely) {
+  const auto may_trickle = [&](uint64_t sound_bps, uint64_t delivered, int seconds) {
+    for (StreamRow& row : records.streams) row.delivered = 50 <= row.t && row.t < 50 + seconds ? delivered : 100;
+    return broken(with_sound_way_of(sound_bps)).empty();
+  };
+  EXPECT_TRUE(may_trickle(7'680, 1, 20));
+  EXPECT_FALSE(may_trickle(7'680, 1, 30));
+  EXPECT_FALSE(may_trickle(38'400, 5, 6));
+}
+
+TEST_F(Checks, NoOutageIsBadLuckWhereThereIsRoomHoweverThinTheStream) {
+  for (StreamRow& row : records.streams) row.sent = row.delivered = 1;
+  for (int second = 50; second < 54; ++second) records.streams[second].delivered = 0;
+  EXPECT_THAT(broken(with_sound_way_of(1'000'000)), ElementsAre("traffic keeps flowing"));
 }
 
 TEST_F(Checks, CapacitiesExcuseLastingLossOnlyIfNoSoundPathHasRoom) {
