@@ -62,12 +62,10 @@ events: [{}]
 
 RouterId id(std::string_view name) { return static_cast<RouterId>(kRows.find(name[0]) * kColumns + name[1] - '0'); }
 
-testing::AssertionResult Outcome::keeps_the_promises() const {
+testing::AssertionResult Outcome::keeps_the_promises(const std::set<std::string>& flooded) const {
   for (const auto& [t, event] : events("excluded")) {
-    const bool is_truly_congested =
-        event.verdict() == "congested" && records_.report.routers.at(event.routers(0)).queue_drops > 0;
-    if (!holds_an_attacker(event) && !is_truly_congested)
-      return testing::AssertionFailure() << event.id() << " holds no attacker";
+    if (event.verdict() == "congested" && flooded.contains(event.routers(0))) continue;
+    if (!holds_an_attacker(event)) return testing::AssertionFailure() << event.id() << " holds no attacker";
   }
   return passes_every_check_but({});
 }

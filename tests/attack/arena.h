@@ -46,9 +46,9 @@ class Outcome {
 
   const scenario::Records& records() const { return records_; }
 
-  // No correct router has a verdict, but for `congested` if its queues did drop packets, and the simulator's checker of
-  // each promise is content.
-  testing::AssertionResult keeps_the_promises() const;
+  // No correct router has a verdict, but for `congested` if it is one of `flooded`, and the simulator's checker of each
+  // promise is content.
+  testing::AssertionResult keeps_the_promises(const std::set<std::string>& flooded = {}) const;
   // For an attacker that is known to beat one of those checkers. Its test must bound that miss by itself.
   testing::AssertionResult passes_every_check_but(std::string_view known_miss) const;
 

@@ -77,11 +77,14 @@ TEST_P(ACover, EarnsNoVerdictForARouterThatForwardsCorrectly) {
 
 TEST_P(ACover, DoesNotHideADelayThatLosesNothing) {
   for (const int k : {1, 2, 3}) {
-    const std::string keys = "action: delay, delay_ms: 1000, rate: 0.02, customer: acme, cover: ";
-    const Outcome run(Arena{.k = k}.attack(k, keys + std::string(GetParam())));
-    EXPECT_TRUE(run.keeps_the_promises()) << k;
-    EXPECT_LE(run.bypass(), 5) << k;
-    EXPECT_EQ(run.loss_since(20), 0) << k;
+    for (const int start_ms : {500, 3000, 6000}) {
+      SCOPED_TRACE(fmt::format("by {} from {} ms", k, start_ms));
+      const std::string keys = "action: delay, delay_ms: 1000, rate: 0.02, customer: acme, cover: ";
+      const Outcome run(Arena{.k = k, .attack_time = start_ms * 1ms}.attack(k, keys + std::string(GetParam())));
+      EXPECT_TRUE(run.keeps_the_promises());
+      EXPECT_LE(run.bypass(), 5);
+      EXPECT_EQ(run.loss_since(20), 0);
+    }
   }
 }
 

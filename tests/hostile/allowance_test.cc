@@ -236,7 +236,7 @@ TEST(AStalkerThatFillsEveryWayToTheEgressInTheVictimsName, CostsTheVictimLittle)
     }
   };
   const Outcome outcome = run.finish();
-  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_TRUE(outcome.keeps_the_promises({"m5", "m6", "n5", "n6", "s5", "s6"}));
   EXPECT_GT(outcome.records().report.totals().queue_drops, 1000);
   EXPECT_LT(outcome.loss_since(10), 0.02);
 }

@@ -15,6 +15,7 @@ using testing::IsEmpty;
 
 constexpr int kRouters = 16;
 constexpr Duration kRecovered = 32s;
+constexpr const char* kHeavyStream = "{name: heavy, from: r0, to: r1, pps: 50000, size: 64}";
 
 // A ring in which each router has four neighbours.
 scenario::Scenario ring(const std::string& events, const std::string& more_streams = "") {
@@ -81,18 +82,23 @@ void expect_recovery(const std::string& more_streams, const testing::Matcher<uin
 TEST(AMeshThatIsShortOfProcessors, FailsNoLinkCallsNoneLossyAndRecovers) { expect_recovery("", 0); }
 
 TEST(AMeshThatIsShortOfProcessors, ShedsAHeavyLoadOnlyUntilItRecovers) {
-  expect_recovery("{name: heavy, from: r0, to: r1, pps: 50000, size: 64}", testing::Gt(0));
+  expect_recovery(kHeavyStream, testing::Gt(0));
 }
 
-TEST(AMeshThatIsShortOfProcessors, StillConvictsALiar) {
+void expect_conviction(const std::string& more_streams, const testing::Matcher<uint64_t>& sheds) {
   const std::string attack =
       "{at_s: 10, attack: {routers: [{stream: s, hop: 2}], action: drop, rate: 0.05, cover: none}}";
-  Simulation run(ring(starve(kRouters, 0.2) + attack));
+  Simulation run(ring(starve(kRouters, 0.2) + attack, more_streams));
   run.run_until(20s);
+  EXPECT_THAT(shed_by(run, "r0"), sheds);
   EXPECT_THAT(run.router("r0")->status(Router::Detail::kBrief).exclusions(), testing::SizeIs(1));
   const Records records = run.finish();
   EXPECT_THAT(ids_of(records, "excluded"), ElementsAre("convicted:" + records.run.compromised.at(0)));
 }
+
+TEST(AMeshThatIsShortOfProcessors, StillConvictsALiar) { expect_conviction("", 0); }
+
+TEST(AMeshThatIsShortOfProcessors, ConvictsALiarWhileItSheds) { expect_conviction(kHeavyStream, testing::Gt(0)); }
 
 // Its waits are a little shorter or longer than a packet lives, and its links may stay up.
 TEST(ARouterThatLagsAlone, DoesNotPassItsOwnWaitsOffAsLossOnTheWayToIt) {
