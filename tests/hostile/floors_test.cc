@@ -150,6 +150,19 @@ TEST(ADropperThatSaysItIsCongested, IsExcludedAllTheSame) {
   expect_excluded_in_time(run);
 }
 
+// No customer loses more than the others, and all together fit within the floor.
+TEST(ADropperThatSaysItIsCongested, IsExcludedThoughItHarmsManyCustomersAlike) {
+  std::string streams;
+  for (int i = 0; i < 10; ++i)
+    streams += fmt::format("- {{name: s{0}, customer: k{0}, from: m0, to: m6, pps: 20, size: 200}}\n    ", i);
+  for (const double rate : {0.02, 0.3}) {
+    SCOPED_TRACE(rate);
+    scenario::Scenario scenario = only_way(drop(fmt::format("routers: [m2], rate: {}, declare: true", rate)), streams);
+    std::erase_if(scenario.traffic.streams, [](const scenario::Stream& one) { return one.customer == "acme"; });
+    expect_excluded_in_time(Outcome(sim::Simulation(scenario).finish()));
+  }
+}
+
 // They overfill the floors on the victim's way, and keep changing routes.
 TEST(IngressesThatProtectAFlood, NeitherUnseatAVictimNorFrameAnyone) {
   RogueRun run(route({"m2", "n0", "n1", "n2"}), only_way(""));
