@@ -143,3 +143,38 @@ These are strict again, most with no change to the routers:
 The rest are as strict or stricter. Promise 2's check has lost its exemptions, and lasting loss is checked on links with a
 capacity. Fixed seeds replace as many fresh ones. Attackers moved to the new formats with the same loads, and the proofs that an
 excuse is real, or that links are sized right, moved to runs without steering.
+
+## The third design (5 January 2027)
+
+A seventh outsider read every changed or deleted expectation since 27361cb. No check of wrong blame was eased.
+
+**One deleted test hid a fault.** `EvenLossOrMarksClaimThatRouteOnly` went with the reservations. A dropper on the only way that says it is
+`congested`, and harms ten customers alike, makes none stand out. So none is protected, though all fit within the floor. It took 30% for 94 s
+without exclusion on 5 seeds of 5, and 2% on 4 of 5. 27361cb excludes it. The test is `IsExcludedThoughItHarmsManyCustomersAlike`, which failed when it was written.
+
+| test | asked | asks now | judgement |
+|---|---|---|---|
+| The other four tests of `Claims` | who is claimed | nothing, though the class stayed | **Restored**, in `claims_test.cc` |
+| Promise 2's check | exclusion for any lasting harm | `congested` will do above the floors of a full link | By design for loss. It did for altered and replaced packets too: **mended** |
+| The same | | a link between two attackers counts as full | No correct router can tell. But two in a row need no full link at all, which is more than "really full" admits: the limits must say so |
+| "2% for 30 s" | the attack's own rate | that, or the measured share if harm recurs in the next 10 s | Stricter. Neither rule asks anything for blackouts over 40 s apart |
+| Outages (4ff81f3, 21f6bfa) | under 2/3 of the share for 6 s, or silence for 4 | the same, unless chance does it once in 1,000 | The old was impossible. It excuses nothing where there is room, and no silence worth 7 packets. It does excuse one packet a second of 1.75 for 27 s, and of 2.6 for 8. **Now tested.** One packet ends a silence, so a share under one a second is hardly checked |
+| Fair share (fa7a7d0) | junk takes nothing | a hog has one share of every link | The old was impossible. Generous, since the hog need not be on that link |
+| Victims must leave, from `only_when_full` (9e286a3) | another way is weighed against the rate | against the measured share | The old was wrong |
+| `keeps_the_promises` | no verdict on a correct router | any that dropped a packet may be `congested` | One test needs it. **Restored**: that one names its routers |
+| `AnAttack`, delay | exclusion for 1 s | for the deadline; 1 s moves the victim | Follows from the growing deadline. The two lost starting times are **restored** |
+| `Intake`, `FailsNoLink...` | old flows are spared; a light load is shed | a light load is spared, a heavy one shed | By design. `StillConvictsALiar` no longer met shedding: **restored** beside it |
+| Starving traffic | not back for 120 s after a second harm | back after 48, then 192 and 600 s | **Looser.** The design allows it, as no other way works |
+| `AnIngressThatInventsRoutes` | at most 1,280 records | exactly one for each segment | By design, but nothing now bounds that memory |
+| `AnIngressThatSavesUp...` | 3,000 reach the thin link | 3,000 reach the first router | **Looser.** Only 1,507 get so far, since the first queue drops what is above its floor. `KeepsJustWithinTheFloors` makes up for it |
+| The account's and the exchange's tests of overflow (c23f412) | over 1% is a debit, or declared | the same, once a burst is spent | **Looser: a new allowance.** It is rationed and tested, but a gang now hides 37% of half a minute, from 25% |
+| `HidesThisMuch` | strikes of 110 packets | of 105 | It measures the most that escapes, and 110 no longer does. The figures are unchanged |
+| The audit's last resort | for `lossy` and `unstable` | `unstable` loses only to a route that is no dearer | By design, but any price above zero passes |
+| `congested` needs a cause, in both checkers | | over 4 drops in the whole run | New, and far below the design's 1% |
+| `ARouterThatWritesEveryRecord...` | 8 records | 9 | The old sum was wrong: it writes five slots |
+| The fuzzed neighbour | no `unstable` without `h` | allowed after three restarts | The design allows it after two |
+| `ANeighbourThatSendsTenTimes...` | a steady sender | one that begins anew | As strict: the same bounds, and it sends in 97% of rounds |
+
+As strict or stricter: `PacketsTimedToExpire...`, `AnIngressWhosePacketsExpire...`, `ADeclaration` (the old rule was `forestall`), `AShuffler...`, the queue's tests, the rogue's
+default summary, `strike_test.cc` (now the account's), `test_loss_is_no_contradiction`, Spin's depth, the commands, the dissector and the list of expected failures.
+The tests of shares, requests and grants have no subject left.
