@@ -195,6 +195,15 @@ TEST_F(AnAccount, CreditsTheSecondBeforeAFailureAndNothingEarlier) {
   EXPECT_THAT(verdicts(), ElementsAre("unstable:a:b:c")) << "the failure may only have become known late";
 }
 
+TEST_F(AnAccount, LetsNoCreditForOtherPacketsCoverAProtectedOneThatWasLostEarlier) {
+  send(5, 5, Class::kProtected);
+  chain_.wait(2s);
+  send(100, 0);
+  send(3, 3, Class::kProtected);
+  fail_a_link();
+  EXPECT_EQ(compare(), 5);
+}
+
 TEST_F(AnAccount, AllowsOneOutageForEachOfItsRouters) {
   for (int outage = 0; outage < 4; ++outage) {
     EXPECT_THAT(verdicts(), IsEmpty());

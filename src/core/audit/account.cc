@@ -1,7 +1,5 @@
 #include "audit/account.h"
 
-#include <numeric>
-
 #include "verdict/summary.h"
 
 namespace tallymesh::audit {
@@ -21,11 +19,11 @@ int64_t sum(std::span<const Entry> entries, auto figure) {
 
 int64_t sent(const Entry& entry) { return entry.sent.packets(); }
 
-int64_t recent(const Entry& entry) { return std::reduce(entry.recent.begin(), entry.recent.end()); }
+bool has_recent(const Entry& entry) { return std::ranges::any_of(entry.recent, &tally::Packets::all); }
 
-int64_t owed(const Entry& entry) { return std::max<int64_t>(0, sent(entry) - entry.credit - entry.overflowed); }
+int64_t owed(const Entry& entry) { return std::max<int64_t>(0, sent(entry) - entry.credit.all - entry.overflowed); }
 
-int64_t promised(const Entry& entry) { return int64_t{entry.promised} - entry.credit; }
+int64_t promised(const Entry& entry) { return int64_t{entry.promised} - entry.credit.protected_ones; }
 
 // Interval by interval, so that what is credited in one covers nothing in another.
 int64_t shortfall(std::span<const Entry> entries, Interval first, auto due, const auto& arrived) {
@@ -114,7 +112,7 @@ void Accounts::credit_outage(Segment& segment) const {
     stayed_down |= !link || (!link->up && link->changed <= seen);
     if (link) segment.last_change = std::max(segment.last_change, link->changed);
   }
-  const bool is_outage = is_disturbed && sum(segment.entries, recent) > 0;
+  const bool is_outage = is_disturbed && std::ranges::any_of(segment.entries, has_recent);
   const bool is_new = has_failed && !stayed_down && !context_.links.strain().has_just_paused();
   if (is_outage && is_new && !segment.outages.take(context_.clock.now())) {
     penalty_.condemn(segment.route, context_.clock.now(), Verdict::kUnstable, limits::kLongProbation,
@@ -122,11 +120,10 @@ void Accounts::credit_outage(Segment& segment) const {
   }
   for (Entry& entry : segment.entries) {
     if (is_outage) {
-      entry.credit += recent(entry);
-      entry.recent = {};
+      for (const tally::Packets packets : std::exchange(entry.recent, {})) entry.credit += packets;
     }
     std::shift_right(entry.recent.begin(), entry.recent.end(), 1);
-    entry.recent[0] = 0;
+    entry.recent[0] = {};
   }
 }
 
@@ -138,9 +135,9 @@ void Accounts::close(Segment& segment) const {
     const link::Link* link = context_.links.find(segment.route[1]);
     entry.saw_full = link && link->time_full(from, context_.clock.now()) > 0s;
     const auto dropped = overflows_.of(segment.route, {entry.interval, entry.interval + 1});
-    entry.overflowed = dropped.packets;
-    if (dropped.protected_packets < entry.sent.protected_packets && floors_.held(segment.route, from)) {
-      entry.promised = entry.sent.protected_packets - dropped.protected_packets;
+    entry.overflowed = dropped.all;
+    if (dropped.protected_ones < entry.sent.protected_packets && floors_.held(segment.route, from)) {
+      entry.promised = entry.sent.protected_packets - dropped.protected_ones;
     }
     entry.is_settled |= entry.interval < census_.counted_from();
   }
@@ -211,7 +208,7 @@ void Accounts::charge(const Segment& segment, std::span<const Entry> entries, bo
   const double overdraft = std::max(limits::kOverdraft * static_cast<double>(judged), limits::kLeastOverdraft);
   if (static_cast<double>(sum(segment.entries, &Entry::debit)) < overdraft) return;
   // A failure that became known late can leave a debit, and is treated only as a failure.
-  const bool has_failed = std::ranges::any_of(entries, &Entry::credit);
+  const bool has_failed = std::ranges::any_of(entries, [](const Entry& entry) { return entry.credit.all > 0; });
   penalty_.condemn(segment.route, when, has_failed ? Verdict::kUnstable : Verdict::kLossy,
                    has_failed ? limits::kShortProbation : limits::kLongProbation,
                    "too many of its packets are not confirmed");

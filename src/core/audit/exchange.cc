@@ -127,7 +127,7 @@ void Exchange::relay(const Summary& summary, size_t position, const pb::Exchange
   *onward.mutable_summary() = summary.envelope;
   onward.set_tag(message.tag());
   for (size_t place = 1; place < position; ++place) onward.add_overflows(noted(message, place));
-  onward.add_overflows(overflows_.of(reversed(route), span_of(summary)).packets);
+  onward.add_overflows(overflows_.of(reversed(route), span_of(summary)).all);
   if (std::ranges::max(onward.overflows()) == 0) onward.clear_overflows();
   send(route, position, std::move(onward));
   confess(summary);
@@ -143,7 +143,7 @@ void Exchange::confess(const Summary& summary) {
   const Route route = summary.route();
   const auto& shares = summary.says.sent().packets();
   const double normal = limits::kNormalLoss * std::reduce(shares.begin(), shares.end(), 0.0);
-  const uint64_t dropped = overflows_.of(route, span_of(summary)).packets;
+  const uint64_t dropped = overflows_.of(route, span_of(summary)).all;
   if (!overflows_.is_exact(span_of(summary)) && objections + 1 < limits::kObjections) return;
   if (dropped != tally::Overflows::kAnyNumber && static_cast<double>(overflows_.total()) <= limits::kFewPackets) return;
   if (static_cast<double>(dropped * (route.size() - 2)) > normal) context_.ledger.declare_congested();

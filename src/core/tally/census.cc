@@ -77,6 +77,7 @@ template <int kStep>
 void Census::count(const wire::Packet& packet, size_t position, Dated dated, bool is_barred) {
   const wire::RouteView& route = packet.stamp.route;
   const size_t others = std::min(longest_ - 1, kStep > 0 ? route.size() - 1 - position : position);
+  const Packets one{1, packet.stamp.traffic_class() == wire::Class::kProtected};
   Key key = blank_;
   for (size_t place = 0; place < others; ++place) {
     const RouterId far_end = route[position += kStep];
@@ -89,9 +90,9 @@ void Census::count(const wire::Packet& packet, size_t position, Dated dated, boo
     Count& count = kStep > 0 ? entry.sent : entry.arrived;
     add(count, entry.key, packet, far_end);
     count.overdue += is_overdue(dated.age, route.size());
-    count.protected_packets += packet.stamp.traffic_class() == wire::Class::kProtected;
+    count.protected_packets += one.protected_ones;
     if (kStep < 0) continue;
-    ++(is_barred ? entry.credit : entry.recent[0]);
+    (is_barred ? entry.credit : entry.recent[0]) += one;
     entry.late += std::chrono::abs(dated.age) > limits::kLate;
     const Duration at_worst = dated.age + limits::kHopLifetime * static_cast<int64_t>(place + 1);
     entry.nearly_due += is_overdue(at_worst, route.size());

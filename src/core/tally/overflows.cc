@@ -6,8 +6,8 @@ void Overflows::add(const wire::Stamp& stamp, size_t position) {
   const Route route = stamp.route.copy();
   const size_t longest = context_.self.certificate.max_adjacent + 2;
   Page& page = pages_[interval_of(wire::nearest(stamp.time, context_.clock.mesh()))];
-  const Drops one{1, stamp.traffic_class() == wire::Class::kProtected};
-  page.all += one;
+  const Packets one{1, stamp.traffic_class() == wire::Class::kProtected};
+  page.total += one;
   for (size_t first = position - std::min(position, longest - 2); first <= position; ++first) {
     for (size_t end = std::max(first + 3, position + 2); end <= std::min(first + longest, route.size()); ++end) {
       page.segments[Route(route.begin() + first, route.begin() + end)] += one;
@@ -15,13 +15,13 @@ void Overflows::add(const wire::Stamp& stamp, size_t position) {
   }
 }
 
-Overflows::Drops Overflows::of(const Route& segment, Span span) const {
+Packets Overflows::of(const Route& segment, Span span) const {
   if (span.first < census_.counted_from()) return {kAnyNumber, kAnyNumber};
-  Drops drops;
+  Packets drops;
   for (auto at = pages_.lower_bound(span.first); at != pages_.end() && at->first < span.end; ++at) {
     const auto& [interval, page] = *at;
     if (interval < census_.oldest()) {
-      drops += page.all;
+      drops += page.total;
     } else if (page.segments.contains(segment)) {
       drops += page.segments.at(segment);
     }
@@ -31,7 +31,7 @@ Overflows::Drops Overflows::of(const Route& segment, Span span) const {
 
 uint64_t Overflows::total() const {
   uint64_t packets = 0;
-  for (const auto& [interval, page] : pages_) packets += page.all.packets;
+  for (const auto& [interval, page] : pages_) packets += page.total.all;
   return packets;
 }
 

@@ -7,12 +7,6 @@ namespace tallymesh::tally {
 
 class Overflows {
  public:
-  struct Drops {
-    uint32_t packets = 0;
-    uint32_t protected_packets = 0;
-
-    void operator+=(Drops more) { packets += more.packets, protected_packets += more.protected_packets; }
-  };
   // What was forgotten in a restart may have been any number.
   static constexpr uint32_t kAnyNumber = UINT32_MAX;
 
@@ -21,7 +15,7 @@ class Overflows {
   // Counts for every segment in which this router is not the last.
   void add(const wire::Stamp& stamp, size_t position);
   // `segment` is in the packets' direction. For a span that is not exact, this is the most that it may have been.
-  Drops of(const Route& segment, Span span) const;
+  Packets of(const Route& segment, Span span) const;
   bool is_exact(Span span) const { return span.first >= std::max(census_.counted_from(), census_.oldest()); }
   // Of all segments, for as far back as any is asked about.
   uint64_t total() const;
@@ -31,8 +25,8 @@ class Overflows {
 
  private:
   struct Page {
-    Drops all;
-    HashMap<Route, Drops> segments;  // not kept as long: an ingress can make many
+    Packets total;
+    HashMap<Route, Packets> segments;  // not kept as long: an ingress can make many
   };
 
   const Context& context_;

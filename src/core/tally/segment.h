@@ -20,6 +20,13 @@ struct Span {
   Interval end;
 };
 
+struct Packets {
+  uint32_t all = 0;
+  uint32_t protected_ones = 0;
+
+  void operator+=(Packets more) { all += more.all, protected_ones += more.protected_ones; }
+};
+
 // What went one way through a segment.
 struct Count {
   struct Share {
@@ -47,8 +54,8 @@ struct Entry {
   Count arrived;
 
   // Of what was sent:
-  std::array<uint32_t, limits::kCreditTicks> recent{};  // in each of the last ticks, and not yet credited
-  uint32_t credit = 0;      // into a public failure, or on a route that was about to be barred
+  std::array<Packets, limits::kCreditTicks> recent{};  // in each of the last ticks, and not yet credited
+  Packets credit;           // into a public failure, or on a route that was about to be barred
   uint32_t late = 0;        // older than limits::kLate already
   uint32_t nearly_due = 0;  // correct routers may take long enough to make it overdue,
   uint32_t doomed = 0;      // or to let it expire
