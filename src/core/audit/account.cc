@@ -132,8 +132,7 @@ void Accounts::close(Segment& segment) const {
     if (std::exchange(entry.is_closed, true)) continue;
     // A packet is queued within its lifetime, by a clock that may differ from ours.
     const Instant from = context_.clock.instant_of(tally::start_of(entry.interval)) - limits::kLongestLifetime;
-    const link::Link* link = context_.links.find(segment.route[1]);
-    entry.saw_full = link && link->time_full(from, context_.clock.now()) > 0s;
+    entry.saw_full = census_.saw_full(segment, {entry.interval, entry.interval + 1});
     const auto dropped = overflows_.of(segment.route, {entry.interval, entry.interval + 1});
     entry.overflowed = dropped.all;
     if (dropped.protected_ones < entry.sent.protected_packets && floors_.held(segment.route, from)) {

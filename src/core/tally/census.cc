@@ -175,13 +175,21 @@ pb::Summary Census::summarise(Segment& segment, Span span) const {
   pb::Summary summary;
   if (span.first < from) summary.set_counted_from(from);
   summary.set_blind(span.first < std::max(from, oldest()) || span.end > closed_);
-  summary.set_saw_full(std::ranges::any_of(entries, &Entry::saw_full));
+  // A full link may have let none of a thin segment's packets through, and then there is no entry.
+  summary.set_saw_full(std::ranges::any_of(entries, &Entry::saw_full) || saw_full(segment, span));
   for (const Entry& entry : segment.entries) {
     if (entry.is_doubted) summary.set_objections(std::max<uint32_t>(summary.objections(), entry.questions + 1));
   }
   write(entries, &Entry::sent, span.first, *summary.mutable_sent());
   write(entries, &Entry::arrived, span.first, *summary.mutable_arrived());
   return summary;
+}
+
+// A packet is queued within its lifetime, by a clock that may differ from ours.
+bool Census::saw_full(const Segment& segment, Span span) const {
+  const link::Link* link = context_.links.find(segment.route[1]);
+  const auto at = [&](Interval interval) { return context_.clock.instant_of(start_of(interval)); };
+  return link && link->time_full(at(span.first) - limits::kLongestLifetime, at(span.end) + limits::kSummaryDelay) > 0s;
 }
 
 Interval Census::counted_from() const {

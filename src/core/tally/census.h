@@ -37,6 +37,8 @@ class Census {
   size_t size_of(RouterId neighbor) const { return sizes_.contains(neighbor) ? sizes_.at(neighbor) : 0; }
   // Of closed intervals.
   pb::Summary summarise(Segment& segment, Span span) const;
+  // Whether the link by which the segment's packets arrive ran at its capacity, as far as that is still remembered.
+  bool saw_full(const Segment& segment, Span span) const;
   void erase(const Segment& segment);
 
   // When the clock is stepped, since intervals may then come again.
