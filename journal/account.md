@@ -59,8 +59,9 @@ held packets for 2.4 s, and they expired beyond its segments with no verdict.
 | a second of grace after the 3 s | every summary would come a second later, for the sake of routes that hardly exist |
 | **on routes of over eight routers, count a packet as lost after 2 s, but forward it until 3 s** | chosen |
 
-That holder is now excluded after 12 s, before it loses anything. The allowance was at first for all packets over 0.5 s old, so on a slow route any dropper was free. It is now only for
-those with less than a step left for each link of the segment. Two routers can still use it: one that delays by 1.2 s, and one from the sixth place on that then drops all. At 1.0 s the second is excluded.
+That holder is now excluded after 12 s, before it loses anything. The allowance was at first for all packets over 0.5 s old, so on a slow route any dropper was free. Then it was for
+those that were nearly overdue, and a router that delayed by 1.2 s let a second drop all. But the far end sees an overdue packet, so it now confirms it, and counts it apart. A nearly overdue packet
+may become overdue, but must arrive. What remains takes two routers that both hold: the first until the packets are nearly overdue, the second until they expire beyond it. Any finite deadline has such an edge.
 
 A stall of 1.05 s is just too short to fail a router's links, and just long enough to expire what waited in its socket: ten packets, and `lossy`. A longer first deadline would have left less for the
 steps. Instead a router that has just stalled allows one step more, which can only save packets that were lost otherwise.
@@ -73,10 +74,42 @@ no false verdict, 150 ms one or two `lossy` segments, and 250 ms five to seven.
 `rolling-upgrade` left 10 to 12 routers `congested`, and we blamed restarts: a router that has forgotten its overflow supposed the worst at the first objection. That was true of one router. It now waits for the third, by
 which time the real cause has spoken. The other 9 to 11 do overflow while a neighbour is away, by 2 to 65% of a segment's packets for some seconds. On plain shortest paths 12 do.
 
-To excuse one burst would quieten them. It was not built: an attacker can give its drops any shape, and a burst that goes undeclared is 2% of half a minute that stays private.
+So one burst in ten minutes need not be declared. A segment that exists only as a detour carries little besides its burst, so a cap in packets excuses too few:
+
+| a burst is | `congested` in `rolling-upgrade`, which allows 8 |
+|---|---|
+| nothing | 12 to 14 |
+| 30% of the busiest interval's packets, in one interval | 7 to 8 |
+| the same, in two intervals | 6 to 8 |
+| 50%, in one | 7 to 9, on 11 seeds |
+| **all of one interval** | 4 to 5, on 11 seeds |
+| all of two | 3 |
+
+That is 0.8% of ten minutes, but a sixth of one half minute, and never a packet within its floor. A steady dropper must declare one interval later. The burst does not draw on the ration of
+outages: a rolling restart needs all but one of those, and to overdraw them is a graver verdict than the one that was spared.
+
+One random run in 500 had a `congested` router whose queues had dropped nothing. I expected restarts again, but most had never restarted. They forgot their overflow after 30 s, so when an attacker dragged out an
+objection they supposed the worst. A router now keeps each interval's total for ten minutes. One that really has restarted can still say it for nothing, as in one run of 2,000: to know better it would have to write its overflow to disk.
 
 A declaration takes 625 bytes on disk, with the certificate of a router that has 25 links; Harrowgate's have 28 on average. So 310 of them are some 0.2 MB at each router, and an fsync each at most. A router that stays
 congested signs nothing more.
+
+## Late junk
+
+A debit is no strike if as many packets were late, since correct routers may let those expire. So an accomplice that sent 30 late packets a second let a dropper take all of a victim, if that was under 1% of the segment.
+
+| option | result |
+|---|---|
+| the far end counts late packets too, and only missing ones excuse | the ends cannot agree on which were late. An ingress that mixes ages framed a sound segment on three seeds of four (`edge-of-life`) |
+| **late packets never excuse a packet that was within its floor** | chosen. The victim is protected within seconds. For other packets the allowance is no larger than normal loss |
+
+The search in `bench/unpunished.py` then still took 91% of a victim's half minute. An outage's credit was a count of all packets, and was set against the protected ones, so one reset covered a thin victim for the whole interval.
+Protected packets now have a credit of their own, and it takes 42%.
+
+## Links that only look full
+
+A far end calls a link full if it ran at three quarters of its capacity for 40 ms in all, since a bad wire delivers no more. Chance does that to a 2 Mbit/s link that is a little over half used, so a dropper
+there can stay merely `congested`. A stricter test was not built: the dropper can hold packets for 80 ms once in each interval, and its link then is full.
 
 ## A race between verdicts
 
@@ -86,8 +119,8 @@ became `lossy`. What is sent on a route that was barred until a moment ago is no
 ## What is left
 
 [One test](../tests/hostile/every_allowance_test.cc) has two routers take every allowance in turn, on a stream that is above its floor and has no other way. The stream loses 25% of the first half minute and 3.4% of ten
-minutes, the outages included, with no verdict. One or two thirds more of any one allowance ends in one.
+minutes, the outages included, with no verdict. With a burst of overflow too, it loses 37% and 4%. One or two thirds more of any one allowance ends in one.
 
-A record costs 120 bytes, and 264 for each interval that had packets. To keep a thin one's shares inline would save two fifths, and cost every packet of a busy one another cache miss, so it was not done. Harrowgate's largest router
+A record costs 120 bytes, and about 280 for each interval that had packets. To keep a thin one's shares inline would save two fifths, and cost every packet of a busy one another cache miss, so it was not done. Harrowgate's largest router
 ends 244,000 segments, or 11 million if `k` is 3. But a packet makes at most 2`k` records at a router, for a minute: an ingress that sends 1,000 packets/s through it, each on a new route, holds 90 MB there, or 140 MB if `k` is 3.
 On Sprint, 200 such packets a second double the mesh's control traffic.
