@@ -77,6 +77,7 @@ template <int kStep>
 void Census::count(const wire::Packet& packet, size_t position, Dated dated, bool is_barred) {
   const wire::RouteView& route = packet.stamp.route;
   const size_t others = std::min(longest_ - 1, kStep > 0 ? route.size() - 1 - position : position);
+  const Packets one{1, packet.stamp.traffic_class() == wire::Class::kProtected};
   Key key = blank_;
   for (size_t place = 0; place < others; ++place) {
     const RouterId far_end = route[position += kStep];
@@ -89,9 +90,9 @@ void Census::count(const wire::Packet& packet, size_t position, Dated dated, boo
     Count& count = kStep > 0 ? entry.sent : entry.arrived;
     add(count, entry.key, packet, far_end);
     count.overdue += is_overdue(dated.age, route.size());
-    count.protected_packets += packet.stamp.traffic_class() == wire::Class::kProtected;
+    count.protected_packets += one.protected_ones;
     if (kStep < 0) continue;
-    ++(is_barred ? entry.credit : entry.recent[0]);
+    (is_barred ? entry.credit : entry.recent[0]) += one;
     entry.late += std::chrono::abs(dated.age) > limits::kLate;
     const Duration at_worst = dated.age + limits::kHopLifetime * static_cast<int64_t>(place + 1);
     entry.nearly_due += is_overdue(at_worst, route.size());
@@ -174,13 +175,21 @@ pb::Summary Census::summarise(Segment& segment, Span span) const {
   pb::Summary summary;
   if (span.first < from) summary.set_counted_from(from);
   summary.set_blind(span.first < std::max(from, oldest()) || span.end > closed_);
-  summary.set_saw_full(std::ranges::any_of(entries, &Entry::saw_full));
+  // A full link may have let none of a thin segment's packets through, and then there is no entry.
+  summary.set_saw_full(std::ranges::any_of(entries, &Entry::saw_full) || saw_full(segment, span));
   for (const Entry& entry : segment.entries) {
     if (entry.is_doubted) summary.set_objections(std::max<uint32_t>(summary.objections(), entry.questions + 1));
   }
   write(entries, &Entry::sent, span.first, *summary.mutable_sent());
   write(entries, &Entry::arrived, span.first, *summary.mutable_arrived());
   return summary;
+}
+
+// A packet is queued within its lifetime, by a clock that may differ from ours.
+bool Census::saw_full(const Segment& segment, Span span) const {
+  const link::Link* link = context_.links.find(segment.route[1]);
+  const auto at = [&](Interval interval) { return context_.clock.instant_of(start_of(interval)); };
+  return link && link->time_full(at(span.first) - limits::kLongestLifetime, at(span.end) + limits::kSummaryDelay) > 0s;
 }
 
 Interval Census::counted_from() const {
