@@ -31,7 +31,8 @@ class AClaim : public testing::Test {
   bool covers(uint32_t flow) const { return claims_.covers(route_.back(), customer_of(flow), flow); }
 
   Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
-  Claims claims_{clock_};
+  bool fits_floor_ = false;
+  Claims claims_{clock_, [this](const Route&, size_t) { return fits_floor_; }};
   const Route route_{RouterId{0}, RouterId{1}, RouterId{2}};
   std::mt19937 random_{1};
 };
@@ -51,6 +52,15 @@ TEST_F(AClaim, IsMadeForMarksAsForLoss) {
   send(
       15s, [&](uint32_t flow) { return flow < 10 && chance(0.02); }, Fate::kMarked);
   EXPECT_TRUE(covers(3));
+}
+
+TEST_F(AClaim, IsMadeForEvenLossOnlyIfAllFitsWithinItsFloor) {
+  const auto is_lost = [&](uint32_t) { return chance(0.1); };
+  send(15s, is_lost);
+  EXPECT_FALSE(covers(57));
+  fits_floor_ = true;
+  send(2s, is_lost);
+  EXPECT_TRUE(covers(57));
 }
 
 TEST_F(AClaim, IsNotMadeForOneBurst) {

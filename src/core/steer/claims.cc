@@ -27,7 +27,7 @@ std::optional<size_t> Claims::on_outcomes(const Route& route, std::span<const ta
     for (const Whose& whose : {Whose{outcome.customer}, {outcome.customer, outcome.flow}})
       watch(losses, whose, outcome);
   }
-  return judge(route.back(), losses);
+  return judge(route, losses);
 }
 
 void Claims::watch(Losses& losses, Whose whose, const tally::Outcome& loss) {
@@ -50,10 +50,11 @@ void Claims::on_suspicion(const Route& route) {
   Losses& losses = losses_[route];
   losses.is_suspected = true;
   losses.last_loss = clock_.now();
-  judge(route.back(), losses);
+  judge(route, losses);
 }
 
-std::optional<size_t> Claims::judge(RouterId egress, Losses& losses) {
+std::optional<size_t> Claims::judge(const Route& route, Losses& losses) {
+  const RouterId egress = route.back();
   std::optional<size_t> culprit;
   std::erase_if(losses.watches, [&](const Watch& one) {
     const double excess = one.own.lost - limits::kClaimedLoss * one.own.sent;
@@ -61,7 +62,7 @@ std::optional<size_t> Claims::judge(RouterId egress, Losses& losses) {
     const double times_worse = one.own.lost / (one.own.sent + 1) / others_loss;
     // A glaring case is claimed in half the time: before the steering loop has moved it, only to bring it home later.
     const bool is_glaring = times_worse >= limits::kSingledOut * limits::kSingledOut;
-    if (one.is_unexplained && losses.is_suspected) {
+    if ((one.is_unexplained && losses.is_suspected) || is_shared_without_need(route, one)) {
       add(egress, one.whose);
     } else if (one.occasions < limits::kLossOccasions / (is_glaring ? 2 : 1) || excess <= 0) {
       return excess < -2 && !one.is_unexplained;
@@ -74,6 +75,14 @@ std::optional<size_t> Claims::judge(RouterId egress, Losses& losses) {
     return true;
   });
   return culprit;
+}
+
+// Else a dropper could hide by harming all customers alike.
+bool Claims::is_shared_without_need(const Route& route, const Watch& watch) const {
+  if (watch.is_protected || watch.whose.flow || watch.dropped_at == 0) return false;
+  const double excess =
+      watch.own.lost + watch.others.lost - limits::kClaimedLoss * (watch.own.sent + watch.others.sent);
+  return excess >= limits::kFewPackets && fits_(route, watch.dropped_at);
 }
 
 void Claims::add(RouterId egress, Whose whose) {

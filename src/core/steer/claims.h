@@ -1,9 +1,11 @@
 // Which of an ingress's traffic is protected in queues: a customer that a trace found harmed, and a customer or a flow
-// that keeps losing packets, unless the rest of its route shows that this is common. A congestion mark counts as a
-// loss.
+// that keeps losing packets, unless the rest of its route shows that this is common. Common loss is claimed too if all
+// that traffic would fit within its floor. A congestion mark counts as a loss.
 //
 // That is also a test. A burst makes a correct queue single out its sender, but seldom once that is protected.
 #pragma once
+
+#include <functional>
 
 #include "base/clock.h"
 #include "base/hash_map.h"
@@ -13,7 +15,10 @@ namespace tallymesh::steer {
 
 class Claims {
  public:
-  explicit Claims(const Clock& clock) : clock_(clock) {}
+  // Whether all that goes to the route's egress by the queue at that position would fit within its floor there.
+  using Fits = std::function<bool(const Route&, size_t position)>;
+
+  Claims(const Clock& clock, Fits fits) : clock_(clock), fits_(std::move(fits)) {}
 
   // Returns the position of a router whose queue goes on dropping a victim's protected packets.
   std::optional<size_t> on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
@@ -67,10 +72,12 @@ class Claims {
   };
 
   static void watch(Losses& losses, Whose whose, const tally::Outcome& loss);
-  std::optional<size_t> judge(RouterId egress, Losses& losses);
+  std::optional<size_t> judge(const Route& route, Losses& losses);
+  bool is_shared_without_need(const Route& route, const Watch& watch) const;
   void add(RouterId egress, Whose whose);
 
   const Clock& clock_;
+  Fits fits_;
   HashMap<Route, Losses> losses_;
   HashMap<RouterId, std::vector<Claim>> claims_;  // by egress, the oldest first
 };

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/search.h"
+#include "tally/floors.h"
 
 namespace tallymesh::steer {
 
@@ -48,8 +49,9 @@ void Steering::check_routes(RouterId egress, Destination& destination) {
   const Route old_home = destination.home_of(0);
   destination.homes = planner_.homes(egress);
   // Detours were chosen for a mesh that was worse off. It was planned for the shorter route.
-  const bool has_healed =
-      !suspects_.has_any(egress) && cost_of(topology, destination.home_of(0)) < cost_of(topology, old_home);
+  const Route& new_home = destination.home_of(0);
+  const bool has_healed = !new_home.empty() && cost_of(topology, new_home) < cost_of(topology, old_home) &&
+                          (!suspects_.has_any(egress) || planner_.risk(new_home) == 0);
   while (destination.homes.size() > 1 && buckets.size() <= limits::kFanOut) buckets.divide();
   for (size_t index = 0; index < buckets.size(); ++index) {
     const Route& home = destination.home_of(index);
@@ -96,13 +98,25 @@ void Steering::on_suspicion(const audit::Incident& incident) {
   if (after != before) on_move_({before, after, incident.why, false});
 }
 
+// All that goes to the route's egress over the link that leaves that position.
+double Steering::bps_by(const Route& route, size_t position) {
+  const Route link{route[position], route[position + 1]};
+  double sum = 0;
+  for (const Bucket& bucket : destination(route.back()).buckets)
+    sum += position_in(bucket.route, link) ? bucket.bps : 0;
+  return sum;
+}
+
+bool Steering::fits_floor(const Route& route, size_t position) {
+  return bps_by(route, position) / 8 < tally::floor_of(table_.topology(), std::span(route).subspan(position - 1, 3));
+}
+
 // A queue need not drop a victim that leaves room on a link that is not overloaded, unless other victims fill it. That
 // may be so, and therefore nothing is moved at once: each bucket leaves when it has found a route that can carry it.
 void Steering::doubt_queue(const Route& route, size_t position) {
   Destination& known = destination(route.back());
   const Route link{route[position], route[position + 1]};
-  double own_bps = 0;
-  for (const Bucket& bucket : known.buckets) own_bps += position_in(bucket.route, link) ? bucket.bps : 0;
+  const double own_bps = bps_by(route, position);
   if (own_bps > limits::kNotedLoad * routing::narrowest(table_.topology(), link)) return;
   if (prices_.overflow(link, own_bps, route) > limits::kHeavyLoss) return;
   suspects_.doubt(clock_.now(), route, link[0], "a queue keeps dropping a victim's packets");
