@@ -213,7 +213,8 @@ void Router::Parts::on_link_up(RouterId neighbor) {
 void Router::Parts::on_link_down(RouterId neighbor, std::string_view why) {
   flooding.readvertise(routing::Flooding::News::kBad);
   journal.link("link_down", neighbor, why);
-  if (!readiness_.is_stepping()) auditor.link_watch.on_link_down(neighbor);
+  // What it closes for its own clock or disk is no fault of the link.
+  if (!readiness_.is_stepping() && !leave_at_) auditor.link_watch.on_link_down(neighbor);
 }
 
 bool Router::Parts::is_dead_key(RouterId router, uint32_t generation) const {
@@ -243,8 +244,8 @@ void Router::Parts::on_store_failed(std::string_view why) {
 }
 
 void Router::Parts::leave() {
-  leave_at_.reset();
   for (const auto& link : links.all()) link->close("this router cannot write its ledger");
+  leave_at_.reset();
   flooding.set_leaving(false);
   flooding.poll();
 }
