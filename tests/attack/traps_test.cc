@@ -253,6 +253,25 @@ TEST(EvidenceAgainstAPardonedKey, DoesNotReturnUnderAnotherEpoch) {
   EXPECT_THAT(run.finish().verdicts(), ElementsAre("convicted:m2"));
 }
 
+// Such a verdict would wait behind the link's, and then stand for ten minutes on a mesh that is at rest.
+TEST(TwoNeighboursThatDieTogetherTwice, LeaveNoVerdictOnASegmentThroughThem) {
+  sim::Simulation run(scenario::parse_scenario(R"(
+name: pair
+duration_s: 85
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0, streams: [{name: s, from: a, to: d, pps: 200, size: 200}]}
+events: [{at_s: 20, crash: [b, c], for_s: 3}, {at_s: 40, crash: [b, c], for_s: 3}]
+topology:
+  routers: [{name: a}, {name: b}, {name: c}, {name: d}]
+  links:
+    - {ends: [a, b], cost: 1, delay_ms: 1}
+    - {ends: [b, c], cost: 1, delay_ms: 1}
+    - {ends: [c, d], cost: 1, delay_ms: 1}
+)"));
+  run.run_until(80s);
+  EXPECT_THAT(run.router("a")->status(Router::Detail::kBrief).exclusions(), IsEmpty());
+}
+
 TEST(ARouterWithAFullDisk, TakesItsLinksDownInsteadOfKeepingAVerdictFromThem) {
   Arena arena = with(kShort, {"{at_s: 5.9, disk_full: [m3]}"});
   sim::Simulation run(arena.attack(1, "action: drop, rate: 0.5, cover: none").scenario());
@@ -262,6 +281,16 @@ TEST(ARouterWithAFullDisk, TakesItsLinksDownInsteadOfKeepingAVerdictFromThem) {
   for (const pb::Neighbor& neighbor : status.neighbors()) EXPECT_EQ(neighbor.state(), "down");
   EXPECT_THAT(status.exclusions(), IsEmpty());
   EXPECT_THAT(run.router("m4")->status(Router::Detail::kBrief).exclusions(), SizeIs(1));
+}
+
+TEST(ARouterWithAFullDisk, DoesNotHoldTheLinksThatItClosedAgainstItsNeighbours) {
+  const Arena arena =
+      with({.duration_s = 35}, {"{at_s: 2, disk_full: [m3], for_s: 10}", "{at_s: 25, crash: [m2], for_s: 3}"});
+  sim::Simulation run(arena.scenario());
+  run.run_until(11s);
+  EXPECT_EQ(run.router("m3")->status(Router::Detail::kBrief).state(), "failed");
+  run.run_until(32s);
+  EXPECT_THAT(run.router("m3")->status(Router::Detail::kBrief).exclusions(), IsEmpty());
 }
 
 }  // namespace

@@ -49,6 +49,17 @@ class AnAccount : public testing::Test {
     chain_.advertise(kInner, true);
     chain_.wait(limits::kAccountTick);
   }
+  // The first link is down for a while. Within one tick it returns and the second fails, or the other way round.
+  void hand_over_an_outage(bool do_overlap) {
+    send(10, 10);
+    chain_.advertise(0, false);
+    chain_.wait(1s);
+    do_overlap ? chain_.advertise(kInner, false) : chain_.advertise(0, true);
+    chain_.clock.advance(chain_.clock.now() + 1ms);
+    do_overlap ? chain_.advertise(0, true) : chain_.advertise(kInner, false);
+    send(10, 10);
+    fail_a_link();
+  }
   tally::Segment& segment() { return *own_.census.find(chain_.whole()); }
   bool is_settled() { return std::ranges::all_of(segment().entries, &tally::Entry::is_settled); }
   std::vector<std::string> verdicts() {
@@ -209,6 +220,23 @@ TEST_F(AnAccount, AllowsOneOutageForEachOfItsRouters) {
     EXPECT_THAT(verdicts(), IsEmpty());
     send(10, 10);
     fail_a_link();
+  }
+  EXPECT_THAT(verdicts(), ElementsAre("unstable:a:b:c"));
+}
+
+// As when two neighbours die together: the link between them is seen to fail only as the first of them comes back.
+TEST_F(AnAccount, CountsOneOutageIfALinkFailsJustBeforeAnotherReturns) {
+  for (int outage = 0; outage < 4; ++outage) {
+    EXPECT_THAT(verdicts(), IsEmpty());
+    hand_over_an_outage(true);
+  }
+  EXPECT_THAT(verdicts(), ElementsAre("unstable:a:b:c"));
+}
+
+TEST_F(AnAccount, CountsTwoOutagesIfItWasWholeBetweenThemHoweverBriefly) {
+  for (int pair = 0; pair < 2; ++pair) {
+    EXPECT_THAT(verdicts(), IsEmpty());
+    hand_over_an_outage(false);
   }
   EXPECT_THAT(verdicts(), ElementsAre("unstable:a:b:c"));
 }

@@ -99,21 +99,24 @@ bool Accounts::is_whole(const Route& route) const {
 }
 
 // Credits what was sent while a link was down, and just before that was known. Outages are rationed here, since both
-// ends of a link may be faulty. Failures that overlap are one outage.
+// ends of a link may be faulty. Failures that overlap are one outage, even if the earlier one is over by this tick:
+// the link between two routers that died together is seen to fail only as the first of them comes back.
 void Accounts::credit_outage(Segment& segment) const {
   const Instant seen = segment.last_change;
   bool is_disturbed = false;
-  bool has_failed = false;
-  bool stayed_down = false;
+  Instant failed = Instant::min();
+  Instant down_until = Instant::min();  // of the links that were down already
   for (size_t hop = 0; hop + 1 < segment.route.size(); ++hop) {
     const routing::Edge* link = context_.topology.edge(segment.route[hop], segment.route[hop + 1]);
     is_disturbed |= !link || !link->up || link->changed > seen;
-    has_failed |= link && link->failed > seen;
-    stayed_down |= !link || (!link->up && link->changed <= seen);
+    if (link) failed = std::max(failed, link->failed);
+    if (!link || link->failed <= seen) {
+      down_until = std::max(down_until, link && link->up ? link->changed : Instant::max());
+    }
     if (link) segment.last_change = std::max(segment.last_change, link->changed);
   }
   const bool is_outage = is_disturbed && std::ranges::any_of(segment.entries, has_recent);
-  const bool is_new = has_failed && !stayed_down && !context_.links.strain().has_just_paused();
+  const bool is_new = failed > std::max(seen, down_until) && !context_.links.strain().has_just_paused();
   if (is_outage && is_new && !segment.outages.take(context_.clock.now())) {
     penalty_.condemn(segment.route, context_.clock.now(), Verdict::kUnstable, limits::kLongProbation,
                      "its links keep failing");
