@@ -59,7 +59,7 @@ TEST_F(AClaim, IsMadeForEvenLossOnlyIfAllFitsWithinItsFloor) {
   send(15s, is_lost);
   EXPECT_FALSE(covers(57));
   fits_floor_ = true;
-  send(2s, is_lost);
+  send(3s, is_lost);
   EXPECT_TRUE(covers(57));
 }
 

@@ -38,7 +38,7 @@ void Claims::watch(Losses& losses, Whose whose, const tally::Outcome& loss) {
   if (known == watches.end()) {
     const auto weight = [](const Watch& one) { return std::pair(one.own.lost, one.is_unexplained); };
     if (watches.size() == limits::kLossWatches) watches.erase(std::ranges::min_element(watches, {}, weight));
-    known = watches.insert(watches.end(), {whose, loss.is_protected, loss.dropped_at, loss.time});
+    known = watches.insert(watches.end(), {whose, loss.is_protected, loss.dropped_at, losses.last_loss, loss.time});
   } else if (wire::between(known->last_loss, loss.time) >= limits::kLossSpacing) {
     known->last_loss = loss.time;
     ++known->occasions;
@@ -62,7 +62,7 @@ std::optional<size_t> Claims::judge(const Route& route, Losses& losses) {
     const double times_worse = one.own.lost / (one.own.sent + 1) / others_loss;
     // A glaring case is claimed in half the time: before the steering loop has moved it, only to bring it home later.
     const bool is_glaring = times_worse >= limits::kSingledOut * limits::kSingledOut;
-    if ((one.is_unexplained && losses.is_suspected) || is_shared_without_need(route, one)) {
+    if ((one.is_unexplained && losses.is_suspected) || is_shared_without_need(route, losses, one)) {
       add(egress, one.whose);
     } else if (one.occasions < limits::kLossOccasions / (is_glaring ? 2 : 1) || excess <= 0) {
       return excess < -2 && !one.is_unexplained;
@@ -78,8 +78,9 @@ std::optional<size_t> Claims::judge(const Route& route, Losses& losses) {
 }
 
 // Else a dropper could hide by harming all customers alike.
-bool Claims::is_shared_without_need(const Route& route, const Watch& watch) const {
+bool Claims::is_shared_without_need(const Route& route, const Losses& losses, const Watch& watch) const {
   if (watch.is_protected || watch.whose.flow || watch.dropped_at == 0) return false;
+  if (losses.last_loss - watch.began < limits::kLossOccasions * limits::kLossSpacing) return false;  // a burst
   const double excess =
       watch.own.lost + watch.others.lost - limits::kClaimedLoss * (watch.own.sent + watch.others.sent);
   return excess >= limits::kFewPackets && fits_(route, watch.dropped_at);

@@ -56,6 +56,7 @@ class Claims {
     Whose whose;
     bool is_protected;
     uint8_t dropped_at;  // as in tally::Outcome
+    Instant began;
     wire::StampTime last_loss;
     size_t occasions = 1;
     Count own{};
@@ -73,7 +74,7 @@ class Claims {
 
   static void watch(Losses& losses, Whose whose, const tally::Outcome& loss);
   std::optional<size_t> judge(const Route& route, Losses& losses);
-  bool is_shared_without_need(const Route& route, const Watch& watch) const;
+  bool is_shared_without_need(const Route& route, const Losses& losses, const Watch& watch) const;
   void add(RouterId egress, Whose whose);
 
   const Clock& clock_;
