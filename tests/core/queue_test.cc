@@ -102,9 +102,17 @@ TEST(Queue, TheFarEndSeesWhyEachBurstOverflowed) {
 // Junk worth 5% of the link once kept it reading as full.
 TEST(FullnessMeter, VouchesForNoMoreThanItCarried) {
   FullnessMeter meter(kCapacity);
-  for (Instant now{1h}; now < Instant(1h + 10s); now += 500ms) meter.add(now, kCapacity / 8 / 40);
+  for (Instant now{1h}; now < Instant(1h + 10s); now += 500ms) {
+    for (int half = 0; half < 2; ++half) meter.add(now, kCapacity / 8 / 80);
+  }
   EXPECT_EQ(meter.carried(Instant(), Instant::max()), 20 * (kCapacity / 8 / 40));
   EXPECT_FALSE(explains_overflow(meter.carried(Instant(1h + 800ms), Instant(1h + 1400ms)), kCapacity));
+}
+
+TEST(FullnessMeter, TakesNoLoneDatagramForAFullLinkHoweverThinThatIs) {
+  FullnessMeter meter(200'000);
+  for (Instant now{1h}; now < Instant(1h + 10s); now += 500ms) meter.add(now, 1500);
+  EXPECT_EQ(meter.carried(Instant(), Instant::max()), 0);
 }
 
 TEST(Queue, AFloodFromOneIngressCostsAModestOneNothing) {

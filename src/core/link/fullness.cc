@@ -9,7 +9,8 @@ void FullnessMeter::add(Instant now, size_t wire_bytes) {
   const double arrived = static_cast<double>(wire_bytes) / bytes_per_second_;
   level_ = std::clamp(level_ - limits::kFullRate * seconds(now - std::exchange(drained_, now)), 0.0, 4 * high);
   rising_ = std::min<uint64_t>(level_ > 0 ? rising_ : 0, seconds(limits::kQueueTime) * bytes_per_second_) + wire_bytes;
-  if ((level_ += arrived) < high) return;
+  // Before this datagram: by itself it shows no rate, however thin the link.
+  if (std::exchange(level_, level_ + arrived) < high) return;
   if (spells_.empty() || now - spells_.back().from > limits::kQueueTime) spells_.push_back({now, now, 0});
   spells_.back().to = now + std::chrono::duration_cast<Duration>(arrived * 1s);
   spells_.back().bytes += std::exchange(rising_, 0);
