@@ -62,9 +62,9 @@ void Inquest::on_link_failure(const Route& route, size_t hop) {
   for (const RouterId end : std::span(route).subspan(hop, 2)) {
     if (end == route.front() || end == route.back()) continue;
     Failure& first =
-        failures_.try_emplace({route.back(), end}, Failure{now, {route[hop], route[hop + 1]}}).first->second;
-    if (now > first.when || (was_losing && end == route[hop + 1]))
-      first.again = Incident::of_failure(route, {end}, now);
+        failures_.try_emplace({route.back(), end}, Failure{now, route, {route[hop], route[hop + 1]}}).first->second;
+    const bool is_second = (now > first.when && route != first.route) || now - first.when > limits::kDeathKnown;
+    if (is_second || (was_losing && end == route[hop + 1])) first.again = Incident::of_failure(route, {end}, now);
   }
 }
 

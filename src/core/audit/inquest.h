@@ -60,6 +60,7 @@ class Inquest final : public tally::IngressTallies::Listener {
  private:
   struct Failure {
     Instant when;
+    Route route;
     std::array<RouterId, 2> ends;
     std::optional<Incident> again;  // another link of the same router has failed the same traffic
   };
