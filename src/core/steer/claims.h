@@ -1,6 +1,6 @@
 // Which of an ingress's traffic is protected in queues: a customer that a trace found harmed, and a customer or a flow
 // that keeps losing packets, unless the rest of its route shows that this is common. Common loss is claimed too if all
-// that traffic would fit within its floor. A congestion mark counts as a loss.
+// that traffic has no other way, and would fit within its floor. A congestion mark counts as a loss.
 //
 // That is also a test. A burst makes a correct queue single out its sender, but seldom once that is protected.
 #pragma once
@@ -15,7 +15,7 @@ namespace tallymesh::steer {
 
 class Claims {
  public:
-  // Whether all that goes to the route's egress by the queue at that position would fit within its floor there.
+  // Whether what goes to the route's egress has no way round the router at that position, and fits within its floor.
   using Fits = std::function<bool(const Route&, size_t position)>;
 
   Claims(const Clock& clock, Fits fits) : clock_(clock), fits_(std::move(fits)) {}

@@ -136,7 +136,26 @@ double Planner::distance(const Route& route) const {
   return sum;
 }
 
+bool Planner::has_way_round(RouterId router, RouterId egress) {
+  const routing::Topology& topology = table_.topology();
+  std::vector<bool>& reached = reached_without_[router];
+  if (reached.size() != topology.size()) {
+    reached.assign(topology.size(), false);
+    for (std::vector<RouterId> next{self_}; !next.empty();) {
+      const routing::Node& node = topology.node(next.back());
+      next.pop_back();
+      for (const routing::Edge& edge : node.edges) {
+        if (!edge.up || edge.to == router || reached[number(edge.to)]) continue;
+        reached[number(edge.to)] = true;
+        next.push_back(edge.to);
+      }
+    }
+  }
+  return reached[number(egress)];
+}
+
 void Planner::survey() {
+  reached_without_.clear();
   const routing::Topology& topology = table_.topology();
   std::vector<float> limited;
   double costs = 0;

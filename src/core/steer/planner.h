@@ -32,6 +32,8 @@ class Planner {
 
   // Learns the mesh's median capacity and mean cost.
   void survey();
+  // By links that were up at some time since the last survey, whatever is held against them.
+  bool has_way_round(RouterId router, RouterId egress);
   // The most that this bucket should carry.
   double most_bps(const Bucket& bucket) const {
     return limits::kBucketShare * std::min(median_bps_, bucket.narrowest_bps);
@@ -60,6 +62,7 @@ class Planner {
   double typical_bps_ = 0;
   size_t searches_left_ = 0;
   std::optional<routing::Tree> shared_;  // for all of this round's small buckets
+  std::map<RouterId, std::vector<bool>> reached_without_;
 };
 
 }  // namespace tallymesh::steer

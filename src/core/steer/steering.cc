@@ -107,8 +107,11 @@ double Steering::bps_by(const Route& route, size_t position) {
   return sum;
 }
 
-bool Steering::fits_floor(const Route& route, size_t position) {
-  return bps_by(route, position) / 8 < tally::floor_of(table_.topology(), std::span(route).subspan(position - 1, 3));
+// Traffic that has another way takes it. In a storm nearly all would fit, and would starve the rest if it were
+// protected.
+bool Steering::needs_floor(const Route& route, size_t position) {
+  return !planner_.has_way_round(route[position], route.back()) &&
+         bps_by(route, position) / 8 < tally::floor_of(table_.topology(), std::span(route).subspan(position - 1, 3));
 }
 
 // A queue need not drop a victim that leaves room on a link that is not overloaded, unless other victims fill it. That

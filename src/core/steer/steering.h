@@ -78,7 +78,7 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
   bool may_stay(Bucket& bucket, const Route& home);
   void check_for_relapse(const Bucket& bucket);
   double bps_by(const Route& route, size_t position);
-  bool fits_floor(const Route& route, size_t position);
+  bool needs_floor(const Route& route, size_t position);
   void doubt_queue(const Route& route, size_t position);
   void sweep();
   void tend(RouterId egress, std::vector<Look>& looks);
@@ -94,7 +94,7 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
   Prices prices_{clock_, table_.topology()};
   Suspects suspects_;
   LossRate loss_;  // of all our customers
-  Claims claims_{clock_, [this](const Route& route, size_t position) { return fits_floor(route, position); }};
+  Claims claims_{clock_, [this](const Route& route, size_t position) { return needs_floor(route, position); }};
   Planner planner_{self_.id(), clock_, random_, table_, prices_, suspects_};
   std::vector<Destination> destinations_;  // by egress
   uint64_t packets_ = 0;                   // in this round
