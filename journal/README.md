@@ -4,13 +4,18 @@ One page for each decision: the problem, what was tried, the numbers, and what w
 the time of its decision; [the README](../README.md#results) has the latest. The protocol has
 [a glossary](../docs/protocol.md#glossary).
 
-The router was rewritten after its *first version*, `bb59a2c`. Pages whose decisions were replaced then are kept as they were
+The router was rewritten after its *first version*, `bb59a2c`, and again after its *second*, `27361cb`. Pages whose decisions were replaced are kept as they were
 written, so they name mechanisms and files that are gone.
 
 | catching attackers | | its decision |
 |---|---|---|
 | [traces.md](traces.md) | Tally each route and trace one packet: the fast way to an attacker. **Start here** | Stands. What followed an excuse was replaced by [summaries](summaries.md) |
-| [summaries.md](summaries.md) | Signed counts at the ends of every segment, and what they cost | Stands |
+| [summaries.md](summaries.md) | Signed counts at the ends of every segment, and what they cost | Stands. Its judging was **replaced** by [account](account.md) |
+| [account.md](account.md) | Whatever is not confirmed is a debit, and each allowance is rationed or public | Stands |
+| [floors.md](floors.md) | A standing promise to victims, beside the reservations that it replaces | Stands |
+| [slewed-sessions.md](slewed-sessions.md) | How a slewed clock got a correct segment accused, and the model that now sees it | Stands |
+| [needless-verdicts.md](needless-verdicts.md) | A thousand verdicts on one silent hub, and the wait that leaves a few dozen | Stands |
+| [control-messages.md](control-messages.md) | What a neighbour's control message may cost | Stands |
 | [baseline.md](baseline.md) | The published judge, with its loss threshold, and what it gets wrong | Stands, as the yardstick |
 | [tallies.md](tallies.md) | Sequence numbers against keyed sums, full sets and sketches | Stands. [summaries](summaries.md) adds the counts on segments that it rejected |
 | [gaps.md](gaps.md) | Reporting a gap at once, reordering and delay as harm, and no timer for thin routes | Stands |
@@ -22,22 +27,24 @@ written, so they name mechanisms and files that are gone.
 | [penalty.md](penalty.md) | One penalty for bad wires, failing links and lossy segments, and a shortage of CPU without votes | Stands |
 | [epochs.md](epochs.md) | Agreement without a quorum, and its model | Stands. Its registers were replaced by [ledger](ledger.md) |
 | [ledger.md](ledger.md) | Slots for verdicts without blame, convictions that last, and a flooder that the mesh does not multiply | Stands |
-| [imitation.md](imitation.md) | Attackers that hide in failing, full or young links | **Replaced** by [summaries](summaries.md), [penalty](penalty.md) and [reservations](reservations.md) |
+| [imitation.md](imitation.md) | Attackers that hide in failing, full or young links | **Replaced** by [summaries](summaries.md), [penalty](penalty.md) and [floors](floors.md) |
 | [attackers.md](attackers.md) | Which attackers won at first, and what changed | Its counting of excuses was **replaced** by [summaries](summaries.md) and [penalty](penalty.md) |
 | [test-bed.md](test-bed.md) | Attackers that beat the first version, checks that no longer look away, a gate without dice, and a bound on any routing | Stands |
 
 | carrying traffic | | its decision |
 |---|---|---|
-| [steering.md](steering.md) | One loop with buckets, prices and probes in place of three controllers, and the variants that lost | Stands |
-| [full-links.md](full-links.md) | Who goes first on a full link, spreading a flow over several routes, and what a stream is owed | **Replaced** by [steering](steering.md), [queue](queue.md) and [reservations](reservations.md) |
+| [steering.md](steering.md) | One loop with buckets, prices and probes in place of three controllers, and the variants that lost | Stands, amended by [suspects](suspects.md) |
+| [suspects.md](suspects.md) | Suspects one router at a time, moves only to where there is room, and a queue of two levels | Stands |
+| [full-links.md](full-links.md) | Who goes first on a full link, spreading a flow over several routes, and what a stream is owed | **Replaced** by [steering](steering.md), [queue](queue.md) and [floors](floors.md) |
 | [queue.md](queue.md) | What capacity counts, CoDel and ECN, and why ongoing flows lost their weight | Stands |
-| [reservations.md](reservations.md) | The last free excuse, and grants that nobody signs | Stands |
-| [thin-routes-and-control.md](thin-routes-and-control.md) | Congestion as an excuse on thin routes, and the cost of control on full links | Stands |
-| [starving-flows.md](starving-flows.md) | Seven mistakes that starved flows, which packet a queue drops, and trunk reservation | **Replaced** by [steering](steering.md) and [queue](queue.md) |
+| [reservations.md](reservations.md) | The last free excuse, and grants that nobody signs | **Replaced** by [floors](floors.md). Their last commit is `27361cb` |
+| [thin-routes-and-control.md](thin-routes-and-control.md) | Congestion as an excuse on thin routes, and the cost of control on full links | Stands, but for its reservations: see [floors](floors.md) |
+| [starving-flows.md](starving-flows.md) | Seven mistakes that starved flows, which packet a queue drops, and trunk reservation | **Replaced** by [steering](steering.md), [queue](queue.md) and [suspects](suspects.md) |
 | [congestion.md](congestion.md) | Displaced traffic, fair queues, and control bytes under loss | **Replaced** by [steering](steering.md) and [queue](queue.md). Fair queueing between ingresses stays |
 | [links.md](links.md) | Liveness and flooding on 9,000 links | Stands. The fixed dead time, and avoiding a router that was just lost, were replaced by [penalty](penalty.md) |
 | [handshake.md](handshake.md) | Noise with cookies in place of a home-made handshake, and renewing keys within a session | Stands |
-| [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns | Stands |
+| [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns | Stands, amended by [split-clocks](split-clocks.md) |
+| [split-clocks.md](split-clocks.md) | Clocks that split within one island, and links that are choked | Stands |
 | [forwarding.md](forwarding.md) | One router on one core | Stands |
 | [batching.md](batching.md) | How packets share datagrams | Stands. When reports leave is now in [gaps](gaps.md) |
 | [overload.md](overload.md) | Why a mesh that was short of CPU collapsed, and what broke the loops | **Replaced** by [penalty](penalty.md). Shedding stays |
@@ -53,10 +60,12 @@ written, so they name mechanisms and files that are gone.
 |---|---|---|
 | [promise-audit.md](promise-audit.md) | The promises, checked from outside on real machines | Both designs. The convictions that it saw lapse in the first are mended in [ledger](ledger.md) |
 | [check-review.md](check-review.md) | Whether the checks and attack tests are still strict after their changes | A record. [test-bed](test-bed.md) has the later checks |
+| [harmed-share.md](harmed-share.md) | Checks that measure the harm, and ask only for what is possible | Stands |
 | [hostile-review.md](hostile-review.md) | Attacks designed from the protocol alone | A record. Its rules for excuses, overload and dating records were **replaced** by [summaries](summaries.md), [penalty](penalty.md) and [ledger](ledger.md) |
 | [random-simulation.md](random-simulation.md) | Random scenarios and planted bugs | Stands. Fresh seeds in the test suite were replaced by [test-bed](test-bed.md) |
 | [fuzzing.md](fuzzing.md) | Hostile bytes from a peer that holds a real key | Stands |
 | [simulator.md](simulator.md) | A scenario in virtual time | Stands. Links are now sized as in [queue](queue.md) |
 | [lab.md](lab.md) | A scenario as real processes | Stands |
 | [operator-view.md](operator-view.md) | What the operator sees | Stands |
+| [busy-or-not.md](busy-or-not.md) | Telling a busy router from one that only says so, and a restart that keeps its routes | Stands |
 | [incident-drill.md](incident-drill.md) | A newcomer's drill | A record of the first version |
