@@ -1,7 +1,5 @@
 #include "audit/account.h"
 
-#include <numeric>
-
 #include "verdict/summary.h"
 
 namespace tallymesh::audit {
@@ -21,11 +19,11 @@ int64_t sum(std::span<const Entry> entries, auto figure) {
 
 int64_t sent(const Entry& entry) { return entry.sent.packets(); }
 
-int64_t recent(const Entry& entry) { return std::reduce(entry.recent.begin(), entry.recent.end()); }
+bool has_recent(const Entry& entry) { return std::ranges::any_of(entry.recent, &tally::Packets::all); }
 
-int64_t owed(const Entry& entry) { return std::max<int64_t>(0, sent(entry) - entry.credit - entry.overflowed); }
+int64_t owed(const Entry& entry) { return std::max<int64_t>(0, sent(entry) - entry.credit.all - entry.overflowed); }
 
-int64_t promised(const Entry& entry) { return int64_t{entry.promised} - entry.credit; }
+int64_t promised(const Entry& entry) { return int64_t{entry.promised} - entry.credit.protected_ones; }
 
 // Interval by interval, so that what is credited in one covers nothing in another.
 int64_t shortfall(std::span<const Entry> entries, Interval first, auto due, const auto& arrived) {
@@ -33,6 +31,13 @@ int64_t shortfall(std::span<const Entry> entries, Interval first, auto due, cons
     const auto index = static_cast<int>(entry.interval - first);
     return std::max<int64_t>(0, due(entry) - (index < arrived.size() ? arrived[index] : 0));
   });
+}
+
+// What long routes add to a shortfall, or take from it: see tally/deadline.h. Doomed packets are allowed for only as
+// far as overdue ones are missing, so junk that arrives covers no other loss.
+int64_t overdue(std::span<const Entry> entries, int64_t sent, int64_t arrived) {
+  const int64_t held = std::max<int64_t>(0, arrived - sum(entries, &Entry::nearly_due));
+  return held - std::clamp<int64_t>(sent - arrived, 0, sum(entries, &Entry::doomed));
 }
 
 // How much undeclared overflow is normal: the span's own part, and what the intervals before it have left unused.
@@ -44,6 +49,19 @@ int64_t normal_loss(Segment& segment, Span span) {
   };
   const double unused = part_of(before) + limits::kFewPackets - static_cast<double>(sum(before, &Entry::excused));
   return static_cast<int64_t>(part_of(segment.entries_in(span)) + std::max(unused, 0.0));
+}
+
+// Queues overflow for a moment when traffic moves, as it does around a router that restarts. So one interval may
+// explain what is beyond normal loss, but not another soon after it.
+bool take_burst(Segment& segment, Span span, const auto& arrived, int64_t excess) {
+  for (const Entry& entry : segment.entries_in(span)) {
+    const bool is_allowed = entry.interval == segment.burst ||
+                            entry.interval >= segment.burst + limits::kBurstSpacing / limits::kSummaryInterval;
+    if (!is_allowed || shortfall({&entry, 1}, span.first, owed, arrived) < excess) continue;
+    segment.burst = entry.interval;
+    return true;
+  }
+  return false;
 }
 
 // Only this account shows a correct router that it must declare itself congested. So the entries stay open while their
@@ -94,7 +112,7 @@ void Accounts::credit_outage(Segment& segment) const {
     stayed_down |= !link || (!link->up && link->changed <= seen);
     if (link) segment.last_change = std::max(segment.last_change, link->changed);
   }
-  const bool is_outage = is_disturbed && sum(segment.entries, recent) > 0;
+  const bool is_outage = is_disturbed && std::ranges::any_of(segment.entries, has_recent);
   const bool is_new = has_failed && !stayed_down && !context_.links.strain().has_just_paused();
   if (is_outage && is_new && !segment.outages.take(context_.clock.now())) {
     penalty_.condemn(segment.route, context_.clock.now(), Verdict::kUnstable, limits::kLongProbation,
@@ -102,11 +120,10 @@ void Accounts::credit_outage(Segment& segment) const {
   }
   for (Entry& entry : segment.entries) {
     if (is_outage) {
-      entry.credit += recent(entry);
-      entry.recent = {};
+      for (const tally::Packets packets : std::exchange(entry.recent, {})) entry.credit += packets;
     }
     std::shift_right(entry.recent.begin(), entry.recent.end(), 1);
-    entry.recent[0] = 0;
+    entry.recent[0] = {};
   }
 }
 
@@ -115,12 +132,11 @@ void Accounts::close(Segment& segment) const {
     if (std::exchange(entry.is_closed, true)) continue;
     // A packet is queued within its lifetime, by a clock that may differ from ours.
     const Instant from = context_.clock.instant_of(tally::start_of(entry.interval)) - limits::kLongestLifetime;
-    const link::Link* link = context_.links.find(segment.route[1]);
-    entry.saw_full = link && link->time_full(from, context_.clock.now()) > 0s;
+    entry.saw_full = census_.saw_full(segment, {entry.interval, entry.interval + 1});
     const auto dropped = overflows_.of(segment.route, {entry.interval, entry.interval + 1});
-    entry.overflowed = dropped.packets;
-    if (dropped.protected_packets < entry.sent.protected_packets && floors_.held(segment.route, from)) {
-      entry.promised = entry.sent.protected_packets - dropped.protected_packets;
+    entry.overflowed = dropped.all;
+    if (dropped.protected_ones < entry.sent.protected_packets && floors_.held(segment.route, from)) {
+      entry.promised = entry.sent.protected_packets - dropped.protected_ones;
     }
     entry.is_settled |= entry.interval < census_.counted_from();
   }
@@ -143,23 +159,24 @@ void Accounts::compare(Segment& segment, Span span, const pb::Summary& ours, con
   if (!verdict::is_subset(theirs.arrived(), ours.sent()) || !verdict::is_subset(ours.arrived(), theirs.sent())) {
     return settle(segment, span, static_cast<int64_t>(segment.packets(span)));
   }
-  // Doomed packets are allowed for only as far as distant ones are missing, so junk that arrives covers no other loss.
-  const int64_t distant = int64_t{ours.sent().distant()} - theirs.arrived().distant();
-  const int64_t expired = std::clamp<int64_t>(distant, 0, sum(entries, &Entry::doomed));
-  const int64_t lost = shortfall(entries, span.first, owed, theirs.arrived().by_interval()) - expired;
+  const int64_t held = overdue(entries, ours.sent().overdue(), theirs.arrived().overdue());
+  const int64_t lost = shortfall(entries, span.first, owed, theirs.arrived().by_interval()) + held;
   const int64_t missing = std::max<int64_t>(0, lost - pleas.declared);
-  // No overflow explains a packet that was within its floors.
-  const int64_t broken = shortfall(entries, span.first, promised, theirs.arrived().protected_by_interval()) - expired;
+  // No overflow explains a packet that was within its floors, and nor do late packets: anyone can send those.
+  const int64_t broken = shortfall(entries, span.first, promised, theirs.arrived().protected_by_interval()) + held;
   if (broken > 0) return settle(segment, span, std::max(broken, missing - pleas.undeclared));
 
   const int64_t pleaded = std::min(missing, pleas.undeclared);
-  const int64_t excused = std::min(pleaded, normal_loss(segment, span));
-  if (excused < pleaded && object(segment, entries)) return;
+  const int64_t normal = normal_loss(segment, span);
+  const bool is_excused =
+      pleaded <= normal || take_burst(segment, span, theirs.arrived().by_interval(), pleaded - normal);
+  const int64_t excused = is_excused ? pleaded : normal;
+  if (!is_excused && object(segment, entries)) return;
   for (Entry& entry : entries) {
-    entry.is_doubted &= excused < pleaded;
+    entry.is_doubted &= !is_excused;
     entry.excused = &entry == &entries.back() ? excused : 0;
   }
-  settle(segment, span, missing - excused);
+  settle(segment, span, missing - excused, sum(entries, &Entry::late));
 }
 
 // What arrived counts too: it may have been invented.
@@ -170,7 +187,7 @@ void Accounts::give_up(Segment& segment) {
   }
 }
 
-void Accounts::settle(Segment& segment, Span span, int64_t missing) {
+void Accounts::settle(Segment& segment, Span span, int64_t missing, int64_t late) {
   const std::span<Entry> entries = segment.entries_in(span);
   if (std::ranges::all_of(entries, &Entry::is_settled)) return;
   for (Entry& entry : entries) entry.is_settled = true;
@@ -178,20 +195,19 @@ void Accounts::settle(Segment& segment, Span span, int64_t missing) {
   const int64_t debit = missing - sum(entries, &Entry::debit);
   if (debit <= 0) return;
   entries.back().debit += debit;
-  charge(segment, entries, debit);
+  charge(segment, entries, debit > late);
 }
 
-// One packet is a strike, since the victim may be a small part of the segment's traffic. But a late one may have
-// expired in a repair.
-void Accounts::charge(const Segment& segment, std::span<const Entry> entries, int64_t debit) {
+// One packet is a strike, since the victim may be a small part of the segment's traffic.
+void Accounts::charge(const Segment& segment, std::span<const Entry> entries, bool is_strike) {
   ++context_.counters.strikes;
   const Instant when = context_.clock.instant_of(tally::start_of(entries.back().interval));
-  if (debit > sum(entries, &Entry::late)) penalty_.strike(segment.route, when);
+  if (is_strike) penalty_.strike(segment.route, when);
   const int64_t judged = sum(segment.entries, [](const Entry& entry) { return entry.is_settled ? sent(entry) : 0; });
   const double overdraft = std::max(limits::kOverdraft * static_cast<double>(judged), limits::kLeastOverdraft);
   if (static_cast<double>(sum(segment.entries, &Entry::debit)) < overdraft) return;
   // A failure that became known late can leave a debit, and is treated only as a failure.
-  const bool has_failed = std::ranges::any_of(entries, &Entry::credit);
+  const bool has_failed = std::ranges::any_of(entries, [](const Entry& entry) { return entry.credit.all > 0; });
   penalty_.condemn(segment.route, when, has_failed ? Verdict::kUnstable : Verdict::kLossy,
                    has_failed ? limits::kShortProbation : limits::kLongProbation,
                    "too many of its packets are not confirmed");

@@ -45,8 +45,8 @@ void Exchange::poll() {
 }
 
 // The end with the lower id has the first turn, and the other opens only what is still left a second later. An accused
-// router may be harming all that it forwards, so its thin segments do not save up. Nor does one with a debit or
-// a doubt.
+// router may be harming all that it forwards, so its thin segments do not save up. Nor does one with a debit, a
+// doubt or a recent burst.
 std::optional<Span> Exchange::due(const Segment& segment) const {
   const Duration turn = segment.route.front() < segment.route.back() ? 0s : 1s;
   const Interval end = tally::interval_of(context_.clock.mesh() - limits::kSummaryDelay - turn);
@@ -55,10 +55,10 @@ std::optional<Span> Exchange::due(const Segment& segment) const {
   if (context_.clock.now() < segment.next_question) return std::nullopt;
   const Span span{first->interval, std::min(end, first->interval + Segment::kLongestSpan)};
   const auto is_accused = [&](RouterId router) { return context_.ledger.excluded().is_in_accusation(router); };
-  const bool is_worth_it = span.end - span.first >= limits::kThinIntervals ||
-                           segment.packets(span) >= limits::kThinPackets ||
-                           std::ranges::any_of(segment.entries, &Entry::debit) || segment.is_doubted() ||
-                           std::ranges::any_of(segment.route, is_accused);
+  const bool is_worth_it =
+      span.end - span.first >= limits::kThinIntervals || segment.packets(span) >= limits::kThinPackets ||
+      std::ranges::any_of(segment.entries, &Entry::debit) || segment.is_doubted() ||
+      span.first <= segment.burst + limits::kThinIntervals || std::ranges::any_of(segment.route, is_accused);
   return is_worth_it ? std::optional(span) : std::nullopt;
 }
 
@@ -127,23 +127,25 @@ void Exchange::relay(const Summary& summary, size_t position, const pb::Exchange
   *onward.mutable_summary() = summary.envelope;
   onward.set_tag(message.tag());
   for (size_t place = 1; place < position; ++place) onward.add_overflows(noted(message, place));
-  onward.add_overflows(overflows_.of(reversed(route), span_of(summary)).packets);
+  onward.add_overflows(overflows_.of(reversed(route), span_of(summary)).all);
   if (std::ranges::max(onward.overflows()) == 0) onward.clear_overflows();
   send(route, position, std::move(onward));
   confess(summary);
 }
 
 // A router declares itself congested when a segment's upstream end objects, and remains so while there is cause. The
-// inner routers share what is normal, so that those that stay silent never add up to more. One that has forgotten its
-// overflow, as in a restart, supposes the worst only when the others have had their turn and the objection stands.
+// inner routers share what is normal, so that those that stay silent never add up to more. One that no longer knows its
+// exact overflow supposes the worst only when the others have had their turn and the objection stands. And one that has
+// hardly dropped a packet is not the cause, however thin the segment.
 void Exchange::confess(const Summary& summary) {
   const uint32_t objections = summary.says.objections();
   if (objections == 0 && !context_.ledger.excluded().is_congested(context_.self.id())) return;
   const Route route = summary.route();
   const auto& shares = summary.says.sent().packets();
   const double normal = limits::kNormalLoss * std::reduce(shares.begin(), shares.end(), 0.0);
-  const uint64_t dropped = overflows_.of(route, span_of(summary)).packets;
-  if (dropped == tally::Overflows::kAnyNumber && objections + 1 < limits::kObjections) return;
+  const uint64_t dropped = overflows_.of(route, span_of(summary)).all;
+  if (!overflows_.is_exact(span_of(summary)) && objections + 1 < limits::kObjections) return;
+  if (dropped != tally::Overflows::kAnyNumber && static_cast<double>(overflows_.total()) <= limits::kFewPackets) return;
   if (static_cast<double>(dropped * (route.size() - 2)) > normal) context_.ledger.declare_congested();
 }
 

@@ -20,6 +20,13 @@ struct Span {
   Interval end;
 };
 
+struct Packets {
+  uint32_t all = 0;
+  uint32_t protected_ones = 0;
+
+  void operator+=(Packets more) { all += more.all, protected_ones += more.protected_ones; }
+};
+
 // What went one way through a segment.
 struct Count {
   struct Share {
@@ -27,7 +34,7 @@ struct Count {
     uint32_t sum = 0;
   };
   std::array<Share, limits::kShares> shares{};
-  uint32_t distant = 0;  // so far along their routes that the segment gives them no more time than they had before it
+  uint32_t overdue = 0;  // see tally/deadline.h
   uint32_t protected_packets = 0;
 
   int64_t packets() const {
@@ -47,10 +54,11 @@ struct Entry {
   Count arrived;
 
   // Of what was sent:
-  std::array<uint32_t, limits::kCreditTicks> recent{};  // in each of the last ticks, and not yet credited
-  uint32_t credit = 0;      // into a public failure, or on a route that was about to be barred
+  std::array<Packets, limits::kCreditTicks> recent{};  // in each of the last ticks, and not yet credited
+  Packets credit;           // into a public failure, or on a route that was about to be barred
   uint32_t late = 0;        // older than limits::kLate already
-  uint32_t doomed = 0;      // distant, and with less time left than correct routers may need
+  uint32_t nearly_due = 0;  // correct routers may take long enough to make it overdue,
+  uint32_t doomed = 0;      // or to let it expire
   uint32_t overflowed = 0;  // dropped by our own queue
   uint32_t promised = 0;    // protected, not dropped by our queue, and within their floors
   uint32_t excused = 0;     // dropped further on, by routers that have not declared themselves congested
@@ -73,6 +81,7 @@ struct Segment {
   Instant last_change;                  // of any of its links, that the account has seen
   Instant next_question{};              // at the earliest
   std::unique_ptr<pb::Signed> opening;  // ours, for as long as its answer could make it evidence
+  Interval burst = 0;                   // the last whose overflow was excused whole
   bool is_answered = false;             // in this tick
 
   std::span<Entry> entries_in(Span span) {
