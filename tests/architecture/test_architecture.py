@@ -14,7 +14,7 @@ LAB_ONLY = ["attack", "checks", "lab", "node", "sim", "scenario"]
 
 # C functions are allowed by name, so that a new one has to be argued for here.
 PURE_C = re.compile(
-    r"(__)?(mem|str)[a-z]+(_chk)?|bcmp|abort|(exp|log|pow|sqrt|ceil|floor|l?l?round|fmod)2?f?|inet_[pn]to[np]"
+    r"(__)?(mem|str)[a-z]+(_chk)?|bcmp|abort|(exp|ldexp|log|pow|sqrt|ceil|floor|l?l?round|fmod)2?f?|inet_[pn]to[np]"
     r"|crypto_(?!\w*(keygen|(?<!seed_)keypair))\w+|sodium_\w+|randombytes_buf_deterministic"
     r"|aes_\w+|ghash\w*|imb_\w+|(alloc|init|free)_mb_mgr\w*"
     r"|_Unwind_Resume|__cxa_\w+|__gxx_personality_v0|__dso_handle|__dynamic_cast|__libc_single_threaded|__assert_fail"
