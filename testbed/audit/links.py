@@ -1,5 +1,8 @@
 """What the documents say of links that fail, and of the routes that an ingress chooses."""
 
+import math
+from itertools import permutations
+
 from record import STOPS, is_blame, is_congestion, is_crossed_by, named_in
 from strain import live_links
 
@@ -51,14 +54,39 @@ def routes_are_simple_and_follow_certified_links(run):
             yield None if is_sound else f"{router} chose {route} at {run.at(move['t'])}"
 
 
-def a_lossy_link_is_a_last_resort(run):
+def moves_amid(run, kind):
+    """Each move of a router that held such verdicts, whether it crosses one, and the routers that a clean route avoids."""
     for router, move in run.events("moved"):
         route, t = move.get("route"), move["t"]
         held = {verdict for verdict in run.held(router, t - 0.001) if not is_congestion(verdict)}
-        lossy = [verdict for verdict in held if not is_blame(verdict)]
-        if not route or not lossy:
+        if route and (verdicts := [verdict for verdict in held if verdict.startswith(kind)]):
+            ends_are_clear = not any({route[0], route[-1]} == named_in(verdict) for verdict in held if not is_blame(verdict))
+            crosses = ends_are_clear and any(is_crossed_by(verdict, route) for verdict in verdicts)
+            yield move, crosses, set().union(*map(named_in, held)) - {route[-1]}
+
+
+def a_lossy_link_is_a_last_resort(run):
+    for move, crosses, suspects in moves_amid(run, "lossy:"):
+        route, t = move["route"], move["t"]
+        had_better = crosses and route[-1] in run.reachable(route[0], t - SETTLING_S, t, suspects)
+        yield f"{route[0]} chose {route} at {run.at(t)}" if had_better else None
+
+
+def least_cost(run, source, target, links, avoiding):
+    costs = {source: 0}
+    for _ in run.routers:
+        for a, b in (way for ends in links for way in permutations(ends)):
+            if a in costs and b not in avoiding:
+                costs[b] = min(costs.get(b, math.inf), costs[a] + run.costs[frozenset((a, b))])
+    return costs.get(target, math.inf)
+
+
+def an_unstable_link_has_a_price(run):
+    """The price is finite, and no document names it. So a clean route that is no dearer must win, but full links have a price too."""
+    for move, crosses, suspects in moves_amid(run, "unstable:"):
+        route, t = move["route"], move["t"]
+        if move.get("for_load") and run.overflows(t):
             continue
-        suspects = set().union(*map(named_in, held)) - {route[-1]}
-        ends_are_clear = not any({route[0], route[-1]} == named_in(verdict) for verdict in lossy)
-        had_better = ends_are_clear and route[-1] in run.reachable(router, t - SETTLING_S, t, suspects)
-        yield f"{router} chose {route} at {run.at(t)}" if had_better and any(is_crossed_by(v, route) for v in lossy) else None
+        cost = sum(run.costs.get(frozenset(ends), 0) for ends in zip(route, route[1:]))
+        had_better = crosses and least_cost(run, route[0], route[-1], run.working_links(t - SETTLING_S, t), suspects) <= cost
+        yield f"{route[0]} chose {route} at {run.at(t)}" if had_better else None

@@ -111,7 +111,10 @@ class Run:
         self.compromised = set(about["compromised"])
         self.correct = [name for name in about["routers"] if name not in self.compromised]
         self.scenario = yaml.safe_load((self.folder / "scenario.yaml").read_text())
-        self.links = [link["ends"] for link in json.loads((self.folder / "topology.json").read_text())["links"]]
+        self.routers = about["routers"]
+        links = json.loads((self.folder / "topology.json").read_text())["links"]
+        self.links = [link["ends"] for link in links]
+        self.costs = {frozenset(link["ends"]): link["cost"] for link in links}
         self.harm = self.lines("harm.jsonl")
         self.inflicted = [make_fault(row, row.get("disk", "kept"), placement) for row in inflicted]
         self.faults = self.scripted_faults() + self.inflicted
@@ -164,11 +167,18 @@ class Run:
     def starved(self, begin, end):
         return {name for f in self.faults if f.kind == "starve" and f.touches(begin, end) for name in f.routers}
 
+    def overflows(self, t):
+        """Whether the scenario offers links more than they can carry in this second."""
+        surges = [fault for fault in self.faults if fault.kind == "surge" and fault.touches(t, t + 1)]
+        return bool(self.scenario.get("network", {}).get("congestion_loss") or surges and "capacity_mbps" in json.dumps(self.scenario))
+
+    def working_links(self, begin, end):
+        faults = [fault for fault in self.faults if fault.touches(begin, end)]
+        return [frozenset(ends) for ends in self.links if not any(fault.breaks(*ends) for fault in faults)]
+
     def reachable(self, name, begin, end, avoiding):
         """The routers joined to this one by links that work from begin to end."""
-        faults = [fault for fault in self.faults if fault.touches(begin, end)]
-        links = [set(ends) for ends in self.links if not any(fault.breaks(*ends) for fault in faults)]
-        found = {name}
+        links, found = self.working_links(begin, end), {name}
         while more := {end for ends in links if ends & found for end in ends} - found - avoiding:
             found |= more
         return found

@@ -7,21 +7,21 @@ from verdicts import first_seen
 RENEWAL_S = 120  # docs/protocol.md, "The handshake"
 SECOND_PROBATION_S = 60  # docs/protocol.md, "The penalty"
 SPLIT_LOSS = 0.25  # docs/protocol.md, "Moving traffic"
+QUIET_S = 300  # docs/protocol.md, "Verdicts"
+LAST_SUMMARY_S = 35  # the loss may be in a summary that passes this much later
 FOR_GOOD_S = 10  # longer than any few moves explain
 NEWS = ("link_up", "link_down", "excluded", "readmitted")
 
 
 def calm_seconds(run):
     """A stream's seconds with no fault, harm, news or move near them. Full queues drop, and let classes overtake."""
-    if run.scenario.get("network", {}).get("congestion_loss"):
-        return
     streams = {stream["name"]: stream for stream in run.scenario["traffic"]["streams"]}
     news = {int(event["t"]) for _, event in run.events(*NEWS) if not is_congestion(event.get("id", ""))}
     moves = {(router, move["route"][-1], int(move["t"])) for router, move in run.events("moved") if move.get("route")}
     for name, t, row in seconds_with_a_path(run):
         near = range(int(t) - 1, int(t) + 3)
         is_moving = any(second in news or (streams[name]["from"], streams[name]["to"], second) in moves for second in near)
-        if row and not (is_moving or is_recovering(run, t) or harmed_near(run, t) or run.starved(t, t + 1)):
+        if row and not (is_moving or run.overflows(t) or is_recovering(run, t) or harmed_near(run, t) or run.starved(t, t + 1)):
             yield name, t, row
 
 
@@ -66,4 +66,14 @@ def unstable_ends_by_itself(run):
         if verdict.startswith("unstable:") and 0 < len(faults) <= 2 and not named & run.compromised:
             due = max(fault.until for fault in faults) + SECOND_PROBATION_S + DELTA_S
             for router in run.correct if due < run.end else []:
+                yield f"{router} still held {verdict} at {run.at(due)}" if verdict in run.held(router, due) else None
+
+
+def congested_ends_by_itself(run):
+    """Not even a restart of its author may leave it standing."""
+    overflows = list(filter(run.overflows, range(int(run.start), int(run.end))))
+    for verdict, t in first_seen(run).items():
+        due = max([t, *overflows]) + LAST_SUMMARY_S + QUIET_S
+        if is_congestion(verdict) and not named_in(verdict) & run.compromised and due < run.end:
+            for router in run.correct:
                 yield f"{router} still held {verdict} at {run.at(due)}" if verdict in run.held(router, due) else None

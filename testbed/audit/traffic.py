@@ -80,10 +80,8 @@ def needs_a_starved_router(run, name, t):
 
 def traffic_flows_whenever_a_path_exists(run):
     """Where the scenario makes links overflow, only the limit on outages applies."""
-    if run.scenario.get("network", {}).get("congestion_loss"):
-        return
     for stream, t, row in seconds_with_a_path(run):
-        if is_recovering(run, t) or needs_a_starved_router(run, stream, t):
+        if run.overflows(t) or is_recovering(run, t) or needs_a_starved_router(run, stream, t):
             continue
         if not row or not row["sent"]:
             yield f"{stream} at {run.at(t)}: the endpoints recorded nothing"

@@ -4,13 +4,15 @@ A check yields one entry for each case that it examined: None if the promise hel
 """
 
 import json
+import math
 import subprocess
 
-from record import DEATHS, DELTA_S, covers, in_force, is_blame, is_congestion, is_crossed_by, named_in
+from record import DEATHS, DELTA_S, STOPS, covers, in_force, is_blame, is_congestion, is_crossed_by, named_in
 
 EXCLUSION_LIMIT_S = 60
 LASTING_HARM_S = 30
 NEXT_TO_NOTHING = 4  # packets that queues drop: no reason to be `congested`
+LEAVING_S = 10  # "within seconds"
 HARM_LAG_S = 0.1  # harm is recorded up to this late
 
 
@@ -39,6 +41,20 @@ def honest_faults_are_only_failed_links(run):
         kept_failing = verdict.startswith("unstable:") and (faults >= 2 or named & run.starved(t - DELTA_S, t))
         earned = is_blame(verdict) or is_congestion(verdict) or named & (run.compromised | impaired) or kept_failing
         yield None if earned else f"{verdict} at {run.at(t)} holds no attacker and no bad wire"
+
+
+def one_failure_of_each_router_gives_no_verdict(run):
+    """A case is a router's first failure, before any router's second and any fault of another kind."""
+    struck, until = {}, math.inf
+    for fault in sorted((fault for fault in run.faults if fault.kind != "attack"), key=lambda fault: fault.t):
+        if fault.kind not in STOPS or fault.routers & set(struck):
+            until = fault.t
+            break
+        struck.update(dict.fromkeys(fault.routers, fault.t))
+    verdicts = [v for v, t in first_seen(run).items() if t < until and not is_congestion(v) and not named_in(v) & run.compromised]
+    for name, t in sorted(struck.items()):
+        earned = [verdict for verdict in verdicts if name in named_in(verdict)]
+        yield f"{name} failed once, at {run.at(t)}, and got {earned}" if earned else None
 
 
 def a_correct_router_is_congested_only_if_its_queues_drop(run):
@@ -82,6 +98,18 @@ def harm_ends_and_is_excluded_within_a_minute(run):
         for router in connected_at_some_time(run, origin, first, deadline):
             in_time = times[router] is not None and times[router] <= deadline
             yield None if in_time else f"{router} had not excluded {attacker} by {run.at(deadline)}"
+
+
+def a_victim_leaves_within_seconds_and_stays_away(run):
+    """A victim is what one correct ingress sends to one correct egress. It must have had another way for all that time."""
+    harmed = {}
+    for row in run.harm:
+        for route in row.get("routes", []):
+            harmed.setdefault((row["router"], run.routers[route[0]], run.routers[route[-1]]), []).append(row["t"])
+    for (attacker, ingress, egress), times in sorted(harmed.items()):
+        if not {ingress, egress} & run.compromised:
+            late = [t for t in times if t > min(times) + LEAVING_S and egress in run.reachable(ingress, t - LEAVING_S, t, run.compromised)]
+            yield f"{attacker} harmed {ingress} to {egress} at {run.at(min(times))}, and still at {run.at(max(late))}" if late else None
 
 
 def connected_at_some_time(run, origin, begin, end):

@@ -22,17 +22,19 @@ class Record:
     """x attacks at second 10 and is convicted at 11. b loses power at 30, and c its disk at 50, each for 2 s.
 
     a has a full disk at the verdict and is starved from 19 to 20, lags from 22 to 25, and its wall clock jumps at 85.
-    b says at 90 that it is congested, and is still used.
+    a was congested long ago. b says at 90 that it is, and is still used.
     """
 
     def __init__(self):
         self.events = {name: [] for name in CORRECT}
-        self.harm = [{"t": START + 10, "router": "x", "packets": 1}]
+        self.harm = [{"t": START + 10, "router": "x", "packets": 1, "routes": [[0, 3, 2]]}]
         self.streams = [{"t": START + s, "stream": "s", "sent": 100, "delivered": 100, "damaged": 0} for s in range(DURATION)]
         self.evidence = json.dumps(VERDICT)
         self.absences = []
         self.gaps = []
         self.queue_drops = 50
+        self.capacity = {}
+        self.cost_by_x = 1
         self.faults = [
             {"t": START + 30, "until": START + 32.1, "kind": "power_loss", "routers": ["b"]},
             {"t": START + 50, "until": START + 52, "kind": "crash", "routers": ["c"], "disk": "empty"},
@@ -59,11 +61,14 @@ class Record:
         self.add("a", 12, "moved", route=["a", "b", "c"])
         self.add("a", -50, "link_up", routers=["a", "x"])  # so its keys are renewed at 70
         self.learn("a", 20.5, UNSTABLE)
+        self.add("a", 21, "moved", route=["a", "b", "c"])
         self.add("a", 22, "stored", id="lifted:a")
         self.add("a", 22, "readmitted", **UNSTABLE)
         self.add("a", 22.2, "lagging")
         self.add("a", 24.5, "stored", id="lossy:a:x")
         self.add("a", 25, "relieved")
+        self.learn("a", -300, {"id": "congested:a", "routers": ["a"]})
+        self.add("a", 0, "readmitted", id="congested:a")
         self.learn("a", 90, CONGESTED)
         self.learn("a", 91, LOSSY)
         self.add("a", 92, "moved", route=["a", "b", "c"])
@@ -98,6 +103,15 @@ class Record:
         self.faults.append({"t": START + 70, "until": START + 72, "kind": "crash", "routers": ["x"]})
         self.gaps.append({"t": START + 70, "until": START + 70 + costing, "stream": "s"})
 
+    def surge(self, begin, end, **capacity):
+        self.faults.append({"t": START + begin, "until": START + end, "kind": "surge", "routers": []})
+        self.capacity = capacity
+
+    def move_onto_segment(self, kind, **fields):
+        self.learn("a", 93, {"id": f"{kind}:a:x:c", "routers": ["a", "x", "c"]})
+        self.add("a", 94, "readmitted", id="lossy:a:x")
+        self.add("a", 95, "moved", route=["a", "x", "c"], **fields)
+
     def deliver(self, seconds, **counts):
         for second in seconds:
             self.streams[second].update(counts)
@@ -106,12 +120,13 @@ class Record:
         streams = [{"name": "s", "from": "a", "to": "c", "pps": 100}]
         return {
             "run.json": [{"started_at": START, "duration_s": DURATION, "routers": CORRECT + ["x"], "compromised": ["x"]}],
-            "scenario.yaml": [{"protocol": {"max_compromised": 1}, "traffic": {"streams": streams}}],
-            "topology.json": [{"links": [{"ends": ends} for ends in LINKS]}],
+            "scenario.yaml": [{"protocol": {"max_compromised": 1}, "traffic": {"streams": streams}, "topology": self.capacity}],
+            "topology.json": [{"links": [{"ends": ends, "cost": self.cost_by_x if "x" in ends else 1} for ends in LINKS]}],
             "faults.jsonl": self.absences,
             "inflicted.jsonl": self.faults,
             "harm.jsonl": self.harm,
             "gaps.jsonl": self.gaps,
+            "routers/a/status.json": [{"neighbors": [{"queue_drops": 50}]}],
             "routers/b/status.json": [{"neighbors": [{"queue_drops": self.queue_drops}]}],
             "streams.jsonl": self.streams,
             **{f"routers/{name}/events.jsonl": sorted(rows, key=lambda row: row["t"]) for name, rows in self.events.items()},
@@ -155,8 +170,9 @@ DOCTORED = [
     ("never moves onto", lambda r: r.change("a", "moved", 12, 12, route=["a", "x", "c"])),
     ("never moves onto", lambda r: r.learn("a", 11.5, {"id": "accused:b:c", "routers": ["b", "c"]})),
     ("never moves onto", lambda r: r.learn("a", 11.5, {"id": "accused:c:b:a", "routers": ["c", "b", "a"]})),
-    ("a last resort", lambda r: (r.learn("a", 93, {"id": "unstable:a:x:c", "routers": ["a", "x", "c"]}),
-                                 r.add("a", 94, "readmitted", id="lossy:a:x"), r.add("a", 95, "moved", route=["a", "x", "c"]))),
+    ("a last resort", lambda r: r.move_onto_segment("lossy")),
+    ("a last resort", lambda r: (setattr(r, "cost_by_x", 0.5), r.move_onto_segment("lossy"))),
+    ("has a price", lambda r: r.move_onto_segment("unstable")),
     ("no correct router is blamed", lambda r: r.learn("a", 95, {"id": "accused:x:a:b:c:d", "routers": list("xabcd")})),
     ("verdicts add up", lambda r: [r.learn("a", 95, {"id": f"lossy:b:{end}", "routers": ["b", *end.split(":")]}) for end in ("a:x", "c:d")]),
     ("gets nothing more to harm", lambda r: r.harm.append({"t": START + 13, "router": "x", "packets": 1})),
@@ -193,6 +209,12 @@ DOCTORED = [
     ("harm ends and is excluded", lambda r: (r.change("a", "excluded", 11, 11, t=START + 71),
                                              r.learn("a", 10.5, {"id": "congested:x", "routers": ["x"]}))),
     ("reordered only when it moves", lambda r: (r.learn("c", 80, CONGESTED), r.deliver([80], reordered=1))),
+    ("one failure of each router", lambda r: r.learn("a", 16, UNSTABLE)),
+    ("congested ends by itself", lambda r: r.change("a", "readmitted", 0, 0, t=START + 36)),
+    ("a victim leaves", lambda r: r.harm.append({**r.harm[0], "t": START + 26})),
+    ("traffic flows", lambda r: (r.surge(60, 80), r.deliver([70], delivered=98))),
+    ("traffic flows", lambda r: (r.surge(60, 65, capacity_mbps=1), r.deliver([70], delivered=98))),
+    ("no outage outlasts", lambda r: (r.surge(60, 80, capacity_mbps=1), r.deliver(range(68, 72), delivered=0))),
 ]
 
 
@@ -221,6 +243,27 @@ def test_a_conviction_frees_an_accused_link_only_for_routes_that_end_there(tmp_p
     record.add("a", second, "moved", route=route)
     [line] = [line for line in record.audit(tmp_path).stdout.splitlines() if "never moves onto" in line]
     assert line.startswith("held" if holds else "BROKEN")
+
+
+@pytest.mark.parametrize(
+    "cost, for_load, is_full, holds",
+    [(0.5, False, False, True), (1, True, True, True), (1, True, False, False), (1, False, True, False)],
+)
+def test_an_unstable_segment_may_be_used_if_the_way_round_is_dearer_or_full(tmp_path, cost, for_load, is_full, holds):
+    record = Record()
+    record.cost_by_x = cost
+    if is_full:
+        record.surge(90, 99, capacity_mbps=1)
+    record.move_onto_segment("unstable", for_load=for_load)
+    [line] = [line for line in record.audit(tmp_path).stdout.splitlines() if "has a price" in line]
+    assert line.startswith("held" if holds else "BROKEN")
+
+
+def test_a_surge_on_links_that_can_fill_excuses_some_loss_while_it_lasts(tmp_path):
+    record = Record()
+    record.surge(60, 80, capacity_mbps=1)
+    record.deliver(range(60, 80), delivered=60)
+    assert record.audit(tmp_path).returncode == 0
 
 
 def test_a_partition_excuses_different_sets_and_lost_traffic(tmp_path):
