@@ -1,0 +1,64 @@
+# Suspects, and where a victim may go
+
+## The problem
+
+Without reservations a victim has two defences: its packets are protected, and it leaves. Both cost something on an honest day, because a full link
+looks like a dropper. The first version of this design left at once and for good. Victims then starved on thin detours beside an empty link, and
+honest storms moved traffic back and forth. The rules for going back had also grown: dares, a memory of starving, and a list of doubted queues.
+
+We judged each option by random scenarios, and by every file in `tests/sim/regressions` on its own seed and three others. Those files are thin, overloaded meshes.
+Two designs that differ in nothing that matters still differ by about five failures in 620, so smaller differences below mean nothing.
+
+## What stands
+
+1. **Suspects are routers**, kept for each egress. One that was merely on a troubled route is avoided if that is free. One near the trouble is avoided.
+   One whose trouble goes on outweighs a drain or another router's verdict.
+2. **Traffic that loses 40% may try a suspect again after 12 s.** If it is harmed again, the pause is four times as long.
+3. **Nothing moves to a route that cannot carry it.** To leave a suspect is worth twice the present loss, short of starving.
+4. **A queue that keeps dropping protected packets is doubted**, unless its link is overloaded. Each bucket then leaves when a probe has found room.
+5. **A link is shared four to one between victims and all others**, and then by ingress within each. Markers are never dropped.
+6. **Loss that a whole route shares is protected only if there is no way round** and it fits its floor.
+7. **A router is a suspect when a second of its links fails the same traffic**, as soon as a crash is ruled out.
+
+| failures | 27361cb | now |
+|---|---|---|
+| random scenarios with attackers | 12 of 3,000 | 0 to 3 of 600, in each of five runs |
+| without | 5 of 500 | 0 or 1 of 200 |
+| regression files, four seeds each | 30 of 456 | 19 to 23 of 620 |
+
+The checks changed between the two, in both directions: see [check-review.md](check-review.md).
+
+## What lost
+
+| option | what happened |
+|---|---|
+| Notes that tell each ingress its fair share | No fewer failures, 0.2 points more loss, more reordering |
+| No copies over full links | The attacker of `long-flows` and `one-customer` was never named |
+| Protect every flow that loses | `long-flows` held on 2 seeds of 6, with up to 17% settled loss. Without it, on 6 |
+| Protect even loss wherever it fits a floor | In a storm nearly all fits. A stream of `one-customer` was out for 51 s, and `rolling-upgrade` held on 2 seeds of 10 |
+| A weight for each protected line | Many thin ingresses all went first, so honest queues dropped a victim that asked for 56% of the link |
+| Victims and others one to one | Streams lost 23.9% against 22.2%, and 17% of a calm GEANT's packets were reordered |
+| Loss at the ingress's own queue makes no victim | 42 failures against 22 |
+| Markers may be dropped | 28 against 21, and 13 random scenarios against 8 |
+| A pause of 6 or 8 s | More victims stayed with an attacker for 30 s |
+| Any second failure of a router's links counts | Both links of a router that pauses fail together. `rolling-upgrade` held on 5 seeds of 10 |
+| Trace a protected packet's drop even if the far end vouches for it | 15 failures of 312 at one trace in 4 s and 21 to 26 at one a second, against 11: traces fill thin links |
+| Leave a doubted queue at once if its link has room | 13 to 26 of 312 against 11 |
+| The ingress's own queue drops from its largest customer | 12 of 312 against 11. Thin streams gained, and large ones lost |
+| Half the queue while a link is offered twice its capacity | Less delay, but longer gaps, and an impostor could draw a victim away |
+
+These had no effect that we could measure, and were deleted: a charge on a suspect's siblings, a price for unanswered probes, a price for `congested`,
+splitting a bucket before it looks, and blaming only the old suspect when trouble comes beside one.
+
+## Wrong guesses
+
+- That most failures of the first version were its own. Most came from a check that took `congested` for an exclusion.
+- That buckets at risk should always search first. Those that had gone back to a suspect looked in vain in every round, and left no search for those that starved:
+  the mesh stayed at 74% loss beside an empty route.
+- That a far end's word was worth something on a thin link. One datagram of 314 bytes made a link of 250 kbit/s read as full.
+
+## What got worse
+
+`seed-5000426`: a router destroys 2% of its transit and pleads overflow. Its links carry under 0.5 Mbit/s, so they have no floors, and they really run at three quarters or more.
+At 27361cb a dropped reserved packet was proof enough to leave, and no seed of 32 failed. Now about half do: victims stay for more than 30 s, and the verdict is `congested`, or `lossy` after
+57 to 65 s. Tracing vouched drops, leaving at once, and protecting even loss on links with room each left that at 14 to 19 of 32.
