@@ -15,7 +15,7 @@ Two designs that differ in nothing that matters still differ by about five failu
    One whose trouble goes on outweighs a drain or another router's verdict.
 2. **Traffic that loses 40% may try a suspect again after 12 s.** If it is harmed again, the pause is four times as long.
 3. **Nothing moves to a route that cannot carry it.** To leave a suspect is worth twice the present loss, short of starving.
-4. **A queue that keeps dropping protected packets is doubted**, unless its link is overloaded. Each bucket then leaves when a probe has found room.
+4. **A queue that keeps dropping protected packets is doubted**, unless its link is overloaded. Six are enough if the packets beside them arrive. Each bucket then leaves when a probe has found room.
 5. **A link is shared four to one between victims and all others**, and then by ingress within each. Markers are never dropped.
 6. **Loss that a whole route shares is protected only if there is no way round** and it fits its floor.
 7. **A router is a suspect when a second of its links fails the same traffic**, as soon as a crash is ruled out.
@@ -55,6 +55,7 @@ splitting a bucket before it looks, and blaming only the old suspect when troubl
 - That most failures of the first version were its own. Most came from a check that took `congested` for an exclusion.
 - That buckets at risk should always search first. Those that had gone back to a suspect looked in vain in every round, and left no search for those that starved:
   the mesh stayed at 74% loss beside an empty route.
+- That a victim stays long enough to be tested. On 2 seeds of 31 the loss itself moved `needle`'s victim first, and it came home to the attacker 20 or 30 s later.
 - That a far end's word was worth something on a thin link. One datagram of 314 bytes made a link of 250 kbit/s read as full.
 
 ## What got worse

@@ -63,6 +63,13 @@ TEST_F(AClaim, IsMadeForEvenLossOnlyIfAllFitsWithinItsFloor) {
   EXPECT_TRUE(covers(57));
 }
 
+// Its loss may move the victim before there is a second occasion, and it would then come back.
+TEST_F(AClaim, NamesAQueueAtOnceThatDropsAVictimAndNothingBesideIt) {
+  std::vector<tally::Outcome> outcomes(7, {customer_of(7), 0, Fate::kCongestion, 1, 7, {}, true});
+  outcomes.resize(250, {customer_of(57), 0, Fate::kArrived, 0, 57});
+  EXPECT_EQ(claims_.on_outcomes(route_, outcomes), 1);
+}
+
 TEST_F(AClaim, IsNotMadeForOneBurst) {
   send(750ms, [&](uint32_t) { return chance(0.5); });
   send(20s, [&](uint32_t) { return false; });

@@ -62,15 +62,20 @@ std::optional<size_t> Claims::judge(const Route& route, Losses& losses) {
     const double times_worse = one.own.lost / (one.own.sent + 1) / others_loss;
     // A glaring case is claimed in half the time: before the steering loop has moved it, only to bring it home later.
     const bool is_glaring = times_worse >= limits::kSingledOut * limits::kSingledOut;
-    if ((one.is_unexplained && losses.is_suspected) || is_shared_without_need(route, losses, one)) {
+    // No correct queue drops a victim far more than the ordinary packets beside it, even in one burst.
+    const bool is_flagrant = is_glaring && one.is_protected && one.own.lost >= limits::kLossOccasions;
+    const bool is_lasting =
+        excess > 0 && (is_flagrant || one.occasions >= limits::kLossOccasions / (is_glaring ? 2 : 1));
+    const bool is_singled_out =
+        times_worse >= limits::kSingledOut ||
+        (!one.whose.flow && (others_loss < limits::kClaimedLoss || one.own.sent > one.others.sent));
+    if ((one.is_unexplained && losses.is_suspected) || is_shared_without_need(route, losses, one) ||
+        (is_lasting && is_singled_out && !one.is_protected)) {
       add(egress, one.whose);
-    } else if (one.occasions < limits::kLossOccasions / (is_glaring ? 2 : 1) || excess <= 0) {
+    } else if (!is_lasting) {
       return excess < -2 && !one.is_unexplained;
-    } else if (one.is_protected) {
-      if (one.dropped_at > 0) culprit = one.dropped_at;
-    } else if (times_worse >= limits::kSingledOut ||
-               (!one.whose.flow && (others_loss < limits::kClaimedLoss || one.own.sent > one.others.sent))) {
-      add(egress, one.whose);
+    } else if (one.is_protected && one.dropped_at > 0) {
+      culprit = one.dropped_at;
     }
     return true;
   });
