@@ -58,7 +58,7 @@ written, so they name mechanisms and files that are gone.
 
 | finding out whether it works | | its decision |
 |---|---|---|
-| [promise-audit.md](promise-audit.md) | The promises, checked from outside on real machines | Both designs. The convictions that it saw lapse in the first are mended in [ledger](ledger.md) |
+| [promise-audit.md](promise-audit.md) | The promises, checked from outside on real machines | All three designs. The convictions that it saw lapse in the first are mended in [ledger](ledger.md) |
 | [check-review.md](check-review.md) | Whether the checks and attack tests are still strict after their changes | A record. [test-bed](test-bed.md) has the later checks |
 | [harmed-share.md](harmed-share.md) | Checks that measure the harm, and ask only for what is possible | Stands |
 | [hostile-review.md](hostile-review.md) | Attacks designed from the protocol alone | A record. Its rules for excuses, overload and dating records were **replaced** by [summaries](summaries.md), [penalty](penalty.md) and [ledger](ledger.md) |

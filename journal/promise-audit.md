@@ -1,7 +1,52 @@
 # The promise audit
 
 By outsiders who had read the documents and none of the routers' code. The checker and the timetables of faults are in
-[audit/](../testbed/audit/README.md). Its tests doctor a record at least once for each of its 36 checks.
+[audit/](../testbed/audit/README.md). Its tests doctor a record at least once for each of its 42 checks.
+
+## The third design
+
+`testbed/audit/run` played seven scenarios once at each commit, as real processes on one busy machine: kills, pauses, partitions, wrong clocks, and full, old,
+torn and empty disks, under load, with attackers in five. Figures are wrong cases / cases examined.
+
+| promise | bf8b926 | 9f9ecd8 |
+|---|---|---|
+| 1. No correct router is blamed | 0 / 38 | 0 / 34 |
+| 1. Honest faults are only failed links (22) | **1 / 167** | **1 / 148** |
+| One failure of each router gives no verdict (20) | **2 / 44** | 0 / 44 |
+| `unstable` ends by itself (19) | **19 / 294** | 0 / 313 |
+| `congested` ends by itself | 0 / 36 | 0 / 24 |
+| 2. Harm ends, and is excluded within 60 s | 0 / 260 | 0 / 238 |
+| A victim leaves within seconds, and stays away | 0 / 12 | 0 / 11 |
+| 3. Disk, then wire | 0 / 10,864 | 0 / 9,889 |
+| 3. Blame survives a kill | 0 / 488 | 0 / 386 |
+| 3. An outsider can verify it | 0 / 38 | 0 / 34 |
+| 4. A partition agrees on each epoch | 0 / 1,295 | 0 / 1,293 |
+| 4. Blame is never reversed | 0 / 882 | 0 / 804 |
+| An old, torn or empty disk catches up first | 0 / 76 | 0 / 70 |
+| Clients get only what was sent | 0 / 9,335 | 0 / 9,335 |
+| 5. Traffic flows while a path exists | 0 / 4,786 | 0 / 4,873 |
+| One router's crash costs at most 0.5 s (21) | **1 / 24** | 0 / 24 |
+| No flow is reordered for good | 0 / 7,722 | 0 / 7,861 |
+| 24 other checks | 0 / 57,024 | 0 / 58,466 |
+
+Each time the streams sent 2.2 million packets, and none arrived damaged. Numbers in brackets are findings:
+
+| | at bf8b926 | at 9f9ecd8 |
+|---|---|---|
+| 19 | `rest.yaml`: two crashes of one host overdrew the ration of a segment of three correct routers. It was `unstable` from 27 s after the last fault until the run ended, 130 s later | not seen; mended in d689e91 |
+| 20 | `strain.yaml`: routers that had closed their links for a full disk held that against their neighbours, whose first crash then made two links `unstable` | not seen; mended in 79e8ebe |
+| 21 | `scenario.yaml`: a router that was killed again 4 s after it came back cost 0.53 s, where its first crash cost 0.35 s. Its whole host, 5 s after its next return, cost 0.67 s | **Open.** 0.50 s and 0.66 s, so the check held only just |
+| 22 | `rest.yaml`, which has more attackers than `f`: a router that never failed was `unstable` as a whole for 0.02 s. That follows the rule for naming, as in finding 17 | **Open.** The same, for 0.4 s |
+| 23 | No check judges this. A router that resumes from its own pause moves traffic off a sound route, as "traces go unanswered": once in `full.yaml`. Time in which it did not run should count against nobody | **Open.** In `full.yaml` and `scenario.yaml`. There `bolt` took a longer way and did not come back to c3, which so never struck: an attack within a partition went untried |
+
+**Untried:** loss of power (a kill keeps what was not synced), starved routers and so the check on lagging ones, a real network, real TCP, pardons, and floors as such: the one
+attacker that pleaded congestion lost its victim within seconds, so nothing had to exclude it. The rules on blackouts, rations and bounded work were not attacked.
+
+**Changes to the checks.** Three are new, and were fixed before the first run: one failure gives no verdict, a victim leaves within 10 s and stays away, and `congested` ends by itself.
+A surge on links with a capacity counts as `congestion_loss` does, while it lasts. Its factor was chosen in the simulator: 30 congested nobody, and 150 took over half of each stream.
+
+`unstable` is no longer a last resort, but has a finite price. So that check now holds for `lossy` alone, and a route may cross what is `unstable` only if each clean one costs more. That is weaker, as the promise is.
+As first written it failed 9 of 569 moves in `full.yaml`, all of buckets that were losing 0.5% to 10.5% on full links. It had overlooked that load has a price too, and now leaves out moves for load where links overflow.
 
 ## The second design
 
