@@ -28,7 +28,7 @@ class AClaim : public testing::Test {
   }
   bool chance(double share) { return static_cast<double>(random_() % 10000) < 10000 * share; }
   static CustomerId customer_of(uint32_t flow) { return static_cast<CustomerId>(flow / 10); }
-  bool covers(uint32_t flow) const { return claims_.covers(route_.back(), customer_of(flow), flow); }
+  bool covers(uint32_t flow) { return claims_.covers(route_.back(), customer_of(flow), flow); }
 
   Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
   bool fits_floor_ = false;
@@ -68,6 +68,16 @@ TEST_F(AClaim, NamesAQueueAtOnceThatDropsAVictimAndNothingBesideIt) {
   std::vector<tally::Outcome> outcomes(7, {customer_of(7), 0, Fate::kCongestion, 1, 7, {}, true});
   outcomes.resize(250, {customer_of(57), 0, Fate::kArrived, 0, 57});
   EXPECT_EQ(claims_.on_outcomes(route_, outcomes), 1);
+}
+
+TEST_F(AClaim, ThatIsInUseIsNotPushedOutByNewerOnes) {
+  for (uint32_t flow = 0; flow < 30 * limits::kMostClaims; flow += 10) {
+    clock_.advance(clock_.now() + 1s);
+    claims_.on_outcomes(route_, std::array{tally::Outcome{customer_of(flow), 0, Fate::kLost, 0, flow}});
+    claims_.on_suspicion(route_);
+    ASSERT_TRUE(covers(0)) << flow;
+  }
+  EXPECT_FALSE(covers(10));
 }
 
 TEST_F(AClaim, IsNotMadeForOneBurst) {

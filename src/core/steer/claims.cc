@@ -94,14 +94,18 @@ bool Claims::is_shared_without_need(const Route& route, const Losses& losses, co
 void Claims::add(RouterId egress, Whose whose) {
   std::vector<Claim>& claims = claims_[egress];
   std::erase_if(claims, [&](const Claim& old) { return old.whose == whose; });
-  if (claims.size() == limits::kMostClaims) claims.erase(claims.begin());
-  claims.push_back({whose, clock_.now() + limits::kDetourTime});
+  if (claims.size() == limits::kMostClaims) claims.erase(std::ranges::min_element(claims, {}, &Claim::used));
+  claims.push_back({whose, clock_.now() + limits::kDetourTime, clock_.now()});
 }
 
-bool Claims::covers(RouterId egress, CustomerId customer, uint32_t flow) const {
-  const auto claims = claims_.find(egress);
-  return claims != claims_.end() &&
-         std::ranges::any_of(claims->second, [&](const Claim& one) { return one.whose.includes(customer, flow); });
+bool Claims::covers(RouterId egress, CustomerId customer, uint32_t flow) {
+  const auto known = claims_.find(egress);
+  if (known == claims_.end()) return false;
+  std::vector<Claim>& claims = known->second;
+  const auto claim = std::ranges::find_if(claims, [&](const Claim& one) { return one.whose.includes(customer, flow); });
+  if (claim == claims.end()) return false;
+  claim->used = clock_.now();
+  return true;
 }
 
 void Claims::forget_old() {

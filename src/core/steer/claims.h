@@ -25,7 +25,8 @@ class Claims {
   void on_suspicion(const Route& route);
   void forget_old();
 
-  bool covers(RouterId egress, CustomerId customer, uint32_t flow) const;
+  // Asked for each packet. When there is no room for another claim, the one that has been idle longest gives way.
+  bool covers(RouterId egress, CustomerId customer, uint32_t flow);
   // For the operator: visit(egress, customer, flow or nothing, until).
   template <typename Visit>
   void for_each(Visit visit) const {
@@ -46,6 +47,7 @@ class Claims {
   struct Claim {
     Whose whose;
     Instant until;
+    Instant used;
   };
   struct Count {
     double sent = 0;

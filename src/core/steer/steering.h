@@ -55,6 +55,7 @@ class Steering final : public tally::Observer, public audit::Inquest::Listener {
 
   std::vector<Entry> entries();
   const LossRate& loss() const { return loss_; }
+  Claims& claims() { return claims_; }
   const Claims& claims() const { return claims_; }
   bool is_congested(LinkId link) const { return prices_.is_congested(link); }
 
