@@ -174,6 +174,14 @@ without exclusion on 5 seeds of 5, and 2% on 4 of 5. 27361cb excludes it. The te
 | `ARouterThatWritesEveryRecord...` | 8 records | 9 | The old sum was wrong: it writes five slots |
 | The fuzzed neighbour | no `unstable` without `h` | allowed after three restarts | The design allows it after two |
 | `ANeighbourThatSendsTenTimes...` | a steady sender | one that begins anew | As strict: the same bounds, and it sends in 97% of rounds |
+| `AFlowWhoseTransitRouterCrashes` (403760d; this row and those below are an eighth outsider's) | a silence under 500 ms, on one seed | that on 9 seeds of 24, and under 750 ms on all | **Looser than it need be.** The old passed by luck: 27361cb fails it on 91 seeds of 240, and the third design on 70 (medians 480 and 470 ms), so no regression is hidden. But on these 24 they meet 500 ms on 13 and 15, and their worst are 680 and 590. A median under 500 ms and a worst under 700 would be as strict, and both pass that |
+| `an_unstable_link_has_a_price` | any clean route wins | one that is no dearer wins, unless the move is for load while links overflow | **Looser.** The old was wrong, since the price is finite. But `kDoubted` exceeds any sum of link costs, and a price of one unit would pass. A clean route of any cost should win, unless the bucket is losing packets |
+| The core's C functions (006ae6e) | no `ldexp` | it is allowed | As strict: it is arithmetic, with no clock, input or randomness |
+| `VouchesForNoMoreThanItCarried` (aae55af) | each burst is one datagram | it is two halves | As strict: the same bytes, times and expectations. The old had the meter vouch for a lone datagram, which was the fault, and a new test forbids that |
+| `HidesThisMuch`, again | strikes of 110 packets escape | of 105 | As strict. Strikes of 110 are now `lossy`, so the router gained. The figures, and the overdrafts that must be excluded, are unchanged |
+| `AnAccount` and the exchange's tests, again (c23f412) | overflow above 1% is a debit, or declared | the same, once a burst is spent | **Looser, and the old were right**: the design had no burst. The rule was changed to meet `rolling-upgrade`. The burst's ration is tested on both sides, and it excuses no packet within its floor |
+| `CountsAPacketAsOverdue...` (3065ca6) | confirmed on 8 routers, and not on 9 | overdue on 9, and not on 8 | **A little looser.** The new rule is stricter on droppers, but the test no longer asks that the packet is confirmed. It should, on both routes |
+| `ADropperOfPacketsThatAnotherHasHeld` | the dropper is excluded behind a delay of 600 ms | of 600, 1,200 and 1,400 ms | Stricter. A case of 1,550 ms failed and was left out, rightly: from 1,500 ms the holder loses every packet and is `lossy` itself (after 12 s, at 1,550), so the dropper gets nothing to drop. At 1,450 ms both are `lossy` |
 
 As strict or stricter: `PacketsTimedToExpire...`, `AnIngressWhosePacketsExpire...`, `ADeclaration` (the old rule was `forestall`), `AShuffler...`, the queue's tests, the rogue's
 default summary, `strike_test.cc` (now the account's), `test_loss_is_no_contradiction`, Spin's depth, the commands, the dissector and the list of expected failures.
