@@ -56,6 +56,7 @@ splitting a bucket before it looks, and blaming only the old suspect when troubl
 - That buckets at risk should always search first. Those that had gone back to a suspect looked in vain in every round, and left no search for those that starved:
   the mesh stayed at 74% loss beside an empty route.
 - That a victim stays long enough to be tested. On 2 seeds of 31 the loss itself moved `needle`'s victim first, and it came home to the attacker 20 or 30 s later.
+- That 32 claims for an egress were plenty. In a storm newer ones pushed out the victim's of `one-customer`, on 4 seeds of 11. Now the idlest gives way.
 - That a far end's word was worth something on a thin link. One datagram of 314 bytes made a link of 250 kbit/s read as full.
 
 ## What got worse

@@ -82,6 +82,7 @@ TEST(ACensus, CountsAPacketAsOverdueOnALongRouteASecondBeforeItIsDropped) {
     chain.wait(4s);
     chain.carry(chain.packet(wire::Class::kOrdinary, 2500ms), 7, 7);
     EXPECT_EQ(summary_of(chain, route({7, 6, 5}), first).arrived().overdue(), routers > 8);
+    EXPECT_EQ(summary_of(chain, route({7, 6, 5}), first).arrived().by_interval_size(), 1);
   }
 }
 

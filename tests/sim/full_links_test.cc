@@ -70,8 +70,8 @@ TEST(AFlowWhoseTransitRouterCrashes, ReturnsInAboutHalfASecondThoughEveryLinkOfT
   std::vector<Duration> silences;
   for (uint64_t seed = 1; seed <= 24; ++seed) silences.push_back(longest_silence_on_a_full_detour(seed));
   std::ranges::sort(silences);
-  EXPECT_LT(silences[silences.size() / 3], 500ms);
-  EXPECT_LT(silences.back(), 750ms);
+  EXPECT_LT(silences[silences.size() / 2], 500ms);
+  EXPECT_LT(silences.back(), 700ms);
 }
 
 TEST(AFlowWhoseTransitRouterCanNoLongerWrite, LosesNothing) {
