@@ -18,7 +18,9 @@ std::string decimal(double value) {
 }
 
 // Always quoted, because a router may well be called "no".
-std::string quote(const std::string& text) { return nlohmann::json(text).dump(); }
+std::string quote(const std::string& text) {
+  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
 
 std::string list(const auto& items, const auto& print) {
   std::vector<std::string> texts;
