@@ -242,3 +242,10 @@ Five scenarios, once each, on six machines. One later change of behaviour, that 
 - Starving buckets used an `unstable` segment, and digests leave out `unstable` verdicts that hold a convicted router. The protocol now allows both, and these two checks have not followed it.
 
 No check judged two other findings. With one host starved, its stream delivered 0 to 43% for 11 s. And in a partition, an accused attacker harmed again 13 s later.
+
+### The third design, repeated at 68b4e98
+
+The same seven scenarios, once each, on one machine. Five held. There was no wrong blame and no damaged packet. Two cases broke, and neither is mended:
+
+- A second kill, soon after a restart, cost 0.51 s. The audit allows 0.5.
+- In `surge.yaml`, while one customer sent 45 times its usual, a stream delivered under half for 4 s.
