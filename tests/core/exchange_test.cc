@@ -157,17 +157,19 @@ TEST(AnExchange, MakesARouterSayThatItIsCongestedOnlyBeyondNormalLoss) {
 }
 
 TEST(AnExchange, CallsASegmentLossyWhosePleasAreNeverDeclared) {
-  Chain chain(3);
-  vouch_for_full_links(chain);
-  have_a_burst(chain);
-  chain.on_control = [](RouterId from, RouterId, pb::Control& message) {
-    if (from == RouterId{1}) message.mutable_exchange()->add_overflows(100);
-    return true;
-  };
-  chain.send(kThick, 2);
-  chain.send(100, 1);
-  chain.wait(kFirstOpening + 11s);
-  EXPECT_THAT(chain[0].verdicts(), ElementsAre("lossy:a:b:c"));
+  for (const int lost : {100, 30}) {  // the second is only a few more than normal
+    Chain chain(3);
+    vouch_for_full_links(chain);
+    have_a_burst(chain);
+    chain.on_control = [](RouterId from, RouterId, pb::Control& message) {
+      if (from == RouterId{1}) message.mutable_exchange()->add_overflows(100);
+      return true;
+    };
+    chain.send(kThick, 2);
+    chain.send(lost, 1);
+    chain.wait(kFirstOpening + 11s);
+    EXPECT_THAT(chain[0].verdicts(), ElementsAre("lossy:a:b:c")) << lost;
+  }
 }
 
 TEST(ARouterThatHasForgottenItsOverflow, SaysThatItIsCongestedOnlyIfNoOtherExplainsTheLoss) {

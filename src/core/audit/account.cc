@@ -180,6 +180,12 @@ void Accounts::compare(Segment& segment, Span span, const pb::Summary& ours, con
     entry.excused = &entry == &entries.back() ? excused : 0;
   }
   settle(segment, span, missing - excused, sum(entries, &Entry::late));
+  // Had it dropped so many, one of the inner routers would have declared itself by now, if it were correct.
+  if (!is_excused &&
+      static_cast<double>(pleaded) > limits::kFewPackets * static_cast<double>(segment.route.size() - 2)) {
+    penalty_.condemn(segment.route, context_.clock.instant_of(tally::start_of(entries.back().interval)),
+                     Verdict::kLossy, limits::kLongProbation, "it pleads congestion, and does not declare it");
+  }
 }
 
 // What arrived counts too: it may have been invented.
