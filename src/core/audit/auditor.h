@@ -23,7 +23,7 @@ struct Auditor {
         exchange(context, census, overflows, floors, penalty),
         tracer(context, log, penalty, [this](auto&&... trouble) { inquest.on_trouble(trouble...); }),
         examiner(context, table),
-        inquest(context, tracer, listener, examiner) {}
+        inquest(context, table, tracer, listener, examiner) {}
   Auditor(const Auditor&) = delete;
 
   // With a new boot id: what was counted before says nothing about the times to come.

@@ -53,18 +53,15 @@ void Inquest::on_disorder(const Route& route, std::string_view why, bool is_reor
 
 // Traffic goes round a failed link, often through the same router. One that resets a link after each strike, or whose
 // links all ail, would keep its victim until most of them were unstable. Only its own ends can reset a link.
-// One failure is enough if it was no clean break. Then traffic goes round the far end, as in node-protecting repair.
 void Inquest::on_link_failure(const Route& route, size_t hop) {
   if (context_.links.strain().is_lagging()) return;
   const Instant now = context_.clock.now();
-  const auto known = cases_.find(route);
-  const bool was_losing = known != cases_.end() && known->second.harmed_length > 0;
   for (const RouterId end : std::span(route).subspan(hop, 2)) {
     if (end == route.front() || end == route.back()) continue;
     Failure& first =
         failures_.try_emplace({route.back(), end}, Failure{now, route, {route[hop], route[hop + 1]}}).first->second;
     const bool is_second = (now > first.when && route != first.route) || now - first.when > limits::kDeathKnown;
-    if (is_second || (was_losing && end == route[hop + 1])) first.again = Incident::of_failure(route, {end}, now);
+    if (is_second) first.again = Incident::of_failure(route, {end}, now);
   }
 }
 
@@ -73,7 +70,9 @@ void Inquest::on_link_failure(const Route& route, size_t hop) {
 bool Inquest::is_crash(const Failure& failure) const {
   const auto has_lasted = [&](const routing::Edge& link) { return link.up && link.changed <= failure.when; };
   const auto is_cut_off = [&](RouterId end) {
-    return std::ranges::none_of(context_.topology.node(end).edges, has_lasted);
+    // A neighbour that has no other way to us cannot say that its link is down.
+    return std::ranges::none_of(context_.topology.node(end).edges, has_lasted) ||
+           table_.shortest().route_to(end).empty();
   };
   // A router that pauses is given up late by neighbours whose dead time has grown.
   return context_.clock.now() - failure.when <= 3 * limits::kDeathKnown &&

@@ -40,8 +40,8 @@ class Inquest final : public tally::IngressTallies::Listener {
     tally::BucketId bucket = 0;
   };
 
-  Inquest(tally::Context& context, Tracer& tracer, Listener& listener, Examiner& examiner)
-      : context_(context), tracer_(tracer), listener_(listener), examiner_(examiner) {}
+  Inquest(tally::Context& context, routing::RouteTable& table, Tracer& tracer, Listener& listener, Examiner& examiner)
+      : context_(context), table_(table), tracer_(tracer), listener_(listener), examiner_(examiner) {}
 
   // At the ingress.
   void on_damage(const Route& route, const tally::Damage& damage) override;
@@ -88,6 +88,7 @@ class Inquest final : public tally::IngressTallies::Listener {
   void trace(const Route& route, Case& known);
 
   tally::Context& context_;
+  routing::RouteTable& table_;
   Tracer& tracer_;
   Listener& listener_;
   Examiner& examiner_;

@@ -215,14 +215,14 @@ std::vector<std::pair<Route, Sender>> IngressTallies::poll() {
 
 // At once: the report on what was lost cannot come back over a link that is down.
 void IngressTallies::notice_failures() {
-  const Instant since = std::exchange(seen_at_, context_.clock.now());
   if (std::exchange(seen_revision_, context_.topology.revision()) == context_.topology.revision()) return;
-  const auto has_failed = [&](RouterId a, RouterId b) {
+  const auto has_failed = [&, seen = last_failure_](RouterId a, RouterId b) {
     const routing::Edge* link = context_.topology.edge(a, b);
-    return link && !link->up && link->changed > since;
+    if (link) last_failure_ = std::max(last_failure_, link->failed);
+    return link && !link->up && link->failed > seen;
   };
   for (const Run& run : runs_) {
-    if (run.last_real < since - limits::kLifetime) continue;
+    if (run.last_real < context_.clock.now() - limits::kLifetime) continue;
     if (const auto hop = find_hop(run.route, has_failed)) listener_.on_link_failure(run.route, *hop);
   }
 }

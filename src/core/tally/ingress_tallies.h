@@ -124,7 +124,7 @@ class IngressTallies {
   std::array<HashMap<Route, size_t>, 3> indexes_;
   uint32_t next_run_;
   uint64_t seen_revision_ = 0;  // of the topology
-  Instant seen_at_{};
+  Instant last_failure_{};      // that was noticed
   Ticker thin_markers_{limits::kReportSlack};
   std::vector<Outcome> outcomes_;
 };
