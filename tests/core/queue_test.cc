@@ -123,6 +123,19 @@ TEST(Queue, AFloodFromOneIngressCostsAModestOneNothing) {
   EXPECT_LT(sources[0].longest_wait, 2 * limits::kQueueTime);
 }
 
+TEST(Queue, AVictimThatFitsInItsPartLosesNothing) {
+  std::array sources{Source{from(1, Class::kProtected), 1400}, Source{from(2), 2000}, Source{from(3), 2000}};
+  offer(sources);
+  EXPECT_EQ(sources[0].dropped, 0);
+}
+
+TEST(Queue, DropsAPacketThatWouldExpireWhileItWaits) {
+  std::array sources{Source{{.router = RouterId{1}, .patience = 20ms}, 4000}};
+  offer(sources);
+  EXPECT_GT(sources[0].passed, 0.98 * 5 * 2000);
+  EXPECT_LT(sources[0].longest_wait, 40ms);
+}
+
 TEST(Queue, KeptPacketsLoseNothingAndDoNotWaitWhateverElseIsOffered) {
   std::vector<Source> sources{Source{within_its_floor(0), 1500}, Source{from(0), 20000}};
   for (uint16_t router = 1; router < 250; ++router) sources.push_back({from(router), 20});

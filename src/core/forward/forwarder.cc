@@ -128,6 +128,9 @@ void Forwarder::pass_on(const wire::Packet& packet, size_t position, bool is_mar
   }
   link::Link* link = context_.links.find(packet.stamp.route[position + 1]);
   link::Origin origin = link::Origin::of(packet.stamp, position, is_marked);
+  // What would expire beyond our queue overflows here, where that is noted.
+  const Duration age = wire::between(packet.stamp.time, wire::stamp_time(context_.clock.mesh()));
+  origin.patience = std::clamp<Duration>(tally::deadline(position) - age, 0s, origin.patience);
   origin.is_kept = origin.traffic_class == wire::Class::kProtected && auditor_.floors.add(packet, position);
   if (origin.traffic_class == wire::Class::kProtected && context_.ledger.excluded().is_convicted(origin.router))
     origin.traffic_class = wire::Class::kOrdinary;

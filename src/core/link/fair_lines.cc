@@ -49,10 +49,10 @@ FairLines::Waiting& FairLines::add(Instant now, Origin origin, Bytes frame, size
   return waiting;
 }
 
-FairLines::Served FairLines::serve(size_t room, uint64_t stale_before) {
+FairLines::Served FairLines::serve(size_t room, uint64_t sent) {
   if (busy_.empty()) return {};
   // Kept frames and markers go first, one from each line in turn. Floors and a budget bound them.
-  const auto is_due = [&](const Waiting& one) { return one.load == 0 || one.sent_before < stale_before; };
+  const auto is_due = [&](const Waiting& one) { return one.load == 0 || one.stale_after < sent; };
   const auto rank = [&](const Line* one) {
     const Waiting& first = one->frames.front();
     return std::tuple(!is_due(first), is_protected(first) == (lead_ > 0), one->turn);
@@ -62,7 +62,7 @@ FairLines::Served FairLines::serve(size_t room, uint64_t stale_before) {
   if (wire::kFrameOverhead + next->frame.size() > room) return {};
   if (!is_due(*next)) group_of(next->origin.traffic_class).turn = line.turn;
   line.turn += next->origin.is_kept + next->load;
-  if (next->sent_before >= stale_before) charge_group(*next, next->load);
+  if (next->stale_after >= sent) charge_group(*next, next->load);
   return {&remove(line, next), &line.codel, line.frames.empty()};
 }
 

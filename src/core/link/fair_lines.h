@@ -22,6 +22,7 @@ struct Origin {
   bool ecn_capable = false;
   bool is_marked = false;  // by a queue on the way, in place of a drop
   bool is_kept = false;    // within its floor: it waits only for its own line, and is never dropped
+  Duration patience = limits::kLongestWait;
 
   static Origin of(const wire::Stamp& stamp, size_t position, bool is_marked = false) {
     return {stamp.route.ingress(), static_cast<uint8_t>(position), stamp.traffic_class(), stamp.ecn_capable, is_marked};
@@ -37,6 +38,7 @@ class FairLines {
     uint32_t load = 0;  // the room that it takes; without any it is never dropped
     Instant since{};
     uint64_t sent_before = 0;  // all that the link had sent by then, in bytes
+    uint64_t stale_after = 0;  // and will have sent when its patience ends
   };
   // A frame that has left its line, valid until the next call. Null if there is none.
   struct Served {
@@ -49,9 +51,9 @@ class FairLines {
 
   // The caller fills in the rest.
   Waiting& add(Instant now, Origin origin, Bytes frame, size_t load);
-  // The frame whose turn it is, unless it needs more than that room in a datagram. One that has waited since before
-  // the link had sent `stale_before` bytes needs no turn, as the caller will drop it.
-  Served serve(size_t room, uint64_t stale_before);
+  // The frame whose turn it is, unless it needs more than that room in a datagram. One that is stale, now that the
+  // link has `sent` so many bytes, needs no turn, as the caller will drop it.
+  Served serve(size_t room, uint64_t sent);
   // The line that the last frame was served from does not pay for it after all.
   void refund(const Waiting& waiting);
   // From the group of that class, or else from the one that is further beyond its part. Null if nothing can be dropped.

@@ -27,6 +27,7 @@ void Queue::push(Instant now, Origin origin, Bytes frame, size_t data_bytes) {
   FairLines::Waiting& waiting = lines_.add(now, origin, frame, load);
   waiting.data_bytes = data_bytes;
   waiting.sent_before = sent_;
+  waiting.stale_after = sent_ + static_cast<uint64_t>(bytes_in(origin.patience));
   if (load > 0) make_room(load);
 }
 
@@ -70,8 +71,7 @@ void Queue::fill_last_parcel(Instant now) {
 
 // Sends or drops the next frame, if it fits that room.
 bool Queue::serve(Instant now, size_t room) {
-  const uint64_t stale_before = sent_ - std::min(sent_, static_cast<uint64_t>(bytes_in(limits::kLongestWait)));
-  const auto [next, codel, is_last] = lines_.serve(room, stale_before);
+  const auto [next, codel, is_last] = lines_.serve(room, sent_);
   if (!next) return false;
   // In what the link has sent since, and not in time: a stall of this router is no congestion.
   const auto waited = static_cast<double>(sent_ - next->sent_before);
@@ -84,7 +84,7 @@ bool Queue::serve(Instant now, size_t room) {
       drop(*other);
   }
   // A marker has waited no longer than the frame before it. To drop it would look like an attack on the whole route.
-  if (next->sent_before < stale_before && next->load > 0) {
+  if (next->stale_after < sent_ && next->load > 0) {
     lines_.refund(*next);
     drop(*next);
     return true;
