@@ -27,6 +27,7 @@ class FluidMesh {
   struct Conduct {
     std::optional<double> claimed_load;
     double dropped = 0;
+    bool swallows_probes = false;
   };
 
   explicit FluidMesh(std::vector<Link> links) : links_(std::move(links)) {
@@ -128,7 +129,8 @@ class FluidMesh {
     for (const auto& [router, ingress] : ingresses_) {
       for (const Route& route : ingress->steering.poll()) {
         ++probes;
-        if (answers_probes) probes_.push_back(route);
+        const auto swallows = [&](RouterId one) { return conduct[number(one)].swallows_probes; };
+        if (answers_probes && std::ranges::none_of(route, swallows)) probes_.push_back(route);
       }
     }
   }

@@ -180,6 +180,16 @@ TEST(Steering, TrafficThatStarvesStaysWithASuspectThatDoesNoMoreHarm) {
   for (int second = 0; second < 120; ++second, mesh.run(1s)) ASSERT_GT(mesh.share_through(0, 9, 1), 0.5) << second;
 }
 
+TEST(Steering, TrafficThatStarvesLooksBeyondASuspectThatSwallowsItsProbes) {
+  FluidMesh mesh = three_ways(100, 90, 10);
+  mesh.conduct[1].swallows_probes = true;
+  mesh.offer(0, 9, 80);
+  harm_at(mesh, 1);
+  harm_at(mesh, 2);
+  mesh.run(30s);
+  EXPECT_LT(mesh.run(10s), 0.45);
+}
+
 TEST(Steering, NewsOfTheSameHarmDoesNotLengthenThePause) {
   FluidMesh mesh = three_ways(100, 10, 10);
   mesh.offer(0, 9, 80);

@@ -19,7 +19,8 @@ struct Bucket {
   bool is_at_risk = false;        // and this one is riskier than its home
   routing::Penalty verdicts = 0;  // the public risk of this one, when it chose to stay
   Route candidate;                // which a probe is trying
-  std::string why;                // it last moved
+  Instant probed{};
+  std::string why;  // it last moved
 
   double bps = 0;
   uint32_t samples = 0;  // that `bps` rests on

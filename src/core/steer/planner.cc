@@ -62,6 +62,7 @@ void Planner::begin_round(double typical_bps) {
   typical_bps_ = typical_bps;
   searches_left_ = limits::kSearchesPerRound;
   shared_.reset();
+  found_.clear();
 }
 
 std::optional<Route> Planner::candidate(const Bucket& bucket, const Route& home) {
@@ -69,12 +70,12 @@ std::optional<Route> Planner::candidate(const Bucket& bucket, const Route& home)
   if (is_content || is_better(home, bucket, home)) return home;
   std::optional<Route> safe = safe_candidate(bucket);
   if (!safe || safe->empty() || !bucket.is_starving(clock_.now()) || is_better(*safe, bucket, home)) return safe;
-  return search(bucket, lenient(home.back())).value_or(*safe);
+  return search(bucket, Standard::kLenient).value_or(*safe);
 }
 
 std::optional<Route> Planner::safe_candidate(const Bucket& bucket) {
   const RouterId egress = bucket.route.back();
-  if (suspects_.has_any(egress) || bucket.bps > most_bps(bucket)) return search(bucket, strict(egress));
+  if (suspects_.has_any(egress) || bucket.bps > most_bps(bucket)) return search(bucket, Standard::kStrict);
   if (!shared_) shared_ = table_.tree(priced(table_.common(), typical_bps_, {}));
   return shared_->route_to(egress);
 }
@@ -85,8 +86,8 @@ bool Planner::is_better(const Route& route, const Bucket& bucket, const Route& h
   const double loss = std::max(bucket.loss.lasting(clock_.now()), bucket.pressure(clock_.now()));
   const double overflow = prices_.overflow(route, bucket.bps, bucket.route);
   const routing::Penalty present_risk = risk(bucket.route);
-  // An attacker chooses what it drops. So to leave one is worth twice the loss, short of starving.
-  if (risk(route) < present_risk) return overflow <= std::clamp(limits::kStarvingLoss, loss, 2 * loss);
+  // An attacker chooses what it drops. So to leave one is worth twice the loss.
+  if (risk(route) < present_risk) return overflow <= 2 * loss;
   if (overflow > loss || (risk(route) > std::max(present_risk, risk(home)) && !may_risk(route, bucket))) return false;
   const double here = prices_.of(bucket.route, bucket.bps, bucket.route);
   const double felt = std::max(here, price_of(0, bucket.loss.lasting(clock_.now())));
@@ -109,10 +110,15 @@ bool Planner::fits_nowhere(const Bucket& bucket, const Route& best) {
   return risk(best) < risk(bucket.route) && overflow > bucket.loss.lasting(clock_.now());
 }
 
-std::optional<Route> Planner::search(const Bucket& bucket, routing::Avoid avoid) {
+// Once a round for each route. Else the many buckets of one that is hopeless would use up all the searches.
+std::optional<Route> Planner::search(const Bucket& bucket, Standard standard) {
+  const RouterId egress = bucket.route.back();
+  const std::pair key(bucket.route, standard);
+  if (found_.contains(key)) return found_.at(key);
   if (searches_left_ == 0) return std::nullopt;
   --searches_left_;
-  return table_.search(self_, bucket.route.back(), priced(std::move(avoid), bucket.bps, bucket.route));
+  routing::Avoid avoid = standard == Standard::kLenient ? lenient(egress) : strict(egress);
+  return found_[key] = table_.search(self_, egress, priced(std::move(avoid), bucket.bps, bucket.route));
 }
 
 // Were every ingress to find the same cheapest route, it would not be cheap for long.

@@ -40,11 +40,13 @@ class Planner {
   }
 
  private:
+  enum class Standard : uint8_t { kStrict, kLenient };
+
   routing::Avoid strict(RouterId egress);
   routing::Avoid lenient(RouterId egress);
   std::optional<Route> safe_candidate(const Bucket& bucket);
   bool may_risk(const Route& route, const Bucket& bucket);
-  std::optional<Route> search(const Bucket& bucket, routing::Avoid avoid);
+  std::optional<Route> search(const Bucket& bucket, Standard standard);
   routing::Avoid priced(routing::Avoid avoid, double bps, const Route& current);
   // What a route costs beside its links' prices. It grows with both hops and certified cost.
   double distance(const Route& route) const;
@@ -61,7 +63,8 @@ class Planner {
   double mean_cost_ = 1;
   double typical_bps_ = 0;
   size_t searches_left_ = 0;
-  std::optional<routing::Tree> shared_;  // for all of this round's small buckets
+  std::optional<routing::Tree> shared_;                // for all of this round's small buckets
+  std::map<std::pair<Route, Standard>, Route> found_;  // in this round
   std::map<RouterId, std::vector<bool>> reached_without_;
 };
 

@@ -124,6 +124,7 @@ void Steering::doubt_queue(const Route& route, size_t position) {
   if (prices_.overflow(link, own_bps, route) > limits::kHeavyLoss) return;
   suspects_.doubt(clock_.now(), route, link[0], "a queue keeps dropping a victim's packets");
   for (Bucket& bucket : known.buckets) {
+    if (bucket.pressure(clock_.now()) > 0) bucket.patience = 0;
     if (bucket.bps > 0 && !std::exchange(bucket.is_away, true)) bucket.verdicts = planner_.public_risk(bucket.route);
   }
   check_routes(route.back(), known);
@@ -234,17 +235,22 @@ void Steering::tend(RouterId egress, std::vector<Look>& looks) {
 void Steering::look(const Look& look, std::vector<Route>& probes) {
   Destination& known = destination(look.egress);
   Bucket& bucket = known.buckets[look.bucket];
+  // A suspect that swallows probes would else look best for ever, and hide the next best route.
+  if (!bucket.candidate.empty()) {
+    if (clock_.now() < bucket.probed + limits::kLifetime + limits::kReportSlack) return;
+    suspects_.pause(clock_.now(), std::exchange(bucket.candidate, {}), bucket.route);
+  }
   const Route& home = known.home_of(look.bucket);
   const std::optional<Route> found = home.empty() ? std::nullopt : planner_.candidate(bucket, home);
   if (!found) return;
   bucket.patience = draw_patience();
-  bucket.candidate.clear();
   if (found->empty()) return;
   if (!known.buckets.can_divide() && !bucket.is_split && planner_.fits_nowhere(bucket, *found)) {
     return known.buckets.split(look.bucket);
   }
   if (!planner_.is_better(*found, bucket, home)) return;
   bucket.candidate = *found;
+  bucket.probed = clock_.now();
   if (std::ranges::count(probes, *found) == 0) probes.push_back(*found);
 }
 
@@ -277,11 +283,12 @@ void Steering::move(Bucket& bucket, const Route& to, const Route& home) {
   prices_.on_move(bucket.route, to, bucket.bps);
   on_move_({bucket.route, to, bucket.why, true});
   bucket.set_route(table_.topology(), to);
-  bucket.patience = 0.5 + draw_patience();  // it takes time to learn how the new route fares
+  bucket.patience = 0.25 + draw_patience();  // it takes time to learn how the new route fares
 }
 
-// At random, so that the buckets on a full link do not all leave it at once.
-double Steering::draw_patience() { return static_cast<double>(random_()) / static_cast<double>(crypto::Random::max()); }
+// At random, so that the buckets on a full link do not all leave it at once. And never so little that a few
+// lost packets move one: a victim that left before it was found to be one would come home to its attacker.
+double Steering::draw_patience() { return 0.25 + 0.75 * std::ldexp(static_cast<double>(random_()), -64); }
 
 std::vector<Steering::Entry> Steering::entries() {
   std::vector<Entry> entries;

@@ -46,6 +46,14 @@ void Suspects::doubt(Instant now, const Route& route, RouterId router, std::stri
   if (suspect.level == 0) suspect = {.level = 1, .raised = now, .last_harm = now, .route = route};
 }
 
+void Suspects::pause(Instant now, const Route& probed, const Route& present) {
+  if (!has_any(probed.back())) return;
+  for (auto& [router, suspect] : by_egress_.at(probed.back()).suspects) {
+    if (std::ranges::count(probed, router) > std::ranges::count(present, router))
+      suspect.paused_until = std::max(suspect.paused_until, now + limits::kFirstPause);
+  }
+}
+
 bool Suspects::narrow(const verdict::ExcludedSet& excluded, size_t k) {
   return forget([&](RouterId router, const Suspect& suspect) {
     const Route& route = suspect.route;

@@ -19,6 +19,8 @@ class Suspects {
   // For what a full queue may have caused: the router becomes a suspect, but has no pause and does not relapse.
   void doubt(Instant now, const Route& route, RouterId router, std::string_view why);
 
+  // Begins a short pause for the suspects that a probe had to pass, unless the `present` route passes them too.
+  void pause(Instant now, const Route& probed, const Route& present);
   // These three return whether anything changed.
   // Once a router on a route is convicted, only the `k` - 1 on either side of it could have been its accomplices.
   bool narrow(const verdict::ExcludedSet& excluded, size_t k);
