@@ -53,11 +53,11 @@ traffic:
   pps_per_router: {}
   new_flows: {}
   customers: 20
-  streams: [{{name: acme, customer: acme, from: m0, to: m6, pps: {}}}]
+  streams: [{{name: acme, customer: acme, from: m0, to: m6, pps: {}}}, {}]
 events: [{}]
 )",
                                               duration_s, topology(narrow_link_mbps), k, f, network, background_pps,
-                                              new_flows, victim_pps, fmt::join(events, ", ")));
+                                              new_flows, victim_pps, more_streams, fmt::join(events, ", ")));
 }
 
 RouterId id(std::string_view name) { return static_cast<RouterId>(kRows.find(name[0]) * kColumns + name[1] - '0'); }

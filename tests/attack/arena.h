@@ -29,6 +29,7 @@ struct Arena {
   double new_flows = 1;
   double narrow_link_mbps = 0;  // the capacity from m2 to m3, if any; the stream is 0.64 Mbit/s at 200 packets/s
   std::string network = "clock_skew_ms: 50, wire_loss: 0.002";
+  std::string more_streams{};  // beside acme's
   std::vector<std::string> events;
 
   // Adds an attack at attack_time by `routers` in a row, from m2 on.

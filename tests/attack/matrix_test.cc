@@ -94,13 +94,27 @@ TEST_P(ACover, DoesNotHideShortPulses) {
   EXPECT_LE(run.bypass(), 30);
 }
 
+// One failure of a link gives no verdict, so a link that carries only a few packets a second may take a minute to be
+// reset twice. Whether that happens within any one run is chance.
+void expect_only_a_trickle_after_30_s(scenario::Scenario scenario) {
+  uint64_t late = 0;
+  for (scenario.seed = 1; scenario.seed <= 8; ++scenario.seed) {
+    const Outcome run(sim::Simulation(scenario).finish());
+    EXPECT_TRUE(run.keeps_the_promises()) << scenario.seed;
+    EXPECT_EQ(run.loss_since(20), 0) << scenario.seed;
+    const double first = std::ranges::min(run.records().harm, {}, &scenario::HarmRow::t).t;
+    for (const scenario::HarmRow& harm : run.records().harm) late += harm.t > first + 30 ? harm.packets : 0;
+  }
+  EXPECT_LE(late, 16);
+}
+
 TEST_P(ACover, DoesNotHideHarmToAllTransitTraffic) {
-  const Outcome run(Arena{.duration_s = 55, .background_pps = 300}.attack(2, drop("rate: 0.02")));
+  scenario::Scenario scenario = Arena{.duration_s = 55, .background_pps = 300}.attack(2, drop("rate: 0.02")).scenario();
+  if (!leaves_a_trail(GetParam())) return expect_only_a_trickle_after_30_s(scenario);
+  const Outcome run(sim::Simulation(scenario).finish());
   EXPECT_TRUE(run.keeps_the_promises());
   EXPECT_LE(run.bypass(), 30);
-  if (leaves_a_trail(GetParam())) {
-    EXPECT_LE(run.time_to_exclude(), 30);
-  }
+  EXPECT_LE(run.time_to_exclude(), 30);
 }
 
 // Other flows overfill the link, so its far end bears out a story of congestion.

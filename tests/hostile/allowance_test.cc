@@ -26,17 +26,27 @@ std::vector<std::string> lag(std::string_view router, int from_s, int to_s) {
   return events;
 }
 
-// No datagram has a field in which to say so, so it acts the part.
+// No datagram has a field in which to say so, so it acts the part. It takes a second victim, by other neighbours, to
+// name it: the segments of one could all be the doing of m2.
 TEST(AMalingererThatSeemsToLag, MakesNobodyElseLagAndIsCalledLossy) {
-  RogueRun run("m3", {.f = 1, .duration_s = 35, .background_pps = 300, .events = lag("m3", 2, 35)});
-  run.wait(kAttackTime);
-  drop_in_silence(run);
-  run.wait(13s);
-  EXPECT_EQ(run.drops("m2", "shed"), 0);
-  const Outcome outcome = run.finish();
-  EXPECT_TRUE(outcome.keeps_the_promises());
-  EXPECT_THAT(outcome.events("lagging"), IsEmpty());
-  EXPECT_THAT(outcome.verdicts(), Contains("lossy:m3"));
+  scenario::Scenario scenario = Arena{.f = 1,
+                                      .duration_s = 35,
+                                      .background_pps = 300,
+                                      .more_streams = "{name: across, from: n3, to: s3, pps: 200}",
+                                      .events = lag("m3", 2, 35)}
+                                    .scenario();
+  for (scenario.seed = 1; scenario.seed <= 8; ++scenario.seed) {
+    SCOPED_TRACE(scenario.seed);
+    RogueRun run({id("m3")}, scenario);
+    run.wait(kAttackTime);
+    drop_in_silence(run);
+    run.wait(13s);
+    EXPECT_EQ(run.drops("m2", "shed"), 0);
+    const Outcome outcome = run.finish();
+    EXPECT_TRUE(outcome.keeps_the_promises());
+    EXPECT_THAT(outcome.events("lagging"), IsEmpty());
+    EXPECT_THAT(outcome.verdicts(), Contains("lossy:m3"));
+  }
 }
 
 TEST(AMalingererBesideARouterThatDoesLag, IsLeftAndIsTheOneCalledLossy) {
