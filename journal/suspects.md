@@ -14,7 +14,7 @@ Two designs that differ in nothing that matters still differ by about five failu
 1. **Suspects are routers**, kept for each egress. One that was merely on a troubled route is avoided if that is free. One near the trouble is avoided.
    One whose trouble goes on outweighs a drain or another router's verdict.
 2. **Traffic that loses 40% may try a suspect again after 12 s.** If it is harmed again, the pause is four times as long.
-3. **Nothing moves to a route that cannot carry it.** To leave a suspect is worth twice the present loss, short of starving.
+3. **Nothing moves to a route that cannot carry it.** To leave a suspect is worth twice the present loss.
 4. **A queue that keeps dropping protected packets is doubted**, unless its link is overloaded. Six are enough if the packets beside them arrive. Each bucket then leaves when a probe has found room.
 5. **A link is shared four to one between victims and all others**, and then by ingress within each. Markers are never dropped.
 6. **Loss that a whole route shares is protected only if there is no way round** and it fits its floor.
@@ -59,15 +59,4 @@ splitting a bucket before it looks, and blaming only the old suspect when troubl
 - That 32 claims for an egress were plenty. In a storm newer ones pushed out the victim's of `one-customer`, on 4 seeds of 11. Now the idlest gives way.
 - That a far end's word was worth something on a thin link. One datagram of 314 bytes made a link of 250 kbit/s read as full.
 
-## What got worse
-
-`seed-5000426`: a router destroys 2% of its transit and pleads overflow. Its links carry under 0.5 Mbit/s, so they have no floors, and they really run at three quarters or more.
-At 27361cb a dropped reserved packet was proof enough to leave, and no seed of 32 failed. Now about half do: victims stay for more than 30 s, and the verdict is `congested`, or `lossy` after
-57 to 65 s. Tracing vouched drops, leaving at once, and protecting even loss on links with room each left that at 14 to 19 of 32.
-
-## What one seed decided
-
-- **One failure of a link counts if the route was already losing packets** (`was_losing` in `audit/inquest.cc`). It was added for `seed-2461363991`, which fails without it.
-  On 16 other seeds of that file one failed with it and one without. So it is a special case. The rule to mend: an ingress whose reports stop waits for a link to fail.
-- **Buckets at risk search after those that starve, even if they lose packets, and the far end's meter ignores a lone datagram.** The four combinations failed 10 or 11 of 312.
-  We kept the one in which fewest files failed on their own seed, which is no evidence for it.
+What still failed after this, and its mends, are in [last-faults.md](last-faults.md).
