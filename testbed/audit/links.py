@@ -1,7 +1,6 @@
 """What the documents say of links that fail, and of the routes that an ingress chooses."""
 
-import math
-from itertools import permutations
+import re
 
 from record import STOPS, is_blame, is_congestion, is_crossed_by, named_in
 from strain import live_links
@@ -65,28 +64,24 @@ def moves_amid(run, kind):
             yield move, crosses, set().union(*map(named_in, held)) - {route[-1]}
 
 
+def needless_crossing(run, move, crosses, suspects):
+    route, t = move["route"], move["t"]
+    had_better = crosses and route[-1] in run.reachable(route[0], t - SETTLING_S, t, suspects)
+    return f"{route[0]} chose {route} at {run.at(t)}" if had_better else None
+
+
 def a_lossy_link_is_a_last_resort(run):
     for move, crosses, suspects in moves_amid(run, "lossy:"):
-        route, t = move["route"], move["t"]
-        had_better = crosses and route[-1] in run.reachable(route[0], t - SETTLING_S, t, suspects)
-        yield f"{route[0]} chose {route} at {run.at(t)}" if had_better else None
+        yield needless_crossing(run, move, crosses, suspects)
 
 
-def least_cost(run, source, target, links, avoiding):
-    costs = {source: 0}
-    for _ in run.routers:
-        for a, b in (way for ends in links for way in permutations(ends)):
-            if a in costs and b not in avoiding:
-                costs[b] = min(costs.get(b, math.inf), costs[a] + run.costs[frozenset((a, b))])
-    return costs.get(target, math.inf)
+def is_fleeing_loss(run, move):
+    lost = re.search(r"lost ([\d.]+)%", move.get("detail", ""))
+    return move.get("for_load") and run.overflows(move["t"]) and lost and float(lost[1]) > 0
 
 
 def an_unstable_link_has_a_price(run):
-    """The price is finite, and no document names it. So a clean route that is no dearer must win, but full links have a price too."""
+    """The price is finite, but above any sum of link costs. Only a bucket that is losing packets on full links may pay it."""
     for move, crosses, suspects in moves_amid(run, "unstable:"):
-        route, t = move["route"], move["t"]
-        if move.get("for_load") and run.overflows(t):
-            continue
-        cost = sum(run.costs.get(frozenset(ends), 0) for ends in zip(route, route[1:]))
-        had_better = crosses and least_cost(run, route[0], route[-1], run.working_links(t - SETTLING_S, t), suspects) <= cost
-        yield f"{route[0]} chose {route} at {run.at(t)}" if had_better else None
+        if not is_fleeing_loss(run, move):
+            yield needless_crossing(run, move, crosses, suspects)

@@ -112,9 +112,7 @@ class Run:
         self.correct = [name for name in about["routers"] if name not in self.compromised]
         self.scenario = yaml.safe_load((self.folder / "scenario.yaml").read_text())
         self.routers = about["routers"]
-        links = json.loads((self.folder / "topology.json").read_text())["links"]
-        self.links = [link["ends"] for link in links]
-        self.costs = {frozenset(link["ends"]): link["cost"] for link in links}
+        self.links = [link["ends"] for link in json.loads((self.folder / "topology.json").read_text())["links"]]
         self.harm = self.lines("harm.jsonl")
         self.inflicted = [make_fault(row, row.get("disk", "kept"), placement) for row in inflicted]
         self.faults = self.scripted_faults() + self.inflicted

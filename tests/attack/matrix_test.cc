@@ -94,14 +94,15 @@ TEST_P(ACover, DoesNotHideShortPulses) {
   EXPECT_LE(run.bypass(), 30);
 }
 
-// One failure of a link gives no verdict, so a link that carries only a few packets a second may take a minute to be
-// reset twice. Whether that happens within any one run is chance.
+// One failure of a link gives no verdict, so a link that carries only a few packets a second is reset too seldom to be
+// left for good. That trickle goes on for minutes, and whether it shows in any one run is chance.
 void expect_only_a_trickle_after_30_s(scenario::Scenario scenario) {
   uint64_t late = 0;
   for (scenario.seed = 1; scenario.seed <= 8; ++scenario.seed) {
     const Outcome run(sim::Simulation(scenario).finish());
     EXPECT_TRUE(run.keeps_the_promises()) << scenario.seed;
-    EXPECT_EQ(run.loss_since(20), 0) << scenario.seed;
+    EXPECT_LE(run.time_to({"unstable"}), 6) << scenario.seed;
+    EXPECT_EQ(run.loss_since(12), 0) << scenario.seed;
     const double first = std::ranges::min(run.records().harm, {}, &scenario::HarmRow::t).t;
     for (const scenario::HarmRow& harm : run.records().harm) late += harm.t > first + 30 ? harm.packets : 0;
   }

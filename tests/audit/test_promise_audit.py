@@ -246,15 +246,22 @@ def test_a_conviction_frees_an_accused_link_only_for_routes_that_end_there(tmp_p
 
 
 @pytest.mark.parametrize(
-    "cost, for_load, is_full, holds",
-    [(0.5, False, False, True), (1, True, True, True), (1, True, False, False), (1, False, True, False)],
+    "detail, for_load, is_full, holds",
+    [
+        ("its last route lost 0.5%", True, True, True),
+        ("its last route lost 0.5%", True, False, False),
+        ("its last route lost 0.5%", False, True, False),
+        ("its last route lost 0.0%", True, True, False),
+        ("the usual route has room again", True, True, False),
+        ("", False, False, False),
+    ],
 )
-def test_an_unstable_segment_may_be_used_if_the_way_round_is_dearer_or_full(tmp_path, cost, for_load, is_full, holds):
+def test_an_unstable_segment_however_cheap_is_only_for_a_bucket_that_loses_packets(tmp_path, detail, for_load, is_full, holds):
     record = Record()
-    record.cost_by_x = cost
+    record.cost_by_x = 0.001
     if is_full:
         record.surge(90, 99, capacity_mbps=1)
-    record.move_onto_segment("unstable", for_load=for_load)
+    record.move_onto_segment("unstable", for_load=for_load, detail=detail)
     [line] = [line for line in record.audit(tmp_path).stdout.splitlines() if "has a price" in line]
     assert line.startswith("held" if holds else "BROKEN")
 

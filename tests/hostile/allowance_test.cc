@@ -26,15 +26,11 @@ std::vector<std::string> lag(std::string_view router, int from_s, int to_s) {
   return events;
 }
 
-// No datagram has a field in which to say so, so it acts the part. It takes a second victim, by other neighbours, to
-// name it: the segments of one could all be the doing of m2.
-TEST(AMalingererThatSeemsToLag, MakesNobodyElseLagAndIsCalledLossy) {
-  scenario::Scenario scenario = Arena{.f = 1,
-                                      .duration_s = 35,
-                                      .background_pps = 300,
-                                      .more_streams = "{name: across, from: n3, to: s3, pps: 200}",
-                                      .events = lag("m3", 2, 35)}
-                                    .scenario();
+// No datagram has a field in which to say so, so it acts the part.
+void expect_a_malingerer_to_earn(const std::string& verdict, const std::string& more_streams) {
+  const Arena arena{
+      .f = 1, .duration_s = 35, .background_pps = 300, .more_streams = more_streams, .events = lag("m3", 2, 35)};
+  scenario::Scenario scenario = arena.scenario();
   for (scenario.seed = 1; scenario.seed <= 8; ++scenario.seed) {
     SCOPED_TRACE(scenario.seed);
     RogueRun run({id("m3")}, scenario);
@@ -45,8 +41,19 @@ TEST(AMalingererThatSeemsToLag, MakesNobodyElseLagAndIsCalledLossy) {
     const Outcome outcome = run.finish();
     EXPECT_TRUE(outcome.keeps_the_promises());
     EXPECT_THAT(outcome.events("lagging"), IsEmpty());
-    EXPECT_THAT(outcome.verdicts(), Contains("lossy:m3"));
+    EXPECT_THAT(outcome.verdicts(), Contains(verdict));
+    EXPECT_LE(outcome.time_to_exclude(), 10);
+    EXPECT_EQ(outcome.loss_since(12), 0);
   }
+}
+
+// The segments of one victim could all be the doing of m2, or of m4.
+TEST(AMalingererThatSeemsToLag, MakesNobodyElseLagAndHasItsSegmentCalledLossy) {
+  expect_a_malingerer_to_earn("lossy:m2:m3:m4", "");
+}
+
+TEST(AMalingererThatSeemsToLag, IsCalledLossyItselfIfASecondVictimComesByOtherNeighbours) {
+  expect_a_malingerer_to_earn("lossy:m3", "{name: across, from: n3, to: s3, pps: 200}");
 }
 
 TEST(AMalingererBesideARouterThatDoesLag, IsLeftAndIsTheOneCalledLossy) {
