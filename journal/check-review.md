@@ -182,6 +182,10 @@ without exclusion on 5 seeds of 5, and 2% on 4 of 5. 27361cb excludes it. The te
 | `AnAccount` and the exchange's tests, again (c23f412) | overflow above 1% is a debit, or declared | the same, once a burst is spent | **Looser, and the old were right**: the design had no burst. The rule was changed to meet `rolling-upgrade`. The burst's ration is tested on both sides, and it excuses no packet within its floor |
 | `CountsAPacketAsOverdue...` (3065ca6) | confirmed on 8 routers, and not on 9 | overdue on 9, and not on 8 | **A little looser.** The new rule is stricter on droppers, but the test no longer asks that the packet is confirmed. It should, on both routes |
 | `ADropperOfPacketsThatAnotherHasHeld` | the dropper is excluded behind a delay of 600 ms | of 600, 1,200 and 1,400 ms | Stricter. A case of 1,550 ms failed and was left out, rightly: from 1,500 ms the holder loses every packet and is `lossy` itself (after 12 s, at 1,550), so the dropper gets nothing to drop. At 1,450 ms both are `lossy` |
+| `AMalingererThatSeemsToLag` (8cc5a89; this row and those below are a ninth outsider's) | one victim gets `lossy:m3`, on one seed | two victims do, on 8 seeds | The old passed by luck: it fails on 38 seeds of 64 at 27361cb, and on 36 now. With two victims none fails, and without naming all 8 do. But it had **dropped the lone victim, and bounded neither time nor loss**: it passed with the verdict 10 s late, and with an ingress that never flees. **Tightened**: both cases run, the lone victim gets `lossy:m2:m3:m4`, all exclude within 10 s (the worst of 128 runs is 8.3), and nothing is lost from second 12. Both bugs now fail it |
+| `ACover.DoesNotHideHarmToAllTransitTraffic`, restart | the last harm within 30 s, on one seed | at most 16 packets harmed after that, in 8 seeds together | The old passed by luck: it fails on 19 seeds of 32 at 27361cb, and on 23 now. Eight seeds average 8 and 9 such packets, so 16 is about as tight as chance allows. It fails without a link's penalty (18), without the ration (17), and with a short probation (37). But it asked for no verdict, and passed with an ingress that never flees. **Tightened**: `unstable` everywhere within 6 s (the worst of 32 is 4.6), and no loss from second 12, not 20. That bug now fails it. **The trickle is a real miss, and does not end**: in runs of 200 s, 11 seeds of 14 still harm after 120 s, up to 17 packets in all after the first 30 s. 27361cb is the same (10 of 14) |
+| `an_unstable_link_has_a_price`, again | see above | a clean route of any cost wins, unless the move is for load, links overflow, and the bucket says that it lost packets | **Tightened** as asked above. A cheap `unstable` route now fails it, and so does a return to one. It holds for 150 moves of the latest audit, and for 769 of the three before |
+| The exchange's undeclared pleas | 100 lost packets give `lossy` | 100 and 30 do | Stricter |
 
 As strict or stricter: `PacketsTimedToExpire...`, `AnIngressWhosePacketsExpire...`, `ADeclaration` (the old rule was `forestall`), `AShuffler...`, the queue's tests, the rogue's
 default summary, `strike_test.cc` (now the account's), `test_loss_is_no_contradiction`, Spin's depth, the commands, the dissector and the list of expected failures.

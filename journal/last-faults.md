@@ -10,7 +10,7 @@ decided, in the seconds before a failure, showed plain mistakes.
 
 | seen in | the rule that was broken | mend | failed before, and after |
 |---|---|---|---|
-| `seed-5000426` | A router that pleads congestion must declare it. One that never did cost its segment only a strike, since 2% less the normal 1% is under the overdraft | An objection that stands is `lossy` at once | 15 seeds of 32; 4 of 64 |
+| `seed-5000426` | A router that pleads congestion must declare it. One that never did cost its segment only a strike, since 2% less the normal 1% is under the overdraft | An objection that stands is `lossy` at once | 15 seeds of 32; 6 of 64 |
 | `seed-2461363991` | A link that fails twice under our traffic is left. An ingress missed failures of its *own* links, which it records just after it has looked, with the same time | It remembers the last failure that it saw, and not when it last looked. A special case that had covered this is deleted | its own seed; holds |
 | `rolling-upgrade` | A crash makes no suspect. A router with a stub behind it never seemed to lose all its links, since the stub could not say so | A router that cannot be reached has crashed | 3 of 21; 0 of 31 |
 | `seed-7034899` | Starving traffic tries other ways. It probed an attacker that swallows probes, for ever, and never the next best route | An unanswered probe pauses the suspects on its way | 41 of 936 hard runs; 36 |

@@ -1,7 +1,7 @@
 # The promise audit
 
 By outsiders who had read the documents and none of the routers' code. The checker and the timetables of faults are in
-[audit/](../testbed/audit/README.md). Its tests doctor a record at least once for each of its 42 checks.
+[audit/](../testbed/audit/README.md). Its tests doctor a record at least once for each of its 44 checks.
 
 ## The third design
 
@@ -48,6 +48,41 @@ A surge on links with a capacity counts as `congestion_loss` does, while it last
 `unstable` is no longer a last resort, but has a finite price. So that check now holds for `lossy` alone, and a route may cross what is `unstable` only if each clean one costs more. That is weaker, as the promise is.
 As first written it failed 9 of 569 moves in `full.yaml`, all of buckets that were losing 0.5% to 10.5% on full links. It had overlooked that load has a price too, and now leaves out moves for load where links overflow.
 
+### Repeated at 68b4e98
+
+The same seven scenarios, once each, on one machine. Five held. There was no wrong blame and no damaged packet. Two cases broke, and neither is mended:
+
+- A second kill, soon after a restart, cost 0.51 s. The audit allows 0.5.
+- In `surge.yaml`, while one customer sent 45 times its usual, a stream delivered under half for 4 s.
+
+### Repeated at 8cc5a89
+
+By another outsider: the same seven scenarios and a new one, `upkeep.yaml`, once each, on one busy machine. **Two cases of 101,432 broke, both by the routers' fault.**
+The streams sent 2.4 million packets, and none arrived damaged.
+
+| promise | wrong / examined |
+|---|---|
+| 1. No correct router is blamed | 0 / 43 |
+| 1. Honest faults are only failed links (22) | **1 / 165** |
+| 2. Harm ends, and is excluded within 60 s | 0 / 264; the slowest took 20 s |
+| 3. Disk, then wire; blame survives a kill; an outsider can verify it | 0 / 10,869; 0 / 505; 0 / 43 |
+| 4. A partition agrees on each epoch; blame is never reversed | 0 / 1,384; 0 / 1,050 |
+| 5. Traffic flows while a path exists; no outage lasts over 3 s (24) | 0 / 5,110; 0 / 8,403 |
+| One router's crash costs at most 0.5 s (21) | **1 / 30** |
+| New: a drained router restarts without losing a transit packet | 0 / 126 seconds of a stream |
+| New: a pardon reaches routers that were dead or cut off, and outlasts a restart and an empty disk | 0 / 685 |
+
+| | all open | to see it |
+|---|---|---|
+| 21 | **Each crash lengthens the next one's dead time.** A neighbour noticed d2's three crashes after 0.29, 0.44 and 0.62 s, and the second cost 0.51 s. In the simulator, crashes 7 s apart take 0.28, 0.44 and 0.63 s; 5 s apart, 0.28, 0.46 and 0.71; 37 s apart, 0.30 at most. That fits a probe which was never answered being counted as a slow answer. The protocol lets only answers lengthen the dead time | `testbed/audit/run scenario --out DIR` |
+| 22 | **A router that never failed is `unstable` as a whole.** c2 was for 0.2 s, by its links to two attackers and to one router that had crashed twice. It needs no attacker: with `f` = 2, three neighbours that each crash twice make it so for 24 s, though two of them are already `unstable` themselves and the third becomes so at once. That follows the protocol's rule for naming, which counts honest failures against `f`. It is no blame, but the failure is charged to a router that had no part in it | `testbed/audit/run rest --out DIR`. Or simulate `DIR/rest.yaml` with only these events: a0, c1 and c3 crash for 1 s, at 8, 11 and 14 s and again 20 s later |
+| 23 | Seen again, once: d0 left a sound route as it resumed from its own pause | `full.yaml`, at 48 s |
+| 24 | **Steering can starve a stream that shortest paths leave whole.** The surge held this time, but `bolt` was under half in three seconds of four. a0 moves its buckets onto the link from a4 to a3, which `bolt` uses, and a4 moves nothing for 2.5 s more. In the simulator 1 seed of 16 fails: `bolt` is under half for 5 s, where with `observe_only` it is whole. Over all 16, steering still loses less (10% against 15%), and shortest paths have outages of 11 and 20 s | `tally sim run DIR/surge.yaml --seed 11 --out RUN`, then `testbed/audit/check RUN` |
+
+**Changes to the checks.** `an_unstable_link_has_a_price` was [tightened](check-review.md) before it judged this run. As first played, `upkeep.yaml` failed five checks, all by the checker's fault: it had never met a pardon.
+It went on holding the accusations that a conviction had replaced, since no event ends them, and it demanded that pardoned blame survive a restart and be learnt from a neighbour. The routers' digests were of the empty set.
+Those three rules now heed a pardon. The other seven records get the same results as before. A second reader found that they excuse only what a pardon has ended.
+
 ## The second design
 
 Each scenario was played once, on six virtual machines as [below](#the-runs), by an auditor who had not read the routers' code.
@@ -88,6 +123,27 @@ stream beside it lost about 0.25 s at each fault, and none of 116,319 packets wh
 
 Two checks were changed after the first run. Records called `lifted:NAME` free a slot, and are no longer taken for verdicts unless one is
 `excluded`. And a verdict from before an attacker's first harm no longer counts as its exclusion: an earlier crash had made that check unable to fail.
+
+### Repeated at 6c97f6a
+
+Five scenarios, once each, on six machines. One later change of behaviour, that copies follow a route which reorders, was not in this run.
+
+| promise | result |
+|---|---|
+| 1 | none of 38 verdicts was wrong |
+| 2 | mostly within 0.6 s, and 20 s at worst |
+| 3 | none of 510 stored verdicts was lost, and all 38 verified |
+| 4 | none of 801 epochs was split |
+| 5 | the longest silence was 1.37 s. Real TCP delivered 1.5 GB intact through kills, pauses and empty disks, and stalled for 0.66 s at most |
+
+**Five of the 36 checks failed**, and none is mended:
+
+- On full links, flows stay reordered: up to 24% of one stream.
+- With every host starved of CPU, sealing paused for 18 s. The audit allows 15.
+- Two correct routers became `unstable` as a whole, after at most one fault of their own.
+- Starving buckets used an `unstable` segment, and digests leave out `unstable` verdicts that hold a convicted router. The protocol now allows both, and these two checks have not followed it.
+
+No check judged two other findings. With one host starved, its stream delivered 0 to 43% for 11 s. And in a partition, an accused attacker harmed again 13 s later.
 
 ## The first design
 
@@ -221,31 +277,3 @@ partition or with a full disk, which did as that ended. In run 23 the silent att
 - Liars that lure clocks or say that they lag, epochs held up, snapshots of memory, an empty disk among faulty neighbours.
 - Plain `tallyd` with a TUN device, its control socket, pardons, drains, reloads, alerts, the limits on routes and MTU,
   and the figures in `docs/results`.
-
-### Repeated at 6c97f6a
-
-Five scenarios, once each, on six machines. One later change of behaviour, that copies follow a route which reorders, was not in this run.
-
-| promise | result |
-|---|---|
-| 1 | none of 38 verdicts was wrong |
-| 2 | mostly within 0.6 s, and 20 s at worst |
-| 3 | none of 510 stored verdicts was lost, and all 38 verified |
-| 4 | none of 801 epochs was split |
-| 5 | the longest silence was 1.37 s. Real TCP delivered 1.5 GB intact through kills, pauses and empty disks, and stalled for 0.66 s at most |
-
-**Five of the 36 checks failed**, and none is mended:
-
-- On full links, flows stay reordered: up to 24% of one stream.
-- With every host starved of CPU, sealing paused for 18 s. The audit allows 15.
-- Two correct routers became `unstable` as a whole, after at most one fault of their own.
-- Starving buckets used an `unstable` segment, and digests leave out `unstable` verdicts that hold a convicted router. The protocol now allows both, and these two checks have not followed it.
-
-No check judged two other findings. With one host starved, its stream delivered 0 to 43% for 11 s. And in a partition, an accused attacker harmed again 13 s later.
-
-### The third design, repeated at 68b4e98
-
-The same seven scenarios, once each, on one machine. Five held. There was no wrong blame and no damaged packet. Two cases broke, and neither is mended:
-
-- A second kill, soon after a restart, cost 0.51 s. The audit allows 0.5.
-- In `surge.yaml`, while one customer sent 45 times its usual, a stream delivered under half for 4 s.

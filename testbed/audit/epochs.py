@@ -60,7 +60,7 @@ def a_link_comes_up_only_after_catching_up(run):
         mine = run.held(router, t)
         for verdict in sorted(filter(is_blame, run.held(neighbour, t - 1))):
             problem = f"{router} called its link to {neighbour} up at {run.at(t)} without {verdict}"
-            yield None if covers(mine, verdict) else problem
+            yield None if covers(mine, verdict) or run.is_pardoned(verdict, t) else problem
 
 
 def a_router_with_a_bad_disk_catches_up_before_it_seals_or_forwards(run):

@@ -94,6 +94,9 @@ class Life:
                 held.add(event["id"])
             if event["t"] <= t and event["event"] == "readmitted":
                 held.discard(event["id"])
+            if event["t"] <= t and event["event"] == "stored" and event["id"].startswith("pardon:"):
+                # What a conviction has replaced goes with it, and gets no event of its own.
+                held -= {verdict for verdict in held - in_force(held) if named_in(event["id"]) & named_in(verdict)}
         return held
 
 
@@ -161,6 +164,14 @@ class Run:
 
     def held(self, name, t):
         return self.life_at(name, t).held(t)
+
+    def is_pardoned(self, verdict_id, t):
+        """By then one of its routers was pardoned, and has not attacked since."""
+        for name in named_in(verdict_id):
+            deeds = [fault for fault in self.faults_of(name, ("attack", "pardon")) if fault.t <= t]
+            if deeds and max(deeds, key=lambda fault: fault.t).kind == "pardon":
+                return True
+        return False
 
     def starved(self, begin, end):
         return {name for f in self.faults if f.kind == "starve" and f.touches(begin, end) for name in f.routers}

@@ -30,6 +30,7 @@ scenarios:  # the longest first
     - {at_s: 40, crash: *host2, for_s: 3, disk: old}
     - {at_s: 125, crash: *all, for_s: 3}
   rolling: []
+  upkeep: []
   full:
     - {at_s: 45, pause: *host0, for_s: 3}
     - {at_s: 50, attack: {routers: [{stream: core, hop: 1}], action: drop, rate: 0.05, customer: core, cover: congestion, declare: true}}

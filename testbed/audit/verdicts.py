@@ -142,7 +142,7 @@ def verdicts_survive_on_the_routers_own_disk(run):
             loaded = loaded_from_disk(life)
             for verdict in sorted(filter(is_blame, owed)):
                 problem = f"{router} came back from the {life.after.kind} at {run.at(life.after.t)} without {verdict}"
-                yield None if covers(loaded, verdict) else problem
+                yield None if covers(loaded, verdict) or run.is_pardoned(verdict, life.after.t) else problem
 
 
 def loaded_from_disk(life):

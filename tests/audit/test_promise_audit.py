@@ -103,6 +103,17 @@ class Record:
         self.faults.append({"t": START + 70, "until": START + 72, "kind": "crash", "routers": ["x"]})
         self.gaps.append({"t": START + 70, "until": START + 70 + costing, "stream": "s"})
 
+    def restart_x_drained(self, lost=0):
+        self.faults.append({"t": START + 60, "kind": "drain", "routers": ["x"]})
+        self.faults.append({"t": START + 63, "until": START + 64, "kind": "crash", "routers": ["x"]})
+        self.deliver([63], delivered=100 - lost)
+
+    def pardon_x(self, heeded_by=CORRECT):
+        self.faults.append({"t": START + 93, "kind": "pardon", "routers": ["x"]})
+        for router in heeded_by:
+            self.add(router, 93, "stored", id="pardon:x")
+            self.add(router, 93, "readmitted", **VERDICT)
+
     def surge(self, begin, end, **capacity):
         self.faults.append({"t": START + begin, "until": START + end, "kind": "surge", "routers": []})
         self.capacity = capacity
@@ -212,6 +223,10 @@ DOCTORED = [
     ("one failure of each router", lambda r: r.learn("a", 16, UNSTABLE)),
     ("congested ends by itself", lambda r: r.change("a", "readmitted", 0, 0, t=START + 36)),
     ("a victim leaves", lambda r: r.harm.append({**r.harm[0], "t": START + 26})),
+    ("restarts without loss", lambda r: r.restart_x_drained(lost=1)),
+    ("a pardon reaches all", lambda r: r.pardon_x(heeded_by="ab")),
+    ("a pardon reaches all", lambda r: (r.pardon_x(), r.learn("c", 98, VERDICT))),
+    ("verdicts survive", lambda r: (r.pardon_x(), r.erase("b", "excluded", 30, 33))),
     ("traffic flows", lambda r: (r.surge(60, 80), r.deliver([70], delivered=98))),
     ("traffic flows", lambda r: (r.surge(60, 65, capacity_mbps=1), r.deliver([70], delivered=98))),
     ("no outage outlasts", lambda r: (r.surge(60, 80, capacity_mbps=1), r.deliver(range(68, 72), delivered=0))),
@@ -221,7 +236,13 @@ DOCTORED = [
 def test_a_sound_record_passes_and_tries_every_check(tmp_path):
     result = Record().audit(tmp_path)
     assert result.returncode == 0, result.stdout + result.stderr
-    assert "untried" not in result.stdout
+    record = Record()
+    record.restart_x_drained()
+    record.pardon_x()
+    upkept = record.audit(tmp_path)
+    assert upkept.returncode == 0, upkept.stdout + upkept.stderr
+    untried = [{line for line in run.stdout.splitlines() if line.startswith("untried")} for run in (result, upkept)]
+    assert not set.intersection(*untried)
 
 
 @pytest.mark.parametrize("check, doctor", DOCTORED, ids=[check for check, _ in DOCTORED])
