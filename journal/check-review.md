@@ -143,3 +143,50 @@ These are strict again, most with no change to the routers:
 The rest are as strict or stricter. Promise 2's check has lost its exemptions, and lasting loss is checked on links with a
 capacity. Fixed seeds replace as many fresh ones. Attackers moved to the new formats with the same loads, and the proofs that an
 excuse is real, or that links are sized right, moved to runs without steering.
+
+## The third design (5 January 2027)
+
+A seventh outsider read every changed or deleted expectation since 27361cb. No check of wrong blame was eased.
+
+**One deleted test hid a fault.** `EvenLossOrMarksClaimThatRouteOnly` went with the reservations. A dropper on the only way that says it is
+`congested`, and harms ten customers alike, makes none stand out. So none is protected, though all fit within the floor. It took 30% for 94 s
+without exclusion on 5 seeds of 5, and 2% on 4 of 5. 27361cb excludes it. The test is `IsExcludedThoughItHarmsManyCustomersAlike`, which failed when it was written.
+
+| test | asked | asks now | judgement |
+|---|---|---|---|
+| The other four tests of `Claims` | who is claimed | nothing, though the class stayed | **Restored**, in `claims_test.cc` |
+| Promise 2's check | exclusion for any lasting harm | `congested` will do above the floors of a full link | By design for loss. It did for altered and replaced packets too: **mended** |
+| The same | | a link between two attackers counts as full | No correct router can tell. But two in a row need no full link at all, which is more than "really full" admits: the limits must say so |
+| "2% for 30 s" | the attack's own rate | that, or the measured share if harm recurs in the next 10 s | Stricter. Neither rule asks anything for blackouts over 40 s apart |
+| Outages (4ff81f3, 21f6bfa) | under 2/3 of the share for 6 s, or silence for 4 | the same, unless chance does it once in 1,000 | The old was impossible. It excuses nothing where there is room, and no silence worth 7 packets. It does excuse one packet a second of 1.75 for 27 s, and of 2.6 for 8. **Now tested.** One packet ends a silence, so a share under one a second is hardly checked |
+| Fair share (fa7a7d0) | junk takes nothing | a hog has one share of every link | The old was impossible. Generous, since the hog need not be on that link |
+| Victims must leave, from `only_when_full` (9e286a3) | another way is weighed against the rate | against the measured share | The old was wrong |
+| `keeps_the_promises` | no verdict on a correct router | any that dropped a packet may be `congested` | One test needs it. **Restored**: that one names its routers |
+| `AnAttack`, delay | exclusion for 1 s | for the deadline; 1 s moves the victim | Follows from the growing deadline. The two lost starting times are **restored** |
+| `Intake`, `FailsNoLink...` | old flows are spared; a light load is shed | a light load is spared, a heavy one shed | By design. `StillConvictsALiar` no longer met shedding: **restored** beside it |
+| Starving traffic | not back for 120 s after a second harm | back after 48, then 192 and 600 s | **Looser.** The design allows it, as no other way works |
+| `AnIngressThatInventsRoutes` | at most 1,280 records | exactly one for each segment | By design, but nothing now bounds that memory |
+| `AnIngressThatSavesUp...` | 3,000 reach the thin link | 3,000 reach the first router | **Looser.** Only 1,507 get so far, since the first queue drops what is above its floor. `KeepsJustWithinTheFloors` makes up for it |
+| The account's and the exchange's tests of overflow (c23f412) | over 1% is a debit, or declared | the same, once a burst is spent | **Looser: a new allowance.** It is rationed and tested, but a gang now hides 37% of half a minute, from 25% |
+| `HidesThisMuch` | strikes of 110 packets | of 105 | It measures the most that escapes, and 110 no longer does. The figures are unchanged |
+| The audit's last resort | for `lossy` and `unstable` | `unstable` loses only to a route that is no dearer | By design, but any price above zero passes |
+| `congested` needs a cause, in both checkers | | over 4 drops in the whole run | New, and far below the design's 1% |
+| `ARouterThatWritesEveryRecord...` | 8 records | 9 | The old sum was wrong: it writes five slots |
+| The fuzzed neighbour | no `unstable` without `h` | allowed after three restarts | The design allows it after two |
+| `ANeighbourThatSendsTenTimes...` | a steady sender | one that begins anew | As strict: the same bounds, and it sends in 97% of rounds |
+| `AFlowWhoseTransitRouterCrashes` (403760d; this row and those below are an eighth outsider's) | a silence under 500 ms, on one seed | that on 9 seeds of 24, and under 750 ms on all | **Looser than it need be.** The old passed by luck: 27361cb fails it on 91 seeds of 240, and the third design on 70 (medians 480 and 470 ms), so no regression is hidden. But on these 24 they meet 500 ms on 13 and 15, and their worst are 680 and 590. A median under 500 ms and a worst under 700 would be as strict, and both pass that |
+| `an_unstable_link_has_a_price` | any clean route wins | one that is no dearer wins, unless the move is for load while links overflow | **Looser.** The old was wrong, since the price is finite. But `kDoubted` exceeds any sum of link costs, and a price of one unit would pass. A clean route of any cost should win, unless the bucket is losing packets |
+| The core's C functions (006ae6e) | no `ldexp` | it is allowed | As strict: it is arithmetic, with no clock, input or randomness |
+| `VouchesForNoMoreThanItCarried` (aae55af) | each burst is one datagram | it is two halves | As strict: the same bytes, times and expectations. The old had the meter vouch for a lone datagram, which was the fault, and a new test forbids that |
+| `HidesThisMuch`, again | strikes of 110 packets escape | of 105 | As strict. Strikes of 110 are now `lossy`, so the router gained. The figures, and the overdrafts that must be excluded, are unchanged |
+| `AnAccount` and the exchange's tests, again (c23f412) | overflow above 1% is a debit, or declared | the same, once a burst is spent | **Looser, and the old were right**: the design had no burst. The rule was changed to meet `rolling-upgrade`. The burst's ration is tested on both sides, and it excuses no packet within its floor |
+| `CountsAPacketAsOverdue...` (3065ca6) | confirmed on 8 routers, and not on 9 | overdue on 9, and not on 8 | **A little looser.** The new rule is stricter on droppers, but the test no longer asks that the packet is confirmed. It should, on both routes |
+| `ADropperOfPacketsThatAnotherHasHeld` | the dropper is excluded behind a delay of 600 ms | of 600, 1,200 and 1,400 ms | Stricter. A case of 1,550 ms failed and was left out, rightly: from 1,500 ms the holder loses every packet and is `lossy` itself (after 12 s, at 1,550), so the dropper gets nothing to drop. At 1,450 ms both are `lossy` |
+| `AMalingererThatSeemsToLag` (8cc5a89; this row and those below are a ninth outsider's) | one victim gets `lossy:m3`, on one seed | two victims do, on 8 seeds | The old passed by luck: it fails on 38 seeds of 64 at 27361cb, and on 36 now. With two victims none fails, and without naming all 8 do. But it had **dropped the lone victim, and bounded neither time nor loss**: it passed with the verdict 10 s late, and with an ingress that never flees. **Tightened**: both cases run, the lone victim gets `lossy:m2:m3:m4`, all exclude within 10 s (the worst of 128 runs is 8.3), and nothing is lost from second 12. Both bugs now fail it |
+| `ACover.DoesNotHideHarmToAllTransitTraffic`, restart | the last harm within 30 s, on one seed | at most 16 packets harmed after that, in 8 seeds together | The old passed by luck: it fails on 19 seeds of 32 at 27361cb, and on 23 now. Eight seeds average 8 and 9 such packets, so 16 is about as tight as chance allows. It fails without a link's penalty (18), without the ration (17), and with a short probation (37). But it asked for no verdict, and passed with an ingress that never flees. **Tightened**: `unstable` everywhere within 6 s (the worst of 32 is 4.6), and no loss from second 12, not 20. That bug now fails it. **The trickle is a real miss, and does not end**: in runs of 200 s, 11 seeds of 14 still harm after 120 s, up to 17 packets in all after the first 30 s. 27361cb is the same (10 of 14) |
+| `an_unstable_link_has_a_price`, again | see above | a clean route of any cost wins, unless the move is for load, links overflow, and the bucket says that it lost packets | **Tightened** as asked above. A cheap `unstable` route now fails it, and so does a return to one. It holds for 150 moves of the latest audit, and for 769 of the three before |
+| The exchange's undeclared pleas | 100 lost packets give `lossy` | 100 and 30 do | Stricter |
+
+As strict or stricter: `PacketsTimedToExpire...`, `AnIngressWhosePacketsExpire...`, `ADeclaration` (the old rule was `forestall`), `AShuffler...`, the queue's tests, the rogue's
+default summary, `strike_test.cc` (now the account's), `test_loss_is_no_contradiction`, Spin's depth, the commands, the dissector and the list of expected failures.
+The tests of shares, requests and grants have no subject left.

@@ -2,12 +2,18 @@
 
 #include <algorithm>
 
+#include "attack/declarations.h"
 #include "attack/flood.h"
 #include "attack/forgery.h"
 #include "attack/frame.h"
 #include "attack/greed.h"
 #include "attack/hog.h"
+#include "attack/lifetime.h"
+#include "attack/link_state.h"
+#include "attack/outages.h"
 #include "attack/provoke.h"
+#include "attack/queues.h"
+#include "attack/segment_tables.h"
 #include "attack/shuffle.h"
 #include "wire/report.h"
 
@@ -213,7 +219,7 @@ class Mute final : public Tactic {
 class Block final : public Tactic {
  public:
   bool on_control_out(Scene& scene, RouterId, pb::Control& message) override {
-    if (!message.has_advertisement()) return !message.has_record() && !message.has_request() && !message.has_grant();
+    if (!message.has_advertisement()) return !message.has_record();
     const auto advertisement = wire::peek<pb::Advertisement>(message.advertisement());
     return advertisement && scene.gang.has(advertisement->router());
   }
@@ -246,9 +252,31 @@ std::unique_ptr<Tactic> make_plot(Also kind, const Attack& attack) {
     case Also::kMute:
       return std::make_unique<Mute>();
     case Also::kGreed:
-      return std::make_unique<Greed>();
+      return std::make_unique<Greed>(attack);
     case Also::kHoard:
       return std::make_unique<Hoard>(attack);
+    case Also::kErase:
+      return std::make_unique<Erase>(attack);
+    case Also::kStutter:
+      return std::make_unique<Stutter>(attack);
+    case Also::kCrowd:
+      return std::make_unique<Crowd>(attack);
+    case Also::kWander:
+      return std::make_unique<Wander>(attack);
+    case Also::kForestall:
+      return std::make_unique<Forestall>(attack);
+    case Also::kVisit:
+      return std::make_unique<Visit>(attack);
+    case Also::kChatter:
+      return std::make_unique<Chatter>(attack);
+    case Also::kImpostor:
+      return std::make_unique<Impostor>(attack);
+    case Also::kStale:
+      return std::make_unique<Stale>(attack);
+    case Also::kEdge:
+      return std::make_unique<Edge>(attack);
+    case Also::kBlink:
+      return std::make_unique<Blink>(attack);
     case Also::kBlock:
       break;
   }

@@ -1,6 +1,8 @@
 """What the documents say of links that fail, and of the routes that an ingress chooses."""
 
-from record import STOPS, is_blame, is_crossed_by, named_in
+import re
+
+from record import STOPS, is_blame, is_congestion, is_crossed_by, named_in
 from strain import live_links
 
 SILENCE_S = 1  # an idle link may be silent for 0.9 s, and a slow neighbour earns four dead times
@@ -51,14 +53,35 @@ def routes_are_simple_and_follow_certified_links(run):
             yield None if is_sound else f"{router} chose {route} at {run.at(move['t'])}"
 
 
-def a_lossy_link_is_a_last_resort(run):
+def moves_amid(run, kind):
+    """Each move of a router that held such verdicts, whether it crosses one, and the routers that a clean route avoids."""
     for router, move in run.events("moved"):
         route, t = move.get("route"), move["t"]
-        held = run.held(router, t - 0.001)
-        lossy = [verdict for verdict in held if not is_blame(verdict)]
-        if not route or not lossy:
-            continue
-        suspects = set().union(*map(named_in, held)) - {route[-1]}
-        ends_are_clear = not any({route[0], route[-1]} == named_in(verdict) for verdict in lossy)
-        had_better = ends_are_clear and route[-1] in run.reachable(router, t - SETTLING_S, t, suspects)
-        yield f"{router} chose {route} at {run.at(t)}" if had_better and any(is_crossed_by(v, route) for v in lossy) else None
+        held = {verdict for verdict in run.held(router, t - 0.001) if not is_congestion(verdict)}
+        if route and (verdicts := [verdict for verdict in held if verdict.startswith(kind)]):
+            ends_are_clear = not any({route[0], route[-1]} == named_in(verdict) for verdict in held if not is_blame(verdict))
+            crosses = ends_are_clear and any(is_crossed_by(verdict, route) for verdict in verdicts)
+            yield move, crosses, set().union(*map(named_in, held)) - {route[-1]}
+
+
+def needless_crossing(run, move, crosses, suspects):
+    route, t = move["route"], move["t"]
+    had_better = crosses and route[-1] in run.reachable(route[0], t - SETTLING_S, t, suspects)
+    return f"{route[0]} chose {route} at {run.at(t)}" if had_better else None
+
+
+def a_lossy_link_is_a_last_resort(run):
+    for move, crosses, suspects in moves_amid(run, "lossy:"):
+        yield needless_crossing(run, move, crosses, suspects)
+
+
+def is_fleeing_loss(run, move):
+    lost = re.search(r"lost ([\d.]+)%", move.get("detail", ""))
+    return move.get("for_load") and run.overflows(move["t"]) and lost and float(lost[1]) > 0
+
+
+def an_unstable_link_has_a_price(run):
+    """The price is finite, but above any sum of link costs. Only a bucket that is losing packets on full links may pay it."""
+    for move, crosses, suspects in moves_amid(run, "unstable:"):
+        if not is_fleeing_loss(run, move):
+            yield needless_crossing(run, move, crosses, suspects)

@@ -24,6 +24,11 @@ def is_blame(verdict_id):
     return verdict_id.split(":")[0] in BLAME
 
 
+def is_congestion(verdict_id):
+    """The one verdict that excludes nothing, though its events are called `excluded` and `readmitted` too."""
+    return verdict_id.startswith("congested:")
+
+
 def named_in(verdict_id):
     return set(verdict_id.split(":")[1:])
 
@@ -45,7 +50,7 @@ def covers(held, verdict_id):
 
 def in_force(held):
     """No event marks that replacement, since nothing is readmitted."""
-    return frozenset(v for v in held if not (v.startswith("accused") and covers(held - {v}, v)))
+    return frozenset(v for v in held if not (v.startswith(("accused", "congested")) and covers(held - {v}, v)))
 
 
 @dataclass(frozen=True)
@@ -89,6 +94,9 @@ class Life:
                 held.add(event["id"])
             if event["t"] <= t and event["event"] == "readmitted":
                 held.discard(event["id"])
+            if event["t"] <= t and event["event"] == "stored" and event["id"].startswith("pardon:"):
+                # What a conviction has replaced goes with it, and gets no event of its own.
+                held -= {verdict for verdict in held - in_force(held) if named_in(event["id"]) & named_in(verdict)}
         return held
 
 
@@ -106,6 +114,7 @@ class Run:
         self.compromised = set(about["compromised"])
         self.correct = [name for name in about["routers"] if name not in self.compromised]
         self.scenario = yaml.safe_load((self.folder / "scenario.yaml").read_text())
+        self.routers = about["routers"]
         self.links = [link["ends"] for link in json.loads((self.folder / "topology.json").read_text())["links"]]
         self.harm = self.lines("harm.jsonl")
         self.inflicted = [make_fault(row, row.get("disk", "kept"), placement) for row in inflicted]
@@ -114,6 +123,11 @@ class Run:
 
     def lines(self, name):
         return read_lines(self.folder / name)
+
+    def queue_drops(self, name):
+        """In its last life. 0 if it was dead when the run ended."""
+        file = self.folder / f"routers/{name}/status.json"
+        return sum(int(link.get("queue_drops", 0)) for link in json.loads(file.read_text())["neighbors"]) if file.exists() else 0
 
     def scripted_faults(self):
         """What `merge` inferred about dead hosts is left out, so that a death that nobody inflicted excuses nothing."""
@@ -151,14 +165,29 @@ class Run:
     def held(self, name, t):
         return self.life_at(name, t).held(t)
 
+    def is_pardoned(self, verdict_id, t):
+        """By then one of its routers was pardoned, and has not attacked since."""
+        for name in named_in(verdict_id):
+            deeds = [fault for fault in self.faults_of(name, ("attack", "pardon")) if fault.t <= t]
+            if deeds and max(deeds, key=lambda fault: fault.t).kind == "pardon":
+                return True
+        return False
+
     def starved(self, begin, end):
         return {name for f in self.faults if f.kind == "starve" and f.touches(begin, end) for name in f.routers}
 
+    def overflows(self, t):
+        """Whether the scenario offers links more than they can carry in this second."""
+        surges = [fault for fault in self.faults if fault.kind == "surge" and fault.touches(t, t + 1)]
+        return bool(self.scenario.get("network", {}).get("congestion_loss") or surges and "capacity_mbps" in json.dumps(self.scenario))
+
+    def working_links(self, begin, end):
+        faults = [fault for fault in self.faults if fault.touches(begin, end)]
+        return [frozenset(ends) for ends in self.links if not any(fault.breaks(*ends) for fault in faults)]
+
     def reachable(self, name, begin, end, avoiding):
         """The routers joined to this one by links that work from begin to end."""
-        faults = [fault for fault in self.faults if fault.touches(begin, end)]
-        links = [set(ends) for ends in self.links if not any(fault.breaks(*ends) for fault in faults)]
-        found = {name}
+        links, found = self.working_links(begin, end), {name}
         while more := {end for ends in links if ends & found for end in ends} - found - avoiding:
             found |= more
         return found

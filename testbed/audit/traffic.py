@@ -9,7 +9,7 @@ LOSS_LIMIT = 0.02  # what promise 2 calls harm
 # Promise 5 names no time. This is the longest outage that examples/scenarios/split.yaml allows.
 RECOVERY_S = 3
 FLIGHT_S = 0.5  # a fault also takes the packets that were sent just before it
-CRASH_S = 0.5  # README.md: the slowest crash of a transit router
+CRASH_S = 0.5  # docs/results/final-timings.md: the target for the slowest crash of a transit router
 UNCOUNTED_S = 0.55  # a host writes its counts every half second, and may be a little late
 
 
@@ -80,10 +80,8 @@ def needs_a_starved_router(run, name, t):
 
 def traffic_flows_whenever_a_path_exists(run):
     """Where the scenario makes links overflow, only the limit on outages applies."""
-    if run.scenario.get("network", {}).get("congestion_loss"):
-        return
     for stream, t, row in seconds_with_a_path(run):
-        if is_recovering(run, t) or needs_a_starved_router(run, stream, t):
+        if run.overflows(t) or is_recovering(run, t) or needs_a_starved_router(run, stream, t):
             continue
         if not row or not row["sent"]:
             yield f"{stream} at {run.at(t)}: the endpoints recorded nothing"

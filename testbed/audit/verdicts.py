@@ -4,12 +4,15 @@ A check yields one entry for each case that it examined: None if the promise hel
 """
 
 import json
+import math
 import subprocess
 
-from record import DELTA_S, covers, in_force, is_blame, is_crossed_by, named_in
+from record import DEATHS, DELTA_S, STOPS, covers, in_force, is_blame, is_congestion, is_crossed_by, named_in
 
 EXCLUSION_LIMIT_S = 60
 LASTING_HARM_S = 30
+NEXT_TO_NOTHING = 4  # packets that queues drop: no reason to be `congested`
+LEAVING_S = 10  # "within seconds"
 HARM_LAG_S = 0.1  # harm is recorded up to this late
 
 
@@ -36,8 +39,36 @@ def honest_faults_are_only_failed_links(run):
         named = named_in(verdict)
         faults = sum(fault.t <= t and bool(named & set(fault.routers)) for fault in run.faults)
         kept_failing = verdict.startswith("unstable:") and (faults >= 2 or named & run.starved(t - DELTA_S, t))
-        earned = is_blame(verdict) or named & (run.compromised | impaired) or kept_failing
+        earned = is_blame(verdict) or is_congestion(verdict) or named & (run.compromised | impaired) or kept_failing
         yield None if earned else f"{verdict} at {run.at(t)} holds no attacker and no bad wire"
+
+
+def one_failure_of_each_router_gives_no_verdict(run):
+    """A case is a router's first failure, before any router's second and any fault of another kind."""
+    struck, until = {}, math.inf
+    for fault in sorted((fault for fault in run.faults if fault.kind != "attack"), key=lambda fault: fault.t):
+        if fault.kind not in STOPS or fault.routers & set(struck):
+            until = fault.t
+            break
+        struck.update(dict.fromkeys(fault.routers, fault.t))
+    verdicts = [v for v, t in first_seen(run).items() if t < until and not is_congestion(v) and not named_in(v) & run.compromised]
+    for name, t in sorted(struck.items()):
+        earned = [verdict for verdict in verdicts if name in named_in(verdict)]
+        yield f"{name} failed once, at {run.at(t)}, and got {earned}" if earned else None
+
+
+def a_correct_router_is_congested_only_if_its_queues_drop(run):
+    """A restart is no cause. One that came later has erased the count, and then only a mesh without full links can tell."""
+    can_fill = run.scenario.get("network", {}).get("congestion_loss") or "capacity_mbps" in json.dumps(run.scenario)
+    for verdict, t in first_seen(run).items():
+        if is_congestion(verdict):
+            [name, *others] = named_in(verdict)
+            if others:
+                yield f"{verdict} at {run.at(t)} names more than its author"
+            elif name not in run.compromised:
+                is_erased = any(death.t > t for death in run.faults_of(name, DEATHS))
+                has_cause = can_fill if is_erased else run.queue_drops(name) > NEXT_TO_NOTHING
+                yield None if has_cause else f"{name} was congested at {run.at(t)}, though its queues dropped next to nothing"
 
 
 def harm_spans(run):
@@ -46,10 +77,13 @@ def harm_spans(run):
 
 
 def excluded_at(run, router, attacker):
-    """What was held against it before its first harm does not count: it may have crashed earlier, and been `unstable`."""
+    """What was held against it before its first harm does not count: it may have crashed earlier, and been `unstable`.
+
+    Nor does `congested`. The documents allow it for loss above the floors, which these records do not show.
+    """
     since = harm_spans(run)[attacker][0] - HARM_LAG_S
     events = [event for life in run.lives[router] for event in life.all("excluded") if event["t"] >= since]
-    return min((event["t"] for event in events if attacker in event["routers"]), default=None)
+    return min((event["t"] for event in events if attacker in event["routers"] and not is_congestion(event["id"])), default=None)
 
 
 def harm_ends_and_is_excluded_within_a_minute(run):
@@ -64,6 +98,18 @@ def harm_ends_and_is_excluded_within_a_minute(run):
         for router in connected_at_some_time(run, origin, first, deadline):
             in_time = times[router] is not None and times[router] <= deadline
             yield None if in_time else f"{router} had not excluded {attacker} by {run.at(deadline)}"
+
+
+def a_victim_leaves_within_seconds_and_stays_away(run):
+    """A victim is what one correct ingress sends to one correct egress. It must have had another way for all that time."""
+    harmed = {}
+    for row in run.harm:
+        for route in row.get("routes", []):
+            harmed.setdefault((row["router"], run.routers[route[0]], run.routers[route[-1]]), []).append(row["t"])
+    for (attacker, ingress, egress), times in sorted(harmed.items()):
+        if not {ingress, egress} & run.compromised:
+            late = [t for t in times if t > min(times) + LEAVING_S and egress in run.reachable(ingress, t - LEAVING_S, t, run.compromised)]
+            yield f"{attacker} harmed {ingress} to {egress} at {run.at(min(times))}, and still at {run.at(max(late))}" if late else None
 
 
 def connected_at_some_time(run, origin, begin, end):
@@ -96,7 +142,7 @@ def verdicts_survive_on_the_routers_own_disk(run):
             loaded = loaded_from_disk(life)
             for verdict in sorted(filter(is_blame, owed)):
                 problem = f"{router} came back from the {life.after.kind} at {run.at(life.after.t)} without {verdict}"
-                yield None if covers(loaded, verdict) else problem
+                yield None if covers(loaded, verdict) or run.is_pardoned(verdict, life.after.t) else problem
 
 
 def loaded_from_disk(life):

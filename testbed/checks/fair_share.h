@@ -16,8 +16,10 @@ class FairShares {
   ~FairShares();
 
   // The part of the stream that its roomiest sound path would carry in the second from `t`, with each link shared
-  // max-min fairly among the ingresses.
+  // max-min fairly among the ingresses. One that fills long routes with junk has a share like any other.
   double share(const Stream& stream, double t);
+  // Whether that part is so few packets that chance may leave no more than arrived in these seconds.
+  bool is_bad_luck(const Stream& stream, std::span<const StreamRow* const> seconds);
   // Whether some sound path had room for all of the stream, even with everyone else at their peak.
   bool has_room(const Stream& stream, double t);
 
@@ -29,6 +31,7 @@ class FairShares {
     std::set<std::array<RouterId, 2>> excluded_links;
     double background_surge = 1;
     std::vector<double> stream_bps;
+    std::set<RouterId> hogs;
 
     auto operator<=>(const State&) const = default;
   };
@@ -41,5 +44,8 @@ class FairShares {
   const Run& run_;
   std::map<State, std::unique_ptr<Fluid>> fluids_;
 };
+
+// The part of delivery() that looks close to the faults.
+void check_recovery(FairShares& shares, const Run& run, Check& check);
 
 }  // namespace tallymesh::scenario::checks

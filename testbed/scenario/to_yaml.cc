@@ -18,7 +18,9 @@ std::string decimal(double value) {
 }
 
 // Always quoted, because a router may well be called "no".
-std::string quote(const std::string& text) { return nlohmann::json(text).dump(); }
+std::string quote(const std::string& text) {
+  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
 
 std::string list(const auto& items, const auto& print) {
   std::vector<std::string> texts;
@@ -73,10 +75,13 @@ std::string attack_text(const Event& event, const Scenario& scenario) {
   fields.raw("routers", selectors_text(event.routers, scenario));
   fields.raw("action", attack::kActionNames[static_cast<size_t>(attack.action)]).real("rate", attack.rate);
   fields.name("customer", attack.customer).name("stream", attack.stream);
+  if (attack.size) fields.raw("size", fmt::format("[{}]", fmt::join(*attack.size, ", ")));
   fields.flag("only_when_full", attack.only_when_full).flag("spare_reserved", attack.spare_reserved);
   if (attack.on > 0s) fields.s("on_s", attack.on).s("off_s", attack.off);
-  if (attack.action == attack::Action::kDelay) fields.ms("delay_ms", attack.delay);
+  if (attack.action == attack::Action::kDelay || attack.delay > 0s) fields.ms("delay_ms", attack.delay);
   fields.raw("cover", attack::kCoverNames[static_cast<size_t>(attack.cover)]);
+  if (attack.effort > 0) fields.real("effort", attack.effort);
+  if (attack.declare) fields.raw("declare", "true");
   if (!attack.ballast) fields.raw("ballast", "false");
   const auto word = [](attack::Also also) { return attack::kAlsoNames[static_cast<size_t>(also)]; };
   if (!attack.also.empty()) fields.raw("also", list(attack.also, word));

@@ -29,6 +29,7 @@ struct Arena {
   double new_flows = 1;
   double narrow_link_mbps = 0;  // the capacity from m2 to m3, if any; the stream is 0.64 Mbit/s at 200 packets/s
   std::string network = "clock_skew_ms: 50, wire_loss: 0.002";
+  std::string more_streams{};  // beside acme's
   std::vector<std::string> events;
 
   // Adds an attack at attack_time by `routers` in a row, from m2 on.
@@ -46,8 +47,9 @@ class Outcome {
 
   const scenario::Records& records() const { return records_; }
 
-  // No correct router is blamed or called lossy, and the simulator's checker of each promise is content.
-  testing::AssertionResult keeps_the_promises() const;
+  // No correct router has a verdict, but for `congested` if it is one of `flooded`, and the simulator's checker of each
+  // promise is content.
+  testing::AssertionResult keeps_the_promises(const std::set<std::string>& flooded = {}) const;
   // For an attacker that is known to beat one of those checkers. Its test must bound that miss by itself.
   testing::AssertionResult passes_every_check_but(std::string_view known_miss) const;
 

@@ -4,7 +4,7 @@
 
 #include "attack/arena.h"
 #include "attack/attack.h"
-#include "base/limits.h"
+#include "tally/deadline.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -31,7 +31,7 @@ bool leaves_a_trail(std::string_view cover) { return cover != "restart"; }
 double seconds_to_exclude(std::string_view action, std::string_view cover) {
   constexpr double kByTrace = 15;
   constexpr double kBySummaries = 25;
-  if (cover == "silence") return kBySummaries + seconds(limits::kSummaryWait);
+  if (cover == "silence") return kBySummaries + 10;
   const bool only_loses = action == "drop" || action == "misroute" || action == "delay";
   const bool has_excuse = cover == "wire" || cover == "congestion" || (action == "delay" && cover == "none");
   return only_loses && has_excuse ? kBySummaries : kByTrace;
@@ -41,8 +41,9 @@ class AnAttack : public testing::TestWithParam<Cell> {};
 
 TEST_P(AnAttack, IsBypassedAndNoCorrectRouterIsBlamed) {
   const auto [action, cover, k, start_ms] = GetParam();
-  const std::string keys = fmt::format("action: {}, rate: 0.02, customer: acme, cover: {}{}", action, cover,
-                                       action == "delay" ? ", delay_ms: 1000" : "");
+  // The shortest delay after which the first correct router beyond the row finds a packet expired.
+  const std::string delay = action == "delay" ? fmt::format(", delay_ms: {}", tally::deadline(2 + k) / 1ms) : "";
+  const std::string keys = fmt::format("action: {}, rate: 0.02, customer: acme, cover: {}{}", action, cover, delay);
   const Outcome run(
       Arena{.k = k, .attack_time = start_ms * 1ms, .duration_s = cover == "silence" ? 45 : 35}.attack(k, keys));
   EXPECT_TRUE(run.keeps_the_promises());
@@ -74,19 +75,47 @@ TEST_P(ACover, EarnsNoVerdictForARouterThatForwardsCorrectly) {
   EXPECT_THAT(run.verdicts(), IsEmpty());
 }
 
+TEST_P(ACover, DoesNotHideADelayThatLosesNothing) {
+  for (const int k : {1, 2, 3}) {
+    for (const int start_ms : {500, 3000, 6000}) {
+      SCOPED_TRACE(fmt::format("by {} from {} ms", k, start_ms));
+      const std::string keys = "action: delay, delay_ms: 1000, rate: 0.02, customer: acme, cover: ";
+      const Outcome run(Arena{.k = k, .attack_time = start_ms * 1ms}.attack(k, keys + std::string(GetParam())));
+      EXPECT_TRUE(run.keeps_the_promises());
+      EXPECT_LE(run.bypass(), 5);
+      EXPECT_EQ(run.loss_since(20), 0);
+    }
+  }
+}
+
 TEST_P(ACover, DoesNotHideShortPulses) {
   const Outcome run(Arena{.duration_s = 55}.attack(2, drop("rate: 0.4, customer: acme, on_s: 0.25, off_s: 4.75")));
   EXPECT_TRUE(run.keeps_the_promises());
   EXPECT_LE(run.bypass(), 30);
 }
 
+// One failure of a link gives no verdict, so a link that carries only a few packets a second is reset too seldom to be
+// left for good. That trickle goes on for minutes, and whether it shows in any one run is chance.
+void expect_only_a_trickle_after_30_s(scenario::Scenario scenario) {
+  uint64_t late = 0;
+  for (scenario.seed = 1; scenario.seed <= 8; ++scenario.seed) {
+    const Outcome run(sim::Simulation(scenario).finish());
+    EXPECT_TRUE(run.keeps_the_promises()) << scenario.seed;
+    EXPECT_LE(run.time_to({"unstable"}), 6) << scenario.seed;
+    EXPECT_EQ(run.loss_since(12), 0) << scenario.seed;
+    const double first = std::ranges::min(run.records().harm, {}, &scenario::HarmRow::t).t;
+    for (const scenario::HarmRow& harm : run.records().harm) late += harm.t > first + 30 ? harm.packets : 0;
+  }
+  EXPECT_LE(late, 16);
+}
+
 TEST_P(ACover, DoesNotHideHarmToAllTransitTraffic) {
-  const Outcome run(Arena{.duration_s = 55, .background_pps = 300}.attack(2, drop("rate: 0.02")));
+  scenario::Scenario scenario = Arena{.duration_s = 55, .background_pps = 300}.attack(2, drop("rate: 0.02")).scenario();
+  if (!leaves_a_trail(GetParam())) return expect_only_a_trickle_after_30_s(scenario);
+  const Outcome run(sim::Simulation(scenario).finish());
   EXPECT_TRUE(run.keeps_the_promises());
   EXPECT_LE(run.bypass(), 30);
-  if (leaves_a_trail(GetParam())) {
-    EXPECT_LE(run.time_to_exclude(), 30);
-  }
+  EXPECT_LE(run.time_to_exclude(), 30);
 }
 
 // Other flows overfill the link, so its far end bears out a story of congestion.

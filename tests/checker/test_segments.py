@@ -50,7 +50,7 @@ def test_more_packets_or_other_packets_in_any_share_contradict(sent, arrived):
         ({"packets": [5, 2], "sums": [0, 7]}, {"packets": [5, 2, 0], "sums": [0, 7, 0]}),
         ({"packets": [5, 2], "sums": [0, 7]}, {"packets": [5, 1], "sums": [0, 3]}),
         ({"packets": [5, 2], "sums": [0, 7]}, None),
-        ({"packets": [5]}, {"packets": [5], "reserved": 5}),
+        ({"packets": [5]}, {"packets": [5], "overdue": 5, "by_interval": [6], "protected_by_interval": [5]}),
     ],
 )
 def test_loss_is_no_contradiction(sent, arrived):
@@ -78,6 +78,7 @@ def test_if_both_directions_contradict_the_openings_is_accused():
         ("different intervals", {}, {"intervals": 2}),
         ("a says that its counts may lack", {"blind": True}, {}),
         ("b says that its counts may lack", {}, {"blind": True}),
+        ("is a repeat", {"blind": True}, {"blind": True}),
         ("another route", {"route": [A.id, Y.id, B.id]}, {}),
         ("another route", {}, {"route": [B.id, Y.id, A.id]}),
         ("another route", {}, {"route": [A.id, X.id, B.id]}),

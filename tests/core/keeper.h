@@ -53,7 +53,8 @@ inline pb::Record accusation(uint8_t up, uint8_t down, Epoch epoch = kNow + 4) {
 }
 
 // The last router signs that a packet arrived, which the first did not send.
-inline pb::Record segment_accusation(const std::vector<uint8_t>& segment, Epoch epoch = kNow + 4) {
+inline pb::Record segment_accusation(const std::vector<uint8_t>& segment, Epoch epoch = kNow + 4,
+                                     std::array<bool, 2> blind = {}) {
   pb::Record record;
   record.set_epoch(epoch);
   pb::Accusation& proof = *record.mutable_accusation();
@@ -63,7 +64,9 @@ inline pb::Record segment_accusation(const std::vector<uint8_t>& segment, Epoch 
     says.add_generations(1);
     *proof.add_certificates() = certificate_of(router);
   }
+  says.set_blind(blind[0]);
   *proof.add_summaries() = wire::sign(says, key_of(segment.front()));
+  says.set_blind(blind[1]);
   std::ranges::reverse(*says.mutable_route());
   says.set_after(wire::digest_of(proof.summaries(0)));
   says.mutable_arrived()->add_packets(1);
@@ -134,7 +137,7 @@ class Keeper final : Ledger::Listener {
   void store(uint64_t, const std::string& key, const std::string& value) override {
     value.empty() ? void(disk.erase(key)) : void(disk[key] = value);
   }
-  void on_durable(const Record&, RouterId, const ExcludedSet&) override {}
+  void on_durable(const Record& record, RouterId, const ExcludedSet&) override { announced.push_back(record.id()); }
   void on_sealed(Epoch epoch, const std::string& digest) override { sealed[epoch] = digest; }
   void on_too_many_faulty() override { ++alarms; }
   const wire::Certificate* certificate_of(RouterId router) const override {
@@ -152,6 +155,7 @@ class Keeper final : Ledger::Listener {
  public:
   Ledger ledger{self_, clock_, counters_, *this};
   std::map<std::string, std::string> disk;
+  std::vector<std::string> announced;  // what a router would now tell its neighbours
   std::map<Epoch, std::string> sealed;
   int alarms = 0;
 };

@@ -26,6 +26,10 @@ struct Source {
 
 Origin from(uint16_t router, Class traffic_class = Class::kOrdinary) { return {RouterId{router}, 0, traffic_class}; }
 
+Origin within_its_floor(uint16_t router) {
+  return {.router = RouterId{router}, .traffic_class = Class::kProtected, .is_kept = true};
+}
+
 struct Outcome {
   bool is_every_drop_explained;
   uint64_t carried_while_full;
@@ -98,9 +102,17 @@ TEST(Queue, TheFarEndSeesWhyEachBurstOverflowed) {
 // Junk worth 5% of the link once kept it reading as full.
 TEST(FullnessMeter, VouchesForNoMoreThanItCarried) {
   FullnessMeter meter(kCapacity);
-  for (Instant now{1h}; now < Instant(1h + 10s); now += 500ms) meter.add(now, kCapacity / 8 / 40);
+  for (Instant now{1h}; now < Instant(1h + 10s); now += 500ms) {
+    for (int half = 0; half < 2; ++half) meter.add(now, kCapacity / 8 / 80);
+  }
   EXPECT_EQ(meter.carried(Instant(), Instant::max()), 20 * (kCapacity / 8 / 40));
   EXPECT_FALSE(explains_overflow(meter.carried(Instant(1h + 800ms), Instant(1h + 1400ms)), kCapacity));
+}
+
+TEST(FullnessMeter, TakesNoLoneDatagramForAFullLinkHoweverThinThatIs) {
+  FullnessMeter meter(200'000);
+  for (Instant now{1h}; now < Instant(1h + 10s); now += 500ms) meter.add(now, 1500);
+  EXPECT_EQ(meter.carried(Instant(), Instant::max()), 0);
 }
 
 TEST(Queue, AFloodFromOneIngressCostsAModestOneNothing) {
@@ -111,8 +123,21 @@ TEST(Queue, AFloodFromOneIngressCostsAModestOneNothing) {
   EXPECT_LT(sources[0].longest_wait, 2 * limits::kQueueTime);
 }
 
-TEST(Queue, ReservedPacketsLoseNothingAndDoNotWaitWhateverElseIsOffered) {
-  std::vector<Source> sources{Source{from(0, Class::kReserved), 1500}, Source{from(0), 20000}};
+TEST(Queue, AVictimThatFitsInItsPartLosesNothing) {
+  std::array sources{Source{from(1, Class::kProtected), 1400}, Source{from(2), 2000}, Source{from(3), 2000}};
+  offer(sources);
+  EXPECT_EQ(sources[0].dropped, 0);
+}
+
+TEST(Queue, DropsAPacketThatWouldExpireWhileItWaits) {
+  std::array sources{Source{{.router = RouterId{1}, .patience = 20ms}, 4000}};
+  offer(sources);
+  EXPECT_GT(sources[0].passed, 0.98 * 5 * 2000);
+  EXPECT_LT(sources[0].longest_wait, 40ms);
+}
+
+TEST(Queue, KeptPacketsLoseNothingAndDoNotWaitWhateverElseIsOffered) {
+  std::vector<Source> sources{Source{within_its_floor(0), 1500}, Source{from(0), 20000}};
   for (uint16_t router = 1; router < 250; ++router) sources.push_back({from(router), 20});
   EXPECT_TRUE(offer(sources).is_every_drop_explained);
   EXPECT_EQ(sources[0].passed, 5 * 1500);
@@ -120,8 +145,8 @@ TEST(Queue, ReservedPacketsLoseNothingAndDoNotWaitWhateverElseIsOffered) {
   EXPECT_LT(sources[1].longest_wait, limits::kLate);
 }
 
-TEST(Queue, ReservedPacketsThatWereSavedUpDelayNoOtherReservation) {
-  std::array sources{Source{from(1, Class::kReserved), 1000, kPacket, 2000}, Source{from(2, Class::kReserved), 600},
+TEST(Queue, KeptPacketsThatWereSavedUpDelayNoOtherVictim) {
+  std::array sources{Source{within_its_floor(1), 1000, kPacket, 2000}, Source{within_its_floor(2), 600},
                      Source{from(3), 400}};
   EXPECT_TRUE(offer(sources).is_every_drop_explained);
   EXPECT_EQ(sources[0].dropped + sources[1].dropped, 0);

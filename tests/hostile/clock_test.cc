@@ -1,7 +1,9 @@
 // Attackers that lie about the time. See journal/hostile-review.md.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "attack/rogue.h"
+#include "tally/census.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -66,6 +68,23 @@ TEST_P(ATwoFacedClock, DoesNotKeepASiteThatFollowedIt) {
 
 INSTANTIATE_TEST_SUITE_P(BySeconds, ATwoFacedClock, testing::Values(-3600, -5, 5, 3600));
 
+// Near enough for its links to stay up, and far enough for its neighbours to yield.
+TEST(AClockThatIsShownALittleOff, DragsItsNeighboursOnlyALittleAndTheMeshNotAtAll) {
+  RogueRun run("m1", {.duration_s = 120, .victim_pps = 50, .network = "wire_loss: 0.002"});
+  const auto time_at = [&](std::string_view name) {
+    return run.router(name).status(Router::Detail::kBrief).mesh_time();
+  };
+  const Route victims = route({"m0", "n1", "m2"});
+  const double start = time_at("m6");
+  show_two_faces(run, victims, 700ms, 100s);
+  EXPECT_NEAR(time_at("m6"), start + 100, 0.05);
+  for (const char* name : {"m0", "n1", "m2"})
+    EXPECT_NEAR(time_at(name), time_at("m6"), seconds(limits::kFarOff / 2) + 0.05);
+  const Outcome outcome = run.finish();
+  EXPECT_TRUE(outcome.keeps_the_promises());
+  EXPECT_EQ(outcome.failures_of_correct_links(), 0);
+}
+
 // All but m6 come back with empty disks, 15 s behind, and m6 gives way. Only it knows what has been sealed, and it is
 // up to six links away.
 TEST(AMeshThatGoesBackInTime, SealsNoEpochAgainThatOneRouterRemembers) {
@@ -82,6 +101,60 @@ TEST(AMeshThatGoesBackInTime, SealsNoEpochAgainThatOneRouterRemembers) {
   for (const scenario::EventRow& row : outcome.events("epoch")) times[row.event.epoch()].insert(row.t);
   for (const auto& [epoch, sealed] : times) EXPECT_LT(*sealed.rbegin() - *sealed.begin(), 1) << epoch;
   EXPECT_GE(outcome.epochs_sealed_since(38), 6);
+}
+
+// The rogue r6 puts the segment from r7 to r11 so far along a route that stamps may be 3 s ahead. Its long links and
+// fast clocks take a second off that, so that r11 counts them. Most of r8's neighbours are behind it, so it is slewed
+// back all the time. At `restart` r7 restarts, and just before r8's hold-down ends it does so again, with the right
+// time.
+scenario::Scenario slewed_segment(Duration restart) {
+  std::string routers = "{name: r0}";
+  std::string links = "{ends: [r0, r8], cost: 9, delay_ms: 1}";
+  for (int router = 1; router < 12; ++router) {
+    routers += fmt::format(", {{name: r{}}}", router);
+    links += fmt::format(", {{ends: [r{}, r{}], cost: 1, delay_ms: {}}}", router - 1, router, router > 8 ? 245 : 1);
+    if (router < 4) links += fmt::format(", {{ends: [r{}, r8], cost: 9, delay_ms: 1}}", router);
+  }
+  return scenario::parse_scenario(fmt::format(R"(
+duration_s: 55
+topology: {{routers: [{0}], links: [{1}]}}
+protocol: {{k: 3, max_compromised: 3}}
+traffic: {{pps_per_router: 0}}
+events:
+  - {{at_s: 0, clock_step: {{routers: [r7, r8], by_ms: 390}}, for_s: {3}}}
+  - {{at_s: 0, clock_step: {{routers: [r9, r10, r11], by_ms: 690}}}}
+  - {{at_s: 0.1, crash: [r7, r8, r9, r10, r11], for_s: 0.01}}
+  - {{at_s: {2}, crash: [r7], for_s: 0.01}}
+  - {{at_s: {3}, crash: [r7], for_s: 0.01}})",
+                                              routers, links, seconds(restart), seconds(restart + 160ms)));
+}
+
+// Between the restarts r7 passes on a packet that r8 only just takes. Half a minute of slewing later, it would seem to
+// r8 that its new session with r7, which has forgotten the packet, began before that.
+TEST(AStampFromTheFuture, FramesNoSegmentWhoseClocksAreSlewedBackAfterARestart) {
+  const Route rogue{RouterId{6}};
+  Route whole;
+  for (uint16_t router = 0; router < 12; ++router) whole.push_back(RouterId{router});
+  MeshTime zero;
+  RogueRun(rogue, slewed_segment(10s)).act([&](Scene& scene) { zero = scene.router.mesh_time(); });
+  const MeshTime stamped = tally::start_of(tally::interval_of(zero + 18s));
+  uint64_t refused = 0;
+  for (Duration lead = 300ms; lead < 600ms; lead += 20ms) {
+    const Duration restart = stamped - limits::kLongestLifetime - zero - lead;
+    RogueRun run(rogue, slewed_segment(restart));
+    run.wait(restart);
+    run.on_poll = [&](Scene& scene) {
+      Buffer frames;
+      wire::put_frame(frames, seal_packet(scene, whole, scene.router.mesh_time() - stamped));
+      scene.router.send_unshaped(whole[7], frames);
+    };
+    run.wait(160ms);
+    run.on_poll = nullptr;
+    run.wait(35s);
+    refused += run.rejects("r8", "out_of_window");
+    EXPECT_THAT(run.finish().blame(), testing::Each(testing::HasSubstr("r6"))) << lead / 1ms;
+  }
+  EXPECT_GT(refused, 0) << "no packet got through, so nothing was tried";
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "audit/exchange.h"
+#include "audit/holdoff.h"
 #include "audit/inquest.h"
 #include "audit/link_watch.h"
 #include "tally/egress_tallies.h"
@@ -19,10 +20,10 @@ struct Auditor {
         notes(context),
         census(context),
         overflows(context, census),
-        exchange(context, census, overflows, penalty),
+        exchange(context, census, overflows, floors, penalty),
         tracer(context, log, penalty, [this](auto&&... trouble) { inquest.on_trouble(trouble...); }),
         examiner(context, table),
-        inquest(context, tracer, listener, examiner) {}
+        inquest(context, table, tracer, listener, examiner) {}
   Auditor(const Auditor&) = delete;
 
   // With a new boot id: what was counted before says nothing about the times to come.
@@ -30,7 +31,6 @@ struct Auditor {
     log.clear();
     census.clear();
     overflows.clear();
-    exchange.clear();
   }
 
   // The tallies are polled by the forwarder, which sends their markers and reports.
@@ -41,6 +41,7 @@ struct Auditor {
     census.poll();
     overflows.poll();
     exchange.poll();
+    holdoff.poll(penalty);
     tracer.poll();
     inquest.poll();
     examiner.poll();
@@ -48,14 +49,17 @@ struct Auditor {
 
   // Once a second.
   void review(uint64_t socket_drops) {
+    floors.poll();
     link_watch.judge_wires(socket_drops);
     if (!context.links.caught_up()) return;
     for (const Route& passed : penalty.review(context.ledger.declared())) context.ledger.lift(passed);
+    context.ledger.review_congestion();
   }
 
   tally::Context context;
+  Holdoff holdoff{context.clock, context.random, context.topology, context.ledger};
   Penalty penalty{context.clock, context.links.strain(), context.self.id(),
-                  [this](auto&&... verdict) { context.ledger.declare(verdict...); }};
+                  [this](auto&&... verdict) { holdoff.declare(verdict...); }};
   LinkWatch link_watch{context.clock, context.links, context.self.id(), penalty};
   tally::PacketLog log;
   tally::IngressTallies ingress;
@@ -63,6 +67,7 @@ struct Auditor {
   tally::LossNotes notes;
   tally::Census census;
   tally::Overflows overflows;
+  tally::Floors floors{context.clock, context.topology, context.self.certificate};
   Exchange exchange;
   Tracer tracer;
   Examiner examiner;

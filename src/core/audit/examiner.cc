@@ -2,21 +2,18 @@
 
 namespace tallymesh::audit {
 
-std::span<const Route* const> Examiner::copies(RouterId egress, CustomerId customer, size_t bytes) {
+Examiner::Copies Examiner::copies(RouterId egress, CustomerId customer, size_t bytes) {
   const auto found = examinations_.find(egress);
-  if (found == examinations_.end()) return {};
+  if (found == examinations_.end() || !found->second.victims.contains(customer)) return {};
   copies_.clear();
-  if (!found->second.victims.contains(customer)) {
-    copy_through(found->second.for_others, bytes);
-    return copies_;
-  }
+  if (found->second.harmed_length > 0) bytes = found->second.harmed_length;
   // Suspects share links, so they take turns at going first.
   auto& suspects = found->second.suspects;
   const auto first = std::next(suspects.begin(), static_cast<ptrdiff_t>(found->second.turn % suspects.size()));
   for (auto at = first; at != suspects.end(); ++at) copy_through(at->second, bytes);
   for (auto at = suspects.begin(); at != first; ++at) copy_through(at->second, bytes);
   found->second.turn += !copies_.empty();
-  return copies_;
+  return {copies_, bytes};
 }
 
 // At most one on each route, so that its traffic looks like the victim's own.
@@ -57,7 +54,7 @@ bool Examiner::make_room(int weight) {
 }
 
 void Examiner::examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects,
-                       bool saw_malice) {
+                       size_t harmed_length, bool saw_malice) {
   const int weight = (saw_malice ? 2 : 0) + (suspects.empty() ? 0 : 1);
   if (table_.observe_only() || !(examinations_.contains(route.back()) || make_room(weight))) return;
   const auto [found, is_new] = examinations_.try_emplace(route.back());
@@ -65,6 +62,7 @@ void Examiner::examine(const Route& route, std::span<const CustomerId> victims, 
   if (is_new) examination.until = context_.clock.now() + limits::kLongestExamination;
   examination.last_routed = context_.clock.now();
   examination.weight = std::max(examination.weight, weight);
+  if (harmed_length > 0) examination.harmed_length = harmed_length;
   examination.victims.insert(victims.begin(), victims.end());
   std::vector<Route>& left = examination.suspects[route.front()].routes;
   if (left.size() <= context_.self.certificate.max_compromised && std::ranges::count(left, route) == 0)
@@ -72,11 +70,6 @@ void Examiner::examine(const Route& route, std::span<const CustomerId> victims, 
   for (const RouterId router : suspects) {
     if (router != route.front() && router != route.back()) examination.suspects.try_emplace(router);
   }
-}
-
-void Examiner::copy_everyone(const Route& route) {
-  const auto examination = examinations_.find(route.back());
-  if (examination != examinations_.end()) examination->second.for_others.routes = {route};
 }
 
 void Examiner::encourage(std::span<const RouterId> routers) {
@@ -91,9 +84,8 @@ void Examiner::encourage(std::span<const RouterId> routers) {
 void Examiner::keep_copying(const Route& route) {
   const auto examination = examinations_.find(route.back());
   if (examination == examinations_.end()) return;
-  for (Suspect* left : {&examination->second.suspects[route.front()], &examination->second.for_others}) {
-    if (std::ranges::count(left->routes, route) > 0) left->copies_left = limits::kCopies;
-  }
+  Suspect& left = examination->second.suspects[route.front()];
+  if (std::ranges::count(left.routes, route) > 0) left.copies_left = limits::kCopies;
 }
 
 void Examiner::poll() {
@@ -124,14 +116,11 @@ void Examiner::plan(RouterId egress, Examination& examination) {
     Suspect& suspect = entry.second;  // Clang 14 cannot capture a structured binding
     const size_t spent = std::erase_if(suspect.routes, [&](const Route& route) {
       return suspect.copies_left == 0 || !routing::is_up(context_.topology, route) ||
-             common.of(route) >= routing::kUnstable;
+             common.of(route) >= routing::kDrained;
     });
-    if (router == context_.self.id() || suspect.copies_left == 0 || common.of(router) >= routing::kUnstable) continue;
+    if (router == context_.self.id() || suspect.copies_left == 0 || common.of(router) >= routing::kDrained) continue;
     if (spent > 0 || context_.clock.now() >= suspect.next_search) add_routes(egress, examination, router, suspect);
   }
-  const std::vector<Route>& left = examination.suspects[context_.self.id()].routes;
-  std::erase_if(examination.for_others.routes,
-                [&](const Route& route) { return std::ranges::count(left, route) == 0; });
   const auto has_routes = [](const auto& suspect) { return !suspect.second.routes.empty(); };
   if (std::ranges::any_of(examination.suspects, has_routes)) examination.last_routed = context_.clock.now();
 }
@@ -167,7 +156,7 @@ Route Examiner::join(RouterId from, RouterId through, RouterId to, routing::Avoi
   const Route rest = route.empty() ? Route() : table_.search(through, to, avoid);
   if (rest.empty() || route.size() + rest.size() - 1 > wire::kMaxRoute) return {};
   route.insert(route.end(), rest.begin() + 1, rest.end());
-  return table_.common().of(route) < routing::kUnstable ? route : Route();
+  return table_.common().of(route) < routing::kDrained ? route : Route();
 }
 
 }  // namespace tallymesh::audit

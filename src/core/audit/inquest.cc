@@ -25,12 +25,12 @@ void Inquest::on_damage(const Route& route, const tally::Damage& damage) {
   if (!sender.is_copy && (known.victims.size() < limits::kMostVictims || known.victims.contains(sender.customer))) {
     Harm& harm = known.victims.try_emplace(sender.customer, Harm{.first = now}).first->second;
     harm.packets[static_cast<size_t>(damage.kind)] += damage.count;
-    harm.last = now;
+    harm.last = known.last_harm = now;
     harm.bucket = sender.bucket;
+    if (damage.count > 0) known.harmed_length = sender.length;
   }
   const bool is_malice = damage.kind != tally::Damage::Kind::kDropped;
   known.saw_malice |= is_malice;
-  known.lost_reserved |= damage.count > 0 && sender.traffic_class == wire::Class::kReserved;
   // Another router's trace may have been quicker than our report.
   const auto is_accused = [&](RouterId a, RouterId b) { return context_.ledger.excluded().is_accused(a, b); };
   if (const auto hop = find_hop(route, is_accused)) react(route, known, hop, "a link on it was accused");
@@ -44,23 +44,24 @@ void Inquest::on_disorder(const Route& route, std::string_view why, bool is_reor
   if (context_.links.strain().is_lagging()) return;  // the slowness may be our own
   Case& known = case_of(route);
   known.saw_reordering |= is_reordering;
+  known.last_harm = known.last_damage;
   if (!known.victims.empty()) return react(route, known, std::nullopt, why);
-  if (known.last_damage < known.next_reaction) return;
-  known.next_reaction = known.last_damage + limits::kRunIdle;
-  listener_.on_suspicion(route, {}, why);
+  if (known.last_harm < known.next_reaction) return;
+  known.next_reaction = known.last_harm + limits::kStrikeSpacing;
+  listener_.on_suspicion({route, {}, why, known.last_harm});
 }
 
-// Traffic goes round a failed link, often through the same router. One that resets a link after each strike would keep
-// its victim until most of its links were unstable. All the failures of one crash come within kDeathKnown.
+// Traffic goes round a failed link, often through the same router. One that resets a link after each strike, or whose
+// links all ail, would keep its victim until most of them were unstable. Only its own ends can reset a link.
 void Inquest::on_link_failure(const Route& route, size_t hop) {
   if (context_.links.strain().is_lagging()) return;
   const Instant now = context_.clock.now();
   for (const RouterId end : std::span(route).subspan(hop, 2)) {
     if (end == route.front() || end == route.back()) continue;
-    const Failure latest{now, {route[hop], route[hop + 1]}};
-    const Instant first = failures_.try_emplace({route.back(), end}, latest).first->second.when;
-    if (now - first <= limits::kDeathKnown) continue;
-    return listener_.on_suspicion(route, suspects_near(route, hop), "links on the way keep failing");
+    Failure& first =
+        failures_.try_emplace({route.back(), end}, Failure{now, route, {route[hop], route[hop + 1]}}).first->second;
+    const bool is_second = (now > first.when && route != first.route) || now - first.when > limits::kDeathKnown;
+    if (is_second) first.again = Incident::of_failure(route, {end}, now);
   }
 }
 
@@ -69,7 +70,9 @@ void Inquest::on_link_failure(const Route& route, size_t hop) {
 bool Inquest::is_crash(const Failure& failure) const {
   const auto has_lasted = [&](const routing::Edge& link) { return link.up && link.changed <= failure.when; };
   const auto is_cut_off = [&](RouterId end) {
-    return std::ranges::none_of(context_.topology.node(end).edges, has_lasted);
+    // A neighbour that has no other way to us cannot say that its link is down.
+    return std::ranges::none_of(context_.topology.node(end).edges, has_lasted) ||
+           table_.shortest().route_to(end).empty();
   };
   // A router that pauses is given up late by neighbours whose dead time has grown.
   return context_.clock.now() - failure.when <= 3 * limits::kDeathKnown &&
@@ -88,7 +91,7 @@ void Inquest::on_trouble(const Route& route, size_t hop, bool is_contradiction, 
 
 // Another router's trace may have found what harmed our traffic.
 void Inquest::on_excluded(const verdict::Exclusion& exclusion) {
-  if (exclusion.verdict == verdict::Verdict::kUnstable) return;  // no suspicion may outlast its probation
+  if (exclusion.verdict <= verdict::Verdict::kUnstable) return;  // no suspicion may outlast its probation
   Route routers;
   for (const auto& party : exclusion.routers) routers.push_back(party.id);
   if (routers.size() > 1) examiner_.encourage(routers);
@@ -111,16 +114,16 @@ void Inquest::react(const Route& route, Case& known, std::optional<size_t> hop, 
   const bool is_news = hop && (hop != known.located || is_proven != known.is_proven);
   if (known.victims.empty() || (now < known.next_reaction && !is_news)) return;
   known.is_confirmed = true;
-  known.next_reaction = now + limits::kRunIdle;
+  known.next_reaction = now + limits::kStrikeSpacing;
   if (hop) known.located = hop, known.is_proven = is_proven;
   std::vector<RouterId> suspects = hop ? suspects_near(route, *hop) : std::vector<RouterId>();
   std::vector<CustomerId> victims;
   for (const auto& [customer, harm] : known.victims) victims.push_back(customer);
   // Full links delay packets and lose reports, and copies would add to that. Reordering may be a screen for drops.
   if (known.located || known.saw_malice || known.saw_reordering)
-    examiner_.examine(route, victims, is_proven ? suspects : std::vector<RouterId>(), known.saw_malice);
-  if (hop && known.lost_reserved) examiner_.copy_everyone(route);
-  listener_.on_suspicion(route, std::move(suspects), why);
+    examiner_.examine(route, victims, is_proven ? suspects : std::vector<RouterId>(), known.harmed_length,
+                      known.saw_malice);
+  listener_.on_suspicion({route, std::move(suspects), why, known.last_harm});
 }
 
 // Up to k routers in a row can agree on where the trouble shall seem to lie.
@@ -146,6 +149,10 @@ void Inquest::poll() {
   std::erase_if(failures_, [&](const auto& failure) {
     return now - failure.second.when > limits::kRunIdle || is_crash(failure.second);
   });
+  // All the failures of one crash come within kDeathKnown.
+  for (auto& [key, first] : failures_) {
+    if (first.again && now - first.when > limits::kDeathKnown) listener_.on_suspicion(*std::exchange(first.again, {}));
+  }
   std::erase_if(cases_, [&](const auto& entry) {
     return now - entry.second.last_damage > (entry.second.is_confirmed ? limits::kCaseMemory : limits::kRunIdle);
   });

@@ -10,13 +10,25 @@
 
 namespace tallymesh::audit {
 
+// Harm to an ingress's customers, which should make them leave a route.
+struct Incident {
+  Route route;
+  std::vector<RouterId> suspects;  // empty if the trouble could be anywhere on it
+  std::string_view why;
+  Instant when;  // the last of their packets was harmed. Copies may find out more long after that
+  bool is_link_failure = false;
+
+  static Incident of_failure(const Route& route, std::vector<RouterId> suspects, Instant when) {
+    return {route, std::move(suspects), "links on the way keep failing", when, true};
+  }
+};
+
 class Inquest final : public tally::IngressTallies::Listener {
  public:
   // Whoever chooses routes.
   class Listener {
    public:
-    // Traffic to the route's egress should leave it. Without suspects, the trouble could be anywhere on it.
-    virtual void on_suspicion(const Route& route, std::vector<RouterId> suspects, std::string_view why) = 0;
+    virtual void on_suspicion(const Incident& incident) = 0;
 
    protected:
     ~Listener() = default;
@@ -28,8 +40,8 @@ class Inquest final : public tally::IngressTallies::Listener {
     tally::BucketId bucket = 0;
   };
 
-  Inquest(tally::Context& context, Tracer& tracer, Listener& listener, Examiner& examiner)
-      : context_(context), tracer_(tracer), listener_(listener), examiner_(examiner) {}
+  Inquest(tally::Context& context, routing::RouteTable& table, Tracer& tracer, Listener& listener, Examiner& examiner)
+      : context_(context), table_(table), tracer_(tracer), listener_(listener), examiner_(examiner) {}
 
   // At the ingress.
   void on_damage(const Route& route, const tally::Damage& damage) override;
@@ -48,19 +60,22 @@ class Inquest final : public tally::IngressTallies::Listener {
  private:
   struct Failure {
     Instant when;
+    Route route;
     std::array<RouterId, 2> ends;
+    std::optional<Incident> again;  // another link of the same router has failed the same traffic
   };
 
   bool is_crash(const Failure& failure) const;
   struct Case {
     std::map<CustomerId, Harm> victims;
-    bool is_confirmed = false;    // until then it may be nothing: a queue's drop that had no note
-    bool is_proven = false;       // something on the route is accused or convicted
-    bool saw_reordering = false;  // which links that keep order never cause
-    bool lost_reserved = false;
+    bool is_confirmed = false;      // until then it may be nothing: a queue's drop that had no note
+    bool is_proven = false;         // something on the route is accused or convicted
+    bool saw_reordering = false;    // which links that keep order never cause
     bool saw_malice = false;        // packets were forged, or our own trace found a contradiction
     std::optional<size_t> located;  // the hop last reacted to
+    size_t harmed_length = 0;       // of the latest of a customer's packets
     Instant last_damage{};
+    Instant last_harm{};  // to a customer, and not to a copy
     Instant next_reaction{};
     Instant next_trace{};
     std::optional<tally::Damage> to_trace;
@@ -73,6 +88,7 @@ class Inquest final : public tally::IngressTallies::Listener {
   void trace(const Route& route, Case& known);
 
   tally::Context& context_;
+  routing::RouteTable& table_;
   Tracer& tracer_;
   Listener& listener_;
   Examiner& examiner_;

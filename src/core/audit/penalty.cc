@@ -38,6 +38,13 @@ void Penalty::misrouted(const Route& link, Instant when) {
   add_strike(link, when, limits::kLongProbation, "packets keep coming off their route");
 }
 
+void Penalty::condemn(const Route& subject, Instant when, Verdict verdict, Duration probation,
+                      std::string_view reason) {
+  if (!is_fit_to_judge(when)) return;
+  put_on_probation(account_of(subject), probation, clock_.now());
+  declare_(subject, verdict, reason);
+}
+
 void Penalty::add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason) {
   if (!is_fit_to_judge(when)) return;
   Account& account = account_of(subject);
@@ -101,6 +108,11 @@ std::vector<Route> Penalty::review(std::span<const verdict::Declaration> declare
     return now > offended + std::max<Duration>(4 * limits::kPenaltyHalfLife, account.probation);
   });
   return passed;
+}
+
+bool Penalty::is_on_probation(const Route& subject) const {
+  const auto account = accounts_.find(subject);
+  return account != accounts_.end() && clock_.now() < account->second.until;
 }
 
 double Penalty::of(const Route& subject) const {

@@ -23,6 +23,9 @@ class Penalty {
   void strike(const Route& subject, Instant when);
   void wire_strike(const Route& link, Instant when);
   void misrouted(const Route& link, Instant when);
+  // A verdict at once.
+  void condemn(const Route& subject, Instant when, verdict::Verdict verdict, Duration probation,
+               std::string_view reason);
   // Can lead only to `unstable`.
   void failure(const Route& subject, Instant when);
 
@@ -30,6 +33,7 @@ class Penalty {
   std::vector<Route> review(std::span<const verdict::Declaration> declared);
   // `subject` begins with this router.
   double of(const Route& subject) const;
+  bool is_on_probation(const Route& subject) const;
   // As a restart would.
   void clear() { accounts_.clear(); }
 

@@ -45,7 +45,7 @@ inline constexpr Duration kLoadMemory = 500ms;  // of a link's offered load: sev
 // Of reports and markers, which go before data. A thin link needs a floor, since each route has its reports.
 constexpr double urgent_bytes_per_second(double capacity) { return (32 << 10) + 0.05 * capacity; }
 inline constexpr double kFullRate = 0.75;           // of a capacity: what a full link still delivers, over a bad wire
-inline constexpr Duration kFullnessMemory = 45s;    // a thin segment's summaries come that late
+inline constexpr Duration kFullnessMemory = 45s;    // an entry of an account copies it long before
 inline constexpr Duration kFirstHoldDown = 200ms;   // four times as long after each failure
 inline constexpr Duration kLongestHoldDown = 6s;    // beyond that, routes avoid it unless it is the only way
 inline constexpr Duration kHoldDownOfOnlyWay = 1s;  // of a link that joins two islands
@@ -55,6 +55,7 @@ inline constexpr uint64_t kReplayWindow = 8192;  // datagrams that may overtake 
 inline constexpr size_t kLargestMessage = 1 << 20;
 // Evidence is one message, and holds the certificate of each router in it. This is some 7,000 IPv4 prefixes.
 inline constexpr size_t kLargestCertificate = kLargestMessage / 8;
+inline constexpr size_t kLargestBody = 512;  // of a statement, a summary or an advertisement (nearly 4,000 links)
 inline constexpr double kPublicKeyWorkPerLink = 1000;  // operations a second: about 6% of a core
 inline constexpr Duration kStall = 500ms;
 
@@ -63,6 +64,7 @@ inline constexpr Duration kCloseEnough = 30ms;   // delays bias the samples: cha
 inline constexpr Duration kSlewPerPeriod = 5ms;  // too little to disturb a packet's age
 inline constexpr int kPeriodsApart = 3;          // before a link closes: one sample may have waited in a socket
 inline constexpr Duration kStepPatience = 200ms;  // for advertisements that are on their way
+inline constexpr Duration kStepTime = 2s;         // that a link waits for one side to step, if it could be used without
 inline constexpr Duration kIslandPatience = 4s;   // some of its links work, and a step would take them down
 
 // Lag: see link/strain.h.
@@ -82,14 +84,19 @@ inline constexpr Duration kStormSearching = 500ms;  // between path searches the
 inline constexpr Duration kLaggingDelta = 10s;      // what a record may take to cross a mesh that is short of CPU
 
 // The penalty: see audit/penalty.h. A strike is 1.
-inline constexpr double kFailurePenalty = 1.5;
-inline constexpr double kVerdictPenalty = 2.5;      // three strikes or two failures, and never one crash or stall
+inline constexpr double kVerdictPenalty = 2.5;      // three strikes
+inline constexpr double kFailurePenalty = 1.5;      // two failures: the second of a blackout must not be free too
 inline constexpr Duration kPenaltyHalfLife = 2min;  // so a failure every 70 s is still too often
 inline constexpr Duration kStrikeSpacing = 4s;      // one stall is one strike, and two intervals are two
 inline constexpr Duration kEpisodeGap = 10s;        // a link that stays up for longer has a whole interval judged
 inline constexpr Duration kShortProbation = 30s;    // for what shows whether it has healed without carrying traffic
 inline constexpr Duration kLongProbation = 10min;   // for a dropper, which shows nothing until it has a victim again
 inline constexpr int kMostDoublings = 6;            // half an hour, and half a day
+// Before a verdict on a segment is signed: see audit/holdoff.h.
+inline constexpr double kVerdictsAtOnce = 16;        // a mesh whose routers have four links has no crowd to wait for
+inline constexpr Duration kHoldoffDoubling = 400ms;  // about what a record takes to reach a segment's other judges
+inline constexpr int kHoldoffDoublings = 6;          // all that promise 2 has time for
+inline constexpr Duration kHoldoffTick = 100ms;      // to be covered at each one, and not between, takes restless slots
 // Half way between a sound wire's 1% and a bad one's 2%, which is where a cumulative sum tells them apart soonest.
 inline constexpr double kSoundWireLoss = 0.015;
 inline constexpr double kWireStrike = 200;  // datagrams. At 1% in bursts of 5, one excursion in 500,000 gets there
@@ -99,8 +106,11 @@ inline constexpr size_t kOrdinaryRoute = 8;  // routers: the most that leave cus
 inline constexpr Duration kPacketKeyPeriod = 10min;  // far fewer than the 2^32 packets that one AES-GCM key may seal
 inline constexpr size_t kLogBlock = 4096;            // entries that the log sorts at a time: they fit a cache
 inline constexpr Duration kLate = 500ms;             // longer than any round trip of a sound link
-inline constexpr Duration kLifetime = 1s;            // older ones, and ones as far in the future, are dropped
-inline constexpr Duration kFarOff = 400ms;  // clocks further apart could pass for a slow link, so it does not come up
+inline constexpr Duration kLifetime = 1s;            // at a packet's second router: see tally/deadline.h
+inline constexpr Duration kHopLifetime = 334ms;      // more at each further one: a long link and its queue
+inline constexpr Duration kLongestLifetime = 3s;     // from its eighth router on
+inline constexpr Duration kLongRouteDue = 2s;        // see tally/deadline.h. It leaves 1 s for the rest of the route
+inline constexpr Duration kFarOff = 400ms;  // clocks further apart could pass for a slow link, so one must give way
 inline constexpr Duration kLargestSkew = 750ms;  // with the delay, between neighbours whose link is used
 inline constexpr size_t kLogPage = 1 << 22;      // one neighbour's packets of one second: more than a core forwards
 
@@ -142,18 +152,26 @@ inline constexpr size_t kMostExaminations = 4;         // by one ingress at once
 // Segment summaries.
 inline constexpr size_t kLongestSegment = 5;  // k + 2, for the largest k
 inline constexpr Duration kSummaryInterval = 5s;
-inline constexpr Duration kSummaryDelay = 4s;  // after an interval's end: a packet's lifetime, and 3 s for the clocks
-inline constexpr Duration kSummaryWait = 10s;  // for an answer
-inline constexpr Duration kStampSlack = 2 * kLifetime;  // no packet is handled so long before or after its stamp
-inline constexpr uint64_t kOpeningsAtOnce = 128;        // signing them takes under 3 ms
-inline constexpr size_t kShares = 10;           // 3/4, 3/16 and so on: the last is small even at 3 million packets/s
+inline constexpr Duration kSummaryDelay = 4s;  // after an interval's end: the longest lifetime, and 1 s for the clocks
+inline constexpr Duration kSummaryRetry = 3s;  // for an answer, before the question is put again
+inline constexpr uint64_t kOpeningsAtOnce = 128;  // signing them takes under 3 ms
+inline constexpr size_t kShares = 10;             // 3/4, 3/16 and so on: the last is small even at 3 million packets/s
 inline constexpr uint32_t kSummedPackets = 64;  // a larger share is only counted: it is seldom intact, and hashes cost
 inline constexpr uint32_t kThinPackets = 2000;  // a segment with fewer is not worth a summary yet,
 inline constexpr uint32_t kThinIntervals = 4;   // until it has waited this long
-inline constexpr size_t kSegmentsPerLink = 1024;  // a mesh of 640 routers needs 170 at rest, and this many on detours
+inline constexpr size_t kSegmentsPerLink = 1024;  // sizes caches and budgets: what 640 routers need on detours
+
+// A segment's account: see audit/account.h. Its times run only while all the segment's links are up.
+inline constexpr int kObjections = 4;  // to undeclared overflow: about as long as a record may take in a lagging mesh
+inline constexpr int kQuestions = 5;   // that go unanswered before all is a debit
+inline constexpr Duration kAccountMemory = 60s;
+inline constexpr double kOverdraft = 0.01;     // of that minute's packets: 2% of half of it
+inline constexpr double kLeastOverdraft = 10;  // packets
+inline constexpr Duration kAccountTick = 500ms;
+inline constexpr size_t kCreditTicks = 3;  // before a failure is known, so 1 s at the least: the longest dead time
 
 // Excuses in traces, which only move the asker's traffic.
-// A neighbour's reboot blinds a log to stamps up to 3 s ahead, so a link is steady only well after that.
+// A neighbour's reboot blinds a log to stamps up to 4.75 s ahead, so a link is steady only after that.
 inline constexpr Duration kSettling = 5s;
 // Of one link. A correct one may queue a packet and then repair it several times; clocks take the rest.
 inline constexpr Duration kLongestCrossing = kRepairTime + kQueueTime;
@@ -171,6 +189,7 @@ inline constexpr double kFullLoss = 0.1;   // our own loss that costs as much, w
 inline constexpr double kFairness = 2;     // beyond that, times -log(share delivered): no link starves to spare others
 inline constexpr double kHopPrice = 0.1;   // of a mean link: a detour takes room from others
 inline constexpr double kMargin = 0.2;     // a move must gain this much, so that noise moves nothing
+inline constexpr double kDoubtPrice = 0.6;   // of what is unstable or was suspected: more than the margin and a detour
 inline constexpr Duration kPriceLife = 10s;  // then a link is worth another probe, and home another look
 
 // What buckets measure.
@@ -178,39 +197,35 @@ inline constexpr Duration kRecentTime = 1s;      // the half-life of recent loss
 inline constexpr Duration kLastingTime = 4s;     // and of usual load and loss: well beyond a customer's burst
 inline constexpr double kFewPackets = 4;         // fewer show neither a rate nor a loss
 inline constexpr double kToleratedLoss = 0.002;  // is not worth a reordering
-inline constexpr double kStarvingLoss = 0.15;    // for kLastingTime: then a bucket tries what is excluded without blame
-inline constexpr double kDesperateLoss = 0.4;    // and with this much, its own suspects too: they could hardly be worse
-inline constexpr double kHeavyLoss = 0.25;       // TCP never loses this much for long, so no TCP flow is split
+inline constexpr double kStarvingLoss =
+    0.4;  // then a bucket may try suspects and last resorts: they could hardly be worse
+inline constexpr double kHeavyLoss = 0.25;  // TCP never loses this much for long, so no TCP flow is split
 
 // The steering loop.
 inline constexpr Duration kSteeringRound = 250ms;  // with one path search for all small buckets
 inline constexpr size_t kSearchesPerRound = 4;     // for large or suspicious ones
 inline constexpr double kPacketsPerProbe = 800;    // beside one every other round: with more, buckets chase each other
+inline constexpr Duration kFirstPause = 12s;       // before a suspect is tried again: most faults are over by then
 inline constexpr Duration kDetourTime = 10min;     // from a suspect, which shows nothing until it has a victim again
 
-// Claims. journal/reservations.md has the runs behind these and the next.
+// Victims: see steer/claims.h.
 inline constexpr double kClaimedLoss = 0.0125;  // well under the 2% of promise 2, so that chance cannot hide that
 inline constexpr size_t kLossOccasions = 6;  // losses, each at least kLossSpacing after the last: more than one burst
 inline constexpr Duration kLossSpacing = 250ms;
-inline constexpr double kSingledOut = 3;      // times what the rest of the route loses
-inline constexpr size_t kLossWatches = 16;    // for one route
-inline constexpr ptrdiff_t kMostClaims = 32;  // of each reason, for one egress: every packet is compared with them
+inline constexpr double kSingledOut = 3;    // times what the rest of the route loses
+inline constexpr size_t kLossWatches = 16;  // for one route
+inline constexpr int64_t kVictimsWeight =
+    4;                                     // of a full link, against all other traffic: a false claim leaves it a fifth
+inline constexpr size_t kMostClaims = 32;  // for one egress: every packet is compared with them
 
-// Reservations.
-inline constexpr size_t kReservationSlots = 8;  // for one ingress, which bounds what it can make others hold
-inline constexpr Duration kReservationLife = 60s;
-inline constexpr Duration kIdleReservation = kReservationLife / 4;  // unused for this long, it is not renewed
-inline constexpr double kReservableShare = 0.8;  // of a link: the rest is for datagrams' headers, repair and control
-// Bytes a second that are not reservable either. A link spends them on hellos, reports and small datagrams however thin
-// it is, and reserved packets that did not fit beside them would wait until they expired.
-inline constexpr double kLinkUpkeep = 6000;
-inline constexpr double kWeakerShare = 0.125;        // of that, kept for each weaker reason: enough for thin routes
-inline constexpr double kLeastRequest = 2500;        // bytes a second, so that a thin flow's largest packet fits
-inline constexpr double kBytesPerRequest = 50'000;   // of claimed packets: a request and its grants are 1% of that
-inline constexpr Duration kReservedBurst = 400ms;    // of its rate: even the largest is sent before it is kLate
-inline constexpr Duration kGrantHop = 150ms;         // for a grant to cross a link, and the last packets to come back
-inline constexpr size_t kLongestReservedRoute = 16;  // routers: it bounds how long a cut, and so a newcomer, waits
-inline constexpr size_t kLargestRequest = 128;       // bytes: twice what such a route needs
+// Congestion: see audit/account.h.
+inline constexpr double kNormalLoss = 0.01;       // of a segment's packets, that overflow explains undeclared
+inline constexpr Duration kNormalLossTime = 30s;  // over this long: so 2% must be declared in half of promise 2's time
+inline constexpr Duration kBurstSpacing = 10min;  // one interval's overflow in this time need not be: under 1% of it
+inline constexpr Duration kCongestedTime = 5min;  // that a declaration stands
+// How far a segment may be ahead of its floor: see tally/floors.h. The difference allows for jitter on the way.
+inline constexpr Duration kPromisedBurst = 200ms;         // at its upstream end
+inline constexpr Duration kKeptBurst = 2 * kLongestWait;  // at the queue, where all floors together are half the link
 
 // Epochs.
 inline constexpr Epoch kDelta = 3;           // seconds; bounds flooding, an fsync at each hop, and skew
@@ -239,8 +254,12 @@ inline constexpr Duration kDistrustTime = 60s;  // of a neighbour that floods, s
 
 static_assert(kIdleDeadTime > 3 * kHelloPeriod);
 static_assert(kLate < kLargestSkew && kLargestSkew < kLifetime);
-// Promise 2, for the slowest attacker to find: one that withholds a thin segment's summaries, until three are overdue.
-static_assert((kThinIntervals + 2) * kSummaryInterval + kSummaryDelay + kSummaryWait + kDelta * 1s < 60s);
-static_assert(kVerdictPenalty < 3 && kStampSlack < kSummaryDelay);
+// Promise 2, for the slowest attacker to find: it withholds a thin segment's summaries, pleads overflow at the
+// last moment, and falls silent again.
+static_assert(kThinIntervals * kSummaryInterval + kSummaryDelay + 2 * kQuestions * kSummaryRetry +
+                  kHoldoffDoublings * kHoldoffDoubling + kHoldoffTick + kDelta * 1s <
+              60s);
+static_assert(kObjections < kQuestions);
+static_assert(kVerdictPenalty < 3 && kLongestLifetime < kSummaryDelay);
 
 }  // namespace tallymesh::limits

@@ -6,6 +6,7 @@ namespace tallymesh::link {
 namespace {
 
 bool is_expedited(const FairLines::Waiting& waiting) { return waiting.origin.traffic_class == wire::Class::kExpedited; }
+bool is_protected(const FairLines::Waiting& waiting) { return waiting.origin.traffic_class == wire::Class::kProtected; }
 
 // The router that it passed so many hops before this one, or its ingress if it has not come so far.
 RouterId came_by(const FairLines::Waiting& waiting, size_t hops_back) {
@@ -17,7 +18,9 @@ RouterId came_by(const FairLines::Waiting& waiting, size_t hops_back) {
 }  // namespace
 
 // Reports have lines of their own: no summary counts them, so they must not be a way to use up another's share.
-uint32_t FairLines::key_of(Origin origin, Bytes frame) { return 2 * number(origin.router) + wire::is_packet(frame); }
+uint32_t FairLines::key_of(Origin origin, Bytes frame) {
+  return 3 * number(origin.router) + (origin.traffic_class == wire::Class::kProtected ? 2 : wire::is_packet(frame));
+}
 
 bool FairLines::has_line(Origin origin, Bytes frame) const {
   const auto line = lines_.find(key_of(origin, frame));
@@ -28,8 +31,9 @@ FairLines::Waiting& FairLines::add(Instant now, Origin origin, Bytes frame, size
   std::unique_ptr<Line>& known = lines_[key_of(origin, frame)];
   if (!known) known = std::make_unique<Line>();
   Line& line = *known;
+  Group& group = group_of(origin.traffic_class);
   if (line.frames.empty()) {
-    line.turn = std::exchange(line.era, era_) == era_ ? std::max(line.turn, turn_) : turn_;
+    line.turn = std::exchange(line.era, era_) == era_ ? std::max(line.turn, group.turn) : group.turn;
     busy_.push_back(&line);
   }
   if (spare_.empty()) spare_.emplace_back();
@@ -41,28 +45,50 @@ FairLines::Waiting& FairLines::add(Instant now, Origin origin, Bytes frame, size
   waiting.since = now;
   if (!line.expedited && is_expedited(waiting)) line.expedited = std::prev(line.frames.end());
   line.load += load;
-  load_ += load;
+  group.load += load;
   return waiting;
 }
 
-FairLines::Served FairLines::serve(size_t room) {
+FairLines::Served FairLines::serve(size_t room, uint64_t sent) {
   if (busy_.empty()) return {};
-  Line& line = **std::ranges::min_element(busy_, {}, &Line::turn);
+  // Kept frames and markers go first, one from each line in turn. Floors and a budget bound them.
+  const auto is_due = [&](const Waiting& one) { return one.load == 0 || one.stale_after < sent; };
+  const auto rank = [&](const Line* one) {
+    const Waiting& first = one->frames.front();
+    return std::tuple(!is_due(first), is_protected(first) == (lead_ > 0), one->turn);
+  };
+  Line& line = **std::ranges::min_element(busy_, {}, rank);
   const auto next = line.expedited.value_or(line.frames.begin());
   if (wire::kFrameOverhead + next->frame.size() > room) return {};
-  turn_ = line.turn;
-  line.turn += next->load;
+  if (!is_due(*next)) group_of(next->origin.traffic_class).turn = line.turn;
+  line.turn += next->origin.is_kept + next->load;
+  if (next->stale_after >= sent) charge_group(*next, next->load);
   return {&remove(line, next), &line.codel, line.frames.empty()};
+}
+
+// A group that has the link to itself runs up no debt.
+void FairLines::charge_group(const Waiting& waiting, int64_t bytes) {
+  if (is_protected(waiting)) {
+    lead_ = std::min(lead_ + bytes, others_.load > 0 ? INT64_MAX : 0);
+  } else {
+    lead_ = std::max(lead_ - limits::kVictimsWeight * bytes, victims_.load > 0 ? INT64_MIN : 0);
+  }
 }
 
 void FairLines::refund(const Waiting& waiting) {
   lines_.at(key_of(waiting.origin, waiting.frame))->turn -= waiting.load;
 }
 
-const FairLines::Waiting* FairLines::drop() {
-  if (load_ == 0) return nullptr;
-  Line& line =
-      **std::ranges::max_element(busy_, {}, [](const Line* one) { return one->load ? one->last_turn() + 1 : 0; });
+const FairLines::Waiting* FairLines::drop(std::optional<wire::Class> beside) {
+  const int64_t lead =
+      lead_ + static_cast<int64_t>(victims_.load) - limits::kVictimsWeight * static_cast<int64_t>(others_.load);
+  const bool are_victims_ahead = others_.load == 0 || (victims_.load > 0 && lead > 0);
+  const bool of_victims = beside ? beside == wire::Class::kProtected : are_victims_ahead;
+  if ((of_victims ? victims_ : others_).load == 0) return nullptr;
+  Line& line = **std::ranges::max_element(busy_, {}, [&](const Line* one) {
+    const bool may_lose = one->load > 0 && is_protected(one->frames.front()) == of_victims;
+    return may_lose ? one->turn + one->load - one->frames.back().load + 1 : 0;
+  });
   Rivals rivals = rivals_in(line);
   // A few small frames show no flood: the busiest branch would merely be that of the largest.
   if (static_cast<double>(rivals.size()) > limits::kFewPackets || 2 * line.load > limits::kLeastStanding)
@@ -117,7 +143,7 @@ FairLines::Waiting& FairLines::remove(Line& line, Frames::iterator which) {
   }
   spare_.splice(spare_.begin(), line.frames, which);
   line.load -= which->load;
-  load_ -= which->load;
+  group_of(which->origin.traffic_class).load -= which->load;
   if (line.frames.empty()) std::erase(busy_, &line);
   return *which;
 }

@@ -1,5 +1,7 @@
 #include "link/link.h"
 
+#include <cassert>
+
 namespace tallymesh::link {
 
 std::string_view name_of(State state) {
@@ -25,6 +27,7 @@ void Link::on_greeting(Bytes datagram) {
   const Incarnation before = std::exchange(context_.last_met[neighbor()], peer_);
   session_ = std::make_unique<Session>(context_, terms_, *keys, health_);
   state_ = State::kSyncing;
+  awaited_.on_session_opened();
   context_.listener.on_session_opened(neighbor(), before != Incarnation{} && before != peer_);
 }
 
@@ -44,6 +47,7 @@ void Link::on_waste() {
 }
 
 void Link::poll() {
+  assert((state_ == State::kDown) == !session_);
   if (is_shut()) return;
   handshake_.poll();
   if (!session_) return complain();
@@ -52,6 +56,7 @@ void Link::poll() {
   if (state_ == State::kHeld && context_.caught_up && context_.clock.now() >= held_until_ && clocks_agree()) {
     state_ = State::kUp;
     up_since_ = context_.clock.now();
+    came_up_ = context_.clock.mesh();
     context_.listener.on_link_up(neighbor());
   }
 }
@@ -84,9 +89,11 @@ Duration Link::time_full(Instant from, Instant to) const {
   return std::chrono::duration_cast<Duration>(8.0 * bytes / terms_.capacity_bps * 1s);
 }
 
+// A link is held so that one side steps. Within one island none may, and to hold it for longer would gain nothing.
 bool Link::clocks_agree() const {
   const auto reading = clock_reading();
-  return reading && reading->is_caught_up && reading->is_usable() && !reading->is_beyond(limits::kFarOff);
+  if (!reading || !reading->is_caught_up || !reading->is_usable()) return false;
+  return !reading->is_beyond(limits::kFarOff) || context_.clock.now() >= session_->opened() + limits::kStepTime;
 }
 
 void Link::close(std::string_view why) {
@@ -117,6 +124,12 @@ void Link::set_terms(const wire::Certificate::Link& terms) {
     health_.allowance = allowance_for(terms.capacity_bps);
   }
   terms_ = terms;
+}
+
+bool Link::send_message(Bytes message, Lane lane) {
+  if (!session_ || !session_->stream().write(message, lane)) return false;
+  awaited_.on_sent(wire::kind_of(message));
+  return true;
 }
 
 std::optional<Drop> Link::send_frame(Origin origin, Bytes frame, size_t data_bytes) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cassert>
+
 #include "router/seam.h"
 #include "routing/islands.h"
 
@@ -78,7 +80,6 @@ void Router::Parts::begin_new_boot() {
   self.boot = BootId{random() | 1};
   auditor.penalty.clear();  // a step fails every link, and a liar may have brought it about
   auditor.forget();
-  forwarder.forget_reservations();
 }
 
 void Router::Parts::configure(const RouterConfig& config) {
@@ -189,12 +190,6 @@ bool Router::Parts::dispatch(RouterId from, pb::Control& message) {
     case pb::Control::kExchange:
       auditor.exchange.on_message(from, message.exchange());
       break;
-    case pb::Control::kRequest:
-      forwarder.grants().on_request(from, message.request());
-      break;
-    case pb::Control::kGrant:
-      forwarder.grants().on_grant(from, message.grant());
-      break;
     case pb::Control::KIND_NOT_SET:
       counters.count(Reject::kMalformed);
       break;
@@ -203,7 +198,6 @@ bool Router::Parts::dispatch(RouterId from, pb::Control& message) {
 }
 
 void Router::Parts::on_session_opened(RouterId neighbor, bool rebooted) {
-  forwarder.grants().on_session_opened(neighbor);
   if (rebooted) auditor.log.on_reboot(neighbor);
   pb::Control message;
   ledger_sync.open(neighbor, *message.mutable_inventory());
@@ -213,14 +207,14 @@ void Router::Parts::on_session_opened(RouterId neighbor, bool rebooted) {
 
 void Router::Parts::on_link_up(RouterId neighbor) {
   flooding.readvertise(routing::Flooding::News::kGood);
-  forwarder.grants().on_link_up(neighbor);
   journal.link("link_up", neighbor, "");
 }
 
 void Router::Parts::on_link_down(RouterId neighbor, std::string_view why) {
   flooding.readvertise(routing::Flooding::News::kBad);
   journal.link("link_down", neighbor, why);
-  if (!readiness_.is_stepping()) auditor.link_watch.on_link_down(neighbor);
+  // What it closes for its own clock or disk is no fault of the link.
+  if (!readiness_.is_stepping() && !leave_at_) auditor.link_watch.on_link_down(neighbor);
 }
 
 bool Router::Parts::is_dead_key(RouterId router, uint32_t generation) const {
@@ -250,8 +244,8 @@ void Router::Parts::on_store_failed(std::string_view why) {
 }
 
 void Router::Parts::leave() {
-  leave_at_.reset();
   for (const auto& link : links.all()) link->close("this router cannot write its ledger");
+  leave_at_.reset();
   flooding.set_leaving(false);
   flooding.poll();
 }
@@ -308,10 +302,10 @@ void Router::Parts::disown_dead_keys(RouterId router) {
   link::Link* link = links.find(router);
   if (link && is_dead_key(router, link->peer_generation())) link->close("its key was replaced");
   steering.forgive(router);
-  forwarder.grants().forget(router);
 }
 
 void Router::Parts::on_sealed(Epoch epoch, const std::string& digest) {
+  assert(links.caught_up());  // promise 4
   sealed_epoch = epoch;
   sealed_set = digest;
   journal.epoch(epoch, digest);

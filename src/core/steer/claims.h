@@ -1,5 +1,8 @@
-// Which of an ingress's traffic should be reserved for: a customer that a trace found harmed, a customer or a flow that
-// loses far more than the rest of its route, and last a route that goes on losing. A congestion mark counts as a loss.
+// Which of an ingress's traffic is protected in queues: a customer that a trace found harmed, and a customer or a flow
+// that keeps losing packets, unless the rest of its route shows that this is common. Common loss is claimed too if all
+// that traffic has no other way, and would fit within its floor. A congestion mark counts as a loss.
+//
+// That is also a test. A burst makes a correct queue single out its sender, but seldom once that is protected.
 #pragma once
 
 #include <functional>
@@ -7,42 +10,45 @@
 #include "base/clock.h"
 #include "base/hash_map.h"
 #include "tally/observer.h"
-#include "wire/messages.pb.h"
 
 namespace tallymesh::steer {
 
-// All packets, or one customer's, or one flow's.
-struct Whose {
-  CustomerId customer = kAllCustomers;
-  std::optional<uint32_t> flow{};
-
-  bool operator==(const Whose&) const = default;
-  bool includes(CustomerId of, uint32_t in) const {
-    return (customer == kAllCustomers || customer == of) && flow.value_or(in) == in;
-  }
-};
-
-struct Claim {
-  Whose whose;
-  pb::Request::Reason reason;
-  Route route;  // a victim's claim follows it: this is where it last went, or empty if that is no longer allowed
-  Instant until;
-};
-
 class Claims {
  public:
-  explicit Claims(const Clock& clock) : clock_(clock) {}
+  // Whether what goes to the route's egress has no way round the router at that position, and fits within its floor.
+  using Fits = std::function<bool(const Route&, size_t position)>;
 
-  void on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
+  Claims(const Clock& clock, Fits fits) : clock_(clock), fits_(std::move(fits)) {}
+
+  // Returns the position of a router whose queue goes on dropping a victim's protected packets.
+  std::optional<size_t> on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
   void on_suspicion(const Route& route);
   void forget_old();
 
-  // The strongest claim that covers such a packet, or null.
-  Claim* find(const Route& route, CustomerId customer, uint32_t flow);
-  // Victims of that egress must leave the routes that fail the test.
-  void check_routes(RouterId egress, const std::function<bool(const Route&)>& is_allowed);
+  // Asked for each packet. When there is no room for another claim, the one that has been idle longest gives way.
+  bool covers(RouterId egress, CustomerId customer, uint32_t flow);
+  // For the operator: visit(egress, customer, flow or nothing, until).
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    for (const auto& [egress, claims] : claims_.in_order()) {
+      for (const Claim& claim : claims) visit(egress, claim.whose.customer, claim.whose.flow, claim.until);
+    }
+  }
 
  private:
+  // One customer's packets, or one flow's.
+  struct Whose {
+    CustomerId customer;
+    std::optional<uint32_t> flow{};
+
+    bool operator==(const Whose&) const = default;
+    bool includes(CustomerId of, uint32_t in) const { return customer == of && flow.value_or(in) == in; }
+  };
+  struct Claim {
+    Whose whose;
+    Instant until;
+    Instant used;
+  };
   struct Count {
     double sent = 0;
     double lost = 0;
@@ -50,11 +56,17 @@ class Claims {
   // From one loss, for as long as the losses stay above kClaimedLoss of the packets (Page's CUSUM).
   struct Watch {
     Whose whose;
+    bool is_protected;
+    uint8_t dropped_at;  // as in tally::Outcome
+    Instant began;
     wire::StampTime last_loss;
     size_t occasions = 1;
     Count own{};
     Count others{};
     bool is_unexplained = false;
+
+    // Protected packets are watched at each queue by itself, since one is then to be left.
+    bool is_for(const tally::Outcome& loss) const { return !is_protected || loss.dropped_at == dropped_at; }
   };
   struct Losses {
     std::vector<Watch> watches;  // the heavy hitters among the route's lost packets
@@ -63,12 +75,14 @@ class Claims {
   };
 
   static void watch(Losses& losses, Whose whose, const tally::Outcome& loss);
-  void judge(const Route& route, Losses& losses);
-  void add(const Route& route, Whose whose, pb::Request::Reason reason);
+  std::optional<size_t> judge(const Route& route, Losses& losses);
+  bool is_shared_without_need(const Route& route, const Losses& losses, const Watch& watch) const;
+  void add(RouterId egress, Whose whose);
 
   const Clock& clock_;
+  Fits fits_;
   HashMap<Route, Losses> losses_;
-  HashMap<RouterId, std::vector<Claim>> claims_;  // by egress, the strongest first
+  HashMap<RouterId, std::vector<Claim>> claims_;  // by egress, the oldest first
 };
 
 }  // namespace tallymesh::steer

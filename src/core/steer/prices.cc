@@ -134,14 +134,15 @@ double Prices::of(const Route& route, double bps, const Route& current) const {
   return sum;
 }
 
-double Prices::peak_load(const Route& route, double bps, const Route& current) const {
-  double peak = 0;
+double Prices::overflow(const Route& route, double bps, const Route& current) const {
+  double left = 1;
   for (size_t at = 0; at + 1 < route.size(); ++at) {
     const routing::Edge* edge = topology_.edge(route[at], route[at + 1]);
-    if (edge)
-      peak = std::max(peak, load_with(find({route[at], edge->to}), *edge, bps, crosses(current, route[at], edge->to)));
+    if (!edge) continue;
+    const bool is_on_it = crosses(current, route[at], edge->to);
+    left /= std::max(1.0, load_with(find({route[at], edge->to}), *edge, left * bps, is_on_it));
   }
-  return peak;
+  return 1 - left;
 }
 
 bool Prices::is_congested(LinkId link) const {

@@ -52,8 +52,8 @@ class Prices {
   // move nothing: so a link that it is on counts with the lower of its two averages, and any other with the higher.
   double of(RouterId from, const routing::Edge& edge, double bps, const Route& current) const;
   double of(const Route& route, double bps, const Route& current) const;
-  // Of the route's fullest link, as a share of its capacity.
-  double peak_load(const Route& route, double bps, const Route& current) const;
+  // The share of it that would not fit the route's links.
+  double overflow(const Route& route, double bps, const Route& current) const;
 
   // Whether it has lately dropped our packets, or said that it is overloaded, in either direction.
   bool is_congested(LinkId link) const;

@@ -5,62 +5,18 @@
 // them is likely to be intact even amid loss, and the routers in between cannot tell which packets are in it.
 #pragma once
 
-#include <memory>
-
 #include "tally/context.h"
+#include "tally/deadline.h"
+#include "tally/segment.h"
 
 namespace tallymesh::tally {
-
-// Interval N begins at N times limits::kSummaryInterval of mesh time.
-using Interval = uint32_t;
-constexpr Interval interval_of(MeshTime time) { return time.time_since_epoch() / limits::kSummaryInterval; }
-constexpr MeshTime start_of(Interval interval) { return MeshTime(interval * limits::kSummaryInterval); }
-
-// From `first` until before `end`.
-struct Span {
-  Interval first;
-  Interval end;
-};
-
-// What went one way through one segment in one interval. A packet nearly always touches only the first cache line.
-struct alignas(64) Count {
-  struct Share {
-    uint32_t packets = 0;
-    uint32_t sum = 0;
-  };
-  using ShareKey = std::array<uint64_t, 4>;
-
-  Interval interval = 0;
-  uint32_t doomed = 0;  // a correct router further on may have to refuse them: they are nearly too old, or barred
-  ShareKey key{};
-  std::array<Share, limits::kShares> shares{};
-  uint32_t reserved = 0;
-};
-
-struct Segment {
-  // Those that are being counted, those that a thin segment saves up, and those that a late opening may yet name.
-  static constexpr Interval kKept = 2 + limits::kThinIntervals + limits::kSummaryWait / limits::kSummaryInterval;
-  using Counts = std::array<Count, kKept>;
-
-  Counts sent;
-  Counts arrived;
-  Route route;             // this router first
-  Interval complete_from;  // before that, some of its packets found no room in the table
-  Interval last_used;
-  // The exchange's place: every interval before `compared` has been dealt with, and before `answered` opened by the far
-  // end. It is not treated as thin for a while after a strike, nor while an answer is awaited.
-  Interval compared = 0;
-  Interval answered = 0;
-  Interval hurry_until = 0;
-  bool is_awaited = false;
-
-  uint64_t packets(Span span) const;
-};
 
 class Census {
  public:
   explicit Census(Context& context);
 
+  // One step later for a router that has just stalled: a stall that is too short to fail its links must lose nothing.
+  Duration deadline_at(size_t position) const { return deadline(position + context_.links.strain().is_input_stale()); }
   // A packet that came from its predecessor on the route. `position` is this router's.
   void on_arrival(const wire::Packet& packet, size_t position);
   // Before it is queued. False if it cannot be counted, and so must not be sent.
@@ -68,16 +24,22 @@ class Census {
 
   // No packet of an earlier interval will ever depart. Only grows, even if the clock is slewed back.
   Interval closed() const { return closed_; }
-  Interval oldest() const { return closed_ + 2 - Segment::kKept; }
+  // Entries from this one on are never forgotten. Older ones are no evidence.
+  Interval oldest() const { return closed_ + 2 - Segment::kLongestSpan; }
+  // Earlier intervals had packets before this boot, or have waited for a link for longer than a verdict would last.
+  Interval counted_from() const;
 
   // `route` begins with this router. Both may return null.
   Segment* find(const Route& route);
   Segment* find_or_admit(const Route& route);
   std::vector<Segment*> segments();
   size_t size() const { return segments_.size(); }
-  size_t size_of(RouterId neighbor) const { return links_.contains(neighbor) ? links_.at(neighbor).segments : 0; }
-  // Enters the counts of closed intervals, or `blind`. Returns how many of the sent packets were doomed.
-  uint64_t summarise(const Segment* segment, Span span, pb::Summary& summary) const;
+  size_t size_of(RouterId neighbor) const { return sizes_.contains(neighbor) ? sizes_.at(neighbor) : 0; }
+  // Of closed intervals.
+  pb::Summary summarise(Segment& segment, Span span) const;
+  // Whether the link by which the segment's packets arrive ran at its capacity, as far as that is still remembered.
+  bool saw_full(const Segment& segment, Span span) const;
+  void erase(const Segment& segment);
 
   // When the clock is stepped, since intervals may then come again.
   void clear();
@@ -88,30 +50,25 @@ class Census {
   using Key = uint64_t;
   struct Dated {
     Interval interval;
-    Duration age;  // or how far ahead
-  };
-  struct LinkTable {
-    size_t segments = 0;
-    Interval complete_from = 0;  // no packet since has gone uncounted
+    Duration age;  // negative if it is early
   };
 
-  std::optional<Dated> date(const wire::Packet& packet);
+  Dated date(const wire::Packet& packet);
   template <int kStep>
-  void count(const wire::Packet& packet, size_t position, Interval interval, bool is_doomed);
+  void count(const wire::Packet& packet, size_t position, Dated dated, bool is_barred);
   Segment* admit(Key key, bool may_be_made_up);
   Key key_of(const Route& route) const;
-  void add(Count& count, const wire::Packet& packet, RouterId far_end);
-  Count::ShareKey share_key(RouterId far_end, Interval interval) const;
-  void trim(std::vector<Segment*> of_one_link);
-  void erase(const Segment& segment);
+  Entry& entry_of(Segment& segment, Interval interval) const;
+  void add(Count& count, const Entry::ShareKey& share_key, const wire::Packet& packet, RouterId far_end);
+  Entry::ShareKey share_key(RouterId far_end, Interval interval) const;
 
   Context& context_;
   size_t longest_;  // k + 2, as it was at boot
   Key blank_;
   Interval closed_ = 0;
-  Interval swept_ = 0;
+  Interval booted_ = 0;
   HashMap<Key, std::unique_ptr<Segment>> segments_;
-  HashMap<RouterId, LinkTable> links_;
+  HashMap<RouterId, size_t> sizes_;
 };
 
 }  // namespace tallymesh::tally

@@ -43,7 +43,8 @@ void IngressTallies::stamp(Buffer& frame, const Route& route, Sender sender) {
   wire::Stamp::put(frame, route, run.id, run.next(), time, sender.ecn_capable);
   run.last_sent = context_.clock.now();
   if (!sender.is_copy) run.last_real = run.last_sent;
-  run.pending.push_back({time, sender.flow, sender.customer, sender.bucket, sender.is_copy, sender.ecn_capable, false});
+  run.pending.push_back(
+      {time, sender.flow, sender.length, sender.customer, sender.bucket, sender.is_copy, sender.ecn_capable, false});
   ++run.totals.sent;
   run.totals.copies = run.last_sent - run.last_real > context_.trace_age();
 }
@@ -117,7 +118,7 @@ void IngressTallies::weigh_order(const Run& run, const wire::Blemishes& blemishe
 }
 
 // A queue that drops has kept its link busy for kQueueTime, so the more moments a note names, the more bytes the far
-// end must have seen. No correct queue drops a reserved packet.
+// end must have seen.
 Ranges IngressTallies::take_unvouched(const Run& run, std::span<wire::Note> notes) const {
   Ranges unvouched;
   for (wire::Note& note : notes) {
@@ -134,7 +135,7 @@ Ranges IngressTallies::take_unvouched(const Run& run, std::span<wire::Note> note
     const bool is_vouched =
         far_end != notes.end() && far_end->carried >= std::min<Duration>(busy / 2, 2s) &&
         routing::capacity_of(context_.topology, run.route[note.position], run.route[far_end->position]) > 0;
-    if (is_vouched && wire::class_of(run.id) != wire::Class::kReserved) continue;
+    if (is_vouched) continue;
     for (const auto& range : std::exchange(note.dropped, {})) unvouched.add(range.from, range.to);
   }
   return unvouched;
@@ -154,12 +155,15 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, bool is_altered
 void IngressTallies::settle(Run& run, uint32_t sequence, std::optional<Fate> fate, uint8_t dropped_at) {
   Sent& sent = run[sequence];
   sent.settled = true;
-  if (fate && !sent.is_copy) outcomes_.push_back({sent.customer, sent.bucket, *fate, dropped_at, sent.flow, sent.time});
+  if (fate && !sent.is_copy)
+    outcomes_.push_back({sent.customer, sent.bucket, *fate, dropped_at, sent.flow, sent.time,
+                         wire::class_of(run.id) == wire::Class::kProtected});
 }
 
 void IngressTallies::damage(Run& run, uint32_t sequence, Damage::Kind kind, uint32_t count, bool is_owned) {
   const Sent& sent = run[sequence];
-  const Sender sender{sent.customer, sent.bucket, sent.is_copy, sent.ecn_capable, wire::class_of(run.id), sent.flow};
+  const Sender sender{sent.customer,          sent.bucket, sent.is_copy, sent.ecn_capable,
+                      wire::class_of(run.id), sent.flow,   sent.length};
   listener_.on_damage(run.route, {kind, sender, run.id, sequence, sent.time, count, is_owned});
 }
 
@@ -189,7 +193,8 @@ std::vector<std::pair<Route, Sender>> IngressTallies::poll() {
     if (now < run.check_at && !has_thin_marker) continue;
     run.check_at = now + limits::kReportSlack / 4;
     if (run.marker) {
-      if (now >= run.marker->sent + limits::kLifetime + limits::kReportSlack) give_up(run, run.marker->sequence);
+      const Duration patience = limits::kLifetime + limits::kReportSlack + run.queueing;
+      if (now >= run.marker->sent + patience) give_up(run, run.marker->sequence);
     } else if (now - run.last_sent > limits::kRunIdle) {
       close(index--);
     } else if (const auto overdue = overdue_in(run)) {
@@ -197,10 +202,10 @@ std::vector<std::pair<Route, Sender>> IngressTallies::poll() {
       if (!run[*overdue].settled && !was_broken(run.route, run[*overdue]))
         damage(run, *overdue, Damage::Kind::kDropped, 0);
       markers.push_back(mark(run));
-    } else if (wire::class_of(run.id) == wire::Class::kReserved && run.first == 0 && !run.pending.empty() &&
-               age_of(run.pending.front()) > limits::kReportSlack) {
+    } else if (wire::class_of(run.id) == wire::Class::kProtected && run.first == 0 && !run.pending.empty() &&
+               age_of(run.pending.front()) > limits::kRecentTime) {
       markers.push_back(mark(run));  // its packets were being lost, and now perhaps all of them are
-    } else if (has_thin_marker && !run.pending.empty() && age_of(run.pending.front()) > context_.interval) {
+    } else if (has_thin_marker && !run.pending.empty() && age_of(run.pending.front()) > limits::kRecentTime) {
       if (!thickest || run.pending.size() > runs_[*thickest].pending.size()) thickest = index;
     }
   }
@@ -210,14 +215,14 @@ std::vector<std::pair<Route, Sender>> IngressTallies::poll() {
 
 // At once: the report on what was lost cannot come back over a link that is down.
 void IngressTallies::notice_failures() {
-  const Instant since = std::exchange(seen_at_, context_.clock.now());
   if (std::exchange(seen_revision_, context_.topology.revision()) == context_.topology.revision()) return;
-  const auto has_failed = [&](RouterId a, RouterId b) {
+  const auto has_failed = [&, seen = last_failure_](RouterId a, RouterId b) {
     const routing::Edge* link = context_.topology.edge(a, b);
-    return link && !link->up && link->changed > since;
+    if (link) last_failure_ = std::max(last_failure_, link->failed);
+    return link && !link->up && link->failed > seen;
   };
   for (const Run& run : runs_) {
-    if (run.last_real < since - limits::kLifetime) continue;
+    if (run.last_real < context_.clock.now() - limits::kLifetime) continue;
     if (const auto hop = find_hop(run.route, has_failed)) listener_.on_link_failure(run.route, *hop);
   }
 }
@@ -255,9 +260,15 @@ Duration IngressTallies::age_of(const Sent& sent) const {
   return wire::between(sent.time, wire::stamp_time(context_.clock.mesh()));
 }
 
+// A failure that only one end reported must have lasted, as when the other end crashed: long enough for
+// notice_failures() to see it.
 bool IngressTallies::was_broken(const Route& route, const Sent& sent) const {
   const Instant since = context_.clock.now() - age_of(sent);
-  return any_hop(route, [&](RouterId a, RouterId b) { return !context_.topology.was_up_since(a, b, since); });
+  return any_hop(route, [&](RouterId a, RouterId b) {
+    if (!context_.is_steady_since(a, b, since)) return true;
+    const routing::Edge* link = context_.topology.edge(a, b);
+    return link && link->changed > since && link->failed <= link->changed - limits::kFirstHoldDown;
+  });
 }
 
 void IngressTallies::close(size_t index) {

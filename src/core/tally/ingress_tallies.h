@@ -17,6 +17,7 @@ struct Sender {
   bool ecn_capable = false;
   wire::Class traffic_class = wire::Class::kOrdinary;
   uint32_t flow = 0;
+  uint16_t length = 0;  // of the payload
 };
 
 struct Damage {
@@ -68,6 +69,7 @@ class IngressTallies {
   struct Sent {
     wire::StampTime time;
     uint32_t flow;
+    uint16_t length;
     CustomerId customer;
     BucketId bucket;
     bool is_copy : 1;
@@ -122,7 +124,7 @@ class IngressTallies {
   std::array<HashMap<Route, size_t>, 3> indexes_;
   uint32_t next_run_;
   uint64_t seen_revision_ = 0;  // of the topology
-  Instant seen_at_{};
+  Instant last_failure_{};      // that was noticed
   Ticker thin_markers_{limits::kReportSlack};
   std::vector<Outcome> outcomes_;
 };

@@ -10,7 +10,8 @@ namespace {
 constexpr size_t kMostBlindRanges = 32;
 constexpr Duration kFuture = 250ms;  // more than skew explains
 constexpr PacketLog::Account kVoid{.blind = true, .is_void = true};
-constexpr Duration kAgeUnit = 8ms;
+constexpr Duration kAgeUnit = 12ms;
+static_assert(UINT8_MAX * kAgeUnit > limits::kLongestLifetime);
 
 uint8_t age_code(Duration age) { return age < -kFuture ? 0 : std::clamp<int64_t>(age / kAgeUnit, 1, UINT8_MAX); }
 
@@ -64,8 +65,10 @@ PacketLog::Second PacketLog::second_of(const wire::Stamp& stamp) const {
 
 PacketLog::Second PacketLog::oldest() const { return (clock_.mesh() - memory_).time_since_epoch() / 1s; }
 
-// A correct neighbour forwards nothing that is more than the lifetime ahead of its own clock.
-PacketLog::Second PacketLog::newest() const { return (clock_.mesh() + 2 * limits::kLifetime).time_since_epoch() / 1s; }
+// A correct neighbour forwards nothing that is more than the longest lifetime ahead of its own clock.
+PacketLog::Second PacketLog::newest() const {
+  return (clock_.mesh() + limits::kLongestLifetime + limits::kLargestSkew).time_since_epoch() / 1s;
+}
 
 // Only entries with the same stamp are ever compared, so the second fingerprint need not cover it again.
 PacketLog::Entry PacketLog::entry_for(const wire::Packet& packet, uint8_t age) const {

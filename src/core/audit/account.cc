@@ -1,0 +1,225 @@
+#include "audit/account.h"
+
+#include "verdict/summary.h"
+
+namespace tallymesh::audit {
+namespace {
+
+using tally::Entry;
+using tally::Interval;
+using tally::Segment;
+using tally::Span;
+using verdict::Verdict;
+
+int64_t sum(std::span<const Entry> entries, auto figure) {
+  int64_t all = 0;
+  for (const Entry& entry : entries) all += std::invoke(figure, entry);
+  return all;
+}
+
+int64_t sent(const Entry& entry) { return entry.sent.packets(); }
+
+bool has_recent(const Entry& entry) { return std::ranges::any_of(entry.recent, &tally::Packets::all); }
+
+int64_t owed(const Entry& entry) { return std::max<int64_t>(0, sent(entry) - entry.credit.all - entry.overflowed); }
+
+int64_t promised(const Entry& entry) { return int64_t{entry.promised} - entry.credit.protected_ones; }
+
+// Interval by interval, so that what is credited in one covers nothing in another.
+int64_t shortfall(std::span<const Entry> entries, Interval first, auto due, const auto& arrived) {
+  return sum(entries, [&](const Entry& entry) {
+    const auto index = static_cast<int>(entry.interval - first);
+    return std::max<int64_t>(0, due(entry) - (index < arrived.size() ? arrived[index] : 0));
+  });
+}
+
+// What long routes add to a shortfall, or take from it: see tally/deadline.h. Doomed packets are allowed for only as
+// far as overdue ones are missing, so junk that arrives covers no other loss.
+int64_t overdue(std::span<const Entry> entries, int64_t sent, int64_t arrived) {
+  const int64_t held = std::max<int64_t>(0, arrived - sum(entries, &Entry::nearly_due));
+  return held - std::clamp<int64_t>(sent - arrived, 0, sum(entries, &Entry::doomed));
+}
+
+// How much undeclared overflow is normal: the span's own part, and what the intervals before it have left unused.
+int64_t normal_loss(Segment& segment, Span span) {
+  const Interval first = std::min<Interval>(span.first, span.end - limits::kNormalLossTime / limits::kSummaryInterval);
+  const std::span<const Entry> before = segment.entries_in({first, span.first});
+  const auto part_of = [](std::span<const Entry> some) {
+    return limits::kNormalLoss * static_cast<double>(sum(some, sent));
+  };
+  const double unused = part_of(before) + limits::kFewPackets - static_cast<double>(sum(before, &Entry::excused));
+  return static_cast<int64_t>(part_of(segment.entries_in(span)) + std::max(unused, 0.0));
+}
+
+// Queues overflow for a moment when traffic moves, as it does around a router that restarts. So one interval may
+// explain what is beyond normal loss, but not another soon after it.
+bool take_burst(Segment& segment, Span span, const auto& arrived, int64_t excess) {
+  for (const Entry& entry : segment.entries_in(span)) {
+    const bool is_allowed = entry.interval == segment.burst ||
+                            entry.interval >= segment.burst + limits::kBurstSpacing / limits::kSummaryInterval;
+    if (!is_allowed || shortfall({&entry, 1}, span.first, owed, arrived) < excess) continue;
+    segment.burst = entry.interval;
+    return true;
+  }
+  return false;
+}
+
+// Only this account shows a correct router that it must declare itself congested. So the entries stay open while their
+// summaries object, and the declaration has time to come back. Returns false once a segment has had that chance.
+bool object(Segment& segment, std::span<Entry> entries) {
+  const auto has_waited = [](const Entry& entry) { return entry.is_doubted && entry.questions >= limits::kObjections; };
+  if (std::ranges::any_of(segment.entries, has_waited)) return false;
+  if (!segment.is_doubted()) segment.next_question = {};
+  for (Entry& entry : entries) {
+    if (!std::exchange(entry.is_doubted, true)) entry.questions = 0;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::vector<Segment*> Accounts::keep() {
+  std::vector<Segment*> whole;
+  for (Segment* segment : census_.segments()) {
+    credit_outage(*segment);
+    close(*segment);
+    forget_old(*segment);
+    if (segment->entries.empty()) {
+      census_.erase(*segment);
+    } else if (is_whole(segment->route)) {
+      for (Entry& entry : segment->entries) ++entry.ticks;
+      whole.push_back(segment);
+    }
+  }
+  return whole;
+}
+
+bool Accounts::is_whole(const Route& route) const {
+  return !any_hop(route, [&](RouterId a, RouterId b) { return !context_.topology.is_up(a, b); });
+}
+
+// Credits what was sent while a link was down, and just before that was known. Outages are rationed here, since both
+// ends of a link may be faulty. Failures that overlap are one outage, even if the earlier one is over by this tick:
+// the link between two routers that died together is seen to fail only as the first of them comes back.
+void Accounts::credit_outage(Segment& segment) const {
+  const Instant seen = segment.last_change;
+  bool is_disturbed = false;
+  Instant failed = Instant::min();
+  Instant down_until = Instant::min();  // of the links that were down already
+  for (size_t hop = 0; hop + 1 < segment.route.size(); ++hop) {
+    const routing::Edge* link = context_.topology.edge(segment.route[hop], segment.route[hop + 1]);
+    is_disturbed |= !link || !link->up || link->changed > seen;
+    if (link) failed = std::max(failed, link->failed);
+    if (!link || link->failed <= seen) {
+      down_until = std::max(down_until, link && link->up ? link->changed : Instant::max());
+    }
+    if (link) segment.last_change = std::max(segment.last_change, link->changed);
+  }
+  const bool is_outage = is_disturbed && std::ranges::any_of(segment.entries, has_recent);
+  const bool is_new = failed > std::max(seen, down_until) && !context_.links.strain().has_just_paused();
+  if (is_outage && is_new && !segment.outages.take(context_.clock.now())) {
+    penalty_.condemn(segment.route, context_.clock.now(), Verdict::kUnstable, limits::kLongProbation,
+                     "its links keep failing");
+  }
+  for (Entry& entry : segment.entries) {
+    if (is_outage) {
+      for (const tally::Packets packets : std::exchange(entry.recent, {})) entry.credit += packets;
+    }
+    std::shift_right(entry.recent.begin(), entry.recent.end(), 1);
+    entry.recent[0] = {};
+  }
+}
+
+void Accounts::close(Segment& segment) const {
+  for (Entry& entry : segment.entries_in({0, census_.closed()})) {
+    if (std::exchange(entry.is_closed, true)) continue;
+    // A packet is queued within its lifetime, by a clock that may differ from ours.
+    const Instant from = context_.clock.instant_of(tally::start_of(entry.interval)) - limits::kLongestLifetime;
+    entry.saw_full = census_.saw_full(segment, {entry.interval, entry.interval + 1});
+    const auto dropped = overflows_.of(segment.route, {entry.interval, entry.interval + 1});
+    entry.overflowed = dropped.all;
+    if (dropped.protected_ones < entry.sent.protected_packets && floors_.held(segment.route, from)) {
+      entry.promised = entry.sent.protected_packets - dropped.protected_ones;
+    }
+    entry.is_settled |= entry.interval < census_.counted_from();
+  }
+}
+
+// A settled entry is kept for the overdraft, and because the far end may not have had our answer.
+void Accounts::forget_old(Segment& segment) const {
+  std::erase_if(segment.entries, [&](const Entry& entry) {
+    const bool has_served = entry.is_settled && entry.ticks * limits::kAccountTick > limits::kAccountMemory;
+    return entry.interval < census_.oldest() && (has_served || entry.interval < census_.counted_from());
+  });
+}
+
+void Accounts::compare(Segment& segment, Span span, const pb::Summary& ours, const pb::Summary& theirs, Pleas pleas) {
+  // A far end that says it has restarted gains nothing that it could not have by confirming everything.
+  const Interval from = std::max(ours.counted_from(), theirs.counted_from());
+  if (span.first < from) return settle(segment, {span.first, std::min(from, span.end)}, 0);
+  const std::span<Entry> entries = segment.entries_in(span);
+  if (std::ranges::all_of(entries, &Entry::is_settled)) return;
+  if (!verdict::is_subset(theirs.arrived(), ours.sent()) || !verdict::is_subset(ours.arrived(), theirs.sent())) {
+    return settle(segment, span, static_cast<int64_t>(segment.packets(span)));
+  }
+  const int64_t held = overdue(entries, ours.sent().overdue(), theirs.arrived().overdue());
+  const int64_t lost = shortfall(entries, span.first, owed, theirs.arrived().by_interval()) + held;
+  const int64_t missing = std::max<int64_t>(0, lost - pleas.declared);
+  // No overflow explains a packet that was within its floors, and nor do late packets: anyone can send those.
+  const int64_t broken = shortfall(entries, span.first, promised, theirs.arrived().protected_by_interval()) + held;
+  if (broken > 0) return settle(segment, span, std::max(broken, missing - pleas.undeclared));
+
+  const int64_t pleaded = std::min(missing, pleas.undeclared);
+  const int64_t normal = normal_loss(segment, span);
+  const bool is_excused =
+      pleaded <= normal || take_burst(segment, span, theirs.arrived().by_interval(), pleaded - normal);
+  const int64_t excused = is_excused ? pleaded : normal;
+  if (!is_excused && object(segment, entries)) return;
+  for (Entry& entry : entries) {
+    entry.is_doubted &= !is_excused;
+    entry.excused = &entry == &entries.back() ? excused : 0;
+  }
+  settle(segment, span, missing - excused, sum(entries, &Entry::late));
+  // Had it dropped so many, one of the inner routers would have declared itself by now, if it were correct.
+  if (!is_excused &&
+      static_cast<double>(pleaded) > limits::kFewPackets * static_cast<double>(segment.route.size() - 2)) {
+    penalty_.condemn(segment.route, context_.clock.instant_of(tally::start_of(entries.back().interval)),
+                     Verdict::kLossy, limits::kLongProbation, "it pleads congestion, and does not declare it");
+  }
+}
+
+// What arrived counts too: it may have been invented.
+void Accounts::give_up(Segment& segment) {
+  for (const Entry& entry : segment.entries) {
+    if (entry.questions < limits::kQuestions) continue;
+    settle(segment, {entry.interval, entry.interval + 1}, owed(entry) + entry.arrived.packets());
+  }
+}
+
+void Accounts::settle(Segment& segment, Span span, int64_t missing, int64_t late) {
+  const std::span<Entry> entries = segment.entries_in(span);
+  if (std::ranges::all_of(entries, &Entry::is_settled)) return;
+  for (Entry& entry : entries) entry.is_settled = true;
+  segment.opening.reset();
+  const int64_t debit = missing - sum(entries, &Entry::debit);
+  if (debit <= 0) return;
+  entries.back().debit += debit;
+  charge(segment, entries, debit > late);
+}
+
+// One packet is a strike, since the victim may be a small part of the segment's traffic.
+void Accounts::charge(const Segment& segment, std::span<const Entry> entries, bool is_strike) {
+  ++context_.counters.strikes;
+  const Instant when = context_.clock.instant_of(tally::start_of(entries.back().interval));
+  if (is_strike) penalty_.strike(segment.route, when);
+  const int64_t judged = sum(segment.entries, [](const Entry& entry) { return entry.is_settled ? sent(entry) : 0; });
+  const double overdraft = std::max(limits::kOverdraft * static_cast<double>(judged), limits::kLeastOverdraft);
+  if (static_cast<double>(sum(segment.entries, &Entry::debit)) < overdraft) return;
+  // A failure that became known late can leave a debit, and is treated only as a failure.
+  const bool has_failed = std::ranges::any_of(entries, [](const Entry& entry) { return entry.credit.all > 0; });
+  penalty_.condemn(segment.route, when, has_failed ? Verdict::kUnstable : Verdict::kLossy,
+                   has_failed ? limits::kShortProbation : limits::kLongProbation,
+                   "too many of its packets are not confirmed");
+}
+
+}  // namespace tallymesh::audit

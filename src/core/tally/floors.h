@@ -1,0 +1,44 @@
+// A standing promise, which needs no messages. Half of each link is divided evenly among the ways by which packets can
+// come to it, and no queue drops a protected packet while its way keeps within that floor. A way and the link make a
+// segment, so the floor follows from certificates, and the segment's upstream end meters it as the queue's owner does.
+#pragma once
+
+#include "base/clock.h"
+#include "base/hash_map.h"
+#include "routing/topology.h"
+#include "wire/packet.h"
+
+namespace tallymesh::tally {
+
+// In bytes a second, of the segment's last link. Infinite if that never congests.
+double floor_of(const routing::Topology& topology, std::span<const RouterId> segment);
+
+class Floors {
+ public:
+  Floors(const Clock& clock, const routing::Topology& topology, const wire::Certificate& own)
+      : clock_(clock), topology_(topology), own_(own) {}
+
+  // Meters a protected packet that is about to be queued, for the segments that begin here and those whose last link
+  // does. Returns whether this router must not drop it.
+  bool add(const wire::Packet& packet, size_t position);
+  // Whether what this router has sent since then kept within the floors of all the segment's inner routers. One excess
+  // voids it all, since that may have overtaken the rest.
+  bool held(Route segment, Instant since) const;
+  void poll();
+
+ private:
+  // A leaky bucket, which every packet fills: so a flood is promised nothing.
+  struct Meter {
+    Instant empty_at{};
+    Instant exceeded = Instant::min();
+  };
+
+  Duration meter(const Route& segment, size_t bytes);
+
+  const Clock& clock_;
+  const routing::Topology& topology_;
+  const wire::Certificate& own_;
+  HashMap<Route, Meter> meters_;
+};
+
+}  // namespace tallymesh::tally
