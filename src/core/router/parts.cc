@@ -116,10 +116,13 @@ bool Router::Parts::is_unsound(RouterId a, RouterId b) const {
 void Router::Parts::release_only_ways() {
   std::vector<RouterId> routers{self.id()};
   for (const auto& link : links.all()) {
-    if (link->is_held_long()) routers.push_back(link->neighbor());
+    if (link->is_held_long() && !ledger.excluded().is_convicted(link->neighbor())) routers.push_back(link->neighbor());
   }
   if (routers.size() == 1) return;
-  const std::vector<link::Island> islands = islands_of(topology, routers);
+  const auto is_barred = [this](RouterId a, RouterId b) {
+    return ledger.excluded().worst_in(std::array{a, b}) >= verdict::Verdict::kAccused;
+  };
+  const std::vector<link::Island> islands = islands_of(topology, routers, is_barred);
   for (size_t i = 1; i < routers.size(); ++i) {
     if (islands[i].lowest != islands[0].lowest) links.find(routers[i])->end_hold_down();
   }
