@@ -79,6 +79,26 @@ TEST(ABlackoutEvery64Seconds, IsUnstableFromTheSecondOnAndForgivenWhenItEnds) {
   for (const auto& row : std::span(records.streams).subspan(200)) EXPECT_EQ(row.delivered, row.sent) << row.t;
 }
 
+TEST(ARouterWhoseNeighboursEachCrashTwice, IsNotUnstableAsAWhole) {
+  const auto found = verdicts(Simulation(square(60, R"(
+      {at_s: 5, crash: [b], for_s: 2}, {at_s: 11, crash: [c], for_s: 2},
+      {at_s: 25, crash: [b], for_s: 2}, {at_s: 31, crash: [c], for_s: 2})"))
+                                  .finish());
+  EXPECT_THAT(found, testing::IsSupersetOf({"unstable:b", "unstable:c"}));
+  EXPECT_THAT(found, Each(testing::AnyOf(testing::HasSubstr(":b"), testing::HasSubstr(":c"))));
+}
+
+TEST(ARouterThatKeepsCrashing, IsGivenUpAsSoonEachTime) {
+  const scenario::Records records = Simulation(square(25, R"(
+      {at_s: 5, crash: [z], for_s: 1}, {at_s: 10, crash: [z], for_s: 1}, {at_s: 15, crash: [z], for_s: 1})"))
+                                        .finish();
+  std::vector<double> waits;
+  for (const auto& [t, event] : records.events.at("b")) {
+    if (event.event() == "link_down") waits.push_back(std::fmod(t - records.run.started_at, 5));
+  }
+  EXPECT_THAT(waits, testing::ElementsAre(testing::Lt(0.35), testing::Lt(0.35), testing::_));
+}
+
 TEST(AWireThatNeedsATenthRepaired, IsLossyUntilItHealsThoughItsTrafficHasLeft) {
   Simulation run(square(180, "{at_s: 1, impair: {links: [[b, z]], wire_loss: 0.1}, for_s: 120}"));
   for (Duration time = 31s; time < 121s; time += 5s) {

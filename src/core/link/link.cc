@@ -25,10 +25,12 @@ void Link::on_greeting(Bytes datagram) {
   complained_of_.reset();
   peer_ = keys->peer;
   const Incarnation before = std::exchange(context_.last_met[neighbor()], peer_);
+  const bool has_rebooted = before != Incarnation{} && before != peer_;
+  if (has_rebooted) health_.slowness = {};  // it was dead, and not slow
   session_ = std::make_unique<Session>(context_, terms_, *keys, health_);
   state_ = State::kSyncing;
   awaited_.on_session_opened();
-  context_.listener.on_session_opened(neighbor(), before != Incarnation{} && before != peer_);
+  context_.listener.on_session_opened(neighbor(), has_rebooted);
 }
 
 void Link::on_sealed(Bytes datagram) {

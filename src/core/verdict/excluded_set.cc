@@ -22,6 +22,10 @@ ExcludedSet::ExcludedSet(const Records& records, size_t f, Epoch epoch, const Do
   for (const Record* record : in_force) {
     if (record->verdict > Verdict::kCongested && !record->slot.empty())
       doubted_.insert(link_between(record->parties[0].id, record->parties[1].id));
+    if (record->verdict == Verdict::kUnstable) {
+      for (const Record::Party& other : std::span(record->parties).subspan(1))
+        said_to_fail_.insert({other.id, exclusion_id(name_of(Verdict::kUnstable), record->parties)});
+    }
     const std::string author = record->slot.empty() ? "" : record->parties[0].name + " says: ";
     if (record->verdict) add({*record->verdict, record->parties, record->epoch, author + record->detail, record->key});
   }
@@ -48,6 +52,8 @@ void ExcludedSet::name_routers(Verdict verdict, size_t f, const Doubt& doubt) {
     const Route segment = route_of(exclusion.routers);
     if (exclusion.verdict < verdict || segment.size() == 1 || std::ranges::count(segment, kAnyRouter)) continue;
     for (const Record::Party& router : exclusion.routers) {
+      // The one that stays up is the one that declares, when its neighbours crash.
+      if (exclusion.verdict == Verdict::kUnstable && !said_to_fail_.contains({router.id, id})) continue;
       Suspect& suspect = suspects.try_emplace(router.id, Suspect{{verdict, {router}}}).first->second;
       suspect.exclusion.epoch = std::max(suspect.exclusion.epoch, exclusion.epoch);
       suspect.segments.push_back(segment);

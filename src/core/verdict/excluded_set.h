@@ -70,6 +70,7 @@ class ExcludedSet {
   std::set<RouterId> accused_;
   std::set<RouterId> congested_;
   std::set<LinkId> doubted_;
+  std::set<std::pair<RouterId, std::string>> said_to_fail_;  // by another router, in the `unstable` verdict of that id
   std::map<RouterId, uint32_t> generations_;
   std::set<std::pair<uint32_t, uint32_t>> upheld_;  // routers, and their generations
 };
