@@ -151,6 +151,7 @@ void Exchange::confess(const Summary& summary) {
 
 // And sends it.
 Summary Exchange::sign(const Route& route, Span span, pb::Summary says) {
+  assert(span.end <= census_.closed());  // promise 1: nothing more of it can leave
   for (const RouterId router : route) {
     const wire::Certificate* certificate = context_.topology.certificate(router);
     says.add_route(number(router));

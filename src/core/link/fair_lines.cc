@@ -144,6 +144,7 @@ FairLines::Waiting& FairLines::remove(Line& line, Frames::iterator which) {
   spare_.splice(spare_.begin(), line.frames, which);
   line.load -= which->load;
   group_of(which->origin.traffic_class).load -= which->load;
+  assert(!line.frames.empty() || line.load == 0);
   if (line.frames.empty()) std::erase(busy_, &line);
   return *which;
 }

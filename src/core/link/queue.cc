@@ -94,6 +94,7 @@ bool Queue::serve(Instant now, size_t room) {
 }
 
 void Queue::drop(const FairLines::Waiting& waiting) {
+  assert(!waiting.origin.is_kept);  // or its segment would be called lossy
   bytes_ -= wire::kFrameOverhead + waiting.frame.size();
   on_overflow_(waiting);
 }

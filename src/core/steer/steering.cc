@@ -268,6 +268,7 @@ void Steering::on_report(const Route& route, std::span<const wire::Note> notes) 
 }
 
 void Steering::move(Bucket& bucket, const Route& to, const Route& home) {
+  assert(to.front() == self_.id() && to.back() == home.back());
   const double loss = bucket.loss.lasting(clock_.now());
   if (to == home) bucket.came_home = clock_.now();
   if (!bucket.is_away) {

@@ -207,6 +207,7 @@ void Census::clear() {
 void Census::poll() { closed_ = std::max(closed_, interval_of(context_.clock.mesh() - limits::kLongestLifetime)); }
 
 void Census::erase(const Segment& segment) {
+  assert(segment.entries.empty());  // promise 2: no account is closed unsettled
   --sizes_[segment.route[1]];
   segments_.erase(key_of(segment.route));
 }

@@ -154,6 +154,7 @@ void IngressTallies::settle_missing(Run& run, uint32_t sequence, bool is_altered
 
 void IngressTallies::settle(Run& run, uint32_t sequence, std::optional<Fate> fate, uint8_t dropped_at) {
   Sent& sent = run[sequence];
+  assert(!sent.settled);
   sent.settled = true;
   if (fate && !sent.is_copy)
     outcomes_.push_back({sent.customer, sent.bucket, *fate, dropped_at, sent.flow, sent.time,

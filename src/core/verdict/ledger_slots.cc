@@ -60,6 +60,7 @@ void Ledger::review_congestion() {
 }
 
 bool Ledger::sign(const Declaration& declaration) {
+  assert(declaration.segment.empty() || !is_blame(declaration.verdict));  // promise 1: blame is never one's own word
   pb::Declaration says;
   for (const RouterId router : declaration.segment.empty() ? Route{self_.id()} : declaration.segment) {
     says.add_segment(number(router));
