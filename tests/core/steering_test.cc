@@ -172,6 +172,18 @@ TEST(Steering, TrafficThatStarvesTriesASuspectAfterAPauseThatGrowsWithEachHarm) 
   }
 }
 
+TEST(Steering, ASuspectWhoseLinkFailsAsSoonAsTrafficReturnsIsLeftForLonger) {
+  for (const auto& [stay, pause] : {std::pair(0s, 48), std::pair(10s, 12)}) {
+    FluidMesh mesh = three_ways(100, 10, 10);
+    mesh.offer(0, 9, 80);
+    harm_at(mesh, 1);
+    time_until_it_tries(mesh, 1);
+    mesh.run(stay);
+    mesh.steering(0).on_suspicion(audit::Incident::of_failure(route({0, 1, 9}), {RouterId{1}}, mesh.now()));
+    EXPECT_THAT(time_until_it_tries(mesh, 1), testing::AllOf(testing::Ge(pause), testing::Le(pause + 15)));
+  }
+}
+
 TEST(Steering, TrafficThatStarvesStaysWithASuspectThatDoesNoMoreHarm) {
   FluidMesh mesh = three_ways(100, 10, 10);
   mesh.offer(0, 9, 80);

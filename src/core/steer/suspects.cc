@@ -8,10 +8,12 @@ void Suspects::Suspect::raise(const audit::Incident& incident) {
   if (std::exchange(level, next) != next) raised = incident.when;
 }
 
-// It grows only if traffic has gone back and been harmed again. Most links that fail do so honestly, however often.
+// It grows only if traffic has gone back and been harmed again. Most links that fail do so honestly, however often,
+// but not just as the traffic returns.
 void Suspects::Suspect::begin_pause(const audit::Incident& incident) {
   if (incident.when >= paused_until) {
-    const bool is_relapse = incident.when < paused_until + limits::kRunIdle && !incident.is_link_failure;
+    const bool is_relapse =
+        incident.when < paused_until + (incident.is_link_failure ? limits::kStrikeSpacing : limits::kRunIdle);
     pause = is_relapse ? std::min(4 * pause, limits::kDetourTime) : limits::kFirstPause;
   }
   paused_until = std::max(paused_until, incident.when + pause);
