@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "attack/rogue.h"
+#include "wire/certificate.h"
 #include "wire/report.h"
 
 namespace tallymesh::attack {
@@ -91,6 +92,55 @@ TEST(ARefusal, IsHeldAgainstNoCorrectRouterHoweverOftenItIsAskedAbout) {
     EXPECT_EQ(statements[0].notes(0).reason(), pb::Statement::REFUSED);
   }
   EXPECT_THAT(run.finish().verdicts(), IsEmpty());
+}
+
+TEST(ARouteFromAPardonedRouter, IsHeldAgainstNoneOfTheRoutersThatRestartedTogether) {
+  RogueRun run("m1", {.duration_s = 70,
+                      .victim_pps = 1,
+                      .background_pps = 0,
+                      .network = "clock_skew_ms: 50",
+                      .events = {"{at_s: 1.5, partition: [n0], for_s: 100}", "{at_s: 2, pardon: [n0]}",
+                                 "{at_s: 4, crash: [n3, m3, s3, n4, m4, s4, n5, m5, s5, n6, m6, s6], for_s: 2}"}});
+  run.wait(20s);
+  while (run.now() < 65s) {
+    run.act([](Scene& scene) {
+      scene.router.send_frame(id("m2"), seal_packet(scene, route({"n0", "m1", "m2", "m3", "m4", "m5", "m6"})));
+    });
+  }
+  for (const char* name : {"m2", "m3", "m4", "m5", "m6"}) EXPECT_EQ(run.drops(name, "bad_route"), 0) << name;
+  EXPECT_THAT(run.finish().verdicts(), testing::Each(testing::HasSubstr(":m1")));
+}
+
+TEST(AnEarlierCertificateOfADeadKey, MakesNoRestartedRouterRefuseWhatOthersPassOn) {
+  const Arena arena{.duration_s = 70,
+                    .victim_pps = 1,
+                    .background_pps = 0,
+                    .network = "clock_skew_ms: 50",
+                    .events = {"{at_s: 1, pardon: [n0]}", "{at_s: 6, partition: [n0], for_s: 100}",
+                               "{at_s: 7, pardon: [n0]}", "{at_s: 9, crash: [m2], for_s: 2}"}};
+  const scenario::Plan plan(arena.scenario());
+  pb::Certificate earlier = wire::peek<pb::Certificate>(plan.certificate(id("n0"))).value();
+  earlier.clear_links();  // its first, from before it had these
+  RogueRun run("m1", arena);
+  run.wait(10s);
+  run.on_control_out = [&](pb::Control& message) {
+    auto says = wire::peek<pb::Advertisement>(message.advertisement());
+    if (message.has_advertisement() && says->router() == number(id("n0"))) {
+      says->set_serial(earlier.serial());
+      *message.mutable_advertisement() = wire::sign(*says, crypto::SecretKey(plan.key_seed(id("n0"))));
+    } else if (wire::peek<pb::Certificate>(message.certificate())->name() == "n0") {
+      *message.mutable_certificate() = wire::sign(earlier, plan.operator_key());
+    }
+  };
+  run.on_datagram = [&](RouterId from, RouterId to) { return to != id("m2") || from == id("m1") || run.now() > 12s; };
+  run.wait(10s);  // the rogue was the first to reach m2
+  while (run.now() < 65s) {
+    run.act([](Scene& scene) {
+      scene.router.send_frame(id("s1"), seal_packet(scene, route({"n0", "m1", "s1", "m2", "m3"})));
+    });
+  }
+  EXPECT_EQ(run.drops("m2", "bad_route"), 0);
+  EXPECT_THAT(run.finish().verdicts(), testing::Each(testing::HasSubstr(":m1")));
 }
 
 TEST(ARefusal, IsNoCoverOnASoundRoute) {
