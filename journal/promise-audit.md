@@ -83,6 +83,33 @@ The streams sent 2.4 million packets, and none arrived damaged.
 It went on holding the accusations that a conviction had replaced, since no event ends them, and it demanded that pardoned blame survive a restart and be learnt from a neighbour. The routers' digests were of the empty set.
 Those three rules now heed a pardon. The other seven records get the same results as before. A second reader found that they excuse only what a pardon has ended.
 
+### Repeated at ecfe6ee
+
+By a third outsider: the same eight scenarios, once each, on one busy machine, with no check changed. Six held. **Three cases of 101,863 broke: one by the routers' fault, and two by the checker's.**
+The streams sent 2.4 million packets, and none arrived damaged.
+
+| promise | wrong / examined |
+|---|---|
+| 1. No correct router is blamed; honest faults are only failed links (22) | 0 / 42; 0 / 158 |
+| 2. Harm ends, and is excluded within 60 s | 0 / 264; the slowest took 19 s. As before, the attacker that pleaded congestion lost its victim in 2 s, and was never excluded |
+| 3. Disk, then wire; blame survives a kill; an outsider can verify it | 0 / 10,621; 0 / 505; 0 / 42 |
+| 4. A partition agrees on each epoch; blame is never reversed | 0 / 1,382; 0 / 1,051 |
+| 4. A digest stands for one excluded set (25) | **2 / 21** |
+| 5. Traffic flows while a path exists; no outage lasts over 3 s (24) | 0 / 5,095; **1 / 8,401** |
+| One router's crash costs at most 0.5 s (21) | 0 / 30 |
+
+Findings 26 and 27 come from reading the changes since 8a42752, and were shown in the simulator. Neither blames anyone.
+
+| | at ecfe6ee | to see it |
+|---|---|---|
+| 21 | **Mended** in 2c3c32b. d2's three crashes were noticed after 0.29, 0.29 and 0.30 s | |
+| 22 | **Mended for crashes and pauses** in 2c3c32b, here and in the simulator. **Open for routers that are cut off:** they stay up and declare their links too, so c2, which never failed, is `unstable` as a whole for 23 s | simulate `DIR/rest.yaml` with only these events: a0, c1 and c3 are each partitioned for 1.5 s, at 8, 11 and 14 s and again 20 s later |
+| 23 | **Open.** c0 left its route as it resumed from its own pause | `hostile.yaml`, at 22 s |
+| 24 | **Open, and it broke the check.** `bolt` delivered 28% to 42% for 4 s, after a0 had moved its buckets onto the link from a4 to a3 | `testbed/audit/run surge --out DIR` |
+| 25 | **Open, in the checker.** `in_force` knows that blame replaces accusations, but not that it replaces what is `lossy`. Two routers went from `lossy:a5` straight to its conviction, so no event ended the first. All 24 ended with the same verdicts and digest | `full.yaml`, at 91 s |
+| 26 | **Open. A dead key's certificate is installed but not passed on.** Of routers that restart together, only those beside one that stayed up get it. The others refuse routes that their neighbours forward, so one attacker, with 50 packets/s, has two segments of correct routers called `lossy` | the test `ARouteFromAPardonedRouter` |
+| 27 | **Open. The first dead certificate that a router hears is final.** An attacker that holds a dead key gives a restarted neighbour an earlier one, with other links. It then refuses the later one, with the same result | the test `AnEarlierCertificateOfADeadKey` |
+
 ## The second design
 
 Each scenario was played once, on six virtual machines as [below](#the-runs), by an auditor who had not read the routers' code.
