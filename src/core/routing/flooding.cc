@@ -62,7 +62,7 @@ void Flooding::on_advertisement(RouterId from, const pb::Signed& envelope) {
 void Flooding::accept(RouterId from, std::shared_ptr<const wire::Certificate> certificate, const pb::Signed& envelope) {
   const RouterId router = certificate->id;
   const bool is_dead = excluded_.is_dead_key(router, certificate->generation);
-  if (is_dead && topology_.certificate(router)) return counters_.count(Reject::kDeadKey);
+  if (is_dead && certificate->serial <= topology_.node(router).version.serial) return counters_.count(Reject::kDeadKey);
   const auto says = wire::open<pb::Advertisement>(envelope, certificate->key);
   if (!says) return counters_.count(Reject::kBadSignature);
   if (router == self_.id()) {  // from an earlier boot, whose clock was ahead
@@ -71,7 +71,7 @@ void Flooding::accept(RouterId from, std::shared_ptr<const wire::Certificate> ce
   }
   topology_.install(clock_.now(), std::move(certificate), *says, envelope);
   // As those did that knew it before the pardon: or we would refuse routes that they pass on.
-  if (is_dead) return topology_.withdraw_links(clock_.now(), router);
+  if (is_dead) topology_.withdraw_links(clock_.now(), router);
   fresh_[router] = from;
   links_.on_news(topology_.size());
   // If a neighbour that it has just lost is dead, we would find out only by sending it the traffic that has moved.
