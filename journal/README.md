@@ -35,7 +35,7 @@ written, so they name mechanisms and files that are gone.
 |---|---|---|
 | [steering.md](steering.md) | One loop with buckets, prices and probes in place of three controllers, and the variants that lost | Stands, amended by [suspects](suspects.md) |
 | [suspects.md](suspects.md) | Suspects one router at a time, moves only to where there is room, and a queue of two levels | Stands |
-| [last-faults.md](last-faults.md) | Seven faults that kept the third design from landing, and the defences that lost | Stands |
+| [last-faults.md](last-faults.md) | The faults that kept the third design from landing, the defences that lost, and why streams still starve | Stands |
 | [full-links.md](full-links.md) | Who goes first on a full link, spreading a flow over several routes, and what a stream is owed | **Replaced** by [steering](steering.md), [queue](queue.md) and [floors](floors.md) |
 | [queue.md](queue.md) | What capacity counts, CoDel and ECN, and why ongoing flows lost their weight | Stands |
 | [reservations.md](reservations.md) | The last free excuse, and grants that nobody signs | **Replaced** by [floors](floors.md). Their last commit is `27361cb` |

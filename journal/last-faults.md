@@ -20,6 +20,16 @@ decided, in the seconds before a failure, showed plain mistakes.
 
 One rule went: a bucket left a suspect only for a route that loses under 40%. Without it a victim of `seed-1043296783` stays on 2 seeds of 96, against 8.
 
+Later runs and [the audit](promise-audit.md) found five more.
+
+| seen in | the rule that was broken | mend |
+|---|---|---|
+| `seed-3565134289` | The only way is held down for 1 s at most. A way through a convicted router counted as another | It does not |
+| `routes-of-a-pardoned-router` | All routers refuse the same routes. One that restarted after a pardon lacked the old certificate, and dropped what its neighbour passed on | It takes the links into its map, as down. Our first mend did not pass that on, and a reviewer beat it twice |
+| the audit | Each crash lengthened the next one's dead time | A neighbour that has restarted was not slow |
+| the audit | A router whose neighbours crashed was `unstable` as a whole, by its own declarations | Those do not count against it. Neighbours that are cut off still have that effect |
+| [the matrix](../docs/results/matrix.md) | A starving victim went back every 12 s to an attacker that resets its link | A failure just as traffic returns lengthens the pause: 20 runs broke, and now none. To count *any* failure starved `seed-1884852101` |
+
 ## What lost
 
 *Hard runs* are the 156 files of `tests/sim/regressions` on six seeds each, with nine tenths of a fair share owed in place of two thirds. Differences of five mean nothing.
@@ -30,6 +40,7 @@ One rule went: a bucket left a suspect only for a route that loses under 40%. Wi
 | No favour for victims at all | As many hard runs fail, and the victim of `long-flows` loses 56% |
 | A frame that waits alone for its egress is spared | 31 against 34. Flows of middling size pay for it: a stream's silence after a crash grew from 480 to 500 ms |
 | Copies through the suspects after `lossy`, as after blame | A silent dropper is named on 64 seeds of 64, against 25. But the copies starve five hard files, and harm lasts longer under three covers of four |
+| Victims weigh one to one while they ask for over four fifths of the link | 46 of 2,512 runs fail at two thirds, against 49 |
 | No move onto a link that is overloaded | 39 to 53 against 34 |
 | A link on which we lose less than its load explains is cheaper | 33 and 34 against 36 |
 | Buckets search in the order of their waiting, or without limit | 42 to 45 against 41 |
@@ -42,3 +53,12 @@ Datagram headers, receipts and summaries take 17 to 40% of such a link, where th
 So about one in a hundred of those runs fails, and **which ones changes with any change to steering or the queue**. Most variants above failed one to three of the suite's fixed runs.
 The last choice was among four that measured alike on other seeds. We took the one with the least code and the least total loss, which was also the only one to fail no fixed run.
 That it fails none is partly luck.
+
+**The check does not ask for the impossible**, though we [had suspected so](starving-flows.md#what-is-left). For four of the worst files we solved the linear programme in which *every* pair of routers
+gets what the check would owe it, all at once. An ideal routing gives 1.6 times that or more. Nor is it only the thin links' upkeep: of eight files run at ten times their rates, three still failed.
+What we saw in those that we traced:
+
+- An ingress's own bulk spills onto the route of its thin stream, and they share one line.
+- Packets use up one full link only to be dropped at the next.
+- Most heavy traffic ends up protected, and the rest gets a fifth of the link.
+- Correct routers beside a silent attacker stay suspects, and bar the only roomy way (`seed-7007639`).
