@@ -110,6 +110,10 @@ Findings 26 and 27 come from reading the changes since 8a42752, and were shown i
 | 26 | **Mended** in aaa783e. **A dead key's certificate is installed but not passed on.** Of routers that restart together, only those beside one that stayed up get it. The others refuse routes that their neighbours forward, so one attacker, with 50 packets/s, has two segments of correct routers called `lossy` | the test `ARouteFromAPardonedRouter` |
 | 27 | **Mended** in aaa783e. **The first dead certificate that a router hears is final.** An attacker that holds a dead key gives a restarted neighbour an earlier one, with other links. It then refuses the later one, with the same result | the test `AnEarlierCertificateOfADeadKey` |
 
+### Repeated at aaa783e
+
+By the author, with the outsiders' checks unchanged: all eight scenarios held, once each. Findings 22 to 25 depend on timing, and stay open.
+
 ## The second design
 
 Each scenario was played once, on six virtual machines as [below](#the-runs), by an auditor who had not read the routers' code.
