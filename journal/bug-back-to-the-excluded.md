@@ -1,0 +1,12 @@
+# back-to-the-excluded: a starving victim is sent through what is `lossy`
+
+**State:** open.
+**Known issue:** If the only clean way is too thin for a customer, it is sent back through a segment that is excluded as `lossy`, and is harmed there again.
+
+**How it showed.** A victim that lost 40% on the clean way went back to a 2% dropper for good. Also in six random seeds, and in 12 of the attack matrix's 144 runs.
+
+**Cause.** `RouteTable::lenient` charges what is `lossy` only as much as what is doubted.
+
+**Tried.** An experiment deleted that rule, and 8 seeds of 8 held. But the victim then lost half in place of 2%, streams in six cells of the matrix lost 33% in place of 20%, and three overloaded pinned scenarios failed. It is not kept yet.
+
+**Test.** `AVictimWhoseCleanWayIsTooThin.DoesNotGoBackToWhatIsExcluded` is expected to fail. On seeds 1 to 6, the harm lasts to the end, 144 s. Its scenario is `tests/hostile/open/back-to-the-excluded.yaml`.

@@ -1,0 +1,17 @@
+# No attacker. A link is certified for 10 Mbit/s, and for 20 s its wire carries half of the 6 that it is offered.
+name: overcertified-link
+seed: 1
+duration_s: 40
+protocol: {k: 1, max_compromised: 1}
+traffic:
+  pps_per_router: 0
+  streams:
+    - {name: acme, customer: acme, from: a, to: y, pps: 600, size: 1200}
+events:
+  - {at_s: 8, impair: {links: [[p, q]], capacity_mbps: 3}, for_s: 20}
+topology:
+  routers: [{name: a}, {name: p}, {name: q}, {name: y}]
+  links:
+    - {ends: [a, p], cost: 1, delay_ms: 2, capacity_mbps: 10}
+    - {ends: [p, q], cost: 1, delay_ms: 2, capacity_mbps: 10}
+    - {ends: [q, y], cost: 1, delay_ms: 2, capacity_mbps: 10}

@@ -1,0 +1,174 @@
+// Open bugs of promise 5, and verdicts without blame on sound routers.
+#include "hostile/open_bugs.h"
+
+namespace tallymesh::attack {
+namespace {
+
+using testing::IsEmpty;
+
+TEST(AFullWire, GivesNoVerdictIfItHasNoCertifiedCapacity) {
+  const Outcome outcome = play("uncertified-link");
+  known_bug("uncertified-link", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
+}
+
+TEST(AFullWire, GivesNoVerdictIfItIsCertifiedForTooMuch) {
+  const Outcome outcome = play("overcertified-link");
+  known_bug("overcertified-link", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
+}
+
+TEST(AStreamWhoseCheapestWayIsTooLong, TakesAShortOne) {
+  const Outcome outcome = play("cheapest-way-too-long", kDelivery);
+  known_bug("cheapest-way-too-long", [&] { EXPECT_LT(outcome.loss_since(0), 0.02); });
+}
+
+TEST(AStreamWhoseOnlyWayIsTooLong, ArrivesOrRaisesAnAlarm) {
+  const Outcome outcome = play("only-way-too-long", kDelivery);
+  known_bug("only-way-too-long",
+            [&] { EXPECT_TRUE(outcome.loss_since(0) < 0.02 || !outcome.events("alarm").empty()); });
+}
+
+// x is back at second 15.
+TEST(ARestartedRouter, TakesNoTransitBeforeItHasTheCertificates) {
+  const Outcome outcome = play("restarted-without-certificates");
+  known_bug("restarted-without-certificates", [&] { EXPECT_LT(loss_between(outcome, 15, 25), 0.02); });
+}
+
+// Whether it shows depends on the cut's place among the account's ticks, so this tries the whole of one.
+TEST(OneCutOfOneWay, GivesNoVerdict) {
+  scenario::Scenario scenario = open_scenario("one-way-cut-gives-a-verdict");
+  size_t verdicts = 0;
+  for (int step = 0; step < 10; ++step, *scenario.events[0].at += limits::kAccountTick / 10) {
+    verdicts += play(scenario, kNoGroundlessVerdict).verdicts().size();
+  }
+  known_bug("one-way-cut-gives-a-verdict", [&] { EXPECT_EQ(verdicts, 0); });
+}
+
+TEST(ARouterWhoseNeighboursAreCutOffTwice, IsNotCalledUnstable) {
+  const Outcome outcome = play("cut-twice");
+  known_bug("cut-twice", [&] { EXPECT_THAT(outcome.verdicts(), testing::Not(testing::Contains("unstable:h"))); });
+}
+
+TEST(ARingThatBootsWithClocksWhoseErrorsAddUp, GetsItsSoundLinkBack) {
+  const Outcome outcome = play("clock-links");
+  known_bug("clock-links", [&] { EXPECT_LT(outcome.loss_since(75), 0.02); });
+}
+
+TEST(AnIngressThatSendsOldPacketsOverVeryLongLinks, FramesNoOne) {
+  const Outcome outcome = play("edge-of-life", kNoGroundlessVerdict);
+  known_bug("edge-of-life", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
+}
+
+// Two summaries that contradict each other, by a segment's two faulty ends.
+pb::Control self_accusation(Scene& scene, const Route& segment, Epoch epoch) {
+  pb::Control message;
+  message.mutable_record()->set_epoch(epoch);
+  pb::Accusation& accusation = *message.mutable_record()->mutable_accusation();
+  const auto key_of = [&](RouterId end) -> const auto& { return scene.gang.members().at(end).key; };
+  *accusation.add_summaries() = wire::sign(blank_opening(scene, segment), key_of(segment.front()));
+  pb::Summary answer = blank_opening(scene, Route(segment.rbegin(), segment.rend()));
+  answer.set_after(wire::digest_of(accusation.summaries(0)));
+  answer.mutable_arrived()->add_packets(1);
+  *accusation.add_summaries() = wire::sign(answer, key_of(segment.back()));
+  for (const RouterId router : segment) *accusation.add_certificates() = *scene.router.certificate_of(router);
+  return message;
+}
+
+// x hears of the accusation first. It enforces that on packets which u, 0.3 s away, passed on before it had heard.
+TEST(AnAccusationThatReachesOneRouterBeforeItsNeighbour, CostsNoSoundSegmentAVerdict) {
+  Sketch map;
+  map.line({"far", "a", "near", "u"}).line({"u", "x"}, "cost: 10, delay_ms: 300").line({"near", "x", "d"});
+  RogueRun run(map.route({"near", "far"}), map.scenario(1, R"(
+duration_s: 45
+protocol: {k: 2, max_compromised: 2, dead_time_ms: 1000}
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: x, to: d, pps: 20}]})"));
+  run.on_control_in = [](const pb::Control& message) { return !message.has_record(); };
+  run.wait(10s);
+  Mailer mailer;
+  run.on_poll = [&](Scene& scene) {
+    for (int packet = 0; packet < 10 && scene.gang.self() == map["far"]; ++packet)
+      mailer.send(scene, map.route({"far", "a", "near", "u", "x", "d"}));
+  };
+  run.wait(1s);
+  run.act([&](Scene& scene) {
+    scene.send(map["x"], self_accusation(scene, map.route({"far", "a", "near"}), proper_epoch(scene)));
+  });
+  const Outcome outcome = run.finish();
+  ASSERT_THAT(outcome.verdicts(), testing::Contains(testing::StartsWith("accused")));
+  known_bug("accusation-race", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
+}
+
+TEST(AStreamThatHasLeftALinkWhichDropsLargeDatagrams, DoesNotGoBack) {
+  Sketch map;
+  map.line({"a", "p", "q", "y"}).line({"a", "u", "v", "y"}, "cost: 20, delay_ms: 5");
+  bool filters = false;
+  const auto firewall = [&](RouterId, RouterId to, Bytes datagram) {
+    return !filters || to != map["q"] || datagram.size() <= 900;
+  };
+  sim::Simulation run(map.scenario(1, R"(
+duration_s: 60
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: y, pps: 200, size: 1000}]})"),
+                      {.on_datagram = firewall});
+  run.run_until(10s);
+  filters = true;
+  int departures = 0;
+  for (bool was_there = true; run.now() < 60s; run.run_until(run.now() + kPollPeriod)) {
+    const bool is_there = std::ranges::count(run.route_of_stream("acme"), map["q"]) > 0;
+    departures += std::exchange(was_there, is_there) && !is_there;
+  }
+  ASSERT_GT(departures, 0);
+  known_bug("back-into-the-hole", [&] { EXPECT_EQ(departures, 1); });
+}
+
+// Two thirds of its fair share is what the run's own check asks for.
+TEST(SmallCustomersBesideALargeOne, GetTheirShareOfAFullLink) {
+  const Outcome outcome = play("starving-streams", kDelivery);
+  std::map<bool, scenario::StreamRow> sums;
+  for (const scenario::StreamRow& row : outcome.records().streams) sums[row.stream == "large"] += row;
+  known_bug("starving-streams", [&] { EXPECT_GT(1 - sums[false].loss(), (1 - outcome.loss_since(0)) * 2 / 3); });
+}
+
+TEST(ARouteThatIsSlowFromItsFirstPacket, IsLeft) {
+  const double lasted_s = harm_lasted(play("slow-from-the-first-packet", kDetection));
+  known_bug("slow-from-the-first-packet", [&] { EXPECT_LE(lasted_s, kMinute); });
+}
+
+TEST(AHogThatCallsItsJunkProtected, TakesOnlyItsShareOfALink) {
+  const Outcome outcome = play("false-victims", kDelivery);
+  known_bug("false-victims", [&] { EXPECT_LT(outcome.loss_since(40), 0.02); });
+}
+
+// Five ingresses share the link from hub to z, and acme needs less than a fifth of it.
+// x answers nothing, so its routes are never barred.
+double loss_beside_junk(const std::vector<std::string>& route_of_junk) {
+  Sketch map;
+  map.line({"x", "hub", "a", "x"})
+      .line({"b", "hub", "c"})
+      .line({"d", "hub"})
+      .line({"hub", "z"}, "cost: 1, delay_ms: 2, capacity_mbps: 2");
+  RogueRun run(map.route({"x"}), map.scenario(1, R"(
+duration_s: 70
+protocol: {k: 1, max_compromised: 1}
+traffic:
+  pps_per_router: 0
+  streams:
+    - {name: acme, customer: acme, from: a, to: z, pps: 60, size: 600}
+    - {name: bolt, customer: bolt, from: b, to: z, pps: 200, size: 600}
+    - {name: cove, customer: cove, from: c, to: z, pps: 200, size: 600}
+    - {name: dune, customer: dune, from: d, to: z, pps: 200, size: 600})"));
+  run.on_control_in = [](const pb::Control& message) { return !message.has_trace() && !message.has_exchange(); };
+  Ticker pace(20ms);
+  run.on_poll = [&](Scene& scene) {
+    for (int packet = pace.due(scene.now) ? 10 : 0; packet > 0; --packet)
+      scene.router.send_frame(map["hub"], junk_on(scene, map.route(route_of_junk), 0s, wire::Class::kProtected, 600));
+  };
+  return loss_between(run.finish(), 40, 70);
+}
+
+TEST(AHogThatSendsInAnothersName, TakesNoMoreFromItThanInItsOwn) {
+  ASSERT_LT(loss_beside_junk({"x", "hub", "z"}), 0.02);
+  const double loss = loss_beside_junk({"a", "x", "hub", "z"});
+  known_bug("junk-in-anothers-name", [&] { EXPECT_LT(loss, 0.02); });
+}
+
+}  // namespace
+}  // namespace tallymesh::attack

@@ -1,0 +1,93 @@
+// Open bugs of promise 2, and of naming and bypassing an attacker within a minute.
+#include "hostile/open_bugs.h"
+
+namespace tallymesh::attack {
+namespace {
+
+TEST(APairThatDropsAndSaysThatItIsCongested, IsExcludedWithinAMinute) {
+  const Outcome outcome = play("congestion-excuse");
+  ASSERT_GT(loss_between(outcome, 20, 100), 0.2);
+  known_bug("congestion-excuse", [&] { EXPECT_LE(time_to_a_verdict_at(outcome, "c"), kMinute); });
+}
+
+TEST(AGangThatTakesATenthOfHalfAMinuteInAllowances, IsExcludedWithinAMinute) {
+  const Outcome outcome = play("every-allowance");
+  ASSERT_GT(loss_between(outcome, 70, 100), 0.1);
+  const double verdict_s = time_to_a_verdict_at(outcome, "c");
+  known_bug("every-allowance", [&] { EXPECT_LE(verdict_s, kMinute); });
+}
+
+TEST(ADropperWhoseJudgeRestarts, IsExcludedWithinAMinute) {
+  const Outcome outcome = play("late-verdicts", kDetection);
+  const double verdict_s = time_to_a_verdict_at(outcome, "a");
+  ASSERT_LT(verdict_s, kNever);
+  known_bug("late-verdicts", [&] { EXPECT_LE(verdict_s, kMinute); });
+}
+
+TEST(APairThatBlacksOutEveryTwoMinutes, IsExcludedWithinAMinuteOfTheSecondTime) {
+  const double verdict_s = time_to_a_verdict_at(play("rare-blackouts"), "c");
+  known_bug("rare-blackouts", [&] { EXPECT_LE(verdict_s, 125 + kMinute); });
+}
+
+// They drop nothing themselves. The segment in which the packets expire is the one that loses them.
+TEST(TwoHoldersOnALongRoute, LeaveNoSegmentThatLosesEverythingUnexcluded) {
+  const Outcome outcome = play("two-holders");
+  ASSERT_GT(loss_between(outcome, 15, 90), 0.2);
+  known_bug("two-holders", [&] { EXPECT_LE(time_to_a_verdict_at(outcome, "r12"), kMinute); });
+}
+
+TEST(AThinVictimWhoseAttackerPleadsCongestion, HasLeftForGoodWithinAMinute) {
+  scenario::Scenario scenario = open_scenario("thin-victim-comes-home");
+  double lasted_s = 0;  // 2% of so few packets leaves much to chance
+  for (int run = 0; run < 4; ++run, ++scenario.seed) lasted_s = std::max(lasted_s, harm_lasted(play(scenario)));
+  known_bug("thin-victim-comes-home", [&] { EXPECT_LE(lasted_s, kMinute); });
+}
+
+TEST(AVictimWhoseCleanWayIsTooThin, DoesNotGoBackToWhatIsExcluded) {
+  const Outcome outcome = play("back-to-the-excluded");
+  ASSERT_LE(outcome.time_to_exclude(), kMinute);
+  known_bug("back-to-the-excluded", [&] { EXPECT_LE(harm_lasted(outcome), kMinute); });
+}
+
+TEST(ADropperThatBlamesItsWire, IsNamedWithinAMinute) {
+  const Outcome outcome = play("excuses-are-not-named");
+  ASSERT_LE(outcome.time_to_exclude(), kMinute);
+  known_bug("excuses-are-not-named", [&] { EXPECT_LE(outcome.time_to({"convicted"}), kMinute); });
+}
+
+TEST(ADropperThatBlamesItsWire, GetsNoVictimBackAfterItsProbation) {
+  const Outcome outcome = play("readmitted-dropper");
+  ASSERT_LE(outcome.time_to_exclude(), kMinute);
+  known_bug("readmitted-dropper", [&] { EXPECT_LE(harm_lasted(outcome), kMinute); });
+}
+
+TEST(ADropperThatBlamesItsWire, IsExcludedByTheRoutersBehindItToo) {
+  const Outcome outcome = play("verdict-behind-the-attacker");
+  ASSERT_LE(time_to_a_verdict_at(outcome, "a"), kMinute);
+  known_bug("verdict-behind-the-attacker", [&] { EXPECT_LE(time_to_a_verdict_at(outcome, "c"), kMinute); });
+}
+
+TEST(ADropperThatBlamesItsWire, GetsNoTrafficFromAnIngressThatIgnoresTheVerdict) {
+  const Outcome outcome = play("ingress-ignores-a-verdict");
+  ASSERT_LE(outcome.time_to_exclude(), kMinute);
+  known_bug("ingress-ignores-a-verdict", [&] { EXPECT_LE(harm_lasted(outcome), kMinute); });
+}
+
+TEST(ADropperThatBlamesItsWire, IsExcludedByAJudgeThatIsShortOfCpu) {
+  scenario::Scenario scenario = open_scenario("lagging-judge");
+  ASSERT_LE(time_to_a_verdict_at(play(scenario), "a"), kMinute);
+  for (Duration at = 2s; at < 90s; at += 45ms) {  // waits of 40 ms: it lags, but sheds nothing
+    scenario.events.push_back(
+        {.kind = scenario::Event::Kind::kPause, .at = at, .lasts = 35ms, .routers = {{*scenario.topology.find("a")}}});
+  }
+  const double verdict_s = time_to_a_verdict_at(play(scenario, kDetection), "a");
+  known_bug("lagging-judge", [&] { EXPECT_LE(verdict_s, kMinute); });
+}
+
+TEST(ADropperThatResetsALinkAfterEachStrike, LosesItsThinRoutesToo) {
+  const double lasted_s = harm_lasted(play("trickle-behind-resets"));
+  known_bug("trickle-behind-resets", [&] { EXPECT_LE(lasted_s, kMinute); });
+}
+
+}  // namespace
+}  // namespace tallymesh::attack

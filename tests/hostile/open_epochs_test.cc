@@ -1,0 +1,87 @@
+// Open bugs of promise 4, and of what a large mesh must flood.
+#include "hostile/open_bugs.h"
+
+namespace tallymesh::attack {
+namespace {
+
+// The most records that one router stores within `span_s`.
+size_t most_stored(const Outcome& outcome, const std::string& router, double span_s) {
+  std::vector<double> times;
+  size_t most = 0;
+  for (const auto& [t, event] : outcome.records().events.at(router)) {
+    if (event.event() != "stored") continue;
+    times.push_back(t);
+    most = std::max<size_t>(most, times.end() - std::ranges::upper_bound(times, t - span_s));
+  }
+  return most;
+}
+
+// The simulator has no CPU to run short of, so this counts the cause. As 640 processes, a mesh collapsed at ten records
+// a second, and went on carrying traffic at two.
+TEST(AMeshWhoseRoutersAllOverflowAtOnce, FloodsAtMostTwoRecordsASecond) {
+  const Outcome outcome = play("collapse-at-640");
+  ASSERT_GT(outcome.records().report.figures.at("queue_loss"), 0.1);
+  known_bug("collapse-at-640", [&] { EXPECT_LE(most_stored(outcome, "r0", 5), 2 * 5); });
+}
+
+// Likewise: the loss and the false verdicts of 640 processes began with this burst.
+TEST(OneFlooder, CannotSendMoreRecordsAtOnceThanALargeMeshTakesWithoutAStorm) {
+  const Outcome outcome = play("flood-at-640");
+  known_bug("flood-at-640", [&] { EXPECT_LE(most_stored(outcome, "a", 1), limits::kStormWork / 640); });
+}
+
+// Those that were sealed with two different sets, by two routers or by two lives of one. The run's own check keeps only
+// the last seal of each router.
+size_t epochs_in_dispute(const Outcome& outcome) {
+  std::map<Epoch, std::set<std::string>> sets;
+  for (const auto& [t, event] : outcome.events("epoch")) sets[event.epoch()].insert(event.excluded());
+  return std::ranges::count_if(sets, [](const auto& entry) { return entry.second.size() > 1; });
+}
+
+TEST(RoutersThatARecordTakesNineSecondsToReach, SealTheSameSets) {
+  const Outcome outcome = play("slower-than-delta", kAgreement);
+  known_bug("slower-than-delta", [&] { EXPECT_EQ(epochs_in_dispute(outcome), 0); });
+}
+
+TEST(ARouterWithAnEmptyDiskInAMeshWhoseClocksWentBack, SealsNoEpochASecondTime) {
+  const Outcome outcome = play("empty-disk-seals-twice", kAgreement);
+  known_bug("empty-disk-seals-twice", [&] { EXPECT_EQ(epochs_in_dispute(outcome), 0); });
+}
+
+TEST(AMeshWhoseClocksWentBack, GoesOnSealing) {
+  const Outcome outcome = play("clock-step-back", kAgreement);
+  known_bug("clock-step-back", [&] { EXPECT_GT(outcome.epochs_sealed_since(660), 0); });
+}
+
+TEST(AMeshWhoseClocksWentBack, StillEndsAProbation) {
+  const Outcome outcome = play("clock-step-back", kAgreement);
+  ASSERT_THAT(outcome.verdicts(), testing::Contains("unstable:b:c"));
+  known_bug("clock-step-back", [&] { EXPECT_GT(outcome.events("readmitted").size(), 0); });
+}
+
+// Of a stream whose transit router crashes, far from a hub that has 120 links.
+double seconds_lost_to_a_crash(bool hub_resets_its_links) {
+  Sketch map;
+  map.line({"hub", "a"}, "cost: 100, delay_ms: 2").line({"a", "p", "q", "z"}).line({"a", "u", "v", "w", "z"});
+  constexpr int kLeaves = 120;
+  for (int leaf = 0; leaf < kLeaves; ++leaf) map.line({"hub", nth("l", leaf), leaf < 4 ? "u" : nth("l", leaf / 4 - 1)});
+  RogueRun run(map.route({"hub"}), map.scenario(1, R"(
+duration_s: 10
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: z, pps: 200}]}
+events: [{at_s: 6.5, crash: [q]}])"));
+  run.wait(6s);
+  run.act([&](Scene& scene) {
+    for (int leaf = 0; leaf < kLeaves && hub_resets_its_links; ++leaf) scene.router.reset_link(map[nth("l", leaf)]);
+  });
+  return 10 * loss_between(run.finish(), 0, 10);
+}
+
+TEST(AHubThatResetsItsLinks, DelaysNoFailoverElsewhere) {
+  ASSERT_LE(seconds_lost_to_a_crash(false), 0.5);
+  const double lost_s = seconds_lost_to_a_crash(true);
+  known_bug("storm-slows-failover", [&] { EXPECT_LE(lost_s, 0.5); });
+}
+
+}  // namespace
+}  // namespace tallymesh::attack
