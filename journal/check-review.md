@@ -190,3 +190,32 @@ without exclusion on 5 seeds of 5, and 2% on 4 of 5. 27361cb excludes it. The te
 As strict or stricter: `PacketsTimedToExpire...`, `AnIngressWhosePacketsExpire...`, `ADeclaration` (the old rule was `forestall`), `AShuffler...`, the queue's tests, the rogue's
 default summary, `strike_test.cc` (now the account's), `test_loss_is_no_contradiction`, Spin's depth, the commands, the dissector and the list of expected failures.
 The tests of shares, requests and grants have no subject left.
+
+## The marks of open bugs, and link-local packets
+
+A second reader, who wrote neither change, planted faults at cd302bf.
+
+**Expected failures** (`tests/known_bug.*`, `tests/sim/fuzz_test.cc`). **As strict, but for one case, which is meant:** a pinned scenario may now be listed under blame, durability or agreement,
+since every open bug must have a test. The old and the new program each ran on these:
+
+| planted | old | new |
+|---|---|---|
+| a failing scenario, listed under its check | passes | passes |
+| it is not listed; or under another check; or under the first word of its check | fails | fails |
+| it breaks a second check too | fails | fails |
+| a listed scenario holds | fails | fails |
+| a split epoch, listed under `traffic keeps flowing` | fails | fails |
+| **a split epoch, listed under `epochs agree`** | fails | **passes** |
+| a line for a scenario that does not exist | passes | passes |
+
+Such a line excuses every violation of its check in that scenario, so a second bug could hide behind it. For those three checks, prefer a test of its own that names the figure.
+`known_bug` fails if its check holds, is empty, skips or throws, and in C++ if anything fails before or after it. Two traps: any one failure within it will do, so it must hold a single check; and in Python nothing after it runs.
+
+**`test_well_formed_packets_that_fit_arrive_byte_for_byte`, for `icmpv6` and `vrrp`.** **The old cases were wrong.** They demanded that an egress hand its host 69 packets with link-local sources,
+among them router advertisements to `ff02::1`, which is [host-takeover](bug-host-takeover.md) itself. The new ones demand that exactly those do not arrive, and that the other 101 of `vrrp` do. The other 15 captures have no such packet.
+
+| planted in the egress | caught by |
+|---|---|
+| link-local sources pass | both cases |
+| no IPv6 passes | four other captures |
+| no ICMPv6 passes; or nothing with a hop-by-hop header | **neither case any longer**, as nothing of `icmpv6` may arrive. The test of malformed packets in the same file catches both |
