@@ -9,4 +9,4 @@
 
 **Tried.** In an experiment, a thin segment did not save up its first summary after a restart, and [a backstop](bug-every-allowance.md) judged raw loss. The first four seeds then held. It is not kept, for the backstop's cost. The first half alone is the lead, though a judge that restarts later would still be late.
 
-**Test.** `ADropperWhoseJudgeRestarts.IsExcludedWithinAMinute` is expected to fail. On seeds 1 to 6, the verdict comes after 74 to 75 s. The thin segment has no test of its own: 3% of 5 packets a second was excluded after 72 s, in one run. Its scenario is `tests/hostile/open/late-verdicts.yaml`.
+**Test.** `ADropperWhoseJudgeRestarts.IsExcludedWithinAMinute` is expected to fail. On seeds 1 to 6, the verdict comes after 74 to 75 s. So is `ADropperThatPleadsOverflowOnAThinSegment`: 3% of 5 packets a second is excluded after 52 to 96 s, and late on six seeds of eight. Their scenarios are `tests/hostile/open/late-verdicts*.yaml`.

@@ -24,6 +24,14 @@ TEST(ADropperWhoseJudgeRestarts, IsExcludedWithinAMinute) {
   known_bug("late-verdicts", [&] { EXPECT_LE(verdict_s, kMinute); });
 }
 
+TEST(ADropperThatPleadsOverflowOnAThinSegment, IsExcludedWithinAMinute) {
+  scenario::Scenario scenario = open_scenario("late-verdicts-thin");
+  double verdict_s = 0;  // 3% of so few packets leaves much to chance
+  for (int run = 0; run < 8; ++run, ++scenario.seed)
+    verdict_s = std::max(verdict_s, time_to_a_verdict_at(play(scenario, kDetection), "a"));
+  known_bug("late-verdicts", [&] { EXPECT_LE(verdict_s, kMinute); });
+}
+
 TEST(APairThatBlacksOutEveryTwoMinutes, IsExcludedWithinAMinuteOfTheSecondTime) {
   const double verdict_s = time_to_a_verdict_at(play("rare-blackouts"), "c");
   known_bug("rare-blackouts", [&] { EXPECT_LE(verdict_s, 125 + kMinute); });
