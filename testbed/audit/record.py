@@ -44,7 +44,8 @@ def is_crossed_by(verdict_id, route):
 
 def covers(held, verdict_id):
     """A conviction replaces the accusations that hold that router, and an accusation those of longer segments."""
-    is_narrower = lambda other: other.startswith("accused") and is_blame(verdict_id) and named_in(other) < named_in(verdict_id)
+    suspects = lambda one: named_in(one) - {"*"}
+    is_narrower = lambda other: other.startswith("accused") and is_blame(verdict_id) and suspects(other) < suspects(verdict_id)
     return verdict_id in held or any(f"convicted:{name}" in held for name in named_in(verdict_id)) or any(map(is_narrower, held))
 
 

@@ -193,7 +193,7 @@ def all_end_with_every_verdict(run):
 
 def evidence_is_verified_from_outside(run, verifier):
     for verdict in filter(is_blame, first_seen(run)):
-        file = run.folder / "evidence" / (verdict.replace(":", "_") + ".evidence")
+        file = run.folder / "evidence" / (verdict.replace(":", "_").replace("*", "_") + ".evidence")
         command = [verifier, "--json", "--key", run.folder / "operator.pub", file]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         if result.returncode != 0:

@@ -1,0 +1,134 @@
+// What a router sends its neighbour of its ledger, and in which order.
+#include "verdict/ledger_sync.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "core/chain.h"
+#include "core/keeper.h"
+#include "wire/control.h"
+
+namespace tallymesh::verdict {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// a's side of a session with b. The ledger is the keeper's, so its clock stands still unless the keeper runs.
+class ASession : public testing::Test {
+ protected:
+  static constexpr RouterId kNeighbor{1};
+
+  ASession() {
+    chain[0].links.set_filter([this](RouterId, pb::Control& message) {
+      if (message.has_record()) sent_.push_back(message);
+      return false;
+    });
+    sync.open(kNeighbor, inventory);
+  }
+
+  std::string announce(const pb::Record& message) {
+    keeper.keep(message);
+    const Record record = Record::read(message).value();
+    sync.announce(record, RouterId{0});
+    return record.key;
+  }
+
+  // The keys of the records that go out now.
+  std::vector<std::string> sent() {
+    sync.poll();
+    std::vector<std::string> keys;
+    for (const pb::Control& message : std::exchange(sent_, {})) {
+      keys.push_back(message.abridged().empty() ? Record::read(message.record()).value().key
+                                                : "abridged " + message.abridged());
+    }
+    return keys;
+  }
+
+  audit::Chain chain{2};
+  Keeper keeper;
+  Counters counters;
+  LedgerSync sync{keeper.ledger, chain[0].links, chain.clock, counters, [](const std::string&) {}};
+  pb::Inventory inventory;
+
+ private:
+  std::vector<pb::Control> sent_;
+};
+
+// The neighbour was cut off while c was pardoned, and may still hold an accusation by c's old key.
+TEST_F(ASession, CarriesNoNewAccusationAheadOfAnOldPardon) {
+  keeper.keep(pardon(2));
+  const std::string key = announce(accusation(4, 3));
+  EXPECT_THAT(sent(), IsEmpty());
+  sync.on_inventory(kNeighbor, {});
+  EXPECT_THAT(sent(), ElementsAre("pardon/2.2", key));
+}
+
+// The neighbour cannot complete it, and refuses it for a finding that the pardon then voids.
+TEST_F(ASession, LetsARecordBeFetchedAgainWhenItIsOfferedAgain) {
+  sync.on_inventory(kNeighbor, {});
+  const std::string key = announce(accusation(4, 3));
+  ASSERT_THAT(sent(), ElementsAre("abridged " + key));
+  sync.on_record_request(kNeighbor, key);
+  ASSERT_THAT(sent(), ElementsAre(key));
+  announce(pardon(2));
+  chain.wait(3s);
+  ASSERT_THAT(sent(), testing::Contains("abridged " + key));
+  sync.on_record_request(kNeighbor, key);
+  EXPECT_THAT(sent(), ElementsAre(key));
+}
+
+// The neighbour puts it off while it distrusts us, which may happen twice.
+TEST_F(ASession, LetsARecordBeFetchedOnceForEachTimeOfDistrust) {
+  sync.on_inventory(kNeighbor, {});
+  const pb::Record record = declaration({0, 2});
+  keeper.keep(record);
+  const std::string key = Record::read(record).value().key;
+  for (int time = 0; time < 2; ++time) {
+    sync.on_record_request(kNeighbor, key);
+    EXPECT_THAT(sent(), ElementsAre(key));
+    sync.on_record_request(kNeighbor, key);
+    EXPECT_THAT(sent(), IsEmpty());
+    chain.wait(limits::kDistrustTime - 1s);
+  }
+}
+
+TEST_F(ASession, OpensWithAnInventoryThatFitsAMessageHoweverMuchIsReplaced) {
+  for (const uint8_t accuser : {2, 3, 4}) keeper.keep(accusation(1, accuser));
+  Record replaced = Record::read(accusation(1, 5)).value();
+  replaced.message.Clear();
+  auto& records = const_cast<Records&>(keeper.ledger.records());  // to sign and check so many would take a minute
+  for (size_t count = 0; count < limits::kLargestMessage / sizeof(uint64_t); ++count) {
+    replaced.key = fmt::format("accusation/many/{}", count);
+    records.emplace(replaced.key, replaced);
+  }
+  pb::Control message;
+  sync.open(kNeighbor, *message.mutable_inventory());
+  EXPECT_LE(message.ByteSizeLong(), wire::largest_size(pb::Control::kInventory));
+  sync.on_inventory(kNeighbor, message.inventory());
+  EXPECT_THAT(sent(), IsEmpty()) << "it lists all that counts";
+}
+
+// Each counts as late while it is held back, and one is released a second.
+TEST_F(ASession, HoldsBackNoAccusationThatAFindingHasReplaced) {
+  keeper.ledger.epochs().resume(kNow);
+  std::vector<Record> burst;
+  for (uint8_t one = 3; one < 23; ++one) {
+    for (uint8_t other = 3; other < 23; ++other) {
+      if (one != other) burst.push_back(Record::read(segment_accusation({1, one, other, 2})).value());
+    }
+  }
+  for (const Record& record : burst) keeper.ledger.submit(record, kNeighbor);
+  keeper.flush();
+  for (const Record& record : burst) sync.announce(record, kNeighbor);
+  keeper.run(10);  // level with the chain's clock
+  for (int second = 0; second < 20; ++second) {
+    chain.wait(1s);
+    sync.poll();
+    keeper.run(1);
+  }
+  EXPECT_GE(std::ranges::count_if(keeper.sealed, [](const auto& one) { return one.first > kNow + 12; }), 10);
+}
+
+}  // namespace
+}  // namespace tallymesh::verdict
