@@ -34,6 +34,19 @@ TEST_F(APacketLog, RemembersAnyAgeUpToTheLongestLifetime) {
   EXPECT_NEAR(log_.account(kUpstream, packet(1, -limits::kLongestLifetime)).age_ms, limits::kLongestLifetime / 1ms, 16);
 }
 
+// Else one neighbour's early stamp would make the router deny that second's packets to all its neighbours.
+TEST_F(APacketLog, KeepsASecondThoughTheClockIsSlewedBackJustAsItOpens) {
+  constexpr Duration kHorizon = limits::kLongestLifetime + limits::kLargestSkew;
+  wait(4s - kHorizon);
+  ASSERT_TRUE(log_.took(RouterId{9}, packet(1, kHorizon)).is_logged);
+  clock_.adjust(-limits::kSlewPerPeriod);
+  wait(1ms);
+  wait(4s);
+  log_.took(kUpstream, packet(2));
+  EXPECT_FALSE(log_.account(kUpstream, packet(2)).blind);
+  EXPECT_EQ(log_.account(kUpstream, packet(2)).took, 1);
+}
+
 TEST_F(APacketLog, CountsTwinsAndTellsAnAlteredPacketFromItsOriginal) {
   log_.took(kUpstream, packet(1));
   log_.took(kUpstream, packet(1));
