@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "core/keeper.h"
+#include "known_bug.h"
 
 namespace tallymesh::audit {
 namespace {
@@ -38,6 +39,22 @@ class AHoldoff : public testing::Test {
     keeper_.keep(declaration({1, 2}, ++epoch_, 0, state));
   }
   void b_takes_it_back() { keeper_.keep(declaration({1}, ++epoch_)); }
+  // Enough for all slots, on segments that end at one faulty router.
+  void condemn_decoys(uint8_t faulty) {
+    for (uint8_t decoy = 0; decoy < limits::kSlots; ++decoy) {
+      condemn(route({0, static_cast<uint8_t>(3 + decoy / 6), static_cast<uint8_t>(10 + decoy % 6), faulty}));
+    }
+  }
+  Duration wait_until_declared(const Route& subject) {
+    Duration waited = 0s;
+    for (; waited < 5min && std::ranges::count(declared(), subject, &verdict::Declaration::segment) == 0;
+         waited += 1s) {
+      keeper_.run(1);
+      keeper_.flush();
+      wait(1s);
+    }
+    return waited;
+  }
   std::vector<verdict::Declaration> declared() const { return keeper_.ledger.declared(); }
 
   Clock clock_{Instant(1h), MeshTime(kNow * 1s)};
@@ -95,6 +112,24 @@ TEST_F(AHoldoff, IsNotBegunAgainByALiarThatKeepsSpeakingAndTakingItBack) {
   }
   EXPECT_GT(uncovered, limits::kHoldoffTick) << "a hub's judges do wait";
   EXPECT_LE(uncovered, kLongestHoldoff);
+}
+
+TEST_F(AHoldoff, GivesAFreeSlotToTheVerdictThatHasWaitedLongest) {
+  condemn_decoys(20);
+  condemn(route({0, 1, 25}));
+  wait(1s);
+  condemn_decoys(21);
+  EXPECT_LE(wait_until_declared(route({0, 1, 25})), limits::kSlotRest * 1s + 2s);
+}
+
+TEST_F(AHoldoff, FindsASlotInTimeBehindTheDecoysOfTwoRouters) {
+  condemn_decoys(20);
+  condemn_decoys(21);
+  wait(1s);
+  condemn(route({0, 1, 25}));
+  const Duration waited = wait_until_declared(route({0, 1, 25}));
+  EXPECT_LT(waited, 5min);
+  known_bug("full-slots", [&] { EXPECT_LE(waited / 1s, 45); });  // the debit itself takes 10 s or more
 }
 
 TEST(TheHoldoffTime, IsNoneAmongSmallRoutersAndAtAHubLetsTwiceAsManySpeakAtEachStep) {
