@@ -248,6 +248,18 @@ TEST_F(AnAccount, StandsStillWhileALinkIsDown) {
   EXPECT_EQ(compare(), 3);
 }
 
+TEST_F(AnAccount, HoldsNothingAgainstALinkThatIsDownThoughAnIngressKeepsSendingToIt) {
+  chain_.advertise(kInner, false);
+  for (int tick = 0; tick < 60; ++tick, chain_.wait(limits::kAccountTick)) send(10, 10);
+  EXPECT_THAT(verdicts(), IsEmpty());
+}
+
+TEST_F(AnAccount, IsUnstableIfPacketsKeepArrivingByALinkThatIsSaidToBeDown) {
+  chain_.advertise(kInner, false);
+  for (int tick = 0; tick < 22; ++tick, chain_.wait(limits::kAccountTick)) send(10, 5);
+  EXPECT_THAT(verdicts(), ElementsAre("unstable:a:b:c"));
+}
+
 TEST_F(AnAccount, AsksNothingOfAFarEndForTheTimeBeforeItsRestart) {
   send(100, 0);
   chain_[kFarEnd].auditor.forget();

@@ -1,0 +1,177 @@
+// What a peer can make the audit do, counted in steps and bytes. tests/hostile has the same attacks at full size.
+#include <gmock/gmock.h>
+
+#include "core/chain.h"
+#include "known_bug.h"
+
+namespace tallymesh::audit {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Router a of a, b, c has sent one packet into each of very many segments.
+class ACrowdOfSegments : public testing::Test {
+ protected:
+  static constexpr size_t kSegments = 70'000;
+
+  void crowd(size_t segments = kSegments) {
+    for (size_t index = 0; index < segments; ++index) {
+      Buffer frame;
+      wire::Stamp::put(frame, {RouterId{0}, wire::router_id(10 + index / 300), wire::router_id(1000 + index % 300)}, {},
+                       0, wire::stamp_time(chain_.clock.mesh()));
+      frame.resize(100);
+      ASSERT_TRUE(census_.on_departure(wire::Packet::parse(frame).value(), 0, false));
+    }
+  }
+  size_t not_yet_kept() {
+    return std::ranges::count_if(census_.segments(), [](auto* one) { return one->entries[0].recent[0].all > 0; });
+  }
+  size_t bytes() {
+    size_t all = 0;
+    for (const tally::Segment* one : census_.segments())
+      all += sizeof *one + one->entries.capacity() * sizeof(tally::Entry);
+    return all;
+  }
+
+  Chain chain_{3};
+  tally::Census& census_ = chain_[0].auditor.census;
+};
+
+TEST_F(ACrowdOfSegments, IsKeptATenthInEachPollAndAllWithinATick) {
+  crowd();
+  size_t left = kSegments;
+  for (Duration waited = 0s; waited < 2 * limits::kAccountTick; waited += Chain::kStep) {
+    chain_.wait(Chain::kStep);
+    const size_t before = std::exchange(left, not_yet_kept());
+    EXPECT_LE(before - left, kSegments / 10);
+  }
+  EXPECT_EQ(left, 0);
+}
+
+TEST_F(ACrowdOfSegments, HidesNoLossInAThinOne) {
+  crowd();
+  chain_.send(20, 1);
+  chain_.wait(30s);
+  EXPECT_THAT(chain_[0].verdicts(), ElementsAre("lossy:a:b:c"));
+}
+
+// A failure while the segment was passed over is no outage of the packets that come afterwards.
+TEST_F(ACrowdOfSegments, NeitherChargesNorCreditsAQuietOneForFailures) {
+  crowd();
+  for (int failure = 0; failure < 5; ++failure) {
+    chain_.send(10, 2);
+    chain_.wait(2s);
+    chain_.advertise(1, false);
+    chain_.advertise(1, true);
+    chain_.wait(limits::kAccountTick + Chain::kStep);
+  }
+  chain_.wait(30s);
+  EXPECT_THAT(chain_[0].verdicts(), IsEmpty());
+  for (const tally::Entry& entry : census_.find(chain_.whole())->entries) {
+    EXPECT_TRUE(entry.is_settled);
+    EXPECT_EQ(entry.credit.all, 0);
+  }
+}
+
+TEST_F(ACrowdOfSegments, TakesUnderThreeKilobytesForEachThatIsUsedInEveryInterval) {
+  for (int interval = 0; interval < 13; ++interval) {
+    crowd(100);
+    chain_.wait(limits::kSummaryInterval);
+  }
+  EXPECT_LT(bytes() / 100, 3000);
+}
+
+// If the map has a new segment for each of them, as Harrowgate's has when k is 3.
+TEST_F(ACrowdOfSegments, TakesUnderAGigabyteForAMinuteOfPacketsAtTwoHundredThousandASecond) {
+  crowd(1000);
+  known_bug("hub-stall", [&] { EXPECT_LT(bytes() * 200 * 60, 1 << 30); });
+}
+
+// Five routers each ask five times a second about packets to or from a. Returns how many questions a second reach b.
+double questions_that_meet(pb::Question question) {
+  constexpr int kSeconds = 40;
+  Chain chain(8);
+  int crossed = 0;
+  chain.on_control = [&](RouterId, RouterId to, pb::Control& message) {
+    crossed += message.has_trace() && to == RouterId{1};
+    return true;
+  };
+  const Route whole = chain.whole();
+  for (uint32_t turn = 0; turn < 5 * 5 * kSeconds; ++turn) {
+    const size_t asker = 3 + turn % 5;
+    Route way(whole.begin(), whole.begin() + asker + 1);
+    if (question == pb::MISSING) std::ranges::reverse(way);
+    Buffer frame;
+    wire::Stamp::put(frame, way, {}, turn, wire::stamp_time(chain.clock.mesh()));
+    frame.resize(100);
+    const wire::Packet packet = wire::Packet::parse(frame).value();
+    for (size_t at = 0; at < way.size(); ++at) chain[number(way[at])].auditor.log.took(way[at - (at > 0)], packet);
+    chain[asker].auditor.tracer.ask(question, question == pb::MISSING ? packet.stamp.bytes : packet.bytes);
+    chain.wait(40ms);
+  }
+  EXPECT_THAT(chain[0].verdicts(), IsEmpty());
+  return static_cast<double>(crossed) / kSeconds;
+}
+
+constexpr double kOneAskers = 2 * limits::kTracesPerSecond;
+constexpr double kWithItsBurst = 1.25 * kOneAskers;
+
+TEST(QuestionsAboutOneRoutersJunk, CrossALinkNoFasterThanOneAskersMay) {
+  EXPECT_THAT(questions_that_meet(pb::SURPLUS), testing::AllOf(testing::Gt(kOneAskers), testing::Lt(kWithItsBurst)));
+}
+
+TEST(QuestionsAboutWhatOneRouterCallsMissing, CrossALinkNoFasterThanOneAskersMay) {
+  const double rate = questions_that_meet(pb::MISSING);
+  known_bug("reflected-traces", [&] { EXPECT_LT(rate, kWithItsBurst); });
+}
+
+// Router a has many packets pending, and c writes the reports.
+class EndlessReports : public testing::Test, tally::Observer, tally::IngressTallies::Listener {
+ protected:
+  static constexpr uint32_t kPending = 10'000;
+  static constexpr int kReports = 1000;
+
+  EndlessReports() { stamp(kPending); }
+
+  void stamp(uint32_t packets) {
+    for (Buffer frame; packets > 0; --packets, frame.clear()) {
+      tallies_.stamp(frame, chain_.whole(), {});
+      run_ = wire::Stamp::parse(frame).value().run;
+    }
+  }
+  void report(uint32_t first, uint32_t count, const wire::Blemishes& blemishes = {}) {
+    const wire::PairKey& key = *chain_[2].auditor.context.keys.key_for(RouterId{0});
+    const Buffer frame = wire::Report::write(chain_.whole(), run_, first, count, blemishes, key);
+    tallies_.on_report(wire::Report::parse(frame).value());
+  }
+  uint64_t refused() { return chain_[0].counters.rejects[static_cast<size_t>(Reject::kOverBudget)]; }
+
+  void on_outcomes(const Route&, std::span<const tally::Outcome>) override {}
+  void on_report(const Route&, std::span<const wire::Note>) override {}
+  void on_damage(const Route&, const tally::Damage&) override {}
+  void on_disorder(const Route&, std::string_view, bool) override {}
+  void on_link_failure(const Route&, size_t) override {}
+
+  Chain chain_{3};
+  tally::IngressTallies tallies_{chain_[0].auditor.context, *this, *this};
+  wire::RunId run_{};
+};
+
+TEST_F(EndlessReports, ThatSkipTheFirstPacketAreReadOnlyAFewTimes) {
+  for (int turn = 0; turn < kReports; ++turn) report(1, kPending - 1);
+  EXPECT_LE(kReports - refused(), 10);
+}
+
+TEST_F(EndlessReports, ThatAreTrueAreNeverRefused) {
+  for (uint32_t first = 0; first < kReports * 100; first += 100) {
+    wire::Blemishes worst;
+    for (Ranges* set : worst.sets()) set->add(first, first + 100);
+    report(first, 100, worst);
+    if (first >= kPending - 100) stamp(100);
+  }
+  EXPECT_EQ(refused(), 0);
+}
+
+}  // namespace
+}  // namespace tallymesh::audit
