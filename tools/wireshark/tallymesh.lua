@@ -48,6 +48,7 @@ field("objections", "uint32", "Objections to the overflow that is pleaded")
 field("sent", "uint64", "Sent")
 field("arrived", "uint64", "Arrived")
 field("overdue", "uint32", "Overdue on a long route")
+field("long_routes", "uint32", "On a long route")
 field("by_interval", "string", "In each interval")
 field("protected", "string", "Protected, in each interval")
 field("overflows", "string", "Overflow at each inner router")
@@ -310,6 +311,7 @@ local function show_count(reader, tree, name)
   for _, share in ipairs((packed(count[1]))) do packets = packets + tonumber(share) end
   local branch = tree:add(fields[name], reader:since(start), UInt64.new(packets))
   if count[4] then branch:add(fields.overdue, reader:since(start), count[4]) end
+  if count[7] then branch:add(fields.long_routes, reader:since(start), count[7]) end
   show_list(count[5], branch, "by_interval")
   show_list(count[6], branch, "protected")
 end
