@@ -1,0 +1,25 @@
+# down-but-used: a dropper said that its link was down, and was never excluded
+
+**State:** partly fixed.
+**Known issue:** A router that says its link is down, and lets no packet or report through, is taken for a failed link even if an accomplice hides that news from the ingress, whose traffic is then lost with no verdict unless it has another way.
+
+**How it showed.** One router dropped 50% for 600 s with no verdict anywhere. It signed two advertisements with one sequence number: its judges got
+"my link onward is down", and the ingress "it is up". One advertisement did as well, if a second router kept it from the ingress.
+
+**Cause.** An account credited all that was sent for as long as a link was down. And flooding ignored a second body under a version that it held, so the two maps never met.
+
+**Fix.** Of two bodies under one version the greater wins, and is flooded. And a segment is `unstable` if packets, or reports on them, keep *arriving* by it for 10 s while one of its links is said to be down.
+No correct router sends either over a link that is down.
+
+The first mend looked at what went *in*, and was wrong: a faulty ingress can send toward a link that really is down. So in random runs 8100852 and 8101213 a router that
+filled long routes with junk got three sound segments called `unstable`, behind a cut and a full disk. Arriving packets alone were not enough either, since the dropper withholds the far end's verdict. Reports reach the near end.
+
+**Test.** `ADropperThatTellsItsJudgesThatItsLinkIsDown` and `ADropperWhoseAccompliceHidesThatItsLinkIsDown.IsExcluded` fail without any mend. Now the first ingress learns that the link is down, and the second dropper is excluded after 8 s.
+`TwoAdvertisementsUnderOneVersion` and `AnAccount.HoldsNothingAgainstALinkThatIsDown...` fail with only the first mend. Both random runs hold, and are pinned.
+The two older tests now end 80 s after the harm begins, with the same limit of 60 s.
+
+**What is left.** `IsExcludedThoughNothingArrives` is expected to fail. The first mend caught that case, at the price above: the judge sees just what it sees when a faulty ingress sends toward a dead link.
+A lead is that in both cases some router *before* the judge is faulty. Read, not shown: an inventory holds only versions, so rival bodies on the two sides of a healed partition stay until the next advertisement;
+and few arrivals take longer, since only half seconds that have one count toward the 10 s.
+
+**Cost.** `k` + 1 searches of a hash table for each report that a router passes on. No change of format; an old router keeps the body that it got first.

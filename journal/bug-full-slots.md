@@ -1,0 +1,17 @@
+# full-slots: a verdict that found no free slot was forgotten
+
+**State:** partly fixed.
+**Known issue:** Each faulty router can put off a verdict by 30 s, by making the judge fill its slots with verdicts on decoys.
+
+**How it showed.** A router dropped everything for 30 s, and was never excluded. Just before the first debit it made its judge declare 32 decoys.
+
+**Cause.** No slot had rested, so the ledger refused the verdict, and the hold-off ignored that.
+
+**Fix.** The verdict is kept until the ledger takes it, or its probation ends. The one that has waited longest goes first, and a refusal ends the turn.
+
+**Test.** `ADropperThatFillsItsJudgesSlots`: no verdict on the dropper without the fix (seed 1); with it, one in time on three seeds. `AHoldoff.GivesAFreeSlotToTheVerdictThatHasWaitedLongest` guards the order.
+
+**Cost.** None.
+
+**Second reader.** The first mend tried every waiting verdict again each second, and each try searches the slots for a merger: a hub with thousands would have stalled (read, not shown). Hence the queue.
+It gives no verdict that the account had not reached. Behind the decoys of two routers a verdict waits 60 s: `AHoldoff.FindsASlotInTimeBehindTheDecoysOfTwoRouters` is expected to fail. A lead is to keep some slots for segments of three.

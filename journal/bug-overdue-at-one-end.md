@@ -1,0 +1,17 @@
+# overdue-at-one-end: junk that was overdue at one end only covered a dropper
+
+**State:** partly fixed.
+**Known issue:** Two faulty routers can still hide loss behind nearly expired junk if the victim's route has over eight routers.
+
+**How it showed.** A router dropped 100% for 300 s on a route of three, with no verdict. It dragged the far end's clock back by half a second, and an accomplice sent junk that was 2.44 s old.
+
+**Cause.** "Sent as overdue, less arrived as overdue" was taken for expired packets. Each end dates them by its own clock, so junk that arrived was allowed for too.
+
+**Fix.** No more is allowed than is missing on long routes. The ends cannot differ on a route's length.
+
+**Test.** `ADropperWhoseAccompliceSendsJunkThatIsOverdueAtOneEndOnly`: no verdict on the dropper without the fix (seed 1); with it, one in time on three seeds. It now ends 80 s after the harm begins, with the same limit of 60 s.
+
+**Cost.** The field `on_long_routes`: see [early-stamps](bug-early-stamps.md).
+
+**Second reader.** The cap gives no false debit: a doomed packet is always on a long route, so one that expires is missing there. A victim that is itself on a long route lifts the cap:
+`IsNotCoveredByJunkThatIsOverdueAtOneEnd` is expected to fail. By reading, the old cover also works while the far end runs the old version, and so does the double excuse of early-stamps.

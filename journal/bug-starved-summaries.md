@@ -1,0 +1,13 @@
+# starved-summaries: sound segments through a thin link become `lossy`
+
+**State:** open.
+**Known issue:** A router that spreads a few packets over thousands of segments through one thin link can get sound segments called `lossy`, as the link cannot carry their summaries in time.
+
+**How it showed.** 400 tiny packets a second, over 3,600 segments through a link of 1 Mbit/s, gave 179 to 222 exclusions with no attacker in them. Over 120 segments they gave none.
+
+**Cause.** A link gives summaries a fixed share, an ingress chooses how many segments need one, and five unanswered openings are a debit in any case. Repeats queue behind the first opening, and add to the crowd.
+
+**Not yet attempted.** A lead is to let a repeat replace the opening that still waits. Beyond that it needs the bound on routes that [hub-stall](bug-hub-stall.md) lacks.
+
+**Test.** `AnIngressThatUsesEverySegmentThroughAVeryThinLink` is expected to fail: 576 segments and 0.1 Mbit/s give 25 false exclusions, and the same packets over 24 segments none.
+The first case takes minutes, and is kept as a disabled test, `AnIngressThatUsesEverySegmentThroughOneLink`.
