@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 #include <httplib.h>
+#include <poll.h>
 
 #include <mutex>
 #include <regex>
@@ -13,6 +14,52 @@ namespace {
 
 // However many browsers look on, the routers are asked at most this often.
 constexpr std::chrono::milliseconds kFreshFor{500};
+
+constexpr size_t kLongestRequest = 16384;
+constexpr std::chrono::milliseconds kPatience{5000};  // for all of a request, and for each part of the answer
+
+// One request, of which nothing is read that comes too late or makes it too long.
+class BoundedStream : public httplib::Stream {
+ public:
+  explicit BoundedStream(socket_t socket) : socket_(socket) {}
+
+  bool is_readable() const override {
+    return left_ > 0 && is_ready(POLLIN, std::chrono::duration_cast<std::chrono::milliseconds>(
+                                             deadline_ - std::chrono::steady_clock::now()));
+  }
+  bool is_writable() const override { return is_ready(POLLOUT, kPatience); }
+  ssize_t read(char* into, size_t size) override {
+    const ssize_t got = is_readable() ? ::recv(socket_, into, std::min(size, left_), 0) : -1;
+    left_ -= std::max<ssize_t>(got, 0);
+    return got;
+  }
+  ssize_t write(const char* from, size_t size) override {
+    return is_writable() ? ::send(socket_, from, size, MSG_NOSIGNAL) : -1;
+  }
+  void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  socket_t socket() const override { return socket_; }
+
+ private:
+  bool is_ready(short events, std::chrono::milliseconds patience) const {
+    pollfd wanted{socket_, events};
+    return patience.count() > 0 && ::poll(&wanted, 1, static_cast<int>(patience.count())) > 0;
+  }
+
+  socket_t socket_;
+  size_t left_ = kLongestRequest;
+  std::chrono::steady_clock::time_point deadline_ = std::chrono::steady_clock::now() + kPatience;
+};
+
+// The library's own would keep headers without end, and a copy of the page for each range that is asked for.
+class Server : public httplib::Server {
+  bool process_and_close_socket(socket_t socket) override {
+    const Descriptor owner(socket);
+    BoundedStream stream(socket);
+    bool is_closed = false;
+    return process_request(stream, true, is_closed, [](httplib::Request& request) { request.ranges.clear(); });
+  }
+};
 
 class LiveView {
  public:
@@ -70,7 +117,7 @@ int bind(httplib::Server& server, const ServerOptions& options) {
 
 void serve(incident::Mesh mesh, const ServerOptions& options, const std::function<void(std::string)>& on_listening) {
   LiveView view(std::move(mesh), options.title);
-  httplib::Server server;
+  Server server;
   server.set_payload_max_length(0);
   server.set_default_headers(
       {{"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}, {"X-Frame-Options", "DENY"}});
