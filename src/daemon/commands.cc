@@ -53,12 +53,8 @@ Json events(const CommandTarget& target, const Json& request) {
 
 Json route_of(const CommandTarget& target, const Json& request) {
   const Buffer packet = empty_udp_packet(address_in(request.at("source")), address_in(request.at("destination")));
-  const pb::Status known = target.router.status(Router::Detail::kFull);
   Json names = Json::array();
-  for (const RouterId id : target.router.route_of(packet)) {
-    const auto router = std::ranges::find(known.routers(), number(id), &pb::KnownRouter::id);
-    names.push_back(router == known.routers().end() ? std::to_string(number(id)) : router->name());
-  }
+  for (const RouterId id : target.router.route_of(packet)) names.push_back(target.router.name_of(id));
   return {{"routers", names}};
 }
 
@@ -67,6 +63,13 @@ Json evidence(const CommandTarget& target, const Json& request) {
   const auto found = target.router.evidence(id);
   if (!found) throw BadInput("this router has no evidence for '" + id + "'; `tally show exclusions` lists the ids");
   return {{"evidence", to_hex(as_bytes(found->SerializeAsString()))}};
+}
+
+Json credentials(const CommandTarget& target, const Json& /*request*/) {
+  const auto hex = [](const pb::Signed& envelope) { return to_hex(as_bytes(envelope.SerializeAsString())); };
+  Json pardons = Json::array();
+  for (const pb::Signed& one : target.router.pardons()) pardons.push_back(hex(one));
+  return {{"certificate", hex(target.router.certificate())}, {"pardons", pardons}};
 }
 
 Json pardon(const CommandTarget& target, const Json& request) {
@@ -82,8 +85,8 @@ Json drain(const CommandTarget& target, const Json& request) {
 }
 
 constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&)> kCommands[] = {
-    {"status", status},     {"events", events}, {"route_of", route_of},
-    {"evidence", evidence}, {"pardon", pardon}, {"drain", drain}};
+    {"status", status}, {"events", events}, {"route_of", route_of},      {"evidence", evidence},
+    {"pardon", pardon}, {"drain", drain},   {"credentials", credentials}};
 
 }  // namespace
 

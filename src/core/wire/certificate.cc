@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "wire/abridged.h"
+
 namespace tallymesh::wire {
 
 std::optional<crypto::PublicKey> public_key(std::string_view bytes) {
@@ -47,8 +49,8 @@ bool Certificate::is_signed_by(const crypto::PublicKey& operator_key) const {
 pb::Certificate Certificate::message() const { return peek<pb::Certificate>(envelope).value_or(pb::Certificate()); }
 
 std::string Certificate::name_of(RouterId neighbor) const {
-  const pb::Certificate whole = message();
-  for (const auto& link : whole.links()) {
+  const pb::Certificate brief = abridged(*this, 0);
+  for (const auto& link : brief.links()) {
     if (link.neighbor() == number(neighbor)) return link.name();
   }
   return {};
