@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t kPageWidth = 100;
 constexpr size_t kMargin = 14;
+constexpr size_t kWidestColumn = 200;  // or one router's endless word would be paid for in every row
+constexpr double kLastSecond = UINT32_MAX;
 
 std::string printable(std::string_view text) {
   std::string safe(text);
@@ -38,8 +40,8 @@ std::vector<std::string> column_text(const Table& table, const std::string& key)
     cells.push_back(cell_text(value));
     numeric |= value.is_number();
   }
-  const size_t width = std::ranges::max(cells, {}, &std::string::size).size();
-  for (std::string& cell : cells) cell.insert(numeric ? 0 : cell.size(), width - cell.size(), ' ');
+  const size_t width = std::min(std::ranges::max(cells, {}, &std::string::size).size(), kWidestColumn);
+  for (std::string& cell : cells) cell.insert(numeric ? 0 : cell.size(), width - std::min(width, cell.size()), ' ');
   return cells;
 }
 
@@ -82,11 +84,16 @@ void print_paragraph(std::string_view label, std::string_view text) {
   print_line(line);
 }
 
+std::string quoted_from(const std::string& router, const std::string& words) {
+  return words.empty() ? words : router + " says: " + words;
+}
+
 std::string route_text(const Json& routers) {
   return routers.empty() ? "none" : absl::StrJoin(routers.get<std::vector<std::string>>(), " > ");
 }
 
 std::string clock_text(double unix_seconds) {
+  if (!(unix_seconds >= 0 && unix_seconds <= kLastSecond)) return "an impossible time";  // a router's word
   const auto millis = std::llround(unix_seconds * 1000);
   return fmt::format("{:%F %T}.{:03}", fmt::localtime(millis / 1000), millis % 1000);
 }

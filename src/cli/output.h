@@ -26,6 +26,8 @@ void print_warning(std::string_view text);
 void print_labelled(std::string_view label, std::string_view text);
 void print_paragraph(std::string_view label, std::string_view text);
 
+// "a says: ...", so that no one takes a router's words for ours. Empty if they are.
+std::string quoted_from(const std::string& router, const std::string& words);
 std::string route_text(const Json& routers);
 // Local time, to the millisecond.
 std::string clock_text(double unix_seconds);

@@ -52,12 +52,13 @@ incident::Mesh Target::whole_mesh() const {
         fmt::format("the lab in {0} has ended; `tally explain --run {0}` reads its records", folder.string()));
   }
   auto mesh = folder.empty() ? incident::Mesh::of_sockets(socket_paths(sockets)) : incident::Mesh::of_lab(folder);
+  for (const std::string& clash : mesh.clashes()) print_warning(clash);
   if (!lab.empty()) mesh.options = " --lab " + lab;
   for (const std::string& socket : sockets) mesh.options += " --socket " + socket;
   return mesh;
 }
 
-incident::Mesh Target::mesh() const { return router.empty() ? whole_mesh() : whole_mesh().only(router); }
+incident::Mesh Target::mesh() const { return router.empty() ? whole_mesh() : whole_mesh().only({router}); }
 
 std::shared_ptr<Target> add_target(CLI::App& command) {
   auto target = std::make_shared<Target>();

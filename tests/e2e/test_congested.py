@@ -40,13 +40,14 @@ def test_a_busy_router_is_borne_out_with_its_full_link_and_the_ingresses_that_fi
     assert story.startswith("busy is congested.") and "They bear it out" in story and "which entered at b (" in story
 
 
-@pytest.mark.parametrize("router, to, seen_full", [("stuffer", "e", True), ("bluffer", "f", False)])
-def test_a_router_that_only_says_so_is_not_borne_out_even_if_it_fills_its_link_with_junk(operator, router, to, seen_full):
+# A link full of junk looks just like one that a correct router's own customers fill.
+@pytest.mark.parametrize("router, to, seen_full, reading", [("stuffer", "e", True, "unclear"), ("bluffer", "f", False, "unfounded")])
+def test_a_router_that_only_says_so_is_not_borne_out_even_if_it_fills_its_link_with_junk(operator, router, to, seen_full, reading):
     congestion = congestion_of(operator, router)
     [link] = congestion["links"]
-    assert (congestion["reading"], link["to"], link["seen_full"]) == ("unfounded", to, seen_full)
+    assert (congestion["reading"], link["to"], link["seen_full"]) == (reading, to, seen_full)
     story = told(operator, "explain", router)
-    assert "They do not bear it out" in story and ("or junk" in story) == seen_full
+    assert ("They leave it open" if seen_full else "They do not bear it out") in story and ("or junk" in story) == seen_full
 
 
 def test_a_neighbour_that_is_not_heard_leaves_it_open(operator):

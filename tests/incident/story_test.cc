@@ -36,14 +36,22 @@ Account account(const std::string& name, const List& exclusions, const List& eve
   return made;
 }
 
+// As from the records of a run.
 Accounts accounts_of(std::vector<Account> heard) {
-  Accounts accounts{.heard = std::move(heard), .exhibit = [](const std::string&) { return std::nullopt; }};
+  return {.heard = std::move(heard), .exhibit = [](const std::string&) { return std::nullopt; }};
+}
+
+// As from running routers, of which one may lie. Only x's conviction has any evidence.
+Accounts accounts_of(std::vector<Account> heard, Standing of_x) {
+  Accounts accounts = accounts_of(std::move(heard));
+  accounts.scrutiny = {.cases = {{"convicted:x", {of_x, {std::make_shared<Proof>()}}}}, .most_compromised = 1};
   accounts.set_aside_convicted();
   return accounts;
 }
 
 Names customers_hurt(const Json& verdict, const List& harm) {
-  const Accounts accounts = accounts_of({account("a", holding(verdict), {}, harm)});
+  const Accounts accounts =
+      accounts_of({account("a", holding(verdict), {}, harm), account("b", holding(verdict), {}, harm)});
   Story story = verdicts_in(accounts).at(0);
   tell(story, accounts);
   Names customers;
@@ -126,6 +134,8 @@ Account neighbor_of_x(const std::string& name, int bps, const Json& differences 
   return made;
 }
 
+Account far_end_with_room() { return neighbor_of_x("c", 0, {{"seen_full", false}}); }
+
 std::string_view reading(const Account& a, const Account& b, const Account& c = neighbor_of_x("c", 0)) {
   return Congestion("x", accounts_of({a, b, c})).reading_name();
 }
@@ -133,7 +143,11 @@ std::string_view reading(const Account& a, const Account& b, const Account& c = 
 TEST(Congestion, IsReadFromTheSumOfWhatTheNeighboursHandedOver) {
   EXPECT_EQ(reading(neighbor_of_x("a", 45), neighbor_of_x("b", 45)), "busy");
   EXPECT_EQ(reading(neighbor_of_x("a", 30), neighbor_of_x("b", 30)), "unclear");
-  EXPECT_EQ(reading(neighbor_of_x("a", 20), neighbor_of_x("b", 20)), "unfounded");
+  EXPECT_EQ(reading(neighbor_of_x("a", 20), neighbor_of_x("b", 20), far_end_with_room()), "unfounded");
+}
+
+TEST(Congestion, IsNotDoubtedIfALinkWasFullAsItsOwnCustomersCanFillIt) {
+  EXPECT_EQ(reading(neighbor_of_x("a", 20), neighbor_of_x("b", 20)), "unclear");
 }
 
 TEST(Congestion, IsNotBorneOutByAnAccompliceUpstreamIfTheFarEndSawRoom) {
@@ -142,11 +156,12 @@ TEST(Congestion, IsNotBorneOutByAnAccompliceUpstreamIfTheFarEndSawRoom) {
 }
 
 TEST(Congestion, CountsNoMoreFromANeighbourThanItsLinkCarries) {
-  EXPECT_EQ(reading(neighbor_of_x("a", 200, {{"capacity_bps", 30}}), neighbor_of_x("b", 0)), "unfounded");
+  EXPECT_EQ(reading(neighbor_of_x("a", 200, {{"capacity_bps", 30}}), neighbor_of_x("b", 0), far_end_with_room()),
+            "unfounded");
 }
 
 TEST(Congestion, IsNotDoubtedOnTheWordOfANeighbourThatHasRestartedSince) {
-  EXPECT_EQ(reading(neighbor_of_x("a", 10), neighbor_of_x("b", 0, {{"uptime_s", 50}})), "unclear");
+  EXPECT_EQ(reading(neighbor_of_x("a", 10), neighbor_of_x("b", 0, {{"uptime_s", 50}}), far_end_with_room()), "unclear");
 }
 
 TEST(Story, OfCongestionComesAfterEveryExclusion) {
@@ -157,17 +172,20 @@ TEST(Story, OfCongestionComesAfterEveryExclusion) {
 
 TEST(Accounts, OfAConvictedRouterAreNotBelieved) {
   const Accounts accounts = accounts_of(
-      {account("a", holding(kConvictedX)), account("b", holding(kConvictedX)), account("x", holding(kConvictedA))});
+      {account("a", holding(kConvictedX)), account("b", holding(kConvictedX)), account("x", holding(kConvictedA))},
+      Standing::kProven);
   EXPECT_THAT(accounts.set_aside, ElementsAre("x"));
   EXPECT_EQ(verdicts_in(accounts).size(), 1);
 }
 
 TEST(Accounts, OfAPardonedRouterDoNotKeepItsConvictionAlive) {
-  EXPECT_THAT(verdicts_in(accounts_of({account("a", {}), account("x", holding(kConvictedX))})), IsEmpty());
+  EXPECT_THAT(verdicts_in(accounts_of({account("a", {}), account("x", holding(kConvictedX))}, Standing::kPardoned)),
+              IsEmpty());
 }
 
 TEST(Accounts, OfOneLiarSilenceNoOneAndAreDoubted) {
-  const Accounts accounts = accounts_of({account("a", {}), account("b", {}), account("x", holding(kConvictedA))});
+  const Accounts accounts =
+      accounts_of({account("a", {}), account("b", {}), account("x", holding(kConvictedA))}, Standing::kNone);
   EXPECT_THAT(accounts.set_aside, IsEmpty());
   EXPECT_TRUE(verdicts_in(accounts).at(0).doubtful);
 }

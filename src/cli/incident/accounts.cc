@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <map>
 #include <set>
 
 #include "operator/bad_input.h"
@@ -45,26 +44,50 @@ void Account::add_event(const Json& event) {
   if (from_json(event, timed.event)) events.push_back(std::move(timed));
 }
 
+bool Account::holds(const std::string& id) const {
+  return status && std::ranges::count(status->exclusions(), id, &pb::Exclusion::id) > 0;
+}
+
+Standing Scrutiny::standing(const std::string& id) const {
+  const auto found = cases.find(id);
+  return found == cases.end() ? Standing::kNone : found->second.standing;
+}
+
 size_t Accounts::witnesses() const {
   return std::ranges::count_if(heard, [](const Account& account) { return account.status.has_value(); });
 }
 
-void Accounts::set_aside_convicted() {
-  std::map<std::string, std::set<std::string>> convicted_by;
+Names Accounts::observers() const {
+  Names names;
   for (const Account& account : heard) {
-    if (!account.status) continue;
-    for (const pb::Exclusion& exclusion : account.status->exclusions()) {
-      if (exclusion.verdict() != "convicted" || exclusion.routers().empty()) continue;
-      convicted_by[exclusion.routers(0)].insert(account.name);
-    }
+    if (account.status && account.status->observe_only()) names.push_back(account.name);
   }
-  const size_t everyone = witnesses();
-  std::erase_if(heard, [&](const Account& account) {
-    const std::set<std::string>& judges = convicted_by[account.name];
-    const bool convicted = everyone > 1 && (judges.contains(account.name) || 2 * judges.size() > everyone);
-    if (convicted) set_aside.push_back(account.name);
-    return convicted;
-  });
+  return names;
+}
+
+size_t Accounts::most_liars() const {
+  if (!scrutiny) return 0;
+  std::vector<size_t> claims = {1};
+  for (const Account& account : heard) claims.push_back(account.status->max_compromised());
+  std::ranges::sort(claims);
+  return scrutiny->most_compromised.value_or(std::max<size_t>(1, claims[claims.size() / 2]));
+}
+
+void Accounts::set_aside_convicted() {
+  Names convicted;
+  for (const Account& account : heard) {
+    const std::string id = "convicted:" + account.name;
+    const Standing standing = scrutiny->standing(id);
+    const auto is_judge = [&](const Account& other) { return &other != &account && other.holds(id); };
+    if (standing == Standing::kProven ? std::ranges::any_of(heard, is_judge)
+                                      : standing == Standing::kPardoned && account.holds(id))
+      convicted.push_back(account.name);
+  }
+  if (convicted.size() == heard.size()) return;
+  const auto is_convicted = [&](const Account& account) { return std::ranges::count(convicted, account.name) > 0; };
+  std::ranges::copy_if(heard, std::back_inserter(convicts), is_convicted);
+  std::erase_if(heard, is_convicted);
+  set_aside = std::move(convicted);
 }
 
 std::string harmless(std::string word) {

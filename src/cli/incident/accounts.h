@@ -4,10 +4,13 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "operator/json.h"
+#include "verdict/record.h"
 #include "wire/messages.pb.h"
 
 namespace tallymesh::incident {
@@ -16,6 +19,18 @@ using Names = std::vector<std::string>;
 
 inline Names names_of(const google::protobuf::RepeatedPtrField<std::string>& field) {
   return {field.begin(), field.end()};
+}
+
+inline bool is_blame(std::string_view verdict) { return verdict == "accused" || verdict == "convicted"; }
+// Shown in place of either, if nothing bears it out.
+inline constexpr std::string_view kUnproven = "unproven";
+
+// The first of those whose key most have. There must be one.
+template <typename Item, typename Key>
+const Item& commonest(const std::vector<Item>& all, Key key) {
+  std::map<std::remove_cvref_t<std::invoke_result_t<Key, const Item&>>, size_t> votes;
+  for (const Item& one : all) ++votes[std::invoke(key, one)];
+  return *std::ranges::max_element(all, {}, [&](const Item& one) { return votes[std::invoke(key, one)]; });
 }
 
 struct TimedEvent {
@@ -32,6 +47,7 @@ struct Account {
   std::vector<TimedEvent> events;    // oldest first, without the routine ones
 
   void add_event(const Json& event);
+  bool holds(const std::string& id) const;
 };
 
 struct Silence {
@@ -46,16 +62,44 @@ struct Exhibit {
   std::string check;  // the shell command that verifies it
 };
 
+struct Proof {
+  std::string bytes;  // of the evidence file
+  std::vector<verdict::Record::Party> blamed;
+  bool is_verified = false;  // by its signatures, and at the f of its own certificates
+  verdict::Record record;
+};
+
+// Of the best evidence that any router handed over for a verdict.
+enum class Standing : uint8_t { kNone, kUnsigned, kTooFewWitnesses, kPardoned, kProven };
+
+// What is signed, of all that running routers say of blame.
+struct Scrutiny {
+  struct Case {
+    Standing standing = Standing::kNone;
+    std::vector<std::shared_ptr<const Proof>> proofs;  // the best first
+  };
+  std::map<std::string, Case> cases;       // by id
+  std::optional<size_t> most_compromised;  // f, by the operator's certificates
+  std::string key_file;                    // empty if no key is at hand
+
+  Standing standing(const std::string& id) const;
+};
+
 struct Accounts {
   std::vector<Account> heard;
   std::vector<Silence> silent;
   Names set_aside;  // not believed: the convicted, or in a run's records the compromised
   std::function<std::optional<Exhibit>(const std::string& id)> exhibit;
+  std::vector<Account> convicts;     // the accounts of the running routers that are set aside
+  std::optional<Scrutiny> scrutiny;  // absent for a run, of which only the correct routers are read
 
-  // Takes out the accounts of routers that most hold convicted, or that say so themselves: a pardon cuts off the old
-  // key before it can hear the news, so that router goes on reporting a verdict that has ended.
+  // Takes out the accounts of routers that are proven convicted, unless no other holds that. Also of those that hold
+  // their own conviction though it is pardoned: a pardon cuts off the old key before it can hear the news.
   void set_aside_convicted();
   size_t witnesses() const;
+  Names observers() const;  // those that say that they are in observe-only mode
+  // How many of those heard may lie.
+  size_t most_liars() const;
 };
 
 // A router's word, with '_' for every character that means something in a path or to a shell.

@@ -23,7 +23,8 @@ function useView() {
 function headlineOf(view) {
   if (view.witnesses === 0) return ['down', 'No router answers'];
   const kinds = d3.groups(view.verdicts.filter(verdict => inForce(verdict) && !verdict.doubtful), verdict => verdict.verdict);
-  if (kinds.length === 0 && view.verdicts.some(verdict => inForce(verdict) && excludes(verdict))) return ['accused', 'The routers disagree'];
+  if (kinds.length === 0 && view.verdicts.some(verdict => inForce(verdict) && excludes(verdict)))
+    return ['accused', view.verdicts.some(verdict => inForce(verdict) && verdict.verdict === 'unproven') ? 'Blame is claimed, but not proven' : 'The routers disagree'];
   if (kinds.length === 0) return [view.silent.length ? 'down' : 'well', 'Nothing is excluded'];
   const phrase = ([kind, verdicts], rank) => {
     const are = verdicts.length === 1 ? 'is' : 'are';

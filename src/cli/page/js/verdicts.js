@@ -70,7 +70,7 @@ function Story({view, verdict, detours, detour, onDetour}) {
     ${part('Proven', html`<p>${verdict.proven}</p>`)}
     ${part('Not proven', html`<p>${verdict.suspected}</p>`)}
     ${verdict.congestion && part('What its neighbours saw', html`<${Neighbours} congestion=${verdict.congestion} />`)}
-    ${(excludes(verdict) || verdict.harm.length > 0) && part('Whom it hurt', html`<${Harm} ...${{verdict, detours, detour, onDetour}} />`)}
+    ${(excludes(verdict) && !verdict.doubtful || verdict.harm.length > 0) && part('Whom it hurt', html`<${Harm} ...${{verdict, detours, detour, onDetour}} />`)}
     ${detour && part('Where traffic went', html`<${Paths} ...${{verdict, detour}} />`)}
     ${part(`What happened, from ${timeLabel(view, steps[0].t)}`,
            html`<ol class="steps">${steps.map(step => html`<li><span>+${span(step.t - steps[0].t)}</span>${step.text}</li>`)}</ol>`)}

@@ -1,0 +1,12 @@
+// The operator's map of the mesh. No one router draws it: it has what most of several routers say.
+#pragma once
+
+#include "cli/incident/mesh.h"
+
+namespace tallymesh::incident {
+
+// Only `routers` and `links` are set. A link is "disputed" if no state has most of the votes, and "unproven" if they
+// call it accused without proof. Empty if no router gave its map.
+std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts);
+
+}  // namespace tallymesh::incident

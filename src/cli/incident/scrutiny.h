@@ -1,0 +1,62 @@
+// Any router that is asked may lie, and those that are asked may all be liars. So blame is believed only on what is
+// signed: evidence that verifies under the operator's key, that no pardon voids, and that holds at the mesh's f.
+#pragma once
+
+#include <mutex>
+
+#include "cli/incident/accounts.h"
+#include "operator/control_client.h"
+#include "verdict/excluded_set.h"
+
+namespace tallymesh::incident {
+
+// The operator's pardons and certificates. No liar can forge one, and one correct router hands over all that matter.
+class Credentials {
+ public:
+  // `folder` holds the key: a router's own, or the one that `tally keygen` wrote. What it has counts too.
+  Credentials(const crypto::PublicKey& key, std::filesystem::path folder);
+
+  // A router's answer to the command of that name. Safe from several threads.
+  void add(const Json& reply);
+  // The certificate that the operator's folder has for this router, if any.
+  void look_up(const std::string& router);
+
+  const verdict::Records& pardons() const { return pardons_; }
+  // The largest f in the latest certificates.
+  std::optional<size_t> most_compromised() const;
+
+ private:
+  bool add_pardon(const pb::Signed& envelope);
+  std::string add_certificate(const pb::Signed& envelope);  // the name in it, if it is the operator's
+
+  crypto::PublicKey key_;
+  std::filesystem::path folder_;
+  std::mutex mutex_;
+  verdict::Records pardons_;
+  std::map<RouterId, std::pair<uint32_t, size_t>> serial_and_f_;
+};
+
+// Fetches from each router the evidence for the blame that it holds or remembers, and keeps it for the next time.
+class Docket {
+ public:
+  Docket(const Names& routers, std::optional<crypto::PublicKey> key);
+
+  // Safe from several threads, for different routers. One that makes up verdicts is soon asked no more.
+  void fetch(const Account& account, const ControlClient& client);
+  // Without credentials, nothing is proven.
+  Scrutiny scrutinise(const std::vector<Account>& heard, Credentials* credentials);
+
+ private:
+  struct Offer {
+    std::string version;  // of the verdict that it was fetched for; empty if that had ended
+    std::shared_ptr<const Proof> proof;
+  };
+  std::shared_ptr<const Proof> read(std::string bytes, const std::string& id);
+
+  std::optional<crypto::PublicKey> key_;
+  std::map<std::string, std::map<std::string, Offer>> offers_;  // by router, then by id
+  std::mutex mutex_;
+  std::map<std::pair<std::string, crypto::Digest>, std::weak_ptr<const Proof>> known_;  // most hand over the same
+};
+
+}  // namespace tallymesh::incident
