@@ -15,7 +15,6 @@ namespace {
 constexpr size_t kPageWidth = 100;
 constexpr size_t kMargin = 14;
 constexpr size_t kWidestColumn = 200;  // or one router's endless word would be paid for in every row
-constexpr double kLastSecond = UINT32_MAX;
 
 std::string printable(std::string_view text) {
   std::string safe(text);
@@ -93,7 +92,6 @@ std::string route_text(const Json& routers) {
 }
 
 std::string clock_text(double unix_seconds) {
-  if (!(unix_seconds >= 0 && unix_seconds <= kLastSecond)) return "an impossible time";  // a router's word
   const auto millis = std::llround(unix_seconds * 1000);
   return fmt::format("{:%F %T}.{:03}", fmt::localtime(millis / 1000), millis % 1000);
 }

@@ -130,6 +130,11 @@ def test_pardoned_evidence_convicts_no_one_if_the_folder_or_any_router_has_the_p
         assert "x is convicted" not in told("explain", *mesh.sockets(liars[0]))
 
 
+def test_pardoned_evidence_does_not_get_the_new_key_killed(mesh, pardoned):
+    result = tally("pardon", "x", "--keys", mesh.keys, *mesh.sockets(mesh.liar("y", claiming("convicted:x", pardoned)), "a"), check=False)
+    assert result.returncode == 2 and not (mesh.keys / "pardons/x-3.pardon").exists()
+
+
 def test_pardoned_evidence_does_not_take_the_place_of_new_evidence(mesh, pardoned, tmp_path):
     mesh.plant("x")
     mesh.await_blame("convicted:x")
