@@ -158,9 +158,11 @@ def test_a_router_that_talks_nonsense_costs_only_its_own_answer(calm, liar, answ
 
 def test_one_routers_false_verdict_is_doubted_and_cannot_reach_the_terminal(calm, liar):
     verdict = {"id": "convicted:c", "verdict": "convicted", "routers": ["c"], "detail": "\x1b[2J"}
-    liar.answer = {"name": "x", "exclusions": [verdict, verdict | {"id": "lossy:c", "verdict": "lossy"}], "process": {"kernel_drops": {}}, "events": [], "boot": "", "next": 0}
+    liar.answer = {"name": "x", "exclusions": [verdict], "process": {"kernel_drops": {}}, "events": [], "boot": "", "next": 0}
     story = beside(liar, calm, "explain", "c")
     assert story.startswith("c is said to be convicted, but not by most") and "Nothing can be shown" in story
+    assert "[2J" not in beside(liar, calm, "show", "exclusions")
+    verdict.update(id="lossy:c", verdict="lossy")  # of this kind, its words are quoted
     assert "?[2J" in beside(liar, calm, "show", "exclusions")
 
 
