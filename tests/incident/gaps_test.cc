@@ -1,6 +1,7 @@
 // What the operator is shown of a verdict on every way between two routers.
 #include <gmock/gmock.h>
 
+#include "cli/incident/mesh.h"
 #include "cli/incident/story.h"
 #include "cli/incident/testimony.h"
 #include "core/keeper.h"
@@ -31,7 +32,7 @@ TEST(EvidenceWithGaps, IsTakenFromARouterForItsOwnVerdictAndNoOther) {
 TEST(EvidenceWithGaps, IsToldAsBlameOnTheNamedRoutersAlone) {
   Account account{"a"};
   const Json held = {{"id", kId}, {"verdict", "accused"}, {"routers", {"b", "*", "*", "c"}}};
-  ASSERT_TRUE(from_json({{"exclusions", Json::array({held})}}, account.status.emplace()));
+  account.status = status_in({{"exclusions", Json::array({held})}});
   const Accounts accounts{.heard = {account},
                           .exhibit = [](const std::string&) { return Exhibit{.evidence = evidence_with_gaps()}; }};
   Story story = verdicts_in(accounts).at(0);
