@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <future>
 
 #include "temp_folder.h"
@@ -127,6 +128,36 @@ TEST_F(DatabaseTest, WritesEverythingAgainIfTheFileIsDeletedWhileInUse) {
     database.write({{"second", "2"}});
   }
   EXPECT_EQ(entries_after_restart(), (Entries{{"first", "1"}, {"second", "2"}}));
+}
+
+TEST_F(DatabaseTest, WritesEverythingAgainWhateverIsDoneToItsFilesWhileInUse) {
+  using Harm = std::function<void(const fs::path& file, const std::string& earlier)>;
+  const std::map<std::string, Harm> harms = {
+      {"deleted", [](const auto& file, const auto&) { fs::remove(file); }},
+      {"replaced", [](const auto& file, const auto& earlier) { write_file(file, earlier); }},
+      {"emptied", [](const auto& file, const auto&) { fs::resize_file(file, 0); }},
+      {"written over", [](const auto& file, const auto& earlier) { std::ofstream(file) << earlier.substr(0, 1000); }}};
+  for (const auto& [how, harm] : harms) {
+    for (const auto* name : {"store.db", "store.db-wal"}) {
+      const TempFolder state;
+      Database database(state.path());
+      database.write({{"first", "1"}});
+      const std::string earlier = read_file(state / name);
+      database.write({{"second", "2"}});
+      harm(state / name, earlier);
+      database.write({{"third", "3"}});
+      const TempFolder after_crash;
+      fs::copy(state.path(), after_crash.path());
+      EXPECT_EQ(Database(after_crash.path()).entries(), database.entries()) << name << " was " << how;
+    }
+  }
+}
+
+TEST_F(DatabaseTest, ItsLogStaysShortAndItsOwnCheckpointsAreNoDamage) {
+  Database database(folder.path());
+  for (int i = 0; i < 40; ++i) database.write({{"key", std::string(40'000, static_cast<char>('a' + i))}});
+  EXPECT_LT(fs::file_size(folder / "store.db-wal"), 600'000);
+  EXPECT_FALSE(fs::exists(folder / "store.db.damaged-1"));
 }
 
 TEST_F(DatabaseTest, AStoreConfirmsNothingWhileWritesFailAndEverythingOnceTheyWork) {
