@@ -4,6 +4,7 @@
 
 #include "daemon/daemon.h"
 #include "daemon/host_check.h"
+#include "daemon/log.h"
 
 namespace tallymesh {
 namespace {
@@ -30,7 +31,7 @@ int run(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kExitBadInput;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "tallyd: {}\n", error.what());
+    finish_log(fmt::format("tallyd: {}", error.what()));
     return dynamic_cast<const BadInput*>(&error) ? kExitBadInput : kExitFailed;
   }
 }
