@@ -44,6 +44,22 @@ TEST(EventLog, RaisesOneAlarmWhenTheDiskIsFull) {
   EXPECT_EQ(log.alarms(), 1);
 }
 
+TEST(EventLog, WritesEachPieceOfEvidenceOnceItCanThoughNothingElseHappens) {
+  const TempFolder folder;
+  EventLog log(folder / "events.jsonl");
+  write_file(folder / "evidence", "no folder");
+  pb::Evidence evidence;
+  for (int conviction = 0; conviction < 2; ++conviction) {
+    evidence.add_accusations();
+    log.record_evidence(folder / "evidence", "convicted:de", evidence);
+  }
+  log.flush();
+  EXPECT_TRUE(log.failing());
+  fs::remove(folder / "evidence");
+  for (int look = 0; look < 3000 && log.failing(); ++look) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder / "evidence"), {}), 2);
+}
+
 TEST(EvidenceFile, IsNeverOverwrittenAndNeverDoubled) {
   const TempFolder folder;
   pb::Evidence first;
