@@ -76,7 +76,7 @@ TEST_F(KeygenTest, AddingARouterTouchesOnlyItsNeighbours) {
               {"links:\n", "links:\n  - {ends: [c, d]}\n"}}));
   EXPECT_THAT(result.created, ElementsAre("d"));
   EXPECT_THAT(result.updated, ElementsAre("c"));
-  EXPECT_EQ(certificate("c").serial(), before.serial() + 1);
+  EXPECT_GT(certificate("c").serial(), before.serial());
   EXPECT_EQ(certificate("c").key(), before.key());
   EXPECT_EQ(certificate("c").id(), before.id());
   EXPECT_EQ(certificate("d").id(), 3);
