@@ -27,25 +27,41 @@ std::string needs_restart(const DaemonConfig& old, const DaemonConfig& next) {
 }
 
 void Reloader::reload(const Done& done) {
+  waiting_.push_back(done);
+  if (waiting_.size() == 1) begin();
+}
+
+// The kernel has the last word, so nothing else changes until it has taken the routes.
+void Reloader::begin() {
   const auto next = std::make_shared<DaemonConfig>();
   const auto read = [=, this] { *next = read_daemon_config(file_); };
   const auto set_routes = [=, this] {
     if (tun_) tun_->set_routes(next->routes);
   };
   const auto apply = [=, this] {
-    if (const std::string refusal = apply_(*next); !refusal.empty()) return done(BadInput(file_, refusal).what());
-    step(set_routes, std::bind(done, ""), done);
+    apply_(*next);
+    finish("");
   };
-  step(read, apply, done);
+  const auto check = [=, this] {
+    const std::string refusal = check_(*next);
+    refusal.empty() ? step(set_routes, apply) : finish(BadInput(file_, refusal).what());
+  };
+  step(read, check);
 }
 
-void Reloader::step(std::function<void()> work, std::function<void()> next, Done done) {
-  asio::post(thread_, [this, work = std::move(work), next = std::move(next), done = std::move(done)]() mutable {
+void Reloader::finish(const std::string& refusal) {
+  waiting_.front()(refusal);
+  waiting_.pop_front();
+  if (!waiting_.empty()) begin();
+}
+
+void Reloader::step(std::function<void()> work, std::function<void()> next) {
+  asio::post(thread_, [this, work = std::move(work), next = std::move(next)]() mutable {
     try {
       work();
       asio::post(loop_, std::move(next));
     } catch (const std::exception& error) {
-      asio::post(loop_, std::bind(std::move(done), std::string(error.what())));
+      asio::post(loop_, std::bind_front(&Reloader::finish, this, std::string(error.what())));
     }
   });
 }

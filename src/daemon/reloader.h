@@ -4,6 +4,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/thread_pool.hpp>
+#include <deque>
 
 #include "daemon/tun.h"
 #include "operator/daemon_config.h"
@@ -15,22 +16,28 @@ std::string needs_restart(const DaemonConfig& old, const DaemonConfig& next);
 
 class Reloader {
  public:
-  // Both run on the loop. A refusal is empty if all went well.
-  using Apply = std::function<std::string(const DaemonConfig&)>;
+  // All run on the loop. A refusal is empty if all is well.
+  using Check = std::function<std::string(const DaemonConfig&)>;
+  using Apply = std::function<void(const DaemonConfig&)>;  // only what has passed the check
   using Done = std::function<void(const std::string& refusal)>;
 
-  Reloader(asio::io_context& loop, std::filesystem::path file, Apply apply, std::optional<Tun>& tun)
-      : loop_(loop), file_(std::move(file)), apply_(std::move(apply)), tun_(tun) {}
+  Reloader(asio::io_context& loop, std::filesystem::path file, Check check, Apply apply, std::optional<Tun>& tun)
+      : loop_(loop), file_(std::move(file)), check_(std::move(check)), apply_(std::move(apply)), tun_(tun) {}
 
+  // All or nothing, and one at a time.
   void reload(const Done& done);
 
  private:
-  // Runs `work` on the thread, and then on the loop either `next`, or `done` with what was thrown.
-  void step(std::function<void()> work, std::function<void()> next, Done done);
+  // Runs `work` on the thread, and then on the loop either `next`, or `finish` with what was thrown.
+  void step(std::function<void()> work, std::function<void()> next);
+  void begin();
+  void finish(const std::string& refusal);
 
   asio::io_context& loop_;
   std::filesystem::path file_;
+  Check check_;
   Apply apply_;
+  std::deque<Done> waiting_;  // the first is under way
   std::optional<Tun>& tun_;
   asio::thread_pool thread_{1};
 };

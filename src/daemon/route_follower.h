@@ -1,5 +1,6 @@
 // Keeps a KernelRoutes equal to the kernel's table. Netlink can block for seconds while a routing daemon loads a full
-// table, so a thread of its own reads it, and hands the changes to the loop a small batch at a time.
+// table, so a thread of its own reads it, and hands the changes to the loop a small batch at a time. That thread
+// also sees when the Tun's own routes need mending.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -7,6 +8,7 @@
 #include <thread>
 
 #include "daemon/kernel_routes.h"
+#include "daemon/tun.h"
 
 struct mnl_socket;
 struct nlmsghdr;
@@ -16,7 +18,7 @@ namespace tallymesh {
 class RouteFollower {
  public:
   // `routes` is touched only on the thread that runs `loop`, which must have stopped before this is destroyed.
-  RouteFollower(asio::io_context& loop, KernelRoutes& routes, unsigned device);
+  RouteFollower(asio::io_context& loop, KernelRoutes& routes, Tun& tun);
 
  private:
   using Socket = std::unique_ptr<mnl_socket, int (*)(mnl_socket*)>;
@@ -24,7 +26,8 @@ class RouteFollower {
 
   void follow();
   void resync();
-  void dump(uint16_t request, uint8_t family);
+  void restore_own_routes();
+  Sweep::Gaps dump(uint16_t request, uint8_t family);
   // Until none is waiting.
   void read_notifications(const Visit& visit);
   void on_message(const nlmsghdr& message);
@@ -33,12 +36,16 @@ class RouteFollower {
 
   asio::io_context& loop_;
   KernelRoutes& routes_;
+  Tun& tun_;
   unsigned device_;
   Socket notifications_;
   Buffer received_;
   std::vector<KernelChange> batch_;
   std::future<void> applied_;  // the batch before
+  size_t resyncs_ = 0;
   bool is_in_doubt_ = true;
+  bool may_lack_own_routes_ = true;
+  std::string last_refusal_;
   std::stop_token stop_;
   std::jthread thread_;
 };

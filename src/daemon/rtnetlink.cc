@@ -119,4 +119,25 @@ bool may_hide_deletions(const nlmsghdr& message) {
   return message.nlmsg_type == RTM_DELLINK || message.nlmsg_type == RTM_DELADDR;
 }
 
+std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message) {
+  if (message.nlmsg_type != RTM_NEWROUTE) return std::nullopt;
+  const auto& route = header_of<rtmsg>(message);
+  if (route.rtm_family != AF_INET6 || route.rtm_table != RT_TABLE_MAIN) return std::nullopt;
+  return last_address_in({address_in(Attributes(message, sizeof route)[RTA_DST]), route.rtm_dst_len});
+}
+
+bool is_about_device(const nlmsghdr& message, unsigned device) {
+  if (message.nlmsg_type == RTM_DELADDR) return header_of<ifaddrmsg>(message).ifa_index == device;
+  return message.nlmsg_type == RTM_NEWLINK && std::cmp_equal(header_of<ifinfomsg>(message).ifi_index, device);
+}
+
+std::optional<wire::Prefix> plain_route_in(const nlmsghdr& message, unsigned device, uint32_t metric) {
+  if (message.nlmsg_type != RTM_NEWROUTE || header_of<rtmsg>(message).rtm_protocol != RTPROT_BOOT) return std::nullopt;
+  const auto change = read_route(message, device);
+  const auto* route = change ? std::get_if<RouteChange>(&*change) : nullptr;
+  const bool is_plain =
+      route && route->metric == metric && route->hops.size() == 1 && route->hops[0].gateway == Gateway{};
+  return is_plain ? std::optional(route->prefix) : std::nullopt;
+}
+
 }  // namespace tallymesh

@@ -13,4 +13,13 @@ std::optional<KernelChange> read_change(const nlmsghdr& message, unsigned device
 // When a link goes down or loses an address, the kernel deletes the routes that needed it and does not say which.
 bool may_hide_deletions(const nlmsghdr& message);
 
+// As Sweep::Gaps counts. Empty unless it is a route of the main IPv6 table, into whichever device.
+std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message);
+
+// Whether that device has changed, or has lost an address.
+bool is_about_device(const nlmsghdr& message, unsigned device);
+
+// The prefix, if this is a route such as Tun makes: straight into the device, with that metric, and no daemon's.
+std::optional<wire::Prefix> plain_route_in(const nlmsghdr& message, unsigned device, uint32_t metric);
+
 }  // namespace tallymesh
