@@ -1,6 +1,7 @@
 """Test hosts: nameless network namespaces, which vanish with the processes in them."""
 import ctypes
 import os
+import shutil
 import socket
 import subprocess
 import time
@@ -10,6 +11,10 @@ import pytest
 
 CLONE_NEWNET = 0x40000000
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces and TUN devices need root")
+needs_strace = pytest.mark.skipif(
+    not shutil.which("strace") or subprocess.run(["strace", "-D", "-o", os.devnull, "true"], capture_output=True).returncode != 0,
+    reason="strace is missing, or may not trace",
+)
 
 
 def eventually(condition, what, timeout=30):
