@@ -1,0 +1,21 @@
+# fsync-error: after a failed fsync, a stored and announced conviction was gone at the next loss of power
+
+**State:** fixed.
+
+**How it showed.** ext4 on a thin volume failed writes for a second. The router said that its disk worked again, then stored and announced a
+conviction. After a loss of power it had no conviction, and raised no alarm.
+
+**Cause.** The store opened the same files again. SQLite found the failed frames in the kernel's cache and appended behind them, but the
+kernel never writes those pages again.
+
+**Fix.** After any failed write, the next one puts the whole ledger into a new file, which replaces the old ones. The store makes its own
+checkpoints, because SQLite's automatic ones drop their errors.
+
+**Test.** `tests/e2e/test_lost_writes.py -k after_write_errors`. It fails without the fix. The case that first showed the bug passes. Its
+sleep of a second became a wait for twenty more writes to the device, and its control was dropped. No test makes a checkpoint alone fail.
+
+**Cost.** To recover, a disk needs room for a second copy of the ledger.
+
+**Second reader.** The first mend was a checkpoint after reopening. It made a full disk seem to work
+([full-disk-flap](bug-full-disk-flap.md)), and did nothing for a failed fsync that a restart follows
+([unsynced-at-start](bug-unsynced-at-start.md)). The second reader replaced it with the fix above.
