@@ -1,5 +1,7 @@
 #include "wire/signed.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <google/protobuf/stubs/logging.h>
 
 namespace tallymesh::wire {
@@ -26,7 +28,12 @@ bool is_signed_by(const pb::Signed& envelope, const google::protobuf::Descriptor
 }
 
 bool parse(google::protobuf::Message& message, Bytes bytes) {
-  return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  // Unknown fields may nest, and parsers differ on how deep: what routers take, an outside checker must be able to
+  // read.
+  constexpr int kDeepest = 16;
+  google::protobuf::io::CodedInputStream input(bytes.data(), static_cast<int>(bytes.size()));
+  input.SetRecursionLimit(kDeepest);
+  return message.ParseFromCodedStream(&input) && input.ConsumedEntireMessage();
 }
 
 std::string digest_of(const pb::Signed& envelope) {
