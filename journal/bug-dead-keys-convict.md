@@ -1,0 +1,28 @@
+# dead-keys-convict: a router with an empty disk convicted correct routers, on the word of pardoned keys
+
+**State:** partly fixed.
+**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives, and keeps that evidence file.
+
+**How it showed.** With f = 1, two routers were convicted and pardoned in turn. A third came back with an empty disk, and stored, announced and obeyed convictions of two
+correct routers for a moment. Their evidence files stayed. An attacker that holds one dead key could do it on any link.
+
+**Cause.** Accusations were sent before pardons, and findings were drawn and obeyed meanwhile.
+
+**Fix.** Pardons go first, and no record goes before the neighbour's inventory has shown which are owed. A finding that comes while a router is starting waits until it has caught up.
+It waits on the disk under a key of its own, so a restart does not end the wait. If an old pardon has voided it by then, it is dropped, and never announced or exported.
+While one waits, a router that has heard no more than f neighbours gives the others 3 s to answer.
+
+**What is left.** No fix is possible for a router that hears only the attacker, or routers that lack the pardon. Take two meshes. In one, x was pardoned and y holds its dead key. In the other there was
+no pardon, y and x are correct, and their neighbour really lied to both. A router that is cut off from the pardon receives the same signed bytes in both. In the second it must convict, however long the partition
+lasts, so it does in the first. The pardon lifts that when it arrives. The evidence file stays, and `tally-verify --pardon` calls it void.
+
+**Test.** `ARogueWithADeadKeyBesideItsOwn.*`, `tests/sim/regressions/dead-keys-convict.yaml` (the first case: it convicted b and c, and now holds), `AFindingThatWaitsForCatchingUp.*` and
+`ASession.CarriesNoNewAccusationAheadOfAnOldPardon`. Each part of the fix has one that was seen to fail without it. `...ByOneThatIsCutOffFromThePardon` is expected to fail.
+The rogue of the first test now also says that it has sent all, which makes the test stricter.
+
+**Cost.** A record waits up to one round trip more in a new session. A finding that waited is written twice. A router that learns of a finding as it starts, and has few neighbours up, is ready up to 3 s later.
+An older version discards a finding that is still waiting, and is sent it again.
+
+**Second reader.** Broke the first mend, which only sent pardons first and held findings in memory, in four ways. A restart before catching up obeyed the waiting finding at once.
+A finding that turned out void was still announced, and could be exported. A new accusation overtook an old pardon in a session's first round trip, which also hits a running router as a partition heals. And with correct neighbours
+300 ms away, the router made do with the liar alone. All four are mended as above.

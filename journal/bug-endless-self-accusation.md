@@ -1,0 +1,24 @@
+# endless-self-accusation: one rogue filled every ledger, stalled it, and stopped the sealing
+
+**State:** partly fixed.
+**Known issue:** A compromised router can hold up the sealing of epochs with late accusations of itself, for up to 4 s each, until a finding replaces them; the larger f, the more that takes.
+
+**How it showed.** A rogue kept the openings of a correct router, and signed second answers to them at will. That far end explained them all, so nothing shorter was named. One late accusation every 2 s left 1 epoch sealed in 48 s.
+A Harrowgate hub has 11,031 such segments to five far ends. With those stored, one more held the ledger for 1.9 s.
+
+**Cause.** Only routers that are next to each other could be named, so segments with the same ends were never summed up. And the excluded set took quadratic time in them.
+
+**Fix.** A finding may have gaps. `accused:x:*:*:y` follows when no f routers between the two explain the accusations, and replaces them all. That bounds the accusations in force by f and k, whatever the map.
+A rogue can still date a finding 20 s ahead, and hand in earlier accusations until then. So the excluded set looks parts up in place of scanning, the search leaves out what is replaced, and a router neither relays
+nor counts as late what it was holding back and is now replaced.
+
+**What is left.** Each accusation that comes late before the finding still skips epochs, as it must while records carry no proof of their time: see [drained-relay](bug-drained-relay.md).
+What is handed in during those 20 s stays on the disk, and each later record costs time in proportion. With all 11,031 stored that way, the longest call took 0.15 s. With k = 3 there can be more, which was not measured.
+
+**Test.** `HarrowgatesLedger.IsNotStalledBy*` count search steps and verdicts, where they measured real time. The first case had 11,031 verdicts and 499,333 steps for one more, and now has 5 and none.
+`ARogueThatKeepsAccusingItselfLate.StopsNoSealingForLong` seals 37 epochs of 48, and 1 without the fix. It was changed: it took the fewest epochs of any router, and one of them was switched off for the first 20 of its 48 s.
+That router now stays up, and the limit of 24 is the same. `...AtALargerF` is expected to fail. Also `ASession.HoldsBackNoAccusationThatAFindingHasReplaced` (seen to fail without the fix), `tests/core/gaps_test.cc`,
+`tests/incident/gaps_test.cc` and `tests/checker/test_gaps.py`. The durability check and the audit now know that a verdict with gaps stands in for those that it replaces.
+
+**Cost.** The evidence format has `*` in a claim. Old files stay valid. An older `tally-verify` refuses a file with gaps, and an older router such a finding. A verdict with gaps bars every way of that length between its routers,
+one of which is faulty. In a file's name the star is `_`.
