@@ -19,6 +19,7 @@ What is handed in during those 20 s stays on the disk, and each later record cos
 `ARogueThatKeepsAccusingItselfLate.StopsNoSealingForLong` seals 37 epochs of 48, and 1 without the fix. It was changed: it took the fewest epochs of any router, and one of them was switched off for the first 20 of its 48 s.
 That router now stays up, and the limit of 24 is the same. `...AtALargerF` is expected to fail. Also `ASession.HoldsBackNoAccusationThatAFindingHasReplaced` (seen to fail without the fix), `tests/core/gaps_test.cc`,
 `tests/incident/gaps_test.cc` and `tests/checker/test_gaps.py`. The durability check and the audit now know that a verdict with gaps stands in for those that it replaces.
+Random seed 1014718, which failed in this way, now holds. No finding with gaps arises in it, so that may be chance.
 
 **Cost.** The evidence format has `*` in a claim. Old files stay valid. An older `tally-verify` refuses a file with gaps, and an older router such a finding. A verdict with gaps bars every way of that length between its routers,
 one of which is faulty. In a file's name the star is `_`.
