@@ -47,7 +47,7 @@ void print_candidates(const CLI::App& app, std::vector<std::string> words) {
     return;
   }
   if (wants_router(command, words)) {
-    for (const std::string& name : Target().whole_mesh().names()) fmt::print("{}\n", incident::harmless(name));
+    for (const std::string& name : Target().whole_mesh().names()) fmt::print("{}\n", harmless(name));
   }
   for (const CLI::App* next : listed_commands(command)) fmt::print("{}\n", next->get_name());
 }

@@ -37,7 +37,10 @@ std::string read_file(const std::filesystem::path& file) {
 void write_file(const std::filesystem::path& file, std::string_view contents, WriteOptions options) {
   const std::string what = "write " + file.string();
   const auto folder = std::filesystem::absolute(file).parent_path();
+  auto old_folder = folder;
   std::error_code error;
+  while (old_folder.has_relative_path() && !std::filesystem::exists(old_folder, error))
+    old_folder = old_folder.parent_path();
   std::filesystem::create_directories(folder, error);
   if (error) throw std::system_error(error, "cannot " + what);
   std::string draft = folder / ("." + file.filename().string() + ".XXXXXX");
@@ -51,7 +54,9 @@ void write_file(const std::filesystem::path& file, std::string_view contents, Wr
     ::unlink(draft.c_str());
     throw;
   }
-  if (options.durable) sync_folder(folder);
+  if (!options.durable) return;
+  sync_folder(folder);
+  for (auto made = folder; made != old_folder; made = made.parent_path()) sync_folder(made.parent_path());
 }
 
 void sync_folder(const std::filesystem::path& folder) { sync_file(folder / "."); }

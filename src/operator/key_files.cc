@@ -32,7 +32,9 @@ crypto::Secret fresh_secret() {
 
 crypto::PublicKey read_public_key(const fs::path& file) { return read_key(file); }
 
-void write_public_key(const fs::path& file, const crypto::PublicKey& key) { write_file(file, to_hex(key) + "\n"); }
+void write_public_key(const fs::path& file, const crypto::PublicKey& key, bool durable) {
+  write_file(file, to_hex(key) + "\n", {.durable = durable});
+}
 
 crypto::Secret read_private_key(const fs::path& file) {
   const crypto::Secret seed = read_key(file);

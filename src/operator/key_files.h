@@ -14,7 +14,7 @@ namespace tallymesh {
 crypto::Secret fresh_secret();
 
 crypto::PublicKey read_public_key(const std::filesystem::path& file);
-void write_public_key(const std::filesystem::path& file, const crypto::PublicKey& key);
+void write_public_key(const std::filesystem::path& file, const crypto::PublicKey& key, bool durable = false);
 
 // Refuses a file that anyone but its owner may read or write.
 crypto::Secret read_private_key(const std::filesystem::path& file);

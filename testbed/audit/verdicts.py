@@ -3,6 +3,7 @@
 A check yields one entry for each case that it examined: None if the promise held, or else what went wrong.
 """
 
+import hashlib
 import json
 import math
 import subprocess
@@ -191,9 +192,16 @@ def all_end_with_every_verdict(run):
             yield None if covers(run.held(router, run.end), verdict) else f"{router} ended without {verdict}"
 
 
+def evidence_file_name(verdict):
+    """By docs/evidence.md."""
+    is_plain = len(verdict) <= 200 and not (verdict.count(":") > 1 and "_" in verdict)
+    digest = "" if is_plain else "+" + hashlib.sha256(verdict.encode()).hexdigest()[:12]
+    return verdict[:200].replace(":", "_").replace("*", "_") + digest + ".evidence"
+
+
 def evidence_is_verified_from_outside(run, verifier):
     for verdict in filter(is_blame, first_seen(run)):
-        file = run.folder / "evidence" / (verdict.replace(":", "_").replace("*", "_") + ".evidence")
+        file = run.folder / "evidence" / evidence_file_name(verdict)
         command = [verifier, "--json", "--key", run.folder / "operator.pub", file]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         if result.returncode != 0:

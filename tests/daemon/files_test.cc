@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "daemon/event_log.h"
-#include "daemon/evidence_file.h"
+#include "operator/evidence_file.h"
 #include "temp_folder.h"
 
 namespace tallymesh {
@@ -66,9 +66,29 @@ TEST(EvidenceFile, IsNeverOverwrittenAndNeverDoubled) {
   first.set_format(1);
   pb::Evidence second = first;
   second.add_accusations();
-  for (const auto& evidence : {first, second, first, second}) save_evidence(folder.path(), "convicted:de", evidence);
+  for (const auto& evidence : {first, second, first, second})
+    save_evidence(folder.path(), "convicted:de", evidence.SerializeAsString());
   EXPECT_EQ(read_file(folder / "convicted_de.evidence"), first.SerializeAsString());
   EXPECT_EQ(std::distance(fs::directory_iterator(folder.path()), {}), 2);
+}
+
+TEST(EvidenceFile, HasANameOfItsOwnThatFitsWhateverTheRoutersAreCalled) {
+  const TempFolder folder;
+  std::string lengthy = "accused";
+  for (const char letter : {'a', 'b', 'c', 'd'}) lengthy += ":" + std::string(63, letter);
+  const std::vector<std::string> ids{"accused:a_b:c", "accused:a:b_c", "accused:a:b:c", lengthy + ":e", lengthy + ":f"};
+  for (const std::string& id : ids) save_evidence(folder.path(), id, id);
+  for (const std::string& id : ids) {
+    EXPECT_EQ(read_file(save_evidence(folder.path(), id, "later")), "later");
+    EXPECT_EQ(read_file(folder / evidence_file_name(id)), id);
+  }
+}
+
+TEST(EvidenceFile, IsWrittenAgainBesideACopyThatIsDamaged) {
+  const TempFolder folder;
+  save_evidence(folder.path(), "convicted:de", "first");
+  write_file(save_evidence(folder.path(), "convicted:de", "second"), "sec");
+  EXPECT_EQ(read_file(save_evidence(folder.path(), "convicted:de", "second")), "second");
 }
 
 }  // namespace

@@ -90,12 +90,6 @@ void Accounts::set_aside_convicted() {
   set_aside = std::move(convicted);
 }
 
-std::string harmless(std::string word) {
-  std::ranges::replace_if(
-      word, [](unsigned char c) { return std::isalnum(c) == 0 && c != '-' && c != '.'; }, '_');
-  return word;
-}
-
 Json read_json(const fs::path& file) {
   Json json = Json::parse(read_file(file), nullptr, false);
   if (!json.is_object()) throw BadInput(file, "this is damaged: it should hold one JSON object");

@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "operator/evidence_file.h"
 #include "operator/json.h"
 #include "verdict/record.h"
 #include "wire/messages.pb.h"
@@ -101,12 +102,6 @@ struct Accounts {
   // How many of those heard may lie.
   size_t most_liars() const;
 };
-
-// A router's word, with '_' for every character that means something in a path or to a shell.
-std::string harmless(std::string word);
-
-// "convicted:de" is kept in "convicted_de.evidence".
-inline std::string evidence_file_name(const std::string& id) { return harmless(id) + ".evidence"; }
 
 // Throws BadInput.
 Json read_json(const std::filesystem::path& file);
