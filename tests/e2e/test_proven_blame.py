@@ -1,5 +1,6 @@
 """Nobody is shown as convicted or accused on routers' word alone, and liars cannot hide what is proven."""
 import contextlib
+import itertools
 import json
 import re
 import shutil
@@ -15,6 +16,7 @@ from labs import BIN, tally
 from nacl.signing import SigningKey
 from plain_mesh import ask
 from small_mesh import Signer, forge, mesh, pb  # noqa: F401
+from test_page import page  # noqa: F401
 
 
 def verdict(name):
@@ -79,7 +81,7 @@ def keep_only_the_public_key(mesh, monkeypatch):
     monkeypatch.setenv("TALLY_KEYS", str(mesh.folder / "public"))
 
 
-FRAMED = forge.Router(2, "c")
+FRAMED = forge.Router(2, "c", neighbors=())  # well formed, but certified by another operator
 FORGED = forge.evidence("convicted", [FRAMED], forge.confession(FRAMED))
 
 
@@ -99,6 +101,14 @@ def test_without_the_operators_key_blame_is_only_said_to_be(mesh, monkeypatch):
     monkeypatch.setenv("TALLY_KEYS", str(mesh.folder / "nowhere"))
     assert blame_shown(mesh.sockets(mesh.liar("y", claiming("convicted:c", FORGED)))) == set()
     assert re.match("x is said to be convicted.*TALLY_KEYS", told("explain", *mesh.sockets("a")))
+
+
+def test_the_page_and_the_export_say_that_a_lone_liars_verdict_is_not_proven(mesh, page, tmp_path):
+    sockets = mesh.sockets(mesh.liar("y", claiming("convicted:c", FORGED)))
+    assert "does not verify" in tally("evidence", "export", "--out", tmp_path, *sockets, check=False).stderr
+    with running("web", "--port", "0", *sockets) as server:
+        page.open(re.search(r"http://\S+", server.stdout.readline())[0])
+        assert page.text("h1") == "Blame is claimed, but not proven" and page.names(".node.convicted, .verdict.convicted") == []
 
 
 def test_liars_cannot_hide_a_conviction_that_one_router_proves(mesh):
@@ -173,6 +183,24 @@ def test_watch_calls_a_liars_verdict_unproven_and_still_prints_the_true_one(mesh
         assert next(events)["event"] == "unproven"
         mesh.plant("x")
         assert next(event for event in events if event["event"] != "unproven")["event"] == "excluded"
+
+
+@pytest.mark.parametrize("again, between", [
+    ("lossy:a:x", [verdict("convicted:x") | {"event": "excluded"}, verdict("convicted:x") | {"event": "readmitted"}]),
+    ("lossy:a:x", [{"event": "caught_up"}]),
+    ("accused:a:x", [verdict("convicted:y") | {"event": "readmitted"}]),
+], ids=["replaced by blame", "lost with the disk", "unproven"])
+def test_watch_prints_a_verdict_that_comes_again_though_no_event_ended_it(mesh, again, between):
+    mesh.plant("x")
+    mesh.await_blame("convicted:x")
+    tally("pardon", "x", "--keys", mesh.keys, *mesh.sockets("d"))
+    mesh.await_blame()
+    begins = verdict(again) | {"event": "excluded"}
+    script = [event | {"t": n} for n, event in enumerate([begins, *between, begins, {"event": "reloaded"}])]
+    routers = [mesh.liar(name, lambda _, reply: reply.update(events=script)) for name in "abc"]
+    with running("watch", "--recent", "--json", *mesh.sockets(*routers)) as watch:
+        events = itertools.takewhile(lambda event: event["event"] != "reloaded", map(json.loads, watch.stdout))
+        assert [event.get("id") for event in events].count(again) == 2
 
 
 def test_a_routers_reason_for_a_route_is_given_as_its_own_words(mesh):

@@ -1,0 +1,20 @@
+# hostile-socket: one router's socket hung or crashed `tally`
+
+**State:** fixed.
+
+**How it showed.** A byte every 0.5 s held `explain` for ever, an endless answer took gigabytes, nested lists gave SIGSEGV, and
+escape codes reached the terminal.
+
+**Cause.** Only each `recv` was bounded.
+
+**Fix.** An answer has 6 s, 64 MiB, 32 levels and a million values, and a status has bounds on its lists. Errors are made
+printable, and a column is padded to at most 200. Sockets that claim the same name are all heard, and go by their paths.
+
+**Test.** The cases on nonsense and on the terminal in `test_lying_router.py`, which fail without the fixes, and
+`test_one_routers_socket_cannot_hang_or_crash_tally` in `test_blocked.py`.
+
+**Cost.** A slow liar still delays a command by up to 6 s for each round of questions. A router whose name another claims must be
+named by its socket, and its harm is not shown. `agree` then fails.
+
+**Second reader.** Broke the first fix in four ways, each now a case: 60 MB of empty objects, and one 10 MB name in a table, each
+passed the test's 512 MiB; an empty refusal was taken for an answer; and a liar that took another's name stopped the command.
