@@ -22,6 +22,10 @@ tun: tally0                  # restart
 # Prefixes that tallyd routes into that device. Leave it out to manage the kernel's routes yourself.
 routes: [10.0.0.0/8, "2001:db8::/32"]
 
+# The devices that carry links, and no customers: tallyd's firewall lets nothing from the mesh out by them. Left out,
+# they are those whose subnet holds a neighbour. Write [] if customers are reached by the same device as a neighbour.
+underlay_devices: [eth0]
+
 # Customers, by source address. Loss is summed for each, so that 2% of a small one is not hidden by a large one.
 customers:
   acme: [10.1.7.0/24, "2001:db8:1:7::/64"]

@@ -1,9 +1,11 @@
 #include "daemon/host_check.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <fstream>
 
+#include "daemon/firewall.h"
 #include "daemon/underlay_watch.h"
 #include "wire/signed.h"
 
@@ -39,6 +41,23 @@ void check_routes(const DaemonConfig& config, std::vector<std::string>& warnings
   }
 }
 
+void check_firewall(const DaemonConfig& config, std::vector<std::string>& warnings) {
+  const std::vector<Interface> interfaces = read_interfaces();
+  for (const auto& [name, endpoint] : config.neighbors) {
+    const auto adjoins = [address = endpoint.address](const Interface& one) { return one.adjoins(address); };
+    if (config.underlay_devices || std::ranges::any_of(interfaces, adjoins)) continue;
+    warnings.push_back(
+        fmt::format("{} is on no subnet of this host, so the firewall has no rule for the way there, and any router "
+                    "can fill it. Name its device in 'underlay_devices'",
+                    name));
+  }
+  try {
+    if (::geteuid() == 0) Firewall(/*is_trial=*/true).install(FirewallPolicy(config), interfaces);
+  } catch (const std::runtime_error& error) {
+    warnings.push_back(std::string(error.what()) + ". tallyd will not start without it");
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> check_host(const DaemonConfig& config) {
@@ -46,6 +65,7 @@ std::vector<std::string> check_host(const DaemonConfig& config) {
   if (!config.tun.empty()) {
     check_forwarding(config, warnings);
     check_routes(config, warnings);
+    check_firewall(config, warnings);
   }
   for (const auto& [name, endpoint] : config.neighbors) {
     if (auto fault = check_mtu(name, endpoint, config.router.datagram_bytes); !fault.empty()) warnings.push_back(fault);

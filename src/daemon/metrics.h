@@ -2,15 +2,9 @@
 // or flows, so the number of series does not grow with traffic.
 #pragma once
 
-#include <functional>
-#include <memory>
+#include <optional>
 
 #include "daemon/process.h"
-
-namespace prometheus {
-class Collectable;
-class Exposer;
-}  // namespace prometheus
 
 namespace tallymesh {
 
@@ -19,17 +13,7 @@ struct Snapshot {
   ProcessStatus process;
 };
 
-class MetricsServer {
- public:
-  // Called on the server's own thread. Empty if the router does not answer.
-  using Source = std::function<std::optional<Snapshot>()>;
-
-  MetricsServer(const Endpoint& listen, Source source);
-  ~MetricsServer();
-
- private:
-  std::shared_ptr<prometheus::Collectable> collector_;
-  std::unique_ptr<prometheus::Exposer> exposer_;
-};
+// The snapshot is empty if the router does not answer.
+std::string metrics_text(const std::optional<Snapshot>& snapshot);
 
 }  // namespace tallymesh

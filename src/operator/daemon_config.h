@@ -20,6 +20,8 @@ struct DaemonConfig {
 
   std::string tun;                   // the device's name; empty for a router without customers of its own
   std::vector<wire::Prefix> routes;  // what the kernel is told to send into that device
+  // Where nothing that leaves the mesh may go. Left out: the devices whose subnet holds a neighbour.
+  std::optional<std::vector<std::string>> underlay_devices;
 
   std::filesystem::path state_dir = "state";
   std::filesystem::path control_socket = "control.sock";

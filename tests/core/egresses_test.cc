@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
+
 namespace tallymesh::forward {
 namespace {
 
@@ -23,12 +25,19 @@ class EgressesTest : public testing::Test {
     return found ? number(*found) : kNone;
   }
 
+  bool is_spoofed(int ingress, const std::string& source, const std::string& destination = "10.0.0.1") {
+    Buffer packet = {0x45, 0, 0, 20, 0, 0, 0, 0, 255, 17, 0, 0};
+    for (const wire::Address& one : {address(source), address(destination)}) append(packet, Bytes(one).last(4));
+    return egresses.is_spoofed(packet, wire::router_id(ingress));
+  }
+
   static constexpr int kNone = -1;
   routing::Topology topology;
   std::map<int, routing::Penalty> distances;
   wire::NextHops next_hops;
   Egresses egresses{topology, [this](RouterId router) { return distances.at(number(router)); },
-                    [this](const wire::IpHeader&) { return next_hops; }};
+                    [this](const wire::IpHeader&) { return next_hops; },
+                    [](const wire::Address& one) { return one == address("10.0.0.1"); }};
 };
 
 TEST_F(EgressesTest, APrefixOnTwoRoutersGoesToTheNearerAndFailsOver) {
@@ -47,6 +56,21 @@ TEST_F(EgressesTest, ALongerPrefixWinsOnlyWhileItsRouterIsInReach) {
   EXPECT_EQ(egress("10.9.0.1"), 2);
   distances[2] = routing::kBarred;
   EXPECT_EQ(egress("10.9.0.1"), 1);
+}
+
+TEST_F(EgressesTest, OnlyTheOwnersOfAnAddressSpeakFromItToTheHostItself) {
+  certify(1, 10, {"10.1.0.0/16", "10.9.0.0/16"});
+  certify(2, 20, {"10.0.0.0/8", "10.9.0.0/16"});
+  certify(3, 30, {"0.0.0.0/0"});
+  EXPECT_FALSE(is_spoofed(1, "10.1.0.1"));
+  EXPECT_TRUE(is_spoofed(2, "10.1.0.1"));
+  EXPECT_TRUE(is_spoofed(3, "10.1.0.1"));
+  EXPECT_FALSE(is_spoofed(2, "10.9.0.1"));
+  EXPECT_FALSE(is_spoofed(1, "203.0.113.1"));
+  EXPECT_FALSE(is_spoofed(3, "10.1.0.1", "10.0.0.2")) << "a customer's";
+  distances[1] = routing::kBarred;
+  EXPECT_FALSE(is_spoofed(2, "10.1.0.1")) << "it has inherited the address";
+  EXPECT_TRUE(is_spoofed(3, "10.1.0.1"));
 }
 
 TEST_F(EgressesTest, ANewCertificateTakesAwayOnlyItsOwnRoutersPrefixes) {

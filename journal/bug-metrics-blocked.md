@@ -1,0 +1,13 @@
+# metrics-blocked: two idle connections stopped all scrapes
+
+**State:** fixed.
+
+**How it showed.** Two TCP connections that said nothing held both threads of the metrics server for longer than Prometheus waits, and so stopped all alerts.
+
+**Cause.** The library's server gives each connection a thread.
+
+**Fix.** `daemon/scrape_server` serves all connections from one thread, without waiting for any. Beyond 128, the address that holds most loses its oldest. Requests that wait together share one look at the router.
+
+**Test.** `test_idle_connections_do_not_stop_the_metrics` in tests/e2e/test_egress_host.py, with 2 and 500 connections, and `test_two_idle_connections_do_not_stop_the_metrics`, the first case. They fail without the fix.
+
+**Cost.** Answers are not compressed, and each scrape takes a new connection.

@@ -1,0 +1,15 @@
+# underlay-flood: the wire between two correct routers was flooded past their queue
+
+**State:** fixed.
+
+**How it showed.** A convicted router sent 20 Mbit/s to an egress, addressed to its neighbour's end of a wire of 10 Mbit/s. 85% of that link's traffic was lost, and it became `lossy`.
+
+**Cause.** The egress's kernel forwarded the packets onto the wire, where the router's queue does not see them.
+
+**Fix.** `deliver` drops packets for a neighbour's address. The firewall drops whatever would leave by a device of the underlay, and whatever would be answered by one. Those are the devices whose subnet holds a neighbour, looked at every second, unless `underlay_devices` names them. They are not taken from the routes: when a wire fails, the route to its neighbour can fall to the device of all the customers. `tallyd --check` names each neighbour that no rule covers.
+
+**Test.** `test_a_convicted_router_cannot_fill_the_wire_between_two_others`, `test_nor_can_it_with_the_answers_to_its_packets` and `test_the_operator_says_which_devices...` in tests/e2e/test_egress_host.py. Without the fix every packet gets through. The first case now loses 0.0%, with no verdict. Its test depended on speed, and was replaced by these counts.
+
+**Cost.** A new key in the configuration. A router whose customers share a device with a neighbour must set it, or they get nothing from the mesh; that wire is then open to what any customer could be sent. So must one whose neighbour is behind a gateway, to have that way guarded.
+
+**Second reader.** The first mend covered only the neighbour's own address. Addresses beyond it, and pings in its name, still filled the wire. The firewall mends both.

@@ -1,0 +1,54 @@
+// Any router may be an ingress to any egress, so what comes out of the TUN device is a stranger's. Only the kernel
+// knows where it would send a packet next, so these nftables rules do the refusing.
+#pragma once
+
+#include <memory>
+
+#include "operator/daemon_config.h"
+
+struct nft_ctx;
+
+namespace tallymesh {
+
+// One address of one of the host's devices.
+struct Interface {
+  std::string device;
+  wire::Address address{};
+  wire::Prefix subnet;  // or the far end, on a point-to-point device
+  bool is_loopback = false;
+
+  bool adjoins(const wire::Address& other) const { return wire::Prefix::covering(other, subnet.length) == subnet; }
+};
+
+// May wait for a lock that a routing daemon holds.
+std::vector<Interface> read_interfaces();
+
+// The part of the configuration from which the rules follow.
+struct FirewallPolicy {
+  explicit FirewallPolicy(const DaemonConfig& config)
+      : tun(config.tun), neighbors(config.neighbors), underlay_devices(config.underlay_devices) {}
+
+  // The devices that carry links, and no customer's packets: as configured, or else those that adjoin a neighbour.
+  std::set<std::string> wires(const std::vector<Interface>& interfaces) const;
+
+  std::string tun;
+  std::map<std::string, Endpoint> neighbors;
+  std::optional<std::vector<std::string>> underlay_devices;
+};
+
+// The table belongs to this object: no other program can change or flush it, and it goes when the process does.
+class Firewall {
+ public:
+  // A trial only asks the kernel whether it would take the rules.
+  explicit Firewall(bool is_trial = false);
+
+  // Throws if the kernel refuses, and then the old rules stay. Needs CAP_NET_ADMIN.
+  void install(const FirewallPolicy& policy, const std::vector<Interface>& interfaces);
+
+ private:
+  std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> context_;
+  bool is_trial_;
+  std::string installed_;
+};
+
+}  // namespace tallymesh

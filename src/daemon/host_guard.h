@@ -1,0 +1,39 @@
+// Keeps the firewall, and the list of this host's own addresses, in step with its devices. Both can wait for the
+// kernel's locks, so a thread of its own does it.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
+#include <asio/thread_pool.hpp>
+
+#include "daemon/firewall.h"
+
+namespace tallymesh {
+
+class HostGuard {
+ public:
+  using Alarm = std::function<void(const std::string&)>;
+
+  // Throws unless the firewall is in force. All else happens on the thread that runs `loop`, which must have stopped
+  // before this is destroyed.
+  HostGuard(asio::io_context& loop, const DaemonConfig& config, Alarm alarm);
+
+  void reconfigure(const DaemonConfig& config);
+  bool is_own(const wire::Address& address) const { return own_.find(address).has_value(); }
+
+ private:
+  using Addresses = wire::PrefixTable<bool>;
+
+  Addresses look();
+  void keep_looking();
+
+  asio::io_context& loop_;
+  Alarm alarm_;
+  FirewallPolicy policy_;  // these three are the thread's
+  Firewall firewall_;
+  bool is_failing_ = false;
+  Addresses own_;
+  asio::thread_pool thread_{1};
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,91 @@
+#include "daemon/scrape_server.h"
+
+#include <fmt/core.h>
+
+#include <asio/post.hpp>
+#include <asio/read_until.hpp>
+#include <asio/write.hpp>
+#include <map>
+
+namespace tallymesh {
+namespace {
+
+using Tcp = asio::ip::tcp;
+
+constexpr size_t kLongestRequest = 8 << 10;
+constexpr auto kPauseAfterError = 100ms;  // out of descriptors
+
+}  // namespace
+
+struct ScrapeServer::Connection {
+  Tcp::socket socket;
+  asio::ip::address peer;
+  std::string text;  // the request, and then the answer
+};
+
+ScrapeServer::ScrapeServer(const Endpoint& listen, Source source) : source_(std::move(source)) {
+  try {
+    acceptor_ = Tcp::acceptor(thread_, Tcp::endpoint(asio::ip::make_address(to_text(listen.address)), listen.port));
+  } catch (const std::system_error&) {
+    throw std::runtime_error(fmt::format("cannot serve metrics on {}: it is taken, or not this host's", listen.text()));
+  }
+  asio::post(thread_, [this] { accept(); });
+}
+
+ScrapeServer::~ScrapeServer() {
+  thread_.stop();
+  thread_.join();
+}
+
+void ScrapeServer::accept() {
+  acceptor_.async_accept([this](std::error_code error, Tcp::socket socket) {
+    pause_.expires_after(error ? kPauseAfterError : 0ms);
+    pause_.async_wait([this](std::error_code) { accept(); });
+    const Tcp::endpoint peer = error ? Tcp::endpoint() : socket.remote_endpoint(error);
+    if (error) return;
+    if (open_.size() == kMostConnections) make_room();
+    read(open_.emplace_back(std::make_shared<Connection>(Connection{std::move(socket), peer.address()})));
+  });
+}
+
+void ScrapeServer::make_room() {
+  std::map<asio::ip::address, size_t> held;
+  for (const Shared& connection : open_) ++held[connection->peer];
+  const Shared oldest = std::ranges::max(open_, {}, [&](const Shared& connection) { return held[connection->peer]; });
+  close(oldest);
+}
+
+void ScrapeServer::read(const Shared& connection) {
+  const auto on_request = [this, connection](std::error_code error, size_t) {
+    if (error) return close(connection);
+    const std::string_view request = connection->text;
+    if (!request.starts_with("GET /metrics ") && !request.starts_with("GET /metrics?"))
+      return reply(connection, "404 Not Found", "There is only GET /metrics.\n");
+    if (waiting_.empty()) asio::post(thread_, [this] { answer_waiting(); });
+    waiting_.push_back(connection);
+  };
+  asio::async_read_until(connection->socket, asio::dynamic_buffer(connection->text, kLongestRequest), "\r\n\r\n",
+                         on_request);
+}
+
+void ScrapeServer::answer_waiting() {
+  const std::string body = source_();
+  for (const Shared& connection : std::exchange(waiting_, {})) reply(connection, "200 OK", body);
+}
+
+void ScrapeServer::reply(const Shared& connection, std::string_view status, std::string_view body) {
+  connection->text = fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\nContent-Length: {}\r\n"
+      "Connection: close\r\n\r\n{}",
+      status, body.size(), body);
+  asio::async_write(connection->socket, asio::buffer(connection->text),
+                    [this, connection](std::error_code, size_t) { close(connection); });
+}
+
+void ScrapeServer::close(const Shared& connection) {
+  std::error_code ignored;
+  connection->socket.close(ignored);
+  open_.remove(connection);
+}
+
+}  // namespace tallymesh
