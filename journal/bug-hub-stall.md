@@ -11,7 +11,8 @@
 Busy segments are opened before thin ones. An interval with few packets takes 192 bytes, and no room is kept spare. Verdicts that wait for a slot no longer each search for one every second ([full-slots](bug-full-slots.md)).
 
 **Test.** `ACrowdOfSegments` counts work and bytes. `IsKeptATenthInEachPoll...` and `TakesUnderThreeKilobytes...` fail without the fix. Two more show that a crowd neither hides loss nor gives a verdict.
-In the first case (`ANeighbourThatSendsEachPacketOnANewRoute`, seed 1, on a busy machine) the longest poll is now 21 ms after 9 s, and 37 ms after 30 s.
+In the first case (`ANeighbourThatSendsEachPacketOnANewRoute`, seed 1, on a busy machine) the longest poll is now 21 ms after 9 s, 37 ms after 30 s, and 60 ms at the most in 75 s.
+At 100,000 packets a second it is 55 ms, against 670. All 640 routers together grew by 1.2 GB in the 75 s, and by 0.9 GB in 24 s at the higher rate, where they had grown by 2.2 GB in 30 s.
 
 **What is left.** Only the map and the packet rate bound the memory, and a poll still grows with it, at a tenth of the pace. `TakesUnderAGigabyte...` is expected to fail.
 A budget of new segments for each neighbour was worked through and not built. A correct neighbour relays the attacker's routes, and so spends its own budget. To drop its packets then debits sound segments, and to pass them uncounted hides loss.
