@@ -42,6 +42,7 @@ void read_report(const wire::Report& report) {
 void fuzz(Bytes input) {
   if (const auto stamp = wire::Stamp::parse(input)) touch(stamp->bytes);
   if (const auto packet = wire::Packet::parse(input)) read_packet(*packet);
+  if (const auto report = wire::Report::skim(input)) report->trailing_vouch(1);
   if (const auto report = wire::Report::parse(input)) read_report(*report);
 }
 
