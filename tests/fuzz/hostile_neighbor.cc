@@ -88,10 +88,16 @@ class Puppet : public Stage {
  private:
   static constexpr int kMostMoves = 40;
 
+  // As the penalty has it: three failures, or two that are not of one episode. One may be noticed late.
+  bool has_b_kept_failing() const {
+    return restarts_of_b_.size() >= 3 || (restarts_of_b_.size() == 2 && restarts_of_b_[1] - restarts_of_b_[0] >
+                                                                            limits::kEpisodeGap - limits::kDeathKnown);
+  }
+
   void check(const Mesh::Node& node) const {
     for (const pb::Event& event : node.exclusions) {
       const auto holds = [&](const char* router) { return std::ranges::count(event.routers(), router) > 0; };
-      const bool is_for_restarts = event.verdict() == "unstable" && holds("b") && restarts_of_b_ >= 3;
+      const bool is_for_restarts = event.verdict() == "unstable" && holds("b") && has_b_kept_failing();
       require(event.verdict() == "lossy" || holds("h") || is_for_restarts, "only h is blamed");
       node.router->evidence(event.id());
     }
@@ -111,7 +117,7 @@ class Puppet : public Stage {
         return mesh_[kB].router->on_datagram(mesh_.now(), spoiled(mesh_.last_datagram()));
       case Move::kSpoilDisk:
         for (auto& [key, value] : mesh_[kB].disk) value = as_text(spoiled(as_bytes(value)));
-        ++restarts_of_b_;
+        restarts_of_b_.push_back(mesh_.now());
         return mesh_.boot(kB);
       default:
         pending_ = move;
@@ -267,7 +273,7 @@ class Puppet : public Stage {
   }
 
   FuzzedDataProvider script_;
-  int restarts_of_b_ = 0;
+  std::vector<Instant> restarts_of_b_;
   std::optional<Move> pending_;  // for the next poll
   std::vector<Move> armed_;      // for the next thing of their kind to pass
   Buffer last_packet_;
