@@ -1,0 +1,21 @@
+# between-two-attackers: a victim swung between two attackers, beside a clean way
+
+**State:** partly fixed.
+**Known issue:** A victim of two compromised routers that drop packets and reset their links can stay with them for over 30 s, though a clean way exists.
+
+**How it showed.** Two attackers that reorder spoiled a route each, and the clean way had one router of each route. The victim kept going back to an
+attacker, for 98 s.
+
+**Cause.** Only routers were charged. A mix of two spoiled routes was never cheaper than the cheaper one, and the tie went to the shorter route.
+
+**Fix.** The link by which each suspect last did harm costs a little more, which breaks such ties.
+
+**What is left.** Random scenarios 2014823 and 2015371 still fail, on 3 and 6 of 12 other seeds. Why they do is not traced, and no further fix has
+been attempted.
+
+**Test.** tests/sim/regressions/between-two-attackers.yaml fails without the fix, and holds with it on 12 of 12 seeds.
+`OnEverySeed.AVictimLeavesTwoAttackersThatResetTheirLinks` is expected to fail.
+
+**Cost.** None that was measured.
+
+**Second reader.** Checked that a suspect is never the last router of the route that is kept for it, so the link after it exists. Ran the seeds above.

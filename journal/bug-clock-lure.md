@@ -1,0 +1,27 @@
+# clock-lure: one liar could step a router to a false time, and keep it cut off
+
+**State:** partly fixed.
+**Known issue:** A compromised neighbour can step the clock of a router whose host clock is wrong, and so cut it off, if that router has no more correct neighbours than compromised ones.
+
+**How it showed.** A router that restarted beside a liar was stepped by an hour, with all its correct neighbours there. Its stream was out for 86 of
+86 s. So was one that had crashed twice, and a transit router that had followed a liar never came back.
+
+**Cause.** The vote counted islands on a half-built map, for which the liar withheld certificates. One neighbour's word could set aside any number of
+others. And only a trace freed a lured router, which a transit router never begins.
+
+**Fix.** A step waits for the certificates of neighbours that agree. No more neighbours are set aside than the other side has. A router that few
+neighbours hold away from its wall clock goes back to it, and a neighbour that advertises no link lends no island. See
+[Clocks](../docs/protocol.md#clocks).
+
+**What is left.** The wall clock is now a witness, and may be wrong. A router with one correct neighbour and one liar sees the same whichever of the
+two shows its wall clock's time. Before the fix the liar had to catch such a router at its boot, and now it can step it at any time. That is the
+smaller harm, since the old bug needed no wrong clock and struck routers with any number of links. Not yet attempted: a second source of time, such as
+a wall clock that the host calls synchronised.
+
+**Test.** tests/hostile/lure_test.cc. Its eight attacks on this fail without the fix, and pass with it.
+`ALiarBesideARouterWithAWrongWallClockAndOneOtherLink` is expected to fail.
+
+**Cost.** A router that starts with a wrong clock beside a neighbour that agrees may wait `f` + 1 seconds longer to step.
+
+**Second reader.** Read each rule, and turned the way home against a router whose wall clock was an hour ahead: the liar stepped it 7 s after it began
+to lie, and it had not come back 13 s later. That is the expected failure.

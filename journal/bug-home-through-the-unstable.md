@@ -1,0 +1,21 @@
+# home-through-the-unstable: a victim's home ran through an attacker that was `unstable`
+
+**State:** partly fixed.
+**Known issue:** A victim of a compromised router that alters packets and resets its links is now and then harmed for over 30 s, though a clean way exists.
+
+**How it showed.** In random scenario 2012381 a victim's home ran through a router that was `unstable` as a whole and altered every packet, beside a
+clean way.
+
+**Cause.** One router that had merely been on a spoiled route outweighed any number of `unstable` verdicts.
+
+**Fix.** In the search for a victim's home, what is `unstable` weighs as much as eight such routers.
+
+**What is left.** The same scenario still fails that check on 2 of 12 other seeds. Why is not traced, and no further fix has been attempted. By
+reading, one suspect on the clean way still outweighs three `unstable` verdicts.
+
+**Test.** tests/sim/regressions/home-through-the-unstable.yaml fails without the fix, and holds with it.
+`OnEverySeed.AVictimLeavesAnAttackerThatIsUnstable` is expected to fail.
+
+**Cost.** Each search for such a home walks the excluded set once more.
+
+**Second reader.** Checked that the new weight stays below a suspect's and far below a bar, and ran the seeds above.
