@@ -12,6 +12,7 @@ the name of a router whose certificate is unknown. `route_of` makes no status.
 
 **Test.** `tests/e2e/test_asking_does_no_harm.py`, which counts allocations and not time. Its first test fails without the first
 fix, and its second with only the first.
+In the first case, run again, a full status took 0.01 s, and `explain` and 20 loads of the page cost no link and no packet.
 
 **Cost.** A status no longer lists all prefixes.
 

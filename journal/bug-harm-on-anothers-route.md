@@ -10,5 +10,6 @@
 
 **Test.** `test_a_router_tells_of_harm_on_its_own_routes_only`, in `tests/e2e/test_proven_blame.py`, fails without the fix. In
 `story_test.cc`, harm on a route from b now comes from b.
+The rule for links on the page has no test of its own.
 
 **Cost.** None. An ingress can still lie about its own customers, and `explain` says that the counts are its word.
