@@ -1,0 +1,15 @@
+# restart-ends-the-inquiry: after a restart of the ingress the attacker was not named, and the victim went back to it
+
+**State:** fixed.
+
+**How it showed.** `promise-check reboot`: the ingress is killed at the first accusation. The attacker was named only after 65 s, when the victim went through it again. In `liars` it took 102 s.
+
+**Cause.** Cases, suspects and examinations live in memory, and only fresh damage opens them. An accused link carries nothing, so none came.
+
+**Fix.** For each accusation under ten minutes old that a router finds as it starts, `Inquest::resume` works out the routes that were shortest before it. For each egress in use whose route crossed it, it suspects the same routers,
+and examines them with copies of all its customers' packets. Nothing is stored, so it works with an empty disk too.
+Read, and not shown: it misses a victim that was on a detour, and a very small part of the traffic gets few of the copies. Such an attacker is named when it next does harm.
+
+**Test.** `AnIngressThatRestartsAtTheFirstAccusation`, with a kept and an empty disk; also for a victim that is 1% of the traffic. All four cases fail without the fix. Rows 8 and 9 of `promise-check reboot liars` hold.
+
+**Cost.** A path search each second for up to ten minutes after such a restart, and copies from an ingress that may not have been the victim.
