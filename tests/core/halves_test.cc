@@ -1,7 +1,8 @@
 #include "forward/halves.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "core/chain.h"
 #include "known_bug.h"
 
 namespace tallymesh::forward {
@@ -57,6 +58,26 @@ TEST_F(AnEgress, JoinsAllHalvesOfAFastIngress) {
   const size_t joined = joins(1, kPackets, Half::kSecond);
   EXPECT_GT(joined, 7000);
   known_bug("swapped-halves", [&] { EXPECT_EQ(joined, kPackets); });
+}
+
+TEST(TheHalvesOfAPacket, AreJoinedAtTheEndOfARunToo) {
+  const Buffer packet{0x45, 1, 2, 3};
+  audit::Chain chain(2);
+  const Route route = chain.whole();
+  Buffer frame;
+  const auto stamp = [&] {
+    frame.clear();
+    chain[0].auditor.ingress.stamp(frame, route, {});
+  };
+  for (uint32_t sent = 0; sent < wire::kSequences - 1; ++sent) stamp();
+  chain.clock.advance(chain.clock.now() + 1ms);
+  Halves halves;
+  Bytes whole;
+  for (const Half half : {Half::kFirst, Half::kSecond}) {
+    stamp();
+    whole = halves.join(*wire::Stamp::parse(frame), half_of(packet, half), chain.clock.mesh());
+  }
+  EXPECT_THAT(whole, testing::ElementsAreArray(packet));
 }
 
 }  // namespace
