@@ -28,7 +28,7 @@ const wire::PairKey* Oracle::key_of(const wire::RouteView& route) {
     const auto shared =
         crypto::SecretKey(seeds.first).shared_with(crypto::SecretKey(seeds.second).public_keys().exchange);
     if (!shared) return nullptr;
-    key = pair_keys_.emplace(seeds, wire::PairKey(*shared)).first;
+    key = pair_keys_.emplace(seeds, wire::PairKey(*shared, now_)).first;
   }
   return &key->second;
 }

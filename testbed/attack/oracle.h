@@ -17,8 +17,9 @@ class Oracle {
   using KeySeedOf = std::function<crypto::Secret(RouterId)>;
   using OwnerOf = std::function<Owner(Bytes ip_packet)>;
 
-  Oracle(KeySeedOf key_seed_of, OwnerOf owner_of)
-      : key_seed_of_(std::move(key_seed_of)), owner_of_(std::move(owner_of)) {}
+  // `now` is as for a PairKey.
+  Oracle(KeySeedOf key_seed_of, OwnerOf owner_of, MeshTime now = {})
+      : key_seed_of_(std::move(key_seed_of)), owner_of_(std::move(owner_of)), now_(now) {}
 
   // The same for a copy as for its original.
   Owner owner_of(const wire::Packet& packet);
@@ -30,6 +31,7 @@ class Oracle {
 
   KeySeedOf key_seed_of_;
   OwnerOf owner_of_;
+  MeshTime now_;
   Buffer payload_;
   Owner last_owner_;
   std::map<std::pair<crypto::Secret, crypto::Secret>, wire::PairKey> pair_keys_;

@@ -16,7 +16,7 @@ scenario::HarmRow harm_row(const std::string& line) {
 Intruder::Intruder(const scenario::Plan& plan, RouterId router, const std::vector<uint32_t>& generations)
     : oracle_(
           [&](RouterId of) { return plan.key_seed(of, number(of) < generations.size() ? generations[number(of)] : 1); },
-          [&](Bytes packet) { return plan.owner_of(packet); }),
+          [&](Bytes packet) { return plan.owner_of(packet); }, kFirstBoot),
       harm_recorder_(plan.topology()[router].name, oracle_,
                      [this](const std::string& line) { harm_.push_back(harm_row(line)); }),
       transit_recorder_(plan.topology()[router].name,

@@ -11,7 +11,8 @@ Compromise::Compromise(const scenario::Plan& plan, RouterId self, LabClock clock
       harm_file_(folder.harm()),
       transit_file_(folder.transit()),
       oracle_([this](RouterId router) { return plan_.key_seed(router, generation(router)); },
-              [this](Bytes packet) { return plan_.owner_of(packet); }),
+              [this](Bytes packet) { return plan_.owner_of(packet); },
+              std::chrono::time_point_cast<Duration>(MeshTime::clock::now())),
       harm_(plan.topology()[self].name, oracle_, [this](const std::string& line) { harm_file_.write(line + "\n"); }),
       transit_(plan.topology()[self].name, [this](const std::string& line) { transit_file_.write(line + "\n"); }),
       attacker_(
