@@ -25,6 +25,15 @@ TEST_F(TwoEnds, AThiefOfTheOldKeyCannotSaveItsSessionByShowingTheNewIdentity) {
   EXPECT_EQ(upstream_.link().peer_generation(), 1);
 }
 
+// It may have been resumed from a snapshot, which has its boot id but not all that it gave receipts for.
+TEST_F(TwoEnds, ANeighborMayHaveForgottenBetweenAnyTwoSessions) {
+  End downstream(clock_, {kDownstream});
+  exchange(downstream);
+  upstream_.link().close("it fell silent");
+  exchange(downstream);
+  EXPECT_THAT(upstream_.rebooted, testing::ElementsAre(false, true));
+}
+
 TEST_F(TwoEnds, ARebootIsNoticedAlthoughTheLinkWasUncertifiedMeanwhile) {
   End before(clock_, {kDownstream, 1, BootId{7}});
   exchange(before);
