@@ -61,6 +61,8 @@ Json route_of(const CommandTarget& target, const Json& request) {
 Json evidence(const CommandTarget& target, const Json& request) {
   const std::string id = request.at("id");
   const auto found = target.router.evidence(id);
+  if (!found && target.router.status(Router::Detail::kBrief).state() != "running")
+    throw BadInput("this router has not caught up, so it may lack the evidence for '" + id + "'; ask another");
   if (!found) throw BadInput("this router has no evidence for '" + id + "'; `tally show exclusions` lists the ids");
   return {{"evidence", to_hex(as_bytes(found->SerializeAsString()))}};
 }

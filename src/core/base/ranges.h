@@ -20,6 +20,8 @@ class Ranges {
   // True if it was there.
   bool remove(uint64_t number);
   void remove_below(uint64_t limit);
+  // Adds as few numbers as it can.
+  void close_narrowest_gaps(size_t most_ranges);
 
   bool contains(uint64_t number) const;
   // The first `most` ranges of those.

@@ -1,0 +1,37 @@
+// Who was hurt, for the operator. Only an ingress knows that, and a verdict outlasts a restart, so it is kept on disk.
+#pragma once
+
+#include "audit/auditor.h"
+#include "forward/customers.h"
+#include "steer/steering.h"
+#include "wire/status.pb.h"
+
+namespace tallymesh {
+
+class HarmBook {
+ public:
+  HarmBook(const audit::Auditor& auditor, const forward::Customers& customers, steer::Steering& steering)
+      : context_(auditor.context), inquest_(auditor.inquest), customers_(customers), steering_(steering) {}
+
+  void load(const std::map<std::string, std::string>& stored);
+  // Writes it if it has changed, and the disk has nothing else to do.
+  void save();
+  // The worst of this boot and the earlier ones, each with the route that its traffic takes now.
+  void describe(pb::Status& status) const;
+
+ private:
+  struct Entry {
+    pb::Harm harm;
+    tally::BucketId bucket = 0;
+  };
+  std::vector<Entry> worst() const;
+
+  const tally::Context& context_;
+  const audit::Inquest& inquest_;
+  const forward::Customers& customers_;
+  steer::Steering& steering_;
+  pb::Status earlier_;  // only its harm
+  std::string saved_;
+};
+
+}  // namespace tallymesh

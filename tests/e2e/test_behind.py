@@ -1,0 +1,76 @@
+"""A router that may lack verdicts says so, or gives none, whichever way it is asked. What it has known, it keeps."""
+import json
+import shutil
+import socket
+import urllib.request
+
+import pytest
+import yaml
+from labs import Lab, scenario_file, tally, wait_until
+from plain_mesh import ask
+from small_mesh import mesh  # noqa: F401
+
+VERDICT_SERIES = ["tallymesh_exclusions", "tallymesh_excluded_segments", "tallymesh_too_many_faulty", "tallymesh_convicted"]
+
+
+def start_with_metrics(mesh, name):
+    """Returns a function that scrapes it."""
+    file = mesh.folder / name / "tallyd.yaml"
+    config = yaml.safe_load(file.read_text())
+    with socket.socket() as probe:
+        probe.bind((config["listen"].split(":")[0].replace("0.0.0.0", "127.0.0.1"), 0))
+        address = "%s:%d" % probe.getsockname()
+    file.write_text(yaml.safe_dump(config | {"metrics": address}))
+    mesh.start(name)
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    return lambda: direct.open(f"http://{address}/metrics", timeout=30).read().decode()
+
+
+@pytest.mark.parametrize("company", ["", "d"], ids=["alone", "with another empty disk"])
+def test_an_empty_disk_gives_no_verdicts_until_it_meets_the_mesh(mesh, company):
+    mesh.plant("e")
+    mesh.await_blame("convicted:e")
+    for name in "abcdexy":
+        mesh.kill(name)
+    for name in "c" + company:
+        shutil.rmtree(mesh.folder / name / "state")
+    scrape = start_with_metrics(mesh, "c")
+    for name in company:
+        mesh.start(name)
+        wait_until(lambda: mesh.status("c")["links_up"] == 1)
+
+    assert mesh.status("c")["state"] == "catching_up"
+    assert "not caught up" in ask(mesh.socket("c"), "evidence", id="convicted:e")["error"]
+    for words in (["explain"], ["show", "exclusions"], ["show", "links"], ["path", "c", "d"]):
+        result = tally(*words, *mesh.sockets("c"), check=False)
+        assert result.returncode != 0 and "not caught up" in result.stderr, words
+    text = scrape()
+    assert 'tallymesh_router_state{state="catching_up"} 1' in text and "tallymesh_alarms_total" in text
+    assert [name for name in VERDICT_SERIES if name in text] == []
+
+    mesh.start("b")
+    wait_until(lambda: mesh.status("c")["state"] == "running")
+    assert 'tallymesh_convicted{culprit="e"} 1' in scrape()
+
+
+def test_a_router_whose_disk_works_again_is_behind_until_it_has_met_a_neighbour(tmp_path):
+    with Lab(scenario_file(tmp_path), tmp_path / "lab") as lab:
+        lab.do({"partition": ["f"]})
+        lab.do({"disk_full": ["f"], "for_s": 8})
+        wait_until(lambda: lab.status("f")["state"] == "failed")
+        wait_until(lambda: lab.status("f")["state"] != "failed")
+        assert lab.status("f")["state"] == "catching_up"
+
+
+def test_explain_still_names_the_victim_after_its_ingress_has_restarted(tmp_path):
+    with Lab(scenario_file(tmp_path), tmp_path / "lab") as lab:
+        lab.do({"attack": {"routers": ["b"], "action": "drop", "rate": 0.05, "customer": "acme", "cover": "lie"}})
+        wait_until(lambda: any(one["verdict"] == "convicted" for one in lab.status("a")["exclusions"]))
+        sealed = lab.status("a")["counters"]["epochs_sealed"]
+        wait_until(lambda: lab.status("a")["counters"]["epochs_sealed"] > sealed + 8)  # it writes once a second
+        lab.do({"crash": ["a"], "for_s": 0.1})
+        wait_until(lambda: lab.status("a")["counters"]["epochs_sealed"] < sealed + 8 and lab.status("a")["reachable_routers"] == 6)
+        stories = json.loads(tally("explain", "b", "--json", "--lab", lab.folder).stdout)["verdicts"]
+        (story,) = [one for one in stories if one["verdict"] == "convicted"]
+        assert {harm["customer"] for harm in story["harm"]} == {"acme"}
+        assert all(harm["dropped"] > 0 and "b" in harm["routers"] for harm in story["harm"])
