@@ -1,0 +1,18 @@
+# replay-after-restart: an egress that had restarted delivered packets a second time
+
+**State:** partly fixed.
+**Known issue:** An egress that restarts delivers a replayed packet again if the packet's stamp is later than the restart, as when the clocks were set back.
+
+**How it showed.** A router in transit tapes ten packets, and sends them again 0.6 s after the egress has restarted. All ten were delivered twice.
+
+**Cause.** The egress ticks numbers off in memory only, and a packet lives for 1 to 3 s.
+
+**Fix.** It drops what was stamped before it booted, as `maybe_replayed`. A first form did so at every boot, and a new mesh whose clocks were 0.2 s apart lost its first packets.
+So it does not if its disk is empty and no neighbour has [a history](bug-empty-pair-votes.md).
+
+**What is left.** A stamp that is later than the boot passes: if the clocks were set back at the restart, or the ingress's clock is ahead by more than the egress was down.
+To refuse 3 s more would close only the second, and cost that outage at each restart. The lead is to derive the packets' key from the egress's boot id too, which ingresses would have to learn first. Not tried.
+
+**Test.** `ATapedPacket.IsNotDeliveredAgainAfterTheEgressRestarts` fails without the fix. `...RestartsWithItsClockSetBack` is the expected failure.
+
+**Cost.** After a restart, an ingress whose clock is behind the egress's by more than a link takes to come up loses its packets for the difference.
