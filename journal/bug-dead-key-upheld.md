@@ -8,7 +8,7 @@ And after `keygen --replace y`, `keygen --replace x --uphold y` upheld y's *new*
 
 **Cause.** The tool checked the evidence's signatures, but not the pardons. `replace_key` took the generation from the operator's folder.
 
-**Fix.** `tally pardon NAME` upholds nothing that is unproven, as evidence is that a pardon in the folder or at any router asked voids, and upholds the generation in the evidence. `--uphold NAME` needs
+**Fix.** `tally pardon NAME` upholds no conviction whose evidence is voided by a pardon in the folder or at a router asked, and takes the generation from the evidence. `--uphold NAME` needs
 `:GENERATION` if that router has had several keys. What the operator upholds by hand is still the operator's word.
 
 **Test.** `test_no_pardon_upholds_a_conviction_that_a_liar_has_made_from_a_dead_key` and `test_keygen_upholds_no_key_but_the_one_that_is_convicted`
