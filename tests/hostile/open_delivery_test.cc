@@ -58,21 +58,6 @@ TEST(AnIngressThatSendsOldPacketsOverVeryLongLinks, FramesNoOne) {
   known_bug("edge-of-life", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
 }
 
-// Two summaries that contradict each other, by a segment's two faulty ends.
-pb::Control self_accusation(Scene& scene, const Route& segment, Epoch epoch) {
-  pb::Control message;
-  message.mutable_record()->set_epoch(epoch);
-  pb::Accusation& accusation = *message.mutable_record()->mutable_accusation();
-  const auto key_of = [&](RouterId end) -> const auto& { return scene.gang.members().at(end).key; };
-  *accusation.add_summaries() = wire::sign(blank_opening(scene, segment), key_of(segment.front()));
-  pb::Summary answer = blank_opening(scene, Route(segment.rbegin(), segment.rend()));
-  answer.set_after(wire::digest_of(accusation.summaries(0)));
-  answer.mutable_arrived()->add_packets(1);
-  *accusation.add_summaries() = wire::sign(answer, key_of(segment.back()));
-  for (const RouterId router : segment) *accusation.add_certificates() = *scene.router.certificate_of(router);
-  return message;
-}
-
 // x hears of the accusation first. It enforces that on packets which u, 0.3 s away, passed on before it had heard.
 TEST(AnAccusationThatReachesOneRouterBeforeItsNeighbour, CostsNoSoundSegmentAVerdict) {
   Sketch map;
