@@ -67,6 +67,13 @@ TEST(Paths, LeaveEveryWayThatAMergedSegmentStandsFor) {
   EXPECT_EQ(tree(links, {RouterId{0}, kAnyRouter, RouterId{2}}, kLossy).route_to(RouterId{3}), of({0, 2, 3}));
 }
 
+// 1 is faulty, and has two ways to 4. Without the link from one of them, the search would take the other.
+TEST(Paths, GoRoundTheFarEndOfABarredSegmentWithGaps) {
+  const Links links{{0, 1, 1}, {1, 2, 1}, {1, 3, 1}, {2, 4, 1}, {3, 4, 1}, {4, 5, 1}, {0, 6, 5}, {6, 4, 5}};
+  const Route gaps{RouterId{1}, kAnyRouter, kAnyRouter, RouterId{5}};
+  EXPECT_EQ(tree(links, gaps, kBarred).route_to(RouterId{5}), of({0, 6, 4, 5}));
+}
+
 TEST(Paths, ThatAreEquallyCheapLeaveOutTheOneWithASegment) {
   const Links diamond{{0, 1, 1}, {1, 3, 1}, {0, 2, 1}, {2, 3, 1}, {3, 4, 1}};
   EXPECT_THAT(tree(diamond, of({2, 3, 4}), kLossy).routes_to(RouterId{4}, 8), testing::ElementsAre(of({0, 1, 3, 4})));
@@ -74,7 +81,7 @@ TEST(Paths, ThatAreEquallyCheapLeaveOutTheOneWithASegment) {
 }
 
 // Promise 5: if the routers outside all segments join two routers, there is a route.
-TEST(Paths, CrossNoBarredSegmentAndExistWhereverUnsuspectedRoutersLead) {
+void expect_routes_wherever_unsuspected_routers_lead(bool has_gaps) {
   std::mt19937 dice(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   for (int round = 0; round < 2000; ++round) {
     Links links;
@@ -91,20 +98,30 @@ TEST(Paths, CrossNoBarredSegmentAndExistWhereverUnsuspectedRoutersLead) {
     for (int count = 0; count < 3; ++count) {
       const Route path = Tree(topology, RouterId(dice() % 3), segments, counters).route_to(RouterId(dice() % 12));
       if (path.size() < 3) continue;
-      const auto segment = std::span(path).last(std::min<size_t>(path.size(), 3 + dice() % 3));
+      Route segment(path.end() - std::min<int>(std::ssize(path), 3 + dice() % 3), path.end());
+      if (has_gaps) std::fill(segment.begin() + 1, segment.end() - 1, kAnyRouter);
       segments.add(segment, kBarred);
-      for (const RouterId router : segment) routers.add(router, kBarred);
+      for (const RouterId router : segment) {
+        if (router != kAnyRouter) routers.add(router, kBarred);
+      }
     }
     const Tree found(topology, RouterId{0}, segments, counters);
     const Tree unsuspected(topology, RouterId{0}, routers, counters);
     for (uint16_t egress = 1; egress < 12; ++egress) {
       const std::vector<Route> routes = found.routes_to(RouterId{egress}, 8);
       for (const Route& route : routes) ASSERT_EQ(segments.of(route), 0) << round;
+      if (has_gaps && routers.of(RouterId{0}) > 0 && routers.of(RouterId{egress}) > 0) continue;
       const Route clean = unsuspected.route_to(RouterId{egress});
       ASSERT_TRUE(clean.empty() || !routes.empty()) << round;
     }
   }
 }
+
+TEST(Paths, CrossNoBarredSegmentAndExistWhereverUnsuspectedRoutersLead) {
+  expect_routes_wherever_unsuspected_routers_lead(false);
+}
+
+TEST(Paths, ExistThroughTheGapsOfBarredSegments) { expect_routes_wherever_unsuspected_routers_lead(true); }
 
 }  // namespace
 }  // namespace tallymesh::routing
