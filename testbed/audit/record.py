@@ -44,8 +44,8 @@ def is_crossed_by(verdict_id, route):
 
 def covers(held, verdict_id):
     """A conviction replaces the accusations that hold that router, and an accusation those of longer segments."""
-    suspects = lambda one: named_in(one) - {"*"}
-    is_narrower = lambda other: other.startswith("accused") and is_blame(verdict_id) and suspects(other) < suspects(verdict_id)
+    segment = verdict_id.split(":")[1:]
+    is_narrower = lambda other: other.startswith("accused") and is_blame(verdict_id) and is_crossed_by(other, segment)
     return verdict_id in held or any(f"convicted:{name}" in held for name in named_in(verdict_id)) or any(map(is_narrower, held))
 
 

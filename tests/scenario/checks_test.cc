@@ -266,6 +266,21 @@ TEST_F(Checks, ARestartedRouterRemembersBeforeItHasALink) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checks, AVerdictWithGapsStandsInOnlyForSegmentsOfItsLength) {
+  const auto accuse = [&](double t, const std::string& routers) {
+    pb::Event& event = log("a", t, "excluded", "accused:" + routers);
+    event.set_verdict("accused");
+    for (const char name : routers) event.add_routers(std::string(1, name));
+  };
+  records.faults.push_back({20, 25, "crash", {"a"}, 0});
+  accuse(10, "bcda");
+  accuse(25, "a*b");
+  log("a", 26, "link_up");
+  EXPECT_THAT(broken(), testing::Contains("verdicts are durable"));
+  accuse(25, "a**b");
+  EXPECT_THAT(broken(), testing::Not(testing::Contains("verdicts are durable")));
+}
+
 TEST_F(Checks, EpochsMayDifferOnlyAcrossAPartition) {
   seal("a", 50, "one");
   seal("c", 50, "another");
