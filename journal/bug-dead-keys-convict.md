@@ -26,3 +26,6 @@ An older version discards a finding that is still waiting, and is sent it again.
 **Second reader.** Broke the first mend, which only sent pardons first and held findings in memory, in four ways. A restart before catching up obeyed the waiting finding at once.
 A finding that turned out void was still announced, and could be exported. A new accusation overtook an old pardon in a session's first round trip, which also hits a running router as a partition heals. And with correct neighbours
 300 ms away, the router made do with the liar alone. All four are mended as above.
+
+Another read the waiting keys for a crash after each write, and found no verdict that is announced and then lost: the waiting copy is erased only after the final one is written. After a crash between the two,
+the finding waits again, still before any link is up. The rogue's end mark only makes its test harder to pass.

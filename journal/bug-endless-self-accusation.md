@@ -1,7 +1,7 @@
 # endless-self-accusation: one rogue filled every ledger, stalled it, and stopped the sealing
 
 **State:** partly fixed.
-**Known issue:** A compromised router can hold up the sealing of epochs with late accusations of itself, for up to 4 s each, until a finding replaces them; the larger f, the more that takes.
+**Known issue:** A compromised router can hold up the sealing of epochs with late accusations of itself, for up to 4 s each, until a finding replaces them; the larger f, the more that takes. If it dates that finding ahead, its neighbours keep all that it hands in for 20 s, which with k = 3 may be enough to stall them.
 
 **How it showed.** A rogue kept the openings of a correct router, and signed second answers to them at will. That far end explained them all, so nothing shorter was named. One late accusation every 2 s left 1 epoch sealed in 48 s.
 A Harrowgate hub has 11,031 such segments to five far ends. With those stored, one more held the ledger for 1.9 s.
@@ -13,13 +13,19 @@ A rogue can still date a finding 20 s ahead, and hand in earlier accusations unt
 nor counts as late what it was holding back and is now replaced.
 
 **What is left.** Each accusation that comes late before the finding still skips epochs, as it must while records carry no proof of their time: see [drained-relay](bug-drained-relay.md).
-What is handed in during those 20 s stays on the disk, and each later record costs time in proportion. With all 11,031 stored that way, the longest call took 0.15 s. With k = 3 there can be more, which was not measured.
+What is handed in during those 20 s stays on the disk, and each later record costs time in proportion. With all 11,031 stored that way, the longest call took 0.15 s. With k = 3 two hubs have 104,056 segments between them. With 30,000 of those put straight into a ledger, the longest call took 0.8 s on a busy machine;
+it was not tried whether a rogue can get so many through a link. The lead: nobody signs a finding's epoch, so a router could itself bring forward one that is dated ahead.
 
 **Test.** `HarrowgatesLedger.IsNotStalledBy*` count search steps and verdicts, where they measured real time. The first case had 11,031 verdicts and 499,333 steps for one more, and now has 5 and none.
 `ARogueThatKeepsAccusingItselfLate.StopsNoSealingForLong` seals 37 epochs of 48, and 1 without the fix. It was changed: it took the fewest epochs of any router, and one of them was switched off for the first 20 of its 48 s.
-That router now stays up, and the limit of 24 is the same. `...AtALargerF` is expected to fail. Also `ASession.HoldsBackNoAccusationThatAFindingHasReplaced` (seen to fail without the fix), `tests/core/gaps_test.cc`,
+That router now stays up, and the limit of 24 is the same. `...AtALargerF` is expected to fail, and so is the count of records in `...DatedBeforeTheFindingsThatReplaceThem`. Also `ASession.HoldsBackNoAccusationThatAFindingHasReplaced` (seen to fail without the fix), `tests/core/gaps_test.cc`,
 `tests/incident/gaps_test.cc` and `tests/checker/test_gaps.py`. The durability check and the audit now know that a verdict with gaps stands in for those that it replaces.
 Random seed 1014718, which failed in this way, now holds. No finding with gaps arises in it, so that may be chance.
 
 **Cost.** The evidence format has `*` in a claim. Old files stay valid. An older `tally-verify` refuses a file with gaps, and an older router such a finding. A verdict with gaps bars every way of that length between its routers,
 one of which is faulty. In a file's name the star is `_`.
+
+**Second reader.** Broke the routing: a verdict with gaps could leave a correct router with no route, though correct routers led to it, as the search took away one link and then met the next way from the same far end.
+It now also goes round that end, at one more search or a few where a barred segment cuts a router off (`Paths.GoRoundTheFarEnd*` and `Paths.ExistThroughTheGaps*` failed before). Random accusations in opposite orders blamed no set of
+correct routers, lost no conviction and left the same sets. With real processes, `explain`, `agree`, the page, the export, `tally-verify` and a pardon all read such a verdict rightly (`tests/e2e/test_verdict_with_gaps.py`).
+The edited tests caught the bugs planted for them. The durability check and the audit let `x:*:y` stand in for segments of any length, and now match place by place.

@@ -11,3 +11,5 @@
 **Test.** `ASession.LetsARecordBeFetchedAgainWhenItIsOfferedAgain` and `ASession.LetsARecordBeFetchedOnceForEachTimeOfDistrust`. Both were seen to fail without the fix.
 
 **Cost.** A neighbour can fetch the ledger every 30 s. It could already do so with each new session.
+
+**Second reader.** Read only, and found nothing. A neighbour cannot make itself be offered a record again, except by a new session.

@@ -11,3 +11,5 @@
 **Test.** `ASession.OpensWithAnInventoryThatFitsAMessageHoweverMuchIsReplaced` was seen to fail without the fix.
 
 **Cost.** Records in force beyond 120,000 would be sent again in each session. All the slots of 640 routers hold 21,120.
+
+**Second reader.** Read only, and found nothing. A record that is left out of the inventory can only be sent again, and is then refused before any signature is checked.

@@ -16,3 +16,6 @@ The lead is a record by the operator that sets f from an epoch on, as a pardon d
 **Test.** `AConviction.FromANeighbourWithALowerFLeavesItsAccusations` was seen to fail without the fix. `ARollingRestartThatRaisesF.SplitsNoEpoch` is expected to fail.
 
 **Cost.** The signatures of such a finding are checked twice, and its sender is charged for both.
+
+**Second reader.** After f was raised, every start raised the alarm for damaged records, over a finding that was sound and merely no longer followed. It is no longer counted:
+`AConviction.ThatNoLongerFollowsAsFHasBeenRaised*` failed before. By reading, a forged finding gets no accusation in that would be refused by itself.
