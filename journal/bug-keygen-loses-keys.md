@@ -18,3 +18,7 @@
 which reads the system calls and cuts no power. All five fail without the fix.
 
 **Cost.** Eight syncs for each router that changes, where there were four.
+
+**Second reader.** With a router's folder from a backup, `--replace` still issued a dead generation if an earlier pardon's file had been moved away, and a plain run
+told the operator to copy the dead key to the router. Both now go by the latest pardon in the folder: `test_a_pardon_that_was_moved_away_makes_no_generation_come_twice`
+and `test_keygen_hands_out_no_key_that_a_pardon_in_its_folder_has_killed` fail without that.
