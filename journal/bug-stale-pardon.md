@@ -1,7 +1,7 @@
 # stale-pardon: pardoning one router lifted another's conviction
 
 **State:** partly fixed.
-**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked tells of it: because those that know of it or of the partition lie, it is seconds old, only one or two routers that are cut off hold it, or `--despite-partition` was given. A later pardon with `--uphold` brings it back.
+**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it: because all that know of it or of a partition lie, it is seconds old, it is held only by cut-off routers of which no three are linked, or `--despite-partition` was given. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back.
 
 **How it showed.** y was convicted with x as a witness. The operator pardoned x through a router that was behind, or lied, or with a
 file from `keygen --replace`. Every router then lifted y's conviction. It broke row 16 of the promise check in 7 runs of 7.
@@ -12,18 +12,21 @@ heard, and checked no list at all in a `--file`.
 **Fix.** The first mend stopped believing routers that are catching up, and refused when the routers asked disagree. Now also:
 
 - `--file` is refused unless it upholds every conviction in force, at the generation that is convicted, or the operator names that router with `--lift`.
-- Nothing is signed or handed over while three or more linked routers, or one whose certificate is unknown, are out of touch with all routers asked
-  (`cut_off`), unless the operator says `--despite-partition`. A link that failed in the last Δ counts as working, as news can be that late anyway.
-  One or two routers that are down stop nothing, or a large mesh would need the flag every day.
+- Nothing is signed or handed over while any router asked is out of touch with three or more linked routers, or with one whose certificate is unknown
+  (`partition_in`). Each of those must be asked itself, or be in touch with more than f that are, or the operator must say `--despite-partition`.
+  A link that failed in the last Δ counts as working, as news can be that late anyway.
+  One or two routers that are down stop nothing, or a large mesh would need the flag every day. Rows 28 and 41 also pardon while two neighbours are out of touch.
+- The routers are asked again afterwards. If the pardon has lifted a conviction that came meanwhile, the command fails, and says how to bring it back.
 
-**Why no rule in the routers closes it.** Take f = 1. The operator signs x's pardon, and it is held up: by a partition, in a file, or by the router that got it.
-Routers then receive accusations of the links x - y and w - y, and convict y. Then the pardon arrives.
+**Why no rule in the routers closes it.** Take f = 1, and a mesh that is split into sides A and B of any size. x's pardon is signed and reaches all of A.
+Then B receives accusations of the links x - y and w - y, and convicts y. Then the split heals.
 
 1. In one world y is compromised, and x's key signed the truth. The conviction must stay.
-2. In the other y is correct and w is compromised, and holds x's dead key too. The conviction must not stay.
+2. In the other y is correct and w is compromised, and holds x's dead key too. A has had the pardon all along, so by its count only one key is compromised. It must not convict y.
 
-Every correct router but y, whose word is worth nothing here, receives the same bytes at the same times in both. So no rule keeps every true conviction and
-lets no dead key convict. Never blaming a correct router comes first, so the conviction falls, and the evidence is kept.
+Every correct router but y, whose word is worth nothing here, receives the same bytes at the same times in both. So A convicts in neither, and B must give
+the conviction up, or differ from A for good. No number of words from B helps, as its routers are correct and say the same in both worlds.
+Never blaming a correct router comes first, so the conviction falls, and the evidence is kept. The only way out is to sign nothing until B has been heard, which is what the tool does.
 
 That leaves the conviction that is older than the *signature*. The ledger cannot show that: nobody signs an accusation's date, the
 accused could lie about it, and an old statement can be contradicted at any later time. Only other routers' dated word can.
@@ -38,7 +41,12 @@ Keeping a conviction only at the routers that held it splits the excluded set. L
 `test_a_pardon_that_was_signed_offline_lifts_a_conviction_only_if_the_operator_names_it` fail with the first mend alone, and the three other `test_it_does_so_too` without it.
 `AConviction.OutlastsAPardonThatWasSignedWithoutKnowingOfItOrComesBackOnceItIsUpheld` is the expected failure. Rows 16, 28 and 41 to 43 hold in the plays `stale`, `liars` and `split`.
 
-**Cost.** A pardon in a split mesh needs a socket on each side, or a flag. `--file` needs a router that has caught up, or the same flag. No format changes.
+**Cost.** A pardon in a split mesh needs f + 1 sockets on each side, or a flag. A router that is asked can stop a pardon by a lie, until it is left out or outvoted. `--file` needs a router that has caught up, or the same flag. The reply to `events` has a new field, `now`,
+and the map leaves out a link that one end's certificate has dropped.
 
 **Second reader.** Of the first mend: it signed through a router that had caught up and was then cut off, took any `--file`, and could be made to uphold a
 false conviction ([dead-key-upheld](bug-dead-key-upheld.md)).
+Another found no sound rule either, but the argument had let two compromised keys act before any router had the pardon, which f = 1 rules out. It is restated above.
+That reader broke the check for a partition in three ways, all mended, with tests in `test_pardons.py` that fail without the mends. One liar's map hid a partition that a correct router showed.
+A host's clock that was set after the start made a new cut look old, and an old one new. And a removed site of three routers stopped every pardon for good.
+The look afterwards is from that reader too. Left, on the safe side: routers that hang on a lossy or accused link alone count as cut off.

@@ -24,54 +24,74 @@ Names take_all_from(const std::string& start, const Links& links, Routers& taken
   return found;
 }
 
-// A link that has only just failed has kept back no more than could still be on its way in any case.
-Links working_links(const pb::Status& map, const Account& account) {
+// A link that has only just failed has kept back no more than could still be on its way in any case. The events are
+// read after the map, so that they tell of every failure that it shows.
+Links working_links(const pb::Status& map, const Contact& router) {
   Links links;
   for (const pb::KnownLink& link : map.links()) {
     if (link.ends_size() == 2 && (link.state() == "up" || link.state() == "full"))
       join(links, link.ends(0), link.ends(1));
   }
-  for (const auto& [t, event] : account.events) {
-    if (event.event() == "link_down" && event.routers_size() == 2 && std::abs(map.mesh_time() - t) < limits::kDelta)
-      join(links, event.routers(0), event.routers(1));
+  const Json log = router.client.events(0);
+  const double now = log.value("now", 0.0);
+  for (const Json& event : log.at("events")) {
+    if (event.at("event") == "link_down" && std::abs(now - event.at("t").get<double>()) < limits::kDelta)
+      join(links, event.at("routers").at(0), event.at("routers").at(1));
   }
   return links;
 }
 
-// Its own and no vote's, as each side of a partition has another. The brief status shows it in touch with nobody.
-pb::Status own_map(const Mesh& mesh, const Account& account) try {
-  return status_in(mesh.contact(account.name).client.status(true));
-} catch (const std::exception&) {
-  return *account.status;
+// One router's own and no vote's, as each side of a partition has another.
+struct View {
+  Names reached;
+  Names apart;
+};
+
+View view_from(const std::string& router, const pb::Status& map, const Links& working, Routers taken) {
+  taken.erase(router);
+  View view{take_all_from(router, working, taken)};
+  Routers known;
+  Links certified;
+  for (const pb::KnownRouter& one : map.routers()) known.insert(one.name());
+  for (const pb::Neighbor& neighbor : map.neighbors()) join(certified, router, neighbor.name());
+  for (const pb::KnownLink& link : map.links()) {
+    if (link.ends_size() == 2) join(certified, link.ends(0), link.ends(1));
+  }
+  Routers in_mesh;  // those that were removed are linked to nobody here
+  for (const std::string& name : take_all_from(router, certified, in_mesh)) {
+    const Names group = take_all_from(name, certified, taken);
+    // Without its certificate there is no telling how many are behind it.
+    const auto is_unknown = [&](const std::string& one) { return !known.contains(one); };
+    if (group.size() >= kSmallestPartition || std::ranges::any_of(group, is_unknown))
+      view.apart.insert(view.apart.end(), group.begin(), group.end());
+  }
+  return view;
 }
 
 }  // namespace
 
-Names cut_off(const Mesh& mesh, const Accounts& accounts, const Routers& suspects) {
-  Routers reached = suspects;
-  Routers known;
-  Links certified;
+std::optional<Partition> partition_in(const Mesh& mesh, const Accounts& accounts, const Routers& suspects) {
+  std::map<std::string, View> views;
+  Names heard;
   for (const Account& account : accounts.heard) {
-    if (reached.contains(account.name) && !known.empty()) continue;
-    const pb::Status map = own_map(mesh, account);
-    for (const pb::KnownRouter& router : map.routers()) known.insert(router.name());
-    for (const pb::Neighbor& neighbor : map.neighbors()) join(certified, account.name, neighbor.name());
-    for (const pb::KnownLink& link : map.links()) {
-      if (link.ends_size() == 2) join(certified, link.ends(0), link.ends(1));
-    }
-    Routers own = suspects;
-    own.erase(account.name);
-    for (const std::string& name : take_all_from(account.name, working_links(map, account), own)) reached.insert(name);
+    // Until its map has come. The brief status shows it in touch with nobody.
+    views[heard.emplace_back(account.name)] = view_from(account.name, *account.status, {}, suspects);
   }
-  Names apart;
-  for (const auto& link : certified) {
-    const Names group = take_all_from(link.first, certified, reached);
-    // Without its certificate there is no telling how many are behind it.
-    const auto is_unknown = [&](const std::string& name) { return !known.contains(name); };
-    if (group.size() >= kSmallestPartition || std::ranges::any_of(group, is_unknown))
-      apart.insert(apart.end(), group.begin(), group.end());
+  mesh.only(heard).ask([&](const Contact& router) {
+    const pb::Status map = status_in(router.client.status(true));
+    views.at(router.name) = view_from(router.name, map, working_links(map, router), suspects);
+    return Json();
+  });
+  std::map<std::string, size_t> in_touch;
+  for (const auto& [name, view] : views) {
+    for (const std::string& other : view.reached) ++in_touch[other];
   }
-  return apart;
+  const size_t liars = accounts.most_liars();
+  for (auto& [name, view] : views) {
+    std::erase_if(view.apart, [&](const std::string& one) { return views.contains(one) || in_touch[one] > liars; });
+    if (!view.apart.empty()) return Partition{name, view.apart};
+  }
+  return std::nullopt;
 }
 
 }  // namespace tallymesh::incident

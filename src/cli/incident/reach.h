@@ -8,8 +8,15 @@
 
 namespace tallymesh::incident {
 
-// Routers that may be running on their own, cut off from all that were heard; empty if there are none. No news is
-// expected from or through the `suspects`, and a router or two that are down are no partition.
-Names cut_off(const Mesh& mesh, const Accounts& accounts, const std::set<std::string>& suspects);
+struct Partition {
+  std::string seen_by;
+  Names beyond;  // they may be running on their own
+};
+
+// One router's word is enough that others are cut off from it. Unless those were heard themselves, it takes more than f
+// to vouch for them. No news is expected from or through the `suspects`, and a router or two that are down are no
+// partition.
+std::optional<Partition> partition_in(const Mesh& mesh, const Accounts& accounts,
+                                      const std::set<std::string>& suspects);
 
 }  // namespace tallymesh::incident
