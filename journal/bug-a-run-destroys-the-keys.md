@@ -14,3 +14,4 @@ overwrote `operator.key`, `tally keygen` signed a real mesh with a lab's key, `t
 **Cost.** A scenario that is called `scenario.yaml` cannot be run into its own folder.
 
 **Second reader.** The first mend guarded keys and evidence. A run still replaced the operator's own `scenario.yaml`, `topology.json` and `report.html`, which are now on the list with all its other files.
+Another read every place where a run, a lab, a bundle or a merge removes files, and found none that reaches a folder made by `tally keygen`.

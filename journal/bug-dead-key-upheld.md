@@ -15,3 +15,6 @@ And after `keygen --replace y`, `keygen --replace x --uphold y` upheld y's *new*
 in `test_pardons.py`. Both fail without the fix.
 
 **Cost.** Keep `mesh/pardons` whole.
+
+**Second reader.** Read against a liar that brings evidence from a dead key, and against the generation of a key that was replaced meanwhile. Neither gets into a pardon that the tool signs,
+if the folder or any router asked has the earlier pardon. Where the tool only advises `--uphold`, the advice is no better than the routers asked.

@@ -12,3 +12,5 @@ will obey, and the tool now says just that. A pardon without an answer is likewi
 **Test.** `test_a_drain_that_has_failed_does_not_take_effect_later` in `test_pardons.py`. It fails without the fix.
 
 **Cost.** One more question.
+
+**Second reader.** Read only. An order that is sent and not answered is reported as not confirmed, which is all that can be known.

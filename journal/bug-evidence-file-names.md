@@ -13,3 +13,6 @@ The audit of a run looks for files by the same rule. A damaged file under the se
 **Test.** `EvidenceFile.HasANameOfItsOwnThatFitsWhateverTheRoutersAreCalled` and `EvidenceFile.IsWrittenAgainBesideACopyThatIsDamaged`. Both fail with the old rule put back.
 
 **Cost.** Accusations of routers with `_` in their names get new file names. Old files stay.
+
+**Second reader.** Gave 15,000 random ids with long names, `_` and `*` to the rule and to the audit's copy of it. They agreed on all, and no name passed 222 bytes.
+The clashes that were looked at all need an accusation of a single router, which does not exist. The audit still wants one exact file for each verdict.

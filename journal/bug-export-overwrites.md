@@ -15,3 +15,4 @@
 **Cost.** The plain name is the oldest file, and no longer the latest.
 
 **Second reader.** The first mend moved the earlier file to another name, so that whoever had noted its name found other evidence there. It is replaced.
+Another planted an overwrite, and the move to another name: the stricter test and `EvidenceFile.IsNeverOverwrittenAndNeverDoubled` each caught both. The latter also caught a second copy of the same evidence.

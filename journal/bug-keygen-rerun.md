@@ -12,3 +12,5 @@
 The test that first showed it, in `test_reloads.py`, passes.
 
 **Cost.** One more file, while it runs.
+
+**Second reader.** Read the order of its writes for a failure at each step, in `--replace` too, where a rerun signs a pardon that covers the lost one. No break was found.
