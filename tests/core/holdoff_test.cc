@@ -116,10 +116,31 @@ TEST_F(AHoldoff, IsNotBegunAgainByALiarThatKeepsSpeakingAndTakingItBack) {
 
 TEST_F(AHoldoff, GivesAFreeSlotToTheVerdictThatHasWaitedLongest) {
   condemn_decoys(20);
-  condemn(route({0, 1, 25}));
+  condemn(route({0, 23, 25}));  // the last of all, by its routers' ids
   wait(1s);
   condemn_decoys(21);
-  EXPECT_LE(wait_until_declared(route({0, 1, 25})), limits::kSlotRest * 1s + 2s);
+  EXPECT_LE(wait_until_declared(route({0, 23, 25})), limits::kSlotRest * 1s + 2s);
+}
+
+TEST_F(AHoldoff, GivesNoSlotToDecoysThatComeJustAsItHasRested) {
+  condemn_decoys(20);
+  condemn(route({0, 23, 25}));
+  wait(1s);
+  keeper_.run(limits::kSlotRest);
+  keeper_.flush();
+  condemn_decoys(21);
+  EXPECT_LE(wait_until_declared(route({0, 23, 25})), 2s);
+}
+
+// No certificate has a link from y to z, as when one has been removed since the packets were lost.
+TEST_F(AHoldoff, KeepsNoVerdictWaitingBehindOneThatTheLedgerWillNeverTake) {
+  condemn(route({0, 24, 25}));
+  b_declares();
+  condemn();
+  wait(1s);
+  b_takes_it_back();
+  wait(limits::kHoldoffTick);
+  EXPECT_THAT(declared(), SizeIs(1));
 }
 
 TEST_F(AHoldoff, FindsASlotInTimeBehindTheDecoysOfTwoRouters) {

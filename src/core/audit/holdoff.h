@@ -39,6 +39,7 @@ class Holdoff {
   verdict::Ledger& ledger_;
   std::map<Route, Waiting> waiting_;
   Instant last_tick_{};
+  bool is_queueing_ = false;  // for slots, so that a new verdict may not take the next
 };
 
 }  // namespace tallymesh::audit
