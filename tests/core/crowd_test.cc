@@ -24,6 +24,40 @@ class ACrowdOfSegments : public testing::Test {
       ASSERT_TRUE(census_.on_departure(wire::Packet::parse(frame).value(), 0, false));
     }
   }
+  // Only a segment whose links are up is opened.
+  void put_the_crowd_on_the_map() {
+    const auto ids = [](size_t first, size_t count) {
+      Route some;
+      while (some.size() < count) some.push_back(wire::router_id(first + some.size()));
+      return some;
+    };
+    const auto install = [&](RouterId id, Route neighbors, RouterId one_more) {
+      auto certificate = std::make_shared<wire::Certificate>(chain_[0].self.certificate);
+      certificate->id = id;
+      certificate->links.clear();
+      neighbors.push_back(one_more);
+      for (const RouterId neighbor : neighbors) certificate->links.push_back({.neighbor = neighbor});
+      pb::Advertisement says;
+      says.set_up(std::string(neighbors.size(), '\xff'));
+      chain_.topology.install(chain_.clock.now(), certificate, says, {});
+    };
+    const Route near = ids(10, kSegments / 300 + 1);
+    const Route far = ids(1000, 300);
+    install(RouterId{0}, near, RouterId{1});
+    for (const RouterId id : near) install(id, far, RouterId{0});
+    for (const RouterId id : far) install(id, near, RouterId{9});
+    chain_.wait(limits::kSummaryInterval);
+  }
+  // The dropper withholds all summaries, and nobody answers the crowd's.
+  Duration time_to_exclude_a_dropper_of(int packets, int in_each_of_the_crowd) {
+    put_the_crowd_on_the_map();
+    chain_.on_control = [](RouterId, RouterId, pb::Control&) { return false; };
+    for (; in_each_of_the_crowd > 0; --in_each_of_the_crowd) crowd();
+    chain_.send(packets, 0);
+    Duration waited = 0s;
+    for (; waited <= 60s && chain_[0].verdicts().empty(); waited += 1s) chain_.wait(1s);
+    return waited;
+  }
   size_t not_yet_kept() {
     return std::ranges::count_if(census_.segments(), [](auto* one) { return one->entries[0].recent[0].all > 0; });
   }
@@ -54,6 +88,16 @@ TEST_F(ACrowdOfSegments, HidesNoLossInAThinOne) {
   chain_.send(20, 1);
   chain_.wait(30s);
   EXPECT_THAT(chain_[0].verdicts(), ElementsAre("lossy:a:b:c"));
+}
+
+TEST_F(ACrowdOfSegments, KeepsNoThickerOneWaitingForItsOpenings) {
+  EXPECT_LE(time_to_exclude_a_dropper_of(1000, 1) / 1s, 60);
+  EXPECT_THAT(chain_[0].verdicts(), ElementsAre("lossy:a:b:c"));
+}
+
+TEST_F(ACrowdOfSegments, KeepsNoneWaitingThatIsAsThinAsItsOwn) {
+  const Duration waited = time_to_exclude_a_dropper_of(10, 8);
+  known_bug("hub-stall", [&] { EXPECT_LE(waited / 1s, 60); });
 }
 
 // A failure while the segment was passed over is no outage of the packets that come afterwards.
