@@ -111,9 +111,12 @@ TEST(ACensus, KeepsNoRecordOfAnUncertifiedSegmentNorOfOneThatHasLongBeenIdle) {
   Chain chain(4);
   Census& census = chain[3].auditor.census;
   EXPECT_EQ(census.find_or_admit(route({3, 2, 0})), nullptr);
-  EXPECT_EQ(census.find_or_admit(route({3, 2, 1, 0})), nullptr) << "longer than k + 2";
+  Segment& too_long = *census.find_or_admit(route({3, 2, 1, 0}));  // for our k: it is kept only to answer
+  EXPECT_EQ(census.summarise(too_long, {chain.interval(), chain.interval() + 1}).counted_from(), chain.interval() + 1);
   chain.send(1, 3);
-  chain.wait(limits::kAccountMemory - 1s);
+  chain.wait(limits::kAccountTick + Chain::kStep);
+  EXPECT_EQ(census.size(), 1);
+  chain.wait(limits::kAccountMemory - 1s - limits::kAccountTick - Chain::kStep);
   EXPECT_EQ(census.size(), 1);
   chain.wait(2s);
   EXPECT_EQ(census.size(), 0);
