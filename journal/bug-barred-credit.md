@@ -11,3 +11,4 @@
 
 **Test.** `ADropperWhoseAccompliceSendsJunkOnRoutesThatWereJustBarred` is expected to fail on three seeds. Its controls pass.
 Since a finding sums up the accusations between two routers, the accomplice has only three segments to spend there, and the first case ends in a verdict after 39 s. So the dropper now stops after 30 s, and is never excluded. The limit is the same.
+The first case stays in the suite as `IsExcludedIfItGoesOn`, and passes. A second reader found the two alike but for the number of ways and the run's length.

@@ -19,7 +19,15 @@ filled long routes with junk got three sound segments called `unstable`, behind 
 The two older tests now end 80 s after the harm begins, with the same limit of 60 s.
 
 **What is left.** `IsExcludedThoughNothingArrives` is expected to fail. The first mend caught that case, at the price above: the judge sees just what it sees when a faulty ingress sends toward a dead link.
-A lead is that in both cases some router *before* the judge is faulty. Read, not shown: an inventory holds only versions, so rival bodies on the two sides of a healed partition stay until the next advertisement;
-and few arrivals take longer, since only half seconds that have one count toward the 10 s.
+Read, not shown: few arrivals take longer, since only half seconds that have one count toward the 10 s.
+
+**Tried.** Every router refused packets whose route held a link that had been down for 10 s in its map. The dropper still got no verdict. And routers hear of a failure at different moments,
+so a faulty ingress and a far router that failed its link five times got three sound segments called `lossy`, against none without the rule. It was taken out.
+No verdict on the dropper can be right: if it really closes the link, correct routers see just what a cut wire would show them. The fault is the accomplice's, which hides the news.
+To show that, a segment's ends would have to compare their maps in their summaries, which is a change of protocol.
 
 **Cost.** `k` + 1 searches of a hash table for each report that a router passes on. No change of format; an old router keeps the body that it got first.
+
+**Second reader.** Rivals did outlast a healed partition, as an inventory holds only versions. Now a new session also gets each advertisement that denies a link which its other end has, and a lesser rival is answered with the greater
+(`LeaveThemWithTheSameMapOnceAPartitionHasHealed`, which failed before). That costs some advertisements for each session, and leaves rivals that differ only in being drained.
+By reading, endless rivals share the origin's budget for relaying, and no looped route lets a report pass for an arrival by a sound segment. The two shortened tests still end after their limit, and their controls fail if the account charges nothing.

@@ -12,3 +12,5 @@ A refused report settles nothing, so its packets count as missing. The list is n
 **Test.** `EndlessReports.ThatSkipTheFirstPacketAreReadOnlyAFewTimes` fails without the fix. `ThatAreTrueAreNeverRefused` guards the other side.
 
 **Cost.** About 600 bytes for each run in use.
+
+**Second reader.** Looked for work that the budget does not pay for: the sets of a report and of its notes must lie within what it covers, and that is charged. A report reaches the ingress only along its route, so no other router can spend the budget. This was by reading, and found nothing.

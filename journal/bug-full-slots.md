@@ -15,3 +15,6 @@
 
 **Second reader.** The first mend tried every waiting verdict again each second, and each try searches the slots for a merger: a hub with thousands would have stalled (read, not shown). Hence the queue.
 It gives no verdict that the account had not reached. Behind the decoys of two routers a verdict waits 60 s: `AHoldoff.FindsASlotInTimeBehindTheDecoysOfTwoRouters` is expected to fail. A lead is to keep some slots for segments of three.
+
+Another reader broke the queue twice. A verdict that the ledger never takes, as on a link that is no longer certified, held up all behind it for its whole probation; it now steps aside (`KeepsNoVerdictWaitingBehindOne...`).
+And new decoys took slots that had just rested, ahead of the queue (`GivesNoSlotToDecoysThatComeJustAsItHasRested`). Both tests failed before. The test of the order had a verdict that came first by its ids anyway; now it comes last, and the test fails without the queue.

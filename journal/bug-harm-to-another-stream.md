@@ -8,8 +8,10 @@
 Both streams belong to one customer, and the check matched harm by customer alone.
 
 **Fix.** Harm counts against a stream only if it also fell on a route from that stream's ingress to its egress, or if the list of routes was cut short. So every stream that really was harmed is judged as before.
-This edits a check, and needs a second reader.
+This edits a check.
 
 **Test.** `seed-8100406` is pinned. It failed before, and holds now.
 
 **Cost.** None.
+
+**Second reader.** Planted a bug, that steering ignores every suspicion, and ran random scenarios 1 to 300 with the old check and the new. Both gave the same failures, among them "no excuse is free" in run 15, which holds without the bug.

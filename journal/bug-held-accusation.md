@@ -10,4 +10,4 @@
 **Not yet attempted.** Leads: let only redated accusations wait, or enforce a record only once it has been released.
 
 **Test.** `TwoThatAccuseThemselvesFasterThanIsRelayed` is expected to fail on three seeds. Its controls pass.
-It now sets `f` to 5. With 2, a finding replaces the five accusations before the budget is spent, and that case passes.
+It now sets `f` to 5. With 2, a finding replaces the five accusations before the budget is spent, and that case passes: a second reader kept it as `FrameNoOneIfAFindingReplacesTheAccusationsFirst`.

@@ -1,16 +1,21 @@
 # mixed-k: the rolling restart that raises `k` made sound segments `lossy`
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** While `k` is being raised, a router that still has the old `k` does not keep the floors of the longer segments, so a full queue there can drop protected packets and get a sound segment a debit.
 
 **How it showed.** Of a, b, c, d only a had been restarted with `k` = 2, and it declared `lossy:a:b:c:d`. There was no attacker.
 The ledger used to refuse that verdict, because the other certificates had the old `k`. It stopped doing so when only the author's `k` came to count.
 
 **Cause.** d does not count segments of four, and so never answers a's openings. Five unanswered ones are a debit.
 
-**Fix.** An end settles without a debit a segment that is too long for the far end's certificate. It still counts the packets, since the far end may already have restarted with the new `k`, and its counts must not exceed ours.
-Only the far end's certificate matters, so a dropper gains nothing by keeping an old one.
+**Fix.** An end answers an opening on a segment that is too long for it, and says that it has not counted yet, as after a restart. That settles it without a debit.
+An inner router with the old `k` notes, on a longer segment, the overflow of a part that it does count, which is no less.
 
 **Test.** `AReloadThatRaisesK` fails on three seeds without the fix, and passes with it.
-Read, not shown: an inner router with the old `k` notes no overflow for the longer segments, so congestion during the restart could still leave a debit.
+
+**What is left.** `AnInnerRouterWithTheOldK.KeepsTheFloorOfALongerSegment` is expected to fail. It shows the packet unprotected, and the debit follows by reading. Not yet attempted: to keep the floors of every length would give away more than half a link.
 
 **Cost.** A longer segment is watched only once both its ends have restarted.
+
+**Second reader.** The first mend went by the far end's certificate. Two droppers on the only way could show the near end an old one, and were never judged: `TwoDroppersThatShowTheFarEndsOldCertificate` failed, and the far end now speaks for itself.
+`NotesItsOverflowOnALongerSegment` failed too, and is mended. `ACensus.KeepsNoRecordOfAnUncertifiedSegment...` demanded that a longer segment get no record at all. It now demands that the record be gone after one tick, and that edit needs a second reader.

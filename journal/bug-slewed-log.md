@@ -12,3 +12,5 @@ It could not blame a correct router, since a statement about a forgotten second 
 **Test.** `APacketLog.KeepsASecondThoughTheClockIsSlewedBackJustAsItOpens` fails without the fix.
 
 **Cost.** None.
+
+**Second reader.** By reading only: the change keeps one more page and forgets none sooner, so it cannot make a router deny a packet that it took. Nothing was found.
