@@ -11,3 +11,5 @@
 **Test.** `test_idle_connections_do_not_stop_the_metrics` in tests/e2e/test_egress_host.py, with 2 and 500 connections, and `test_two_idle_connections_do_not_stop_the_metrics`, the first case. They fail without the fix.
 
 **Cost.** Answers are not compressed, and each scrape takes a new connection.
+
+**Second reader.** Requests that waited did not share a look: one connection was accepted between two looks, so 51 requests took 51, each of which lasts 2 s while the router's loop is stalled. Up to 64 are now accepted together (`ScrapeServerTest.RequestsThatCameDuringOneLookShareTheNext`, which failed before).

@@ -26,6 +26,7 @@ struct ScrapeServer::Connection {
 ScrapeServer::ScrapeServer(const Endpoint& listen, Source source) : source_(std::move(source)) {
   try {
     acceptor_ = Tcp::acceptor(thread_, Tcp::endpoint(asio::ip::make_address(to_text(listen.address)), listen.port));
+    acceptor_.non_blocking(true);
   } catch (const std::system_error&) {
     throw std::runtime_error(fmt::format("cannot serve metrics on {}: it is taken, or not this host's", listen.text()));
   }
@@ -37,15 +38,25 @@ ScrapeServer::~ScrapeServer() {
   thread_.join();
 }
 
+// Takes those that came during the last look together, or each would have to wait for a look of its own.
 void ScrapeServer::accept() {
   acceptor_.async_accept([this](std::error_code error, Tcp::socket socket) {
     pause_.expires_after(error ? kPauseAfterError : 0ms);
     pause_.async_wait([this](std::error_code) { accept(); });
-    const Tcp::endpoint peer = error ? Tcp::endpoint() : socket.remote_endpoint(error);
-    if (error) return;
-    if (open_.size() == kMostConnections) make_room();
-    read(open_.emplace_back(std::make_shared<Connection>(Connection{std::move(socket), peer.address()})));
+    if (!error) admit(std::move(socket));
+    for (size_t taken = 1; !error && taken < kMostConnections / 2; ++taken) {
+      Tcp::socket next = acceptor_.accept(error);
+      if (!error) admit(std::move(next));
+    }
   });
+}
+
+void ScrapeServer::admit(Tcp::socket socket) {
+  std::error_code error;
+  const Tcp::endpoint peer = socket.remote_endpoint(error);
+  if (error) return;
+  if (open_.size() == kMostConnections) make_room();
+  read(open_.emplace_back(std::make_shared<Connection>(Connection{std::move(socket), peer.address()})));
 }
 
 void ScrapeServer::make_room() {

@@ -21,11 +21,14 @@ class ScrapeServer {
   ScrapeServer(const Endpoint& listen, Source source);
   ~ScrapeServer();
 
+  uint16_t port() const { return acceptor_.local_endpoint().port(); }
+
  private:
   struct Connection;
   using Shared = std::shared_ptr<Connection>;
 
   void accept();
+  void admit(asio::ip::tcp::socket socket);
   void make_room();
   void read(const Shared& connection);
   void answer_waiting();
