@@ -13,3 +13,5 @@
 **Cost.** No link-local, broadcast or multicast protocol runs across the mesh.
 
 **Second reader.** Looked for other ways to a host's routes. Redirects and broadcasts still reached the host after the first mend, and are now dropped.
+
+A second reader of the firewall sent an ICMP "too big" that quoted a link's datagram, and the host lowered its MTU to that neighbour, in both families. Errors from the mesh about a neighbour's address are now dropped, and so are IPv6 errors in fragments, which hide the quote (`test_an_error_from_the_mesh_cannot_shrink_a_wires_mtu` and the next; they failed before). An error about any other address is believed, as on the Internet.

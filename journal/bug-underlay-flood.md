@@ -1,6 +1,7 @@
 # underlay-flood: the wire between two correct routers was flooded past their queue
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** If a neighbour is reached through a gateway, a compromised router can fill that wire until `underlay_devices` names its device; if customers share the device, it cannot be guarded.
 
 **How it showed.** A convicted router sent 20 Mbit/s to an egress, addressed to its neighbour's end of a wire of 10 Mbit/s. 85% of that link's traffic was lost, and it became `lossy`.
 
@@ -13,3 +14,7 @@
 **Cost.** A new key in the configuration. A router whose customers share a device with a neighbour must set it, or they get nothing from the mesh; that wire is then open to what any customer could be sent. So must one whose neighbour is behind a gateway, to have that way guarded.
 
 **Second reader.** The first mend covered only the neighbour's own address. Addresses beyond it, and pings in its name, still filled the wire. The firewall mends both.
+
+A second reader of the firewall broke it in three ways, each now mended, with a test that failed before. The kernel sends "too big" and "time exceeded" before its forward hook, so 200 of 200 large packets in a neighbour's name were answered on the wire: sources are now checked before routing, and no IPv6 "parameter problem" leaves by a wire. The rule on sources dropped honest ICMP errors from a neighbour's underlay address, even for customers, which stops path MTU discovery. And a customers' subnet that surrounded a wire's made their device a wire, and cut them off. `--check` now also names a listed device that does not exist.
+
+A neighbour behind a gateway stays unguarded by default (`test_the_way_to_a_neighbour_behind_a_gateway...`, expected to fail). A gateway leads to customers as readily as to a neighbour, and no route says which, so a guess would cut customers off. No rule that guesses was tried.

@@ -28,7 +28,8 @@ struct FirewallPolicy {
   explicit FirewallPolicy(const DaemonConfig& config)
       : tun(config.tun), neighbors(config.neighbors), underlay_devices(config.underlay_devices) {}
 
-  // The devices that carry links, and no customer's packets: as configured, or else those that adjoin a neighbour.
+  // The devices that carry links, and no customer's packets: as configured, or else those with the narrowest
+  // subnet that holds a neighbour.
   std::set<std::string> wires(const std::vector<Interface>& interfaces) const;
 
   std::string tun;

@@ -1,6 +1,7 @@
 #include "daemon/host_check.h"
 
 #include <fmt/core.h>
+#include <net/if.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -50,6 +51,10 @@ void check_firewall(const DaemonConfig& config, std::vector<std::string>& warnin
         fmt::format("{} is on no subnet of this host, so the firewall has no rule for the way there, and any router "
                     "can fill it. Name its device in 'underlay_devices'",
                     name));
+  }
+  for (const std::string& device : config.underlay_devices.value_or(std::vector<std::string>())) {
+    if (::if_nametoindex(device.c_str()) == 0)
+      warnings.push_back(fmt::format("'underlay_devices' names {}, but this host has no such device", device));
   }
   try {
     if (::geteuid() == 0) Firewall(/*is_trial=*/true).install(FirewallPolicy(config), interfaces);
