@@ -69,7 +69,9 @@ std::optional<KernelChange> read_route(const nlmsghdr& message, unsigned device)
   const auto& route = header_of<rtmsg>(message);
   const bool is_plain = route.rtm_tos == 0 && route.rtm_src_len == 0 && !(route.rtm_flags & RTM_F_CLONED);
   const bool is_ipv4 = route.rtm_family == AF_INET;
-  if (!is_plain || route.rtm_table != RT_TABLE_MAIN || !(is_ipv4 || route.rtm_family == AF_INET6)) return std::nullopt;
+  const bool is_local = route.rtm_table == RT_TABLE_LOCAL && route.rtm_type == RTN_LOCAL;
+  const bool is_wanted = is_local || route.rtm_table == RT_TABLE_MAIN;
+  if (!is_plain || !is_wanted || !(is_ipv4 || route.rtm_family == AF_INET6)) return std::nullopt;
 
   const Attributes attributes(message, sizeof route);
   const std::array<uint8_t, sizeof(in_addr)> any{};
@@ -83,6 +85,7 @@ std::optional<KernelChange> read_route(const nlmsghdr& message, unsigned device)
                      .prefix = {destination, static_cast<uint8_t>(route.rtm_dst_len + (is_ipv4 ? kIpv4Bits : 0))},
                      .metric = attributes.number(RTA_PRIORITY),
                      .object = attributes.number(RTA_NH_ID)};
+  if (is_local) return LocalChange{change.prefix, change.kind == Kind::kDelete};
   if (change.object == 0) read_hops(attributes, device, change);
   if (change.object == 0 && change.hops.empty() && change.kind != Kind::kReplace) return std::nullopt;
   return change;
