@@ -13,3 +13,4 @@
 **Cost.** `tallyd` needs libnftables, and Linux 5.12 or later with nftables. One egress can no longer pass packets on to another by its own routes. What is left is [forged-sources](bug-forged-sources.md).
 
 **Second reader.** Tried it over IPv6, where it holds. By the kernel's history, the rules looked up sources in hooks where Linux allowed that only well after 5.12, so `tallyd` would not have started there; they now do it before routing. No old kernel was run.
+The counts that replaced the floods fail on the old router, and passed three runs in which routers were paused at random. They had lost the check that no correct router is blamed, which is back.

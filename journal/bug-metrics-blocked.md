@@ -13,3 +13,4 @@
 **Cost.** Answers are not compressed, and each scrape takes a new connection.
 
 **Second reader.** Requests that waited did not share a look: one connection was accepted between two looks, so 51 requests took 51, each of which lasts 2 s while the router's loop is stalled. Up to 64 are now accepted together (`ScrapeServerTest.RequestsThatCameDuringOneLookShareTheNext`, which failed before).
+Floods of 300 connections, with changes of addresses, reloads and stops meanwhile, drew no report from ThreadSanitizer or AddressSanitizer, here or in the firewall's thread.
