@@ -18,3 +18,5 @@ named by its socket, and its harm is not shown. `agree` then fails.
 
 **Second reader.** Broke the first fix in four ways, each now a case: 60 MB of empty objects, and one 10 MB name in a table, each
 passed the test's 512 MiB; an empty refusal was taken for an answer; and a liar that took another's name stopped the command.
+Another found two tests that gave 12 s of waiting a limit of 15 or 20 s. One slow answer is left, in `test_blocked.py`, which counts
+its drips. The limit in `test_lying_router.py` is now 120 s, and the questions for slow evidence are counted in its place.
