@@ -14,3 +14,6 @@ is the commonest.
 fix.
 
 **Cost.** None.
+
+**Second reader.** `watch` still printed the reason of whichever router came first, as in "convicted:x: c helped it". It now
+prints the evidence's: see `tests/e2e/test_weighed_words.py`.

@@ -17,3 +17,6 @@ now waits for each line before the next step, since a pardon takes away the evid
 
 **Second reader.** A liar could announce a verdict early, so that the true one was an echo. A `lossy` verdict that blame had
 replaced was still hidden, and so was one that came again after an empty disk. All are mended.
+Another found that a true conviction was printed as `unproven`, and never put right, if the router that logged it was catching up
+or missed one question. Such news now waits until that router can be checked. An event called `unproven` also ended `watch`. Both
+are mended, with tests in `tests/e2e/test_weighed_words.py`.
