@@ -14,3 +14,6 @@ folder from `tally keygen`, is enough. Only evidence that expires would close th
 
 **Test.** The last check of `test_pardoned_evidence_convicts_no_one_if_the_folder_or_any_router_has_the_pardon`, in
 `tests/e2e/test_proven_blame.py`, is expected to fail.
+
+**Second reader.** The argument holds: nothing that is signed says that it is the latest. For the same reason, the certificate of a router that was
+removed before f was lowered cannot be told from a current one. That blames no one, and f + 1 holders of the verdict outweigh it.

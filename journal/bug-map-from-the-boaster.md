@@ -1,25 +1,32 @@
 # map-from-the-boaster: a liar drew the operator's map, or set the date of a verdict
 
 **State:** partly fixed.
-**Known issue:** The map of `tally show links` and the page, and the dates of verdicts, go by most of the routers asked: if half of those lie, links can be shown as down that are not. Ask 2f + 1 routers.
+**Known issue:** If every router that `tally` asks is compromised, they can show links as down that are not; and the dates of verdicts, and the states `full`, `lossy` and `unstable`, go by most of those asked. Ask 2f + 1 routers.
 
 **How it showed.** A router that claimed to reach most others had healthy links shown as accused or down, blanked the page's map,
 or froze it with 30,000 routers. One liar could set the date in "Since".
 
 **Cause.** One router's map was used, and the earliest date.
 
-**Fix.** Up to 2f + 2 routers are asked for their maps, and each router, link and state goes by their majority
-(`src/cli/incident/map.cc`). A split is `disputed`, and `accused` needs proof. The f earliest and the f latest dates are left out.
+**Fix.** Up to 2f + 2 routers are asked for their maps (`src/cli/incident/map.cc`). Where these differ, each hands over the
+certificates and signed advertisements in question, by the new command `advertisement`, and the latest that verify decide which
+routers and links there are, which are down, and each router's generation (`signed_map.cc`). So one correct router is enough. The
+rest goes by majority, as all does without the operator's key. A split is `disputed`, and `accused` needs proof. The f earliest and
+the f latest dates are left out.
 
-**Tried.** Nothing more. Certificates could prove which routers and links exist, but a liar can withhold them, and a link's state
-is no one's but its ends' word. A check of signed link states was not attempted.
+**Tried.** To check a map on which all agree would not help. An advertisement is signed only when something changes, so liars can
+replay one from when a link was down, and nothing but a later one shows it to be old. Dates and `full` are signed by no one. The
+declarations behind `lossy` and `unstable` are signed, but checking them was not attempted.
 
-**Test.** `test_liars_that_come_first_do_not_draw_the_map` and `test_a_liar_sets_neither_the_date_nor_the_reason_of_a_verdict`, in
-`tests/e2e/test_proven_blame.py`, fail with only the first fix. The former's last check, two liars of three, is expected to fail.
-The first case, in `test_lying_router.py`, passes.
+**Test.** `test_one_correct_router_is_enough_for_the_map` and `test_an_old_or_forged_advertisement_counts_for_nothing_beside_the_latest`,
+in `tests/e2e/test_weighed_words.py`, fail with the vote alone. The latter's last check, of liars only, is expected to fail.
+`test_liars_that_come_first_do_not_draw_the_map` and `test_a_liar_sets_neither_the_date_nor_the_reason_of_a_verdict`, in
+`test_proven_blame.py`, fail with only the first fix. The former's checks of the vote now also run without the key. The first case,
+in `test_lying_router.py`, passes.
 
-**Cost.** Up to 2f + 2 routers write out a full status, where one did. For a running mesh, "Since" and the spread leave out up to
-f correct routers at each end.
+**Cost.** Up to 2f + 2 routers write out a full status, where one did. Each is asked once more for each router in dispute, for at
+most 10 s. For a running mesh, "Since" and the spread leave out up to f correct routers at each end.
 
 **Second reader.** The first fix chose by the commonest claim, so a liar that made that claim and came first still drew the map.
-The vote is that reader's.
+The vote is that reader's. Another found that two liars of three won it, and that one of two could add routers and links, double
+each link by swapping its ends, and set generations. The check of signatures is that reader's.

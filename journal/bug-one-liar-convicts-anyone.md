@@ -27,4 +27,9 @@ folder. JSON has the new verdict `unproven`.
 
 **Second reader.** Broke the first fix in six ways: a liar as the only socket, or the only one to answer; two liars of three, who
 also had the honest router set aside and so hid a true conviction; forged evidence, shown as "Proven"; pardoned evidence;
-certificates with a smaller f; and a made-up past conviction. The rule above is that reader's, and has had no second reader yet.
+certificates with a smaller f; and a made-up past conviction. The rule above is that reader's.
+Another got no false blame shown, but had true blame called `unproven` in two ways. A liar showed a certificate from before f was
+lowered: now f + 1 routers are asked for the latest of such certificates. And a correct router that was slow with its evidence was
+taken to have none: now it counts as not heard. Two liars of three also made a good pardon fail with "sign a new pardon". All three
+are mended, with tests in `tests/e2e/test_weighed_words.py`. `explain` was also run from `/etc/tallymesh`, on two routers, on 640
+sockets (1 s), and against routers of the previous version.

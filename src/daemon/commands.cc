@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "operator/key_files.h"
 #include "operator/yaml.h"
+#include "wire/certificate.h"
 
 namespace tallymesh {
 namespace {
@@ -67,8 +68,16 @@ Json evidence(const CommandTarget& target, const Json& request) {
   return {{"evidence", to_hex(as_bytes(found->SerializeAsString()))}};
 }
 
+std::string hex(const pb::Signed& envelope) { return to_hex(as_bytes(envelope.SerializeAsString())); }
+
+Json advertisement(const CommandTarget& target, const Json& request) {
+  const uint32_t id = request.at("router");
+  const auto found = wire::is_router_id(id) ? target.router.advertisement_of(wire::router_id(id)) : std::nullopt;
+  if (!found) throw BadInput("this router knows of none with that id");
+  return {{"certificate", hex(found->first)}, {"advertisement", hex(found->second)}};
+}
+
 Json credentials(const CommandTarget& target, const Json& /*request*/) {
-  const auto hex = [](const pb::Signed& envelope) { return to_hex(as_bytes(envelope.SerializeAsString())); };
   Json pardons = Json::array();
   for (const pb::Signed& one : target.router.pardons()) pardons.push_back(hex(one));
   return {{"certificate", hex(target.router.certificate())}, {"pardons", pardons}};
@@ -87,8 +96,8 @@ Json drain(const CommandTarget& target, const Json& request) {
 }
 
 constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&)> kCommands[] = {
-    {"status", status}, {"events", events}, {"route_of", route_of},      {"evidence", evidence},
-    {"pardon", pardon}, {"drain", drain},   {"credentials", credentials}};
+    {"status", status}, {"events", events}, {"route_of", route_of},       {"evidence", evidence},
+    {"pardon", pardon}, {"drain", drain},   {"credentials", credentials}, {"advertisement", advertisement}};
 
 }  // namespace
 

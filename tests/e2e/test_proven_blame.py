@@ -215,16 +215,17 @@ def redraw(reply):
     reply["routers"] += [{"name": f"r{n}"} for n in range(30_000)] if reply["routers"] else []
 
 
-def test_liars_that_come_first_do_not_draw_the_map(mesh):
+def test_liars_that_come_first_do_not_draw_the_map(mesh, monkeypatch):
     def states(*asked):
         return {link["state"] for link in answer("show", "links", *mesh.sockets(*asked))["links"]}
 
     liars = [mesh.liar(name, on_status(redraw)) for name in "ab"]
-    assert states(*liars, *"cdx") == {"up"} and states(liars[0], "c") == {"disputed"} and "accused" not in states(liars[0])
+    assert states(*liars, *"cdx") == {"up"} and states(liars[0], "c") == {"up", "disputed"} and "accused" not in states(liars[0])
     for asked in ([*liars, *"cdx"], [liars[0], "c"], [mesh.liar("a", on_status(lambda reply: reply.update(routers=[], links=[]))), "c"]):
         assert len(view_of(mesh.sockets(*asked))["routers"]) == 7
-    with known_bug("map-from-the-boaster"):
-        assert "down" not in states(*liars, "c")
+    assert "down" not in states(*liars, "c")
+    monkeypatch.setenv("TALLY_KEYS", str(mesh.folder / "nowhere"))
+    assert states(*liars, *"cdx") == {"up"} and states(liars[0], "c") == {"disputed"}
 
 
 def test_a_liar_sets_neither_the_date_nor_the_reason_of_a_verdict(mesh):

@@ -81,6 +81,7 @@ struct Scrutiny {
   };
   std::map<std::string, Case> cases;       // by id
   std::optional<size_t> most_compromised;  // f, by the operator's certificates
+  std::optional<crypto::PublicKey> key;    // the operator's
   std::string key_file;                    // empty if no key is at hand
 
   Standing standing(const std::string& id) const;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cli/incident/signed_map.h"
+
 namespace tallymesh::incident {
 namespace {
 
@@ -25,10 +27,19 @@ Names mapmakers(const Accounts& accounts) {
   return names;
 }
 
+template <typename Entry>
+using Lists = std::vector<std::vector<Entry>>;
+
+std::string key_of(const pb::KnownRouter& router) { return router.name(); }
+std::string key_of(const pb::KnownLink& link) {
+  const auto [first, second] = std::minmax(link.ends(0), link.ends(1));
+  return first + " " + second;
+}
+
 // For each router or link, the entries of the maps that have it. In the order in which they first come.
-template <typename Entry, typename Key>
-std::vector<std::vector<Entry>> ballots(const std::vector<std::vector<Entry>>& maps, Key key_of) {
-  std::vector<std::vector<Entry>> all;
+template <typename Entry>
+Lists<Entry> ballots(const Lists<Entry>& maps) {
+  Lists<Entry> all;
   std::map<std::string, size_t> places;
   for (const std::vector<Entry>& map : maps) {
     std::set<std::string> seen;
@@ -39,6 +50,12 @@ std::vector<std::vector<Entry>> ballots(const std::vector<std::vector<Entry>>& m
       (is_new ? all.emplace_back() : all[place->second]).push_back(entry);
     }
   }
+  return all;
+}
+
+// For want of anything signed.
+template <typename Entry>
+void keep_what_half_have(Lists<Entry>& all, const Lists<Entry>& maps) {
   // If there are too many, those of the smaller map stay.
   const auto is_tied = [&](const std::vector<Entry>& votes) { return 2 * votes.size() == maps.size(); };
   std::set<std::string> kept;
@@ -52,12 +69,59 @@ std::vector<std::vector<Entry>> ballots(const std::vector<std::vector<Entry>>& m
   std::erase_if(all, [&](const std::vector<Entry>& votes) {
     return 2 * votes.size() < maps.size() || (is_tied(votes) && !kept.empty() && !kept.contains(key_of(votes[0])));
   });
-  return all;
 }
 
-pb::KnownLink link_from(const std::vector<pb::KnownLink>& votes, size_t maps, const Scrutiny& scrutiny) {
-  const auto works = [](const pb::KnownLink& one) { return one.state() == "up" || one.state() == "full"; };
+bool is_down(const pb::KnownLink& link) { return link.state() == "down"; }
+bool works(const pb::KnownLink& link) { return link.state() == "up" || link.state() == "full"; }
+
+// The routers on which the maps differ, in something that a signature can settle.
+std::set<std::string> in_dispute(const Lists<pb::KnownRouter>& routers, const Lists<pb::KnownLink>& links,
+                                 size_t maps) {
+  const auto differ = [&](const auto& votes, auto part) {
+    return static_cast<size_t>(std::ranges::count(votes, part(votes[0]), part)) < maps;
+  };
+  std::set<std::string> names;
+  for (const auto& votes : routers) {
+    if (differ(votes, [](const pb::KnownRouter& one) { return std::pair(one.generation(), one.drained()); }))
+      names.insert(votes[0].name());
+  }
+  for (const auto& votes : links) {
+    if (differ(votes, is_down)) names.insert(votes[0].ends().begin(), votes[0].ends().end());
+  }
+  return names;
+}
+
+// Each is asked only about the routers on its own map, so those that a liar makes up cost the others nothing.
+void settle(SignedMap& proven, const std::set<std::string>& disputed, const Mesh& mapmakers,
+            const std::map<std::string, pb::Status>& maps) {
+  if (disputed.empty()) return;
+  mapmakers.ask([&](const Contact& contact) {
+    std::vector<uint32_t> ids;
+    for (const pb::KnownRouter& router : maps.at(contact.name).routers()) {
+      if (disputed.contains(router.name()) || router.name() == contact.name) ids.push_back(router.id());
+    }
+    ask_for_advertisements(contact.client, ids, [&](const Json& reply) { return proven.add(reply); });
+    return Json();
+  });
+}
+
+pb::KnownRouter router_from(const std::vector<pb::KnownRouter>& votes, const SignedMap& proven) {
+  pb::KnownRouter router = commonest(votes, [](const pb::KnownRouter& one) { return one.SerializeAsString(); });
+  if (const SignedMap::Node* node = proven.find(router.name())) {
+    router.set_generation(node->generation);
+    router.set_drained(node->drained);
+  }
+  return router;
+}
+
+pb::KnownLink link_from(std::vector<pb::KnownLink> votes, size_t maps, const SignedMap& proven,
+                        const Scrutiny& scrutiny) {
   pb::KnownLink link = commonest(votes, &pb::KnownLink::cost);
+  if (const auto is_up = proven.is_up(link.ends(0), link.ends(1))) {  // a vote against its ends' own word is void
+    std::erase_if(votes, *is_up ? is_down : works);
+    if (votes.empty()) votes.emplace_back().set_state(*is_up ? "up" : "down");
+    maps = votes.size();
+  }
   link.set_state(commonest(votes, &pb::KnownLink::state).state());
   if (2 * static_cast<size_t>(std::ranges::count(votes, link.state(), &pb::KnownLink::state)) <= maps)
     link.set_state(2 * static_cast<size_t>(std::ranges::count_if(votes, works)) > maps ? "up" : "disputed");
@@ -84,19 +148,32 @@ std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts) {
     return Json();
   });
   if (all.answers.empty()) return std::nullopt;
-  std::vector<std::vector<pb::KnownRouter>> routers;
-  std::vector<std::vector<pb::KnownLink>> links;
+  Lists<pb::KnownRouter> routers;
+  Lists<pb::KnownLink> links;
   for (const Answers::Answer& answer : all.answers) {
     const pb::Status& one = maps.at(answer.router);
     routers.emplace_back(one.routers().begin(), one.routers().end());
     std::ranges::copy_if(one.links(), std::back_inserter(links.emplace_back()), is_sound);
   }
-  pb::Status map;
-  for (const auto& votes : ballots(routers, [](const pb::KnownRouter& router) { return router.name(); })) {
-    *map.add_routers() = commonest(votes, [](const pb::KnownRouter& router) { return router.SerializeAsString(); });
+  Lists<pb::KnownRouter> on_routers = ballots(routers);
+  Lists<pb::KnownLink> on_links = ballots(links);
+  const Scrutiny& scrutiny = *accounts.scrutiny;
+  SignedMap proven(scrutiny.key.value_or(crypto::PublicKey()));
+  if (scrutiny.key) settle(proven, in_dispute(on_routers, on_links, links.size()), mesh.only(asked), maps);
+  if (proven.empty()) {
+    keep_what_half_have(on_routers, routers);
+    keep_what_half_have(on_links, links);
+  } else {
+    const size_t enough = std::min(links.size(), accounts.most_liars() + 1);
+    std::erase_if(on_routers,
+                  [&](const auto& votes) { return votes.size() < enough && !proven.find(votes[0].name()); });
+    std::erase_if(on_links, [&](const auto& votes) {
+      return votes.size() < enough && !proven.has_link(votes[0].ends(0), votes[0].ends(1));
+    });
   }
-  const auto ends = [](const pb::KnownLink& link) { return link.ends(0) + " " + link.ends(1); };
-  for (const auto& votes : ballots(links, ends)) *map.add_links() = link_from(votes, links.size(), *accounts.scrutiny);
+  pb::Status map;
+  for (const auto& votes : on_routers) *map.add_routers() = router_from(votes, proven);
+  for (const auto& votes : on_links) *map.add_links() = link_from(votes, links.size(), proven, scrutiny);
   return map;
 }
 

@@ -1,4 +1,5 @@
-// The operator's map of the mesh. No one router draws it: it has what most of several routers say.
+// The operator's map of the mesh. No one router draws it: where several routers' maps differ, what is signed decides,
+// and failing that what most of them say.
 #pragma once
 
 #include "cli/incident/mesh.h"

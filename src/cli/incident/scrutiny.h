@@ -24,6 +24,8 @@ class Credentials {
   const verdict::Records& pardons() const { return pardons_; }
   // The largest f in the latest certificates.
   std::optional<size_t> most_compromised() const;
+  // The routers whose f is larger than another's: the largest first, and no more than liars can have shown.
+  std::vector<uint32_t> with_larger_f() const;
 
  private:
   bool add_pardon(const pb::Signed& envelope);
@@ -41,7 +43,8 @@ class Docket {
  public:
   Docket(const Names& routers, std::optional<crypto::PublicKey> key);
 
-  // Safe from several threads, for different routers. One that makes up verdicts is soon asked no more.
+  // Safe from several threads, for different routers. One that makes up verdicts is soon asked no more. Throws
+  // Unreachable if it fell silent: that is no sign that it has no evidence.
   void fetch(const Account& account, const ControlClient& client);
   // Without credentials, nothing is proven.
   Scrutiny scrutinise(const std::vector<Account>& heard, Credentials* credentials);
