@@ -15,3 +15,6 @@ verifies.
 the fix.
 
 **Cost.** None.
+
+**Second reader.** Ran it on a mesh of two, with and without a convicted router, on 640 sockets, and against the previous version.
+It succeeded only where two or more were compared.

@@ -12,3 +12,5 @@
 fix.
 
 **Cost.** None.
+
+**Second reader.** Read both uses, and found no way for fewer than half of those heard to raise the warning.

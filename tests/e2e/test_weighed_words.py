@@ -1,0 +1,166 @@
+"""What routers say that is not blame: the map, the customers' loss, and the lines of `watch`."""
+import itertools
+import json
+import threading
+import time
+
+import pytest
+from known_bug import known_bug
+from labs import tally, wait_until
+from nacl.signing import SigningKey
+from plain_mesh import ask
+from small_mesh import LINKS, NAMES, Signer, forge, mesh, pb  # noqa: F401
+from test_proven_blame import answer, blame_shown, keep_only_the_public_key, on_status, running, told, verdict, view_of
+
+
+def links(mesh, *asked):
+    return sorted(("".join(sorted(link["ends"])), link["state"]) for link in answer("show", "links", *mesh.sockets(*asked))["links"])
+
+
+def with_down(*down):
+    return sorted(("".join(sorted(ends)), "down" if ends in down else "up") for ends in LINKS)
+
+
+def in_each_link(change):
+    return on_status(lambda reply: [change(link) for link in reply["links"]] and None)
+
+
+def invent(reply):
+    reply["routers"] += [{"name": "z", "id": 9}] if reply["routers"] else []
+    reply["links"] += [{"ends": list(ends), "state": "up"} for ends in ("az", "ae")] if reply["links"] else []
+
+
+REDRAWN = {
+    "all down": in_each_link(lambda link: link.update(state="down")),
+    "all up": in_each_link(lambda link: link.update(state="up")),
+    "ends swapped": in_each_link(lambda link: link["ends"].reverse()),
+    "blank": on_status(lambda reply: reply.update(routers=[], links=[])),
+    "invented": on_status(invent),
+    "new keys": on_status(lambda reply: [router.update(generation=9, drained=True) for router in reply["routers"]] and None),
+}
+
+
+def test_one_correct_router_is_enough_for_the_map(mesh):
+    mesh.kill("e")
+    wait_until(lambda: all(links(mesh, name) == with_down("ey") for name in "abc"))
+    for kind, edit in REDRAWN.items():
+        liars = [mesh.liar(name, edit) for name in "ab"]
+        for asked in ([liars[0], "c"], [*liars, "c"]):
+            assert links(mesh, *asked) == with_down("ey"), kind
+            shown = sorted((one["name"], one["generation"], one["drained"]) for one in view_of(mesh.sockets(*asked))["routers"])
+            assert shown == [(name, 1, False) for name in NAMES], kind
+
+
+def test_an_old_or_forged_advertisement_counts_for_nothing_beside_the_latest(mesh):
+    mesh.kill("e")
+    wait_until(lambda: links(mesh, "a") == with_down("ey"))
+    old = {n: ask(mesh.socket("a"), "advertisement", router=n) for n in range(len(NAMES))}
+    mesh.start("e")
+    wait_until(lambda: all(links(mesh, name) == with_down() for name in "abc"))
+
+    def replay(request, reply):
+        reply.update(old[request["router"]] if request["command"] == "advertisement" else {})
+        for link in reply.get("links", []):
+            link["state"] = "down" if "e" in link["ends"] else "up"
+
+    def forged(request, reply):
+        replay(request, reply)
+        if "advertisement" in reply:
+            says = pb.Advertisement(router=request["router"], serial=1, sequence=2**60)
+            reply["advertisement"] = forge.sign(says, SigningKey(bytes(32))).SerializeToString().hex()
+
+    for edit in (forged, replay):
+        liars = [mesh.liar(name, edit) for name in "ab"]
+        assert links(mesh, *liars, "c") == with_down()
+    with known_bug("map-from-the-boaster"):
+        assert links(mesh, *liars) == with_down()
+
+
+def test_on_the_page_a_links_failure_counts_only_from_its_own_end(mesh):
+    failures = [{"event": "link_down", "routers": list(ends), "t": time.time() - 9} for ends in ("ab", "cd", "da")]
+    sockets = mesh.sockets(mesh.liar("a", lambda _, reply: reply.update(events=failures) if "events" in reply else None))
+    assert [one["routers"] for one in view_of(sockets)["troubles"]] == [["a", "b"]]
+
+
+@pytest.mark.parametrize("packets, lost, words", [
+    (1e30, 1e30, "between 10.0% and 100.0%"), (1e30, 0, "between 0.0% and 10.0%"), (1, -1e9, "lose 10.0%"), (1, 1e9, "lose 10.0%")])
+def test_a_liar_does_not_choose_the_customers_loss(mesh, packets, lost, words):
+    def counting(name, packets, lost):
+        return mesh.liar(name, on_status(lambda reply: reply.update(recent_packets=packets, recent_lost=lost)))
+
+    mesh.plant("x")
+    mesh.await_blame("convicted:x")
+    story = told("explain", *mesh.sockets(counting("a", packets, lost), *(counting(name, 10**6, 10**5) for name in "bcd")))
+    assert words in story and ("word of a" in story) == ("between" in words)
+
+
+def watched(sockets):
+    """Until a router says that it has reloaded."""
+    with running("watch", "--recent", "--json", *sockets) as watch:
+        for event in map(json.loads, watch.stdout):
+            if event["event"] == "reloaded":
+                return
+            yield event
+    pytest.fail("watch has ended")
+
+
+def saying(*events):
+    return lambda _, reply: reply.update(events=[*events, {"event": "reloaded", "t": 4e9}]) if "events" in reply else None
+
+
+def test_no_event_ends_watch(mesh):
+    for event in ({"event": "unproven", "t": 1}, {"event": "moved", "t": -1e18}, {"event": "link_down", "t": 1e300}):
+        list(watched(mesh.sockets(mesh.liar("a", saying(event)), "c")))
+
+
+def test_a_liar_does_not_word_the_reason_that_watch_gives_for_proven_blame(mesh):
+    mesh.plant("x")
+    mesh.await_blame("convicted:x")
+    liar = mesh.liar("a", saying(verdict("convicted:x") | {"event": "excluded", "detail": "c helped it", "t": 1}))
+    reasons = {event["detail"] for event in watched(mesh.sockets(liar, "c")) if event.get("id") == "convicted:x"}
+    assert reasons == {"its own signed figures for one packet do not add up"}
+
+
+@pytest.mark.parametrize("command, hitch", [("status", {"state": "catching_up"}), ("status", None), ("evidence", None)],
+                         ids=["catching up", "no status", "no evidence"])
+def test_watch_waits_for_a_correct_router_that_cannot_answer_just_then(mesh, command, hitch):
+    has_logged, hitches = threading.Event(), itertools.count()
+
+    def edit(request, reply):
+        if any(event.get("id") == "convicted:x" for event in reply.get("events", [])):
+            has_logged.set()
+        if request["command"] == command and has_logged.is_set() and next(hitches) == 0:
+            return reply.update(hitch) if hitch else [b""]
+
+    with running("watch", "--recent", "--json", *mesh.sockets(mesh.liar("c", edit))) as watch:
+        watch.stdout.readline()
+        mesh.plant("x")
+        assert next(event for event in map(json.loads, watch.stdout) if event.get("id") == "convicted:x")["event"] == "excluded"
+
+
+def test_a_certificate_from_when_f_was_larger_hides_no_conviction(mesh, monkeypatch):
+    mesh.plant("ax", "bx", "cx")
+    mesh.await_blame("convicted:x")
+    terms = pb.Certificate.FromString(Signer(mesh.folder / "y").certificate.body)
+    terms.max_compromised, terms.serial = 3, 0
+    old = forge.sign(terms, SigningKey(bytes.fromhex((mesh.keys / "operator.key").read_text()))).SerializeToString().hex()
+    liar = mesh.liar("y", lambda request, reply: reply.update(certificate=old) if request["command"] == "credentials" else None)
+    assert blame_shown(mesh.sockets(liar, "c")) == {"convicted:x"}
+    keep_only_the_public_key(mesh, monkeypatch)
+    assert blame_shown(mesh.sockets(liar, "c")) == {"convicted:x"}
+
+
+def test_a_liar_cannot_speak_for_a_router_that_is_not_asked(mesh):
+    mesh.plant("x")
+    mesh.await_blame("convicted:x")
+    harm = [{"customer": "other", "routers": list("cxa"), "dropped": 9}]
+    [story] = answer("explain", *mesh.sockets(mesh.liar("a", on_status(lambda reply: reply.update(name="c", harm=harm))), *"bd"))["verdicts"]
+    with known_bug("harm-on-anothers-route"):
+        assert story["harm"] == []
+
+
+def test_routers_that_keep_a_voided_conviction_do_not_make_the_pardon_fail(mesh):
+    mesh.plant("x")
+    mesh.await_blame("convicted:x")
+    liars = [mesh.liar(name, on_status(lambda reply: reply.update(exclusions=[verdict("convicted:x")]))) for name in "by"]
+    assert "x is pardoned" in tally("pardon", "x", "--keys", mesh.keys, *mesh.sockets(*liars, "d"), check=False).stdout
