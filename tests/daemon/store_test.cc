@@ -1,7 +1,10 @@
 #include "daemon/store.h"
 
 #include <gmock/gmock.h>
+#include <sqlite3.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <fstream>
 #include <future>
 
@@ -77,6 +80,24 @@ TEST_F(DatabaseTest, SetsATornFileAsideAndKeepsWhatCanBeRead) {
 TEST_F(DatabaseTest, KeepsBothSidesOfABadPage) {
   fill();
   overwrite(file, fs::file_size(file) / 8192 * 4096, 4096);
+  EXPECT_GT(entries_after_restart().size(), many_entries().size() - 10);
+}
+
+TEST_F(DatabaseTest, DoesNotTakeASalvageThatFailsJustNowForAllThereIs) {
+  fill();
+  overwrite(file, fs::file_size(file) / 8192 * 4096, 4096);
+  static sqlite3_vfs* const system = sqlite3_vfs_find(nullptr);
+  static int opened = 0;
+  sqlite3_vfs failing = *system;
+  failing.xOpen = [](sqlite3_vfs*, const char* name, sqlite3_file* handle, int flags, int* granted) {
+    const bool is_salvage = (flags & SQLITE_OPEN_MAIN_DB) != 0 && ++opened > 1;
+    return is_salvage ? SQLITE_CANTOPEN : system->xOpen(system, name, handle, flags, granted);
+  };
+  opened = 0;
+  sqlite3_vfs_register(&failing, 1);
+  EXPECT_THROW(Database{folder.path()}, std::runtime_error);
+  sqlite3_vfs_unregister(&failing);
+  sqlite3_vfs_register(system, 1);
   EXPECT_GT(entries_after_restart().size(), many_entries().size() - 10);
 }
 
@@ -158,6 +179,24 @@ TEST_F(DatabaseTest, ItsLogStaysShortAndItsOwnCheckpointsAreNoDamage) {
   for (int i = 0; i < 40; ++i) database.write({{"key", std::string(40'000, static_cast<char>('a' + i))}});
   EXPECT_LT(fs::file_size(folder / "store.db-wal"), 600'000);
   EXPECT_FALSE(fs::exists(folder / "store.db.damaged-1"));
+}
+
+TEST_F(DatabaseTest, AWriteFailsIfOnlyItsCheckpointDoesAndTheNextLosesNothing) {
+  Database database(folder.path());
+  database.write({{"first", std::string(600'000, 'a')}});
+  const auto on_signal = std::signal(SIGXFSZ, SIG_IGN);
+  rlimit before{};
+  ::getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit no_growth{fs::file_size(file), before.rlim_max};  // the log starts again, and stays below it
+  ::setrlimit(RLIMIT_FSIZE, &no_growth);
+  const Entries second = {{"second", std::string(450'000, 'b')}};
+  EXPECT_THROW(database.write(second), std::runtime_error);
+  ::setrlimit(RLIMIT_FSIZE, &before);
+  std::signal(SIGXFSZ, on_signal);
+  database.write(second);
+  const TempFolder after_crash;
+  fs::copy(folder.path(), after_crash.path());
+  EXPECT_TRUE(Database(after_crash.path()).entries() == database.entries());
 }
 
 TEST_F(DatabaseTest, AStoreConfirmsNothingWhileWritesFailAndEverythingOnceTheyWork) {
