@@ -135,7 +135,8 @@ bool is_about_device(const nlmsghdr& message, unsigned device) {
 }
 
 std::optional<wire::Prefix> plain_route_in(const nlmsghdr& message, unsigned device, uint32_t metric) {
-  if (message.nlmsg_type != RTM_NEWROUTE || header_of<rtmsg>(message).rtm_protocol != RTPROT_BOOT) return std::nullopt;
+  const bool is_route = message.nlmsg_type == RTM_NEWROUTE || message.nlmsg_type == RTM_DELROUTE;
+  if (!is_route || header_of<rtmsg>(message).rtm_protocol != RTPROT_BOOT) return std::nullopt;
   const auto change = read_route(message, device);
   const auto* route = change ? std::get_if<RouteChange>(&*change) : nullptr;
   const bool is_plain =

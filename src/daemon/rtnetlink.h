@@ -19,7 +19,7 @@ std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message);
 // Whether that device has changed, or has lost an address.
 bool is_about_device(const nlmsghdr& message, unsigned device);
 
-// The prefix, if this is a route such as Tun makes: straight into the device, with that metric, and no daemon's.
+// The prefix, if this is about a route such as Tun makes: straight into the device, with that metric, and no daemon's.
 std::optional<wire::Prefix> plain_route_in(const nlmsghdr& message, unsigned device, uint32_t metric);
 
 }  // namespace tallymesh
