@@ -15,5 +15,5 @@ gave no credit.
 **Cost.** A dropper on such a route is not counted for those 3 s, once for each certificate that the operator issues.
 
 **Second reader.** By reading, only a higher serial renews the 3 s, so an attacker cannot keep them going. A certificate of 100 kB over a link of 150
-kbit/s takes longer than that: the stream waited 4 s for it, and there was no verdict. Not tried: a certificate that removes a link, which is enforced
-at once.
+kbit/s takes longer than that: the stream waited 4 s for it, and there was no verdict. A certificate that removes a link [had the same
+bug](bug-link-taken-out.md).
