@@ -29,3 +29,4 @@ one of which is faulty. In a file's name the star is `_`.
 It now also goes round that end, at one more search or a few where a barred segment cuts a router off (`Paths.GoRoundTheFarEnd*` and `Paths.ExistThroughTheGaps*` failed before). Random accusations in opposite orders blamed no set of
 correct routers, lost no conviction and left the same sets. With real processes, `explain`, `agree`, the page, the export, `tally-verify` and a pardon all read such a verdict rightly (`tests/e2e/test_verdict_with_gaps.py`).
 The edited tests caught the bugs planted for them. The durability check and the audit let `x:*:y` stand in for segments of any length, and now match place by place.
+Another reader read those two mends. The search ends, as each round bars a router that the last one passed through; and both checks are stricter than before.

@@ -15,3 +15,6 @@ suspect cannot be reached.
 which belong to [starving-streams](bug-starving-streams.md). `seed-9000016` holds again.
 
 **Cost.** A suspect whose accomplice beside it takes all its own links down is not shunned for longer for that. The accomplice becomes `unstable`.
+
+**Second reader.** By reading only. A suspect cannot make the router beside it look gone while any other way leads there. Of two suspects side by side, the one that takes all its links down
+excuses the other, but not itself, so their route is still shunned for longer.

@@ -17,3 +17,4 @@ bytes and 0.055 for those of 84, against 0.038 for plain ones of 84.
 **Cost.** While a router on its route floods a run with repeats, genuine reports are refused too. That router could as well withhold them.
 
 **Second reader.** The first fix only refused too many ranges, and reports of 84 bytes still cost 0.21 cores. The rest is the second reader's own fix.
+Another reader followed the budget: a report is taken only from the next router of its tagged route, so nobody off that route can spend it. `fuzz_frame` and `fuzz_hostile_neighbor` found nothing in 40 s each, with fresh dice.

@@ -16,3 +16,5 @@ reports, so there was no verdict on it.
 
 **Second reader.** The first fix gave reports the line of the neighbour that they came from. Sending the junk by 30 of a hub's neighbours broke that,
 with the same 93%. The one line is the second reader's own fix.
+Another reader sent 20,000 small junk reports a second, by one way and by 30, into a link of 1 Mbit/s that carried a stream's true reports: no loss, no move and no verdict.
+By reading, no route takes `came_by` out of bounds, as it looks back only as far as the report has come.

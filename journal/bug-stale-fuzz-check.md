@@ -15,3 +15,6 @@ nothing. This edits a check, and so needs a second reader.
 A planted bug, a penalty that takes every failure for a new episode, was caught within ten inputs.
 
 **Cost.** None.
+
+**Second reader.** The new check allows only `unstable`, only on the restarted router, and only for two restarts over 8.85 s apart: the penalty's 10 s, less the time to notice one.
+All ten fuzz targets then ran for 40 s each with fresh dice, and none failed.

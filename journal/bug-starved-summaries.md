@@ -13,3 +13,5 @@
 The first case takes minutes, and is kept as a disabled test, `AnIngressThatUsesEverySegmentThroughOneLink`.
 
 **Second reader.** The small test has the first one's map, attack and check, and its control shows that the same packets alone give no verdict. Since openings take turns by thickness it gives 34 false exclusions.
+A router need not even send packets. Made-up summaries for 900 segments got a sound one called `lossy` on 1 Mbit/s, and for 60 on 0.1 Mbit/s, both before and after
+[the cap on summaries](bug-control-before-data.md). `JunkSummaries` is expected to fail. A lead: let the neighbours that summaries come from take turns, before the segments do.

@@ -21,3 +21,4 @@ in tests/core/halves_test.cc is expected to fail.
 **Second reader.** Broke it in three ways, each now mended, with a test in tests/core/halves_test.cc that failed before. The bound was [for each
 ingress](bug-waiting-memory.md), and none for all. A first half that came twice, at an egress with no room to count its run, was joined to itself and
 delivered. And after a step back of the clock, old halves used up their ingress's room until the time had come round again.
+Another reader found no way round those three mends by reading.

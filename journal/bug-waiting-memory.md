@@ -14,3 +14,6 @@ so the long ones give way first. An ingress may always have one half waiting.
 92, 22 and 133 MB.
 
 **Cost.** Beyond some 20,000 waiting summaries on one link, further ones are dropped, and must be repeated.
+
+**Second reader.** To use up a link's 8 MiB a liar must name over 10,000 certified segments through it. Far fewer [hold true summaries up](bug-starved-summaries.md) by taking their turns,
+and did so before this fix, so the bound gives it nothing new. The count of 10,000 is by reading.
