@@ -1,12 +1,18 @@
 # cheapest-way-too-long: all is lost if the cheapest way is too long, though a short one exists
 
-**State:** open.
-**Known issue:** If the cheapest way between two routers has over 40 routers, all their traffic is lost, even if a dearer and shorter way exists.
+**State:** fixed.
 
 **How it showed.** With no attacker and no fault: a cheap chain of 42 routers, beside a dear way of three. With 40 it holds.
 
-**Cause.** `Tree::route_to` gives no route if the cheapest is too long, and nothing looks for another.
+**Cause.** `Tree::route_to` gave no route if the cheapest was too long, and nothing looked for another.
 
-**Tried.** Not yet attempted. The lead: search again by hops.
+**Fix.** A tree in which some best way is too long makes one more search, for all such egresses at once (`routing/paths_that_fit`). It heeds the same
+penalties, and also keeps dearer ways that have fewer hops or have entered fewer segments. It keeps fewer than 120 ways to a router. Where segments call for more,
+the route may not be the very best, but the ways through unsuspected routers always have room. A tree with no such way searches as before, and nothing is drawn at random.
 
-**Test.** `AStreamWhoseCheapestWayIsTooLong.TakesAShortOne` is expected to fail. On seeds 1 to 6, every packet is lost. Its scenario is `tests/hostile/open/cheapest-way-too-long.yaml`.
+**Test.** `AStreamWhoseCheapestWayIsTooLong.TakesAShortOne` plays the first case, now drawn in `long_ways_test.cc`, and must also raise no alarm. `ArrivesByOneThatJustFits` loses nothing on a route of exactly 40.
+`PathsThatFit.*` compare with every route that fits on 800 random maps, with barred and lossy routers, links and segments, and count searches and steps.
+All fail if the tree does not make the search, but for the count of steps, which calls it directly.
+
+**Cost.** Only where a best way is too long. On a map of 640 routers made for that, a tree took 3 ms, 6 ms with 20 lossy segments, and 23 ms with 200.
+Such an egress has one home, even if several routes are as cheap.

@@ -1,12 +1,16 @@
 # only-way-too-long: traffic whose only way is too long is lost without an alarm
 
-**State:** open.
-**Known issue:** Traffic whose only way has over 40 routers is lost, and no alarm says so.
+**State:** fixed.
 
 **How it showed.** With no attacker and no fault, on a chain of 42 routers.
 
-**Cause.** A route holds 40 routers at most. That size is documented, but nothing checks a map against it.
+**Cause.** A route holds 40 routers at most. That size is documented, but nothing checked a map against it.
 
-**Tried.** Not yet attempted. The lead: raise an alarm, and have `tally keygen` refuse a map that needs such a route.
+**Fix.** `tally keygen` refuses, before it writes anything, a map in which the shortest way between two routers with prefixes has over 40 routers.
+Failures and verdicts can still leave only longer ways, and that traffic is still lost. Then the ingress raises an alarm that names the egress: at the first packet,
+and again only after a minute in which it lost none for that reason.
 
-**Test.** `AStreamWhoseOnlyWayIsTooLong.ArrivesOrRaisesAnAlarm` is expected to fail. On seeds 1 to 6, every packet is lost, and there is no alarm. Its scenario is `tests/hostile/open/only-way-too-long.yaml`.
+**Test.** `AStreamWhoseOnlyWayIsTooLong.RaisesOneAlarm` plays the first case, now drawn in `long_ways_test.cc`, and demands exactly one alarm.
+`KeygenTest.RefusesPrefixesThatAreFurtherApartThanARouteHolds` tries 40 and 41. Both were seen to fail without the fix.
+
+**Cost.** A mesh file with such a pair is refused, even if the two exchange no traffic.

@@ -4,6 +4,9 @@
 
 #include <random>
 
+#include "routing/paths_that_fit.h"
+#include "wire/packet.h"
+
 namespace tallymesh::routing {
 namespace {
 
@@ -122,6 +125,130 @@ TEST(Paths, CrossNoBarredSegmentAndExistWhereverUnsuspectedRoutersLead) {
 }
 
 TEST(Paths, ExistThroughTheGapsOfBarredSegments) { expect_routes_wherever_unsuspected_routers_lead(true); }
+
+// Gives every route that fits to `visit`.
+void each_route(const Topology& topology, Route& route, const std::function<void(const Route&)>& visit) {
+  visit(route);
+  if (route.size() == wire::kMaxRoute) return;
+  for (const Edge& edge : topology.node(route.back()).edges) {
+    if (std::ranges::count(route, edge.to) > 0) continue;
+    route.push_back(edge.to);
+    each_route(topology, route, visit);
+    route.pop_back();
+  }
+}
+
+// A cheap line, with dear links that skip a few routers.
+Links line_with_shortcuts(uint16_t size, std::mt19937& dice) {
+  Links links;
+  for (uint16_t b = 1; b < size; ++b) {
+    links.push_back({static_cast<uint16_t>(b - 1), b, static_cast<uint16_t>(1 + dice() % 3)});
+    if (b > 6 && dice() % 5 == 0)
+      links.push_back({static_cast<uint16_t>(b - 2 - dice() % 5), b, static_cast<uint16_t>(20 + dice() % 80)});
+  }
+  return links;
+}
+
+// Routers, links and segments, some with gaps, that are barred or lossy.
+Avoid random_verdicts(const Topology& topology, size_t longest, std::set<RouterId>& suspected, std::mt19937& dice) {
+  Avoid avoid;
+  for (size_t count = dice() % 7; count > 0; --count) {
+    Route segment{RouterId(dice() % topology.size())};
+    for (size_t steps = dice() % longest; steps > 0; --steps) {
+      const std::vector<Edge>& edges = topology.node(segment.back()).edges;
+      const RouterId next = edges[dice() % edges.size()].to;
+      if (std::ranges::count(segment, next) == 0) segment.push_back(next);
+    }
+    if (segment.size() > 2 && dice() % 4 == 0) std::fill(segment.begin() + 1, segment.end() - 1, kAnyRouter);
+    suspected.insert(segment.begin(), segment.end());
+    avoid.add(segment, dice() % 3 == 0 ? kBarred : kLossy);
+  }
+  return avoid;
+}
+
+void expect_routes_that_fit_as_by_brute_force(size_t longest_segment) {
+  constexpr uint16_t kSize = 52;
+  std::mt19937 dice(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  int shortened = 0;
+  int too_far = 0;
+  for (int round = 0; round < 400; ++round) {
+    const Topology topology = mesh(line_with_shortcuts(kSize, dice));
+    std::set<RouterId> suspected;
+    const Avoid avoid = random_verdicts(topology, longest_segment, suspected, dice);
+    const auto price = [&](const Route& route) {
+      return route.empty() ? kBarred : std::min(kBarred, cost_of(topology, route) + avoid.of(route));
+    };
+    std::vector<Penalty> best(kSize, kBarred);
+    std::vector<bool> has_unsuspected_way(kSize);
+    const auto is_suspected = [&](RouterId router) { return suspected.contains(router); };
+    Route start{RouterId{0}};
+    each_route(topology, start, [&](const Route& route) {
+      best[number(route.back())] = std::min(best[number(route.back())], price(route));
+      if (std::ranges::none_of(route, is_suspected)) has_unsuspected_way[number(route.back())] = true;
+    });
+    Counters counters;
+    const Tree found(topology, RouterId{0}, avoid, counters);
+    std::map<RouterId, Route> fitting;
+    for (uint16_t egress = 1; egress < kSize; ++egress) fitting[RouterId{egress}] = {};
+    find_routes_that_fit(topology, RouterId{0}, avoid, fitting);
+    for (const auto& [egress, route] : fitting) {
+      ASSERT_EQ(price(route), best[number(egress)]) << round;
+      const Route taken = found.route_to(egress);
+      ASSERT_EQ(taken.empty(), price(taken) == kBarred) << round;
+      ASSERT_LE(taken.size(), wire::kMaxRoute) << round;
+      ASSERT_EQ(std::set(taken.begin(), taken.end()).size(), taken.size()) << round;
+      // Where the tree's own way fits, it stands, and among segments that need not be the very best. But promise 5
+      // holds.
+      ASSERT_TRUE(!has_unsuspected_way[number(egress)] || price(taken) < kLossy) << round;
+      ASSERT_TRUE(longest_segment > 2 || price(taken) == price(route)) << round;
+      ASSERT_EQ(found.routes_to(egress, 1), taken.empty() ? std::vector<Route>() : std::vector{taken}) << round;
+      shortened += number(egress) >= wire::kMaxRoute && !taken.empty();
+      too_far += found.is_too_far(egress);
+    }
+  }
+  EXPECT_GT(shortened, 1000);
+  EXPECT_GT(too_far, 10);
+}
+
+TEST(PathsThatFit, AreTheBestAmongBarredAndLossyRoutersAndLinks) { expect_routes_that_fit_as_by_brute_force(2); }
+
+TEST(PathsThatFit, AreTheBestAmongBarredAndLossySegments) { expect_routes_that_fit_as_by_brute_force(6); }
+
+TEST(PathsThatFit, CostOneSearchForAllEgressesAndNoneIfNoWayIsTooLong) {
+  const auto searches = [](uint16_t size, std::optional<RouterId> goal) {
+    Links links{{0, 30, 1000}};
+    for (uint16_t b = 1; b < size; ++b) links.push_back({static_cast<uint16_t>(b - 1), b, 1});
+    Counters counters;
+    const Tree found(mesh(links), RouterId{0}, {}, counters, goal);
+    return counters.path_searches;
+  };
+  EXPECT_EQ(searches(40, std::nullopt), 1);
+  EXPECT_EQ(searches(100, RouterId{39}), 1);
+  EXPECT_EQ(searches(100, RouterId{40}), 2);
+  EXPECT_EQ(searches(100, std::nullopt), 2);
+}
+
+// Each of 18 diamonds has a cheap side with a segment of its own to the egress, so no two ways have entered the same.
+TEST(PathsThatFit, TakeBoundedWorkAndLeadThroughUnsuspectedRoutersHoweverManySegmentsThereAre) {
+  constexpr uint16_t kEgress = 54;
+  Links links;
+  Avoid avoid;
+  for (uint16_t at = 0; at < kEgress; at += 3) {
+    const auto plus = [&](int more) { return static_cast<uint16_t>(at + more); };
+    links.insert(links.end(), {{at, plus(1), 1}, {plus(1), plus(3), 1}, {at, plus(2), 9}, {plus(2), plus(3), 9}});
+    Route segment((kEgress - at) / 3 * 2, kAnyRouter);
+    segment.front() = RouterId{plus(1)};
+    segment.back() = RouterId{kEgress};
+    avoid.add(segment, kBarred);
+  }
+  size_t steps = 0;
+  avoid.set_surcharge([&](RouterId, const Edge&) { return ++steps, 0; });
+  std::map<RouterId, Route> routes{{RouterId{kEgress}, {}}};
+  find_routes_that_fit(mesh(links), RouterId{0}, avoid, routes);
+  EXPECT_EQ(routes.begin()->second.size(), 37);
+  EXPECT_EQ(avoid.of(routes.begin()->second), 0);
+  EXPECT_LT(steps, 3 * wire::kMaxRoute * 2 * links.size());
+}
 
 }  // namespace
 }  // namespace tallymesh::routing

@@ -16,17 +16,6 @@ TEST(AFullWire, GivesNoVerdictIfItIsCertifiedForTooMuch) {
   known_bug("overcertified-link", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
 }
 
-TEST(AStreamWhoseCheapestWayIsTooLong, TakesAShortOne) {
-  const Outcome outcome = play("cheapest-way-too-long", kDelivery);
-  known_bug("cheapest-way-too-long", [&] { EXPECT_LT(outcome.loss_since(0), 0.02); });
-}
-
-TEST(AStreamWhoseOnlyWayIsTooLong, ArrivesOrRaisesAnAlarm) {
-  const Outcome outcome = play("only-way-too-long", kDelivery);
-  known_bug("only-way-too-long",
-            [&] { EXPECT_TRUE(outcome.loss_since(0) < 0.02 || !outcome.events("alarm").empty()); });
-}
-
 // x is back at second 15.
 TEST(ARestartedRouter, TakesNoTransitBeforeItHasTheCertificates) {
   const Outcome outcome = play("restarted-without-certificates");
