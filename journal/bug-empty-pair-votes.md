@@ -10,11 +10,20 @@
 **Fix.** A router has a *history* if its disk says so, or it has exchanged ledgers with a neighbour that has one. The end mark of a ledger says which, and is sent again when a history arrives later.
 Without one a router seals nothing and is `catching_up`. A new mesh has none anywhere, so a router also gains one when links that are up join it to more than half of the routers that its certificates name.
 
-**What is left, and why.** The pair still brings its link up, which row 26 of `promise-check` forbids until it knows the conviction. Row 32 wants that same link up within 10 s of the restart.
-The cut lasts 12 s, and the play deletes all that the two had stored, so nothing can tell them of the conviction in time. No router can hold both rows in that play. Promise 5 decides: traffic between correct routers flows.
+**What is left, and why.** The pair still brings its link up, and that breaks row 26 of `promise-check`. No router can hold both that row and row 32 in `amnesia`. Let T be the moment at which `z` and `q4` have been started again.
+
+1. Row 32 wants a link that a crash has failed, and that nothing touches from T to T + 10 s, to be up at T + 10 s. The cut spares the link from `z` to `q4`, so both must have logged `link_up` by then.
+2. Row 26 wants each to hold `convicted:p1` at its first `link_up`, since the other correct routers hold it throughout.
+3. The play deletes both state folders, and drops all that crosses the cut, both ways, until T + 12 s. So until then their inputs are those of a play in which another router was convicted, or none, and they cannot know of `p1`.
+
+To bring the link up breaks 26, and to hold it down breaks 32. Promise 5 decides: traffic between correct routers flows.
 And a group of empty disks sees exactly what it would in a new mesh whose other routers have yet to start. Any rule that lets such a mesh seal lets the group seal too. To wait for every router would let one absent router stop a new mesh.
 
 **Test.** `TwoEmptyDisksThatReachOnlyEachOther.SealNothingUntilTheyReachTheMesh` (10 epochs each without the fix) and `AnEmptyDiskTwoHopsFromOneThatWasKept`. `ANewMesh` and `AnEmptyDiskBesideOneThatWasKept` guard against overdoing it.
 In `amnesia` the wrong seals fell from 18 to 0, and row 26 keeps its two cases of the link. The expected failures are `BringNoLinkUpWithoutTheVerdicts` and `EmptyDisksThatOutnumberTheNeighborsThatTheyCannotReach`.
 
 **Cost.** A new mesh seals nothing, and gives no verdicts, until most of the routers that it knows of are joined. The disk has one more entry, `history`.
+
+**Second reader.** Read the play and both checks, wrote out the argument above, and ran it: T was 10.2 s, the link came up at 10.5 s, row 32 wanted it by 20.2 s, and the cut ended at 22.2 s.
+One break, mended: a neighbour's word that epochs are spent gave an empty disk a history, for good, although that word comes before the records (`Ledger.GainsNoHistoryFromHearingThatEpochsAreSpent` fails without the mend).
+By reading: a liar cannot take a history away, and can keep one from a router only by cutting it off from all that have one. It can give one to an empty disk that reaches nobody else, just as it could always withhold its records.
