@@ -21,9 +21,13 @@ class Row {
       if (wire) wire->emplace_back(to, Buffer(bytes.begin(), bytes.end()));
     }
     void deliver(Bytes) override { ++delivered; }
-    void store(uint64_t ticket, const std::string&, const std::string&) override { written = ticket; }
+    void store(uint64_t ticket, const std::string& key, const std::string&) override {
+      written = ticket;
+      ++writes[key];
+    }
     void log(const pb::Event& event) override {
-      if (event.event() == "excluded" && event.verdict() == "accused") blame.push_back(event.id());
+      if (event.event() == "excluded" && (event.verdict() == "accused" || event.verdict() == "convicted"))
+        blame.push_back(event.id());
     }
     void give(const std::function<void(Router&)>& input) { inputs.emplace_back(input)(*router); }
 
@@ -33,6 +37,7 @@ class Row {
     std::optional<uint64_t> written;
     std::vector<std::string> blame;
     size_t delivered = 0;
+    std::map<std::string, size_t> writes;
     // For its next boot.
     Stage* stage = nullptr;
     Boot start{{0, 1}, Instant(1h), kDawn};

@@ -31,7 +31,7 @@ class HarmBook {
   const forward::Customers& customers_;
   steer::Steering& steering_;
   pb::Status earlier_;  // only its harm
-  std::string saved_;
+  std::string saved_;   // without its times
 };
 
 }  // namespace tallymesh
