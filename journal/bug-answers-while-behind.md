@@ -15,3 +15,4 @@ The state is now also `catching_up` while it [has no history](bug-empty-pair-vot
 **Cost.** The series `tallymesh_exclusions` and its kin have a gap while a router is behind. A router that was level and is then cut off still answers: it cannot tell that from a partition.
 
 **Second reader.** Of the first part, in the commands: read every caller, and asked a router that was behind in each way. That found `tally path`, the refusal of evidence, the metrics, the empty pair and the mended disk, all mended here.
+Another reader looked for a way by which a liar keeps a router `catching_up`. By reading, one link to a correct router with a history ends that state, whatever the others say.

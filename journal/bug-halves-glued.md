@@ -11,3 +11,5 @@
 **Test.** `AnEgress.JoinsNoHalfToItsDouble`. The same case, run on the code before the fix, returned the doubled half.
 
 **Cost.** None.
+
+**Second reader.** By reading only: a repeated second half is ignored like a first, and a half that comes again after the join is refused earlier, as a duplicate.

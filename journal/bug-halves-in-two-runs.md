@@ -11,3 +11,5 @@
 **Test.** `TheHalvesOfAPacket.AreJoinedAtTheEndOfARunToo` fails without the fix.
 
 **Cost.** None.
+
+**Second reader.** By reading only: the run still ends between two halves if 65,536 packets of one route are stamped in one instant, which a turn of the daemon does not come near.

@@ -11,3 +11,6 @@
 **Test.** `ATapedPacket.IsNotDeliveredAgainWhenItsStampComesRound` fails without the fix.
 
 **Cost.** The protocol's version is now 4. Routers of version 3 are refused at the handshake, so all must be restarted together. Ledgers and evidence are unchanged.
+
+**Second reader.** Ran seven real routers of version 3 with a conviction, and upgraded two. Both sides said that the other speaks another version, nobody got a verdict, and the two kept the conviction and sealed. With all seven upgraded, every link came up.
+The guide's row for an ordinary upgrade now points to the one for a new version. `test_dissector.py` changed only in the two type bytes.

@@ -1,7 +1,7 @@
 # replay-after-restart: an egress that had restarted delivered packets a second time
 
 **State:** partly fixed.
-**Known issue:** An egress that restarts delivers a replayed packet again if the packet's stamp is later than the restart, as when the clocks were set back.
+**Known issue:** An egress that restarts delivers a replayed packet again if the packet's stamp is later than the restart, as when the clocks were set back, or if its disk is empty and the neighbours that answer lie that the mesh is new.
 
 **How it showed.** A router in transit tapes ten packets, and sends them again 0.6 s after the egress has restarted. All ten were delivered twice.
 
@@ -16,3 +16,6 @@ To refuse 3 s more would close only the second, and cost that outage at each res
 **Test.** `ATapedPacket.IsNotDeliveredAgainAfterTheEgressRestarts` fails without the fix. `...RestartsWithItsClockSetBack` is the expected failure.
 
 **Cost.** After a restart, an ingress whose clock is behind the egress's by more than a link takes to come up loses its packets for the difference.
+
+**Second reader.** The exception for a new mesh rests on the neighbours' word. A router that tapes packets, and is the only one to answer an empty disk in time, can deny the history: all ten came twice. That is a second expected failure, `...ToAnEmptyDiskThatIsToldThatTheMeshIsNew`.
+To drop the exception would close it, at the price that made it necessary. By reading, nobody but the ingress can make an egress refuse a packet that was stamped after its boot, unless the clocks go back.

@@ -11,3 +11,5 @@
 **Test.** `ATapedPacket.IsNotDeliveredAgainAfterTheEgressHasSteppedBack` fails without the fix, and also checks that new packets arrive.
 
 **Cost.** A second look-up for each packet at its egress. After a step back, a run that the egress closed but the ingress still uses is refused, until the ingress leaves it or the time has passed again.
+
+**Second reader.** By reading only: a closed run that a new packet opens again still refuses its old ones, and only packets with the ingress's tag change what is remembered. A restart between the taping and the step forgets the closed runs, which is [the known issue there](bug-replay-after-restart.md).

@@ -11,3 +11,5 @@
 **Test.** `ATapedPacket.IsDeliveredOnceThoughItsIngressHasMoreRunsThanAreReportedOn` fails without the fix.
 
 **Cost.** An ingress that sprays runs can take 16 times as many entries at an egress, about 1 MB.
+
+**Second reader.** By reading only: a spare that becomes an ordinary run still refuses its earlier numbers, and only the ingress itself can open runs, so nobody can use up another's 4,096.

@@ -1,7 +1,7 @@
 # snapshot-accused: a correct router that was resumed from a snapshot was accused
 
 **State:** partly fixed.
-**Known issue:** A router that is resumed from a snapshot can still be accused, if its machine does not report the restore, its sessions survive, and every datagram that would give it away is lost.
+**Known issue:** A router that is resumed from a snapshot can still be accused, if its machine does not report the restore (few kernels do), its sessions survive, and every datagram that would give it away is lost.
 
 **How it showed.** Three correct routers in a row. One loses 100 or 200 ms of its memory, and `accused:b:c` follows.
 
@@ -24,3 +24,7 @@ New ones might: each receipt could carry a running count and sum of what was tak
 `TheRestoreWatch` is tested with made-up events and clocks: no real machine was restored.
 
 **Cost.** 512 bytes for each session, and a system call for each turn. A trace about a packet from around a link's failure now ends in an excuse.
+
+**Second reader.** The guide said that Linux 6.8 or later reports a restore. That event was taken out again in 6.9 (3aadf100f93d), so on most machines only the first two rules act, and the guide now says to restart `tallyd` in any case.
+Repeated, reflected and altered datagrams end no session (`AnOutsiderThatRepeatsDatagrams`), a user without privileges cannot send such an event, and a pause of 3 s is not taken for a restore. By reading: the unit allows the socket, and a dropper gains no excuse, as it could always sign `blind`.
+The moved mesh is the same but for its hooks. `IsNotAccused` now asks all three routers, and counts convictions too.

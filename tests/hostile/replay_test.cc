@@ -21,6 +21,12 @@ struct Taper : Stage {
     while (is_playing && !tape.empty() && is_due() && router.send_frame(kRoute[2], tape.front())) tape.pop_front();
   }
 
+  bool on_control_out(Insider&, RouterId, pb::Control& message) override {
+    if (denies_history && message.has_ledger_sent()) message.set_ledger_sent(false);
+    return true;
+  }
+
+  bool denies_history = false;
   bool is_taping = false;
   bool is_playing = false;
   std::deque<Buffer> tape;
@@ -62,6 +68,16 @@ TEST_F(ATapedPacket, IsNotDeliveredAgainAfterTheEgressRestarts) {
   row_.run(600ms);
   ASSERT_EQ(row_.nodes[2].router->status(Router::Detail::kBrief).reachable_routers(), 3);
   EXPECT_EQ(delivered_in_playing(100ms), 0);
+}
+
+TEST_F(ATapedPacket, IsNotDeliveredAgainToAnEmptyDiskThatIsToldThatTheMeshIsNew) {
+  tape(5s);
+  row_.run(20ms);
+  taper_.denies_history = true;
+  row_.restart(2);
+  row_.run(600ms);
+  const size_t delivered = delivered_in_playing(100ms);
+  known_bug("replay-after-restart", [&] { EXPECT_EQ(delivered, 0); });
 }
 
 TEST_F(ATapedPacket, IsNotDeliveredAgainAfterTheEgressHasSteppedBack) {
