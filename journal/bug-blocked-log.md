@@ -16,3 +16,6 @@ fills the pipe and polls, where it slept.
 
 **Second reader.** Broke the first mend, which polled for room before each line: with one page free and a longer line, the write blocked as
 before (the case `nearly_full`).
+
+**Second reader, of this fix.** Ran `test_daemon` and 36 end-to-end cases of logs, disks, reloads and routes under ThreadSanitizer, and
+under AddressSanitizer with UBSan. None found anything. A line that is still waiting when the process is killed is lost.

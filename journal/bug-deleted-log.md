@@ -16,3 +16,6 @@ the whole ledger goes into a new file.
 
 **Second reader.** Broke the first mend, which asked only whether a log exists: one that was replaced, emptied or written over lost commits
 as before, and so did a `store.db` that was changed in place. The second test has these.
+
+**Second reader, of this fix.** Deleted the log, and then killed the store or failed a call at each step of the recovery. Once a later write
+had been confirmed, nothing was missing. See [fsync-error](bug-fsync-error.md) for the copies that piled up.

@@ -14,3 +14,6 @@ refuses, it logs `routes_missing` once, and tries every second.
 is the first, and an alarm no longer satisfies it.
 
 **Cost.** One system call for each route, at each change of the device.
+
+**Second reader.** Broke it in two ways that change nothing about the link: IPv6 switched off and on for the device, and a route deleted by
+another program. The deletion of such a route now also brings it back (the cases `ipv6_off` and `flushed`).

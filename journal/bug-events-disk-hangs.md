@@ -12,3 +12,6 @@ says 2 s.
 **Test.** `tests/e2e/test_blocked.py -k events_file`, with a full FIFO for the file. It fails without the fix.
 
 **Cost.** Two readings of the clock for each event.
+
+**Second reader.** By reading: the retries of evidence are not timed, but `disk_failing` is set throughout them. The test passes under both
+sanitizers. A stop still waits for a write that hangs.

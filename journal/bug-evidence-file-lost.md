@@ -19,3 +19,6 @@ after the loss of power before any start could make it again.
 **Second reader.** Broke the first mend with a crash after the pardon, while the disk was still full: the file was never made. By reading,
 it also tried again only when an epoch was sealed, kept one piece of evidence for each id, and dropped evidence behind a long backlog. All
 four are mended.
+
+**Second reader, of this fix.** Broke it with an `evidence_dir` that cannot be written, and a reload that corrects it: the tries went on in
+the old folder, and `disk_failing` stayed until a restart. They now follow the reload (`-k reload_names`).

@@ -15,3 +15,6 @@ comes back only when someone else has made room.
 row 37 holds in `split`.
 
 **Cost.** A router stays down on a full disk, where it could have gone on for a while in the log's space.
+
+**Second reader.** Made every write fail for lack of room from some point on, for points all through a commit, a checkpoint and a recovery.
+Nothing confirmed was lost, no copies piled up, and the next start worked.

@@ -14,3 +14,6 @@ run one at a time.
 routes straight after the refusal.
 
 **Cost.** A new certificate takes effect after the routes are in the kernel, not before.
+
+**Second reader.** Sent reloads of good and bad files by signal and by the socket at once, while the device went down and up, and stopped
+the router amid them. The routes ended as the last file said, and no sanitizer found anything.

@@ -20,3 +20,7 @@ named by its socket, and its harm is not shown. `agree` then fails.
 passed the test's 512 MiB; an empty refusal was taken for an answer; and a liar that took another's name stopped the command.
 Another found two tests that gave 12 s of waiting a limit of 15 or 20 s. One slow answer is left, in `test_blocked.py`, which counts
 its drips. The limit in `test_lying_router.py` is now 120 s, and the questions for slow evidence are counted in its place.
+
+**Second reader, of this fix.** The drip in `test_blocked.py` was edited: it never ends, and `tally` must hang up within 30 drips, where it
+had 15 s. That is as strict. The test's peak of memory included pytest's own, and is now measured apart; `nest` and `pour` still fail
+without the fix.

@@ -19,3 +19,5 @@ first showed the bug passes.
 **Second reader.** Tried a pardon that is repeated while the first still waits, a disk that hangs, and a loss of power straight after the
 answer. All held. By reading: a pardon that is refused never reaches the wait, and the control socket is the only path that confirms one to
 an operator.
+Another checked the new test: an answer that does not wait fails it. It had stopped running `tally pardon` itself on the failing disk, and
+does so again.

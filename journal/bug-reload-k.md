@@ -16,3 +16,4 @@ segment became `lossy`.
 
 **Second reader.** Compared every field of the certificate and the configuration with what a reload refuses or applies, and found no other
 that is accepted without effect.
+Another checked the new test: it fails without the fix, and what the old one slept for could only follow a reload that was accepted.

@@ -14,3 +14,7 @@ with metric 2048 and the protocol `boot`.
 stay.
 
 **Cost.** A route that an operator adds by hand in exactly that form is removed too.
+
+**Second reader.** By reading: a route added by hand in that form goes whenever the table is next read, which may be long after, and not
+only at a start. The guide reserves the metric, and the changelog now says so. Removing and reloading share a lock, so a route that a reload
+adds cannot be taken for an old one.

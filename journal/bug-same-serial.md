@@ -17,3 +17,7 @@ certificate with the serial in use.
 
 **Second reader.** Broke the first mend, which was only the refusal. After a restart the router used the new certificate, while the others
 kept the old one of that serial, and went on routing a prefix that was withdrawn. Hence the serials by the clock.
+
+**Second reader, of this fix.** By reading: an unchanged certificate keeps its serial, and first certificates still have 1, so labs are as
+before. The clock fits 32 bits until 2106, and a wrong one cannot lower a serial. But serials that a clock far ahead has issued stay ahead,
+and a backup can then repeat one; the guide now says to fetch the routers' certificates after a restore.

@@ -15,3 +15,5 @@ allowed 2 s of real time. The test now slows the dump, and allows fewer than 20 
 
 **Second reader.** Read each other wait of that thread: all look at the stop. A stop still waits for a reload that is under way, and for a
 disk that hangs.
+
+**Second reader, of this fix.** Put the look after the wait again, and the edited test failed.

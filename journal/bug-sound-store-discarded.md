@@ -20,3 +20,7 @@ message says to move the folder aside.
 **Second reader.** Broke the first mend with read errors during one start: the store was set aside again. To end the start on every read
 error was wrong too, since ext4 went on failing reads of a log's end after a failed fsync, and the router never started. Hence the rule
 above.
+
+**Second reader, of this fix.** Broke it: the salvage still took every error for damage, so with one bad page and no file to be opened just
+then, the router began with an empty ledger. Such an error now ends the start (`DatabaseTest.DoesNotTakeASalvageThatFailsJustNow…`). None of
+12,000 stores with spoiled bytes kept it from starting or writing.

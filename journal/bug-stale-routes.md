@@ -20,3 +20,7 @@ allows six dumps, where it allowed 30 s, in which 15 to 20 were made.
 **Second reader.** Broke the first mend, which swept what three dumps in a row had missed. Dumps tend to skip the same routes: beside steady
 churn, up to 12 live routes of 50,000 left the copy for seconds. With the gaps none did. The second test failed twice of two
 with the first mend.
+
+**Second reader, of this fix.** With the gaps taken out, the second test fails. It now runs after the other tests, since all namespaces
+share one lock for their routes, and its file took 3.7 minutes on a busy machine. The first test's control is gone: `test_kernel_routes.py`
+has that case.

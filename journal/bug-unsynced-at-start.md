@@ -18,3 +18,7 @@ take it.
 
 **Second reader.** Broke the first mend, which only synced the log. After a failed fsync the cached pages count as clean, so the start
 showed a conviction that the next loss of power took. That is why the cache is dropped.
+
+**Second reader, of this fix.** Took the fsync and the advice out of the start: the first test still passed, since the router's next commit
+synced the log. SQLite's own syncs now do nothing in that test, and it failed three times of three without the fix. It was once reported to
+fail with the fix; 120 runs, some starved or with pauses between the steps, did not repeat that.

@@ -19,3 +19,7 @@ erases them.
 **Second reader.** Broke the first mend: a pardon of the other mesh overwrote ours, and the conviction came back (the case `pardon`). It
 also still erased the verdicts without blame. Both are mended. By reading: commits and rebuilds write every entry, used or not, and the
 spent epochs only grow.
+
+**Second reader, of this fix.** Read `Ledger::load` for another way. The copy is queued before anything could write over the original, and
+an original that verifies wins over its copies. Verdicts without blame get no copy, so another mesh's can still replace them. Found no way
+to lose evidence or a pardon.
