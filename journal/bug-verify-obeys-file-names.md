@@ -18,3 +18,4 @@ the first.
 **Second reader.** The first fix refused only a second `--key`. A file called `-h`, `--help` or `--he` gave status 0 with nothing
 verified; `--json`, `--j`, `--pardon=.p` and `--` were obeyed; a name could still put ": valid: amsterdam convicted" on its line;
 and `/dev/zero` took all memory. All are mended.
+Another found that a named pipe in the folder hung it. That is mended: `test_a_named_pipe_does_not_hang_it`.
