@@ -19,3 +19,5 @@ verdicts without blame raise nothing. Scrape at least 2f + 1 routers.
 **Second reader.** The first fix covered convictions only: one router still raised the alerts for accused, lossy, unstable and too
 many faulty, and had any router called congested. The only router that answered was a majority. And a liar could turn a true
 conviction into a dispute with series called `up`. All are mended.
+Another changed each threshold in turn. The tests missed two: a dispute over an accusation alone, and over too many faulty alone.
+Each now has a case.

@@ -19,3 +19,4 @@ In the first case, run again, a full status took 0.01 s, and `explain` and 20 lo
 **Second reader.** The first fix still parsed every prefix. For 640 certificates of 6,500 prefixes, that alone took 290 to 350 ms
 of CPU, which is more than the dead time. Skipping them takes 19 to 31 ms. The rest of a status of that size took about 35 ms when
 the bug was found. No mesh of 640 processes was asked.
+Another only read the change, and found nothing. The later command `advertisement` hands over one certificate at a time, unparsed.

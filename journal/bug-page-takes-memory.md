@@ -12,3 +12,5 @@
 fix.
 
 **Cost.** No keep-alive, and no ranges.
+
+**Second reader.** Read the bounded stream, and ran the three cases. Found no way past its 16 KiB; no new attack was run.

@@ -19,3 +19,4 @@ most of the routers that it does not name handed over, and warns.
 **Second reader.** The first fix took the first evidence that verified, and failing that any. So an accomplice could put pardoned
 evidence in the place of a second conviction's, and a lone liar's forgery was exported without a word. Both are mended.
 Another read the choice among candidates again, and found no way to put evidence that does not verify before some that does.
+But the cases on forged evidence passed with signatures unchecked, as the majority carried them. They now also ask two routers only.
