@@ -14,5 +14,5 @@
 **Cost.** One SipHash for each protected packet and segment (not measured), and up to 34 bytes in a summary.
 
 **Second reader.** Found no false debit. In a sound segment equal counts are the same packets; a restart or a new key voids the interval first; and the largest summary stays under 512 bytes.
-An old far end sends no sums, and gets no debit (`AFarEndFromBeforeProtectedPacketsWereSummed`). An expedited victim is not covered: `TwoPercentOfOneCustomerInABusySegment.CannotBeAlteredUnseen` is expected to fail.
+A far end that sends no sums gets no debit (`AFarEndFromBeforeProtectedPacketsWereSummed`). An expedited victim is not covered: `TwoPercentOfOneCustomerInABusySegment.CannotBeAlteredUnseen` is expected to fail.
 By reading, nor is an interval in which one protected packet is lost with an excuse, or in which an accomplice sends over 65,536.

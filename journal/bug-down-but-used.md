@@ -26,7 +26,7 @@ so a faulty ingress and a far router that failed its link five times got three s
 No verdict on the dropper can be right: if it really closes the link, correct routers see just what a cut wire would show them. The fault is the accomplice's, which hides the news.
 To show that, a segment's ends would have to compare their maps in their summaries, which is a change of protocol.
 
-**Cost.** `k` + 1 searches of a hash table for each report that a router passes on. No change of format; an old router keeps the body that it got first.
+**Cost.** `k` + 1 searches of a hash table for each report that a router passes on. No change of format.
 
 **Second reader.** Rivals did outlast a healed partition, as an inventory holds only versions. Now a new session also gets each advertisement that denies a link which its other end has, and a lesser rival is answered with the greater
 (`LeaveThemWithTheSameMapOnceAPartitionHasHealed`, which failed before). That costs some advertisements for each session, and leaves rivals that differ only in being drained.

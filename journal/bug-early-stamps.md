@@ -11,7 +11,7 @@
 
 **Test.** `ARouterThatSendsStampsFromThreeSecondsAhead`: 46 false exclusions on seed 1 without the fix, and none on three seeds with it.
 
-**Cost.** A few bytes in a summary, and the new allowance below. Old routers ignore the field. An old far end leaves it out, which reads as "all missing", so the allowance is then not capped by it, and no false debit follows.
+**Cost.** A few bytes in a summary, and the new allowance below. If a far end leaves the field out, that reads as "all missing", so the allowance is then not capped by it, and no false debit follows.
 
 **Second reader.** Found no way to a false verdict, and two covers for a dropper with an accomplice upstream. Early junk that arrives covers as many lost packets on long routes. And early junk that the judge's own queue drops is excused
 twice, as overflow and as early, so it covers a victim on a *short* route too. The fix opened both for early stamps. It stays, since they take two routers and the framing took one.

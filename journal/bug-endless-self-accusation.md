@@ -31,7 +31,7 @@ For findings dated ahead, these failed without the fix: `...DatedBeforeTheFindin
 `tests/incident/gaps_test.cc` and `tests/checker/test_gaps.py`. The durability check and the audit now know that a verdict with gaps stands in for those that it replaces.
 Random seed 1014718, which failed in this way, now holds. No finding with gaps arises in it, so that may be chance.
 
-**Cost.** The evidence format has `*` in a claim. Old files stay valid. An older `tally-verify` refuses a file with gaps, and an older router such a finding. A verdict with gaps bars every way of that length between its routers,
+**Cost.** The evidence format has `*` in a claim. Old files stay valid. An older `tally-verify` refuses a file with gaps. A verdict with gaps bars every way of that length between its routers,
 one of which is faulty. In a file's name the star is `_`. Blame that is brought forward counts up to 24 s sooner, and is written and flooded again for each step.
 
 **Second reader.** Broke the routing: a verdict with gaps could leave a correct router with no route, though correct routers led to it, as the search took away one link and then met the next way from the same far end.

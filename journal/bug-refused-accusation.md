@@ -10,6 +10,6 @@
 
 **Test.** `AContradictionThatTheLedgerRefuses.IsStillADebit`. It was seen to fail without the fix, and with only its first half.
 
-**Cost.** Such a segment becomes `lossy`, and not `accused`. An older router refuses that declaration.
+**Cost.** Such a segment becomes `lossy`, and not `accused`.
 
 **Second reader.** Read only, and found nothing. An accusation that counts as known is one that is held, void, or replaced by blame that bars the same segment.
