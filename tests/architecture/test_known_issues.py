@@ -1,0 +1,30 @@
+"""The README's known issues, the journal and the tests that are expected to fail all name the same bugs."""
+import re
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+PAGES = {page.stem.removeprefix("bug-"): page.read_text() for page in (ROOT / "journal").glob("bug-*.md")}
+
+
+def marked():
+    sources = (path for path in (ROOT / "tests").rglob("*") if path.suffix in (".cc", ".h", ".py") and path.stem != "known_bug")
+    bugs = {bug for path in sources for bug in re.findall(r'known_bug\(\s*"([\w-]+)"', path.read_text())}
+    lines = (ROOT / "tests/sim/expected-failures.txt").read_text().splitlines()
+    return bugs | {line.split()[1] for line in lines if line and not line.startswith("#")}
+
+
+def linked_in(text):
+    return set(re.findall(r"bug-([\w-]+)\.md", text))
+
+
+def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
+    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    assert linked_in(section) == marked()
+
+
+def test_each_of_them_has_a_page_that_says_what_is_left():
+    assert {bug for bug, text in PAGES.items() if "**Known issue:**" in text} == marked()
+
+
+def test_the_journal_lists_every_bug():
+    assert linked_in((ROOT / "journal/README.md").read_text()) == PAGES.keys()
