@@ -15,3 +15,5 @@ at that link, where a link that is down explains it.
 where the other way begins): 4 gave false verdicts without the fix, and none with it. `ARouteOverALinkThatWasTakenOut` shows that the refusal comes.
 
 **Cost.** A router keeps each other router's last certificate but one. For those 3 s a faulty ingress can still send toward the link that is gone.
+
+**Second reader.** Read the change for a way to blame, or to earn the credit at will, and found none: only a new certificate begins the 3 s, and only the operator signs one. Ran no attack.
