@@ -16,3 +16,6 @@
 too few to show a gain, and a change of timing can still move the pinned seed among them. `ADropperOfAllTransitTrafficThatBlamesItsWire` is the expected failure. With a fifteenth of the traffic, the harm lasts 68 to 111 s on seeds 1 to 12.
 
 **Cost.** An ingress may avoid one more correct router for transit, while that router lies inside a `lossy` segment.
+
+**Second reader.** The suspicion on an egress had no end of its own. It lasted while anything was known against any router on the way there, so a link far from it that failed every few minutes kept it up for good.
+It now lapses as the other suspects of that trouble do, after ten minutes (`AnInquest.ForgetsThatInTime...` failed before).
