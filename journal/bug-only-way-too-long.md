@@ -14,3 +14,6 @@ and again only after a minute in which it lost none for that reason.
 `KeygenTest.RefusesPrefixesThatAreFurtherApartThanARouteHolds` tries 40 and 41. Both were seen to fail without the fix.
 
 **Cost.** A mesh file with such a pair is refused, even if the two exchange no traffic.
+
+**Second reader.** Cut the only short way at 3, 15 and 85 s. The alarm came at 3 and 85 s, and at no other time (`AStreamWhoseShortWayKeepsFailing.*`). The test that replaced the expected failure has the same map and seed, and demands more.
+By reading, the alarm needs a packet that was really lost. Where segments crowd the search, a way that fits but passes through an end of one of them may have been overlooked.

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "known_bug.h"
 #include "routing/paths_that_fit.h"
 #include "wire/packet.h"
 
@@ -75,6 +76,17 @@ TEST(Paths, GoRoundTheFarEndOfABarredSegmentWithGaps) {
   const Links links{{0, 1, 1}, {1, 2, 1}, {1, 3, 1}, {2, 4, 1}, {3, 4, 1}, {4, 5, 1}, {0, 6, 5}, {6, 4, 5}};
   const Route gaps{RouterId{1}, kAnyRouter, kAnyRouter, RouterId{5}};
   EXPECT_EQ(tree(links, gaps, kBarred).route_to(RouterId{5}), of({0, 6, 4, 5}));
+}
+
+// 1 has two ways to 5, and both are lossy. The search that goes without the first takes the second.
+TEST(Paths, LeaveTwoLossySegmentsThatMeetBeforeTheEgress) {
+  const Links links{{0, 1, 1}, {1, 2, 1}, {1, 3, 2}, {2, 4, 1}, {3, 4, 1}, {4, 5, 1}, {0, 6, 5}, {6, 4, 5}};
+  Avoid avoid;
+  for (const Route& segment : {of({1, 2, 4, 5}), of({1, 3, 4, 5})}) avoid.add(segment, kLossy);
+  Counters counters;
+  const Route taken = Tree(mesh(links), RouterId{0}, avoid, counters).route_to(RouterId{5});
+  ASSERT_FALSE(taken.empty());
+  known_bug("clean-way-missed", [&] { EXPECT_EQ(taken, of({0, 6, 4, 5})); });
 }
 
 TEST(Paths, ThatAreEquallyCheapLeaveOutTheOneWithASegment) {
@@ -248,6 +260,38 @@ TEST(PathsThatFit, TakeBoundedWorkAndLeadThroughUnsuspectedRoutersHoweverManySeg
   EXPECT_EQ(routes.begin()->second.size(), 37);
   EXPECT_EQ(avoid.of(routes.begin()->second), 0);
   EXPECT_LT(steps, 3 * wire::kMaxRoute * 2 * links.size());
+}
+
+// A grid of 16 by 40, whose far corner is too far, so the search cannot stop early. 16 rogues fill their slots.
+TEST(PathsThatFit, TakeLittleMoreWorkOnALargeMapForAllThatRoguesCanDeclare) {
+  std::mt19937 dice(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Links links;
+  for (uint16_t at = 0; at < 640; ++at) {
+    for (const uint16_t next : {at % 16 < 15 ? at + 1 : 640, at + 16}) {
+      if (next < 640) links.push_back({at, next, static_cast<uint16_t>(1 + dice() % 20)});
+    }
+  }
+  const Topology topology = mesh(links);
+  Avoid avoid;
+  size_t steps = 0;
+  avoid.set_surcharge([&](RouterId, const Edge&) { return ++steps, 0; });
+  const auto search = [&] {
+    std::map<RouterId, Route> routes{{RouterId{639}, {}}, {RouterId{512}, {}}};
+    find_routes_that_fit(topology, RouterId{0}, avoid, routes);
+    EXPECT_FALSE(routes.begin()->second.empty());
+    return std::exchange(steps, 0);
+  };
+  const size_t without = search();
+  for (int rogue = 0; rogue < 16; ++rogue) {
+    const size_t at = dice() % 400;
+    for (size_t slot = 0; slot < limits::kSlots; ++slot) {
+      Route segment(3 + dice() % 3, kAnyRouter);
+      segment.front() = wire::router_id(at);
+      segment.back() = wire::router_id(at + 1 + dice() % 3 + 16 * (dice() % 3));
+      avoid.add(segment, kLossy);
+    }
+  }
+  EXPECT_LT(search(), 6 * without) << without;
 }
 
 }  // namespace

@@ -42,5 +42,19 @@ TEST(AStreamWhoseOnlyWayIsTooLong, RaisesOneAlarm) {
   EXPECT_THAT(alarms[0].event.detail(), HasSubstr("way to r41 has over 40 routers"));
 }
 
+TEST(AStreamWhoseShortWayKeepsFailing, RaisesTheAlarmAgainOnlyAfterAQuietMinute) {
+  const Outcome outcome = play(cheap_chain().line({"r0", "far", "r41"}, "cost: 100, delay_ms: 5").scenario(1, R"(
+duration_s: 90
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: r0, to: r41, pps: 20}]}
+events:
+  - {at_s: 3, cut: [[far, r41]], for_s: 2}
+  - {at_s: 15, cut: [[far, r41]], for_s: 2}
+  - {at_s: 85, cut: [[far, r41]], for_s: 2})"),
+                               kDelivery);
+  std::vector<int> seconds;
+  for (const auto& [t, event] : outcome.events("alarm")) seconds.push_back(second_of(outcome, t));
+  EXPECT_THAT(seconds, testing::ElementsAre(3, 85));
+}
+
 }  // namespace
 }  // namespace tallymesh::attack

@@ -8,6 +8,9 @@
 namespace tallymesh::routing {
 namespace {
 
+// In one search, beside the shortest ways. Rogues can declare segments at will, and a tree may be made every 20 ms.
+constexpr size_t kMostSpareWays = 2048;
+
 // A segment that a way has entered, and how many of its routers it has followed.
 using Entered = std::pair<const SegmentIndex<Penalty>::Entry*, size_t>;
 
@@ -31,8 +34,9 @@ bool leads_as_far(const Way& way, const Way& other) {
 class Ways {
  public:
   // The shortest yet, and the shortest clear one, always have room, so no number of segments can crowd them out.
-  bool wants(const Way& way) const {
-    if (way.route.size() < (way.is_clear ? shortest_clear_ : shortest_)) return true;
+  bool is_shortest(const Way& way) const { return way.route.size() < (way.is_clear ? shortest_clear_ : shortest_); }
+
+  bool has_use_for(const Way& way) const {
     const auto is_as_good = [&](const Way& other) { return leads_as_far(other, way); };
     return kept_.size() < wire::kMaxRoute && std::ranges::none_of(kept_, is_as_good);
   }
@@ -78,11 +82,17 @@ void find_routes_that_fit(const Topology& topology, RouterId source, const Avoid
   std::priority_queue<Way, std::vector<Way>, decltype(is_later)> frontier;
   frontier.push(step({}, source, 0, avoid.segments()));
   std::vector<Ways> ways(topology.size());
+  size_t spare = 0;
+  const auto is_wanted = [&](const Way& way) {
+    const Ways& others = ways[number(way.route.back())];
+    return others.is_shortest(way) || (spare < kMostSpareWays && others.has_use_for(way));
+  };
   for (size_t missing = routes.size(); missing > 0 && !frontier.empty();) {
     const Way way = frontier.top();
     frontier.pop();
     const RouterId router = way.route.back();
-    if (!ways[number(router)].wants(way)) continue;
+    if (!is_wanted(way)) continue;
+    spare += !ways[number(router)].is_shortest(way);
     ways[number(router)].keep(way);
     if (const auto wanted = routes.find(router); wanted != routes.end() && wanted->second.empty()) {
       wanted->second = way.route;
@@ -94,7 +104,7 @@ void find_routes_that_fit(const Topology& topology, RouterId source, const Avoid
       if (!edge.up || std::ranges::count(way.route, edge.to) > 0) continue;
       const Penalty cost = transit + edge.cost + avoid.surcharge(router, edge) + avoid.of(router, edge.to);
       Way next = step(way, edge.to, cost, avoid.segments());
-      if (next.distance < kBarred && ways[number(edge.to)].wants(next)) frontier.push(std::move(next));
+      if (next.distance < kBarred && is_wanted(next)) frontier.push(std::move(next));
     }
   }
 }
