@@ -31,3 +31,5 @@ To show that, a segment's ends would have to compare their maps in their summari
 **Second reader.** Rivals did outlast a healed partition, as an inventory holds only versions. Now a new session also gets each advertisement that denies a link which its other end has, and a lesser rival is answered with the greater
 (`LeaveThemWithTheSameMapOnceAPartitionHasHealed`, which failed before). That costs some advertisements for each session, and leaves rivals that differ only in being drained.
 By reading, endless rivals share the origin's budget for relaying, and no looped route lets a report pass for an arrival by a sound segment. The two shortened tests still end after their limit, and their controls fail if the account charges nothing.
+
+Another read that mend. Answers cannot go back and forth, as only the lesser rival gets one. Read, not shown: rivals also outlast the partition if the link on which they differ is down at its other end just then, and comes up later.

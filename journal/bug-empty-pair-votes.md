@@ -27,3 +27,5 @@ In `amnesia` the wrong seals fell from 18 to 0, and row 26 keeps its two cases o
 **Second reader.** Read the play and both checks, wrote out the argument above, and ran it: T was 10.2 s, the link came up at 10.5 s, row 32 wanted it by 20.2 s, and the cut ended at 22.2 s.
 One break, mended: a neighbour's word that epochs are spent gave an empty disk a history, for good, although that word comes before the records (`Ledger.GainsNoHistoryFromHearingThatEpochsAreSpent` fails without the mend).
 By reading: a liar cannot take a history away, and can keep one from a router only by cutting it off from all that have one. It can give one to an empty disk that reaches nobody else, just as it could always withhold its records.
+
+Another read that mend, and found no fault.

@@ -39,3 +39,7 @@ It now also goes round that end, at one more search or a few where a barred segm
 correct routers, lost no conviction and left the same sets. With real processes, `explain`, `agree`, the page, the export, `tally-verify` and a pardon all read such a verdict rightly (`tests/e2e/test_verdict_with_gaps.py`).
 The edited tests caught the bugs planted for them. The durability check and the audit let `x:*:y` stand in for segments of any length, and now match place by place.
 Another reader read those two mends. The search ends, as each round bars a router that the last one passed through; and both checks are stricter than before.
+
+A third tried to break the bringing forward of blame, and could not. With some routers past their 256 and others just restarted, an accusation 1 to 500 ms before its epoch split none in 27 runs (`...SplitNoEpochBetweenRoutersThatHaveRestartedAndOthers` keeps three).
+Blame can be dated into a closed epoch, as its sender could have done: the router then skips the open ones, and seals none again. It waits while the router starts, and nothing is refused for it while a pardon is being written (`ALedgerThatBringsBlameForward.*`).
+The test that lost its mark makes the same demand as before, and fails with the limit of 256 taken away.

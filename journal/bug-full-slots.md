@@ -18,3 +18,5 @@ It gives no verdict that the account had not reached. Behind the decoys of two r
 
 Another reader broke the queue twice. A verdict that the ledger never takes, as on a link that is no longer certified, held up all behind it for its whole probation; it now steps aside (`KeepsNoVerdictWaitingBehindOne...`).
 And new decoys took slots that had just rested, ahead of the queue (`GivesNoSlotToDecoysThatComeJustAsItHasRested`). Both tests failed before. The test of the order had a verdict that came first by its ids anyway; now it comes last, and the test fails without the queue.
+
+A third read those mends. While the head of the queue finds no slot, a verdict that needs none, as it only raises `unstable` to `lossy` in its own slot, waits too (read, not shown). The segment is excluded meanwhile.

@@ -25,3 +25,5 @@ Read, not shown: a full status still reads every segment at once.
 
 **Second reader.** A crowd of 70,000 one-packet segments that nobody answered kept a dropper of 1,000 packets, which withheld its summaries, from any verdict for over 60 s: each repeat waited behind the whole crowd.
 Hence the queues by thickness (`KeepsNoThickerOneWaitingForItsOpenings`, which failed before). A crowd as thick as the victim still does that, and `KeepsNoneWaitingThatIsAsThinAsItsOwn` is expected to fail. Reading found no credit or debit that a missed tick changes.
+
+Another read the queues, and found no way to keep one from its turn.

@@ -17,3 +17,5 @@ and to obey it would split the mesh, as a router with an empty disk would refuse
 checker said "damaged". The limit on depth mends that.
 
 Another tried an older disk. One odd statement erased a whole finding, and with it the only copies of its sound accusations. Those are now kept and obeyed: `AConviction.WithOneOddlyEncodedStatement*` failed before.
+
+A third read that mend, and found no fault.
