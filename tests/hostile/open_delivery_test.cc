@@ -98,7 +98,7 @@ TEST(SmallCustomersBesideALargeOne, GetTheirShareOfAFullLink) {
   const Outcome outcome = play("starving-streams", kDelivery);
   std::map<bool, scenario::StreamRow> sums;
   for (const scenario::StreamRow& row : outcome.records().streams) sums[row.stream == "large"] += row;
-  known_bug("starving-streams", [&] { EXPECT_GT(1 - sums[false].loss(), (1 - outcome.loss_since(0)) * 2 / 3); });
+  EXPECT_GT(1 - sums[false].loss(), (1 - outcome.loss_since(0)) * 2 / 3);
 }
 
 TEST(ARouteThatIsSlowFromItsFirstPacket, IsLeft) {

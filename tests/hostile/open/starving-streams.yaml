@@ -1,5 +1,5 @@
 # No attacker, and one full link. The large customer is most of its route, so it is claimed as a victim and gets four
-# fifths of the link. The small ones lose three times as much, but are never claimed, as each loses no more than the other.
+# fifths of the link. The small ones lose three times as much, and must be claimed too, though each loses no more than the other.
 name: starving-streams
 seed: 1
 duration_s: 40
