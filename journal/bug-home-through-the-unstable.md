@@ -13,7 +13,8 @@ clean way.
 **What is left.** The same scenario still fails that check on 2 of 12 other seeds. Why is not traced, and no further fix has been attempted. By
 reading, one suspect on the clean way still outweighs three `unstable` verdicts.
 
-**Test.** tests/sim/regressions/home-through-the-unstable.yaml fails without the fix, and holds with it.
+**Test.** tests/sim/regressions/home-through-the-unstable.yaml failed without the fix, and held with it. It is now expected to fail: a later change to
+[who is claimed](bug-starving-streams.md) moved it, and it fails on a quarter to a third of all seeds with or without that. So nothing guards this fix at present.
 `OnEverySeed.AVictimLeavesAnAttackerThatIsUnstable` is expected to fail.
 
 **Cost.** Each search for such a home walks the excluded set once more.

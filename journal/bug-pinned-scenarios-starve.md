@@ -21,3 +21,26 @@ them all. `seed-1884852101` fails on 7 to 9 of the ten whatever is changed, and 
 **Test.** tests/sim/relapse_test.cc for the first. Those that fail on their own seeds are in tests/sim/expected-failures.txt. Any change of bytes or timing can move them.
 
 **Cost.** None.
+
+## After the later fixes
+
+Three more failed on their own seeds. Each was run on other seeds, to tell a change for the worse from a change of the dice. None is clearly worse.
+
+| failures on other seeds | before all fixes (3b1411c) | after, with the mend to fetching a ledger | its own seed now |
+|---|---|---|---|
+| `fuzz-30` | 15 of 20 | 2 of 20, and 11 without that mend | holds |
+| `streams-in-step` | 1 of 60 | 2 of 60 | holds |
+| `seed-2461364327` | 0 of 60 | 1 of 60 | holds, by luck |
+| `seed-7034899` | 3 of 60 | 2 of 60 | expected to fail |
+| `seed-3959950018` | 9 of 60 | 11 of 60 | holds, by luck |
+
+- **`fuzz-30`** was not starving. Its only way was shut while [a restarted router fetched its ledger](bug-ledger-fetched-over-thin-links.md), which is mended.
+- **`streams-in-step`.** From 7 to 13 s, s0 got 0 to 2 of its 50 packets a second, and s1, the attacker's victim between the same routers, about 23. That fits the rule
+  that is [now mended](bug-starving-streams.md): beside a victim that loses half, s0 could not lose three times as much, and was not protected. The old bugs have not come back. Over whole runs
+  both streams get 19 to 23% on each of 60 seeds, and the attacker is never bypassed on 9 of them, against 23 before.
+- **`seed-2461364327`.** s1 takes most of the link r4-r3, of 135 kbit/s, and gets about 27 of its 50 packets. A pause of r5 takes r4-r5 down for 0.3 s at 171 s, and that ends every detour over it.
+  They return to r4-r3, and leave again one at a time, from 173 to 185 s. Meanwhile s1 gets 13 to 22, and a surge falls in the same seconds. Not mended: keeping a detour through a short failure was not tried.
+- **`seed-7034899`.** s2 leaves the attacker for r6-r7-r8 at 6 s, as does the rest of r6's traffic to r8, r2 and r1, and gets 2 to 8 of its 20 packets. All customers to r8 are protected by 7 s, so
+  protection decides nothing. The buckets to r2 and r1 leave for the way by r5 one at a time, from 9 to 18 s. Not mended.
+
+The change to who is claimed moved `home-through-the-unstable`, which is now expected to fail under [its own bug](bug-home-through-the-unstable.md).

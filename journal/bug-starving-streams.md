@@ -1,12 +1,21 @@
 # starving-streams: on overloaded links a stream gets far less than its share
 
-**State:** open.
+**State:** partly fixed.
 **Known issue:** On links that are offered much more than they carry, a small customer can get well under its fair share, and sometimes under 10%, for a minute or more.
 
 **How it showed.** In 21 random seeds, and in the pinned `seed-91970` and `seed-7007639`. On one full link a large customer got 75% of its packets through and three small ones 22%, where 49% is fair.
 
-**Cause.** Mainly this: the largest customer is claimed as a victim, and protected. `Claims::judge` never claims customers that lose only as much as each other, however much that is. Not every seed was traced.
+**Cause.** On that link: the largest customer is claimed as a victim, and protected. The others were claimed only if they lost three times as much as the rest of their route,
+which nobody can once the rest loses a third. The pinned seeds have other causes too, and not every seed was traced.
+
+**Fix.** `Claims::judge` compares odds: packets lost for each that arrives. Where loss is slight that is the old rule. On that link every customer now gets 47 to 50%.
+
+**What is left.** It does not make overloaded meshes fail less: nine pinned scenarios on 20 other seeds each failed 57 times of 180 without it, and 56 with it.
+`seed-91970` still fails on 13 of the 20, and `seed-7007639` on 17. Customers that are most of what loses on a route can still hide each other.
 
 **Tried.** An experiment claimed any customer that loses 40%. The 21 seeds then failed 8 runs of 84 in place of 26, but `long-flows` and `one-customer` missed their limits. With two more conditions those held, and it was 22 of 84. Neither is kept.
 
-**Test.** `SmallCustomersBesideALargeOne.GetTheirShareOfAFullLink` is expected to fail. On seeds 1 to 6, the small customers get 22%, and two thirds of their share is 33%. Pinned scenarios of this bug are in `tests/sim/expected-failures.txt`. Its scenario is `tests/hostile/open/starving-streams.yaml`.
+**Test.** `SmallCustomersBesideALargeOne.GetTheirShareOfAFullLink` failed without the fix, and holds with it. Its scenario is `tests/hostile/open/starving-streams.yaml`.
+`long-flows` and `one-customer` hold on three seeds each. Pinned scenarios of what is left are in `tests/sim/expected-failures.txt`.
+
+**Cost.** More customers are protected on links that lose much. `home-through-the-unstable` fails on 32 seeds of 100 in place of 23, which may be chance, and now on its own.
