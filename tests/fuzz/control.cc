@@ -2,6 +2,7 @@
 #include "wire/control.h"
 
 #include "fuzz.h"
+#include "link/shown_certificates.h"
 
 namespace tallymesh {
 
@@ -10,6 +11,15 @@ void fuzz(Bytes input) {
   pb::Control message;
   if (!wire::parse_control(message, input)) return;
   require(message.kind_case() == announced, "a message is of the kind by which it was admitted");
+
+  link::ShownCertificates shown;
+  shown.note(message.record());
+  pb::Record whole = message.record();
+  if (!shown.restore(whole)) return;
+  pb::Record again = whole;
+  shown.shorten(again);
+  require(!shown.restore(again) || again.SerializeAsString() == whole.SerializeAsString(),
+          "a record that is shortened comes back as it was");
 }
 
 }  // namespace tallymesh

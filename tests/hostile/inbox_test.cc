@@ -2,6 +2,7 @@
 #include "router/inbox.h"
 
 #include "hostile/two_ends.h"
+#include "verdict/record.h"
 #include "wire/packet.h"
 
 namespace tallymesh {
@@ -51,6 +52,8 @@ class AnInbox : public TwoEnds {
   Inbox inbox_{upstream_.links, clock_, upstream_.counters,
                [this](RouterId, Control& message) {
                  kinds_.push_back(message.kind_case());
+                 if (!message.abridged().empty())  // as a ledger does that knows none of its routers
+                   verdict::set_certificates(*message.mutable_record(), [](RouterId) { return nullptr; });
                  return false;
                },
                [](RouterId) {}};
@@ -106,6 +109,38 @@ TEST_F(AnInbox, TakesNoMessageThatHidesBehindAnotherKind) {
 TEST_F(AnInbox, ParsesNoRecordOfEmptyEntries) {
   const Buffer finding = field(pb::Record::kFinding, empty_entries(1'000'000));
   EXPECT_THAT(receive({field(Control::kRecord, finding)}), IsEmpty());
+}
+
+// Each message has 500 bytes, and names the same large certificate seven times.
+TEST_F(AnInbox, ChargesForCertificatesThatItRestoresThoughTheyAreThenThrownAway) {
+  Control message;
+  pb::Accusation& accusation = *message.mutable_record()->mutable_accusation();
+  accusation.add_certificates()->mutable_body()->resize(120'000);
+  accusation.mutable_certificates(0)->mutable_signature()->resize(64);
+  neighbor_.links.send(kUpstream, message);
+  ASSERT_THAT(receive({}), ElementsAre(Control::kRecord));
+  while (accusation.certificates_size() < 7) *accusation.add_certificates() = accusation.certificates(0);
+  message.set_abridged("any key");
+  for (int sent = 0; sent < 200; ++sent) neighbor_.links.send(kUpstream, message);
+  for (int ms = 0; ms < 1000; ++ms) round();
+  EXPECT_THAT(kinds_.size(), testing::AllOf(testing::Gt(10), testing::Lt(40)));
+}
+
+TEST_F(AnInbox, StaysInStepWithItsNeighbourThroughARefusedRecordAndANewSession) {
+  Control message;
+  pb::Signed& certificate = *message.mutable_record()->mutable_declared()->add_certificates();
+  certificate.mutable_body()->resize(300);
+  certificate.mutable_signature()->resize(64);
+  Control too_large = message;
+  too_large.mutable_abridged()->resize(limits::kLargestMessage);
+  for (int session = 0; session < 2; ++session) {
+    EXPECT_FALSE(neighbor_.links.send(kUpstream, too_large));
+    for (int sent = 0; sent < 2; ++sent) neighbor_.links.send(kUpstream, message);
+    EXPECT_THAT(receive({}), ElementsAre(Control::kRecord, Control::kRecord));
+    neighbor_.link().close("it was reset");
+    exchange(neighbor_);
+  }
+  EXPECT_EQ(rejects(Reject::kMalformed), 0);
 }
 
 TEST_F(AnInbox, TakesTheLargestMessagesThatCorrectRoutersRelay) {
