@@ -14,3 +14,6 @@ routers' loss, and names those that move it most. JSON has `least_loss` and `mos
 **Test.** `test_a_liar_does_not_choose_the_customers_loss`, in `tests/e2e/test_weighed_words.py`. All four cases fail without the fix.
 
 **Cost.** True loss at f ingresses or fewer is told as a range too, with their names.
+
+**Second reader.** Where only one ingress counted any packets, its word was still given as fact, and without its name. If no more than f count any, the range now begins at 0%, and they are named
+(`test_nor_does_one_that_alone_counts_any_packets` failed before).

@@ -94,6 +94,16 @@ def test_a_liar_does_not_choose_the_customers_loss(mesh, packets, lost, words):
     assert words in story and ("word of a" in story) == ("between" in words)
 
 
+def test_nor_does_one_that_alone_counts_any_packets(mesh):
+    def counting(name, packets):
+        return mesh.liar(name, on_status(lambda reply: reply.update(recent_packets=packets, recent_lost=packets / 2)))
+
+    mesh.plant("x")
+    mesh.await_blame("convicted:x")
+    story = " ".join(told("explain", *mesh.sockets(counting("a", 1000), *(counting(name, 0) for name in "bcd"))).split())
+    assert "between 0.0% and 50.0%" in story and "word of a" in story
+
+
 def watched(sockets):
     """Until a router says that it has reloaded."""
     with running("watch", "--recent", "--json", *sockets) as watch:
