@@ -20,3 +20,4 @@ Such an egress has one home, even if several routes are as cheap.
 **Second reader.** Rogues could stall the new search. On maps of 640 routers where some way is too long, 16 rogues that filled their slots made one tree take 0.1 to 0.25 s, and 3,200 segments 0.45 s, though a tree may be made every 20 ms.
 A search now keeps at most 2,048 ways beside the shortest, and those trees take 7 to 29 ms, and 60 ms (`PathsThatFit.TakeLittleMoreWork...` failed before). In one of 20 trees, with 3,200 segments, that left two more egresses on a lossy route.
 The two new scenarios have the map, seed and limit of the old one, excuse no check, and fail without the search. The lossy route that the older search can take is [clean-way-missed](bug-clean-way-missed.md).
+Another reader went over that bound, by reading only: the shortest way and the shortest clear one never count against it, so what the header promises of them still holds.

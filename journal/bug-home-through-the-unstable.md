@@ -14,7 +14,8 @@ clean way.
 reading, one suspect on the clean way still outweighs three `unstable` verdicts.
 
 **Test.** tests/sim/regressions/home-through-the-unstable.yaml failed without the fix, and held with it. It is now expected to fail: a later change to
-[who is claimed](bug-starving-streams.md) moved it, and it fails on a quarter to a third of all seeds with or without that. So nothing guards this fix at present.
+[who is claimed](bug-starving-streams.md) moved it, and it fails on a quarter to a third of all seeds with or without that.
+`Steering.AVictimPrefersARouterThatWasMerelyOnItsRouteToWhatIsUnstable` guards the fix, and was seen to fail without it.
 `OnEverySeed.AVictimLeavesAnAttackerThatIsUnstable` is expected to fail.
 
 **Cost.** Each search for such a home walks the excluded set once more.

@@ -19,3 +19,6 @@ which nobody can once the rest loses a third. The pinned seeds have other causes
 `long-flows` and `one-customer` hold on three seeds each. Pinned scenarios of what is left are in `tests/sim/expected-failures.txt`.
 
 **Cost.** More customers are protected on links that lose much. `home-through-the-unstable` fails on 32 seeds of 100 in place of 23, which may be chance, and now on its own.
+
+**Second reader.** By reading, no divisor is under one, and whoever the old rule singled out the new one does too, so a dropper gains no cover. With 100 flows that all lost 30% to 100% alike for a minute,
+chance made up to three claims of the 32 that there is room for, where it made none before (`AClaim.IsMadeForFewWhereAllLoseMuchAlike`).

@@ -19,3 +19,4 @@ too few to show a gain, and a change of timing can still move the pinned seed am
 
 **Second reader.** The suspicion on an egress had no end of its own. It lasted while anything was known against any router on the way there, so a link far from it that failed every few minutes kept it up for good.
 It now lapses as the other suspects of that trouble do, after ten minutes (`AnInquest.ForgetsThatInTime...` failed before).
+Another reader went over that mend, by reading only. A pardon of the egress clears it at once. A conviction elsewhere on the route may not, and it then runs its ten minutes.

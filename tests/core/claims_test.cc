@@ -80,6 +80,22 @@ TEST_F(AClaim, ThatIsInUseIsNotPushedOutByNewerOnes) {
   EXPECT_FALSE(covers(10));
 }
 
+TEST_F(AClaim, IsMadeForOneThatLosesAllBesideOthersThatLoseHalf) {
+  send(3s, [&](uint32_t flow) { return flow < 10 || chance(0.5); });
+  EXPECT_TRUE(covers(3));
+}
+
+TEST_F(AClaim, IsMadeForFewWhereAllLoseMuchAlike) {
+  for (const double loss : {0.3, 0.5, 0.7, 0.9, 1.0}) {
+    send(60s, [&](uint32_t) { return chance(loss); });
+    size_t claims = 0;
+    claims_.for_each([&](auto...) { ++claims; });
+    EXPECT_LE(claims, limits::kMostClaims / 4) << loss;
+    clock_.advance(clock_.now() + limits::kDetourTime);
+    claims_.forget_old();
+  }
+}
+
 TEST_F(AClaim, IsNotMadeForOneBurst) {
   send(750ms, [&](uint32_t) { return chance(0.5); });
   send(20s, [&](uint32_t) { return false; });
