@@ -219,3 +219,16 @@ among them router advertisements to `ff02::1`, which is [host-takeover](bug-host
 | link-local sources pass | both cases |
 | no IPv6 passes | four other captures |
 | no ICMPv6 passes; or nothing with a hop-by-hop header | **neither case any longer**, as nothing of `icmpv6` may arrive. The test of malformed packets in the same file catches both |
+
+## Tests that second readers edited
+
+A third reader read these edits, and planted no bug.
+
+| test | edit | verdict |
+|---|---|---|
+| `test_hints.py` | reads the statuses that its run once ended with | As strict: the same assertions, on the very input that showed the bug |
+| `test_lost_writes.py` | SQLite's own syncs do nothing; `tally pardon` runs on the failing disk | Stricter |
+| `test_blocked.py`, `test_lying_router.py` | one drip in place of two; drips and requests are counted, not seconds | As strict, and free of speed |
+| `test_stale_routes.py` | a control is gone; the storm runs alone | As strict: both faults are played as before |
+| `test_a_pardon_waits_for_no_router_or_two...` | two more cases, and a skewed clock | Stricter |
+| `ACensus.KeepsNoRecordOfAnUncertifiedSegment...` | a segment that is too long is kept for a tick | Follows [the new rule](bug-mixed-k.md), and still demands that the record goes |
