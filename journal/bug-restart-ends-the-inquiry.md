@@ -12,6 +12,6 @@ Read, and not shown: it misses a victim that was on a detour, and a very small p
 
 **Test.** `AnIngressThatRestartsAtTheFirstAccusation`, with a kept and an empty disk; also for a victim that is 1% of the traffic. All four cases fail without the fix. Rows 8 and 9 of `promise-check reboot liars` hold.
 
-**Cost.** A path search each second for up to ten minutes after such a restart, and copies from an ingress that may not have been the victim.
+**Cost.** A path search each second for up to ten minutes after such a restart, and copies from an ingress that may not have been the victim. On very thin links those can [get sound segments a verdict](bug-inquiries-crowd-summaries.md).
 
 **Second reader.** By reading only: looked for a way to make it suspect routers without a true accusation, to keep it searching beyond ten minutes, or to reach outside a short route, and found none.

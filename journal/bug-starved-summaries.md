@@ -7,7 +7,7 @@
 
 **Cause.** A link gives summaries a fixed share, an ingress chooses how many segments need one, and five unanswered openings are a debit in any case. Repeats queue behind the first opening, and add to the crowd.
 
-**Not yet attempted.** A lead is to let a repeat replace the opening that still waits. Beyond that it needs the bound on routes that [hub-stall](bug-hub-stall.md) lacks.
+**Tried.** A repeat that replaces the opening which still waits [did not mend the small cases](bug-inquiries-crowd-summaries.md), and was taken out. Beyond that it needs the bound on routes that [hub-stall](bug-hub-stall.md) lacks.
 
 **Test.** `AnIngressThatUsesEverySegmentThroughAVeryThinLink` is expected to fail: 576 segments and 0.1 Mbit/s give 25 false exclusions, and the same packets over 24 segments none.
 The first case takes minutes, and is kept as a disabled test, `AnIngressThatUsesEverySegmentThroughOneLink`.
