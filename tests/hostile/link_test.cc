@@ -177,6 +177,12 @@ TEST_F(TwoEnds, ARouterOfTheSecondVersionIsRefusedAndTheReasonIsPlain) {
   EXPECT_THAT(std::string(upstream_.link().why_not_up()), testing::HasSubstr("another version"));
 }
 
+// It sums packets differently, so a segment with an end of each version would be accused.
+TEST_F(TwoEnds, ARouterOfTheFourthVersionIsRefused) {
+  upstream_.links.on_datagram(Buffer{0x41, number(kDownstream), 0});
+  EXPECT_EQ(upstream_.link().why_not_up(), describe(link::Obstacle::kOtherVersion));
+}
+
 // Upstream takes the link for unlimited, and so shapes nothing. To it the link seems choked, and it keeps beginning
 // anew.
 TEST_F(TwoEnds, ANeighbourThatSendsTenTimesTheCapacityGetsLittleOverItTaken) {
