@@ -2,6 +2,8 @@
 // is no way to agree, routers that have been left in peace must also seal, and end up with the same set.
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "checks/run.h"
 
 namespace tallymesh::scenario::checks {
@@ -74,7 +76,13 @@ void check_sealing(const Run& run, Check& check) {
 Check agreement(const Run& run) {
   Check check{"epochs agree"};
   std::map<Epoch, Seals> epochs;
-  for (const auto& [router, row] : run.logged("epoch")) epochs[row->event.epoch()][router] = row;
+  for (const auto& [router, row] : run.logged("epoch")) {
+    // No fault excuses this: a router is always in its own partition.
+    const EventRow* earlier = std::exchange(epochs[row->event.epoch()][router], row);
+    if (!earlier || earlier->event.excluded() == row->event.excluded()) continue;
+    check.violations.push_back(fmt::format("{} sealed epoch {} at {}, and differently at {}", router,
+                                           row->event.epoch(), run.when(earlier->t), run.when(row->t)));
+  }
   for (const auto& [epoch, seals] : epochs) check_epoch(run, epoch, seals, check);
   check_sealing(run, check);
   return check;

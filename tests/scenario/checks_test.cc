@@ -289,6 +289,17 @@ TEST_F(Checks, EpochsMayDifferOnlyAcrossAPartition) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+// Its last seal agrees with everyone's, and it has lost its disk behind a partition in between.
+TEST_F(Checks, ARouterThatSealsAnEpochTwiceDifferentlyIsNoticed) {
+  records.faults = {{40, 60, "partition", {"a"}}, {55, 56, "crash", {"a"}}};
+  pb::Event& first = log("a", 53, "epoch");
+  first.set_epoch(90);
+  first.set_excluded("none");
+  EXPECT_THAT(broken(), IsEmpty());
+  first.set_excluded("another");
+  EXPECT_THAT(broken(), ElementsAre("epochs agree"));
+}
+
 TEST_F(Checks, ARouterThatStopsSealingIsNoticed) {
   records.events["d"].clear();
   EXPECT_THAT(broken(), ElementsAre("epochs agree"));
