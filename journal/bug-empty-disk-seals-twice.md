@@ -1,12 +1,19 @@
 # empty-disk-seals-twice: an epoch is sealed twice, differently
 
-**State:** open.
-**Known issue:** If the whole mesh reboots with its clocks over ten minutes behind, a router that has also lost its disk seals old epochs again, perhaps with another set.
+**State:** fixed.
 
-**How it showed.** Four routers reboot 700 s behind, one with an empty disk. It seals 100 epochs a second time, and 30 of them with a newer verdict. The run's own check missed it, as it keeps only each router's last seal of an epoch.
+**How it showed.** Four routers reboot 700 s behind, one with an empty disk. It seals 100 epochs a second time, and 30 of them with a newer verdict. The run's own check missed it, as it kept only each router's last seal of an epoch.
 
-**Cause.** A router believes its neighbours about 600 spent epochs at most, since a liar could otherwise stop its sealing for ever. The liar and the only survivor send the same message.
+**Cause.** A router believed its neighbours about 600 spent epochs at most, since a liar could otherwise stop its sealing for ever. The liar and the only survivor sent the same message.
 
-**Tried.** Not yet attempted. The lead: let that message carry proof. Each router signs its time once a minute, all keep the latest of `f` + 1 signers on disk, and spent epochs are believed up to the earliest of those and a minute more.
+**Fix.** The survivor has proof. Every 20 s each router signs the ranges of epochs that it has spent itself, and keeps on disk enough such attestations to show `f` + 1 signers for each epoch. What they prove is believed without limit,
+and a neighbour's bare word only for the 30 epochs that may be newer. See [Epochs](../docs/protocol.md#epochs). The run's check now fails if one router seals an epoch twice differently, whatever the faults.
 
-**Test.** `ARouterWithAnEmptyDiskInAMeshWhoseClocksWentBack.SealsNoEpochASecondTime` is expected to fail. On seeds 1 to 6, 30 epochs are in dispute. It reads every seal in the records itself. Its scenario is `tests/hostile/open/empty-disk-seals-twice.yaml`.
+The first design signed only a time. That was dropped unbuilt: one correct router that had ever been lured to 2096 would have given `f` liars a proof for all time to come. A range holds only what its signer lived through.
+
+No rule helps a router that reaches no disk that was kept, or a mesh with at most `f` routers that sign: see [empty-pair-votes](bug-empty-pair-votes.md).
+
+**Test.** `AMeshThatGoesBackTwelveMinutesAndKeepsOneDisk.SealsNoEpochAgain`, and `ARouterWithAnEmptyDiskInAMeshWhoseClocksWentBack.SealsNoEpochASecondTime`, which was the expected failure. `tests/core/spent_proof_test.cc` has the rules.
+`Checks.ARouterThatSealsAnEpochTwiceDifferentlyIsNoticed` is the planted case for the check. The Spin models have no clock that goes back, and are unchanged.
+
+**Cost.** In each 20 s a router makes one signature, checks at most 4`f` + 2, sends at most 2`f` + 1 messages of about 230 bytes on each link, and writes to its disk once or twice. None of that grows with the mesh. Two new control messages, and the entry `attested` on the disk.

@@ -1,13 +1,14 @@
-# spent-liar: one message stops the sealing for ten minutes after each boot
+# spent-liar: one message stopped the sealing for ten minutes after each boot
 
-**State:** open.
-**Known issue:** A compromised neighbour can stop a router from sealing epochs for ten minutes after it boots, and for ten more with each further boot or clock step; routing and verdicts go on.
+**State:** fixed.
 
 **How it showed.** In a young mesh a liar told one neighbour that all epochs were spent. A correct router then sealed nothing to the end of the run. Each further return added ten minutes.
 
-**Cause.** A `Spent` message is a bare word, and the liar sends the same one as the only survivor of a step back. What was learnt is saved, and moves the next window.
+**Cause.** A `Spent` message is a bare word, and the liar sends the same one as the only survivor of a step back. What was learnt was saved, and moved the next window.
 
-**Tried.** Not yet attempted. A shorter limit would only make [empty-disk-seals-twice](bug-empty-disk-seals-twice.md) worse. The lead is to let the message carry proof: each router signs its time once a minute,
-all keep the f + 1 latest of different signers, and a `Spent` is believed up to the earliest of those and a minute more.
+**Fix.** More than 30 epochs take [proof](bug-empty-disk-seals-twice.md). What a router takes from others, with proof or without, is kept apart from its own epochs and never attested, so nothing adds up. A proof falls with the pardon of a signer.
+A liar can still cost a router the 30 epochs after a boot or a step, since a survivor has no proof of its last seconds.
 
-**Test.** `ALiarThatCallsAllEpochsSpent.StopsNoSealingForLong` and `Ledger.BelievesThatEpochsAreSpentOnlyForTenMinutesAfterTheLastOfSeveralReturns` are expected to fail.
+**Test.** `ALiarThatCallsAllEpochsSpent.StopsNoSealingForLong` and `Ledger.BelievesThatEpochsAreSpentOnlyForTenMinutesAfterTheLastOfSeveralReturns` were the expected failures. `ALiarThatReplaysTrueAttestations.StopsNoSealing` attacks the proof.
+
+**Cost.** As for the proof. By reading: if `f` liars lure a correct router up to ten minutes ahead, and it seals there, it attests the seconds between, and the mesh skips them.

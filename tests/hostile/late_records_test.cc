@@ -178,7 +178,7 @@ TEST(ALiarThatCallsAllEpochsSpent, StopsNoSealingForLong) {
     scene.send(id("m2"), message);
   });
   const Outcome outcome = run.finish();
-  known_bug("spent-liar", [&] { EXPECT_GE(outcome.epochs_sealed_since(20), 35); });
+  EXPECT_GE(outcome.epochs_sealed_since(20), 35);
 }
 
 // No attacker. A site hangs on the link from `gate` to `near`, which is cut for 4 s in every 5. In each cut one of the

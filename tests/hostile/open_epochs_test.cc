@@ -30,8 +30,7 @@ TEST(OneFlooder, CannotSendMoreRecordsAtOnceThanALargeMeshTakesWithoutAStorm) {
   known_bug("flood-at-640", [&] { EXPECT_LE(most_stored(outcome, "a", 1), limits::kStormWork / 640); });
 }
 
-// Those that were sealed with two different sets, by two routers or by two lives of one. The run's own check keeps only
-// the last seal of each router.
+// Those that were sealed with two different sets, by two routers or by two lives of one.
 size_t epochs_in_dispute(const Outcome& outcome) {
   std::map<Epoch, std::set<std::string>> sets;
   for (const auto& [t, event] : outcome.events("epoch")) sets[event.epoch()].insert(event.excluded());
@@ -41,11 +40,6 @@ size_t epochs_in_dispute(const Outcome& outcome) {
 TEST(RoutersThatARecordTakesNineSecondsToReach, SealTheSameSets) {
   const Outcome outcome = play("slower-than-delta", kAgreement);
   known_bug("slower-than-delta", [&] { EXPECT_EQ(epochs_in_dispute(outcome), 0); });
-}
-
-TEST(ARouterWithAnEmptyDiskInAMeshWhoseClocksWentBack, SealsNoEpochASecondTime) {
-  const Outcome outcome = play("empty-disk-seals-twice", kAgreement);
-  known_bug("empty-disk-seals-twice", [&] { EXPECT_EQ(epochs_in_dispute(outcome), 0); });
 }
 
 TEST(AMeshWhoseClocksWentBack, GoesOnSealing) {

@@ -334,7 +334,8 @@ local function show_summary(reader, tree)
 end
 
 local MESSAGES = {"inventory", "ledger_sent", "record", "advertisement", "certificate_request", "certificate", "trace",
-                  "testimony", "record_request", [15] = "summary", [16] = "spent"}
+                  "testimony", "record_request", [15] = "summary", [16] = "spent", [20] = "attestation",
+                  [21] = "proof"}
 
 local function show_message(reader, tree)
   local start, control = reader.at, protobuf(reader)

@@ -1,5 +1,7 @@
 #include "verdict/spent_epochs.h"
 
+#include <utility>
+
 #include "base/codec.h"
 #include "base/limits.h"
 #include "crypto/keys.h"
@@ -10,46 +12,63 @@ namespace {
 // A longer gap is left open: a clock that was once an hour ahead must not cost the hour between.
 constexpr Epoch kLongestAbsence = 600;
 
+bool is_ahead(const Ranges::Range& range, Epoch now) { return range.to > uint64_t{now} + limits::kDelta + 1; }
+
 uint64_t checksum(Bytes bytes) { return load<uint64_t>(crypto::sha256(bytes).data()); }
 
 }  // namespace
 
+// Nothing is forgotten to make room: the narrowest gap is given up for spent.
 void SpentEpochs::add(Epoch epoch) {
-  const Ranges recent = epochs_.within(epoch - std::min(epoch, kLongestAbsence), epoch);
-  epochs_.add(recent.empty() ? epoch : recent[0].from, uint64_t{epoch} + 1);
-  close_gaps();
+  const Ranges recent = own_.within(epoch - std::min(epoch, kLongestAbsence), epoch);
+  own_.add(recent.empty() ? epoch : recent[0].from, uint64_t{epoch} + 1);
+  own_.close_narrowest_gaps(kMostRanges);
+}
+
+bool SpentEpochs::reaches_ahead(const Ranges& epochs, Epoch now) {
+  return !epochs.empty() && is_ahead(epochs[epochs.size() - 1], now);
 }
 
 void SpentEpochs::on_return(Epoch now) {
-  const uint64_t end = epochs_.empty() ? now : epochs_[epochs_.size() - 1].to;
-  has_gone_back_ |= end > uint64_t{now} + limits::kDelta + 1;  // a record made now would count for one of them
+  has_gone_back_ |= reaches_ahead(own_, now);
   unknown_ = {};
-  for (const uint64_t from : {uint64_t{now}, end}) unknown_.add(from, from + kLongestAbsence);
+  const uint64_t end = own_.empty() ? now : own_[own_.size() - 1].to;
+  for (const uint64_t from : {uint64_t{now}, end}) unknown_.add(from, from + limits::kUnattestedEpochs);
+}
+
+// A range that ends about now is only the mesh's daily work, in which others may be a moment ahead.
+bool SpentEpochs::set_proven(const Ranges& proven, Epoch now) {
+  const Ranges before = std::exchange(proven_, {});
+  bool is_news = false;
+  for (const Ranges::Range& range : proven) {
+    const Ranges known = before.within(range.from, range.to);
+    for (const auto& [from, to] : known) proven_.add(from, to);
+    if (!is_ahead(range, now)) continue;
+    proven_.add(range.from, range.to);
+    unknown_.add(range.from - std::min<uint64_t>(range.from, limits::kUnattestedEpochs), range.from);
+    unknown_.add(range.to, range.to + limits::kUnattestedEpochs);
+    is_news |= known.within(now, range.to) != proven_.within(std::max<uint64_t>(now, range.from), range.to);
+  }
+  return is_news;
 }
 
 bool SpentEpochs::learn(uint64_t from, uint64_t to) {
-  const Ranges before = epochs_;
-  for (const Ranges::Range& range : unknown_.within(from, to)) epochs_.add(range.from, range.to);
-  close_gaps();
-  has_gone_back_ |= epochs_ != before;
-  return epochs_ != before;
+  const Ranges before = heard_;
+  for (const Ranges::Range& range : unknown_.within(from, to)) heard_.add(range.from, range.to);
+  has_gone_back_ |= heard_ != before;
+  return heard_ != before;
 }
 
-// Nothing is forgotten to make room: the narrowest gap is given up for spent.
-void SpentEpochs::close_gaps() {
-  while (epochs_.size() > kMostRanges) {
-    const auto gap_before = [&](size_t index) { return epochs_[index].from - epochs_[index - 1].to; };
-    size_t narrowest = 1;
-    for (size_t index = 2; index < epochs_.size(); ++index) {
-      if (gap_before(index) < gap_before(narrowest)) narrowest = index;
-    }
-    epochs_.add(epochs_[narrowest - 1].to, epochs_[narrowest].from);
-  }
+Ranges SpentEpochs::ahead(Epoch now) const {
+  if (!has_gone_back_) return {};
+  Ranges all = own_;
+  for (const auto& [from, to] : heard_) all.add(from, to);
+  return all.within(now, UINT32_MAX, kMostRanges);
 }
 
 std::string SpentEpochs::encode(Epoch latest, Epoch until_next) const {
-  Ranges all = epochs_;
-  if (contains(latest)) all.add(latest, uint64_t{latest} + until_next + 1);
+  Ranges all = own_;
+  if (own_.contains(latest)) all.add(latest, uint64_t{latest} + until_next + 1);
   Buffer body;
   for (const Ranges::Range& range : all) put(body, range);
   Buffer stored;
@@ -65,7 +84,7 @@ SpentEpochs SpentEpochs::decode(std::string_view stored) {
   if (expected != checksum(reader.rest())) return spent;
   while (!reader.rest().empty()) {
     const auto range = reader.get<Ranges::Range>();
-    spent.epochs_.add(range.from, range.to);
+    spent.own_.add(range.from, range.to);
   }
   return spent;
 }

@@ -56,6 +56,8 @@ size_t largest_size(ControlKind kind) {
       return limits::kLargestCertificate + kEnvelope;
     case pb::Control::kTrace:
       return UINT16_MAX + 2 * kEnvelope;
+    case pb::Control::kProof:
+      return limits::kLargestProof;
     case pb::Control::kTestimony:
       return kMaxRoute * kEnvelope;
     default:
