@@ -1,7 +1,6 @@
 # mixed-f: routers that differ in `f` lost accusations, and seal different sets
 
-**State:** partly fixed.
-**Known issue:** While routers differ in max_compromised, as during the rolling restart that changes it, they may hold and seal different sets.
+**State:** fixed.
 
 **How it showed.** Suspected by reading, and then shown. A router with f = 2 refused the conviction of a neighbour with f = 1, and was sent none of its accusations, so it excluded nothing. And once restarted with the higher f, it sealed every epoch differently from the rest.
 
@@ -9,13 +8,16 @@
 
 **Fix.** A finding that does not follow leaves its accusations, each checked by itself. So the accused links are excluded everywhere.
 
-**What is left.** One side still has the conviction where the other has its accusations, until all have the same f. Three ways were weighed, and none built. To judge a finding by the f of its own certificates would let two attackers use old ones
-to convict a correct router. To seal nothing while a certificate with another f is known would let one attacker stop all sealing by keeping its old one. To refuse links between such routers would cut traffic.
-The lead is a record by the operator that sets f from an epoch on, as a pardon does for a key.
+And a ledger is judged by the highest f in any certificate in the router's map, pardoned keys left out. So a higher f holds everywhere from the first restart, and a lower one from the last. When it changes, a router skips the open epochs,
+drops the findings that no longer follow, keeps their accusations, draws those that follow now, and offers its blame again. An old certificate can keep f high, which names fewer routers, but can never lower it.
 
-**Test.** `AConviction.FromANeighbourWithALowerFLeavesItsAccusations` was seen to fail without the fix. `ARollingRestartThatRaisesF.SplitsNoEpoch` is expected to fail.
+Three other ways were weighed. To judge a finding by the f of its own certificates would let two attackers use old ones to convict a correct router, and so could following the latest serial. To seal nothing while a certificate with another f is known
+would let one attacker stop all sealing. To refuse links between such routers would cut traffic.
 
-**Cost.** The signatures of such a finding are checked twice, and its sender is charged for both.
+**Test.** `AConviction.FromANeighbourWithALowerFLeavesItsAccusations`; `ARollingRestartThatRaisesF.SplitsNoEpoch`, which was the expected failure, and now gives the new certificate a new serial, as `tally keygen` does; and `ARollingRestartThatLowersF`.
+
+**Cost.** The signatures of a finding that does not follow are checked twice. A router that keeps a certificate with the old, higher f, or was removed with one, holds f there until its key is replaced; the log names it.
+Agreement assumes that a certificate crosses the mesh within Δ, as a record does.
 
 **Second reader.** After f was raised, every start raised the alarm for damaged records, over a finding that was sound and merely no longer followed. It is no longer counted:
 `AConviction.ThatNoLongerFollowsAsFHasBeenRaised*` failed before. By reading, a forged finding gets no accusation in that would be refused by itself.

@@ -108,7 +108,7 @@ pb::Signed Plan::certificate(RouterId router, uint32_t generation) const {
                          .name = node.name,
                          .keys = crypto::SecretKey(key_seed(router, generation)).public_keys(),
                          .generation = generation,
-                         .serial = generation,
+                         .serial = generation + scenario_.protocol.reissues,
                          .max_adjacent = scenario_.protocol.max_adjacent,
                          .max_compromised = scenario_.protocol.max_compromised,
                          .site = node.site,

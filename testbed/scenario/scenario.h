@@ -12,6 +12,7 @@ namespace tallymesh::scenario {
 struct Protocol {
   uint32_t max_adjacent = 2;     // k
   uint32_t max_compromised = 3;  // f
+  uint32_t reissues = 0;         // of all certificates, by a test that changes these terms during a run
   std::optional<Duration> interval;
   std::optional<Duration> dead_time;
   bool summaries_only = false;

@@ -204,6 +204,13 @@ events: [{}])",
   known_bug("correct-router-distrusted", [&] { EXPECT_EQ(disputes_in(outcome).size(), 0); });
 }
 
+// As `tally keygen` does, with a higher serial. Each router takes its new certificate when it next starts.
+void reissue(sim::Simulation& run, uint32_t f) {
+  scenario::Protocol& protocol = const_cast<scenario::Scenario&>(run.plan().scenario()).protocol;
+  protocol.max_compromised = f;
+  ++protocol.reissues;
+}
+
 // x is convicted by two witnesses. Then the operator raises f, which takes a restart, and has got as far as `spare`.
 TEST(ARollingRestartThatRaisesF, SplitsNoEpoch) {
   Sketch map;
@@ -218,9 +225,33 @@ events:
   - {at_s: 30, crash: [spare], for_s: 1})"));
   run.run_until(29s);
   ASSERT_TRUE(run.router("spare")->evidence("convicted:x"));
-  const_cast<scenario::Scenario&>(run.plan().scenario()).protocol.max_compromised = 2;
+  reissue(run, 2);
   const Outcome outcome(run.finish());
-  known_bug("mixed-f", [&] { EXPECT_THAT(disputes_in(outcome), IsEmpty()); });
+  EXPECT_THAT(disputes_in(outcome), IsEmpty());
+}
+
+// Two witnesses convict x only once the last certificate with f = 2 has gone. `far` hears of them only through `spare`.
+TEST(ARollingRestartThatLowersF, SplitsNoEpochAndConvictsAtItsEnd) {
+  Sketch map;
+  map.line({"far", "spare", "a", "x", "b", "out"}).line({"x", "c", "out"}, "cost: 15, delay_ms: 5");
+  map.line({"a", "z", "out"}, "cost: 90, delay_ms: 5");
+  sim::Simulation run(map.scenario(1, R"(
+duration_s: 100
+protocol: {k: 1, max_compromised: 3}
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: out, pps: 200}]}
+events:
+  - {at_s: 6, attack: {routers: [x], action: drop, rate: 0.1, customer: acme, cover: lie}}
+  - {at_s: 30, crash: [spare, b], for_s: 1}
+  - {at_s: 40, crash: [x, z, c], for_s: 1}
+  - {at_s: 50, crash: [a, out], for_s: 1}
+  - {at_s: 70, crash: [far], for_s: 1})"));
+  run.run_until(29s);
+  reissue(run, 1);
+  run.run_until(69s);
+  EXPECT_FALSE(run.router("a")->evidence("convicted:x"));
+  run.run_until(80s);
+  for (const char* name : {"far", "a", "out"}) EXPECT_TRUE(run.router(name)->evidence("convicted:x")) << name;
+  EXPECT_THAT(disputes_in(Outcome(run.finish())), IsEmpty());
 }
 
 }  // namespace
