@@ -15,9 +15,11 @@ class Wrapper {
  public:
   virtual ~Wrapper() = default;
 
-  // Asked once, while the Daemon is being constructed. Event times stay true whatever the offset.
+  // Asked once, while the Daemon is being constructed.
   virtual Stage* stage() { return nullptr; }
+  // Event times stay true whatever the offset.
   virtual Duration wall_clock_offset() const { return {}; }
+  virtual bool is_wall_clock_synchronised(bool by_the_kernels_word) const { return by_the_kernels_word; }
 
   // These three come from inside the router: of the Daemon, they may call only transmit() and now().
   virtual bool on_send(RouterId /*neighbor*/, Bytes /*datagram*/) { return true; }

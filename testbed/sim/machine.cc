@@ -130,6 +130,11 @@ void Machine::send(RouterId neighbor, Bytes datagram) {
   world_.network.send(id_, neighbor, now_, time_in_tick(), datagram);
 }
 
+// The scenario's skew is what synchronisation leaves. A clock that has been stepped is not synchronised.
+std::optional<MeshTime> Machine::synchronised_time() const {
+  return clock_error_ == world_.plan.clock_skew(id_) ? std::optional(true_time(now_) + clock_error_) : std::nullopt;
+}
+
 void Machine::deliver(Bytes packet) {
   if (world_.options.on_delivery) world_.options.on_delivery(id_, packet);
   customers_.receive(packet);

@@ -54,6 +54,7 @@ class Machine final : private Host {
  private:
   void send(RouterId neighbor, Bytes datagram) override;
   uint64_t socket_drops() const override { return world_.network.overflowed(id_); }
+  std::optional<MeshTime> synchronised_time() const override;
   void deliver(Bytes packet) override;
   void store(uint64_t ticket, const std::string& key, const std::string& value) override;
   void log(const pb::Event& event) override;

@@ -115,8 +115,11 @@ void Node::apply(const Cue& cue) {
   const int change = cue.begins ? 1 : -1;
   if (cue.is(Kind::kDrain)) drains_ += change;
   if (cue.is(Kind::kDiskFull)) full_disks_ += change;
-  // The daemon reads the wall clock only when it starts, so a step is felt by the router's next life.
-  if (cue.is(Kind::kClockStep)) wall_clock_offset_ += change * cue.event.step;
+  // A running router heeds only a wall clock that is synchronised, so a step is felt by its next life.
+  if (cue.is(Kind::kClockStep)) {
+    wall_clock_offset_ += change * cue.event.step;
+    clock_steps_ += change;
+  }
 }
 
 void Node::set_switches() {

@@ -20,6 +20,7 @@ class Node final : public Wrapper {
 
   Stage* stage() override { return compromise_.stage(); }
   Duration wall_clock_offset() const override { return wall_clock_offset_; }
+  bool is_wall_clock_synchronised(bool) const override { return clock_steps_ == 0; }  // as in the simulator
   bool on_deliver(Bytes packet) override;
   void on_event(const tallymesh::pb::Event& event) override;
   bool on_receive(std::optional<RouterId> from, Bytes datagram) override;
@@ -48,6 +49,7 @@ class Node final : public Wrapper {
   Daemon* daemon_ = nullptr;  // once it has been constructed
 
   Duration wall_clock_offset_;
+  int clock_steps_ = 0;
   int drains_ = 0;  // events in force
   int full_disks_ = 0;
 
