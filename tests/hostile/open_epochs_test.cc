@@ -42,17 +42,6 @@ TEST(RoutersThatARecordTakesNineSecondsToReach, SealTheSameSets) {
   known_bug("slower-than-delta", [&] { EXPECT_EQ(epochs_in_dispute(outcome), 0); });
 }
 
-TEST(AMeshWhoseClocksWentBack, GoesOnSealing) {
-  const Outcome outcome = play("clock-step-back", kAgreement);
-  known_bug("clock-step-back", [&] { EXPECT_GT(outcome.epochs_sealed_since(660), 0); });
-}
-
-TEST(AMeshWhoseClocksWentBack, StillEndsAProbation) {
-  const Outcome outcome = play("clock-step-back", kAgreement);
-  ASSERT_THAT(outcome.verdicts(), testing::Contains("unstable:b:c"));
-  known_bug("clock-step-back", [&] { EXPECT_GT(outcome.events("readmitted").size(), 0); });
-}
-
 // Of a stream whose transit router crashes, far from a hub that has 120 links.
 double seconds_lost_to_a_crash(bool hub_resets_its_links) {
   Sketch map;

@@ -43,6 +43,34 @@ TEST(AMeshThatGoesBackTwelveMinutesAndKeepsOneDisk, SealsNoEpochAgain) {
   EXPECT_GT(outcome.epochs_sealed_since(1460), 5);
 }
 
+TEST(AMeshWhoseClocksWentBack, GoesOnSealing) { EXPECT_GT(play(load("clock-step-back")).epochs_sealed_since(660), 0); }
+
+TEST(AMeshWhoseClocksWentBack, StillEndsAProbation) {
+  const Outcome outcome = play(load("clock-step-back"));
+  ASSERT_THAT(outcome.verdicts(), testing::Contains("unstable:b:c"));
+  EXPECT_GT(outcome.events("readmitted").size(), 0);
+}
+
+// No disk shows that time to be wrong, so the mesh keeps it, and the verdict is dated an hour ahead.
+TEST(AMeshWhoseClocksWentBackToBeforeItsFirstEpoch, StillEndsAProbationAndBlamesNoAuthor) {
+  scenario::Scenario scenario = load("clock-step-back");
+  scenario.duration = 700s;
+  std::ranges::find(scenario.events, scenario::Event::Kind::kClockStep, &scenario::Event::kind)->step = -1h;
+  const Outcome outcome = play(scenario);
+  EXPECT_THAT(outcome.verdicts(), testing::ElementsAre("unstable:b:c"));
+  EXPECT_EQ(outcome.events("readmitted").size(), 5);
+}
+
+// The only disk that knows better is outvoted.
+TEST(AMeshThatGoesBackWithMostOfItsDisksEmpty, GoesOnSealing) {
+  const Outcome outcome = play(triangle_with_a_tail(170, R"(
+    {at_s: 110, clock_step: {routers: [a, b, c], by_ms: -100000}},
+    {at_s: 110, crash: [a, b, c], for_s: 1, disk: empty},
+    {at_s: 110, crash: [tail], for_s: 2.5})"),
+                               kAgreement);
+  known_bug("clock-step-back", [&] { EXPECT_GT(outcome.epochs_sealed_since(140), 0); });
+}
+
 // It shows every attestation that it has seen, old and new, and says that all beyond them is spent too.
 TEST(ALiarThatReplaysTrueAttestations, StopsNoSealing) {
   RogueRun run("m3", {.f = 1, .duration_s = 110, .background_pps = 0});

@@ -35,6 +35,7 @@ struct Record {
   std::string detail;
   std::string key;              // records with one key say the same, so the ledger keeps one of them
   std::string slot;             // a declaration's key begins with this, and of one slot's keys the highest counts
+  uint32_t era = 0;             // a declaration's
   std::vector<Record> grounds;  // a finding's accusations
   pb::Record message;           // without any field that this version does not know
 

@@ -43,6 +43,10 @@ std::optional<Declaration> merge(std::span<const Declaration> slots, Epoch epoch
   return merged.slot < slots.size() ? std::optional(merged) : std::nullopt;
 }
 
+bool was_redated(const Record& old, const Record& version) {
+  return old.era < version.era && old.epoch > uint64_t{version.epoch} + limits::kRecordHorizon;
+}
+
 }  // namespace
 
 bool has_rested(const Declaration& slot, Epoch epoch) {
@@ -55,7 +59,7 @@ bool has_had_no_rest(const Record& version, const Records& records) {
   const auto first = records.lower_bound(version.slot);
   const auto end = records.lower_bound(version.slot + '~');
   if (version.slot != slot_key(version.author(), version.parties[0].generation, kCongestionSlot))
-    return std::distance(first, end) > 2;
+    return std::count_if(first, end, [&](const auto& one) { return !was_redated(one.second, version); }) > 2;
   const auto is_cut_short = [&](const auto& one) {
     return one.first < version.key && version.epoch < one.second.epoch + limits::kSlotRest;
   };

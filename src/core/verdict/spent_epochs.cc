@@ -66,6 +66,12 @@ Ranges SpentEpochs::ahead(Epoch now) const {
   return all.within(now, UINT32_MAX, kMostRanges);
 }
 
+Duration SpentEpochs::arrears(Epoch now) const {
+  if (!own_.contains(now)) return 0s;
+  const std::chrono::seconds behind(own_.within(now, UINT32_MAX, 1)[0].to - now);
+  return behind > 1min ? std::chrono::round<std::chrono::minutes>(behind) : 0min;
+}
+
 std::string SpentEpochs::encode(Epoch latest, Epoch until_next) const {
   Ranges all = own_;
   if (own_.contains(latest)) all.add(latest, uint64_t{latest} + until_next + 1);
