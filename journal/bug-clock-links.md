@@ -1,12 +1,20 @@
 # clock-links: sound links stay down after a boot with wrong clocks
 
-**State:** open.
-**Known issue:** After routers boot with clocks more than 0.75 s apart, sound links can stay down for half a minute, and in a ring for good.
+**State:** partly fixed.
+**Known issue:** After routers boot with clocks more than 0.75 s apart, sound links can stay down for half a minute, and in a ring until the hosts' clocks are synchronised.
 
 **How it showed.** Row 36 of `testbed/promises/promise-check`: links stayed down for 17 s and more. In the simulator, four errors of 0.35 s round a ring kept the only link with room down to the end.
 
 **Cause.** The ring is one island, so nobody steps. The link's two ends slew 0.2 s each, and their other neighbours hold them there.
 
-**Tried.** Not yet attempted. Any rule that closes the gap from neighbours' clocks alone lets liars move the mesh, so it takes a second source of time. The lead: `tallyd` hands the router its wall clock while the kernel calls that synchronised, and the router slews toward it.
+**Fix.** Any rule that closes the gap from neighbours' clocks alone lets liars move the mesh, so it takes a second source of time. `tallyd` hands the router its wall clock while the kernel calls that synchronised.
+A router that is over 0.2 s off it slews toward it, but never so far that a working link would fail. See [Clocks](../docs/protocol.md#clocks).
 
-**Test.** `ARingThatBootsWithClocksWhoseErrorsAddUp.GetsItsSoundLinkBack` is expected to fail. On seeds 1 to 6, 88% is still lost 70 s after the boot. Its scenario is `tests/hostile/open/clock-links.yaml`.
+**What is left.** Hosts whose clocks stay wrong offer no second source. And slewing takes a second for every 10 ms, so row 36 is not mended.
+
+**Test.** `ARingWhoseClocksErrorsAddUp.*` plays `tests/hostile/open/clock-links.yaml` with hosts that are set right after the boot. `TheOnlyRouterWithASynchronisedWallClock.StaysWithAMeshThatIsOff` guards against overdoing it.
+`ARingThatBootsWithClocksWhoseErrorsAddUp.GetsItsSoundLinkBack`, in which they stay wrong, is expected to fail.
+
+**Cost.** Whoever controls the hosts' NTP can move the mesh's time, by 10 ms a second. The systemd unit loses `ProtectClock`, which forbids even the question; `tallyd` still lacks the capability to set the clock.
+
+**Second reader.** Read it, and ran its tests. Nobody has tried it against a real NTP daemon.

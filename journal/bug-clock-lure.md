@@ -1,7 +1,7 @@
 # clock-lure: one liar could step a router to a false time, and keep it cut off
 
 **State:** partly fixed.
-**Known issue:** A compromised neighbour can step the clock of a router whose host clock is wrong, and so cut it off, if that router has no more correct neighbours than compromised ones.
+**Known issue:** A compromised neighbour can step the clock of a router whose host clock is wrong and not synchronised, and so cut it off, if that router has no more correct neighbours than compromised ones.
 
 **How it showed.** A router that restarted beside a liar was stepped by an hour, with all its correct neighbours there. Its stream was out for 86 of
 86 s. So was one that had crashed twice, and a transit router that had followed a liar never came back.
@@ -15,10 +15,10 @@ neighbours hold away from its wall clock goes back to it, and a neighbour that a
 
 **What is left.** The wall clock is now a witness, and may be wrong. A router with one correct neighbour and one liar sees the same whichever of the
 two shows its wall clock's time. Before the fix the liar had to catch such a router at its boot, and now it can step it at any time. That is the
-smaller harm, since the old bug needed no wrong clock and struck routers with any number of links. Not yet attempted: a second source of time, such as
-a wall clock that the host calls synchronised.
+smaller harm, since the old bug needed no wrong clock and struck routers with any number of links. It ends once the host calls its clock
+synchronised: the witness is then that clock, and no longer the one at boot. Until then the router has no input that tells the two apart.
 
-**Test.** tests/hostile/lure_test.cc. Its eight attacks on this fail without the fix, and pass with it.
+**Test.** tests/hostile/lure_test.cc. Its eight attacks on this fail without the fix, and pass with it. `ALiarBesideARouterWhoseWallClockHasBeenSynchronised` has the host set right.
 `ALiarBesideARouterWithAWrongWallClockAndOneOtherLink` is expected to fail.
 
 **Cost.** A router that starts with a wrong clock beside a neighbour that agrees may wait `f` + 1 seconds longer to step.

@@ -17,3 +17,5 @@ No rule helps a router that reaches no disk that was kept, or a mesh with at mos
 `Checks.ARouterThatSealsAnEpochTwiceDifferentlyIsNoticed` is the planted case for the check. The Spin models have no clock that goes back, and are unchanged.
 
 **Cost.** In each 20 s a router makes one signature, checks at most 4`f` + 2, sends at most 2`f` + 1 messages of about 230 bytes on each link, and writes to its disk once or twice. None of that grows with the mesh. Two new control messages, and the entry `attested` on the disk.
+
+**Second reader.** Read it, and ran its tests.

@@ -12,3 +12,5 @@ A liar can still cost a router the 30 epochs after a boot or a step, since a sur
 **Test.** `ALiarThatCallsAllEpochsSpent.StopsNoSealingForLong` and `Ledger.BelievesThatEpochsAreSpentOnlyForTenMinutesAfterTheLastOfSeveralReturns` were the expected failures. `ALiarThatReplaysTrueAttestations.StopsNoSealing` attacks the proof.
 
 **Cost.** As for the proof. By reading: if `f` liars lure a correct router up to ten minutes ahead, and it seals there, it attests the seconds between, and the mesh skips them.
+
+**Second reader.** Read it, and ran its tests.
