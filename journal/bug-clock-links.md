@@ -10,7 +10,7 @@
 **Fix.** Any rule that closes the gap from neighbours' clocks alone lets liars move the mesh, so it takes a second source of time. `tallyd` hands the router its wall clock while the kernel calls that synchronised.
 A router that is over 0.2 s off it slews toward it, but never so far that a working link would fail. See [Clocks](../docs/protocol.md#clocks).
 
-**What is left.** Hosts whose clocks stay wrong offer no second source. And slewing takes a second for every 10 ms, so row 36 is not mended.
+**What is left.** Hosts whose clocks stay wrong offer no second source. And slewing takes a second for every 10 ms, so row 36 is not mended, and the ring of the test gets its link back after some 90 s.
 
 **Test.** `ARingWhoseClocksErrorsAddUp.*` plays `tests/hostile/open/clock-links.yaml` with hosts that are set right after the boot. `TheOnlyRouterWithASynchronisedWallClock.StaysWithAMeshThatIsOff` guards against overdoing it.
 `ARingThatBootsWithClocksWhoseErrorsAddUp.GetsItsSoundLinkBack`, in which they stay wrong, is expected to fail.

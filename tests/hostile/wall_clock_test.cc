@@ -13,9 +13,9 @@ double loss_round_the_ring(Duration common) {
   all.step = common;
   if (common != 0s) scenario.events.insert(scenario.events.begin(), all);
   for (scenario::Event& event : scenario.events) {
-    if (event.kind == scenario::Event::Kind::kClockStep) event.duration = 10s;
+    if (event.kind == scenario::Event::Kind::kClockStep) event.lasts = 10s;
   }
-  return play(scenario).loss_since(170);
+  return play(scenario, kDelivery).loss_since(170);  // the stream is out while they slew
 }
 
 TEST(ARingWhoseClocksErrorsAddUp, GetsItsSoundLinkBackOnceTheHostsAreSynchronised) {
