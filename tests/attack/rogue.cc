@@ -120,4 +120,13 @@ Buffer seal_packet(Scene& scene, const Route& route, Duration age) {
   return frame;
 }
 
+pb::Control unsigned_advertisement(RouterId router, uint32_t serial) {
+  pb::Advertisement says;
+  says.set_router(number(router));
+  says.set_serial(serial);
+  pb::Signed envelope;
+  envelope.set_body(says.SerializeAsString());
+  return as_control(envelope);
+}
+
 }  // namespace tallymesh::attack

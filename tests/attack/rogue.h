@@ -59,5 +59,6 @@ class RogueRun {
 Route route(std::initializer_list<std::string_view> names);
 // A packet with a fresh stamp, sealed by the scene's router as a copy.
 Buffer seal_packet(Scene& scene, const Route& route, Duration age = 0s);
+pb::Control unsigned_advertisement(RouterId router, uint32_t serial);
 
 }  // namespace tallymesh::attack
