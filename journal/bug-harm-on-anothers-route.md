@@ -1,7 +1,6 @@
 # harm-on-anothers-route: a router reported harm on routes that were not its own
 
-**State:** partly fixed.
-**Known issue:** A compromised router's socket can take the name of a router that is not asked, and tell of harm and failed links in that name; it cannot blame anyone so.
+**State:** fixed.
 
 **How it showed.** A liar listed a victim on a route that began at another router, and `explain` showed it.
 
@@ -16,6 +15,9 @@ The rule for links on the page is `test_on_the_page_a_links_failure_counts_only_
 
 **Cost.** None. An ingress can still lie about its own customers, and `explain` says that the counts are its word.
 
-**Second reader.** A socket's name is its own word, so a liar gets round the rule by calling itself c, if c is not asked:
-`test_a_liar_cannot_speak_for_a_router_that_is_not_asked` is expected to fail. A fix is not yet attempted. The lead is to have each
-router sign a fresh number with its certified key, which needs a new signed message.
+**Second reader.** A socket's name was its own word, so a liar got round the rule by calling itself c, if c was not asked.
+
+**Second fix.** `tally` sends each socket a random challenge (`prove_name`). The router signs it as a `NameProof`, a type of its own, so the signature passes for nothing else. It must verify under a certificate
+for that name, and the certificate under the operator's key. A socket that fails goes by its path, with a warning, so no route begins at it; and the true router keeps its name.
+`test_a_liar_cannot_speak_for_a_router_that_is_not_asked` fails without it. `test_a_name_takes_a_fresh_proof_by_the_certified_key` tries another's key, a taped proof and another operator's certificate.
+It costs one more question for each socket, and with another mesh's key at hand all sockets go by their paths. As for blame, nothing can be checked without the operator's public key, and whoever has stolen one of c's keys is c.

@@ -11,6 +11,7 @@ must be believed, or no conviction could be shown. The same goes for a raised f.
 
 **Tried.** Pardons and certificates are gathered from the key's folder and from every router asked. One correct router, or the
 folder from `tally keygen`, is enough. Only evidence that expires would close the rest, and evidence must stay valid.
+A [signed challenge](bug-harm-on-anothers-route.md) shows who answers, and that the answer is fresh, but not that it is complete.
 
 **Test.** The last check of `test_pardoned_evidence_convicts_no_one_if_the_folder_or_any_router_has_the_pardon`, in
 `tests/e2e/test_proven_blame.py`, is expected to fail.

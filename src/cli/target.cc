@@ -45,14 +45,15 @@ fs::path Target::lab_folder() const {
   throw BadInput("found no router to ask; start tallyd or `tally lab up`, or say where with --socket or --lab");
 }
 
-incident::Mesh Target::whole_mesh() const {
+incident::Mesh Target::whole_mesh(const fs::path& keys) const {
   const fs::path folder = lab_folder();
   if (!folder.empty() && has_ended(folder)) {
     throw Unreachable(
         fmt::format("the lab in {0} has ended; `tally explain --run {0}` reads its records", folder.string()));
   }
-  auto mesh = folder.empty() ? incident::Mesh::of_sockets(socket_paths(sockets)) : incident::Mesh::of_lab(folder);
+  auto mesh = folder.empty() ? incident::Mesh::of_sockets(socket_paths(sockets), keys) : incident::Mesh::of_lab(folder);
   for (const std::string& clash : mesh.clashes()) print_warning(clash);
+  for (const std::string& impostor : mesh.impostors()) print_warning(impostor);
   if (!lab.empty()) mesh.options = " --lab " + lab;
   for (const std::string& socket : sockets) mesh.options += " --socket " + socket;
   return mesh;

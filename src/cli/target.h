@@ -16,7 +16,8 @@ struct Target {
 
   // Empty unless the routers are a lab's. Throws BadInput if there is nothing to talk to.
   std::filesystem::path lab_folder() const;
-  incident::Mesh whole_mesh() const;
+  // `keys` is a folder with the operator's key, if the command was given one.
+  incident::Mesh whole_mesh(const std::filesystem::path& keys = {}) const;
   // The same, or only --router.
   incident::Mesh mesh() const;
 };

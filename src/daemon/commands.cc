@@ -83,6 +83,11 @@ Json credentials(const CommandTarget& target, const Json& /*request*/) {
   return {{"certificate", hex(target.router.certificate())}, {"pardons", pardons}};
 }
 
+Json prove_name(const CommandTarget& target, const Json& request) {
+  const pb::Signed proof = target.router.prove_name(request.at("challenge"));
+  return {{"certificate", hex(target.router.certificate())}, {"proof", hex(proof)}};
+}
+
 Json pardon(const CommandTarget& target, const Json& request) {
   const auto bytes = from_hex(request.at("pardon").get<std::string>());
   pb::Signed envelope;
@@ -96,8 +101,9 @@ Json drain(const CommandTarget& target, const Json& request) {
 }
 
 constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&)> kCommands[] = {
-    {"status", status}, {"events", events}, {"route_of", route_of},       {"evidence", evidence},
-    {"pardon", pardon}, {"drain", drain},   {"credentials", credentials}, {"advertisement", advertisement}};
+    {"status", status},        {"events", events}, {"route_of", route_of},       {"evidence", evidence},
+    {"pardon", pardon},        {"drain", drain},   {"credentials", credentials}, {"advertisement", advertisement},
+    {"prove_name", prove_name}};
 
 }  // namespace
 

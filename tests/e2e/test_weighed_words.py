@@ -165,8 +165,27 @@ def test_a_liar_cannot_speak_for_a_router_that_is_not_asked(mesh):
     mesh.await_blame("convicted:x")
     harm = [{"customer": "other", "routers": list("cxa"), "dropped": 9}]
     [story] = answer("explain", *mesh.sockets(mesh.liar("a", on_status(lambda reply: reply.update(name="c", harm=harm))), *"bd"))["verdicts"]
-    with known_bug("harm-on-anothers-route"):
-        assert story["harm"] == []
+    assert story["harm"] == []
+
+
+@pytest.mark.parametrize("trick", ["its own key", "an old proof", "another mesh"])
+def test_a_name_takes_a_fresh_proof_by_the_certified_key(mesh, trick):
+    taped = ask(mesh.socket("c"), command="prove_name", challenge="old")
+
+    def pose(request, reply):
+        if request["command"] == "status":
+            reply.update(name="c")
+        elif request["command"] == "prove_name" and trick == "another mesh":
+            reply.update(ask(mesh.socket("c"), **request))
+            envelope = pb.Signed.FromString(bytes.fromhex(reply["certificate"]))
+            terms = pb.Certificate.FromString(envelope.body)
+            reply.update(certificate=forge.sign(terms, SigningKey.generate()).SerializeToString().hex())
+        elif request["command"] == "prove_name":
+            reply.update(taped if trick == "an old proof" else {"certificate": taped["certificate"]})
+
+    sockets = mesh.sockets(mesh.liar("a", pose), "c")
+    assert "calls itself 'c', but does not prove it" in tally("show", "status", *sockets).stderr
+    assert tally("show", "status", "--router", "c", *sockets).returncode == 0  # the true one keeps its name
 
 
 def test_routers_that_keep_a_voided_conviction_do_not_make_the_pardon_fail(mesh):
