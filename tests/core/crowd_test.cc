@@ -133,13 +133,13 @@ TEST_F(ACrowdOfSegments, TakesUnderAGigabyteForAMinuteOfPacketsAtTwoHundredThous
 }
 
 // Five routers each ask five times a second about packets to or from a. Returns how many questions a second reach b.
-double questions_that_meet(pb::Question question) {
+double questions_that_meet(pb::Question question, bool does_a_answer = true) {
   constexpr int kSeconds = 40;
   Chain chain(8);
   int crossed = 0;
   chain.on_control = [&](RouterId, RouterId to, pb::Control& message) {
     crossed += message.has_trace() && to == RouterId{1};
-    return true;
+    return does_a_answer || to != RouterId{0};
   };
   const Route whole = chain.whole();
   for (uint32_t turn = 0; turn < 5 * 5 * kSeconds; ++turn) {
@@ -166,8 +166,11 @@ TEST(QuestionsAboutOneRoutersJunk, CrossALinkNoFasterThanOneAskersMay) {
 }
 
 TEST(QuestionsAboutWhatOneRouterCallsMissing, CrossALinkNoFasterThanOneAskersMay) {
-  const double rate = questions_that_meet(pb::MISSING);
-  known_bug("reflected-traces", [&] { EXPECT_LT(rate, kWithItsBurst); });
+  EXPECT_LT(questions_that_meet(pb::MISSING), kWithItsBurst);
+}
+
+TEST(QuestionsAboutWhatOneRouterCallsMissing, ComeSeldomButDoNotStopIfItNeverAnswers) {
+  EXPECT_THAT(questions_that_meet(pb::MISSING, false), testing::AllOf(testing::Gt(1), testing::Lt(3)));
 }
 
 // Router a has many packets pending, and c writes the reports.
