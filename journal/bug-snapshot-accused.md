@@ -1,7 +1,7 @@
 # snapshot-accused: a correct router that was resumed from a snapshot was accused
 
 **State:** partly fixed.
-**Known issue:** A router that is resumed from a snapshot can still be accused, if its machine does not report the restore (few kernels do), its sessions survive, and every datagram that would give it away is lost.
+**Known issue:** A router that is resumed from a snapshot, and not restarted, can still be accused if an attacker at that moment both controls its wire and sends packets that are made to fit the checksum in receipts.
 
 **How it showed.** Three correct routers in a row. One loses 100 or 200 ms of its memory, and `accused:b:c` follows.
 
@@ -16,14 +16,27 @@
 
 Not used: a jump of the wall clock, which must cost no packet. Nor a receipt for numbers that were never sent, as a reason for a new boot: one neighbour could then reset all of a router's links at will.
 
-**What is left.** If the datagrams with used counters are all lost, the router's inputs are those of a pause with some loss, and its neighbours' are those of a dropper. No rule on today's messages can tell them apart.
-New ones might: each receipt could carry a running count and sum of what was taken, for the sender to compare. That costs bytes in most datagrams, and was not tried. The kernel's event also comes a moment after the machine runs again.
+**Second fix.** If the datagrams with used counters were all lost, none of that acted. Now a receipt counts only if both ends remember the same history, and a session in which they do not ends before anything is read or signed.
+
+4. Forgotten receipts. A datagram's floor says that its sender has a receipt for all below, unless the footer gives a lower number, `covered`. A receiver that has not taken so much has been rolled back.
+5. Forgotten datagrams. A receipt carries a running sum of checksums of all that it covers, which the sender compares with its own. A receipt for a number that was never sent ends the session too (that one only: no new boot id).
+6. Every chunk of the control stream has room for both, so each question and summary comes after both checks. After a stall, summaries wait for one fresh receipt.
+7. When a sender has given a datagram up, it cannot know whether that is in the sum. It takes the next sum on trust, and is `blind` toward that neighbour for the packets of that time.
+
+Statements, summaries and evidence are unchanged. A dropper gains nothing: a false sum only resets its own link, and to withhold receipts only makes its neighbour `blind` on the link where it could sign `blind` itself.
+
+**What is left.** The checksum has 32 bits and no key, and reads the first 16 and last 8 bytes of each frame. That tells honest packets apart, but a compromised ingress can make two that it takes for one.
+It must do so for all that the router has forgotten, while the wire loses each datagram with a used counter. A keyed hash of every byte would close that, for two more passes over each packet at each hop; it was not built.
+By reading, a summary can also leave unchecked if the router's clock was rolled back with it, and no datagram in the following second has room for a receipt.
 
 **Test.** `ARouterThatIsResumedFromASnapshot.IsNotAccused` is the case that first showed it: 4 of its 16 rollbacks were accused, and now none. Its checks are as they were; its mesh moved to `hostile/row.h`.
-`IsNotAccusedIfOnlyItsMachineTellsIt` and `TwoEnds.ANeighborMayHaveForgottenBetweenAnyTwoSessions` also fail without the fix. `IsNotAccusedIfNothingShowsIt` is the expected failure.
+`IsNotAccusedIfOnlyItsMachineTellsIt` and `TwoEnds.ANeighborMayHaveForgottenBetweenAnyTwoSessions` also fail without the fix.
+`IsNotAccusedIfNothingShowsIt` fails without the second fix, and so do 3 of the 30 cases of `IsNotAccusedWhereverItStandsOnTheWorstWire`, in which it is the ingress that has forgotten. Rules 6 and 7 have no test of their own.
+`Repair.AReceiptForAParcelThatWasMadeToLookAlikeIsRefused` is the expected failure.
 `TheRestoreWatch` is tested with made-up events and clocks: no real machine was restored.
 
 **Cost.** 512 bytes for each session, and a system call for each turn. A trace about a packet from around a link's failure now ends in an excuse.
+The second fix adds 4 bytes to each receipt, 4 to datagrams just after one was given up, and three multiplications for each frame at each end of a link (not measured). For about 4 s after a link has lost a datagram beyond repair, traces across it end in an excuse, and that interval's summaries are repeats.
 
 **Second reader.** The guide said that Linux 6.8 or later reports a restore. That event was taken out again in 6.9 (3aadf100f93d), so on most machines only the first two rules act, and the guide now says to restart `tallyd` in any case.
 Repeated, reflected and altered datagrams end no session (`AnOutsiderThatRepeatsDatagrams`), a user without privileges cannot send such an event, and a pause of 3 s is not taken for a restore. By reading: the unit allows the socket, and a dropper gains no excuse, as it could always sign `blind`.

@@ -6,6 +6,8 @@
 #include <random>
 #include <set>
 
+#include "known_bug.h"
+
 namespace tallymesh::link {
 namespace {
 
@@ -22,7 +24,7 @@ class BadWire {
                      [&](const Parcel& parcel) { given_up.insert(load<uint64_t>(parcel.body().data())); });
       outbox_.repair(now_, [&](uint64_t number, Parcel& parcel) { send(number, parcel); });
       if (inbox_.receipt_is_due(now_))
-        carry([this, receipt = inbox_.receipt(now_, 4)] { outbox_.on_receipt(now_, receipt); });
+        carry([this, receipt = inbox_.receipt(now_, 4)] { EXPECT_TRUE(outbox_.on_receipt(now_, receipt)); });
       while (!in_flight_.empty() && in_flight_.begin()->first <= now_)
         in_flight_.extract(in_flight_.begin()).mapped()();
     }
@@ -39,8 +41,10 @@ class BadWire {
     return parcel;
   }
   void send(uint64_t /*number*/, const Parcel& parcel) {
-    carry([this, number = load<uint64_t>(parcel.body().data()), floor = outbox_.floor()] {
-      if (!inbox_.take(now_, number, floor)) taken.insert(number);
+    carry([this, number = load<uint64_t>(parcel.body().data()), floor = outbox_.floor(), covered = outbox_.covered(),
+           checksum = checksum_of(parcel.content, parcel.body())] {
+      EXPECT_LE(covered, inbox_.first_missing());
+      if (!inbox_.take(now_, number, floor, checksum)) taken.insert(number);
     });
   }
   void carry(const std::function<void()>& arrive) {
@@ -113,6 +117,35 @@ TEST(Repair, WhatArrivedBeyondAGapIsNeitherSentAgainNorReceipted) {
   int unsettled = 0;
   outbox.for_each([&](const Parcel&) { ++unsettled; });
   EXPECT_EQ(unsettled, 3);
+}
+
+TEST(Repair, AReceiptForAnotherParcelUnderTheSameNumberIsRefused) {
+  BufferPool pool;
+  const auto parcel_of = [&](uint8_t filler) {
+    Parcel parcel{pool.take()};
+    wire::put_frame(parcel.bytes, Buffer(40, filler));
+    return parcel;
+  };
+  for (const uint8_t taken : {1, 2}) {
+    Outbox outbox(pool);
+    Inbox inbox;
+    outbox.add({}, parcel_of(1));
+    inbox.take({}, 0, 0, checksum_of(wire::Content::kFrames, parcel_of(taken).body()));
+    EXPECT_EQ(outbox.on_receipt({}, inbox.receipt({}, 4)), taken == 1);
+    EXPECT_EQ(outbox.parcels(), taken == 1 ? 0 : 1);
+  }
+}
+
+TEST(Repair, AReceiptForAParcelThatWasMadeToLookAlikeIsRefused) {
+  BufferPool pool;
+  Parcel parcel{pool.take()};
+  wire::put_frame(parcel.bytes, Buffer(40, 1));
+  Outbox outbox(pool);
+  outbox.add({}, parcel);
+  parcel.bytes[wire::kHeaderSize + 20] = 2;
+  Inbox inbox;
+  inbox.take({}, 0, 0, checksum_of(parcel.content, parcel.body()));
+  known_bug("snapshot-accused", [&] { EXPECT_FALSE(outbox.on_receipt({}, inbox.receipt({}, 4))); });
 }
 
 TEST(Repair, AReceiptForWhatWasNeverSentIsRefused) {

@@ -42,6 +42,7 @@ class Victim final : link::Listener {
     wire::Footer footer{static_cast<wire::Content>(script_.ConsumeIntegralInRange(0, 2)), script_.ConsumeBool(),
                         number()};
     footer.floor = footer.number - static_cast<uint16_t>(number());
+    if (script_.ConsumeBool()) footer.covered = number();
     if (script_.ConsumeBool()) footer.lag = Duration(script_.ConsumeIntegral<int64_t>());
     if (script_.ConsumeBool()) footer.time = MeshTime(Duration(script_.ConsumeIntegral<int64_t>()));
     footer.receipt = wire::Receipt{number(), script_.ConsumeIntegral<uint8_t>() * 1ms};

@@ -9,6 +9,7 @@ local PORT, GREETING, SEALED = 7475, 0x51, 0x52
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local NOTHING, FRAMES, CHUNK = 0, 1, 2
 local HAS_TIME, HAS_LAG, HAS_STRAY, HAS_DELAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 3, 4, 1, 2, 4 -- bit numbers
+local HAS_COVERED = 4
 local PACKET, REPORT = 1, 0
 local HAS_CARRIED, HAS_MARKED = 0, 5
 
@@ -28,10 +29,12 @@ field("probe", "bool", "Probe", 8, nil, 4)
 field("caught_up", "bool", "Sender has caught up", 8, nil, 0x80)
 field("number", "uint32", "Number")
 field("floor", "uint16", "Floor, below the number by")
+field("covered", "uint32", "Has a receipt for all before")
 field("time", "absolute_time", "Mesh time", base.UTC)
 field("lag", "int64", "Lag of the last time heard (µs)")
 field("receipt", "uint32", "Receipt for all before")
 field("held", "uint8", "Held (ms)")
+field("taken_sum", "uint32", "Sum of what was taken", base.HEX)
 field("gap", "string", "Except")
 field("chunk", "uint32", "Chunk of the control stream")
 field("control", "bytes", "Control bytes")
@@ -240,11 +243,13 @@ local function show_footer(footer, tree)
     footer:show(tree, "number", 4)
     footer:show(tree, "floor", 2)
   end
+  if has(flags:uint(), HAS_COVERED) then footer:show(tree, "covered", 4) end
   if has(flags:uint(), HAS_TIME) then show_time(footer, tree) end
   if has(flags:uint(), HAS_LAG) then footer:show(tree, "lag", 8) end
   if footer:left() == 0 then return content end
   local receipt = footer:show(tree, "receipt", 4)
   footer:show(tree, "held", 1)
+  footer:show(tree, "taken_sum", 4)
   while footer:left() > 0 do
     local gap = footer:take(4)
     tree:add(fields.gap, gap, span(receipt - gap:range(0, 2):le_uint(), gap:range(2, 2):le_uint()))

@@ -36,6 +36,13 @@ bool saw_full(const tally::Context& context, const Subject& subject, const verdi
   return link && link->time_full(dropped - kFullBefore - doubt, dropped + kFullAfter + doubt) > 0s;
 }
 
+// Whether the packet may have left under a receipt that could not be checked.
+bool is_in_doubt(const tally::Context& context, const Subject& subject, RouterId to) {
+  const link::Link* link = context.links.find(to);
+  const MeshTime stamped = wire::nearest(subject.stamp.time, context.clock.mesh());
+  return link && link->is_in_doubt(stamped - limits::kLongestLifetime - limits::kLargestSkew);
+}
+
 }  // namespace
 
 std::optional<Subject> Subject::read(pb::Question question, Bytes bytes, RouterId router) {
@@ -81,7 +88,9 @@ pb::Statement testify(const tally::Context& context, const tally::PacketLog& log
     return statement;
   }
   const RouterId to = route[position + 1];
-  describe(context, to, account.is_void || log.is_blind_to(to, subject.stamp), *statement.mutable_downstream());
+  const bool can_contradict = subject.question == pb::SURPLUS || (account.others() > 0 && !may_be_held);
+  const bool is_blind = log.is_blind_to(to, subject.stamp) || (can_contradict && is_in_doubt(context, subject, to));
+  describe(context, to, account.is_void || is_blind, *statement.mutable_downstream());
   if (account.others() > 0 && may_be_held) {
     statement.set_unsure(statement.unsure() + account.others());
     statement.set_busy(subject.question == pb::MISSING);  // it may yet arrive, so the link must not be judged

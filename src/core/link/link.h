@@ -52,8 +52,10 @@ class Link {
   // The neighbour has been heard from since this router started.
   bool has_answered() const { return handshake_.knows_peer(); }
   bool was_up_since(Instant since) const { return state_ == State::kUp && up_since_ <= since; }
-  // As the clock stood then: its later slews change nothing.
-  bool came_up_before(MeshTime time) const { return state_ == State::kUp && came_up_ < time; }
+  // And its ends have remembered the same since. As the clock stood then: its later slews change nothing.
+  bool came_up_before(MeshTime time) const { return state_ == State::kUp && came_up_ < time && !is_in_doubt(time); }
+  // A receipt since then could not be checked, so this router would not know if it had been resumed from a snapshot.
+  bool is_in_doubt(MeshTime since) const { return session_ && !session_->is_checked_since(since); }
   BootId peer_boot() const { return peer_.boot; }
   uint32_t peer_generation() const { return peer_.generation; }
   uint32_t failures() const { return failures_; }

@@ -7,19 +7,30 @@ namespace tallymesh::link {
 Parcel& Outbox::add(Instant now, Parcel parcel) {
   assert(has_window());
   bytes_ += parcel.bytes.size();
-  return flights_.emplace_back(Flight{std::move(parcel), now, now}).parcel;
+  const uint32_t before = std::exchange(sum_, sum_ + checksum_of(parcel.content, parcel.body()));
+  return flights_.emplace_back(Flight{std::move(parcel), now, now, before}).parcel;
 }
 
 bool Outbox::on_receipt(Instant now, const wire::Receipt& receipt) {
-  if (receipt.next > next()) return false;
+  const uint64_t covered = receipt.gaps.empty() ? receipt.next : receipt.gaps[0].from;
+  if (receipt.next > next() || !cover(covered, receipt.sum)) return false;
   if (receipt.next > receipted_ && flight(receipt.next - 1).tries == 1 && !receipt.gaps.contains(receipt.next - 1)) {
     measure(now - flight(receipt.next - 1).first_sent - receipt.held);
   }
   for (; receipted_ < receipt.next; ++receipted_) missing_.push_back(receipted_);
   std::erase_if(missing_, [&](uint64_t number) { return number < receipt.next && !receipt.gaps.contains(number); });
-  const uint64_t covered = receipt.gaps.empty() ? receipt.next : receipt.gaps[0].from;
   for (uint64_t number = floor_; number < covered; ++number) settle(number);
   raise_floor();
+  return true;
+}
+
+// A receipt that has been overtaken, or stops short of the floor, settles nothing and so need not be checked.
+bool Outbox::cover(uint64_t below, uint32_t their_sum) {
+  if (below < floor_) return true;
+  const uint32_t sum = below < next() ? flight(below).sum_before : sum_;
+  if (is_in_doubt()) skipped_ = sum - their_sum;
+  if (sum - skipped_ != their_sum) return false;
+  covered_ = below;
   return true;
 }
 
@@ -30,6 +41,7 @@ bool Outbox::expire(Instant now, Duration repair_time, const GiveUp& give_up) {
     if (flight(number).settled || flight(number).parcel.content == wire::Content::kChunk) continue;
     give_up(flight(number).parcel);
     settle(number);
+    given_up_ = number + 1;
     any = true;
   }
   if (any) raise_floor();
@@ -87,7 +99,15 @@ void Outbox::measure(Duration sample) {
   round_trip_ += (sample - round_trip_) / 8;
 }
 
-std::optional<Reject> Inbox::take(Instant now, uint64_t number, uint64_t floor) {
+std::optional<Reject> Inbox::take(Instant now, uint64_t number, uint64_t floor, uint32_t checksum) {
+  const auto refusal = tick_off(now, number, floor);
+  if (!refusal) (number < first_missing() ? sum_ : beyond_[number]) += checksum;
+  while (!beyond_.empty() && beyond_.begin()->first < first_missing())
+    sum_ += beyond_.extract(beyond_.begin()).mapped();
+  return refusal;
+}
+
+std::optional<Reject> Inbox::tick_off(Instant now, uint64_t number, uint64_t floor) {
   static_assert(2 * limits::kWindowDatagrams <= UINT16_MAX, "the floor and the gaps travel as distances of 16 bits");
   if (number - floor >= 2 * limits::kWindowDatagrams || (number > next_ && number - next_ > UINT32_MAX / 4)) {
     return Reject::kOutOfWindow;
@@ -107,12 +127,12 @@ wire::Receipt Inbox::receipt(Instant now, size_t most_gaps) {
   receipted_ = next_;
   if (gaps_.size() <= most_gaps) {
     receipt_due_ = Instant::max();
-    return {next_, now - last_taken_, gaps_};
+    return {next_, now - last_taken_, gaps_, sum_};
   }
   // Stops short at the end of the last gap that fits.
   const uint64_t next = gaps_[most_gaps - 1].to;
   if (most_gaps >= 64) receipt_due_ = now + limits::kReceiptDelay;
-  return {next, 0s, gaps_.within(0, next)};
+  return {next, 0s, gaps_.within(0, next), sum_};
 }
 
 }  // namespace tallymesh::link

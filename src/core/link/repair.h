@@ -1,10 +1,13 @@
 // Numbering, receipts and repair for one direction of a link. Every parcel ends in one of two ways: the neighbour's
 // receipt covers it, or it is given up and the router learns exactly which frames it held. A receipt covers only what
 // lies below its first gap. Of the rest it says just which parcels need not be sent again: see order.h.
+//
+// A receipt also sums up what it covers. So it counts only if both ends remember the same parcels under those numbers.
 #pragma once
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "base/counters.h"
 #include "base/limits.h"
@@ -22,13 +25,17 @@ class Outbox {
   bool has_window() const { return parcels() < limits::kWindowDatagrams; }
   // Gives the parcel the number next(), and keeps it. There must be a window.
   Parcel& add(Instant now, Parcel parcel);
-  // False if it names a number that was never sent.
+  // False if it names a number that was never sent, or other parcels than were.
   bool on_receipt(Instant now, const wire::Receipt& receipt);
   // Chunks of the control stream are never given up. True if anything was: the neighbour must then learn the floor.
   bool expire(Instant now, Duration repair_time, const GiveUp& give_up);
   void repair(Instant now, const Transmit& transmit);
 
   uint64_t floor() const { return floor_; }
+  // By receipts. It is below the floor from when a parcel is given up, until a receipt has passed that.
+  uint64_t covered() const { return covered_; }
+  // The neighbour may or may not have taken what was given up, so the sum in the next receipt cannot be checked.
+  bool is_in_doubt() const { return covered_ < given_up_; }
   uint64_t next() const { return floor_ + flights_.size(); }
   size_t bytes() const { return bytes_; }
   size_t parcels() const { return flights_.size(); }
@@ -47,11 +54,13 @@ class Outbox {
     Parcel parcel;
     Instant first_sent;
     Instant last_sent;
+    uint32_t sum_before;
     int tries = 1;
     bool settled = false;
   };
 
   Flight& flight(uint64_t number) { return flights_[number - floor_]; }
+  bool cover(uint64_t below, uint32_t their_sum);
   void settle(uint64_t number);
   void raise_floor();
   void measure(Duration sample);
@@ -60,6 +69,10 @@ class Outbox {
   BufferPool* pool_;
   std::deque<Flight> flights_;
   uint64_t floor_ = 0;
+  uint64_t covered_ = 0;
+  uint64_t given_up_ = 0;          // nothing from this number on has been
+  uint32_t sum_ = 0;               // of the checksums of all parcels
+  uint32_t skipped_ = 0;           // and of those that the neighbour never took
   uint64_t receipted_ = 0;         // receipts have spoken of every number below
   std::vector<uint64_t> missing_;  // those among them that have not arrived, and are not given up
   size_t bytes_ = 0;
@@ -72,7 +85,7 @@ class Outbox {
 class Inbox {
  public:
   // Empty if the parcel is new, and now taken; else why not.
-  std::optional<Reject> take(Instant now, uint64_t number, uint64_t floor);
+  std::optional<Reject> take(Instant now, uint64_t number, uint64_t floor, uint32_t checksum);
 
   // The caller is about to send it.
   wire::Receipt receipt(Instant now, size_t most_gaps);
@@ -82,6 +95,10 @@ class Inbox {
   uint64_t first_missing() const { return gaps_.empty() ? next_ : gaps_[0].from; }
 
  private:
+  std::optional<Reject> tick_off(Instant now, uint64_t number, uint64_t floor);
+
+  uint32_t sum_ = 0;                     // of the checksums below the first gap
+  std::map<uint64_t, uint32_t> beyond_;  // the others, by number
   uint64_t next_ = 0;
   uint64_t receipted_ = 0;  // next_, when the last receipt left
   Ranges gaps_;

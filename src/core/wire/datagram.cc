@@ -8,6 +8,7 @@ namespace {
 constexpr uint8_t kContentMask = 3;
 constexpr uint8_t kProbe = 4;
 constexpr uint8_t kTime = 8;
+constexpr uint8_t kCovered = 16;
 constexpr uint8_t kLag = 64;
 constexpr uint8_t kCaughtUp = 128;
 constexpr size_t kCounterSize = kHeaderSize - kAddressSize;
@@ -19,6 +20,7 @@ uint64_t widen(uint32_t low, uint64_t near) { return near + static_cast<int32_t>
 
 std::optional<Receipt> read_receipt(Reader& reader, uint64_t expected) {
   Receipt receipt{widen(reader.get<uint32_t>(), expected), reader.get<uint8_t>() * 1ms};
+  receipt.sum = reader.get<uint32_t>();
   uint64_t previous = 0;
   while (!reader.rest().empty()) {
     const uint64_t distance = reader.get<uint16_t>();
@@ -33,6 +35,7 @@ std::optional<Receipt> read_receipt(Reader& reader, uint64_t expected) {
 void put_receipt(Buffer& datagram, const Receipt& receipt) {
   put(datagram, static_cast<uint32_t>(receipt.next));
   datagram.push_back(static_cast<uint8_t>(std::min<int64_t>(receipt.held / 1ms, UINT8_MAX)));
+  put(datagram, receipt.sum);
   for (const auto& gap : receipt.gaps) {
     put(datagram, static_cast<uint16_t>(receipt.next - gap.from));
     put(datagram, static_cast<uint16_t>(gap.to - gap.from));
@@ -64,6 +67,7 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
     footer.number = widen(reader.get<uint32_t>(), expected.number);
     footer.floor = footer.number - std::min<uint64_t>(footer.number, reader.get<uint16_t>());
   }
+  if (flags & kCovered) footer.covered = widen(reader.get<uint32_t>(), expected.number);
   if (flags & kTime) footer.time = MeshTime(Duration(std::min(reader.get<uint64_t>(), kLatestTime)));
   if (flags & kLag) footer.lag = Duration(std::clamp(reader.get<int64_t>(), -kLargestLag, kLargestLag));
   footer.is_caught_up = (flags & kCaughtUp) != 0;
@@ -78,12 +82,13 @@ void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const 
   std::memcpy(&datagram[kAddressSize], &counter, kCounterSize);
   const size_t start = datagram.size();
   datagram.push_back(static_cast<uint8_t>(footer.content) | (footer.probe ? kProbe : 0) | (footer.time ? kTime : 0) |
-                     (footer.lag ? kLag : 0) | (footer.is_caught_up ? kCaughtUp : 0));
+                     (footer.lag ? kLag : 0) | (footer.covered ? kCovered : 0) | (footer.is_caught_up ? kCaughtUp : 0));
   if (footer.content != Content::kNothing) {
     assert(footer.number - footer.floor <= UINT16_MAX);  // cut short, it would have receipts given for lost datagrams
     put(datagram, static_cast<uint32_t>(footer.number));
     put(datagram, static_cast<uint16_t>(footer.number - footer.floor));
   }
+  if (footer.covered) put(datagram, static_cast<uint32_t>(*footer.covered));
   if (footer.time) put(datagram, footer.time->time_since_epoch().count());
   if (footer.lag) put(datagram, footer.lag->count());
   if (footer.receipt) put_receipt(datagram, *footer.receipt);

@@ -7,8 +7,10 @@
 // length (2) and a packet or report), or an index (4) and a chunk of the control stream. The footer comes last so
 // that a datagram can be sent again, with a fresh receipt, without moving its content:
 //
-//   flags (1) | number (4), number - floor (2) | mesh time (8) | lag (8) | next (4) | held ms (1) | gaps
-//               <------- with content ------->   <-- each if flagged -->   <- the receipt, if it fits -->
+//   flags (1) | number (4), number - floor (2) | covered (4) | mesh time (8) | lag (8) | receipt
+//               <------- with content ------->   <--------- each if flagged --------->   if it fits
+//
+//   receipt:   next (4) | held ms (1) | sum (4) | gaps
 //
 // Times are in microseconds. The lag is how old the last mesh time that came the other way seemed on arrival.
 // The top bit of a frame's length is the congestion mark (ECN): it lies outside the packet, which must not change.
@@ -31,7 +33,8 @@ inline constexpr size_t kHeaderSize = 9;
 inline constexpr size_t kTagSize = 12;
 inline constexpr size_t kGapSize = 4;
 inline constexpr size_t kTimesSize = 16;
-inline constexpr size_t kReceiptSize = 5;  // without its gaps
+inline constexpr size_t kCoveredSize = 4;
+inline constexpr size_t kReceiptSize = 9;  // without its gaps
 // Of a datagram that is so full that it carries neither.
 inline constexpr size_t kDatagramOverhead = kHeaderSize + 7 + 2 + kTagSize;
 inline constexpr size_t kFrameOverhead = 2;
@@ -47,6 +50,7 @@ struct Receipt {
   uint64_t next = 0;
   Duration held{};  // since datagram next - 1 came
   Ranges gaps;
+  uint32_t sum = 0;  // of the checksums of all that has been taken in this session
 };
 
 struct Footer {
@@ -58,6 +62,8 @@ struct Footer {
   std::optional<Receipt> receipt;
   std::optional<Duration> lag;
   bool is_caught_up = false;  // the sender
+  // The sender has a receipt that covers all numbers below. Absent if that is the floor: it has given nothing up since.
+  std::optional<uint64_t> covered;
 };
 
 struct SealedDatagram {
