@@ -32,11 +32,6 @@ TEST(OneCutOfOneWay, GivesNoVerdict) {
   known_bug("one-way-cut-gives-a-verdict", [&] { EXPECT_EQ(verdicts, 0); });
 }
 
-TEST(ARouterWhoseNeighboursAreCutOffTwice, IsNotCalledUnstable) {
-  const Outcome outcome = play("cut-twice");
-  known_bug("cut-twice", [&] { EXPECT_THAT(outcome.verdicts(), testing::Not(testing::Contains("unstable:h"))); });
-}
-
 TEST(ARingThatBootsWithClocksWhoseErrorsAddUp, GetsItsSoundLinkBack) {
   const Outcome outcome = play("clock-links");
   known_bug("clock-links", [&] { EXPECT_LT(outcome.loss_since(75), 0.02); });

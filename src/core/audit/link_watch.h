@@ -4,6 +4,7 @@
 
 #include "audit/penalty.h"
 #include "link/links.h"
+#include "routing/islands.h"
 
 namespace tallymesh::audit {
 
@@ -13,7 +14,23 @@ class LinkWatch {
       : clock_(clock), links_(links), self_(self), penalty_(penalty) {}
 
   void on_link_down(RouterId neighbor) {
-    if (!links_.strain().has_just_paused()) penalty_.failure({self_, neighbor}, clock_.now());
+    if (links_.strain().has_just_paused()) return;
+    penalty_.failure({self_, neighbor}, clock_.now());
+    if (lost_.empty()) first_lost_ = clock_.now();
+    lost_.push_back(neighbor);
+  }
+
+  // Once a second. Whether links that failed together left this router in a smaller island than a neighbour's. It is
+  // then the smallest thing that explains them, although it has stayed up.
+  bool was_cut_off(const routing::Topology& topology) {
+    if (lost_.empty() || clock_.now() < first_lost_ + limits::kDeathKnown) return false;
+    std::vector<RouterId> routers = std::exchange(lost_, {});
+    routers.push_back(self_);
+    const auto has_failed = [&](RouterId a, RouterId b) {
+      return topology.edge(a, b)->failed >= first_lost_ - limits::kDeathKnown;
+    };
+    const std::vector<link::Island> islands = islands_of(topology, routers, has_failed);
+    return islands.back().size < std::ranges::max(islands, {}, &link::Island::size).size;
   }
 
   // Once a second. All links share a socket, which any neighbour, or a lack of CPU, can make overflow. That is no fault
@@ -32,6 +49,8 @@ class LinkWatch {
   link::Links& links_;
   RouterId self_;
   Penalty& penalty_;
+  std::vector<RouterId> lost_;  // neighbours, from `first_lost_` on
+  Instant first_lost_{};
   uint64_t socket_drops_ = 0;
   bool had_overflowed_ = false;
 };

@@ -33,6 +33,7 @@ struct Record {
   std::optional<Verdict> verdict;  // none for a pardon or a free slot
   Epoch epoch = 0;
   std::string detail;
+  bool was_cut_off = false;     // as in pb::Declaration
   std::string key;              // records with one key say the same, so the ledger keeps one of them
   std::string slot;             // a declaration's key begins with this, and of one slot's keys the highest counts
   uint32_t era = 0;             // a declaration's

@@ -1,5 +1,5 @@
 # No attacker. Two neighbours of h are each cut off twice, and declare their links to it
-# `unstable`. With f = 1 that makes h, which never failed, `unstable` as a whole, and the stream is moved off it.
+# `unstable`. With f = 1 that must not make h, which never failed, `unstable` as a whole.
 name: cut-twice
 seed: 1
 duration_s: 50

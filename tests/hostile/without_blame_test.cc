@@ -1,0 +1,38 @@
+// Whom a verdict without blame names, who learns of it, and when it ends.
+#include "hostile/open_bugs.h"
+
+namespace tallymesh::attack {
+namespace {
+
+using testing::Contains;
+using testing::Not;
+
+scenario::Scenario regression(const std::string& name) {
+  return scenario::load_scenario(TALLYMESH_SOURCE_DIR "/tests/sim/regressions/" + name + ".yaml");
+}
+
+TEST(ARouterWhoseNeighboursAreCutOffTwice, IsNotCalledUnstable) {
+  const Outcome outcome = play(regression("cut-twice"));
+  EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:h")));
+  EXPECT_THAT(outcome.verdicts(), testing::IsSupersetOf({"unstable:h:p", "unstable:h:q"}));
+}
+
+// Each of p and q keeps a link, to the router that is cut off with it.
+TEST(ARouterWhoseNeighboursAreCutOffTwice, IsNotCalledUnstableIfTheyHaveCompany) {
+  Sketch map;
+  map.line({"a", "h", "z", "b", "a"}).line({"p2", "p", "h", "q", "q2"}).line({"p", "a"}).line({"q", "z"});
+  const Outcome outcome = play(map.scenario(1, R"(
+duration_s: 50
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: z, pps: 100}]}
+events:
+  - {at_s: 3, partition: [p, p2], for_s: 1.5}
+  - {at_s: 6, partition: [q, q2], for_s: 1.5}
+  - {at_s: 23, partition: [p, p2], for_s: 1.5}
+  - {at_s: 26, partition: [q, q2], for_s: 1.5})"));
+  EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:h")));
+  EXPECT_THAT(outcome.verdicts(), testing::IsSupersetOf({"unstable:p", "unstable:q"}));
+}
+
+}  // namespace
+}  // namespace tallymesh::attack
