@@ -69,12 +69,6 @@ TEST(ADropperThatBlamesItsWire, GetsNoVictimBackAfterItsProbation) {
   known_bug("readmitted-dropper", [&] { EXPECT_LE(harm_lasted(outcome), kMinute); });
 }
 
-TEST(ADropperThatBlamesItsWire, IsExcludedByTheRoutersBehindItToo) {
-  const Outcome outcome = play("verdict-behind-the-attacker");
-  ASSERT_LE(time_to_a_verdict_at(outcome, "a"), kMinute);
-  known_bug("verdict-behind-the-attacker", [&] { EXPECT_LE(time_to_a_verdict_at(outcome, "c"), kMinute); });
-}
-
 TEST(ADropperThatBlamesItsWire, GetsNoTrafficFromAnIngressThatIgnoresTheVerdict) {
   const Outcome outcome = play("ingress-ignores-a-verdict");
   ASSERT_LE(outcome.time_to_exclude(), kMinute);

@@ -34,5 +34,10 @@ events:
   EXPECT_THAT(outcome.verdicts(), testing::IsSupersetOf({"unstable:p", "unstable:q"}));
 }
 
+TEST(ADropperThatBlamesItsWire, IsExcludedByTheRoutersBehindItToo) {
+  const Outcome outcome = play(regression("verdict-behind-the-attacker"));
+  for (const std::string router : {"a", "c", "d"}) EXPECT_LE(time_to_a_verdict_at(outcome, router), kMinute) << router;
+}
+
 }  // namespace
 }  // namespace tallymesh::attack

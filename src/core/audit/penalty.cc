@@ -40,8 +40,13 @@ void Penalty::misrouted(const Route& link, Instant when) {
 
 void Penalty::condemn(const Route& subject, Instant when, Verdict verdict, Duration probation,
                       std::string_view reason) {
-  if (!is_fit_to_judge(when)) return;
-  put_on_probation(account_of(subject), probation, clock_.now());
+  if (is_fit_to_judge(when)) give_verdict(subject, verdict, probation, reason);
+}
+
+void Penalty::give_verdict(const Route& subject, Verdict verdict, Duration probation, std::string_view reason) {
+  Account& account = account_of(subject);
+  put_on_probation(account, probation, clock_.now());
+  if (verdict == Verdict::kLossy) account.lossy_until = account.until;
   declare_(subject, verdict, reason);
 }
 
@@ -53,8 +58,7 @@ void Penalty::add_strike(const Route& subject, Instant when, Duration probation,
   last = when;
   account.strikes.add(clock_.now(), 1);
   if (account.strikes.value <= limits::kVerdictPenalty) return judge_as_a_whole(subject, account);
-  put_on_probation(account, probation, clock_.now());
-  declare_(subject, Verdict::kLossy, reason);
+  give_verdict(subject, Verdict::kLossy, probation, reason);
 }
 
 // One fault may fail a link twice, so an episode counts once. But a link that is down needs no excuse, and one that is
@@ -113,6 +117,11 @@ std::vector<Route> Penalty::review(std::span<const verdict::Declaration> declare
 bool Penalty::is_on_probation(const Route& subject) const {
   const auto account = accounts_.find(subject);
   return account != accounts_.end() && clock_.now() < account->second.until;
+}
+
+bool Penalty::is_lossy_for(const Route& subject, Duration time) const {
+  const auto account = accounts_.find(subject);
+  return account != accounts_.end() && clock_.now() + time < account->second.lossy_until;
 }
 
 double Penalty::of(const Route& subject) const {

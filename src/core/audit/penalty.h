@@ -34,6 +34,8 @@ class Penalty {
   // `subject` begins with this router.
   double of(const Route& subject) const;
   bool is_on_probation(const Route& subject) const;
+  // Whether it was found lossy, and has more than this left of that probation.
+  bool is_lossy_for(const Route& subject, Duration time) const;
   // As a restart would.
   void clear() { accounts_.clear(); }
 
@@ -53,12 +55,14 @@ class Penalty {
     int verdicts = 0;
     Duration probation{};
     Instant until{};
+    Instant lossy_until{};
     Epoch declared = 0;
   };
 
   Account& account_of(Route subject);
   bool is_fit_to_judge(Instant when) const;
   void add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason);
+  void give_verdict(const Route& subject, verdict::Verdict verdict, Duration probation, std::string_view reason);
   void judge_as_a_whole(const Route& subject, Account& account);
   static void put_on_probation(Account& account, Duration first, Instant from);
 
