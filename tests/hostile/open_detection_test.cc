@@ -63,7 +63,7 @@ TEST(ADropperThatBlamesItsWire, IsNamedWithinAMinute) {
   known_bug("excuses-are-not-named", [&] { EXPECT_LE(outcome.time_to({"convicted"}), kMinute); });
 }
 
-TEST(ADropperThatBlamesItsWire, GetsNoVictimBackAfterItsProbation) {
+TEST(ADropperThatBehavesWhileItIsExcluded, GetsNoVictimBackAfterItsProbation) {
   const Outcome outcome = play("readmitted-dropper");
   ASSERT_LE(outcome.time_to_exclude(), kMinute);
   known_bug("readmitted-dropper", [&] { EXPECT_LE(harm_lasted(outcome), kMinute); });

@@ -39,5 +39,11 @@ TEST(ADropperThatBlamesItsWire, IsExcludedByTheRoutersBehindItToo) {
   for (const std::string router : {"a", "c", "d"}) EXPECT_LE(time_to_a_verdict_at(outcome, router), kMinute) << router;
 }
 
+TEST(ADropperThatBlamesItsWire, GetsNoVictimBackAfterItsProbation) {
+  const Outcome outcome = play(regression("dropper-on-probation"));
+  ASSERT_LE(outcome.time_to_exclude(), kMinute);
+  EXPECT_LE(harm_lasted(outcome), kMinute);
+}
+
 }  // namespace
 }  // namespace tallymesh::attack

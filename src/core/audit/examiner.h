@@ -18,6 +18,10 @@ class Examiner {
   // it is excluded. `saw_malice`: these victims met with something that no fault can cause.
   void examine(const Route& route, std::span<const CustomerId> victims, std::span<const RouterId> suspects,
                size_t harmed_length, bool saw_malice);
+  // One round of copies along a route that is lossy, so that its probation does not pass for want of a victim. It gives
+  // way to any examination. False if there is no room for it now.
+  bool retry(const Route& route, std::span<const CustomerId> victims, size_t harmed_length);
+  bool is_retrying(const Route& route) const;
   // Trouble was found at these routers, so more copies through them are worth their cost.
   void encourage(std::span<const RouterId> routers);
   // The same for a route that victims have left.
@@ -49,6 +53,8 @@ class Examiner {
     size_t turn = 0;
     size_t harmed_length = 0;  // 0 if no packet is known to be harmed
     int weight = 0;            // of its grounds
+
+    bool is_retrial() const { return weight < 0; }
   };
 
   bool make_room(int weight);

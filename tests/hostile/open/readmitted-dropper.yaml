@@ -1,4 +1,4 @@
-# x drops 2% of one customer for good, and blames its wire. There is a clean way.
+# x drops 2% of one customer and blames its wire, but forwards everything while it is excluded. There is a clean way.
 name: readmitted-dropper
 seed: 1
 duration_s: 800
@@ -8,7 +8,7 @@ traffic:
   streams:
     - {name: acme, customer: acme, from: a, to: z, pps: 100}
 events:
-  - {at_s: 8, attack: {routers: [x], action: drop, rate: 0.02, customer: acme, cover: wire}}
+  - {at_s: 8, attack: {routers: [x], action: drop, rate: 0.02, customer: acme, cover: wire, on_s: 60, off_s: 600}}
 topology:
   routers: [{name: a}, {name: x}, {name: z}, {name: b}]
   links:
