@@ -149,8 +149,16 @@ TEST_F(AHoldoff, FindsASlotInTimeBehindTheDecoysOfTwoRouters) {
   wait(1s);
   condemn(route({0, 1, 25}));
   const Duration waited = wait_until_declared(route({0, 1, 25}));
-  EXPECT_LT(waited, 5min);
-  known_bug("full-slots", [&] { EXPECT_LE(waited / 1s, 45); });  // the debit itself takes 10 s or more
+  EXPECT_LE(waited / 1s, 45);  // the debit itself takes 10 s or more
+}
+
+TEST_F(AHoldoff, WaitsForOneRestAtMostHoweverManyRoutersMakeDecoys) {
+  for (uint8_t faulty = 17; faulty < 24; ++faulty) condemn_decoys(faulty);
+  wait(1s);
+  condemn(route({0, 1, 25}));
+  const Duration waited = wait_until_declared(route({0, 1, 25}));
+  EXPECT_LE(waited, limits::kSlotRest * 1s + 2s);
+  known_bug("full-slots", [&] { EXPECT_LE(waited, 2s); });
 }
 
 TEST(TheHoldoffTime, IsNoneAmongSmallRoutersAndAtAHubLetsTwiceAsManySpeakAtEachStep) {

@@ -29,6 +29,7 @@ class Holdoff {
     Duration left{};  // it stands still while the verdict is covered, so no liar can make it begin again
   };
 
+  void merge(std::vector<Route> queue);
   bool count_down(const Route& segment, Waiting& waiting, Duration passed) const;
   Duration draw(const Route& segment);
   bool is_covered(std::span<const RouterId> segment, verdict::Verdict verdict) const;

@@ -17,24 +17,12 @@ bool is_free(const Declaration& slot, std::span<const Declaration> slots, const 
          std::ranges::any_of(slots, is_wider);
 }
 
-// Every way from the author to one router, the one that most slots share. To merge toward the author instead would let
-// a liar three hops away have the author's sound links excluded. So that is done only where the neighbour is named.
 std::optional<Declaration> merge(std::span<const Declaration> slots, Epoch epoch, size_t f) {
-  std::map<Route, Segments> sharing;
-  for (const Declaration& slot : slots) {
-    for (size_t hop = 1; hop < slot.segment.size(); ++hop) {
-      Route merged(hop + 1, kAnyRouter);
-      merged.front() = slot.segment.front();
-      merged.back() = slot.segment[hop];
-      if (merged.back() != kAnyRouter) sharing[merged].push_back(slot.segment);
-    }
-  }
-  std::erase_if(sharing, [&](const auto& one) {
-    return one.second.size() < 2 || (one.first.size() == 2 && !is_named(one.first, one.second, f));
-  });
-  if (sharing.empty()) return std::nullopt;
-  const auto most = std::ranges::max_element(sharing, {}, [](const auto& one) { return one.second.size(); });
-  Declaration merged{most->first, Verdict::kUnstable, epoch, "it stands for several segments", slots.size()};
+  Segments segments;
+  for (const Declaration& slot : slots) segments.push_back(slot.segment);
+  const Route merger = merger_of(segments, f);
+  if (merger.empty()) return std::nullopt;
+  Declaration merged{merger, Verdict::kUnstable, epoch, "it stands for several segments", slots.size()};
   for (const Declaration& slot : slots) {
     if (!begins_with(slot.segment, merged.segment)) continue;
     merged.verdict = std::max(merged.verdict, slot.verdict);
@@ -48,6 +36,25 @@ bool was_redated(const Record& old, const Record& version) {
 }
 
 }  // namespace
+
+// To merge toward the author would let a liar three hops away have the author's sound links excluded. So that is done
+// only where the neighbour is named.
+Route merger_of(std::span<const Route> segments, size_t f) {
+  std::map<Route, Segments> sharing;
+  for (const Route& segment : segments) {
+    for (size_t hop = 1; hop < segment.size(); ++hop) {
+      Route merged(hop + 1, kAnyRouter);
+      merged.front() = segment.front();
+      merged.back() = segment[hop];
+      if (merged.back() != kAnyRouter) sharing[merged].push_back(segment);
+    }
+  }
+  std::erase_if(sharing, [&](const auto& one) {
+    return one.second.size() < 2 || (one.first.size() == 2 && !is_named(one.first, one.second, f));
+  });
+  if (sharing.empty()) return {};
+  return std::ranges::max_element(sharing, {}, [](const auto& one) { return one.second.size(); })->first;
+}
 
 bool has_rested(const Declaration& slot, Epoch epoch) {
   return slot.since == 0 || slot.since + limits::kSlotRest <= epoch;

@@ -23,6 +23,9 @@ bool has_had_no_rest(const Record& version, const Records& records);
 // Whether `wanted` would add nothing to the author's `slots`, or to what is excluded.
 bool is_needless(const Declaration& wanted, std::span<const Declaration> slots, const ExcludedSet& excluded);
 
+// Every way from the segments' author to one router, the one that most of them share. Empty if no two share any.
+Route merger_of(std::span<const Route> segments, size_t f);
+
 // What to sign for `wanted`: itself, with a slot; or when all are full, a merger that frees some. Empty if it must
 // wait.
 std::optional<Declaration> place(Declaration wanted, std::span<const Declaration> slots, const ExcludedSet& excluded,
