@@ -1,7 +1,7 @@
 # full-slots: a verdict that found no free slot was forgotten
 
 **State:** partly fixed.
-**Known issue:** Each faulty router can put off a verdict by 30 s, by making the judge fill its slots with verdicts on decoys.
+**Known issue:** Faulty routers can put off a verdict by 30 s, by making the judge fill its slots with verdicts on decoys.
 
 **How it showed.** A router dropped everything for 30 s, and was never excluded. Just before the first debit it made its judge declare 32 decoys.
 
@@ -14,9 +14,13 @@
 **Cost.** None.
 
 **Second reader.** The first mend tried every waiting verdict again each second, and each try searches the slots for a merger: a hub with thousands would have stalled (read, not shown). Hence the queue.
-It gives no verdict that the account had not reached. Behind the decoys of two routers a verdict waits 60 s: `AHoldoff.FindsASlotInTimeBehindTheDecoysOfTwoRouters` is expected to fail. A lead is to keep some slots for segments of three.
+It gives no verdict that the account had not reached. But behind the decoys of two routers a verdict waited 60 s.
 
 Another reader broke the queue twice. A verdict that the ledger never takes, as on a link that is no longer certified, held up all behind it for its whole probation; it now steps aside (`KeepsNoVerdictWaitingBehindOne...`).
 And new decoys took slots that had just rested, ahead of the queue (`GivesNoSlotToDecoysThatComeJustAsItHasRested`). Both tests failed before. The test of the order had a verdict that came first by its ids anyway; now it comes last, and the test fails without the queue.
 
 A third read those mends. While the head of the queue finds no slot, a verdict that needs none, as it only raises `unstable` to `lossy` in its own slot, waits too (read, not shown). The segment is excluded meanwhile.
+
+**Second fix.** Verdicts that queue are merged before they take slots, each of which would then have to rest. Decoys hold a faulty router, so they need only a few slots for each of those.
+`AHoldoff.FindsASlotInTimeBehindTheDecoysOfTwoRouters` now passes, and behind seven routers' decoys a verdict waits for one rest. That it need not wait at all is the check of `WaitsForOneRestAtMostHoweverManyRoutersMakeDecoys` that is expected to fail:
+the rest is what bounds the flooding.

@@ -1,12 +1,20 @@
-# readmitted-dropper: a dropper gets its victim back when its probation ends
+# readmitted-dropper: a dropper got its victim back when its probation ended
 
-**State:** open.
-**Known issue:** What is `lossy` is readmitted after its probation even if it still drops, and harms its victim again until it is found again.
+**State:** partly fixed.
+**Known issue:** A dropper that forwards everything for as long as it is `lossy` is readmitted after its probation, and can harm its victim again until it is found again.
 
-**How it showed.** docs/limits.md admitted it, and the test below shows it.
+**How it showed.** docs/limits.md admitted it. On seeds 1 to 6, the victim was harmed again about 637 s after the first time.
 
-**Cause.** A dropper shows nothing while it has no victim, so its probation passes clean.
+**Cause.** A dropper shows nothing while it has no victim, so its probation passed clean.
 
-**Tried.** Not yet attempted. A lead: send copies of the victim's packets through it, and readmit it only if they arrive. One that behaves until it is readmitted would still pass.
+**Fix.** Every 4 minutes the ingress sends one round of copies of its last victims' packets along the `lossy` route. Their loss begins the probation again.
 
-**Test.** `ADropperThatBlamesItsWire.GetsNoVictimBackAfterItsProbation` is expected to fail. On seeds 1 to 6, the victim is harmed again about 637 s after the first time. Its scenario is `tests/hostile/open/readmitted-dropper.yaml`.
+**What is left.** Verdicts are public, so a dropper can behave until it is readmitted. It then looks exactly like a wire that has been repaired, which must come back. Each new verdict doubles the probation.
+An ingress that restarts forgets its victims.
+
+**Test.** `ADropperThatBlamesItsWire.GetsNoVictimBackAfterItsProbation`, which was expected to fail, with its scenario unchanged but for the name (`tests/sim/regressions/dropper-on-probation.yaml`).
+`ADropperThatBehavesWhileItIsExcluded.GetsNoVictimBackAfterItsProbation` is expected to fail.
+
+**Cost.** Those copies, on a route that is otherwise avoided.
+
+**Second reader.** None yet.

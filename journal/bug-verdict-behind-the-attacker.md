@@ -1,12 +1,16 @@
-# verdict-behind-the-attacker: routers behind an attacker do not learn that it is `lossy`
+# verdict-behind-the-attacker: routers behind an attacker did not learn that it is `lossy`
 
-**State:** open.
-**Known issue:** Routers that can hear a segment's upstream end only through the attacker never learn that the segment is `lossy`.
+**State:** fixed.
 
-**How it showed.** docs/limits.md admitted it, and the test below shows it.
+**How it showed.** docs/limits.md admitted it, and the test below showed it on seeds 1 to 6.
 
 **Cause.** Only the upstream end judges loss, and the attacker passes on no record.
 
-**Tried.** Not yet attempted. Those routers are in effect in another partition, and the attacker can also keep from them how many packets were sent. No lead is known.
+**Fix.** The attacker must pass on summaries, or be debited at both ends. So a summary says whether its signer holds the segment `lossy`, and the other end gives its own verdict if none has come 6 s later (`audit/hearsay.h`).
+A liar gains nothing: it could have that verdict, on a segment that holds itself, by not answering.
 
-**Test.** `ADropperThatBlamesItsWire.IsExcludedByTheRoutersBehindItToo` is expected to fail. On seeds 1 to 6, the judge has its verdict within the minute, and the router behind the attacker never does. Its scenario is `tests/hostile/open/verdict-behind-the-attacker.yaml`.
+**Test.** `ADropperThatBlamesItsWire.IsExcludedByTheRoutersBehindItToo`, which was expected to fail. Its scenario is `tests/sim/regressions/verdict-behind-the-attacker.yaml`.
+
+**Cost.** Two bytes in such a summary.
+
+**Second reader.** None yet.
