@@ -101,6 +101,7 @@ void Attacker::on_statement(Insider& router, Bytes subject, pb::Statement& state
 }
 
 void Attacker::on_summary(Insider&, pb::Summary& summary) {
+  if (!parts_->campaigns.empty()) summary.clear_lossy();  // as it withholds every record that hurts it
   for (auto& [id, campaign] : parts_->campaigns) {
     // One that harms nothing has no counts to own up to, but may have sent junk.
     campaign.attack().action == Action::kNone ? campaign.story().Story::summarise(summary)
