@@ -10,6 +10,8 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
 endif()
 
+# Sanitizers find faults of memory and threads that tests alone miss; the gain was not measured. Off, because they slow the
+# router. The presets asan, tsan and fuzz turn them on, for tests. See journal/fuzzing.md.
 set(TALLYMESH_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
 if(TALLYMESH_SANITIZE)
   add_compile_options(-fsanitize=${TALLYMESH_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)

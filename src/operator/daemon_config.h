@@ -28,11 +28,18 @@ struct DaemonConfig {
   std::filesystem::path events = "events.jsonl";
   std::filesystem::path evidence_dir = "evidence";  // several routers may share one
 
+  // Serves Prometheus, which the packaged alerts need; neither gain nor cost was measured. Off, because it has no
+  // authentication. Turn it on wherever there is a management address. See journal/bug-metrics-blocked.md.
   std::optional<Endpoint> metrics;
-  // Zero: answer every batch of input at once. Else wake only this often, which costs delay and saves CPU.
+  // Zero: answer every batch of input at once. Else wake only this often, which costs delay and saves CPU: at 1 ms a
+  // transit packet took 5 to 6 µs in place of 12 to 15, and a ping over three routers 3 to 7 ms in place of under 1.
+  // Off, because a real router has a core of its own. Turn it on where routers share one. See journal/daemon.md.
   Duration batch{};
   bool offloads = true;  // UDP's and the TUN device's, where the kernel has them
-  int dscp = 0;          // of every datagram: a link keeps order, so one that overtook others would only wait for them
+  // Of every datagram: a link keeps order, so one that overtook others would only wait for them. It gains the links a
+  // class of service in the underlay; that was not measured, and the journal has no entry on it. Off, because only the
+  // operator knows the underlay's classes. Set it if the links share wires that have some.
+  int dscp = 0;
   std::string log_level = "info";
 };
 

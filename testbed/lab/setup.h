@@ -16,10 +16,13 @@ struct SetupOptions {
   // that labs never compete for ports, not even while a router is dead.
   std::vector<Endpoint> hosts;
   std::map<std::string, HostIndex> placed;  // by name; the others are shared out in the topology's order
-  bool by_load = false;                     // or by place_by_load
+  // Or by place_by_load. On Harrowgate the busiest of 16 hosts then sent 165 MB/s in place of 530. Off, because it
+  // takes a search, and hosts are no longer runs of the topology's order. Turn it on when the network between the hosts
+  // is the limit. See journal/growth.md.
+  bool by_load = false;
   std::optional<double> batch_ms;
-  bool metrics = false;
-  bool observe_only = false;
+  bool metrics = false;       // for a drill with Prometheus; gain, reason and journal as at DaemonConfig::metrics
+  bool observe_only = false;  // see RouterConfig::observe_only
 };
 
 class Setup {

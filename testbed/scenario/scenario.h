@@ -15,6 +15,7 @@ struct Protocol {
   uint32_t reissues = 0;         // of all certificates, by a test that changes these terms during a run
   std::optional<Duration> interval;
   std::optional<Duration> dead_time;
+  // RouterConfig says what these two gain, why they are off, when to turn them on, and where the journal has them.
   bool summaries_only = false;
   bool observe_only = false;
 };

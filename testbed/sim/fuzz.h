@@ -26,7 +26,10 @@ struct Campaign {
   uint64_t runs = 100;
   Mode mode = Mode::kAttacks;
   size_t threads = 1;
-  bool twice = false;  // each scenario must then give the same records again
+  // Each scenario must then give the same records again, which shows that a seed replays; no other gain was measured.
+  // Off, because it runs everything twice. Turn it on after a change to the simulator, or to an order or a source of
+  // chance in the core. See journal/simulator.md.
+  bool twice = false;
 };
 
 // `on_trial` is called by one thread at a time, and ends the campaign by returning false.

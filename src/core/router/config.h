@@ -29,9 +29,14 @@ struct RouterConfig {
   Duration dead_time = 250ms;
   // The largest UDP payload that every link carries. Packets for one neighbour share a datagram. The same everywhere.
   size_t datagram_bytes = 1472;
-  // Record verdicts and raise alerts, but move no traffic.
+  // Record verdicts and raise alerts, but move no traffic. It lets an operator see what the routers would do, at no
+  // risk; that gain was not measured. Off, because it protects nobody, and even with no attacker more is lost (GEANT at
+  // 300 packets/s: 2.3 to 2.4% against 1.7 to 1.9%). Turn it on for a first deployment, or as a baseline.
+  // See journal/steering.md and journal/incident-drill.md.
   bool observe_only = false;
   // For the test bed: no reports and no traces, so that the segment summaries can be seen to work by themselves.
+  // What it saves in control traffic was not measured. Off, because an attacker that makes excuses then lasts 17 to
+  // 28 s, and a silent one 35 s. Turn it on only to test the summaries. See journal/summaries.md.
   bool summaries_only = false;
 };
 
