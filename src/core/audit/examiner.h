@@ -58,6 +58,8 @@ class Examiner {
   };
 
   bool make_room(int weight);
+  bool is_idle(const Examination& examination) const;
+  bool is_unfinished(const Examination& examination) const;
   void dismiss_bystanders(Examination& examination) const;
   void plan(RouterId egress, Examination& examination);
   void add_routes(RouterId egress, const Examination& examination, RouterId router, Suspect& suspect);
