@@ -96,5 +96,15 @@ TEST_F(EgressesTest, TheHostsFirstNextHopThatIsInReachWinsAndNoDefaultRouteResol
   EXPECT_EQ(egress("203.0.113.1"), kNone);
 }
 
+TEST_F(EgressesTest, AnotherNextHopGoesBeforeTheRouterThatInheritsADeadOnesAddress) {
+  certify(1, routing::kBarred, {"10.1.0.0/16"});
+  certify(2, 20, {"10.2.0.0/16"});
+  certify(3, 10, {"10.0.0.0/8"});
+  next_hops = {address("10.1.0.1"), address("10.2.0.1")};
+  EXPECT_EQ(egress("203.0.113.1"), 2);
+  distances[2] = routing::kBarred;
+  EXPECT_EQ(egress("203.0.113.1"), 3);
+}
+
 }  // namespace
 }  // namespace tallymesh::forward
