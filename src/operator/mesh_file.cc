@@ -123,8 +123,11 @@ class MeshReader {
     listen_for_all_neighbors(config, multihomed_.contains(router.terms.name));
     if (config.tun.empty() || routes_given) return;
     for (const MeshRouter& other : routers_) {
-      if (&other == &router) continue;
-      for (const std::string& prefix : other.terms.prefixes) config.routes.push_back(*wire::Prefix::parse(prefix));
+      // One that it shares is reached by its own host's routes, which a route into the mesh might outbid.
+      for (const std::string& prefix : other.terms.prefixes) {
+        if (std::ranges::count(router.terms.prefixes, prefix) == 0)
+          config.routes.push_back(*wire::Prefix::parse(prefix));
+      }
     }
   }
 

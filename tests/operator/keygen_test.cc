@@ -57,6 +57,11 @@ class KeygenTest : public testing::Test {
   TempFolder folder;
 };
 
+TEST_F(KeygenTest, RoutesNoPrefixIntoTheMeshAtARouterThatSharesIt) {
+  run(absl::StrReplaceAll(kMesh, {{"  routes: [10.0.0.0/8]\n", ""}, {"/16]", "/16, 172.16.0.0/12]"}}));
+  EXPECT_THAT(config("a").routes, ElementsAre(wire::Prefix::parse("10.3.0.0/16").value()));
+}
+
 TEST_F(KeygenTest, WritesConfigurationsThatTallydReads) {
   const DaemonConfig a = config("a");
   EXPECT_EQ(a.listen.text(), "192.0.2.1:7475");
