@@ -42,8 +42,10 @@ void Journal::moved(const Route& from, const Route& to, std::string_view why, bo
   host_.log(event);
 }
 
-void Journal::exclusion(std::string_view name, const std::string& id, const verdict::Exclusion& exclusion) {
+void Journal::exclusion(std::string_view name, const std::string& id, const verdict::Exclusion& exclusion,
+                        bool is_old) {
   pb::Event event = make(name, exclusion.detail);
+  if (is_old) event.set_epoch(exclusion.epoch);
   event.set_id(id);
   event.set_verdict(std::string(verdict::name_of(exclusion.verdict)));
   for (const auto& router : exclusion.routers) event.add_routers(router.name);

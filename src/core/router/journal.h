@@ -17,7 +17,8 @@ class Journal {
   void link(std::string_view event, RouterId neighbor, std::string_view detail);
   void epoch(Epoch epoch, const std::string& digest);
   void moved(const Route& from, const Route& to, std::string_view why, bool is_for_load);
-  void exclusion(std::string_view event, const std::string& id, const verdict::Exclusion& exclusion);
+  void exclusion(std::string_view event, const std::string& id, const verdict::Exclusion& exclusion,
+                 bool is_old = false);
 
  private:
   Host& host_;
