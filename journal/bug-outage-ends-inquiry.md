@@ -7,6 +7,7 @@
 **Cause.** A cross-examination ended after 6 s without a route. The accused link carried nothing that could open it again.
 
 **Fix.** It is kept while a suspect with copies left stands in an accusation, and its time does not run while the egress is out of reach. Meanwhile it gives way to any other.
+The test then showed a second cause: with no reports there are no traces, so summaries made the attacker `lossy`, and copies never crossed what is lossy. Now they do, for a suspect that is accused.
 
 **Test.** `AnOutageAtTheFirstAccusation.OnlyPutsOffTheConviction`, in `tests/hostile/forgetting_test.cc`.
 
