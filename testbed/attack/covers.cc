@@ -66,6 +66,14 @@ class Lie final : public Story {
   pb::Signed heard_;
 };
 
+void withhold_own(const Scene& scene, pb::Admissions& bundle) {
+  const auto is_own = [&](const pb::Signed& envelope) {
+    return wire::peek<pb::Admission>(envelope).value_or(pb::Admission()).router() == number(scene.gang.self());
+  };
+  auto& all = *bundle.mutable_admissions();
+  all.erase(std::remove_if(all.begin(), all.end(), is_own), all.end());
+}
+
 // The loss is entered as a real overflow would be, so reports carry a loss note for it too. An accomplice at the far
 // end of the link says that it was full. A correct one must see that for itself, so the link is kept full of junk.
 class Congestion final : public Story {
@@ -83,8 +91,7 @@ class Congestion final : public Story {
 
   // Its own note is the last on a summary that it relays. Nobody signs the others, so it raises them too.
   bool on_control_out(Scene& scene, RouterId, pb::Control& message) override {
-    const auto own = declares_ ? std::nullopt : wire::peek<pb::Declaration>(message.record().declared().declaration());
-    if (own && own->state() == pb::Declaration::CONGESTED && own->segment(0) == number(scene.gang.self())) return false;
+    if (message.has_admissions() && !declares_) withhold_own(scene, *message.mutable_admissions());
     const auto summary = message.has_exchange() ? wire::peek<pb::Summary>(message.exchange().summary()) : std::nullopt;
     if (!summary) return true;
     const auto position = std::ranges::find(summary->route(), number(scene.gang.self())) - summary->route().begin();

@@ -21,7 +21,7 @@ Route Gang::segment_of(const wire::RouteView& route) const {
 
 bool Gang::is_hurt_by(const pb::Record& record) const {
   if (const auto says = wire::peek<pb::Declaration>(record.declared().declaration()); says && record.has_declared()) {
-    return says->state() != pb::Declaration::FREE && says->state() != pb::Declaration::CONGESTED &&
+    return says->state() != pb::Declaration::FREE &&
            std::ranges::any_of(says->segment(), [&](uint32_t router) { return has(router); });
   }
   const auto has_any = [&](const auto& routers) {

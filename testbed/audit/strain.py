@@ -3,7 +3,7 @@
 import math
 
 from epochs import DATING_ERROR_S
-from record import DELTA_S, covers, is_blame
+from record import DELTA_S, covers, is_blame, is_congestion
 from verdicts import first_seen
 
 QUIET_S = 10  # docs/protocol.md, "A shortage of CPU"
@@ -17,7 +17,7 @@ def lags(life):
 def a_lagging_router_seals_nothing_soon_after_a_record(run):
     for life in run.all_lives():
         for begin, end in lags(life):
-            records = [event["t"] for event in life.all("stored") if begin < event["t"] < end]
+            records = [event["t"] for event in life.all("stored") if begin < event["t"] < end and not is_congestion(event["id"])]
             seals = [event["t"] for event in life.all("epoch") if begin < event["t"] < end]
             # A record is dated when it is durable, which may be a second after it came.
             early = [t for t in seals if any(DATING_ERROR_S < t - record < QUIET_S - 1 for record in records)]

@@ -47,12 +47,13 @@ Chain::Node::Node(Chain& chain, wire::Self who)
 std::vector<std::string> Chain::Node::verdicts() const {
   std::vector<std::string> ids;
   for (const auto& [id, exclusion] : ledger.excluded().all()) ids.push_back(id);
+  for (const auto& [router, admission] : auditor.admissions.in_force()) ids.push_back(admission->id());
   return ids;
 }
 
 void Chain::Node::poll() {
   links.weigh_strain();
-  ledger.on_stored(ledger.last_ticket());
+  if (!is_disk_slow) ledger.on_stored(ledger.last_ticket());
   auditor.poll();
   for (const auto& link : links.all()) {
     link->on_synced();
@@ -145,6 +146,7 @@ void Chain::deliver(RouterId from, RouterId to, pb::Control& message) {
   if (on_control && !on_control(from, to, message)) return;
   Auditor& auditor = nodes_.at(number(to))->auditor;
   if (message.has_exchange()) auditor.exchange.on_message(from, message.exchange());
+  if (message.has_admissions()) auditor.admissions.on_message(from, message.admissions());
   if (message.has_trace()) auditor.tracer.on_trace(from, message.trace());
   if (message.has_testimony()) auditor.tracer.on_testimony(from, message.testimony());
 }

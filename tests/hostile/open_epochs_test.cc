@@ -16,15 +16,7 @@ size_t most_stored(const Outcome& outcome, const std::string& router, double spa
   return most;
 }
 
-// The simulator has no CPU to run short of, so this counts the cause. As 640 processes, a mesh collapsed at ten records
-// a second, and went on carrying traffic at two.
-TEST(AMeshWhoseRoutersAllOverflowAtOnce, FloodsAtMostTwoRecordsASecond) {
-  const Outcome outcome = play("collapse-at-640");
-  ASSERT_GT(outcome.records().report.figures.at("queue_loss"), 0.1);
-  known_bug("collapse-at-640", [&] { EXPECT_LE(most_stored(outcome, "r0", 5), 2 * 5); });
-}
-
-// Likewise: the loss and the false verdicts of 640 processes began with this burst.
+// The simulator has no CPU to run short of, but the loss and the false verdicts of 640 processes began with this burst.
 TEST(OneFlooder, CannotSendMoreRecordsAtOnceThanALargeMeshTakesWithoutAStorm) {
   const Outcome outcome = play("flood-at-640");
   known_bug("flood-at-640", [&] { EXPECT_LE(most_stored(outcome, "a", 1), limits::kStormWork / 640); });

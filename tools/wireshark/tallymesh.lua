@@ -286,7 +286,7 @@ local function show_record(reader, tree)
   local verdict, ids = "pardon", nil
   if record[5] then
     local declaration = body(protobuf(record[5])[1])
-    verdict, ids = ({"unstable", "lossy", "congested"})[declaration[5]] or "lifted", declaration[1]
+    verdict, ids = ({"unstable", "lossy"})[declaration[5]] or "lifted", declaration[1]
   elseif record[6] then
     verdict, ids = "finding", protobuf(record[6])[1]
   elseif record[1] then
@@ -339,14 +339,15 @@ local function show_summary(reader, tree)
 end
 
 local MESSAGES = {"inventory", "ledger_sent", "record", "advertisement", "certificate_request", "certificate", "trace",
-                  "testimony", "record_request", [15] = "summary", [16] = "spent", [20] = "attestation",
-                  [21] = "proof"}
+                  "testimony", "record_request", [15] = "summary", [16] = "spent", [17] = "admissions",
+                  [20] = "attestation", [21] = "proof"}
 
 local function show_message(reader, tree)
   local start, control = reader.at, protobuf(reader)
   for number, name in pairs(MESSAGES) do
     if control[number] then
       local branch = tree:add(fields.message, reader:since(start), name)
+      if name == "admissions" then branch:add(fields.verdict, reader:since(start), "congested") end
       if name == "record" then return show_record(control[number], branch) end
       return name == "summary" and show_summary(control[number], branch) or name
     end

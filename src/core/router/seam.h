@@ -46,7 +46,7 @@ class Router::Parts::Seam final : Insider {
   void note_loss(const wire::Packet& packet, pb::Statement::Reason reason) override {
     parts_.forwarder.note_loss(packet, static_cast<tally::PacketLog::Fate>(reason));
   }
-  void declare_congested() override { parts_.ledger.declare_congested(); }
+  void declare_congested() override { parts_.auditor.admissions.admit(); }
   // At the next poll, as the session may be in the middle of a datagram now.
   void reset_link(RouterId neighbor) override { resets_.push_back(neighbor); }
 

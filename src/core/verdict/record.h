@@ -8,13 +8,10 @@
 
 namespace tallymesh::verdict {
 
-// From the mildest to the gravest.
+// From the mildest to the gravest. No record holds the first: see audit/admissions.h.
 enum class Verdict : uint8_t { kCongested, kUnstable, kLossy, kAccused, kConvicted };
 std::string_view name_of(Verdict verdict);
 constexpr bool is_blame(Verdict verdict) { return verdict >= Verdict::kAccused; }
-
-// Beside its other slots, each router has this one for declaring itself congested.
-inline constexpr size_t kCongestionSlot = limits::kSlots;
 
 // Null for a router that is not known.
 using CertificateOf = std::function<const wire::Certificate*(RouterId)>;

@@ -60,17 +60,11 @@ bool has_rested(const Declaration& slot, Epoch epoch) {
   return slot.since == 0 || slot.since + limits::kSlotRest <= epoch;
 }
 
-// Two versions of a slot may be the old and the new. `congested` may come back at once, which makes three, but must
-// stand: else it could excuse a summary and be gone before any epoch held it.
+// Two versions of a slot may be the old and the new.
 bool has_had_no_rest(const Record& version, const Records& records) {
   const auto first = records.lower_bound(version.slot);
   const auto end = records.lower_bound(version.slot + '~');
-  if (version.slot != slot_key(version.author(), version.parties[0].generation, kCongestionSlot))
-    return std::count_if(first, end, [&](const auto& one) { return !was_redated(one.second, version); }) > 2;
-  const auto is_cut_short = [&](const auto& one) {
-    return one.first < version.key && version.epoch < one.second.epoch + limits::kSlotRest;
-  };
-  return std::distance(first, end) > 3 || (!version.verdict && std::any_of(first, end, is_cut_short));
+  return std::count_if(first, end, [&](const auto& one) { return !was_redated(one.second, version); }) > 2;
 }
 
 // Short of blame, another's word may be a liar's, and be taken back. It only puts ours off: see audit/holdoff.h.

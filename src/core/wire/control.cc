@@ -60,6 +60,8 @@ size_t largest_size(ControlKind kind) {
       return limits::kLargestProof;
     case pb::Control::kTestimony:
       return kMaxRoute * kEnvelope;
+    case pb::Control::kAdmissions:
+      return limits::kAdmissionsAtOnce * (limits::kLargestAdmission + 3);
     default:
       return kEnvelope;
   }

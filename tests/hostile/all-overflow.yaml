@@ -1,5 +1,5 @@
 # No attacker. Every other link of a ring is a little too thin, so all its routers overflow at once.
-name: collapse-at-640
+name: all-overflow
 seed: 1
 duration_s: 45
 protocol: {k: 1, max_compromised: 1}

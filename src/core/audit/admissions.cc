@@ -1,0 +1,203 @@
+#include "audit/admissions.h"
+
+#include "wire/signed.h"
+
+namespace tallymesh::audit {
+namespace {
+
+using Admission = Admissions::Admission;
+
+// The furthest that an end may lie ahead. One that only just meets it here waits, or the next router might refuse it.
+constexpr Duration kHorizon = limits::kCongestedTime + limits::kRecordHorizon * 1s;
+constexpr Duration kRelayHorizon = kHorizon - 2 * limits::kLargestSkew;
+
+Admission::Version version_of(const pb::Admission& says) { return {says.generation(), says.until()}; }
+
+std::shared_ptr<const Admission> make(const pb::Signed& envelope, const pb::Admission& says, const std::string& name) {
+  return std::make_shared<Admission>(Admission{envelope,
+                                               version_of(says),
+                                               {verdict::Verdict::kCongested,
+                                                {{wire::router_id(says.router()), says.generation(), name}},
+                                                says.since(),
+                                                name + " says: its queues drop more than normal loss"}});
+}
+
+}  // namespace
+
+std::string Admission::id() const { return verdict::exclusion_id(name_of(shown.verdict), shown.routers); }
+
+// The authors' certificates come later, so the entry has this router's signature instead.
+void Admissions::load(const std::map<std::string, std::string>& stored) {
+  const auto entry = stored.find(std::string(verdict::Ledger::kAdmissionsKey));
+  pb::Signed envelope;
+  if (entry == stored.end() || !wire::parse(envelope, as_bytes(entry->second))) return;
+  const auto kept = wire::open<pb::KeptAdmissions>(envelope, context_.self.key.public_key());
+  for (int index = 0; kept && index < std::min(kept->admissions_size(), kept->names_size()); ++index) {
+    const auto says = wire::peek<pb::Admission>(kept->admissions(index));
+    if (says) known_[wire::router_id(says->router())] = make(kept->admissions(index), *says, kept->names(index));
+  }
+  enforce(known_);
+}
+
+void Admissions::admit() {
+  cause_lasts_until_ = context_.clock.now() + limits::kCongestedTime;
+  renew();
+}
+
+// Every router must check each version, so a new one is signed only when the last is running out.
+void Admissions::renew() {
+  const Clock& clock = context_.clock;
+  if (clock.now() >= cause_lasts_until_) return;
+  pb::Admission says;
+  says.set_router(number(context_.self.id()));
+  says.set_generation(context_.self.certificate.generation);
+  says.set_since(clock.epoch());
+  says.set_until(tally::interval_of(clock.mesh_of(cause_lasts_until_)) + 1);
+  if (!stands(context_.self.id(), version_of(says))) return;
+  if (admits()) {
+    const Admission& own = *known_.at(context_.self.id());
+    const bool lasts = own.version.first == says.generation() && own.end() > clock.mesh() + limits::kAdmissionRenewal;
+    if (lasts || own.version >= version_of(says)) return;
+    says.set_since(own.shown.epoch);
+  }
+  known_[context_.self.id()] = make(wire::sign(says, context_.self.key), says, context_.self.certificate.name);
+  is_written_ = false;
+}
+
+bool Admissions::excuses(RouterId router) const {
+  const auto held = known_.find(router);
+  return held != known_.end() && held->second->end() >= context_.clock.mesh() + limits::kLeastAdmission;
+}
+
+// The stream keeps its order, and summaries join it later. So the judge has it when the plea arrives.
+void Admissions::back_plea(RouterId router, RouterId neighbor) {
+  const link::Link* link = context_.links.find(neighbor);
+  const auto held = known_.find(router);
+  if (!link || !link->session() || held == known_.end()) return;
+  Peer& peer = peer_on(*link);
+  if (std::max(peer.holds[router], peer.pleaded[router]) >= held->second->version) return;
+  pb::Control message;
+  *message.mutable_admissions()->add_admissions() = held->second->envelope;
+  if (context_.links.send(neighbor, message)) peer.pleaded[router] = held->second->version;
+}
+
+Admissions::Peer& Admissions::peer_on(const link::Link& link) {
+  Peer& peer = peers_[link.neighbor()];
+  if (peer.opened != link.session()->opened()) peer = {.opened = link.session()->opened()};
+  return peer;
+}
+
+bool Admissions::stands(RouterId router, Admission::Version version) const {
+  const verdict::ExcludedSet& excluded = context_.ledger.excluded();
+  const Duration left = tally::start_of(version.second) - context_.clock.mesh();
+  return left > 0s && left <= kHorizon && !excluded.is_dead_key(router, version.first) &&
+         !excluded.is_convicted(router);
+}
+
+void Admissions::on_message(RouterId from, const pb::Admissions& bundle) {
+  const link::Link* link = context_.links.find(from);
+  if (!link || !link->session()) return;
+  Peer& peer = peer_on(*link);
+  for (const pb::Signed& envelope : bundle.admissions()) {
+    if (const auto fault = take(peer, envelope)) return context_.counters.count(*fault);
+  }
+}
+
+// Returns only what no correct neighbour does.
+std::optional<Reject> Admissions::take(Peer& peer, const pb::Signed& envelope) {
+  const auto says = wire::peek<pb::Admission>(envelope);
+  if (!says || !wire::is_router_id(says->router()) || envelope.ByteSizeLong() > limits::kLargestAdmission)
+    return Reject::kMalformed;
+  const RouterId router = wire::router_id(says->router());
+  const Admission::Version version = version_of(*says);
+  const auto held = known_.find(router);
+  if (held == known_.end() || held->second->version < version) {
+    if (!stands(router, version)) return std::nullopt;
+    const wire::Certificate* author = context_.topology.certificate(router);
+    if (!author || author->generation < says->generation()) {
+      if (peer.early.size() >= limits::kMostOffers) return Reject::kOverBudget;
+      peer.early[router] = envelope;
+    }
+    if (!author || author->generation != says->generation()) return std::nullopt;
+    if (!wire::is_signed_by(envelope, *pb::Admission::descriptor(), author->key)) return Reject::kBadSignature;
+    known_[router] = make(envelope, *says, author->name);
+    is_written_ = false;
+  }
+  peer.holds[router] = version;
+  return std::nullopt;
+}
+
+void Admissions::poll() {
+  const Instant now = context_.clock.now();
+  if (writing_ && context_.ledger.is_stored(writing_->first)) enforce(std::exchange(writing_, std::nullopt)->second);
+  if (!context_.links.caught_up()) return;  // until then its clock may be wrong
+  if (reviews_.due(now)) review();
+  if (!is_written_ && !writing_ && writes_.due(now)) write();
+  if (in_force_.empty()) return;
+  for (const auto& link : context_.links.all()) {
+    if (link->state() == link::State::kUp && link->has_room()) serve(*link, peer_on(*link));
+  }
+}
+
+void Admissions::review() {
+  renew();
+  for (auto& [neighbor, peer] : peers_) {
+    for (const auto& [router, envelope] : std::exchange(peer.early, {})) {
+      if (!take(peer, envelope)) continue;
+      if (link::Link* link = context_.links.find(neighbor)) link->on_waste();
+      break;
+    }
+  }
+  const auto is_over = [&](const auto& held) { return !stands(held.first, held.second->version); };
+  if (std::erase_if(known_, is_over) > 0) is_written_ = false;
+}
+
+void Admissions::write() {
+  pb::KeptAdmissions kept;
+  for (const auto& [router, admission] : known_) {
+    *kept.add_admissions() = admission->envelope;
+    kept.add_names(admission->shown.routers[0].name);
+  }
+  context_.ledger.store_aside(verdict::Ledger::kAdmissionsKey,
+                              known_.empty() ? "" : wire::sign(kept, context_.self.key).SerializeAsString());
+  writing_ = {context_.ledger.last_ticket(), known_};
+  is_written_ = true;
+}
+
+void Admissions::enforce(Held held) {
+  const Held before = std::exchange(in_force_, std::move(held));
+  for (const auto& [router, admission] : in_force_) {
+    if (!before.contains(router)) unannounced_.insert(router);
+  }
+  for (auto& [neighbor, peer] : peers_) peer.is_level = false;
+  const auto router_of = [](const auto& one) { return one.first; };
+  if (listener_ && !std::ranges::equal(before, in_force_, {}, router_of, router_of))
+    listener_->on_congestion_changed(before);
+}
+
+void Admissions::serve(const link::Link& link, Peer& peer) {
+  if (peer.is_level || !peer.bundles.due(context_.clock.now())) return;
+  pb::Control message;
+  std::vector<const Admission*> bundled;
+  peer.is_level = true;
+  auto at = in_force_.lower_bound(peer.next);
+  for (size_t seen = 0; seen < in_force_.size(); ++seen, ++at) {
+    if (at == in_force_.end()) at = in_force_.begin();
+    const Admission& admission = *at->second;
+    if (peer.holds[at->first] >= admission.version) continue;
+    peer.is_level = false;
+    if (admission.end() > context_.clock.mesh() + kRelayHorizon) continue;
+    peer.next = at->first;
+    if (bundled.size() == limits::kAdmissionsAtOnce) break;
+    bundled.push_back(&admission);
+    *message.mutable_admissions()->add_admissions() = admission.envelope;
+  }
+  if (bundled.empty()) return void(peer.bundles = Ticker(limits::kAdmissionSpacing));
+  if (!context_.links.send(link.neighbor(), message)) return;
+  for (const Admission* admission : bundled) {
+    peer.holds[admission->router()] = admission->version;
+    if (unannounced_.erase(admission->router()) && listener_) listener_->on_announced(admission->id());
+  }
+}
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,93 @@
+// Which routers are `congested`: each signs that of itself, so that its overflow may excuse more than normal loss.
+//
+// Half of a large mesh may have to say so at once, just when CPU is short. So admissions are not records. They exclude
+// nothing and are not sealed, and they take a slow lane: however many there are, a router makes one write and sends one
+// bundle on each link in limits::kAdmissionSpacing. Only a plea takes its author's admission along at once.
+//
+// An admission names its own end, and of one author's the latest end wins. So none can be taken back, and whichever a
+// judge has accepted, every router connected to that judge comes to hold.
+#pragma once
+
+#include "tally/context.h"
+#include "tally/segment.h"
+
+namespace tallymesh::audit {
+
+class Admissions {
+ public:
+  struct Admission {
+    using Version = std::pair<uint32_t, tally::Interval>;
+
+    pb::Signed envelope;
+    Version version;  // the key's generation, and the end
+    verdict::Exclusion shown;
+
+    RouterId router() const { return shown.routers[0].id; }
+    MeshTime end() const { return tally::start_of(version.second); }
+    std::string id() const;
+  };
+  using Held = std::map<RouterId, std::shared_ptr<const Admission>>;
+
+  class Listener {
+   public:
+    // in_force() has other routers than `before`.
+    virtual void on_congestion_changed(const Held& before) = 0;
+    virtual void on_announced(const std::string& id) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  explicit Admissions(tally::Context& context) : context_(context) {}
+  void set_listener(Listener& listener) { listener_ = &listener; }
+  // At boot.
+  void load(const std::map<std::string, std::string>& stored);
+
+  // This router has cause to say it, and so says it for limits::kCongestedTime more.
+  void admit();
+  bool admits() const { return known_.contains(context_.self.id()); }
+  // Whether that router's admission will stand for long enough to reach everyone, and to move their traffic.
+  bool excuses(RouterId router) const;
+  // Call it before passing that router's plea to this neighbour.
+  void back_plea(RouterId router, RouterId neighbor);
+  // Those that are on the disk.
+  const Held& in_force() const { return in_force_; }
+
+  void on_message(RouterId from, const pb::Admissions& bundle);
+  void poll();
+
+ private:
+  // For one session.
+  struct Peer {
+    Instant opened{};
+    HashMap<RouterId, Admission::Version> holds;
+    HashMap<RouterId, Admission::Version> pleaded;  // sent with a plea
+    std::map<RouterId, pb::Signed> early;           // they came before their authors' certificates
+    RouterId next{};                                // authors take turns
+    Ticker bundles{limits::kAdmissionSpacing};
+    bool is_level = false;
+  };
+
+  Peer& peer_on(const link::Link& link);
+  bool stands(RouterId router, Admission::Version version) const;
+  std::optional<Reject> take(Peer& peer, const pb::Signed& envelope);
+  void renew();
+  void review();
+  void write();
+  void enforce(Held held);
+  void serve(const link::Link& link, Peer& peer);
+
+  tally::Context& context_;
+  Listener* listener_ = nullptr;
+  Held known_;  // their signatures are good
+  bool is_written_ = true;
+  std::optional<std::pair<uint64_t, Held>> writing_;  // with its ticket
+  Held in_force_;
+  std::set<RouterId> unannounced_;
+  std::map<RouterId, Peer> peers_;
+  Instant cause_lasts_until_{};
+  Ticker writes_{limits::kAdmissionSpacing};
+  Ticker reviews_{1s};
+};
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,192 @@
+// A router's word that it is congested.
+#include <gmock/gmock.h>
+
+#include "core/chain.h"
+#include "core/keeper.h"
+
+namespace tallymesh::audit {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Duration kRounding = limits::kSummaryInterval + 2s;  // of an end, and the wait for a review and a write
+
+Admissions& at(Chain& chain, size_t position) { return chain[position].auditor.admissions; }
+
+pb::Admissions admission(Chain& chain, uint32_t router, Duration lasts, std::optional<size_t> signer = {}) {
+  pb::Admission says;
+  says.set_router(router);
+  says.set_generation(1);
+  says.set_until(tally::interval_of(chain.clock.mesh() + lasts));
+  pb::Admissions bundle;
+  *bundle.add_admissions() = wire::sign(says, chain[signer.value_or(router)].self.key);
+  return bundle;
+}
+
+// Of those that a sends.
+void count_admissions(Chain& chain, int& count) {
+  chain.on_control = [&count](RouterId from, RouterId, pb::Control& message) {
+    if (from == RouterId{0}) count += message.admissions().admissions_size();
+    return true;
+  };
+}
+
+TEST(Congested, IsNeitherShownNorAnnouncedUntilTheDiskConfirmsIt) {
+  Chain chain(2);
+  chain[0].is_disk_slow = true;
+  at(chain, 0).admit();
+  chain.wait(3s);
+  EXPECT_EQ(chain[0].disk.count("admissions"), 1);
+  EXPECT_THAT(chain[0].verdicts(), IsEmpty());
+  EXPECT_THAT(chain[1].verdicts(), IsEmpty());
+  chain[0].is_disk_slow = false;
+  chain.wait(100ms);
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("congested:a"));
+  EXPECT_THAT(chain[1].verdicts(), ElementsAre("congested:a"));
+}
+
+TEST(Congested, SurvivesARestartAndStillEndsInTime) {
+  Chain chain(2);
+  at(chain, 0).admit();
+  chain.wait(1s);
+  Chain restarted(2);
+  EXPECT_EQ(restarted[1].ledger.load(chain[1].disk), 0);
+  at(restarted, 1).load(chain[1].disk);
+  EXPECT_THAT(restarted[1].verdicts(), ElementsAre("congested:a"));
+  restarted.wait(limits::kCongestedTime - 1s);
+  EXPECT_THAT(restarted[1].verdicts(), ElementsAre("congested:a"));
+  restarted.wait(1s + kRounding);
+  EXPECT_THAT(restarted[1].verdicts(), IsEmpty());
+}
+
+TEST(Congested, IsNotReadFromAnotherRoutersDisk) {
+  Chain chain(2);
+  at(chain, 0).admit();
+  chain.wait(1s);
+  Chain restarted(2);
+  at(restarted, 1).load(chain[0].disk);
+  EXPECT_THAT(restarted[1].verdicts(), IsEmpty());
+}
+
+TEST(Congested, IsSignedOnceInThreeMinutesAndEndsFiveMinutesAfterItsLastCause) {
+  Chain chain(2);
+  int sent = 0;
+  count_admissions(chain, sent);
+  for (int second = 0; second < 170; ++second, chain.wait(1s)) at(chain, 0).admit();
+  EXPECT_EQ(sent, 1);
+  for (int second = 2; second < limits::kCongestedTime / 1s; ++second, chain.wait(1s)) {
+    ASSERT_THAT(chain[1].verdicts(), ElementsAre("congested:a"));
+  }
+  chain.wait(1s + kRounding);
+  EXPECT_THAT(chain[1].verdicts(), IsEmpty());
+  EXPECT_EQ(sent, 2);
+  at(chain, 0).admit();
+  chain.wait(1100ms);
+  EXPECT_THAT(chain[1].verdicts(), ElementsAre("congested:a")) << "it comes back at once";
+}
+
+TEST(Congested, ExcludesNothingAndMakesNoOtherVerdictNeedless) {
+  Chain chain(3);
+  for (const size_t router : {0, 1}) at(chain, router).admit();
+  chain.wait(3s);
+  EXPECT_EQ(chain[0].ledger.excluded().digest(), verdict::ExcludedSet().digest());
+  chain[0].ledger.declare(chain.whole(), verdict::Verdict::kUnstable, "because");
+  chain.wait(1s);
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("unstable:a:b:c", "congested:a", "congested:b"));
+}
+
+TEST(Congested, IsRefusedOfAnyoneButItsAuthor) {
+  Chain chain(3);
+  at(chain, 0).on_message(RouterId{1}, admission(chain, 2, 4min, 1));
+  chain.wait(1s);
+  EXPECT_THAT(chain[0].verdicts(), IsEmpty());
+  EXPECT_EQ(chain[0].counters.rejects[static_cast<size_t>(Reject::kBadSignature)], 1);
+}
+
+TEST(Congested, AsAnEarlierVersionStoredItIsDroppedWithoutAnAlarm) {
+  const pb::Record old = verdict::declaration({1}, verdict::kNow, 32);
+  verdict::Keeper keeper;
+  EXPECT_EQ(keeper.ledger.submit(old, RouterId{1}), Reject::kMalformed);
+  EXPECT_EQ(keeper.ledger.load({{verdict::declaration_key(old.declared().declaration()), old.SerializeAsString()}}), 0);
+  EXPECT_THAT(keeper.ids(), IsEmpty());
+}
+
+TEST(AnAdmission, CannotBeTakenBack) {
+  Chain chain(3);
+  at(chain, 1).on_message(RouterId{2}, admission(chain, 2, 4min));
+  at(chain, 0).on_message(RouterId{1}, admission(chain, 2, 10s));
+  chain.wait(3min);
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("congested:c"));
+}
+
+TEST(AnAdmission, ExcusesNothingIfItCouldEndBeforeAllHaveHeededItOrIfOthersWouldRefuseIt) {
+  for (const Duration lasts : {1min, 2min, 10min}) {
+    Chain chain(2);
+    at(chain, 0).on_message(RouterId{1}, admission(chain, 1, lasts));
+    EXPECT_EQ(at(chain, 0).excuses(RouterId{1}), lasts == 2min);
+  }
+}
+
+TEST(AnAuthorThatKeepsSigning, HasOneVersionInFiveSecondsPassedOn) {
+  Chain chain(3);
+  int passed = 0;
+  chain.on_control = [&](RouterId, RouterId to, pb::Control& message) {
+    if (to == RouterId{0}) passed += message.admissions().admissions_size();
+    return true;
+  };
+  for (int tenth = 0; tenth < 200; ++tenth, chain.wait(100ms)) {
+    at(chain, 1).on_message(RouterId{2}, admission(chain, 2, limits::kCongestedTime + 20s));
+  }
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("congested:c"));
+  EXPECT_LE(passed, 4);
+}
+
+TEST(AnAdmissionThatOutrunsItsAuthorsCertificate, CountsWhenThatComes) {
+  Chain chain(3);
+  chain.topology = {};
+  for (const size_t router : {0, 1}) chain.advertise(router, true);
+  at(chain, 0).on_message(RouterId{1}, admission(chain, 2, 4min));
+  chain.wait(5s);
+  EXPECT_THAT(chain[0].verdicts(), IsEmpty());
+  chain.advertise(2, true);
+  chain.wait(2s);
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("congested:c"));
+}
+
+// c drops 5% in each of three intervals. b is its judge.
+void overflow_at_c(Chain& chain) {
+  chain[3].auditor.exchange.set_edit([](pb::Summary& summary) { summary.set_saw_full(true); });
+  for (int interval = 0; interval < 3; ++interval, chain.wait(limits::kSummaryInterval)) {
+    chain.send(limits::kThinPackets, 3);
+    chain.overflow(limits::kThinPackets / 20, 2);
+  }
+  chain.wait(30s);
+}
+
+TEST(ARouterThatAdmitsItOnlyToItsJudge, IsKnownAsCongestedBeyondThatJudge) {
+  Chain chain(4);
+  chain[2].is_disk_slow = true;  // so it floods nothing
+  overflow_at_c(chain);
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("congested:c"));
+  EXPECT_EQ(chain[1].counters.strikes, 0);
+}
+
+TEST(ARouterThatPleadsAndShowsNoAdmission, MakesItsSegmentLossy) {
+  Chain chain(4);
+  chain.on_control = [](RouterId, RouterId, pb::Control& message) { return !message.has_admissions(); };
+  overflow_at_c(chain);
+  EXPECT_THAT(chain[0].verdicts(), Contains("lossy:b:c:d"));
+}
+
+TEST(ThePleaOfAFurtherInnerRouter, TakesItsAdmissionAllTheWayToTheJudge) {
+  Chain chain(4, 2);
+  for (const size_t inner : {1, 2}) chain[inner].is_disk_slow = true;
+  overflow_at_c(chain);
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("congested:c"));
+  EXPECT_EQ(chain[0].counters.strikes, 0);
+}
+
+}  // namespace
+}  // namespace tallymesh::audit
