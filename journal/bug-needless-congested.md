@@ -1,17 +1,18 @@
 # needless-congested: one message made idle routers call themselves `congested`
 
 **State:** partly fixed.
-**Known issue:** For ten minutes after it starts, a faulty router nearby can make an idle router call itself `congested`.
+**Known issue:** For ten minutes after a router joins a running mesh with an empty disk, a faulty router nearby can make it call itself `congested` though it is idle.
 
 **How it showed.** One made-up objection gave `congested:x` and `congested:y`, with no queue drop and no restart.
 
-**Cause.** A router supposes the worst of intervals that it has not counted, and that included all that are over ten minutes old.
+**Cause.** A router supposes the worst of intervals that it has not counted: those over ten minutes old, and those from before its boot.
 
-**Fix.** Objections to those are ignored. No correct end still has one open.
+**Fix.** Objections to the first are ignored, as no correct end still has one open. For the second, a router keeps one bit on its disk: whether its queues have dropped over 4 packets in the last ten minutes. If they had not, it admits nothing.
 
-**Test.** `AnObjectorToLongForgottenOverflow` fails without the fix (seed 1), and passes on three seeds with it.
+**What is left.** An empty disk does not say. To suppose the best there would make a sound segment `lossy` when an overflowing router loses its disk, which is worse than a needless `congested`.
 
-**Cost.** None.
+**Test.** `AnObjectorToLongForgottenOverflow`, `AnObjectorToOverflowFromBeforeABoot` and `AnObjectorToOverflowFromBeforeARestart` fail without the fix. `AnObjectorToOverflowFromBeforeALostDisk` is expected to fail.
 
-**Second reader.** The limit is the one at which an end gives up its own entries, so by reading it neither excuses a dropper nor leaves a sound segment's objection unheard. It does not touch the wire, so versions can mix.
-An interval from before a boot still works: `AnObjectorToOverflowFromBeforeABoot` is expected to fail. To ignore that too would make a sound segment `lossy` whenever a congested router restarts, so it needs overflow that survives a restart.
+**Cost.** Two writes for each spell of overflow. An old copy of a disk may have the bit wrong. If the router had just begun to lose over 1% and had not yet admitted it, that segment then becomes `lossy`.
+
+**Second reader.** Of the first half: the limit is the one at which an end gives up its own entries, so by reading it neither excuses a dropper nor leaves a sound segment's objection unheard. Of the bit: none yet.

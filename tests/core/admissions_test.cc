@@ -165,6 +165,20 @@ void overflow_at_c(Chain& chain) {
   chain.wait(30s);
 }
 
+TEST(ThatARouterHasOverflowed, SurvivesARestartForAsLongAsItCanBeAskedAbout) {
+  Chain chain(3);
+  chain.overflow(limits::kThinPackets / 20, 1);
+  chain.wait(100ms);
+  Chain restarted(3);
+  for (const size_t router : {0, 1}) at(restarted, router).load(chain[router].disk);
+  EXPECT_FALSE(at(restarted, 0).may_have_overflowed());
+  restarted.wait(limits::kLongProbation - 1s);
+  EXPECT_TRUE(at(restarted, 1).may_have_overflowed());
+  restarted.wait(2s);
+  EXPECT_FALSE(at(restarted, 1).may_have_overflowed());
+  EXPECT_EQ(restarted[1].disk.at("admissions"), "");
+}
+
 TEST(ARouterThatAdmitsItOnlyToItsJudge, IsKnownAsCongestedBeyondThatJudge) {
   Chain chain(4);
   chain[2].is_disk_slow = true;  // so it floods nothing

@@ -36,7 +36,13 @@ void Admissions::load(const std::map<std::string, std::string>& stored) {
     const auto says = wire::peek<pb::Admission>(kept->admissions(index));
     if (says) known_[wire::router_id(says->router())] = make(kept->admissions(index), *says, kept->names(index));
   }
+  has_overflowed_ = kept && kept->has_overflowed();
+  if (has_overflowed_) suppose_overflow();
   enforce(known_);
+}
+
+bool Admissions::may_have_overflowed() const {
+  return context_.clock.now() < supposed_until_ || static_cast<double>(overflows_.total()) > limits::kFewPackets;
 }
 
 void Admissions::admit() {
@@ -132,6 +138,7 @@ void Admissions::poll() {
   if (writing_ && context_.ledger.is_stored(writing_->first)) enforce(std::exchange(writing_, std::nullopt)->second);
   if (!context_.links.caught_up()) return;  // until then its clock may be wrong
   if (reviews_.due(now)) review();
+  if (std::exchange(has_overflowed_, may_have_overflowed()) != may_have_overflowed()) is_written_ = false;
   if (!is_written_ && !writing_ && writes_.due(now)) write();
   if (in_force_.empty()) return;
   for (const auto& link : context_.links.all()) {
@@ -158,8 +165,9 @@ void Admissions::write() {
     *kept.add_admissions() = admission->envelope;
     kept.add_names(admission->shown.routers[0].name);
   }
-  context_.ledger.store_aside(verdict::Ledger::kAdmissionsKey,
-                              known_.empty() ? "" : wire::sign(kept, context_.self.key).SerializeAsString());
+  kept.set_has_overflowed(has_overflowed_);
+  const std::string entry = kept.ByteSizeLong() == 0 ? "" : wire::sign(kept, context_.self.key).SerializeAsString();
+  context_.ledger.store_aside(verdict::Ledger::kAdmissionsKey, entry);
   writing_ = {context_.ledger.last_ticket(), known_};
   is_written_ = true;
 }

@@ -9,7 +9,7 @@
 #pragma once
 
 #include "tally/context.h"
-#include "tally/segment.h"
+#include "tally/overflows.h"
 
 namespace tallymesh::audit {
 
@@ -38,10 +38,16 @@ class Admissions {
     ~Listener() = default;
   };
 
-  explicit Admissions(tally::Context& context) : context_(context) {}
+  Admissions(tally::Context& context, const tally::Overflows& overflows) : context_(context), overflows_(overflows) {}
   void set_listener(Listener& listener) { listener_ = &listener; }
   // At boot.
   void load(const std::map<std::string, std::string>& stored);
+
+  // Whether its queues may have dropped more than a few packets in the time that a summary can ask about. The counts
+  // do not survive a restart, but this does.
+  bool may_have_overflowed() const;
+  // The counts are gone, and may have shown that.
+  void suppose_overflow() { supposed_until_ = context_.clock.now() + limits::kLongProbation; }
 
   // This router has cause to say it, and so says it for limits::kCongestedTime more.
   void admit();
@@ -78,6 +84,9 @@ class Admissions {
   void serve(const link::Link& link, Peer& peer);
 
   tally::Context& context_;
+  const tally::Overflows& overflows_;
+  Instant supposed_until_{};
+  bool has_overflowed_ = false;  // for the disk
   Listener* listener_ = nullptr;
   Held known_;  // their signatures are good
   bool is_written_ = true;
