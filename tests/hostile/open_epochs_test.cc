@@ -55,7 +55,7 @@ events: [{at_s: 6.5, crash: [q]}])"));
 TEST(AHubThatResetsItsLinks, DelaysNoFailoverElsewhere) {
   ASSERT_LE(seconds_lost_to_a_crash(false), 0.5);
   const double lost_s = seconds_lost_to_a_crash(true);
-  known_bug("storm-slows-failover", [&] { EXPECT_LE(lost_s, 0.5); });
+  EXPECT_LE(lost_s, 0.5);
 }
 
 }  // namespace
