@@ -100,10 +100,15 @@ Json drain(const CommandTarget& target, const Json& request) {
   return Json::object();
 }
 
+Json roll_call(const CommandTarget& target, const Json& request) {
+  const uint32_t call = request.contains("call") ? request.at("call").get<uint32_t>() : target.router.call_roll();
+  return {{"call", call}, {"answered", target.router.is_roll_answered(call)}};
+}
+
 constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&)> kCommands[] = {
-    {"status", status},        {"events", events}, {"route_of", route_of},       {"evidence", evidence},
-    {"pardon", pardon},        {"drain", drain},   {"credentials", credentials}, {"advertisement", advertisement},
-    {"prove_name", prove_name}};
+    {"status", status},         {"events", events},      {"route_of", route_of},       {"evidence", evidence},
+    {"pardon", pardon},         {"drain", drain},        {"credentials", credentials}, {"advertisement", advertisement},
+    {"prove_name", prove_name}, {"roll_call", roll_call}};
 
 }  // namespace
 

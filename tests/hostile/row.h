@@ -38,6 +38,8 @@ class Row {
     std::vector<std::string> blame;
     size_t delivered = 0;
     std::map<std::string, size_t> writes;
+    bool is_paused = false;  // and what is sent to it is lost
+    Duration unseen{};       // by its clock
     // For its next boot.
     Stage* stage = nullptr;
     Boot start{{0, 1}, Instant(1h), kDawn};
@@ -89,16 +91,21 @@ class Row {
     static constexpr std::array<uint8_t, 28> kPacket{0x45, 0, 0,  28, 0, 0, 0, 0, 64, 17, 0, 0, 10, 0,
                                                      0,    1, 10, 0,  2, 1, 0, 9, 0,  9,  0, 8, 0,  0};
     for (const Instant end = now_ + time; now_ < end;) {
-      const Instant now = now_ += kPollPeriod;
-      if (has_traffic) nodes[0].give([=](Router& router) { router.on_packet(now, kPacket); });
+      now_ += kPollPeriod;
+      if (has_traffic)
+        nodes[0].give([now = now_ - nodes[0].unseen](Router& router) { router.on_packet(now, kPacket); });
       for (Node& node : nodes) {
+        if (node.is_paused) continue;
+        const Instant now = now_ - node.unseen;
         if (const auto ticket = std::exchange(node.written, std::nullopt))
           node.give([=](Router& router) { router.on_stored(now, *ticket); });
         node.give([=](Router& router) { router.poll(now); });
         for (; !wire_.empty(); wire_.pop_front()) {
           const Buffer bytes = wire_.front().second;
           if (is_lost && is_lost(wire_.front().first, bytes)) continue;
-          nodes[number(wire_.front().first)].give([=](Router& router) { router.on_datagram(now, bytes); });
+          Node& to = nodes[number(wire_.front().first)];
+          if (!to.is_paused)
+            to.give([bytes, now = now_ - to.unseen](Router& router) { router.on_datagram(now, bytes); });
         }
       }
     }

@@ -1,0 +1,20 @@
+# paused-answers: a router that resumed from a pause answered before it had caught up
+
+**State:** partly fixed.
+**Known issue:** A router whose clock stood still while its machine was paused shows its old verdicts until it has met its neighbours again, which takes about a second; `tally pardon` is not misled.
+
+**How it showed.** Found by a tester. A router was stopped while another was convicted, and asked as it resumed. It said "Nothing is excluded.", and a pardon that was signed through it lifted that conviction everywhere, without a word.
+
+**Cause.** A stall suspended sealing, but not answering. The old sessions and the old map still looked up, so the check for a partition saw none. And the daemon could read a question before the router had seen the time.
+
+**Fix.** A roll call (`router/roll_call.h`): the router sends its neighbours a new number, which each returns behind the records that it owes. After a pause of over 1.15 s the router is `catching_up` until all have answered, or f + 1,
+or one has and 1.15 s have passed. A shorter pause leaves it no later than flooding may be. The daemon looks at the clock before it answers, and `tally` waits for a router that is resuming.
+
+A hypervisor may stop the clock with the machine. Such a router has had no input by which to know of the pause, so it cannot mark itself. `tally pardon` therefore has every router that it asks call the roll first, which needs no clock,
+and refuses if none is answered. The commands that only read do not: each would then wait 3.5 s for any router that is cut off.
+
+**Test.** `ARouterThatResumes.*`, of which `IsCatchingUpThoughItsClockStoodStill` is the expected failure, and `test_aftermath.py -k "pause or stood_still"`.
+
+**Cost.** Two control messages, a command `roll_call` and a field `is_resuming`. After a pause answers come up to 3.5 s later, and a router that is also cut off gives none until it meets a neighbour. A pardon takes up to 3.5 s longer, and one through routers that are all alone needs `--despite-partition`.
+
+**Second reader.** None yet.

@@ -1,0 +1,49 @@
+// Asks the neighbours to answer behind all the records that they owe. A session that looks up proves nothing after a
+// pause: the other end may have given it up long ago. An answer to a new question does, and needs no clock.
+#pragma once
+
+#include "verdict/ledger_sync.h"
+
+namespace tallymesh {
+
+class RollCall {
+ public:
+  RollCall(const Clock& clock, link::Links& links, const verdict::Ledger& ledger, const verdict::LedgerSync& sync)
+      : clock_(clock), links_(links), ledger_(ledger), sync_(sync) {}
+
+  // The number of a call that has yet to begin.
+  uint32_t request() { return wanted_ = current_ + 1; }
+  // Then all that the neighbours knew when it was requested is on this router's disk.
+  bool is_answered(uint32_t call) const { return answered_ >= call; }
+
+  void open(RouterId neighbor) { peers_[neighbor] = {}; }
+  void on_call(RouterId from, uint32_t call);
+  void on_answer(RouterId from, uint32_t call);
+  // Questions wait for as long as this router cannot vouch for its own ledger.
+  void poll(bool may_answer);
+
+ private:
+  // For one session.
+  struct Peer {
+    uint32_t asked = 0;
+    uint32_t answered = 0;
+    uint64_t ticket = 0;  // that makes what came before its answer durable
+    std::optional<uint32_t> question;
+  };
+
+  void answer();
+  bool has_heard_enough();
+
+  const Clock& clock_;
+  link::Links& links_;
+  const verdict::Ledger& ledger_;
+  const verdict::LedgerSync& sync_;
+  std::map<RouterId, Peer> peers_;
+  uint32_t wanted_ = 0;
+  uint32_t current_ = 0;
+  uint32_t answered_ = 0;
+  std::optional<Instant> first_answer_;
+  bool has_questions_ = false;
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,70 @@
+// What a router says of itself as it resumes from a pause, during which a record has gone round.
+#include "hostile/row.h"
+#include "known_bug.h"
+
+namespace tallymesh {
+namespace {
+
+class ARouterThatResumes : public testing::Test {
+ protected:
+  void pause(const std::vector<uint16_t>& routers, Duration unseen = 0s) {
+    row_.run(5s);
+    for (const uint16_t id : routers) row_.nodes[id].is_paused = true;
+    pb::Certificate stranger;
+    stranger.set_id(9);
+    stranger.set_generation(2);
+    row_.nodes[0].router->submit_pardon(
+        issue_pardon(stranger, Row::kDawn + 5s, crypto::SecretKey(crypto::Secret{}), {}));
+    row_.run(8s);
+    for (const uint16_t id : routers) row_.nodes[id].is_paused = false, row_.nodes[id].unseen = unseen;
+  }
+  bool is_running() { return last().status(Router::Detail::kBrief).state() == "running"; }
+  // In the next five seconds, how often it called itself running without the record.
+  int wrong_answers() {
+    int wrong = 0;
+    for (Duration since{}; since < 5s; since += kPollPeriod) {
+      row_.run(kPollPeriod);
+      wrong += is_running() && last().pardons().empty();
+    }
+    return wrong;
+  }
+  Router& last() { return *row_.nodes[2].router; }
+
+  Row row_;
+};
+
+TEST_F(ARouterThatResumes, IsCatchingUpUntilItHasWhatItMissed) {
+  pause({2});
+  EXPECT_EQ(wrong_answers(), 0);
+  EXPECT_TRUE(is_running());
+}
+
+TEST_F(ARouterThatResumes, IsNotReassuredByANeighborThatWasPausedWithIt) {
+  pause({1, 2});
+  EXPECT_EQ(wrong_answers(), 0);
+  EXPECT_TRUE(is_running());
+}
+
+TEST_F(ARouterThatResumes, RunsAgainIfTheWholeMeshWasPaused) {
+  pause({0, 1, 2});
+  row_.run(3s);
+  EXPECT_TRUE(is_running());
+}
+
+TEST_F(ARouterThatResumes, HasWhatItMissedOnceARollCallIsAnsweredThoughItsClockStoodStill) {
+  pause({2}, 8s);
+  const uint32_t call = last().call_roll();
+  for (Duration since{}; !last().is_roll_answered(call); since += kPollPeriod) {
+    ASSERT_LT(since, limits::kRollCallTime);
+    row_.run(kPollPeriod);
+  }
+  EXPECT_EQ(last().pardons().size(), 1);
+}
+
+TEST_F(ARouterThatResumes, IsCatchingUpThoughItsClockStoodStill) {
+  pause({2}, 8s);
+  known_bug("paused-answers", [&] { EXPECT_EQ(wrong_answers(), 0); });
+}
+
+}  // namespace
+}  // namespace tallymesh
