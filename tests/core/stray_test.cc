@@ -1,0 +1,68 @@
+// Whom the ingress a takes for the victim of a forgery that reaches c, when two customers share the run.
+#include <gmock/gmock.h>
+
+#include "core/chain.h"
+
+namespace tallymesh::audit {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr tally::Sender kBystander{.customer = CustomerId{7}, .length = 300};
+constexpr tally::Sender kVictim{.customer = CustomerId{8}, .length = 1000};
+
+class AForgery : public testing::Test {
+ protected:
+  AForgery() {
+    egress_.set_sender([this](Bytes report) { ingress_.ingress.on_report(wire::Report::skim(report).value()); });
+  }
+
+  Buffer send(tally::Sender sender) {
+    Buffer frame;
+    ingress_.ingress.stamp(frame, chain_.whole(), sender);
+    frame.resize(100);
+    return frame;
+  }
+  void deliver(Bytes frame) { egress_.on_packet(wire::Packet::parse(frame).value(), 0s); }
+  void forge(Bytes frame) { egress_.on_forged(wire::Stamp::parse(frame).value()); }
+  // Each customer, with its packets that were dropped, altered, invented and duplicated.
+  std::vector<std::string> harm() const {
+    std::vector<std::string> all;
+    for (const auto& [route, customer, harm] : ingress_.inquest.worst_harm(10)) {
+      all.push_back(std::to_string(static_cast<int>(customer)) + ":");
+      for (const uint64_t packets : harm.packets) all.back() += " " + std::to_string(packets);
+    }
+    return all;
+  }
+  size_t size_of_copies() {
+    const auto [routes, bytes] = ingress_.examiner.copies(RouterId{2}, kVictim.customer, kVictim.length);
+    return routes.empty() ? 0 : bytes;
+  }
+
+  Chain chain_{3};
+  Auditor& ingress_ = chain_[0].auditor;
+  tally::EgressTallies& egress_ = chain_[2].auditor.egress;
+};
+
+TEST_F(AForgery, IsChargedToItsOwnCustomerThoughAReportIsDueBeforeTheNextPacket) {
+  deliver(send(kBystander));
+  forge(send(kVictim));
+  egress_.poll();
+  deliver(send(kBystander));
+  EXPECT_THAT(harm(), ElementsAre("8: 0 1 0 0"));
+  EXPECT_EQ(size_of_copies(), kVictim.length);
+}
+
+TEST_F(AForgery, ThatNoPacketFollowsIsChargedToNobodyAndHasEveryoneCopied) {
+  deliver(send(kBystander));
+  forge(send(kVictim));
+  chain_.wait(limits::kReportSlack);
+  egress_.poll();
+  EXPECT_THAT(harm(), IsEmpty());
+  EXPECT_EQ(chain_[0].suspicions.size(), 1);
+  EXPECT_EQ(size_of_copies(), kVictim.length);
+}
+
+}  // namespace
+}  // namespace tallymesh::audit
