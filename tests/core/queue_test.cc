@@ -109,6 +109,15 @@ TEST(FullnessMeter, VouchesForNoMoreThanItCarried) {
   EXPECT_FALSE(explains_overflow(meter.carried(Instant(1h + 800ms), Instant(1h + 1400ms)), kCapacity));
 }
 
+TEST(FullnessMeter, RemembersASpellThroughAPauseUntilItCanBeRead) {
+  FullnessMeter meter(kCapacity);
+  const Instant before{1h};
+  for (const Instant burst : {before, before + 2 * limits::kFullnessMemory}) {
+    for (int datagram = 0; datagram < 100; ++datagram) meter.add(burst, kCapacity / 8 / 1000);
+  }
+  EXPECT_TRUE(explains_overflow(meter.carried(before, before + 1s), kCapacity));
+}
+
 TEST(FullnessMeter, TakesNoLoneDatagramForAFullLinkHoweverThinThatIs) {
   FullnessMeter meter(200'000);
   for (Instant now{1h}; now < Instant(1h + 10s); now += 500ms) meter.add(now, 1500);

@@ -14,7 +14,16 @@ void FullnessMeter::add(Instant now, size_t wire_bytes) {
   if (spells_.empty() || now - spells_.back().from > limits::kQueueTime) spells_.push_back({now, now, 0});
   spells_.back().to = now + std::chrono::duration_cast<Duration>(arrived * 1s);
   spells_.back().bytes += std::exchange(rising_, 0);
-  while (now - spells_.front().to > limits::kFullnessMemory) spells_.pop_front();
+  // By their number and not their age, as a router that was paused has yet to read the last ones.
+  if (std::ssize(spells_) > limits::kFullnessMemory / limits::kQueueTime + 1) spells_.pop_front();
+}
+
+void FullnessMeter::recertify(uint64_t capacity_bps) {
+  const double old = std::exchange(bytes_per_second_, static_cast<double>(capacity_bps) / 8);
+  if (bytes_per_second_ == 0) spells_.clear();
+  for (Spell& spell : spells_)
+    spell.bytes = static_cast<uint64_t>(static_cast<double>(spell.bytes) * bytes_per_second_ / old);
+  level_ = 0;
 }
 
 uint64_t FullnessMeter::carried(Instant from, Instant to) const {

@@ -18,6 +18,8 @@ class FullnessMeter {
 
   // Counts a datagram as it was on the wire.
   void add(Instant now, size_t wire_bytes);
+  // The link was full for as long as before, so what it carried then is scaled to the new capacity.
+  void recertify(uint64_t capacity_bps);
   // How many bytes came in between, while the link was running at its capacity.
   uint64_t carried(Instant from, Instant to) const;
 

@@ -1,0 +1,15 @@
+# forgotten-fullness: raising the capacity of a full link made correct routers lossy
+
+**State:** fixed.
+
+**How it showed.** Found by a tester. A link was full, and the operator raised its capacity, as the guide says. In 3 runs of 6 a segment over it was then `lossy` for 10 minutes. It was `unstable` after its far end had been paused for 50 s.
+
+**Cause.** Overflow is excused only if the far end has seen the link full, and that is read from its meter 3 s after the interval. A new capacity replaced the meter. After a pause of over 45 s, the backlog in the socket pushed the old spells out before they were read.
+
+**Fix.** The meter outlasts a new capacity, and keeps the time for which the link was full. It keeps a number of spells, enough for 45 s, whatever their age.
+
+**Test.** `AFullLink.GetsNothingExcludedWhenItsCapacityIsRaised` and `FullnessMeter.RemembersASpellThroughAPauseUntilItCanBeRead`.
+
+**Cost.** A link that is seldom full may keep the 14 kB of spells that one which is always full did.
+
+**Second reader.** None yet.
