@@ -20,6 +20,10 @@ class Hearsay {
     if (!is_known(segment)) heard_.try_emplace(segment, clock_.now());
   }
 
+  void forgive(RouterId router) {
+    std::erase_if(heard_, [&](const auto& one) { return std::ranges::count(one.first, router) > 0; });
+  }
+
   void poll() {
     std::erase_if(heard_, [&](const auto& one) {
       if (clock_.now() < one.second + limits::kHearsayWait) return false;

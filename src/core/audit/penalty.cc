@@ -114,6 +114,12 @@ std::vector<Route> Penalty::review(std::span<const verdict::Declaration> declare
   return passed;
 }
 
+void Penalty::forgive(RouterId router) {
+  for (auto& [subject, account] : accounts_) {
+    if (std::ranges::count(subject, router) > 0) account = {.until = clock_.now(), .declared = account.declared};
+  }
+}
+
 bool Penalty::is_on_probation(const Route& subject) const {
   const auto account = accounts_.find(subject);
   return account != accounts_.end() && clock_.now() < account->second.until;

@@ -36,6 +36,8 @@ class Penalty {
   bool is_on_probation(const Route& subject) const;
   // Whether it was found lossy, and has more than this left of that probation.
   bool is_lossy_for(const Route& subject, Duration time) const;
+  // Ends the probation of all that holds the router, and forgets its offences.
+  void forgive(RouterId router);
   // As a restart would.
   void clear() { accounts_.clear(); }
 

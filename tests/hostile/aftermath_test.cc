@@ -1,0 +1,48 @@
+// What the operator does about a verdict must not bring on another.
+#include "hostile/sketch.h"
+
+namespace tallymesh::attack {
+namespace {
+
+scenario::Scenario full_link(const std::string& rest) {
+  Sketch map;
+  map.line({"a", "p"}).line({"p", "q"}, "cost: 10, delay_ms: 5, capacity_mbps: 4").line({"q", "y"});
+  return map.scenario(1, rest + R"(
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: y, pps: 520, size: 1372}]})");
+}
+
+void raise_capacity(sim::Simulation& run, const std::string& name) {
+  RouterConfig config = run.plan().config(run.plan().topology().find(name).value());
+  pb::Certificate says = wire::peek<pb::Certificate>(config.certificate).value();
+  says.set_serial(says.serial() + 1);
+  for (pb::Certificate::Link& link : *says.mutable_links()) link.set_capacity_bps(5 * link.capacity_bps());
+  config.certificate = wire::certify(says, run.plan().operator_key());
+  ASSERT_EQ(run.router(name)->reconfigure(config), "");
+}
+
+TEST(AFullLink, GetsNothingExcludedWhenItsCapacityIsRaised) {
+  for (const Duration when : {25500ms, 27300ms, 29000ms}) {
+    sim::Simulation run(full_link("duration_s: 50"));
+    run.run_until(when);
+    for (const char* end : {"p", "q"}) raise_capacity(run, end);
+    EXPECT_THAT(sound_exclusions(Outcome(run.finish())), testing::IsEmpty()) << when / 1ms;
+  }
+}
+
+TEST(ARouterThatDroppedEverything, IsInNoVerdictOnceItIsPardoned) {
+  for (const int second : {6, 8, 9}) {
+    Arena arena{.k = 1, .f = 2, .attack_time = second * 1s, .duration_s = 65, .background_pps = 0};
+    arena.attack(1, "action: drop, rate: 1, cover: lie").events.emplace_back("{at_s: 40, pardon: [m2]}");
+    sim::Simulation run(arena.scenario());
+    run.run_until(39s);
+    const auto verdicts = [&] { return run.router("m0")->status(Router::Detail::kBrief).exclusions(); };
+    ASSERT_EQ(std::ranges::count(verdicts(), "convicted:m2", &pb::Exclusion::id), 1);
+    for (Duration later = 43s; later < 65s; later += 4s) {
+      run.run_until(later);
+      for (const pb::Exclusion& one : verdicts()) ADD_FAILURE() << one.id() << ": " << one.detail();
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tallymesh::attack
