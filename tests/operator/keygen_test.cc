@@ -117,6 +117,27 @@ TEST_F(KeygenTest, ReplacingAKeySignsAPardonAndLastsThroughTheNextRun) {
   EXPECT_NE(certificate("b").key(), before.key());
 }
 
+TEST_F(KeygenTest, WritesNothingOverTheKeyOfARouterWhoseFolderWasRenamed) {
+  const std::string key = read_file(home("c") / "router.key");
+  fs::rename(home("c"), home("d"));
+  EXPECT_THAT(
+      [&] {
+        run(absl::StrReplaceAll(kMesh, {{"name: c", "name: d"}, {"[b, c]", "[b, d]"}}));
+      },
+      ThrowsMessage<BadInput>(HasSubstr("is the certificate of c")));
+  EXPECT_EQ(read_file(home("d") / "router.key"), key);
+}
+
+TEST_F(KeygenTest, NamesARemovedRouterUntilItsKeyIsRetired) {
+  const std::string smaller = absl::StrReplaceAll(kMesh, {{"  - {name: c", "#"}, {"  - {ends: [b, c]}\n", ""}});
+  for (int runs = 0; runs < 2; ++runs) EXPECT_THAT(run(smaller).removed, ElementsAre("c"));
+  EXPECT_EQ(wire::peek<pb::Pardon>(read_signed(retire_key(folder.path(), "c"))).value().generation(), 2);
+  EXPECT_THAT(run(smaller).removed, IsEmpty());
+  EXPECT_THAT([&] { run(kMesh); }, ThrowsMessage<BadInput>(HasSubstr("--replace c")));
+  replace_key(folder.path(), "c");
+  EXPECT_NO_THROW(run(kMesh));
+}
+
 TEST_F(KeygenTest, NeverMakesASecondOperatorKey) {
   fs::remove(folder / "operator.key");
   EXPECT_THAT([&] { run(kMesh); }, ThrowsMessage<BadInput>(HasSubstr("put it back")));
