@@ -49,4 +49,4 @@ false conviction ([dead-key-upheld](bug-dead-key-upheld.md)).
 Another found no sound rule either, but the argument had let two compromised keys act before any router had the pardon, which f = 1 rules out. It is restated above.
 That reader broke the check for a partition in three ways, all mended, with tests in `test_pardons.py` that fail without the mends. One liar's map hid a partition that a correct router showed.
 A host's clock that was set after the start made a new cut look old, and an old one new. And a removed site of three routers stopped every pardon for good.
-The look afterwards is from that reader too. Left, on the safe side: routers that hang on a lossy or accused link alone count as cut off.
+The look afterwards is from that reader too. Left, on the safe side: routers that hang on an accused link alone count as cut off ([false-partition](bug-false-partition.md)).

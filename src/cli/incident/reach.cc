@@ -24,13 +24,18 @@ Names take_all_from(const std::string& start, const Links& links, Routers& taken
   return found;
 }
 
+// A verdict without blame keeps only packets away. An accused link has a liar at one end.
+bool carries_records(const pb::KnownLink& link) {
+  const std::string& state = link.state();
+  return state == "up" || state == "full" || (link.is_up() && (state == "unstable" || state == "lossy"));
+}
+
 // A link that has only just failed has kept back no more than could still be on its way in any case. The events are
 // read after the map, so that they tell of every failure that it shows.
 Links working_links(const pb::Status& map, const Contact& router) {
   Links links;
   for (const pb::KnownLink& link : map.links()) {
-    if (link.ends_size() == 2 && (link.state() == "up" || link.state() == "full"))
-      join(links, link.ends(0), link.ends(1));
+    if (link.ends_size() == 2 && carries_records(link)) join(links, link.ends(0), link.ends(1));
   }
   const Json log = router.client.events(0);
   const double now = log.value("now", 0.0);
