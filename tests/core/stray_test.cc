@@ -45,20 +45,31 @@ class AForgery : public testing::Test {
   tally::EgressTallies& egress_ = chain_[2].auditor.egress;
 };
 
-TEST_F(AForgery, IsChargedToItsOwnCustomerThoughAReportIsDueBeforeTheNextPacket) {
+// The route may be barred before another packet or report can cross it.
+TEST_F(AForgery, IsChargedToItsOwnCustomerAtOnceAndOnlyOnce) {
   deliver(send(kBystander));
   forge(send(kVictim));
+  EXPECT_THAT(harm(), ElementsAre("8: 0 1 0 0"));
   egress_.poll();
   deliver(send(kBystander));
   EXPECT_THAT(harm(), ElementsAre("8: 0 1 0 0"));
   EXPECT_EQ(size_of_copies(), kVictim.length);
 }
 
-TEST_F(AForgery, ThatNoPacketFollowsIsChargedToNobodyAndHasEveryoneCopied) {
+TEST_F(AForgery, IsAnInventionIfTheRealPacketComesAfterAll) {
   deliver(send(kBystander));
-  forge(send(kVictim));
-  chain_.wait(limits::kReportSlack);
-  egress_.poll();
+  const Buffer real = send(kVictim);
+  forge(real);
+  deliver(real);
+  for (size_t packet = 0; packet < limits::kReportPackets; ++packet) deliver(send(kBystander));
+  EXPECT_THAT(harm(), ElementsAre("8: 0 0 1 0"));
+}
+
+TEST_F(AForgery, OfAPacketLongSettledIsChargedToNobodyAndHasEveryoneCopied) {
+  const Buffer old = send(kVictim);
+  deliver(old);
+  for (size_t packet = 0; packet < limits::kReportPackets; ++packet) deliver(send(kBystander));
+  forge(old);
   EXPECT_THAT(harm(), IsEmpty());
   EXPECT_EQ(chain_[0].suspicions.size(), 1);
   EXPECT_EQ(size_of_copies(), kVictim.length);
