@@ -1,4 +1,5 @@
 // What a router says of itself as it resumes from a pause, during which a record has gone round.
+#include "base/limits.h"
 #include "hostile/row.h"
 #include "known_bug.h"
 
