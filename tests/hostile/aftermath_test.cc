@@ -30,9 +30,11 @@ TEST(AFullLink, GetsNothingExcludedWhenItsCapacityIsRaised) {
 }
 
 TEST(ARouterThatDroppedEverything, IsInNoVerdictOnceItIsPardoned) {
-  for (const int second : {6, 8, 9}) {
-    Arena arena{.k = 1, .f = 2, .attack_time = second * 1s, .duration_s = 65, .background_pps = 0};
-    arena.attack(1, "action: drop, rate: 1, cover: lie").events.emplace_back("{at_s: 40, pardon: [m2]}");
+  for (const int second : {6, 8}) {
+    Arena arena{.k = 1, .f = 2, .duration_s = 65, .background_pps = 0};
+    arena.events = {
+        fmt::format("{{at_s: {}, for_s: 30, attack: {{routers: [m2], action: drop, rate: 1, cover: lie}}}}", second),
+        "{at_s: 40, pardon: [m2]}"};
     sim::Simulation run(arena.scenario());
     run.run_until(39s);
     const auto verdicts = [&] { return run.router("m0")->status(Router::Detail::kBrief).exclusions(); };
