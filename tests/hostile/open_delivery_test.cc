@@ -8,7 +8,7 @@ using testing::IsEmpty;
 
 TEST(AFullWire, GivesNoVerdictIfItHasNoCertifiedCapacity) {
   const Outcome outcome = play("uncertified-link");
-  known_bug("uncertified-link", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
+  EXPECT_THAT(sound_exclusions(outcome), IsEmpty());
 }
 
 TEST(AFullWire, GivesNoVerdictIfItIsCertifiedForTooMuch) {

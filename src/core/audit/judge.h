@@ -20,7 +20,7 @@ bool leads_on(const pb::Statement& statement);
 struct LinkFacts {
   bool is_steady;             // up since the packet was sent; if not, it is simply down, and needs no excuse
   bool is_settled;            // and for long enough before that for its ends' logs to cover the packet
-  bool can_congest;           // by its certificate
+  bool can_congest;           // by its certificate, or its advertisement
   bool is_refusable = false;  // the packet's whole route is one that no correct router forwards on
 };
 

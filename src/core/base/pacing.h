@@ -20,6 +20,12 @@ class Budget {
   // May run into debt, for work whose size is known only afterwards.
   void spend(double tokens) { tokens_ -= tokens; }
 
+  // Takes over the rate and the burst, but not what is in hand.
+  void resize_as(const Budget& other) {
+    per_second_ = other.per_second_;
+    burst_ = other.burst_;
+  }
+
   bool take(Instant now, double tokens = 1) {
     if (!has_room(now)) return false;
     spend(tokens);

@@ -36,6 +36,8 @@ class Listener {
   virtual void on_session_opened(RouterId neighbor, bool may_have_forgotten) = 0;
   virtual void on_link_up(RouterId neighbor) = 0;
   virtual void on_link_down(RouterId neighbor, std::string_view why) = 0;
+  // The figure of a link's Pace has changed.
+  virtual void on_measured() {}
   virtual void on_link_blocked(RouterId /*neighbor*/, std::string_view /*why*/) {}
   virtual bool is_dead_key(RouterId router, uint32_t generation) const = 0;
 

@@ -16,6 +16,8 @@ class FullnessMeter {
  public:
   explicit FullnessMeter(uint64_t capacity_bps) : bytes_per_second_(static_cast<double>(capacity_bps) / 8) {}
 
+  void set_capacity(uint64_t capacity_bps) { bytes_per_second_ = static_cast<double>(capacity_bps) / 8; }
+  uint64_t capacity_bps() const { return static_cast<uint64_t>(8 * bytes_per_second_); }
   // Counts a datagram as it was on the wire.
   void add(Instant now, size_t wire_bytes);
   // How many bytes came in between, while the link was running at its capacity.

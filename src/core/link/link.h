@@ -61,6 +61,10 @@ class Link {
   double load() const { return session_ ? session_->load() : 0; }
   // What came in between while the link was full, as time at its capacity. 0 if that is too little for any overflow.
   Duration time_full(Instant from, Instant to) const;
+  // The neighbour advertises this for its direction. It counts only if the link has no certified capacity.
+  void on_measured_by_peer(uint64_t capacity_bps) {
+    if (terms_.capacity_bps == 0) health_.fullness.set_capacity(capacity_bps);
+  }
   const Health& health() const { return health_; }
   WireLoss& wire_loss() { return health_.wire_loss; }
   // Null when down.

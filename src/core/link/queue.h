@@ -24,6 +24,10 @@ class Queue {
   std::optional<Parcel> pop(Instant now);
   // Counts against the capacity what is on the wire besides new frames: headers, repairs and control messages.
   void charge(size_t bytes);
+  // For a link whose capacity is measured. A limit can be lifted only while there is no backlog.
+  void set_rate(double bytes_per_second);
+  // What may be sent out of turn now, before any frame, without a burst that the wire would drop.
+  double spare_bytes(Instant now);
 
   // Between two batches it drains a little, however much is being turned away.
   bool is_full() const { return !lines_.empty() && backlog() >= 0.75 * bytes_in(limits::kQueueTime); }
@@ -45,6 +49,7 @@ class Queue {
   double bytes_in(Duration time) const { return seconds(time) * bytes_per_second_; }
   double backlog() const { return static_cast<double>(lines_.load()) - credit_; }
 
+  void earn(Instant now);
   void serve_lines(Instant now);
   void fill_last_parcel(Instant now);
   bool serve(Instant now, size_t room);

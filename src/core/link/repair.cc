@@ -10,17 +10,28 @@ Parcel& Outbox::add(Instant now, Parcel parcel) {
   return flights_.emplace_back(Flight{std::move(parcel), now, now}).parcel;
 }
 
-bool Outbox::on_receipt(Instant now, const wire::Receipt& receipt) {
-  if (receipt.next > next()) return false;
+std::optional<Progress> Outbox::on_receipt(Instant now, const wire::Receipt& receipt) {
+  if (receipt.next > next()) return std::nullopt;
+  Progress progress;
   if (receipt.next > receipted_ && flight(receipt.next - 1).tries == 1 && !receipt.gaps.contains(receipt.next - 1)) {
-    measure(now - flight(receipt.next - 1).first_sent - receipt.held);
+    progress.round_trip = std::max<Duration>(now - flight(receipt.next - 1).first_sent - receipt.held, 0s);
+    measure(progress.round_trip);
   }
+  const uint64_t first_new = receipted_;
   for (; receipted_ < receipt.next; ++receipted_) missing_.push_back(receipted_);
-  std::erase_if(missing_, [&](uint64_t number) { return number < receipt.next && !receipt.gaps.contains(number); });
+  std::erase_if(missing_, [&](uint64_t number) {
+    const bool has_arrived = number < receipt.next && !receipt.gaps.contains(number);
+    progress.lost += !has_arrived && number >= first_new;
+    progress.arrived += has_arrived;
+    if (has_arrived)
+      progress.arrived_bytes +=
+          flight(number).parcel.bytes.size() - wire::kHeaderSize + wire::kDatagramOverhead + wire::kUnderlayOverhead;
+    return has_arrived;
+  });
   const uint64_t covered = receipt.gaps.empty() ? receipt.next : receipt.gaps[0].from;
   for (uint64_t number = floor_; number < covered; ++number) settle(number);
   raise_floor();
-  return true;
+  return progress;
 }
 
 bool Outbox::expire(Instant now, Duration repair_time, const GiveUp& give_up) {
@@ -36,11 +47,11 @@ bool Outbox::expire(Instant now, Duration repair_time, const GiveUp& give_up) {
   return any;
 }
 
-void Outbox::repair(Instant now, const Transmit& transmit) {
+void Outbox::repair(Instant now, const Transmit& transmit, int most) {
   int repairs = 0;
   const auto tend = [&](uint64_t number) {
     Flight& lost = flight(number);
-    if (now - lost.last_sent <= patience(lost, number < receipted_) || ++repairs > limits::kMostRepairsAtOnce) return;
+    if (now - lost.last_sent <= patience(lost, number < receipted_) || ++repairs > most) return;
     lost.last_sent = now;
     ++lost.tries;
     transmit(number, lost.parcel);
@@ -77,7 +88,7 @@ void Outbox::raise_floor() {
 
 // RFC 6298.
 void Outbox::measure(Duration sample) {
-  sample = std::clamp<Duration>(sample, 0s, limits::kLate);
+  sample = std::min<Duration>(sample, limits::kLate);
   if (!std::exchange(measured_, true)) {
     round_trip_ = sample;
     variation_ = sample / 4;

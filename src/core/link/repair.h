@@ -8,6 +8,7 @@
 
 #include "base/counters.h"
 #include "base/limits.h"
+#include "link/pace.h"
 #include "link/parcel.h"
 
 namespace tallymesh::link {
@@ -22,11 +23,11 @@ class Outbox {
   bool has_window() const { return parcels() < limits::kWindowDatagrams; }
   // Gives the parcel the number next(), and keeps it. There must be a window.
   Parcel& add(Instant now, Parcel parcel);
-  // False if it names a number that was never sent.
-  bool on_receipt(Instant now, const wire::Receipt& receipt);
+  // Empty if it names a number that was never sent.
+  std::optional<Progress> on_receipt(Instant now, const wire::Receipt& receipt);
   // Chunks of the control stream are never given up. True if anything was: the neighbour must then learn the floor.
   bool expire(Instant now, Duration repair_time, const GiveUp& give_up);
-  void repair(Instant now, const Transmit& transmit);
+  void repair(Instant now, const Transmit& transmit, int most = limits::kMostRepairsAtOnce);
 
   uint64_t floor() const { return floor_; }
   uint64_t next() const { return floor_ + flights_.size(); }

@@ -2,7 +2,7 @@
 //
 // A processor that falls behind is a queue with no bound and no loss notes: packets in it look held up, and answers
 // look withheld. So a router that lags sheds its own customers' packets, and holds nothing but contradictions against
-// others. It tells nobody, since an attacker could say the same.
+// others. That excuses nothing, since an attacker could say the same: it only keeps neighbours from blaming the wire.
 //
 // Flooded news is work for every router at once. So one that sees a storm of it knows, without anybody's word, that its
 // neighbours are busy too.
@@ -31,6 +31,7 @@ class Strain {
   bool is_lagging() const { return has_lagged_since(clock_.now() - limits::kLagMemory); }
   // Then it is itself the reason why its links fail.
   bool has_just_paused() const { return is_input_stale() || paused_at_ >= clock_.now() - limits::kLagMemory; }
+  bool is_behind() const { return is_lagging() || has_just_paused(); }
 
   // A new record or advertisement, which all those routers must check.
   void on_news(size_t routers);

@@ -8,6 +8,7 @@ namespace {
 constexpr uint8_t kContentMask = 3;
 constexpr uint8_t kProbe = 4;
 constexpr uint8_t kTime = 8;
+constexpr uint8_t kLagging = 32;
 constexpr uint8_t kLag = 64;
 constexpr uint8_t kCaughtUp = 128;
 constexpr size_t kCounterSize = kHeaderSize - kAddressSize;
@@ -66,6 +67,7 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
   }
   if (flags & kTime) footer.time = MeshTime(Duration(std::min(reader.get<uint64_t>(), kLatestTime)));
   if (flags & kLag) footer.lag = Duration(std::clamp(reader.get<int64_t>(), -kLargestLag, kLargestLag));
+  footer.is_lagging = (flags & kLagging) != 0;
   footer.is_caught_up = (flags & kCaughtUp) != 0;
   if (reader.ok() && reader.rest().empty()) return footer;
   footer.receipt = read_receipt(reader, expected.receipt);
@@ -78,7 +80,8 @@ void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const 
   std::memcpy(&datagram[kAddressSize], &counter, kCounterSize);
   const size_t start = datagram.size();
   datagram.push_back(static_cast<uint8_t>(footer.content) | (footer.probe ? kProbe : 0) | (footer.time ? kTime : 0) |
-                     (footer.lag ? kLag : 0) | (footer.is_caught_up ? kCaughtUp : 0));
+                     (footer.lag ? kLag : 0) | (footer.is_caught_up ? kCaughtUp : 0) |
+                     (footer.is_lagging ? kLagging : 0));
   if (footer.content != Content::kNothing) {
     assert(footer.number - footer.floor <= UINT16_MAX);  // cut short, it would have receipts given for lost datagrams
     put(datagram, static_cast<uint32_t>(footer.number));

@@ -58,6 +58,7 @@ struct Footer {
   std::optional<Receipt> receipt;
   std::optional<Duration> lag;
   bool is_caught_up = false;  // the sender
+  bool is_lagging = false;    // so its receipts say nothing of the wire
 };
 
 struct SealedDatagram {

@@ -1,0 +1,83 @@
+#include "link/pace.h"
+
+#include <utility>
+
+namespace tallymesh::link {
+namespace {
+
+constexpr Duration kWireQueue = 15ms;  // a round trip that has grown by this much shows a queue
+constexpr Duration kDrainTime = 400ms;
+constexpr size_t kLeastLost = 5;  // datagrams in a round, and a tenth of them: more than a sound wire's burst
+constexpr int kRises = 3;         // a way that has become longer shows in two rounds at most
+constexpr double kGrowth = 0.02;  // it doubles in each calm round, so that a rate that is far too low does not last
+constexpr double kFigureShare = 0.75;  // of the pace when it is set, so that the next cut needs no new figure
+constexpr double kLeastRate = limits::kLeastMeasuredBps / 8.0;
+
+}  // namespace
+
+void Pace::on_receipt(Instant now, const Progress& progress) {
+  round_.arrived += progress.arrived;
+  round_.arrived_bytes += progress.arrived_bytes;
+  round_.lost += progress.lost;
+  round_.round_trip = std::min(round_.round_trip, progress.round_trip);
+  const Duration length = now - round_began_;
+  if (length < limits::kReceiptDelay + base_ || round_.round_trip == Duration::max()) return;
+  judge(now, round_, static_cast<double>(round_.arrived_bytes) / seconds(length));
+  skip_round(now);
+}
+
+void Pace::skip_round(Instant now) {
+  round_began_ = now;
+  round_ = {};
+  was_held_back_ = false;
+}
+
+void Pace::judge(Instant now, const Progress& round, double carried) {
+  base_ = std::min(base_, round.round_trip);
+  const Duration queue = round.round_trip - base_;
+  const Duration rise = round.round_trip - std::exchange(last_trip_, round.round_trip);
+  rises_ = rise > 0s ? rises_ + 1 : 0;
+  const bool is_losing = round.lost >= std::max(kLeastLost, round.arrived / 9);
+  if (queue <= kWireQueue) {
+    drained_at_ = {};
+    if (was_held_back_) speed_up(now, queue);
+  } else if (rate_ == 0) {
+    const bool is_full = is_losing || (rises_ >= kRises && queue > limits::kQueueTime);
+    if (is_full && carried >= kLeastRate) slow_down(now, carried, queue);
+  } else if (drained_at_ != Instant{} && now > drained_at_) {
+    base_ = round.round_trip;  // that was no queue of ours
+  } else if (is_losing || rise > kWireQueue || (was_held_back_ && drained_at_ == Instant{})) {
+    slow_down(now, carried, queue);
+  }
+}
+
+// While a wire has a queue, what it carries is its rate.
+void Pace::slow_down(Instant now, double carried, Duration queue) {
+  const double cut = std::clamp(seconds(queue) / seconds(kDrainTime), 0.1, 0.5);
+  rate_ = std::max({(1 - cut) * carried, rate_ / 2, kLeastRate});
+  growth_ = 0;
+  last_full_ = now;
+  if (drained_at_ == Instant{}) drained_at_ = now + 2 * (kDrainTime + queue + base_);
+  if (figure_bps_ == 0 || 8 * rate_ < static_cast<double>(figure_bps_)) set_figure(now, rate_);
+}
+
+void Pace::speed_up(Instant now, Duration queue) {
+  growth_ = queue > kWireQueue / 3 ? kGrowth : std::clamp(2 * growth_, kGrowth, 1.0);
+  rate_ *= 1 + growth_;
+  if (8 * rate_ > 2 * static_cast<double>(figure_bps_) && now > figured_ + limits::kPriceLife) set_figure(now, rate_);
+}
+
+void Pace::set_figure(Instant now, double bytes_per_second) {
+  figure_bps_ =
+      std::max(limits::kLeastMeasuredBps, static_cast<uint64_t>(8 * kFigureShare * bytes_per_second) / 1000 * 1000);
+  figured_ = now;
+}
+
+// By then its overflow has been accounted for, and to find the rate again costs one strike at most.
+void Pace::poll(Instant now, bool is_held_back) {
+  was_held_back_ |= is_held_back;
+  if (is_held_back) last_full_ = now;
+  if (rate_ > 0 && now - last_full_ > limits::kPenaltyHalfLife) *this = {};
+}
+
+}  // namespace tallymesh::link
