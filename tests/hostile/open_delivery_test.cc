@@ -19,7 +19,7 @@ TEST(AFullWire, GivesNoVerdictIfItIsCertifiedForTooMuch) {
 // x is back at second 15.
 TEST(ARestartedRouter, TakesNoTransitBeforeItHasTheCertificates) {
   const Outcome outcome = play("restarted-without-certificates");
-  known_bug("restarted-without-certificates", [&] { EXPECT_LT(loss_between(outcome, 15, 25), 0.02); });
+  EXPECT_LT(loss_between(outcome, 15, 25), 0.02);
 }
 
 // Whether it shows depends on the cut's place among the account's ticks, so this tries the whole of one.
