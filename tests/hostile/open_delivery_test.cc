@@ -90,7 +90,7 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to:
     departures += std::exchange(was_there, is_there) && !is_there;
   }
   ASSERT_GT(departures, 0);
-  known_bug("back-into-the-hole", [&] { EXPECT_EQ(departures, 1); });
+  EXPECT_EQ(departures, 1);
 }
 
 // Two thirds of its fair share is what the run's own check asks for.

@@ -27,7 +27,10 @@ class Link {
   // It waits only for its hold-down, and has done so for as long as the only way may be held.
   bool is_held_long() const;
   Duration slowness() const { return health_.slowness.at(context_.clock.now()); }
-  void end_hold_down() { held_until_ = {}; }
+  void end_hold_down() {
+    held_until_ = {};
+    health_.doubted_bytes = 0;
+  }
   void close(std::string_view why);
   // Counts one message of a kind that a correct neighbour seldom sends. Too many close the link, and keep it closed.
   void on_waste();
@@ -74,6 +77,7 @@ class Link {
   Awaited& awaited() { return awaited_; }
 
  private:
+  bool is_held_down() const { return context_.clock.now() < held_until_ || health_.doubted_bytes > 0; }
   void complain();
   void end_session(std::string_view why);
 
