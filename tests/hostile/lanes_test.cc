@@ -1,6 +1,5 @@
 // In which order control messages leave on a link, and how much of it they may take from data.
 #include "hostile/two_ends.h"
-#include "known_bug.h"
 
 namespace tallymesh {
 namespace {
@@ -79,7 +78,7 @@ TEST_F(AThinLink, LeavesPacketsTheirThirdBesideFloodedRecords) {
   const double delivered = share_delivered({kUpstream}, [&] {
     while (near_.link().has_room()) near_.link().send_message(Buffer(600, 'R'));
   });
-  known_bug("control-before-data", [&] { EXPECT_GT(delivered, 0.9); });
+  EXPECT_GT(delivered, 0.9);
 }
 
 }  // namespace

@@ -29,6 +29,12 @@ class Queue {
   // What may be sent out of turn now, before any frame, without a burst that the wire would drop.
   double spare_bytes(Instant now);
 
+  // Nothing waits, and nothing is owed.
+  bool is_idle(Instant now);
+  // From the budget of frames that go first, if they leave it unused.
+  bool has_urgent_to_spare(Instant now) { return urgent_.is_half_full(now); }
+  void spend_urgent(double bytes) { urgent_.spend(bytes); }
+
   // Between two batches it drains a little, however much is being turned away.
   bool is_full() const { return !lines_.empty() && backlog() >= 0.75 * bytes_in(limits::kQueueTime); }
   bool has_backlog() const { return !lines_.empty(); }
