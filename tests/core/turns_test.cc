@@ -27,5 +27,16 @@ TEST(Turns, HoldAFewMegabytesHoweverManySegmentsAreNamed) {
   EXPECT_TRUE(summaries.add({RouterId{1}, RouterId{2}}, Buffer(1 << 20)));
 }
 
+TEST(Turns, GoRoundWhereNamesPartHoweverManyLinesOneWayFills) {
+  Turns summaries(8);
+  for (uint16_t far = 0; far < 100; ++far) summaries.add({RouterId{1}, RouterId{2}, RouterId{far}}, Buffer{'j'});
+  summaries.add({RouterId{1}, RouterId{3}}, Buffer{'a'});
+  summaries.add({RouterId{1}}, Buffer{'b'});
+  summaries.add({RouterId{4}, RouterId{2}}, Buffer{'c'});
+  std::string order;
+  for (int turn = 0; turn < 6; ++turn) order += static_cast<char>(summaries.next()[0]);
+  EXPECT_EQ(order, "bcjajj");
+}
+
 }  // namespace
 }  // namespace tallymesh::link
