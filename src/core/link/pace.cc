@@ -9,8 +9,10 @@ constexpr Duration kWireQueue = 15ms;  // a round trip that has grown by this mu
 constexpr Duration kDrainTime = 400ms;
 constexpr size_t kLeastLost = 5;  // datagrams in a round, and a tenth of them: more than a sound wire's burst
 constexpr int kRises = 3;         // a way that has become longer shows in two rounds at most
-constexpr double kGrowth = 0.02;  // it doubles in each calm round, so that a rate that is far too low does not last
+constexpr double kGrowth = 0.02;  // in a calm round. It soon doubles in each, so that a rate far too low does not last,
+constexpr int kGentleRounds = 7;  // but only once these have made up for the last cut
 constexpr double kFigureShare = 0.75;  // of the pace when it is set, so that the next cut needs no new figure
+constexpr double kUsedShare = 0.7;     // of the pace. Bursts wait for any pace, and show nothing of a higher one
 constexpr double kLeastRate = limits::kLeastMeasuredBps / 8.0;
 
 }  // namespace
@@ -38,9 +40,11 @@ void Pace::judge(Instant now, const Progress& round, double carried) {
   const Duration rise = round.round_trip - std::exchange(last_trip_, round.round_trip);
   rises_ = rise > 0s ? rises_ + 1 : 0;
   const bool is_losing = round.lost >= std::max(kLeastLost, round.arrived / 9);
+  const double offered = carried * static_cast<double>(round.arrived + round.lost) /
+                         static_cast<double>(std::max<size_t>(round.arrived, 1));
   if (queue <= kWireQueue) {
     drained_at_ = {};
-    if (was_held_back_) speed_up(now, queue);
+    if (was_held_back_ && offered >= kUsedShare * rate_) speed_up(now, queue);
   } else if (rate_ == 0) {
     const bool is_full = is_losing || (rises_ >= kRises && queue > limits::kQueueTime);
     if (is_full && carried >= kLeastRate) slow_down(now, carried, queue);
@@ -57,13 +61,13 @@ void Pace::slow_down(Instant now, double carried, Duration queue) {
   rate_ = std::max({(1 - cut) * carried, rate_ / 2, kLeastRate});
   growth_ = 0;
   last_full_ = now;
-  if (drained_at_ == Instant{}) drained_at_ = now + 2 * (kDrainTime + queue + base_);
+  if (drained_at_ == Instant{} || rate_ >= carried) drained_at_ = now + 2 * (kDrainTime + queue + base_);
   if (figure_bps_ == 0 || 8 * rate_ < static_cast<double>(figure_bps_)) set_figure(now, rate_);
 }
 
 void Pace::speed_up(Instant now, Duration queue) {
-  growth_ = queue > kWireQueue / 3 ? kGrowth : std::clamp(2 * growth_, kGrowth, 1.0);
-  rate_ *= 1 + growth_;
+  growth_ = queue > kWireQueue / 3 ? 0 : std::clamp(2 * growth_, kGrowth / (1 << kGentleRounds), 0.5);
+  rate_ *= 1 + std::max(growth_, kGrowth);
   if (8 * rate_ > 2 * static_cast<double>(figure_bps_) && now > figured_ + limits::kPriceLife) set_figure(now, rate_);
 }
 

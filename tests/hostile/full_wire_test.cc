@@ -1,0 +1,55 @@
+// A wire with no certified capacity is measured when it fills. That must hide neither a bad wire nor a dropper.
+#include "hostile/open_bugs.h"
+
+namespace tallymesh::attack {
+namespace {
+
+using testing::Contains;
+using testing::IsEmpty;
+
+// From second 8 on, the wire from p to q is as `impairment` says.
+scenario::Scenario wire_that(const std::string& impairment, int pps, double for_s, const std::string& more = "") {
+  return Sketch()
+      .line({"a", "p", "q", "y"}, "cost: 1, delay_ms: 2")
+      .scenario(1, fmt::format(R"(
+duration_s: {}
+protocol: {{k: 1, max_compromised: 1}}
+traffic:
+  pps_per_router: 0
+  streams:
+    - {{name: bulk, customer: bulk, from: a, to: y, pps: {}, size: 1200}}
+    - {{name: acme, customer: acme, from: a, to: y, pps: 20, size: 200}}
+events: [{{at_s: 8, impair: {{links: [[p, q]], {}}}, for_s: {}}}, {}])",
+                               for_s + 20, pps, impairment, for_s, more));
+}
+
+TEST(AMeasuredWire, GivesNoVerdictForAShortDeepDip) {
+  EXPECT_THAT(sound_exclusions(play(wire_that("capacity_mbps: 2", 1200, 0.6))), IsEmpty());
+}
+
+TEST(AMeasuredWire, CarriesEverythingAgainOnceItHasRoom) {
+  EXPECT_LT(play(wire_that("capacity_mbps: 3", 600, 5)).loss_since(16), 0.001);
+}
+
+TEST(AMeasuredWire, IsNotSlowedForAWayThatHasBecomeLonger) {
+  EXPECT_LT(play(wire_that("delay_ms: 150", 600, 5)).loss_since(0), 0.001);
+}
+
+TEST(AMeasuredWire, IsStillFoundIfItIsBad) {
+  EXPECT_THAT(play(wire_that("capacity_mbps: 3, wire_loss: 0.2", 600, 25)).verdicts(), Contains("lossy:p:q"));
+}
+
+TEST(AMeasuredWire, DoesNotExcuseTheLossOfAThinVictim) {
+  const Outcome outcome = play(wire_that(
+      "capacity_mbps: 3", 600, 50,
+      "{at_s: 12, attack: {routers: [p], action: drop, customer: acme, rate: 1, cover: congestion, ballast: false, "
+      "declare: true}}"));
+  EXPECT_LT(time_to_a_verdict_at(outcome, "a"), kMinute);
+}
+
+TEST(AFullWire, GivesNoVerdictIfItIsFloodedWithTenTimesItsRate) {
+  EXPECT_THAT(sound_exclusions(play(wire_that("capacity_mbps: 3", 3000, 20))), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tallymesh::attack
