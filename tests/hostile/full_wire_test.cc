@@ -11,13 +11,14 @@ using testing::IsEmpty;
 scenario::Scenario wire_that(const std::string& impairment, int pps, double for_s, const std::string& more = "") {
   return Sketch()
       .line({"a", "p", "q", "y"}, "cost: 1, delay_ms: 2")
+      .line({"b", "p"}, "cost: 1, delay_ms: 2")
       .scenario(1, fmt::format(R"(
 duration_s: {}
 protocol: {{k: 1, max_compromised: 1}}
 traffic:
   pps_per_router: 0
   streams:
-    - {{name: bulk, customer: bulk, from: a, to: y, pps: {}, size: 1200}}
+    - {{name: bulk, customer: bulk, from: b, to: y, pps: {}, size: 1200}}
     - {{name: acme, customer: acme, from: a, to: y, pps: 20, size: 200}}
 events: [{{at_s: 8, impair: {{links: [[p, q]], {}}}, for_s: {}}}, {}])",
                                for_s + 20, pps, impairment, for_s, more));
@@ -33,6 +34,14 @@ TEST(AMeasuredWire, CarriesEverythingAgainOnceItHasRoom) {
 
 TEST(AMeasuredWire, IsNotSlowedForAWayThatHasBecomeLonger) {
   EXPECT_LT(play(wire_that("delay_ms: 150", 600, 5)).loss_since(0), 0.001);
+}
+
+TEST(AMeasuredWire, IsKeptBusyAlthoughItsDelayVaries) {
+  scenario::Scenario scenario = wire_that("capacity_mbps: 5", 600, 20);
+  scenario.network.jitter = 25ms;
+  const Outcome outcome = play(scenario);
+  EXPECT_THAT(sound_exclusions(outcome), IsEmpty());
+  EXPECT_LT(outcome.loss_since(0), 0.2);  // it lacks a fifth, for half of the run
 }
 
 TEST(AMeasuredWire, IsStillFoundIfItIsBad) {

@@ -12,7 +12,6 @@ constexpr int kRises = 3;         // a way that has become longer shows in two r
 constexpr double kGrowth = 0.02;  // in a calm round. It soon doubles in each, so that a rate far too low does not last,
 constexpr int kGentleRounds = 7;  // but only once these have made up for the last cut
 constexpr double kFigureShare = 0.75;  // of the pace when it is set, so that the next cut needs no new figure
-constexpr double kUsedShare = 0.7;     // of the pace. Bursts wait for any pace, and show nothing of a higher one
 constexpr double kLeastRate = limits::kLeastMeasuredBps / 8.0;
 
 }  // namespace
@@ -24,33 +23,36 @@ void Pace::on_receipt(Instant now, const Progress& progress) {
   round_.round_trip = std::min(round_.round_trip, progress.round_trip);
   const Duration length = now - round_began_;
   if (length < limits::kReceiptDelay + base_ || round_.round_trip == Duration::max()) return;
-  judge(now, round_, static_cast<double>(round_.arrived_bytes) / seconds(length));
+  judge(now, round_, length);
   skip_round(now);
 }
 
 void Pace::skip_round(Instant now) {
   round_began_ = now;
   round_ = {};
-  was_held_back_ = false;
+  held_for_ = {};
 }
 
-void Pace::judge(Instant now, const Progress& round, double carried) {
+void Pace::judge(Instant now, const Progress& round, Duration length) {
+  const double carried = static_cast<double>(round.arrived_bytes) / seconds(length);
   base_ = std::min(base_, round.round_trip);
-  const Duration queue = round.round_trip - base_;
+  const Duration queue = round.round_trip - base_ - 3 * jitter_;
   const Duration rise = round.round_trip - std::exchange(last_trip_, round.round_trip);
   rises_ = rise > 0s ? rises_ + 1 : 0;
   const bool is_losing = round.lost >= std::max(kLeastLost, round.arrived / 9);
-  const double offered = carried * static_cast<double>(round.arrived + round.lost) /
-                         static_cast<double>(std::max<size_t>(round.arrived, 1));
-  if (queue <= kWireQueue) {
+  if (rate_ == 0) {
+    const bool is_full = carried >= kLeastRate &&
+                         ((is_losing && queue > kWireQueue) || (rises_ >= kRises && queue > limits::kQueueTime));
+    // In two rounds, as the end of a short outage looks the same in one.
+    if (std::exchange(seemed_full_, is_full) && is_full) slow_down(now, carried, queue);
+    if (round.lost == 0) jitter_ += (std::min<Duration>(std::chrono::abs(rise), kWireQueue + jitter_) - jitter_) / 16;
+  } else if (queue <= kWireQueue) {
     drained_at_ = {};
-    if (was_held_back_ && offered >= kUsedShare * rate_) speed_up(now, queue);
-  } else if (rate_ == 0) {
-    const bool is_full = is_losing || (rises_ >= kRises && queue > limits::kQueueTime);
-    if (is_full && carried >= kLeastRate) slow_down(now, carried, queue);
+    // Bursts wait for any pace, and show nothing of a higher one.
+    if (held_for_ > length / 2) speed_up(now, queue);
   } else if (drained_at_ != Instant{} && now > drained_at_) {
     base_ = round.round_trip;  // that was no queue of ours
-  } else if (is_losing || rise > kWireQueue || (was_held_back_ && drained_at_ == Instant{})) {
+  } else if (is_losing || rise > kWireQueue + jitter_ || (held_for_ > 0s && drained_at_ == Instant{})) {
     slow_down(now, carried, queue);
   }
 }
@@ -79,7 +81,8 @@ void Pace::set_figure(Instant now, double bytes_per_second) {
 
 // By then its overflow has been accounted for, and to find the rate again costs one strike at most.
 void Pace::poll(Instant now, bool is_held_back) {
-  was_held_back_ |= is_held_back;
+  const Duration elapsed = now - std::exchange(polled_, now);
+  if (is_held_back) held_for_ += elapsed;
   if (is_held_back) last_full_ = now;
   if (rate_ > 0 && now - last_full_ > limits::kPenaltyHalfLife) *this = {};
 }

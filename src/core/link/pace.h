@@ -34,7 +34,7 @@ class Pace {
   uint64_t figure_bps() const { return figure_bps_; }
 
  private:
-  void judge(Instant now, const Progress& round, double carried);
+  void judge(Instant now, const Progress& round, Duration length);
   void slow_down(Instant now, double carried, Duration queue);
   void speed_up(Instant now, Duration queue);
   void set_figure(Instant now, double bytes_per_second);
@@ -48,10 +48,13 @@ class Pace {
   Duration base_ = limits::kLate;       // the round trip without a queue
   Duration last_trip_ = limits::kLate;  // of the round before
   int rises_ = 0;                       // rounds in a row in which that grew
+  Duration jitter_{};                   // its mean change while there was no limit
+  bool seemed_full_ = false;
 
   Instant round_began_{};
   Progress round_;
-  bool was_held_back_ = false;  // in this round
+  Duration held_for_{};  // in this round
+  Instant polled_{};
 };
 
 }  // namespace tallymesh::link
