@@ -79,6 +79,20 @@ Outcome offer(std::span<Source> sources, uint64_t capacity_bps = kCapacity) {
   return {std::ranges::all_of(drops, is_explained), meter.carried(Instant(), Instant::max()), last_load};
 }
 
+// The ordinary packets of that ingress starve, and so it sends a marker, which is never dropped.
+TEST(Queue, LetsNoExpeditedSurgeRideOnTheTurnOfAMarker) {
+  FairLines lines{crypto::Secret()};
+  const auto add = [&](Origin origin, size_t load) { lines.add({}, origin, Buffer(kPacket), load).stale_after = 1; };
+  add(from(1), 0);
+  for (int packet = 0; packet < 100; ++packet) {
+    add(from(1, Class::kExpedited), kPacket);
+    add(from(2), kPacket);
+  }
+  int others = 0;
+  for (int turn = 0; turn < 100; ++turn) others += lines.serve(9000, 0).waiting->origin.router == RouterId{2};
+  EXPECT_NEAR(others, 50, 1);
+}
+
 TEST(Queue, SendsNoMoreThanTheCapacityAndTheFarEndSeesWhy) {
   std::array sources{Source{from(1), 3000}};
   const Outcome outcome = offer(sources);
