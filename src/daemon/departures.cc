@@ -27,7 +27,6 @@ void Departures::ask(msghdr& message, const Endpoint& to) {
   store<int>(CMSG_DATA(control), SOF_TIMESTAMPING_TX_SOFTWARE);
   message.msg_controllen += CMSG_SPACE(sizeof(int));
   awaited_ = to;
-  asked_ = Clock::now();
 }
 
 std::optional<Departures::Sample> Departures::collect() {
@@ -38,7 +37,7 @@ std::optional<Departures::Sample> Departures::collect() {
     if (control->cmsg_level != SOL_SOCKET || control->cmsg_type != SCM_TIMESTAMPING) continue;
     const auto left = load<timespec>(CMSG_DATA(control));
     const auto wait = left.tv_sec * 1s + left.tv_nsec * 1ns - asked_.time_since_epoch();
-    return Sample{*std::exchange(awaited_, {}), std::chrono::duration_cast<Duration>(wait)};
+    return Sample{*std::exchange(awaited_, {}), std::max<Duration>(std::chrono::duration_cast<Duration>(wait), 0s)};
   }
   return std::nullopt;
 }

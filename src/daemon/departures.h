@@ -20,6 +20,8 @@ class Departures {
   bool wants_sample() const;
   // Adds the request to the message's control data, which must have room for an int more.
   void ask(msghdr& message, const Endpoint& to);
+  // The wait counts from now, once the kernel has the datagram: this process may have been preempted on the way there.
+  void on_sent() { asked_ = Clock::now(); }
   // Call it in every turn: an answer keeps the socket readable.
   std::optional<Sample> collect();
 

@@ -141,7 +141,8 @@ bool UdpSocket::join_train(const Endpoint& to, size_t size) {
 }
 
 void UdpSocket::flush(Departures* departures) {
-  if (departures && queued_ > 0 && departures->wants_sample()) {
+  const bool is_sampled = departures && queued_ > 0 && departures->wants_sample();
+  if (is_sampled) {
     const size_t chosen = ++samples_ % queued_;
     departures->ask(out_.headers[chosen].msg_hdr, endpoint_of(out_.addresses[chosen]));
   }
@@ -154,6 +155,7 @@ void UdpSocket::flush(Departures* departures) {
     if (sent <= 0) is_unfit ? send_one_by_one(first) : count_refusal();
     next += std::max(sent, 1);  // one unreachable neighbour must not hold up the others
   }
+  if (is_sampled) departures->on_sent();
   queued_ = queued_bytes_ = 0;
 }
 
