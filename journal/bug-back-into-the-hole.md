@@ -1,12 +1,15 @@
 # back-into-the-hole: traffic returns to a link that drops large datagrams
 
-**State:** open.
-**Known issue:** A link that passes small datagrams but drops large ones comes back up after it has failed, and costs its traffic a second outage.
+**State:** fixed.
 
 **How it showed.** Row 21 of `testbed/promises/promise-check`, in one run of eight. A firewall dropped datagrams of over 900 bytes. The stream was out for 1.2 s, went back, and was out for 2.25 s more.
 
-**Cause.** Not traced. It seems that the handshake is small enough to pass, and one failure is held against nobody.
+**Cause.** The handshake and the ledgers are small enough to pass, so the link came up again after its hold-down.
 
-**Tried.** Not yet attempted. A lead: a link that failed for want of receipts must carry a full-sized datagram before it is used again.
+**Fix.** A link that failed for giving datagrams up stays held until a padded probe as large as the largest of them has crossed, and its answer too. Like a hold-down, that ends after 1 s if there is no other way.
 
-**Test.** `AStreamThatHasLeftALinkWhichDropsLargeDatagrams.DoesNotGoBack` is expected to fail. On seeds 1 to 6, the stream has to leave that link twice.
+**Test.** `AStreamThatHasLeftALinkWhichDropsLargeDatagrams.DoesNotGoBack`: without the fix the stream has to leave that link twice.
+
+**Cost.** Four padded probes a second while a link is so held. It carries no small packets either.
+
+**Second reader.** None yet.

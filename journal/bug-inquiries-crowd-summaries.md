@@ -1,7 +1,6 @@
 # inquiries-crowd-summaries: after a restart of the whole mesh, sound segments on very thin links became `lossy`
 
-**State:** open.
-**Known issue:** If many routers restart just after an accusation, on full links of about 60 kbit/s, the copies with which they all resume the inquiry can get sound segments called `lossy`.
+**State:** fixed.
 
 **How it showed.** Random seed 8100094: twelve routers with k = 3 restart at the first accusation, and a customer then surges. 32 sound segments become `lossy`. That happens on 18 of 20 seeds, and at `3b1411c` on none of 10.
 
@@ -9,16 +8,11 @@
 Since [control-before-data](bug-control-before-data.md), those get a quarter of a full link, and so come too late, as in [starved-summaries](bug-starved-summaries.md). Without either fix, none of 8 seeds fails.
 Both stay: without them an attacker gets its victim back, or blacks out a link.
 
-**Tried.**
+**Fix.** Summaries may also use what reports leave of their own quarter of a link. So control still takes half at most, and traces a quarter.
+To send fewer copies, or to let a repeated summary replace the one that waits, had helped too little.
 
-| change | seeds that fail | why it was not taken |
-|---|---|---|
-| copies go only through the accused routers | 15 of 20 | too little |
-| a repeated summary replaces the one that still waits | 7 of 8 | too little |
-| both | 9 of 20 | the control of `JunkSummaries` then calls a sound router `congested` |
-| one egress is examined for each accusation | 4 of 8 | it need not be the victim's |
-| summaries and traces get half of a link | 0 of 8 | with reports, an attacker could then take three quarters of it. Not run on anything else |
+**Test.** `tests/sim/regressions/inquiries-crowd-summaries.yaml` fails without the fix. SEEDS
 
-The lead: only an ingress that was harmed should send copies. It would have to write that down before its trace begins, as it may be killed before the answer comes.
+**Cost.** Junk summaries alone can take half of a link of under 1.3 Mbit/s, where they took a quarter.
 
-**Test.** `tests/sim/regressions/inquiries-crowd-summaries.yaml` is expected to fail.
+**Second reader.** None yet.

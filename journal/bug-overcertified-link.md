@@ -1,12 +1,16 @@
 # overcertified-link: a link that is certified for more than it carries becomes `lossy`
 
-**State:** open.
-**Known issue:** A full link whose certified capacity is more than its wire carries becomes `lossy`, though both its routers are correct.
+**State:** impossible.
+**Known issue:** A full link whose certified capacity is more than its wire carries becomes `lossy`, though both its routers are correct: certify less, or nothing.
 
 **How it showed.** docs/limits.md admitted it, and the test below shows it.
 
 **Cause.** The queue shapes to the certified figure, so the excess is lost on the wire, where it cannot be pleaded as overflow.
 
-**Tried.** Not yet attempted. It looks exactly like a dropper on a link with room, so a verdict without blame may be the only sound answer. The measured pace of [uncertified-link](bug-uncertified-link.md) is the lead for TCP.
+**Why it stays.** A dropper on a link with room can delay and withhold datagrams exactly as a slower wire would, so both ends' neighbours see the same in either case. One of the two must be misjudged.
+To [measure](bug-uncertified-link.md) certified links too would pass the test below, but every dropper could then escape exclusion on every link, and no floor could be relied on.
+So the operator chooses for each link: a certified capacity is held to, and a link without one is measured. The verdict blames nobody, and `tallyd` raises an alarm with the rate that it found.
 
-**Test.** `AFullWire.GivesNoVerdictIfItIsCertifiedForTooMuch` is expected to fail. On seeds 1 to 6, the link becomes `unstable` and `lossy`. Its scenario is `tests/hostile/open/overcertified-link.yaml`.
+**Test.** `AFullWire.GivesNoVerdictIfItIsCertifiedForTooMuch` is expected to fail. Its scenario is `tests/hostile/open/overcertified-link.yaml`.
+
+**Second reader.** None yet.

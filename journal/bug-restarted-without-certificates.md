@@ -1,12 +1,16 @@
 # restarted-without-certificates: a restarted router takes transit that it must then drop
 
-**State:** open.
-**Known issue:** A restarted router can take transit before it has fetched the mesh's certificates, and drops it until it has: up to 2 s on thin links.
+**State:** fixed.
 
 **How it showed.** In a mesh of 106, a stream had a second outage of 2 s as its transit router came back, beside a clean way.
 
 **Cause.** `Readiness::catch_up` waits for ledgers, and not for certificates. A route with an unknown router is refused.
 
-**Tried.** An experiment waited for those too, for 4 s at most, and 8 seeds of 8 held. A faulty neighbour could then delay a restart by 4 s, three overloaded pinned scenarios failed, and it was not run with 640 routers. It is the lead, and is not kept yet.
+**Fix.** A router that is starting notes which routers its neighbours' inventories list. Until it has their certificates it advertises itself as drained, for 30 s at most.
+To wait before catching up, as an experiment did, would also have stopped its own customers and the only way.
 
-**Test.** `ARestartedRouter.TakesNoTransitBeforeItHasTheCertificates` is expected to fail. On seeds 1 to 6, 16 to 22% of the ten seconds after the restart is lost. Its scenario is `tests/hostile/open/restarted-without-certificates.yaml`.
+**Test.** `ARestartedRouter.TakesNoTransitBeforeItHasTheCertificates` lost 16 to 22% without the fix. Its scenario is `tests/hostile/open/restarted-without-certificates.yaml`.
+
+**Cost.** One more advertisement after such a start. A faulty neighbour can keep transit away from a restarted router for 30 s, where there is another way.
+
+**Second reader.** None yet.

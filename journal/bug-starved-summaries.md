@@ -1,11 +1,14 @@
 # starved-summaries: sound segments through a thin link become `lossy`
 
-**State:** open.
+**State:** partly fixed.
 **Known issue:** A router that spreads a few packets over thousands of segments through one thin link can get sound segments called `lossy`, as the link cannot carry their summaries in time.
 
 **How it showed.** 400 tiny packets a second, over 3,600 segments through a link of 1 Mbit/s, gave 179 to 222 exclusions with no attacker in them. Over 120 segments they gave none.
 
 **Cause.** A link gives summaries a fixed share, an ingress chooses how many segments need one, and five unanswered openings are a debit in any case. Repeats queue behind the first opening, and add to the crowd.
+
+**Fix.** Summaries that wait for a link take turns by the way that they came, nearest router first, and only then by segment. So made-up summaries, which must name their maker, crowd out only its own way.
+And they may use [what reports leave](bug-inquiries-crowd-summaries.md) of a link. That does not mend real packets over many segments, whose summaries come from correct routers.
 
 **Tried.** A repeat that replaces the opening which still waits [did not mend the small cases](bug-inquiries-crowd-summaries.md), and was taken out. Beyond that it needs the bound on routes that [hub-stall](bug-hub-stall.md) lacks.
 
@@ -14,4 +17,4 @@ The first case takes minutes, and is kept as a disabled test, `AnIngressThatUses
 
 **Second reader.** The small test has the first one's map, attack and check, and its control shows that the same packets alone give no verdict. Since openings take turns by thickness it gives 34 false exclusions.
 A router need not even send packets. Made-up summaries for 900 segments got a sound one called `lossy` on 1 Mbit/s, and for 60 on 0.1 Mbit/s, both before and after
-[the cap on summaries](bug-control-before-data.md). `JunkSummaries` is expected to fail. A lead: let the neighbours that summaries come from take turns, before the segments do.
+[the cap on summaries](bug-control-before-data.md). `JunkSummaries` shows that, and holds with the fix, which has had no second reader yet.

@@ -60,5 +60,10 @@ TEST(AFullWire, GivesNoVerdictIfItIsFloodedWithTenTimesItsRate) {
   EXPECT_THAT(sound_exclusions(play(wire_that("capacity_mbps: 3", 3000, 20))), IsEmpty());
 }
 
+TEST(AFullWire, GivesNoVerdictIfItIsVeryThin) {
+  const Outcome outcome = play(wire_that("capacity_mbps: 0.5", 100, 20));
+  known_bug("uncertified-link", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
+}
+
 }  // namespace
 }  // namespace tallymesh::attack
