@@ -11,7 +11,7 @@ Both stay: without them an attacker gets its victim back, or blacks out a link.
 **Fix.** Summaries may also use what reports leave of their own quarter of a link. So control still takes half at most, and traces a quarter.
 To send fewer copies, or to let a repeated summary replace the one that waits, had helped too little.
 
-**Test.** `tests/sim/regressions/inquiries-crowd-summaries.yaml` fails without the fix. SEEDS
+**Test.** `tests/sim/regressions/inquiries-crowd-summaries.yaml` fails without the fix. With it, eight other seeds give no `lossy` segment either.
 
 **Cost.** Junk summaries alone can take half of a link of under 1.3 Mbit/s, where they took a quarter.
 
