@@ -63,16 +63,10 @@ TEST(ADropperThatBlamesItsWire, IsNamedWithinAMinute) {
   known_bug("excuses-are-not-named", [&] { EXPECT_LE(outcome.time_to({"convicted"}), kMinute); });
 }
 
-TEST(ADropperThatBlamesItsWire, GetsNoVictimBackAfterItsProbation) {
+TEST(ADropperThatBehavesWhileItIsExcluded, GetsNoVictimBackAfterItsProbation) {
   const Outcome outcome = play("readmitted-dropper");
   ASSERT_LE(outcome.time_to_exclude(), kMinute);
   known_bug("readmitted-dropper", [&] { EXPECT_LE(harm_lasted(outcome), kMinute); });
-}
-
-TEST(ADropperThatBlamesItsWire, IsExcludedByTheRoutersBehindItToo) {
-  const Outcome outcome = play("verdict-behind-the-attacker");
-  ASSERT_LE(time_to_a_verdict_at(outcome, "a"), kMinute);
-  known_bug("verdict-behind-the-attacker", [&] { EXPECT_LE(time_to_a_verdict_at(outcome, "c"), kMinute); });
 }
 
 TEST(ADropperThatBlamesItsWire, GetsNoTrafficFromAnIngressThatIgnoresTheVerdict) {

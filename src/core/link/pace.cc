@@ -7,8 +7,8 @@ namespace {
 
 constexpr Duration kWireQueue = 15ms;  // a round trip that has grown by this much shows a queue
 constexpr Duration kDrainTime = 400ms;
-constexpr size_t kLeastLost = 5;  // datagrams in a round, and a tenth of them: more than a sound wire's burst
-constexpr int kRises = 3;         // a way that has become longer shows in two rounds at most
+constexpr int64_t kLeastLost = 5;  // datagrams in a round, and a tenth of them: more than a sound wire's burst
+constexpr int kRises = 3;          // a way that has become longer shows in two rounds at most
 constexpr double kGrowth = 0.02;  // in a calm round. It soon doubles in each, so that a rate far too low does not last,
 constexpr int kGentleRounds = 7;  // but only once these have made up for the last cut
 constexpr double kFigureShare = 0.75;  // of the pace when it is set, so that the next cut needs no new figure
@@ -45,7 +45,7 @@ void Pace::judge(Instant now, const Progress& round, Duration length) {
                          ((is_losing && queue > kWireQueue) || (rises_ >= kRises && queue > limits::kQueueTime));
     // In two rounds, as the end of a short outage looks the same in one.
     if (std::exchange(seemed_full_, is_full) && is_full) slow_down(now, carried, queue);
-    if (round.lost == 0) jitter_ += (std::min<Duration>(std::chrono::abs(rise), kWireQueue + jitter_) - jitter_) / 16;
+    if (!is_losing) jitter_ += (std::min<Duration>(std::chrono::abs(rise), kWireQueue + jitter_) - jitter_) / 16;
   } else if (queue <= kWireQueue) {
     drained_at_ = {};
     // Bursts wait for any pace, and show nothing of a higher one.

@@ -14,9 +14,9 @@ namespace tallymesh::link {
 
 // What receipts told that was new.
 struct Progress {
-  size_t arrived = 0;  // datagrams
+  int64_t arrived = 0;  // datagrams
   size_t arrived_bytes = 0;
-  size_t lost = 0;
+  int64_t lost = 0;                       // less those that turn out to have been overtaken
   Duration round_trip = Duration::max();  // the shortest that was measured
 };
 
