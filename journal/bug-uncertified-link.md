@@ -1,7 +1,7 @@
 # uncertified-link: a full link with no certified capacity makes correct routers `lossy`
 
 **State:** partly fixed.
-**Known issue:** A full link with no certified capacity still becomes `lossy` if its wire drops without queueing, as a policer does, or carries under 1 Mbit/s: certify such links.
+**Known issue:** A full link with no certified capacity still becomes `lossy` if its wire drops without queueing, as a policer does, or carries under 1 Mbit/s, and is used only by half if its delay varies much: certify such links.
 
 **How it showed.** Row 4 of `testbed/promises/promise-check`: eight TCP flows over wires of 10 Mbit/s gave 8 to 18 verdicts in each run, some on whole routers.
 
@@ -12,9 +12,10 @@ and from then on the link is audited like a certified one: drops are noted and v
 An earlier experiment had the ingress shed TCP instead. That did nothing for UDP, and let any router throttle a route unseen.
 
 **What is left.** A policer looks like a bad wire. And any lower figure than 1 Mbit/s would leave no floor at all.
+With 25 ms of jitter there is no verdict, but the pace takes some of it for a queue, and the wire is used only by half.
 
 **Test.** `AFullWire.GivesNoVerdictIfItHasNoCertifiedCapacity` fails without the fix. tests/hostile/full_wire_test.cc tries a tenfold flood, a dip, jitter, a longer way, a bad wire and a dropper.
-`AFullWire.GivesNoVerdictIfItIsVeryThin` is expected to fail. Row 4 of the promise check holds.
+`AFullWire.GivesNoVerdictIfItIsVeryThin` and `AMeasuredWire.IsKeptBusyAlthoughItsDelayVaries` are expected to fail. Row 4 of the promise check holds.
 
 **Cost.** Either end of an uncertified link can feign a slow wire, which nobody can tell from a real one. So [the excuse of congestion](bug-congestion-excuse.md) is now open there too, down to the floors of 1 Mbit/s,
 and a faulty far end can get its neighbour called `congested`. Promise 1 outranks promise 2 here. A certified capacity, however high, closes that.

@@ -131,7 +131,7 @@ TEST(Repair, AReceiptForAnotherParcelUnderTheSameNumberIsRefused) {
     Inbox inbox;
     outbox.add({}, parcel_of(1));
     inbox.take({}, 0, 0, checksum_of(wire::Content::kFrames, parcel_of(taken).body()));
-    EXPECT_EQ(outbox.on_receipt({}, inbox.receipt({}, 4)), taken == 1);
+    EXPECT_EQ(outbox.on_receipt({}, inbox.receipt({}, 4)).has_value(), taken == 1);
     EXPECT_EQ(outbox.parcels(), taken == 1 ? 0 : 1);
   }
 }

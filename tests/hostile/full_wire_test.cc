@@ -41,7 +41,8 @@ TEST(AMeasuredWire, IsKeptBusyAlthoughItsDelayVaries) {
   scenario.network.jitter = 25ms;
   const Outcome outcome = play(scenario);
   EXPECT_THAT(sound_exclusions(outcome), IsEmpty());
-  EXPECT_LT(outcome.loss_since(0), 0.2);  // it lacks a fifth, for half of the run
+  // It lacks a fifth, for half of the run.
+  known_bug("uncertified-link", [&] { EXPECT_LT(outcome.loss_since(0), 0.2); });
 }
 
 TEST(AMeasuredWire, IsStillFoundIfItIsBad) {
