@@ -15,6 +15,6 @@ A router that is over 0.2 s off it slews toward it, but never so far that a work
 **Test.** `ARingWhoseClocksErrorsAddUp.*` plays `tests/hostile/open/clock-links.yaml` with hosts that are set right after the boot. `TheOnlyRouterWithASynchronisedWallClock.StaysWithAMeshThatIsOff` guards against overdoing it.
 `ARingThatBootsWithClocksWhoseErrorsAddUp.GetsItsSoundLinkBack`, in which they stay wrong, is expected to fail.
 
-**Cost.** Whoever controls the hosts' NTP can move the mesh's time, by 10 ms a second. The systemd unit loses `ProtectClock`, which forbids even the question; `tallyd` still lacks the capability to set the clock.
+**Cost.** Whoever controls the hosts' NTP can move the mesh's time, by 10 ms a second. The systemd unit loses `ProtectClock`, which forbids even the question; `tallyd` still lacks the capability to set the clock. `PrivateDevices` now hides the hardware clock instead, and keeps the unit's rated exposure at 2.0. That unit has not been run under systemd itself; versions 255 and 255.1 cannot bind the TUN device into it (Debian 12 has 252).
 
 **Second reader.** Read it, and ran its tests. Nobody has tried it against a real NTP daemon.
