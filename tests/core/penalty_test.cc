@@ -147,6 +147,17 @@ TEST_F(APenalty, CountsNothingFromATimeWhenItsJudgeLagged) {
   EXPECT_EQ(verdict(), Verdict::kLossy);
 }
 
+TEST_F(APenalty, CountsBesideTwiceAsManyStallingNeighboursAsMayBeFaultyButNotBesideMore) {
+  for (const uint16_t neighbors : {5, 4}) {
+    for (int interval = 0; interval < 3; ++interval, wait(5s)) {
+      for (uint16_t neighbor = 0; neighbor < neighbors; ++neighbor) strain_.on_stalled_neighbor(RouterId{neighbor}, 2);
+      penalty_.strike(kSegment, now());
+    }
+    EXPECT_EQ(declared_.empty(), neighbors == 5);
+    wait(10s);
+  }
+}
+
 TEST_F(APenalty, ResumesAProbationThatBeganBeforeARestart) {
   declared_.push_back({kSegment, Verdict::kLossy, clock_.epoch() - 60});
   EXPECT_EQ(time_until_lifted(), 9min);

@@ -108,6 +108,25 @@ TEST(ARouterThatLagsAlone, DoesNotPassItsOwnWaitsOffAsLossOnTheWayToIt) {
   }
 }
 
+// a and z keep up. The three routers between them stall for longer than a packet lives, and their links stay up.
+TEST(AJudgeAmidRoutersThatStall, CallsNoneOfItsWaysLossy) {
+  std::string events;
+  std::string links;
+  for (int router = 0; router < 3; ++router) {
+    for (double at = 5 + 0.3 * router; at < 25; at += 2.5)
+      events += fmt::format("{{at_s: {:.1f}, pause: [m{}], for_s: 1.5}},", at, router);
+    for (const char end : {'a', 'z'}) links += fmt::format("{{ends: [{}, m{}], cost: 1, delay_ms: 2}},", end, router);
+  }
+  const auto scenario = scenario::parse_scenario(fmt::format(R"(
+duration_s: 60
+topology: {{routers: [{{name: a}}, {{name: z}}, {{name: m0}}, {{name: m1}}, {{name: m2}}], links: [{}]}}
+protocol: {{k: 1, max_compromised: 1, dead_time_ms: 800}}
+traffic: {{pps_per_router: 0, streams: [{{name: s, from: a, to: z, pps: 500}}]}}
+events: [{}])",
+                                                             links, events));
+  EXPECT_THAT(ids_of(Simulation(scenario).finish(), "excluded"), IsEmpty());
+}
+
 TEST(AMeshThatIsShortOfProcessors, SealsNothingSoonAfterARecord) {
   const std::string attack =
       "{at_s: 10, attack: {routers: [{stream: s, hop: 2}], action: drop, rate: 0.05, cover: none}}";

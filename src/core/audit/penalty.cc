@@ -22,9 +22,12 @@ Penalty::Account& Penalty::account_of(Route subject) {
   return accounts_[subject];
 }
 
-// A judge that was itself behind may have been the cause. To count half, as Lifeguard would, only puts the verdicts
-// off.
-bool Penalty::is_fit_to_judge(Instant when) const { return !strain_.has_lagged_since(when - limits::kLagMemory); }
+// A judge that was itself behind may have been the cause, and one amid stalling routers would condemn all ways alike.
+// To count half, as Lifeguard would, only puts the verdicts off.
+bool Penalty::is_fit_to_judge(Instant when) const {
+  const Instant since = when - limits::kLagMemory;
+  return !strain_.has_lagged_since(since) && !strain_.was_amid_stalls_since(since);
+}
 
 void Penalty::strike(const Route& subject, Instant when) {
   add_strike(subject, when, limits::kLongProbation, "it keeps losing packets or summaries");

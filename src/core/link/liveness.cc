@@ -15,11 +15,13 @@ void Slowness::add(Instant now, Duration wait) {
   peaked_ = now;
 }
 
-void Liveness::on_heard(Instant now, Duration round_trip) {
-  if (probed_since_) slowness_.add(now, now - *probed_since_ - round_trip);
+Duration Liveness::on_heard(Instant now, Duration round_trip) {
+  const Duration wait = probed_since_ ? now - *probed_since_ - round_trip : 0s;
+  if (probed_since_) slowness_.add(now, wait);
   heard_ = grace_until_ = now;
   unanswered_since_.reset();
   probed_since_.reset();
+  return wait;
 }
 
 void Liveness::on_pause(Duration pause) {

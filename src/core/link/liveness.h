@@ -26,7 +26,8 @@ class Liveness {
       : configured_(dead_time), slowness_(slowness), heard_(now) {}
 
   void expect_answer(Instant now) { unanswered_since_ = unanswered_since_.value_or(now); }
-  void on_heard(Instant now, Duration round_trip);
+  // Returns how late the answer was, if one was demanded.
+  Duration on_heard(Instant now, Duration round_trip);
   void on_pause(Duration pause);
   // The neighbour is known to be busy, and gets the longest dead time before it has shown itself slow.
   void set_patient(bool is_patient) { is_patient_ = is_patient; }

@@ -18,6 +18,13 @@ void Strain::on_poll(uint64_t packets_offered) {
   follow(share_, std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag);
 }
 
+// More than f of them are correct, so the faulty ones gain nothing from a mishap or two nearby.
+void Strain::on_stalled_neighbor(RouterId neighbor, size_t f) {
+  stalled_[neighbor] = clock_.now();
+  std::erase_if(stalled_, [&](const auto& one) { return one.second < clock_.now() - limits::kSlownessHalfLife; });
+  if (stalled_.size() > 2 * std::max<size_t>(f, 1)) amid_stalls_at_ = clock_.now();
+}
+
 void Strain::on_news(size_t routers) {
   if (!news_.take(clock_.now(), static_cast<double>(routers))) stormed_at_ = clock_.now();
 }

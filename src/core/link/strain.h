@@ -5,8 +5,11 @@
 // others. It tells nobody, since an attacker could say the same.
 //
 // Flooded news is work for every router at once. So one that sees a storm of it knows, without anybody's word, that its
-// neighbours are busy too.
+// neighbours are busy too. And one that keeps up while more of its neighbours stall than could be pretending knows that
+// the shortage is around it.
 #pragma once
+
+#include <map>
 
 #include "base/clock.h"
 #include "base/limits.h"
@@ -32,6 +35,10 @@ class Strain {
   // Then it is itself the reason why its links fail.
   bool has_just_paused() const { return is_input_stale() || paused_at_ >= clock_.now() - limits::kLagMemory; }
 
+  // It has answered, but late.
+  void on_stalled_neighbor(RouterId neighbor, size_t f);
+  bool was_amid_stalls_since(Instant since) const { return amid_stalls_at_ >= since; }
+
   // A new record or advertisement, which all those routers must check.
   void on_news(size_t routers);
   bool is_in_storm() const { return stormed_at_ >= clock_.now() - limits::kLagMemory; }
@@ -44,6 +51,8 @@ class Strain {
   double share_ = limits::kLagInHand;
   Instant lagged_at_ = Instant::min();
   Instant paused_at_ = Instant::min();
+  std::map<RouterId, Instant> stalled_;  // neighbours
+  Instant amid_stalls_at_ = Instant::min();
   Budget news_{limits::kStormWork, limits::kStormWork};
   Instant stormed_at_ = Instant::min();
 };
