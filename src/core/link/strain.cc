@@ -14,6 +14,9 @@ void Strain::on_poll(uint64_t packets_offered) {
   };
   follow(ease_, limits::kEasyLag);
   if (ease_ < 1) lagged_at_ = clock_.now();
+  // Links go on failing and returning for as long as a shortage lasts anywhere.
+  if (is_in_storm() && std::max(amid_stalls_at_, lagged_at_) >= clock_.now() - limits::kSlownessHalfLife)
+    amid_stalls_at_ = clock_.now();
   // A lag while no customer sent anything, as in a cold start, is no reason to turn their first packets away.
   follow(share_, std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag);
 }
