@@ -1,6 +1,7 @@
 # collapse-at-640: a full mesh of 640 routers drowns in its own records
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** When hundreds of routers stall for want of CPU, sound segments can become `lossy`, and the mesh may take over a minute to deliver and seal again.
 
 **How it showed.** The review at 3b1411c ran Harrowgate as 640 processes on 32 cores, as `bench/crowded` does. It needs no attacker. In eight runs the streams ended at 0 to 2%, 42 to 70% of all packets were lost, and over 200 sound segments became `lossy`. No correct router was blamed.
 
@@ -16,10 +17,22 @@ Every run of `bench/crowded`. Those with the fix shared the machine with compile
 | 57ebd58 | 32578 | 92 99 95 78 58 64 19 19 27 3 1 1 1 2 3 | 379 | 635 | | broken |
 | the fix | 5002 | 90 97 95 80 71 79 87 84 80 86 85 85 85 85 88 | 0 | 0 | 1.1, 1.9, 7.7 | holds |
 
+**What is left.** `bench/crowded --squeeze` takes half the cores from second 40 to 60, and no run of it has held. Hubs that keep up call the segments of stalling routers `lossy`, and those records prolong the shortage: in a profile, allocation, signatures and the excluded set had displaced forwarding.
+So a judge [amid stalls](../docs/protocol.md#a-shortage-of-cpu) now counts no strike, and remains so while the storm lasts. That helps, and is not enough. No run blamed a correct router, or disputed an epoch.
+
+| `--squeeze` | seed | delivered, % in each 5 s from second 35 | sound, but `lossy` | not sealing | named (s) |
+|---|---|---|---|---|---|
+| admissions alone | 5159 | 86 29 4 10 9 6 10 14 16 12 9 9 18 27 41 36 36 | 375 | 318 | 5.9 |
+| no strikes amid stalls | 5530 | 72 5 0 0 0 0 3 2 7 8 16 12 23 26 25 15 35 | 126 | 635 | 39 |
+| the same with other fixes, profiled | 27308 | 74 8 0 0 0 3 1 4 1 0 2 0 2 1 1 1 0 | 277 | 635 | 9.6 |
+| and while the storm lasts | 11683 | 46 13 2 0 0 3 20 18 31 24 27 36 42 33 44 46 58 | 116 | 15 | never |
+
+The last three were short of CPU before the squeeze, and the last had 13 of its verdicts by then. Whether other load on the machine did that, or the code, is not known. In the last, no verdict came after second 65.
+
 The machine is still too small for the scenario's rate: routers shed, 18% of all packets are lost, and the file's limits are missed.
 
-**Test.** The simulator has no CPU to run short of, so `AMeshWhoseRoutersAllOverflowAtOnce` counts the cause: in a ring of 32, at most 10 writes in 5 s, and as many messages on a link. Before, a router stored 36 to 40 records in that time. `tests/core/admissions_test.cc` has the rules.
+**Test.** The simulator has no CPU to run short of, so `AMeshWhoseRoutersAllOverflowAtOnce` counts the cause: in a ring of 32, at most 10 writes in 5 s, and as many messages on a link. Before, a router stored 36 to 40 records in that time. `tests/core/admissions_test.cc` has the rules. `AJudgeAmidRoutersThatStall` gets three sound segments `lossy` without its rule, and `AJudgeThatSeesFewRoutersStall` is expected to fail.
 
-**Cost.** A new message. `congested` is no longer sealed, so routers may differ on it for some seconds, and in a busy mesh it takes up to a second for each hop. Old records of it are dropped at the first start.
+**Cost.** A new message. `congested` is no longer sealed, so routers may differ on it for some seconds, and in a busy mesh it takes up to a second for each hop. Old records of it are dropped at the first start. Amid stalls, a dropper that contradicts nobody earns no verdict from that judge.
 
 **Second reader.** None yet.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
+#include "known_bug.h"
 #include "scenario/dice.h"
 #include "sim/simulation.h"
 
@@ -109,7 +110,7 @@ TEST(ARouterThatLagsAlone, DoesNotPassItsOwnWaitsOffAsLossOnTheWayToIt) {
 }
 
 // a and z keep up. The three routers between them stall for longer than a packet lives, and their links stay up.
-TEST(AJudgeAmidRoutersThatStall, CallsNoneOfItsWaysLossy) {
+std::set<std::string> verdicts_amid_three_that_stall(int f) {
   std::string events;
   std::string links;
   for (int router = 0; router < 3; ++router) {
@@ -120,11 +121,18 @@ TEST(AJudgeAmidRoutersThatStall, CallsNoneOfItsWaysLossy) {
   const auto scenario = scenario::parse_scenario(fmt::format(R"(
 duration_s: 60
 topology: {{routers: [{{name: a}}, {{name: z}}, {{name: m0}}, {{name: m1}}, {{name: m2}}], links: [{}]}}
-protocol: {{k: 1, max_compromised: 1, dead_time_ms: 800}}
+protocol: {{k: 1, max_compromised: {}, dead_time_ms: 800}}
 traffic: {{pps_per_router: 0, streams: [{{name: s, from: a, to: z, pps: 500}}]}}
 events: [{}])",
-                                                             links, events));
-  EXPECT_THAT(ids_of(Simulation(scenario).finish(), "excluded"), IsEmpty());
+                                                             links, f, events));
+  return ids_of(Simulation(scenario).finish(), "excluded");
+}
+
+TEST(AJudgeAmidRoutersThatStall, CallsNoneOfItsWaysLossy) { EXPECT_THAT(verdicts_amid_three_that_stall(1), IsEmpty()); }
+
+TEST(AJudgeThatSeesFewRoutersStall, CallsNoneOfItsWaysLossy) {
+  const auto verdicts = verdicts_amid_three_that_stall(2);
+  known_bug("collapse-at-640", [&] { EXPECT_THAT(verdicts, IsEmpty()); });
 }
 
 TEST(AMeshThatIsShortOfProcessors, SealsNothingSoonAfterARecord) {
