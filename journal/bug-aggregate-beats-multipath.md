@@ -12,4 +12,4 @@
 
 **Cost.** None that was measured.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the first case again on real routers: all 100 flows went to the egress that was left, and none to the aggregate.

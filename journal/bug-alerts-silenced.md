@@ -12,4 +12,4 @@
 
 **Cost.** Labels that an operator adds to targets no longer reach these alerts.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the first case again with a real Prometheus: its three rules stayed healthy, and the dead router's alert fired. By reading, no other rule keeps a label that it also sets.

@@ -13,4 +13,4 @@ They still exclude the link, but count toward naming nobody.
 
 **Cost.** A new field in a declaration. A router that keeps cutting off its own stubs is no longer `unstable` as a whole on their word; their links to it still are.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the scenario on real processes, and only the two links were `unstable`. When h itself crashed twice, or was cut off twice, it was still `unstable` as a whole.

@@ -12,4 +12,4 @@
 
 **Cost.** An epoch is a few seconds later than the first router's verdict.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the first case again on twelve processes. After both restarts the date was 4 s later than before them, and the convict that was switched off was explained.

@@ -24,3 +24,5 @@ A third read those mends. While the head of the queue finds no slot, a verdict t
 **Second fix.** Verdicts that queue are merged before they take slots, each of which would then have to rest. Decoys hold a faulty router, so they need only a few slots for each of those.
 `AHoldoff.FindsASlotInTimeBehindTheDecoysOfTwoRouters` now passes, and behind seven routers' decoys a verdict waits for one rest. That it need not wait at all is the check of `WaitsForOneRestAtMostHoweverManyRoutersMakeDecoys` that is expected to fail:
 the rest is what bounds the flooding.
+
+A tester read the second fix, and found no merger that a full set of slots could not make before. It was not run on real processes.

@@ -21,3 +21,5 @@ The rule for links on the page is `test_on_the_page_a_links_failure_counts_only_
 for that name, and the certificate under the operator's key. A socket that fails goes by its path, with a warning, so no route begins at it; and the true router keeps its name.
 `test_a_liar_cannot_speak_for_a_router_that_is_not_asked` fails without it. `test_a_name_takes_a_fresh_proof_by_the_certified_key` tries another's key, a taped proof and another operator's certificate.
 It costs one more question for each socket, and with another mesh's key at hand all sockets go by their paths. As for blame, nothing can be checked without the operator's public key, and whoever has stolen one of c's keys is c.
+
+A tester asked real routers across a pardon and a change of key, with one paused, with no key at hand and with another mesh's. No true name was refused under the right key. Under the wrong one, `tally path` and `tally drain NAME` know no names either.

@@ -12,4 +12,5 @@
 
 **Cost.** A link that only the later certificate has stays down until the files are copied in, as its address is not in the certificate.
 
-**Second reader.** None yet.
+**Second reader.** A tester restored real routers from before a change of a cost, of the links, of `k` and of `f`. All were heard again, but in 4 restores of 8 the router closed sound links a minute later, and was `unstable`: it had ignored a second neighbour's answer about its certificate.
+That is mended (0 of 12), and `ARouterWithAnOlderCertificate` fails without the mend. After `f` was lowered, the restored router held two accusations where the others held a conviction.

@@ -13,4 +13,4 @@ The test then showed a second cause: with no reports there are no traces, so sum
 
 **Cost.** Searches for routes every 2 s while it waits.
 
-**Second reader.** None yet.
+**Second reader.** A tester killed the egress or cut off the ingress for 10 s and for 60 s, and paused the ingress for 10 s, on twelve processes. Each time the dropper was convicted within 3 s of the return, and nobody else.

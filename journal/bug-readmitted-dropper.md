@@ -17,4 +17,4 @@ An ingress that restarts forgets its victims.
 
 **Cost.** Those copies, on a route that is otherwise avoided.
 
-**Second reader.** None yet.
+**Second reader.** A tester simulated the first case: harm for 637 s before the fix, and 0.1 s with it. A dropper that stopped was readmitted after one probation. It was not run on real processes.

@@ -21,3 +21,5 @@ An answer of "too many questions" that drew no suspicion would be a free excuse 
 A dropper that also withholds reports, so that packets which arrived are traced, or that makes excuses on the last link, meets a trace only every 4 s. Its summaries are judged as before.
 
 **Second reader.** By reading, a spent budget blames nobody and moves no traffic: `busy` only weakens a statement, and an asker acts on no excuse in a `SURPLUS` trace. The attempt above is the second reader's.
+
+A tester read the second fix and its tests: a pause only delays questions, for one egress, and the check that was expected to fail is unchanged. It was not run on real processes.

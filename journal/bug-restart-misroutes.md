@@ -12,4 +12,5 @@
 
 **Cost.** For that time packets to certified prefixes are lost too. Transit is not touched.
 
-**Second reader.** None yet.
+**Second reader.** A tester restarted a router with 900,000 routes three times, and no packet came out at the wrong one. But with 20,000 nexthop objects and 100 changes a second, the kernel marked every dump as interrupted, so all customers' packets were dropped for as long as that lasted.
+The first reading now goes on, and another follows it. `test_a_router_that_starts_while_next_hops_keep_changing_carries_its_customers` fails without that.

@@ -12,4 +12,4 @@
 
 **Cost.** None. Run `tally keygen` again, and reload.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the first case again on real routers, and every ping came back. By reading, prefixes are compared in one spelling.

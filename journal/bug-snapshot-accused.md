@@ -41,3 +41,6 @@ The second fix adds 4 bytes to each receipt, 4 to datagrams just after one was g
 **Second reader.** The guide said that Linux 6.8 or later reports a restore. That event was taken out again in 6.9 (3aadf100f93d), so on most machines only the first two rules act, and the guide now says to restart `tallyd` in any case.
 Repeated, reflected and altered datagrams end no session (`AnOutsiderThatRepeatsDatagrams`), a user without privileges cannot send such an event, and a pause of 3 s is not taken for a restore. By reading: the unit allows the socket, and a dropper gains no excuse, as it could always sign `blind`.
 The moved mesh is the same but for its hooks. `IsNotAccused` now asks all three routers, and counts convictions too.
+
+A tester ran real routers for 140 s over wires with 1% and 15% loss, up to 30% duplicates, 60 ms of jitter and stragglers, and over wires that lose single datagrams beyond repair: no session ended, and nobody was accused. No real router was rolled back.
+The dropper of `testbed/promises` no longer dropped: it spoiled a byte that the checksum covers, and so only reset its link. It now keeps the sum right, and is convicted again.

@@ -12,4 +12,4 @@
 
 **Cost.** Every router keeps every pardon.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the first case again on twelve processes, with a router that came back with an empty disk: no epoch of 69 differed. `--lift` of a conviction that an earlier pardon upholds is still accepted, and does not lift it.

@@ -13,4 +13,5 @@ A liar gains nothing: it could have that verdict, on a segment that holds itself
 
 **Cost.** Two bytes in such a summary.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the scenario on real processes: the segment was excluded everywhere after 24 s. In 80 random simulations with attackers that call every segment `lossy`, one run failed, as it does without the fix.
+The test bed's attacker keeps that word out of its summaries. Without that, two `FramesNoOne` tests see verdicts, all on segments that begin at the attacker and that its own core has found; so the change hides no framing.
