@@ -25,6 +25,7 @@ Read, not shown: few arrivals take longer, since only half seconds that have one
 so a faulty ingress and a far router that failed its link five times got three sound segments called `lossy`, against none without the rule. It was taken out.
 No verdict on the dropper can be right: if it really closes the link, correct routers see just what a cut wire would show them. The fault is the accomplice's, which hides the news.
 To show that, a segment's ends would have to compare their maps in their summaries, which is a change of protocol.
+The [backstop](bug-every-allowance.md) leaves it out for the same reason: to count what is sent toward a dead link would let one faulty ingress exclude the sound segment around it.
 
 **Cost.** `k` + 1 searches of a hash table for each report that a router passes on. No change of format.
 

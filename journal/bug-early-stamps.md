@@ -1,7 +1,7 @@
 # early-stamps: one router got correct routers called `lossy`, at will
 
 **State:** partly fixed.
-**Known issue:** An accomplice's junk with stamps from 3 s ahead can cover a dropper, if the victim's route has over eight routers or the junk overflows the judge's queue.
+**Known issue:** An accomplice's junk with stamps from 3 s ahead can cover a dropper, if the victim's route has over eight routers.
 
 **How it showed.** A router made up six routers before itself, and stamped junk about 3 s ahead. After 84 s, 21 to 46 exclusions held no attacker, and some were of whole routers.
 
@@ -15,4 +15,7 @@
 
 **Second reader.** Found no way to a false verdict, and two covers for a dropper with an accomplice upstream. Early junk that arrives covers as many lost packets on long routes. And early junk that the judge's own queue drops is excused
 twice, as overflow and as early, so it covers a victim on a *short* route too. The fix opened both for early stamps. It stays, since they take two routers and the framing took one.
-`IsNotCoveredByEarlyJunk` and `...ThatOverflowsItsJudgesQueue` are expected to fail. A lead: count overflow and credit on long routes apart, and take them off the allowance.
+The second cover is mended: what the judge's own queue dropped on long routes is taken off the allowance (`IsNotCoveredByEarlyJunkThatOverflowsItsJudgesQueue`).
+
+**What is left.** `IsNotCoveredByEarlyJunk` is expected to fail. Counts cannot mend it. Some correct router must drop what is too early, so one faulty ingress can make a sound segment lose any number of such packets,
+and in a count one that arrives is as good as the victim's. A count of early arrivals only moves the edge to where the two ends' clocks disagree on what is early. It takes the packets' fingerprints.

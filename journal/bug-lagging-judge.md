@@ -1,12 +1,18 @@
 # lagging-judge: a judge that is short of CPU lets a small dropper go
 
-**State:** open.
-**Known issue:** While the router before it is short of CPU, a dropper with an excuse is not excluded if it takes under 1% of the segment, such as 2% of one customer.
+**State:** partly fixed.
+**Known issue:** A router that is short of CPU gives no verdict on a dropper that withholds its summaries, and none on any dropper while it also pauses for 0.1 s, sheds packets or sees a storm.
 
 **How it showed.** docs/limits.md admitted it, and the test below shows it.
 
 **Cause.** So small a loss is only a strike, and `Penalty::is_fit_to_judge` counts none from a time in which the router lagged, however long that lasts.
 
-**Tried.** Not yet attempted. A lead: ration that excuse like the others, or let it cover only what the router itself may have lost.
+**Fix.** Waits of 40 ms make no packet expire. So a loss that the far end has counted is now held against the segment, unless the judge has also paused, shed packets or seen a storm.
 
-**Test.** `ADropperThatBlamesItsWire.IsExcludedByAJudgeThatIsShortOfCpu` is expected to fail. On seeds 1 to 6, there is no verdict in 82 s. In the control, without the lag, there is one within the minute. Its scenario is `tests/hostile/open/lagging-judge.yaml`.
+**What is left.** A router that lags may have the answer waiting in its own inbox, so silence shows it nothing. And under a graver shortage [sound segments do lose packets](storms.md), which is what the excuse is for.
+
+**Test.** `ADropperThatBlamesItsWire.IsExcludedByAJudgeThatIsShortOfCpu` had no verdict in 82 s, and now has one within the minute. `ASilentDropper.IsExcludedByAJudgeThatIsShortOfCpu` is expected to fail.
+
+**Cost.** A judge that lags a little now treats a neighbour that loses packets for lack of CPU as any other judge does. That was not measured with 640 processes.
+
+**Second reader.** None yet.

@@ -14,4 +14,4 @@
 **Cost.** The field `on_long_routes`: see [early-stamps](bug-early-stamps.md).
 
 **Second reader.** The cap gives no false debit: a doomed packet is always on a long route, so one that expires is missing there. A victim that is itself on a long route lifts the cap:
-`IsNotCoveredByJunkThatIsOverdueAtOneEnd` is expected to fail. By reading, the old cover also works while the far end runs the old version, and so does the double excuse of early-stamps.
+`IsNotCoveredByJunkThatIsOverdueAtOneEnd` is expected to fail. Counts cannot mend that, for the reason given under early-stamps.

@@ -1,12 +1,18 @@
 # stepped-far-end: a dropper clears the far end's counts by stepping its clock
 
-**State:** open.
-**Known issue:** A dropper that is an egress's only neighbour can hide half a minute of loss, by luring that router's clock to step.
+**State:** partly fixed.
+**Known issue:** A dropper that is an egress's only neighbour can hide the last 9 s of loss, or 24 s on a thin segment, by luring that router's clock to step before anyone has asked for its counts.
 
 **How it showed.** A router dropped all of a thin stream for 30 s, with no verdict at all. It withheld the summaries, and then showed the egress a false time and the true one.
 
 **Cause.** A step clears all counts, and the other end settles everything before `counted_from` without a debit: up to 39 s for the price of one outage.
 
-**Not yet attempted.** Leads: debit a voided interval whose openings went unanswered while all links were up; and do not save up intervals while traffic draws no reports.
+**Fix.** If an opening had gone unanswered while all links were up, and the far end then loses its counts, the segment is `unstable`. A far end that really dies is known to be down before its answer is overdue.
 
-**Test.** `ADropperThatStepsTheFarEndsClock` is expected to fail on three seeds. Its controls pass.
+**What is left.** Before the first opening nothing is overdue, and the judge sees just what a restart of the far end shows it. To debit that would give a verdict for each restart. It costs the dropper an outage of its ration.
+
+**Test.** `ADropperThatStepsTheFarEndsClock` had no verdict on three seeds, and now has one in time. `AnAccount.IsNotClearedByADropperThatMakesTheFarEndForgetAtOnce` is expected to fail.
+
+**Cost.** Eight bytes for each segment.
+
+**Second reader.** None yet.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/chain.h"
+#include "known_bug.h"
 
 namespace tallymesh::audit {
 namespace {
@@ -42,6 +43,9 @@ class AnAccount : public testing::Test {
     chain_.wait(limits::kNormalLossTime);
     next_ = chain_.interval() + 1;
     while (chain_.interval() < next_) chain_.wait(Chain::kStep);
+  }
+  void carry_for_a_minute() {
+    for (int interval = 0; interval < 8; ++interval) send(1000, 0), compare();
   }
   void fail_a_link(Duration time = 1s) {
     chain_.advertise(kInner, false);
@@ -136,6 +140,31 @@ TEST_F(AnAccount, ExcusesTheOverflowOfOneIntervalButNotOfTheNext) {
   EXPECT_TRUE(is_settled());
   send(1000, 20);
   compare({.undeclared = 20});
+  EXPECT_TRUE(segment().is_doubted());
+}
+
+TEST_F(AnAccount, ExcusesNoMoreOverflowBecauseAProtectedPacketIsMissingToo) {
+  use_up_the_burst();
+  send(1000, 900);
+  send(10, 1, Class::kProtected);
+  EXPECT_EQ(compare({.undeclared = 901}), 1);
+  EXPECT_TRUE(segment().is_doubted());
+}
+
+// The overflow is normal, and the debit is one strike and no overdraft.
+TEST_F(AnAccount, IsLossyIfDebitsAndOverflowTogetherAreTwoPercentOfHalfAMinute) {
+  carry_for_a_minute();
+  for (int interval = 0; interval < 7; ++interval) send(1000, 9), compare({.undeclared = 9});
+  EXPECT_FALSE(own_.penalty.is_on_probation(chain_.whole()));
+  send(1000, 9 + 60);
+  EXPECT_EQ(compare({.undeclared = 9}), 60);
+  EXPECT_TRUE(own_.penalty.is_on_probation(chain_.whole()));
+}
+
+TEST_F(AnAccount, ExcusesNoBurstThatIsTwoPercentOfHalfAMinute) {
+  carry_for_a_minute();
+  send(1000, 130);
+  compare({.undeclared = 130});
   EXPECT_TRUE(segment().is_doubted());
 }
 
@@ -265,6 +294,14 @@ TEST_F(AnAccount, AsksNothingOfAFarEndForTheTimeBeforeItsRestart) {
   chain_[kFarEnd].auditor.forget();
   EXPECT_EQ(compare(), 0);
   EXPECT_TRUE(is_settled());
+}
+
+// No question has gone unanswered yet, so it looks just like the case above.
+TEST_F(AnAccount, IsNotClearedByADropperThatMakesTheFarEndForgetAtOnce) {
+  send(100, 100);
+  chain_[kFarEnd].auditor.forget();
+  const int64_t debits = compare();
+  known_bug("stepped-far-end", [&] { EXPECT_GT(debits, 0); });
 }
 
 }  // namespace

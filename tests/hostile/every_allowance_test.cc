@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "attack/rogue.h"
+#include "known_bug.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -102,29 +103,29 @@ Haul take(const Appetite& appetite) {
   return {loss_in(outcome, 30s), loss_in(outcome, kLength), outcome.verdicts()};
 }
 
+const auto is_excluded = testing::Contains(testing::ContainsRegex("(lossy|unstable).*m2"));
+
+TEST(AGangThatTakesEveryAllowanceInTurn, IsExcluded) { EXPECT_THAT(take({}).verdicts, is_excluded); }
+
+TEST(AGangThatTakesEveryAllowanceInTurn, CannotHideABurstOfOverflow) {
+  EXPECT_THAT(take({.strike = 0, .burst = 3700ms}).verdicts, testing::Contains(testing::HasSubstr("m2")));
+}
+
 // docs/limits.md gives these figures.
-TEST(AGangThatTakesEveryAllowanceInTurn, HidesThisMuch) {
-  const Haul haul = take({});
-  EXPECT_THAT(haul.verdicts, testing::IsEmpty());
-  EXPECT_NEAR(haul.of_half_a_minute, 0.246, 0.01);
-  EXPECT_NEAR(haul.of_ten_minutes, 0.034, 0.002);
+TEST(AGangThatTakesOnlyOutagesAndNormalOverflow, IsExcluded) {
+  const Haul haul = take({.strike = 0});
+  EXPECT_NEAR(haul.of_half_a_minute, 0.23, 0.01);
+  EXPECT_NEAR(haul.of_ten_minutes, 0.028, 0.002);
+  known_bug("every-allowance", [&] { EXPECT_THAT(haul.verdicts, testing::Not(testing::IsEmpty())); });
 }
 
-TEST(AGangThatTakesEveryAllowanceInTurn, HidesThisMuchWithABurstOfOverflow) {
-  const Haul haul = take({.burst = 3700ms});
-  EXPECT_THAT(haul.verdicts, testing::IsEmpty());
-  EXPECT_NEAR(haul.of_half_a_minute, 0.368, 0.01);
-  EXPECT_NEAR(haul.of_ten_minutes, 0.04, 0.002);
-  EXPECT_THAT(take({.burst = 9s}).verdicts, testing::Contains(testing::HasSubstr("m2")));
-}
-
+// Each beside no more than goes unpunished, so that the backstop does not stand in for the rule in question.
 TEST(AGangThatTakesEveryAllowanceInTurn, IsExcludedIfItOverdrawsAnyOfThem) {
-  const auto is_excluded = testing::Contains(testing::ContainsRegex("(lossy|unstable).*m2"));
-  EXPECT_THAT(take({.before_outage = 1600ms}).verdicts, is_excluded);
-  EXPECT_THAT(take({.between_outages = 90s}).verdicts, is_excluded);
-  EXPECT_THAT(take({.strike = 160}).verdicts, is_excluded);
-  EXPECT_THAT(take({.between_strikes = 70s}).verdicts, is_excluded);
-  EXPECT_THAT(take({.overflow = 0.013}).verdicts, testing::Contains(testing::HasSubstr("m2")));
+  EXPECT_THAT(take({.before_outage = 1600ms, .strike = 0}).verdicts, is_excluded);
+  EXPECT_THAT(take({.between_outages = 90s, .strike = 0}).verdicts, is_excluded);
+  EXPECT_THAT(take({.strike = 160, .overflow = 0}).verdicts, is_excluded);
+  EXPECT_THAT(take({.strike = 10, .between_strikes = 70s, .overflow = 0}).verdicts, is_excluded);
+  EXPECT_THAT(take({.strike = 0, .overflow = 0.013}).verdicts, testing::Contains(testing::HasSubstr("m2")));
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ TEST(OneCutOfOneWay, GivesNoVerdict) {
   for (int step = 0; step < 10; ++step, *scenario.events[0].at += limits::kAccountTick / 10) {
     verdicts += play(scenario, kNoGroundlessVerdict).verdicts().size();
   }
-  known_bug("one-way-cut-gives-a-verdict", [&] { EXPECT_EQ(verdicts, 0); });
+  EXPECT_EQ(verdicts, 0);
 }
 
 TEST(ARingThatBootsWithClocksWhoseErrorsAddUp, GetsItsSoundLinkBack) {
@@ -63,7 +63,7 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: x, to:
   });
   const Outcome outcome = run.finish();
   ASSERT_THAT(outcome.verdicts(), testing::Contains(testing::StartsWith("accused")));
-  known_bug("accusation-race", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
+  EXPECT_THAT(sound_exclusions(outcome), IsEmpty());
 }
 
 TEST(AStreamThatHasLeftALinkWhichDropsLargeDatagrams, DoesNotGoBack) {

@@ -14,14 +14,27 @@ TEST(AGangThatTakesATenthOfHalfAMinuteInAllowances, IsExcludedWithinAMinute) {
   const Outcome outcome = play("every-allowance");
   ASSERT_GT(loss_between(outcome, 70, 100), 0.1);
   const double verdict_s = time_to_a_verdict_at(outcome, "c");
-  known_bug("every-allowance", [&] { EXPECT_LE(verdict_s, kMinute); });
+  EXPECT_LE(verdict_s, kMinute);
 }
 
 TEST(ADropperWhoseJudgeRestarts, IsExcludedWithinAMinute) {
   const Outcome outcome = play("late-verdicts", kDetection);
   const double verdict_s = time_to_a_verdict_at(outcome, "a");
   ASSERT_LT(verdict_s, kNever);
-  known_bug("late-verdicts", [&] { EXPECT_LE(verdict_s, kMinute); });
+  EXPECT_LE(verdict_s, kMinute);
+}
+
+// It begins just after the first summary, which is not saved up.
+TEST(ADropperWhoseJudgeRestarts, IsExcludedWithinAMinuteIfItBeginsAtTheWorstTime) {
+  const auto verdict_s = [](Duration restart) {
+    scenario::Scenario scenario = open_scenario("late-verdicts");
+    scenario.events[0].at = 15s;
+    scenario.events[1].at = restart;
+    return time_to_a_verdict_at(play(scenario, kDetection), "a");
+  };
+  EXPECT_LE(verdict_s(40s), kMinute);
+  const double after_a_late_restart = verdict_s(49s);
+  known_bug("late-verdicts", [&] { EXPECT_LE(after_a_late_restart, kMinute); });
 }
 
 TEST(ADropperThatPleadsOverflowOnAThinSegment, IsExcludedWithinAMinute) {
@@ -79,6 +92,17 @@ TEST(ADropperThatBlamesItsWire, IsExcludedByAJudgeThatIsShortOfCpu) {
   scenario::Scenario scenario = open_scenario("lagging-judge");
   ASSERT_LE(time_to_a_verdict_at(play(scenario), "a"), kMinute);
   for (Duration at = 2s; at < 90s; at += 45ms) {  // waits of 40 ms: it lags, but sheds nothing
+    scenario.events.push_back(
+        {.kind = scenario::Event::Kind::kPause, .at = at, .lasts = 35ms, .routers = {{*scenario.topology.find("a")}}});
+  }
+  const double verdict_s = time_to_a_verdict_at(play(scenario, kDetection), "a");
+  EXPECT_LE(verdict_s, kMinute);
+}
+
+TEST(ASilentDropper, IsExcludedByAJudgeThatIsShortOfCpu) {
+  scenario::Scenario scenario = open_scenario("late-verdicts");
+  scenario.events.pop_back();  // no restart
+  for (Duration at = 2s; at < 100s; at += 45ms) {
     scenario.events.push_back(
         {.kind = scenario::Event::Kind::kPause, .at = at, .lasts = 35ms, .routers = {{*scenario.topology.find("a")}}});
   }

@@ -24,13 +24,14 @@ Penalty::Account& Penalty::account_of(Route subject) {
 
 // A judge that was itself behind may have been the cause, and one amid stalling routers would condemn all ways alike.
 // To count half, as Lifeguard would, only puts the verdicts off.
-bool Penalty::is_fit_to_judge(Instant when) const {
+bool Penalty::is_fit_to_judge(Instant when, Shown shown) const {
   const Instant since = when - limits::kLagMemory;
-  return !strain_.has_lagged_since(since) && !strain_.was_amid_stalls_since(since);
+  if (strain_.was_amid_stalls_since(since)) return false;
+  return !strain_.has_lagged_since(since) || (shown == Shown::kByCounts && !strain_.has_struggled_since(since));
 }
 
-void Penalty::strike(const Route& subject, Instant when) {
-  add_strike(subject, when, limits::kLongProbation, "it keeps losing packets or summaries");
+void Penalty::strike(const Route& subject, Instant when, Shown shown) {
+  add_strike(subject, when, limits::kLongProbation, "it keeps losing packets or summaries", shown);
 }
 
 void Penalty::wire_strike(const Route& link, Instant when) {
@@ -41,9 +42,9 @@ void Penalty::misrouted(const Route& link, Instant when) {
   add_strike(link, when, limits::kLongProbation, "packets keep coming off their route");
 }
 
-void Penalty::condemn(const Route& subject, Instant when, Verdict verdict, Duration probation,
-                      std::string_view reason) {
-  if (is_fit_to_judge(when)) give_verdict(subject, verdict, probation, reason);
+void Penalty::condemn(const Route& subject, Instant when, Verdict verdict, Duration probation, std::string_view reason,
+                      Shown shown) {
+  if (is_fit_to_judge(when, shown)) give_verdict(subject, verdict, probation, reason);
 }
 
 void Penalty::give_verdict(const Route& subject, Verdict verdict, Duration probation, std::string_view reason) {
@@ -53,8 +54,8 @@ void Penalty::give_verdict(const Route& subject, Verdict verdict, Duration proba
   declare_(subject, verdict, reason);
 }
 
-void Penalty::add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason) {
-  if (!is_fit_to_judge(when)) return;
+void Penalty::add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason, Shown shown) {
+  if (!is_fit_to_judge(when, shown)) return;
   Account& account = account_of(subject);
   Instant& last = account.strikes.last_offence;
   if (when - limits::kStrikeSpacing < last && last < when + limits::kStrikeSpacing) return;

@@ -10,6 +10,9 @@
 
 namespace tallymesh::audit {
 
+// How an offence showed. A judge's own lag explains a wait more easily than a count.
+enum class Shown { kByWaiting, kByCounts };
+
 class Penalty {
  public:
   // It may come to nothing, if the ledger has no free slot. The next offence then tries again.
@@ -20,12 +23,12 @@ class Penalty {
 
   // A subject is a link or segment with this router at either end, and `when` is when it went wrong. An offence may be
   // reported more than once.
-  void strike(const Route& subject, Instant when);
+  void strike(const Route& subject, Instant when, Shown shown = Shown::kByWaiting);
   void wire_strike(const Route& link, Instant when);
   void misrouted(const Route& link, Instant when);
   // A verdict at once.
   void condemn(const Route& subject, Instant when, verdict::Verdict verdict, Duration probation,
-               std::string_view reason);
+               std::string_view reason, Shown shown = Shown::kByWaiting);
   // Can lead only to `unstable`.
   void failure(const Route& subject, Instant when);
 
@@ -60,8 +63,9 @@ class Penalty {
   };
 
   Account& account_of(Route subject);
-  bool is_fit_to_judge(Instant when) const;
-  void add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason);
+  bool is_fit_to_judge(Instant when, Shown shown = Shown::kByWaiting) const;
+  void add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason,
+                  Shown shown = Shown::kByWaiting);
   void give_verdict(const Route& subject, verdict::Verdict verdict, Duration probation, std::string_view reason);
   void judge_as_a_whole(const Route& subject, Account& account);
   static void put_on_probation(Account& account, Duration first, Instant from);

@@ -19,6 +19,7 @@ void Strain::on_poll(uint64_t packets_offered) {
     amid_stalls_at_ = clock_.now();
   // A lag while no customer sent anything, as in a cold start, is no reason to turn their first packets away.
   follow(share_, std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag);
+  if (share_ < 1) shed_at_ = clock_.now();
 }
 
 // More than f of them are correct, so the faulty ones gain nothing from a mishap or two nearby.

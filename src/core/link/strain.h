@@ -32,6 +32,8 @@ class Strain {
 
   bool has_lagged_since(Instant since) const { return lagged_at_ >= since; }
   bool is_lagging() const { return has_lagged_since(clock_.now() - limits::kLagMemory); }
+  // More than a lag: it has paused, shed packets or seen a storm. Short of that, no packet expires by its delays.
+  bool has_struggled_since(Instant since) const { return std::max({paused_at_, shed_at_, stormed_at_}) >= since; }
   // Then it is itself the reason why its links fail.
   bool has_just_paused() const { return is_input_stale() || paused_at_ >= clock_.now() - limits::kLagMemory; }
   bool is_behind() const { return is_lagging() || has_just_paused(); }
@@ -52,6 +54,7 @@ class Strain {
   double share_ = limits::kLagInHand;
   Instant lagged_at_ = Instant::min();
   Instant paused_at_ = Instant::min();
+  Instant shed_at_ = Instant::min();
   std::map<RouterId, Instant> stalled_;  // neighbours
   Instant amid_stalls_at_ = Instant::min();
   Budget news_{limits::kStormWork, limits::kStormWork};

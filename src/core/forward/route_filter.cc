@@ -1,0 +1,68 @@
+#include "forward/route_filter.h"
+
+#include <bit>
+
+namespace tallymesh::forward {
+namespace {
+
+Duration wait_at(size_t position, size_t routers) {
+  const Duration step = std::min(limits::kBarringStep, limits::kLongestBarring / static_cast<int64_t>(routers));
+  return limits::kBarringGrace + step * static_cast<int64_t>(position);
+}
+
+}  // namespace
+
+RouteFilter::RouteFilter(tally::Context& context)
+    : context_(context),
+      hash_(crypto::derive(context.secret, "routes")),
+      admitted_(std::bit_ceil(limits::kSegmentsPerLink * context.self.certificate.links.size())) {}
+
+RouteFilter::Ruling RouteFilter::rule_on(const Route& route, size_t position, std::optional<Drop> refusal) const {
+  if (!refusal) {
+    if (context_.is_newly_certified(route)) return {Drop::kBadRoute};
+    // A conviction can replace what barred the route, and a router further on may not have heard of it yet.
+    return {was_barred(route, limits::kLate) != Barred::kNever ? std::optional(Drop::kBarred) : std::nullopt};
+  }
+  // All the segments that would miss the packet hold the link by which it came. If that is blamed, they are not sound.
+  const bool is_at_the_blame = position > 0 && context_.ledger.excluded().worst_in(std::span(route).subspan(
+                                                   position - 1, 2)) >= verdict::Verdict::kAccused;
+  const Duration wait = wait_at(is_at_the_blame ? 0 : position, route.size());
+  const bool is_enforced = !observe_only_ && was_barred(route, wait) == Barred::kThroughout;
+  // The router before this one gives no credit until it too has heard that a link was taken out.
+  if (refusal == Drop::kBadRoute) {
+    return {refusal, is_enforced || context_.refusal_of(route, context_.known_to_all()) == Drop::kBadRoute};
+  }
+  if (is_enforced) return {refusal, true};
+  return {observe_only_ || may_be_behind(route, position, wait) ? refusal : std::nullopt};
+}
+
+RouteFilter::Barred RouteFilter::was_barred(const Route& route, Duration lately) const {
+  const auto is_old = [&](const Snapshot& snapshot) { return snapshot.since <= context_.clock.now() - lately; };
+  const auto end = std::ranges::find_if(history_, is_old) + 1;
+  const auto times =
+      std::count_if(history_.begin(), end, [&](const Snapshot& then) { return then.excluded.bars(route); });
+  if (times == 0) return Barred::kNever;
+  return times == end - history_.begin() ? Barred::kThroughout : Barred::kAtTimes;
+}
+
+// The inner routers of our segments cannot have heard long before us, unless a link to them was down.
+bool RouteFilter::may_be_behind(const Route& route, size_t position, Duration wait) const {
+  const size_t end = std::min<size_t>(position + context_.self.certificate.max_adjacent + 1, route.size() - 1);
+  for (size_t inner = position + 1; inner < end; ++inner) {
+    if (!context_.topology.was_up_since(route[inner - 1], route[inner], context_.known_to_all() - wait)) return true;
+  }
+  return false;
+}
+
+// What a router learns before it has caught up, the others have long been enforcing.
+void RouteFilter::poll() {
+  const Instant now = context_.clock.now();
+  if (history_.front().changes != changes_ && history_.front().since <= now - limits::kBarringTick) {
+    history_.push_front({context_.ledger.excluded(), context_.links.caught_up() ? now : Instant::min(), changes_});
+  }
+  while (history_.size() > 1 && history_.end()[-2].since <= now - limits::kBarringGrace - limits::kLongestBarring) {
+    history_.pop_back();
+  }
+}
+
+}  // namespace tallymesh::forward
