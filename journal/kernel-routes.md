@@ -25,7 +25,7 @@ A TUN device hands over a packet without the next hop that the kernel chose.
 | Ask the kernel for each new destination, and cache | no copy | an address scan makes a system call of every packet, and the cache needs the same notifications |
 | A TAP device, with an Ethernet address for each egress | no copy; policy routing would work | the kernel would ask ARP about every destination in a certified prefix, and `tallyd` would have to speak ARP and ND |
 
-The last two were only argued. The copy holds only routes into the mesh, since a packet whose best route led elsewhere
+The last two were only argued. The copy uses only routes into the mesh, since a packet whose best route led elsewhere
 never reaches us. The core gained one call, `Host::next_hops`: it resolves a next hop just as it does a destination.
 
 The copy is a hash table in 256 shards, looked up once for each prefix length in use. One table would stop the loop
@@ -39,8 +39,8 @@ while it doubled. A thread reads netlink and hands over 512 changes at a time, s
 - A dump and notifications on one socket can cross. They have a socket each, and notifications are applied after the dump.
 - A dump of the IPv6 table finds its place by counting, so a deletion can make it skip other routes. Such a dump removes
   nothing, and is repeated. This is from knowledge of the kernel's code: no test provokes it.
-- IPv6 announces the hops of a multipath route one at a time. So the copy holds hops, not routes, and takes two IPv4 routes of
-  equal metric for one with two hops, where the kernel would use the first.
+- IPv6 announces the hops of a multipath route one at a time. So the copy holds hops, each with the route that it belongs to
+  ([equal-metric](bug-equal-metric.md)).
 - BIRD leaves out the next hop on a point-to-point device. The guide has the export filter that puts it back. FRR needed nothing.
 
 ## What we got wrong

@@ -1,5 +1,6 @@
 #include "daemon/rtnetlink.h"
 
+#include <absl/hash/hash.h>
 #include <libmnl/libmnl.h>
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
@@ -52,22 +53,46 @@ Gateway gateway_in(const Attributes& hop) {
   return address_in(hop[RTA_VIA].empty() ? hop[RTA_GATEWAY] : hop[RTA_VIA].subspan(sizeof(rtvia)));
 }
 
-void read_hops(const Attributes& route, unsigned device, RouteChange& change) {
-  if (route.number(RTA_OIF) == device) change.hops.push_back({gateway_in(route)});
+template <typename... Parts>
+uint32_t name_from(const Parts&... parts) {
+  return absl::HashOf(parts...) & ~RouteChange::kJoins;
+}
+
+// There is always one, though the route may have none.
+void read_hops(const rtmsg& header, const Attributes& route, unsigned device, RouteChange& change) {
+  const bool is_ipv4 = header.rtm_family == AF_INET;
+  uint32_t whole = name_from(change.object, header.rtm_protocol, as_text(route[RTA_PREFSRC]));
+  if (change.object != 0) return change.hops.push_back({.route = whole});  // the rest changes with the object
+  whole = name_from(whole, header.rtm_type, header.rtm_scope, as_text(route[RTA_METRICS]));
+  const auto add = [&](unsigned by, const Attributes& hop, uint16_t weight) {
+    const Gateway gateway = gateway_in(hop);
+    const bool joins = gateway != Gateway{} && header.rtm_protocol != RTPROT_RA;
+    change.hops.push_back({by == device ? std::optional(gateway) : std::nullopt, weight,
+                           name_from(by, gateway) | (joins ? RouteChange::kJoins : 0)});
+    whole = name_from(whole, by, gateway, weight);
+  };
   for (Bytes rest = route[RTA_MULTIPATH]; rest.size() >= sizeof(rtnexthop);) {
     const auto hop = load<rtnexthop>(rest.data());
-    if (hop.rtnh_len < sizeof hop || hop.rtnh_len > rest.size()) return;
-    if (static_cast<unsigned>(hop.rtnh_ifindex) == device) {
-      const Attributes attributes(rest.data() + sizeof hop, hop.rtnh_len - sizeof hop);
-      change.hops.push_back({gateway_in(attributes), static_cast<uint16_t>(hop.rtnh_hops + 1)});
-    }
+    if (hop.rtnh_len < sizeof hop || hop.rtnh_len > rest.size()) break;
+    add(hop.rtnh_ifindex, Attributes(rest.data() + sizeof hop, hop.rtnh_len - sizeof hop), hop.rtnh_hops + 1);
     rest = rest.subspan(std::min<size_t>(MNL_ALIGN(hop.rtnh_len), rest.size()));
   }
+  if (change.hops.empty()) add(route.number(RTA_OIF), route, 1);
+  if (!is_ipv4) return;
+  for (RouteChange::Hop& hop : change.hops) hop.route = whole;
+}
+
+RouteChange::Kind kind_of(const nlmsghdr& message, bool is_ipv4) {
+  using Kind = RouteChange::Kind;
+  if (message.nlmsg_type == RTM_DELROUTE) return Kind::kDelete;
+  if (message.nlmsg_flags & NLM_F_MULTI) return Kind::kListed;
+  if (message.nlmsg_flags & NLM_F_REPLACE) return Kind::kReplace;
+  return is_ipv4 && !(message.nlmsg_flags & NLM_F_APPEND) ? Kind::kPrepend : Kind::kAppend;
 }
 
 std::optional<KernelChange> read_route(const nlmsghdr& message, unsigned device) {
   const auto& route = header_of<rtmsg>(message);
-  const bool is_plain = route.rtm_tos == 0 && route.rtm_src_len == 0 && !(route.rtm_flags & RTM_F_CLONED);
+  const bool is_plain = route.rtm_tos == 0 && !(route.rtm_flags & RTM_F_CLONED);
   const bool is_ipv4 = route.rtm_family == AF_INET;
   const bool is_local = route.rtm_table == RT_TABLE_LOCAL && route.rtm_type == RTN_LOCAL;
   const bool is_wanted = is_local || route.rtm_table == RT_TABLE_MAIN;
@@ -78,16 +103,14 @@ std::optional<KernelChange> read_route(const nlmsghdr& message, unsigned device)
   const wire::Address destination = address_in(is_ipv4 && attributes[RTA_DST].empty() ? any : attributes[RTA_DST]);
   if (wire::is_ipv4(destination) != is_ipv4) return std::nullopt;
 
-  using Kind = RouteChange::Kind;
-  RouteChange change{.kind = message.nlmsg_type == RTM_DELROUTE    ? Kind::kDelete
-                             : message.nlmsg_flags & NLM_F_REPLACE ? Kind::kReplace
-                                                                   : Kind::kAdd,
+  RouteChange change{.kind = kind_of(message, is_ipv4),
                      .prefix = {destination, static_cast<uint8_t>(route.rtm_dst_len + (is_ipv4 ? kIpv4Bits : 0))},
+                     .source = {address_in(attributes[RTA_SRC]), route.rtm_src_len},
                      .metric = attributes.number(RTA_PRIORITY),
-                     .object = attributes.number(RTA_NH_ID)};
-  if (is_local) return LocalChange{change.prefix, change.kind == Kind::kDelete};
-  if (change.object == 0) read_hops(attributes, device, change);
-  if (change.object == 0 && change.hops.empty() && change.kind != Kind::kReplace) return std::nullopt;
+                     .object = attributes.number(RTA_NH_ID),
+                     .has_rivals = (message.nlmsg_flags & (NLM_F_CREATE | NLM_F_EXCL)) == NLM_F_CREATE};
+  if (is_local) return LocalChange{change.prefix, change.kind == RouteChange::Kind::kDelete};
+  read_hops(route, attributes, device, change);
   return change;
 }
 
@@ -139,8 +162,8 @@ std::optional<wire::Prefix> plain_route_in(const nlmsghdr& message, unsigned dev
   if (!is_route || header_of<rtmsg>(message).rtm_protocol != RTPROT_BOOT) return std::nullopt;
   const auto change = read_route(message, device);
   const auto* route = change ? std::get_if<RouteChange>(&*change) : nullptr;
-  const bool is_plain =
-      route && route->metric == metric && route->hops.size() == 1 && route->hops[0].gateway == Gateway{};
+  const bool is_plain = route && route->metric == metric && route->source.length == 0 && route->hops.size() == 1 &&
+                        route->hops[0].gateway == Gateway{};
   return is_plain ? std::optional(route->prefix) : std::nullopt;
 }
 

@@ -7,7 +7,7 @@
 
 namespace tallymesh {
 
-// Empty if it changes nothing about the routes into that device, or about the local ones.
+// Empty if it changes nothing about the main table, or about the local routes. The mesh is that device.
 std::optional<KernelChange> read_change(const nlmsghdr& message, unsigned device);
 
 // When a link goes down or loses an address, the kernel deletes the routes that needed it and does not say which.

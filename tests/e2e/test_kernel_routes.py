@@ -95,6 +95,51 @@ def test_nexthop_objects_and_their_groups_are_followed(net, compatible):
     net.expect(None)
 
 
+def test_of_routes_with_one_metric_only_the_first_is_used(net):
+    net.ip(f"nexthop add id 1 via {net.east} dev tally0", f"nexthop add id 2 via {net.west} dev tally0")
+    net.ip(f"route add {net.wide} nhid 1", f"route append {net.wide} nhid 2")
+    net.ip(f"route add {net.narrow} via {net.west}")  # once this shows, so has the rest
+    net.expect("west")
+    net.ip(f"route delete {net.narrow}")
+    net.expect("east")
+    assert net.shares().keys() == {"east"}
+    net.ip(f"route delete {net.wide} nhid 1")
+    net.expect("west")
+
+
+@pytest.mark.parametrize("changes", [
+    ["add P via EAST proto static", "append P via EAST proto bgp", "delete P proto static"],
+    ["add P via WEST", "prepend P via EAST"],
+    ["add P via EAST", "append P nexthop via EAST nexthop dev to-core", "delete P via EAST"],
+    ["add P dev to-core", "append P via EAST", "replace P via WEST", "delete P via WEST"],
+    ["add P via EAST", "append P via EAST dev tally0 onlink", "delete P via EAST"],
+], ids=["two_owners", "prepended", "make_before_break", "another_replaced", "look_alike"])
+def test_ipv4_routes_with_one_metric_are_told_apart(mesh, changes):
+    net = Family(mesh, 4)
+    changes = [c.replace("EAST", net.east).replace("WEST", net.west).replace("P", net.wide) for c in changes]
+    net.ip(*(f"route {change}" for change in changes), f"route add {net.narrow} via {net.west}")
+    try:
+        net.expect("west")
+        net.ip(f"route delete {net.narrow}")
+        net.expect("east")
+        assert {net.a.egress_for(f"203.0.113.{n}") for n in range(1, 40)} == {"east"}
+    finally:
+        net.ip(f"route flush root {net.wide}")
+    net.expect(None)
+
+
+def test_an_ipv6_route_may_be_for_some_sources_only(mesh):
+    net = Family(mesh, 6)
+    net.ip(f"route add default via {net.east}", f"route add {net.wide} from 2001:db8:9::/48 via {net.east}")
+    net.ip(f"route add {net.wide} from 2001:db8:1::/48 via {net.west}")
+    try:
+        net.expect("west")
+        assert net.a.ask("route_of", source="2001:db8:8::1", destination=net.address)["routers"][-1] == "east"
+    finally:
+        net.ip("route delete default", f"route flush root {net.wide}")
+    net.expect(None)
+
+
 def test_an_ipv4_route_may_have_an_ipv6_next_hop(mesh):
     net = Family(mesh, 4)
     net.ip(f"route add {net.wide} via inet6 {mesh['west'].address6} dev tally0")
