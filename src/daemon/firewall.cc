@@ -8,6 +8,7 @@
 #include <nftables/libnftables.h>
 
 #include <bit>
+#include <fstream>
 
 #include "base/codec.h"
 #include "operator/files.h"
@@ -18,11 +19,35 @@ namespace {
 // To add the table first lets it be deleted, so that one transaction either makes or replaces it.
 // Sources are checked before routing, where the kernel already answers some packets with errors. An error is itself
 // never answered, and may honestly come from any address. Only a bad hop-by-hop option is answered before every hook.
+//
+// A packet for a customer may have a source that this host would reach by a wire, as by its default route. It passes,
+// but its addresses are noted, and its answers do not. If there is no room to note them, it is dropped.
 constexpr std::string_view kRules = R"(
 table inet {table} {{ flags owner; }}
 delete table inet {table}
 table inet {table} {{
   flags owner
+  set strangers4 {{ type ipv4_addr; {noted} }}
+  set strangers6 {{ type ipv6_addr; {noted} }}
+  set pairs4 {{ type ipv4_addr . ipv4_addr; {noted} }}
+  set pairs6 {{ type ipv6_addr . ipv6_addr; {noted} }}
+  chain answered_by_a_wire {{
+    fib daddr type unicast update @strangers4 {{ ip saddr }} update @pairs4 {{ ip saddr . ip daddr }} accept
+    fib daddr type unicast update @strangers6 {{ ip6 saddr }} update @pairs6 {{ ip6 saddr . ip6 daddr }} accept
+    counter drop comment "its answer would fill a link's wire"
+  }}
+  chain errors_onto_a_wire {{
+    icmp type != {{ echo-request, echo-reply }} ip daddr @strangers4 counter drop comment "an error that would fill a link's wire"
+    icmpv6 type < 128 ip6 daddr @strangers6 counter drop comment "an error that would fill a link's wire"
+  }}
+  chain forwarded_onto_a_wire {{
+    ip daddr . ip saddr @pairs4 counter drop comment "an answer that would fill a link's wire"
+    ip6 daddr . ip6 saddr @pairs6 counter drop comment "an answer that would fill a link's wire"
+    jump errors_onto_a_wire
+  }}
+  chain from_customers {{
+    type filter hook forward priority filter - 1
+  }}
   chain sources {{
     type filter hook prerouting priority filter - 1
     iifname != "{tun}" accept
@@ -52,9 +77,13 @@ table inet {table} {{
 {onto_wires}
 )";
 
+constexpr std::string_view kNoted = "flags dynamic, timeout; timeout 2m; size 65536;";
+
 constexpr std::string_view kWireRules = R"(
 add rule inet {0} onward oifname "{1}" counter drop comment "would fill a link's wire, past its queue"
-add rule inet {0} sources fib saddr oifname "{1}" counter drop comment "its answer would fill a link's wire"
+add rule inet {0} sources fib saddr oifname "{1}" jump answered_by_a_wire
+add rule inet {0} from_customers oifname "{1}" jump forwarded_onto_a_wire
+add rule inet {0} from_this_host oifname "{1}" jump errors_onto_a_wire
 add rule inet {0} from_this_host icmpv6 type parameter-problem oifname "{1}" counter drop comment "would fill it too")";
 
 // At these bits of an error stands the destination of the packet that it quotes.
@@ -86,6 +115,8 @@ Interface interface_of(const ifaddrs& entry) {
           wire::Prefix::covering(address_in(on_link), length), (entry.ifa_flags & IFF_LOOPBACK) != 0};
 }
 
+bool fits_a_rule(unsigned char c) { return std::isgraph(c) && c != '"' && c != '\\' && c != '*'; }
+
 // The library would end the process if it could not open this socket.
 nft_ctx* new_context() {
   const Descriptor trial(checked(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_NETFILTER), "use nftables"));
@@ -106,21 +137,52 @@ std::vector<Interface> read_interfaces() {
   return interfaces;
 }
 
-std::set<std::string> FirewallPolicy::wires(const std::vector<Interface>& interfaces) const {
+std::set<std::string> Firewall::wires(const FirewallPolicy& policy, const std::vector<Interface>& interfaces) {
   std::set<std::string> devices;
-  if (underlay_devices) devices.insert(underlay_devices->begin(), underlay_devices->end());
-  for (const auto& [name, endpoint] : neighbors) {
-    const auto fit = [address = endpoint.address](const Interface& one) {
-      return one.adjoins(address) ? int{one.subnet.length} : -1;
-    };
-    int best = 0;
-    for (const Interface& one : interfaces) best = std::max(best, fit(one));
+  if (policy.underlay_devices) devices.insert(policy.underlay_devices->begin(), policy.underlay_devices->end());
+  if (!saved_) saved_ = ways_ = read_ways(policy.ways_file);
+  Ways ways;
+  for (const auto& [name, endpoint] : policy.neighbors) {
+    const Way& known = ways_[endpoint.address];
+    Way way;
+    bool has_known_device = false;
     for (const Interface& one : interfaces) {
-      if (!underlay_devices && !one.is_loopback && fit(one) == best) devices.insert(one.device);
+      if (!one.adjoins(endpoint.address)) continue;
+      has_known_device |= known.devices.contains(one.device);
+      if (one.subnet.length > way.length) way = {one.subnet.length};
+      if (one.subnet.length == way.length && !one.is_loopback) way.devices.insert(one.device);
     }
+    if (way.length < known.length && !has_known_device) way = known;
+    if (!policy.underlay_devices) devices.insert(way.devices.begin(), way.devices.end());
+    if (!way.devices.empty()) ways[endpoint.address] = way;
   }
-  devices.erase(tun);
+  ways_ = std::move(ways);
+  if (ways_ != *saved_ && !is_trial_) save_ways(policy.ways_file);
+  devices.erase(policy.tun);
   return devices;
+}
+
+Firewall::Ways Firewall::read_ways(const std::filesystem::path& file) {
+  Ways ways;
+  std::ifstream lines(file);
+  int length = 0;
+  for (std::string neighbor, device; lines >> neighbor >> length >> device;) {
+    const auto address = parse_address(neighbor);
+    if (!address || device.size() >= IFNAMSIZ || !std::ranges::all_of(device, fits_a_rule)) continue;
+    ways[*address].length = static_cast<uint8_t>(length);
+    ways[*address].devices.insert(device);
+  }
+  return ways;
+}
+
+void Firewall::save_ways(const std::filesystem::path& file) {
+  std::string text;
+  for (const auto& [neighbor, way] : ways_) {
+    for (const std::string& device : way.devices)
+      text += fmt::format("{} {} {}\n", to_text(neighbor), way.length, device);
+  }
+  // The folder may be yet to come, or full. The next look tries again.
+  if (std::ofstream(file) << text << std::flush) saved_ = ways_;
 }
 
 Firewall::Firewall(bool is_trial) : context_(new_context(), nft_ctx_free), is_trial_(is_trial) {
@@ -131,12 +193,12 @@ Firewall::Firewall(bool is_trial) : context_(new_context(), nft_ctx_free), is_tr
 void Firewall::install(const FirewallPolicy& policy, const std::vector<Interface>& interfaces) {
   const std::string table = (is_trial_ ? "trial_" : "tallymesh_") + policy.tun;
   std::string onto_wires;
-  for (const std::string& device : policy.wires(interfaces)) onto_wires += fmt::format(kWireRules, table, device);
+  for (const std::string& device : wires(policy, interfaces)) onto_wires += fmt::format(kWireRules, table, device);
   std::string about_neighbors;
   for (const auto& [name, endpoint] : policy.neighbors) about_neighbors += rule_for_errors_about(endpoint.address);
   const std::string rules =
       fmt::format(kRules, fmt::arg("table", table), fmt::arg("tun", policy.tun), fmt::arg("onto_wires", onto_wires),
-                  fmt::arg("about_neighbors", about_neighbors));
+                  fmt::arg("about_neighbors", about_neighbors), fmt::arg("noted", kNoted));
   if (rules == installed_) return;
   if (nft_run_cmd_from_buffer(context_.get(), rules.c_str()) != 0) {
     const std::string_view why = nft_ctx_get_error_buffer(context_.get());

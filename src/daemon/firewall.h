@@ -26,15 +26,15 @@ std::vector<Interface> read_interfaces();
 // The part of the configuration from which the rules follow.
 struct FirewallPolicy {
   explicit FirewallPolicy(const DaemonConfig& config)
-      : tun(config.tun), neighbors(config.neighbors), underlay_devices(config.underlay_devices) {}
-
-  // The devices that carry links, and no customer's packets: as configured, or else those with the narrowest
-  // subnet that holds a neighbour.
-  std::set<std::string> wires(const std::vector<Interface>& interfaces) const;
+      : tun(config.tun),
+        neighbors(config.neighbors),
+        underlay_devices(config.underlay_devices),
+        ways_file(config.state_dir / "wires") {}
 
   std::string tun;
   std::map<std::string, Endpoint> neighbors;
   std::optional<std::vector<std::string>> underlay_devices;
+  std::filesystem::path ways_file;  // so that a restart while a wire is down does not forget it
 };
 
 // The table belongs to this object: no other program can change or flush it, and it goes when the process does.
@@ -47,9 +47,25 @@ class Firewall {
   void install(const FirewallPolicy& policy, const std::vector<Interface>& interfaces);
 
  private:
+  // The devices with the narrowest subnet that holds a neighbour.
+  struct Way {
+    uint8_t length = 0;
+    std::set<std::string> devices;
+    bool operator==(const Way&) const = default;
+  };
+  using Ways = std::map<wire::Address, Way>;
+
+  // The devices that carry links, and no customer's packets: as configured, or else each neighbour's way. One that has
+  // lost its address stays the way, since a wider subnet that is left may be the customers'.
+  std::set<std::string> wires(const FirewallPolicy& policy, const std::vector<Interface>& interfaces);
+  static Ways read_ways(const std::filesystem::path& file);
+  void save_ways(const std::filesystem::path& file);
+
   std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> context_;
   bool is_trial_;
   std::string installed_;
+  Ways ways_;
+  std::optional<Ways> saved_;
 };
 
 }  // namespace tallymesh
