@@ -11,10 +11,12 @@ wire::Address address(const std::string& text) { return wire::Prefix::parse(text
 
 class EgressesTest : public testing::Test {
  protected:
-  void certify(int id, routing::Penalty distance, const std::vector<std::string>& prefixes) {
+  void certify(int id, routing::Penalty distance, const std::vector<std::string>& prefixes,
+               const std::vector<int>& neighbors = {}) {
     pb::Certificate terms;
     terms.mutable_prefixes()->Add(prefixes.begin(), prefixes.end());
     wire::Certificate certificate{.id = wire::router_id(id)};
+    for (const int neighbor : neighbors) certificate.links.push_back({.neighbor = wire::router_id(neighbor)});
     certificate.envelope.set_body(terms.SerializeAsString());
     topology.install({}, std::make_shared<const wire::Certificate>(certificate), {}, {});
     distances[id] = distance;
@@ -71,6 +73,18 @@ TEST_F(EgressesTest, OnlyTheOwnersOfAnAddressSpeakFromItToTheHostItself) {
   distances[1] = routing::kBarred;
   EXPECT_FALSE(is_spoofed(2, "10.1.0.1")) << "it has inherited the address";
   EXPECT_TRUE(is_spoofed(3, "10.1.0.1"));
+}
+
+TEST_F(EgressesTest, RoutersThatAreDownKeepTheirAddressesAndRemovedOnesDoNot) {
+  certify(1, 10, {}, {2});
+  certify(2, routing::kBarred, {"10.2.0.0/16"}, {1, 3});
+  certify(3, routing::kBarred, {"10.3.0.0/16"}, {2});
+  EXPECT_TRUE(is_spoofed(1, "10.2.0.1") && is_spoofed(1, "10.3.0.1"));
+  certify(2, routing::kBarred, {"10.2.0.0/16"}, {1, 3, 4});
+  certify(4, 10, {});
+  EXPECT_TRUE(is_spoofed(1, "10.2.0.1")) << "it has lost only one of its links";
+  certify(1, 10, {});
+  EXPECT_FALSE(is_spoofed(1, "10.2.0.1") || is_spoofed(1, "10.3.0.1"));
 }
 
 TEST_F(EgressesTest, ANewCertificateTakesAwayOnlyItsOwnRoutersPrefixes) {
