@@ -23,12 +23,22 @@ size_t tcp_size(Bytes packet, size_t tcp_at) { return load<tcphdr>(&packet[tcp_a
 // In ones' complement, and like all sums here in the network's byte order.
 uint16_t plus(uint16_t a, uint16_t b) { return a + b + (a + b > UINT16_MAX); }
 
-// For a packet without IP options or extension headers, whose addresses are just before TCP.
+// Both for a packet without extension headers.
+size_t ip_size(Bytes packet) { return is_ipv4(packet) ? (packet[0] & 0xf) * size_t{4} : sizeof(ip6_hdr); }
 uint16_t pseudo_header_sum(Bytes packet) {
   const size_t addresses = 2 * (is_ipv4(packet) ? sizeof(in_addr) : sizeof(in6_addr));
-  const size_t tcp_at = plain_ip_size(packet);
-  const uint16_t sum = ~internet_checksum(packet.subspan(tcp_at - addresses, addresses));
-  return plus(plus(sum, htons(IPPROTO_TCP)), htons(packet.size() - tcp_at));
+  const uint16_t sum = ~internet_checksum(packet.subspan(plain_ip_size(packet) - addresses, addresses));
+  return plus(plus(sum, htons(IPPROTO_TCP)), htons(packet.size() - ip_size(packet)));
+}
+
+// A network card that joins segments may only say that it has checked them. This leaves the packet as the kernel's own
+// are, and returns where TCP begins, or 0.
+uint16_t begin_checksum(Span packet) {
+  const size_t tcp_at = ip_size(packet);
+  if (tcp_at < plain_ip_size(packet) || tcp_at + sizeof(tcphdr) > packet.size()) return 0;
+  if (packet[is_ipv4(packet) ? offsetof(iphdr, protocol) : offsetof(ip6_hdr, ip6_nxt)] != IPPROTO_TCP) return 0;
+  store(&packet[tcp_at + kTcpChecksum], pseudo_header_sum(packet));
+  return tcp_at;
 }
 
 // Makes the IP header say that the packet has this size, and comes `later` packets after the one that it was for.
@@ -70,6 +80,8 @@ void Segmenter::take(Span read) {
   if (read.size() <= sizeof offload_) return;
   offload_ = load<OffloadHeader>(read.data());
   const Span packet = read.subspan(sizeof offload_);
+  if (offload_.kind != OffloadHeader::Kind::kPlain && offload_.flags == OffloadHeader::Flags::kChecked)
+    offload_.checksum_start = begin_checksum(packet);
   const size_t start = offload_.checksum_start;
   if (offload_.kind != OffloadHeader::Kind::kPlain) {
     if (start < plain_ip_size(packet) || start + sizeof(tcphdr) > packet.size() || offload_.segment_size == 0) return;

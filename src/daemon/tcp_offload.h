@@ -10,7 +10,7 @@ namespace tallymesh {
 
 // What precedes each packet on the device: the kernel's virtio_net_hdr, whose header is not valid C++.
 struct OffloadHeader {
-  enum class Flags : uint8_t { kNone = 0, kNeedsChecksum = 1 };
+  enum class Flags : uint8_t { kNone = 0, kNeedsChecksum = 1, kChecked = 2 };
   enum class Kind : uint8_t { kPlain = 0, kTcp4 = 1, kTcp6 = 4 };
 
   Flags flags = Flags::kNone;

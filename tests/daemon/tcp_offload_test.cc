@@ -80,6 +80,17 @@ TEST(TcpOffload, JoinsATrainAndCutsItIntoTheSameBytes) {
   }
 }
 
+TEST(TcpOffload, CutsATrainThatANetworkCardHasJoinedAndChecked) {
+  for (const bool ipv6 : {false, true}) {
+    const std::vector<Buffer> packets = train(ipv6, 5, 1001);
+    Buffer read = coalesce(packets).at(0);
+    const auto joined = load<OffloadHeader>(read.data());
+    store<uint16_t>(&read[sizeof joined + joined.checksum_start + joined.checksum_offset], 0x1234);
+    store(read.data(), OffloadHeader{OffloadHeader::Flags::kChecked, joined.kind, 0, joined.segment_size});
+    EXPECT_EQ(segment({read}), packets);
+  }
+}
+
 TEST(TcpOffload, JoinsNoMoreThanAnIpPacketHolds) {
   const std::vector<Buffer> packets = train(false, 100, 1400);
   EXPECT_EQ(coalesce(packets).size(), 3);
