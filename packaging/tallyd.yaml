@@ -9,7 +9,7 @@ key: router.key              # restart; refused unless only its owner has access
 certificate: router.cert
 
 # The UDP socket for all links. "[::]:7475" takes both IPv4 and IPv6 on every address.
-listen: 192.0.2.1:7475       # restart
+listen: 192.0.2.1:7475       # restart, for another port
 
 # Where to send: one address for each link in the certificate.
 neighbors:
@@ -48,6 +48,8 @@ log_level: info
 # The largest UDP payload that every link carries: the links' MTU less 28 over IPv4, or less 48 over IPv6.
 # The same at every router. It fixes the TUN device's MTU, which `tallyd --check` prints.
 datagram_bytes: 1472         # restart
+# While it is being changed, one router at a time: the larger of the two sizes.
+accept_datagram_bytes: 1472  # restart
 
 # How often an egress reports on a route where nothing went wrong. The same at every router.
 interval_s: 3                # restart

@@ -12,16 +12,15 @@ constexpr Duration kPatience = 250ms;  // then the datagram was dropped
 
 }  // namespace
 
-Departures::Departures(int socket) : socket_(socket) {
-  const int flags = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_OPT_TSONLY;
-  ::setsockopt(socket_, SOL_SOCKET, SO_TIMESTAMPING, &flags, sizeof flags);
-}
-
 bool Departures::wants_sample() const {
   return std::chrono::abs(Clock::now() - asked_) > (awaited_ ? kPatience : kSpacing);
 }
 
-void Departures::ask(msghdr& message, const Endpoint& to) {
+void Departures::ask(int socket, msghdr& message, const Endpoint& to) {
+  socket_ = socket;
+  const int flags = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_OPT_TSONLY;
+  ::setsockopt(socket_, SOL_SOCKET, SO_TIMESTAMPING, &flags, sizeof flags);
+  for (msghdr late{}; ::recvmsg(socket_, &late, MSG_ERRQUEUE) >= 0;) continue;
   auto* control = reinterpret_cast<cmsghdr*>(static_cast<uint8_t*>(message.msg_control) + message.msg_controllen);
   *control = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SO_TIMESTAMPING};
   store<int>(CMSG_DATA(control), SOF_TIMESTAMPING_TX_SOFTWARE);
@@ -32,7 +31,7 @@ void Departures::ask(msghdr& message, const Endpoint& to) {
 std::optional<Departures::Sample> Departures::collect() {
   alignas(cmsghdr) std::array<uint8_t, 256> room;
   msghdr message{.msg_control = room.data(), .msg_controllen = room.size()};
-  if (::recvmsg(socket_, &message, MSG_ERRQUEUE) < 0 || !awaited_) return std::nullopt;
+  if (socket_ < 0 || ::recvmsg(socket_, &message, MSG_ERRQUEUE) < 0 || !awaited_) return std::nullopt;
   for (cmsghdr* control = CMSG_FIRSTHDR(&message); control; control = CMSG_NXTHDR(&message, control)) {
     if (control->cmsg_level != SOL_SOCKET || control->cmsg_type != SCM_TIMESTAMPING) continue;
     const auto left = load<timespec>(CMSG_DATA(control));

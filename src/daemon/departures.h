@@ -15,20 +15,18 @@ class Departures {
     Duration wait{};
   };
 
-  explicit Departures(int socket);
-
   bool wants_sample() const;
   // Adds the request to the message's control data, which must have room for an int more.
-  void ask(msghdr& message, const Endpoint& to);
+  void ask(int socket, msghdr& message, const Endpoint& to);
   // The wait counts from now, once the kernel has the datagram: this process may have been preempted on the way there.
   void on_sent() { asked_ = Clock::now(); }
-  // Call it in every turn: an answer keeps the socket readable.
+  // Call it in every turn, and start afresh if that socket is closed.
   std::optional<Sample> collect();
 
  private:
   using Clock = std::chrono::system_clock;  // the kernel's for these stamps
 
-  int socket_;
+  int socket_ = -1;  // that was last asked
   std::optional<Endpoint> awaited_;
   Clock::time_point asked_{};
 };

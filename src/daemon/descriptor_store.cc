@@ -47,4 +47,8 @@ void store_descriptor(const Descriptor& descriptor) {
   notify("FDSTORE=1\nFDNAME=tun", &descriptor);
 }
 
+void drop_stored_descriptor() {
+  if (take_stored_descriptor()) notify("FDSTOREREMOVE=1\nFDNAME=tun", nullptr);
+}
+
 }  // namespace tallymesh

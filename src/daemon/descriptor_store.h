@@ -17,4 +17,7 @@ std::optional<Descriptor> take_stored_descriptor();
 // In place of any earlier one. Without systemd this does nothing.
 void store_descriptor(const Descriptor& descriptor);
 
+// For a run without a device: the last one's would keep its routes, and nobody would read it.
+void drop_stored_descriptor();
+
 }  // namespace tallymesh

@@ -11,9 +11,6 @@
 
 namespace tallymesh {
 
-// Empty if a running daemon can take the new configuration.
-std::string needs_restart(const DaemonConfig& old, const DaemonConfig& next);
-
 class Reloader {
  public:
   // All run on the loop. A refusal is empty if all is well.

@@ -20,7 +20,13 @@ Turns::Turns(asio::io_context& io, Duration batch, std::function<Instant()> turn
 // When batching, a descriptor must not even be registered: the kernel would end the sleep for each datagram.
 void Turns::wake_on(int descriptor) {
   if (batch_ > 0us) return;
-  await(inputs_.emplace_back(io_, checked(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "watch a descriptor")));
+  const int copy = checked(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "watch a descriptor");
+  await(*(by_descriptor_[descriptor] = &inputs_.emplace_back(io_, copy)));
+}
+
+// Its entry stays, as a wait that has just ended may still refer to it.
+void Turns::forget(int descriptor) {
+  if (const auto input = by_descriptor_.extract(descriptor)) input.mapped()->close();
 }
 
 void Turns::wake_soon() {
@@ -46,7 +52,7 @@ void Turns::wake_by(Instant when) {
 
 void Turns::await(asio::posix::stream_descriptor& input) {
   input.async_wait(asio::posix::descriptor_base::wait_read, [this, &input](std::error_code cancelled) {
-    if (cancelled) return;
+    if (cancelled || !input.is_open()) return;
     take();
     await(input);
   });

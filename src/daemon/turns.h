@@ -7,6 +7,7 @@
 #include <asio/steady_timer.hpp>
 #include <functional>
 #include <list>
+#include <map>
 
 #include "base/types.h"
 
@@ -19,8 +20,9 @@ class Turns {
   // `turn` returns when it wants to run again at the latest.
   Turns(asio::io_context& io, Duration batch, std::function<Instant()> turn);
 
-  // These two do nothing when batching.
+  // These three do nothing when batching.
   void wake_on(int descriptor);
+  void forget(int descriptor);
   void wake_soon();
 
  private:
@@ -34,6 +36,7 @@ class Turns {
   asio::steady_timer timer_;
   Instant alarm_ = Instant::max();
   std::list<asio::posix::stream_descriptor> inputs_;
+  std::map<int, asio::posix::stream_descriptor*> by_descriptor_;
 };
 
 }  // namespace tallymesh

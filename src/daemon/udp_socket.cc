@@ -1,5 +1,6 @@
 #include "daemon/udp_socket.h"
 
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
@@ -30,6 +31,19 @@ void enlarge_buffer(const Descriptor& socket, int forced, int limited) {
   if (!set_option(socket, SOL_SOCKET, forced, UdpSocket::kBufferBytes)) {
     set_option(socket, SOL_SOCKET, limited, UdpSocket::kBufferBytes);
   }
+}
+
+// As a socket's filter, this program takes nothing. As a port's, it gives everything to the first socket.
+bool attach_zero(const Descriptor& socket, int option) {
+  sock_filter zero{BPF_RET | BPF_K};
+  const sock_fprog program{1, &zero};
+  return ::setsockopt(socket.get(), SOL_SOCKET, option, &program, sizeof program) == 0;
+}
+
+// An IPv6 socket may have IPv4 neighbours too.
+void mark(const Descriptor& socket, int dscp) {
+  set_option(socket, IPPROTO_IP, IP_TOS, dscp << 2);
+  set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, dscp << 2);
 }
 
 // 0 if it is a single datagram.
@@ -63,27 +77,75 @@ UdpSocket::Batch::Batch(size_t slot_bytes) : memory(std::make_unique_for_overwri
 }
 
 UdpSocket::UdpSocket(const Endpoint& listen, size_t datagram_bytes, bool offloads)
-    : ipv4_(wire::is_ipv4(listen.address)),
+    : listen_(listen),
+      ipv4_(wire::is_ipv4(listen.address)),
       slot_bytes_(datagram_bytes + 1),
-      socket_(checked(::socket(ipv4_ ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                      "open a UDP socket")),
+      socket_(open_receiver(listen, /*beside_own=*/false)),
       sends_trains_(offloads && set_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
       receives_trains_(offloads && datagram_bytes <= kLargestCopied && set_option(socket_, SOL_UDP, UDP_GRO, 1)),
       received_at_once_(receives_trains_ ? kTrainsAtOnce : std::clamp<size_t>(kReceivedBytes / slot_bytes_, 2, kBatch)),
       in_(receives_trains_ ? kReceivedTrainBytes : slot_bytes_),
-      out_(kQueuedBytes / kBatch + 1) {
-  if (!ipv4_) set_option(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  enlarge_buffer(socket_, SO_RCVBUFFORCE, SO_RCVBUF);
-  enlarge_buffer(socket_, SO_SNDBUFFORCE, SO_SNDBUF);
-  const SocketAddress address = address_of(listen);
-  const std::string what = "listen on " + listen.text();
-  checked(::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), what);
+      out_(kQueuedBytes / kBatch + 1) {}
+
+Descriptor UdpSocket::open(const Endpoint& listen) const {
+  const bool ipv4 = wire::is_ipv4(listen.address);
+  Descriptor socket(::socket(ipv4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (socket.get() < 0) return socket;
+  if (!ipv4) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  enlarge_buffer(socket, SO_SNDBUFFORCE, SO_SNDBUF);
+  mark(socket, dscp_);
+  return socket;
 }
 
-// An IPv6 socket may have IPv4 neighbours too.
+// The port is shared only once it is ours, so that a second tallyd is still refused.
+Descriptor UdpSocket::open_receiver(const Endpoint& listen, bool beside_own) const {
+  Descriptor socket = open(listen);
+  checked(socket.get(), "open a UDP socket");
+  enlarge_buffer(socket, SO_RCVBUFFORCE, SO_RCVBUF);
+  set_option(socket, SOL_SOCKET, SO_REUSEPORT, beside_own);
+  const SocketAddress address = address_of(listen, wire::is_ipv4(listen.address));
+  const std::string what = "listen on " + listen.text();
+  checked(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), what);
+  set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
+  return socket;
+}
+
+// Not connected, which would fix its source address. If the kernel gives none, the receiver sends too.
+int UdpSocket::sender_to(const Endpoint& to) {
+  const auto [entry, is_new] = senders_.try_emplace(to);
+  if (is_new) {
+    Descriptor sender = open(listen_);
+    const SocketAddress address = address_of(listen_, ipv4_);
+    set_option(sender, SOL_UDP, UDP_GRO, receives_trains_);  // the kernel asks any of the port's sockets
+    if (set_option(sender, SOL_SOCKET, SO_REUSEPORT, 1) && attach_zero(sender, SO_ATTACH_FILTER) &&
+        ::bind(sender.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
+        attach_zero(sender, SO_ATTACH_REUSEPORT_CBPF)) {
+      entry->second = std::move(sender);
+    }
+  }
+  return entry->second.get() < 0 ? socket_.get() : entry->second.get();
+}
+
+void UdpSocket::close_senders() {
+  flush();
+  senders_.clear();
+}
+
+// What the old socket still holds is left to link repair.
+void UdpSocket::move_to(const Endpoint& listen) {
+  Descriptor next = open_receiver(listen, /*beside_own=*/true);
+  set_option(next, SOL_UDP, UDP_GRO, receives_trains_);
+  close_senders();
+  earlier_overflows_ = receive_overflows();
+  socket_ = std::move(next);
+  listen_ = listen;
+  ipv4_ = wire::is_ipv4(listen.address);
+  for (mmsghdr& header : in_.headers) header.msg_hdr.msg_namelen = sizeof(SocketAddress);
+}
+
 void UdpSocket::set_dscp(int dscp) {
-  set_option(socket_, IPPROTO_IP, IP_TOS, dscp << 2);
-  if (!ipv4_) set_option(socket_, IPPROTO_IPV6, IPV6_TCLASS, dscp << 2);
+  mark(socket_, dscp_ = dscp);
+  close_senders();
 }
 
 std::span<const UdpSocket::Datagram> UdpSocket::receive() {
@@ -116,7 +178,8 @@ void UdpSocket::send(const Endpoint& to, Bytes datagram) {
     if (queued_ == kBatch || queued_bytes_ + kTrainBytes > kQueuedBytes) flush();
     out_.vectors[queued_] = {at_once ? const_cast<uint8_t*>(datagram.data()) : &out_.memory[queued_bytes_],
                              datagram.size()};
-    out_.addresses[queued_] = address_of(to);
+    out_.addresses[queued_] = address_of(to, ipv4_);
+    out_senders_[queued_] = sender_to(to);
     out_.headers[queued_++].msg_hdr.msg_controllen = 0;
     train_to_ = to;
     train_step_ = datagram.size();
@@ -144,28 +207,30 @@ void UdpSocket::flush(Departures* departures) {
   const bool is_sampled = departures && queued_ > 0 && departures->wants_sample();
   if (is_sampled) {
     const size_t chosen = ++samples_ % queued_;
-    departures->ask(out_.headers[chosen].msg_hdr, endpoint_of(out_.addresses[chosen]));
+    departures->ask(out_senders_[chosen], out_.headers[chosen].msg_hdr, endpoint_of(out_.addresses[chosen]));
   }
   for (size_t next = 0; next < queued_;) {
-    const int sent = ::sendmmsg(socket_.get(), &out_.headers[next], queued_ - next, 0);
+    const int sender = out_senders_[next];
+    size_t count = 1;
+    while (next + count < queued_ && out_senders_[next + count] == sender) ++count;
+    const int sent = ::sendmmsg(sender, &out_.headers[next], count, 0);
     const msghdr& first = out_.headers[next].msg_hdr;
     // The way to this neighbour takes no trains: its device makes no checksums, or its MTU is too small.
     const bool is_unfit =
         sent <= 0 && train_step_of(first) > 0 && (errno == EIO || errno == EINVAL || errno == EMSGSIZE);
-    if (sent <= 0) is_unfit ? send_one_by_one(first) : count_refusal();
+    if (sent <= 0) is_unfit ? send_one_by_one(sender, first) : count_refusal();
     next += std::max(sent, 1);  // one unreachable neighbour must not hold up the others
   }
   if (is_sampled) departures->on_sent();
   queued_ = queued_bytes_ = 0;
 }
 
-void UdpSocket::send_one_by_one(msghdr train) {
+void UdpSocket::send_one_by_one(int sender, msghdr train) {
   const size_t step = train_step_of(train);
   const Bytes all(static_cast<const uint8_t*>(train.msg_iov->iov_base), train.msg_iov->iov_len);
   const auto* to = static_cast<const sockaddr*>(train.msg_name);
   for (size_t at = 0; at < all.size(); at += step) {
-    if (::sendto(socket_.get(), &all[at], std::min(step, all.size() - at), 0, to, train.msg_namelen) < 0)
-      count_refusal();
+    if (::sendto(sender, &all[at], std::min(step, all.size() - at), 0, to, train.msg_namelen) < 0) count_refusal();
   }
 }
 
@@ -175,7 +240,7 @@ uint64_t UdpSocket::receive_overflows() const {
   std::array<uint32_t, SK_MEMINFO_VARS> memory{};
   socklen_t size = sizeof memory;
   ::getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
-  return memory[SK_MEMINFO_DROPS];
+  return earlier_overflows_ + memory[SK_MEMINFO_DROPS];
 }
 
 void UdpSocket::count_drops(KernelDrops& drops) const {
@@ -184,9 +249,9 @@ void UdpSocket::count_drops(KernelDrops& drops) const {
   drops["udp_send_error"] = send_errors_;
 }
 
-UdpSocket::SocketAddress UdpSocket::address_of(const Endpoint& endpoint) const {
+UdpSocket::SocketAddress UdpSocket::address_of(const Endpoint& endpoint, bool ipv4) {
   const in_port_t port = htons(endpoint.port);
-  if (ipv4_) return {.v4 = {AF_INET, port, load<in_addr>(&endpoint.address[kIpv4Offset])}};
+  if (ipv4) return {.v4 = {AF_INET, port, load<in_addr>(&endpoint.address[kIpv4Offset])}};
   return {.v6 = {AF_INET6, port, 0, load<in6_addr>(endpoint.address.data())}};
 }
 

@@ -1,7 +1,11 @@
-// The one socket that all links share. System calls cost more than auditing does, so both ways go in batches,
+// The one port that all links share. System calls cost more than auditing does, so both ways go in batches,
 // and where the kernel can (UDP GSO and GRO), a train of equal datagrams for one neighbour crosses its stack as one.
+//
+// One socket receives. Each neighbour has another for sending, since what waits for a device stays charged to its
+// socket: a wire that has stalled would use up a buffer that all shared.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
@@ -33,6 +37,11 @@ class UdpSocket {
   UdpSocket(const Endpoint& listen, size_t datagram_bytes, bool offloads);
 
   void set_dscp(int dscp);
+  // Both throw if that address of the same port cannot be had. After a move, descriptor() is another.
+  void try_address(const Endpoint& listen) const { open_receiver(listen, /*beside_own=*/true); }
+  void move_to(const Endpoint& listen);
+  // Of neighbours that may have gone. The others' are opened again.
+  void close_senders();
 
   // Never waits. Valid until the next call. An oversize datagram is cut to one byte more than the limit.
   std::span<const Datagram> receive();
@@ -70,27 +79,35 @@ class UdpSocket {
     std::array<mmsghdr, kBatch> headers{};
   };
 
+  Descriptor open(const Endpoint& listen) const;
+  Descriptor open_receiver(const Endpoint& listen, bool beside_own) const;
+  int sender_to(const Endpoint& to);
   bool join_train(const Endpoint& to, size_t size);
-  void send_one_by_one(msghdr train);
+  void send_one_by_one(int sender, msghdr train);
   void count_refusal();
-  SocketAddress address_of(const Endpoint& endpoint) const;
+  static SocketAddress address_of(const Endpoint& endpoint, bool ipv4);
   Endpoint endpoint_of(const SocketAddress& address) const;
 
+  Endpoint listen_;
   bool ipv4_;
+  int dscp_ = 0;
   size_t slot_bytes_;
   Descriptor socket_;
+  absl::flat_hash_map<Endpoint, Descriptor> senders_;
   bool sends_trains_;
   bool receives_trains_;
   size_t received_at_once_;
   bool was_emptied_ = true;
   Batch in_;
   Batch out_;
+  std::array<int, kBatch> out_senders_{};
   size_t queued_ = 0;
   size_t queued_bytes_ = 0;
   Endpoint train_to_;  // these two are of the last message queued
   size_t train_step_ = 0;
   size_t samples_ = 0;
   std::vector<Datagram> received_;
+  uint64_t earlier_overflows_ = 0;  // of receiving, at other addresses
   uint64_t send_overflows_ = 0;
   uint64_t send_errors_ = 0;
 };

@@ -59,4 +59,7 @@ std::vector<wire::Prefix> read_prefixes(const Yaml& list);
 void read_settings(const Yaml& mapping, DaemonConfig& config);
 extern const std::vector<std::string_view> kSettingKeys;
 
+// Empty if a running daemon can take the new configuration.
+std::string needs_restart(const DaemonConfig& old, const DaemonConfig& next);
+
 }  // namespace tallymesh

@@ -45,6 +45,7 @@ class MeshReader {
     if (routers_.empty()) root["routers"].fail("list the routers under 'routers', each with a name and an address");
     for (const Yaml& link : root["links"].items()) add_link(link);
     for (size_t i = 0; const Yaml& entry : root["routers"].items()) {
+      routers_[i].names_datagram_bytes = root["settings"]["datagram_bytes"] || entry["settings"]["datagram_bytes"];
       finish(routers_[i++], root["settings"]["routes"] || entry["settings"]["routes"]);
     }
   }
@@ -74,8 +75,11 @@ class MeshReader {
     if (router.terms.name == other.terms.name) entry.fail(clash + "name; change one");
     if (router.config.listen == other.config.listen) entry.fail(clash + "address and port; change one");
     if (router.config.router.datagram_bytes != other.config.router.datagram_bytes ||
+        router.config.router.accept_datagram_bytes != other.config.router.accept_datagram_bytes ||
         router.config.router.interval != other.config.router.interval) {
-      entry.fail("'datagram_bytes' and 'interval_s' are the same everywhere; move them to the top 'settings'");
+      entry.fail(
+          "'accept_datagram_bytes', 'datagram_bytes' and 'interval_s' are the same everywhere; move them to the top "
+          "'settings'");
     }
   }
 

@@ -12,6 +12,7 @@ struct MeshRouter {
   CertificateTerms terms;
   DaemonConfig config;
   int line = 0;
+  bool names_datagram_bytes = false;  // else it is a guess from the addresses
 };
 
 // Throws BadInput.

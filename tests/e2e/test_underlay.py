@@ -1,6 +1,9 @@
 """Hosts and networks that are not as the configuration says, and what the operator is told of them."""
+import ctypes
 import json
+import os
 import re
+import socket
 import statistics
 import subprocess
 
@@ -9,6 +12,7 @@ from namespaces import eventually, needs_root
 from plain_mesh import BIN, Mesh
 
 pytestmark = needs_root
+PIDFD_GETFD = 438
 
 
 def check(router):
@@ -116,3 +120,83 @@ def test_tcp_does_not_fill_the_kernels_queue_for_a_link_without_a_capacity(tmp_p
         assert statistics.median(map(float, times)) < 50  # the queue holds 200 ms
         marks = json.loads(b.host.run("nstat -ajsz"))["kernel"]["IpExtInCEPkts"]
         assert (marks > 0, a.status()["process"]["kernel_drops"]["early_drop"] > 0) == (ecn, not ecn)
+
+
+def test_a_wire_that_has_stalled_does_not_hold_up_the_others(tmp_path):
+    """What waits for a device stays charged to its socket. Here that is filled by hand, so speed does not matter."""
+    with Mesh(tmp_path, {"a-b": 1, "a-c": 1}) as mesh:
+        a, b, c = mesh
+        mesh.start()
+        a.host.run("tc qdisc add dev to-b root handle 1: tbf rate 8bit burst 2k limit 1m")
+        a.host.run("tc qdisc add dev to-b parent 1:1 pfifo limit 1000000")
+        a.host.run("ip neighbour replace 198.18.1.2 dev to-b lladdr 02:00:00:00:00:01")
+        eventually(lambda: int(re.search(r"backlog \S+ (\d+)p", a.host.run("tc -s qdisc show dev to-b"))[1]), "a queue")
+        memory = re.findall(r"fd=(\d+)\)\)\s+skmem:\(r\d+,rb\d+,t(\d+)", a.host.run("ss -Huanmp"))
+        number, process = int(max(memory, key=lambda one: int(one[1]))[0]), os.pidfd_open(a.process.pid)
+        with socket.socket(fileno=ctypes.CDLL(None).syscall(PIDFD_GETFD, process, number, 0)) as charged:
+            with pytest.raises(BlockingIOError):
+                for _ in range(100_000):
+                    charged.sendto(bytes(1400), socket.MSG_DONTWAIT, ("198.18.1.2", 7475))
+        os.close(process)
+        a.host.run(f"ping -c 3 -i 0.1 -w 20 -I {a.address} {c.address}")
+
+
+def test_the_port_that_a_routers_sockets_share_is_refused_to_another(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        mesh.start()
+        assert "Address already in use" in mesh["a"].host.run(f"{BIN}/tallyd --config {mesh['a'].config}", check=False)
+
+
+@pytest.mark.parametrize("capacity", [{}, {"capacity_mbps": 100}], ids=["unshaped", "shaped"])
+def test_datagram_bytes_can_be_lowered_one_router_at_a_time(tmp_path, capacity):
+    with Mesh(tmp_path, {"a-b": 1, "b-c": 1}) as mesh:
+        a, b, c = mesh
+        for link in mesh.description["links"]:
+            link |= capacity
+        mesh.start()
+        mesh.description["settings"]["datagram_bytes"] = 1400
+        mesh.keygen()
+        b.kill()
+        b.start()
+        mesh.converge()
+        a.host.run(f"ping -c 50 -l 50 -i 0.1 -w 20 -M do -s 1372 -I {a.address} {c.address}")
+        assert not b.status()["counters"]["rejects"].get("malformed") and not fault(a, "mtu")
+
+
+def test_a_reload_takes_a_link_with_addresses_of_its_own_in_either_family(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1, "b-c": 1, "b-d": 1}, over_ipv6=["b-d"]) as mesh:
+        routers, links = mesh.description["routers"], mesh.description["links"]
+        later = list(zip(routers[2:], links[1:]))
+        del routers[2:], links[1:], links[0]["addresses"]
+        mesh.keygen()
+        a, b = mesh["a"], mesh["b"]
+        a.start()
+        b.start()
+        for entry, link in later:
+            routers.append(entry)
+            links.append(link)
+            assert "changed: b\n" in mesh.keygen() and b.ask("reload") == {}
+            new = mesh[entry["name"]]
+            new.start()
+            a.host.run(f"ping -c 1 -i 0.1 -w 30 -I {a.address} {new.address}")
+
+
+def test_a_reload_takes_a_routers_last_prefix(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        a, b = mesh
+        mesh.start()
+        mesh.entry("b")["prefixes"] = []
+        mesh.keygen()
+        assert b.ask("reload") == {} and not b.host.run("ip route show dev tally0")
+        eventually(lambda: not a.route_to(b), "the prefix to go")
+
+
+def test_a_restart_without_a_tun_lets_the_held_device_go(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        a = mesh["a"]
+        mesh.keygen()
+        a.start(as_service=True)
+        mesh.entry("a")["prefixes"] = []
+        mesh.keygen()
+        a.crash_service()
+        eventually(lambda: "tally0" not in a.host.run("ip link"), "the device to go", 10)

@@ -62,6 +62,30 @@ TEST_F(KeygenTest, RoutesNoPrefixIntoTheMeshAtARouterThatSharesIt) {
   EXPECT_THAT(config("a").routes, ElementsAre(wire::Prefix::parse("10.3.0.0/16").value()));
 }
 
+TEST_F(KeygenTest, KeepsTheSizeOfDatagramsWhenAnIpv6RouterIsAdded) {
+  const auto result = run(absl::StrReplaceAll(
+      kMesh, {{"links:\n", "  - {name: d, address: \"2001:db8::4\"}\nlinks:\n  - {ends: [c, d]}\n"}}));
+  EXPECT_THAT(result.updated, ElementsAre("c"));
+  EXPECT_THAT(result.to_restart, IsEmpty());
+  EXPECT_EQ(config("d").router.datagram_bytes, 1472);
+}
+
+TEST_F(KeygenTest, ChangesThatSizeOnlyInStepsThatRoutersCanTakeOneAtATime) {
+  const auto with = [&](const std::string& settings) {
+    return run(absl::StrReplaceAll(kMesh, {{"  routes:", settings + "\n  routes:"}}));
+  };
+  EXPECT_THROW(with("  datagram_bytes: 8972"), BadInput);
+  EXPECT_THROW(with("  datagram_bytes: 1400\n  accept_datagram_bytes: 1400"), BadInput);
+  EXPECT_THAT(with("  datagram_bytes: 1400").to_restart, ElementsAre("a", "b", "c"));
+  EXPECT_THAT(with("  datagram_bytes: 1400").updated, IsEmpty());
+  EXPECT_EQ(config("a").router.largest_datagram(), 1472);
+  with("  datagram_bytes: 1400\n  accept_datagram_bytes: 1400");
+  EXPECT_EQ(config("a").router.largest_datagram(), 1400);
+  with("  accept_datagram_bytes: 8972");
+  with("  datagram_bytes: 8972");
+  EXPECT_EQ(config("a").router.datagram_bytes, 8972);
+}
+
 TEST_F(KeygenTest, WritesConfigurationsThatTallydReads) {
   const DaemonConfig a = config("a");
   EXPECT_EQ(a.listen.text(), "192.0.2.1:7475");

@@ -27,8 +27,11 @@ struct RouterConfig {
   Duration interval = 3s;
   // How long a neighbour may leave traffic unanswered, beyond the round trip, before its link is down.
   Duration dead_time = 250ms;
-  // The largest UDP payload that every link carries. Packets for one neighbour share a datagram. The same everywhere.
+  // The largest UDP payload that every link carries. Packets for one neighbour share a datagram.
   size_t datagram_bytes = 1472;
+  // While routers differ in that, the largest of theirs: such datagrams are taken, and their packets passed on. Not
+  // more, or a neighbour could have this router send what its other wires lose.
+  size_t accept_datagram_bytes = 0;
   // Record verdicts and raise alerts, but move no traffic. It lets an operator see what the routers would do, at no
   // risk; that gain was not measured. Off, because it protects nobody, and even with no attacker more is lost (GEANT at
   // 300 packets/s: 2.3 to 2.4% against 1.7 to 1.9%). Turn it on for a first deployment, or as a baseline.
@@ -38,6 +41,8 @@ struct RouterConfig {
   // What it saves in control traffic was not measured. Off, because an attacker that makes excuses then lasts 17 to
   // 28 s, and a silent one 35 s. Turn it on only to test the summaries. See journal/summaries.md.
   bool summaries_only = false;
+
+  size_t largest_datagram() const { return std::max(datagram_bytes, accept_datagram_bytes); }
 };
 
 // The bounds on datagram_bytes. The smallest leaves customers the MTU that IPv6 demands.
