@@ -8,7 +8,7 @@ using testing::IsEmpty;
 
 TEST(AFullWire, GivesNoVerdictIfItHasNoCertifiedCapacity) {
   const Outcome outcome = play("uncertified-link");
-  known_bug("uncertified-link", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
+  EXPECT_THAT(sound_exclusions(outcome), IsEmpty());
 }
 
 TEST(AFullWire, GivesNoVerdictIfItIsCertifiedForTooMuch) {
@@ -19,7 +19,7 @@ TEST(AFullWire, GivesNoVerdictIfItIsCertifiedForTooMuch) {
 // x is back at second 15.
 TEST(ARestartedRouter, TakesNoTransitBeforeItHasTheCertificates) {
   const Outcome outcome = play("restarted-without-certificates");
-  known_bug("restarted-without-certificates", [&] { EXPECT_LT(loss_between(outcome, 15, 25), 0.02); });
+  EXPECT_LT(loss_between(outcome, 15, 25), 0.02);
 }
 
 // Whether it shows depends on the cut's place among the account's ticks, so this tries the whole of one.
@@ -29,7 +29,7 @@ TEST(OneCutOfOneWay, GivesNoVerdict) {
   for (int step = 0; step < 10; ++step, *scenario.events[0].at += limits::kAccountTick / 10) {
     verdicts += play(scenario, kNoGroundlessVerdict).verdicts().size();
   }
-  known_bug("one-way-cut-gives-a-verdict", [&] { EXPECT_EQ(verdicts, 0); });
+  EXPECT_EQ(verdicts, 0);
 }
 
 TEST(ARingThatBootsWithClocksWhoseErrorsAddUp, GetsItsSoundLinkBack) {
@@ -63,7 +63,7 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: x, to:
   });
   const Outcome outcome = run.finish();
   ASSERT_THAT(outcome.verdicts(), testing::Contains(testing::StartsWith("accused")));
-  known_bug("accusation-race", [&] { EXPECT_THAT(sound_exclusions(outcome), IsEmpty()); });
+  EXPECT_THAT(sound_exclusions(outcome), IsEmpty());
 }
 
 TEST(AStreamThatHasLeftALinkWhichDropsLargeDatagrams, DoesNotGoBack) {
@@ -85,7 +85,7 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to:
     departures += std::exchange(was_there, is_there) && !is_there;
   }
   ASSERT_GT(departures, 0);
-  known_bug("back-into-the-hole", [&] { EXPECT_EQ(departures, 1); });
+  EXPECT_EQ(departures, 1);
 }
 
 // Two thirds of its fair share is what the run's own check asks for.

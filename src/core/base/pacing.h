@@ -17,8 +17,15 @@ class Budget {
     filled_ = now;
     return tokens_ >= 1;
   }
+  bool is_half_full(Instant now) { return has_room(now) && tokens_ >= burst_ / 2; }
   // May run into debt, for work whose size is known only afterwards.
   void spend(double tokens) { tokens_ -= tokens; }
+
+  // Takes over the rate and the burst, but not what is in hand.
+  void resize_as(const Budget& other) {
+    per_second_ = other.per_second_;
+    burst_ = other.burst_;
+  }
 
   bool take(Instant now, double tokens = 1) {
     if (!has_room(now)) return false;

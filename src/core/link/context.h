@@ -36,6 +36,8 @@ class Listener {
   virtual void on_session_opened(RouterId neighbor, bool may_have_forgotten) = 0;
   virtual void on_link_up(RouterId neighbor) = 0;
   virtual void on_link_down(RouterId neighbor, std::string_view why) = 0;
+  // The figure of a link's Pace has changed.
+  virtual void on_measured() {}
   virtual void on_link_blocked(RouterId /*neighbor*/, std::string_view /*why*/) {}
   virtual bool is_dead_key(RouterId router, uint32_t generation) const = 0;
 
@@ -60,8 +62,10 @@ struct Context {
   std::map<RouterId, Incarnation> last_met{};  // outlives a link that is taken out of the certificate and put back
   Budget strangers{1000, 200};  // identities not seen before, which anyone can send and each cost a verification
   FooterEdit edit_footer{};     // only a Stage sets it
+  size_t largest_datagram = datagram_bytes;  // as RouterConfig's
 
   size_t content_bytes() const { return datagram_bytes - wire::kDatagramOverhead; }
+  size_t largest_content() const { return largest_datagram - wire::kDatagramOverhead; }
 };
 
 }  // namespace tallymesh::link

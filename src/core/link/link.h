@@ -27,8 +27,14 @@ class Link {
   // It waits only for its hold-down, and has done so for as long as the only way may be held.
   bool is_held_long() const;
   Duration slowness() const { return health_.slowness.at(context_.clock.now()); }
-  void end_hold_down() { held_until_ = {}; }
+  void end_hold_down() {
+    held_until_ = {};
+    health_.doubted_bytes = 0;
+  }
   void close(std::string_view why);
+  // A packet that it brought has expired here. If that is because this router did not run, the link is reset at its
+  // next poll: a long dead time would otherwise leave the loss with no failure to explain it.
+  void on_expired();
   // Counts one message of a kind that a correct neighbour seldom sends. Too many close the link, and keep it closed.
   void on_waste();
   bool is_shut() const { return context_.clock.now() < shut_until_; }
@@ -63,6 +69,10 @@ class Link {
   double load() const { return session_ ? session_->load() : 0; }
   // What came in between while the link was full, as time at its capacity. 0 if that is too little for any overflow.
   Duration time_full(Instant from, Instant to) const;
+  // The neighbour advertises this for its direction. It counts only if the link has no certified capacity.
+  void on_measured_by_peer(uint64_t capacity_bps) {
+    if (terms_.capacity_bps == 0) health_.fullness.set_capacity(capacity_bps);
+  }
   const Health& health() const { return health_; }
   WireLoss& wire_loss() { return health_.wire_loss; }
   // Null when down.
@@ -72,6 +82,7 @@ class Link {
   Awaited& awaited() { return awaited_; }
 
  private:
+  bool is_held_down() const { return context_.clock.now() < held_until_ || health_.doubted_bytes > 0; }
   void complain();
   void end_session(std::string_view why);
 
@@ -87,6 +98,7 @@ class Link {
   Handshake handshake_;
   Incarnation peer_;  // of the last session
   uint32_t failures_ = 0;
+  bool has_overslept_ = false;
   Duration hold_down_{};
   Instant held_until_{};
   Instant up_since_{};

@@ -2,11 +2,14 @@
 //
 // A processor that falls behind is a queue with no bound and no loss notes: packets in it look held up, and answers
 // look withheld. So a router that lags sheds its own customers' packets, and holds nothing but contradictions against
-// others. It tells nobody, since an attacker could say the same.
+// others. That excuses nothing, since an attacker could say the same: it only keeps neighbours from blaming the wire.
 //
 // Flooded news is work for every router at once. So one that sees a storm of it knows, without anybody's word, that its
-// neighbours are busy too.
+// neighbours are busy too. And one that keeps up while more of its neighbours stall than could be pretending knows that
+// the shortage is around it.
 #pragma once
+
+#include <map>
 
 #include "base/clock.h"
 #include "base/limits.h"
@@ -29,8 +32,15 @@ class Strain {
 
   bool has_lagged_since(Instant since) const { return lagged_at_ >= since; }
   bool is_lagging() const { return has_lagged_since(clock_.now() - limits::kLagMemory); }
+  // More than a lag: it has paused, shed packets or seen a storm. Short of that, no packet expires by its delays.
+  bool has_struggled_since(Instant since) const { return std::max({paused_at_, shed_at_, stormed_at_}) >= since; }
   // Then it is itself the reason why its links fail.
   bool has_just_paused() const { return is_input_stale() || paused_at_ >= clock_.now() - limits::kLagMemory; }
+  bool is_behind() const { return is_lagging() || has_just_paused(); }
+
+  // It has answered, but late.
+  void on_stalled_neighbor(RouterId neighbor, size_t f);
+  bool was_amid_stalls_since(Instant since) const { return amid_stalls_at_ >= since; }
 
   // A new record or advertisement, which all those routers must check.
   void on_news(size_t routers);
@@ -44,6 +54,9 @@ class Strain {
   double share_ = limits::kLagInHand;
   Instant lagged_at_ = Instant::min();
   Instant paused_at_ = Instant::min();
+  Instant shed_at_ = Instant::min();
+  std::map<RouterId, Instant> stalled_;  // neighbours
+  Instant amid_stalls_at_ = Instant::min();
   Budget news_{limits::kStormWork, limits::kStormWork};
   Instant stormed_at_ = Instant::min();
 };

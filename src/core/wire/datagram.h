@@ -62,6 +62,7 @@ struct Footer {
   std::optional<Receipt> receipt;
   std::optional<Duration> lag;
   bool is_caught_up = false;  // the sender
+  bool is_lagging = false;    // so its receipts say nothing of the wire
   // The sender has a receipt that covers all numbers below. Absent if that is the floor: it has given nothing up since.
   std::optional<uint64_t> covered;
 };
