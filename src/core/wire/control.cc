@@ -11,7 +11,8 @@ namespace {
 
 using google::protobuf::Descriptor;
 
-constexpr size_t kEnvelope = limits::kLargestBody + 128;  // its signature, and the few fields around it
+constexpr size_t kEnvelope = limits::kLargestBody + 128;         // its signature, and the few fields around it
+constexpr size_t kSample = 2 * limits::kLargestFilter / 8 + 64;  // two filters, and their few other fields
 // Whatever is repeated in a control message is signed, and three fields have a signature's 64 bytes between them.
 constexpr size_t kBytesPerField = 16;
 
@@ -62,6 +63,8 @@ size_t largest_size(ControlKind kind) {
       return kMaxRoute * kEnvelope;
     case pb::Control::kAdmissions:
       return limits::kAdmissionsAtOnce * (limits::kLargestAdmission + 3);
+    case pb::Control::kExchange:
+      return kEnvelope + kSample;
     default:
       return kEnvelope;
   }

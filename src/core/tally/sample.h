@@ -1,0 +1,36 @@
+// Finds altered packets amid any loss. A share's sum says nothing once one of its packets is lost, so each end also
+// keeps the fingerprints of its small shares. For those that lost packets an answer carries a Bloom filter with one
+// hash. Loss only clears bits in it, and an altered packet is likely to set one that no packet which was sent has set.
+//
+// An opening cannot know what was lost, and has no filter. So only the end that opened can tell, and it has no
+// evidence.
+#pragma once
+
+#include "tally/segment.h"
+
+namespace tallymesh::tally {
+
+// Of a packet that has just been counted in that share.
+void keep_print(Count& count, size_t share, uint64_t fingerprint);
+// When the share has grown too large.
+void drop_prints(Count& count, size_t share);
+
+// One end's entries for the intervals of one summary.
+class Sample {
+ public:
+  Sample(std::span<const Entry> entries, Interval first) : entries_(entries), first_(first) {}
+
+  pb::Sample for_opening() const;
+  pb::Sample for_answer(const pb::Summary& ours, const pb::Summary& opening, const pb::Sample& theirs) const;
+  // Whether a packet came out of the segment, either way, that had not gone in.
+  bool shows_alteration(const pb::Sample& answer) const;
+
+ private:
+  // `upstream` is from the end that sent these packets. What it has kept whole, the other end has too.
+  std::vector<uint32_t> prints(Count Entry::*way, uint32_t shares, const pb::Sample& upstream) const;
+
+  std::span<const Entry> entries_;
+  Interval first_;
+};
+
+}  // namespace tallymesh::tally
