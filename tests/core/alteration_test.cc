@@ -45,9 +45,10 @@ class Trial {
         const size_t share = std::min<size_t>(std::countl_zero(random()) / 2, limits::kShares - 1);
         const uint64_t print = random();
         const uint64_t fate = random() % 100;
-        add(up_.back().sent, *sent_.mutable_sent(), share, print);
+        add(up_.back(), &tally::Entry::sent, *sent_.mutable_sent(), share, print);
         if (fate < lost) continue;
-        add(down_.back().arrived, *arrived_.mutable_arrived(), share, fate < lost + altered ? random() : print);
+        add(down_.back(), &tally::Entry::arrived, *arrived_.mutable_arrived(), share,
+            fate < lost + altered ? random() : print);
       }
     }
   }
@@ -60,12 +61,13 @@ class Trial {
   }
 
  private:
-  static void add(tally::Count& count, pb::Summary::Count& says, size_t share, uint64_t print) {
+  static void add(tally::Entry& entry, tally::Way way, pb::Summary::Count& says, size_t share, uint64_t print) {
+    tally::Count& count = entry.*way;
     count.shares.resize(limits::kShares);
     says.mutable_packets()->Resize(limits::kShares, 0);
     ++(*says.mutable_packets())[static_cast<int>(share)];
-    if (++count.shares[share].packets <= limits::kSummedPackets) tally::keep_print(count, share, print);
-    if (count.shares[share].packets == limits::kSummedPackets + 1) tally::drop_prints(count, share);
+    if (++count.shares[share].packets <= limits::kSummedPackets) tally::keep_print(entry, way, share, print);
+    if (count.shares[share].packets == limits::kSummedPackets + 1) tally::drop_prints(entry, way, share);
   }
 
   std::vector<tally::Entry> up_;

@@ -5,8 +5,10 @@
 namespace tallymesh::tally {
 namespace {
 
-constexpr int kPrintBits = 27;  // the share stands above them
-static_assert(limits::kShares + limits::kVictimShares <= 1 << (32 - kPrintBits));
+constexpr int kPrintBits = 26;  // the label stands above them
+static_assert(2 * (limits::kShares + limits::kVictimShares) <= 1 << (32 - kPrintBits));
+
+uint32_t label_of(Way way, size_t share) { return static_cast<uint32_t>(2 * share) + (way == &Entry::arrived); }
 
 uint32_t at(const auto& list, size_t index) {
   return std::cmp_less(index, list.size()) ? list[static_cast<int>(index)] : 0;
@@ -51,13 +53,13 @@ bool has_other_bit(std::string_view arrived, std::string_view sent) {
 
 }  // namespace
 
-void keep_print(Count& count, size_t share, uint64_t fingerprint) {
-  count.prints.push_back(static_cast<uint32_t>(share << kPrintBits | fingerprint >> (64 - kPrintBits)));
+void keep_print(Entry& entry, Way way, size_t share, uint64_t fingerprint) {
+  entry.prints.push_back(label_of(way, share) << kPrintBits | static_cast<uint32_t>(fingerprint >> (64 - kPrintBits)));
 }
 
-void drop_prints(Count& count, size_t share) {
-  const auto is_of_share = [&](uint32_t print) { return print >> kPrintBits == share; };
-  count.prints.erase(std::remove_if(count.prints.begin(), count.prints.end(), is_of_share), count.prints.end());
+void drop_prints(Entry& entry, Way way, size_t share) {
+  const auto is_of_share = [&](uint32_t print) { return print >> kPrintBits == label_of(way, share); };
+  entry.prints.erase(std::remove_if(entry.prints.begin(), entry.prints.end(), is_of_share), entry.prints.end());
 }
 
 pb::Sample Sample::for_opening() const {
@@ -88,20 +90,22 @@ pb::Sample Sample::for_answer(const pb::Summary& ours, const pb::Summary& openin
 }
 
 bool Sample::shows_alteration(const pb::Sample& answer) const {
-  const auto own = [&](Count Entry::*way, const pb::Sample::Filter& like, const pb::Sample& upstream) {
+  const auto own = [&](Way way, const pb::Sample::Filter& like, const pb::Sample& upstream) {
     return bits_of(prints(way, like.shares(), upstream), like.width());
   };
   return has_other_bit(own(&Entry::arrived, answer.sent(), answer), answer.sent().bits()) ||
          has_other_bit(answer.arrived().bits(), own(&Entry::sent, answer.arrived(), for_opening()));
 }
 
-std::vector<uint32_t> Sample::prints(Count Entry::*way, uint32_t shares, const pb::Sample& upstream) const {
+std::vector<uint32_t> Sample::prints(Way way, uint32_t shares, const pb::Sample& upstream) const {
   std::vector<uint32_t> chosen;
   for (const Entry& entry : entries_) {
     const uint32_t whole = shares & ~at(upstream.large(), entry.interval - first_);
     if (whole == 0) continue;
-    std::ranges::copy_if((entry.*way).prints, std::back_inserter(chosen),
-                         [&](uint32_t print) { return (whole >> (print >> kPrintBits) & 1) != 0; });
+    std::ranges::copy_if(entry.prints, std::back_inserter(chosen), [&](uint32_t print) {
+      const size_t share = (print >> kPrintBits) / 2;
+      return print >> kPrintBits == label_of(way, share) && (whole >> share & 1) != 0;
+    });
   }
   return chosen;
 }

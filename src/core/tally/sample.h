@@ -11,9 +11,9 @@
 namespace tallymesh::tally {
 
 // Of a packet that has just been counted in that share.
-void keep_print(Count& count, size_t share, uint64_t fingerprint);
+void keep_print(Entry& entry, Way way, size_t share, uint64_t fingerprint);
 // When the share has grown too large.
-void drop_prints(Count& count, size_t share);
+void drop_prints(Entry& entry, Way way, size_t share);
 
 // One end's entries for the intervals of one summary.
 class Sample {
@@ -27,7 +27,7 @@ class Sample {
 
  private:
   // `upstream` is from the end that sent these packets. What it has kept whole, the other end has too.
-  std::vector<uint32_t> prints(Count Entry::*way, uint32_t shares, const pb::Sample& upstream) const;
+  std::vector<uint32_t> prints(Way way, uint32_t shares, const pb::Sample& upstream) const;
 
   std::span<const Entry> entries_;
   Interval first_;
