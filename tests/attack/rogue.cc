@@ -26,6 +26,7 @@ class RogueRun::Puppet final : public Stage {
     if (run_.on_statement && statement.has_upstream() && statement.has_downstream()) run_.on_statement(statement);
   }
   void on_summary(Insider&, pb::Summary& summary) override {
+    summary.clear_lossy();  // as it withholds every record that hurts it
     if (run_.on_summary) run_.on_summary(summary);
   }
   bool on_control_in(Insider&, RouterId, pb::Control& message) override {
