@@ -20,4 +20,4 @@ For shares that also lost packets, an answer carries a Bloom filter of fingerpri
 `tests/core/alteration_test.cc` alters 2% at 7 to 1,200 packets a second, alone and beside an excused loss of 1% and of a third, and checks that no loss sets a bit.
 `AFarEndFromBeforeProtectedPacketsWereSummed` went with its field: routers of that version are refused at the handshake.
 
-It costs up to 256 hashes and 1 KiB for each share and interval (not measured), and up to 320 bytes beside a summary: about half as much again for a thin segment that loses packets. Of a busy segment's ordinary packets only a sample is summed, so far less than 2% of them can still be altered unseen for a while.
+It costs up to 256 hashes and 1 KiB for each share and interval (not measured), and up to 320 bytes beside a summary: about half as much again for a thin segment that loses packets. On links of 60 kbit/s [that can be too much](bug-inquiries-crowd-summaries.md). Of a busy segment's ordinary packets only a sample is summed, so far less than 2% of them can still be altered unseen for a while.

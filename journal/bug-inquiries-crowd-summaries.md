@@ -1,6 +1,7 @@
 # inquiries-crowd-summaries: after a restart of the whole mesh, sound segments on very thin links became `lossy`
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** If many routers restart just after an accusation, on full links of about 60 kbit/s, the copies with which they all resume the inquiry can get sound segments called `lossy`.
 
 **How it showed.** Random seed 8100094: twelve routers with k = 3 restart at the first accusation, and a customer then surges. 32 sound segments become `lossy`. That happens on 18 of 20 seeds, and at `3b1411c` on none of 10.
 
@@ -11,7 +12,8 @@ Both stay: without them an attacker gets its victim back, or blacks out a link.
 **Fix.** Summaries may also use what reports leave of their own quarter of a link. So control still takes half at most, and traces a quarter.
 To send fewer copies, or to let a repeated summary replace the one that waits, had helped too little.
 
-**Test.** `tests/sim/regressions/inquiries-crowd-summaries.yaml` fails without the fix. With it, eight other seeds give no `lossy` segment either.
+**Test.** `tests/sim/regressions/inquiries-crowd-summaries.yaml` passed with the fix, though 5 seeds of 24 still failed one check or another. Then [the filters for altered packets](bug-alter-unsummed.md) made summaries larger, and 14 of 24 fail.
+Those stay, as alteration went unseen on links of any size. So the scenario is expected to fail again.
 
 **Cost.** Junk summaries alone can take half of a link of under 1.3 Mbit/s, where they took a quarter.
 
