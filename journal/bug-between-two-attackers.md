@@ -10,8 +10,11 @@ attacker, for 98 s.
 
 **Fix.** The link by which each suspect last did harm costs a little more, which breaks such ties.
 
-**What is left.** Random scenarios 2014823 and 2015371 still fail, on 3 and 6 of 12 other seeds. Why they do is not traced, and no further fix has
-been attempted.
+**What is left.** Random scenarios 2014823 and 2015371 still fail, on 3 and 6 of 12 other seeds. Why the first does is not traced. In the second, trouble that no trace can place raises every router of the route,
+so three correct routers on the clean way outweigh one attacker.
+
+**Tried.** A route that was spoiled in that way cost eight times its worst suspect. The scenario then failed on 1 and on 3 of 20 seeds, in place of 7. To weigh a suspect more if it also has a verdict gave no gain (8 of 20).
+Neither is kept: the first was tested only together with [shunning](bug-congestion-excuse.md), which failed `long-flows`.
 
 **Test.** tests/sim/regressions/between-two-attackers.yaml fails without the fix, and holds with it on 12 of 12 seeds.
 `OnEverySeed.AVictimLeavesTwoAttackersThatResetTheirLinks` is expected to fail.

@@ -10,8 +10,11 @@ clean way.
 
 **Fix.** In the search for a victim's home, what is `unstable` weighs as much as eight such routers.
 
-**What is left.** The same scenario still fails that check on 2 of 12 other seeds. Why is not traced, and no further fix has been attempted. By
+**What is left.** The same scenario still fails that check on 2 of 12 other seeds. Why is not traced. By
 reading, one suspect on the clean way still outweighs three `unstable` verdicts.
+
+**Tried.** That weight was applied to every choice for an egress that has suspects, and not only to its home. The scenario then held on 12 seeds of 12, but together with [shunning](bug-congestion-excuse.md) and the cost of a
+[spoiled route](bug-between-two-attackers.md) it failed on 11 of 50. Alone it has not been through 50 seeds or the other scenarios, and it is not kept yet.
 
 **Test.** tests/sim/regressions/home-through-the-unstable.yaml failed without the fix, and held with it. It is now expected to fail: a later change to
 [who is claimed](bug-starving-streams.md) moved it, and it fails on a quarter to a third of all seeds with or without that.

@@ -10,7 +10,9 @@
 
 **Fix.** An egress that is as near to the trouble as a suspect counts as one for that rule. Its own traffic still goes to it. A liar gains no reach: it could bring the same suspicion on that router by harming a route through it.
 
-**What is left.** An ingress whose packets were never harmed near a router has only another's word against it, and stays. To shun all that lies inside a `lossy` segment would let a liar move traffic that does not pass it. That was not tried.
+**What is left.** An ingress whose packets were never harmed near a router has only another's word against it, and stays. To shun all that lies inside a `lossy` segment lets a liar move traffic that does not pass it.
+
+**Tried.** Every ingress shunned those routers, and the segment's author too, so that a liar draws no traffic onto itself. The expected failure below then passed. It is built on [shunning](bug-congestion-excuse.md), which failed `long-flows`, and is not kept.
 
 **Test.** That test fails without the fix. `AnInquest.RemembersForOtherTrafficThatTheTroubleWasNearTheEgress` holds the rule. Of seeds 1 to 120 of that scenario, run for 70 s, three missed the 30 s before (1, 53 and 72), and two do now (33 and 53):
 too few to show a gain, and a change of timing can still move the pinned seed among them. `ADropperOfAllTransitTrafficThatBlamesItsWire` is the expected failure. With a fifteenth of the traffic, the harm lasts 68 to 111 s on seeds 1 to 12.
