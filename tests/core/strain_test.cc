@@ -56,6 +56,21 @@ TEST_F(AStrain, SeesAStormInOneAuthorsSlotsOnlyIfTheMeshIsLargeAndNotForLong) {
   EXPECT_FALSE(strain_.is_in_storm());
 }
 
+// Three authors can make a storm in a large mesh every few seconds, for ever.
+TEST_F(AStrain, IsAmidStallsThroughAStormThatFollowsALagButNotForEver) {
+  const auto storm_for = [&](Duration time) {
+    for (const Instant end = clock_.now() + time; clock_.now() < end;) {
+      for (int item = 0; item < 17; ++item) strain_.on_news(640);
+      for (int poll = 0; poll < 200; ++poll) poll_after(20ms);
+    }
+    return strain_.was_amid_stalls_since(clock_.now() - 4s);
+  };
+  EXPECT_FALSE(storm_for(20s));
+  for (int poll = 0; poll < 10; ++poll) poll_after(100ms);
+  EXPECT_TRUE(storm_for(100s));
+  EXPECT_FALSE(storm_for(32s));
+}
+
 // Each turn lasts as long as the work that came in during the one before.
 TEST_F(AStrain, SettlesAtWhatTheProcessorCanCarry) {
   constexpr double kOverload = 2;

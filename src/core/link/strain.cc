@@ -3,6 +3,11 @@
 #include <utility>
 
 namespace tallymesh::link {
+namespace {
+
+constexpr Duration kLongestAftermath = 2min;  // of a shortage that this router has seen for itself
+
+}  // namespace
 
 void Strain::on_poll(uint64_t packets_offered) {
   if (is_input_stale()) paused_at_ = clock_.now();
@@ -14,9 +19,12 @@ void Strain::on_poll(uint64_t packets_offered) {
   };
   follow(ease_, limits::kEasyLag);
   if (ease_ < 1) lagged_at_ = clock_.now();
-  // Links go on failing and returning for as long as a shortage lasts anywhere.
-  if (is_in_storm() && std::max(amid_stalls_at_, lagged_at_) >= clock_.now() - limits::kSlownessHalfLife)
+  // Links go on failing and returning for as long as a shortage lasts anywhere. But faulty routers can keep up a
+  // storm too, so that alone does not prolong it for ever.
+  if (is_in_storm() && std::max(amid_stalls_at_, lagged_at_) >= clock_.now() - limits::kSlownessHalfLife &&
+      std::max(saw_stalls_at_, lagged_at_) >= clock_.now() - kLongestAftermath) {
     amid_stalls_at_ = clock_.now();
+  }
   // A lag while no customer sent anything, as in a cold start, is no reason to turn their first packets away.
   follow(share_, std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag);
   if (share_ < 1) shed_at_ = clock_.now();
@@ -26,7 +34,7 @@ void Strain::on_poll(uint64_t packets_offered) {
 void Strain::on_stalled_neighbor(RouterId neighbor, size_t f) {
   stalled_[neighbor] = clock_.now();
   std::erase_if(stalled_, [&](const auto& one) { return one.second < clock_.now() - limits::kSlownessHalfLife; });
-  if (stalled_.size() > 2 * std::max<size_t>(f, 1)) amid_stalls_at_ = clock_.now();
+  if (stalled_.size() > 2 * std::max<size_t>(f, 1)) amid_stalls_at_ = saw_stalls_at_ = clock_.now();
 }
 
 void Strain::on_news(size_t routers) {

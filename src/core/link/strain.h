@@ -56,6 +56,7 @@ class Strain {
   Instant paused_at_ = Instant::min();
   Instant shed_at_ = Instant::min();
   std::map<RouterId, Instant> stalled_;  // neighbours
+  Instant saw_stalls_at_ = Instant::min();
   Instant amid_stalls_at_ = Instant::min();
   Budget news_{limits::kStormWork, limits::kStormWork};
   Instant stormed_at_ = Instant::min();
