@@ -1,6 +1,6 @@
 """What the documents say of a mesh at rest: order is kept, keys are renewed unnoticed, and `unstable` ends by itself."""
 
-from record import DELTA_S, is_congestion, named_in
+from record import DELTA_S, covers, is_congestion, named_in
 from traffic import counts, harmed_near, is_recovering, seconds_with_a_path
 from verdicts import first_seen
 
@@ -67,6 +67,17 @@ def unstable_ends_by_itself(run):
             due = max(fault.until for fault in faults) + SECOND_PROBATION_S + DELTA_S
             for router in run.correct if due < run.end else []:
                 yield f"{router} still held {verdict} at {run.at(due)}" if verdict in run.held(router, due) else None
+
+
+def congested_reaches_every_router(run):
+    """No seal holds it, so agreement on seals does not show this. It takes a second a hop at most."""
+    for verdict, t in first_seen(run).items():
+        due = t + len(run.correct) + DELTA_S
+        if not is_congestion(verdict) or not run.start <= t < due < run.end or run.starved(t, due):
+            continue
+        for holder in sorted(router for router in run.correct if verdict in run.held(router, t + 0.01))[:1]:
+            for router in sorted(run.reachable(holder, t, due, run.compromised)):
+                yield None if covers(run.held(router, due), verdict) else f"{router} lacked {verdict} at {run.at(due)}"
 
 
 def congested_ends_by_itself(run):

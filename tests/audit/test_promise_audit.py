@@ -69,7 +69,8 @@ class Record:
         self.add("a", 25, "relieved")
         self.learn("a", -300, {"id": "congested:a", "routers": ["a"]})
         self.add("a", 0, "readmitted", id="congested:a")
-        self.learn("a", 90, CONGESTED)
+        for name in CORRECT:
+            self.learn(name, 90, CONGESTED)
         self.learn("a", 91, LOSSY)
         self.add("a", 92, "moved", route=["a", "b", "c"])
 
@@ -221,6 +222,7 @@ DOCTORED = [
                                              r.learn("a", 10.5, {"id": "congested:x", "routers": ["x"]}))),
     ("reordered only when it moves", lambda r: (r.learn("c", 80, CONGESTED), r.deliver([80], reordered=1))),
     ("one failure of each router", lambda r: r.learn("a", 16, UNSTABLE)),
+    ("congested reaches every router", lambda r: r.erase("c", "excluded", 90, 90)),
     ("congested ends by itself", lambda r: r.change("a", "readmitted", 0, 0, t=START + 36)),
     ("a victim leaves", lambda r: r.harm.append({**r.harm[0], "t": START + 26})),
     ("restarts without loss", lambda r: r.restart_x_drained(lost=1)),
