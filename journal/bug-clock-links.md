@@ -18,3 +18,5 @@ A router that is over 0.2 s off it slews toward it, but never so far that a work
 **Cost.** Whoever controls the hosts' NTP can move the mesh's time, by 10 ms a second. The systemd unit loses `ProtectClock`, which forbids even the question; `tallyd` still lacks the capability to set the clock. `PrivateDevices` now hides the hardware clock instead, and keeps the unit's rated exposure at 2.0. That unit has not been run under systemd itself; versions 255 and 255.1 cannot bind the TUN device into it (Debian 12 has 252).
 
 **Second reader.** Read it, and ran its tests. Nobody has tried it against a real NTP daemon.
+A tester told twelve processes in a line that their hosts were synchronised, 30 s from the mesh's time. In over two minutes of slewing no packet was lost and no epoch was disputed, and then an attacker was accused as soon as without.
+If one host is synchronised to another time, the differences add up along the line, by 0.2 s a hop. That did no harm at 1.4 s; more was not tried.

@@ -25,3 +25,4 @@ synchronised: the witness is then that clock, and no longer the one at boot. Unt
 
 **Second reader.** Read each rule, and turned the way home against a router whose wall clock was an hour ahead: the liar stepped it 7 s after it began
 to lie, and it had not come back 13 s later. That is the expected failure.
+A tester read the change of witness and ran its tests, but no liar as a process.

@@ -18,3 +18,4 @@ Where it does, an author signs anew each slot that is dated too far ahead, with 
 **Cost.** Declarations have one more field. A router whose disk is ahead and whose clock is right but not synchronised starts ahead, and must step back to its neighbours.
 
 **Second reader.** Read it, and ran its tests.
+A tester rebooted twelve processes 75 s behind, two with empty disks. Ten began a minute later, the two stepped to them, and sealing went on within 25 s, with no epoch sealed twice.

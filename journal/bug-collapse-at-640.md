@@ -35,4 +35,5 @@ The machine is still too small for the scenario's rate: routers shed, 18% of all
 
 **Cost.** A new message. `congested` is no longer sealed, so routers may differ on it for some seconds, and in a busy mesh it takes up to a second for each hop. Old records of it are dropped at the first start. Amid stalls, a dropper that contradicts nobody earns no verdict from that judge.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran meshes of 5 to 32 processes, and not the 640. All 32 routers of the ring came to hold all 32 admissions; admissions outlived crashes with kept, torn and empty disks; and three stalling routers got no verdict, where the old code gave five. With background traffic, one stalling router still called a sound segment `lossy`.
+By reading, three faulty routers of 640 could keep up a storm, and with it a judge that had lagged once out of office for ever. That now ends after two minutes: `AStrain.IsAmidStallsThroughAStormThatFollowsALagButNotForEver`. And since no seal holds `congested`, the audit had stopped checking that all routers learn of it; it has a check for that again.

@@ -19,3 +19,4 @@ No rule helps a router that reaches no disk that was kept, or a mesh with at mos
 **Cost.** In each 20 s a router makes one signature, checks at most 4`f` + 2, sends at most 2`f` + 1 messages of about 230 bytes on each link, and writes to its disk once or twice. None of that grows with the mesh. Two new control messages, and the entry `attested` on the disk.
 
 **Second reader.** Read it, and ran its tests.
+A tester rebooted twelve processes 75 s behind, after a conviction, with ten disks empty. No epoch was sealed twice or disputed, and sealing went on when those seconds had passed.

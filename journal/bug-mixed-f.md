@@ -1,6 +1,7 @@
 # mixed-f: routers that differ in `f` lost accusations, and seal different sets
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** While `max_compromised` is being changed, a router that starts with the lower figure may log a conviction, write its evidence, and take it back within a second.
 
 **How it showed.** Suspected by reading, and then shown. A router with f = 2 refused the conviction of a neighbour with f = 1, and was sent none of its accusations, so it excluded nothing. And once restarted with the higher f, it sealed every epoch differently from the rest.
 
@@ -14,6 +15,8 @@ drops the findings that no longer follow, keeps their accusations, draws those t
 Three other ways were weighed. To judge a finding by the f of its own certificates would let two attackers use old ones to convict a correct router, and so could following the latest serial. To seal nothing while a certificate with another f is known
 would let one attacker stop all sealing. To refuse links between such routers would cut traffic.
 
+**What is left.** A router starts with its own `f`, and may draw a finding before its map has brought a certificate with a higher one. The last check of `ARollingRestartThatLowersF` shows it, and is expected to fail.
+
 **Test.** `AConviction.FromANeighbourWithALowerFLeavesItsAccusations`; `ARollingRestartThatRaisesF.SplitsNoEpoch`, which was the expected failure, and now gives the new certificate a new serial, as `tally keygen` does; and `ARollingRestartThatLowersF`.
 
 **Cost.** The signatures of a finding that does not follow are checked twice. A router that keeps a certificate with the old, higher f, or was removed with one, holds f there until its key is replaced; the log names it.
@@ -21,3 +24,4 @@ Agreement assumes that a certificate crosses the mesh within Δ, as a record doe
 
 **Second reader.** After f was raised, every start raised the alarm for damaged records, over a finding that was sound and merely no longer followed. It is no longer counted:
 `AConviction.ThatNoLongerFollowsAsFHasBeenRaised*` failed before. By reading, a forged finding gets no accusation in that would be refused by itself.
+A tester lowered and raised `f` on twelve processes, one at a time, with one router dead for good and with further restarts. No epoch was disputed, but that tester found the conviction at a start, which is still open.

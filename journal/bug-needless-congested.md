@@ -15,4 +15,5 @@
 
 **Cost.** Two writes for each spell of overflow. An old copy of a disk may have the bit wrong. If the router had just begun to lose over 1% and had not yet admitted it, that segment then becomes `lossy`.
 
-**Second reader.** Of the first half: the limit is the one at which an end gives up its own entries, so by reading it neither excuses a dropper nor leaves a sound segment's objection unheard. Of the bit: none yet.
+**Second reader.** Of the first half: the limit is the one at which an end gives up its own entries, so by reading it neither excuses a dropper nor leaves a sound segment's objection unheard.
+A tester restarted overflowing routers, as processes, with kept, torn and empty disks: no segment became `lossy`, and no idle router `congested`. No liar took part. By reading, the bit is also lost when a router's key is replaced, as the old key signed it.

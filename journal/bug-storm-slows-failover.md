@@ -14,4 +14,4 @@ Records still count in full, the `unstable` verdicts on a hub that goes on reset
 
 **Cost.** When one hub fails, routers that keep up no longer give slow neighbours longer in advance.
 
-**Second reader.** None yet.
+**Second reader.** A tester read the rule and ran its test, but no hub as processes. There seems to be no way round the shares, beyond the records that are mentioned above.

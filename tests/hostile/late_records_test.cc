@@ -251,7 +251,10 @@ events:
   EXPECT_FALSE(run.router("a")->evidence("convicted:x"));
   run.run_until(80s);
   for (const char* name : {"far", "a", "out"}) EXPECT_TRUE(run.router(name)->evidence("convicted:x")) << name;
-  EXPECT_THAT(disputes_in(Outcome(run.finish())), IsEmpty());
+  const Outcome outcome(run.finish());
+  EXPECT_THAT(disputes_in(outcome), IsEmpty());
+  const auto lifts_blame = [](const auto& row) { return row.event.id() == "convicted:x"; };
+  known_bug("mixed-f", [&] { EXPECT_EQ(std::ranges::count_if(outcome.events("readmitted"), lifts_blame), 0); });
 }
 
 }  // namespace
