@@ -1,14 +1,16 @@
-# drained-relay: one router makes connected correct routers seal different sets
+# drained-relay: one router made connected correct routers seal different sets
 
-**State:** open.
-**Known issue:** A compromised router that uses up one neighbour's budget for relaying its declarations can make correct routers seal a few epochs differently; no verdict is lost.
+**State:** fixed.
 
 **How it showed.** A rogue emptied one router's budget with versions that the others refused as outranked. That router then held a timely declaration behind ten which the far side had already. The near side sealed five epochs with it, and the far side without.
 
-**Cause.** A router that holds records back relies on those that it releases being news beyond it, and so keeping others from sealing.
+**Cause.** A router that held records back relied on those that it released being news beyond it, and so keeping others from sealing.
 
-**Tried.** Not yet attempted. To release for each neighbour only what it lacks would stop this case but, by reading, not two drained relays in a row. To seal every epoch with every timely record in it is Byzantine broadcast,
-which takes f + 1 rounds (Dolev and Strong, 1983), and the protocol has two. The lead is theirs: a record names an epoch (f + 1)Δ + 1 ahead, with j signatures on that epoch it is taken until (f + 1 - j)Δ before it, and a router that takes it
-with less than Δ to spare adds its own. That changes the wire format, and agreement returns later after a partition.
+**Fix.** A router holds back only the records of a source that is convicted or [deferred](bug-late-author.md) in every open epoch, so that no seal depends on them. When a budget runs out it complains, dated back.
+If too few others do within 1/f s, it passes on all that it holds. Those beyond then have the records, or run out of budget and complain too.
 
-**Test.** `ARogueThatDrainsOneRelaysBudget.SplitsNoEpoch` is expected to fail. Its control holds.
+**Test.** `ARogueThatDrainsOneRelaysBudget.SplitsNoEpoch`, the first case. `model/deferral.pml` fails with `HOLD_FREELY`.
+
+**Cost.** A flood gets past the budget until it has met f + 1 routers whose turn it is to complain. The waits on its way can take up to 1 s of the 3 s in which a record must cross the mesh. The budget is 40 records in 30 s with 48 in hand, where it was 32 with 64.
+
+**Second reader.** None yet.

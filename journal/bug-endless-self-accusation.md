@@ -1,7 +1,6 @@
 # endless-self-accusation: one rogue filled every ledger, stalled it, and stopped the sealing
 
-**State:** partly fixed.
-**Known issue:** A compromised router can hold up the sealing of epochs with late accusations of itself, for up to 4 s each, until a finding replaces them; the larger f, the more that takes.
+**State:** fixed.
 
 **How it showed.** A rogue kept the openings of a correct router, and signed second answers to them at will. That far end explained them all, so nothing shorter was named. One late accusation every 2 s left 1 epoch sealed in 48 s.
 A Harrowgate hub has 11,031 such segments to five far ends. With those stored, one more held the ledger for 1.9 s.
@@ -16,16 +15,15 @@ A rogue could still date the finding 20 s ahead, and have earlier accusations st
 With 30,000 in a ledger, a call took 0.2 to 0.8 s. Nobody signs the epoch of blame, so after 256 such records since its boot a router gives the blame that it has the epoch of the newcomer, floods that, and refuses the newcomer.
 The sender could have sent just that, so agreement is as it was. The same link now leaves 260 records. Below 256 nothing changes.
 
-**What is left.** Each accusation that comes late before the finding still skips epochs, as it must while records carry no proof of their time: see [drained-relay](bug-drained-relay.md).
+Each accusation that came late before the finding still skipped epochs, and a large f takes many. Now its two ends are [deferred](bug-late-author.md) as a late author is, and the seal holds `accused:x:*:*:y` in place of their accusations.
 Accusations that come while the disk is still writing the grounds of a finding are kept too. Five far ends with k = 3, in sorted order and 32 to a write, left 5,931 records, and the longest call took 0.07 s.
 
 **Tried.** A router gave a fresh epoch to a late accusation that came from one of its own ends, outside an exchange of ledgers. That made the case with f = 7 pass, and let one rogue split an epoch, so it was taken out.
 On the line x, a, y, b, the rogue x handed a its accusation of the segment to y just in time. It came late to b from y, which is correct and an end too, and a and b sealed differently. That was at 2 of 50 moments within a second, and at none without the change.
-The lead: if the accuser signed the epoch, a neighbour that is late with its own accusations could be told from one that relays, and be distrusted as for late declarations.
 
 **Test.** `HarrowgatesLedger.IsNotStalledBy*` count search steps and verdicts, where they measured real time. The first case had 11,031 verdicts and 499,333 steps for one more, and now has 5 and none.
 `ARogueThatKeepsAccusingItselfLate.StopsNoSealingForLong` seals 37 epochs of 48, and 1 without the fix. It was changed: it took the fewest epochs of any router, and one of them was switched off for the first 20 of its 48 s.
-That router now stays up, and the limit of 24 is the same. `...AtALargerF` is expected to fail.
+That router now stays up, and the limit of 24 is the same. `...AtALargerF` failed until the deferral.
 For findings dated ahead, these failed without the fix: `...DatedBeforeTheFindingsThatReplaceThem` (which lost its mark), `HarrowgatesLedgerWithLongerSegments.*` (29,303 records, now 758),
 `TwoRoguesThatDateTheirFindingAhead.*` (1,321 and 10 epochs sealed, now 259 and 21) and `AccusationsDatedBeforeTheBlameThatReplacesThem.*`, which tries random orders. Also `ASession.HoldsBackNoAccusationThatAFindingHasReplaced` (seen to fail without the fix), `tests/core/gaps_test.cc`,
 `tests/incident/gaps_test.cc` and `tests/checker/test_gaps.py`. The durability check and the audit now know that a verdict with gaps stands in for those that it replaces.

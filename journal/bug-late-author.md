@@ -1,19 +1,22 @@
 # late-author: one key stopped all sealing
 
-**State:** partly fixed.
-**Known issue:** Two compromised routers can stop the sealing of epochs with late declarations, if one of them has at most f correct neighbours; routing and verdicts go on.
+**State:** fixed.
 
 **How it showed.** No epoch was sealed if a late author broke its session in the same instant, or visited 28 neighbours in turn.
 
-**Cause.** A lapse was counted only while its author had a session.
+A second reader stopped it with two keys, of which one had no correct neighbour.
 
-**Fix.** Every certified neighbour counts it, with a session or without.
+**Cause.** Only an author's neighbours could speak against it, and only while it had a session.
 
-**What is left.** An author is overruled only once more than f neighbours speak against it. One that has fewer, and an accomplice to hand its records on, never is. The lead is that of [drained-relay](bug-drained-relay.md), and is not yet attempted.
+**Fix.** Any router complains of a source whose records keep spoiling epochs. On the word of more than f, the seal leaves that source's records out, so it no longer matters when they come. See [Epochs](../docs/protocol.md#epochs).
+A partition may have too few correct routers for that, so in each epoch the word of one *judge* is enough, and routers take turns.
 
-**Test.** `ALateAuthorThatEndsItsSessionAtOnce.*`, `ALateAuthorThatVisitsManyNeighbours.*` and `TwoKeys.*`, the first cases. Each sealed no epoch without the fix, and passes.
-`TwoKeysOfWhichOneHasNoCorrectNeighbour.*` is expected to fail: it seals none.
+Signed relays over f + 1 rounds (Dolev and Strong, 1983) were weighed, and not built. They would skip nothing, but routers would differ for 3(f + 1) s after every partition, and a relay could hold nothing back.
 
-**Cost.** By reading: a correct router whose declarations keep arriving late by another way can now be distrusted by a neighbour to which its link is down.
+**Test.** `ALateAuthorThat*`, `TwoKeys.*` and `TwoKeysOfWhichOneHasNoCorrectNeighbour.*`, which sealed no epoch; `ALateAuthorBesideTooFewCorrectRouters.*`; and `tests/core/complaints_test.cc`.
+`model/deferral.pml` tries every pair of ledgers for two authors, and fails without each of eight guards. It takes the timing from `model/epochs.pml` as given.
 
-**Second reader.** Wrote the test of what is left, which had only been argued.
+**Cost.** A seal says nothing of a deferred source's records, although routing obeys them. One attacker can have that done to 16 correct sources in one epoch of 13; the `epoch` event names them.
+Epochs are skipped until a source is deferred. Declarations have one more field, and 16 more slots.
+
+**Second reader.** Read the first draft, and mended two faults: the digest was kept from one epoch to the next although the judges changed, and the complaints of an author that a judge had left out still counted (`JUDGED_COUNT` in the model). Nobody has attacked it since.

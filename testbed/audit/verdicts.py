@@ -20,7 +20,8 @@ HARM_LAG_S = 0.1  # harm is recorded up to this late
 def first_seen(run):
     seen = {}
     for _, event in sorted(run.events("stored", "announced", "excluded"), key=lambda pair: pair[1]["t"]):
-        if not event["id"].startswith("lifted:") or event["event"] == "excluded":  # a record that frees a slot is no verdict
+        # A record that frees a slot is no verdict, nor is a complaint of late records.
+        if not event["id"].startswith(("lifted:", "complaint:")) or event["event"] == "excluded":
             seen.setdefault(event["id"], event["t"])
     return seen
 

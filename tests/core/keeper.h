@@ -96,6 +96,19 @@ inline pb::Record declaration(const std::vector<uint8_t>& segment, Epoch epoch =
   return record;
 }
 
+inline pb::Record complaint(uint8_t author, uint8_t of, uint32_t slot = kFirstComplaintSlot) {
+  pb::Declaration says;
+  says.add_segment(author);
+  says.set_generation(1);
+  says.set_slot(slot);
+  says.set_epoch(kNow + 1);
+  says.add_complains_of(of);
+  pb::Record record;
+  *record.mutable_declared()->add_certificates() = certificate_of(author);
+  *record.mutable_declared()->mutable_declaration() = wire::sign(says, key_of(author));
+  return record;
+}
+
 inline pb::Record pardon(uint8_t router, const std::map<uint32_t, uint32_t>& upheld = {}) {
   pb::Pardon says;
   says.mutable_upheld()->insert(upheld.begin(), upheld.end());

@@ -125,7 +125,7 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: left, 
 TEST(ARogueThatDrainsOneRelaysBudget, SplitsNoEpoch) {
   ASSERT_THAT(disputes_in(after_draining_a_relay(false)), IsEmpty()) << "the control";
   const Outcome outcome = after_draining_a_relay(true);
-  known_bug("drained-relay", [&] { EXPECT_THAT(disputes_in(outcome), IsEmpty()); });
+  EXPECT_THAT(disputes_in(outcome), IsEmpty());
 }
 
 void hand_on_late_declarations(RogueRun& run, RouterId accomplice, RouterId to) {
@@ -165,7 +165,21 @@ protocol: {k: 2, max_compromised: 2}
 traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: c, pps: 20}]})"));
   hand_on_late_declarations(run, map["author"], map["a"]);
   const Outcome outcome = run.finish();
-  known_bug("late-author", [&] { EXPECT_GE(outcome.epochs_sealed_since(20), 35); });
+  EXPECT_GE(outcome.epochs_sealed_since(20), 35);
+}
+
+// Two correct routers cannot defer anyone, and seal the epochs that they judge.
+TEST(ALateAuthorBesideTooFewCorrectRouters, LeavesThemSomeEpochs) {
+  Sketch map;
+  map.line({"author", "a", "b"});
+  RogueRun run(map.route({"author"}), map.scenario(1, R"(
+duration_s: 70
+protocol: {k: 1, max_compromised: 3}
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: b, pps: 20}]})"));
+  hand_on_late_declarations(run, map["author"], map["a"]);
+  const Outcome outcome = run.finish();
+  EXPECT_GE(outcome.epochs_sealed_since(30), 2 * (40 / limits::kJudges));
+  EXPECT_THAT(disputes_in(outcome), IsEmpty());
 }
 
 // One message, to one neighbour, in the first ten minutes of the mesh.
@@ -201,7 +215,7 @@ traffic: {{pps_per_router: 0, streams: [{{name: acme, from: p, to: gate, pps: 50
 events: [{}])",
                                                                     events)))
                             .finish());
-  known_bug("correct-router-distrusted", [&] { EXPECT_EQ(disputes_in(outcome).size(), 0); });
+  EXPECT_EQ(disputes_in(outcome).size(), 0);
 }
 
 // As `tally keygen` does, with a higher serial. Each router takes its new certificate when it next starts.

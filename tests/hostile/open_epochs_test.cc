@@ -31,6 +31,25 @@ size_t epochs_in_dispute(const Outcome& outcome) {
 
 TEST(RoutersThatARecordTakesNineSecondsToReach, SealTheSameSets) {
   const Outcome outcome = play("slower-than-delta", kAgreement);
+  EXPECT_EQ(epochs_in_dispute(outcome), 0);
+}
+
+// No link fails meanwhile, so none is advertised anew.
+TEST(RoutersWhoseLinksHaveBecomeThatSlow, SealTheSameSets) {
+  Sketch map;
+  std::vector<std::string> chain;
+  for (int index = 0; index < 24; ++index) chain.push_back(nth("r", index));
+  map.line(chain, "cost: 1, delay_ms: 2");
+  const Outcome outcome = play(map.scenario(1, fmt::format(R"(
+duration_s: 50
+protocol: {{k: 1, max_compromised: 1, dead_time_ms: 1000}}
+traffic: {{pps_per_router: 0, streams: [{{name: acme, from: r0, to: r1, pps: 10}}]}}
+events:
+  - {{at_s: 5, impair: {{routers: [{}], delay_ms: 300}}}}
+  - {{at_s: 10, crash: [r0], for_s: 2}}
+  - {{at_s: 25, crash: [r0], for_s: 2}})",
+                                                           fmt::join(std::span(chain).subspan(2), ", "))),
+                               kAgreement);
   known_bug("slower-than-delta", [&] { EXPECT_EQ(epochs_in_dispute(outcome), 0); });
 }
 

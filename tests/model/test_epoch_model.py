@@ -42,10 +42,11 @@ def test_epochs_are_skipped_if_authors_name_them_too_late(tmp_path):
     assert "assertion violated" in search(tmp_path, "PEACE", "NO_LEAD")
 
 
-def test_late_declarations_that_make_no_difference_need_not_spoil_an_epoch(tmp_path):
-    assert_holds(search(tmp_path, model="late_verdicts.pml"))
+def test_the_records_of_a_deferred_source_need_not_spoil_an_epoch(tmp_path):
+    assert_holds(search(tmp_path, model="deferral.pml"))
 
 
-@pytest.mark.parametrize("weakening", ["ONE_AT_A_TIME", "NOT_OVERRULED", "NO_WORST_CASE"])
-def test_a_looser_test_of_no_difference_splits_an_epoch(tmp_path, weakening):
-    assert "assertion violated" in search(tmp_path, weakening, model="late_verdicts.pml")
+@pytest.mark.parametrize("weakening", ["NOT_DEFERRED", "NO_WORST_CASE", "ANY_NUMBER F=0", "ALL_COUNT", "JUDGES_JUDGED",
+                                       "JUDGED_COUNT", "ANY_JUDGE", "HOLD_FREELY"])
+def test_a_looser_rule_of_deferral_splits_an_epoch(tmp_path, weakening):
+    assert "assertion violated" in search(tmp_path, *weakening.split(), model="deferral.pml")

@@ -287,6 +287,7 @@ local function show_record(reader, tree)
   if record[5] then
     local declaration = body(protobuf(record[5])[1])
     verdict, ids = ({"unstable", "lossy"})[declaration[5]] or "lifted", declaration[1]
+    if declaration[8] then verdict, ids = "complaint", declaration[8] end
   elseif record[6] then
     verdict, ids = "finding", protobuf(record[6])[1]
   elseif record[1] then

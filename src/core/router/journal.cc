@@ -27,8 +27,8 @@ void Journal::link(std::string_view name, RouterId neighbor, std::string_view de
   host_.log(event);
 }
 
-void Journal::epoch(Epoch epoch, const std::string& digest) {
-  pb::Event event = make("epoch");
+void Journal::epoch(Epoch epoch, const std::string& digest, std::string_view detail) {
+  pb::Event event = make("epoch", detail);
   event.set_epoch(epoch);
   event.set_excluded(digest);
   host_.log(event);

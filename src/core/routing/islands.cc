@@ -1,6 +1,7 @@
 #include "routing/islands.h"
 
 #include <algorithm>
+#include <queue>
 
 namespace tallymesh::routing {
 namespace {
@@ -33,6 +34,25 @@ std::vector<link::Island> islands_of(const Topology& topology, std::span<const R
     }
   }
   return islands;
+}
+
+Duration crossing_time(const Topology& topology, RouterId router) {
+  using Arrival = std::pair<Duration, RouterId>;
+  std::priority_queue<Arrival, std::vector<Arrival>, std::greater<>> arrivals;
+  std::vector<Duration> earliest(topology.size(), Duration::max());
+  Duration last{};
+  if (number(router) < earliest.size()) arrivals.emplace(earliest[number(router)] = 0s, router);
+  while (!arrivals.empty()) {
+    const auto [after, at] = arrivals.top();
+    arrivals.pop();
+    if (after > earliest[number(at)]) continue;
+    last = after;
+    for (const Edge& edge : topology.node(at).edges) {
+      const Duration next = after + std::min(topology.node(at).slowest, topology.node(edge.to).slowest);
+      if (edge.up && next < earliest[number(edge.to)]) arrivals.emplace(earliest[number(edge.to)] = next, edge.to);
+    }
+  }
+  return last;
 }
 
 }  // namespace tallymesh::routing

@@ -14,4 +14,8 @@ using IsLeftOut = std::function<bool(RouterId, RouterId)>;  // of a link, which 
 std::vector<link::Island> islands_of(const Topology& topology, std::span<const RouterId> routers,
                                      const IsLeftOut& is_left_out = {});
 
+// How long the wires delay a flood from `router` to the last one of its island. A link is no slower than either end
+// says, so a liar cannot slow one that it is not an end of.
+Duration crossing_time(const Topology& topology, RouterId router);
+
 }  // namespace tallymesh::routing

@@ -13,6 +13,12 @@ enum class Verdict : uint8_t { kCongested, kUnstable, kLossy, kAccused, kConvict
 std::string_view name_of(Verdict verdict);
 constexpr bool is_blame(Verdict verdict) { return verdict >= Verdict::kAccused; }
 
+// Slot 32 held `congested` in earlier versions.
+inline constexpr size_t kFirstComplaintSlot = limits::kSlots + 1;
+
+// Whoever can make one kind of record at will: see complaints.h.
+using Source = Route;
+
 // Null for a router that is not known.
 using CertificateOf = std::function<const wire::Certificate*(RouterId)>;
 
@@ -34,6 +40,7 @@ struct Record {
   std::string key;              // records with one key say the same, so the ledger keeps one of them
   std::string slot;             // a declaration's key begins with this, and of one slot's keys the highest counts
   uint32_t era = 0;             // a declaration's
+  Source complains_of;          // empty unless it is a complaint, which is a declaration without a verdict
   std::vector<Record> grounds;  // a finding's accusations
   pb::Record message;           // without any field that this version does not know
 

@@ -12,6 +12,7 @@ struct Declaration {
   Epoch since = 0;
   std::string reason;
   size_t slot = 0;
+  Source complains_of;
 };
 
 // Whether the slot takes a version that counts from `epoch`.

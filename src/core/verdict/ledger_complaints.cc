@@ -1,0 +1,71 @@
+// When this router complains of a source. Agreement depends on none of this: only the sealing going on does.
+#include "verdict/ledger.h"
+
+namespace tallymesh::verdict {
+namespace {
+
+constexpr Epoch kOneLapse = limits::kDelta + 1;  // the epochs that one late record spoils
+constexpr Epoch kRenewal = 5 * kOneLapse;        // before complaints end, so that the next ones come in time
+
+}  // namespace
+
+Complaints Ledger::coming_complaints() const {
+  return {records_, excluded_, f(), next_epoch(), next_epoch() + kRenewal};
+}
+
+// A partition's end makes any number of sources late at once, and that is no reason to complain.
+void Ledger::weigh_lateness(const Sources& late, const Sources& doubted) {
+  const Epoch now = clock_.epoch();
+  const bool are_too_many_spoilt = !doubted.empty() && !spoilt_.take(clock_.now());
+  std::erase_if(lateness_, [&](const auto& one) { return now - one.second.last > complaint_life(f()); });
+  Sources suspects = doubted;
+  std::ranges::copy_if(late, std::inserter(suspects, suspects.end()),
+                       [&](const Source& source) { return due_complaints_.defers(source); });
+  suspects.erase(Source());
+  if (suspects.empty()) return;
+  const Complaints coming = coming_complaints();
+  for (const Source& source : suspects) {
+    Lateness& lateness = lateness_[source];
+    if (now - std::exchange(lateness.last, now) > kRenewal || coming.is_settled(source)) lateness.unanswered = 0;
+    const bool is_habit = ++lateness.epochs > kOneLapse && are_too_many_spoilt;
+    if (coming.is_settled(source) || (!is_habit && doubted.contains(source))) continue;
+    if (is_called(lateness.unanswered++ / 2)) complain(source);
+  }
+}
+
+// All routers see the same trouble, and must not all speak. The first 2f + 1 are enough if they are within reach, and
+// twice as many are called in each further round.
+bool Ledger::is_called(size_t round) const { return number(self_.id()) < (2 * f() + 1) << std::min<size_t>(round, 16); }
+
+void Ledger::complain(const Source& source) {
+  if (const Complaints coming = coming_complaints(); !coming.is_settled(source)) complain(source, next_epoch(), coming);
+}
+
+// The complaint is dated back, as what is held back may count for any open epoch.
+bool Ledger::may_hold_back(const Source& source, size_t round) {
+  for (const ExcludedSet* excluded : {&closed_, &excluded_}) {  // a pardon may lie between them
+    const Complaints standing(records_, *excluded, f(), oldest_open(), next_epoch() + limits::kDelta);
+    if (standing.is_settled(source)) continue;
+    if (is_called(round)) complain(source, oldest_open(), standing);
+    return false;
+  }
+  if (is_called(0)) complain(source);
+  return true;
+}
+
+void Ledger::complain(const Source& source, Epoch from, const Complaints& known) {
+  const auto is_being_written = [&](const Pending& one) {
+    return one.record.author() == self_.id() && one.record.complains_of == source;
+  };
+  if (known.holds(self_.id(), source) || known.is_discredited({self_.id()}) || source == Source{self_.id()} ||
+      std::ranges::any_of(pending_, is_being_written)) {
+    return;
+  }
+  for (size_t index = kFirstComplaintSlot; index < kFirstComplaintSlot + limits::kComplaintSlots; ++index) {
+    if (slot(index).since + complaint_life(f()) > from) continue;
+    sign({.since = from, .slot = index, .complains_of = source});
+    return;
+  }
+}
+
+}  // namespace tallymesh::verdict
