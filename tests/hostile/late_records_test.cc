@@ -265,6 +265,13 @@ events:
   EXPECT_FALSE(run.router("a")->evidence("convicted:x"));
   run.run_until(80s);
   for (const char* name : {"far", "a", "out"}) EXPECT_TRUE(run.router(name)->evidence("convicted:x")) << name;
+  for (const char* name : {"far", "a", "out"}) {  // an outsider goes by the f in the evidence
+    const pb::Evidence evidence = run.router(name)->evidence("convicted:x").value();
+    for (const pb::Accusation& accusation : evidence.accusations()) {
+      for (const pb::Signed& signer : accusation.certificates())
+        EXPECT_EQ(wire::Certificate::read(signer).value().max_compromised, 1) << name;
+    }
+  }
   const Outcome outcome(run.finish());
   EXPECT_THAT(disputes_in(outcome), IsEmpty());
   const auto lifts_blame = [](const auto& row) { return row.event.id() == "convicted:x"; };

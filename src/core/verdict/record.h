@@ -41,6 +41,7 @@ struct Record {
   std::string slot;             // a declaration's key begins with this, and of one slot's keys the highest counts
   uint32_t era = 0;             // a declaration's
   Source complains_of;          // empty unless it is a complaint, which is a declaration without a verdict
+  size_t certified_f = 0;       // the highest in its certificates, by which an outsider judges it
   std::vector<Record> grounds;  // a finding's accusations
   pb::Record message;           // without any field that this version does not know
 
