@@ -43,6 +43,18 @@ TEST(AMeshThatGoesBackTwelveMinutesAndKeepsOneDisk, SealsNoEpochAgain) {
   EXPECT_GT(outcome.epochs_sealed_since(1460), 5);
 }
 
+// It sees just what a new mesh would.
+TEST(AMeshThatGoesBackAndKeepsNoDisk, SealsNoEpochAgain) {
+  const Outcome outcome = play(triangle_with_a_tail(50, R"(
+    {at_s: 25, clock_step: {routers: [a, b, c, tail], by_ms: -20000}},
+    {at_s: 25, crash: [a, b, c, tail], for_s: 1, disk: empty})"),
+                               kAgreement);
+  std::map<Epoch, size_t> seals;
+  for (const auto& [t, event] : outcome.events("epoch")) ++seals[event.epoch()];
+  known_bug("empty-disk-seals-twice",
+            [&] { EXPECT_THAT(seals, testing::Each(testing::Pair(testing::_, testing::Le(4)))); });
+}
+
 TEST(AMeshWhoseClocksWentBack, GoesOnSealing) { EXPECT_GT(play(load("clock-step-back")).epochs_sealed_since(660), 0); }
 
 TEST(AMeshWhoseClocksWentBack, StillEndsAProbation) {
