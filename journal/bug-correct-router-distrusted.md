@@ -11,6 +11,6 @@ What comes in a session's first 3 s is no lapse. Sealing is protected by [deferr
 
 **Test.** `tests/sim/regressions/correct-router-distrusted.yaml` and `-harder.yaml`. `ASiteWhoseOnlyLinkIsCutEveryFiveSeconds.SplitsNoEpochAfterwards` had 15 epochs in dispute.
 
-**Cost.** A correct router behind such a link may be deferred, so that seals say nothing of its declarations for 60f s.
+**Cost.** A correct router behind such a link may be deferred, so that seals say nothing of its declarations for 60f s. A faulty author whose versions come too often can now fill its own slots, as one that keeps to its rate always could.
 
 **Second reader.** None yet for the deferral. One ran both cases. Found that a declaration which was put off twice in one session could not be fetched again: see [fetched-once](bug-fetched-once.md).
