@@ -1,6 +1,7 @@
 # late-author: one key stopped all sealing
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** While a source of late records is deferred, the seal leaves out its verdicts although routing obeys them, so equal seals do not show that routers agree on those; the `epoch` event names the source.
 
 **How it showed.** No epoch was sealed if a late author broke its session in the same instant, or visited 28 neighbours in turn.
 
@@ -13,10 +14,13 @@ A partition may have too few correct routers for that, so in each epoch the word
 
 Signed relays over f + 1 rounds (Dolev and Strong, 1983) were weighed, and not built. They would skip nothing, but routers would differ for 3(f + 1) s after every partition, and a relay could hold nothing back.
 
+**What is left.** Promise 4 is then checked only for the rest of the excluded set. The records that are left out are still flooded, stored and obeyed; when a source's budget is spent, some routers get them later than others.
+To seal them would need them in time, which the source decides. `ASourceThatIsDeferred.*` is expected to fail.
+
 **Test.** `ALateAuthorThat*`, `TwoKeys.*` and `TwoKeysOfWhichOneHasNoCorrectNeighbour.*`, which sealed no epoch; `ALateAuthorBesideTooFewCorrectRouters.*`; and `tests/core/complaints_test.cc`.
 `model/deferral.pml` tries every pair of ledgers for two authors, and fails without each of eight guards. It takes the timing from `model/epochs.pml` as given.
 
 **Cost.** A seal says nothing of a deferred source's records, although routing obeys them. One attacker can have that done to 16 correct sources in one epoch of 13; the `epoch` event names them.
 Epochs are skipped until a source is deferred. Declarations have one more field, and 16 more slots.
 
-**Second reader.** Read the first draft, and mended two faults: the digest was kept from one epoch to the next although the judges changed, and the complaints of an author that a judge had left out still counted (`JUDGED_COUNT` in the model). Nobody has attacked it since.
+**Second reader.** Read the first draft, and mended two faults: the digest was kept from one epoch to the next although the judges changed, and the complaints of an author that a judge had left out still counted (`JUDGED_COUNT` in the model). Another read it through, and found that the seal no longer commits to the whole excluded set. Nobody has attacked it.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/keeper.h"
+#include "known_bug.h"
 
 namespace tallymesh::verdict {
 namespace {
@@ -49,6 +50,19 @@ TEST(ASourceThatOneRouterComplainsOf, IsLeftOutOnlyInThatRoutersTurnsAndOnlyForA
     EXPECT_EQ(digest == ExcludedSet().digest(), is_left_out) << epoch - kNow;
   }
   EXPECT_THAT(keeper.ids(), testing::SizeIs(1)) << "routing obeys it all the while";
+}
+
+// Or two routers could seal alike, and yet obey different verdicts.
+TEST(ASourceThatIsDeferred, HasItsVerdictsSealedIfRoutingObeysThem) {
+  Keeper keeper;
+  keeper.step_clock(0s);
+  keeper.keep(declaration({kLate, 9}, kNow + 1));
+  for (const uint8_t author : {1, 2, 3}) keeper.keep(complaint(author, kLate));
+  keeper.run(20);
+  ASSERT_THAT(keeper.sealed, testing::Not(IsEmpty()));
+  known_bug("late-author", [&] {
+    EXPECT_THAT(keeper.sealed, testing::Contains(testing::Pair(testing::_, keeper.ledger.excluded().digest())));
+  });
 }
 
 }  // namespace

@@ -110,7 +110,8 @@ TEST(AFlapperThatKeepsResettingAllItsLinks, MovesNoTrafficOffItsNeighbours) {
   EXPECT_EQ(outcome.loss_since(0), 0);
 }
 
-// m2 comes to distrust it and m4 does not. If m2 then put off a late verdict that both are handed, they would differ.
+// m2 comes to distrust it and m4 does not, so a late verdict that both are handed is put off by one and taken by the
+// other.
 TEST(ASplitterThatOnlyOneNeighbourDistrusts, SplitsNoEpoch) {
   RogueRun run("m3", {.duration_s = 80, .background_pps = 0});
   run.wait(kAttackTime);
@@ -124,7 +125,7 @@ TEST(ASplitterThatOnlyOneNeighbourDistrusts, SplitsNoEpoch) {
     run.wait(930ms);
   }
   run.wait(1s);
-  EXPECT_EQ(run.rejects("m2", "out_of_window"), 0);
+  EXPECT_GT(run.rejects("m2", "out_of_window"), 0);
   const Outcome outcome = run.finish();
   EXPECT_THAT(outcome.verdicts(), testing::Contains("lossy:m2:m3"));
   EXPECT_TRUE(outcome.keeps_the_promises());

@@ -60,11 +60,16 @@ bool has_rested(const Declaration& slot, Epoch epoch) {
   return slot.since == 0 || slot.since + limits::kSlotRest <= epoch;
 }
 
-// Two versions of a slot may be the old and the new.
+// It goes by the epochs that the author signed, as a wire can bring any versions together. Two may be from before and
+// after a lost disk.
 bool has_had_no_rest(const Record& version, const Records& records) {
   const auto first = records.lower_bound(version.slot);
   const auto end = records.lower_bound(version.slot + '~');
-  return std::count_if(first, end, [&](const auto& one) { return !was_redated(one.second, version); }) > 2;
+  const auto is_near = [&](const auto& one) {
+    const auto [early, late] = std::minmax(one.second.epoch, version.epoch);
+    return late - early < limits::kSlotRest && !was_redated(one.second, version);
+  };
+  return std::count_if(first, end, is_near) > 2;
 }
 
 // Short of blame, another's word may be a liar's, and be taken back. It only puts ours off: see audit/holdoff.h.
