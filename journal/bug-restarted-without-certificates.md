@@ -7,6 +7,7 @@
 **Cause.** `Readiness::catch_up` waits for ledgers, and not for certificates. A route with an unknown router is refused.
 
 **Fix.** A router that is starting notes which routers its neighbours' inventories list. Until it has their certificates it advertises itself as drained, for 30 s at most.
+It does so only in a mesh that is running. At first a new mesh did too, and the stream of `long-flows` lost a fifth of its first second on the routes that this distorted.
 To wait before catching up, as an experiment did, would also have stopped its own customers and the only way.
 
 **Test.** `ARestartedRouter.TakesNoTransitBeforeItHasTheCertificates` lost 16 to 22% without the fix. Its scenario is `tests/hostile/open/restarted-without-certificates.yaml`.
