@@ -45,6 +45,32 @@ TEST(AMeasuredWire, IsKeptBusyAlthoughItsDelayVaries) {
   known_bug("uncertified-link", [&] { EXPECT_LT(outcome.loss_since(0), 0.2); });
 }
 
+// As where other traffic fills a queue on the way, and empties it, again and again. The wire drops nothing.
+double loss_beside_a_queue_of(int most_ms) {
+  std::string swings;
+  for (int step = 0; step < 100; ++step) {
+    swings += fmt::format("{{at_s: {}, impair: {{links: [[p, q]], delay_ms: {}}}, for_s: 0.1}}, ", 9 + 0.1 * step,
+                          most_ms / 40.0 * (1 + step % 20));
+  }
+  return play(wire_that("delay_ms: 2", 300, 0.5, swings)).loss_since(0);
+}
+
+TEST(AMeasuredWire, IsNotSlowedForAQueueThatIsNotItsOwn) {
+  EXPECT_LT(loss_beside_a_queue_of(200), 0.001);
+  const double loss = loss_beside_a_queue_of(400);
+  known_bug("uncertified-link", [&] { EXPECT_LT(loss, 0.001); });
+}
+
+// The dropper itself makes its wire seem slow.
+TEST(AMeasuredWire, DoesNotExcuseTheLossOfAHeavyVictim) {
+  const Outcome outcome = play(wire_that("capacity_mbps: 1.5", 200, 60,
+                                         "{at_s: 12, attack: {routers: [p], action: drop, customer: bulk, rate: 0.3, "
+                                         "cover: congestion, ballast: false, "
+                                         "declare: true}}"),
+                               kDetection);
+  known_bug("congestion-excuse", [&] { EXPECT_LT(time_to_a_verdict_at(outcome, "b"), kMinute); });
+}
+
 TEST(AMeasuredWire, IsStillFoundIfItIsBad) {
   EXPECT_THAT(play(wire_that("capacity_mbps: 3, wire_loss: 0.2", 600, 25)).verdicts(), Contains("lossy:p:q"));
 }

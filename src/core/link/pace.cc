@@ -7,10 +7,11 @@ namespace {
 
 constexpr Duration kWireQueue = 15ms;  // a round trip that has grown by this much shows a queue
 constexpr Duration kDrainTime = 400ms;
-constexpr int64_t kLeastLost = 5;  // datagrams in a round, and a tenth of them: more than a sound wire's burst
-constexpr int kRises = 3;          // a way that has become longer shows in two rounds at most
-constexpr double kGrowth = 0.02;  // in a calm round. It soon doubles in each, so that a rate far too low does not last,
-constexpr int kGentleRounds = 7;  // but only once these have made up for the last cut
+constexpr Duration kHarmfulQueue = limits::kLate / 2;  // without loss. A shorter one may well be other traffic's
+constexpr int64_t kLeastLost = 5;      // datagrams in a round, and a tenth of them: more than a sound wire's burst
+constexpr int kRises = 3;              // a way that has become longer shows in two rounds at most
+constexpr double kGrowth = 0.02;       // in a calm round. It soon doubles in each, so that no rate stays far too low,
+constexpr int kGentleRounds = 14;      // but only well after these have made up for the last cut: a queue shows late
 constexpr double kFigureShare = 0.75;  // of the pace when it is set, so that the next cut needs no new figure
 constexpr double kLeastRate = limits::kLeastMeasuredBps / 8.0;
 
@@ -41,8 +42,8 @@ void Pace::judge(Instant now, const Progress& round, Duration length) {
   rises_ = rise > 0s ? rises_ + 1 : 0;
   const bool is_losing = round.lost >= std::max(kLeastLost, round.arrived / 9);
   if (rate_ == 0) {
-    const bool is_full = carried >= kLeastRate &&
-                         ((is_losing && queue > kWireQueue) || (rises_ >= kRises && queue > limits::kQueueTime));
+    const bool is_full =
+        carried >= kLeastRate && ((is_losing && queue > kWireQueue) || (rises_ >= kRises && queue > kHarmfulQueue));
     // In two rounds, as the end of a short outage looks the same in one.
     if (std::exchange(seemed_full_, is_full) && is_full) slow_down(now, carried, queue);
     if (!is_losing) jitter_ += (std::min<Duration>(std::chrono::abs(rise), kWireQueue + jitter_) - jitter_) / 16;
@@ -68,8 +69,9 @@ void Pace::slow_down(Instant now, double carried, Duration queue) {
 }
 
 void Pace::speed_up(Instant now, Duration queue) {
-  growth_ = queue > kWireQueue / 3 ? 0 : std::clamp(2 * growth_, kGrowth / (1 << kGentleRounds), 0.5);
-  rate_ *= 1 + std::max(growth_, kGrowth);
+  const bool is_calm = queue <= kWireQueue / 3;
+  if (is_calm) growth_ = std::clamp(2 * growth_, kGrowth / (1 << kGentleRounds), 0.5);
+  rate_ *= 1 + std::max(is_calm ? growth_ : 0, kGrowth);
   if (8 * rate_ > 2 * static_cast<double>(figure_bps_) && now > figured_ + limits::kPriceLife) set_figure(now, rate_);
 }
 

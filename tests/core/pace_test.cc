@@ -1,0 +1,60 @@
+#include "link/pace.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "known_bug.h"
+
+namespace tallymesh::link {
+namespace {
+
+struct Shares {
+  double lost;  // of what was sent
+  double used;  // of the wire
+};
+
+// A wire carries one datagram in each millisecond, is offered two, and has a buffer for so many. Like most shapers it
+// lets a burst through, so its queue shows late. The first two seconds do not count.
+Shares overfill(size_t buffer) {
+  constexpr size_t kBytes = 1250;
+  constexpr int kSettled = 2000, kEnd = 20'000, kBurst = 13;
+  Pace pace;
+  std::deque<Instant> waiting;
+  int tokens = 0;
+  double credit = 0, lost = 0, arrived = 0;
+  for (int ms = 0; ms < kEnd; ++ms) {
+    const Instant now = Instant() + 1h + ms * 1ms;
+    const double limit = pace.bytes_per_second() / 1000 / kBytes;
+    pace.poll(now, limit > 0 && limit < 2);
+    for (credit += limit > 0 ? std::min(limit, 2.0) : 2; credit >= 1; --credit) {
+      const bool fits = waiting.size() < buffer;
+      if (fits) waiting.push_back(now);
+      if (!fits) pace.on_receipt(now, {.lost = 1});
+      lost += !fits && ms >= kSettled;
+    }
+    for (tokens = std::min(tokens + 1, kBurst); tokens > 0 && !waiting.empty(); --tokens) {
+      const Progress arrival{.arrived = 1, .arrived_bytes = kBytes, .round_trip = now - waiting.front()};
+      waiting.pop_front();
+      arrived += ms >= kSettled;
+      pace.on_receipt(now, arrival);
+    }
+  }
+  return {lost / (lost + arrived), arrived / (kEnd - kSettled)};
+}
+
+// Or the far end would call the wire lossy.
+TEST(Pace, TriesForMoreWithoutOverflowingTheWire) {
+  for (const size_t buffer : {30, 50, 100}) {
+    const Shares shares = overfill(buffer);
+    EXPECT_LT(shares.lost, limits::kSoundWireLoss / 3) << buffer;
+    EXPECT_GT(shares.used, 0.9) << buffer;
+  }
+}
+
+TEST(Pace, FindsTheRateOfAWireWithASmallBuffer) {
+  known_bug("uncertified-link", [] { EXPECT_LT(overfill(10).lost, limits::kSoundWireLoss); });
+}
+
+}  // namespace
+}  // namespace tallymesh::link
