@@ -12,4 +12,4 @@
 
 **Cost.** Four padded probes a second while a link is so held. It carries no small packets either.
 
-**Second reader.** None yet.
+**Second reader.** A tester had a firewall drop large datagrams one way between real routers. The link stayed held, the stream was out once, and the link came up within a second of the firewall's end, as the only way too. A restart of the far router ends the hold early.

@@ -12,4 +12,4 @@
 
 **Cost.** Waits read shorter by the length of one `sendmmsg`.
 
-**Second reader.** None yet.
+**Second reader.** A tester reran both cases on real routers: none of 126,720 packets was lost, and a queue in the kernel still raises its alarm. The test calls `on_sent` itself, so it would not notice if the socket stopped doing so.

@@ -1,7 +1,7 @@
 # congestion-excuse: a dropper that says that it is `congested` is never excluded
 
 **State:** open.
-**Known issue:** A dropper that fills its link, or has an accomplice next to it, and calls itself `congested` is never excluded; only victims with a better way leave it.
+**Known issue:** A dropper that fills its link, feigns a slow wire where no capacity is certified, or has an accomplice next to it, and calls itself `congested` is never excluded; only victims with a better way leave it.
 
 **How it showed.** Row 7 of `testbed/promises/promise-check`: on the only way, a router dropped 5% of a heavy customer for 72 s, and was only `congested`.
 
@@ -30,3 +30,4 @@ It is not kept: in `long-flows` the victim lost 17% of its last 15 s, where the 
 **What no fix can do.** Both ends count the same for a dropper on a full link and for a full link. So whatever excludes one excludes the other, and to leave where there is no room is the 10 to 15% above.
 
 **Test.** `APairThatDropsAndSaysThatItIsCongested.IsExcludedWithinAMinute` is expected to fail. On seeds 1 to 6, 30% is dropped for 80 s with no exclusion. Its scenario is `tests/hostile/open/congestion-excuse.yaml`.
+So is `AMeasuredWire.DoesNotExcuseTheLossOfAHeavyVictim`, for a link that is [measured](bug-uncertified-link.md).

@@ -26,4 +26,4 @@ Mbit/s.
 of 16 seeds, and with headers on 2. Sound segments were `lossy` 3 times in those 16 runs, against 1 and 2. The lines also had [no bound on their
 memory](bug-waiting-memory.md).
 Another reader tried thinner links. A flood of traces gave no `lossy` segment, but cost the stream 10% on 100 kbit/s, and 18% on 250 kbit/s with datagrams of 9,000 bytes:
-`JunkTracesOfTheLargestSize` shows that, and holds with the small chunks. Those and the cap on the stream have had no second reader yet. Three bugs were planted (traces before summaries, all admitted at once, kept packets unseen), and lanes_test.cc caught each.
+`JunkTracesOfTheLargestSize` shows that, and holds with the small chunks. A tester read those and the cap on the stream, and overfilled real links of 0.2 and 1 Mbit/s, with no attacker: they stayed up, and only `congested` followed. Three bugs were planted (traces before summaries, all admitted at once, kept packets unseen), and lanes_test.cc caught each.

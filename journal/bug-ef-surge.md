@@ -12,4 +12,4 @@
 
 **Cost.** An expedited packet may wait for one marker.
 
-**Second reader.** None yet.
+**Second reader.** A tester reran both cases on real routers, and one with 5 Mbit/s of ordinary packets behind the surge. The other ingress's customer lost nothing.

@@ -17,4 +17,4 @@ Those stay, as alteration went unseen on links of any size. So the scenario is e
 
 **Cost.** Junk summaries alone can take half of a link of under 1.3 Mbit/s, where they took a quarter.
 
-**Second reader.** None yet.
+**Second reader.** A tester read the change, and overfilled links of 0.2 and 1 Mbit/s between real routers: nothing became `lossy`. The restart of a whole mesh was not repeated on real routers.

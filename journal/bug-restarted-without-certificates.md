@@ -14,4 +14,4 @@ To wait before catching up, as an experiment did, would also have stopped its ow
 
 **Cost.** One more advertisement after such a start. A faulty neighbour can keep transit away from a restarted router for 30 s, where there is another way.
 
-**Second reader.** None yet.
+**Second reader.** A tester restarted a real transit router in a mesh of five: beside another way, on the only way, and with another router dead. It carried its stream again within a second or two, and did not stay drained. No large mesh was tried.

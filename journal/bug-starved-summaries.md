@@ -17,4 +17,4 @@ The first case takes minutes, and is kept as a disabled test, `AnIngressThatUses
 
 **Second reader.** The small test has the first one's map, attack and check, and its control shows that the same packets alone give no verdict. Since openings take turns by thickness it gives 34 false exclusions.
 A router need not even send packets. Made-up summaries for 900 segments got a sound one called `lossy` on 1 Mbit/s, and for 60 on 0.1 Mbit/s, both before and after
-[the cap on summaries](bug-control-before-data.md). `JunkSummaries` shows that, and holds with the fix, which has had no second reader yet.
+[the cap on summaries](bug-control-before-data.md). `JunkSummaries` shows that, and holds with the fix. A tester read the fix and found no fault, but ran no attacker against it.

@@ -1,7 +1,7 @@
 # uncertified-link: a full link with no certified capacity makes correct routers `lossy`
 
 **State:** partly fixed.
-**Known issue:** A full link with no certified capacity still becomes `lossy` if its wire drops without queueing, as a policer does, or carries under 1 Mbit/s, and is used only by half if its delay varies much: certify such links.
+**Known issue:** A full link with no certified capacity still becomes `lossy` if its wire queues for under about 25 ms before it drops, as a policer or a small buffer does, or carries under 1 Mbit/s; and such a link can be slowed far too much, and its router called `congested`, if its delay varies, if other traffic keeps a long queue on its wire, or if its other direction is full: certify such links.
 
 **How it showed.** Row 4 of `testbed/promises/promise-check`: eight TCP flows over wires of 10 Mbit/s gave 8 to 18 verdicts in each run, some on whole routers.
 
@@ -11,14 +11,17 @@
 and from then on the link is audited like a certified one: drops are noted and vouched for, victims have floors, and lasting overflow makes the router `congested`.
 An earlier experiment had the ingress shed TCP instead. That did nothing for UDP, and let any router throttle a route unseen.
 
-**What is left.** A policer looks like a bad wire. And any lower figure than 1 Mbit/s would leave no floor at all.
-With 25 ms of jitter there is no verdict, but the pace takes some of it for a queue, and the wire is used only by half.
+**What is left.** A policer or a small buffer looks like a bad wire. And any lower figure than 1 Mbit/s would leave no floor at all.
+The pace takes some of 25 ms of jitter for a queue, so the wire is used only by half, and a few seeds still give a verdict.
+A round trip does not tell [whose queue it shows](bug-pace-yields.md).
 
 **Test.** `AFullWire.GivesNoVerdictIfItHasNoCertifiedCapacity` fails without the fix. tests/hostile/full_wire_test.cc tries a tenfold flood, a dip, jitter, a longer way, a bad wire and a dropper.
-`AFullWire.GivesNoVerdictIfItIsVeryThin` and `AMeasuredWire.IsKeptBusyAlthoughItsDelayVaries` are expected to fail. Row 4 of the promise check holds.
+`AFullWire.GivesNoVerdictIfItIsVeryThin`, `Pace.FindsTheRateOfAWireWithASmallBuffer` and `AMeasuredWire.IsKeptBusyAlthoughItsDelayVaries` are expected to fail. Row 4 of the promise check holds.
 
 **Cost.** Either end of an uncertified link can feign a slow wire, which nobody can tell from a real one. So [the excuse of congestion](bug-congestion-excuse.md) is now open there too, down to the floors of 1 Mbit/s,
 and a faulty far end can get its neighbour called `congested`. Promise 1 outranks promise 2 here. A certified capacity, however high, closes that.
 A short, deep dip used to be repaired in full: 0.6 s at a sixth of the traffic's rate now loses a second and a half of it. The wire has a new flag, and the advertisement a new field.
 
-**Second reader.** None yet.
+**Second reader.** A tester put real routers behind `tbf`. Steady UDP [still gave `lossy`](bug-pace-overshoots.md), [other traffic throttled a link](bug-pace-yields.md), and buffers of 1 to 10 ms gave `lossy` and `unstable` as before.
+A measured wire that lost a fifth was found in under 10 s. No pace engaged at 1 Gbit/s, or beside up to 30 busy processes on a router's core.
+A router that throttled its own wire moved a victim to its other way within 2 s; on the only way it is just `congested`, which now has a test.

@@ -58,7 +58,7 @@ double loss_beside_a_queue_of(int most_ms) {
 TEST(AMeasuredWire, IsNotSlowedForAQueueThatIsNotItsOwn) {
   EXPECT_LT(loss_beside_a_queue_of(200), 0.001);
   const double loss = loss_beside_a_queue_of(400);
-  known_bug("uncertified-link", [&] { EXPECT_LT(loss, 0.001); });
+  known_bug("pace-yields", [&] { EXPECT_LT(loss, 0.001); });
 }
 
 // The dropper itself makes its wire seem slow.

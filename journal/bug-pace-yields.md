@@ -1,0 +1,19 @@
+# pace-yields: a link was throttled for a queue that was not its own
+
+**State:** partly fixed.
+**Known issue:** A link with no certified capacity can be slowed to 1 Mbit/s though it has room, and its router called `congested`, if other traffic keeps a queue of over 250 ms on its wire or its other direction is full: certify such links.
+
+**How it showed.** A tester ran one TCP flow between two hosts, outside the mesh, over a wire of 10 Mbit/s with a buffer of 100 ms. A customer's 3 Mbit/s on that link lost three quarters. Before [wires were measured](bug-uncertified-link.md) it lost nothing.
+And beside a full direction of 10 Mbit/s, the other one, which had no limit, lost a quarter of 20. That link used to fail outright.
+
+**Cause.** A round trip shows every queue on the way, in both directions. The pace yields to each, and TCP takes what it gives up.
+
+**Fix.** A wire that loses nothing is measured only once its queue is 250 ms, not 80: near to where packets are given up.
+
+**What is left.** Longer queues, and a pace that has once begun, which still yields to any queue of 15 ms. Delays that are measured one way would mend the second case, and were not tried.
+
+**Test.** `AMeasuredWire.IsNotSlowedForAQueueThatIsNotItsOwn` lost 24% to a queue of 200 ms without the fix. Its check at 400 ms is expected to fail. On real routers, buffers of 100 and 200 ms now cost nothing.
+
+**Cost.** A wire with a deep buffer is measured later.
+
+**Second reader.** None yet.
