@@ -1,7 +1,7 @@
 # uncertified-link: a full link with no certified capacity makes correct routers `lossy`
 
 **State:** partly fixed.
-**Known issue:** A full link with no certified capacity still becomes `lossy` if its wire queues for under about 25 ms before it drops, as a policer or a small buffer does, or carries under 1 Mbit/s; and such a link can be slowed far too much, and its router called `congested`, if its delay varies, if other traffic keeps a long queue on its wire, or if its other direction is full: certify such links.
+**Known issue:** A full link with no certified capacity still becomes `lossy` if its wire queues for under about 25 ms before it drops, as a policer or a small buffer does, or carries little more than 1 Mbit/s, and is used only by half if its delay varies much: certify such links.
 
 **How it showed.** Row 4 of `testbed/promises/promise-check`: eight TCP flows over wires of 10 Mbit/s gave 8 to 18 verdicts in each run, some on whole routers.
 
@@ -24,4 +24,4 @@ A short, deep dip used to be repaired in full: 0.6 s at a sixth of the traffic's
 
 **Second reader.** A tester put real routers behind `tbf`. Steady UDP [still gave `lossy`](bug-pace-overshoots.md), [other traffic throttled a link](bug-pace-yields.md), and buffers of 1 to 10 ms gave `lossy` and `unstable` as before.
 A measured wire that lost a fifth was found in under 10 s. No pace engaged at 1 Gbit/s, or beside up to 30 busy processes on a router's core.
-A router that throttled its own wire moved a victim to its other way within 2 s; on the only way it is just `congested`, which now has a test.
+A router that throttled its own wire moved a victim to its other way within 2 s; on the only way it can stay just `congested`, which now has a test. A wire of 1.3 Mbit/s that is offered 8 still becomes `lossy`.
