@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester read the change for short and malformed packets, and found no fault. No card that joins segments was at hand, so it is still untried on a real one.

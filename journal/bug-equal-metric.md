@@ -1,6 +1,7 @@
 # equal-metric: the copy of the main table went wrong when two routes shared a prefix and a metric
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** An IPv4 kernel route for one TOS is ignored, so its packets go to the egress that the other routes name.
 
 **How it showed.** Found by a tester. Of a route that two daemons held, one copy was deleted, and all its packets were lost. A standby of the same metric took 58% of the flows. An IPv6 route with `from` was ignored.
 
@@ -12,4 +13,4 @@
 
 **Cost.** 8 bytes more for each prefix, and routes by other devices now take memory too.
 
-**Second reader.** None yet.
+**Second reader.** A tester reran the first cases on real routers, and compared 2,265 random changes of both families with the kernel's own answers: none differed. A route for one TOS does send its packets to the wrong egress (`test_an_ipv4_route_may_be_for_one_tos_only`, expected to fail).

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the test, which uses a real router and a stand-in for systemd, on both builds: it fails on the older one only. It was not tried under systemd itself.

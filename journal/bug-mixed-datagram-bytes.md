@@ -12,4 +12,4 @@
 
 **Cost.** A new key, and two rounds of restarts for a change. Until the second is over, a compromised router can have others send the larger size. A first IPv6 link carries fragments, with an alarm, until the size is lowered. Files written by hand must set the key themselves.
 
-**Second reader.** None yet.
+**Second reader.** A tester lowered four real routers from 8,000 to 1,400 bytes, one at a time, and at each step overloaded a shaped link with UDP and TCP while one router lost 1% of its datagrams. Traffic flowed at every step, and no datagram was refused as malformed. The test of the rolling change fails on the older build.

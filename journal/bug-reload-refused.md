@@ -12,4 +12,4 @@
 
 **Cost.** What the old socket holds at a move is sent again by link repair.
 
-**Second reader.** None yet.
+**Second reader.** A tester moved a real router's socket 30 times by reloads, among one address, all IPv4 addresses and both families, under a stream. None of 3,736 packets was lost, and the link stayed up. Both tests fail on the older build.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester reran the first case on real routers: all pings reached the host, and none was counted as `spoofed`. Reading found no way for a compromised router to have another taken for removed, since that takes the operator's certificates.

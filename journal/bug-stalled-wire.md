@@ -10,6 +10,6 @@
 
 **Test.** `test_a_wire_that_has_stalled_does_not_hold_up_the_others` in tests/e2e/test_underlay.py. In the first case only the stalled link now goes down.
 
-**Cost.** A descriptor for each neighbour, and a system call for each neighbour in a batch where there was one for all. Speed was not measured.
+**Cost.** A descriptor for each neighbour, and a system call for each neighbour in a batch where there was one for all. Speed was not measured. Neighbours that would take one of the last 256 descriptors share the first socket, as before; the packaged service allows 16,384.
 
-**Second reader.** None yet.
+**Second reader.** A tester reran the first case at 100 Mbit/s, and only the stalled link went down. A hub with 639 links, three of them up, worked under a limit of 1,024 open files. With 1,023 links its sockets took every descriptor: it could not write its ledger, forwarded nothing and answered nobody. That is mended (`test_a_hub_with_more_links_than_descriptors...`, which failed before).

@@ -21,7 +21,8 @@ namespace {
 // never answered, and may honestly come from any address. Only a bad hop-by-hop option is answered before every hook.
 //
 // A packet for a customer may have a source that this host would reach by a wire, as by its default route. It passes,
-// but its addresses are noted, and its answers do not. If there is no room to note them, it is dropped.
+// but that source is noted, and nothing from customers goes there: an answer may come from any of their addresses.
+// If there is no room to note it, the packet is dropped. What passes from one wire to another is no answer.
 constexpr std::string_view kRules = R"(
 table inet {table} {{ flags owner; }}
 delete table inet {table}
@@ -29,11 +30,9 @@ table inet {table} {{
   flags owner
   set strangers4 {{ type ipv4_addr; {noted} }}
   set strangers6 {{ type ipv6_addr; {noted} }}
-  set pairs4 {{ type ipv4_addr . ipv4_addr; {noted} }}
-  set pairs6 {{ type ipv6_addr . ipv6_addr; {noted} }}
   chain answered_by_a_wire {{
-    fib daddr type unicast update @strangers4 {{ ip saddr }} update @pairs4 {{ ip saddr . ip daddr }} accept
-    fib daddr type unicast update @strangers6 {{ ip6 saddr }} update @pairs6 {{ ip6 saddr . ip6 daddr }} accept
+    fib daddr type unicast update @strangers4 {{ ip saddr }} accept
+    fib daddr type unicast update @strangers6 {{ ip6 saddr }} accept
     counter drop comment "its answer would fill a link's wire"
   }}
   chain errors_onto_a_wire {{
@@ -41,9 +40,8 @@ table inet {table} {{
     icmpv6 type < 128 ip6 daddr @strangers6 counter drop comment "an error that would fill a link's wire"
   }}
   chain forwarded_onto_a_wire {{
-    ip daddr . ip saddr @pairs4 counter drop comment "an answer that would fill a link's wire"
-    ip6 daddr . ip6 saddr @pairs6 counter drop comment "an answer that would fill a link's wire"
-    jump errors_onto_a_wire
+    ip daddr @strangers4 counter drop comment "an answer that would fill a link's wire"
+    ip6 daddr @strangers6 counter drop comment "an answer that would fill a link's wire"
   }}
   chain from_customers {{
     type filter hook forward priority filter - 1
@@ -82,6 +80,7 @@ constexpr std::string_view kNoted = "flags dynamic, timeout; timeout 2m; size 65
 constexpr std::string_view kWireRules = R"(
 add rule inet {0} onward oifname "{1}" counter drop comment "would fill a link's wire, past its queue"
 add rule inet {0} sources fib saddr oifname "{1}" jump answered_by_a_wire
+insert rule inet {0} from_customers iifname "{1}" accept
 add rule inet {0} from_customers oifname "{1}" jump forwarded_onto_a_wire
 add rule inet {0} from_this_host oifname "{1}" jump errors_onto_a_wire
 add rule inet {0} from_this_host icmpv6 type parameter-problem oifname "{1}" counter drop comment "would fill it too")";

@@ -3,6 +3,7 @@
 #include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
+#include <unistd.h>
 
 #include "base/codec.h"
 
@@ -21,6 +22,9 @@ constexpr size_t kTrainBytes = 65507;
 constexpr size_t kReceivedTrainBytes = (64 << 10) + kLargestCopied;  // more, so that slots do not share cache sets
 constexpr size_t kTrainsAtOnce = 8;
 constexpr size_t kQueuedBytes = 2 * kTrainBytes;
+
+// For the ledger, the operator and the metrics.
+constexpr int kSpareDescriptors = 256;
 
 bool set_option(const Descriptor& socket, int level, int option, int value) {
   return ::setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
@@ -110,11 +114,12 @@ Descriptor UdpSocket::open_receiver(const Endpoint& listen, bool beside_own) con
   return socket;
 }
 
-// Not connected, which would fix its source address. If the kernel gives none, the receiver sends too.
+// Not connected, which would fix its source address. If none can be spared, the receiver sends too.
 int UdpSocket::sender_to(const Endpoint& to) {
   const auto [entry, is_new] = senders_.try_emplace(to);
   if (is_new) {
     Descriptor sender = open(listen_);
+    if (sender.get() >= ::sysconf(_SC_OPEN_MAX) - kSpareDescriptors) return socket_.get();  // the lowest that was free
     const SocketAddress address = address_of(listen_, ipv4_);
     set_option(sender, SOL_UDP, UDP_GRO, receives_trains_);  // the kernel asks any of the port's sockets
     if (set_option(sender, SOL_SOCKET, SO_REUSEPORT, 1) && attach_zero(sender, SO_ATTACH_FILTER) &&

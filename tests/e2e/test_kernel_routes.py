@@ -1,7 +1,10 @@
 """The ingress follows the kernel's table, whichever way a route gets there:  a - core - east, core - west."""
+import select
+import socket
 from collections import Counter
 
 import pytest
+from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import Anycast, Mesh
 
@@ -138,6 +141,25 @@ def test_an_ipv6_route_may_be_for_some_sources_only(mesh):
     finally:
         net.ip("route delete default", f"route flush root {net.wide}")
     net.expect(None)
+
+
+def test_an_ipv4_route_may_be_for_one_tos_only(mesh):
+    net = Family(mesh, 4)
+    net.ip(f"route add {net.wide} tos 0x10 via {net.west}", f"route add {net.wide} via {net.east}")
+    try:
+        net.expect("east")
+        assert net.west in net.a.host.run(f"ip route get {net.address} tos 0x10")
+        with net.a.host.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
+            out.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, 0x10)
+            out.bind((net.a.address, 0))
+            out.sendto(b"tos", (net.address, 9000))
+        listener = select.select(mesh.anycast.sockets, [], [], 30)[0][0]
+        assert listener.recv(100) == b"tos"
+    finally:
+        net.ip(f"route flush root {net.wide}")
+    net.expect(None)
+    with known_bug("equal-metric"):
+        assert mesh.anycast.sockets[listener] == "west"
 
 
 def test_an_ipv4_route_may_have_an_ipv6_next_hop(mesh):

@@ -141,6 +141,22 @@ def test_a_wire_that_has_stalled_does_not_hold_up_the_others(tmp_path):
         a.host.run(f"ping -c 3 -i 0.1 -w 20 -I {a.address} {c.address}")
 
 
+def test_a_hub_with_more_links_than_descriptors_keeps_some_for_its_other_work(tmp_path):
+    with Mesh(tmp_path, {"a-hub": 1, "hub-b": 1}) as mesh:
+        a, hub, b = mesh
+        for n in range(1, 101):
+            mesh.description["routers"].append({"name": f"absent{n}", "address": f"198.19.0.{n}"})
+            mesh.description["links"].append({"ends": ["hub", f"absent{n}"], "addresses": ["198.18.1.2", f"198.19.0.{n}"]})
+        mesh.keygen()
+        a.start()
+        b.start()
+        hub.process = hub.host.start("prlimit", "--nofile=100", BIN / "tallyd", "--config", hub.config)
+        a.host.run(f"ping -c 1 -i 0.1 -w 30 -I {a.address} {b.address}")
+        assert hub.ask("reload") == {}
+        a.host.run(f"ping -c 1 -i 0.1 -w 30 -I {a.address} {b.address}")
+        assert len(os.listdir(f"/proc/{hub.process.pid}/fd")) < 90
+
+
 def test_the_port_that_a_routers_sockets_share_is_refused_to_another(tmp_path):
     with Mesh(tmp_path, {"a-b": 1}) as mesh:
         mesh.start()
