@@ -30,8 +30,8 @@ bool carries_records(const pb::KnownLink& link) {
   return state == "up" || state == "full" || (link.is_up() && (state == "unstable" || state == "lossy"));
 }
 
-// A link that has only just failed has kept back no more than could still be on its way in any case. The events are
-// read after the map, so that they tell of every failure that it shows.
+// A link that has only just failed has kept back no more than could still be on its way in any case. Not so one that
+// is given up after a pause. The events are read after the map, so that they tell of every failure that it shows.
 Links working_links(const pb::Status& map, const Contact& router) {
   Links links;
   for (const pb::KnownLink& link : map.links()) {
@@ -39,8 +39,12 @@ Links working_links(const pb::Status& map, const Contact& router) {
   }
   const Json log = router.client.events(0);
   const double now = log.value("now", 0.0);
+  std::optional<double> resumed;
   for (const Json& event : log.at("events")) {
-    if (event.at("event") == "link_down" && std::abs(now - event.at("t").get<double>()) < limits::kDelta)
+    const double time = event.at("t");
+    if (event.at("event") == "stalled") resumed = time;
+    if (resumed && time - *resumed < seconds(limits::kMostDeadTimes * limits::kDeathKnown)) continue;
+    if (event.at("event") == "link_down" && std::abs(now - time) < limits::kDelta)
       join(links, event.at("routers").at(0), event.at("routers").at(1));
   }
   return links;
