@@ -11,11 +11,11 @@ scenario::Scenario full_link(const std::string& rest) {
 traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: y, pps: 520, size: 1372}]})");
 }
 
-void raise_capacity(sim::Simulation& run, const std::string& name) {
+void scale_capacity(sim::Simulation& run, const std::string& name, int factor) {
   RouterConfig config = run.plan().config(run.plan().topology().find(name).value());
   pb::Certificate says = wire::peek<pb::Certificate>(config.certificate).value();
   says.set_serial(says.serial() + 1);
-  for (pb::Certificate::Link& link : *says.mutable_links()) link.set_capacity_bps(5 * link.capacity_bps());
+  for (pb::Certificate::Link& link : *says.mutable_links()) link.set_capacity_bps(factor * link.capacity_bps());
   config.certificate = wire::certify(says, run.plan().operator_key());
   ASSERT_EQ(run.router(name)->reconfigure(config), "");
 }
@@ -24,7 +24,16 @@ TEST(AFullLink, GetsNothingExcludedWhenItsCapacityIsRaised) {
   for (const Duration when : {25500ms, 27300ms, 29000ms}) {
     sim::Simulation run(full_link("duration_s: 50"));
     run.run_until(when);
-    for (const char* end : {"p", "q"}) raise_capacity(run, end);
+    for (const char* end : {"p", "q"}) scale_capacity(run, end, 5);
+    EXPECT_THAT(sound_exclusions(Outcome(run.finish())), testing::IsEmpty()) << when / 1ms;
+  }
+}
+
+TEST(AFullLink, GetsNothingExcludedWhenItsCapacityIsRemoved) {
+  for (const Duration when : {25500ms, 27300ms, 29000ms}) {
+    sim::Simulation run(full_link("duration_s: 50"));
+    run.run_until(when);
+    for (const char* end : {"p", "q"}) scale_capacity(run, end, 0);
     EXPECT_THAT(sound_exclusions(Outcome(run.finish())), testing::IsEmpty()) << when / 1ms;
   }
 }

@@ -20,7 +20,7 @@ void FullnessMeter::add(Instant now, size_t wire_bytes) {
 
 void FullnessMeter::recertify(uint64_t capacity_bps) {
   const double old = std::exchange(bytes_per_second_, static_cast<double>(capacity_bps) / 8);
-  if (bytes_per_second_ == 0) spells_.clear();
+  if (old == 0 || bytes_per_second_ == 0) spells_.clear();
   for (Spell& spell : spells_)
     spell.bytes = static_cast<uint64_t>(static_cast<double>(spell.bytes) * bytes_per_second_ / old);
   level_ = 0;
