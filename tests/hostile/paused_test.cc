@@ -62,6 +62,14 @@ TEST_F(ARouterThatResumes, HasWhatItMissedOnceARollCallIsAnsweredThoughItsClockS
   EXPECT_EQ(last().pardons().size(), 1);
 }
 
+TEST_F(ARouterThatResumes, IsNotReassuredByANeighborWhoseClockStoodStillToo) {
+  pause({1, 2}, 8s);
+  const uint32_t call = last().call_roll();
+  for (Duration since{}; !last().is_roll_answered(call) && since < limits::kRollCallTime; since += kPollPeriod)
+    row_.run(kPollPeriod);
+  known_bug("paused-answers", [&] { EXPECT_EQ(last().is_roll_answered(call), !last().pardons().empty()); });
+}
+
 TEST_F(ARouterThatResumes, IsCatchingUpThoughItsClockStoodStill) {
   pause({2}, 8s);
   known_bug("paused-answers", [&] { EXPECT_EQ(wrong_answers(), 0); });
