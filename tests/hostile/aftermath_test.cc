@@ -39,7 +39,7 @@ TEST(AFullLink, GetsNothingExcludedWhenItsCapacityIsRemoved) {
 }
 
 TEST(ARouterThatDroppedEverything, IsInNoVerdictOnceItIsPardoned) {
-  for (const int second : {6, 8}) {
+  for (const int second : {6, 8, 9}) {
     Arena arena{.k = 1, .f = 2, .duration_s = 65, .background_pps = 0};
     arena.events = {
         fmt::format("{{at_s: {}, for_s: 30, attack: {{routers: [m2], action: drop, rate: 1, cover: lie}}}}", second),
