@@ -12,4 +12,4 @@
 
 **Cost.** A field `is_up` in the links of a full status.
 
-**Second reader.** None yet.
+**Second reader.** A tester reran the first case on real routers, and the pardon went through. Through routers that were really cut off, one, two or four of them, it was still refused, but for the case in [paused-answers](bug-paused-answers.md).

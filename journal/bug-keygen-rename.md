@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester reran the first case. `tally keygen` refused, the old key was kept, and `--replace` could still kill it.

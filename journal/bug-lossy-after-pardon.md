@@ -12,4 +12,5 @@
 
 **Cost.** Another dropper in such a segment, or a bad wire at that router, has to earn its verdict again, once for each pardon. Only the operator can bring that about.
 
-**Second reader.** None yet.
+**Second reader.** A tester reran the first case on real routers, at three moments of an interval: no verdict followed the pardon. The test fails without the fix.
+A verdict that was declared less than 30 s before the pardon is lifted only once its slot has rested.

@@ -14,3 +14,4 @@
 
 **Second reader.** A tester restored real routers from before a change of a cost, of the links, of `k` and of `f`. All were heard again, but in 4 restores of 8 the router closed sound links a minute later, and was `unstable`: it had ignored a second neighbour's answer about its certificate.
 That is mended (0 of 12), and `ARouterWithAnOlderCertificate` fails without the mend. After `f` was lowered, the restored router held two accusations where the others held a conviction.
+Another tester restored a router three more times with the mend, and no link failed.

@@ -1,7 +1,7 @@
 # paused-answers: a router that resumed from a pause answered before it had caught up
 
 **State:** partly fixed.
-**Known issue:** A router whose clock stood still while its machine was paused shows its old verdicts until it has met its neighbours again, which takes about a second; `tally pardon` is not misled.
+**Known issue:** A router whose clock stood still while its machine was paused shows its old verdicts until it has met its neighbours again, which takes about a second; `tally pardon` is misled only if the neighbours that answer it were paused with it, and their clocks stood still too.
 
 **How it showed.** Found by a tester. A router was stopped while another was convicted, and asked as it resumed. It said "Nothing is excluded.", and a pardon that was signed through it lifted that conviction everywhere, without a word.
 
@@ -13,8 +13,10 @@ or one has and 1.15 s have passed. A shorter pause leaves it no later than flood
 A hypervisor may stop the clock with the machine. Such a router has had no input by which to know of the pause, so it cannot mark itself. `tally pardon` therefore has every router that it asks call the roll first, which needs no clock,
 and refuses if none is answered. The commands that only read do not: each would then wait 3.5 s for any router that is cut off.
 
-**Test.** `ARouterThatResumes.*`, of which `IsCatchingUpThoughItsClockStoodStill` is the expected failure, and `test_aftermath.py -k "pause or stood_still"`.
+**Test.** `ARouterThatResumes.*`, of which `IsCatchingUpThoughItsClockStoodStill` and `IsNotReassuredByANeighborWhoseClockStoodStillToo` are expected failures, and `test_aftermath.py -k "pause or stood_still"`.
 
 **Cost.** Two control messages, a command `roll_call` and a field `is_resuming`. After a pause answers come up to 3.5 s later, and a router that is also cut off gives none until it meets a neighbour. A pardon takes up to 3.5 s longer, and one through routers that are all alone needs `--despite-partition`.
 
-**Second reader.** None yet.
+**Second reader.** A tester paused one, four and six real routers, on links of up to 140 ms each way, and every answer held what they had missed. But if four resumed 5 s before their network did, a pardon lifted a conviction without a word in 3 runs of 3:
+they answered each other's roll call, and their dead links passed for links that had only just failed. A link that goes down within 4.6 s of a stall no longer does (0 of 3), and `test_pardons.py -k noticed_after` fails without that.
+Neighbours whose clocks all stood still answer each other at once; that was shown only in a unit test, and is left.

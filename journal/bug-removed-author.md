@@ -13,4 +13,5 @@ until its key is dead. The guide has the step, and `tally explain` points to it.
 
 **Cost.** Two more commands to remove a router. Like any pardon it voids the accusations that the router is in, and must uphold the convictions that rest on it.
 
-**Second reader.** None yet.
+**Second reader.** A tester removed a real router with `--retire`, handed the pardon over twice, restarted all the others, and brought the router back with `--replace`. All agreed throughout, and it rejoined.
+Its own verdict ended with the pardon. One that its neighbour had just given on the same link lasted until that slot had rested for 30 s.

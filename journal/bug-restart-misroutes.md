@@ -14,3 +14,4 @@
 
 **Second reader.** A tester restarted a router with 900,000 routes three times, and no packet came out at the wrong one. But with 20,000 nexthop objects and 100 changes a second, the kernel marked every dump as interrupted, so all customers' packets were dropped for as long as that lasted.
 The first reading now goes on, and another follows it. `test_a_router_that_starts_while_next_hops_keep_changing_carries_its_customers` fails without that.
+Another tester repeated that with the mend: in three restarts amid the changes, customers' packets flowed again within 1.3 s.

@@ -14,4 +14,4 @@
 
 **Cost.** A report's `forged` may reach beyond its count, and the first alterations in a run take two reports each. In a run with several customers, `tally explain` counts a stray against none of them.
 
-**Second reader.** None yet.
+**Second reader.** A tester reran the first case on real routers. In 10 runs of 10 the attacker was convicted within half a second, and `tally explain` named the right customer. Forgeries with an altered number were only read through, not run.
