@@ -12,4 +12,4 @@
 
 **Cost.** See barred-credit.
 
-**Second reader.** None yet.
+**Second reader.** A tester had a real router drop, and another alter, 2% of a customer's packets, so that three accusations and a conviction spread within a second under traffic. No sound segment got a verdict in the next minute. The race itself was not forced there.

@@ -21,3 +21,6 @@ For shares that also lost packets, an answer carries a Bloom filter of fingerpri
 `AFarEndFromBeforeProtectedPacketsWereSummed` went with its field: routers of that version are refused at the handshake.
 
 It costs up to 256 hashes and 1 KiB for each share and interval (not measured), and up to 320 bytes beside a summary: about half as much again for a thin segment that loses packets. On links of 60 kbit/s [that can be too much](bug-inquiries-crowd-summaries.md). Of a busy segment's ordinary packets only a sample is summed, so far less than 2% of them can still be altered unseen for a while.
+
+A tester tried to get a false accusation or debit from the second fix. Real meshes, with clocks 50 ms apart, carried ordinary and expedited packets at rates around the shares' limits, and lost up to a fifth of them to overflow, crashes and pauses; another had a key replaced. There was none, and by reading a sum still follows from its share's packets alone.
+Traces convicted a real router that altered 2% before any summary was due, so only the unit tests show a filter finding something. The deleted test is no loss: its route was too short for `on_long_routes`, and `AVictimInABusySegment` keeps the rest.

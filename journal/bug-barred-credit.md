@@ -14,4 +14,4 @@ Read, not shown: the credit remains for some seconds after a link of the segment
 
 **Cost.** An ingress that ignores new blame gets its packets through for 1 s more for each router before the first correct one, and 10 s at most. A router keeps the excluded sets of that time.
 
-**Second reader.** None yet.
+**Second reader.** A tester had a real router drop, and another alter, 2% of a customer's packets, so that three accusations and a conviction spread within a second under traffic. No sound segment got a verdict in the next minute. The junk was not played on real routers. By reading, the history of excluded sets always reaches back as far as the longest wait.

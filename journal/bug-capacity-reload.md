@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester reran the case on twelve real routers, then raised every link's capacity and reloaded all routers 3 s apart, and then raised, lowered and removed the capacities along one busy route. None gave a verdict.

@@ -19,3 +19,5 @@ The second cover is mended: what the judge's own queue dropped on long routes is
 
 **What is left.** `IsNotCoveredByEarlyJunk` is expected to fail. Counts cannot mend it. Some correct router must drop what is too early, so one faulty ingress can make a sound segment lose any number of such packets,
 and in a count one that arrives is as good as the victim's. A count of early arrivals only moves the edge to where the two ends' clocks disagree on what is early. It takes the packets' fingerprints.
+
+A tester read that mend, and found no false debit in it: what the judge's own queue dropped is taken off what is owed too, so a sound segment's shortfall is still allowed for. It was not played on real routers.

@@ -22,4 +22,5 @@ On a segment of under 13 packets a second, 2% of 30 s is within the 4 packets th
 
 **Cost.** A few more correct routers are `congested` for five minutes. No change of format.
 
-**Second reader.** None yet.
+**Second reader.** A tester overloaded real meshes without an attacker, steadily and in bursts of 1.5 and 4 s, beside thin streams, and with crashes and pauses. Routers became `congested`, and nothing was excluded. The gang itself was played only in the simulator.
+The three edited tests are as strict: each now demands a verdict on a gang that takes the same or less, and `AnAccount` covers the burst of two intervals that was dropped. They had lost their control, a gang that takes a strike within its allowance and gets no verdict, and the tester put one back.

@@ -12,4 +12,4 @@
 
 **Cost.** One more comparison of the blame in force for each accusation.
 
-**Second reader.** None yet.
+**Second reader.** A tester read the change, and saw new blame spread through a real mesh with no false verdict, as under [accusation-race](bug-accusation-race.md). The budget for relaying was not spent there, so only the test above shows the fix itself.

@@ -15,4 +15,4 @@
 
 **Cost.** A judge that lags a little now treats a neighbour that loses packets for lack of CPU as any other judge does. That was not measured with 640 processes.
 
-**Second reader.** None yet.
+**Second reader.** A tester let all four routers of a busy route run for only 5 ms in every 55, and 10 in every 95, for a minute. No packet was lost, and there was no verdict. That was with twelve processes, and no dropper.

@@ -13,4 +13,4 @@ One more tick of credit would have done too, but widens [an attacker's allowance
 
 **Cost.** A busy link fails if one direction loses everything for about 0.75 s, where it took 0.9 s.
 
-**Second reader.** None yet.
+**Second reader.** A tester cut busy links of a real mesh one way, at three moments with the usual dead time and once each at 500 and 2000: no verdict. Wires that lost 10% and 40% in one direction cost no packet, and only those two links became `lossy`.

@@ -14,3 +14,6 @@ A second attempt spared the first outage of each set of links, so that a rolling
 Promise 1 calls the first only a failed link. Any ration has a pace just within it, and a smaller one only moves the verdict to links that really fail.
 
 **Test.** `APairThatBlacksOutEveryTwoMinutes.IsExcludedWithinAMinuteOfTheSecondTime` is expected to fail. Its scenario is `tests/hostile/open/rare-blackouts.yaml`.
+
+**Second reader.** A tester finds the argument sound for promise 2 to its letter: one second in 30 is over 2%, it looks like a cut, and no finite memory catches every pace.
+It does not show that the test's own demand cannot be met. A link that fails twice may be called `unstable`, so to exclude the second blackout after 125 s is a choice, and its price is the verdicts under **Tried**.

@@ -15,4 +15,4 @@
 
 **Cost.** Eight bytes for each segment.
 
-**Second reader.** None yet.
+**Second reader.** A tester tried to make the new rule strike a far end that is correct. Real routers hung for 9 s at dead times of 250, 500 and 2000, ran for 3 ms in every 150, or had a frozen disk, and were then killed and restarted. None gave a verdict. The luring of a clock was not played.

@@ -121,6 +121,7 @@ TEST(AGangThatTakesOnlyOutagesAndNormalOverflow, IsExcluded) {
 
 // Each beside no more than goes unpunished, so that the backstop does not stand in for the rule in question.
 TEST(AGangThatTakesEveryAllowanceInTurn, IsExcludedIfItOverdrawsAnyOfThem) {
+  ASSERT_THAT(take({.overflow = 0}).verdicts, testing::IsEmpty());
   EXPECT_THAT(take({.before_outage = 1600ms, .strike = 0}).verdicts, is_excluded);
   EXPECT_THAT(take({.between_outages = 90s, .strike = 0}).verdicts, is_excluded);
   EXPECT_THAT(take({.strike = 160, .overflow = 0}).verdicts, is_excluded);

@@ -24,6 +24,15 @@ TEST(ALongDeadTime, MakesOnePauseOrCrashNoMoreThanAFailure) {
   }
 }
 
+TEST(ALongDeadTime, MakesACutThatIsShorterThanItNoMoreThanAFailure) {
+  for (const char* fault : {"cut: [[a, b]], for_s: 1.2", "cut: [[b, c]], for_s: 1.7", "cut: [[c, d]], for_s: 1.9",
+                            "cut: [[b, c]], for_s: 1.7, one_way: true"}) {
+    const Outcome outcome(
+        sim::Simulation(a_line_with("dead_time_ms: 2000", fmt::format("{{at_s: 16, {}}}", fault))).finish());
+    EXPECT_THAT(outcome.verdicts(), testing::IsEmpty()) << fault;
+  }
+}
+
 // Doubles that of its links to and from c.
 void reload_with_more_capacity(sim::Simulation& run, const std::string& name) {
   RouterConfig config = run.plan().config(run.plan().topology().find(name).value());

@@ -32,8 +32,8 @@ class Link {
     health_.doubted_bytes = 0;
   }
   void close(std::string_view why);
-  // A packet that it brought has expired here. If that is because this router did not run, the link is reset at its
-  // next poll: a long dead time would otherwise leave the loss with no failure to explain it.
+  // A packet that it brought has expired here. If that is because this router did not run, or the link was cut, it is
+  // reset at its next poll: a long dead time would otherwise leave the loss with no failure to explain it.
   void on_expired();
   // Counts one message of a kind that a correct neighbour seldom sends. Too many close the link, and keep it closed.
   void on_waste();
@@ -98,7 +98,7 @@ class Link {
   Handshake handshake_;
   Incarnation peer_;  // of the last session
   uint32_t failures_ = 0;
-  bool has_overslept_ = false;
+  bool was_interrupted_ = false;
   Duration hold_down_{};
   Instant held_until_{};
   Instant up_since_{};

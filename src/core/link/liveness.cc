@@ -18,6 +18,7 @@ void Slowness::add(Instant now, Duration wait) {
 Duration Liveness::on_heard(Instant now, Duration round_trip) {
   const Duration wait = probed_since_ ? now - *probed_since_ - round_trip : 0s;
   if (probed_since_) slowness_.add(now, wait);
+  if (now - heard_ > limits::kLate) silent_until_ = now;
   heard_ = grace_until_ = now;
   unanswered_since_.reset();
   probed_since_.reset();

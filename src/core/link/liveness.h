@@ -37,6 +37,9 @@ class Liveness {
   // Once true, the session must end.
   bool has_expired(Instant now, Duration round_trip);
   Duration dead_time(Instant now) const;
+  // For long enough that what waited for the link may have expired.
+  bool was_just_silent(Instant now) const { return silent_until_ >= now - limits::kLate; }
+  void forget_silence() { silent_until_ = Instant::min(); }
 
  private:
   Instant deadline(Instant now, Duration round_trip) const;
@@ -46,6 +49,7 @@ class Liveness {
   bool is_patient_ = false;
   Instant heard_;
   Instant grace_until_ = heard_ + limits::kOpeningGrace;
+  Instant silent_until_ = Instant::min();
   Instant last_probe_{};
   std::optional<Instant> unanswered_since_;
   std::optional<Instant> probed_since_;
