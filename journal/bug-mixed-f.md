@@ -15,7 +15,8 @@ drops the findings that no longer follow, keeps their accusations, draws those t
 Three other ways were weighed. To judge a finding by the f of its own certificates would let two attackers use old ones to convict a correct router, and so could following the latest serial. To seal nothing while a certificate with another f is known
 would let one attacker stop all sealing. To refuse links between such routers would cut traffic.
 
-**What is left.** A router starts with its own `f`, and may draw a finding before its map has brought a certificate with a higher one. The last check of `ARollingRestartThatLowersF` shows it, and is expected to fail.
+**What is left.** A router starts with its own `f`, and may draw a finding before its map has brought a certificate with a higher one. Since [lowered-f](bug-lowered-f.md) that is rare for accusations from before the change.
+`ARollingRestartThatLowersF.LetsNoRouterThatStartsAgainMeanwhileConvictTooSoon` shows it for later ones, and is expected to fail. Not yet attempted: to keep `f` on the disk, and lower it only once the map is whole.
 
 **Test.** `AConviction.FromANeighbourWithALowerFLeavesItsAccusations`; `ARollingRestartThatRaisesF.SplitsNoEpoch`, which was the expected failure, and now gives the new certificate a new serial, as `tally keygen` does; and `ARollingRestartThatLowersF`.
 

@@ -275,6 +275,26 @@ events:
   const Outcome outcome(run.finish());
   EXPECT_THAT(disputes_in(outcome), IsEmpty());
   const auto lifts_blame = [](const auto& row) { return row.event.id() == "convicted:x"; };
+  EXPECT_EQ(std::ranges::count_if(outcome.events("readmitted"), lifts_blame), 0);
+}
+
+// The accusations come with the lower f already, and only `far` still has the higher one.
+TEST(ARollingRestartThatLowersF, LetsNoRouterThatStartsAgainMeanwhileConvictTooSoon) {
+  Sketch map;
+  map.line({"far", "spare", "a", "x", "b", "out"}).line({"x", "c", "out"}, "cost: 15, delay_ms: 5");
+  map.line({"a", "z", "out"}, "cost: 90, delay_ms: 5");
+  sim::Simulation run(map.scenario(1, R"(
+duration_s: 50
+protocol: {k: 1, max_compromised: 3}
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: out, pps: 200}]}
+events:
+  - {at_s: 5, crash: [spare, a, x, b, c, z, out], for_s: 1}
+  - {at_s: 20, attack: {routers: [x], action: drop, rate: 0.1, customer: acme, cover: lie}}
+  - {at_s: 40, crash: [out], for_s: 1})"));
+  run.run_until(4s);
+  reissue(run, 1);
+  const Outcome outcome(run.finish());
+  const auto lifts_blame = [](const auto& row) { return row.event.id() == "convicted:x"; };
   known_bug("mixed-f", [&] { EXPECT_EQ(std::ranges::count_if(outcome.events("readmitted"), lifts_blame), 0); });
 }
 
