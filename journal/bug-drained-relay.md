@@ -8,6 +8,7 @@
 
 **Fix.** A router holds back only the records of a source that is convicted or [deferred](bug-late-author.md) in every open epoch, so that no seal depends on them. When a budget runs out it complains, dated back.
 If too few others do within 1/f s, it passes on all that it holds. Those beyond then have the records, or run out of budget and complain too.
+Of what is held back, the latest goes first. With the earliest first, an author's present verdicts were 25 s late behind its made-up past, and `AFlooderThatHandsOnAnAccomplicesPast` failed.
 
 **Test.** `ARogueThatDrainsOneRelaysBudget.SplitsNoEpoch`, the first case. `model/deferral.pml` fails with `HOLD_FREELY`.
 
