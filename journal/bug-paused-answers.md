@@ -16,6 +16,7 @@ and refuses if none is answered. The commands that only read do not: each would 
 **Test.** `ARouterThatResumes.*`, of which `IsCatchingUpThoughItsClockStoodStill` and `IsNotReassuredByANeighborWhoseClockStoodStillToo` are expected failures, and `test_aftermath.py -k "pause or stood_still"`.
 
 **Cost.** Two control messages, a command `roll_call` and a field `is_resuming`. After a pause answers come up to 3.5 s later, and a router that is also cut off gives none until it meets a neighbour. A pardon takes up to 3.5 s longer, and one through routers that are all alone needs `--despite-partition`.
+The play `liars` of `promise-check` pardons through a router that it has just cut off, so six rows broke. Such a router looks just like one whose clock stood still behind a cut, so the refusal stays, and the play now gives that flag. Its checks are unchanged.
 
 **Second reader.** A tester paused one, four and six real routers, on links of up to 140 ms each way, and every answer held what they had missed. But if four resumed 5 s before their network did, a pardon lifted a conviction without a word in 3 runs of 3:
 they answered each other's roll call, and their dead links passed for links that had only just failed. A link that goes down within 4.6 s of a stall no longer does (0 of 3), and `test_pardons.py -k noticed_after` fails without that.

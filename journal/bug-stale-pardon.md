@@ -39,7 +39,7 @@ Keeping a conviction only at the routers that held it splits the excluded set. L
 
 **Test.** In `test_pardons.py`: `test_it_does_so_too_if_the_router_asked_is_behind_a_partition` and
 `test_a_pardon_that_was_signed_offline_lifts_a_conviction_only_if_the_operator_names_it` fail with the first mend alone, and the three other `test_it_does_so_too` without it.
-`AConviction.OutlastsAPardonThatWasSignedWithoutKnowingOfItOrComesBackOnceItIsUpheld` is the expected failure. Rows 16, 28 and 41 to 43 hold in the plays `stale`, `liars` and `split`.
+`AConviction.OutlastsAPardonThatWasSignedWithoutKnowingOfItOrComesBackOnceItIsUpheld` is the expected failure. Rows 16, 28 and 41 to 43 hold in the plays `stale`, `liars` and `split`; in `liars` [only with `--despite-partition`](bug-paused-answers.md).
 
 **Cost.** A pardon in a split mesh needs f + 1 sockets on each side, or a flag. A router that is asked can stop a pardon by a lie, until it is left out or outvoted. `--file` needs a router that has caught up, or the same flag. The reply to `events` has a new field, `now`,
 and the map leaves out a link that one end's certificate has dropped.

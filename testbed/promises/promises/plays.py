@@ -186,7 +186,7 @@ def liars(m):
     with m.fault("key_change", ["p1"]):
         with m.crashed("p3"), m.partition("b"):
             with m.partition("z"):
-                m.ask("pardon", ["z"], "pardon", "p1", "--keys", "mesh", pardoned="p1")
+                m.ask("pardon", ["z"], "pardon", "p1", "--keys", "mesh", "--despite-partition", pardoned="p1")
                 hold(m.crashed("z", power=True), 0.2)
                 time.sleep(2)
                 m.survey("alone after pardon", ["z"], pardoned="p1")
