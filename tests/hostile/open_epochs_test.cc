@@ -53,6 +53,35 @@ events:
   known_bug("slower-than-delta", [&] { EXPECT_EQ(epochs_in_dispute(outcome), 0); });
 }
 
+// A line of fast links, with a site far from each router. The rogue's declarations are in time, and within its budget.
+size_t epochs_sealed_beside_a_busy_author(int site_ms) {
+  Sketch map;
+  std::vector<std::string> chain{"x"};
+  for (int index = 0; index < 8; ++index) chain.push_back(nth("r", index));
+  map.line(chain, "cost: 1, delay_ms: 2");
+  for (int index = 0; index < 8; ++index)
+    map.line({nth("r", index), nth("s", index)}, fmt::format("cost: 1, delay_ms: {}", site_ms));
+  RogueRun run(map.route({"x"}), map.scenario(1, R"(
+duration_s: 50
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: r0, to: r1, pps: 10}]})"));
+  run.wait(5s);
+  for (uint32_t slot = 0; slot < 22; ++slot) {
+    run.act([&](Scene& scene) {
+      scene.broadcast(declaration(scene, map.route({"x"}), slot, scene.epoch() + limits::kDelta + 1, ""));
+    });
+    run.wait(1980ms);
+  }
+  return run.finish().epochs_sealed_since(20);
+}
+
+// A record crosses it in 0.62 s, but the map takes each link of the line to be as slow as those to the sites.
+TEST(ABusyAuthorInAMeshThatLooksSlow, StopsNoSealingForLong) {
+  ASSERT_GE(epochs_sealed_beside_a_busy_author(2), 15) << "the control";
+  const size_t sealed = epochs_sealed_beside_a_busy_author(300);
+  known_bug("slower-than-delta", [&] { EXPECT_GE(sealed, 15); });
+}
+
 // Of a stream whose transit router crashes, far from a hub that has 120 links.
 double seconds_lost_to_a_crash(bool hub_resets_its_links) {
   Sketch map;
