@@ -15,3 +15,4 @@ What comes in a session's first 3 s is no lapse. Sealing is protected by [deferr
 **Cost.** A correct router behind such a link may be deferred, so that seals say nothing of its declarations for 60f s. By reading, a correct one signs such versions only if it loses its disk twice in 30 s, and no neighbour gives them back.
 
 **Second reader.** One read the deferral, and brought back the distrust for what an author signs; nobody has checked that. Another ran both cases. Found that a declaration which was put off twice in one session could not be fetched again: see [fetched-once](bug-fetched-once.md).
+A tester ran the harder case on real processes, and 30 simulations of small meshes that were partitioned over and over for 90 s. No epoch was split, and afterwards every epoch was sealed.

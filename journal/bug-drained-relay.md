@@ -14,4 +14,5 @@ Of what is held back, the latest goes first. With the earliest first, an author'
 
 **Cost.** A flood gets past the budget until it has met f + 1 routers whose turn it is to complain. The waits on its way can take up to 1 s of the 3 s in which a record must cross the mesh. The budget is 40 records in 30 s with 48 in hand, where it was 32 with 64.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran 30 simulations of small meshes with two of `flood`, `late`, `visit`, `equivocate`, `block` and `replay` amid repeated partitions, and three of them on real processes. No epoch was split.
+The test bed's attacker cannot drain just one relay, so that case has run only in the simulator.

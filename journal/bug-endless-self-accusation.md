@@ -41,3 +41,4 @@ Another reader read those two mends. The search ends, as each round bars a route
 A third tried to break the bringing forward of blame, and could not. With some routers past their 256 and others just restarted, an accusation 1 to 500 ms before its epoch split none in 27 runs (`...SplitNoEpochBetweenRoutersThatHaveRestartedAndOthers` keeps three).
 Blame can be dated into a closed epoch, as its sender could have done: the router then skips the open ones, and seals none again. It waits while the router starts, and nothing is refused for it while a pardon is being written (`ALedgerThatBringsBlameForward.*`).
 The test that lost its mark makes the same demand as before, and fails with the limit of 256 taken away.
+A tester read the deferral of two ends, and found no fault; `...AtALargerF` makes the same demand without its mark. No attack of this kind was run on real processes.

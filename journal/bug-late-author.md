@@ -23,4 +23,6 @@ To seal them would need them in time, which the source decides. `ASourceThatIsDe
 **Cost.** A seal says nothing of a deferred source's records, although routing obeys them. One attacker can have that done to 16 correct sources in one epoch of 13; the `epoch` event names them.
 Epochs are skipped until a source is deferred. Declarations have one more field, and 16 more slots.
 
-**Second reader.** Read the first draft, and mended two faults: the digest was kept from one epoch to the next although the judges changed, and the complaints of an author that a judge had left out still counted (`JUDGED_COUNT` in the model). Another read it through, and found that the seal no longer commits to the whole excluded set. Nobody has attacked it.
+**Second reader.** Read the first draft, and mended two faults: the digest was kept from one epoch to the next although the judges changed, and the complaints of an author that a judge had left out still counted (`JUDGED_COUNT` in the model). Another read it through, and found that the seal no longer commits to the whole excluded set.
+A tester attacked it with the test bed's late, visiting and flooding routers amid repeated partitions, in 30 simulations and three runs of real processes: no epoch was split, and sealing went on. But see [slower-than-delta](bug-slower-than-delta.md).
+The two edited `Ledger.SkipsEpochsForALateVerdict*` tests demand the same numbers of the new rule, and the audit passes over only complaints, which are no verdicts. `model/deferral.pml` asserts what its forerunner did, but of a seal that holds less: that is the known issue.

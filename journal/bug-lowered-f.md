@@ -12,4 +12,5 @@
 
 **Cost.** Such a finding's signatures are checked twice. An accusation from before the change counts toward none if its link is no longer certified. A finding that an earlier version stored is not mended.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the first case again, which held, and then removed a witness as f was lowered. With real processes the attacker was then never convicted, however many new accusations came, as the finding always took the earliest.
+A router now tries again with those that can take the present certificates. That case convicts and verifies, and `AnAccusationThatCannotTakeThePresentCertificates.*` failed before.

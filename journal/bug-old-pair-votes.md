@@ -15,4 +15,5 @@
 
 **Cost.** A small site that has been down as a whole for over 10 s, and comes back cut off, forwards and obeys its verdicts, but stays `catching_up` and seals nothing.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the first case again on real processes, and it still failed: its copies were taken before any epoch was spent, and the mark that stood in for those never grew old.
+The mark now holds its time (`Ledger.HasNoHistoryFromAnOldDiskThatHadSealedNothingYet` failed before). That case now holds, as does one with later copies, also when the pair is restarted once more behind the cut.

@@ -15,3 +15,4 @@ A liar gains nothing: it could have that verdict, on a segment that holds itself
 
 **Second reader.** A tester ran the scenario on real processes: the segment was excluded everywhere after 24 s. In 80 random simulations with attackers that call every segment `lossy`, one run failed, as it does without the fix.
 The test bed's attacker keeps that word out of its summaries. Without that, two `FramesNoOne` tests see verdicts, all on segments that begin at the attacker and that its own core has found; so the change hides no framing.
+The hostile tests' rogue does the same. A tester took that out, and `AnAskerThatMakesCorrectRoutersBusy.*` then saw one verdict, on a segment that begins at the rogue, by the rogue's own word.
