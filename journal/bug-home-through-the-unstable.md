@@ -16,8 +16,8 @@ reading, one suspect on the clean way still outweighs three `unstable` verdicts.
 **Tried.** That weight was applied to every choice for an egress that has suspects, and not only to its home. The scenario then held on 12 seeds of 12, but together with [shunning](bug-congestion-excuse.md) and the cost of a
 [spoiled route](bug-between-two-attackers.md) it failed on 11 of 50. A second reader ran it without those two: it failed on 14 of 50, which is no gain. It is not kept.
 
-**Test.** tests/sim/regressions/home-through-the-unstable.yaml failed without the fix, and held with it. It is now expected to fail: a later change to
-[who is claimed](bug-starving-streams.md) moved it, and it fails on a quarter to a third of all seeds with or without that.
+**Test.** tests/sim/regressions/home-through-the-unstable.yaml failed without the fix, and held with it. Where it holds on its own seed, that is luck:
+it failed on 8 of seeds 1 to 24 at ff4b7ed, and on 5 at e908be9.
 `Steering.AVictimPrefersARouterThatWasMerelyOnItsRouteToWhatIsUnstable` guards the fix, and was seen to fail without it.
 `OnEverySeed.AVictimLeavesAnAttackerThatIsUnstable` is expected to fail.
 

@@ -43,4 +43,25 @@ Three more failed on their own seeds. Each was run on other seeds, to tell a cha
 - **`seed-7034899`.** s2 leaves the attacker for r6-r7-r8 at 6 s, as does the rest of r6's traffic to r8, r2 and r1, and gets 2 to 8 of its 20 packets. All customers to r8 are protected by 7 s, so
   protection decides nothing. The buckets to r2 and r1 leave for the way by r5 one at a time, from 9 to 18 s. Not mended.
 
-The change to who is claimed moved `home-through-the-unstable`, which is now expected to fail under [its own bug](bug-home-through-the-unstable.md).
+The change to who is claimed moved `home-through-the-unstable`, which has [its own bug](bug-home-through-the-unstable.md).
+
+## After the fixes of protocol 5
+
+tests/sim/expected-failures.txt says which of these fail on their own seeds. Each also failed on other seeds before, but the first three fail more often now.
+So few seeds show that clearly only for `fuzz-85`. Which fix did it is not known.
+
+| failures on seeds 1 to 24 | before (ff4b7ed) | at 45ffcc8 | at e908be9 |
+|---|---|---|---|
+| `fuzz-85` | 2 | 7 | 10 |
+| `seed-7010566` | 5 | 5 | 9 |
+| `seed-3959950018` | 3 | | 6 |
+| `seed-7029620` | 1 | 3 | |
+| `seed-16000701` ("no excuse is free") | 1 | 0 | |
+
+- **`fuzz-85`.** Two attackers fill links of 117 kbit/s with junk, and s0 gets about 4 of its 20 packets. On seed 4 it is never claimed after its ingress restarts, as twenty other customers lose as much.
+  Before, reports went missing on that seed, so that its route was suspected and all were claimed. With every customer claimed that loses half, none of twelve seeds fails.
+- **`seed-7010566`.** The hub is excluded at 3 s. s0's way round is five links of 60 kbit/s, each too thin for s0 alone, and it gets 0 to 2 of its 50 packets.
+- **`seed-3959950018`.** The hub is convicted at 12 s, and its traffic falls on a chain of links of 62 kbit/s. s1 gets 0 or 1 of its 20 packets from then on, and four empty seconds on end break the check.
+- **`seed-7029620`.** All background traffic surges fourfold for 11 s. s2 and the large customer beside it are both claimed, and s2 stays on its route with about 8 of its 20 packets.
+
+Of 400 fresh random scenarios, two failed at 45ffcc8: one by starving, and one by a [trickle behind resets](bug-trickle-behind-resets.md). Of 400 others, none failed at e908be9.

@@ -12,8 +12,19 @@ which nobody can once the rest loses a third. The pinned seeds have other causes
 
 **What is left.** It does not make overloaded meshes fail less: nine pinned scenarios on 20 other seeds each failed 57 times of 180 without it, and 56 with it.
 `seed-91970` still fails on 13 of the 20, and `seed-7007639` on 17. Customers that are most of what loses on a route can still hide each other.
+The plainest case needs no attacker (`surge-beside-many-customers`, on 20 seeds of 20, and 19 at ff4b7ed). A customer that surges is claimed, and takes four fifths of a link.
+Another ingress's customers then all lose alike, so none is singled out, and they get about a fifth of their packets through until the surge ends.
 
 **Tried.** An experiment claimed any customer that loses 40%. The 21 seeds then failed 8 runs of 84 in place of 26, but `long-flows` and `one-customer` missed their limits. With two more conditions those held, and it was 22 of 84. Neither is kept.
+Three more rules were tried on seven [pinned scenarios](bug-pinned-scenarios-starve.md), twelve seeds each, of which 33 runs failed without them. None is kept.
+
+| rule | failed, of 84 | besides |
+|---|---|---|
+| claim any customer that loses half | 32 | mends the surge on all 20 seeds. But in `long-flows` and `one-customer` the real victim is then out for 8 to 44 s, in 6 runs of 6, where 1 or 2 s are allowed. Those seeds were not run without the rule |
+| claim a route that loses half, and far more than its link's load explains | 36 | does not mend the surge, whose loss is in the ingress's own queue |
+| claim no one for being singled out (only as a probe of the cause) | 29 | mends the surge and `seed-1884852101`, and makes others worse |
+
+So a rule for claims only moves the harm about. A lead: share a link among ingresses first, and prefer victims only within an ingress's share and its floor.
 
 **Test.** `SmallCustomersBesideALargeOne.GetTheirShareOfAFullLink` failed without the fix, and holds with it. Its scenario is `tests/hostile/open/starving-streams.yaml`.
 `long-flows` and `one-customer` hold on three seeds each. Pinned scenarios of what is left are in `tests/sim/expected-failures.txt`.

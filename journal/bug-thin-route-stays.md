@@ -14,8 +14,9 @@
 
 **Tried.** Every ingress shunned those routers, and the segment's author too, so that a liar draws no traffic onto itself. The expected failure below then passed. It is built on [shunning](bug-congestion-excuse.md), which failed `long-flows`, and is not kept.
 
-**Test.** That test fails without the fix. `AnInquest.RemembersForOtherTrafficThatTheTroubleWasNearTheEgress` holds the rule. Of seeds 1 to 120 of that scenario, run for 70 s, three missed the 30 s before (1, 53 and 72), and two do now (33 and 53):
+**Test.** That test failed without the fix, and held with it. `AnInquest.RemembersForOtherTrafficThatTheTroubleWasNearTheEgress` holds the rule. Of seeds 1 to 120 of that scenario, run for 70 s, three missed the 30 s before (1, 53 and 72), and two do now (33 and 53):
 too few to show a gain, and a change of timing can still move the pinned seed among them. `ADropperOfAllTransitTrafficThatBlamesItsWire` is the expected failure. With a fifteenth of the traffic, the harm lasts 68 to 111 s on seeds 1 to 12.
+Later fixes did move it, and its 30 s are now expected to fail under `wire`: `m2` harms one packet on `s4 s3 s2 m2 m1 n0` at 32 s, a route that crosses no verdict. One of seeds 1 to 40 misses the 30 s, with those fixes or without (ff4b7ed).
 
 **Cost.** An ingress may avoid one more correct router for transit, while that router lies inside a `lossy` segment.
 
