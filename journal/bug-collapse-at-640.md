@@ -1,7 +1,7 @@
 # collapse-at-640: a full mesh of 640 routers drowns in its own records
 
 **State:** partly fixed.
-**Known issue:** When hundreds of routers stall for want of CPU, sound segments can become `lossy`, and the mesh may take over a minute to deliver and seal again.
+**Known issue:** When hundreds of routers stall for want of CPU, as 640 do on 32 cores, an attacker may go unnamed, sound segments can become `lossy`, and the mesh may take over a minute to deliver and seal again.
 
 **How it showed.** The review at 3b1411c ran Harrowgate as 640 processes on 32 cores, as `bench/crowded` does. It needs no attacker. In eight runs the streams ended at 0 to 2%, 42 to 70% of all packets were lost, and over 200 sound segments became `lossy`. No correct router was blamed.
 
@@ -16,6 +16,11 @@ Every run of `bench/crowded`. Those with the fix shared the machine with compile
 |---|---|---|---|---|---|---|
 | 57ebd58 | 32578 | 92 99 95 78 58 64 19 19 27 3 1 1 1 2 3 | 379 | 635 | | broken |
 | the fix | 5002 | 90 97 95 80 71 79 87 84 80 86 85 85 85 85 88 | 0 | 0 | 1.1, 1.9, 7.7 | holds |
+| ed41e70 | 29113 | 81 96 95 83 71 77 76 67 74 76 80 76 80 75 83 | 0 | 0 | 9.7, 10.0, never | broken |
+| ed41e70, again for its records and a profile | 25006 | 82 96 97 69 48 81 62 62 74 62 49 43 28 28 36 | 8 | 18 | 6.0, 7.2, 9.5 | broken |
+
+The last two have the other fixes too, and lost 33 and 36% of all packets. No core was idle. In the profile SipHash took 4% ([alter-unsummed](bug-alter-unsummed.md) sums more packets), numbering datagrams 1.5% (the sums in receipts),
+and the kernel's choice among a port's sockets 1.4% ([stalled-wire](bug-stalled-wire.md)). Why one attacker was never named in the first was not traced.
 
 **What is left.** `bench/crowded --squeeze` takes half the cores from second 40 to 60, and no run of it has held. Hubs that keep up call the segments of stalling routers `lossy`, and those records prolong the shortage: in a profile, allocation, signatures and the excluded set had displaced forwarding.
 So a judge [amid stalls](../docs/protocol.md#a-shortage-of-cpu) now counts no strike, and remains so while the storm lasts. That helps, and is not enough. No run blamed a correct router, or disputed an epoch.

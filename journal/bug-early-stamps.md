@@ -21,3 +21,4 @@ The second cover is mended: what the judge's own queue dropped on long routes is
 and in a count one that arrives is as good as the victim's. A count of early arrivals only moves the edge to where the two ends' clocks disagree on what is early. It takes the packets' fingerprints.
 
 A tester read that mend, and found no false debit in it: what the judge's own queue dropped is taken off what is owed too, so a sound segment's shortfall is still allowed for. It was not played on real routers.
+A prototype that infers the least loss from [the filters](bug-alter-unsummed.md) passed that test, but not with junk that also overflows the judge's queue. It rests on a sample, was not tried for false debits, and was not kept.
