@@ -16,8 +16,8 @@ Every run of `bench/crowded`. Those with the fix shared the machine with compile
 |---|---|---|---|---|---|---|
 | 57ebd58 | 32578 | 92 99 95 78 58 64 19 19 27 3 1 1 1 2 3 | 379 | 635 | | broken |
 | the fix | 5002 | 90 97 95 80 71 79 87 84 80 86 85 85 85 85 88 | 0 | 0 | 1.1, 1.9, 7.7 | holds |
-| ed41e70 | 29113 | 81 96 95 83 71 77 76 67 74 76 80 76 80 75 83 | 0 | 0 | 9.7, 10.0, never | broken |
-| ed41e70, again for its records and a profile | 25006 | 82 96 97 69 48 81 62 62 74 62 49 43 28 28 36 | 8 | 18 | 6.0, 7.2, 9.5 | broken |
+| c0530b9 | 29113 | 81 96 95 83 71 77 76 67 74 76 80 76 80 75 83 | 0 | 0 | 9.7, 10.0, never | broken |
+| c0530b9, again for its records and a profile | 25006 | 82 96 97 69 48 81 62 62 74 62 49 43 28 28 36 | 8 | 18 | 6.0, 7.2, 9.5 | broken |
 
 The last two have the other fixes too, and lost 33 and 36% of all packets. No core was idle. In the profile SipHash took 4% ([alter-unsummed](bug-alter-unsummed.md) sums more packets), numbering datagrams 1.5% (the sums in receipts),
 and the kernel's choice among a port's sockets 1.4% ([stalled-wire](bug-stalled-wire.md)). Why one attacker was never named in the first was not traced.

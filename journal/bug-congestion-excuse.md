@@ -19,7 +19,7 @@ The last is the lead. It excludes the router in effect, but gives its segments n
 
 Shunning was then written in full, together with new rules for [thin victims](bug-thin-victim-comes-home.md), [thin routes](bug-thin-route-stays.md), [starving victims](bug-back-to-the-excluded.md) and
 [spoiled routes](bug-between-two-attackers.md). Its own tests passed. With no attacker GEANT lost 1.71 to 1.94% (before 1.71 to 1.89%), and Sprint 2.51% (before 2.12%).
-It is not kept: in `long-flows` the victim lost 17% of its last 15 s, where the limit is 1% and it had lost 0.8%. Shunning may not be the cause: on later code without it (`45ffcc8`, with two changes that act only on
+It is not kept: in `long-flows` the victim lost 17% of its last 15 s, where the limit is 1% and it had lost 0.8%. Shunning may not be the cause: on later code without it (`7f2b43c`, with two changes that act only on
 `lossy` and `unstable`) the victim lost 20% on that seed, and under 0.2% on seeds 101 and 102. A second reader compared the records of the first two runs:
 
 - In both the victim is rescued onto the same route and stays protected. One link of that route is offered nearly three times its capacity, and the mesh holds about 4,500 claims at the end.

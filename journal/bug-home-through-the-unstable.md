@@ -17,7 +17,7 @@ reading, one suspect on the clean way still outweighs three `unstable` verdicts.
 [spoiled route](bug-between-two-attackers.md) it failed on 11 of 50. A second reader ran it without those two: it failed on 14 of 50, which is no gain. It is not kept.
 
 **Test.** tests/sim/regressions/home-through-the-unstable.yaml failed without the fix, and held with it. Where it holds on its own seed, that is luck:
-it failed on 8 of seeds 1 to 24 at ff4b7ed, and on 5 at e908be9.
+it failed on 8 of seeds 1 to 24 at ff4b7ed, and on 5 at 3943b52.
 `Steering.AVictimPrefersARouterThatWasMerelyOnItsRouteToWhatIsUnstable` guards the fix, and was seen to fail without it.
 `OnEverySeed.AVictimLeavesAnAttackerThatIsUnstable` is expected to fail.
 

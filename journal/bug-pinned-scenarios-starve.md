@@ -50,7 +50,7 @@ The change to who is claimed moved `home-through-the-unstable`, which has [its o
 tests/sim/expected-failures.txt says which of these fail on their own seeds. Each also failed on other seeds before, but the first three fail more often now.
 So few seeds show that clearly only for `fuzz-85`. Which fix did it is not known.
 
-| failures on seeds 1 to 24 | before (ff4b7ed) | at 45ffcc8 | at e908be9 |
+| failures on seeds 1 to 24 | before (ff4b7ed) | at 7f2b43c | at 3943b52 |
 |---|---|---|---|
 | `fuzz-85` | 2 | 7 | 10 |
 | `seed-7010566` | 5 | 5 | 9 |
@@ -64,4 +64,4 @@ So few seeds show that clearly only for `fuzz-85`. Which fix did it is not known
 - **`seed-3959950018`.** The hub is convicted at 12 s, and its traffic falls on a chain of links of 62 kbit/s. s1 gets 0 or 1 of its 20 packets from then on, and four empty seconds on end break the check.
 - **`seed-7029620`.** All background traffic surges fourfold for 11 s. s2 and the large customer beside it are both claimed, and s2 stays on its route with about 8 of its 20 packets.
 
-Of 400 fresh random scenarios, two failed at 45ffcc8: one by starving, and one by a [trickle behind resets](bug-trickle-behind-resets.md). Of 400 others, none failed at e908be9.
+Of 400 fresh random scenarios, two failed at 7f2b43c: one by starving, and one by a [trickle behind resets](bug-trickle-behind-resets.md). Of 400 others, none failed at 3943b52.
