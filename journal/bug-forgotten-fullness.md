@@ -14,3 +14,4 @@
 
 **Second reader.** A tester raised and lowered the capacity of a full link between real routers, also at one end 4 s before the other, and no segment was excluded. But when the capacity was taken out of the mesh file, the segment was `lossy` or `unstable` in 2 runs of 2.
 Overflow from before that change is now excused without the far end's word, as its meter is gone (0 of 2). `AFullLink.GetsNothingExcludedWhenItsCapacityIsRemoved` fails without that.
+Another tester took the capacity away at both ends at once, and at either end 15 s before the other, on real routers. No segment was excluded.

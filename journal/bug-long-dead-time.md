@@ -14,4 +14,5 @@ A link is reset in the same way if it is heard again after over 0.5 s of silence
 **Cost.** None at 250 ms or less. At 2000, each outage of the ration excuses 8 to 12 s. All routers need the same setting, which the manual now says. The reset also discards what could still have been repaired: a cut of 1.7 s lost 600 to 700 packets, where it lost 155.
 
 **Second reader.** A tester paused and killed real routers at 2000, and none got a verdict. But one *cut* of 1.4 or 1.7 s, both ways or one, still made two or three segments `lossy`, in four runs of four: the link outlived it, and its repairs came too late.
-The tester added the reset after a silence, and the same cuts now give no verdict. Nobody else has read that part.
+The tester added the reset after a silence, and the same cuts now give no verdict.
+Another tester read that part, and cut the first, the middle or the last link of a route of real routers for 1.3 to 1.9 s, at 1500 and 2000. None of four runs gave a verdict.

@@ -12,4 +12,5 @@
 
 **Cost.** A wire that has room again is found so seven rounds later: 0.8 s at a round trip of 60 ms.
 
-**Second reader.** None yet.
+**Second reader.** A tester offered 4 to 22 Mbit/s of UDP for 70 s, between real routers, to an uncertified wire of 4 with a buffer of 50 ms to 2 s. All six runs gave only `congested`, and the wire itself dropped under 1%.
+At 22 Mbit/s into the buffer of 2 s, what was sent in the first 3.8 s was all lost.

@@ -16,4 +16,5 @@ And beside a full direction of 10 Mbit/s, the other one, which had no limit, los
 
 **Cost.** A wire with a deep buffer is measured later.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the first case on real routers. Beside a CUBIC flow the customer lost nothing, with a buffer of 100 or 200 ms. But a BBR flow overflows the buffer of 100 ms, and then the customer lost 11 to 31% and its router was `congested`, in 3 runs of 3; on a certified link it lost 0.1%.
+So a queue of under 250 ms still slows a link if the other traffic also causes loss. That is not mended. At 200 ms one BBR run of three lost 7%, but a certified link lost 4% there too.
