@@ -1,7 +1,7 @@
 # pace-yields: a link was throttled for a queue that was not its own
 
 **State:** partly fixed.
-**Known issue:** A link with no certified capacity can be slowed to 1 Mbit/s though it has room, and its router called `congested`, if other traffic keeps a queue of over 250 ms on its wire or its other direction is full: certify such links.
+**Known issue:** A link with no certified capacity can be slowed to 1 Mbit/s though it has room, and its router called `congested`, if other traffic overflows its wire's buffer or keeps a queue of over 250 ms there, or if its other direction is full: certify such links.
 
 **How it showed.** A tester ran one TCP flow between two hosts, outside the mesh, over a wire of 10 Mbit/s with a buffer of 100 ms. A customer's 3 Mbit/s on that link lost three quarters. Before [wires were measured](bug-uncertified-link.md) it lost nothing.
 And beside a full direction of 10 Mbit/s, the other one, which had no limit, lost a quarter of 20. That link used to fail outright.

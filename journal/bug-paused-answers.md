@@ -22,4 +22,4 @@ The play `liars` of `promise-check` pardons through a router that it has just cu
 they answered each other's roll call, and their dead links passed for links that had only just failed. A link that goes down within 4.6 s of a stall no longer does (0 of 3), and `test_pardons.py -k noticed_after` fails without that.
 Neighbours whose clocks all stood still answer each other at once; that was shown only in a unit test, and is left.
 Another tester repeated the case of four routers. The pardon was refused with a `dead_time_ms` of 250, 500 and 1000. At 2000, if asked within a second of their resuming, it lifted a conviction of 10 s before without a word, in 3 runs of 3, though no clock had stood still:
-they answer each other's roll call while their dead links still look up. From 2.5 s on it was refused. That is not mended.
+they answer each other's roll call while their dead links still look up. From 2.5 s on it was refused. So `tally pardon` now waits until 4.6 s after a router's last pause: `test_pardons.py -k knows_which_links` fails without that.

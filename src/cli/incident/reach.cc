@@ -1,5 +1,7 @@
 #include "cli/incident/reach.h"
 
+#include <thread>
+
 #include "base/limits.h"
 
 namespace tallymesh::incident {
@@ -9,6 +11,8 @@ using Routers = std::set<std::string>;
 using Links = std::multimap<std::string, std::string>;
 
 constexpr size_t kSmallestPartition = 3;
+// By then a router that has resumed has given up the links that died while it did not run.
+constexpr double kAfterPause = seconds(limits::kMostDeadTimes * limits::kDeathKnown);
 
 void join(Links& links, const std::string& a, const std::string& b) { links.insert({{a, b}, {b, a}}); }
 
@@ -43,7 +47,7 @@ Links working_links(const pb::Status& map, const Contact& router) {
   for (const Json& event : log.at("events")) {
     const double time = event.at("t");
     if (event.at("event") == "stalled") resumed = time;
-    if (resumed && time - *resumed < seconds(limits::kMostDeadTimes * limits::kDeathKnown)) continue;
+    if (resumed && time - *resumed < kAfterPause) continue;
     if (event.at("event") == "link_down" && std::abs(now - time) < limits::kDelta)
       join(links, event.at("routers").at(0), event.at("routers").at(1));
   }
@@ -78,6 +82,18 @@ View view_from(const std::string& router, const pb::Status& map, const Links& wo
 }
 
 }  // namespace
+
+void wait_out_pauses(const Mesh& mesh) {
+  mesh.ask([](const Contact& router) {
+    const Json log = router.client.events(0);
+    double left = 0;
+    for (const Json& event : log.at("events")) {
+      if (event.at("event") == "stalled") left = event.at("t").get<double>() + kAfterPause - log.value("now", 0.0);
+    }
+    std::this_thread::sleep_for(std::chrono::duration<double>(std::clamp(left, 0.0, kAfterPause)));
+    return Json();
+  });
+}
 
 std::optional<Partition> partition_in(const Mesh& mesh, const Accounts& accounts, const Routers& suspects) {
   std::map<std::string, View> views;

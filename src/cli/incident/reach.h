@@ -13,6 +13,9 @@ struct Partition {
   Names beyond;  // they may be running on their own
 };
 
+// Until each router that has just resumed can tell which of its links are dead. It takes some seconds at most.
+void wait_out_pauses(const Mesh& mesh);
+
 // One router's word is enough that others are cut off from it. Unless those were heard themselves, it takes more than f
 // to vouch for them. No news is expected from or through the `suspects`, and a router or two that are down are no
 // partition.
