@@ -23,3 +23,5 @@ they answered each other's roll call, and their dead links passed for links that
 Neighbours whose clocks all stood still answer each other at once; that was shown only in a unit test, and is left.
 Another tester repeated the case of four routers. The pardon was refused with a `dead_time_ms` of 250, 500 and 1000. At 2000, if asked within a second of their resuming, it lifted a conviction of 10 s before without a word, in 3 runs of 3, though no clock had stood still:
 they answer each other's roll call while their dead links still look up. From 2.5 s on it was refused. So `tally pardon` now waits until 4.6 s after a router's last pause: `test_pardons.py -k knows_which_links` fails without that.
+A further tester found the pardon refused at a `dead_time_ms` of 2000 when it was asked 1 s before, at or 1 s after their resuming, on links that had been slow, and with one more pause of 1 to 6 s.
+But the wait is reckoned only once: if they ran for 1.5 s and were then paused three times for about 1 s each, their dead links still looked up when it ended, and the pardon lifted the conviction without a word in 3 runs of 3, though no clock had stood still (at 250, 500, 1000 and 1500 it was refused, in one run each).
