@@ -1,7 +1,7 @@
 # paused-answers: a router that resumed from a pause answered before it had caught up
 
 **State:** partly fixed.
-**Known issue:** A router whose clock stood still while its machine was paused shows its old verdicts until it has met its neighbours again, which takes about a second; `tally pardon` is misled only if the neighbours that answer it were paused with it, and their clocks stood still too.
+**Known issue:** A router whose clock stood still while its machine was paused shows its old verdicts until it has met its neighbours again, which takes about a second; `tally pardon` can lift a conviction without a word if the neighbours that answer it were paused with it, and either their clocks stood still too, or `dead_time_ms` is near 2000 and they are paused again and again.
 
 **How it showed.** Found by a tester. A router was stopped while another was convicted, and asked as it resumed. It said "Nothing is excluded.", and a pardon that was signed through it lifted that conviction everywhere, without a word.
 
@@ -25,3 +25,4 @@ Another tester repeated the case of four routers. The pardon was refused with a 
 they answer each other's roll call while their dead links still look up. From 2.5 s on it was refused. So `tally pardon` now waits until 4.6 s after a router's last pause: `test_pardons.py -k knows_which_links` fails without that.
 A further tester found the pardon refused at a `dead_time_ms` of 2000 when it was asked 1 s before, at or 1 s after their resuming, on links that had been slow, and with one more pause of 1 to 6 s.
 But the wait is reckoned only once: if they ran for 1.5 s and were then paused three times for about 1 s each, their dead links still looked up when it ended, and the pardon lifted the conviction without a word in 3 runs of 3, though no clock had stood still (at 250, 500, 1000 and 1500 it was refused, in one run each).
+`test_a_pardon_is_refused_while_a_router_keeps_pausing` is expected to fail. Not yet attempted: to read the events again after the wait, and refuse if a pause is still recent.

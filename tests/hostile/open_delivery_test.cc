@@ -88,6 +88,29 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to:
   EXPECT_EQ(departures, 1);
 }
 
+// The hold ends while that link is the only way, and the doubt with it.
+TEST(AStreamThatHasLeftALinkWhichDropsLargeDatagrams, DoesNotGoBackAfterTheOtherWayWasDownForAMoment) {
+  Sketch map;
+  map.line({"a", "p", "q", "y"}).line({"a", "u", "v", "y"}, "cost: 20, delay_ms: 5");
+  bool filters = false;
+  const auto firewall = [&](RouterId, RouterId to, Bytes datagram) {
+    return !filters || to != map["q"] || datagram.size() <= 900;
+  };
+  sim::Simulation run(map.scenario(1, R"(
+duration_s: 90
+traffic:
+  pps_per_router: 0
+  streams:
+    - {name: before, from: a, to: y, pps: 200, size: 1000, stop_s: 15}
+    - {name: after, from: a, to: y, pps: 200, size: 1000, start_s: 80}
+events: [{at_s: 20, cut: [[u, v]], for_s: 5}])"),
+                      {.on_datagram = firewall});
+  run.run_until(10s);
+  filters = true;
+  const Outcome outcome(run.finish());
+  known_bug("back-into-the-hole", [&] { EXPECT_EQ(outcome.loss_since(80), 0); });
+}
+
 // Two thirds of its fair share is what the run's own check asks for.
 TEST(SmallCustomersBesideALargeOne, GetTheirShareOfAFullLink) {
   const Outcome outcome = play("starving-streams", kDelivery);
