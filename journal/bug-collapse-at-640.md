@@ -42,3 +42,4 @@ The machine is still too small for the scenario's rate: routers shed, 18% of all
 
 **Second reader.** A tester ran meshes of 5 to 32 processes, and not the 640. All 32 routers of the ring came to hold all 32 admissions; admissions outlived crashes with kept, torn and empty disks; and three stalling routers got no verdict, where the old code gave five. With background traffic, one stalling router still called a sound segment `lossy`.
 By reading, three faulty routers of 640 could keep up a storm, and with it a judge that had lagged once out of office for ever. That now ends after two minutes: `AStrain.IsAmidStallsThroughAStormThatFollowsALagButNotForEver`. And since no seal holds `congested`, the audit had stopped checking that all routers learn of it; it has a check for that again.
+Another reader went through the audit's edits. `testbed/audit/check` and `rest.py` only add that check, `congested_reaches_every_router`. `epochs.py` and `strain.py` pass over nothing but `congested`, which is no longer a record or sealed; their limits are unchanged.
