@@ -91,6 +91,13 @@ std::optional<double> lasting_harm(const Harm& harm) {
   return std::nullopt;
 }
 
+// To swap packets is harm that the victims must leave, but an exclusion is owed only for what is destroyed.
+Harm without_swaps(Harm harm, const Strike& strike, const Transit& transit) {
+  if (!strike.event || std::ranges::count(strike.event->attack.also, attack::Also::kShuffle) == 0) return harm;
+  for (auto& [route, times] : harm) std::erase_if(times, [&](double t) { return !transit.destroyed_any(t); });
+  return harm;
+}
+
 // Attackers in a row make one faulty segment, and excluding any part of it excludes the segment.
 Names with_accomplices(const Run& run, const Names& attackers) {
   Names row;
@@ -174,7 +181,9 @@ Check detection(const Plan& plan, const Run& run) {
     std::set<double> spells = transit.intolerable_spells(times_of(harm));
     const auto began = lasting_harm(harm);
     const Owed owed = began ? owed_for(run, strike, *began) : Owed::kNothing;
-    if (owed == Owed::kExclusion) spells.insert(*began);
+    if (owed == Owed::kExclusion) {
+      if (const auto destroying = lasting_harm(without_swaps(harm, strike, transit))) spells.insert(*destroying);
+    }
     if (owed != Owed::kNothing || !spells.empty()) check_victims_left(shares, run, strike, transit, harm, check);
     check_excluded(run, strike, transit, spells, check);
   }

@@ -96,6 +96,11 @@ bool Transit::was_overflow_possible(double began) const {
   return unexcused < std::min(excused, kLeastDestroyed);
 }
 
+bool Transit::destroyed_any(double t) const {
+  const auto end = rows_.upper_bound(t + 1);
+  return std::any_of(rows_.upper_bound(t - 1), end, [](const auto& row) { return row.second->destroyed > 0; });
+}
+
 double Transit::share_destroyed(double t) const {
   std::map<Route, Rows> segments;
   for (const TransitRow* row : spell_from(t - kLastingSeconds / 2)) segments[row->segment].push_back(row);

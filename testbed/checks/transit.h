@@ -20,6 +20,9 @@ class Transit {
   // In the 30 s around that time, on the segment where it was largest.
   double share_destroyed(double t) const;
 
+  // Within about a second of that time.
+  bool destroyed_any(double t) const;
+
  private:
   using Rows = std::vector<const TransitRow*>;
 

@@ -186,6 +186,18 @@ TEST_F(Checks, TwoPercentOfOneCustomerIsOwedAnExclusionHoweverMuchElseCrosses) {
   EXPECT_THAT(broken(dropping("rate: 0.02, customer: c0")), ElementsAre("lasting harm is excluded"));
 }
 
+TEST_F(Checks, AShufflerIsOwedAnExclusionOnlyIfItAlsoDestroysButMustBeLeftEitherWay) {
+  const Plan shuffling = dropping("rate: 0.02, customer: c0, also: [shuffle]");
+  attack({.packets = 100'000, .destroyed = 2});
+  EXPECT_THAT(broken(shuffling), ElementsAre("lasting harm is excluded"));
+  for (TransitRow& row : records.transit) row.destroyed = row.t < 10 ? 0 : 2;
+  EXPECT_THAT(broken(shuffling), ElementsAre("lasting harm is excluded"));
+  for (TransitRow& row : records.transit) row.destroyed = 0;
+  EXPECT_THAT(broken(shuffling), IsEmpty());
+  records.faults.pop_back();  // the other way is no longer drained
+  EXPECT_THAT(broken(shuffling), ElementsAre("lasting harm is excluded"));
+}
+
 TEST_F(Checks, BlackoutsAddUpHoweverTheyAreSpreadButOneAloneIsAFailure) {
   const Plan pulsed = dropping("rate: 1, on_s: 1, off_s: 29");
   attack({.packets = 1000, .destroyed = 1000}, 30);
