@@ -3,7 +3,7 @@
 from collections import defaultdict
 from itertools import combinations
 
-from record import DELTA_S, STOPS, covers, in_force, is_blame, is_congestion
+from record import DELTA_S, STOPS, covers, is_blame, to_be_sealed
 
 # No document bounds the wait for a seal. A boot and a late record cost Δ each; this leaves room for several.
 SEALING_LIMIT_S = 5 * DELTA_S
@@ -90,8 +90,7 @@ def settled_seals(run):
 
 def a_seal_commits_to_the_excluded_set(run):
     """Agreement on digests would be worth nothing if different sets had the same one."""
-    excluded = lambda held: frozenset(verdict for verdict in in_force(held) if not is_congestion(verdict))
-    pairs = {(seal["excluded"], excluded(life.held(seal["t"]))) for life, seal in settled_seals(run)}
+    pairs = {(seal["excluded"], to_be_sealed(life.held(seal["t"]))) for life, seal in settled_seals(run)}
     for digest, held in pairs:
         others = [sorted(other) for d, other in pairs if (d == digest) != (other == held)]
         yield f"the digest {digest} of {sorted(held)} clashes with that of {others[0]}" if others else None

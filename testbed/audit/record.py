@@ -54,6 +54,17 @@ def in_force(held):
     return frozenset(v for v in held if not (v.startswith(("accused", "congested")) and covers(held - {v}, v)))
 
 
+def to_be_sealed(held):
+    """Blame replaces what is `lossy` or `unstable` too, and no seal holds what is `congested`."""
+
+    def is_replaced(verdict):
+        segment = verdict.split(":")[1:]
+        shorter = (v for v in held if v.startswith("accused") and named_in(v) - {"*"} < set(segment))
+        return covers(held - {verdict}, verdict) or any(is_crossed_by(accusation, segment) for accusation in shorter)
+
+    return frozenset(v for v in in_force(held) if is_blame(v) or not (is_congestion(v) or is_replaced(v)))
+
+
 @dataclass(frozen=True)
 class Fault:
     t: float

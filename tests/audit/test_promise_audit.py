@@ -247,6 +247,24 @@ def test_a_sound_record_passes_and_tries_every_check(tmp_path):
     assert not set.intersection(*untried)
 
 
+@pytest.mark.parametrize("routers, holds", [(["x"], True), (["a", "x", "c"], True), (["a", "b", "c"], False)])
+def test_a_seal_may_leave_out_what_is_lossy_only_if_blame_has_replaced_it(tmp_path, routers, holds):
+    record = Record()
+    record.learn("a", 10.5, {"id": ":".join(["lossy", *routers]), "routers": routers})
+    [line] = [line for line in record.audit(tmp_path).stdout.splitlines() if "a seal commits" in line]
+    assert line.startswith("held" if holds else "BROKEN")
+
+
+@pytest.mark.parametrize("accused, holds", [("a:b", True), ("a:*:c", True), ("a:b:c", False), ("a:c", False)])
+def test_an_accusation_replaces_what_is_lossy_only_on_longer_segments(tmp_path, accused, holds):
+    record = Record()
+    record.learn("a", 10.5, {"id": "lossy:a:b:c", "routers": ["a", "b", "c"]})
+    for router, second in (("a", 11), ("b", 11), ("c", 11), ("b", 32.5), ("c", 52.5)):
+        record.learn(router, second, {"id": f"accused:{accused}", "routers": accused.split(":")})
+    [line] = [line for line in record.audit(tmp_path).stdout.splitlines() if "a seal commits" in line]
+    assert line.startswith("held" if holds else "BROKEN")
+
+
 @pytest.mark.parametrize("check, doctor", DOCTORED, ids=[check for check, _ in DOCTORED])
 def test_a_doctored_record_fails(tmp_path, check, doctor):
     record = Record()
