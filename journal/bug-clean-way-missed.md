@@ -1,15 +1,15 @@
-# clean-way-missed: the search takes a lossy segment although a clean way exists
+# clean-way-missed: the search took a lossy segment although a clean way existed
 
-**State:** open.
-**Known issue:** Where several `lossy` segments overlap, a route can cross one of them although a clean way exists, if that way passes through a router inside them.
+**State:** fixed.
 
-**How it showed.** On a random map, beside a search by brute force. The small case has seven routers: one has two ways to the router before the egress, and both are `lossy`. The ingress takes the cheaper, and not a dearer way that is clean.
+**How it showed.** On a random map, beside a search by brute force. The small case has seven routers: one has two ways to the router before the egress, and both are `lossy`. The ingress took the cheaper, and not a dearer way that is clean.
 On 20,000 random maps of ten routers, with up to 4 or 25 lossy segments laid on the routes in use, that befell 6% of the egresses that had a clean way.
 
 **Cause.** A tree has one way to each router. Where that way leads into a segment, the search is made again without one link of it, but the segments that this second search meets are not gone round in turn. Only barred ones are.
 
-**Tried.** `find_routes_that_fit` missed no clean way on those maps, so it was made to serve each egress whose route still crosses a `lossy` segment. The test below then passes, and so do the other tests of paths and steering.
-It costs milliseconds where a tree costs a tenth of one. Nothing is known against it, but it changes routes and has not been through the scenarios by itself, so it is not kept yet.
-By reading, an ingress that comes to suspect the router at fault goes round it anyway.
+**Fix.** `find_routes_that_fit`, which keeps several ways to a router and missed no clean way on those maps, now also serves each egress whose route still crosses a `lossy` segment. Its route is taken if less is held against it.
+Its work is bounded, so among thousands of segments it is only sure to find the ways that pass no end of one.
 
-**Test.** `Paths.LeaveTwoLossySegmentsThatMeetBeforeTheEgress` is expected to fail.
+**Test.** `Paths.LeaveTwoLossySegmentsThatMeetBeforeTheEgress`, which was expected to fail.
+
+**Cost.** One more search for each tree, while some egress is reached only through a `lossy` segment. It takes milliseconds where a tree takes a tenth of one.

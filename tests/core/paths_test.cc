@@ -4,7 +4,6 @@
 
 #include <random>
 
-#include "known_bug.h"
 #include "routing/paths_that_fit.h"
 #include "wire/packet.h"
 
@@ -86,7 +85,7 @@ TEST(Paths, LeaveTwoLossySegmentsThatMeetBeforeTheEgress) {
   Counters counters;
   const Route taken = Tree(mesh(links), RouterId{0}, avoid, counters).route_to(RouterId{5});
   ASSERT_FALSE(taken.empty());
-  known_bug("clean-way-missed", [&] { EXPECT_EQ(taken, of({0, 6, 4, 5})); });
+  EXPECT_EQ(taken, of({0, 6, 4, 5}));
 }
 
 TEST(Paths, ThatAreEquallyCheapLeaveOutTheOneWithASegment) {

@@ -1,5 +1,6 @@
-// The search for when the best way has more routers than a stamp can hold. Where Dijkstra's algorithm keeps one way to
-// each router, this also keeps dearer ones that have fewer hops, or have entered fewer segments.
+// The search for when the best way has more routers than a stamp can hold, or crosses a lossy segment. Where Dijkstra's
+// algorithm keeps one way to each router, this also keeps dearer ones that have fewer hops, or have entered fewer
+// segments.
 #pragma once
 
 #include <map>
