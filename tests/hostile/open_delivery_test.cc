@@ -88,7 +88,7 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to:
   EXPECT_EQ(departures, 1);
 }
 
-// The hold ends while that link is the only way, and the doubt with it.
+// The hold ends while that link is the only way.
 TEST(AStreamThatHasLeftALinkWhichDropsLargeDatagrams, DoesNotGoBackAfterTheOtherWayWasDownForAMoment) {
   Sketch map;
   map.line({"a", "p", "q", "y"}).line({"a", "u", "v", "y"}, "cost: 20, delay_ms: 5");
@@ -108,7 +108,28 @@ events: [{at_s: 20, cut: [[u, v]], for_s: 5}])"),
   run.run_until(10s);
   filters = true;
   const Outcome outcome(run.finish());
-  known_bug("back-into-the-hole", [&] { EXPECT_EQ(outcome.loss_since(80), 0); });
+  EXPECT_EQ(outcome.loss_since(80), 0);
+}
+
+// Each fails once, which gives no verdict: a record would be too large to cross.
+TEST(TwoLinksThatDropLargeDatagrams, DoNotKeepGivingWayToEachOther) {
+  Sketch map;
+  map.line({"a", "p", "q", "y"}).line({"a", "u", "v", "y"}, "cost: 20, delay_ms: 5");
+  bool filters = false;
+  const auto firewall = [&](RouterId, RouterId to, Bytes datagram) {
+    return !filters || (to != map["q"] && to != map["v"]) || datagram.size() <= 900;
+  };
+  sim::Simulation run(map.scenario(1, R"(
+duration_s: 90
+traffic:
+  pps_per_router: 0
+  streams:
+    - {name: large, from: a, to: y, pps: 200, size: 1000, stop_s: 12.5}
+    - {name: small, from: a, to: y, pps: 50, size: 100, start_s: 30})"),
+                      {.on_datagram = firewall});
+  run.run_until(10s);
+  filters = true;
+  EXPECT_EQ(Outcome(run.finish()).loss_since(30), 0);
 }
 
 // Two thirds of its fair share is what the run's own check asks for.

@@ -27,10 +27,13 @@ class Link {
   // It waits only for its hold-down, and has done so for as long as the only way may be held.
   bool is_held_long() const;
   Duration slowness() const { return health_.slowness.at(context_.clock.now()); }
+  // For the only way. A doubt about large datagrams stays until one has crossed, but does not hold this session.
   void end_hold_down() {
     held_until_ = {};
-    health_.doubted_bytes = 0;
+    is_released_ = true;
   }
+  // It is in use only because it was the only way.
+  bool is_up_in_doubt() const { return state_ == State::kUp && health_.doubted_bytes > 0; }
   void close(std::string_view why);
   // A packet that it brought has expired here. If that is because this router did not run, or the link was cut, it is
   // reset at its next poll: a long dead time would otherwise leave the loss with no failure to explain it.
@@ -82,7 +85,9 @@ class Link {
   Awaited& awaited() { return awaited_; }
 
  private:
-  bool is_held_down() const { return context_.clock.now() < held_until_ || health_.doubted_bytes > 0; }
+  bool is_held_down() const {
+    return context_.clock.now() < held_until_ || (health_.doubted_bytes > 0 && !is_released_);
+  }
   void complain();
   void end_session(std::string_view why);
 
@@ -99,6 +104,7 @@ class Link {
   Incarnation peer_;  // of the last session
   uint32_t failures_ = 0;
   bool was_interrupted_ = false;
+  bool is_released_ = false;
   Duration hold_down_{};
   Instant held_until_{};
   Instant up_since_{};
