@@ -1,7 +1,7 @@
 # late-author: one key stopped all sealing
 
 **State:** partly fixed.
-**Known issue:** While a source of late records is deferred, the seal leaves out its verdicts although routing obeys them, so equal seals do not show that routers agree on those; the `epoch` event names the source.
+**Known issue:** While a source of late records is deferred, routers seal only the rest of the excluded set, and mark the seal `partial-`: it does not show that they agree on that source's verdicts, which routing obeys.
 
 **How it showed.** No epoch was sealed if a late author broke its session in the same instant, or visited 28 neighbours in turn.
 
@@ -15,7 +15,8 @@ A partition may have too few correct routers for that, so in each epoch the word
 Signed relays over f + 1 rounds (Dolev and Strong, 1983) were weighed, and not built. They would skip nothing, but routers would differ for 3(f + 1) s after every partition, and a relay could hold nothing back.
 
 **What is left.** Promise 4 is then checked only for the rest of the excluded set. The records that are left out are still flooded, stored and obeyed; when a source's budget is spent, some routers get them later than others.
-To seal them would need them in time, which the source decides. `ASourceThatIsDeferred.*` is expected to fail.
+To seal them would need them in time, which the source decides: wherever the line is drawn, it can hand a record to one router just before it, and the next gets it just after.
+Only f + 1 rounds of signed relays get round that. Not to obey them would let f + 1 complaints, which a bad link is enough to draw, lift a correct router's verdicts. So the seal [says what it lacks](bug-seal-accuses.md). `ASourceThatIsDeferred.*` is expected to fail.
 
 **Test.** `ALateAuthorThat*`, `TwoKeys.*` and `TwoKeysOfWhichOneHasNoCorrectNeighbour.*`, which sealed no epoch; `ALateAuthorBesideTooFewCorrectRouters.*`; and `tests/core/complaints_test.cc`.
 `model/deferral.pml` tries every pair of ledgers for two authors, and fails without each of eight guards. It takes the timing from `model/epochs.pml` as given.

@@ -89,8 +89,9 @@ def settled_seals(run):
 
 
 def a_seal_commits_to_the_excluded_set(run):
-    """Agreement on digests would be worth nothing if different sets had the same one."""
-    pairs = {(seal["excluded"], to_be_sealed(life.held(seal["t"]))) for life, seal in settled_seals(run)}
+    """Agreement on digests would be worth nothing if different sets had the same one. A seal also names what it leaves out."""
+    left_out = lambda seal: {seal["detail"]} if seal.get("detail") else set()
+    pairs = {(seal["excluded"], to_be_sealed(life.held(seal["t"])) | left_out(seal)) for life, seal in settled_seals(run)}
     for digest, held in pairs:
         others = [sorted(other) for d, other in pairs if (d == digest) != (other == held)]
         yield f"the digest {digest} of {sorted(held)} clashes with that of {others[0]}" if others else None

@@ -47,9 +47,34 @@ TEST(ASourceThatOneRouterComplainsOf, IsLeftOutOnlyInThatRoutersTurnsAndOnlyForA
   ASSERT_GT(keeper.sealed.size(), complaint_life(2));
   for (const auto& [epoch, digest] : keeper.sealed) {
     const bool is_left_out = epoch % limits::kJudges == 4 && epoch <= kNow + complaint_life(2);
-    EXPECT_EQ(digest == ExcludedSet().digest(), is_left_out) << epoch - kNow;
+    const ExcludedSet without({}, 2, epoch, {route({kLate})});
+    EXPECT_EQ(digest, (is_left_out ? without : keeper.ledger.excluded()).digest()) << epoch - kNow;
   }
   EXPECT_THAT(keeper.ids(), testing::SizeIs(1)) << "routing obeys it all the while";
+}
+
+// A seal that leaves a source out must pass neither for one without its verdicts, nor for one that accuses it.
+TEST(ASealThatLeavesASourceOut, IsTheSealOfNoWholeSetAndSaysSo) {
+  std::set<std::string> digests{ExcludedSet().digest()};
+  for (const Source& source : {route({kLate}), route({9}), Source{RouterId{3}, kAnyRouter, RouterId{7}}}) {
+    const ExcludedSet without({}, 2, kNow, {source});
+    EXPECT_THAT(without.all(), IsEmpty());
+    EXPECT_THAT(without.digest(), testing::StartsWith("partial-"));
+    EXPECT_TRUE(digests.insert(without.digest()).second);
+  }
+}
+
+// A router that has an accusation between two ends refuses what that replaces, and one that lacks it does not.
+TEST(ASealThatLeavesOutTwoEnds, IsTheSameWithoutWhatTheirAccusationsCouldReplace) {
+  const auto digest_with = [](const std::vector<uint8_t>& lossy) {
+    Keeper keeper;
+    if (!lossy.empty()) keeper.keep(declaration(lossy));
+    return ExcludedSet(keeper.ledger.records(), 2, kNow + 9, {{RouterId{3}, kAnyRouter, RouterId{7}}}).digest();
+  };
+  EXPECT_EQ(digest_with({3, 5, 7}), digest_with({}));
+  EXPECT_EQ(digest_with({7, 5, 3, 1}), digest_with({}));
+  EXPECT_NE(digest_with({3, 5}), digest_with({}));
+  EXPECT_NE(digest_with({3, 5, 8}), digest_with({}));
 }
 
 // Or two routers could seal alike, and yet obey different verdicts.

@@ -182,6 +182,32 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to:
   EXPECT_THAT(disputes_in(outcome), IsEmpty());
 }
 
+// Each flood has the relays complain, dated back. That makes their own records late, twice within a few seconds.
+TEST(TwoKeysThatFloodInTurn, GetNoCorrectRouterDeferred) {
+  Sketch map;
+  map.line({"a", "b", "c", "d", "e", "f", "g", "a"}).line({"x", "a"}).line({"y", "d"});
+  RogueRun run(map.route({"x", "y"}), map.scenario(1, R"(
+duration_s: 50
+protocol: {k: 1, max_compromised: 2}
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: c, pps: 20}]})"));
+  run.wait(kAttackTime);
+  for (const std::string rogue : {"x", "y"}) {
+    for (int version = 0; version < 2; ++version, run.wait(1s)) {
+      run.on_poll = [&, slot = 0U](Scene& scene) mutable {
+        for (; slot < limits::kSlots && scene.gang.self() == map[rogue]; ++slot)
+          scene.broadcast(declaration(scene, {map[rogue]}, slot, scene.epoch() + limits::kDelta + 1, ""));
+      };
+    }
+    run.on_poll = {};
+    run.wait(4s);
+  }
+  const Outcome outcome = run.finish();
+  std::set<std::string> left_out;
+  for (const auto& [t, event] : outcome.events("epoch")) left_out.insert(event.detail());
+  EXPECT_THAT(left_out, testing::ElementsAre("", "without the records of x", "without the records of x, y"));
+  EXPECT_GE(outcome.epochs_sealed_since(25), 24);
+}
+
 // One message, to one neighbour, in the first ten minutes of the mesh.
 TEST(ALiarThatCallsAllEpochsSpent, StopsNoSealingForLong) {
   RogueRun run("m3", {.f = 1, .duration_s = 70, .background_pps = 0});

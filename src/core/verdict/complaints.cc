@@ -50,6 +50,12 @@ bool Complaints::is_discredited(const Source& source) const {
   return is_convicted(source) || authors_against(source).size() > f_;
 }
 
+size_t Complaints::count_borne_out(const Source& author) const {
+  return std::ranges::count_if(authors_, [&](const auto& one) {
+    return author.size() == 1 && one.second.contains(author[0]) && is_discredited(one.first);
+  });
+}
+
 bool Complaints::defers(const Source& source) const {
   const auto counts = [&](RouterId author) { return !is_discredited({author}); };
   return !is_convicted(source) && std::cmp_greater(std::ranges::count_if(authors_against(source), counts), f_);

@@ -25,6 +25,8 @@ class Complaints {
   bool holds(RouterId author, const Source& source) const;
   // Convicted, or complained of by more than f. Its records may be held back somewhere.
   bool is_discredited(const Source& source) const;
+  // How many of the sources that it complains of are discredited. Each may have had it date a complaint back.
+  size_t count_borne_out(const Source& author) const;
   // Complained of by more than f that are not discredited: only their complaints are sure to have reached everyone.
   bool defers(const Source& source) const;
   // Whether the seal is the same whichever of its records have come. All that a convicted router declares is replaced.

@@ -27,7 +27,10 @@ void Ledger::weigh_lateness(const Sources& late, const Sources& doubted) {
   for (const Source& source : suspects) {
     Lateness& lateness = lateness_[source];
     if (now - std::exchange(lateness.last, now) > kRenewal || coming.is_settled(source)) lateness.unanswered = 0;
-    const bool is_habit = ++lateness.epochs > kOneLapse && are_too_many_spoilt;
+    lateness.epochs.push_back(now);
+    while (now - lateness.epochs.front() > complaint_life(f())) lateness.epochs.pop_front();
+    const size_t forgiven = kOneLapse * (1 + due_complaints_.count_borne_out(source));
+    const bool is_habit = lateness.epochs.size() > forgiven && are_too_many_spoilt;
     if (coming.is_settled(source) || (!is_habit && doubted.contains(source))) continue;
     if (is_called(lateness.unanswered++ / 2)) complain(source);
   }
