@@ -1,7 +1,7 @@
 # mixed-f: routers that differ in `f` lost accusations, and seal different sets
 
 **State:** partly fixed.
-**Known issue:** While `max_compromised` is being changed, a router that starts with the lower figure may log a conviction, write its evidence, and take it back within a second.
+**Known issue:** While `max_compromised` is being lowered, routers that all restart while cut off from every router with the old figure convict by the new one, and take that back if they meet such a router again.
 
 **How it showed.** Suspected by reading, and then shown. A router with f = 2 refused the conviction of a neighbour with f = 1, and was sent none of its accusations, so it excluded nothing. And once restarted with the higher f, it sealed every epoch differently from the rest.
 
@@ -15,14 +15,16 @@ drops the findings that no longer follow, keeps their accusations, draws those t
 Three other ways were weighed. To judge a finding by the f of its own certificates would let two attackers use old ones to convict a correct router, and so could following the latest serial. To seal nothing while a certificate with another f is known
 would let one attacker stop all sealing. To refuse links between such routers would cut traffic.
 
-**What is left.** A router starts with its own `f`, and may draw a finding before its map has brought a certificate with a higher one. Since [lowered-f](bug-lowered-f.md) that is rare for accusations from before the change.
-`ARollingRestartThatLowersF.LetsNoRouterThatStartsAgainMeanwhileConvictTooSoon` shows it for later ones, and is expected to fail. Not yet attempted: to keep `f` on the disk, and lower it only once the map is whole.
+A router used to start with its own `f`, and could log a conviction before its map had brought a higher one. Now the disk keeps the `f` that it followed. And while that is above its own, or a finding is new, it waits up to Δ for the whole map before it catches up.
+
+**What is left.** Routers that have all restarted behind a cut see just what they would if the router with the higher `f` had been taken away. To keep the higher one would then keep it for good, but only where a disk survives, and epochs would be split for as long. Their conviction is sound by the operator's latest word.
+`ARollingRestartThatLowersF.LetsNoRoutersThatAllStartAgainBehindACut*` is expected to fail. `.LetsNoRouterThatStartsAgainMeanwhile*` was, and now also has an empty disk and a restart of all the others.
 
 **Test.** `AConviction.FromANeighbourWithALowerFLeavesItsAccusations`; `ARollingRestartThatRaisesF.SplitsNoEpoch`, which was the expected failure, and now gives the new certificate a new serial, as `tally keygen` does; and `ARollingRestartThatLowersF`.
 
-**Cost.** The signatures of a finding that does not follow are checked twice. A router that keeps a certificate with the old, higher f, or was removed with one, holds f there until its key is replaced; the log names it.
+**Cost.** Such a start takes up to 3 s longer if a router of the map has never been heard of. The disk has one more entry, `f`. The signatures of a finding that does not follow are checked twice. A router that keeps a certificate with the old, higher f, or was removed with one, holds f there until its key is replaced; the log names it.
 Agreement assumes that a certificate crosses the mesh within Δ, as a record does.
 
 **Second reader.** After f was raised, every start raised the alarm for damaged records, over a finding that was sound and merely no longer followed. It is no longer counted:
 `AConviction.ThatNoLongerFollowsAsFHasBeenRaised*` failed before. By reading, a forged finding gets no accusation in that would be refused by itself.
-A tester lowered and raised `f` on twelve processes, one at a time, with one router dead for good and with further restarts. No epoch was disputed, but that tester found the conviction at a start, which is still open.
+A tester lowered and raised `f` on twelve processes, one at a time, with one router dead for good and with further restarts. No epoch was disputed, but that tester found the conviction at a start.

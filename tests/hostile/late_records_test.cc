@@ -305,23 +305,58 @@ events:
 }
 
 // The accusations come with the lower f already, and only `far` still has the higher one.
-TEST(ARollingRestartThatLowersF, LetsNoRouterThatStartsAgainMeanwhileConvictTooSoon) {
+size_t convictions_while_f_is_being_lowered(const std::string& faults) {
   Sketch map;
   map.line({"far", "spare", "a", "x", "b", "out"}).line({"x", "c", "out"}, "cost: 15, delay_ms: 5");
   map.line({"a", "z", "out"}, "cost: 90, delay_ms: 5");
-  sim::Simulation run(map.scenario(1, R"(
+  sim::Simulation run(map.scenario(1, fmt::format(R"(
 duration_s: 50
-protocol: {k: 1, max_compromised: 3}
-traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: out, pps: 200}]}
-events:
-  - {at_s: 5, crash: [spare, a, x, b, c, z, out], for_s: 1}
-  - {at_s: 20, attack: {routers: [x], action: drop, rate: 0.1, customer: acme, cover: lie}}
-  - {at_s: 40, crash: [out], for_s: 1})"));
+protocol: {{k: 1, max_compromised: 3}}
+traffic: {{pps_per_router: 0, streams: [{{name: acme, customer: acme, from: a, to: out, pps: 200}}]}}
+events: [{{at_s: 5, crash: [spare, a, x, b, c, z, out], for_s: 1}},
+  {{at_s: 20, attack: {{routers: [x], action: drop, rate: 0.1, customer: acme, cover: lie}}}}, {}])",
+                                                  faults)));
   run.run_until(4s);
   reissue(run, 1);
   const Outcome outcome(run.finish());
-  const auto lifts_blame = [](const auto& row) { return row.event.id() == "convicted:x"; };
-  known_bug("mixed-f", [&] { EXPECT_EQ(std::ranges::count_if(outcome.events("readmitted"), lifts_blame), 0); });
+  const auto convicts = [](const auto& row) { return row.event.id() == "convicted:x"; };
+  return std::ranges::count_if(outcome.events("excluded"), convicts);
+}
+
+TEST(ARollingRestartThatLowersF, LetsNoRouterThatStartsAgainMeanwhileConvictTooSoon) {
+  EXPECT_EQ(convictions_while_f_is_being_lowered("{at_s: 40, crash: [out], for_s: 1}"), 0);
+  EXPECT_EQ(convictions_while_f_is_being_lowered("{at_s: 40, crash: [out], for_s: 1, disk: empty}"), 0);
+  EXPECT_EQ(convictions_while_f_is_being_lowered("{at_s: 40, crash: [spare, a, x, b, c, z, out], for_s: 1}"), 0);
+}
+
+// They see just what they would if `far` had been taken out of the mesh.
+TEST(ARollingRestartThatLowersF, LetsNoRoutersThatAllStartAgainBehindACutConvictTooSoon) {
+  const size_t convictions = convictions_while_f_is_being_lowered(
+      "{at_s: 39, partition: [far], for_s: 8}, {at_s: 40, crash: [spare, a, x, b, c, z, out], for_s: 1}");
+  known_bug("mixed-f", [&] { EXPECT_EQ(convictions, 0); });
+}
+
+TEST(ARouterFromAnImageOfBeforeFWasLowered, JudgesByTheLowerOne) {
+  Sketch map;
+  map.line({"old", "a", "x", "b", "out"}).line({"x", "c", "out"}, "cost: 15, delay_ms: 5");
+  map.line({"a", "z", "out"}, "cost: 90, delay_ms: 5");
+  sim::Simulation run(map.scenario(1, R"(
+duration_s: 45
+protocol: {k: 1, max_compromised: 3}
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: out, pps: 200}]}
+events:
+  - {at_s: 5, crash: [old, a, x, b, c, z, out], for_s: 1}
+  - {at_s: 12, attack: {routers: [x], action: drop, rate: 0.1, customer: acme, cover: lie}}
+  - {at_s: 30, crash: [old], for_s: 1, disk: empty})"));
+  run.run_until(4s);
+  const scenario::Protocol before = run.plan().scenario().protocol;
+  reissue(run, 1);
+  run.run_until(29s);
+  ASSERT_TRUE(run.router("old")->evidence("convicted:x"));
+  const_cast<scenario::Scenario&>(run.plan().scenario()).protocol = before;
+  run.run_until(44s);
+  EXPECT_TRUE(run.router("old")->evidence("convicted:x"));
+  EXPECT_THAT(disputes_in(Outcome(run.finish())), IsEmpty());
 }
 
 }  // namespace

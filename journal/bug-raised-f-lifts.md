@@ -1,0 +1,14 @@
+# raised-f-lifts: raising `f` lifted a conviction that the operator had upheld
+
+**State:** fixed.
+
+**How it showed.** A tester replaced three witnesses' keys, each with `--uphold y`, and then raised `f` from 2 to 3. Every router readmitted y, and no verdict on it was left.
+
+**Cause.** Every finding was judged again by the new `f`, whatever a pardon had said of it.
+
+**Fix.** A conviction that a pardon upholds need only follow by the `f` of its own certificates, by which `tally-verify` judges it too.
+One that nothing upholds still falls back to its accusations, and the guide now says so. That must stay: the operator has just said that three routers may lie, and three that framed a correct one with old certificates leave the very same finding.
+
+**Test.** `AConvictionThatAPardonUpholds.*` failed before. `AConvictionThatNoPardonUpholds.*` guards against overdoing it.
+
+**Cost.** A finding that comes without its certificates and does not follow is asked for once more, whole.
