@@ -12,6 +12,7 @@
  * NO_QUIET         seal straight after a stall or a boot
  * NO_LEAD          a correct author names an epoch less than DELTA ahead (with PEACE)
  * DELTA=2          forget the skew
+ * EXCESS=1         with that, know that a crossing takes a tick longer than DELTA: then the rule holds again
  * HIGHEST_ONLY     keep only a slot's latest version, even while its epoch lies ahead
  * SKIP_ON_CHANGE   skip only if the late record changes the excluded set
  */
@@ -19,13 +20,16 @@
 #ifndef DELTA
 #define DELTA 3
 #endif
+#ifndef EXCESS
+#define EXCESS 0
+#endif
 #ifndef FAULTS
 #define FAULTS 1 /* cuts, stalls and crashes in one run */
 #endif
 #ifdef PEACE
 #define T (DELTA + 1)
 #else
-#define T 2 /* one tick before anyone's T is enough for the attacker to arrange any ledgers it likes */
+#define T (2 + EXCESS) /* one tick before anyone's T is enough for the attacker to arrange any ledgers it likes */
 #endif
 
 /* Three versions of one slot, as bits of a ledger. An accusation or a finding behaves as LOSSY does alone, and a pardon
@@ -36,6 +40,7 @@
 
 #define excluded(records) (((records) & (LOSSY | CLEAN)) == LOSSY)
 #define clock(r) (now + ahead[r])
+#define is_late(time) ((time) + EXCESS >= T)
 #define carries(link) (!cut[link] && !stalled[link] && !stalled[link + 1])
 
 /* A record is neither kept nor relayed once another outranks it for every epoch in which it counts. */
@@ -80,7 +85,7 @@ inline receive(r, records) {
   merged = kept(ledger[r] | records);
 #ifndef NO_SKIP
   if
-  :: clock(r) >= T && matters(ledger[r], merged) -> skip_epoch(r)
+  :: is_late(clock(r)) && matters(ledger[r], merged) -> skip_epoch(r)
   :: else
   fi;
 #endif
@@ -93,7 +98,7 @@ inline wake(r) {
   stalled[r] = false;
 #ifndef NO_QUIET
   if
-  :: clock(r) >= T -> skip_epoch(r)
+  :: is_late(clock(r)) -> skip_epoch(r)
   :: else
   fi
 #endif
@@ -106,9 +111,9 @@ inline tick() {
     :: carries(i) -> receive(i, held[i + 1]); receive(i + 1, held[i])
     :: else
     fi;
-    was_cut[i] = was_cut[i] || (cut[i] && now + 1 >= T)
+    was_cut[i] = was_cut[i] || (cut[i] && is_late(now + 1))
   }
-  middle_was_away = middle_was_away || (stalled[1] && now + 1 >= T);
+  middle_was_away = middle_was_away || (stalled[1] && is_late(now + 1));
   now++;
   for (i : 0 .. ROUTERS - 1) {
     held[i] = ledger[i];
@@ -144,7 +149,7 @@ end:
 #else
   :: d_step { faults < FAULTS && !stalled[r] -> faults++; stalled[r] = true }
   :: d_step { stalled[r] -> wake(r) }
-  :: d_step { stalled[r] -> ledger[r] = 0; held[r] = 0; middle_was_away = middle_was_away || (r == 1 && now + 1 >= T) }
+  :: d_step { stalled[r] -> ledger[r] = 0; held[r] = 0; middle_was_away = middle_was_away || (r == 1 && is_late(now + 1)) }
   :: d_step { r < ROUTERS - 1 && faults < FAULTS && !cut[r] -> faults++; cut[r] = true }
   :: d_step { r < ROUTERS - 1 && cut[r] -> cut[r] = false }
 #endif

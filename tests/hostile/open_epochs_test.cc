@@ -34,8 +34,8 @@ TEST(RoutersThatARecordTakesNineSecondsToReach, SealTheSameSets) {
   EXPECT_EQ(epochs_in_dispute(outcome), 0);
 }
 
-// No link fails meanwhile, so none is advertised anew.
-TEST(RoutersWhoseLinksHaveBecomeThatSlow, SealTheSameSets) {
+// No link of those fails meanwhile. The record is made at second 27.
+size_t epochs_in_dispute_if_links_turn_slow(double at_s) {
   Sketch map;
   std::vector<std::string> chain;
   for (int index = 0; index < 24; ++index) chain.push_back(nth("r", index));
@@ -45,16 +45,24 @@ duration_s: 50
 protocol: {{k: 1, max_compromised: 1, dead_time_ms: 1000}}
 traffic: {{pps_per_router: 0, streams: [{{name: acme, from: r0, to: r1, pps: 10}}]}}
 events:
-  - {{at_s: 5, impair: {{routers: [{}], delay_ms: 300}}}}
+  - {{at_s: {}, impair: {{routers: [{}], delay_ms: 300}}}}
   - {{at_s: 10, crash: [r0], for_s: 2}}
   - {{at_s: 25, crash: [r0], for_s: 2}})",
-                                                           fmt::join(std::span(chain).subspan(2), ", "))),
+                                                           at_s, fmt::join(std::span(chain).subspan(2), ", "))),
                                kAgreement);
-  known_bug("slower-than-delta", [&] { EXPECT_EQ(epochs_in_dispute(outcome), 0); });
+  return epochs_in_dispute(outcome);
 }
 
-// A line of fast links, with a site far from each router. The rogue's declarations are in time, and within its budget.
-size_t epochs_sealed_beside_a_busy_author(int site_ms) {
+TEST(RoutersWhoseLinksHaveBecomeThatSlow, SealTheSameSets) { EXPECT_EQ(epochs_in_dispute_if_links_turn_slow(5), 0); }
+
+// The news of that travels no faster than the record.
+TEST(RoutersWhoseLinksTurnThatSlowJustBeforeARecord, SealTheSameSets) {
+  const size_t disputed = epochs_in_dispute_if_links_turn_slow(24);
+  known_bug("slower-than-delta", [&] { EXPECT_EQ(disputed, 0); });
+}
+
+// A line of fast links, with a site far from each router. The rogue's declarations are within its budget.
+size_t epochs_sealed_beside_a_busy_author(int site_ms, Epoch lead = limits::kDelta + 1) {
   Sketch map;
   std::vector<std::string> chain{"x"};
   for (int index = 0; index < 8; ++index) chain.push_back(nth("r", index));
@@ -67,9 +75,8 @@ protocol: {k: 1, max_compromised: 1}
 traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: r0, to: r1, pps: 10}]})"));
   run.wait(5s);
   for (uint32_t slot = 0; slot < 22; ++slot) {
-    run.act([&](Scene& scene) {
-      scene.broadcast(declaration(scene, map.route({"x"}), slot, scene.epoch() + limits::kDelta + 1, ""));
-    });
+    run.act(
+        [&](Scene& scene) { scene.broadcast(declaration(scene, map.route({"x"}), slot, scene.epoch() + lead, "")); });
     run.wait(1980ms);
   }
   return run.finish().epochs_sealed_since(20);
@@ -78,8 +85,8 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: r0, to
 // A record crosses it in 0.62 s, but the map takes each link of the line to be as slow as those to the sites.
 TEST(ABusyAuthorInAMeshThatLooksSlow, StopsNoSealingForLong) {
   ASSERT_GE(epochs_sealed_beside_a_busy_author(2), 15) << "the control";
-  const size_t sealed = epochs_sealed_beside_a_busy_author(300);
-  known_bug("slower-than-delta", [&] { EXPECT_GE(sealed, 15); });
+  EXPECT_GE(epochs_sealed_beside_a_busy_author(300), 15);
+  EXPECT_GE(epochs_sealed_beside_a_busy_author(500, 2), 15) << "in time for its neighbour, but not for such a crossing";
 }
 
 // Of a stream whose transit router crashes, far from a hub that has 120 links.

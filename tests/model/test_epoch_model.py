@@ -29,6 +29,10 @@ def test_connected_routers_never_seal_different_sets(tmp_path):
     assert_holds(search(tmp_path))
 
 
+def test_nor_do_they_in_a_slow_mesh_if_records_are_late_that_much_sooner(tmp_path):
+    assert_holds(search(tmp_path, "DELTA=2", "EXCESS=1"))
+
+
 def test_every_router_seals_when_there_is_no_attacker_and_no_fault(tmp_path):
     assert_holds(search(tmp_path, "PEACE"))
 

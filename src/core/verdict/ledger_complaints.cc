@@ -29,7 +29,7 @@ void Ledger::weigh_lateness(const Sources& late, const Sources& doubted) {
     if (now - std::exchange(lateness.last, now) > kRenewal || coming.is_settled(source)) lateness.unanswered = 0;
     lateness.epochs.push_back(now);
     while (now - lateness.epochs.front() > complaint_life(f())) lateness.epochs.pop_front();
-    const size_t forgiven = kOneLapse * (1 + due_complaints_.count_borne_out(source));
+    const size_t forgiven = (kOneLapse + epochs_.excess()) * (1 + due_complaints_.count_borne_out(source));
     const bool is_habit = lateness.epochs.size() > forgiven && are_too_many_spoilt;
     if (coming.is_settled(source) || (!is_habit && doubted.contains(source))) continue;
     if (is_called(lateness.unanswered++ / 2)) complain(source);
