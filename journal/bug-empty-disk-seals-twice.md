@@ -1,7 +1,7 @@
 # empty-disk-seals-twice: an epoch is sealed twice, differently
 
 **State:** partly fixed.
-**Known issue:** If the clocks go back and every router that is within reach has lost or damaged its disk, old epochs are sealed again, perhaps with another set.
+**Known issue:** If most routers lose their disks and reach none that was kept, and their clocks go back to within a week of the day on which the operator called the mesh new, old epochs are sealed again, perhaps with another set.
 
 **How it showed.** Four routers reboot 700 s behind, one with an empty disk. It seals 100 epochs a second time, and 30 of them with a newer verdict. The run's own check missed it, as it kept only each router's last seal of an epoch.
 
@@ -12,7 +12,8 @@ and a neighbour's bare word only for the 30 epochs that may be newer. See [Epoch
 
 The first design signed only a time. That was dropped unbuilt: one correct router that had ever been lured to 2096 would have given `f` liars a proof for all time to come. A range holds only what its signer lived through.
 
-**What is left.** No rule helps a router that reaches no disk that was kept, or a mesh with at most `f` routers that sign: see [empty-pair-votes](bug-empty-pair-votes.md). `AMeshThatGoesBackAndKeepsNoDisk` is expected to fail. The pinned scenario `stored-beyond-the-horizon` tears every disk, and meets this by chance.
+**What is left.** Routers that reach no disk that was kept now seal only [within a week of the operator's word](bug-empty-pair-votes.md) that the mesh is new. If their clocks go back into that week, their disks, certificates and clocks are just those of their first boot, at which they had to seal.
+Nor does any rule help a mesh with at most `f` routers that sign. `AMeshThatGoesBackAndKeepsNoDisk` is expected to fail. The pinned scenario `stored-beyond-the-horizon` tears every disk, and meets this by chance.
 
 **Test.** `AMeshThatGoesBackTwelveMinutesAndKeepsOneDisk.SealsNoEpochAgain`, and `ARouterWithAnEmptyDiskInAMeshWhoseClocksWentBack.SealsNoEpochASecondTime`, which was the expected failure. `tests/core/spent_proof_test.cc` has the rules.
 `Checks.ARouterThatSealsAnEpochTwiceDifferentlyIsNoticed` is the planted case for the check. The Spin models have no clock that goes back, and are unchanged.

@@ -37,6 +37,8 @@ pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::Secret
   certificate.set_site(terms.site);
   if (terms.lat) certificate.set_lat(*terms.lat);
   if (terms.lon) certificate.set_lon(*terms.lon);
+  certificate.set_mesh_size(terms.mesh_size);
+  certificate.set_founded(terms.founded);
   return wire::certify(certificate, operator_key);
 }
 

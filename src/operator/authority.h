@@ -31,6 +31,8 @@ struct CertificateTerms {
   std::string site;
   std::optional<double> lat;
   std::optional<double> lon;
+  uint32_t mesh_size = 0;
+  Epoch founded = 0;
 };
 
 pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::SecretKey& operator_key);

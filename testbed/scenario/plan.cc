@@ -113,7 +113,8 @@ pb::Signed Plan::certificate(RouterId router, uint32_t generation) const {
                          .max_compromised = scenario_.protocol.max_compromised,
                          .site = node.site,
                          .lat = node.lat,
-                         .lon = node.lon};
+                         .lon = node.lon,
+                         .mesh_size = static_cast<uint32_t>(topology().size())};
   for (const size_t link : topology().links_of(router)) {
     const RouterId neighbor = topology().links()[link].far_end(router);
     terms.links.push_back({neighbor, topology()[neighbor].name, topology().links()[link].cost, capacity_bps(link)});

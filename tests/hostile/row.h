@@ -72,7 +72,8 @@ class Row {
     CertificateTerms terms{.id = RouterId{id},
                            .name = std::string(1, 'a' + id),
                            .keys = crypto::SecretKey(seed).public_keys(),
-                           .prefixes = {"10.0." + std::to_string(id) + ".0/24"}};
+                           .prefixes = {"10.0." + std::to_string(id) + ".0/24"},
+                           .founded = founded};
     for (const int other : {id - 1, id + 1}) {
       if (other >= 0 && other < 3)
         terms.links.push_back({static_cast<RouterId>(other), std::string(1, 'a' + other), 1});
@@ -113,6 +114,7 @@ class Row {
 
   std::array<Node, 3> nodes;
   bool has_traffic = true;
+  Epoch founded = 0;  // for the next boots
   std::function<bool(RouterId to, Bytes datagram)> is_lost;
 
  private:

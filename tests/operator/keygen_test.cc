@@ -6,7 +6,7 @@
 #include "operator/daemon_config.h"
 #include "operator/key_files.h"
 #include "temp_folder.h"
-#include "wire/signed.h"
+#include "wire/certificate.h"
 
 namespace tallymesh {
 namespace {
@@ -210,6 +210,37 @@ TEST_F(KeygenTest, ACertificateFromAnotherOperatorIsRefused) {
 TEST_F(KeygenTest, NamesTheRoutersThatNoLinksJoinToTheRest) {
   EXPECT_THAT(run(kMesh).cut_off, IsEmpty());
   EXPECT_THAT(run(absl::StrReplaceAll(kMesh, {{"  - {ends: [b, c]}\n", ""}})).cut_off, ElementsAre("c"));
+}
+
+TEST_F(KeygenTest, CallsAMeshNewOnlyAtFirstOrWhenToldTo) {
+  EXPECT_NEAR(certificate("a").founded(), std::time(nullptr), 3600);
+  for (const std::string name : {"a", "b", "c"}) {
+    pb::Certificate old = certificate(name);
+    old.set_founded(1000);
+    const crypto::SecretKey signer(read_private_key(folder / "operator.key"));
+    write_file(home(name) / "router.cert", wire::certify(old, signer).SerializeAsString());
+  }
+  const std::string grown =
+      absl::StrReplaceAll(kMesh, {{"links:", "  - {name: d, address: 192.0.2.4}\nlinks:\n  - {ends: [c, d]}"}});
+  EXPECT_THAT(run(grown).updated, ElementsAre("c"));
+  EXPECT_EQ(certificate("d").founded(), 1000);
+  EXPECT_EQ(keygen(
+                folder / "mesh.yaml", folder.path(), [](const auto&) {}, true)
+                .updated.size(),
+            4);
+  EXPECT_NEAR(certificate("a").founded(), std::time(nullptr), 3600);
+}
+
+TEST_F(KeygenTest, RenewsTheSizeOfTheMeshInEveryCertificateOnceItIsFarOff) {
+  EXPECT_EQ(certificate("a").mesh_size(), 3);
+  run(absl::StrReplaceAll(kMesh, {{"links:", R"(  - {name: d, address: 192.0.2.4}
+  - {name: e, address: 192.0.2.5}
+links:
+  - {ends: [c, d]}
+  - {ends: [d, e]})"}}));
+  EXPECT_EQ(certificate("a").mesh_size(), 5);
+  run(kMesh);
+  EXPECT_EQ(certificate("a").mesh_size(), 3);
 }
 
 }  // namespace

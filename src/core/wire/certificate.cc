@@ -30,6 +30,8 @@ std::optional<Certificate> Certificate::read(const pb::Signed& envelope) {
                           message->max_compromised(),
                           !message->prefixes().empty()};
   certificate.exchange_key = wire::exchange_key(message->exchange_key());
+  certificate.mesh_size = message->mesh_size();
+  certificate.founded = message->founded();
   std::set<uint32_t> seen{message->id()};
   certificate.links.reserve(message->links_size());
   for (const auto& link : message->links()) {

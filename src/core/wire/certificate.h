@@ -32,6 +32,8 @@ struct Certificate {
   bool has_prefixes = false;
   std::vector<Link> links;
   crypto::ExchangeKey exchange_key{};
+  uint32_t mesh_size = 0;
+  Epoch founded = 0;
   pb::Signed envelope;
 
   // Does not check the signature. Empty if a field is out of range.
