@@ -16,7 +16,10 @@ neighbours hold away from its wall clock goes back to it, and a neighbour that a
 **What is left.** The wall clock is now a witness, and may be wrong. A router with one correct neighbour and one liar sees the same whichever of the
 two shows its wall clock's time. Before the fix the liar had to catch such a router at its boot, and now it can step it at any time. That is the
 smaller harm, since the old bug needed no wrong clock and struck routers with any number of links. It ends once the host calls its clock
-synchronised: the witness is then that clock, and no longer the one at boot. Until then the router has no input that tells the two apart.
+synchronised: the witness is then that clock, and no longer the one at boot. Until then no clock tells the two apart.
+
+The [attestations](bug-empty-disk-seals-twice.md) were weighed as a witness, and not used: a router could refuse to leave a time that `f` + 1 have signed. But a lured router signs the false time itself, so `f` liars and one victim make a proof of it,
+and a liar can replay a true proof of any past time. Either would close the way home for routers whose clocks are right, which is the older and worse bug.
 
 **Test.** tests/hostile/lure_test.cc. Its eight attacks on this fail without the fix, and pass with it. `ALiarBesideARouterWhoseWallClockHasBeenSynchronised` has the host set right.
 `ALiarBesideARouterWithAWrongWallClockAndOneOtherLink` is expected to fail.

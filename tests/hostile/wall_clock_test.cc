@@ -39,5 +39,23 @@ events:
   EXPECT_THAT(outcome.events("link_down"), testing::IsEmpty());
 }
 
+// Neighbours are near enough to form one island, but for the two ends of one link.
+TEST(RoutersThatBootWithClocksSpreadOverASecond, HaveAllTheirLinksUpWithinTenSeconds) {
+  Sketch map;
+  map.line({"a", "b", "c", "d", "e", "a"}, "cost: 1, delay_ms: 1");
+  const Outcome outcome = play(map.scenario(1, R"(
+duration_s: 13
+network: {clock_skew_ms: 0}
+traffic: {pps_per_router: 0, streams: [{name: acme, from: a, to: e, pps: 5}]}
+events:
+  - {at_s: 1, clock_step: {routers: [b], by_ms: 100}}
+  - {at_s: 1, clock_step: {routers: [c], by_ms: 480}}
+  - {at_s: 1, clock_step: {routers: [d], by_ms: 860}}
+  - {at_s: 1, clock_step: {routers: [e], by_ms: 960}}
+  - {at_s: 2, crash: [a, b, c, d, e], for_s: 1})"));
+  const auto is_after_the_boot = [&](const auto& row) { return row.t > outcome.records().run.started_at + 3; };
+  EXPECT_EQ(std::ranges::count_if(outcome.events("link_up"), is_after_the_boot), 10);
+}
+
 }  // namespace
 }  // namespace tallymesh::attack
