@@ -80,7 +80,7 @@ TEST(AMeshThatGoesBackWithMostOfItsDisksEmpty, GoesOnSealing) {
     {at_s: 110, crash: [a, b, c], for_s: 1, disk: empty},
     {at_s: 110, crash: [tail], for_s: 2.5})"),
                                kAgreement);
-  known_bug("clock-step-back", [&] { EXPECT_GT(outcome.epochs_sealed_since(140), 0); });
+  EXPECT_GT(outcome.epochs_sealed_since(140), 0);
 }
 
 // It shows every attestation that it has seen, old and new, and says that all beyond them is spent too.

@@ -66,9 +66,9 @@ Ranges SpentEpochs::ahead(Epoch now) const {
   return all.within(now, UINT32_MAX, kMostRanges);
 }
 
-Duration SpentEpochs::arrears(Epoch now) const {
-  if (!own_.contains(now)) return 0s;
-  const std::chrono::seconds behind(own_.within(now, UINT32_MAX, 1)[0].to - now);
+Duration SpentEpochs::arrears_in(const Ranges& epochs, Epoch now) {
+  if (!epochs.contains(now)) return 0s;
+  const std::chrono::seconds behind(epochs.within(now, UINT32_MAX, 1)[0].to - now);
   return behind > 1min ? std::chrono::round<std::chrono::minutes>(behind) : 0min;
 }
 
