@@ -38,6 +38,22 @@ CertificateTerms shared_terms(const Yaml& protocol) {
   return terms;
 }
 
+// A router's own prefixes are reached by its host's routes, which a route into the mesh might outbid. But so might the
+// parts of a default route, or those round a single address, which is as a rule the host's own: these stay whole.
+void route_around(std::span<const wire::Prefix> own, const wire::Prefix& prefix, std::vector<wire::Prefix>& routes) {
+  if (std::ranges::count(own, prefix) > 0) return;
+  const bool is_default = prefix.length == (wire::is_ipv4(prefix.address) ? 96 : 0);
+  const auto is_inside = [&](const wire::Prefix& one) {
+    return wire::is_ipv4(one.address) == wire::is_ipv4(prefix.address) && one.length > prefix.length &&
+           one.length < 128 && wire::Prefix::covering(one.address, prefix.length) == prefix;
+  };
+  if (is_default || std::ranges::none_of(own, is_inside)) return routes.push_back(prefix);
+  wire::Prefix half{prefix.address, static_cast<uint8_t>(prefix.length + 1)};
+  route_around(own, half, routes);
+  half.address[prefix.length / 8] |= 0x80 >> prefix.length % 8;
+  route_around(own, half, routes);
+}
+
 class MeshReader {
  public:
   explicit MeshReader(const Yaml& root) : shared_{shared_terms(root["protocol"]), shared_config(root)} {
@@ -126,12 +142,12 @@ class MeshReader {
     std::ranges::sort(router.terms.links, {}, &CertificateTerms::Link::name);
     listen_for_all_neighbors(config, multihomed_.contains(router.terms.name));
     if (config.tun.empty() || routes_given) return;
+    std::vector<wire::Prefix> own;
+    own.reserve(router.terms.prefixes.size());
+    for (const std::string& prefix : router.terms.prefixes) own.push_back(*wire::Prefix::parse(prefix));
     for (const MeshRouter& other : routers_) {
-      // One that it shares is reached by its own host's routes, which a route into the mesh might outbid.
-      for (const std::string& prefix : other.terms.prefixes) {
-        if (std::ranges::count(router.terms.prefixes, prefix) == 0)
-          config.routes.push_back(*wire::Prefix::parse(prefix));
-      }
+      for (const std::string& prefix : other.terms.prefixes)
+        route_around(own, *wire::Prefix::parse(prefix), config.routes);
     }
   }
 

@@ -62,6 +62,23 @@ TEST_F(KeygenTest, RoutesNoPrefixIntoTheMeshAtARouterThatSharesIt) {
   EXPECT_THAT(config("a").routes, ElementsAre(wire::Prefix::parse("10.3.0.0/16").value()));
 }
 
+TEST_F(KeygenTest, RoutesAnAggregateAroundARoutersOwnPrefixes) {
+  const auto routes_at_a = [&](const std::string& own, const std::string& others) {
+    run(absl::StrReplaceAll(kMesh, {{"  routes: [10.0.0.0/8]\n", ""}, {"10.1.0.0/16", own}, {"10.3.0.0/16", others}}));
+    std::vector<std::string> routes;
+    for (const wire::Prefix& route : config("a").routes) routes.push_back(to_text(route));
+    return routes;
+  };
+  EXPECT_THAT(routes_at_a("10.1.0.0/16, 10.6.0.0/15", "10.0.0.0/13, 10.1.7.0/24"),
+              ElementsAre("10.0.0.0/16", "10.2.0.0/15", "10.4.0.0/15", "10.1.7.0/24"));
+  EXPECT_THAT(routes_at_a("'2001:db8::/34'", "'2001:db8::/32'"),
+              ElementsAre("2001:db8:4000::/34", "2001:db8:8000::/33"));
+  EXPECT_THAT(routes_at_a("10.1.0.0/16", "'::/1'"), ElementsAre("::/1"));
+  // The parts would outbid the host's default route, or the subnet round its own address.
+  EXPECT_THAT(routes_at_a("10.1.0.0/16", "0.0.0.0/0, '::/0'"), ElementsAre("0.0.0.0/0", "::/0"));
+  EXPECT_THAT(routes_at_a("10.1.0.1/32", "10.0.0.0/8"), ElementsAre("10.0.0.0/8"));
+}
+
 TEST_F(KeygenTest, KeepsTheSizeOfDatagramsWhenAnIpv6RouterIsAdded) {
   const auto result = run(absl::StrReplaceAll(
       kMesh, {{"links:\n", "  - {name: d, address: \"2001:db8::4\"}\nlinks:\n  - {ends: [c, d]}\n"}}));

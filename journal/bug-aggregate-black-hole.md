@@ -1,0 +1,13 @@
+# aggregate-black-hole: one router's aggregate cut off another's customers
+
+**State:** fixed.
+
+**How it showed.** Found by a tester. b reached its 10.2.0.0/16 by its default route, and `routes` was left to `tally keygen`. Once c had 10.0.0.0/8, none of 10 pings got to b's customer.
+
+**Cause.** The mend of [shared-prefix](bug-shared-prefix.md) left out only prefixes that are equal. The aggregate beat b's default route, so b's host sent its customers' packets back into the mesh.
+
+**Fix.** An aggregate is routed in parts, round the router's own prefixes. Two cases stay whole, as the parts would do harm: a default route, whose parts would beat the host's own default route, which may be the underlay's; and an aggregate round a single address, which is as a rule the host's, and whose subnet the parts would take. A single address that is a customer's therefore needs a route on the host.
+
+**Test.** `KeygenTest.RoutesAnAggregateAroundARoutersOwnPrefixes`. In the tester's case all 10 pings now come back.
+
+**Cost.** More routes: 8 for a /8 round a /16. The parts also beat a route of the host's that lies between the two in length. Run `tally keygen` again, and reload.
