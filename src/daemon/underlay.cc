@@ -14,6 +14,9 @@ constexpr int kFullSeconds = 5;
 constexpr int kMemorySeconds = 600;
 constexpr Duration kLongQueue = 20ms;
 constexpr Duration kDrift = 50us;  // each second, so that a way that has become longer is not a queue for ever
+constexpr int kSteadySeconds = 2;  // after the one or two in which a round trip settles: fewer than kFullSeconds in all
+constexpr Duration kSteadyWithin = 5ms;
+constexpr double kMoreLoad = 1.25;
 constexpr double kManyRepairs = 0.01;
 constexpr double kNearCapacity = 0.9;  // beyond this, the router's own shaping is what fills the link
 constexpr double kLeastBps = 1e6;
@@ -43,7 +46,7 @@ std::optional<size_t> SizeSearch::limit() const {
 }
 
 void RateWatch::on_second(const Second& second) {
-  least_round_trip_ = std::min(least_round_trip_ + kDrift, second.round_trip);
+  follow_way(second);
   quiet_for_ = std::max(0, quiet_for_ - 1);
   if (!seems_full(second)) {
     carried_bits_ = full_seconds_ = 0;
@@ -55,13 +58,32 @@ void RateWatch::on_second(const Second& second) {
   quiet_for_ = kMemorySeconds;
 }
 
+// A queue grows, swings or overflows. A round trip that just stays longer, at a load that the link has carried with no
+// queue, is that of a longer way.
+void RateWatch::follow_way(const Second& second) {
+  least_round_trip_ = std::min(least_round_trip_ + kDrift, second.round_trip);
+  const bool is_steady = std::chrono::abs(second.round_trip - steady_round_trip_) <= kSteadyWithin &&
+                         !second.waited_in_kernel && second.repaired_share <= kManyRepairs;
+  steady_seconds_ = is_steady ? std::min(steady_seconds_ + 1, kSteadySeconds) : 0;
+  if (!is_steady) steady_round_trip_ = second.round_trip;
+  if (!has_long_queue(second)) {
+    most_unqueued_bps_ = std::max(most_unqueued_bps_, second.sent_bps);
+  } else if (steady_seconds_ == kSteadySeconds &&
+             second.sent_bps <= std::max(kLeastBps, kMoreLoad * most_unqueued_bps_)) {
+    least_round_trip_ = second.round_trip;
+  }
+}
+
+bool RateWatch::has_long_queue(const Second& second) const {
+  return second.round_trip > least_round_trip_ + kLongQueue;
+}
+
 // A queue lengthens the round trip for both ends, so only the one that sends more may speak.
 bool RateWatch::seems_full(const Second& second) const {
   if (second.sent_bps < std::max(kLeastBps, second.received_bps / 2)) return false;
-  const bool has_long_queue = second.round_trip > least_round_trip_ + kLongQueue;
-  if (second.capacity_bps == 0) return has_long_queue;
+  if (second.capacity_bps == 0) return has_long_queue(second);
   return second.sent_bps * (1 - second.repaired_share) < kNearCapacity * second.capacity_bps &&
-         (has_long_queue || second.waited_in_kernel || second.repaired_share > kManyRepairs);
+         (has_long_queue(second) || second.waited_in_kernel || second.repaired_share > kManyRepairs);
 }
 
 }  // namespace tallymesh

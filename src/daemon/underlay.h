@@ -50,9 +50,14 @@ class RateWatch {
   std::optional<double> full_at_bps() const { return quiet_for_ > 0 ? std::optional(full_at_bps_) : std::nullopt; }
 
  private:
+  void follow_way(const Second& second);
+  bool has_long_queue(const Second& second) const;
   bool seems_full(const Second& second) const;
 
   Duration least_round_trip_ = 1h;
+  Duration steady_round_trip_{};
+  int steady_seconds_ = 0;
+  double most_unqueued_bps_ = 0;
   int full_seconds_ = 0;
   double carried_bits_ = 0;  // in those
   double full_at_bps_ = 0;

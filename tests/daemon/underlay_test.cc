@@ -51,6 +51,34 @@ TEST(RateWatch, NamesWhatALinkCarriesWhileItKeepsQueueingOrLosing) {
   EXPECT_EQ(after(5, {.sent_bps = 50e6, .round_trip = 60ms}), 50e6);
 }
 
+// After a minute at 3 Mbit/s and 2 ms.
+std::optional<double> after_a_change(const std::function<RateWatch::Second(int)>& second) {
+  RateWatch watch;
+  for (int i = 0; i < 60; ++i) watch.on_second({.capacity_bps = 1e9, .sent_bps = 3e6, .round_trip = 2ms});
+  for (int i = 0; i < 60; ++i) watch.on_second(second(i));
+  return watch.full_at_bps();
+}
+
+TEST(RateWatch, TakesNoWayThatHasBecomeLongerForAQueue) {
+  for (const double capacity : {0.0, 1e9}) {
+    EXPECT_FALSE(after_a_change([&](int at) -> RateWatch::Second {
+      return {.capacity_bps = capacity,
+              .sent_bps = at < 10 ? 3e6 : 45e6,
+              .round_trip = at == 0 ? 24ms : 30ms + at % 2 * 1ms};
+    }));
+  }
+}
+
+TEST(RateWatch, NamesAWireThatHasBecomeSlower) {
+  EXPECT_TRUE(after_a_change([](int at) -> RateWatch::Second {
+    return {.capacity_bps = 1e9, .sent_bps = 2e6, .round_trip = 30ms + at % 10 * 4ms};
+  }));
+  EXPECT_TRUE(after_a_change(
+      [](int) -> RateWatch::Second { return {.sent_bps = 3e6, .repaired_share = 0.1, .round_trip = 30ms}; }));
+  EXPECT_TRUE(after_a_change(
+      [](int) -> RateWatch::Second { return {.sent_bps = 2e6, .round_trip = 30ms, .waited_in_kernel = true}; }));
+}
+
 TEST(RateWatch, SaysNothingOfABurstALinkAtItsCapacityOrAQueueTheOtherWay) {
   EXPECT_FALSE(after(4, {.capacity_bps = 100e6, .sent_bps = 50e6, .round_trip = 60ms}));
   EXPECT_FALSE(after(60, {.capacity_bps = 100e6, .sent_bps = 99e6, .round_trip = 60ms}));

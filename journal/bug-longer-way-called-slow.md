@@ -1,0 +1,13 @@
+# longer-way-called-slow: a circuit that had become longer was called full
+
+**State:** fixed.
+
+**How it showed.** Found by a tester. A link of 1,000 Mbit/s carried 3, and its delay stepped from 1 to 15 ms. Nothing was lost. `TallymeshUnderlayFault` fired, and `tally show neighbors` told the operator to certify about 3 Mbit/s.
+
+**Cause.** Any round trip 20 ms over the least was taken for a queue, and the least rose by only 50 µs a second.
+
+**Fix.** A round trip that stays within 5 ms for three seconds, with few repairs and no wait in the kernel, is the new least, if the link has carried about that load with no queue before.
+
+**Test.** `RateWatch.TakesNoWayThatHasBecomeLongerForAQueue`, with `NamesAWireThatHasBecomeSlower` as its control. The tester's case now shows no fault.
+
+**Cost.** A wire that becomes slower is not named while its queue stands still and nothing is lost, as under a sender with a fixed window: from the router that looks the same. A longer way is still taken for a queue if its delay also swings, or if it comes in the same seconds as the link's highest load so far.
