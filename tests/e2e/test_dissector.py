@@ -141,6 +141,15 @@ def test_loss_notes_name_packets_that_never_left_the_full_router(capture):
     assert noted and noted <= missing and not noted & passed
 
 
+def test_a_train_of_datagrams_that_an_offload_has_joined_is_read_as_several(capture):
+    rows = dissect(capture, "tallymesh.sender == 0 && len(tallymesh.payload) == 400", "udp.payload", "tallymesh.counter")
+    alone = [(bytes.fromhex(payloads[0]), counters[0]) for payloads, counters in rows if len(counters) == 1]
+    runs = zip(alone, alone[1:], alone[2:])
+    train = next(run for run in runs if len(run[0][0]) == len(run[1][0]) >= len(run[2][0]))
+    joined = as_capture([b"".join(payload for payload, _ in train)])
+    assert dissect(joined, "!tallymesh.malformed", "tallymesh.counter") == [[[counter for _, counter in train]]]
+
+
 def test_damaged_datagrams_are_marked_and_never_break_the_script(capture):
     dice = random.Random(1)
     payloads = [bytearray.fromhex(payloads[0]) for (payloads,) in dissect(capture, BETWEEN_ROUTERS, "udp.payload")]

@@ -10,6 +10,7 @@ local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local NOTHING, FRAMES, CHUNK = 0, 1, 2
 local HAS_TIME, HAS_LAG, HAS_STRAY, HAS_DELAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 3, 4, 1, 2, 4 -- bit numbers
 local HAS_COVERED = 4
+local MOST_SKIPPED = 64 -- counters, between two datagrams of a train
 local PACKET, REPORT = 1, 0
 local HAS_CARRIED, HAS_MARKED = 0, 5
 
@@ -397,12 +398,32 @@ local function show_datagram(tvb, tree)
   return from .. "greeting"
 end
 
+-- With offloads, a router's own capture shows a train of datagrams as one. All but the last have one size, so the
+-- second's header tells it: the same sender, and a counter just after the first's.
+local function datagram_size(tvb)
+  if tvb:len() < HEADER_SIZE or tvb(0, 1):uint() ~= SEALED then return tvb:len() end
+  local function counter(at) return tvb(at + 3, 6):le_uint64():tonumber() end
+  local bytes, start, size = tvb:raw(), tvb:raw(0, 3), HEADER_SIZE
+  while true do
+    size = bytes:find(start, size + 2, true)
+    if not size or size - 1 + HEADER_SIZE > #bytes then return tvb:len() end
+    size = size - 1
+    local ahead = counter(size) - counter(0)
+    if ahead > 0 and ahead <= MOST_SKIPPED then return size end
+  end
+end
+
 function tallymesh.dissector(tvb, pinfo, root)
-  local tree = root:add(tallymesh, tvb())
-  local whole, summary = pcall(show_datagram, tvb, tree)
-  if not whole then tree:add_proto_expert_info(malformed) end
+  local size, summaries = datagram_size(tvb), {}
+  for at = 0, math.max(tvb:len() - 1, 0), math.max(size, 1) do
+    local range = tvb(at, math.min(size, tvb:len() - at))
+    local tree = root:add(tallymesh, range)
+    local whole, summary = pcall(show_datagram, range:tvb(), tree)
+    if not whole then tree:add_proto_expert_info(malformed) end
+    summaries[#summaries + 1] = whole and summary or "Malformed"
+  end
   pinfo.cols.protocol = "Tallymesh"
-  pinfo.cols.info = whole and summary or "Malformed"
+  pinfo.cols.info = table.concat(summaries, "; ")
   return tvb:len()
 end
 
