@@ -7,6 +7,7 @@
 **Cause.** In a router's map, a link with a verdict has that as its state, and only `up` and `full` counted as working.
 
 **Fix.** The map also says whether a link is up. One that is `unstable` or `lossy` carries records, and counts. An accused link still does not, as one of its ends is known to lie.
+A pardon has since ceased to read the map, and rests on [a muster](bug-paused-answers.md).
 
 **Test.** `test_aftermath.py -k lossy`.
 

@@ -1,7 +1,7 @@
 # paused-answers: a router that resumed from a pause answered before it had caught up
 
 **State:** partly fixed.
-**Known issue:** A router whose clock stood still while its machine was paused shows its old verdicts until it has met its neighbours again, which takes about a second; `tally pardon` can lift a conviction without a word if the neighbours that answer it were paused with it, and either their clocks stood still too, or `dead_time_ms` is near 2000 and they are paused again and again.
+**Known issue:** A router whose clock stood still while its machine was paused shows its old verdicts until it has met its neighbours again, which takes about a second.
 
 **How it showed.** Found by a tester. A router was stopped while another was convicted, and asked as it resumed. It said "Nothing is excluded.", and a pardon that was signed through it lifted that conviction everywhere, without a word.
 
@@ -13,10 +13,18 @@ or one has and 1.15 s have passed. A shorter pause leaves it no later than flood
 A hypervisor may stop the clock with the machine. Such a router has had no input by which to know of the pause, so it cannot mark itself. `tally pardon` therefore has every router that it asks call the roll first, which needs no clock,
 and refuses if none is answered. The commands that only read do not: each would then wait 3.5 s for any router that is cut off.
 
-**Test.** `ARouterThatResumes.*`, of which `IsCatchingUpThoughItsClockStoodStill` and `IsNotReassuredByANeighborWhoseClockStoodStillToo` are expected failures, and `test_aftermath.py -k "pause or stood_still"`.
+**Second fix.** Routers that were paused together answer each other's roll call, and three rules on the timing of links each left a gap (below). Those rules are gone, and a pardon no longer looks at the map. It rests on a *muster* (`router/muster.h`):
+the tool draws a number, a router advertises it, and every router floods a signed answer with the convictions that it holds. A router that is cut off cannot answer, whatever its links look like and whichever clock stood still.
+To read the events again after the wait would have mended only the routers that are asked, and not those at the edge of the group.
+
+**Test.** `ARouterThatResumes.*`, of which `IsCatchingUpThoughItsClockStoodStill` is the expected failure; `AMuster.IsAnsweredOnlySoOften`; `test_aftermath.py -k "pause or stood_still"`; and
+`test_pardons.py -k "no_map_shows or fall_silent"`, which fail without the muster. They replace the four tests of the timing rules that are named below. A cut that is a second old was let pass, and is now refused.
 
 **Cost.** Two control messages, a command `roll_call` and a field `is_resuming`. After a pause answers come up to 3.5 s later, and a router that is also cut off gives none until it meets a neighbour. A pardon takes up to 3.5 s longer, and one through routers that are all alone needs `--despite-partition`.
 The play `liars` of `promise-check` pardons through a router that it has just cut off, so six rows broke. Such a router looks just like one whose clock stood still behind a cut, so the refusal stays, and the play now gives that flag. Its checks are unchanged.
+A muster is a field of advertisements, a control message, and the commands `muster` and `certificates`. It costs each router a signature, and a verification for each other router, and each link about 100 bytes for each router.
+Up to f + 1 are called for a pardon, and none if all routers are asked. Each caller is allowed two answers a second, with 200 or two musters' worth in hand: so in a mesh of 640, its fourth within five minutes goes unanswered, and that pardon is refused.
+A refusal takes 3.5 s. Routers of an earlier version do not answer, and count as cut off. Of two pardons through one router at once, the first is refused.
 
 **Second reader.** A tester paused one, four and six real routers, on links of up to 140 ms each way, and every answer held what they had missed. But if four resumed 5 s before their network did, a pardon lifted a conviction without a word in 3 runs of 3:
 they answered each other's roll call, and their dead links passed for links that had only just failed. A link that goes down within 4.6 s of a stall no longer does (0 of 3), and `test_pardons.py -k noticed_after` fails without that.
@@ -25,4 +33,4 @@ Another tester repeated the case of four routers. The pardon was refused with a 
 they answer each other's roll call while their dead links still look up. From 2.5 s on it was refused. So `tally pardon` now waits until 4.6 s after a router's last pause: `test_pardons.py -k knows_which_links` fails without that.
 A further tester found the pardon refused at a `dead_time_ms` of 2000 when it was asked 1 s before, at or 1 s after their resuming, on links that had been slow, and with one more pause of 1 to 6 s.
 But the wait is reckoned only once: if they ran for 1.5 s and were then paused three times for about 1 s each, their dead links still looked up when it ended, and the pardon lifted the conviction without a word in 3 runs of 3, though no clock had stood still (at 250, 500, 1000 and 1500 it was refused, in one run each).
-`test_a_pardon_is_refused_while_a_router_keeps_pausing` is expected to fail. Not yet attempted: to read the events again after the wait, and refuse if a pause is still recent.
+That led to the second fix.

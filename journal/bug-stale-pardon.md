@@ -1,7 +1,7 @@
 # stale-pardon: pardoning one router lifted another's conviction
 
 **State:** partly fixed.
-**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it: because all that know of it or of a partition lie, it is seconds old, it is held only by cut-off routers of which no three are linked, or `--despite-partition` was given. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back.
+**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, or `--despite-partition` was given; if all that are asked lie, they can also hide routers by showing old certificates. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back.
 
 **How it showed.** y was convicted with x as a witness. The operator pardoned x through a router that was behind, or lied, or with a
 file from `keygen --replace`. Every router then lifted y's conviction. It broke row 16 of the promise check in 7 runs of 7.
@@ -12,9 +12,9 @@ heard, and checked no list at all in a `--file`.
 **Fix.** The first mend stopped believing routers that are catching up, and refused when the routers asked disagree. Now also:
 
 - `--file` is refused unless it upholds every conviction in force, at the generation that is convicted, or the operator names that router with `--lift`.
-- Nothing is signed or handed over while any router asked is out of touch with three or more linked routers, or with one whose certificate is unknown
-  (`partition_in`). Each of those must be asked itself, or be in touch with more than f that are, or the operator must say `--despite-partition`.
-  A link that failed in the last Δ counts as working, as news can be that late anyway.
+- Nothing is signed or handed over while three or more linked routers, or one whose certificate is unknown, are out of touch (`out_of_touch`). Each must be asked itself, or sign in
+  [a muster](bug-paused-answers.md) that it holds no conviction of which the tool has not heard; or the operator must say `--despite-partition`. The tool checks those answers and the certificates itself.
+  So neither a relay nor the routers asked can hide a conviction or a partition, unless all of those show certificates from before the hidden routers were linked, or the operator's public key is not at hand.
   One or two routers that are down stop nothing, or a large mesh would need the flag every day. Rows 28 and 41 also pardon while two neighbours are out of touch.
 - The routers are asked again afterwards. If the pardon has lifted a conviction that came meanwhile, the command fails, and says how to bring it back.
 
@@ -32,16 +32,17 @@ That leaves the conviction that is older than the *signature*. The ledger cannot
 accused could lie about it, and an old statement can be contradicted at any later time. Only other routers' dated word can.
 
 **Considered, and not built.** Each router signs "I held this finding before that pardon's epoch", and f + 1 such words from living keys uphold it. That would cover
-a lying router, and `--despite-partition` where f + 1 routers hold the conviction. But blame would then rest on clocks. One correct router that lacks the
+`--despite-partition` where f + 1 routers hold the conviction. But blame would then rest on clocks. One correct router that lacks the
 pardon, and whose clock is early or has been lured, would complete the f words of the attackers, and a correct router would be convicted everywhere and for
 good. With 2f + 1 words that takes f + 1 such routers, which is the lead. It needs a new record, a bound on how many one router can sign, and a new format of evidence.
 Keeping a conviction only at the routers that held it splits the excluded set. Letting such a finding suspend the pardon lets a dead key revive itself.
 
 **Test.** In `test_pardons.py`: `test_it_does_so_too_if_the_router_asked_is_behind_a_partition` and
 `test_a_pardon_that_was_signed_offline_lifts_a_conviction_only_if_the_operator_names_it` fail with the first mend alone, and the three other `test_it_does_so_too` without it.
+`test_the_only_router_asked_cannot_hide_a_conviction_from_a_pardon` fails without the muster.
 `AConviction.OutlastsAPardonThatWasSignedWithoutKnowingOfItOrComesBackOnceItIsUpheld` is the expected failure. Rows 16, 28 and 41 to 43 hold in the plays `stale`, `liars` and `split`; in `liars` [only with `--despite-partition`](bug-paused-answers.md).
 
-**Cost.** A pardon in a split mesh needs f + 1 sockets on each side, or a flag. A router that is asked can stop a pardon by a lie, until it is left out or outvoted. `--file` needs a router that has caught up, or the same flag. The reply to `events` has a new field, `now`,
+**Cost.** A pardon in a split mesh needs a socket on each side, or a flag. A router that is asked can stop a pardon by a lie, until it is left out. `--file` needs a router that has caught up, or the same flag. The reply to `events` has a new field, `now`,
 and the map leaves out a link that one end's certificate has dropped.
 
 **Second reader.** Of the first mend: it signed through a router that had caught up and was then cut off, took any `--file`, and could be made to uphold a
@@ -49,4 +50,4 @@ false conviction ([dead-key-upheld](bug-dead-key-upheld.md)).
 Another found no sound rule either, but the argument had let two compromised keys act before any router had the pardon, which f = 1 rules out. It is restated above.
 That reader broke the check for a partition in three ways, all mended, with tests in `test_pardons.py` that fail without the mends. One liar's map hid a partition that a correct router showed.
 A host's clock that was set after the start made a new cut look old, and an old one new. And a removed site of three routers stopped every pardon for good.
-The look afterwards is from that reader too. Left, on the safe side: routers that hang on an accused link alone count as cut off ([false-partition](bug-false-partition.md)).
+The look afterwards is from that reader too. The muster has since replaced that check.

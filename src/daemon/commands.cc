@@ -70,6 +70,16 @@ Json evidence(const CommandTarget& target, const Json& request) {
 
 std::string hex(const pb::Signed& envelope) { return to_hex(as_bytes(envelope.SerializeAsString())); }
 
+Json hex(const std::vector<pb::Signed>& envelopes) {
+  Json all = Json::array();
+  for (const pb::Signed& one : envelopes) all.push_back(hex(one));
+  return all;
+}
+
+Json certificates(const CommandTarget& target, const Json& /*request*/) {
+  return {{"certificates", hex(target.router.certificates())}};
+}
+
 Json advertisement(const CommandTarget& target, const Json& request) {
   const uint32_t id = request.at("router");
   const auto found = wire::is_router_id(id) ? target.router.advertisement_of(wire::router_id(id)) : std::nullopt;
@@ -78,9 +88,7 @@ Json advertisement(const CommandTarget& target, const Json& request) {
 }
 
 Json credentials(const CommandTarget& target, const Json& /*request*/) {
-  Json pardons = Json::array();
-  for (const pb::Signed& one : target.router.pardons()) pardons.push_back(hex(one));
-  return {{"certificate", hex(target.router.certificate())}, {"pardons", pardons}};
+  return {{"certificate", hex(target.router.certificate())}, {"pardons", hex(target.router.pardons())}};
 }
 
 Json prove_name(const CommandTarget& target, const Json& request) {
@@ -105,10 +113,18 @@ Json roll_call(const CommandTarget& target, const Json& request) {
   return {{"call", call}, {"answered", target.router.is_roll_answered(call)}};
 }
 
+Json muster(const CommandTarget& target, const Json& request) {
+  if (request.contains("call")) target.router.call_muster(request.at("call"));
+  return {{"answers", hex(target.router.muster_answers())}};
+}
+
 constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&)> kCommands[] = {
-    {"status", status},         {"events", events},      {"route_of", route_of},       {"evidence", evidence},
-    {"pardon", pardon},         {"drain", drain},        {"credentials", credentials}, {"advertisement", advertisement},
-    {"prove_name", prove_name}, {"roll_call", roll_call}};
+    {"status", status},           {"events", events},
+    {"route_of", route_of},       {"evidence", evidence},
+    {"pardon", pardon},           {"drain", drain},
+    {"credentials", credentials}, {"advertisement", advertisement},
+    {"prove_name", prove_name},   {"roll_call", roll_call},
+    {"muster", muster},           {"certificates", certificates}};
 
 }  // namespace
 

@@ -2,6 +2,7 @@
 #include "base/limits.h"
 #include "hostile/row.h"
 #include "known_bug.h"
+#include "wire/signed.h"
 
 namespace tallymesh {
 namespace {
@@ -28,6 +29,12 @@ class ARouterThatResumes : public testing::Test {
       wrong += is_running() && last().pardons().empty();
     }
     return wrong;
+  }
+  std::vector<uint32_t> mustered() {
+    std::vector<uint32_t> routers;
+    for (const pb::Signed& one : last().muster_answers())
+      routers.push_back(wire::peek<pb::MusterAnswer>(one)->router());
+    return routers;
   }
   Router& last() { return *row_.nodes[2].router; }
 
@@ -62,12 +69,33 @@ TEST_F(ARouterThatResumes, HasWhatItMissedOnceARollCallIsAnsweredThoughItsClockS
   EXPECT_EQ(last().pardons().size(), 1);
 }
 
+// Such a neighbour answers a roll call at once, so a pardon rests on a muster.
 TEST_F(ARouterThatResumes, IsNotReassuredByANeighborWhoseClockStoodStillToo) {
   pause({1, 2}, 8s);
-  const uint32_t call = last().call_roll();
-  for (Duration since{}; !last().is_roll_answered(call) && since < limits::kRollCallTime; since += kPollPeriod)
-    row_.run(kPollPeriod);
-  known_bug("paused-answers", [&] { EXPECT_EQ(last().is_roll_answered(call), !last().pardons().empty()); });
+  row_.nodes[0].is_paused = true;
+  last().call_muster(7);
+  row_.run(limits::kRollCallTime);
+  EXPECT_THAT(mustered(), testing::ElementsAre(2, 1));
+  row_.nodes[0].is_paused = false;
+  row_.run(10s);
+  EXPECT_THAT(mustered(), testing::ElementsAre(2, 1, 0));
+  EXPECT_EQ(last().pardons().size(), 1);
+}
+
+using AMuster = ARouterThatResumes;
+
+TEST_F(AMuster, IsAnsweredOnlySoOften) {
+  row_.has_traffic = false;
+  row_.run(5s);
+  int answered = 0;
+  for (uint64_t call = 1; call <= 400; ++call) {
+    last().call_muster(call);
+    row_.run(500ms);
+    answered += mustered().size() == 3 && wire::peek<pb::MusterAnswer>(last().muster_answers()[0])->muster() == call;
+  }
+  EXPECT_THAT(3 * answered,
+              testing::AllOf(testing::Gt(limits::kLeastMusterBurst),
+                             testing::Le(limits::kLeastMusterBurst + 3 + 200 * limits::kAdvertisementsPerSecond)));
 }
 
 TEST_F(ARouterThatResumes, IsCatchingUpThoughItsClockStoodStill) {

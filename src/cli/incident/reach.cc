@@ -1,20 +1,23 @@
 #include "cli/incident/reach.h"
 
+#include <mutex>
 #include <thread>
 
+#include "base/codec.h"
 #include "base/limits.h"
+#include "cli/incident/signed_map.h"
+#include "operator/key_files.h"
+#include "wire/signed.h"
 
 namespace tallymesh::incident {
 namespace {
 
 using Routers = std::set<std::string>;
 using Links = std::multimap<std::string, std::string>;
+using std::chrono::steady_clock;
 
 constexpr size_t kSmallestPartition = 3;
-// By then a router that has resumed has given up the links that died while it did not run.
-constexpr double kAfterPause = seconds(limits::kMostDeadTimes * limits::kDeathKnown);
-
-void join(Links& links, const std::string& a, const std::string& b) { links.insert({{a, b}, {b, a}}); }
+constexpr std::chrono::milliseconds kAskingPause{50};
 
 // What these links join to `start`, of the routers that are not `taken`. They are taken afterwards.
 Names take_all_from(const std::string& start, const Links& links, Routers& taken) {
@@ -28,95 +31,135 @@ Names take_all_from(const std::string& start, const Links& links, Routers& taken
   return found;
 }
 
-// A verdict without blame keeps only packets away. An accused link has a liar at one end.
-bool carries_records(const pb::KnownLink& link) {
-  const std::string& state = link.state();
-  return state == "up" || state == "full" || (link.is_up() && (state == "unstable" || state == "lossy"));
-}
-
-// A link that has only just failed has kept back no more than could still be on its way in any case. Not so one that
-// is given up after a pause. The events are read after the map, so that they tell of every failure that it shows.
-Links working_links(const pb::Status& map, const Contact& router) {
-  Links links;
-  for (const pb::KnownLink& link : map.links()) {
-    if (link.ends_size() == 2 && carries_records(link)) join(links, link.ends(0), link.ends(1));
+// Who is in the mesh and who has answered. It takes nothing on the word of the router that hands it over, unless the
+// operator's key is not at hand. Safe from several threads.
+class Roll {
+ public:
+  Roll(const Accounts& accounts, Routers suspects) : key_(accounts.scrutiny->key), suspects_(std::move(suspects)) {
+    for (const Account& account : accounts.heard) heard_.insert(account.name);
   }
-  const Json log = router.client.events(0);
-  const double now = log.value("now", 0.0);
-  std::optional<double> resumed;
-  for (const Json& event : log.at("events")) {
-    const double time = event.at("t");
-    if (event.at("event") == "stalled") resumed = time;
-    if (resumed && time - *resumed < kAfterPause) continue;
-    if (event.at("event") == "link_down" && std::abs(now - time) < limits::kDelta)
-      join(links, event.at("routers").at(0), event.at("routers").at(1));
-  }
-  return links;
-}
 
-// One router's own and no vote's, as each side of a partition has another.
-struct View {
-  Names reached;
-  Names apart;
-};
-
-View view_from(const std::string& router, const pb::Status& map, const Links& working, Routers taken) {
-  taken.erase(router);
-  View view{take_all_from(router, working, taken)};
-  Routers known;
-  Links certified;
-  for (const pb::KnownRouter& one : map.routers()) known.insert(one.name());
-  for (const pb::Neighbor& neighbor : map.neighbors()) join(certified, router, neighbor.name());
-  for (const pb::KnownLink& link : map.links()) {
-    if (link.ends_size() == 2) join(certified, link.ends(0), link.ends(1));
+  void add_certificates(const Json& all) {
+    for (const Json& hex : all) {
+      auto one = wire::Certificate::read(signed_in(hex));
+      if (!one || (key_ && !one->is_signed_by(*key_))) throw ControlError("it shows a false certificate");
+      const std::scoped_lock lock(mutex_);
+      wire::Certificate& latest = certificates_[number(one->id)];
+      if (latest.serial <= one->serial) latest = std::move(*one);
+    }
   }
-  Routers in_mesh;  // those that were removed are linked to nobody here
-  for (const std::string& name : take_all_from(router, certified, in_mesh)) {
-    const Names group = take_all_from(name, certified, taken);
+
+  void add_answers(const Json& all) {
+    const std::scoped_lock lock(mutex_);
+    const auto is_suspect = [&](uint32_t id) {
+      return certificates_.contains(id) && suspects_.contains(certificates_.at(id).name);
+    };
+    for (const Json& hex : all) {
+      const pb::Signed envelope = signed_in(hex);
+      const auto says = wire::peek<pb::MusterAnswer>(envelope);
+      if (!says || says->muster() != call_ || !certificates_.contains(says->router())) continue;
+      const wire::Certificate& signer = certificates_.at(says->router());
+      if (answered_.contains(signer.name) || says->serial() != signer.serial) continue;
+      if (!wire::open<pb::MusterAnswer>(envelope, signer.key)) throw ControlError("it shows a false answer");
+      answered_.insert(signer.name);
+      if (std::ranges::all_of(says->convicted(), is_suspect)) cleared_.insert(signer.name);
+    }
+  }
+
+  uint64_t call() const { return call_; }
+  Routers answered() const {
+    const std::scoped_lock lock(mutex_);
+    return answered_;
+  }
+
+  Names missing() const {
+    const std::scoped_lock lock(mutex_);
+    const Links links = certified_links();
+    Routers known;
+    for (const auto& [id, certificate] : certificates_) known.insert(certificate.name);
+    Routers starts;
+    std::ranges::set_intersection(heard_, known, std::inserter(starts, starts.end()));
+    if (known.empty()) return {heard_.begin(), heard_.end()};
+    Routers in_mesh;  // those that were removed are linked to nobody here
+    for (const std::string& start : starts.empty() ? known : starts) take_all_from(start, links, in_mesh);
+    Routers taken = cleared_;
+    taken.insert(starts.begin(), starts.end());
+    taken.insert(suspects_.begin(), suspects_.end());
     // Without its certificate there is no telling how many are behind it.
     const auto is_unknown = [&](const std::string& one) { return !known.contains(one); };
-    if (group.size() >= kSmallestPartition || std::ranges::any_of(group, is_unknown))
-      view.apart.insert(view.apart.end(), group.begin(), group.end());
+    Names missing;
+    for (const std::string& name : in_mesh) {
+      const Names group = take_all_from(name, links, taken);
+      if (group.size() >= kSmallestPartition || std::ranges::any_of(group, is_unknown))
+        missing.insert(missing.end(), group.begin(), group.end());
+    }
+    return missing;
   }
-  return view;
+
+ private:
+  // Less those that one end's certificate has dropped.
+  Links certified_links() const {
+    Links links;
+    for (const auto& [id, certificate] : certificates_) {
+      const pb::Certificate terms = certificate.message();
+      for (const pb::Certificate::Link& link : terms.links()) {
+        const auto other = certificates_.find(link.neighbor());
+        if (other == certificates_.end() ||
+            std::ranges::count(other->second.links, certificate.id, &wire::Certificate::Link::neighbor) > 0)
+          links.emplace(certificate.name, link.name());
+      }
+    }
+    return links;
+  }
+
+  const uint64_t call_ = load<uint64_t>(fresh_secret().data()) | 1;
+  std::optional<crypto::PublicKey> key_;
+  Routers suspects_;
+  Routers heard_;
+  mutable std::mutex mutex_;
+  std::map<uint32_t, wire::Certificate> certificates_;
+  Routers answered_;
+  Routers cleared_;  // those of them that hold no other conviction
+};
+
+// For as long as answers are missing, and new ones keep coming.
+void muster(const Contact& router, Roll& roll) {
+  const auto end = steady_clock::now() + limits::kLongestMuster;
+  auto last_news = steady_clock::now();
+  size_t answers = 0;
+  router.client.call({{"command", "muster"}, {"call", roll.call()}});
+  while (!roll.missing().empty() && steady_clock::now() < std::min(end, last_news + limits::kRollCallTime)) {
+    std::this_thread::sleep_for(kAskingPause);
+    roll.add_answers(router.client.call({{"command", "muster"}}).at("answers"));
+    if (const size_t now = roll.answered().size(); std::exchange(answers, now) != now) last_news = steady_clock::now();
+  }
 }
 
 }  // namespace
 
-void wait_out_pauses(const Mesh& mesh) {
-  mesh.ask([](const Contact& router) {
-    const Json log = router.client.events(0);
-    double left = 0;
-    for (const Json& event : log.at("events")) {
-      if (event.at("event") == "stalled") left = event.at("t").get<double>() + kAfterPause - log.value("now", 0.0);
-    }
-    std::this_thread::sleep_for(std::chrono::duration<double>(std::clamp(left, 0.0, kAfterPause)));
-    return Json();
-  });
-}
-
-std::optional<Partition> partition_in(const Mesh& mesh, const Accounts& accounts, const Routers& suspects) {
-  std::map<std::string, View> views;
-  Names heard;
-  for (const Account& account : accounts.heard) {
-    // Until its map has come. The brief status shows it in touch with nobody.
-    views[heard.emplace_back(account.name)] = view_from(account.name, *account.status, {}, suspects);
+// Each muster floods the mesh. So f + 1 routers call one, of which one is correct, and then only those that are cut off
+// from them.
+Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const Routers& suspects) {
+  Roll roll(accounts, suspects);
+  Routers callers;
+  for (const Account& account : accounts.heard) callers.insert(account.name);
+  while (!callers.empty()) {
+    Names few;
+    while (!callers.empty() && few.size() <= accounts.most_liars())
+      few.push_back(callers.extract(callers.begin()).value());
+    mesh.only(few).ask([&](const Contact& router) {
+      roll.add_certificates(router.client.call({{"command", "certificates"}}).at("certificates"));
+      return Json();
+    });
+    if (roll.missing().empty()) break;
+    mesh.only(few).ask([&](const Contact& router) {
+      muster(router, roll);
+      return Json();
+    });
+    if (roll.missing().empty()) break;
+    for (const std::string& name : roll.answered()) callers.erase(name);
   }
-  mesh.only(heard).ask([&](const Contact& router) {
-    const pb::Status map = status_in(router.client.status(true));
-    views.at(router.name) = view_from(router.name, map, working_links(map, router), suspects);
-    return Json();
-  });
-  std::map<std::string, size_t> in_touch;
-  for (const auto& [name, view] : views) {
-    for (const std::string& other : view.reached) ++in_touch[other];
-  }
-  const size_t liars = accounts.most_liars();
-  for (auto& [name, view] : views) {
-    std::erase_if(view.apart, [&](const std::string& one) { return views.contains(one) || in_touch[one] > liars; });
-    if (!view.apart.empty()) return Partition{name, view.apart};
-  }
-  return std::nullopt;
+  return roll.missing();
 }
 
 }  // namespace tallymesh::incident

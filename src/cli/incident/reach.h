@@ -1,5 +1,5 @@
-// Whether the routers that were heard can speak for the whole mesh. Behind a partition there may be verdicts that none
-// of them knows.
+// Whether the routers that were heard can speak for the whole mesh. Behind a partition, a pause or a liar there may be
+// convictions that none of them tells of. So the others must sign which they hold now: see router/muster.h.
 #pragma once
 
 #include <set>
@@ -8,18 +8,9 @@
 
 namespace tallymesh::incident {
 
-struct Partition {
-  std::string seen_by;
-  Names beyond;  // they may be running on their own
-};
-
-// Until each router that has just resumed can tell which of its links are dead. It takes some seconds at most.
-void wait_out_pauses(const Mesh& mesh);
-
-// One router's word is enough that others are cut off from it. Unless those were heard themselves, it takes more than f
-// to vouch for them. No news is expected from or through the `suspects`, and a router or two that are down are no
-// partition.
-std::optional<Partition> partition_in(const Mesh& mesh, const Accounts& accounts,
-                                      const std::set<std::string>& suspects);
+// The routers that were not heard, and have not signed that they hold no conviction but of the `suspects`. No word is
+// expected from those, and a router or two that are down do not count: they must be three that are linked, or include
+// one whose certificate is unknown.
+Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const std::set<std::string>& suspects);
 
 }  // namespace tallymesh::incident
