@@ -78,6 +78,9 @@ struct Scrutiny {
   struct Case {
     Standing standing = Standing::kNone;
     std::vector<std::shared_ptr<const Proof>> proofs;  // the best first
+    // It is voided only by a pardon in the folder that no router asked has, and more than f hold it: so a correct one
+    // does.
+    bool awaits_pardon = false;
   };
   std::map<std::string, Case> cases;       // by id
   std::optional<size_t> most_compromised;  // f, by the operator's certificates
@@ -85,6 +88,7 @@ struct Scrutiny {
   std::string key_file;                    // empty if no key is at hand
 
   Standing standing(const std::string& id) const;
+  bool awaits_pardon(const std::string& id) const { return cases.contains(id) && cases.at(id).awaits_pardon; }
 };
 
 struct Accounts {

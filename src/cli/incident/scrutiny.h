@@ -22,19 +22,21 @@ class Credentials {
   void look_up(const std::string& router);
 
   const verdict::Records& pardons() const { return pardons_; }
+  const verdict::Records& handed_over() const { return handed_over_; }  // those that a router has shown
   // The largest f in the latest certificates.
   std::optional<size_t> most_compromised() const;
   // The routers whose f is larger than another's: the largest first, and no more than liars can have shown.
   std::vector<uint32_t> with_larger_f() const;
 
  private:
-  bool add_pardon(const pb::Signed& envelope);
-  std::string add_certificate(const pb::Signed& envelope);  // the name in it, if it is the operator's
+  const verdict::Record* add_pardon(const pb::Signed& envelope);  // null unless it is the operator's
+  std::string add_certificate(const pb::Signed& envelope);        // the name in it, if it is the operator's
 
   crypto::PublicKey key_;
   std::filesystem::path folder_;
   std::mutex mutex_;
   verdict::Records pardons_;
+  verdict::Records handed_over_;
   std::map<RouterId, std::pair<uint32_t, size_t>> serial_and_f_;
 };
 
