@@ -92,9 +92,9 @@ RouteChange::Kind kind_of(const nlmsghdr& message, bool is_ipv4) {
 
 std::optional<KernelChange> read_route(const nlmsghdr& message, unsigned device) {
   const auto& route = header_of<rtmsg>(message);
-  const bool is_plain = route.rtm_tos == 0 && !(route.rtm_flags & RTM_F_CLONED);
+  const bool is_plain = !(route.rtm_flags & RTM_F_CLONED);
   const bool is_ipv4 = route.rtm_family == AF_INET;
-  const bool is_local = route.rtm_table == RT_TABLE_LOCAL && route.rtm_type == RTN_LOCAL;
+  const bool is_local = route.rtm_table == RT_TABLE_LOCAL && route.rtm_type == RTN_LOCAL && route.rtm_tos == 0;
   const bool is_wanted = is_local || route.rtm_table == RT_TABLE_MAIN;
   if (!is_plain || !is_wanted || !(is_ipv4 || route.rtm_family == AF_INET6)) return std::nullopt;
 
@@ -106,6 +106,7 @@ std::optional<KernelChange> read_route(const nlmsghdr& message, unsigned device)
   RouteChange change{.kind = kind_of(message, is_ipv4),
                      .prefix = {destination, static_cast<uint8_t>(route.rtm_dst_len + (is_ipv4 ? kIpv4Bits : 0))},
                      .source = {address_in(attributes[RTA_SRC]), route.rtm_src_len},
+                     .tos = route.rtm_tos,
                      .metric = attributes.number(RTA_PRIORITY),
                      .object = attributes.number(RTA_NH_ID),
                      .has_rivals = (message.nlmsg_flags & (NLM_F_CREATE | NLM_F_EXCL)) == NLM_F_CREATE};
@@ -162,8 +163,8 @@ std::optional<wire::Prefix> plain_route_in(const nlmsghdr& message, unsigned dev
   if (!is_route || header_of<rtmsg>(message).rtm_protocol != RTPROT_BOOT) return std::nullopt;
   const auto change = read_route(message, device);
   const auto* route = change ? std::get_if<RouteChange>(&*change) : nullptr;
-  const bool is_plain = route && route->metric == metric && route->source.length == 0 && route->hops.size() == 1 &&
-                        route->hops[0].gateway == Gateway{};
+  const bool is_plain = route && route->metric == metric && route->source.length == 0 && route->tos == 0 &&
+                        route->hops.size() == 1 && route->hops[0].gateway == Gateway{};
   return is_plain ? std::optional(route->prefix) : std::nullopt;
 }
 

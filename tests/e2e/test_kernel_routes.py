@@ -4,7 +4,6 @@ import socket
 from collections import Counter
 
 import pytest
-from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import Anycast, Mesh
 
@@ -145,21 +144,33 @@ def test_an_ipv6_route_may_be_for_some_sources_only(mesh):
 
 def test_an_ipv4_route_may_be_for_one_tos_only(mesh):
     net = Family(mesh, 4)
-    net.ip(f"route add {net.wide} tos 0x10 via {net.west}", f"route add {net.wide} via {net.east}")
+
+    def egresses():
+        """One flow's, for each TOS, which must be the kernel's choice too."""
+        found = []
+        with net.a.host.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
+            out.bind((net.a.address, 0))
+            for tos in (0x10, 0, 0x12, 0x08, 0x30, 0x20):
+                out.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, tos)
+                out.sendto(b"tos", (net.address, 9000))
+                listener = select.select(mesh.anycast.sockets, [], [], 30)[0][0]
+                assert listener.recv(100) == b"tos"
+                found.append(mesh.anycast.sockets[listener])
+                assert getattr(net, found[-1]) in net.a.host.run(f"ip route get {net.address} tos {tos:#x}")
+        return found
+
+    net.ip(*(f"route add {net.wide} tos {tos} via {net.west} metric 9" for tos in ("0x10", "0x20")), f"route add {net.wide} via {net.east}")
     try:
         net.expect("east")
-        assert net.west in net.a.host.run(f"ip route get {net.address} tos 0x10")
-        with net.a.host.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
-            out.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, 0x10)
-            out.bind((net.a.address, 0))
-            out.sendto(b"tos", (net.address, 9000))
-        listener = select.select(mesh.anycast.sockets, [], [], 30)[0][0]
-        assert listener.recv(100) == b"tos"
+        assert egresses() == ["west", "east", "west", "east", "west", "east"]
+        net.ip(f"route delete {net.wide}")
+        net.expect(None)
+        net.ip(f"route delete {net.wide} tos 0x10", f"route add {net.wide} via {net.east}")
+        net.expect("east")
+        assert set(egresses()) == {"east"}
     finally:
         net.ip(f"route flush root {net.wide}")
     net.expect(None)
-    with known_bug("equal-metric"):
-        assert mesh.anycast.sockets[listener] == "west"
 
 
 def test_an_ipv4_route_may_have_an_ipv6_next_hop(mesh):
