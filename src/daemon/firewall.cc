@@ -9,6 +9,7 @@
 
 #include <bit>
 #include <fstream>
+#include <sstream>
 
 #include "base/codec.h"
 #include "operator/files.h"
@@ -136,23 +137,37 @@ std::vector<Interface> read_interfaces() {
   return interfaces;
 }
 
+Firewall::Way Firewall::way_to(const wire::Address& neighbor, const Way& known,
+                               const std::vector<Interface>& interfaces, const Resolutions& resolutions) {
+  Way way;
+  bool has_known_device = false;
+  for (const Interface& one : interfaces) {
+    if (!one.adjoins(neighbor)) continue;
+    has_known_device |= known.devices.contains(one.device);
+    if (one.subnet.length > way.length) way = {one.subnet.length};
+    if (one.subnet.length == way.length && !one.is_loopback) way.devices[one.device] = false;
+  }
+  bool is_answered = false;
+  for (auto& [device, has_answered] : way.devices) {
+    has_answered = resolutions.of(device, neighbor).value_or(false);
+    is_answered |= has_answered;
+    has_answered |= known.devices.contains(device) && known.devices.at(device);
+  }
+  return way.length < known.length && !has_known_device && !is_answered ? known : way;
+}
+
 std::set<std::string> Firewall::wires(const FirewallPolicy& policy, const std::vector<Interface>& interfaces) {
   std::set<std::string> devices;
   if (policy.underlay_devices) devices.insert(policy.underlay_devices->begin(), policy.underlay_devices->end());
   if (!saved_) saved_ = ways_ = read_ways(policy.ways_file);
+  const Resolutions resolutions;
   Ways ways;
   for (const auto& [name, endpoint] : policy.neighbors) {
-    const Way& known = ways_[endpoint.address];
-    Way way;
-    bool has_known_device = false;
-    for (const Interface& one : interfaces) {
-      if (!one.adjoins(endpoint.address)) continue;
-      has_known_device |= known.devices.contains(one.device);
-      if (one.subnet.length > way.length) way = {one.subnet.length};
-      if (one.subnet.length == way.length && !one.is_loopback) way.devices.insert(one.device);
+    const Way way = way_to(endpoint.address, ways_[endpoint.address], interfaces, resolutions);
+    for (const auto& [device, has_answered] : way.devices) {
+      const bool may_be_there = has_answered || resolutions.of(device, endpoint.address).value_or(true);
+      if (may_be_there && !policy.underlay_devices) devices.insert(device);
     }
-    if (way.length < known.length && !has_known_device) way = known;
-    if (!policy.underlay_devices) devices.insert(way.devices.begin(), way.devices.end());
     if (!way.devices.empty()) ways[endpoint.address] = way;
   }
   ways_ = std::move(ways);
@@ -164,12 +179,16 @@ std::set<std::string> Firewall::wires(const FirewallPolicy& policy, const std::v
 Firewall::Ways Firewall::read_ways(const std::filesystem::path& file) {
   Ways ways;
   std::ifstream lines(file);
-  int length = 0;
-  for (std::string neighbor, device; lines >> neighbor >> length >> device;) {
+  for (std::string line; std::getline(lines, line);) {
+    int length = 0;
+    std::string neighbor;
+    std::string device;
+    std::string remark;
+    std::istringstream(line) >> neighbor >> length >> device >> remark;
     const auto address = parse_address(neighbor);
-    if (!address || device.size() >= IFNAMSIZ || !std::ranges::all_of(device, fits_a_rule)) continue;
+    if (!address || device.empty() || device.size() >= IFNAMSIZ || !std::ranges::all_of(device, fits_a_rule)) continue;
     ways[*address].length = static_cast<uint8_t>(length);
-    ways[*address].devices.insert(device);
+    ways[*address].devices[device] = remark.empty();
   }
   return ways;
 }
@@ -177,8 +196,8 @@ Firewall::Ways Firewall::read_ways(const std::filesystem::path& file) {
 void Firewall::save_ways(const std::filesystem::path& file) {
   std::string text;
   for (const auto& [neighbor, way] : ways_) {
-    for (const std::string& device : way.devices)
-      text += fmt::format("{} {} {}\n", to_text(neighbor), way.length, device);
+    for (const auto& [device, has_answered] : way.devices)
+      text += fmt::format("{} {} {}{}\n", to_text(neighbor), way.length, device, has_answered ? "" : " unanswered");
   }
   // The folder may be yet to come, or full. The next look tries again.
   if (std::ofstream(file) << text << std::flush) saved_ = ways_;

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "daemon/resolutions.h"
 #include "operator/daemon_config.h"
 
 struct nft_ctx;
@@ -50,14 +51,17 @@ class Firewall {
   // The devices with the narrowest subnet that holds a neighbour.
   struct Way {
     uint8_t length = 0;
-    std::set<std::string> devices;
+    std::map<std::string, bool> devices;  // and whether the neighbour has ever answered there
     bool operator==(const Way&) const = default;
   };
   using Ways = std::map<wire::Address, Way>;
 
   // The devices that carry links, and no customer's packets: as configured, or else each neighbour's way. One that has
-  // lost its address stays the way, since a wider subnet that is left may be the customers'.
+  // lost its address stays the way, since a wider subnet that is left may be the customers'. Where the neighbour
+  // answers tells the two apart.
   std::set<std::string> wires(const FirewallPolicy& policy, const std::vector<Interface>& interfaces);
+  static Way way_to(const wire::Address& neighbor, const Way& known, const std::vector<Interface>& interfaces,
+                    const Resolutions& resolutions);
   static Ways read_ways(const std::filesystem::path& file);
   void save_ways(const std::filesystem::path& file);
 

@@ -153,6 +153,13 @@ std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message) {
   return last_address_in({address_in(Attributes(message, sizeof route)[RTA_DST]), route.rtm_dst_len});
 }
 
+std::optional<Resolution> resolution_in(const nlmsghdr& message) {
+  const auto& entry = header_of<ndmsg>(message);
+  if (entry.ndm_state == NUD_NONE || entry.ndm_state == NUD_NOARP) return std::nullopt;
+  return Resolution{static_cast<unsigned>(entry.ndm_ifindex), address_in(Attributes(message, sizeof entry)[NDA_DST]),
+                    !(entry.ndm_state & (NUD_INCOMPLETE | NUD_FAILED))};
+}
+
 bool is_about_device(const nlmsghdr& message, unsigned device) {
   if (message.nlmsg_type == RTM_DELADDR) return header_of<ifaddrmsg>(message).ifa_index == device;
   return message.nlmsg_type == RTM_NEWLINK && std::cmp_equal(header_of<ifinfomsg>(message).ifi_index, device);

@@ -22,4 +22,12 @@ bool is_about_device(const nlmsghdr& message, unsigned device);
 // The prefix, if this is about a route such as Tun makes: straight into the device, with that metric, and no daemon's.
 std::optional<wire::Prefix> plain_route_in(const nlmsghdr& message, unsigned device, uint32_t metric);
 
+struct Resolution {
+  unsigned device;
+  wire::Address address;
+  bool is_answered;
+};
+// From an entry of the kernel's table of neighbours, unless it has not asked for that address.
+std::optional<Resolution> resolution_in(const nlmsghdr& message);
+
 }  // namespace tallymesh
