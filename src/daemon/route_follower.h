@@ -44,7 +44,6 @@ class RouteFollower {
   std::future<void> applied_;  // the batch before
   size_t resyncs_ = 0;
   bool is_in_doubt_ = true;
-  bool has_read_all_ = false;  // once
   bool may_lack_own_routes_ = true;
   std::string last_refusal_;
   std::stop_token stop_;
