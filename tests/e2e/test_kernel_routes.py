@@ -1,11 +1,14 @@
 """The ingress follows the kernel's table, whichever way a route gets there:  a - core - east, core - west."""
+import contextlib
 import select
 import socket
 from collections import Counter
+from ipaddress import ip_address
 
 import pytest
 from namespaces import eventually, needs_root
 from plain_mesh import Anycast, Mesh
+from test_egress_host import ETH_P_IP, ETH_P_IPV6, too_big, udp
 
 pytestmark = needs_root
 
@@ -29,7 +32,10 @@ class Family:
             self.mesh.anycast.expect(self.a, [self.address], name)
 
     def shares(self):
-        return Counter(self.mesh.anycast.reached(self.a, self.address) for _ in range(200))
+        return Counter(self.mesh.anycast.reached(self.a, address) for address in self.addresses(200))
+
+    def addresses(self, count):
+        return [str(ip_address(self.address) + n) for n in range(count)]
 
 
 @pytest.fixture(scope="module")
@@ -78,6 +84,34 @@ def test_multipath_shares_flows_by_weight_and_leaves_a_dead_egress_at_once(net):
     assert net.shares().keys() == {"west"}
     net.mesh["east"].start()
     net.mesh.converge()
+
+
+def test_the_fragments_of_a_flow_and_the_errors_about_it_come_out_at_its_egress(net):
+    net.ip(f"route add {net.wide} nexthop via {net.east} nexthop via {net.west}")
+    eventually(lambda: net.a.egress_for(net.address), "the route")
+    family, client, gateway, icmp, ether = {
+        4: (socket.AF_INET, net.a.address, "10.1.7.1", socket.IPPROTO_ICMP, ETH_P_IP),
+        6: (socket.AF_INET6, net.a.address6, "2001:db8:1:7::1", socket.IPPROTO_ICMPV6, ETH_P_IPV6),
+    }[net.version]
+
+    def heard_at(listeners, mark):
+        while mark not in (listener := select.select(listeners, [], [], 30)[0][0]).recv(9000):
+            pass
+        return listeners[listener]
+
+    with contextlib.ExitStack() as held:
+        errors = {held.enter_context(net.mesh[name].host.socket(family, socket.SOCK_RAW, icmp)): name for name in ("east", "west")}
+        out = held.enter_context(net.a.host.socket(family, socket.SOCK_DGRAM))
+        inlet = held.enter_context(net.a.host.socket(socket.AF_PACKET, socket.SOCK_DGRAM))
+        out.bind((client, 0))
+        for server in net.addresses(20):
+            mark = ip_address(server).packed * 2
+            out.sendto(mark, (server, 9000))
+            egress = heard_at(net.mesh.anycast.sockets, mark)
+            out.sendto(mark + bytes(3000), (server, 9000))
+            assert heard_at(net.mesh.anycast.sockets, mark) == egress
+            inlet.sendto(too_big(gateway, server, udp(server, client, mark)), ("tally0", ether))
+            assert heard_at(errors, mark) == egress
 
 
 @pytest.mark.parametrize("compatible", [0, 1])

@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kIpv4Header = 20;
 constexpr size_t kIpv6Header = 40;
+constexpr size_t kIcmpHeader = 8;
+constexpr std::array<uint8_t, 3> kIcmpErrors = {3, 11, 12};  // unreachable, time exceeded, parameter problem
 constexpr uint8_t kIcmp = 1;
 constexpr uint8_t kTcp = 6;
 constexpr uint8_t kUdp = 17;
@@ -38,14 +40,27 @@ Address mapped(const uint8_t* ipv4) {
 }
 
 // Not absl::Hash, which differs from one process to the next.
-uint32_t flow_hash(const IpHeader& header, uint8_t protocol, Bytes transport) {
-  const bool has_ports = (protocol == kTcp || protocol == kUdp) && transport.size() >= 4;
-  uint64_t hash = has_ports ? load<uint32_t>(transport.data()) : protocol;
-  for (const Address* address : {&header.source, &header.destination}) {
+uint32_t hash_of(uint64_t hash, const Address& source, const Address& destination) {
+  for (const Address* address : {&source, &destination}) {
     hash = (hash ^ load<uint64_t>(address->data()) ^ load<uint64_t>(address->data() + 8)) * 0x9e3779b97f4a7c15;
     hash ^= hash >> 32;
   }
   return static_cast<uint32_t>(hash * 0x9e3779b97f4a7c15 >> 32);
+}
+
+uint32_t flow_hash(const IpHeader& header, uint8_t protocol, Bytes transport) {
+  const bool has_ports = (protocol == kTcp || protocol == kUdp) && transport.size() >= 4;
+  return hash_of(has_ports ? load<uint32_t>(transport.data()) : protocol, header.source, header.destination);
+}
+
+// An error goes where the answer to the packet that it quotes would go, whoever sends it.
+uint32_t hosts_hash(const IpHeader& header, uint8_t protocol, Bytes transport) {
+  const Bytes quoted = transport.subspan(std::min(kIcmpHeader, transport.size()));
+  if (protocol == kIcmp && quoted.size() >= kIpv4Header && std::ranges::count(kIcmpErrors, transport[0]) > 0)
+    return hash_of(0, mapped(&quoted[16]), mapped(&quoted[12]));
+  if (protocol == kIcmpv6 && quoted.size() >= kIpv6Header && transport[0] < 128)
+    return hash_of(0, load<Address>(&quoted[24]), load<Address>(&quoted[8]));
+  return hash_of(0, header.source, header.destination);
 }
 
 std::optional<IpHeader> parse_ipv4(Bytes packet) {
@@ -54,7 +69,9 @@ std::optional<IpHeader> parse_ipv4(Bytes packet) {
   IpHeader header{mapped(&packet[12]), mapped(&packet[16])};
   header.traffic_class = packet[1];
   const bool is_fragment = get16(packet, 6) & (kMoreFragments | kOffsetMask);
-  header.flow = flow_hash(header, packet[9], is_fragment ? Bytes() : packet.subspan(size));
+  const Bytes transport = is_fragment ? Bytes() : packet.subspan(size);
+  header.flow = flow_hash(header, packet[9], transport);
+  header.hosts = hosts_hash(header, packet[9], transport);
   return header;
 }
 
@@ -63,6 +80,7 @@ std::optional<IpHeader> parse_ipv6(Bytes packet) {
   IpHeader header{load<Address>(&packet[8]), load<Address>(&packet[24])};
   header.traffic_class = static_cast<uint8_t>(get16(packet, 0) >> 4);
   header.flow = flow_hash(header, packet[6], packet.subspan(kIpv6Header));
+  header.hosts = hosts_hash(header, packet[6], packet.subspan(kIpv6Header));
   return header;
 }
 

@@ -76,6 +76,7 @@ struct IpHeader {
   Address destination{};
   uint32_t flow = 0;          // a hash that is the same for all packets of one connection
   uint8_t traffic_class = 0;  // DSCP and ECN
+  uint32_t hosts = 0;         // a hash of its two addresses, which its fragments and the errors about its answers share
 
   bool is_expedited() const { return traffic_class >> 2 == 46; }  // EF, RFC 3246
   bool is_ecn_capable() const { return (traffic_class & 3) != 0; }
