@@ -1,6 +1,7 @@
 """What routers say that is not blame: the map, the customers' loss, and the lines of `watch`."""
 import itertools
 import json
+import signal
 import threading
 import time
 
@@ -193,3 +194,11 @@ def test_routers_that_keep_a_voided_conviction_do_not_make_the_pardon_fail(mesh)
     mesh.await_blame("convicted:x")
     liars = [mesh.liar(name, on_status(lambda reply: reply.update(exclusions=[verdict("convicted:x")]))) for name in "by"]
     assert "x is pardoned" in tally("pardon", "x", "--keys", mesh.keys, *mesh.sockets(*liars, "d"), check=False).stdout
+
+
+def test_routers_that_die_together_are_not_shown_as_up(mesh):
+    mesh.processes["e"].send_signal(signal.SIGSTOP)
+    for name in "ye":
+        mesh.kill(name)
+    wait_until(lambda: all(mesh.status(name)["links_up"] == len(LINKS) - 4 for name in "abcd"))
+    assert dict(links(mesh, *"abcd")) == {**dict(with_down("xy", "ya", "yb")), "ey": "unreachable"}

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/incident/reach.h"
 #include "cli/incident/signed_map.h"
 
 namespace tallymesh::incident {
@@ -122,6 +123,7 @@ pb::KnownLink link_from(std::vector<pb::KnownLink> votes, size_t maps, const Sig
     if (votes.empty()) votes.emplace_back().set_state(*is_up ? "up" : "down");
     maps = votes.size();
   }
+  link.set_is_up(std::ranges::any_of(votes, &pb::KnownLink::is_up));
   link.set_state(commonest(votes, &pb::KnownLink::state).state());
   if (2 * static_cast<size_t>(std::ranges::count(votes, link.state(), &pb::KnownLink::state)) <= maps)
     link.set_state(2 * static_cast<size_t>(std::ranges::count_if(votes, works)) > maps ? "up" : "disputed");
@@ -130,6 +132,22 @@ pb::KnownLink link_from(std::vector<pb::KnownLink> votes, size_t maps, const Sig
   };
   if (is_blame(link.state())) link.set_state(is_proven(0) || is_proven(1) ? "accused" : std::string(kUnproven));
   return link;
+}
+
+// Routers that die together leave their last word that the links between them are up.
+void mark_unreachable(pb::Status& map, const Accounts& accounts) {
+  std::multimap<std::string, std::string> joined;
+  for (const pb::KnownLink& link : map.links()) {
+    if (works(link) || link.state() == "disputed" || (link.is_up() && !is_down(link)))
+      joined.insert({{link.ends(0), link.ends(1)}, {link.ends(1), link.ends(0)}});
+  }
+  std::set<std::string> reached;
+  for (const auto* those : {&accounts.heard, &accounts.convicts}) {
+    for (const Account& account : *those) take_all_from(account.status->name(), joined, reached);
+  }
+  for (pb::KnownLink& link : *map.mutable_links()) {
+    if (works(link) && !reached.contains(link.ends(0))) link.set_state("unreachable");
+  }
 }
 
 bool is_sound(const pb::KnownLink& link) {
@@ -174,6 +192,7 @@ std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts) {
   pb::Status map;
   for (const auto& votes : on_routers) *map.add_routers() = router_from(votes, proven);
   for (const auto& votes : on_links) *map.add_links() = link_from(votes, links.size(), proven, scrutiny);
+  mark_unreachable(map, accounts);
   return map;
 }
 

@@ -13,23 +13,10 @@ namespace tallymesh::incident {
 namespace {
 
 using Routers = std::set<std::string>;
-using Links = std::multimap<std::string, std::string>;
 using std::chrono::steady_clock;
 
 constexpr size_t kSmallestPartition = 3;
 constexpr std::chrono::milliseconds kAskingPause{50};
-
-// What these links join to `start`, of the routers that are not `taken`. They are taken afterwards.
-Names take_all_from(const std::string& start, const Links& links, Routers& taken) {
-  Names found;
-  if (taken.insert(start).second) found.push_back(start);
-  for (size_t i = 0; i < found.size(); ++i) {
-    for (auto [link, end] = links.equal_range(found[i]); link != end; ++link) {
-      if (taken.insert(link->second).second) found.push_back(link->second);
-    }
-  }
-  return found;
-}
 
 // Who is in the mesh and who has answered. It takes nothing on the word of the router that hands it over, unless the
 // operator's key is not at hand. Safe from several threads.
@@ -136,6 +123,17 @@ void muster(const Contact& router, Roll& roll) {
 }
 
 }  // namespace
+
+Names take_all_from(const std::string& start, const Links& links, Routers& taken) {
+  Names found;
+  if (taken.insert(start).second) found.push_back(start);
+  for (size_t i = 0; i < found.size(); ++i) {
+    for (auto [link, end] = links.equal_range(found[i]); link != end; ++link) {
+      if (taken.insert(link->second).second) found.push_back(link->second);
+    }
+  }
+  return found;
+}
 
 // Each muster floods the mesh. So f + 1 routers call one, of which one is correct, and then only those that are cut off
 // from them.

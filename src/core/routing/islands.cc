@@ -4,7 +4,6 @@
 #include <queue>
 
 namespace tallymesh::routing {
-namespace {
 
 std::vector<RouterId> joined_to(const Topology& topology, RouterId router, const IsLeftOut& is_left_out) {
   std::vector<bool> seen(topology.size());
@@ -20,8 +19,6 @@ std::vector<RouterId> joined_to(const Topology& topology, RouterId router, const
   std::ranges::sort(members);
   return members;
 }
-
-}  // namespace
 
 std::vector<link::Island> islands_of(const Topology& topology, std::span<const RouterId> routers,
                                      const IsLeftOut& is_left_out) {

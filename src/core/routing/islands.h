@@ -10,6 +10,9 @@ namespace tallymesh::routing {
 
 using IsLeftOut = std::function<bool(RouterId, RouterId)>;  // of a link, which then joins nothing
 
+// The island of `router`, in the order of their ids.
+std::vector<RouterId> joined_to(const Topology& topology, RouterId router, const IsLeftOut& is_left_out = {});
+
 // One for each of `routers`.
 std::vector<link::Island> islands_of(const Topology& topology, std::span<const RouterId> routers,
                                      const IsLeftOut& is_left_out = {});
