@@ -1,7 +1,7 @@
 # dead-keys-convict: a router with an empty disk convicted correct routers, on the word of pardoned keys
 
-**State:** partly fixed.
-**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives, and keeps that evidence file.
+**State:** impossible.
+**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives.
 
 **How it showed.** With f = 1, two routers were convicted and pardoned in turn. A third came back with an empty disk, and stored, announced and obeyed convictions of two
 correct routers for a moment. Their evidence files stayed. An attacker that holds one dead key could do it on any link.
@@ -12,16 +12,20 @@ correct routers for a moment. Their evidence files stayed. An attacker that hold
 It waits on the disk under a key of its own, so a restart does not end the wait. If an old pardon has voided it by then, it is dropped, and never announced or exported.
 While one waits, a router that has heard no more than f neighbours gives the others 3 s to answer.
 
+**Second fix.** The evidence file of such a conviction stayed, and passed for valid. A router now keeps its pardons beside its evidence, and `tally-verify` counts them against any conviction of a key that is still alive.
+The file is not moved or deleted, as a later pardon may uphold it.
+
 **What is left.** No fix is possible for a router that hears only the attacker, or routers that lack the pardon. Take two meshes. In one, x was pardoned and y holds its dead key. In the other there was
 no pardon, y and x are correct, and their neighbour really lied to both. A router that is cut off from the pardon receives the same signed bytes in both. In the second it must convict, however long the partition
-lasts, so it does in the first. The pardon lifts that when it arrives. The evidence file stays, and `tally-verify --pardon` calls it void.
+lasts, so it does in the first. The pardon lifts that when it arrives. Nothing can call back a copy of the file that was taken meanwhile.
 
 **Test.** `ARogueWithADeadKeyBesideItsOwn.*`, `tests/sim/regressions/dead-keys-convict.yaml` (the first case: it convicted b and c, and now holds), `AFindingThatWaitsForCatchingUp.*` and
 `ASession.CarriesNoNewAccusationAheadOfAnOldPardon`. Each part of the fix has one that was seen to fail without it. `...ByOneThatIsCutOffFromThePardon` is expected to fail.
+`test_pardons.py -k routers_file` fails without the second fix.
 The rogue of the first test now also says that it has sent all, which makes the test stricter.
 
 **Cost.** A record waits up to one round trip more in a new session. A finding that waited is written twice. A router that learns of a finding as it starts, and has few neighbours up, is ready up to 3 s later.
-An older version discards a finding that is still waiting, and is sent it again.
+An older version discards a finding that is still waiting, and is sent it again. The evidence folder has a hidden folder, `.pardons`.
 
 **Second reader.** Broke the first mend, which only sent pardons first and held findings in memory, in four ways. A restart before catching up obeyed the waiting finding at once.
 A finding that turned out void was still announced, and could be exported. A new accusation overtook an old pardon in a session's first round trip, which also hits a running router as a partition heals. And with correct neighbours

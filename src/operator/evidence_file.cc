@@ -46,4 +46,9 @@ fs::path save_evidence(const fs::path& folder, const std::string& id, const std:
   return file;
 }
 
+void save_pardon_beside_evidence(const fs::path& folder, const std::string& bytes) {
+  const fs::path file = folder / ".pardons" / (digest_of(bytes) + ".pardon");
+  if (!fs::exists(file) || read_file(file) != bytes) write_file(file, bytes, {.durable = true});
+}
+
 }  // namespace tallymesh

@@ -22,4 +22,7 @@ std::string evidence_file_pattern(const std::string& id);
 std::filesystem::path save_evidence(const std::filesystem::path& folder, const std::string& id,
                                     const std::string& bytes);
 
+// In FOLDER/.pardons, where tally-verify looks, and where the shell's * does not.
+void save_pardon_beside_evidence(const std::filesystem::path& folder, const std::string& bytes);
+
 }  // namespace tallymesh
