@@ -24,7 +24,7 @@ To read the events again after the wait would have mended only the routers that 
 The play `liars` of `promise-check` pardons through a router that it has just cut off, so six rows broke. Such a router looks just like one whose clock stood still behind a cut, so the refusal stays, and the play now gives that flag. Its checks are unchanged.
 A muster is a field of advertisements, a control message, and the commands `muster` and `certificates`. It costs each router a signature, and a verification for each other router, and each link about 100 bytes for each router.
 Up to f + 1 are called for a pardon, and none if all routers are asked. Each caller is allowed two answers a second, with 200 or two musters' worth in hand: so in a mesh of 640, its fourth within five minutes goes unanswered, and that pardon is refused.
-A refusal takes 3.5 s. Routers of an earlier version do not answer, and count as cut off. Of two pardons through one router at once, the first is refused.
+A refusal takes 3.5 s. Of two pardons through one router at once, the first is refused.
 
 **Second reader.** A tester paused one, four and six real routers, on links of up to 140 ms each way, and every answer held what they had missed. But if four resumed 5 s before their network did, a pardon lifted a conviction without a word in 3 runs of 3:
 they answered each other's roll call, and their dead links passed for links that had only just failed. A link that goes down within 4.6 s of a stall no longer does (0 of 3), and `test_pardons.py -k noticed_after` fails without that.

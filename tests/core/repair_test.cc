@@ -6,8 +6,6 @@
 #include <random>
 #include <set>
 
-#include "known_bug.h"
-
 namespace tallymesh::link {
 namespace {
 
@@ -42,7 +40,7 @@ class BadWire {
   }
   void send(uint64_t /*number*/, const Parcel& parcel) {
     carry([this, number = load<uint64_t>(parcel.body().data()), floor = outbox_.floor(), covered = outbox_.covered(),
-           checksum = checksum_of(parcel.content, parcel.body())] {
+           checksum = Checksum()(parcel.content, parcel.body())] {
       EXPECT_LE(covered, inbox_.first_missing());
       if (!inbox_.take(now_, number, floor, checksum)) taken.insert(number);
     });
@@ -130,7 +128,7 @@ TEST(Repair, AReceiptForAnotherParcelUnderTheSameNumberIsRefused) {
     Outbox outbox(pool);
     Inbox inbox;
     outbox.add({}, parcel_of(1));
-    inbox.take({}, 0, 0, checksum_of(wire::Content::kFrames, parcel_of(taken).body()));
+    inbox.take({}, 0, 0, Checksum()(wire::Content::kFrames, parcel_of(taken).body()));
     EXPECT_EQ(outbox.on_receipt({}, inbox.receipt({}, 4)).has_value(), taken == 1);
     EXPECT_EQ(outbox.parcels(), taken == 1 ? 0 : 1);
   }
@@ -144,8 +142,20 @@ TEST(Repair, AReceiptForAParcelThatWasMadeToLookAlikeIsRefused) {
   outbox.add({}, parcel);
   parcel.bytes[wire::kHeaderSize + 20] = 2;
   Inbox inbox;
-  inbox.take({}, 0, 0, checksum_of(parcel.content, parcel.body()));
-  known_bug("snapshot-accused", [&] { EXPECT_FALSE(outbox.on_receipt({}, inbox.receipt({}, 4))); });
+  inbox.take({}, 0, 0, Checksum()(parcel.content, parcel.body()));
+  EXPECT_FALSE(outbox.on_receipt({}, inbox.receipt({}, 4)));
+}
+
+TEST(Repair, AChecksumDependsOnEveryByteOnTheLengthAndOnTheKey) {
+  const Checksum checksum(crypto::Secret{1});
+  const auto kind = wire::Content::kFrames;
+  std::set<uint32_t> all{Checksum(crypto::Secret{2})(kind, Buffer(100))};
+  for (size_t at = 0; at < 100; ++at) {
+    Buffer body(100);
+    body[at] = 1;
+    all.insert({checksum(kind, body), checksum(kind, Buffer(at + 1))});
+  }
+  EXPECT_EQ(all.size(), 201);
 }
 
 TEST(Repair, AReceiptForWhatWasNeverSentIsRefused) {

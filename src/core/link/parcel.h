@@ -1,9 +1,8 @@
 // A datagram's content, from when its first frame is queued until its receipt comes.
 #pragma once
 
-#include <bit>
-
 #include "base/codec.h"
+#include "crypto/fast.h"
 #include "wire/datagram.h"
 
 namespace tallymesh::link {
@@ -18,22 +17,24 @@ struct Parcel {
   Bytes body() const { return Bytes(bytes).subspan(wire::kHeaderSize); }
 };
 
-// Tells a parcel from another that a router sends under the same number, after it is resumed from a snapshot. The two
-// ends of each frame will do, as a packet begins with its stamp and ends with its tag. It is no defence against a liar,
-// who can end the session anyway.
-inline uint32_t checksum_of(wire::Content content, Bytes body) {
-  uint64_t sum = 0;
-  const auto mix = [&](uint64_t word) { sum = (std::rotl(sum, 29) ^ word) * 0x9e37'79b9'7f4a'7c15; };
-  const auto add = [&](Bytes part) {
-    if (part.size() < 16) {
-      for (const uint8_t byte : part) mix(byte);
-    } else {
-      for (const size_t at : {size_t{0}, size_t{8}, part.size() - 8}) mix(load<uint64_t>(&part[at]));
-    }
-  };
-  content == wire::Content::kFrames ? void(wire::for_each_frame(body, add)) : add(body);
-  return sum >> 32;
-}
+// Tells a parcel from another that a router sends under the same number, after it is resumed from a snapshot. Any
+// ingress chooses the bytes, so it reads them all, under a key that only the session's two ends have.
+class Checksum {
+ public:
+  explicit Checksum(const crypto::Secret& key = {})
+      : hash_(crypto::derive(key, "checksum")), veil_(crypto::derive(key, "checksum veil")) {}
+
+  uint32_t operator()(wire::Content content, Bytes body) const {
+    if (body.empty()) return 0;
+    const auto [low, high] = hash_(body);
+    const std::array<uint64_t, 3> all{low, high, body.size() << 8 | static_cast<uint8_t>(content)};
+    return static_cast<uint32_t>(veil_(Bytes(reinterpret_cast<const uint8_t*>(all.data()), sizeof all)));
+  }
+
+ private:
+  crypto::UniversalHash hash_;
+  crypto::ShortMac veil_;  // receipts are not encrypted
+};
 
 // Reuses parcels' memory, most recent first: that is the memory still in the cache.
 class BufferPool {

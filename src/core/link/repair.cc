@@ -7,7 +7,7 @@ namespace tallymesh::link {
 Parcel& Outbox::add(Instant now, Parcel parcel) {
   assert(has_window());
   bytes_ += parcel.bytes.size();
-  const uint32_t before = std::exchange(sum_, sum_ + checksum_of(parcel.content, parcel.body()));
+  const uint32_t before = std::exchange(sum_, sum_ + checksum_(parcel.content, parcel.body()));
   return flights_.emplace_back(Flight{std::move(parcel), now, now, before}).parcel;
 }
 

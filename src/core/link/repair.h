@@ -21,7 +21,7 @@ class Outbox {
   using Transmit = std::function<void(uint64_t number, Parcel&)>;
   using GiveUp = std::function<void(const Parcel&)>;
 
-  explicit Outbox(BufferPool& pool) : pool_(&pool) {}
+  explicit Outbox(BufferPool& pool, Checksum checksum = Checksum()) : pool_(&pool), checksum_(std::move(checksum)) {}
 
   bool has_window() const { return parcels() < limits::kWindowDatagrams; }
   // Gives the parcel the number next(), and keeps it. There must be a window.
@@ -68,6 +68,7 @@ class Outbox {
   Duration patience(const Flight& flight, bool reported_missing) const;
 
   BufferPool* pool_;
+  Checksum checksum_;
   std::deque<Flight> flights_;
   uint64_t floor_ = 0;
   uint64_t covered_ = 0;
