@@ -18,6 +18,8 @@ the f latest dates are left out.
 replay one from when a link was down, and nothing but a later one shows it to be old. Dates and `full` are signed by no one. The
 declarations behind `lossy` and `unstable` are signed, but checking them was not attempted.
 That routers now [prove their names](bug-harm-on-anothers-route.md) does not end it: liars hold their real keys, and the router whose old advertisement they show is not asked.
+Nor does [a muster](bug-paused-answers.md), though its answers are fresh: liars can leave them out, and are then just like correct routers that were cut off while that link was down. Those must be believed, so for links that are shown as down no fix is possible.
+The same holds for a declaration that was lifted later. Only one that was never signed could be caught, and that is still not attempted.
 
 **Test.** `test_one_correct_router_is_enough_for_the_map` and `test_an_old_or_forged_advertisement_counts_for_nothing_beside_the_latest`,
 in `tests/e2e/test_weighed_words.py`, fail with the vote alone. The latter's last check, of liars only, is expected to fail.

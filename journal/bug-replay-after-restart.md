@@ -11,7 +11,12 @@
 So it does not if its disk is empty and no neighbour has [a history](bug-empty-pair-votes.md).
 
 **What is left.** A stamp that is later than the boot passes: if the clocks were set back at the restart, or the ingress's clock is ahead by more than the egress was down.
-To refuse 3 s more would close only the second, and cost that outage at each restart. The lead is to derive the packets' key from the egress's boot id too, which ingresses would have to learn first. Not tried.
+To refuse 3 s more would close only the second, and cost that outage at each restart. The lead is to derive the packets' key from the egress's boot id too, which ingresses would have to learn first. Not tried:
+packets under the old key would then count as forged, and open inquiries after every restart, unless the format tells the two apart.
+
+**Tried.** Dropping the exception for a new mesh. The test with the lying neighbour then holds. But every new mesh whose clocks differ loses its first packets, with no fault near: `seed-3565130946` lost 4 of 50, which breaks promise 5,
+and `ClocksThatAreFarOffAndBeingSlewed.PassForNoDelay` moved routes. That takes no attacker, and the duplicate takes an attacker and a lost disk, so it was not kept.
+A lead: grant the exception only for an ingress whose own advertisement is recent, and says that it has just found the mesh new.
 
 **Test.** `ATapedPacket.IsNotDeliveredAgainAfterTheEgressRestarts` fails without the fix. `...RestartsWithItsClockSetBack` is the expected failure.
 
