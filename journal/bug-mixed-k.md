@@ -1,7 +1,6 @@
 # mixed-k: the rolling restart that raises `k` made sound segments `lossy`
 
-**State:** partly fixed.
-**Known issue:** While `k` is being raised, a router that still has the old `k` does not keep the floors of the longer segments, so a full queue there can drop protected packets and get a sound segment a debit.
+**State:** fixed.
 
 **How it showed.** Of a, b, c, d only a had been restarted with `k` = 2, and it declared `lossy:a:b:c:d`. There was no attacker.
 The ledger used to refuse that verdict, because the other certificates had the old `k`. It stopped doing so when only the author's `k` came to count.
@@ -13,7 +12,8 @@ An inner router with the old `k` notes, on a longer segment, the overflow of a p
 
 **Test.** `AReloadThatRaisesK` fails on three seeds without the fix, and passes with it.
 
-**What is left.** `AnInnerRouterWithTheOldK.KeepsTheFloorOfALongerSegment` is expected to fail. It shows the packet unprotected, and the debit follows by reading. Not yet attempted: to keep the floors of every length would give away more than half a link.
+**Floors.** An inner router with the old `k` did not keep the floors of the longer segments, so its full queue could earn a sound segment a debit. It now also meters those that the upstream end's certificate allows,
+as only that end judges. That gives away no more of a link than the new `k` does. `AnInnerRouterWithTheOldK.KeepsTheFloorOfALongerSegment` failed without it.
 
 **Cost.** A longer segment is watched only once both its ends have restarted.
 

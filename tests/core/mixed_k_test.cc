@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "core/chain.h"
-#include "known_bug.h"
 
 namespace tallymesh::audit {
 namespace {
@@ -50,7 +49,7 @@ bool is_kept_by_c(uint32_t k) {
 
 TEST(AnInnerRouterWithTheOldK, KeepsTheFloorOfALongerSegment) {
   EXPECT_TRUE(is_kept_by_c(2));
-  known_bug("mixed-k", [] { EXPECT_TRUE(is_kept_by_c(1)); });
+  EXPECT_TRUE(is_kept_by_c(1));
 }
 
 }  // namespace

@@ -21,9 +21,16 @@ bool Floors::add(const wire::Packet& packet, size_t position) {
   const Route route = packet.stamp.route.copy();
   const auto here = route.begin() + position;
   bool is_kept = false;
-  for (size_t inner = 1; inner <= own_.max_adjacent; ++inner) {
-    if (position + inner + 1 < route.size()) meter({here, here + inner + 2}, packet.bytes.size());
-    if (position >= inner) is_kept |= meter({here - inner, here + 2}, packet.bytes.size()) <= limits::kKeptBurst;
+  // While k is being changed, the upstream end may take a longer segment for promised than this router watches.
+  const auto is_watched = [&](size_t inner) {
+    const wire::Certificate* upstream = topology_.certificate(route[position - inner]);
+    return inner <= own_.max_adjacent || (upstream && inner <= upstream->max_adjacent);
+  };
+  for (size_t inner = 1; inner + 2 <= limits::kLongestSegment; ++inner) {
+    if (inner <= own_.max_adjacent && position + inner + 1 < route.size())
+      meter({here, here + inner + 2}, packet.bytes.size());
+    if (position >= inner && is_watched(inner))
+      is_kept |= meter({here - inner, here + 2}, packet.bytes.size()) <= limits::kKeptBurst;
   }
   return is_kept;
 }
