@@ -1,12 +1,17 @@
 # junk-in-anothers-name: junk in a correct ingress's name costs its customers
 
-**State:** open.
-**Known issue:** A compromised router that sends junk in a neighbouring ingress's name can cost that ingress's customers about a tenth of their packets on a full link.
+**State:** partly fixed.
+**Known issue:** A compromised router that sends junk in another ingress's name can cost that ingress's customers a quarter of their packets or more, on a full link beyond their first two.
 
-**How it showed.** docs/limits.md admitted it, and the test below shows it. It showed only with junk that is marked as protected, on a link that five ingresses share. With unprotected junk, or with three ingresses, the victim lost under 0.5% after its first ten seconds.
+**How it showed.** docs/limits.md admitted it. With protected junk on a link that five ingresses share, the victim lost 10 to 12%, against under 2% with the same junk in the attacker's own name.
 
 **Cause.** Only the egress can check a stamp, so the junk shares the victim's line in each queue. The attacker answers nothing, so it is only `lossy`, and its routes are never barred.
 
-**Tried.** Not yet attempted. A lead: give each way by which packets come to a link its own lines.
+**Fix.** What comes straight from its ingress cannot be an impostor's, and has a share of its own. The victim then loses nothing.
 
-**Test.** `AHogThatSendsInAnothersName.TakesNoMoreFromItThanInItsOwn` is expected to fail. On seeds 1 to 6, the victim loses 10 to 12%. With the same junk in the attacker's own name it loses under 2%.
+**What is left.** Further away, a queue cannot tell an impostor from an ingress that uses two ways. A share for each way would let a hog multiply its own by the ways to the link, and was not built.
+There the [line of the rescued](bug-protection-wears-out.md) has made it worse: junk that fills both lines of victims cost the victim 51%. The busiest way is now sought in both together, which leaves 24%.
+
+**Test.** `AHogThatSendsInAnothersName.TakesNoMoreFromItThanInItsOwn` holds. `...OnALinkFurtherAway` is expected to fail.
+
+**Cost.** A neighbour that also sends by a roundabout way has two shares of a link.

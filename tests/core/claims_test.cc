@@ -113,5 +113,21 @@ TEST_F(AClaim, NeedsOnlyOneUnexplainedLossOnceATraceHasFoundTroubleAndEnds) {
   EXPECT_FALSE(covers(3));
 }
 
+TEST_F(AClaim, IsARescueOnlyOnceATraceHasFoundTroubleAndStaysOneThroughLaterLoss) {
+  const auto is_lost = [](uint32_t flow) { return flow < 10; };
+  const auto is_rescued = [&] { return claims_.has_rescued(route_.back(), customer_of(3)); };
+  send(3s, is_lost);
+  ASSERT_TRUE(covers(3));
+  EXPECT_FALSE(is_rescued());
+  send(250ms, is_lost, Fate::kLost);
+  claims_.on_suspicion(route_);
+  EXPECT_TRUE(is_rescued());
+  clock_.advance(clock_.now() + limits::kDetourTime / 2);
+  send(3s, is_lost);
+  EXPECT_TRUE(is_rescued());
+  clock_.advance(clock_.now() + limits::kDetourTime / 2);
+  EXPECT_FALSE(is_rescued());
+}
+
 }  // namespace
 }  // namespace tallymesh::steer

@@ -30,6 +30,10 @@ Origin within_its_floor(uint16_t router) {
   return {.router = RouterId{router}, .traffic_class = Class::kProtected, .is_kept = true};
 }
 
+Origin rescued(uint16_t router) {
+  return {.router = RouterId{router}, .traffic_class = Class::kProtected, .is_rescued = true};
+}
+
 struct Outcome {
   bool is_every_drop_explained;
   uint64_t carried_while_full;
@@ -146,10 +150,41 @@ TEST(Queue, AFloodFromOneIngressCostsAModestOneNothing) {
   EXPECT_LT(sources[0].longest_wait, 2 * limits::kQueueTime);
 }
 
-TEST(Queue, AVictimThatFitsInItsPartLosesNothing) {
-  std::array sources{Source{from(1, Class::kProtected), 1400}, Source{from(2), 2000}, Source{from(3), 2000}};
+// Each of these asks for half of the link.
+std::vector<Source> beside(int ingresses, Class traffic_class, Source first) {
+  std::vector sources{first};
+  for (int router = 1; router <= ingresses; ++router) sources.push_back({from(router, traffic_class), 1000});
+  return sources;
+}
+
+TEST(Queue, AVictimThatFitsInItsIngresssShareLosesNothing) {
+  std::array sources{Source{from(1, Class::kProtected), 1400}, Source{from(1), 4000}};
   offer(sources);
   EXPECT_EQ(sources[0].dropped, 0);
+}
+
+TEST(Queue, AVictimThatFitsInAThirdOfTheLinkLosesNothing) {
+  auto sources = beside(20, Class::kOrdinary, {from(0, Class::kProtected), 580});
+  offer(sources);
+  EXPECT_EQ(sources[0].dropped, 0);
+}
+
+TEST(Queue, ARescuedVictimIsNotCrowdedOutByThoseThatFullLinksHaveMade) {
+  auto sources = beside(20, Class::kProtected, {rescued(0), 340});
+  sources.push_back({from(0, Class::kProtected), 1000});
+  offer(sources);
+  EXPECT_EQ(sources[0].dropped, 0);
+  EXPECT_GT(sources.back().passed, 0);
+}
+
+TEST(Queue, FalseVictimsLeaveEachOtherIngressTwoThirdsOfItsShare) {
+  for (const int others : {2, 3, 10}) {
+    auto sources = beside(others, Class::kOrdinary, {from(0, Class::kProtected), 4000});
+    sources.push_back({rescued(0), 4000});
+    sources.push_back({from(0), 4000});
+    offer(sources);
+    EXPECT_GT(sources[1].passed, 2.0 / 3 * 5 * 2000 / (others + 1)) << others;
+  }
 }
 
 TEST(Queue, DropsAPacketThatWouldExpireWhileItWaits) {

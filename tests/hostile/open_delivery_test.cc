@@ -147,17 +147,19 @@ TEST(ARouteThatIsSlowFromItsFirstPacket, IsLeft) {
 
 TEST(AHogThatCallsItsJunkProtected, TakesOnlyItsShareOfALink) {
   const Outcome outcome = play("false-victims", kDelivery);
-  known_bug("false-victims", [&] { EXPECT_LT(outcome.loss_since(40), 0.02); });
+  EXPECT_LT(outcome.loss_since(40), 0.02);
 }
 
 // Five ingresses share the link from hub to z, and acme needs less than a fifth of it.
 // x answers nothing, so its routes are never barred.
-double loss_beside_junk(const std::vector<std::string>& route_of_junk) {
+double loss_beside_junk(const std::vector<std::string>& route_of_junk, bool is_a_beside_hub = true) {
   Sketch map;
-  map.line({"x", "hub", "a", "x"})
-      .line({"b", "hub", "c"})
-      .line({"d", "hub"})
-      .line({"hub", "z"}, "cost: 1, delay_ms: 2, capacity_mbps: 2");
+  if (is_a_beside_hub) {
+    map.line({"x", "hub", "a", "x"});
+  } else {
+    map.line({"x", "hub", "near", "a"}).line({"a", "x"}, "cost: 9, delay_ms: 2");
+  }
+  map.line({"b", "hub", "c"}).line({"d", "hub"}).line({"hub", "z"}, "cost: 1, delay_ms: 2, capacity_mbps: 2");
   RogueRun run(map.route({"x"}), map.scenario(1, R"(
 duration_s: 70
 protocol: {k: 1, max_compromised: 1}
@@ -179,7 +181,12 @@ traffic:
 
 TEST(AHogThatSendsInAnothersName, TakesNoMoreFromItThanInItsOwn) {
   ASSERT_LT(loss_beside_junk({"x", "hub", "z"}), 0.02);
-  const double loss = loss_beside_junk({"a", "x", "hub", "z"});
+  EXPECT_LT(loss_beside_junk({"a", "x", "hub", "z"}), 0.02);
+}
+
+TEST(AHogThatSendsInAnothersName, TakesNoMoreFromItThanInItsOwnOnALinkFurtherAway) {
+  ASSERT_LT(loss_beside_junk({"x", "hub", "z"}, false), 0.02);
+  const double loss = loss_beside_junk({"a", "x", "hub", "z"}, false);
   known_bug("junk-in-anothers-name", [&] { EXPECT_LT(loss, 0.02); });
 }
 

@@ -27,6 +27,8 @@ class Claims {
 
   // Asked for each packet. When there is no room for another claim, the one that has been idle longest gives way.
   bool covers(RouterId egress, CustomerId customer, uint32_t flow);
+  // Whether a trace has found that customer harmed. Full links make claims too, and in a long overload thousands.
+  bool has_rescued(RouterId egress, CustomerId customer) const;
   // For the operator: visit(egress, customer, flow or nothing, until).
   template <typename Visit>
   void for_each(Visit visit) const {
@@ -48,6 +50,7 @@ class Claims {
     Whose whose;
     Instant until;
     Instant used;
+    Instant rescued_until;
   };
   struct Count {
     double sent = 0;
@@ -77,7 +80,7 @@ class Claims {
   static void watch(Losses& losses, Whose whose, const tally::Outcome& loss);
   std::optional<size_t> judge(const Route& route, Losses& losses);
   bool is_shared_without_need(const Route& route, const Losses& losses, const Watch& watch) const;
-  void add(RouterId egress, Whose whose);
+  void add(RouterId egress, Whose whose, bool is_harmed);
 
   const Clock& clock_;
   Fits fits_;

@@ -30,6 +30,11 @@ enum class RunId : uint32_t {};
 enum class Class : uint8_t { kOrdinary, kProtected, kExpedited };
 constexpr Class class_of(RunId run) { return static_cast<Class>(static_cast<uint32_t>(run) >> 30); }
 constexpr RunId run_id(uint32_t serial, Class of) { return RunId{serial << 2 >> 2 | static_cast<uint32_t>(of) << 30}; }
+// A protected run's next bit says that an attack was found on its packets, and not just loss. Only queues look at it.
+constexpr bool is_rescued(RunId run) { return static_cast<uint32_t>(run) >> 29 == 0b011; }
+constexpr RunId protected_run_id(uint32_t serial, bool is_rescued) {
+  return run_id(serial << 3 >> 3 | static_cast<uint32_t>(is_rescued) << 29, Class::kProtected);
+}
 
 inline constexpr uint8_t kEcnCapable = 0x40;
 
