@@ -65,3 +65,11 @@ So few seeds show that clearly only for `fuzz-85`. Which fix did it is not known
 - **`seed-7029620`.** All background traffic surges fourfold for 11 s. s2 and the large customer beside it are both claimed, and s2 stays on its route with about 8 of its 20 packets.
 
 Of 400 fresh random scenarios, two failed at 7f2b43c: one by starving, and one by a [trickle behind resets](bug-trickle-behind-resets.md). Of 400 others, none failed at 3943b52.
+
+## After links were shared among ingresses first
+
+The three were traced by packet and by datagram. No bisection was made, so which fix raised their rates is still not known, and they are not mended.
+
+- **`fuzz-85`.** The junk took the victims' four fifths. Now the stream's ingress gets an equal share, but its own victims take most of that. It failed on 4 of twelve seeds before, and on 6 after.
+- **`seed-7010566`** (4 before, 5 after) and **`seed-3959950018`** (5 and 3). Their links of 60 to 70 kbit/s carry 27 to 37 of packets. Headers take 18 to 21, and the control stream about 10.
+  [Fuller datagrams](bug-starving-streams.md) did not help. A lead: summaries have grown, and may now use what reports leave.

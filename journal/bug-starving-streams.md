@@ -12,8 +12,16 @@ which nobody can once the rest loses a third. The pinned seeds have other causes
 
 **What is left.** It does not make overloaded meshes fail less: nine pinned scenarios on 20 other seeds each failed 57 times of 180 without it, and 56 with it.
 `seed-91970` still fails on 13 of the 20, and `seed-7007639` on 17. Customers that are most of what loses on a route can still hide each other.
-The plainest case needs no attacker (`surge-beside-many-customers`, on 20 seeds of 20, and 19 at ff4b7ed). A customer that surges is claimed, and takes four fifths of a link.
-Another ingress's customers then all lose alike, so none is singled out, and they get about a fifth of their packets through until the surge ends.
+
+**A second fix.** The plainest case needed no attacker (`surge-beside-many-customers`). A customer that surged was claimed, and took four fifths of a link. Another ingress's customers then all lost alike, so none was singled out.
+Now [a link is shared among ingresses first](bug-false-victims.md), and that scenario fails on none of twelve seeds, where it failed on all.
+Other overloaded scenarios do no better, and perhaps worse: nine of them on twelve seeds each failed 34 times before and 41 after (before two last changes to the queue). `fuzz-53` went from 3 to 9, as its stream had been living on the victims' excess.
+
+In the runs that were traced, ingresses now get equal shares. What starves is this:
+
+- On links under 100 kbit/s, datagram headers, summaries and reports take 45 to 55%, where the check allows a fifth. An equal share of the rest is just about the least that the check accepts.
+- Within one ingress, an ordinary customer beside large victims gets a fifth of the share or less.
+- In `seed-1884852101` the stream stays on a thin way for a minute after a router on the roomy one has crashed. Why was not found.
 
 **Tried.** An experiment claimed any customer that loses 40%. The 21 seeds then failed 8 runs of 84 in place of 26, but `long-flows` and `one-customer` missed their limits. With two more conditions those held, and it was 22 of 84. Neither is kept.
 Three more rules were tried on seven [pinned scenarios](bug-pinned-scenarios-starve.md), twelve seeds each, of which 33 runs failed without them. None is kept.
@@ -24,7 +32,9 @@ Three more rules were tried on seven [pinned scenarios](bug-pinned-scenarios-sta
 | claim a route that loses half, and far more than its link's load explains | 36 | does not mend the surge, whose loss is in the ingress's own queue |
 | claim no one for being singled out (only as a probe of the cause) | 29 | mends the surge and `seed-1884852101`, and makes others worse |
 
-So a rule for claims only moves the harm about. A lead: share a link among ingresses first, and prefer victims only within an ingress's share and its floor.
+So a rule for claims only moves the harm about.
+Three more changes to the queue were tried on eight pinned scenarios, twelve seeds each, of which 36 runs failed without them. None is kept: to weigh an ingress's lines by what they offer (34),
+to fill datagrams on 80 ms of credit (40), and to hold a report until a datagram can be filled (35). The last two together halve the headers, but the link carries only a tenth more.
 
 **Test.** `SmallCustomersBesideALargeOne.GetTheirShareOfAFullLink` failed without the fix, and holds with it. Its scenario is `tests/hostile/open/starving-streams.yaml`.
 `long-flows` and `one-customer` hold on three seeds each. Pinned scenarios of what is left are in `tests/sim/expected-failures.txt`.
