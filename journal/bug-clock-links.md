@@ -11,7 +11,7 @@
 A router that is over 0.2 s off it slews toward it, but never so far that a working link would fail. See [Clocks](../docs/protocol.md#clocks).
 
 Row 36 was only a matter of speed, as slewing took a second for every 10 ms. So for 15 s after its boot, a router with a link that the clocks keep down slews nine times as fast, within the same 0.2 s of its other neighbours.
-In 100 simulated boots of that play's mesh with such clocks, a link took over 10 s in 62 before, and in 2 after. To speed up all slewing in that time did no better, and moved more traffic.
+In 100 simulated boots of that play's mesh with such clocks, a link took over 10 s in 62 before, and in 2 after. Row 36 then held in two runs of two. To speed up all slewing in that time did no better, and moved more traffic.
 
 **What is left.** A gap that both ends cannot close within 0.2 s of their other neighbours. Hosts whose clocks stay wrong offer no second source, and with one the ring of the test gets its link back after some 90 s.
 

@@ -2,13 +2,13 @@
 
 **State:** fixed.
 
-**How it showed.** A tester replaced three witnesses' keys, each with `--uphold y`, and then raised `f` from 2 to 3. Every router readmitted y, and no verdict on it was left.
+**How it showed.** A tester replaced three witnesses' keys, each with `--uphold y`, and then raised `f` from 2 to 3. Every router readmitted y, and no verdict on it was left. With `f` put back, only the last router to restart held the conviction, and every epoch was in dispute.
 
 **Cause.** Every finding was judged again by the new `f`, whatever a pardon had said of it.
 
 **Fix.** A conviction that a pardon upholds need only follow by the `f` of its own certificates, by which `tally-verify` judges it too.
 One that nothing upholds still falls back to its accusations, and the guide now says so. That must stay: the operator has just said that three routers may lie, and three that framed a correct one with old certificates leave the very same finding.
 
-**Test.** `AConvictionThatAPardonUpholds.*` failed before. `AConvictionThatNoPardonUpholds.*` guards against overdoing it.
+**Test.** `AConvictionThatAPardonUpholds.*` failed before. `AConvictionThatNoPardonUpholds.*` guards against overdoing it. The tester's case of raising `f` and putting it back now has no epoch of 77 in dispute.
 
 **Cost.** A finding that comes without its certificates and does not follow is asked for once more, whole.

@@ -8,6 +8,6 @@
 
 **Fix.** A store that had to be salvaged, or holds a damaged record, has no history. The entry `torn` says so, from the first write until the router has gained one again.
 
-**Test.** `Ledger.HasNoHistoryFromATornDisk*` failed before.
+**Test.** `Ledger.HasNoHistoryFromATornDisk*` failed before. In the tester's case both routers now refuse to answer, and seal nothing unlike the mesh.
 
 **Cost.** Such a router, if it reaches no sound disk and not most of the mesh, stays `catching_up`.
