@@ -29,7 +29,7 @@ In `amnesia` the wrong seals fell from 18 to 0, and row 26 keeps its two cases o
 `EmptyDisksThatOutnumberTheNeighborsThatTheyCannotReach` was one, and `AMeshThatHasLostEveryDisk` fails without the date. `AMeshThatWasDownForAMonthAndKeptOneDisk` guards against overdoing that.
 
 **Cost.** A new mesh seals nothing, and gives no verdicts, until most of the routers in its mesh file are joined. One that is installed over a week late, or has lost every disk, waits for the operator, and says so in an alarm.
-Certificates are 8 bytes longer, and all change when the mesh has grown or shrunk by half. The disk has one more entry, `history`.
+Certificates are 8 bytes longer, and all change when the mesh has grown by half and by over two routers, or shrunk by a third. Until then a router may count on that much too small a mesh. The disk has one more entry, `history`.
 The pinned `seed-618560353`, whose links are overloaded throughout, now [starves a stream](bug-starving-streams.md) for 4 s, and is expected to fail. Of 30 other seeds of it, 3 did so before these changes and 4 after.
 
 **Second reader.** Read the play and both checks, wrote out the argument above, and ran it: T was 10.2 s, the link came up at 10.5 s, row 32 wanted it by 20.2 s, and the cut ended at 22.2 s.

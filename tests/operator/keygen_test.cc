@@ -252,10 +252,12 @@ TEST_F(KeygenTest, RenewsTheSizeOfTheMeshInEveryCertificateOnceItIsFarOff) {
   EXPECT_EQ(certificate("a").mesh_size(), 3);
   run(absl::StrReplaceAll(kMesh, {{"links:", R"(  - {name: d, address: 192.0.2.4}
   - {name: e, address: 192.0.2.5}
+  - {name: f, address: 192.0.2.6}
 links:
   - {ends: [c, d]}
-  - {ends: [d, e]})"}}));
-  EXPECT_EQ(certificate("a").mesh_size(), 5);
+  - {ends: [d, e]}
+  - {ends: [e, f]})"}}));
+  EXPECT_EQ(certificate("a").mesh_size(), 6);
   run(kMesh);
   EXPECT_EQ(certificate("a").mesh_size(), 3);
 }
