@@ -216,3 +216,22 @@ def test_a_restart_without_a_tun_lets_the_held_device_go(tmp_path):
         mesh.keygen()
         a.crash_service()
         eventually(lambda: "tally0" not in a.host.run("ip link"), "the device to go", 10)
+
+
+def test_packets_that_travel_as_halves_add_up(tmp_path):
+    with Mesh(tmp_path, {f"r{n}-r{n + 1}": 1 for n in range(8)}) as mesh:
+        first, last = mesh["r0"], mesh["r8"]
+        mesh.start()
+        first.host.run(f"ping -c 20 -i 0.02 -w 30 -M do -s 1372 -I {first.address} {last.address}")
+
+        def unaccounted():
+            command = [BIN / "tally", "show", "drops", "--json", "--socket=r0/control.sock", "--socket=r8/control.sock"]
+            shown = subprocess.run(command, cwd=tmp_path / "routers", check=True, stdout=subprocess.PIPE).stdout
+            return [row["unaccounted"] for row in json.loads(shown)["balance"]]
+
+        # Answers hide what requests leave over, so these get none.
+        last.host.run("sysctl -qw net.ipv4.icmp_echo_ignore_all=1")
+        delivered = last.status()["counters"]["packets_delivered"]
+        first.host.run(f"ping -c 20 -i 0.02 -W 0.01 -M do -s 1372 -I {first.address} {last.address}", check=False)
+        eventually(lambda: last.status()["counters"]["packets_delivered"] >= delivered + 10, "the packets")
+        eventually(lambda: unaccounted() == [0, 0], "both ends to add up", 10)
