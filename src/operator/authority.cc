@@ -39,6 +39,7 @@ pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::Secret
   if (terms.lon) certificate.set_lon(*terms.lon);
   certificate.set_mesh_size(terms.mesh_size);
   certificate.set_founded(terms.founded);
+  certificate.set_next_id(terms.next_id);
   return wire::certify(certificate, operator_key);
 }
 

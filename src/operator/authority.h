@@ -33,6 +33,7 @@ struct CertificateTerms {
   std::optional<double> lon;
   uint32_t mesh_size = 0;
   Epoch founded = 0;
+  uint32_t next_id = 0;
 };
 
 pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::SecretKey& operator_key);

@@ -43,6 +43,9 @@ struct DaemonConfig {
   std::string log_level = "info";
 };
 
+// Makes them absolute, as they are meant in a file in that folder.
+void resolve_paths(const std::filesystem::path& folder, DaemonConfig& config);
+
 // Reads the file and those that it names, and checks them against each other. Throws BadInput.
 DaemonConfig read_daemon_config(const std::filesystem::path& file);
 

@@ -179,6 +179,31 @@ TEST_F(KeygenTest, NamesARemovedRouterUntilItsKeyIsRetired) {
   EXPECT_NO_THROW(run(kMesh));
 }
 
+TEST_F(KeygenTest, GivesNoIdAgainThatWasGivenAndLeftSinceABackup) {
+  const auto with = [](const std::string& name) {
+    return absl::StrReplaceAll(
+        kMesh, {{"links:\n", "  - {name: " + name + ", address: 192.0.2.9}\nlinks:\n  - {ends: [c, " + name + "]}\n"}});
+  };
+  run(with("z"));
+  const uint32_t id = certificate("z").id();
+  run(kMesh);
+  fs::remove_all(home("z"));  // all that is missing once the routers' certificates have been copied into the backup
+  EXPECT_THAT(run(with("w")).updated, ElementsAre("c"));
+  EXPECT_GT(certificate("w").id(), id);
+}
+
+TEST_F(KeygenTest, NamesTheRoutersToRestartAgainAfterARunThatFailed) {
+  const std::string next =
+      absl::StrReplaceAll(kMesh, {{"observe_only: true", "dead_time_ms: 100"}, {"cost: 10", "cost: 9"}});
+  write_file(folder / "mesh.yaml", next);
+  const auto fail = [](const KeygenResult&) { throw std::runtime_error("the output is full"); };
+  for (int runs = 0; runs < 2; ++runs) EXPECT_ANY_THROW(keygen(folder / "mesh.yaml", folder.path(), fail));
+  const KeygenResult result = run(next);
+  EXPECT_THAT(result.updated, ElementsAre("a", "b", "c"));
+  EXPECT_THAT(result.to_restart, ElementsAre("c"));
+  EXPECT_THAT(run(next).to_restart, IsEmpty());
+}
+
 TEST_F(KeygenTest, NeverMakesASecondOperatorKey) {
   fs::remove(folder / "operator.key");
   EXPECT_THAT([&] { run(kMesh); }, ThrowsMessage<BadInput>(HasSubstr("put it back")));

@@ -1,0 +1,13 @@
+# keygen-rerun-forgets-restart: run again after a failure, keygen no longer named the routers to restart
+
+**State:** fixed.
+
+**How it showed.** Found by a tester. `dead_time_ms` was changed, and the first run failed after it had written the files. The second said to reload, which the routers refuse.
+
+**Cause.** It compared with the files that the failed run had replaced, and `unfinished` did not record a restart.
+
+**Fix.** That is decided before anything is written, and recorded there.
+
+**Test.** `KeygenTest.NamesTheRoutersToRestartAgainAfterARunThatFailed`.
+
+**Cost.** None.
