@@ -45,6 +45,7 @@ class RouteFollower {
   size_t resyncs_ = 0;
   bool is_in_doubt_ = true;
   bool may_lack_own_routes_ = true;
+  Instant next_expiry_ = Instant::max();  // of a route that may lead into the mesh
   std::string last_refusal_;
   std::stop_token stop_;
   std::jthread thread_;

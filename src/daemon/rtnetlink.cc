@@ -120,8 +120,9 @@ ObjectChange read_object(const nlmsghdr& message, unsigned device) {
   ObjectChange change{.object = attributes.number(NHA_ID), .is_deleted = message.nlmsg_type == RTM_DELNEXTHOP};
   if (attributes.number(NHA_OIF) == device) change.gateway = address_in(attributes[NHA_GATEWAY]);
   for (Reader group(attributes[NHA_GROUP]); group.rest().size() >= sizeof(nexthop_grp);) {
+    const uint8_t high = group.rest()[offsetof(nexthop_grp, weight) + 1];  // since Linux 6.12, and 0 before
     const auto member = group.get<nexthop_grp>();
-    change.members.push_back({member.id, static_cast<uint16_t>(member.weight + 1)});
+    change.members.push_back({member.id, static_cast<uint16_t>(std::min((high << 8 | member.weight) + 1, UINT16_MAX))});
   }
   return change;
 }
@@ -139,6 +140,13 @@ std::optional<KernelChange> read_change(const nlmsghdr& message, unsigned device
     default:
       return std::nullopt;
   }
+}
+
+std::optional<Duration> life_left(const nlmsghdr& message) {
+  if (message.nlmsg_type != RTM_NEWROUTE || header_of<rtmsg>(message).rtm_family != AF_INET6) return std::nullopt;
+  const Bytes info = Attributes(message, sizeof(rtmsg))[RTA_CACHEINFO];
+  const int32_t ticks = info.size() < sizeof(rta_cacheinfo) ? 0 : load<rta_cacheinfo>(info.data()).rta_expires;
+  return ticks == 0 ? std::nullopt : std::optional<Duration>(ticks * 10ms);
 }
 
 bool may_hide_deletions(const nlmsghdr& message) {

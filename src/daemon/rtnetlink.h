@@ -10,6 +10,9 @@ namespace tallymesh {
 // Empty if it changes nothing about the main table, or about the local routes. The mesh is that device.
 std::optional<KernelChange> read_change(const nlmsghdr& message, unsigned device);
 
+// Of an IPv6 route that expires; negative if it has. The kernel skips it at once, but deletes it up to 30 s later.
+std::optional<Duration> life_left(const nlmsghdr& message);
+
 // When a link goes down or loses an address, the kernel deletes the routes that needed it and does not say which.
 bool may_hide_deletions(const nlmsghdr& message);
 

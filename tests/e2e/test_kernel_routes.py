@@ -67,6 +67,21 @@ def test_the_longest_prefix_wins_and_then_the_lowest_metric(net):
     eventually(lambda: net.a.egress_for(net.address) == "east", "a route that leaves the mesh to be forgotten")
 
 
+def test_an_ipv6_route_is_left_when_it_expires_and_not_when_the_kernel_deletes_it(mesh):
+    net = Family(mesh, 6)
+    interval = net.a.host.run("sysctl -n net.ipv6.route.gc_interval").strip()
+    net.a.host.run("sysctl -qw net.ipv6.route.gc_interval=3600")
+    try:
+        net.ip(f"route add {net.wide} via {net.west} expires 3000", f"route add {net.narrow} via {net.east}")
+        net.expect("east")
+        net.ip(f"route replace {net.narrow} via {net.east} expires 2")
+        eventually(lambda: net.a.egress_for(net.address) == "west", "the route to be left", 20)
+    finally:
+        net.a.host.run(f"sysctl -qw net.ipv6.route.gc_interval={interval}")
+        net.ip(f"route flush root {net.wide}")
+    net.expect(None)
+
+
 def test_a_default_route_does_not_take_what_is_routed_straight_into_the_mesh(net):
     net.ip(f"route add default via {net.east}")
     net.expect("east")
