@@ -52,6 +52,16 @@ TEST(Pace, TriesForMoreWithoutOverflowingTheWire) {
   }
 }
 
+TEST(Pace, SetsNoLimitForAWayThatHasBecomeMuchLonger) {
+  Pace pace;
+  for (int ms = 0; ms < 10'000; ++ms) {
+    const Duration way = ms < 2000 ? 2ms : ms < 2150 ? 151ms : 300ms;
+    const Duration noise = ms % 500 * 1us;
+    pace.on_receipt(Instant() + 1h + ms * 1ms, {.arrived = 1, .arrived_bytes = 1250, .round_trip = way + noise});
+    ASSERT_EQ(pace.bytes_per_second(), 0) << ms;
+  }
+}
+
 TEST(Pace, FindsTheRateOfAWireWithASmallBuffer) {
   known_bug("uncertified-link", [] { EXPECT_LT(overfill(10).lost, limits::kSoundWireLoss); });
 }

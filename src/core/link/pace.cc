@@ -40,10 +40,13 @@ void Pace::judge(Instant now, const Progress& round, Duration length) {
   const Duration queue = round.round_trip - base_ - 3 * jitter_;
   const Duration rise = round.round_trip - std::exchange(last_trip_, round.round_trip);
   rises_ = rise > 0s ? rises_ + 1 : 0;
+  // Noise also rises a few times in a row, but falls by as much. And one step counts for little, however large.
+  climb_ = std::max(climb_ + std::min(rise, kWireQueue), Duration{});
+  const bool is_growing = rises_ >= kRises && climb_ >= kRises * kWireQueue;
   const bool is_losing = round.lost >= std::max(kLeastLost, round.arrived / 9);
   if (rate_ == 0) {
     const bool is_full =
-        carried >= kLeastRate && ((is_losing && queue > kWireQueue) || (rises_ >= kRises && queue > kHarmfulQueue));
+        carried >= kLeastRate && ((is_losing && queue > kWireQueue) || (is_growing && queue > kHarmfulQueue));
     // In two rounds, as the end of a short outage looks the same in one.
     if (std::exchange(seemed_full_, is_full) && is_full) slow_down(now, carried, queue);
     if (!is_losing) jitter_ += (std::min<Duration>(std::chrono::abs(rise), kWireQueue + jitter_) - jitter_) / 16;

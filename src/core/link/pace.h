@@ -48,6 +48,7 @@ class Pace {
   Duration base_ = limits::kLate;       // the round trip without a queue
   Duration last_trip_ = limits::kLate;  // of the round before
   int rises_ = 0;                       // rounds in a row in which that grew
+  Duration climb_{};                    // how far it has grown by degrees
   Duration jitter_{};                   // its mean change while there was no limit
   bool seemed_full_ = false;
 

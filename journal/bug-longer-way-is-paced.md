@@ -1,0 +1,13 @@
+# longer-way-is-paced: a link whose way had become much longer was throttled
+
+**State:** fixed.
+
+**How it showed.** Found by a tester. On a link with no certified capacity the delay stepped from 1 to 150 ms each way. A stream of 4,500 packets a second lost 14,000; on a certified link it lost none.
+
+**Cause.** A queue of over 250 ms shows a full wire if the round trip has risen three times in a row. After the step every round trip looked like such a queue, and noise soon supplied the rises.
+
+**Fix.** The round trip must also have climbed by 45 ms, of which no round supplies more than 15. Noise falls as far as it rises, and a step takes two rounds.
+
+**Test.** `Pace.SetsNoLimitForAWayThatHasBecomeMuchLonger`.
+
+**Cost.** None that was seen. A longer way that also loses a tenth for two rounds, or whose delay swings by tens of milliseconds, can still be taken for a full wire: see [pace-yields](bug-pace-yields.md).
