@@ -179,6 +179,26 @@ def test_datagram_bytes_can_be_lowered_one_router_at_a_time(tmp_path, capacity):
         assert not b.status()["counters"]["rejects"].get("malformed") and not fault(a, "mtu")
 
 
+def test_a_router_with_an_old_size_of_datagrams_gets_no_link_and_both_ends_say_why(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        a, b = mesh
+        mesh.keygen()
+        image = b.config.read_text()
+        for setting in ("datagram_bytes", "accept_datagram_bytes"):
+            mesh.description["settings"][setting] = 1400
+            mesh.keygen()
+        latest = b.config.read_text()
+        b.config.write_text(image)
+        for router in mesh:
+            router.start()
+        eventually(lambda: all("larger datagrams" in r.status()["neighbors"][0]["why"] for r in mesh), "the reason", 20)
+        assert a.status()["links_up"] == 0
+        b.kill()
+        b.config.write_text(latest)
+        b.start()
+        mesh.converge()
+
+
 def test_a_reload_takes_a_link_with_addresses_of_its_own_in_either_family(tmp_path):
     with Mesh(tmp_path, {"a-b": 1, "b-c": 1, "b-d": 1}, over_ipv6=["b-d"]) as mesh:
         routers, links = mesh.description["routers"], mesh.description["links"]

@@ -35,6 +35,8 @@ std::string_view describe(Obstacle obstacle) {
       return "its key has been replaced: restart it with the new one";
     case Obstacle::kWrongKey:
       return "its greetings fail authentication: one end has a key that the other does not expect";
+    case Obstacle::kOtherSize:
+      return "one end sends larger datagrams than the other accepts: give both their latest tallyd.yaml";
     case Obstacle::kUnanswered:
       return "we hear it, but it does not answer: our datagrams do not reach it, or it refuses our certificate";
   }
@@ -91,7 +93,11 @@ std::optional<SessionKeys> Handshake::on_greeting(Bytes datagram) {
   obstacle_ = Obstacle::kUnanswered;
   heard_ = context_.clock.now();
   if (crypto::same(greeting_tag(peer_->shared, covered), datagram.last(wire::kGreetingTagSize))) {
-    return answer(*peer_, greeting);
+    // Else the link would come up, and lose every full datagram.
+    if (greeting.sends() <= context_.largest_datagram && context_.datagram_bytes <= greeting.accepts())
+      return answer(*peer_, greeting);
+    refuse(Reject::kUnexpected, Obstacle::kOtherSize);
+    return std::nullopt;
   }
   if (greeting.cookie() != 0) refuse(Reject::kBadTag, Obstacle::kWrongKey);
   // The neighbour cannot tag a greeting before it has heard who we are. Anyone can ask that, so an open session
@@ -181,6 +187,8 @@ void Handshake::greet(Cookies cookies, Bytes noise) {
   if (peer_) {
     greeting.set_cookie(cookies.mine);
     greeting.set_echo(cookies.theirs);
+    greeting.set_sends(context_.datagram_bytes);
+    greeting.set_accepts(context_.largest_datagram);
     greeting.set_noise(std::string(as_text(noise)));
   }
   Buffer datagram;

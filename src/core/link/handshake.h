@@ -40,7 +40,7 @@ class SessionTags {
 };
 
 // Why there is no session, going by what last came in the neighbour's name. Anyone can send that, so it is only a hint.
-enum class Obstacle : uint8_t { kSilence, kOtherVersion, kOtherOperator, kDeadKey, kWrongKey, kUnanswered };
+enum class Obstacle : uint8_t { kSilence, kOtherVersion, kOtherOperator, kDeadKey, kWrongKey, kOtherSize, kUnanswered };
 std::string_view describe(Obstacle obstacle);
 
 class Handshake {

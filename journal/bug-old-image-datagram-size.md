@@ -1,0 +1,13 @@
+# old-image-datagram-size: a router with an old `datagram_bytes` lost its traffic, and blamed the wire
+
+**State:** fixed.
+
+**How it showed.** Found by a tester. After `datagram_bytes` had been lowered, a router came back with its old `tallyd.yaml`. It was `running`, its streams lost 70 to 100%, both its sound links became `lossy`, and its alarms spoke of the wires' MTU and rate.
+
+**Cause.** The sizes were not in the handshake, so the links came up, and the far ends discarded what was too large.
+
+**Fix.** A tagged greeting says what its sender sends and accepts. If the two ends do not fit, no session opens, and `tally show neighbors` says why at both. The router is then only a failed one.
+
+**Test.** `test_a_router_with_an_old_size_of_datagrams_gets_no_link_and_both_ends_say_why`.
+
+**Cost.** Six bytes in a greeting; a router that does not send them is refused. The router's customers get nothing until its file is mended, where a few small packets used to pass.
