@@ -3,6 +3,7 @@ import ctypes
 import json
 import os
 import re
+import select
 import socket
 import statistics
 import subprocess
@@ -155,6 +156,29 @@ def test_a_hub_with_more_links_than_descriptors_keeps_some_for_its_other_work(tm
         assert hub.ask("reload") == {}
         a.host.run(f"ping -c 1 -i 0.1 -w 30 -I {a.address} {b.address}")
         assert len(os.listdir(f"/proc/{hub.process.pid}/fd")) < 90
+
+
+@pytest.mark.parametrize("surge_tos", [0, 0xB8], ids=["ordinary", "expedited"])
+def test_a_customers_surge_spares_what_the_hosts_routing_daemon_sends(tmp_path, surge_tos):
+    with Mesh(tmp_path, {"a-b": 1, "b-c": 1}) as mesh:
+        a, _, c = mesh
+        mesh.description["links"][1]["capacity_mbps"] = 1
+        mesh.start()
+        surge, daemon, sink, peer = (r.host.socket(socket.AF_INET, socket.SOCK_DGRAM) for r in (a, a, c, c))
+        for end, router, tos in ((surge, a, surge_tos), (daemon, a, 0xC0), (sink, c, 0), (peer, c, 0)):
+            end.bind((router.address, 0))
+            end.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, tos)
+        arrived = 0
+        for turn in range(100):
+            for place in range(20):
+                surge.sendto(bytes(1200), sink.getsockname())
+                if place == turn % 20:
+                    daemon.sendto(b"keepalive", peer.getsockname())
+            if not select.select([peer], [], [], 2)[0]:
+                break
+            arrived += len(peer.recv(100)) > 0
+            select.select([peer], [], [], 0.02)  # paces the surge
+        assert arrived == 100 and mesh["b"].status()["counters"]["drops"]["overflow"] > 0
 
 
 def test_the_port_that_a_routers_sockets_share_is_refused_to_another(tmp_path):

@@ -171,6 +171,12 @@ std::optional<IpHeader> IpHeader::parse(Bytes packet) {
   return packet[0] >> 4 == 6 ? parse_ipv6(packet) : std::nullopt;
 }
 
+bool is_network_control(Bytes packet) {
+  const int dscp = is_version_4(packet) ? packet[1] >> 2 : get16(packet, 0) >> 6 & 63;
+  const uint8_t protocol = packet[is_version_4(packet) ? 9 : 6];
+  return dscp == 48 && (protocol == kTcp || protocol == kUdp);
+}
+
 void mark_congested(Buffer& packet) {
   packet[1] |= is_version_4(packet) ? 3 : 3 << 4;
   if (!is_version_4(packet)) return;

@@ -87,6 +87,9 @@ struct IpHeader {
 
 // These take a packet that IpHeader::parse accepted.
 
+// TCP or UDP that is marked CS6, as routing daemons mark theirs (RFC 4594). Not ICMP, whose answers take any mark.
+bool is_network_control(Bytes packet);
+
 // Sets ECN's "congestion experienced" (RFC 3168).
 void mark_congested(Buffer& packet);
 
