@@ -8,6 +8,6 @@
 
 **Fix.** A certificate says how many ids had been given out (`next_id`). It is renewed only when the certificate changes anyway. The certificates of a router's neighbours change when it comes and when it goes, and the guide has those copied back.
 
-**Test.** `KeygenTest.GivesNoIdAgainThatWasGivenAndLeftSinceABackup`.
+**Test.** `KeygenTest.GivesNoIdAgainThatWasGivenAndLeftSinceABackup`. In both forms of the tester's case the new router now joins, and is reached.
 
 **Cost.** Three or four bytes in a certificate. A router that came and went under an earlier release leaves no such trace. If the new router takes the removed one's *name*, it gets a new id, but the old verdict is still shown under that name.

@@ -8,6 +8,6 @@
 
 **Fix.** When a route that may lead into the mesh is due to expire, the table is read again, and expired routes are left out. A timer alone would not do, as a route's life can be renewed without a word. Both bytes of a weight are read.
 
-**Test.** `test_an_ipv6_route_is_left_when_it_expires_and_not_when_the_kernel_deletes_it` and `Rtnetlink.ReadsBothBytesOfAWeightInAGroup`.
+**Test.** `test_an_ipv6_route_is_left_when_it_expires_and_not_when_the_kernel_deletes_it` and `Rtnetlink.ReadsBothBytesOfAWeightInAGroup`. In the tester's case the route is left at once, and the group sends 78% where its weights say 83%.
 
 **Cost.** One reading of the table for each such expiry, at most one a second; the old route serves until it ends. A route with under 10 ms to live looks like one that lasts, so if a reading meets it just then it may stay until the kernel deletes it.

@@ -8,6 +8,6 @@
 
 **Fix.** That is decided before anything is written, and recorded there.
 
-**Test.** `KeygenTest.NamesTheRoutersToRestartAgainAfterARunThatFailed`.
+**Test.** `KeygenTest.NamesTheRoutersToRestartAgainAfterARunThatFailed`. The tester's case now names both routers.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The round trip must also have climbed by 45 ms, of which no round supplies more than 15. Noise falls as far as it rises, and a step takes two rounds.
 
-**Test.** `Pace.SetsNoLimitForAWayThatHasBecomeMuchLonger`.
+**Test.** `Pace.SetsNoLimitForAWayThatHasBecomeMuchLonger`. In the tester's case only the packets in flight are now missing, as on a certified link.
 
 **Cost.** None that was seen. A longer way that also loses a tenth for two rounds, or whose delay swings by tens of milliseconds, can still be taken for a full wire: see [pace-yields](bug-pace-yields.md).

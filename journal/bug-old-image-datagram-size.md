@@ -8,6 +8,6 @@
 
 **Fix.** A tagged greeting says what its sender sends and accepts. If the two ends do not fit, no session opens, and `tally show neighbors` says why at both. The router is then only a failed one.
 
-**Test.** `test_a_router_with_an_old_size_of_datagrams_gets_no_link_and_both_ends_say_why`.
+**Test.** `test_a_router_with_an_old_size_of_datagrams_gets_no_link_and_both_ends_say_why`. In the tester's case nothing becomes `lossy`, and transit goes round the router with no loss.
 
 **Cost.** Six bytes in a greeting; a router that does not send them is refused. The router's customers get nothing until its file is mended, where a few small packets used to pass.

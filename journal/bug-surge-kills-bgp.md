@@ -8,6 +8,6 @@
 
 **Fix.** TCP and UDP that come from one of the host's own addresses and are marked CS6, as routing daemons mark theirs, go with the rescued from the first packet. No surge gets into that line by itself. To expedite them would not do against an expedited surge, nor to protect them against a protected one. ICMP is left out, since anyone can have the host answer with that mark.
 
-**Test.** `test_a_customers_surge_spares_what_the_hosts_routing_daemon_sends`, with an ordinary and an expedited surge.
+**Test.** `test_a_customers_surge_spares_what_the_hosts_routing_daemon_sends`, with an ordinary and an expedited surge. In the tester's two cases, run once each, the session now holds. The customer loses some of its first 10 s (7%, and 22% beside the expedited surge, with one second of nothing), and nothing afterwards.
 
 **Cost.** Such packets have a run of their own on each route, and a table that BGP sends shares the line with that ingress's rescued customers. The session still shares the loss of a surge by a customer that an attacker has just harmed, or by one that forges the host's IPv6 address; and a router that is short of CPU sheds these packets like any.
