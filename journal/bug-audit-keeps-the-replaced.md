@@ -11,3 +11,5 @@
 **Test.** `test_promise_audit.py -k "replaced_it or replaces_what"`. Four cases fail without the change. The other three plant a seal that leaves out a verdict which nothing replaces, and are caught.
 
 **Cost.** None.
+
+**Second reader.** A tester compared the rule with the routers' own, and found that it excuses nothing that they keep in a seal. If anything it is too strict: a digest also leaves out a verdict for which an equal or graver one on a part of the same routers stands in, such as `lossy:a:b:c` beside `lossy:a:b`, and the audit would call that a clash. That was read, and not seen in a run.

@@ -11,3 +11,5 @@
 **Test.** `test_a_route_that_went_without_a_word_is_missed_while_next_hops_keep_changing`, in `tests/e2e/test_stale_routes.py`.
 
 **Cost.** While such changes last, the whole table is read again and again, with a second between, on the follower's own thread.
+
+**Second reader.** A tester kept one of 20,000 next hops changing, deleted a device, and then replaced or deleted about 3,500 routes of both families, of which many had used nexthop objects. All 12,000 answers of the ingress, 4 s after each batch, were right.

@@ -1,7 +1,7 @@
 # dead-keys-convict: a router with an empty disk convicted correct routers, on the word of pardoned keys
 
-**State:** impossible.
-**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives.
+**State:** partly fixed.
+**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives; and that evidence file passes for valid again once the correct router's key is changed.
 
 **How it showed.** With f = 1, two routers were convicted and pardoned in turn. A third came back with an empty disk, and stored, announced and obeyed convictions of two
 correct routers for a moment. Their evidence files stayed. An attacker that holds one dead key could do it on any link.
@@ -33,3 +33,5 @@ A finding that turned out void was still announced, and could be exported. A new
 
 Another read the waiting keys for a crash after each write, and found no verdict that is announced and then lost: the waiting copy is erased only after the final one is written. After a crash between the two,
 the finding waits again, still before any link is up. The rogue's end mark only makes its test harder to pass.
+A tester saw the file turn invalid on real routers when the pardon came. But it is valid again as soon as the wrongly convicted router's own key is changed, for any reason: `tally-verify` then passes over every pardon beside it.
+`test_pardons.py -k stays_invalid` is expected to fail. Not yet attempted: to pass over only that router's own pardons, since a sound conviction is upheld by the others.

@@ -13,3 +13,4 @@
 **Cost.** 8 bytes more for each prefix, and routes by other devices now take memory too.
 
 **Second reader.** A tester reran the first cases on real routers, and compared 2,265 random changes of both families with the kernel's own answers: none differed. A route for one TOS still sent its packets to the wrong egress, which was mended afterwards.
+Another made 150 random changes to routes for eight values of TOS, and sent 1,350 real packets: each came out where the kernel said.

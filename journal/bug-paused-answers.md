@@ -34,3 +34,4 @@ they answer each other's roll call while their dead links still look up. From 2.
 A further tester found the pardon refused at a `dead_time_ms` of 2000 when it was asked 1 s before, at or 1 s after their resuming, on links that had been slow, and with one more pause of 1 to 6 s.
 But the wait is reckoned only once: if they ran for 1.5 s and were then paused three times for about 1 s each, their dead links still looked up when it ended, and the pardon lifted the conviction without a word in 3 runs of 3, though no clock had stood still (at 250, 500, 1000 and 1500 it was refused, in one run each).
 That led to the second fix.
+A tester found the muster's tests as strict as the four that they replace. The one case that was refused and now passes has a router asked on each side of the cut, whose answers are signed. In 90 key changes on 15 real routers, each just after restarts, emptied disks, pauses or drains, no pardon was refused, and none took over 0.2 s.

@@ -11,3 +11,5 @@
 **Test.** `test_routers_that_die_together_are_not_shown_as_up`, in `tests/e2e/test_weighed_words.py`.
 
 **Cost.** A new state in `tally show links`, and a walk of the map for each status. A router's own full status still gives the last word of both ends.
+
+**Second reader.** A tester paused three real routers at once, in two ways, and asked on one side of the cut and on both. The links between them became `unreachable` once the dead times had run out, the count of links fell with them, and both came back. Links of a convict, and of a far side that was asked, stayed `up`.

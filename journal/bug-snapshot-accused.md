@@ -44,3 +44,4 @@ The moved mesh is the same but for its hooks. `IsNotAccused` now asks all three 
 
 A tester ran real routers for 140 s over wires with 1% and 15% loss, up to 30% duplicates, 60 ms of jitter and stragglers, and over wires that lose single datagrams beyond repair: no session ended, and nobody was accused. No real router was rolled back.
 The dropper of `testbed/promises` no longer dropped: it spoiled a byte that the checksum covers, and so only reset its link. It now keeps the sum right (since the third fix, by spoiling the byte only after the sum is taken, and altering one before), and is convicted again.
+Another ran the plays `split`, `liars` and `reboot` at version 6: the new dropper and alterer were named within the minute each time, and nobody else was. Each attack's first harm cost the victim a packet, and the rate and the checks are as they were. No real router was rolled back.

@@ -1,7 +1,7 @@
 # stale-pardon: pardoning one router lifted another's conviction
 
 **State:** partly fixed.
-**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, or `--despite-partition` was given; if all that are asked lie, they can also hide routers by showing old certificates. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back.
+**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked if the pardoned and the convicted are left out, or by routers behind those when all the others have restarted, or `--despite-partition` was given; if all that are asked lie, they can also hide routers by showing old certificates. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back.
 
 **How it showed.** y was convicted with x as a witness. The operator pardoned x through a router that was behind, or lied, or with a
 file from `keygen --replace`. Every router then lifted y's conviction. It broke row 16 of the promise check in 7 runs of 7.
@@ -51,3 +51,6 @@ Another found no sound rule either, but the argument had let two compromised key
 That reader broke the check for a partition in three ways, all mended, with tests in `test_pardons.py` that fail without the mends. One liar's map hid a partition that a correct router showed.
 A host's clock that was set after the start made a new cut look old, and an old one new. And a removed site of three routers stopped every pardon for good.
 The look afterwards is from that reader too. The muster has since replaced that check.
+A tester of the muster had a conviction lifted without a word in two ways, each in 3 runs of 3. Both are older than the muster, and come from leaving the pardoned router out of the search for groups.
+With f = 1, a witness, the convict and a second witness were cut off, and the first was given a new key: the other two counted as too few (with one router more it was refused). And with four routers behind a pardoned router that was off, all the others restarted, and so had no certificate that told of those four (with two left running it was refused).
+`test_pardons.py -k reached_through` is expected to fail. Not yet attempted: to count a silent suspect in its group, and to read the certificates in the operator's folder too.

@@ -11,3 +11,5 @@
 **Test.** `Checks.AShufflerIsOwedAnExclusionOnlyIfItAlsoDestroysButMustBeLeftEitherWay` fails without the change. It plants a shuffler that destroys from the start, one that begins later, and one that is not left, and each is caught. Run 2010524 now holds; 2003275 already did.
 
 **Cost.** None.
+
+**Second reader.** A tester read the change, and found it as strict for all that promise 2 covers. Every action for which an exclusion is owed counts as destroying, so only swaps are left out. The rule on a segment's share, and the rule that victims must leave, still see all the harm.

@@ -1,6 +1,7 @@
 # unhanded-pardon: a pardon that no router has makes a sound conviction look void
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** While the operator's folder holds a pardon that was never handed over, `tally agree` calls the convictions that it would lift `unproven`, though every router enforces them.
 
 **How it showed.** Seen by a tester, and again in another's case. `tally pardon --file` rightly refused a pardon. `tally show exclusions` then said of a conviction in force: "the operator has signed a pardon that voids its evidence. Do not act on their word."
 
@@ -13,3 +14,5 @@ With `f` holders or fewer it stays `unproven`, as they may all be [withholding t
 **Test.** `test_a_pardon_that_no_router_has_casts_no_doubt_on_another_conviction`, in `tests/e2e/test_pardons.py`, is the first case, and fails without the fix. `test_nor_is_a_conviction_upheld_that_such_a_pardon_voids` guards the limit.
 
 **Cost.** A field `awaits_pardon` in the JSON of `tally explain`.
+
+**Second reader.** A tester repeated the case on real routers: `show exclusions` and `explain` give the conviction with the warning, and `tally pardon` refuses to lift it. `tally agree` does not ask whether a conviction awaits a pardon, and still calls it `unproven`: `test_pardons.py -k agree_on` is expected to fail.

@@ -1,7 +1,7 @@
 # wire-guess: when a wire lost its address, the firewall took the customers' device for it
 
 **State:** partly fixed.
-**Known issue:** Unless `underlay_devices` names the wires, devices without ARP, such as tunnels, can be mistaken: a wire that moves to one with a wider subnet is not guarded against a flood, and customers on one whose subnet surrounds a wire's get nothing from the mesh until that wire has first had its address.
+**Known issue:** Unless `underlay_devices` names the wires, devices without ARP, such as tunnels, can be mistaken: a wire that moves to one with a wider subnet is not guarded against a flood, and customers on one whose subnet surrounds a wire's get nothing from the mesh until that wire has first had its address; nor do customers with such a subnet and proxy ARP, while the wire has lost its address.
 
 **How it showed.** Found by a tester. The customers' subnet surrounded a wire's. The wire went down and lost its address, and the customers got nothing more from the mesh, by any link.
 
@@ -18,3 +18,4 @@ A wire on which it has once answered stays guarded while it is silent.
 **Cost.** A file, `wires`, in the state folder. Either correction takes up to a second. A wire whose neighbour has never answered is open until it does. While a wire has no address, a customer whose subnet surrounds it can answer ARP in the neighbour's name, and so cut off its own device.
 
 **Second reader.** A tester reran the first case on real routers, and it passes. Two cases were left: a wire that has yet to get its address, and one that moves, which came with the first fix. Addresses alone do not tell those apart, which led to the second fix.
+Another found that the second fix brings the first case back if the customers' gateway merely has proxy ARP: 0 of 200 packets reached them, and all 200 without it. `test_nor_does_it_when_the_customers_gateway_has_proxy_arp` is expected to fail. Not yet attempted: to move only to a device on which the link's session has come up.
