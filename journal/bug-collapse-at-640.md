@@ -1,7 +1,7 @@
 # collapse-at-640: a full mesh of 640 routers drowns in its own records
 
 **State:** partly fixed.
-**Known issue:** When hundreds of routers stall for want of CPU, as 640 do on 32 cores, an attacker may go unnamed, sound segments can become `lossy`, and the mesh may take over a minute to deliver and seal again.
+**Known issue:** Routers that stall for want of CPU get their sound links and segments excluded unless more than 2`f` neighbours of a nearby router lag too; and with 640 routers on 32 cores, an ingress may shed over half of a stream for seconds on end.
 
 **How it showed.** The review at 3b1411c ran Harrowgate as 640 processes on 32 cores, as `bench/crowded` does. It needs no attacker. In eight runs the streams ended at 0 to 2%, 42 to 70% of all packets were lost, and over 200 sound segments became `lossy`. No correct router was blamed.
 
@@ -18,12 +18,18 @@ Every run of `bench/crowded`. Those with the fix shared the machine with compile
 | the fix | 5002 | 90 97 95 80 71 79 87 84 80 86 85 85 85 85 88 | 0 | 0 | 1.1, 1.9, 7.7 | holds |
 | c0530b9 | 29113 | 81 96 95 83 71 77 76 67 74 76 80 76 80 75 83 | 0 | 0 | 9.7, 10.0, never | broken |
 | c0530b9, again for its records and a profile | 25006 | 82 96 97 69 48 81 62 62 74 62 49 43 28 28 36 | 8 | 18 | 6.0, 7.2, 9.5 | broken |
+| steps 1 to 4 below | 6660 | 70 89 94 88 72 73 80 78 74 83 84 83 71 81 85 | 0 | 0 | 4.5, 5.3, 12 | broken: two streams out for 6 s |
+| and 5, and shedding the largest customer first (not kept) | 21894 | 59 42 45 39 27 28 25 14 30 30 53 34 19 20 18 | 0 | 1 | 8.5, 9.1, 13 | broken |
+| all five | 12798 | 90 97 97 78 61 76 71 82 88 88 89 89 90 89 88 | 0 | 0 | 6.3, 8.9, 9.9 | holds |
 
-The last two have the other fixes too, and lost 33 and 36% of all packets. No core was idle. In the profile SipHash took 4% ([alter-unsummed](bug-alter-unsummed.md) sums more packets), numbering datagrams 1.5% (the sums in receipts),
-and the kernel's choice among a port's sockets 1.4% ([stalled-wire](bug-stalled-wire.md)). Why one attacker was never named in the first was not traced.
+**What admissions left.** No core is idle in those runs, and `--squeeze`, which takes half the cores from second 40 to 60, never held. 160 routers on 8 cores do the same, and there every debit was logged. [The rules](../docs/protocol.md#a-shortage-of-cpu) had five faults.
 
-**What is left.** `bench/crowded --squeeze` takes half the cores from second 40 to 60, and no run of it has held. Hubs that keep up call the segments of stalling routers `lossy`, and those records prolong the shortage: in a profile, allocation, signatures and the excluded set had displaced forwarding.
-So a judge [amid stalls](../docs/protocol.md#a-shortage-of-cpu) now counts no strike, and remains so while the storm lasts. That helps, and is not enough. No run blamed a correct router, or disputed an epoch.
+1. *Sound segments.* Packets do expire beside a router that stalls, and its judges are hubs that keep up. They waited for 2`f` + 1 neighbours to answer a probe late, which a hub seldom sees, and a router with eight links never. Now a neighbour that says for 3 s that it lags counts too, and hubs tell their neighbours. (The 3 s came last, so that one pause of a whole host is no shortage: only seed 12798 and later runs have them.)
+2. *Debits from the shortage were kept.* They gave verdicts once it was over, and until then each such segment sent four times the summaries. Now they are dropped, and [lasting loss](bug-lagging-judge.md) is judged apart.
+3. *Failing links kept the mesh down*, as each costs all 640 routers up to four advertisements. A router no longer counted as lagging after a wait of 2 s, so the slowest ones reset their links for expired packets. Hubs gave up on a first long stall, or closed the link as too slow.
+   Now lag is as of the last poll, and amid stalls a router is as patient as in a storm. One that lags also searches for paths as seldom. In a squeeze the ends of links logged 30 failures, where they had logged 1,400 with only the first part of this.
+4. *Attackers that were accused, and never named.* An ingress that lagged examined only if the answer to its own trace came back in time, and the liar relays that answer. Now the accusation will do. And its one trace a second went to any of its many losses, so its copies are no longer rationed with those. Both were found by reading; the old runs' records were gone.
+5. *A router that polled five times a second used a fifth of its links*, as a turn earned at most 40 ms of them, and its queues dropped the rest. One that lags now earns 200 ms. Overflow in the mesh fell from 110,000 packets a second to 30,000.
 
 | `--squeeze` | seed | delivered, % in each 5 s from second 35 | sound, but `lossy` | not sealing | named (s) |
 |---|---|---|---|---|---|
@@ -31,14 +37,19 @@ So a judge [amid stalls](../docs/protocol.md#a-shortage-of-cpu) now counts no st
 | no strikes amid stalls | 5530 | 72 5 0 0 0 0 3 2 7 8 16 12 23 26 25 15 35 | 126 | 635 | 39 |
 | the same with other fixes, profiled | 27308 | 74 8 0 0 0 3 1 4 1 0 2 0 2 1 1 1 0 | 277 | 635 | 9.6 |
 | and while the storm lasts | 11683 | 46 13 2 0 0 3 20 18 31 24 27 36 42 33 44 46 58 | 116 | 15 | never |
+| 1, 2, 4 and lag as of the last poll: holds | 10034 | 59 32 10 3 0 12 33 30 68 78 75 61 75 69 58 76 76 | 0 | 0 | 12 |
+| 1 to 5: holds | 11683 | 81 46 40 36 30 50 75 77 82 80 83 77 83 85 80 78 77 | 0 | 0 | 14 |
 
-The last three were short of CPU before the squeeze, and the last had 13 of its verdicts by then. Whether other load on the machine did that, or the code, is not known. In the last, no verdict came after second 65.
+All shared the machine with other work of low priority. No run blamed a correct router, or disputed an epoch.
 
-The machine is still too small for the scenario's rate: routers shed, 18% of all packets are lost, and the file's limits are missed.
+**What is left.** The machine is still too small for the scenario's rate: a quarter of all packets are lost, and the file's limits are missed. An ingress that must shed over half breaks the check that traffic keeps flowing, and which one does depends on the seed. So `bench/crowded` has not held on five seeds in a row.
+To shed the largest customer first made that far worse, since the streams are the largest. And where at most 2`f` routers stall, `f` of them could be pretending, so they are judged as any others.
 
 **Test.** The simulator has no CPU to run short of, so `AMeshWhoseRoutersAllOverflowAtOnce` counts the cause: in a ring of 32, at most 10 writes in 5 s, and as many messages on a link. Before, a router stored 36 to 40 records in that time. `tests/core/admissions_test.cc` has the rules. `AJudgeAmidRoutersThatStall` gets three sound segments `lossy` without its rule, and `AJudgeThatSeesFewRoutersStall` is expected to fail.
+The later faults have `tests/sim/shortage_test.cc`, `AnInquestThatLags` and `AStrain.StillLagsWhileItWaitsLongForItsNextPoll`.
 
-**Cost.** A new message. `congested` is no longer sealed, so routers may differ on it for some seconds, and in a busy mesh it takes up to a second for each hop. Old records of it are dropped at the first start. Amid stalls, a dropper that contradicts nobody earns no verdict from that judge.
+**Cost.** A new message. `congested` is no longer sealed, so routers may differ on it for some seconds, and in a busy mesh it takes up to a second for each hop. Old records of it are dropped at the first start. A second new message, `shortage`.
+A router is now amid stalls for as long as enough of its neighbours lag at all, which is the whole of a run here. Meanwhile a dead link takes four dead times to notice, and a dropper that contradicts nobody earns a verdict only for lasting loss. A router that lags sends bursts of up to 200 ms, which a wire with small buffers must repair.
 
 **Second reader.** A tester ran meshes of 5 to 32 processes, and not the 640. All 32 routers of the ring came to hold all 32 admissions; admissions outlived crashes with kept, torn and empty disks; and three stalling routers got no verdict, where the old code gave five. With background traffic, one stalling router still called a sound segment `lossy`.
 By reading, three faulty routers of 640 could keep up a storm, and with it a judge that had lagged once out of office for ever. That now ends after two minutes: `AStrain.IsAmidStallsThroughAStormThatFollowsALagButNotForEver`. And since no seal holds `congested`, the audit had stopped checking that all routers learn of it; it has a check for that again.

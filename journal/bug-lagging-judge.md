@@ -1,18 +1,20 @@
 # lagging-judge: a judge that is short of CPU lets a small dropper go
 
 **State:** partly fixed.
-**Known issue:** A router that is short of CPU gives no verdict on a dropper that withholds its summaries, and none on any dropper while it also pauses for 0.1 s, sheds packets or sees a storm.
+**Known issue:** A router that keeps pausing for 0.1 s, sheds packets, or is amid routers that are short of CPU gives a dropper no verdict unless it drops 1% in every interval for 45 s.
 
 **How it showed.** docs/limits.md admitted it, and the test below shows it.
 
 **Cause.** So small a loss is only a strike, and `Penalty::is_fit_to_judge` counts none from a time in which the router lagged, however long that lasts.
 
-**Fix.** Waits of 40 ms make no packet expire. So a loss that the far end has counted is now held against the segment, unless the judge has also paused, shed packets or seen a storm.
+**Fix.** Waits of 40 ms make no packet expire. So a loss that the far end has counted is now held against the segment, unless the judge has also paused, shed packets or seen a storm. The same now holds for five questions that go unanswered, as such waits do not add up to 15 s.
+And no shortage excuses a segment that loses 1% in each of nine summaries running.
 
-**What is left.** A router that lags may have the answer waiting in its own inbox, so silence shows it nothing. And under a graver shortage [sound segments do lose packets](storms.md), which is what the excuse is for.
+**What is left.** Under a graver shortage [sound segments do lose packets](bug-collapse-at-640.md), which is what the excuse is for. So a dropper that leaves out one interval in nine, or stops after 30 s, goes free there.
+A shorter run was weighed against the logged debits of 640 processes: 3 sound segments lost 1% in six intervals of seven, and 86 when half the cores were taken away. With nine, none has had a verdict.
 
-**Test.** `ADropperThatBlamesItsWire.IsExcludedByAJudgeThatIsShortOfCpu` had no verdict in 82 s, and now has one within the minute. `ASilentDropper.IsExcludedByAJudgeThatIsShortOfCpu` is expected to fail.
+**Test.** `ADropperThatBlamesItsWire.IsExcludedByAJudgeThatIsShortOfCpu` had no verdict in 82 s, and now has one within the minute. So has `ASilentDropper.IsExcludedByAJudgeThatIsShortOfCpu`, and `ADropperWhoseJudgeKeepsPausing.IsExcludedWithinAMinuteIfItGoesOn`. `IsExcludedThoughItStopsAfterHalfAMinute` is expected to fail.
 
-**Cost.** A judge that lags a little now treats a neighbour that loses packets for lack of CPU as any other judge does. That was not measured with 640 processes.
+**Cost.** A judge that lags a little now treats a neighbour that loses packets for lack of CPU as any other judge does.
 
 **Second reader.** A tester let all four routers of a busy route run for only 5 ms in every 55, and 10 in every 95, for a minute. No packet was lost, and there was no verdict. That was with twelve processes, and no dropper.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "wire/certificate.h"
+
 namespace tallymesh::link {
 namespace {
 
@@ -37,6 +39,23 @@ TEST_F(AStrain, StopsLaggingSoonAfterItKeepsUp) {
   for (int poll = 0; poll < 160; ++poll) poll_after(20ms);
   EXPECT_FALSE(strain_.is_lagging());
   EXPECT_EQ(strain_.share(), 1);
+}
+
+TEST_F(AStrain, StillLagsWhileItWaitsLongForItsNextPoll) {
+  for (int poll = 0; poll < 100; ++poll) poll_after(100ms);
+  clock_.advance(clock_.now() + 2 * limits::kLagMemory);
+  EXPECT_TRUE(strain_.is_lagging());
+}
+
+TEST_F(AStrain, BelievesAShortageFromMoreThanFNeighboursAndDoesNotPassThatOn) {
+  constexpr size_t kF = 2;
+  for (int word = 0; word < 10; ++word) strain_.on_witness(wire::router_id(word % kF), kF);
+  EXPECT_FALSE(strain_.is_amid_stalls());
+  strain_.on_witness(wire::router_id(kF), kF);
+  EXPECT_TRUE(strain_.is_amid_stalls());
+  EXPECT_FALSE(strain_.sees_stalls());
+  for (int poll = 0; poll < 550; ++poll) poll_after(20ms);
+  EXPECT_FALSE(strain_.is_amid_stalls());
 }
 
 TEST_F(AStrain, SeesNoStormInWhatOneAuthorMayKeepUp) {

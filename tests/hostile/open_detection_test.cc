@@ -107,7 +107,7 @@ TEST(ASilentDropper, IsExcludedByAJudgeThatIsShortOfCpu) {
         {.kind = scenario::Event::Kind::kPause, .at = at, .lasts = 35ms, .routers = {{*scenario.topology.find("a")}}});
   }
   const double verdict_s = time_to_a_verdict_at(play(scenario, kDetection), "a");
-  known_bug("lagging-judge", [&] { EXPECT_LE(verdict_s, kMinute); });
+  EXPECT_LE(verdict_s, kMinute);
 }
 
 TEST(ADropperThatResetsALinkAfterEachStrike, LosesItsThinRoutesToo) {

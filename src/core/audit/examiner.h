@@ -35,6 +35,7 @@ class Examiner {
   Copies copies(RouterId egress, CustomerId customer, size_t bytes);
 
   bool is_examining(RouterId egress) const { return examinations_.contains(egress); }
+  bool is_testing_a_suspect(const Route& route) const;
   void poll();
 
  private:

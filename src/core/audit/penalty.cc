@@ -25,6 +25,7 @@ Penalty::Account& Penalty::account_of(Route subject) {
 // A judge that was itself behind may have been the cause, and one amid stalling routers would condemn all ways alike.
 // To count half, as Lifeguard would, only puts the verdicts off.
 bool Penalty::is_fit_to_judge(Instant when, Shown shown) const {
+  if (shown == Shown::kByLasting) return true;
   const Instant since = when - limits::kLagMemory;
   if (strain_.was_amid_stalls_since(since)) return false;
   return !strain_.has_lagged_since(since) || (shown == Shown::kByCounts && !strain_.has_struggled_since(since));

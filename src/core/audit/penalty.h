@@ -10,8 +10,9 @@
 
 namespace tallymesh::audit {
 
-// How an offence showed. A judge's own lag explains a wait more easily than a count.
-enum class Shown { kByWaiting, kByCounts };
+// How an offence showed. A judge's own lag explains a wait more easily than a count, and no shortage of CPU explains
+// loss for ever.
+enum class Shown { kByWaiting, kByCounts, kByLasting };
 
 class Penalty {
  public:

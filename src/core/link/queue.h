@@ -26,6 +26,7 @@ class Queue {
   void charge(size_t bytes);
   // For a link whose capacity is measured. A limit can be lifted only while there is no backlog.
   void set_rate(double bytes_per_second);
+  void set_lagging(bool is_lagging) { is_lagging_ = is_lagging; }
   // What may be sent out of turn now, before any frame, without a burst that the wire would drop.
   double spare_bytes(Instant now);
 
@@ -69,6 +70,7 @@ class Queue {
   BufferPool* pool_;
   std::function<void(const FairLines::Waiting&)> on_overflow_;
   Budget urgent_;
+  bool is_lagging_ = false;
   double credit_ = 0;  // a token bucket, in bytes on the wire
   Instant credited_{};
   std::deque<Parcel> ready_;

@@ -30,11 +30,21 @@ void Strain::on_poll(uint64_t packets_offered) {
   if (share_ < 1) shed_at_ = clock_.now();
 }
 
+size_t Strain::count_in(Neighbors& recent, RouterId neighbor) const {
+  recent[neighbor] = clock_.now();
+  std::erase_if(recent, [&](const auto& one) { return one.second < clock_.now() - limits::kSlownessHalfLife; });
+  return recent.size();
+}
+
 // More than f of them are correct, so the faulty ones gain nothing from a mishap or two nearby.
 void Strain::on_stalled_neighbor(RouterId neighbor, size_t f) {
-  stalled_[neighbor] = clock_.now();
-  std::erase_if(stalled_, [&](const auto& one) { return one.second < clock_.now() - limits::kSlownessHalfLife; });
-  if (stalled_.size() > 2 * std::max<size_t>(f, 1)) amid_stalls_at_ = saw_stalls_at_ = clock_.now();
+  if (count_in(stalled_, neighbor) > 2 * std::max<size_t>(f, 1))
+    amid_stalls_at_ = saw_stalls_at_ = witnessed_at_ = clock_.now();
+}
+
+// One of them is correct. It is not passed on, so the word goes no further than one link, and cannot keep itself up.
+void Strain::on_witness(RouterId neighbor, size_t f) {
+  if (count_in(witnesses_, neighbor) > std::max<size_t>(f, 1)) amid_stalls_at_ = saw_stalls_at_ = clock_.now();
 }
 
 void Strain::on_news(size_t routers) {

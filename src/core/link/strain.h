@@ -5,8 +5,9 @@
 // others. That excuses nothing, since an attacker could say the same: it only keeps neighbours from blaming the wire.
 //
 // Flooded news is work for every router at once. So one that sees a storm of it knows, without anybody's word, that its
-// neighbours are busy too. And one that keeps up while more of its neighbours stall than could be pretending knows that
-// the shortage is around it.
+// neighbours are busy too. And one that keeps up while more of its neighbours fall behind than could be pretending
+// knows that the shortage is around it. It tells the others, since those with few links could never see that for
+// themselves.
 #pragma once
 
 #include <map>
@@ -31,22 +32,34 @@ class Strain {
   bool is_input_stale() const { return input_wait() > limits::kNoticeablePause; }
 
   bool has_lagged_since(Instant since) const { return lagged_at_ >= since; }
-  bool is_lagging() const { return has_lagged_since(clock_.now() - limits::kLagMemory); }
+  // As of the last poll: a wait for the next, however long, is no sign that it keeps up again.
+  bool is_lagging() const { return has_lagged_since(polled_ - limits::kLagMemory); }
   // More than a lag: it has paused, shed packets or seen a storm. Short of that, no packet expires by its delays.
   bool has_struggled_since(Instant since) const { return std::max({paused_at_, shed_at_, stormed_at_}) >= since; }
   // Then it is itself the reason why its links fail.
   bool has_just_paused() const { return is_input_stale() || paused_at_ >= clock_.now() - limits::kLagMemory; }
   bool is_behind() const { return is_lagging() || has_just_paused(); }
 
-  // It has answered, but late.
+  // It has answered late, or says that it is behind.
   void on_stalled_neighbor(RouterId neighbor, size_t f);
+  // For itself, and not by any other router's word of a shortage.
+  bool sees_stalls() const { return witnessed_at_ >= clock_.now() - limits::kLagMemory; }
+  // That neighbour sees_stalls().
+  void on_witness(RouterId neighbor, size_t f);
   bool was_amid_stalls_since(Instant since) const { return amid_stalls_at_ >= since; }
+  bool is_amid_stalls() const { return was_amid_stalls_since(polled_ - limits::kSlownessHalfLife); }
+  // Then a link that fails is more likely slow than dead, and its advertisements are work for all who are short of CPU.
+  bool is_shortage_shared() const { return is_in_storm() || is_amid_stalls(); }
 
   // A new record or advertisement, which all those routers must check.
   void on_news(size_t routers);
   bool is_in_storm() const { return stormed_at_ >= clock_.now() - limits::kLagMemory; }
 
  private:
+  using Neighbors = std::map<RouterId, Instant>;
+
+  size_t count_in(Neighbors& recent, RouterId neighbor) const;
+
   const Clock& clock_;
   Instant polled_;
   double ease_ = limits::kLagInHand;  // it lags while this is under 1
@@ -55,7 +68,9 @@ class Strain {
   Instant lagged_at_ = Instant::min();
   Instant paused_at_ = Instant::min();
   Instant shed_at_ = Instant::min();
-  std::map<RouterId, Instant> stalled_;  // neighbours
+  Neighbors stalled_;
+  Neighbors witnesses_;
+  Instant witnessed_at_ = Instant::min();
   Instant saw_stalls_at_ = Instant::min();
   Instant amid_stalls_at_ = Instant::min();
   Budget news_{limits::kStormWork, limits::kStormWork};
