@@ -13,7 +13,7 @@ Both stay: without them an attacker gets its victim back, or blacks out a link.
 To send fewer copies, or to let a repeated summary replace the one that waits, had helped too little.
 
 **Test.** `tests/sim/regressions/inquiries-crowd-summaries.yaml` passed with the fix, though 5 seeds of 24 still failed one check or another. Then [the filters for altered packets](bug-alter-unsummed.md) made summaries larger, and 14 of 24 fail.
-Those stay, as alteration went unseen on links of any size. So the scenario is expected to fail again.
+Those stay, as alteration went unseen on links of any size. It now holds on its own seed by luck (6 of 10 others fail), so a copy with seed 3 is expected to fail.
 
 **Cost.** Junk summaries alone can take half of a link of under 1.3 Mbit/s, where they took a quarter.
 

@@ -73,3 +73,15 @@ The three were traced by packet and by datagram. No bisection was made, so which
 - **`fuzz-85`.** The junk took the victims' four fifths. Now the stream's ingress gets an equal share, but its own victims take most of that. It failed on 4 of twelve seeds before, and on 6 after.
 - **`seed-7010566`** (4 before, 5 after) and **`seed-3959950018`** (5 and 3). Their links of 60 to 70 kbit/s carry 27 to 37 of packets. Headers take 18 to 21, and the control stream about 10.
   [Fuller datagrams](bug-starving-streams.md) did not help. A lead: summaries have grown, and may now use what reports leave.
+
+That change, and others to the wire that came with it, moved the dice again. `fuzz-85`, `seed-7007639` and `seed-618560353` now hold on their own seeds, by luck. These now fail on theirs, and are expected to:
+
+| | on other seeds, before (077908e) | after | |
+|---|---|---|---|
+| `seed-1884852101` | 10 of 12 | 10 of 12 | |
+| `seed-7029620` | 3 of 12 | 1 of 12 | |
+| `seed-7020248`, `soak-19` | 0 of 8 each | 0 of 8 each | not traced |
+| `seed-9002190` | 0 of 8 | 1 of 8 | not traced |
+| `seed-16002324` | 0 of 16 | 0 of 16 | A dropper that pleads overflow is excluded after 62 s. On the other seeds that took 31 to 59 s before, and 36 to 53 s after. Not traced, and listed under [late-verdicts](bug-late-verdicts.md) |
+| `fuzz-62` | not run | not run | A stream loses 10% through two attackers that plead overflow and send junk, and could have lost 1.7%. Not traced, and listed under [congestion-excuse](bug-congestion-excuse.md) |
+| the longest silence in `AFlowWhoseTransitRouterCrashes` | not run | 1 of 100 | 800 ms against 700: on seed 18 full queues drop 75 packets in a row, 4 s after the crash. Over 40 seeds the stream gets 17.0 packets a second, and got 17.1. The median holds |
