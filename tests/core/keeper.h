@@ -152,6 +152,7 @@ class Keeper final : Ledger::Listener {
   }
   void on_durable(const Record& record, RouterId, const ExcludedSet&) override { announced.push_back(record.id()); }
   void on_sealed(Epoch epoch, const std::string& digest) override { sealed[epoch] = digest; }
+  bool is_level() const override { return !is_behind; }
   void on_too_many_faulty() override { ++alarms; }
   const wire::Certificate* certificate_of(RouterId router) const override {
     static std::map<RouterId, wire::Certificate> known;
@@ -171,6 +172,7 @@ class Keeper final : Ledger::Listener {
   std::vector<std::string> announced;  // what a router would now tell its neighbours
   std::map<Epoch, std::string> sealed;
   int alarms = 0;
+  bool is_behind = false;
 };
 
 }  // namespace tallymesh::verdict

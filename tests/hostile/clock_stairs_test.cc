@@ -1,0 +1,36 @@
+// Clocks that are near enough on every link, and far apart at the ends of a long route.
+#include "hostile/open_bugs.h"
+
+namespace tallymesh::attack {
+namespace {
+
+// A line of 18 routers boots with each clock 0.2 s ahead of the one before. `lasting` goes into each clock's event.
+double loss_at_the_end(const std::string& lasting) {
+  Sketch map;
+  std::string events;
+  std::string all = "r0";
+  for (int place = 1; place < 18; ++place) {
+    map.line({fmt::format("r{}", place - 1), fmt::format("r{}", place)}, "cost: 1, delay_ms: 2");
+    events += fmt::format("{{at_s: 2, clock_step: {{routers: [r{}], by_ms: {}}}{}}}, ", place, 200 * place, lasting);
+    all += fmt::format(", r{}", place);
+  }
+  const std::string rest = fmt::format(R"(
+duration_s: 90
+protocol: {{k: 1, max_compromised: 1}}
+traffic: {{pps_per_router: 0, streams: [{{name: across, from: r0, to: r17, pps: 10}}]}}
+events: [{}{{at_s: 5, crash: [{}], for_s: 0.1}}])",
+                                       events, all);
+  return play(map.scenario(1, rest), kDelivery).loss_since(80);
+}
+
+TEST(ALongLineWhoseClocksErrorsAddUp, DeliversOnceTheHostsAreSynchronised) {
+  EXPECT_LT(loss_at_the_end(", for_s: 5"), 0.02);
+}
+
+TEST(ALongLineWhoseClocksErrorsAddUp, DeliversFromEndToEnd) {
+  const double loss = loss_at_the_end("");
+  known_bug("clock-stairs", [&] { EXPECT_LT(loss, 0.02); });
+}
+
+}  // namespace
+}  // namespace tallymesh::attack
