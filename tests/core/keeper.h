@@ -109,12 +109,12 @@ inline pb::Record complaint(uint8_t author, uint8_t of, uint32_t slot = kFirstCo
   return record;
 }
 
-inline pb::Record pardon(uint8_t router, const std::map<uint32_t, uint32_t>& upheld = {}) {
+inline pb::Record pardon(uint8_t router, const std::map<uint32_t, uint32_t>& upheld = {}, Epoch epoch = kNow + 4) {
   pb::Pardon says;
   says.mutable_upheld()->insert(upheld.begin(), upheld.end());
   says.set_router(router);
   says.set_generation(2);
-  says.set_epoch(kNow + 4);
+  says.set_epoch(epoch);
   pb::Record record;
   *record.mutable_pardon() = wire::sign(says, kOperator);
   return record;
@@ -140,6 +140,7 @@ class Keeper final : Ledger::Listener {
     ledger.spent().on_return(clock_.epoch());
     ledger.epochs().resume(clock_.epoch());
   }
+  void set_wall_clock(Duration later) { clock_ = Clock(clock_.now(), clock_.mesh() + later); }
   std::vector<std::string> ids() const {
     std::vector<std::string> ids;
     for (const auto& [id, exclusion] : ledger.excluded().all()) ids.push_back(id);
@@ -152,6 +153,7 @@ class Keeper final : Ledger::Listener {
   }
   void on_durable(const Record& record, RouterId, const ExcludedSet&) override { announced.push_back(record.id()); }
   void on_sealed(Epoch epoch, const std::string& digest) override { sealed[epoch] = digest; }
+  void on_pardoned(RouterId) override { ++pardons; }
   bool is_level() const override { return !is_behind; }
   void on_too_many_faulty() override { ++alarms; }
   const wire::Certificate* certificate_of(RouterId router) const override {
@@ -172,6 +174,7 @@ class Keeper final : Ledger::Listener {
   std::vector<std::string> announced;  // what a router would now tell its neighbours
   std::map<Epoch, std::string> sealed;
   int alarms = 0;
+  int pardons = 0;
   bool is_behind = false;
 };
 

@@ -1,0 +1,117 @@
+// What was dated by a clock that was ahead: the mesh's own, or that of the operator's laptop.
+#include <gmock/gmock.h>
+
+#include "core/keeper.h"
+
+namespace tallymesh::verdict {
+namespace {
+
+void convict_b(Keeper& keeper) {
+  for (const uint8_t accuser : {2, 3, 4}) keeper.keep(accusation(1, accuser));
+  ASSERT_THAT(keeper.ids(), testing::ElementsAre("convicted:b"));
+}
+
+// Of the epochs that it seals in the next seconds.
+std::set<std::string> next_seals(Keeper& keeper) {
+  keeper.sealed.clear();
+  for (int second = 0; second < 10; ++second, keeper.flush()) keeper.run(1);
+  std::set<std::string> digests;
+  for (const auto& [epoch, digest] : keeper.sealed) digests.insert(digest);
+  return digests;
+}
+
+std::set<std::string> what_it_excludes(const Keeper& keeper) { return {keeper.ledger.excluded().digest()}; }
+
+TEST(AConviction, StaysInTheSealsWhenTheClockIsSteppedBack) {
+  Keeper keeper;
+  keeper.ledger.epochs().resume(kNow);
+  convict_b(keeper);
+  next_seals(keeper);
+  keeper.step_clock(-1h);
+  EXPECT_EQ(next_seals(keeper), what_it_excludes(keeper));
+}
+
+TEST(AConviction, StaysInTheSealsAfterABootWithTheClockPutBack) {
+  Keeper before;
+  convict_b(before);
+  Keeper after;
+  after.step_clock(-10min);
+  after.ledger.load(before.disk);
+  EXPECT_EQ(next_seals(after), what_it_excludes(before));
+}
+
+TEST(AConviction, KeepsItsEpochWhileTheClockMayBeWrong) {
+  Keeper keeper;
+  convict_b(keeper);
+  keeper.step_clock(-1h);
+  keeper.ledger.epochs().suspend();
+  next_seals(keeper);
+  EXPECT_EQ(keeper.ledger.excluded().all().at("convicted:b").epoch, kNow + 4);
+}
+
+TEST(APardon, EndsAConvictionInTheSealsWhateverTheClockOfItsSigner) {
+  for (const Epoch signed_for : {kNow + 3600, kNow - 3600}) {
+    Keeper keeper;
+    keeper.ledger.epochs().resume(kNow);
+    convict_b(keeper);
+    next_seals(keeper);
+    keeper.keep(pardon(1, {}, signed_for));
+    next_seals(keeper);
+    ASSERT_THAT(keeper.ids(), testing::IsEmpty());
+    EXPECT_EQ(next_seals(keeper), what_it_excludes(keeper)) << signed_for;
+    Keeper restarted;
+    restarted.step_clock(1min);
+    EXPECT_EQ(restarted.ledger.load(keeper.disk), 0);
+    EXPECT_EQ(next_seals(restarted), what_it_excludes(keeper)) << signed_for;
+  }
+}
+
+TEST(APardon, StaysInTheSealsWhenTheClockIsSteppedBackAndForgivesOnlyOnce) {
+  Keeper keeper;
+  for (const uint8_t accuser : {2, 3, 4}) keeper.keep(accusation(1, accuser, kNow - 7200));
+  keeper.keep(pardon(1));
+  next_seals(keeper);
+  keeper.step_clock(-1h);
+  EXPECT_EQ(next_seals(keeper), what_it_excludes(keeper));
+  EXPECT_EQ(keeper.pardons, 1);
+}
+
+TEST(APardon, CannotBePutOffByWhoeverPassesItOn) {
+  pb::Record message = pardon(1);
+  message.set_epoch(kNow + 5);
+  EXPECT_EQ(Record::read(message)->epoch, kNow + 4);
+}
+
+bool has_history_when_booted(Duration later, const Keeper& before) {
+  Keeper after;
+  after.set_wall_clock(later);
+  after.ledger.load(before.disk);
+  return after.ledger.has_history();
+}
+
+TEST(ADiskThatOnceSealedEpochsStillToCome, HasAHistoryOnlyIfItWasInUseJustNow) {
+  Keeper keeper;
+  keeper.step_clock(1h);
+  next_seals(keeper);
+  keeper.step_clock(-1h);
+  next_seals(keeper);
+  EXPECT_TRUE(has_history_when_booted(22s, keeper));
+  EXPECT_FALSE(has_history_when_booted(10min, keeper));
+}
+
+TEST(ADiskThatBootsWithItsClockBehind, HasNoHistory) {
+  Keeper keeper;
+  keeper.ledger.set_has_history();
+  keeper.flush();
+  EXPECT_FALSE(has_history_when_booted(-1h, keeper));
+  keeper.ledger.epochs().resume(kNow);
+  for (int round = 0; round < 10; ++round) next_seals(keeper);
+  for (const Duration later : {Duration(-1h), Duration(50s)}) EXPECT_FALSE(has_history_when_booted(later, keeper));
+  Keeper put_on;  // as at a boot, to the end of what it has sealed
+  put_on.step_clock(100s);
+  put_on.ledger.load(keeper.disk);
+  EXPECT_FALSE(put_on.ledger.has_history());
+}
+
+}  // namespace
+}  // namespace tallymesh::verdict
