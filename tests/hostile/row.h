@@ -42,6 +42,7 @@ class Row {
     Duration unseen{};       // by its clock
     // For its next boot.
     Stage* stage = nullptr;
+    std::function<void(CertificateTerms&)> amend;
     Boot start{{0, 1}, Instant(1h), kDawn};
   };
 
@@ -79,6 +80,7 @@ class Row {
         terms.links.push_back({static_cast<RouterId>(other), std::string(1, 'a' + other), 1});
     }
     Node& node = nodes[id];
+    if (node.amend) node.amend(terms);
     node.wire = nullptr;
     node.router.emplace(RouterConfig{operator_key.public_key(), seed, issue_certificate(terms, operator_key)},
                         node.start, node, node.stage);
