@@ -1,0 +1,14 @@
+# clock-stairs: small differences between clocks add up along a route, and its packets expire
+
+**State:** open.
+**Known issue:** If unsynchronised clocks differ a little on every link of a long route, and by over 3 s between its ends, that route's packets expire, and sound segments can become `lossy`, until the hosts' clocks are synchronised.
+
+**How it showed.** A tester suspected it from the code. In the simulator a line of routers booted with each clock ahead of the one before. With 12 routers and 0.35 s a hop, 20 and 0.2 s, or 30 and 0.12 s, everything from end to end was lost for all of 195 s, and in the first case three sound segments became `lossy`.
+8 routers with 0.35 s, and 12 with 0.2 s, came to no harm. Nobody was blamed, and the epochs agreed.
+
+**Cause.** A packet's age is judged by each router's own clock, and may be 3 s at most. No link is far enough off for a step. A router with one neighbour ahead and one behind is already at the median, so it does not slew.
+
+**Why it is not mended.** Nothing was built. To slew to the mean would level the stairs, but a router on them sees just what the neighbour of a liar sees, so a liar could then move the mesh's time: see [clock-links](bug-clock-links.md).
+What is left to try is to correct a stamp at each link by the difference that its ends have measured, which changes what statements and summaries mean.
+
+**Test.** `ALongLineWhoseClocksErrorsAddUp.DeliversFromEndToEnd`, in `tests/hostile/clock_stairs_test.cc`, is expected to fail. The test beside it shows that synchronised hosts end the loss.
