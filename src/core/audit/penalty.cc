@@ -7,6 +7,17 @@ namespace tallymesh::audit {
 
 using verdict::Verdict;
 
+namespace {
+
+// An offence during a probation begins it again. Only one after it is a relapse.
+void begin(Probation& probation, Duration first, Instant from) {
+  probation.verdicts += probation.verdicts == 0 || from >= probation.until;
+  probation.length = first * (int64_t{1} << std::min(probation.verdicts - 1, limits::kMostDoublings));
+  probation.until = std::max(probation.until, from + probation.length);
+}
+
+}  // namespace
+
 double Penalty::Figure::at(Instant now) const {
   return value * std::exp2(-seconds(now - updated) / seconds(limits::kPenaltyHalfLife));
 }
@@ -50,8 +61,8 @@ void Penalty::condemn(const Route& subject, Instant when, Verdict verdict, Durat
 
 void Penalty::give_verdict(const Route& subject, Verdict verdict, Duration probation, std::string_view reason) {
   Account& account = account_of(subject);
-  put_on_probation(account, probation, clock_.now());
-  if (verdict == Verdict::kLossy) account.lossy_until = account.until;
+  begin(account.probation, probation, clock_.now());
+  if (verdict == Verdict::kLossy) account.probation.lossy_until = account.probation.until;
   declare_(subject, verdict, reason);
 }
 
@@ -77,7 +88,7 @@ void Penalty::failure(const Route& subject, Instant when) {
   account.episode = is_new_episode ? 1 : account.episode + 1;
   if (is_new_episode) account.failures.add(clock_.now(), limits::kFailurePenalty);
   if (account.episode > limits::kVerdictPenalty) {
-    put_on_probation(account, limits::kLongProbation, clock_.now());
+    begin(account.probation, limits::kLongProbation, clock_.now());
     declare_(subject, Verdict::kUnstable, "it fails again and again");
   } else if (is_new_episode) {
     judge_as_a_whole(subject, account);
@@ -87,52 +98,79 @@ void Penalty::failure(const Route& subject, Instant when) {
 void Penalty::judge_as_a_whole(const Route& subject, Account& account) {
   const Instant now = clock_.now();
   if (account.strikes.at(now) + account.failures.at(now) <= limits::kVerdictPenalty) return;
-  put_on_probation(account, limits::kShortProbation, now);
+  begin(account.probation, limits::kShortProbation, now);
   declare_(subject, Verdict::kUnstable, "it keeps failing");
 }
 
-// An offence during a probation begins it again. Only one after it is a relapse.
-void Penalty::put_on_probation(Account& account, Duration first, Instant from) {
-  account.verdicts += account.verdicts == 0 || from >= account.until;
-  account.probation = first * (int64_t{1} << std::min(account.verdicts - 1, limits::kMostDoublings));
-  account.until = std::max(account.until, from + account.probation);
+// The declaration may be all that is left of it, as after the loss of a disk. One that the ledger has made by itself
+// names no probation.
+void Penalty::allow_for(const verdict::Declaration& declaration, Probation& probation) const {
+  const Instant now = clock_.now();
+  const Instant since = clock_.instant_of(MeshTime(declaration.since * 1s));
+  const bool is_lossy = declaration.verdict == Verdict::kLossy;
+  if (declaration.probation == 0s) {
+    if (now >= probation.until)
+      begin(probation, is_lossy ? limits::kLongProbation : limits::kShortProbation, std::min(now, since));
+    return;
+  }
+  const Instant until = std::min(now, since - (limits::kDelta + 1) * 1s) + declaration.probation;
+  if (until <= probation.until) return;
+  probation.verdicts = std::max(probation.verdicts, 1);
+  probation.length = std::max(probation.length, declaration.probation);
+  probation.until = until;
+  if (is_lossy) probation.lossy_until = until;
 }
 
 std::vector<Route> Penalty::review(std::span<const verdict::Declaration> declared) {
   const Instant now = clock_.now();
+  std::map<Route, Epoch> latest;  // a segment may stand in two slots
+  for (const auto& one : declared) latest[one.segment] = std::max(latest[one.segment], one.since);
+  for (const auto& one : declared) {
+    Probation& probation = account_of(one.segment).probation;
+    if (probation.declared != latest[one.segment]) allow_for(one, probation);
+  }
   std::vector<Route> passed;
-  for (const verdict::Declaration& declaration : declared) {
-    Account& account = account_of(declaration.segment);
-    // One that dates from before a restart, or that the ledger has made by itself.
-    if (std::exchange(account.declared, declaration.since) != declaration.since && now >= account.until) {
-      const Duration first = declaration.verdict == Verdict::kLossy ? limits::kLongProbation : limits::kShortProbation;
-      put_on_probation(account, first, std::min(now, clock_.instant_of(MeshTime(declaration.since * 1s))));
-    }
-    if (now >= account.until) passed.push_back(declaration.segment);
+  for (const auto& [segment, since] : latest) {
+    Probation& probation = account_of(segment).probation;
+    probation.declared = since;
+    if (now >= probation.until) passed.push_back(segment);
   }
   // Four half-lives leave too little to matter, and a probation's length without a relapse forgives the earlier ones.
   std::erase_if(accounts_, [&](const auto& entry) {
     const Account& account = entry.second;
-    const Instant offended = std::max({account.strikes.updated, account.failures.updated, account.until});
-    return now > offended + std::max<Duration>(4 * limits::kPenaltyHalfLife, account.probation);
+    const Instant offended = std::max({account.strikes.updated, account.failures.updated, account.probation.until});
+    return !latest.contains(entry.first) &&
+           now > offended + std::max<Duration>(4 * limits::kPenaltyHalfLife, account.probation.length);
   });
   return passed;
 }
 
+void Penalty::resume(const Route& subject, const Probation& probation) {
+  Probation& present = account_of(subject).probation;
+  if (probation.until >= present.until) present = probation;
+}
+
 void Penalty::forgive(RouterId router) {
   for (auto& [subject, account] : accounts_) {
-    if (std::ranges::count(subject, router) > 0) account = {.until = clock_.now(), .declared = account.declared};
+    if (std::ranges::count(subject, router) > 0)
+      account = {.probation = {.until = clock_.now(), .declared = account.probation.declared}};
   }
 }
 
-bool Penalty::is_on_probation(const Route& subject) const {
-  const auto account = accounts_.find(subject);
-  return account != accounts_.end() && clock_.now() < account->second.until;
+void Penalty::clear() {
+  std::erase_if(accounts_, [](const auto& one) { return one.second.probation.declared == 0; });
+  for (auto& [subject, account] : accounts_) account = {.probation = account.probation};
 }
 
-bool Penalty::is_lossy_for(const Route& subject, Duration time) const {
+Probation Penalty::probation_of(const Route& subject) const {
   const auto account = accounts_.find(subject);
-  return account != accounts_.end() && clock_.now() + time < account->second.lossy_until;
+  return account == accounts_.end() ? Probation() : account->second.probation;
+}
+
+bool Penalty::is_on_probation(const Route& subject) const { return clock_.now() < probation_of(subject).until; }
+
+bool Penalty::is_lossy_for(const Route& subject, Duration time) const {
+  return clock_.now() + time < probation_of(subject).lossy_until;
 }
 
 double Penalty::of(const Route& subject) const {

@@ -14,6 +14,14 @@ namespace tallymesh::audit {
 // loss for ever.
 enum class Shown { kByWaiting, kByCounts, kByLasting };
 
+struct Probation {
+  int verdicts = 0;  // the first, and each relapse
+  Duration length{};
+  Instant until{};
+  Instant lossy_until{};
+  Epoch declared = 0;  // of the latest declaration that it allows for
+};
+
 class Penalty {
  public:
   // It may come to nothing, if the ledger has no free slot. The next offence then tries again.
@@ -40,10 +48,13 @@ class Penalty {
   bool is_on_probation(const Route& subject) const;
   // Whether it was found lossy, and has more than this left of that probation.
   bool is_lossy_for(const Route& subject, Duration time) const;
+  Probation probation_of(const Route& subject) const;
+  // One from before a restart.
+  void resume(const Route& subject, const Probation& probation);
   // Ends the probation of all that holds the router, and forgets its offences.
   void forgive(RouterId router);
-  // As a restart would.
-  void clear() { accounts_.clear(); }
+  // As a restart would: only the probations of declared verdicts are left.
+  void clear();
 
  private:
   struct Figure {
@@ -58,11 +69,7 @@ class Penalty {
     Figure strikes;
     Figure failures;
     int episode = 0;  // failures, each soon after the one before
-    int verdicts = 0;
-    Duration probation{};
-    Instant until{};
-    Instant lossy_until{};
-    Epoch declared = 0;
+    Probation probation;
   };
 
   Account& account_of(Route subject);
@@ -71,7 +78,7 @@ class Penalty {
                   Shown shown = Shown::kByWaiting);
   void give_verdict(const Route& subject, verdict::Verdict verdict, Duration probation, std::string_view reason);
   void judge_as_a_whole(const Route& subject, Account& account);
-  static void put_on_probation(Account& account, Duration first, Instant from);
+  void allow_for(const verdict::Declaration& declaration, Probation& probation) const;
 
   const Clock& clock_;
   const link::Strain& strain_;

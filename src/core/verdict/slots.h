@@ -13,6 +13,7 @@ struct Declaration {
   std::string reason;
   size_t slot = 0;
   Source complains_of;
+  Duration probation{};  // as in pb::Declaration
 };
 
 // Whether the slot takes a version that counts from `epoch`.

@@ -1,0 +1,15 @@
+# restart-changes-probation: a restart of a verdict's author ended its probation early, or stretched it
+
+**State:** fixed.
+
+**How it showed.** A tester restarted both ends of a link that had failed three times in a row, and its exclusion of 10 minutes ended after 34 s. A mended wire, which is owed 30 s, stayed `lossy` after the same restart.
+
+**Cause.** A probation was only in memory. After a restart or a step of the clock it was guessed from the kind of verdict and its first epoch, so doublings and renewals were lost too.
+
+**Fix.** A declaration says how much of its probation was left at the signing, so that comes back with the record even to an empty disk. Offences begin a probation again without a new record, so the author also
+[keeps the present figures](../src/core/audit/probation_book.h) on its disk. A step of the clock clears the penalties, but not the probations of verdicts in force.
+
+**Test.** `tests/hostile/probation_test.cc`, with disks that are kept, torn and empty.
+
+**Cost.** A new field in a declaration, and at most one more write a second while a probation keeps changing. A lost disk still loses the renewals and the count of relapses, and a crash those of its last second.
+A restart still forgets the penalties, verdicts that wait in the hold-off, and the relapses of what had been readmitted.

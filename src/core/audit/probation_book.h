@@ -1,0 +1,33 @@
+// A declaration says how long its probation was when it was signed. Offences begin that again without a new record, so
+// the author keeps the present figures on its disk, and a restart neither ends a probation nor stretches it.
+#pragma once
+
+#include "audit/penalty.h"
+
+namespace tallymesh::audit {
+
+class ProbationBook {
+ public:
+  ProbationBook(const wire::Self& self, const Clock& clock, verdict::Ledger& ledger, Penalty& penalty)
+      : self_(self), clock_(clock), ledger_(ledger), penalty_(penalty) {}
+
+  void load(const std::map<std::string, std::string>& stored);
+  // For a pardon that comes before the first review.
+  void forgive(RouterId router);
+  // Once a second, from when the router has caught up: until then its clock may be wrong. Lifts the verdicts that have
+  // passed their probation.
+  void review();
+
+ private:
+  void resume(std::span<const verdict::Declaration> declared);
+  void save(std::span<const verdict::Declaration> declared);
+
+  const wire::Self& self_;
+  const Clock& clock_;
+  verdict::Ledger& ledger_;
+  Penalty& penalty_;
+  pb::KeptProbations earlier_;  // until they are resumed
+  std::string saved_;           // without its date
+};
+
+}  // namespace tallymesh::audit

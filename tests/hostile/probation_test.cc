@@ -1,0 +1,70 @@
+// A verdict without blame lasts as long as its author had decided, whatever then happens to the author.
+#include "hostile/open_bugs.h"
+
+namespace tallymesh::attack {
+namespace {
+
+// The link from b to z has the verdict. The stream leaves it for the way through c.
+Outcome square(int duration_s, const std::string& events) {
+  Sketch map;
+  map.line({"a", "b", "z"}).line({"a", "c", "z"}, "cost: 50, delay_ms: 5");
+  return play(map.scenario(1, fmt::format(R"(
+duration_s: {}
+protocol: {{k: 1, max_compromised: 1}}
+network: {{batch_ms: 10}}
+traffic: {{pps_per_router: 0, streams: [{{name: acme, customer: acme, from: a, to: z, pps: 20}}]}}
+events: [{}])",
+                                          duration_s, events)));
+}
+
+// The second at which `a` readmits it for the last time.
+double lifted_at(const Outcome& outcome, const std::string& id) {
+  double second = -kNever;
+  for (const auto& [t, event] : outcome.records().events.at("a")) {
+    if (event.id() == id && event.event() == "excluded") second = kNever;
+    if (event.id() == id && event.event() == "readmitted") second = second_of(outcome, t);
+  }
+  return second;
+}
+
+std::string cuts(int first_s, int spacing_s, int times) {
+  std::string events;
+  for (int cut = 0; cut < times; ++cut)
+    events += fmt::format("{{at_s: {}, cut: [[b, z]], for_s: 2.5}},", first_s + cut * spacing_s);
+  return events;
+}
+
+std::string restarts(int at_s, std::string_view disk) {
+  return fmt::format("{{at_s: {}, crash: [b], for_s: 1, disk: {}}}, {{at_s: {}, crash: [z], for_s: 1, disk: {}}}", at_s,
+                     disk, at_s + 4, disk);
+}
+
+class AProbation : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(WhateverBecomesOfTheDisks, AProbation, testing::Values("kept", "torn", "empty"));
+
+TEST_P(AProbation, OfTenMinutesIsNotCutShortByItsAuthorsRestart) {
+  const Outcome outcome = square(100, cuts(3, 8, 3) + restarts(35, GetParam()));
+  EXPECT_EQ(lifted_at(outcome, "unstable:b:z"), kNever);
+}
+
+TEST_P(AProbation, OfABadWireIsNotStretchedByItsAuthorsRestart) {
+  const Outcome outcome =
+      square(90, "{at_s: 1, impair: {links: [[b, z]], wire_loss: 0.2}, for_s: 39}, " + restarts(45, GetParam()));
+  EXPECT_LE(lifted_at(outcome, "lossy:b:z"), 80);
+}
+
+TEST(AProbationThatHasBegunAgain, OutlastsItsAuthorsRestart) {
+  const Outcome outcome =
+      square(130, "{at_s: 1, impair: {links: [[b, z]], wire_loss: 0.2}, for_s: 79}, " + restarts(82, "kept"));
+  EXPECT_THAT(lifted_at(outcome, "lossy:b:z"), testing::AllOf(testing::Ge(104), testing::Le(115)));
+}
+
+TEST(AProbationOfTenMinutes, OutlastsAStepOfItsAuthorsClocks) {
+  const Outcome outcome = square(110, cuts(3, 8, 3) + R"(
+      {at_s: 35, clock_step: {routers: [b, z], by_ms: 3600000}}, {at_s: 35, crash: [b], for_s: 1},
+      {at_s: 45, crash: [z], for_s: 1})");
+  EXPECT_EQ(lifted_at(outcome, "unstable:b:z"), kNever);
+}
+
+}  // namespace
+}  // namespace tallymesh::attack
