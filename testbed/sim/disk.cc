@@ -19,7 +19,8 @@ void Disk::write(Duration now, uint64_t ticket, const std::string& key, const st
 
 void Disk::begin_sync(Duration now) {
   syncing_ = unsynced_.size();
-  sync_ends_ = now + kShortestSync + std::chrono::duration_cast<Duration>(kMeanExtraSync * dice_.exponential());
+  sync_ends_ =
+      now + delay_ + kShortestSync + std::chrono::duration_cast<Duration>(kMeanExtraSync * dice_.exponential());
 }
 
 void Disk::report_to(Router& router, Duration now) {

@@ -27,6 +27,7 @@ class Disk {
   // Calls nest.
   void fill() { ++full_; }
   void make_room() { --full_; }
+  void slow_down(Duration by) { delay_ = by; }
 
  private:
   struct Write {
@@ -44,6 +45,7 @@ class Disk {
   std::deque<Write> unsynced_;
   size_t syncing_ = 0;  // how many of those the fsync under way covers
   Duration sync_ends_{};
+  Duration delay_{};  // of each fsync
   int full_ = 0;
 };
 

@@ -184,4 +184,8 @@ void Simulation::offer(std::string_view router, Bytes packet) {
 
 void Simulation::inject(std::string_view router, Bytes datagram) { world_->inject(world_->id_of(router), datagram); }
 
+void Simulation::slow_down_disk(std::string_view router, Duration by) {
+  world_->machine(world_->id_of(router)).disk().slow_down(by);
+}
+
 }  // namespace tallymesh::sim

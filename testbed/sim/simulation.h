@@ -46,6 +46,8 @@ class Simulation {
   // Hands a router a customer's packet, or a datagram from anyone, in the next tick.
   void offer(std::string_view router, Bytes packet);
   void inject(std::string_view router, Bytes datagram);
+  // From now on each of its fsyncs takes so much longer.
+  void slow_down_disk(std::string_view router, Duration by);
 
   // Runs to the end, lets the last packets arrive, and judges the records.
   scenario::Records finish();
