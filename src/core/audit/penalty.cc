@@ -59,8 +59,18 @@ void Penalty::condemn(const Route& subject, Instant when, Verdict verdict, Durat
   if (is_fit_to_judge(when, shown)) give_verdict(subject, verdict, probation, reason);
 }
 
+void Penalty::overdrawn(const Route& segment) {
+  const Instant now = clock_.now();
+  if (!is_fit_to_judge(now)) return;
+  Account& account = account_of(segment);
+  if (now >= account.probation.until) account.only_overdrawn_since = now;
+  begin(account.probation, limits::kLongProbation, now);
+  declare_(segment, Verdict::kUnstable, "its links keep failing");
+}
+
 void Penalty::give_verdict(const Route& subject, Verdict verdict, Duration probation, std::string_view reason) {
   Account& account = account_of(subject);
+  account.only_overdrawn_since.reset();
   begin(account.probation, probation, clock_.now());
   if (verdict == Verdict::kLossy) account.probation.lossy_until = account.probation.until;
   declare_(subject, verdict, reason);
@@ -88,8 +98,7 @@ void Penalty::failure(const Route& subject, Instant when) {
   account.episode = is_new_episode ? 1 : account.episode + 1;
   if (is_new_episode) account.failures.add(clock_.now(), limits::kFailurePenalty);
   if (account.episode > limits::kVerdictPenalty) {
-    begin(account.probation, limits::kLongProbation, clock_.now());
-    declare_(subject, Verdict::kUnstable, "it fails again and again");
+    give_verdict(subject, Verdict::kUnstable, limits::kLongProbation, "it fails again and again");
   } else if (is_new_episode) {
     judge_as_a_whole(subject, account);
   }
@@ -98,8 +107,7 @@ void Penalty::failure(const Route& subject, Instant when) {
 void Penalty::judge_as_a_whole(const Route& subject, Account& account) {
   const Instant now = clock_.now();
   if (account.strikes.at(now) + account.failures.at(now) <= limits::kVerdictPenalty) return;
-  begin(account.probation, limits::kShortProbation, now);
-  declare_(subject, Verdict::kUnstable, "it keeps failing");
+  give_verdict(subject, Verdict::kUnstable, limits::kShortProbation, "it keeps failing");
 }
 
 // The declaration may be all that is left of it, as after the loss of a disk. One that the ledger has made by itself
@@ -160,6 +168,11 @@ void Penalty::forgive(RouterId router) {
 void Penalty::clear() {
   std::erase_if(accounts_, [](const auto& one) { return one.second.probation.declared == 0; });
   for (auto& [subject, account] : accounts_) account = {.probation = account.probation};
+}
+
+std::optional<Instant> Penalty::only_overdrawn_since(const Route& segment) const {
+  const auto account = accounts_.find(segment);
+  return account == accounts_.end() ? std::nullopt : account->second.only_overdrawn_since;
 }
 
 Probation Penalty::probation_of(const Route& subject) const {

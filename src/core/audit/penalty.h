@@ -38,6 +38,8 @@ class Penalty {
   // A verdict at once.
   void condemn(const Route& subject, Instant when, verdict::Verdict verdict, Duration probation,
                std::string_view reason, Shown shown = Shown::kByWaiting);
+  // A segment has had more outages than its ration.
+  void overdrawn(const Route& segment);
   // Can lead only to `unstable`.
   void failure(const Route& subject, Instant when);
 
@@ -48,6 +50,8 @@ class Penalty {
   bool is_on_probation(const Route& subject) const;
   // Whether it was found lossy, and has more than this left of that probation.
   bool is_lossy_for(const Route& subject, Duration time) const;
+  // When its ration was first overdrawn, if nothing else has given it a verdict in this probation.
+  std::optional<Instant> only_overdrawn_since(const Route& segment) const;
   Probation probation_of(const Route& subject) const;
   // One from before a restart.
   void resume(const Route& subject, const Probation& probation);
@@ -70,6 +74,7 @@ class Penalty {
     Figure failures;
     int episode = 0;  // failures, each soon after the one before
     Probation probation;
+    std::optional<Instant> only_overdrawn_since;
   };
 
   Account& account_of(Route subject);

@@ -33,6 +33,21 @@ std::vector<link::Island> islands_of(const Topology& topology, std::span<const R
   return islands;
 }
 
+uint32_t bystanders_in(const Topology& topology, const Route& segment, Instant since) {
+  const auto has_failed = [&](RouterId a, RouterId b) {
+    const Edge* link = topology.edge(a, b);
+    return !link || !link->up || link->failed >= since;
+  };
+  const std::vector<link::Island> islands = islands_of(topology, segment, has_failed);
+  uint32_t bystanders = (1U << segment.size()) - 1;
+  for (size_t hop = 0; hop + 1 < segment.size(); ++hop) {
+    if (!has_failed(segment[hop], segment[hop + 1])) continue;
+    if (islands[hop].size <= islands[hop + 1].size) bystanders &= ~(1U << hop);
+    if (islands[hop + 1].size <= islands[hop].size) bystanders &= ~(2U << hop);
+  }
+  return bystanders;
+}
+
 Duration crossing_time(const Topology& topology, RouterId router) {
   using Arrival = std::pair<Duration, RouterId>;
   std::priority_queue<Arrival, std::vector<Arrival>, std::greater<>> arrivals;

@@ -17,6 +17,10 @@ std::vector<RouterId> joined_to(const Topology& topology, RouterId router, const
 std::vector<link::Island> islands_of(const Topology& topology, std::span<const RouterId> routers,
                                      const IsLeftOut& is_left_out = {});
 
+// A bit for each router of the segment that its failures since then say nothing against: none of its links in the
+// segment has failed, but toward a router that was left in a smaller island, as one that crashes is.
+uint32_t bystanders_in(const Topology& topology, const Route& segment, Instant since);
+
 // How long the wires delay a flood from `router` to the last one of its island. A link is no slower than either end
 // says, so a liar cannot slow one that it is not an end of.
 Duration crossing_time(const Topology& topology, RouterId router);

@@ -37,6 +37,7 @@ struct Record {
   Epoch epoch = 0;
   std::string detail;
   bool was_cut_off = false;     // as in pb::Declaration
+  uint32_t spared = 0;          // likewise
   Duration probation{};         // likewise
   std::string key;              // records with one key say the same, so the ledger keeps one of them
   std::string slot;             // a declaration's key begins with this, and of one slot's keys the highest counts

@@ -14,6 +14,7 @@ struct Declaration {
   size_t slot = 0;
   Source complains_of;
   Duration probation{};  // as in pb::Declaration
+  uint32_t spared = 0;   // likewise
 };
 
 // Whether the slot takes a version that counts from `epoch`.
