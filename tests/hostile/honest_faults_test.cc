@@ -4,6 +4,7 @@
 namespace tallymesh::attack {
 namespace {
 
+using testing::AllOf;
 using testing::Contains;
 using testing::Each;
 using testing::IsSupersetOf;
@@ -83,6 +84,62 @@ TEST(AHubWhoseOwnLinksKeepFailing, IsStillCalledUnstable) {
   Sketch map = star();
   map.line({"y0", "y1", "y2", "a0"}, "cost: 1000, delay_ms: 5");
   EXPECT_THAT(around_a_hub(map, 1, {"y0", "y1", "y2"}, "cut: [[hub, {0}]]").verdicts(), Contains("unstable:hub"));
+}
+
+// From the second cut on the dead time has grown, and the links stay up.
+class ShortCuts : public testing::TestWithParam<std::pair<int, double>> {};
+INSTANTIATE_TEST_SUITE_P(, ShortCuts, testing::Values(std::pair(1000, 0.6), std::pair(1000, 0.35)));
+
+TEST_P(ShortCuts, MakeALinkUnstableAndNotLossy) {
+  const auto [pps, cut_s] = GetParam();
+  std::string events;
+  for (int cut = 0; cut < 7; ++cut)
+    events += fmt::format("{{at_s: {}, partition: [p], for_s: {}}},", 3 + 6 * cut, cut_s);
+  const Outcome outcome = play(Sketch()
+                                   .line({"a", "p", "y"})
+                                   .scenario(1, fmt::format(R"(
+duration_s: 65
+protocol: {{k: 1, max_compromised: 1}}
+network: {{batch_ms: 1}}
+traffic:
+  pps_per_router: 0
+  streams: [{{name: acme, customer: acme, from: a, to: y, pps: {}, size: 200, stop_s: 45}}]
+events: [{}])",
+                                                            pps, events)));
+  EXPECT_THAT(outcome.verdicts(), Contains("unstable:a:p"));
+  EXPECT_THAT(outcome.verdicts(), Each(StartsWith("unstable:")));
+}
+
+std::set<std::string> verdicts_after_short_cuts(std::string_view cut, int delay_ms, int seed = 1,
+                                                std::string_view broken = {}) {
+  Sketch map;
+  map.line({"a", "p"}, fmt::format("cost: 10, delay_ms: {}", delay_ms)).line({"p", "q", "y"});
+  std::string events;
+  for (int time = 0; time < 12; ++time)
+    events += fmt::format("{{at_s: {}, {}, for_s: 0.95}},", 3 + 0.13 * seed + 5.5 * time, cut);
+  const Outcome outcome = play(map.scenario(seed, fmt::format(R"(
+duration_s: 90
+protocol: {{k: 1, max_compromised: 1}}
+traffic: {{pps_per_router: 0, streams: [{{name: acme, customer: acme, from: a, to: y, pps: 150}}]}}
+events: [{}])",
+                                                              events)),
+                               broken);
+  return outcome.verdicts();
+}
+
+TEST(ShortCutsInWhichPacketsExpire, AreOutagesAndNoLoss) {
+  EXPECT_THAT(verdicts_after_short_cuts("cut: [[a, p]]", 50),
+              AllOf(Contains("unstable:a:p"), Each(StartsWith("unstable:"))));
+}
+
+TEST(ShortCutsInWhichPacketsAreGivenUp, AreOutagesAndNoLoss) {
+  EXPECT_THAT(verdicts_after_short_cuts("cut: [[p, q]], one_way: true", 5),
+              AllOf(Contains("unstable:p:q"), Each(StartsWith("unstable:"))));
+}
+
+TEST(ShortCutsThatAreKnownJustTooLateForTheCredit, AreOutagesAndNoLoss) {
+  const std::set<std::string> verdicts = verdicts_after_short_cuts("cut: [[a, p]]", 50, 2, kNoGroundlessVerdict);
+  known_bug("cuts-are-lossy", [&] { EXPECT_THAT(verdicts, Each(StartsWith("unstable:"))); });
 }
 
 }  // namespace

@@ -40,7 +40,10 @@ class LinkWatch {
     const bool is_own_fault = std::exchange(had_overflowed_, has_overflowed) || has_overflowed;
     for (const auto& link : links_.all()) {
       if (is_own_fault) link->wire_loss().excuse();
-      if (link->wire_loss().judge()) penalty_.wire_strike({self_, link->neighbor()}, clock_.now());
+      if (!link->wire_loss().judge()) continue;
+      const Route subject{self_, link->neighbor()};
+      link->wire_loss().was_cut() ? penalty_.wire_cut(subject, clock_.now())
+                                  : penalty_.wire_strike(subject, clock_.now());
     }
   }
 

@@ -27,6 +27,13 @@ void Penalty::Figure::add(Instant now, double amount) {
   updated = now;
 }
 
+bool Penalty::Account::note_strike(Instant when) {
+  Instant& last = strikes.last_offence;
+  if (when - limits::kStrikeSpacing < last && last < when + limits::kStrikeSpacing) return false;
+  last = when;
+  return true;
+}
+
 Penalty::Account& Penalty::account_of(Route subject) {
   assert(subject.size() >= 2 && (subject.front() == self_ || subject.back() == self_));
   if (subject.front() != self_) std::ranges::reverse(subject);
@@ -48,6 +55,14 @@ void Penalty::strike(const Route& subject, Instant when, Shown shown) {
 
 void Penalty::wire_strike(const Route& link, Instant when) {
   add_strike(link, when, limits::kShortProbation, "the wire keeps needing repair");
+}
+
+void Penalty::wire_cut(const Route& link, Instant when) {
+  if (!is_fit_to_judge(when)) return;
+  Account& account = account_of(link);
+  if (!account.note_strike(when)) return;
+  account.failures.add(clock_.now(), 1);
+  judge_as_a_whole(link, account);
 }
 
 void Penalty::misrouted(const Route& link, Instant when) {
@@ -79,9 +94,7 @@ void Penalty::give_verdict(const Route& subject, Verdict verdict, Duration proba
 void Penalty::add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason, Shown shown) {
   if (!is_fit_to_judge(when, shown)) return;
   Account& account = account_of(subject);
-  Instant& last = account.strikes.last_offence;
-  if (when - limits::kStrikeSpacing < last && last < when + limits::kStrikeSpacing) return;
-  last = when;
+  if (!account.note_strike(when)) return;
   account.strikes.add(clock_.now(), 1);
   if (account.strikes.value <= limits::kVerdictPenalty) return judge_as_a_whole(subject, account);
   give_verdict(subject, Verdict::kLossy, probation, reason);

@@ -34,6 +34,8 @@ class Penalty {
   // reported more than once.
   void strike(const Route& subject, Instant when, Shown shown = Shown::kByWaiting);
   void wire_strike(const Route& link, Instant when);
+  // It weighs as a strike does, but can lead only to `unstable`.
+  void wire_cut(const Route& link, Instant when);
   void misrouted(const Route& link, Instant when);
   // A verdict at once.
   void condemn(const Route& subject, Instant when, verdict::Verdict verdict, Duration probation,
@@ -75,6 +77,9 @@ class Penalty {
     int episode = 0;  // failures, each soon after the one before
     Probation probation;
     std::optional<Instant> only_overdrawn_since;
+
+    // False if it is too close to the last one to count.
+    bool note_strike(Instant when);
   };
 
   Account& account_of(Route subject);
