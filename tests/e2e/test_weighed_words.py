@@ -189,6 +189,24 @@ def test_a_name_takes_a_fresh_proof_by_the_certified_key(mesh, trick):
     assert tally("show", "status", "--router", "c", *sockets).returncode == 0  # the true one keeps its name
 
 
+def test_a_key_that_a_pardon_has_killed_proves_no_name(mesh):
+    mesh.plant("x")
+    mesh.await_blame("convicted:x")
+    tally("pardon", "x", "--keys", mesh.keys, *mesh.sockets(*"abd"))
+    mesh.await_blame()
+
+    def pose(request, reply):  # a's attacker has x's old key too
+        if request["command"] == "status":
+            reply.update(name="x")
+        elif request["command"] == "prove_name":
+            reply.update(ask(mesh.socket("x"), **request))
+        elif request["command"] == "credentials":
+            reply.update(pardons=[])
+
+    sockets = mesh.sockets(mesh.liar("a", pose), "c")
+    assert "calls itself 'x', but does not prove it" in tally("show", "status", *sockets).stderr
+
+
 def test_routers_that_keep_a_voided_conviction_do_not_make_the_pardon_fail(mesh):
     mesh.plant("x")
     mesh.await_blame("convicted:x")
