@@ -21,6 +21,7 @@ Every run of `bench/crowded`. Those with the fix shared the machine with compile
 | steps 1 to 4 below | 6660 | 70 89 94 88 72 73 80 78 74 83 84 83 71 81 85 | 0 | 0 | 4.5, 5.3, 12 | broken: two streams out for 6 s |
 | and 5, and shedding the largest customer first (not kept) | 21894 | 59 42 45 39 27 28 25 14 30 30 53 34 19 20 18 | 0 | 1 | 8.5, 9.1, 13 | broken |
 | all five | 12798 | 90 97 97 78 61 76 71 82 88 88 89 89 90 89 88 | 0 | 0 | 6.3, 8.9, 9.9 | holds |
+| and other fixes of that day, in version 6 | 12557 | 93 98 96 84 57 81 69 79 89 96 96 97 99 93 91 | 0 | 0 | 5.5, 6.9, 17 | broken: two streams out for 6 s |
 
 **What admissions left.** No core is idle in those runs, and `--squeeze`, which takes half the cores from second 40 to 60, never held. 160 routers on 8 cores do the same, and there every debit was logged. [The rules](../docs/protocol.md#a-shortage-of-cpu) had five faults.
 
@@ -42,7 +43,7 @@ Every run of `bench/crowded`. Those with the fix shared the machine with compile
 
 All shared the machine with other work of low priority. No run blamed a correct router, or disputed an epoch.
 
-**What is left.** The machine is still too small for the scenario's rate: a quarter of all packets are lost, and the file's limits are missed. An ingress that must shed over half breaks the check that traffic keeps flowing, and which one does depends on the seed. So `bench/crowded` has not held on five seeds in a row.
+**What is left.** The machine is still too small for the scenario's rate: a quarter of all packets are lost, and the file's limits are missed. An ingress that must shed over half breaks the check that traffic keeps flowing, and which one does depends on the seed. It is worst while the accusations spread, when small routers stall for over 0.5 s; the last run's two outages came then, and were not traced further. So `bench/crowded` has not held on five seeds in a row.
 To shed the largest customer first made that far worse, since the streams are the largest. And where at most 2`f` routers stall, `f` of them could be pretending, so they are judged as any others.
 
 **Test.** The simulator has no CPU to run short of, so `AMeshWhoseRoutersAllOverflowAtOnce` counts the cause: in a ring of 32, at most 10 writes in 5 s, and as many messages on a link. Before, a router stored 36 to 40 records in that time. `tests/core/admissions_test.cc` has the rules. `AJudgeAmidRoutersThatStall` gets three sound segments `lossy` without its rule, and `AJudgeThatSeesFewRoutersStall` is expected to fail.
