@@ -11,6 +11,8 @@ void TransitRecorder::record(const Crossing& crossing, double now) {
   ++counts.packets;
   counts.destroyed += crossing.is_destroyed ? 1 : 0;
   counts.full |= crossing.is_full;
+  const auto& route = crossing.packet.stamp.route;
+  if (!crossing.packet.payload.empty()) counts.ends.insert({route[0], route[route.size() - 1]});
   if (crossing.packet.stamp.traffic_class() == wire::Class::kProtected) {
     counts.protected_bytes += crossing.packet.bytes.size();
   } else if (crossing.is_destroyed) {
@@ -33,7 +35,8 @@ void TransitRecorder::flush() {
                                       {"destroyed", counts.destroyed},
                                       {"protected_bytes", counts.protected_bytes},
                                       {"destroyed_unprotected_bytes", counts.destroyed_unprotected_bytes},
-                                      {"full", counts.full}};
+                                      {"full", counts.full},
+                                      {"ends", counts.ends}};
     write_line_(line.dump());
   }
 }

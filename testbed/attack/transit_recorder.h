@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "attack/crossing.h"
@@ -32,6 +33,7 @@ class TransitRecorder {
     uint64_t protected_bytes = 0;
     uint64_t destroyed_unprotected_bytes = 0;
     bool full = false;
+    std::set<std::array<RouterId, 2>> ends;
   };
 
   std::string router_name_;

@@ -48,8 +48,13 @@ bool judge(const Plan& plan, Records& records) {
   const checks::Run run(plan, records);
   Report& report = records.report;
   for (const auto& [name, value] : checks::figures(run)) report.figures[name] = value;
-  report.checks = {checks::blame(run),     checks::detection(plan, run), checks::durability(run),
-                   checks::agreement(run), checks::delivery(plan, run),  checks::limits(run, report.figures)};
+  report.checks = {checks::blame(run),
+                   checks::detection(plan, run),
+                   checks::durability(run),
+                   checks::agreement(run),
+                   checks::delivery(plan, run),
+                   checks::shunning(plan, run),
+                   checks::limits(run, report.figures)};
   return all_held(report);
 }
 

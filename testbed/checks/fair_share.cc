@@ -216,8 +216,13 @@ bool FairShares::has_room(const Stream& stream, double t) {
   return !run_.can_congest() || fluid_for(stream, t).has_room(stream);
 }
 
-FairShares::Fluid& FairShares::fluid_for(const Stream& stream, double t) {
+bool FairShares::has_room_without(const Stream& stream, double t, const Names& routers) {
+  return fluid_for(stream, t, routers).has_room(stream);
+}
+
+FairShares::Fluid& FairShares::fluid_for(const Stream& stream, double t, const Names& avoided) {
   State state = state_at(plan_.topology()[stream.from].name, t);
+  for (const std::string& router : avoided) state.excluded[number(plan_.topology().find(router).value())] = true;
   std::unique_ptr<Fluid>& fluid = fluids_[state];
   if (!fluid) fluid = std::make_unique<Fluid>(plan_, std::move(state));
   return *fluid;

@@ -22,6 +22,8 @@ class FairShares {
   bool is_bad_luck(const Stream& stream, std::span<const StreamRow* const> seconds);
   // Whether some sound path had room for all of the stream, even with everyone else at their peak.
   bool has_room(const Stream& stream, double t);
+  // The same, of a path that passes none of these routers in transit.
+  bool has_room_without(const Stream& stream, double t, const Names& routers);
 
  private:
   // All that the loads depend on. Each list is by router, but for the streams' rates.
@@ -38,7 +40,7 @@ class FairShares {
   class Fluid;
 
   State state_at(const std::string& ingress, double t) const;
-  Fluid& fluid_for(const Stream& stream, double t);
+  Fluid& fluid_for(const Stream& stream, double t, const Names& avoided = {});
 
   const Plan& plan_;
   const Run& run_;

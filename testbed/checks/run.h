@@ -100,12 +100,13 @@ inline double end_of(const FaultRow& fault) { return fault.kind == "pardon" ? fa
 
 inline bool is_blame(const pb::Event& event) { return event.verdict() == "accused" || event.verdict() == "convicted"; }
 
-// One for each promise, in the README's order, and one for the scenario's own limits.
+// One for each promise, in the README's order, one for shunning, and one for the scenario's own limits.
 Check blame(const Run& run);
 Check detection(const Plan& plan, const Run& run);
 Check durability(const Run& run);
 Check agreement(const Run& run);
 Check delivery(const Plan& plan, const Run& run);
+Check shunning(const Plan& plan, const Run& run);
 Check limits(const Run& run, const Figures& figures);
 
 // What scripts/check-run measures, under the same names.

@@ -140,7 +140,7 @@ TEST(TheTransitRecorder, CountsAllThatCrossesAttackersInARowAndWhatTheyDestroy) 
   recorder.poll(11);
   EXPECT_THAT(lines, ElementsAre(R"({"t":10.0,"router":"de","segment":[0,1,2,3],"packets":2,"destroyed":1,)"
                                  R"("protected_bytes":0,"destroyed_unprotected_bytes":)" +
-                                 std::to_string(dropped.size()) + R"(,"full":false})"));
+                                 std::to_string(dropped.size()) + R"(,"full":false,"ends":[[0,4]]})"));
 }
 
 TEST(TheHarmRecorder, LeavesOutCopiesAndWritesAtMostTenLinesASecond) {

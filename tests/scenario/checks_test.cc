@@ -115,6 +115,22 @@ TEST_F(Checks, AVerdictDoesNotExcuseKeepingVictimsThatHaveAnotherWay) {
   EXPECT_THAT(broken(), ElementsAre("lasting harm is excluded"));
 }
 
+TEST_F(Checks, AStreamThatLosesNothingMustLeaveWhatIsCongestedIfAnotherWayHasRoom) {
+  const auto cross_until = [&](int end) {
+    records.transit.clear();
+    for (int second = 0; second < end; ++second)
+      records.transit.push_back({.t = 1.0 * second, .router = "b", .segment = {kA, kB, kC}, .ends = {{kA, kC}}});
+  };
+  const Plan roomy = with_sound_way_of(100'000'000);
+  cross_until(100);
+  EXPECT_THAT(broken(roomy), IsEmpty());
+  declare("congested", 10, "b");
+  EXPECT_THAT(broken(roomy), ElementsAre("traffic leaves what is congested"));
+  EXPECT_THAT(broken(with_sound_way_of(400'000)), IsEmpty());
+  cross_until(70);
+  EXPECT_THAT(broken(roomy), IsEmpty());
+}
+
 TEST_F(Checks, AVictimMayStayOnlyIfTheOtherWayWouldLoseFarMore) {
   records.faults.push_back({.t = 5, .kind = "attack", .routers = {"b"}, .event = 0});
   for (int second = 5; second < 40; ++second) records.harm.push_back({1.0 * second, "b", 2, {{kA, kB, kC}}});

@@ -33,6 +33,7 @@ struct Bucket {
   double patience = 0;  // worn down by loss. When it is gone, the bucket looks for a better route
   Duration home_wait = 2 * limits::kPriceLife;  // doubles each time that it must leave again soon after coming home
   Instant came_home{};
+  std::optional<Instant> leave_at;  // when it next looks for a way round what it shuns
 
   void go_home(const routing::Topology& topology, const Route& home);
   void set_route(const routing::Topology& topology, const Route& next);

@@ -20,6 +20,19 @@ class Planner {
   routing::Penalty risk(const Route& route);
   // The same without our own suspects.
   routing::Penalty public_risk(const Route& route) { return table_.common().of(route) / routing::kShared; }
+  // By risk, and by what is `unstable`.
+  bool is_as_safe(const Route& route, const Route& other);
+  // How many `congested` routers it passes in transit.
+  size_t shunned(const Route& route) const;
+  bool is_more_shunned(const Route& route, const Bucket& bucket) const {
+    return shunned(route) > shunned(bucket.route);
+  }
+
+  // Once a second, before way_out().
+  void begin_shunning();
+  // A route that is less shunned than the bucket's own and as safe, and may have room for it. Empty if none was found.
+  // Nothing if it takes a search, and this second has none left.
+  std::optional<Route> way_out(const Bucket& bucket);
 
   // Begins a round, in which the buckets that look have about this rate.
   void begin_round(double typical_bps);
@@ -44,6 +57,9 @@ class Planner {
 
   routing::Avoid strict(RouterId egress);
   routing::Avoid lenient(RouterId egress);
+  routing::Avoid with_unstable(routing::Avoid avoid) const;
+  routing::Avoid shunning(routing::Avoid avoid, double bps, const Route& current);
+  bool is_way_out(const Route& route, const Bucket& bucket);
   std::optional<Route> safe_candidate(const Bucket& bucket);
   bool may_risk(const Route& route, const Bucket& bucket);
   std::optional<Route> search(const Bucket& bucket, Standard standard);
@@ -65,6 +81,8 @@ class Planner {
   size_t searches_left_ = 0;
   std::optional<routing::Tree> shared_;                // for all of this round's small buckets
   std::map<std::pair<Route, Standard>, Route> found_;  // in this round
+  std::optional<routing::Tree> unshunned_;             // for all that leave what is shunned in this second
+  std::map<Route, Route> ways_out_;                    // and for those that it did not suit
   std::map<RouterId, std::vector<bool>> reached_without_;
 };
 

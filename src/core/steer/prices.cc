@@ -109,6 +109,13 @@ void Prices::add_load(const Route& route, double bps) {
   }
 }
 
+void Prices::on_silence(const Route& probed, const Route& current) {
+  for (size_t at = 0; at + 1 < probed.size(); ++at) {
+    if (!crosses(current, probed[at], probed[at + 1]))
+      enter({probed[at], probed[at + 1]}).silent_until = clock_.now() + limits::kPriceLife;
+  }
+}
+
 void Prices::forget_stale() {
   links_.erase_if([&](const auto& entry) { return clock_.now() - entry.second.heard >= limits::kPriceLife; });
 }
@@ -143,6 +150,21 @@ double Prices::overflow(const Route& route, double bps, const Route& current) co
     left /= std::max(1.0, load_with(find({route[at], edge->to}), *edge, left * bps, is_on_it));
   }
   return 1 - left;
+}
+
+bool Prices::has_room(RouterId from, const routing::Edge& edge, double bps, const Route& current) const {
+  if (crosses(current, from, edge.to)) return true;
+  const Link* link = find({from, edge.to});
+  const Instant now = clock_.now();
+  if (link && (now < link->silent_until || link->shortfall.lasting(now) > limits::kToleratedLoss)) return false;
+  return load_with(link, edge, bps, false) - kQuiet.usual <= 1 - limits::kNotedLoad;
+}
+
+bool Prices::has_room(const Route& route, double bps, const Route& current) const {
+  return !any_hop(route, [&](RouterId from, RouterId to) {
+    const routing::Edge* edge = topology_.edge(from, to);
+    return edge && !has_room(from, *edge, bps, current);
+  });
 }
 
 bool Prices::is_congested(LinkId link) const {

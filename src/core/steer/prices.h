@@ -46,6 +46,8 @@ class Prices {
   void on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
   // Until the next reports show it, so that our next move counts this one.
   void on_move(const Route& from, const Route& to, double bps);
+  // A probe has had no answer. Its links that `current` does not share then have no room, for as long as a note lasts.
+  void on_silence(const Route& probed, const Route& current);
   void forget_stale();
 
   // For traffic of `bps` that now takes `current`, and so is already part of the load there. Bursts must
@@ -54,6 +56,10 @@ class Prices {
   double of(const Route& route, double bps, const Route& current) const;
   // The share of it that would not fit the route's links.
   double overflow(const Route& route, double bps, const Route& current) const;
+  // Whether it notes no load, drops none of our packets, and can carry `bps` more even if it is just too quiet for a
+  // note. Or the traffic is on it already.
+  bool has_room(RouterId from, const routing::Edge& edge, double bps, const Route& current) const;
+  bool has_room(const Route& route, double bps, const Route& current) const;
 
   // Whether it has lately dropped our packets, or said that it is overloaded, in either direction.
   bool is_congested(LinkId link) const;
@@ -64,6 +70,7 @@ class Prices {
     wire::OfferedLoad load;
     Instant heard{};
     LossRate shortfall;
+    Instant silent_until{};
   };
 
   const Link* find(Hop hop) const;

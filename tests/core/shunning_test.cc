@@ -1,0 +1,118 @@
+// What is `congested` is left by all traffic that finds room elsewhere, and by none that does not.
+#include <gmock/gmock.h>
+
+#include "core/fluid_mesh.h"
+#include "known_bug.h"
+
+namespace tallymesh::steer {
+namespace {
+
+// From 0 to 9 by way of 1, 2 or 3, in that order of cost.
+FluidMesh three_ways() {
+  return FluidMesh(
+      {{0, 1, 100, 10}, {1, 9, 100, 10}, {0, 2, 100, 11}, {2, 9, 100, 11}, {0, 3, 100, 12}, {3, 9, 100, 12}});
+}
+
+TEST(ACongestedRouter, IsLeftByTrafficThatLosesNothingUntilItIsNoLongerSo) {
+  FluidMesh mesh = three_ways();
+  mesh.offer(0, 9, 50);
+  mesh.call_congested({RouterId{1}, RouterId{2}});
+  EXPECT_EQ(mesh.run(20s), 0);
+  for (int second = 0; second < 120; ++second, mesh.run(1s)) ASSERT_NEAR(mesh.share_through(0, 9, 3), 1, 1e-6);
+  mesh.call_congested({});
+  mesh.run(60s);
+  EXPECT_NEAR(mesh.share_through(0, 9, 1), 1, 1e-6);
+}
+
+TEST(ACongestedRouter, KeepsWhatFindsNoRoomElsewhere) {
+  FluidMesh mesh = three_ways();
+  mesh.offer(0, 9, 50);
+  mesh.offer(2, 9, 90);
+  mesh.offer(3, 9, 90);
+  mesh.run(10s);
+  mesh.call_congested({RouterId{1}});
+  EXPECT_EQ(mesh.run(120s), 0);
+  EXPECT_EQ(mesh.moves, 0);
+}
+
+TEST(ACongestedRouter, IsLeftForAWayThatHasRoomForOneLargeFlow) {
+  FluidMesh mesh({{0, 1, 100}, {1, 9, 100}, {0, 2, 20, 2}, {2, 9, 20, 2}, {0, 3, 100, 9}, {3, 9, 100, 9}});
+  mesh.offer(0, 9, 25, 1);
+  mesh.call_congested({RouterId{1}});
+  EXPECT_EQ(mesh.run(30s), 0);
+  EXPECT_NEAR(mesh.share_through(0, 9, 3), 1, 1e-6);
+}
+
+TEST(ACongestedRouter, IsNotLeftForALinkThatIsJustTooQuietForANoteAndWouldOverflow) {
+  FluidMesh mesh({{0, 1, 100}, {1, 9, 100}, {0, 2, 100, 2}, {2, 9, 100, 2}});
+  mesh.offer(0, 9, 50, 1);
+  mesh.offer(2, 9, 65);
+  mesh.run(10s);
+  mesh.call_congested({RouterId{1}});
+  EXPECT_EQ(mesh.run(60s), 0);
+}
+
+// A probe cannot tell that way from the one above.
+TEST(ACongestedRouter, IsLeftByAFlowThatWouldHalfFillAnEmptyWay) {
+  FluidMesh mesh = three_ways();
+  mesh.offer(0, 9, 50, 1);
+  mesh.call_congested({RouterId{1}});
+  mesh.run(60s);
+  known_bug("congestion-excuse", [&] { EXPECT_EQ(mesh.share_through(0, 9, 1), 0); });
+}
+
+TEST(ACongestedRouter, IsLeftThoughAnAccompliceSwallowsTheProbesOnTheNextBestWay) {
+  FluidMesh mesh({{0, 1, 100}, {1, 9, 100}, {0, 2, 100, 2}, {2, 9, 100, 2}, {0, 3, 100, 50}, {3, 9, 100, 50}});
+  mesh.conduct[2].swallows_probes = true;
+  mesh.offer(0, 9, 5);
+  mesh.call_congested({RouterId{1}});
+  mesh.run(20s);
+  EXPECT_NEAR(mesh.share_through(0, 9, 3), 1, 1e-6);
+}
+
+TEST(ACongestedRouter, IsLeftByAWayThatSharesABusyLinkWithTheOldOne) {
+  FluidMesh mesh({{0, 4, 100}, {4, 1, 100}, {1, 9, 100}, {4, 2, 1000, 2}, {2, 9, 1000, 2}, {0, 1, 100, 9}});
+  mesh.offer(0, 9, 80);
+  mesh.call_congested({RouterId{1}});
+  mesh.run(60s);
+  EXPECT_EQ(mesh.share_through(0, 9, 1), 0);
+}
+
+TEST(ACongestedRouter, IsNotLeftForWhatIsExcluded) {
+  FluidMesh mesh({{0, 1, 100}, {1, 9, 100}, {0, 2, 100, 2}, {2, 9, 100, 2}});
+  mesh.offer(0, 9, 10);
+  mesh.call_unstable(RouterId{2}, RouterId{9});
+  mesh.call_congested({RouterId{1}});
+  mesh.run(60s);
+  EXPECT_EQ(mesh.moves, 0);
+}
+
+TEST(ACongestedRouter, DoesNotWinItsTrafficBackByFlappingALink) {
+  FluidMesh mesh = three_ways();
+  mesh.offer(0, 9, 10);
+  mesh.call_congested({RouterId{1}});
+  mesh.run(20s);
+  mesh.cut(1, 9);
+  mesh.run(1s);
+  mesh.mend(1, 9);
+  EXPECT_EQ(mesh.share_through(0, 9, 1), 0);
+}
+
+TEST(ACongestedRouter, CostsAnIngressFewSearchesAndProbesHoweverManyEgressesLieBeyondIt) {
+  std::vector<FluidMesh::Link> links{{0, 1, 1000}, {1, 9, 1000}, {0, 2, 1000, 2}, {2, 9, 1000, 2}};
+  for (int egress = 10; egress < 210; ++egress) links.push_back({9, egress, 1000});
+  FluidMesh mesh(links);
+  for (int egress = 10; egress < 210; ++egress) mesh.offer(0, egress, 0.1);
+  mesh.run(1s);
+  mesh.call_congested({RouterId{1}});
+  for (int second = 0; second < 25; ++second) {
+    mesh.probes = mesh.counters.path_searches = 0;
+    mesh.run(1s);
+    ASSERT_LE(mesh.probes, limits::kShunningProbes);
+    ASSERT_LE(mesh.counters.path_searches, 1 + limits::kShunningSearches);
+  }
+  EXPECT_EQ(mesh.moves, 200);
+}
+
+}  // namespace
+}  // namespace tallymesh::steer
