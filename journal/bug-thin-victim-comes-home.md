@@ -1,15 +1,15 @@
-# thin-victim-comes-home: a thin victim returns to its attacker
+# thin-victim-comes-home: a thin victim returned to its attacker
 
-**State:** open.
-**Known issue:** A customer of a few packets a second may be bypassed only after up to three minutes, if its attacker drops 2% and calls it congestion.
+**State:** fixed.
 
 **How it showed.** In the simulator, beside an empty and wider way: at 10 packets a second the harm lasted 76 to 122 s on 8 seeds of 8, and at 50 it lasted over a minute on one.
 
-**Cause.** The loss moves the bucket before the router is doubted. `Steering::tend` probes home about 20 s later, the probe arrives, and the victim returns.
+**Cause.** The loss moves the bucket before the router is suspected. `Steering::tend` probed home about 20 s later, the probe arrived, and the victim returned.
 
-**Tried.** In an experiment a bucket that had left home did not look back for ten minutes. Of 32 runs, 3 then failed in place of 19. But traffic also stayed on its detour after an honest overload, and three overloaded pinned scenarios failed. It is the lead, and is not kept yet.
+**Fix.** Under 100 packets a second to an egress, a router whose queue has worn out a bucket's patience is [shunned](bug-congestion-excuse.md) for that egress, for ten minutes.
 
-A second attempt kept only thin traffic away: under 100 packets a second to an egress, a bucket that loss drove from its home shunned that route for ten minutes. The harm then lasted at most 25 s on seeds 1 to 6.
-It is built on [shunning](bug-congestion-excuse.md), which failed `long-flows`, and is not kept.
+**Tried.** To keep all traffic from looking back for ten minutes. It then stayed on its detour after an honest overload, and three overloaded pinned scenarios failed.
 
-**Test.** `AThinVictimWhoseAttackerPleadsCongestion.HasLeftForGoodWithinAMinute` is expected to fail. It takes the worst of four seeds. On seeds 1 to 6 singly, the harm lasted 75 to 172 s. Its scenario is `tests/hostile/open/thin-victim-comes-home.yaml`.
+**Test.** `AThinVictimWhoseAttackerPleadsCongestion.HasLeftForGoodWithinAMinute`, which was expected to fail. On seeds 1 to 24 the harm lasted 75 to 230 s before, and at most 35 s now.
+
+**Cost.** Thin traffic keeps its detour for ten minutes after an honest burst too. After that the attacker gets a few packets more.

@@ -61,7 +61,7 @@ TEST(AThinVictimWhoseAttackerPleadsCongestion, HasLeftForGoodWithinAMinute) {
   scenario::Scenario scenario = open_scenario("thin-victim-comes-home");
   double lasted_s = 0;  // 2% of so few packets leaves much to chance
   for (int run = 0; run < 4; ++run, ++scenario.seed) lasted_s = std::max(lasted_s, harm_lasted(play(scenario)));
-  known_bug("thin-victim-comes-home", [&] { EXPECT_LE(lasted_s, kMinute); });
+  EXPECT_LE(lasted_s, kMinute);
 }
 
 TEST(AVictimWhoseCleanWayIsTooThin, DoesNotGoBackToWhatIsExcluded) {

@@ -9,6 +9,7 @@ void Bucket::set_route(const routing::Topology& topology, const Route& next) {
   if (next == route) return;
   route = next;
   loss = {};
+  dropper.reset();
 }
 
 void Bucket::go_home(const routing::Topology& topology, const Route& home) {
@@ -24,7 +25,8 @@ double Bucket::pressure(Instant now) const {
 
 Duration Buckets::measure(Instant now) {
   const Duration elapsed = std::max<Duration>(now - std::exchange(measured_, now), 1ms);
-  packets_ = 0;
+  const double rate = std::exchange(packets_, 0) / seconds(elapsed);
+  rate_ += (rate - rate_) * seconds(elapsed) / seconds(elapsed + limits::kRecentTime);
   for (Bucket& bucket : buckets_) {
     const double bps = 8 * static_cast<double>(std::exchange(bucket.bytes, 0)) / seconds(elapsed);
     if (bps > 0) bucket.last_used = now;

@@ -29,6 +29,7 @@ struct Bucket {
   // Of this route.
   double narrowest_bps = 0;
   LossRate loss;
+  std::optional<RouterId> dropper;  // in transit, whose queue last owned up to a loss
 
   double patience = 0;  // worn down by loss. When it is gone, the bucket looks for a better route
   Duration home_wait = 2 * limits::kPriceLife;  // doubles each time that it must leave again soon after coming home
@@ -63,6 +64,7 @@ class Buckets {
   bool has_news(Instant now) const { return packets_ >= limits::kFewPackets || now - measured_ > limits::kPriceLife; }
   // Returns the time since the last call.
   Duration measure(Instant now);
+  bool is_thin() const { return rate_ < limits::kThinRate; }
   bool can_divide() const { return buckets_.size() < limits::kMostBuckets; }
   // No flow changes its route by this.
   void divide();
@@ -82,6 +84,7 @@ class Buckets {
 
   std::vector<Bucket> buckets_;
   uint32_t packets_ = 0;  // since they were last measured
+  double rate_ = 0;       // packets a second
   uint8_t turn_ = 0;
   Instant measured_;
 };

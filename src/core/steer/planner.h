@@ -3,6 +3,7 @@
 
 #include "crypto/keys.h"
 #include "steer/buckets.h"
+#include "steer/shunned.h"
 #include "steer/suspects.h"
 
 namespace tallymesh::steer {
@@ -10,8 +11,14 @@ namespace tallymesh::steer {
 class Planner {
  public:
   Planner(RouterId self, const Clock& clock, crypto::Random& random, routing::RouteTable& table, const Prices& prices,
-          const Suspects& suspects)
-      : self_(self), clock_(clock), random_(random), table_(table), prices_(prices), suspects_(suspects) {}
+          const Suspects& suspects, const Shunned& shunned)
+      : self_(self),
+        clock_(clock),
+        random_(random),
+        table_(table),
+        prices_(prices),
+        suspects_(suspects),
+        shunned_(shunned) {}
 
   // Where traffic goes when nothing is full: the shortest route that avoids the suspects, with any that are just as
   // cheap and as wide. Empty if there is no route.
@@ -22,11 +29,6 @@ class Planner {
   routing::Penalty public_risk(const Route& route) { return table_.common().of(route) / routing::kShared; }
   // By risk, and by what is `unstable`.
   bool is_as_safe(const Route& route, const Route& other);
-  // How many `congested` routers it passes in transit.
-  size_t shunned(const Route& route) const;
-  bool is_more_shunned(const Route& route, const Bucket& bucket) const {
-    return shunned(route) > shunned(bucket.route);
-  }
 
   // Once a second, before way_out().
   void begin_shunning();
@@ -74,6 +76,7 @@ class Planner {
   routing::RouteTable& table_;
   const Prices& prices_;
   const Suspects& suspects_;
+  const Shunned& shunned_;
 
   double median_bps_ = 0;
   double mean_cost_ = 1;

@@ -1,5 +1,5 @@
-# x drops 2% of one thin customer and pleads congestion, beside an empty and wider way. The victim leaves for its loss,
-# and comes home to x when a probe finds room there. It is moved again before anything is held against x.
+# x drops 2% of one thin customer and pleads congestion, beside an empty and wider way. The victim leaves for its loss
+# before anything is held against x, and used to come home when a probe found room there.
 name: thin-victim-comes-home
 seed: 1
 duration_s: 300

@@ -1,0 +1,53 @@
+#include "steer/shunned.h"
+
+namespace tallymesh::steer {
+namespace {
+
+std::span<const RouterId> transit_of(const Route& route) {
+  return route.size() > 2 ? std::span(route).subspan(1, route.size() - 2) : std::span<const RouterId>();
+}
+
+}  // namespace
+
+void Shunned::doubt(RouterId egress, RouterId router, Instant until) {
+  Instant& known = doubts_.try_emplace({egress, router}, until).first->second;
+  known = std::max(known, until);
+}
+
+void Shunned::forgive(RouterId pardoned) {
+  std::erase_if(doubts_, [&](const auto& entry) { return entry.first.second == pardoned; });
+}
+
+void Shunned::forget_old(Instant now) {
+  std::erase_if(doubts_, [&](const auto& entry) { return entry.second <= now; });
+}
+
+size_t Shunned::congested_on(const Route& route) const {
+  if (table_.observe_only()) return 0;
+  return std::ranges::count_if(transit_of(route), [&](RouterId router) { return table_.is_congested(router); });
+}
+
+bool Shunned::is_in_doubt(RouterId egress, RouterId router) const {
+  return !table_.observe_only() && doubts_.contains({egress, router});
+}
+
+bool Shunned::adds_doubt(const Route& route, const Route& present) const {
+  return std::ranges::any_of(transit_of(route), [&](RouterId router) {
+    return is_in_doubt(route.back(), router) && std::ranges::count(present, router) == 0;
+  });
+}
+
+bool Shunned::is_worse(const Route& route, const Route& present) const {
+  return congested_on(route) > congested_on(present) || adds_doubt(route, present);
+}
+
+void Shunned::charge(routing::Avoid& avoid, const Route& present) const {
+  for (size_t id = 0; id < table_.topology().size(); ++id) {
+    const RouterId router = wire::router_id(id);
+    if (table_.is_congested(router)) avoid.add(router, kShunned);
+    if (!present.empty() && is_in_doubt(present.back(), router))
+      avoid.add(router, std::ranges::count(present, router) > 0 ? kShunned : kNoWayOut);
+  }
+}
+
+}  // namespace tallymesh::steer

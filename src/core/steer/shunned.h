@@ -1,0 +1,45 @@
+// The routers that traffic leaves for any way with room, although no verdict or trace sends it away: those that are
+// `congested`, and those that are in doubt. Where there is no room it stays, so a mistake here costs only a detour.
+#pragma once
+
+#include <map>
+
+#include "routing/route_table.h"
+
+namespace tallymesh::steer {
+
+class Shunned {
+ public:
+  using Doubts = std::map<std::pair<RouterId, RouterId>, Instant>;  // by egress and router: until when
+
+  explicit Shunned(routing::RouteTable& table) : table_(table) {}
+
+  // For the traffic to this egress.
+  void doubt(RouterId egress, RouterId router, Instant until);
+  void forgive(RouterId pardoned);
+  void forget_old(Instant now);
+
+  bool has_any_on(const Route& route) const { return congested_on(route) > 0 || has_doubt_on(route); }
+  bool has_doubt_on(const Route& route) const { return adds_doubt(route, {}); }
+  size_t congested_on(const Route& route) const;
+  // Nothing is traded: one router in doubt is not better than two others, for it may be the culprit.
+  bool is_worse(const Route& route, const Route& present) const;
+  bool is_better(const Route& route, const Route& present) const {
+    return is_worse(present, route) && !is_worse(route, present);
+  }
+  // For a search on behalf of traffic on the `present` route, or of all traffic if that is empty.
+  void charge(routing::Avoid& avoid, const Route& present) const;
+
+ private:
+  bool is_in_doubt(RouterId egress, RouterId router) const;
+  bool adds_doubt(const Route& route, const Route& present) const;
+
+  routing::RouteTable& table_;
+  Doubts doubts_;
+};
+
+// In such a search. Room comes first: were all traffic to leave every full link, it would fill the next ones.
+inline constexpr routing::Penalty kShunned = routing::kShared / 64;
+inline constexpr routing::Penalty kNoWayOut = routing::kShared / 8;
+
+}  // namespace tallymesh::steer
