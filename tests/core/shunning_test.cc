@@ -114,5 +114,22 @@ TEST(ACongestedRouter, CostsAnIngressFewSearchesAndProbesHoweverManyEgressesLieB
   EXPECT_EQ(mesh.moves, 200);
 }
 
+TEST(ALossySegment, CostsTheRoutersInsideItTheirOtherTrafficToo) {
+  FluidMesh mesh = three_ways();
+  mesh.offer(0, 9, 10);
+  mesh.declare(verdict::Verdict::kLossy, route({3, 1, 5}));
+  mesh.run(15s);
+  EXPECT_NEAR(mesh.share_through(0, 9, 2), 1, 1e-6);
+}
+
+TEST(ALossySegment, DrawsNoTrafficOntoItsAuthor) {
+  FluidMesh mesh = three_ways();
+  mesh.offer(0, 9, 10);
+  mesh.declare(verdict::Verdict::kLossy, route({3, 1, 5}));
+  mesh.cut(2, 9);
+  mesh.run(30s);
+  EXPECT_EQ(mesh.moves, 0);
+}
+
 }  // namespace
 }  // namespace tallymesh::steer

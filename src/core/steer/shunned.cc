@@ -28,7 +28,7 @@ size_t Shunned::congested_on(const Route& route) const {
 }
 
 bool Shunned::is_in_doubt(RouterId egress, RouterId router) const {
-  return !table_.observe_only() && doubts_.contains({egress, router});
+  return !table_.observe_only() && (doubts_.contains({egress, router}) || table_.implicated().contains(router));
 }
 
 bool Shunned::adds_doubt(const Route& route, const Route& present) const {
@@ -44,7 +44,7 @@ bool Shunned::is_worse(const Route& route, const Route& present) const {
 void Shunned::charge(routing::Avoid& avoid, const Route& present) const {
   for (size_t id = 0; id < table_.topology().size(); ++id) {
     const RouterId router = wire::router_id(id);
-    if (table_.is_congested(router)) avoid.add(router, kShunned);
+    if (table_.is_congested(router) || table_.implicated().contains(router)) avoid.add(router, kShunned);
     if (!present.empty() && is_in_doubt(present.back(), router))
       avoid.add(router, std::ranges::count(present, router) > 0 ? kShunned : kNoWayOut);
   }
