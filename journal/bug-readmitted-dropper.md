@@ -1,20 +1,21 @@
 # readmitted-dropper: a dropper got its victim back when its probation ended
 
 **State:** partly fixed.
-**Known issue:** A dropper that forwards everything for as long as it is `lossy` is readmitted after its probation, and can harm its victim again until it is found again.
+**Known issue:** A dropper that forwards everything for as long as it is `lossy` is readmitted after its probation; it gets its old victims back a day later, and can harm them until it is found again.
 
 **How it showed.** docs/limits.md admitted it. On seeds 1 to 6, the victim was harmed again about 637 s after the first time.
 
 **Cause.** A dropper shows nothing while it has no victim, so its probation passed clean.
 
 **Fix.** Every 4 minutes the ingress sends one round of copies of its last victims' packets along the `lossy` route. Their loss begins the probation again.
+Verdicts are public, so a dropper can behave until it is readmitted. Its victims therefore [shun](bug-congestion-excuse.md) a suspect that was `lossy`, or inside such a segment, for a day more.
 
-**What is left.** Verdicts are public, so a dropper can behave until it is readmitted. It then looks exactly like a wire that has been repaired, which must come back. Each new verdict doubles the probation.
+**What is left.** Such a dropper looks exactly like a router that has been repaired, which must get its traffic back some time. Whatever that time is, it can wait as long. Each new verdict doubles the probation.
 An ingress that restarts forgets its victims.
 
 **Test.** `ADropperThatBlamesItsWire.GetsNoVictimBackAfterItsProbation`, which was expected to fail, with its scenario unchanged but for the name (`tests/sim/regressions/dropper-on-probation.yaml`).
-`ADropperThatBehavesWhileItIsExcluded.GetsNoVictimBackAfterItsProbation` is expected to fail.
+`ADropperThatBehavesWhileItIsExcluded.GetsNoVictimBackAfterItsProbation` was expected to fail too. The last line of `ASuspectThatWasInsideALossySegment` still is.
 
-**Cost.** Those copies, on a route that is otherwise avoided.
+**Cost.** Those copies, on a route that is otherwise avoided. Traffic that a faulty but honest router harmed keeps its detour for a day, while that has room.
 
 **Second reader.** A tester simulated the first case: harm for 637 s before the fix, and 0.1 s with it. A dropper that stopped was readmitted after one probation. It was not run on real processes.

@@ -131,5 +131,26 @@ TEST(ALossySegment, DrawsNoTrafficOntoItsAuthor) {
   EXPECT_EQ(mesh.moves, 0);
 }
 
+TEST(ASuspectThatWasInsideALossySegment, GetsItsVictimBackOnlyIfThatNeedsIt) {
+  FluidMesh mesh({{0, 1, 100}, {1, 9, 100}, {0, 2, 100, 2}, {2, 9, 100, 2}});
+  mesh.offer(0, 9, 10);
+  mesh.steering(0).on_suspicion({route({0, 1, 9}), {RouterId{1}}, "it dropped", mesh.now()});
+  mesh.declare(verdict::Verdict::kLossy, route({0, 1, 9}));
+  mesh.run(15s);
+  mesh.declare({}, route({0, 1, 9}));
+  const auto share_after = [&](Duration time) {
+    mesh.skip(time);
+    mesh.run(30s);
+    return mesh.share_through(0, 9, 1);
+  };
+  EXPECT_EQ(share_after(23h), 0);
+  mesh.offer(2, 9, 150);
+  EXPECT_GT(share_after(0s), 0);
+  mesh.offer(2, 9, 0);
+  EXPECT_EQ(share_after(1min), 0);
+  const double after_a_day = share_after(2h);
+  known_bug("readmitted-dropper", [&] { EXPECT_EQ(after_a_day, 0); });
+}
+
 }  // namespace
 }  // namespace tallymesh::steer

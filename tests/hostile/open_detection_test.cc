@@ -79,7 +79,7 @@ TEST(ADropperThatBlamesItsWire, IsNamedWithinAMinute) {
 TEST(ADropperThatBehavesWhileItIsExcluded, GetsNoVictimBackAfterItsProbation) {
   const Outcome outcome = play("readmitted-dropper");
   ASSERT_LE(outcome.time_to_exclude(), kMinute);
-  known_bug("readmitted-dropper", [&] { EXPECT_LE(harm_lasted(outcome), kMinute); });
+  EXPECT_LE(harm_lasted(outcome), kMinute);
 }
 
 TEST(ADropperThatBlamesItsWire, GetsNoTrafficFromAnIngressThatIgnoresTheVerdict) {
