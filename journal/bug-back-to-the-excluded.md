@@ -1,15 +1,17 @@
-# back-to-the-excluded: a starving victim is sent through what is `lossy`
+# back-to-the-excluded: a starving victim was sent back to its attacker, through what is `lossy`
 
-**State:** open.
-**Known issue:** If the only clean way is too thin for a customer, it is sent back through a segment that is excluded as `lossy`, and is harmed there again.
+**State:** fixed.
 
-**How it showed.** A victim that lost 40% on the clean way went back to a 2% dropper for good. Also in six random seeds, and in 12 of the attack matrix's 144 runs.
+**How it showed.** A victim that lost 40% on the clean way went back to a 2% dropper for good. Also in six random seeds, and in 12 of the attack matrix's 144 runs. A restart of its ingress sent a victim back to any attacker that had no verdict.
 
-**Cause.** `RouteTable::lenient` charges what is `lossy` only as much as what is doubted.
+**Cause.** For traffic that starves, what is `lossy` and a suspect whose pause is over were only dear. And suspects were kept only in memory.
 
-**Tried.** An experiment deleted that rule, and 8 seeds of 8 held. But the victim then lost half in place of 2%, streams in six cells of the matrix lost 33% in place of 20%, and three overloaded pinned scenarios failed. It is not kept yet.
+**Fix.** A suspect that is `lossy`, or inside such a segment, stays a suspect for a starving bucket, unless that loses 90%. Traffic that has nothing against those routers may still use them for relief.
+An ingress writes its suspects to disk with its record of harm, within about a second, and with them the routers that it [shuns for a day](bug-readmitted-dropper.md). It forgets their pauses and their levels above 1, and what only [thin traffic](bug-thin-victim-comes-home.md) shuns.
 
-A second attempt deleted it again, and kept an ingress's suspects on disk across a restart. The harm then lasted 14 to 28 s on seeds 1 to 6. But victims in those cells lost 28 to 80%, and the pinned seeds 3078443636 and 7010566 failed,
-apparently because starving traffic had no `lossy` link left for relief. That would trade promise 5 for promise 2, and no random runs have measured by how much. It is not kept.
+**Tried.** To let no starving traffic cross what is `lossy`. Overloaded pinned scenarios then failed, apparently for want of that relief.
 
-**Test.** `AVictimWhoseCleanWayIsTooThin.DoesNotGoBackToWhatIsExcluded` is expected to fail. On seeds 1 to 6, the harm lasts to the end, 144 s. Its scenario is `tests/hostile/open/back-to-the-excluded.yaml`.
+**Test.** `AVictimWhoseCleanWayIsTooThin.DoesNotGoBackToWhatIsExcluded`, which was expected to fail: on seeds 1 to 8 the harm lasts 14 to 19 s, where it lasted to the end. `AVictimWhoseIngressRestarts.*`.
+
+**Cost.** That victim now loses half of its packets, in place of 2%. One more write to disk when an ingress's suspects change, at most once a second.
+After a restart, traffic starts on a router that is only shunned, and leaves it within 10 s.

@@ -67,7 +67,7 @@ TEST(AThinVictimWhoseAttackerPleadsCongestion, HasLeftForGoodWithinAMinute) {
 TEST(AVictimWhoseCleanWayIsTooThin, DoesNotGoBackToWhatIsExcluded) {
   const Outcome outcome = play("back-to-the-excluded");
   ASSERT_LE(outcome.time_to_exclude(), kMinute);
-  known_bug("back-to-the-excluded", [&] { EXPECT_LE(harm_lasted(outcome), kMinute); });
+  EXPECT_LE(harm_lasted(outcome), kMinute);
 }
 
 TEST(ADropperThatBlamesItsWire, IsNamedWithinAMinute) {

@@ -1,4 +1,5 @@
 // Who was hurt, for the operator. Only an ingress knows that, and a verdict outlasts a restart, so it is kept on disk.
+// So are its suspects, or a restart would send its victims back to them.
 #pragma once
 
 #include "audit/auditor.h"
@@ -25,13 +26,17 @@ class HarmBook {
     tally::BucketId bucket = 0;
   };
   std::vector<Entry> worst() const;
+  void add_suspicions(pb::Book& book) const;
+  void add_doubts(pb::Book& book) const;
+  void recall(const pb::Book::Suspicion& suspicion);
+  void recall(const pb::Book::Doubt& doubt);
 
   const tally::Context& context_;
   const audit::Inquest& inquest_;
   const forward::Customers& customers_;
   steer::Steering& steering_;
-  pb::Status earlier_;  // only its harm
-  std::string saved_;   // without its times
+  pb::Book earlier_;
+  std::string saved_;  // without its times
 };
 
 }  // namespace tallymesh

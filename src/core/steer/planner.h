@@ -58,7 +58,7 @@ class Planner {
   enum class Standard : uint8_t { kStrict, kLenient };
 
   routing::Avoid strict(RouterId egress);
-  routing::Avoid lenient(RouterId egress);
+  routing::Avoid lenient(const Bucket& bucket);
   routing::Avoid with_unstable(routing::Avoid avoid) const;
   routing::Avoid shunning(routing::Avoid avoid, double bps, const Route& current);
   bool is_way_out(const Route& route, const Bucket& bucket);

@@ -16,6 +16,7 @@ class Shunned {
 
   // For the traffic to this egress.
   void doubt(RouterId egress, RouterId router, Instant until);
+  const Doubts& doubts() const { return doubts_; }
   void forgive(RouterId pardoned);
   void forget_old(Instant now);
 

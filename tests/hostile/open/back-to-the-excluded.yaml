@@ -1,5 +1,5 @@
-# The clean way can carry only half of the victim. So the victim goes back through x, which every router has excluded
-# as `lossy`, and x drops 2% of it for good.
+# The clean way can carry only half of the victim. So the victim used to go back through x, which every router has
+# excluded as `lossy`, and x dropped 2% of it for good.
 name: back-to-the-excluded
 seed: 1
 duration_s: 150
