@@ -19,6 +19,14 @@ A link that notes no load may be 70% full, so it has room only for 30% of its ca
 **Test.** `ACongestedRouter.*`, `ABystander.LeavesADropperThatIsOnlyCongested`, and a new check of every run, "traffic leaves what is congested". No check counts `congested` as an exclusion.
 Expected to fail: `APairThatDropsAndSaysThatItIsCongested.IsExcludedWithinAMinute`, `AMeasuredWire.DoesNotExcuseTheLossOfAHeavyVictim` for a link that is [measured](bug-uncertified-link.md), and `ACongestedRouter.IsLeftByAFlowThatWouldHalfFillAnEmptyWay`.
 
-**Cost.** LOSS
+**Cost.** With no attacker, and with the later rules that are built on shunning:
+
+| total loss | before | now | `observe_only` |
+|---|---|---|---|
+| GEANT, 300 packets/s a router, seeds 1 to 3 | 1.84 to 2.04% | 1.90 to 2.04% | 2.37 to 2.51% |
+| Sprint, seed 1 | 2.11% | 2.66% | 3.22% |
+
+More routers become `congested`, as the detours have less to spare: 103 on Sprint in place of 75, and 7 or 8 in `rolling-upgrade` in place of 4 to 7. Its limit is 8, which one of four other seeds misses with 9.
+To send traffic back from a detour that is over 86% full did not lower that. It has not been run on 640 routers.
 Traffic takes longer ways for as long as a router is `congested`, five minutes at the least, and is reordered once when it moves. Each ingress spends up to 12 probes and three searches a second.
 An attacker that floods a correct router until it is `congested` can draw traffic onto itself.

@@ -10,7 +10,7 @@ clean way.
 
 **Fix.** In the search for a victim's home, what is `unstable` weighs as much as eight such routers.
 
-**What is left.** The same scenario still fails that check on 2 of 12 other seeds. Why is not traced. By
+**What is left.** The same scenario still fails that check on 2 of 12 other seeds. On two of three seeds that were traced, the victim starves on the clean way, and goes back each time that the attacker's links come up. By
 reading, one suspect on the clean way still outweighs three `unstable` verdicts.
 
 **Tried.** That weight was applied to every choice for an egress that has suspects, and not only to its home. The scenario then held on 12 seeds of 12, but together with [shunning](bug-congestion-excuse.md) and the cost of a
