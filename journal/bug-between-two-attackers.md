@@ -13,6 +13,7 @@ attacker, for 98 s.
 **What is left.** Random scenarios 2014823 and 2015371 still fail, on 3 and 6 of 12 other seeds. Why the first does is not traced. In the second, trouble that no trace can place raises every router of the route,
 so three correct routers on the clean way outweigh one attacker.
 On three seeds that were traced later, the clean way is overloaded and loses 40 to 70%. The starving victim then tries its suspects again, and stays while they take only 2%. They are `unstable` and never `lossy`, so [the rule for those](bug-back-to-the-excluded.md) does not apply.
+To apply it to every suspect at an end of what is `unstable` gave no gain: 11 of 24 seeds failed, against 10.
 
 **Tried.** A route that was spoiled in that way cost eight times its worst suspect. The scenario then failed on 1 and on 3 of 20 seeds, in place of 7. To weigh a suspect more if it also has a verdict gave no gain (8 of 20).
 Neither is kept: the first was tested only together with [shunning](bug-congestion-excuse.md), which failed `long-flows`.

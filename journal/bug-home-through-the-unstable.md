@@ -4,23 +4,19 @@
 **Known issue:** A victim of a compromised router that alters packets and resets its links is now and then harmed for over 30 s, though a clean way exists.
 
 **How it showed.** In random scenario 2012381 a victim's home ran through a router that was `unstable` as a whole and altered every packet, beside a
-clean way.
+clean way. After the first mend the scenario still failed on 3 to 8 of seeds 1 to 24.
 
-**Cause.** One router that had merely been on a spoiled route outweighed any number of `unstable` verdicts.
+**Cause.** One router that had merely been on a spoiled route outweighed any number of `unstable` verdicts. And a victim that starved on the clean way went back each time that the attacker's links came up.
 
-**Fix.** In the search for a victim's home, what is `unstable` weighs as much as eight such routers.
+**Fix.** For an egress that has suspects, what is `unstable` weighs as much as eight such routers: at first only in the search for its home, and now in every choice.
+A starving victim goes back to a suspect that is `unstable` as a whole only if it loses 90%, [as for what is `lossy`](bug-back-to-the-excluded.md).
 
-**What is left.** The same scenario still fails that check on 2 of 12 other seeds. On two of three seeds that were traced, the victim starves on the clean way, and goes back each time that the attacker's links come up. By
-reading, one suspect on the clean way still outweighs three `unstable` verdicts.
+**What is left.** With both rules it failed on none of seeds 25 to 72, but still does on seed 21, where the victim stays from the first harm on. Why is not traced.
 
-**Tried.** That weight was applied to every choice for an egress that has suspects, and not only to its home. The scenario then held on 12 seeds of 12, but together with [shunning](bug-congestion-excuse.md) and the cost of a
-[spoiled route](bug-between-two-attackers.md) it failed on 11 of 50. A second reader ran it without those two: it failed on 14 of 50, which is no gain. It is not kept.
+**Tried.** To treat a suspect at an end of an `unstable` link in the same way: none of 72 seeds failed. It is the lead, but what it costs beside honest links that flap has not been measured, and it is not kept.
 
-**Test.** tests/sim/regressions/home-through-the-unstable.yaml failed without the fix, and held with it. Where it holds on its own seed, that is luck:
-it failed on 8 of seeds 1 to 24 at ff4b7ed, and on 5 at 3943b52.
-`Steering.AVictimPrefersARouterThatWasMerelyOnItsRouteToWhatIsUnstable` guards the fix, and was seen to fail without it.
-`OnEverySeed.AVictimLeavesAnAttackerThatIsUnstable` is expected to fail.
+**Test.** `OnEverySeed.AVictimLeavesAnAttackerThatIsUnstable`, on 50 seeds, is expected to fail. `Steering.AVictimPrefersARouterThatWasMerelyOnItsRouteToWhatIsUnstable` guards the first mend.
 
-**Cost.** Each search for such a home walks the excluded set once more.
+**Cost.** Each choice for such an egress walks the excluded set once more. A victim can starve beside a correct suspect that is `unstable`, until that probation ends.
 
-**Second reader.** Checked that the new weight stays below a suspect's and far below a bar, and ran the seeds above.
+**Second reader.** Of the first mend: checked that the new weight stays below a suspect's and far below a bar.
