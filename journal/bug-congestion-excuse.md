@@ -28,5 +28,6 @@ Expected to fail: `APairThatDropsAndSaysThatItIsCongested.IsExcludedWithinAMinut
 
 More routers become `congested`, as the detours have less to spare: 103 on Sprint in place of 75, and 7 or 8 in `rolling-upgrade` in place of 4 to 7. Its limit is 8, which one of four other seeds misses with 9.
 To send traffic back from a detour that is over 86% full did not lower that. It has not been run on 640 routers.
+Other overloaded pinned scenarios now [starve a stream](bug-starving-streams.md): 7029620, 31000356 and fuzz-30 do, and 618560353, 7010566 and fuzz-85 no longer. Of 300 fresh random scenarios none failed, before or after.
 Traffic takes longer ways for as long as a router is `congested`, five minutes at the least, and is reordered once when it moves. Each ingress spends up to 12 probes and three searches a second.
 An attacker that floods a correct router until it is `congested` can draw traffic onto itself.

@@ -18,3 +18,5 @@ Those stay, as alteration went unseen on links of any size. It now holds on its 
 **Cost.** Junk summaries alone can take half of a link of under 1.3 Mbit/s, where they took a quarter.
 
 **Second reader.** A tester read the change, and overfilled links of 0.2 and 1 Mbit/s between real routers: nothing became `lossy`. The restart of a whole mesh was not repeated on real routers.
+
+Since shunning changed its routes, the scenario holds on its own seed. That is no fix: `OnEverySeed.InquiriesLeaveRoomForSummaries` is now the expected failure.

@@ -32,5 +32,11 @@ TEST(OnEverySeed, AVictimLeavesAnAttackerThatIsUnstable) {
   known_bug("home-through-the-unstable", [&] { EXPECT_EQ(violation, ""); });
 }
 
+TEST(OnEverySeed, InquiriesLeaveRoomForSummaries) {
+  const std::string violation =
+      first_violation("regressions/inquiries-crowd-summaries.yaml", "the scenario's limits are met", 20);
+  known_bug("inquiries-crowd-summaries", [&] { EXPECT_EQ(violation, ""); });
+}
+
 }  // namespace
 }  // namespace tallymesh::sim
