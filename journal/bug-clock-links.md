@@ -23,3 +23,4 @@ In 100 simulated boots of that play's mesh with such clocks, a link took over 10
 **Second reader.** Read it, and ran its tests. Nobody has tried it against a real NTP daemon.
 A tester told twelve processes in a line that their hosts were synchronised, 30 s from the mesh's time. In over two minutes of slewing no packet was lost and no epoch was disputed, and then an attacker was accused as soon as without.
 If one host is synchronised to another time, the differences add up along the line, by 0.2 s a hop. That did no harm at 1.4 s; more was not tried.
+Another booted twelve processes six times, with clocks spread over a second. Every link was up within about 3 s, with no verdict and no split epoch.

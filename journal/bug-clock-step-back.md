@@ -20,3 +20,4 @@ A step of under a minute is not passed over, nor one to a synchronised clock. Th
 
 **Second reader.** Read it, and ran its tests.
 A tester rebooted twelve processes 75 s behind, two with empty disks. Ten began a minute later, the two stepped to them, and sealing went on within 25 s, with no epoch sealed twice.
+Another rebooted nine of twelve with empty disks and clocks 130 s behind, with and without the other three: sealing went on within 14 s, and no epoch was sealed twice. A mesh whose clocks had been ahead, and were then set right but not synchronised, stepped two minutes ahead when it reached those seconds, and lost about 0.3 s of all traffic with no fault at that moment.

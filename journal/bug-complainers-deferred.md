@@ -11,3 +11,5 @@
 **Test.** `TwoKeysThatFloodInTurn.GetNoCorrectRouterDeferred` failed before. Agreement does not depend on who complains, so the models are unchanged.
 
 **Cost.** A faulty author is forgiven as much: up to four more epochs in 60`f` s for each source that is discredited anyway.
+
+**Second reader.** A tester read it, and found no fault. It was not tried on real processes.

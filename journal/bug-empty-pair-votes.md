@@ -1,7 +1,7 @@
 # empty-pair-votes: two routers with empty disks called themselves caught up, and sealed the empty set
 
 **State:** partly fixed.
-**Known issue:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts; if they are most of a mesh that the operator has called new within a week, they also seal.
+**Known issue:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts; if they are most of a mesh that the operator has called new within a week, or whose first certificates are of an earlier version, they also seal.
 
 **How it showed.** `promise-check amnesia`: two neighbours come back with empty disks behind a cut, and each seals nine epochs without a conviction that all others seal.
 
@@ -37,3 +37,5 @@ One break, mended: a neighbour's word that epochs are spent gave an empty disk a
 By reading: a liar cannot take a history away, and can keep one from a router only by cutting it off from all that have one. It can give one to an empty disk that reaches nobody else, just as it could always withhold its records.
 
 Another read that mend, and found no fault.
+A tester ran lines of real processes: two empty disks of five sealed nothing, and three raised the alarm a month on, until `--new-mesh` and a reload. But certificates of an earlier version have no date, and `tally keygen` gives them none, so three of five then sealed and answered that nothing was excluded (`KeygenTest.DatesAMeshWhoseCertificatesAreOfAnEarlierVersion` is expected to fail).
+And the size [goes stale](bug-stale-mesh-size.md).

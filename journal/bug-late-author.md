@@ -27,3 +27,4 @@ Epochs are skipped until a source is deferred. Declarations have one more field,
 **Second reader.** Read the first draft, and mended two faults: the digest was kept from one epoch to the next although the judges changed, and the complaints of an author that a judge had left out still counted (`JUDGED_COUNT` in the model). Another read it through, and found that the seal no longer commits to the whole excluded set.
 A tester attacked it with the test bed's late, visiting and flooding routers amid repeated partitions, in 30 simulations and three runs of real processes: no epoch was split, and sealing went on. But see [slower-than-delta](bug-slower-than-delta.md).
 The two edited `Ledger.SkipsEpochsForALateVerdict*` tests demand the same numbers of the new rule, and the audit passes over only complaints, which are no verdicts. `model/deferral.pml` asserts what its forerunner did, but of a seal that holds less: that is the known issue.
+A tester read the marked seal and the forgiveness of complaints, and found no fault, but played no late author on real processes.

@@ -1,6 +1,7 @@
 # old-image-higher-f: a router from an image of before `f` was lowered sealed other sets for good
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** A router that comes back with a disk from before `max_compromised` was lowered can miss a conviction, and seal other sets, if the accusations by then need more than `f` faulty routers.
 
 **How it showed.** A tester lowered `f`, had a router convicted, and restored another from an older image. It lacked the conviction, and all 37 of its epochs were in dispute.
 
@@ -8,6 +9,9 @@
 
 **Fix.** It takes the later certificate's `f` too.
 
-**Test.** `ARouterFromAnImageOfBeforeFWasLowered.*` failed before.
+**Test.** `ARouterFromAnImageOfBeforeFWasLowered.*` failed before. `AConvictionThatComesWhileAHigherFIsFollowed.*` is expected to fail.
 
 **Cost.** None.
+
+**Second reader.** A tester restored a disk from before `f` was lowered, on seven processes, and the router caught up. But it begins with [that disk's `f`](bug-mixed-f.md), refuses its neighbours' finding, and must draw it again by itself.
+That failed when the conviction was by elimination and a later accusation needed a third faulty router: every epoch from then on was split. Before the disk kept `f`, none was. Not yet tried: to keep such a finding, and judge it again when `f` falls.

@@ -18,3 +18,4 @@ No input tells these apart, so a router either seals in both cases or in neither
 
 **Second reader.** A tester ran the first case again on real processes, and it still failed: its copies were taken before any epoch was spent, and the mark that stood in for those never grew old.
 The mark now holds its time (`Ledger.HasNoHistoryFromAnOldDiskThatHadSealedNothingYet` failed before). That case now holds, as does one with later copies, also when the pair is restarted once more behind the cut.
+Another restored two of a line of five, and they sealed nothing. They did seal if that mesh had [grown from three](bug-stale-mesh-size.md).

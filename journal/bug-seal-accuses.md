@@ -12,3 +12,5 @@
 Two checks took the old digest for right, and now demand the marked one: `ASourceThatOneRouterComplainsOf.*`, and the audit's `a_seal_commits_to_the_excluded_set`.
 
 **Cost.** Routers from before and after this change seal different digests while a source is deferred.
+
+**Second reader.** A tester read the two changed checks. `ASourceThatOneRouterComplainsOf.*` is stricter, as it now demands the exact digest of every epoch. The audit's check is stricter on digests, but now accepts any seal whose event names a deferred source, where it used to object if that hid a verdict; no other check of the audit asks whether the source deserved it.

@@ -20,3 +20,4 @@ A link counts with the lesser of its two ends' delays, and at most 0.75 s, so on
 **Second reader.** A tester ran the first case on 30 real processes, and it held. But the first fix stopped the sealing after every record, even a timely one or a deferred source's, and a fast link counts as slow if both its ends have a slow one.
 On a line of eight with a site 300 ms from each, which a record crosses in 0.62 s, one router under `visit` left the outer routers 6 epochs in 70 s; they had 64 before the fix, and 58 with the sites near.
 That is mended as above.
+Another slowed every link of a line of 14 processes to 350 ms, and to 500 ms, and 20 s later began to make records at either end. No epoch of 76 was split, and every router sealed over 50.

@@ -11,3 +11,5 @@
 **Test.** `Ledger.HasNoHistoryFromATornDisk*` failed before. In the tester's case both routers now refuse to answer, and seal nothing unlike the mesh.
 
 **Cost.** Such a router, if it reaches no sound disk and not most of the mesh, stays `catching_up`.
+
+**Second reader.** A tester ran the first case again on twelve processes: both routers refused to answer, and sealed nothing unlike the mesh. In 36 random faults, among them torn disks and power cuts, no epoch was split and no conviction forgotten.

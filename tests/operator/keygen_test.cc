@@ -1,8 +1,10 @@
 #include "operator/keygen.h"
 
 #include <absl/strings/str_replace.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "known_bug.h"
 #include "operator/daemon_config.h"
 #include "operator/key_files.h"
 #include "temp_folder.h"
@@ -285,6 +287,43 @@ links:
   EXPECT_EQ(certificate("a").mesh_size(), 6);
   run(kMesh);
   EXPECT_EQ(certificate("a").mesh_size(), 3);
+}
+
+// Routers a, b and so on, in a line.
+std::string line_of(int size) {
+  std::string routers = "routers:\n";
+  std::string links = "links:\n";
+  for (int index = 0; index < size; ++index) {
+    const char name = static_cast<char>('a' + index);
+    routers += fmt::format("  - {{name: {}, address: 192.0.2.{}}}\n", name, 1 + index);
+    if (index > 0) links += fmt::format("  - {{ends: [{}, {}]}}\n", static_cast<char>(name - 1), name);
+  }
+  return routers + links;
+}
+
+TEST_F(KeygenTest, LetsNoTwoRoutersPassForMostOfAMeshThatHasGrownToFive) {
+  run(line_of(3));
+  run(line_of(5));
+  known_bug("stale-mesh-size", [&] { EXPECT_GE(certificate("a").mesh_size(), 2 * 2); });
+}
+
+TEST_F(KeygenTest, LetsThreeRoutersPassForMostOfAMeshThatHasShrunkToFour) {
+  run(line_of(6));
+  run(line_of(4));
+  known_bug("stale-mesh-size", [&] { EXPECT_LT(certificate("a").mesh_size(), 2 * 3); });
+}
+
+// Without a date, empty disks may take the mesh for new for ever.
+TEST_F(KeygenTest, DatesAMeshWhoseCertificatesAreOfAnEarlierVersion) {
+  for (const std::string name : {"a", "b", "c"}) {
+    pb::Certificate old = certificate(name);
+    old.clear_founded();
+    old.clear_mesh_size();
+    const crypto::SecretKey signer(read_private_key(folder / "operator.key"));
+    write_file(home(name) / "router.cert", wire::certify(old, signer).SerializeAsString());
+  }
+  ASSERT_THAT(run(kMesh).updated, ElementsAre("a", "b", "c"));
+  known_bug("empty-pair-votes", [&] { EXPECT_NE(certificate("a").founded(), 0); });
 }
 
 }  // namespace
