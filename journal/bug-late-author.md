@@ -28,3 +28,4 @@ Epochs are skipped until a source is deferred. Declarations have one more field,
 A tester attacked it with the test bed's late, visiting and flooding routers amid repeated partitions, in 30 simulations and three runs of real processes: no epoch was split, and sealing went on. But see [slower-than-delta](bug-slower-than-delta.md).
 The two edited `Ledger.SkipsEpochsForALateVerdict*` tests demand the same numbers of the new rule, and the audit passes over only complaints, which are no verdicts. `model/deferral.pml` asserts what its forerunner did, but of a seal that holds less: that is the known issue.
 A tester read the marked seal and the forgiveness of complaints, and found no fault, but played no late author on real processes.
+A tester found that the audit's check on seals had come to accept any seal that names a source as left out. It now does so only if that source has a compromised router (`test_promise_audit.py -k only_the_records`).

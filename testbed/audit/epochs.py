@@ -88,10 +88,15 @@ def settled_seals(run):
                     yield life, seal
 
 
+def rightly_left_out(run, seal):
+    """A seal names the sources that it leaves out. Only one with a compromised router excuses another digest."""
+    sources = seal.get("detail", "").removeprefix("without the records of ").split(", ")
+    return {f"without {source}" for source in sources if set(source.split(" to ")) & set(run.compromised)}
+
+
 def a_seal_commits_to_the_excluded_set(run):
-    """Agreement on digests would be worth nothing if different sets had the same one. A seal also names what it leaves out."""
-    left_out = lambda seal: {seal["detail"]} if seal.get("detail") else set()
-    pairs = {(seal["excluded"], to_be_sealed(life.held(seal["t"])) | left_out(seal)) for life, seal in settled_seals(run)}
+    """Agreement on digests would be worth nothing if different sets had the same one."""
+    pairs = {(seal["excluded"], to_be_sealed(life.held(seal["t"])) | rightly_left_out(run, seal)) for life, seal in settled_seals(run)}
     for digest, held in pairs:
         others = [sorted(other) for d, other in pairs if (d == digest) != (other == held)]
         yield f"the digest {digest} of {sorted(held)} clashes with that of {others[0]}" if others else None

@@ -265,6 +265,15 @@ def test_an_accusation_replaces_what_is_lossy_only_on_longer_segments(tmp_path, 
     assert line.startswith("held" if holds else "BROKEN")
 
 
+@pytest.mark.parametrize("source, holds", [("x", True), ("a to x", True), ("b", False), ("a to c", False)])
+def test_a_seal_may_leave_out_only_the_records_of_a_compromised_router(tmp_path, source, holds):
+    record = Record()
+    for router in CORRECT:
+        record.change(router, "epoch", 70, 75, excluded="partial-x", detail=f"without the records of {source}")
+    [line] = [line for line in record.audit(tmp_path).stdout.splitlines() if "a seal commits" in line]
+    assert line.startswith("held" if holds else "BROKEN")
+
+
 @pytest.mark.parametrize("check, doctor", DOCTORED, ids=[check for check, _ in DOCTORED])
 def test_a_doctored_record_fails(tmp_path, check, doctor):
     record = Record()
