@@ -1,7 +1,7 @@
 # stale-pardon: pardoning one router lifted another's conviction
 
 **State:** partly fixed.
-**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked if the pardoned and the convicted are left out, or by routers behind those when all the others have restarted, or `--despite-partition` was given; if all that are asked lie, they can also hide routers by showing old certificates. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back.
+**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, convicts aside, or `--despite-partition` was given; if all that are asked lie, they can also hide routers by showing old certificates. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back.
 
 **How it showed.** y was convicted with x as a witness. The operator pardoned x through a router that was behind, or lied, or with a
 file from `keygen --replace`. Every router then lifted y's conviction. It broke row 16 of the promise check in 7 runs of 7.
@@ -15,6 +15,8 @@ heard, and checked no list at all in a `--file`.
 - Nothing is signed or handed over while three or more linked routers, or one whose certificate is unknown, are out of touch (`out_of_touch`). Each must be asked itself, or sign in
   [a muster](bug-paused-answers.md) that it holds no conviction of which the tool has not heard; or the operator must say `--despite-partition`. The tool checks those answers and the certificates itself.
   So neither a relay nor the routers asked can hide a conviction or a partition, unless all of those show certificates from before the hidden routers were linked, or the operator's public key is not at hand.
+  The pardoned router counts like any other while it is silent. A known convict joins those around it, but is not counted: beside it, two routers convict a third only if over f are compromised.
+  A certificate that no router shows is taken from the operator's folder.
   One or two routers that are down stop nothing, or a large mesh would need the flag every day. Rows 28 and 41 also pardon while two neighbours are out of touch.
 - The routers are asked again afterwards. If the pardon has lifted a conviction that came meanwhile, the command fails, and says how to bring it back.
 
@@ -42,7 +44,7 @@ Keeping a conviction only at the routers that held it splits the excluded set. L
 `test_the_only_router_asked_cannot_hide_a_conviction_from_a_pardon` fails without the muster.
 `AConviction.OutlastsAPardonThatWasSignedWithoutKnowingOfItOrComesBackOnceItIsUpheld` is the expected failure. Rows 16, 28 and 41 to 43 hold in the plays `stale`, `liars` and `split`; in `liars` [only with `--despite-partition`](bug-paused-answers.md).
 
-**Cost.** A pardon in a split mesh needs a socket on each side, or a flag. A router that is asked can stop a pardon by a lie, until it is left out. `--file` needs a router that has caught up, or the same flag. The reply to `events` has a new field, `now`,
+**Cost.** A pardon in a split mesh needs a socket on each side, or a flag. A router that is asked can stop a pardon by a lie, until it is left out. `--file` needs a router that has caught up, or the same flag. So does the pardon of a router that is off with three around it, or with two if it is not convicted; or whose certificate neither the routers nor the folder at hand have. The reply to `events` has a new field, `now`,
 and the map leaves out a link that one end's certificate has dropped.
 
 **Second reader.** Of the first mend: it signed through a router that had caught up and was then cut off, took any `--file`, and could be made to uphold a
@@ -53,4 +55,4 @@ A host's clock that was set after the start made a new cut look old, and an old 
 The look afterwards is from that reader too. The muster has since replaced that check.
 A tester of the muster had a conviction lifted without a word in two ways, each in 3 runs of 3. Both are older than the muster, and come from leaving the pardoned router out of the search for groups.
 With f = 1, a witness, the convict and a second witness were cut off, and the first was given a new key: the other two counted as too few (with one router more it was refused). And with four routers behind a pardoned router that was off, all the others restarted, and so had no certificate that told of those four (with two left running it was refused).
-`test_pardons.py -k reached_through` is expected to fail. Not yet attempted: to count a silent suspect in its group, and to read the certificates in the operator's folder too.
+Both are mended as above: `test_pardons.py -k 'reached_through or joins_the_routers'`.

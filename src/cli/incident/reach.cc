@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/limits.h"
 #include "cli/incident/signed_map.h"
+#include "operator/bad_input.h"
 #include "operator/key_files.h"
 #include "wire/signed.h"
 
@@ -13,16 +14,64 @@ namespace tallymesh::incident {
 namespace {
 
 using Routers = std::set<std::string>;
+using Certificates = std::map<uint32_t, wire::Certificate>;
 using std::chrono::steady_clock;
 
-constexpr size_t kSmallestPartition = 3;
+constexpr std::ptrdiff_t kSmallestPartition = 3;
 constexpr std::chrono::milliseconds kAskingPause{50};
+
+void keep_latest(wire::Certificate one, Certificates& all) {
+  wire::Certificate& latest = all[number(one.id)];
+  if (latest.serial <= one.serial) latest = std::move(one);
+}
+
+// What `tally keygen` has left beside the operator's key.
+Certificates issued_in_folder(const Scrutiny& scrutiny) {
+  Certificates all;
+  if (!scrutiny.key) return all;
+  std::error_code absent;
+  const auto homes = std::filesystem::path(scrutiny.key_file).parent_path() / "routers";
+  for (const std::filesystem::path& home : std::filesystem::directory_iterator(homes, absent)) {
+    try {
+      auto one = wire::Certificate::read(read_signed(home / "router.cert"));
+      if (one && one->is_signed_by(*scrutiny.key)) keep_latest(std::move(*one), all);
+    } catch (const BadInput&) {  // it stays unknown
+    }
+  }
+  return all;
+}
+
+// A pardon in the folder may void the evidence already.
+bool is_convict(const std::string& router, const Accounts& accounts) {
+  const std::string id = "convicted:" + router;
+  return accounts.scrutiny->standing(id) >= Standing::kPardoned &&
+         std::ranges::any_of(accounts.heard, [&](const Account& one) { return one.holds(id); });
+}
+
+// Less those that one end's certificate has dropped.
+Links certified_links(const Certificates& certificates) {
+  Links links;
+  for (const auto& [id, certificate] : certificates) {
+    const pb::Certificate terms = certificate.message();
+    for (const pb::Certificate::Link& link : terms.links()) {
+      const auto other = certificates.find(link.neighbor());
+      if (other == certificates.end() ||
+          std::ranges::count(other->second.links, certificate.id, &wire::Certificate::Link::neighbor) > 0)
+        links.emplace(certificate.name, link.name());
+    }
+  }
+  return links;
+}
 
 // Who is in the mesh and who has answered. It takes nothing on the word of the router that hands it over, unless the
 // operator's key is not at hand. Safe from several threads.
 class Roll {
  public:
-  Roll(const Accounts& accounts, Routers suspects) : key_(accounts.scrutiny->key), suspects_(std::move(suspects)) {
+  Roll(const Accounts& accounts, Routers suspects)
+      : key_(accounts.scrutiny->key), suspects_(std::move(suspects)), issued_(issued_in_folder(*accounts.scrutiny)) {
+    for (const std::string& name : suspects_) {
+      if (is_convict(name, accounts)) convicts_.insert(name);
+    }
     for (const Account& account : accounts.heard) heard_.insert(account.name);
   }
 
@@ -31,8 +80,7 @@ class Roll {
       auto one = wire::Certificate::read(signed_in(hex));
       if (!one || (key_ && !one->is_signed_by(*key_))) throw ControlError("it shows a false certificate");
       const std::scoped_lock lock(mutex_);
-      wire::Certificate& latest = certificates_[number(one->id)];
-      if (latest.serial <= one->serial) latest = std::move(*one);
+      keep_latest(std::move(*one), certificates_);
     }
   }
 
@@ -49,7 +97,8 @@ class Roll {
       if (answered_.contains(signer.name) || says->serial() != signer.serial) continue;
       if (!wire::open<pb::MusterAnswer>(envelope, signer.key)) throw ControlError("it shows a false answer");
       answered_.insert(signer.name);
-      if (std::ranges::all_of(says->convicted(), is_suspect)) cleared_.insert(signer.name);
+      if (suspects_.contains(signer.name) || std::ranges::all_of(says->convicted(), is_suspect))
+        cleared_.insert(signer.name);
     }
   }
 
@@ -61,52 +110,42 @@ class Roll {
 
   Names missing() const {
     const std::scoped_lock lock(mutex_);
-    const Links links = certified_links();
+    if (certificates_.empty()) return {heard_.begin(), heard_.end()};
+    Certificates all = certificates_;
+    all.insert(issued_.begin(), issued_.end());  // only into the gaps, as the folder may be ahead of the routers
+    const Links links = certified_links(all);
     Routers known;
-    for (const auto& [id, certificate] : certificates_) known.insert(certificate.name);
+    for (const auto& [id, certificate] : all) known.insert(certificate.name);
     Routers starts;
     std::ranges::set_intersection(heard_, known, std::inserter(starts, starts.end()));
-    if (known.empty()) return {heard_.begin(), heard_.end()};
     Routers in_mesh;  // those that were removed are linked to nobody here
     for (const std::string& start : starts.empty() ? known : starts) take_all_from(start, links, in_mesh);
     Routers taken = cleared_;
     taken.insert(starts.begin(), starts.end());
-    taken.insert(suspects_.begin(), suspects_.end());
+    // Beside a convict, it takes three others to convict one more, unless over f are compromised.
+    const auto counts = [&](const std::string& one) { return !convicts_.contains(one); };
     // Without its certificate there is no telling how many are behind it.
     const auto is_unknown = [&](const std::string& one) { return !known.contains(one); };
     Names missing;
     for (const std::string& name : in_mesh) {
       const Names group = take_all_from(name, links, taken);
-      if (group.size() >= kSmallestPartition || std::ranges::any_of(group, is_unknown))
+      if (std::ranges::count_if(group, counts) >= kSmallestPartition || std::ranges::any_of(group, is_unknown))
         missing.insert(missing.end(), group.begin(), group.end());
     }
     return missing;
   }
 
  private:
-  // Less those that one end's certificate has dropped.
-  Links certified_links() const {
-    Links links;
-    for (const auto& [id, certificate] : certificates_) {
-      const pb::Certificate terms = certificate.message();
-      for (const pb::Certificate::Link& link : terms.links()) {
-        const auto other = certificates_.find(link.neighbor());
-        if (other == certificates_.end() ||
-            std::ranges::count(other->second.links, certificate.id, &wire::Certificate::Link::neighbor) > 0)
-          links.emplace(certificate.name, link.name());
-      }
-    }
-    return links;
-  }
-
   const uint64_t call_ = load<uint64_t>(fresh_secret().data()) | 1;
   std::optional<crypto::PublicKey> key_;
   Routers suspects_;
+  Certificates issued_;
+  Routers convicts_;  // of the suspects
   Routers heard_;
   mutable std::mutex mutex_;
-  std::map<uint32_t, wire::Certificate> certificates_;
+  Certificates certificates_;
   Routers answered_;
-  Routers cleared_;  // those of them that hold no other conviction
+  Routers cleared_;  // those of them that hold no other conviction, or are suspects
 };
 
 // For as long as answers are missing, and new ones keep coming.

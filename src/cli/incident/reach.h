@@ -13,9 +13,9 @@ using Links = std::multimap<std::string, std::string>;
 // What these links join to `start`, of the routers that are not `taken`. They are taken afterwards.
 Names take_all_from(const std::string& start, const Links& links, std::set<std::string>& taken);
 
-// The routers that were not heard, and have not signed that they hold no conviction but of the `suspects`. No word is
-// expected from those, and a router or two that are down do not count: they must be three that are linked, or include
-// one whose certificate is unknown.
+// The routers that were not heard, and have not signed that they hold no conviction but of the `suspects`. Any answer
+// will do from those. A router or two that are down do not count: they must be linked, and three without the convicts
+// among them, or include one whose certificate neither the routers nor the operator's folder have.
 Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const std::set<std::string>& suspects);
 
 }  // namespace tallymesh::incident
