@@ -1,7 +1,7 @@
 # dead-keys-convict: a router with an empty disk convicted correct routers, on the word of pardoned keys
 
 **State:** partly fixed.
-**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives; and that evidence file passes for valid again once the correct router's key is changed.
+**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives.
 
 **How it showed.** With f = 1, two routers were convicted and pardoned in turn. A third came back with an empty disk, and stored, announced and obeyed convictions of two
 correct routers for a moment. Their evidence files stayed. An attacker that holds one dead key could do it on any link.
@@ -12,7 +12,7 @@ correct routers for a moment. Their evidence files stayed. An attacker that hold
 It waits on the disk under a key of its own, so a restart does not end the wait. If an old pardon has voided it by then, it is dropped, and never announced or exported.
 While one waits, a router that has heard no more than f neighbours gives the others 3 s to answer.
 
-**Second fix.** The evidence file of such a conviction stayed, and passed for valid. A router now keeps its pardons beside its evidence, and `tally-verify` counts them against any conviction of a key that is still alive.
+**Second fix.** The evidence file of such a conviction stayed, and passed for valid. A router now keeps its pardons beside its evidence, and `tally-verify` counts them against a conviction. If the convicted key has been killed since, it counts those that were signed until then.
 The file is not moved or deleted, as a later pardon may uphold it.
 
 **What is left.** No fix is possible for a router that hears only the attacker, or routers that lack the pardon. Take two meshes. In one, x was pardoned and y holds its dead key. In the other there was
@@ -34,4 +34,5 @@ A finding that turned out void was still announced, and could be exported. A new
 Another read the waiting keys for a crash after each write, and found no verdict that is announced and then lost: the waiting copy is erased only after the final one is written. After a crash between the two,
 the finding waits again, still before any link is up. The rogue's end mark only makes its test harder to pass.
 A tester saw the file turn invalid on real routers when the pardon came. But it is valid again as soon as the wrongly convicted router's own key is changed, for any reason: `tally-verify` then passes over every pardon beside it.
-`test_pardons.py -k stays_invalid` is expected to fail. Not yet attempted: to pass over only that router's own pardons, since a sound conviction is upheld by the others.
+That is mended. To pass over only that router's own pardons would not do: a witness's pardon of years later upholds nothing that has ended, and would void a sound file. So the pardons' dates decide, which are by the operator's clock.
+`test_pardons.py -k stays_invalid` and `test_segments.py -k stays_as_it_was` fail without the mend.

@@ -85,14 +85,14 @@ def evidence(verdict, routers, *accusations, format=1):
     return pb.Evidence(format=format, verdict=verdict, routers=names, accusations=accusations).SerializeToString()
 
 
-def pardon(router, generation=2, operator=OPERATOR, upheld=()):
+def pardon(router, generation=2, operator=OPERATOR, upheld=(), epoch=0):
     standing = {each.id: each.generation for each in upheld}
-    body = pb.Pardon(router=router.id, name=router.name, generation=generation, upheld=standing)
+    body = pb.Pardon(router=router.id, name=router.name, generation=generation, upheld=standing, epoch=epoch)
     return sign(body, operator).SerializeToString()
 
 
-def check(data, *pardons):
-    return check_evidence(data, OPERATOR_KEY, [read_pardon(each, OPERATOR_KEY) for each in pardons])
+def check(data, *pardons, beside=()):
+    return check_evidence(data, OPERATOR_KEY, *([read_pardon(each, OPERATOR_KEY) for each in some] for some in (pardons, beside)))
 
 
 def is_valid(data):
@@ -102,6 +102,6 @@ def is_valid(data):
         return False
 
 
-def refused(reason, data, *pardons):
+def refused(reason, data, *pardons, beside=()):
     with pytest.raises(Invalid, match=reason):
-        check(data, *pardons)
+        check(data, *pardons, beside=beside)
