@@ -1,7 +1,7 @@
 # wire-guess: when a wire lost its address, the firewall took the customers' device for it
 
 **State:** partly fixed.
-**Known issue:** Unless `underlay_devices` names the wires, devices without ARP, such as tunnels, can be mistaken: a wire that moves to one with a wider subnet is not guarded against a flood, and customers on one whose subnet surrounds a wire's get nothing from the mesh until that wire has first had its address; nor do customers with such a subnet and proxy ARP, while the wire has lost its address.
+**Known issue:** Unless `underlay_devices` names the wires, devices without ARP, such as tunnels, can be mistaken: a wire that moves to one with a wider subnet is not guarded against a flood, and customers on one, or behind proxy ARP, whose subnet surrounds a wire's get nothing from the mesh until that wire has first had its address.
 
 **How it showed.** Found by a tester. The customers' subnet surrounded a wire's. The wire went down and lost its address, and the customers got nothing more from the mesh, by any link.
 
@@ -12,10 +12,12 @@
 **Second fix.** It also reads the kernel's table of neighbours. A device on which the neighbour answers ARP or neighbour discovery is its wire, however wide its subnet. One on which it was asked, and has never answered, is not.
 A wire on which it has once answered stays guarded while it is silent.
 
+**Third fix.** Anyone can answer ARP. So a known wire is given up for a wider subnet only once the link's session has lasted there too, for longer than a session outlives its wire. The wires are also saved at the very first start, and not a second later.
+
 **Test.** `test_nor_does_it_when_the_wire_loses_its_address_or_after_a_restart_then` in tests/e2e/test_egress_host.py. `test_nor_does_it_when_the_wire_has_yet_to_get_its_address` and `test_a_wire_that_moves...[on]` fail without the second fix, and now wait for the firewall's next look.
 `test_a_wire_that_moves...[off]` is the expected failure.
 
-**Cost.** A file, `wires`, in the state folder. Either correction takes up to a second. A wire whose neighbour has never answered is open until it does. While a wire has no address, a customer whose subnet surrounds it can answer ARP in the neighbour's name, and so cut off its own device.
+**Cost.** A file, `wires`, in the state folder. A wire that moves to a wider subnet is open until its session has lasted some 7 s (12 s at the longest `dead_time_ms`); the other correction takes up to a second. A wire whose neighbour has never answered is open until it does.
 
 **Second reader.** A tester reran the first case on real routers, and it passes. Two cases were left: a wire that has yet to get its address, and one that moves, which came with the first fix. Addresses alone do not tell those apart, which led to the second fix.
-Another found that the second fix brings the first case back if the customers' gateway merely has proxy ARP: 0 of 200 packets reached them, and all 200 without it. `test_nor_does_it_when_the_customers_gateway_has_proxy_arp` is expected to fail. Not yet attempted: to move only to a device on which the link's session has come up.
+Another found that the second fix brings the first case back if the customers' gateway merely has proxy ARP: 0 of 200 packets reached them, and all 200 without it. That led to the third fix, without which `test_nor_does_it_when_the_customers_gateway_has_proxy_arp` fails.

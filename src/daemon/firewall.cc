@@ -140,35 +140,44 @@ std::vector<Interface> read_interfaces() {
 Firewall::Way Firewall::way_to(const wire::Address& neighbor, const Way& known,
                                const std::vector<Interface>& interfaces, const Resolutions& resolutions) {
   Way way;
-  bool has_known_device = false;
   for (const Interface& one : interfaces) {
     if (!one.adjoins(neighbor)) continue;
-    has_known_device |= known.devices.contains(one.device);
     if (one.subnet.length > way.length) way = {one.subnet.length};
     if (one.subnet.length == way.length && !one.is_loopback) way.devices[one.device] = false;
   }
-  bool is_answered = false;
   for (auto& [device, has_answered] : way.devices) {
-    has_answered = resolutions.of(device, neighbor).value_or(false);
-    is_answered |= has_answered;
-    has_answered |= known.devices.contains(device) && known.devices.at(device);
+    has_answered = resolutions.of(device, neighbor).value_or(false) ||
+                   (known.devices.contains(device) && known.devices.at(device));
   }
-  return way.length < known.length && !has_known_device && !is_answered ? known : way;
+  return way;
 }
 
-std::set<std::string> Firewall::wires(const FirewallPolicy& policy, const std::vector<Interface>& interfaces) {
-  std::set<std::string> devices;
+Firewall::Names Firewall::wires(const FirewallPolicy& policy, const std::vector<Interface>& interfaces,
+                                const Names& in_session) {
+  Names devices;
   if (policy.underlay_devices) devices.insert(policy.underlay_devices->begin(), policy.underlay_devices->end());
   if (!saved_) saved_ = ways_ = read_ways(policy.ways_file);
   const Resolutions resolutions;
+  auto moved_before = std::exchange(moved_for_, {});
   Ways ways;
   for (const auto& [name, endpoint] : policy.neighbors) {
-    const Way way = way_to(endpoint.address, ways_[endpoint.address], interfaces, resolutions);
+    const wire::Address& address = endpoint.address;
+    const Way& known = ways_[address];
+    Way way = way_to(address, known, interfaces, resolutions);
+    const auto is_known_wire = [&](const Interface& one) {
+      return one.adjoins(address) && known.devices.contains(one.device);
+    };
+    if (way.length < known.length && std::ranges::none_of(interfaces, is_known_wire)) {
+      const bool is_answered = std::ranges::any_of(way.devices, [](const auto& one) { return one.second; });
+      if (is_answered && in_session.contains(name)) moved_for_[name] = moved_before[name] + kPause;
+      // The first look proves nothing, and each has the sessions as they were a pause ago.
+      if (moved_for_[name] <= policy.longest_silence + 2 * kPause) way = known;
+    }
     for (const auto& [device, has_answered] : way.devices) {
-      const bool may_be_there = has_answered || resolutions.of(device, endpoint.address).value_or(true);
+      const bool may_be_there = has_answered || resolutions.of(device, address).value_or(true);
       if (may_be_there && !policy.underlay_devices) devices.insert(device);
     }
-    if (!way.devices.empty()) ways[endpoint.address] = way;
+    if (!way.devices.empty()) ways[address] = way;
   }
   ways_ = std::move(ways);
   if (ways_ != *saved_ && !is_trial_) save_ways(policy.ways_file);
@@ -199,7 +208,7 @@ void Firewall::save_ways(const std::filesystem::path& file) {
     for (const auto& [device, has_answered] : way.devices)
       text += fmt::format("{} {} {}{}\n", to_text(neighbor), way.length, device, has_answered ? "" : " unanswered");
   }
-  // The folder may be yet to come, or full. The next look tries again.
+  // The disk may be full. The next look tries again.
   if (std::ofstream(file) << text << std::flush) saved_ = ways_;
 }
 
@@ -208,10 +217,12 @@ Firewall::Firewall(bool is_trial) : context_(new_context(), nft_ctx_free), is_tr
   nft_ctx_buffer_error(context_.get());
 }
 
-void Firewall::install(const FirewallPolicy& policy, const std::vector<Interface>& interfaces) {
+void Firewall::install(const FirewallPolicy& policy, const std::vector<Interface>& interfaces,
+                       const Names& in_session) {
   const std::string table = (is_trial_ ? "trial_" : "tallymesh_") + policy.tun;
   std::string onto_wires;
-  for (const std::string& device : wires(policy, interfaces)) onto_wires += fmt::format(kWireRules, table, device);
+  for (const std::string& device : wires(policy, interfaces, in_session))
+    onto_wires += fmt::format(kWireRules, table, device);
   std::string about_neighbors;
   for (const auto& [name, endpoint] : policy.neighbors) about_neighbors += rule_for_errors_about(endpoint.address);
   const std::string rules =

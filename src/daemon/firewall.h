@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "base/limits.h"
 #include "daemon/resolutions.h"
 #include "operator/daemon_config.h"
 
@@ -30,22 +31,28 @@ struct FirewallPolicy {
       : tun(config.tun),
         neighbors(config.neighbors),
         underlay_devices(config.underlay_devices),
-        ways_file(config.state_dir / "wires") {}
+        ways_file(config.state_dir / "wires"),
+        longest_silence(limits::kMostDeadTimes * std::max(config.router.dead_time, limits::kIdleDeadTime)) {}
 
   std::string tun;
   std::map<std::string, Endpoint> neighbors;
   std::optional<std::vector<std::string>> underlay_devices;
   std::filesystem::path ways_file;  // so that a restart while a wire is down does not forget it
+  Duration longest_silence;         // that a session outlives
 };
 
 // The table belongs to this object: no other program can change or flush it, and it goes when the process does.
 class Firewall {
  public:
+  using Names = std::set<std::string>;
+  static constexpr Duration kPause = 1s;  // at least, between two calls of install()
+
   // A trial only asks the kernel whether it would take the rules.
   explicit Firewall(bool is_trial = false);
 
-  // Throws if the kernel refuses, and then the old rules stay. Needs CAP_NET_ADMIN.
-  void install(const FirewallPolicy& policy, const std::vector<Interface>& interfaces);
+  // Throws if the kernel refuses, and then the old rules stay. Needs CAP_NET_ADMIN. `in_session` are the neighbours
+  // that had a session after the last call.
+  void install(const FirewallPolicy& policy, const std::vector<Interface>& interfaces, const Names& in_session = {});
 
  private:
   // The devices with the narrowest subnet that holds a neighbour.
@@ -57,9 +64,9 @@ class Firewall {
   using Ways = std::map<wire::Address, Way>;
 
   // The devices that carry links, and no customer's packets: as configured, or else each neighbour's way. One that has
-  // lost its address stays the way, since a wider subnet that is left may be the customers'. Where the neighbour
-  // answers tells the two apart.
-  std::set<std::string> wires(const FirewallPolicy& policy, const std::vector<Interface>& interfaces);
+  // lost its address stays the way, since a wider subnet that is left may be the customers'. A gateway
+  // there may answer ARP in the neighbour's name, so only a session that lasts tells the two apart.
+  Names wires(const FirewallPolicy& policy, const std::vector<Interface>& interfaces, const Names& in_session);
   static Way way_to(const wire::Address& neighbor, const Way& known, const std::vector<Interface>& interfaces,
                     const Resolutions& resolutions);
   static Ways read_ways(const std::filesystem::path& file);
@@ -70,6 +77,8 @@ class Firewall {
   std::string installed_;
   Ways ways_;
   std::optional<Ways> saved_;
+  std::map<std::string, Duration>
+      moved_for_;  // by neighbour: how long it has had a session, and answered on a wider subnet
 };
 
 }  // namespace tallymesh

@@ -4,8 +4,8 @@
 
 namespace tallymesh {
 
-HostGuard::HostGuard(asio::io_context& loop, const DaemonConfig& config, Alarm alarm)
-    : loop_(loop), alarm_(std::move(alarm)), policy_(config), own_(look()) {
+HostGuard::HostGuard(asio::io_context& loop, const DaemonConfig& config, Alarm alarm, Sessions sessions)
+    : loop_(loop), alarm_(std::move(alarm)), sessions_(std::move(sessions)), policy_(config), own_(look()) {
   keep_looking();
 }
 
@@ -15,7 +15,7 @@ void HostGuard::reconfigure(const DaemonConfig& config) {
 
 HostGuard::Addresses HostGuard::look() {
   const std::vector<Interface> interfaces = read_interfaces();
-  firewall_.install(policy_, interfaces);
+  firewall_.install(policy_, interfaces, std::exchange(in_session_, {}));
   Addresses own;
   for (const Interface& one : interfaces) {
     const bool has_whole_subnet = one.is_loopback && wire::is_ipv4(one.address);
@@ -25,10 +25,13 @@ HostGuard::Addresses HostGuard::look() {
 }
 
 void HostGuard::keep_looking() {
-  const auto pause = std::make_shared<asio::steady_timer>(thread_, 1s);
+  const auto pause = std::make_shared<asio::steady_timer>(thread_, Firewall::kPause);
   pause->async_wait([this, pause](std::error_code) {
     try {
-      asio::post(loop_, [this, own = look()] { own_ = own; });
+      asio::post(loop_, [this, own = look()] {
+        own_ = own;
+        asio::post(thread_, [this, names = sessions_()] { in_session_ = names; });
+      });
       is_failing_ = false;
     } catch (const std::exception& error) {
       if (!std::exchange(is_failing_, true)) asio::post(loop_, std::bind(alarm_, std::string(error.what())));

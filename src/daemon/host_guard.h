@@ -13,10 +13,11 @@ namespace tallymesh {
 class HostGuard {
  public:
   using Alarm = std::function<void(const std::string&)>;
+  using Sessions = std::function<Firewall::Names()>;  // the neighbours that have one
 
   // Throws unless the firewall is in force. All else happens on the thread that runs `loop`, which must have stopped
   // before this is destroyed.
-  HostGuard(asio::io_context& loop, const DaemonConfig& config, Alarm alarm);
+  HostGuard(asio::io_context& loop, const DaemonConfig& config, Alarm alarm, Sessions sessions);
 
   void reconfigure(const DaemonConfig& config);
   bool is_own(const wire::Address& address) const { return own_.find(address).has_value(); }
@@ -29,7 +30,9 @@ class HostGuard {
 
   asio::io_context& loop_;
   Alarm alarm_;
-  FirewallPolicy policy_;  // these three are the thread's
+  Sessions sessions_;
+  FirewallPolicy policy_;  // these four are the thread's
+  Firewall::Names in_session_;
   Firewall firewall_;
   bool is_failing_ = false;
   Addresses own_;
