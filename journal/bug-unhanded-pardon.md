@@ -1,7 +1,6 @@
 # unhanded-pardon: a pardon that no router has makes a sound conviction look void
 
-**State:** partly fixed.
-**Known issue:** While the operator's folder holds a pardon that was never handed over, `tally agree` calls the convictions that it would lift `unproven`, though every router enforces them.
+**State:** fixed.
 
 **How it showed.** Seen by a tester, and again in another's case. `tally pardon --file` rightly refused a pardon. `tally show exclusions` then said of a conviction in force: "the operator has signed a pardon that voids its evidence. Do not act on their word."
 
@@ -15,4 +14,4 @@ With `f` holders or fewer it stays `unproven`, as they may all be [withholding t
 
 **Cost.** A field `awaits_pardon` in the JSON of `tally explain`.
 
-**Second reader.** A tester repeated the case on real routers: `show exclusions` and `explain` give the conviction with the warning, and `tally pardon` refuses to lift it. `tally agree` does not ask whether a conviction awaits a pardon, and still calls it `unproven`: `test_pardons.py -k agree_on` is expected to fail.
+**Second reader.** A tester repeated the case on real routers: `show exclusions` and `explain` give the conviction with the warning, and `tally pardon` refuses to lift it. `tally agree` still called it `unproven`. It now goes by the same rule: `test_pardons.py -k agree_on` fails without that.
