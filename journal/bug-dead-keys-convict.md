@@ -1,7 +1,7 @@
 # dead-keys-convict: a router with an empty disk convicted correct routers, on the word of pardoned keys
 
 **State:** partly fixed.
-**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives.
+**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives. `tally-verify` orders the pardons beside a file by the second of their signing: if a convict's and a witness's share one, or were handed over in the other order, a sound file can be called invalid, or a void one valid.
 
 **How it showed.** With f = 1, two routers were convicted and pardoned in turn. A third came back with an empty disk, and stored, announced and obeyed convictions of two
 correct routers for a moment. Their evidence files stayed. An attacker that holds one dead key could do it on any link.
@@ -36,3 +36,5 @@ the finding waits again, still before any link is up. The rogue's end mark only 
 A tester saw the file turn invalid on real routers when the pardon came. But it is valid again as soon as the wrongly convicted router's own key is changed, for any reason: `tally-verify` then passes over every pardon beside it.
 That is mended. To pass over only that router's own pardons would not do: a witness's pardon of years later upholds nothing that has ended, and would void a sound file. So the pardons' dates decide, which are by the operator's clock.
 `test_pardons.py -k stays_invalid` and `test_segments.py -k stays_as_it_was` fail without the mend.
+Another tester pardoned a convict and then its witness within one second, and the sound file was invalid from then on; 1.1 s apart, or before this mend, it stayed valid. So it was when the witness's pardon was signed first and handed over last, and the other way round a void file was valid again.
+`test_pardons.py -k signed_first` is expected to fail. Not yet attempted: to date each pardon after the folder's latest, and to have the router note which pardons it held when the convict's came.

@@ -1,7 +1,7 @@
 # stale-pardon: pardoning one router lifted another's conviction
 
 **State:** partly fixed.
-**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, convicts aside, or `--despite-partition` was given; if all that are asked lie, they can also hide routers by showing old certificates. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back.
+**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, convicts aside, or `--despite-partition` was given; if all that are asked lie, they can also hide routers by showing old certificates. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back. So can a mesh file that was edited and not yet installed, if the routers asked have restarted since the cut.
 
 **How it showed.** y was convicted with x as a witness. The operator pardoned x through a router that was behind, or lied, or with a
 file from `keygen --replace`. Every router then lifted y's conviction. It broke row 16 of the promise check in 7 runs of 7.
@@ -56,3 +56,5 @@ The look afterwards is from that reader too. The muster has since replaced that 
 A tester of the muster had a conviction lifted without a word in two ways, each in 3 runs of 3. Both are older than the muster, and come from leaving the pardoned router out of the search for groups.
 With f = 1, a witness, the convict and a second witness were cut off, and the first was given a new key: the other two counted as too few (with one router more it was refused). And with four routers behind a pardoned router that was off, all the others restarted, and so had no certificate that told of those four (with two left running it was refused).
 Both are mended as above: `test_pardons.py -k 'reached_through or joins_the_routers'`.
+Another tester found that the folder is believed where it is ahead of the routers. A site of three was cut off, the rest restarted, and the mesh file moved one of the site's links, which no router had been given: the pardon passed and lifted a conviction. It was refused without that edit, and before this mend.
+`test_pardons.py -k has_moved` is expected to fail. Not yet attempted: to let the folder only add routers to those that are missing.

@@ -15,3 +15,4 @@ With `f` holders or fewer it stays `unproven`, as they may all be [withholding t
 **Cost.** A field `awaits_pardon` in the JSON of `tally explain`.
 
 **Second reader.** A tester repeated the case on real routers: `show exclusions` and `explain` give the conviction with the warning, and `tally pardon` refuses to lift it. `tally agree` still called it `unproven`. It now goes by the same rule: `test_pardons.py -k agree_on` fails without that.
+Another tester read that change and reran its test, which asserts what the expected failure did, and also that two holders are not enough. Nothing was found.
