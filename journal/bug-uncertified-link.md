@@ -1,7 +1,7 @@
 # uncertified-link: a full link with no certified capacity makes correct routers `lossy`
 
 **State:** partly fixed.
-**Known issue:** A full link with no certified capacity still becomes `lossy` if its wire queues for under about 25 ms before it drops, as a policer or a small buffer does, or carries little more than 1 Mbit/s, and is used only by half if its delay varies much: certify such links.
+**Known issue:** A full link with no certified capacity still becomes `lossy` if its wire queues for under about 25 ms before it drops, as a policer or a small buffer does, or carries little more than 1 Mbit/s, and becomes `lossy` or is used only by half if its delay varies much: certify such links.
 
 **How it showed.** Row 4 of `testbed/promises/promise-check`: eight TCP flows over wires of 10 Mbit/s gave 8 to 18 verdicts in each run, some on whole routers.
 
@@ -25,3 +25,5 @@ A short, deep dip used to be repaired in full: 0.6 s at a sixth of the traffic's
 **Second reader.** A tester put real routers behind `tbf`. Steady UDP [still gave `lossy`](bug-pace-overshoots.md), [other traffic throttled a link](bug-pace-yields.md), and buffers of 1 to 10 ms gave `lossy` and `unstable` as before.
 A measured wire that lost a fifth was found in under 10 s. No pace engaged at 1 Gbit/s, or beside up to 30 busy processes on a router's core.
 A router that throttled its own wire moved a victim to its other way within 2 s; on the only way it can stay just `congested`, which now has a test. A wire of 1.3 Mbit/s that is offered 8 still becomes `lossy`.
+
+`AMeasuredWire.IsKeptBusyAlthoughItsDelayVaries` had asserted on one seed that such a link gets no verdict, and later fixes tipped that seed. It had held by chance: with a jitter of 25 ms the link became `lossy` on 13 seeds of 30 before them, and on 11 after. The test now tries up to 20 seeds, and expects both checks to fail.

@@ -39,10 +39,17 @@ TEST(AMeasuredWire, IsNotSlowedForAWayThatHasBecomeLonger) {
 TEST(AMeasuredWire, IsKeptBusyAlthoughItsDelayVaries) {
   scenario::Scenario scenario = wire_that("capacity_mbps: 5", 600, 20);
   scenario.network.jitter = 25ms;
-  const Outcome outcome = play(scenario);
-  EXPECT_THAT(sound_exclusions(outcome), IsEmpty());
+  size_t verdicts = 0;
+  double worst_loss = 0;
+  // Chance decides whether the link is excluded or only slowed too much.
+  for (scenario.seed = 1; scenario.seed <= 20 && (verdicts == 0 || worst_loss < 0.2); ++scenario.seed) {
+    const Outcome outcome = play(scenario);
+    verdicts += sound_exclusions(outcome).size();
+    worst_loss = std::max(worst_loss, outcome.loss_since(0));
+  }
+  known_bug("uncertified-link", [&] { EXPECT_EQ(verdicts, 0); });
   // It lacks a fifth, for half of the run.
-  known_bug("uncertified-link", [&] { EXPECT_LT(outcome.loss_since(0), 0.2); });
+  known_bug("uncertified-link", [&] { EXPECT_LT(worst_loss, 0.2); });
 }
 
 // As where other traffic fills a queue on the way, and empties it, again and again. The wire drops nothing.
