@@ -1,6 +1,7 @@
 # aggregate-black-hole: one router's aggregate cut off another's customers
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** Where `routes` is left to `tally keygen`, another router's aggregate still cuts off a customer with a single address that is reached by the default route; and its parts can take the route to a neighbour, and so end that link, if the router has a prefix inside that network.
 
 **How it showed.** Found by a tester. b reached its 10.2.0.0/16 by its default route, and `routes` was left to `tally keygen`. Once c had 10.0.0.0/8, none of 10 pings got to b's customer.
 
@@ -11,3 +12,5 @@
 **Test.** `KeygenTest.RoutesAnAggregateAroundARoutersOwnPrefixes`. In the tester's case all 10 pings now come back.
 
 **Cost.** More routes: 8 for a /8 round a /16. The parts also beat a route of the host's that lies between the two in length. Run `tally keygen` again, and reload.
+
+**Second reader.** A tester found that the parts can also beat the route to the underlay, which the whole aggregate did not: with 198.18.1.128/25 of its own and another's 198.18.0.0/15, a router sent its datagrams for 198.18.1.1 into the mesh, lost that link, and blamed the wire's MTU. A customer with a single address is still cut off. Both are expected failures in `test_open_edges.py`.

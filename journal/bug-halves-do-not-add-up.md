@@ -11,3 +11,5 @@
 **Test.** `test_packets_that_travel_as_halves_add_up`. The tester's case now shows 0 at both ends.
 
 **Cost.** Two more fields in the status.
+
+**Second reader.** A tester sent 301 full-sized packets across nine routers, and across twelve. Both ends showed 0 `unaccounted`.

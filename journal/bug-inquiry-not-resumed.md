@@ -12,3 +12,5 @@ And while that was traced, the simulator showed that an ingress which had not ye
 **Test.** `APowerFailureEverywhereAtTheFirstAccusation.OnlyPutsOffTheConviction` and `AnInquest.IsResumedFromTheEarliestAccusationOfALink` each fail without their half. Of 100 of those simulations, all now name the attacker. The race in `liars` cannot be called up at will.
 
 **Cost.** None.
+
+**Second reader.** A tester cut the power of six real routers at the first accusation: for 0.6 s, for 12 s, and with the ingress back 15 s before some or all of the others. In each of seven runs, one of them with only the ingress down and its disk empty, the attacker was convicted within 2 s of the ingress holding the accusation again.

@@ -11,3 +11,5 @@
 **Test.** `test_an_ipv6_route_is_left_when_it_expires_and_not_when_the_kernel_deletes_it` and `Rtnetlink.ReadsBothBytesOfAWeightInAGroup`. In the tester's case the route is left at once, and the group sends 78% where its weights say 83%.
 
 **Cost.** One reading of the table for each such expiry, at most one a second; the old route serves until it ends. A route with under 10 ms to live looks like one that lasts, so if a reading meets it just then it may stay until the kernel deletes it.
+
+**Second reader.** A tester let a narrow route with no next hop expire inside a wide one that expires later, with the kernel's collector held off. The router then followed the wide route, as the kernel did. The weights were only read.

@@ -11,3 +11,5 @@
 **Test.** `KeygenTest.NamesTheRoutersToRestartAgainAfterARunThatFailed`. The tester's case now names both routers.
 
 **Cost.** None.
+
+**Second reader.** A tester made the first run fail at its output, and the second named both routers to restart, as a run without the failure does.

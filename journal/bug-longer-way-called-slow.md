@@ -1,6 +1,7 @@
 # longer-way-called-slow: a circuit that had become longer was called full
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** A link is wrongly reported as full far below its capacity if its way becomes longer just as its load reaches a new height.
 
 **How it showed.** Found by a tester. A link of 1,000 Mbit/s carried 3, and its delay stepped from 1 to 15 ms. Nothing was lost. `TallymeshUnderlayFault` fired, and `tally show neighbors` told the operator to certify about 3 Mbit/s.
 
@@ -11,3 +12,5 @@
 **Test.** `RateWatch.TakesNoWayThatHasBecomeLongerForAQueue`, with `NamesAWireThatHasBecomeSlower` as its control. The tester's case now shows no fault.
 
 **Cost.** A wire that becomes slower is not named while its queue stands still and nothing is lost, as under a sender with a fixed window: from the router that looks the same. A longer way is still taken for a queue if its delay also swings, or if it comes in the same seconds as the link's highest load so far.
+
+**Second reader.** A tester ran the first case again, and with a delay that then swung by 4 ms: no fault. When 3 Mbit/s began in the same second as the step, the link was still called full at 3 Mbit/s, with nothing lost; it was not when the way had been long from the start. `RateWatch.TakesNoLongerWayForAQueueThoughTheLoadRisesWithIt` is expected to fail.

@@ -1,6 +1,7 @@
 # old-image-datagram-size: a router with an old `datagram_bytes` lost its traffic, and blamed the wire
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** If a router comes back with an old, larger `datagram_bytes` while its neighbour still accepts that size and the next router does not, its full-sized packets are lost, and the sound link between those two becomes `lossy`.
 
 **How it showed.** Found by a tester. After `datagram_bytes` had been lowered, a router came back with its old `tallyd.yaml`. It was `running`, its streams lost 70 to 100%, both its sound links became `lossy`, and its alarms spoke of the wires' MTU and rate.
 
@@ -11,3 +12,5 @@
 **Test.** `test_a_router_with_an_old_size_of_datagrams_gets_no_link_and_both_ends_say_why`. In the tester's case nothing becomes `lossy`, and transit goes round the router with no loss.
 
 **Cost.** Six bytes in a greeting; a router that does not send them is refused. The router's customers get nothing until its file is mended, where a few small packets used to pass.
+
+**Second reader.** A tester brought an old image back beside a neighbour that still accepted the old size, while the next router no longer did. All links came up, none of 2,000 full-sized packets arrived, and the sound link between the other two became `lossy` and `unstable`, with no alarm. `test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image` is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** "a congested router is named though the targets have a label `router`", in `tests/data/alerts_test.yaml`.
 
 **Cost.** None. Load `alerts.yaml` again.
+
+**Second reader.** A tester read the change and saw no way to break it, but did not run it.

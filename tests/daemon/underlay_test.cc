@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "known_bug.h"
+
 namespace tallymesh {
 namespace {
 
@@ -67,6 +69,12 @@ TEST(RateWatch, TakesNoWayThatHasBecomeLongerForAQueue) {
               .round_trip = at == 0 ? 24ms : 30ms + at % 2 * 1ms};
     }));
   }
+}
+
+TEST(RateWatch, TakesNoLongerWayForAQueueThoughTheLoadRisesWithIt) {
+  const auto full_at = after_a_change(
+      [](int) -> RateWatch::Second { return {.capacity_bps = 1e9, .sent_bps = 6e6, .round_trip = 30ms}; });
+  known_bug("longer-way-called-slow", [&] { EXPECT_FALSE(full_at); });
 }
 
 TEST(RateWatch, NamesAWireThatHasBecomeSlower) {
