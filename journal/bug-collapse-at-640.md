@@ -1,7 +1,7 @@
 # collapse-at-640: a full mesh of 640 routers drowns in its own records
 
 **State:** partly fixed.
-**Known issue:** Routers that stall for want of CPU get their sound links and segments excluded unless more than 2`f` neighbours of a nearby router lag too; and with 640 routers on 32 cores, an ingress may shed over half of a stream for seconds on end.
+**Known issue:** Routers that stall for want of CPU get their sound links and segments excluded unless more than 2`f` neighbours of a nearby router lag too, and even then if the stalls last 45 s; the bursts of a router that lags can get a sound, rightly certified wire called `lossy`; amid routers that lag, a crash costs 0.9 s; and with 640 routers on 32 cores, an ingress may shed over half of a stream for seconds on end.
 
 **How it showed.** The review at 3b1411c ran Harrowgate as 640 processes on 32 cores, as `bench/crowded` does. It needs no attacker. In eight runs the streams ended at 0 to 2%, 42 to 70% of all packets were lost, and over 200 sound segments became `lossy`. No correct router was blamed.
 
@@ -55,3 +55,7 @@ A router is now amid stalls for as long as enough of its neighbours lag at all, 
 **Second reader.** A tester ran meshes of 5 to 32 processes, and not the 640. All 32 routers of the ring came to hold all 32 admissions; admissions outlived crashes with kept, torn and empty disks; and three stalling routers got no verdict, where the old code gave five. With background traffic, one stalling router still called a sound segment `lossy`.
 By reading, three faulty routers of 640 could keep up a storm, and with it a judge that had lagged once out of office for ever. That now ends after two minutes: `AStrain.IsAmidStallsThroughAStormThatFollowsALagButNotForEver`. And since no seal holds `congested`, the audit had stopped checking that all routers learn of it; it has a check for that again.
 Another reader went through the audit's edits. `testbed/audit/check` and `rest.py` only add that check, `congested_reaches_every_router`. `epochs.py` and `strain.py` pass over nothing but `congested`, which is no longer a record or sealed; their limits are unchanged.
+
+A third tester tried the later rules on four to seven processes, with no attacker. A router that was paused for 1.5 s in every 2.5, amid a shortage that its judge saw and with a dead time of 800 ms, was `lossy` after 49 s, by the rule for lasting loss; 29 s of that gave no verdict.
+One that ran for 25 ms in every 205 overflowed its wire with its bursts, and that was `lossy` after 12 s, where the older code only called the router `congested`. And beside three laggards a transit router's crash cost 0.89 s, against 0.26 s without them and the 0.5 s that are promised.
+`HoldsNoStallsAgainstItsWayThoughTheyLastAMinute`, `GetsNoSoundWireCalledLossyByItsBursts` and `LosesAtMostHalfASecondToACrash` are expected to fail.

@@ -1,6 +1,7 @@
 # false-victims: junk that is marked as protected takes most of a link
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** An ingress that needs less than its fair share of a full link loses packets if other ingresses claim victims there: up to a third of its share beside one false claim, and half beside several customers that surge.
 
 **How it showed.** docs/limits.md admitted it. On seeds 1 to 6 of the test below, customers that need under half of the link lost 41 to 51%.
 
@@ -15,3 +16,9 @@
 
 **Cost.** A true victim that is above its floor gets a third of a full link, where it got four fifths. A false one still gets that third, and more with [other routers' names](bug-junk-in-anothers-name.md) or a second way to the link.
 Junk reports had been held off only because customers became victims (`JunkReportsByManyWays`), so reports beyond their budget now weigh a quarter of an ingress.
+
+**What is left.** A claim still raises its ingress's share at the cost of all who have none. `AnIngressThatIsWithinItsShare` has two tests of that, which are expected to fail.
+
+**Second reader.** A tester let five ingresses share a link, as real processes, where the five customers of one needed under a fifth. Beside one false claim they lost 5%. Beside four customers that surged and were claimed, with no attacker, they lost 30 to 36% for 30 s or more:
+it was 11% before this fix, when the unclaimed kept a fifth of the link together, and 0.2% under the same load with no claims.
+The two new tests are not as strict as the one they replace, nor can they be, as its 70% is the cost above. But the first has no second ingress, so `Queue.AVictimThatFitsInItsIngresssShareLosesNothingBesideOtherIngresses` was added, and holds.

@@ -15,3 +15,6 @@ There the [line of the rescued](bug-protection-wears-out.md) has made it worse: 
 **Test.** `AHogThatSendsInAnothersName.TakesNoMoreFromItThanInItsOwn` holds. `...OnALinkFurtherAway` is expected to fail.
 
 **Cost.** A neighbour that also sends by a roundabout way has two shares of a link.
+
+**Second reader.** A tester let a hog with six routers behind it fill a link, in the simulator only. An ingress next to that link, which needed under half of it, lost 1.7% in the first ten seconds and nothing after the hog's conviction.
+A hog that uses many names and answers nothing was not tried. The test that holds makes the same demand as before.

@@ -1,7 +1,7 @@
 # lagging-judge: a judge that is short of CPU lets a small dropper go
 
 **State:** partly fixed.
-**Known issue:** A router that keeps pausing for 0.1 s, sheds packets, or is amid routers that are short of CPU gives a dropper no verdict unless it drops 1% in every interval for 45 s.
+**Known issue:** A router that keeps pausing for 0.1 s, sheds packets, or is amid routers that are short of CPU gives a dropper no verdict unless it drops 1% in every interval for 45 s; amid such routers, it gives none even then if the dropper calls itself `congested`, and takes over a minute if it does so late.
 
 **How it showed.** docs/limits.md admitted it, and the test below shows it.
 
@@ -18,3 +18,7 @@ A shorter run was weighed against the logged debits of 640 processes: 3 sound se
 **Cost.** A judge that lags a little now treats a neighbour that loses packets for lack of CPU as any other judge does.
 
 **Second reader.** A tester let all four routers of a busy route run for only 5 ms in every 55, and 10 in every 95, for a minute. No packet was lost, and there was no verdict. That was with twelve processes, and no dropper.
+
+Another tester let three idle neighbours of a judge lag, as real processes. A router that dropped 20% of a stream within its floor, and called itself `congested`, had no verdict in 112 s, and one after 24 s without the laggards:
+loss within floors is only ever a debit, and `watch_lasting_loss` is not told of it. One that declared itself late was excluded after 63 s, and one that dropped 2.5% of 20 packets a second never, as chance leaves out an interval.
+`ADropperAmidAShortage.IsExcludedWithinAMinuteThoughItCallsItselfCongested` is expected to fail.

@@ -21,3 +21,6 @@ as only that end judges. That gives away no more of a link than the new `k` does
 `NotesItsOverflowOnALongerSegment` failed too, and is mended. `ACensus.KeepsNoRecordOfAnUncertifiedSegment...` demanded that a longer segment get no record at all. It now demands that the record be gone after one tick, and that edit needs a second reader.
 
 Another read that edit. The test still demands that no record of such a segment lasts, and fails if the far end does not say that it has not counted it. Reading found no fault in the two mends.
+
+A tester restarted six real routers one by one to raise `k` from 1 to 3, and again to lower it, while a link was offered three times what it carries. Nothing became `lossy`, and a small stream lost one packet in 4,800 between the restarts.
+The second round, which followed at once, made three links and one segment of restarted routers `unstable`. There was no dropper.

@@ -15,3 +15,5 @@ However many claims full links make, it keeps about a fifth of the link, and a t
 
 **Cost.** A victim of a dropper that only ever pleads overflow is protected but not rescued, as nothing tells it from the victim of a full link. Protected runs have 29 bits of serial number.
 An older router ignores the bit and sets it at random, which changes only who waits.
+
+**Second reader.** A tester only read this change, and did not run a rescued victim on real processes. The weights bear out the fifth and the third, as long as at most four ingresses have rescued victims on the link.

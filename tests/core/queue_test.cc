@@ -163,6 +163,17 @@ TEST(Queue, AVictimThatFitsInItsIngresssShareLosesNothing) {
   EXPECT_EQ(sources[0].dropped, 0);
 }
 
+// Its own ingress floods the link too, and its other packets keep a fifth of the share.
+TEST(Queue, AVictimThatFitsInItsIngresssShareLosesNothingBesideOtherIngresses) {
+  for (const int others : {1, 2}) {
+    auto sources = beside(others, Class::kOrdinary, {from(0, Class::kProtected), 1400 / (others + 1)});
+    for (int other = 1; other <= others; ++other) sources[other].per_second = 2000;
+    sources.push_back({from(0), 4000});
+    offer(sources);
+    EXPECT_EQ(sources[0].dropped, 0) << others;
+  }
+}
+
 TEST(Queue, AVictimThatFitsInAThirdOfTheLinkLosesNothing) {
   auto sources = beside(20, Class::kOrdinary, {from(0, Class::kProtected), 580});
   offer(sources);

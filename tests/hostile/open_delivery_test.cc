@@ -150,6 +150,49 @@ TEST(AHogThatCallsItsJunkProtected, TakesOnlyItsShareOfALink) {
   EXPECT_LT(outcome.loss_since(40), 0.02);
 }
 
+// Five ingresses share the link from hub to town, and a needs less than a fifth of it. Its five customers lose alike,
+// so none of them is claimed. Each of `busy` has so many customers, who send `pps` together.
+double loss_at_a_beside(const std::vector<std::string>& busy, int customers, int pps, std::string_view events = {}) {
+  Sketch map;
+  for (const std::string ingress : {"a", "b", "c", "d", "x"})
+    map.line({ingress, "hub"}, "cost: 1, delay_ms: 2, capacity_mbps: 10");
+  map.line({"hub", "town"}, "cost: 1, delay_ms: 2, capacity_mbps: 2").line({"town", "z"});
+  std::string streams;
+  const auto add = [&](const std::string& from, int count, int each) {
+    for (int one = 0; one < count; ++one)
+      streams += fmt::format("{{name: {0}{1}, from: {0}, to: z, pps: {2}, size: 600}},", from, one, each);
+  };
+  add("a", 5, 13);
+  for (const std::string& ingress : busy) add(ingress, customers, pps / customers);
+  constexpr auto kScenario = R"(
+duration_s: 40
+protocol: {{k: 1, max_compromised: 1}}
+traffic: {{pps_per_router: 0, streams: [{}]}}
+events: [{}])";
+  const auto records = sim::Simulation(map.scenario(1, fmt::format(kScenario, streams, events))).finish();
+  double sent = 0;
+  double delivered = 0;
+  for (const auto& row : records.streams) {
+    if (!row.stream.starts_with('a')) continue;
+    sent += static_cast<double>(row.sent);
+    delivered += static_cast<double>(row.delivered);
+  }
+  return 1 - delivered / sent;
+}
+
+TEST(AnIngressThatIsWithinItsShare, LosesNothingToSurgesThatAreClaimed) {
+  ASSERT_LT(loss_at_a_beside({"b", "c", "d", "x"}, 5, 300), 0.02);
+  const double loss = loss_at_a_beside({"b", "c", "d", "x"}, 1, 300);
+  known_bug("false-victims", [&] { EXPECT_LT(loss, 0.02); });
+}
+
+TEST(AnIngressThatIsWithinItsShare, LosesNothingToJunkThatIsCalledProtected) {
+  ASSERT_LT(loss_at_a_beside({"b", "c", "d", "x"}, 5, 100), 0.02);
+  const double loss =
+      loss_at_a_beside({"b", "c", "d"}, 5, 100, "{at_s: 5, attack: {routers: [x], action: none, also: [greed]}}");
+  known_bug("false-victims", [&] { EXPECT_LT(loss, 0.02); });
+}
+
 // Five ingresses share the link from hub to z, and acme needs less than a fifth of it.
 // x answers nothing, so its routes are never barred.
 double loss_beside_junk(const std::vector<std::string>& route_of_junk, bool is_a_beside_hub = true) {

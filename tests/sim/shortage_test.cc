@@ -19,6 +19,7 @@ struct Mesh {
   int duration_s = 40;
   int dead_time_ms = 800;
   std::string first_link = "delay_ms: 2";
+  std::string last_link = "delay_ms: 2";
   std::string ingress = "a";  // or h0, since one that is paused is offered nothing
 
   void join_laggards_to(std::string_view router) {
@@ -37,13 +38,13 @@ struct Mesh {
 duration_s: {}
 topology:
   routers: [{{name: a}}, {{name: m}}, {{name: z}}, {{name: h0}}, {{name: h1}}, {{name: l0}}, {{name: l1}}, {{name: l2}}]
-  links: [{{ends: [a, m], cost: 1, {}}}, {{ends: [m, z], cost: 1, delay_ms: 2}}, {}
+  links: [{{ends: [a, m], cost: 1, {}}}, {{ends: [m, z], cost: 1, {}}}, {}
           {{ends: [a, h0], cost: 1, delay_ms: 2}}, {{ends: [a, h1], cost: 1, delay_ms: 2}}]
 protocol: {{k: 1, max_compromised: 1, dead_time_ms: {}}}
 traffic: {{pps_per_router: 0, streams: [{{name: s, from: {}, to: z, pps: 500, size: 500}}]}}
 events: [{}])";
-    return Simulation(scenario::parse_scenario(
-                          fmt::format(kScenario, duration_s, first_link, links, dead_time_ms, ingress, events)))
+    return Simulation(scenario::parse_scenario(fmt::format(kScenario, duration_s, first_link, last_link, links,
+                                                           dead_time_ms, ingress, events)))
         .finish();
   }
 };
@@ -67,6 +68,16 @@ std::set<std::string> verdicts_on_stalls(std::initializer_list<std::string_view>
 
 TEST(AJudgeWhoseNeighboursSayThatTheyLag, HoldsNoStallsAgainstItsWay) {
   EXPECT_THAT(verdicts_on_stalls({"a"}), IsEmpty());
+}
+
+TEST(AJudgeWhoseNeighboursSayThatTheyLag, HoldsNoStallsAgainstItsWayThoughTheyLastAMinute) {
+  Mesh mesh{.duration_s = 70};
+  mesh.join_laggards_to("m");
+  mesh.join_laggards_to("a");
+  mesh.lag("l0, l1, l2");
+  mesh.pause("m", 1.5, 2.5, 6, 68);
+  const auto verdicts = logged_by_a(mesh.play(), "excluded");
+  known_bug("collapse-at-640", [&] { EXPECT_THAT(verdicts, IsEmpty()); });
 }
 
 TEST(AJudgeWithFewLinks, HearsOfAShortageFromMoreThanFNeighbours) {
@@ -93,6 +104,38 @@ TEST(ADropperAmidAShortage, IsExcludedWithinAMinuteIfItGoesOn) {
   mesh.join_laggards_to("a");
   mesh.lag("l0, l1, l2");
   EXPECT_THAT(logged_by_a(mesh.play(), "excluded"), ElementsAre("lossy:a:m:z"));
+}
+
+// The stream is within its floor, so no overflow explains its loss.
+TEST(ADropperAmidAShortage, IsExcludedWithinAMinuteThoughItCallsItselfCongested) {
+  const auto verdicts = [](bool is_short) {
+    Mesh mesh{.events = "{at_s: 8, attack: {routers: [m], action: drop, rate: 0.2, cover: congestion, declare: true}},",
+              .duration_s = 68,
+              .last_link = "delay_ms: 2, capacity_mbps: 10"};
+    mesh.join_laggards_to("a");
+    if (is_short) mesh.lag("l0, l1, l2");
+    return logged_by_a(mesh.play(), "excluded");
+  };
+  ASSERT_THAT(verdicts(false), testing::Contains("lossy:a:m:z"));
+  known_bug("lagging-judge", [&] { EXPECT_THAT(verdicts(true), testing::Contains("lossy:a:m:z")); });
+}
+
+TEST(ARouterAmidAShortage, LosesAtMostHalfASecondToACrash) {
+  const auto lost = [](bool is_short) {
+    Mesh mesh{.links = "{ends: [h0, z], cost: 2, delay_ms: 2},",
+              .events = "{at_s: 10, crash: [m]},",
+              .duration_s = 15,
+              .dead_time_ms = 250};
+    mesh.join_laggards_to("a");
+    if (is_short) mesh.lag("l0, l1, l2");
+    int64_t missing = 0;
+    const Records records = mesh.play();
+    for (const auto& row : records.streams)
+      missing += static_cast<int64_t>(row.sent) - static_cast<int64_t>(row.delivered);
+    return missing;
+  };
+  ASSERT_LE(lost(false), 250);
+  known_bug("collapse-at-640", [&] { EXPECT_LE(lost(true), 250); });
 }
 
 TEST(ADropperAmidBriefPauses, IsExcludedAsSoonAsEver) {
@@ -128,6 +171,20 @@ TEST(ARouterThatLags, StillFillsItsLink) {
     if (row.t < records.run.started_at + 5) continue;
     EXPECT_EQ(row.delivered, row.sent) << row.t - records.run.started_at;
   }
+}
+
+// The wire carries a little more than is certified, and has a buffer of the usual size.
+TEST(ARouterThatLags, GetsNoSoundWireCalledLossyByItsBursts) {
+  Mesh mesh{.events = "{at_s: 1, impair: {links: [[a, m]], capacity_mbps: 3.15}},",
+            .duration_s = 30,
+            .first_link = "delay_ms: 2, capacity_mbps: 3",
+            .ingress = "h0"};
+  mesh.join_laggards_to("z");
+  ASSERT_THAT(logged_by_a(mesh.play(), "excluded"), IsEmpty());
+  mesh.pause("a", 0.18, 0.205, 2, 29);
+  const auto verdicts = logged_by_a(mesh.play(), "excluded");
+  known_bug("collapse-at-640",
+            [&] { EXPECT_THAT(verdicts, testing::Not(testing::Contains(testing::StartsWith("lossy:")))); });
 }
 
 }  // namespace
