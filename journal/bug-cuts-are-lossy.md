@@ -18,3 +18,6 @@ The likely cause is that the failure is known a little over 1 s after the first 
 
 **Cost.** A wire that loses only in long blackouts is `unstable` instead of `lossy`, which is a price and no last resort. A reset discards what could still have been repaired, and is followed by a hold-down: with a cut of 0.95 s every 5.5 s on the only way, a stream got 70% of its packets where it got 90%.
 A dropper gains nothing: what it loses in a silence is a debit as before, and it could always reset the link itself.
+
+**Second reader.** A tester cut real routers off for 0.12 to 0.67 s, and links of 20 and 50 ms for 0.9 and 0.95 s, every few seconds. All verdicts were `unstable`.
+But cuts that take no link down [count against the neighbour that stayed connected](bug-hub-of-crashers.md).

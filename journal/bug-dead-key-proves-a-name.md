@@ -11,3 +11,5 @@
 **Test.** `test_a_key_that_a_pardon_has_killed_proves_no_name`, in `tests/e2e/test_weighed_words.py`.
 
 **Cost.** One more question to each router. A pardoned router that still runs with its old key goes by its path too. If all that are asked lie, they can [withhold the pardon](bug-liar-withholds-the-pardon.md).
+
+**Second reader.** A tester pardoned a real router and left it running with its old key, cut off from the pardon. `tally agree` made it go by its path, warned, and did not show agreement. Reading the code gave no way for a liar to kill a key that is alive.

@@ -12,3 +12,6 @@ Such a router seals, and vouches for its verdicts, behind a cut.
 **Test.** `ADiskThatOnceSealedEpochsStillToCome.*` and `ADiskThatBootsWithItsClockBehind.*`, in `tests/core/misdated_test.cc`. Two older tests of the history now give the restarted ledger a later wall clock: one stepped its clock instead, and one booted 21 s in the past.
 
 **Cost.** Routers that all reboot with clocks that are behind seal only once they are joined to most of the mesh, or to a router that ran on.
+
+**Second reader.** A tester restored two real neighbours from backups behind a cut, with clocks that were 100 s or an hour behind. The one that was asked refused to answer, and sealed nothing until it had the conviction.
+The two older tests are as strict as before: with its stepped clock, the first would now have found no history whatever the disk's age.

@@ -1,6 +1,7 @@
 # old-image-black-hole: a router from an image of before it had prefixes draws their traffic, and discards it
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** A router to which the mesh file gives both `prefixes` and `customers: false` draws their traffic and discards it, with no alarm.
 
 **How it showed.** A tester read it in the code. In a test, a restored router took all traffic for a prefix away from a second egress that also serves it.
 
@@ -8,7 +9,10 @@
 
 **Fix.** Its advertisement then says `cannot_deliver`, and ingresses give its prefixes to other owners, as for a router that is down. It still carries transit.
 
-**Test.** `ARouterFromAnImageOfBeforeItHadPrefixes.*`, in `tests/hostile/old_image_test.cc`. It was not tried with real TUN devices.
+**Test.** `ARouterFromAnImageOfBeforeItHadPrefixes.*`, in `tests/hostile/old_image_test.cc`.
 
 **Cost.** One more field, which older routers ignore. A liar gains nothing: it can already give up its prefixes by going down.
 An image that had other prefixes has a device, and delivers to its host, whose routes may be as old.
+
+**Second reader.** A tester restored a real router with real TUN devices, and all 50 packets went to the second egress; a reload with the latest files was refused, as it needs a restart.
+But files from `customers: false` have prefixes and no device. With those the router drew all 50 and discarded them, and raised no alarm. `test_keygen_certifies_no_prefixes_for_a_router_without_a_device`, in `tests/e2e/test_operators_files.py`, is expected to fail.

@@ -1,6 +1,7 @@
 # restart-changes-probation: a restart of a verdict's author ended its probation early, or stretched it
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** If the author of a `lossy` or `unstable` verdict loses its disk, a probation that later offences had begun again ends at once, and the link or segment is used until it has offended anew.
 
 **How it showed.** A tester restarted both ends of a link that had failed three times in a row, and its exclusion of 10 minutes ended after 34 s. A mended wire, which is owed 30 s, stayed `lossy` after the same restart.
 
@@ -13,3 +14,6 @@
 
 **Cost.** A new field in a declaration, and at most one more write a second while a probation keeps changing. A lost disk still loses the renewals and the count of relapses, and a crash those of its last second.
 A restart still forgets the penalties, verdicts that wait in the hold-off, and the relapses of what had been readmitted.
+
+**Second reader.** A tester ran both first cases again on real processes, and they hold. But on a wire that went on losing 20%, the author came back with an empty disk and lifted its verdict within a second, as only the first 30 s were in the record. It gave it again 10 s later.
+With its disk kept it lifted it after 27 s, when the probation on the disk had run out. `AProbationThatHasBegunAgain.OutlastsTheLossOfItsAuthorsDisk` is expected to fail. To begin a probation afresh when its record comes from a neighbour, and not from the disk, would mend that.

@@ -1,6 +1,7 @@
 # seal-forgets-the-conviction: after the clocks are put back, the seals leave out a conviction that stands
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** After the clocks are put back, a `lossy` or `unstable` verdict is obeyed but left out of the seals, and refused by routers that lack it, until its author is up and has dated it anew.
 
 **How it showed.** A tester had p1 convicted while all hosts were an hour fast, set them right, and restarted the routers with their disks. All went on excluding p1, and sealed the empty set.
 The tester also suspected the mirror image, and a test confirmed it: a pardon that is signed on a laptop whose clock is ahead left the conviction in the seals for that long. One whose clock is behind does no harm: it is a late record.
@@ -15,3 +16,7 @@ A pardon that comes again with an earlier epoch does not forgive its router a se
 
 **Cost.** A pardon's `Record.epoch` now has a meaning, which older routers ignore. A faulty router can spoil a few epochs for each new pardon, as it can for each accusation. Blame that is dated anew shows that date.
 A record that is under 20 s ahead keeps its epoch.
+
+**Second reader.** On real processes the first case holds, and so does a pardon from a laptop that is 21 s or an hour fast. The changed test is stricter: it asks for one digest, where it took any other.
+But only its author can date a verdict without blame anew. A tester put the clocks back while the author of `lossy:p1:q1` was down: ten routers excluded it and sealed the empty set, and one with an empty disk refused it and said that nothing was excluded. With the author up, four seals lacked it.
+`AnothersVerdictWithoutBlame.IsSealedOrNotObeyedWhenTheClockIsSteppedBack` is expected to fail.

@@ -12,3 +12,6 @@ An author that signs too often is still `lossy`, since no delay can bring that a
 **Test.** `ARouterWithASlowDisk.IsNotCalledLossy`.
 
 **Cost.** A faulty router that is only late keeps its transit. A dropper gains nothing, as it could always be on time. A router with a slow disk may still be deferred, which leaves its verdicts out of the seal.
+
+**Second reader.** A tester ran the case again on real processes, with fsyncs of 1.5 and 1.8 s, and nothing became `lossy`. At both speeds the router raised the alarm for a disk that does not answer, and came back.
+By the code, what a slow disk bunches together stays within an author's relays, so it cannot pass for signing too often.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/keeper.h"
+#include "known_bug.h"
 
 namespace tallymesh::verdict {
 namespace {
@@ -111,6 +112,19 @@ TEST(ADiskThatBootsWithItsClockBehind, HasNoHistory) {
   put_on.step_clock(100s);
   put_on.ledger.load(keeper.disk);
   EXPECT_FALSE(put_on.ledger.has_history());
+}
+
+// Its author, who alone can date it anew, is down.
+TEST(AnothersVerdictWithoutBlame, IsSealedOrNotObeyedWhenTheClockIsSteppedBack) {
+  Keeper keeper;
+  keeper.ledger.epochs().resume(kNow);
+  keeper.keep(declaration({1, 2}));
+  next_seals(keeper);
+  ASSERT_EQ(next_seals(keeper), what_it_excludes(keeper));
+  keeper.step_clock(-1h);
+  const std::set<std::string> seals = next_seals(keeper);
+  ASSERT_FALSE(seals.empty());
+  known_bug("seal-forgets-the-conviction", [&] { EXPECT_EQ(seals, what_it_excludes(keeper)); });
 }
 
 }  // namespace

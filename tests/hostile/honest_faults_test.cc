@@ -142,5 +142,25 @@ TEST(ShortCutsThatAreKnownJustTooLateForTheCredit, AreOutagesAndNoLoss) {
   known_bug("cuts-are-lossy", [&] { EXPECT_THAT(verdicts, Each(StartsWith("unstable:"))); });
 }
 
+// The cuts are too short to take a link down, so it is the leaves that count them, and declare.
+TEST(AHubWhoseLeavesKeepBeingCutOffForAMoment, IsNotCalledUnstable) {
+  std::string streams;
+  std::string events;
+  for (int index = 0; index < 3; ++index) {
+    streams += fmt::format("{{name: s{0}, from: a{0}, to: y{0}, customer: acme, pps: 2500, size: 800}},", index);
+    for (int time = 0; time < 4; ++time)
+      events += fmt::format("{{at_s: {}, partition: [y{}], for_s: 0.18}},", 3.2 + 2 * index + 6 * time, index);
+  }
+  const Outcome outcome = play(star().scenario(1, fmt::format(R"(
+duration_s: 30
+protocol: {{k: 1, max_compromised: 2}}
+network: {{batch_ms: 1}}
+traffic: {{pps_per_router: 0, streams: [{}]}}
+events: [{}])",
+                                                              streams, events)));
+  ASSERT_THAT(outcome.verdicts(), Contains("unstable:hub:y0"));
+  known_bug("hub-of-crashers", [&] { EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:hub"))); });
+}
+
 }  // namespace
 }  // namespace tallymesh::attack
