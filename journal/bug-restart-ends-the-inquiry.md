@@ -1,6 +1,7 @@
 # restart-ends-the-inquiry: after a restart of the ingress the attacker was not named, and the victim went back to it
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** If an ingress restarts at the first accusation of an attacker that its victim met on a detour, that attacker is named only when it next does harm.
 
 **How it showed.** `promise-check reboot`: the ingress is killed at the first accusation. The attacker was named only after 65 s, when the victim went through it again. In `liars` it took 102 s.
 
@@ -8,10 +9,10 @@
 
 **Fix.** For each accusation under ten minutes old that a router finds as it starts, `Inquest::resume` works out the routes that were shortest before it. For each egress in use whose route crossed it, it suspects the same routers,
 and examines them with copies of all its customers' packets. Nothing is stored, so it works with an empty disk too.
-Read, and not shown: it misses a victim that was on a detour, and a very small part of the traffic gets few of the copies. Such an attacker is named when it next does harm.
+It misses a victim that was on a detour. Read, and not shown: a very small part of the traffic gets few of the copies. Such an attacker is named when it next does harm.
 
 **Test.** `AnIngressThatRestartsAtTheFirstAccusation`, with a kept and an empty disk; also for a victim that is 1% of the traffic. All four cases fail without the fix. Rows 8 and 9 of `promise-check reboot liars` hold.
 
 **Cost.** A path search each second for up to ten minutes after such a restart, and copies from an ingress that may not have been the victim. On very thin links those can [get sound segments a verdict](bug-inquiries-crowd-summaries.md).
 
-**Second reader.** By reading only: looked for a way to make it suspect routers without a true accusation, to keep it searching beyond ten minutes, or to reach outside a short route, and found none.
+**Second reader.** By reading only: looked for a way to make it suspect routers without a true accusation, to keep it searching beyond ten minutes, or to reach outside a short route, and found none. Later a tester showed the detour on real routers: the victim had left a router that pleaded congestion, and the attacker on its new way was not named in the 73 s after the restart, against 0.3 s without one. `AnIngressThatRestartsWhileItsVictimIsOnADetour` is expected to fail.

@@ -62,6 +62,17 @@ TEST(Pace, SetsNoLimitForAWayThatHasBecomeMuchLonger) {
   }
 }
 
+TEST(Pace, SetsNoLimitForALongerWayWhoseDelaySwings) {
+  Pace pace;
+  bool was_limited = false;
+  for (int ms = 0; ms < 10'000; ++ms) {
+    const Duration way = ms < 2000 ? 2ms : 300ms + ms % 2000 / 50 * 1ms;
+    pace.on_receipt(Instant() + 1h + ms * 1ms, {.arrived = 1, .arrived_bytes = 1250, .round_trip = way});
+    was_limited |= pace.bytes_per_second() > 0;
+  }
+  known_bug("longer-way-is-paced", [&] { EXPECT_FALSE(was_limited); });
+}
+
 TEST(Pace, FindsTheRateOfAWireWithASmallBuffer) {
   known_bug("uncertified-link", [] { EXPECT_LT(overfill(10).lost, limits::kSoundWireLoss); });
 }
