@@ -15,3 +15,5 @@ The doubt then stays, and the probes go on. When another way is back and none ha
 
 **Second reader.** A tester had a firewall drop large datagrams one way between real routers. The link stayed held, the stream was out once, and the link came up within a second of the firewall's end, as the only way too. A restart of the far router ends the hold early.
 Another found row 21 broken again at bd5ab4d: a router's other links failed together, which ended the hold for good, and two streams went back for 0.9 s. The doubt has been kept since.
+A third ran the kept doubt on real routers. As the only way, and beside a second such link, the link carried small packets without an outage for the minute after the large ones had stopped.
+When the other way was down for 10 s, the large stream did not go back afterwards. In those 10 s, though, the link failed again, became `unstable`, and then carried no small packets either.

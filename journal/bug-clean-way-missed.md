@@ -13,3 +13,5 @@ Its work is bounded, so among thousands of segments it is only sure to find the 
 **Test.** `Paths.LeaveTwoLossySegmentsThatMeetBeforeTheEgress`, which was expected to fail.
 
 **Cost.** One more search for each tree, while some egress is reached only through a `lossy` segment. It takes milliseconds where a tree takes a tenth of one.
+
+**Second reader.** A tester read the change and its tests, which are as strict as before, and found no fault. It was not run on real processes.

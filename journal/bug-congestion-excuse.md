@@ -31,3 +31,7 @@ To send traffic back from a detour that is over 86% full did not lower that. It 
 Other overloaded pinned scenarios now [starve a stream](bug-starving-streams.md): 7029620, 31000356 and fuzz-30 do, and 618560353, 7010566 and fuzz-85 no longer. Of 300 fresh random scenarios none failed, before or after.
 Traffic takes longer ways for as long as a router is `congested`, five minutes at the least, and is reordered once when it moves. Each ingress spends up to 12 probes and three searches a second.
 An attacker that floods a correct router until it is `congested` can draw traffic onto itself.
+
+**Second reader.** A tester planted two bugs, no shunning and a return to what is shunned, and the new check caught each on 3 seeds of 3. No other check was eased. It passes over a stream that was ever harmed, and over the 70 s around any fault.
+The bystander's scenario passed on real processes, but shunning can [overfill a way of unknown capacity](bug-shunned-onto-a-thin-wire.md).
+Row 7's victim now loses 24% in place of 5%. In the simulator that came with the sharing of a link [among ingresses first](bug-starving-streams.md), presumably since the dropper's junk gets a share of its own.

@@ -20,3 +20,4 @@ A starving victim goes back to a suspect that is `unstable` as a whole only if i
 **Cost.** Each choice for such an egress walks the excluded set once more. A victim can starve beside a correct suspect that is `unstable`, until that probation ends.
 
 **Second reader.** Of the first mend: checked that the new weight stays below a suspect's and far below a bar.
+A tester read the second mend and found no fault, but did not run it on real processes.

@@ -29,3 +29,4 @@ A tester attacked it with the test bed's late, visiting and flooding routers ami
 The two edited `Ledger.SkipsEpochsForALateVerdict*` tests demand the same numbers of the new rule, and the audit passes over only complaints, which are no verdicts. `model/deferral.pml` asserts what its forerunner did, but of a seal that holds less: that is the known issue.
 A tester read the marked seal and the forgiveness of complaints, and found no fault, but played no late author on real processes.
 A tester found that the audit's check on seals had come to accept any seal that names a source as left out. It now does so only if that source has a compromised router (`test_promise_audit.py -k only_the_records`).
+Another read that mend: it excuses less than before and nothing more. It would also fail a run in which a correct source is left out, as the Cost above allows.

@@ -1,7 +1,7 @@
 # readmitted-dropper: a dropper got its victim back when its probation ended
 
 **State:** partly fixed.
-**Known issue:** A dropper that forwards everything for as long as it is `lossy` is readmitted after its probation; it gets its old victims back a day later, and can harm them until it is found again.
+**Known issue:** A dropper that forwards everything for as long as it is `lossy` is readmitted after its probation; it gets its old victims back a day later, or sooner if their detour fails or is short of room, and can harm them until it is found again.
 
 **How it showed.** docs/limits.md admitted it. On seeds 1 to 6, the victim was harmed again about 637 s after the first time.
 
@@ -19,3 +19,5 @@ An ingress that restarts forgets its victims.
 **Cost.** Those copies, on a route that is otherwise avoided. Traffic that a faulty but honest router harmed keeps its detour for a day, while that has room.
 
 **Second reader.** A tester simulated the first case: harm for 637 s before the fix, and 0.1 s with it. A dropper that stopped was readmitted after one probation. It was not run on real processes.
+Another simulated the day's shunning with a crash of the ingress, or of the detour, just after the probation. The victim kept away in three cases of four.
+Where it filled 40% of the detour, the detour's crash sent it back, and it stayed until it was harmed again: a flow so large [finds no room](bug-congestion-excuse.md).

@@ -18,3 +18,4 @@ And every ingress [shuns](bug-congestion-excuse.md) the routers inside a `lossy`
 **Second reader.** Of the first rule: the suspicion on an egress had no end of its own. It lasted while anything was known against any router on the way there, so a link far from it that failed every few minutes kept it up for good.
 It now lapses as the other suspects of that trouble do, after ten minutes (`AnInquest.ForgetsThatInTime...` failed before).
 Another reader went over that mend, by reading only. A pardon of the egress clears it at once. A conviction elsewhere on the route may not, and it then runs its ten minutes.
+A tester read the second rule and its tests, which are as strict as before, and found no fault. It was not run on real processes.
