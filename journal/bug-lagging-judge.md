@@ -1,7 +1,7 @@
 # lagging-judge: a judge that is short of CPU lets a small dropper go
 
 **State:** partly fixed.
-**Known issue:** A router that keeps pausing for 0.1 s, sheds packets, or is amid routers that are short of CPU gives a dropper no verdict unless it drops 1% in every interval for 45 s; amid such routers, it gives none even then if the dropper calls itself `congested`, and takes over a minute if it does so late.
+**Known issue:** A router that keeps pausing for 0.1 s, sheds packets, or is amid routers that are short of CPU gives a dropper no verdict unless it drops 1% in every interval for 45 s; amid such routers, it takes over a minute if the dropper calls itself `congested` late, or on a thin segment.
 
 **How it showed.** docs/limits.md admitted it, and the test below shows it.
 
@@ -21,4 +21,5 @@ A shorter run was weighed against the logged debits of 640 processes: 3 sound se
 
 Another tester let three idle neighbours of a judge lag, as real processes. A router that dropped 20% of a stream within its floor, and called itself `congested`, had no verdict in 112 s, and one after 24 s without the laggards:
 loss within floors is only ever a debit, and `watch_lasting_loss` is not told of it. One that declared itself late was excluded after 63 s, and one that dropped 2.5% of 20 packets a second never, as chance leaves out an interval.
-`ADropperAmidAShortage.IsExcludedWithinAMinuteThoughItCallsItselfCongested` is expected to fail.
+Loss within floors now counts as lasting loss too, so `ADropperAmidAShortage.IsExcludedWithinAMinuteThoughItCallsItselfCongested` holds: 46 s in the simulator.
+At 100 packets a second it takes 66 s, as a thin segment's first summary saves up intervals and counts as one. To count each would let one stall stand for four. So `...OnAThinSegment` is expected to fail.

@@ -21,6 +21,7 @@ struct Mesh {
   std::string first_link = "delay_ms: 2";
   std::string last_link = "delay_ms: 2";
   std::string ingress = "a";  // or h0, since one that is paused is offered nothing
+  int pps = 500;
 
   void join_laggards_to(std::string_view router) {
     for (int laggard = 0; laggard < 3; ++laggard)
@@ -41,10 +42,10 @@ topology:
   links: [{{ends: [a, m], cost: 1, {}}}, {{ends: [m, z], cost: 1, {}}}, {}
           {{ends: [a, h0], cost: 1, delay_ms: 2}}, {{ends: [a, h1], cost: 1, delay_ms: 2}}]
 protocol: {{k: 1, max_compromised: 1, dead_time_ms: {}}}
-traffic: {{pps_per_router: 0, streams: [{{name: s, from: {}, to: z, pps: 500, size: 500}}]}}
+traffic: {{pps_per_router: 0, streams: [{{name: s, from: {}, to: z, pps: {}, size: 500}}]}}
 events: [{}])";
     return Simulation(scenario::parse_scenario(fmt::format(kScenario, duration_s, first_link, last_link, links,
-                                                           dead_time_ms, ingress, events)))
+                                                           dead_time_ms, ingress, pps, events)))
         .finish();
   }
 };
@@ -70,14 +71,16 @@ TEST(AJudgeWhoseNeighboursSayThatTheyLag, HoldsNoStallsAgainstItsWay) {
   EXPECT_THAT(verdicts_on_stalls({"a"}), IsEmpty());
 }
 
-TEST(AJudgeWhoseNeighboursSayThatTheyLag, HoldsNoStallsAgainstItsWayThoughTheyLastAMinute) {
-  Mesh mesh{.duration_s = 70};
+// The segment does lose over 2% for a minute, so it must be excluded.
+TEST(AJudgeWhoseNeighboursSayThatTheyLag, AvoidsStallsThatLastAMinuteOnlyUntilTheyEnd) {
+  Mesh mesh{.duration_s = 110};
   mesh.join_laggards_to("m");
   mesh.join_laggards_to("a");
   mesh.lag("l0, l1, l2");
   mesh.pause("m", 1.5, 2.5, 6, 68);
-  const auto verdicts = logged_by_a(mesh.play(), "excluded");
-  known_bug("collapse-at-640", [&] { EXPECT_THAT(verdicts, IsEmpty()); });
+  const Records records = mesh.play();
+  EXPECT_THAT(logged_by_a(records, "excluded"), ElementsAre("unstable:a:m:z"));
+  EXPECT_THAT(logged_by_a(records, "readmitted"), ElementsAre("unstable:a:m:z"));
 }
 
 TEST(AJudgeWithFewLinks, HearsOfAShortageFromMoreThanFNeighbours) {
@@ -117,7 +120,26 @@ TEST(ADropperAmidAShortage, IsExcludedWithinAMinuteThoughItCallsItselfCongested)
     return logged_by_a(mesh.play(), "excluded");
   };
   ASSERT_THAT(verdicts(false), testing::Contains("lossy:a:m:z"));
-  known_bug("lagging-judge", [&] { EXPECT_THAT(verdicts(true), testing::Contains("lossy:a:m:z")); });
+  EXPECT_THAT(verdicts(true), testing::Contains("lossy:a:m:z"));
+}
+
+// The first summary that shows it has saved up four intervals, and counts as one.
+TEST(ADropperAmidAShortage, IsExcludedWithinAMinuteThoughItCallsItselfCongestedOnAThinSegment) {
+  Mesh mesh{.events = "{at_s: 8, attack: {routers: [m], action: drop, rate: 0.2, cover: congestion, declare: true}},",
+            .duration_s = 68,
+            .last_link = "delay_ms: 2, capacity_mbps: 10",
+            .pps = 100};
+  mesh.join_laggards_to("a");
+  mesh.lag("l0, l1, l2");
+  const auto verdicts = logged_by_a(mesh.play(), "excluded");
+  known_bug("lagging-judge", [&] { EXPECT_THAT(verdicts, testing::Contains("lossy:a:m:z")); });
+}
+
+TEST(ADropperAmidAShortage, IsExcludedWithinAMinuteThoughItLagsItself) {
+  Mesh mesh{.events = kDropper, .duration_s = 68};
+  mesh.join_laggards_to("a");
+  mesh.lag("l0, l1, l2, m");
+  EXPECT_THAT(logged_by_a(mesh.play(), "excluded"), ElementsAre("unstable:a:m:z"));
 }
 
 TEST(ARouterAmidAShortage, LosesAtMostHalfASecondToACrash) {

@@ -42,6 +42,11 @@ void Strain::on_stalled_neighbor(RouterId neighbor, size_t f) {
     amid_stalls_at_ = saw_stalls_at_ = witnessed_at_ = clock_.now();
 }
 
+bool Strain::stalls(RouterId neighbor) const {
+  const auto last = stalled_.find(neighbor);
+  return last != stalled_.end() && last->second >= clock_.now() - limits::kSlownessHalfLife;
+}
+
 // One of them is correct. It is not passed on, so the word goes no further than one link, and cannot keep itself up.
 void Strain::on_witness(RouterId neighbor, size_t f) {
   if (count_in(witnesses_, neighbor) > std::max<size_t>(f, 1)) amid_stalls_at_ = saw_stalls_at_ = clock_.now();

@@ -42,6 +42,8 @@ class Strain {
 
   // It has answered late, or says that it is behind.
   void on_stalled_neighbor(RouterId neighbor, size_t f);
+  // It has done so of late.
+  bool stalls(RouterId neighbor) const;
   // For itself, and not by any other router's word of a shortage.
   bool sees_stalls() const { return witnessed_at_ >= clock_.now() - limits::kLagMemory; }
   // That neighbour sees_stalls().
