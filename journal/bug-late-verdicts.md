@@ -1,7 +1,7 @@
 # late-verdicts: a verdict comes after more than a minute
 
 **State:** partly fixed.
-**Known issue:** A silent dropper on a thin segment is excluded later than 60 s if the router that judges it restarts over 25 s after it began, and so is one that pleads overflow on a segment of a few packets a second.
+**Known issue:** A silent dropper on a thin segment is excluded later than 60 s if the router that judges it restarts over 25 s after it began, and so is one that pleads overflow on a segment of a few packets a second, or on a thin one while a pardon or a link failure wipes out what it has dropped so far.
 
 **How it showed.** In random runs: seeds 2003929 and 2010777 (a restart), 2011703 and 2012661 (thin segments), and `seed-5000426` on 6 of 64 other seeds. 5550113 and 8101054 were not traced.
 
@@ -12,8 +12,15 @@
 **What is left.** A judge that restarts just before its verdict needs 30 s more. To keep its counts it would have to write each interval of each segment to disk.
 And 3% of 5 packets a second is within the 4 packets that overflow may always explain. A correct router that has dropped so few never calls itself `congested`, so to debit them would exclude sound segments.
 
+**After a pardon.** `seed-16002324` gave a verdict after 62 s at 60a45a03, on a segment of 40 packets a second. A pardon at 17 s cancelled the account, and the credit for the outage that came with it covered all that was lost from 20 to 25 s.
+The next interval was quiet, so the judge saved up 30 to 50 s in one summary. That came at 54 s, and four objections took 10 s more. Counted from the pardon the verdict took 47 s.
+It is not new, nor worse: of 160 other seeds 12 were late at 077908e and 6 at 0fbbdba6, with medians of 45 and 43 s. Five of those six end in the same objections, four of them after a saved-up summary. The sixth got no verdict in the run's 80 s, and why was not found.
+With the pardon taken out of the scenario 5 of the 160 are late. One of those is a saved-up summary with a link failure in it, and four were not traced.
+
+**Tried.** Not to save up while a segment has credit for an outage: 8 of the 160 were late, so it is not kept. And a pardon must cancel debits, or the repaired router would be condemned for its past.
+
 **Test.** `ADropperWhoseJudgeRestarts`: with a restart 25 s into the attack the verdict came after 70 s, and now after 55 s. Its case with a restart after 34 s is expected to fail.
-So is `ADropperThatPleadsOverflowOnAThinSegment`: the verdict comes after 38 to 86 s, and late on four seeds of eight, where it was six. Their scenarios are `tests/hostile/open/late-verdicts*.yaml`.
+So is `ADropperThatPleadsOverflowOnAThinSegment`: the verdict comes after 38 to 86 s, and late on four seeds of eight, where it was six. So is `ADropperThatIsPardonedBeforeItsVerdict`: 64 s at worst, and 39 s without the pardon. Their scenarios are `tests/hostile/open/late-verdicts*.yaml`.
 
 **Cost.** One more summary for each thin segment after a restart, unless the router lags.
 

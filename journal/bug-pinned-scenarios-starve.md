@@ -82,6 +82,8 @@ That change, and others to the wire that came with it, moved the dice again. `fu
 | `seed-7029620` | 3 of 12 | 1 of 12 | |
 | `seed-7020248`, `soak-19` | 0 of 8 each | 0 of 8 each | not traced |
 | `seed-9002190` | 0 of 8 | 1 of 8 | not traced |
-| `seed-16002324` | 0 of 16 | 0 of 16 | A dropper that pleads overflow is excluded after 62 s. On the other seeds that took 31 to 59 s before, and 36 to 53 s after. Not traced, and listed under [late-verdicts](bug-late-verdicts.md) |
-| `fuzz-62` | not run | not run | A stream loses 10% through two attackers that plead overflow and send junk, and could have lost 1.7%. Not traced, and listed under [congestion-excuse](bug-congestion-excuse.md) |
-| the longest silence in `AFlowWhoseTransitRouterCrashes` | not run | 1 of 100 | 800 ms against 700: on seed 18 full queues drop 75 packets in a row, 4 s after the crash. Over 40 seeds the stream gets 17.0 packets a second, and got 17.1. The median holds |
+| `seed-16002324` | 12 of 160 | 6 of 160 | A verdict after 62 s: [a pardon, a saved-up summary and four objections](bug-late-verdicts.md). With every check counted, 16 of 160 fail before and after, but a stream is out in 6 where it was 2 (not traced) |
+| `fuzz-62` | 5 of 100 | 3 of 100 | A stream loses 10%, and could have lost 1.7%: [at correct routers, beside two attackers' junk](bug-starving-streams.md) |
+| the longest silence in `AFlowWhoseTransitRouterCrashes` | 2 of 200 | 3 of 200 | 800 ms against 700: [a long run of drops](bug-silence-on-a-full-detour.md) |
+
+For the last three rows, "after" is 0fbbdba6. There `seed-16002324` and `fuzz-62` hold on their own seeds again, by luck.

@@ -22,6 +22,9 @@ In the runs that were traced, ingresses now get equal shares. What starves is th
 - On links under 100 kbit/s, datagram headers, summaries and reports take 45 to 55%, where the check allows a fifth. An equal share of the rest is just about the least that the check accepts.
 - Within one ingress, an ordinary customer beside large victims gets a fifth of the share or less.
 - In `seed-1884852101` the stream stays on a thin way for a minute after a router on the roomy one has crashed. Why was not found.
+- In `fuzz-62` two attackers send junk as victims, and the check "no excuse is free" fails. But their excuse is not the cause. In three traced runs they harmed 7, 3 and 1 of the stream's packets in the last 30 s, and correct routers' queues dropped 150, 175 and 272.
+  On the link that dropped most, the two attackers' own packets were 42 to 71% of what got through. In two of the runs the stream also shared its ingress's part with far larger victims. The run that it is compared with has no junk.
+  On seeds 1 to 100 that check failed 5 times at 077908e, and 3 times at 0fbbdba6 (seeds 1, 6 and 91). No test of the gate shows it while seed 62 holds.
 
 **Tried.** An experiment claimed any customer that loses 40%. The 21 seeds then failed 8 runs of 84 in place of 26, but `long-flows` and `one-customer` missed their limits. With two more conditions those held, and it was 22 of 84. Neither is kept.
 Three more rules were tried on seven [pinned scenarios](bug-pinned-scenarios-starve.md), twelve seeds each, of which 33 runs failed without them. None is kept.

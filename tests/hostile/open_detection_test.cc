@@ -45,6 +45,21 @@ TEST(ADropperThatPleadsOverflowOnAThinSegment, IsExcludedWithinAMinute) {
   known_bug("late-verdicts", [&] { EXPECT_LE(verdict_s, kMinute); });
 }
 
+TEST(ADropperThatIsPardonedBeforeItsVerdict, IsExcludedWithinAMinute) {
+  const auto latest_verdict_s = [](scenario::Scenario scenario) {
+    double verdict_s = 0;
+    for (int run = 0; run < 4; ++run, ++scenario.seed)
+      verdict_s = std::max(verdict_s, time_to_a_verdict_at(play(scenario, kDetection), "a"));
+    return verdict_s;
+  };
+  scenario::Scenario scenario = open_scenario("late-verdicts-pardon");
+  const double with_the_pardon = latest_verdict_s(scenario);
+  EXPECT_LE(with_the_pardon, seconds(*scenario.events[1].at - *scenario.events[0].at) + kMinute);
+  known_bug("late-verdicts", [&] { EXPECT_LE(with_the_pardon, kMinute); });
+  scenario.events.pop_back();
+  EXPECT_LE(latest_verdict_s(scenario), kMinute);
+}
+
 TEST(APairThatBlacksOutEveryTwoMinutes, IsExcludedWithinAMinuteOfTheSecondTime) {
   const double verdict_s = time_to_a_verdict_at(play("rare-blackouts"), "c");
   known_bug("rare-blackouts", [&] { EXPECT_LE(verdict_s, 125 + kMinute); });

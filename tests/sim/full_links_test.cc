@@ -72,7 +72,7 @@ TEST(AFlowWhoseTransitRouterCrashes, ReturnsInAboutHalfASecondThoughEveryLinkOfT
   for (uint64_t seed = 1; seed <= 24; ++seed) silences.push_back(longest_silence_on_a_full_detour(seed));
   std::ranges::sort(silences);
   EXPECT_LT(silences[silences.size() / 2], 500ms);
-  known_bug("starving-streams", [&] { EXPECT_LT(silences.back(), 700ms); });
+  known_bug("silence-on-a-full-detour", [&] { EXPECT_LT(silences.back(), 700ms); });
 }
 
 TEST(AFlowWhoseTransitRouterCanNoLongerWrite, LosesNothing) {
