@@ -1,7 +1,7 @@
 # stale-pardon: pardoning one router lifted another's conviction
 
 **State:** partly fixed.
-**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, convicts aside, or `--despite-partition` was given; if all that are asked lie, they can also hide routers by showing old certificates. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back. So can a mesh file that was edited and not yet installed, if the routers asked have restarted since the cut.
+**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, convicts aside, or `--despite-partition` was given; if all that are asked lie, they can also hide routers by showing old certificates. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back.
 
 **How it showed.** y was convicted with x as a witness. The operator pardoned x through a router that was behind, or lied, or with a
 file from `keygen --replace`. Every router then lifted y's conviction. It broke row 16 of the promise check in 7 runs of 7.
@@ -16,7 +16,7 @@ heard, and checked no list at all in a `--file`.
   [a muster](bug-paused-answers.md) that it holds no conviction of which the tool has not heard; or the operator must say `--despite-partition`. The tool checks those answers and the certificates itself.
   So neither a relay nor the routers asked can hide a conviction or a partition, unless all of those show certificates from before the hidden routers were linked, or the operator's public key is not at hand.
   The pardoned router counts like any other while it is silent. A known convict joins those around it, but is not counted: beside it, two routers convict a third only if over f are compromised.
-  A certificate that no router shows is taken from the operator's folder.
+  A certificate that no router shows is taken from the operator's folder. That only adds links and routers: it makes known only a suspect and those behind it, and none if it leaves one of its routers unlinked.
   One or two routers that are down stop nothing, or a large mesh would need the flag every day. Rows 28 and 41 also pardon while two neighbours are out of touch.
 - The routers are asked again afterwards. If the pardon has lifted a conviction that came meanwhile, the command fails, and says how to bring it back.
 
@@ -57,4 +57,4 @@ A tester of the muster had a conviction lifted without a word in two ways, each 
 With f = 1, a witness, the convict and a second witness were cut off, and the first was given a new key: the other two counted as too few (with one router more it was refused). And with four routers behind a pardoned router that was off, all the others restarted, and so had no certificate that told of those four (with two left running it was refused).
 Both are mended as above: `test_pardons.py -k 'reached_through or joins_the_routers'`.
 Another tester found that the folder is believed where it is ahead of the routers. A site of three was cut off, the rest restarted, and the mesh file moved one of the site's links, which no router had been given: the pardon passed and lifted a conviction. It was refused without that edit, and before this mend.
-`test_pardons.py -k has_moved` is expected to fail. Not yet attempted: to let the folder only add routers to those that are missing.
+The folder now only adds to what the routers show: `test_pardons.py -k has_moved` fails without that. So a single router that is off, and whose certificate no router has, stops another's pardon again. What lies behind a pardoned router that is off is still only as true as the folder.

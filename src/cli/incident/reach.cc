@@ -25,6 +25,12 @@ void keep_latest(wire::Certificate one, Certificates& all) {
   if (latest.serial <= one.serial) latest = std::move(one);
 }
 
+Routers names_in(const Certificates& certificates) {
+  Routers names;
+  for (const auto& [id, certificate] : certificates) names.insert(certificate.name);
+  return names;
+}
+
 // What `tally keygen` has left beside the operator's key.
 Certificates issued_in_folder(const Scrutiny& scrutiny) {
   Certificates all;
@@ -113,9 +119,11 @@ class Roll {
     if (certificates_.empty()) return {heard_.begin(), heard_.end()};
     Certificates all = certificates_;
     all.insert(issued_.begin(), issued_.end());  // only into the gaps, as the folder may be ahead of the routers
-    const Links links = certified_links(all);
-    Routers known;
-    for (const auto& [id, certificate] : all) known.insert(certificate.name);
+    const Links shown_links = certified_links(certificates_);
+    Links links = certified_links(all);
+    links.insert(shown_links.begin(), shown_links.end());  // the folder takes none away
+    const Routers shown = names_in(certificates_);
+    const Routers known = names_in(all);
     Routers starts;
     std::ranges::set_intersection(heard_, known, std::inserter(starts, starts.end()));
     Routers in_mesh;  // those that were removed are linked to nobody here
@@ -124,8 +132,16 @@ class Roll {
     taken.insert(starts.begin(), starts.end());
     // Beside a convict, it takes three others to convict one more, unless over f are compromised.
     const auto counts = [&](const std::string& one) { return !convicts_.contains(one); };
-    // Without its certificate there is no telling how many are behind it.
-    const auto is_unknown = [&](const std::string& one) { return !known.contains(one); };
+    // Without its certificate there is no telling how many are behind it. The folder's may not be the one installed:
+    // it serves only for a suspect and those behind it, and only if it leaves no router unaccounted for.
+    const bool folder_fits = std::ranges::all_of(
+        known, [&](const std::string& one) { return shown.contains(one) || in_mesh.contains(one); });
+    Routers bordering;
+    for (const auto& [near, far] : shown_links) bordering.insert(far);
+    const auto is_unknown = [&](const std::string& one) {
+      if (shown.contains(one)) return false;
+      return !known.contains(one) || !folder_fits || (bordering.contains(one) && !suspects_.contains(one));
+    };
     Names missing;
     for (const std::string& name : in_mesh) {
       const Names group = take_all_from(name, links, taken);
