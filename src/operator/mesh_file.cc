@@ -39,19 +39,25 @@ CertificateTerms shared_terms(const Yaml& protocol) {
 }
 
 // A router's own prefixes are reached by its host's routes, which a route into the mesh might outbid. But so might the
-// parts of a default route, or those round a single address, which is as a rule the host's own: these stay whole.
-void route_around(std::span<const wire::Prefix> own, const wire::Prefix& prefix, std::vector<wire::Prefix>& routes) {
+// parts of a default route, of one that holds a neighbour's address, or those round a single address, which is as a
+// rule the host's own: these stay whole.
+void route_around(std::span<const wire::Prefix> own, DaemonConfig& config, const wire::Prefix& prefix) {
   if (std::ranges::count(own, prefix) > 0) return;
   const bool is_default = prefix.length == (wire::is_ipv4(prefix.address) ? 96 : 0);
-  const auto is_inside = [&](const wire::Prefix& one) {
-    return wire::is_ipv4(one.address) == wire::is_ipv4(prefix.address) && one.length > prefix.length &&
-           one.length < 128 && wire::Prefix::covering(one.address, prefix.length) == prefix;
+  const auto holds = [&](const wire::Address& address) {
+    return wire::is_ipv4(address) == wire::is_ipv4(prefix.address) &&
+           wire::Prefix::covering(address, prefix.length) == prefix;
   };
-  if (is_default || std::ranges::none_of(own, is_inside)) return routes.push_back(prefix);
+  const auto is_inside = [&](const wire::Prefix& one) {
+    return one.length > prefix.length && one.length < 128 && holds(one.address);
+  };
+  const auto is_reached_there = [&](const auto& neighbor) { return holds(neighbor.second.address); };
+  if (is_default || std::ranges::none_of(own, is_inside) || std::ranges::any_of(config.neighbors, is_reached_there))
+    return config.routes.push_back(prefix);
   wire::Prefix half{prefix.address, static_cast<uint8_t>(prefix.length + 1)};
-  route_around(own, half, routes);
+  route_around(own, config, half);
   half.address[prefix.length / 8] |= 0x80 >> prefix.length % 8;
-  route_around(own, half, routes);
+  route_around(own, config, half);
 }
 
 class MeshReader {
@@ -146,8 +152,7 @@ class MeshReader {
     own.reserve(router.terms.prefixes.size());
     for (const std::string& prefix : router.terms.prefixes) own.push_back(*wire::Prefix::parse(prefix));
     for (const MeshRouter& other : routers_) {
-      for (const std::string& prefix : other.terms.prefixes)
-        route_around(own, *wire::Prefix::parse(prefix), config.routes);
+      for (const std::string& prefix : other.terms.prefixes) route_around(own, config, *wire::Prefix::parse(prefix));
     }
   }
 

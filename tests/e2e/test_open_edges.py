@@ -58,8 +58,7 @@ def test_an_aggregate_leaves_the_underlay_its_route(tmp_path, in_parts):
         b.start()
         eventually(lambda: "tally0" in b.host.run("ip route get 198.19.0.1"), "the aggregate's route")
         way = b.host.run("ip route get 198.18.1.1")
-    with known_bug("aggregate-black-hole") if in_parts else contextlib.nullcontext():
-        assert "to-a" in way
+    assert "to-a" in way
 
 
 def test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image(tmp_path):
