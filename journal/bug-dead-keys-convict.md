@@ -1,7 +1,7 @@
 # dead-keys-convict: a router with an empty disk convicted correct routers, on the word of pardoned keys
 
 **State:** partly fixed.
-**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives. `tally-verify` orders the pardons beside a file by the second of their signing: if a convict's and a witness's share one, or were handed over in the other order, a sound file can be called invalid, or a void one valid.
+**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives. `tally-verify` calls a void file valid again if the convict's own pardon was signed before the witness's, or came to that router first; and a sound one invalid if the witness's was signed no later, and overtook the convict's on the way to that router.
 
 **How it showed.** With f = 1, two routers were convicted and pardoned in turn. A third came back with an empty disk, and stored, announced and obeyed convictions of two
 correct routers for a moment. Their evidence files stayed. An attacker that holds one dead key could do it on any link.
@@ -37,4 +37,5 @@ A tester saw the file turn invalid on real routers when the pardon came. But it 
 That is mended. To pass over only that router's own pardons would not do: a witness's pardon of years later upholds nothing that has ended, and would void a sound file. So the pardons' dates decide, which are by the operator's clock.
 `test_pardons.py -k stays_invalid` and `test_segments.py -k stays_as_it_was` fail without the mend.
 Another tester pardoned a convict and then its witness within one second, and the sound file was invalid from then on; 1.1 s apart, or before this mend, it stayed valid. So it was when the witness's pardon was signed first and handed over last, and the other way round a void file was valid again.
-`test_pardons.py -k signed_first` is expected to fail. Not yet attempted: to date each pardon after the folder's latest, and to have the router note which pardons it held when the convict's came.
+The router now numbers the pardons in `.pardons` as they come, and one that came after the convict's own does not count: the sound case of `test_pardons.py -k signed_first` fails without that.
+The void case is still expected to fail. The order of arrival alone would mend it, but would void sound files at a router that missed both pardons, and fetches them in any order; the folder looks the same in both cases.

@@ -46,8 +46,17 @@ fs::path save_evidence(const fs::path& folder, const std::string& id, const std:
   return file;
 }
 
+// The name begins with its number in the order of arrival, which no date tells.
 void save_pardon_beside_evidence(const fs::path& folder, const std::string& bytes) {
-  const fs::path file = folder / ".pardons" / (digest_of(bytes) + ".pardon");
+  const std::string ending = digest_of(bytes) + ".pardon";
+  fs::path file;
+  size_t kept = 0;
+  std::error_code absent;
+  for (const fs::path& other : fs::directory_iterator(folder / ".pardons", absent)) {
+    if (other.extension() == ".pardon") ++kept;
+    if (other.filename().string().ends_with(ending)) file = other;
+  }
+  if (file.empty()) file = folder / ".pardons" / (std::to_string(kept + 1) + "-" + ending);
   if (!fs::exists(file) || read_file(file) != bytes) write_file(file, bytes, {.durable = true});
 }
 
