@@ -205,8 +205,7 @@ TEST(ARouterThatLags, GetsNoSoundWireCalledLossyByItsBursts) {
   ASSERT_THAT(logged_by_a(mesh.play(), "excluded"), IsEmpty());
   mesh.pause("a", 0.18, 0.205, 2, 29);
   const auto verdicts = logged_by_a(mesh.play(), "excluded");
-  known_bug("collapse-at-640",
-            [&] { EXPECT_THAT(verdicts, testing::Not(testing::Contains(testing::StartsWith("lossy:")))); });
+  EXPECT_THAT(verdicts, testing::Not(testing::Contains(testing::StartsWith("lossy:"))));
 }
 
 }  // namespace
