@@ -1,7 +1,6 @@
 # hub-of-crashers: a hub that never failed was `unstable` as a whole, because three neighbours kept crashing
 
-**State:** partly fixed.
-**Known issue:** A hub that never fails is `unstable` as a whole if more than `f` of its busy neighbours keep being cut off for less than the dead time.
+**State:** fixed.
 
 **How it showed.** A tester had three neighbours of a hub crash four times each. Once the links' verdicts were lifted the hub was `unstable` for 10 minutes, and traffic that had nothing to do with them left it.
 
@@ -15,4 +14,6 @@ The segment is excluded as before. Any other verdict spares nobody, nor does thi
 **Cost.** A new field in a declaration. A router that resets only links by which it cuts off smaller islands is not `unstable` as a whole for that. It is their only way, and each of those segments is still excluded.
 
 **Second reader.** On real processes the first case holds, also if all the hub's other neighbours have just restarted. But a tester cut each of three leaves off for 0.12 s every 6 s, and after 19 s the hub was `unstable` and other traffic left it, though no packet was lost. With cuts of 1.5 s it was not.
-Such [short cuts](bug-cuts-are-lossy.md) are counted by the leaf, and a leaf says that it [was cut off](bug-cut-twice.md) only if a link went down. `AHubWhoseLeavesKeepBeingCutOffForAMoment.IsNotCalledUnstable` is expected to fail.
+Such [short cuts](bug-cuts-are-lossy.md) are counted by the leaf, and a leaf said that it [was cut off](bug-cut-twice.md) only if a link went down.
+Now it also says so if the links whose cuts it counts in one second leave it in a smaller island: `AHubWhoseLeavesKeepBeingCutOffForAMoment.IsNotCalledUnstable`.
+A cut shows only on a busy link. So a router with a second, idle link cannot tell that it was cut off as a whole, and its verdict counts against its neighbour as for any link that fails.

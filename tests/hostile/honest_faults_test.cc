@@ -159,7 +159,7 @@ traffic: {{pps_per_router: 0, streams: [{}]}}
 events: [{}])",
                                                               streams, events)));
   ASSERT_THAT(outcome.verdicts(), Contains("unstable:hub:y0"));
-  known_bug("hub-of-crashers", [&] { EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:hub"))); });
+  EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:hub")));
 }
 
 }  // namespace

@@ -24,30 +24,40 @@ class LinkWatch {
   // then the smallest thing that explains them, although it has stayed up.
   bool was_cut_off(const routing::Topology& topology) {
     if (lost_.empty() || clock_.now() < first_lost_ + limits::kDeathKnown) return false;
-    std::vector<RouterId> routers = std::exchange(lost_, {});
-    routers.push_back(self_);
     const auto has_failed = [&](RouterId a, RouterId b) {
       return topology.edge(a, b)->failed >= first_lost_ - limits::kDeathKnown;
     };
-    const std::vector<link::Island> islands = islands_of(topology, routers, has_failed);
-    return islands.back().size < std::ranges::max(islands, {}, &link::Island::size).size;
+    return is_in_smaller_island(topology, std::exchange(lost_, {}), has_failed);
   }
 
   // Once a second. All links share a socket, which any neighbour, or a lack of CPU, can make overflow. That is no fault
   // of a wire, and may show as a gap only in the next second.
-  void judge_wires(uint64_t socket_drops) {
+  // Cuts that fail no link can cut this router off too, which its ledger must know before it declares anything of them.
+  void judge_wires(uint64_t socket_drops, const routing::Topology& topology, verdict::Ledger& ledger) {
     const bool has_overflowed = std::exchange(socket_drops_, socket_drops) != socket_drops;
     const bool is_own_fault = std::exchange(had_overflowed_, has_overflowed) || has_overflowed;
+    std::vector<RouterId> cut;
     for (const auto& link : links_.all()) {
       if (is_own_fault) link->wire_loss().excuse();
       if (!link->wire_loss().judge()) continue;
-      const Route subject{self_, link->neighbor()};
-      link->wire_loss().was_cut() ? penalty_.wire_cut(subject, clock_.now())
-                                  : penalty_.wire_strike(subject, clock_.now());
+      link->wire_loss().was_cut() ? cut.push_back(link->neighbor())
+                                  : penalty_.wire_strike({self_, link->neighbor()}, clock_.now());
     }
+    const auto was_cut = [&](RouterId a, RouterId b) {
+      return (a == self_ || b == self_) && std::ranges::count(cut, a == self_ ? b : a) > 0;
+    };
+    if (!cut.empty() && is_in_smaller_island(topology, cut, was_cut)) ledger.on_cut_off();
+    for (const RouterId neighbor : cut) penalty_.wire_cut({self_, neighbor}, clock_.now());
   }
 
  private:
+  bool is_in_smaller_island(const routing::Topology& topology, std::vector<RouterId> neighbors,
+                            const std::function<bool(RouterId, RouterId)>& is_left_out) const {
+    neighbors.push_back(self_);
+    const std::vector<link::Island> islands = islands_of(topology, neighbors, is_left_out);
+    return islands.back().size < std::ranges::max(islands, {}, &link::Island::size).size;
+  }
+
   const Clock& clock_;
   link::Links& links_;
   RouterId self_;
