@@ -1,7 +1,6 @@
 # old-image-black-hole: a router from an image of before it had prefixes draws their traffic, and discards it
 
-**State:** partly fixed.
-**Known issue:** A router to which the mesh file gives both `prefixes` and `customers: false` draws their traffic and discards it, with no alarm.
+**State:** fixed.
 
 **How it showed.** A tester read it in the code. In a test, a restored router took all traffic for a prefix away from a second egress that also serves it.
 
@@ -15,4 +14,5 @@
 An image that had other prefixes has a device, and delivers to its host, whose routes may be as old.
 
 **Second reader.** A tester restored a real router with real TUN devices, and all 50 packets went to the second egress; a reload with the latest files was refused, as it needs a restart.
-But files from `customers: false` have prefixes and no device. With those the router drew all 50 and discarded them, and raised no alarm. `test_keygen_certifies_no_prefixes_for_a_router_without_a_device`, in `tests/e2e/test_operators_files.py`, is expected to fail.
+But files from `customers: false` have prefixes and no device. With those the router drew all 50 and discarded them, and raised no alarm. `tally keygen` now refuses the pair: `test_keygen_certifies_no_prefixes_for_a_router_without_a_device`, in `tests/e2e/test_operators_files.py`.
+The daemon does not check it, so files that were written earlier, or had `tun` taken out by hand, must be replaced.

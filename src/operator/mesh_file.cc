@@ -88,6 +88,9 @@ class MeshReader {
     if (router.terms.prefixes.empty() || !entry["customers"].boolean_or(true)) router.config.tun.clear();
     entry["settings"].allow_keys(kSettingKeys);
     read_settings(entry["settings"], router.config);
+    if (!router.terms.prefixes.empty() && !entry["customers"].boolean_or(true) && router.config.tun.empty())
+      entry["customers"].fail(
+          "this router would draw traffic for its 'prefixes' and discard it: remove one of the two");
     for (const MeshRouter& other : routers_) check_distinct(entry, router, other);
     routers_.push_back(std::move(router));
   }
