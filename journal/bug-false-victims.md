@@ -18,6 +18,8 @@
 Junk reports had been held off only because customers became victims (`JunkReportsByManyWays`), so reports beyond their budget now weigh a quarter of an ingress.
 
 **What is left.** A claim still raises its ingress's share at the cost of all who have none. `AnIngressThatIsWithinItsShare` has two tests of that, which are expected to fail.
+A cap was tried in `FairLines::weights`: claims raise no share above four times the unclaimed shares divided by the claimed, so that the unclaimed keep their fifth. The case of four surges below then loses under 3% as real processes, its test holds, and one false claim costs what it did.
+`one-customer` and `honest-storm` held on three seeds each, and `long-flows` on three of four. But on its own seed its settled loss went from 0.9% to 5%, against a limit of 1%. That was not traced, so the cap was not kept.
 
 **Second reader.** A tester let five ingresses share a link, as real processes, where the five customers of one needed under a fifth. Beside one false claim they lost 5%. Beside four customers that surged and were claimed, with no attacker, they lost 30 to 36% for 30 s or more:
 it was 11% before this fix, when the unclaimed kept a fifth of the link together, and 0.2% under the same load with no claims.
