@@ -21,3 +21,5 @@ A dropper gains nothing: what it loses in a silence is a debit as before, and it
 
 **Second reader.** A tester cut real routers off for 0.12 to 0.67 s, and links of 20 and 50 ms for 0.9 and 0.95 s, every few seconds. All verdicts were `unstable`.
 But cuts that take no link down [count against the neighbour that stayed connected](bug-hub-of-crashers.md).
+
+On later code, cuts of 0.85 to 1.05 s gave `lossy` in none of 90 simulations at 50 ms, in 11 at 75 ms and in 24 at 100 ms. The expected failure now searches 30 seeds at 100 ms, and its old case must hold.

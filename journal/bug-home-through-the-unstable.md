@@ -15,7 +15,7 @@ A starving victim goes back to a suspect that is `unstable` as a whole only if i
 
 **Tried.** To treat a suspect at an end of an `unstable` link in the same way: none of 72 seeds failed. It is the lead, but what it costs beside honest links that flap has not been measured, and it is not kept.
 
-**Test.** `OnEverySeed.AVictimLeavesAnAttackerThatIsUnstable`, on 50 seeds, is expected to fail. `Steering.AVictimPrefersARouterThatWasMerelyOnItsRouteToWhatIsUnstable` guards the first mend.
+**Test.** `OnEverySeed.AVictimLeavesAnAttackerThatIsUnstable`, is expected to fail. About one seed in fifty does, and none of the first 50 any more, so it tries up to 200 from there on. `Steering.AVictimPrefersARouterThatWasMerelyOnItsRouteToWhatIsUnstable` guards the first mend.
 
 **Cost.** Each choice for such an egress walks the excluded set once more. A victim can starve beside a correct suspect that is `unstable`, until that probation ends.
 

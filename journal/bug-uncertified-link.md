@@ -26,4 +26,4 @@ A short, deep dip used to be repaired in full: 0.6 s at a sixth of the traffic's
 A measured wire that lost a fifth was found in under 10 s. No pace engaged at 1 Gbit/s, or beside up to 30 busy processes on a router's core.
 A router that throttled its own wire moved a victim to its other way within 2 s; on the only way it can stay just `congested`, which now has a test. A wire of 1.3 Mbit/s that is offered 8 still becomes `lossy`.
 
-`AMeasuredWire.IsKeptBusyAlthoughItsDelayVaries` had asserted on one seed that such a link gets no verdict, and later fixes tipped that seed. It had held by chance: with a jitter of 25 ms the link became `lossy` on 13 seeds of 30 before them, and on 11 after. The test now tries up to 20 seeds, and expects both checks to fail.
+`AMeasuredWire.IsKeptBusyAlthoughItsDelayVaries` had asserted on one seed that such a link gets no verdict, and later fixes tipped that seed. It had held by chance: with a jitter of 25 ms the link became `lossy` on 13 seeds of 30 before them, and on 11 after. The test now tries up to 20 seeds, and expects both checks to fail. On some of those seeds the stream also stops for a moment, which it lets pass as part of this bug.

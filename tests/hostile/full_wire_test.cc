@@ -43,7 +43,7 @@ TEST(AMeasuredWire, IsKeptBusyAlthoughItsDelayVaries) {
   double worst_loss = 0;
   // Chance decides whether the link is excluded or only slowed too much.
   for (scenario.seed = 1; scenario.seed <= 20 && (verdicts == 0 || worst_loss < 0.2); ++scenario.seed) {
-    const Outcome outcome = play(scenario);
+    const Outcome outcome = play(scenario, "traffic keeps flowing");
     verdicts += sound_exclusions(outcome).size();
     worst_loss = std::max(worst_loss, outcome.loss_since(0));
   }

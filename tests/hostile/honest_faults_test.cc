@@ -138,7 +138,13 @@ TEST(ShortCutsInWhichPacketsAreGivenUp, AreOutagesAndNoLoss) {
 }
 
 TEST(ShortCutsThatAreKnownJustTooLateForTheCredit, AreOutagesAndNoLoss) {
-  const std::set<std::string> verdicts = verdicts_after_short_cuts("cut: [[a, p]]", 50, 2, kNoGroundlessVerdict);
+  EXPECT_THAT(verdicts_after_short_cuts("cut: [[a, p]]", 50, 2), Each(StartsWith("unstable:")));
+  const auto is_lossy = [](const std::string& verdict) { return verdict.starts_with("lossy:"); };
+  std::set<std::string> verdicts;
+  // Only some seeds show it, and others after any change.
+  for (int seed = 1; seed <= 30 && std::ranges::none_of(verdicts, is_lossy); ++seed) {
+    verdicts = verdicts_after_short_cuts("cut: [[a, p]]", 100, seed, kNoGroundlessVerdict);
+  }
   known_bug("cuts-are-lossy", [&] { EXPECT_THAT(verdicts, Each(StartsWith("unstable:"))); });
 }
 

@@ -9,9 +9,9 @@ namespace tallymesh::sim {
 namespace {
 
 // Empty if that check holds on them all.
-std::string first_violation(const std::string& file, std::string_view check, uint64_t seeds) {
+std::string first_violation(const std::string& file, std::string_view check, uint64_t seeds, uint64_t first = 1) {
   scenario::Scenario scenario = scenario::load_scenario(TALLYMESH_SOURCE_DIR "/tests/sim/" + file);
-  for (scenario.seed = 1; scenario.seed <= seeds; ++scenario.seed) {
+  for (scenario.seed = first; scenario.seed < first + seeds; ++scenario.seed) {
     const Trial trial = try_scenario(scenario);
     EXPECT_THAT(trial.violations, Not(Contains(testing::StartsWith("no correct router is blamed"))));
     for (const std::string& violation : trial.violations) {
@@ -28,7 +28,7 @@ TEST(OnEverySeed, AVictimLeavesTwoAttackersThatResetTheirLinks) {
 
 TEST(OnEverySeed, AVictimLeavesAnAttackerThatIsUnstable) {
   const std::string violation =
-      first_violation("regressions/home-through-the-unstable.yaml", "lasting harm is excluded", 50);
+      first_violation("regressions/home-through-the-unstable.yaml", "lasting harm is excluded", 200, 51);
   known_bug("home-through-the-unstable", [&] { EXPECT_EQ(violation, ""); });
 }
 
