@@ -28,4 +28,4 @@ Agreement assumes that a certificate crosses the mesh within Δ, as a record doe
 **Second reader.** After f was raised, every start raised the alarm for damaged records, over a finding that was sound and merely no longer followed. It is no longer counted:
 `AConviction.ThatNoLongerFollowsAsFHasBeenRaised*` failed before. By reading, a forged finding gets no accusation in that would be refused by itself.
 A tester lowered and raised `f` on twelve processes, one at a time, with one router dead for good and with further restarts. No epoch was disputed, but that tester found the conviction at a start.
-Another lowered, raised and put back `f` on seven processes, and no epoch was split. But the `f` on an old disk can [cost a conviction](bug-old-image-higher-f.md).
+Another lowered, raised and put back `f` on seven processes, and no epoch was split. But the `f` on an old disk could [cost a conviction](bug-old-image-higher-f.md).

@@ -1,7 +1,7 @@
 # raised-f-lifts: raising `f` lifted a conviction that the operator had upheld
 
 **State:** partly fixed.
-**Known issue:** Raising `max_compromised` readmits a convicted router that has too few witnesses for the new figure, unless a pardon has upheld it before; one that is upheld afterwards is convicted again only when some router restarts.
+**Known issue:** Raising `max_compromised` readmits a convicted router that has too few witnesses for the new figure, until a pardon upholds that conviction.
 
 **How it showed.** A tester replaced three witnesses' keys, each with `--uphold y`, and then raised `f` from 2 to 3. Every router readmitted y, and no verdict on it was left. With `f` put back, only the last router to restart held the conviction, and every epoch was in dispute.
 
@@ -10,9 +10,9 @@
 **Fix.** A conviction that a pardon upholds need only follow by the `f` of its own certificates, by which `tally-verify` judges it too.
 One that nothing upholds still falls back to its accusations, and the guide now says so. That must stay: the operator has just said that three routers may lie, and three that framed a correct one with old certificates leave the very same finding.
 
-**Test.** `AConvictionThatAPardonUpholds.*` failed before. `AConvictionThatNoPardonUpholds.*` has both sides: `.FallsWithAHigherF` guards against overdoing it, and `.IsNotReversedByAChangeOfF` is expected to fail, as is `AConvictionThatIsUpheldOnlyAfterFWasRaised.*`. The tester's case of raising `f` and putting it back now has no epoch of 77 in dispute.
+**Test.** `AConvictionThatAPardonUpholds.*` and `AConvictionThatIsUpheldOnlyAfterFWasRaised.*` failed before. `AConvictionThatNoPardonUpholds.*` has both sides: `.FallsWithAHigherF` guards against overdoing it, and `.IsNotReversedByAChangeOfF` is expected to fail. The tester's case of raising `f` and putting it back now has no epoch of 77 in dispute.
 
 **Cost.** A finding that comes without its certificates and does not follow is asked for once more, whole.
 
 **Second reader.** A tester reran the case on seven processes, also with `f` raised and put back: the upheld conviction stayed, and no epoch was split. One that nothing upholds fell, with no pardon and no new evidence, which breaks promise 4 whatever the reason, and `tally keygen` gives no warning.
-A finding that has fallen is read again only at a start. So a later `--uphold` did nothing until one router restarted, and nor did putting `f` back once the accusations needed more than `f` faulty routers.
+A finding that had fallen was read again only at a start. So a later `--uphold` did nothing until one router restarted, and nor did putting `f` back once the accusations needed more than `f` faulty routers. It is now [shelved](bug-old-image-higher-f.md), and returns at once.
