@@ -1,12 +1,14 @@
-# verdict-outlasts-pardon: a pardon does not end a probation whose author is down and loses its disk
+# verdict-outlasts-pardon: a pardon did not end a probation whose author was down and lost its disk
 
-**State:** open.
-**Known issue:** If the author of a `lossy` or `unstable` verdict is down during a pardon and comes back with an empty disk, the verdict on the pardoned router stays until its probation ends.
+**State:** fixed.
 
-**How it showed.** A tester suspected it from the code. In the simulator both ends of `lossy:a:m:z` were down when m was pardoned, and the verdict still stood 78 s later.
+**How it showed.** A tester suspected it from the code. In the simulator the author of `unstable:a:b` was down when b was pardoned, and the verdict still stood 37 s later.
 
 **Cause.** A pardon cancels the probations that a router has at that moment. One with an empty disk is sent the pardon first, and works out the probation from its own declaration afterwards.
 
-**Why it is not mended.** Nothing was built. Such a router is sent every old pardon, so it must not simply forgive once more. It could give no probation to a declaration that is older than a pardon and carries the dead key's certificate.
+**Fix.** Such a router is sent every old pardon, so it must not simply forgive once more. A declaration of its own for which it has no probation gets none, if it is no later than a pardon and carries the certificate of the key that this killed.
 
-**Test.** `AnAuthorThatIsDownDuringAPardonAndLosesItsDisk.*`, in `tests/hostile/forgetting_test.cc`, is expected to fail.
+**Test.** `AnAuthorThatIsDownDuringAPardonAndLosesItsDisk.*`, in `tests/hostile/forgetting_test.cc`, failed before. `AnAuthorThatLosesItsDiskLongAfterAPardon.*` guards against overdoing it.
+The first test's scenario was replaced, as it did not show this bug: its attacker outlived the pardon, withheld the old verdict from its author, and earned a new one.
+
+**Cost.** None. A verdict that was signed after the pardon was, but before it was handed in, still keeps its probation in this case.

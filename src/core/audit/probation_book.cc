@@ -21,6 +21,11 @@ void ProbationBook::forgive(RouterId router) {
 void ProbationBook::review() {
   const std::vector<verdict::Declaration> declared = ledger_.declared();
   resume(declared);
+  // An empty disk is sent the pardons before its own verdicts, when there is nothing yet to forgive.
+  for (const verdict::Declaration& one : declared) {
+    if (penalty_.probation_of(one.segment).declared == 0 && ledger_.predates_a_pardon(one))
+      penalty_.resume(one.segment, {.until = clock_.now(), .declared = one.since});
+  }
   const std::vector<Route> passed = penalty_.review(declared);
   if (ledger_.may_store_aside()) save(declared);
   for (const Route& segment : passed) ledger_.lift(segment);
