@@ -1,7 +1,7 @@
 # empty-pair-votes: two routers with empty disks called themselves caught up, and sealed the empty set
 
 **State:** partly fixed.
-**Known issue:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts; if they are most of a mesh that the operator has called new within a week, or whose first certificates are of an earlier version, they also seal.
+**Known issue:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts; if they are most of a mesh that the operator has called new within a week, they also seal.
 
 **How it showed.** `promise-check amnesia`: two neighbours come back with empty disks behind a cut, and each seals nine epochs without a conviction that all others seal.
 
@@ -29,7 +29,7 @@ In `amnesia` the wrong seals fell from 18 to 0, and row 26 keeps its two cases o
 `EmptyDisksThatOutnumberTheNeighborsThatTheyCannotReach` was one, and `AMeshThatHasLostEveryDisk` fails without the date. `AMeshThatWasDownForAMonthAndKeptOneDisk` guards against overdoing that.
 
 **Cost.** A new mesh seals nothing, and gives no verdicts, until most of the routers in its mesh file are joined. One that is installed over a week late, or has lost every disk, waits for the operator, and says so in an alarm.
-Certificates are 8 bytes longer, and all change when the mesh has grown by half and by over two routers, or shrunk by a third. Until then a router may count on that much too small a mesh. The disk has one more entry, `history`.
+Certificates are 8 bytes longer, and all change when the mesh has grown by half and by over two routers, or shrunk by a third. The disk has one more entry, `history`.
 The pinned `seed-618560353`, whose links are overloaded throughout, now [starves a stream](bug-starving-streams.md) for 4 s, and is expected to fail. Of 30 other seeds of it, 3 did so before these changes and 4 after.
 
 **Second reader.** Read the play and both checks, wrote out the argument above, and ran it: T was 10.2 s, the link came up at 10.5 s, row 32 wanted it by 20.2 s, and the cut ended at 22.2 s.
@@ -37,5 +37,5 @@ One break, mended: a neighbour's word that epochs are spent gave an empty disk a
 By reading: a liar cannot take a history away, and can keep one from a router only by cutting it off from all that have one. It can give one to an empty disk that reaches nobody else, just as it could always withhold its records.
 
 Another read that mend, and found no fault.
-A tester ran lines of real processes: two empty disks of five sealed nothing, and three raised the alarm a month on, until `--new-mesh` and a reload. But certificates of an earlier version have no date, and `tally keygen` gives them none, so three of five then sealed and answered that nothing was excluded (`KeygenTest.DatesAMeshWhoseCertificatesAreOfAnEarlierVersion` is expected to fail).
+A tester ran lines of real processes: two empty disks of five sealed nothing, and three raised the alarm a month on, until `--new-mesh` and a reload. But certificates of an earlier version have no date, and `tally keygen` gave them none, so three of five then sealed and answered that nothing was excluded. Such a mesh is now dated long ago (`KeygenTest.DatesAMeshWhoseCertificatesAreOfAnEarlierVersion` failed before), so one that has never run needs `--new-mesh`.
 And the size [goes stale](bug-stale-mesh-size.md).

@@ -1,13 +1,20 @@
 # stale-mesh-size: after routers come or go, "most of the mesh" is too few, or too many
 
-**State:** open.
-**Known issue:** Certificates keep an old size of the mesh until it is off by half, so after it has grown, a minority with old or empty disks can seal and answer without the verdicts; and after it has shrunk, a majority with sound disks can stay `catching_up` after a power cut, with no alarm.
+**State:** partly fixed.
+**Known issue:** Routers whose disks are empty, or older than the last change in the mesh's size, and that reach no router whose certificate changed then, go by the old size: a minority of a grown mesh can seal and answer without the verdicts, and a majority of a shrunk one can stay `catching_up`.
 
 **How it showed.** A tester grew a line of three processes to five, and brought two back behind a cut, with empty or old disks. They sealed twelve epochs without a conviction, and `tally` said that nothing was excluded.
 A line of six was shrunk to four, and switched off for 20 s. The three that came back sealed nothing and refused to answer. Meshes that had had those sizes from the start did right.
 
 **Cause.** Routers [begin a history](bug-empty-pair-votes.md) when they are over half of the size in their own certificates. `tally keygen` leaves that alone while it is near enough, so that a new router changes only its neighbours.
 
-**What is left.** No fix has been tried. A disk could keep the size that it last saw. Meanwhile `tally keygen --new-mesh` renews the size in every certificate, but also lets empty disks take the mesh for new for a week.
+**Fix.** A router takes the size from the newest certificate that it has seen: a router that comes or goes changes its neighbours' certificates, and those get the exact size. If that differs from its own, it keeps that certificate on its disk.
+Each change takes a serial above all in the folder, and `tally keygen --replace` gives the new certificate the present size, or it would bring the old one back. A router that has waited 20 s for most of the mesh raises an alarm, unless its disk is empty and the mesh may be new.
 
-**Test.** `KeygenTest.LetsNoTwoRoutersPassForMost*` and `.LetsThreeRoutersPassForMost*` are expected to fail.
+**What is left, and why.** Two routers whose files have not changed, whose disks are empty or from before the growth, and that reach only each other, have exactly the inputs of two routers of three. Those must seal.
+Only new certificates for all could tell them apart, and promise 47 forbids that for each router that is added. With empty disks it can happen only in the mesh's [first week](bug-empty-pair-votes.md).
+`tally keygen --new-mesh` renews the size in every certificate, but also begins that week again.
+
+**Test.** `TwoRoutersOfAMeshThatHas{GrownToFive,ShrunkToThree}.*` and `KeygenTest.GivesANewKeyThePresentSizeOfTheMesh` fail without the fix. `KeygenTest.LetsNoTwoRoutersPassForMost*` and `.LetsThreeRoutersPassForMost*` show what an empty disk has to go by, and are expected to fail.
+
+**Cost.** The disk has one more entry, `size`. Routers that are listed but not yet installed count at every router, as soon as a neighbour of theirs has its new files.

@@ -21,11 +21,13 @@ class Row {
       if (wire) wire->emplace_back(to, Buffer(bytes.begin(), bytes.end()));
     }
     void deliver(Bytes) override { ++delivered; }
-    void store(uint64_t ticket, const std::string& key, const std::string&) override {
+    void store(uint64_t ticket, const std::string& key, const std::string& value) override {
       written = ticket;
+      disk[key] = value;
       ++writes[key];
     }
     void log(const pb::Event& event) override {
+      if (event.event() == "alarm") alarms.push_back(event.detail());
       if (event.event() == "excluded" && (event.verdict() == "accused" || event.verdict() == "convicted"))
         blame.push_back(event.id());
     }
@@ -36,10 +38,12 @@ class Row {
     std::vector<std::function<void(Router&)>> inputs;
     std::optional<uint64_t> written;
     std::vector<std::string> blame;
+    std::vector<std::string> alarms;
     size_t delivered = 0;
     std::map<std::string, size_t> writes;
-    bool is_paused = false;  // and what is sent to it is lost
-    Duration unseen{};       // by its clock
+    std::map<std::string, std::string> disk;  // a boot has only what is put into `start`
+    bool is_paused = false;                   // and what is sent to it is lost
+    Duration unseen{};                        // by its clock
     // For its next boot.
     Stage* stage = nullptr;
     std::function<void(CertificateTerms&)> amend;

@@ -313,6 +313,13 @@ TEST_F(KeygenTest, LetsThreeRoutersPassForMostOfAMeshThatHasShrunkToFour) {
   known_bug("stale-mesh-size", [&] { EXPECT_LT(certificate("a").mesh_size(), 2 * 3); });
 }
 
+TEST_F(KeygenTest, GivesANewKeyThePresentSizeOfTheMesh) {
+  run(line_of(6));
+  run(line_of(4));
+  replace_key(folder.path(), "a", {});
+  EXPECT_EQ(certificate("a").mesh_size(), 4);
+}
+
 // Without a date, empty disks may take the mesh for new for ever.
 TEST_F(KeygenTest, DatesAMeshWhoseCertificatesAreOfAnEarlierVersion) {
   for (const std::string name : {"a", "b", "c"}) {
@@ -323,7 +330,7 @@ TEST_F(KeygenTest, DatesAMeshWhoseCertificatesAreOfAnEarlierVersion) {
     write_file(home(name) / "router.cert", wire::certify(old, signer).SerializeAsString());
   }
   ASSERT_THAT(run(kMesh).updated, ElementsAre("a", "b", "c"));
-  known_bug("empty-pair-votes", [&] { EXPECT_NE(certificate("a").founded(), 0); });
+  EXPECT_NE(certificate("a").founded(), 0);
 }
 
 }  // namespace

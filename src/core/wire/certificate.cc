@@ -32,6 +32,7 @@ std::optional<Certificate> Certificate::read(const pb::Signed& envelope) {
   certificate.exchange_key = wire::exchange_key(message->exchange_key());
   certificate.mesh_size = message->mesh_size();
   certificate.founded = message->founded();
+  certificate.next_id = message->next_id();
   std::set<uint32_t> seen{message->id()};
   certificate.links.reserve(message->links_size());
   for (const auto& link : message->links()) {

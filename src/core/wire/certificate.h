@@ -34,6 +34,7 @@ struct Certificate {
   crypto::ExchangeKey exchange_key{};
   uint32_t mesh_size = 0;
   Epoch founded = 0;
+  uint32_t next_id = 0;
   pb::Signed envelope;
 
   // Does not check the signature. Empty if a field is out of range.
