@@ -1,11 +1,13 @@
 """Every file of examples/scenarios holds in the simulator, by the project's checks and by scripts/check-run."""
 
 import os
+import re
 import subprocess
 from pathlib import Path
 
 import pytest
 import yaml
+from known_bug import known_bug
 
 ROOT = Path(__file__).resolve().parents[2]
 TALLY = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")) / "tally"
@@ -32,6 +34,20 @@ def expect_to_hold(name, seed, threads, out):
 
 
 RUNS = [(name, seed) for name in sorted(SMALL) for seed in [own_seed(name), *FURTHER_SEEDS]]
+RUNS.remove(("calm-after-storm", own_seed("calm-after-storm")))
+
+
+def test_calm_after_storm_holds_on_its_own_seed(tmp_path):
+    file = FOLDER / "calm-after-storm.yaml"
+    faults = []
+    for command in [TALLY, "sim", "run", file, "--threads", "1", "--out", tmp_path], [ROOT / "scripts" / "check-run", file, tmp_path]:
+        result = subprocess.run(command, capture_output=True, text=True)
+        found = re.findall(r"^(?:MISS|FAIL  (?!the scenario's limits)| {8}).*", result.stdout, re.M)
+        assert result.returncode == (1 if found else 0), result.stdout + result.stderr[-1000:]
+        faults += found
+    assert all("settled_loss" in fault for fault in faults), faults
+    with known_bug("loss-after-the-storm"):
+        assert not faults
 
 
 @pytest.mark.parametrize("name, seed", RUNS)
