@@ -14,3 +14,5 @@
 **Cost.** More routes: 8 for a /8 round a /16. The parts also beat a route of the host's that lies between the two in length. Run `tally keygen` again, and reload.
 
 **Second reader.** A tester found that the parts can also beat the route to the underlay, which the whole aggregate did not: with 198.18.1.128/25 of its own and another's 198.18.0.0/15, a router sent its datagrams for 198.18.1.1 into the mesh, lost that link, and blamed the wire's MTU. Such an aggregate now stays whole, as keygen does not know the subnet's length: `test_open_edges.py -k underlay_its_route` fails without that. A customer with a single address is still cut off, which is an expected failure there.
+
+Another tester ran `-k underlay_its_route`, which only lost its mark and is as strict. No test shows the case that this mend gives back, of a customer behind the default route under an aggregate that holds a neighbour's address.

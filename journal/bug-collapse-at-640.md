@@ -1,7 +1,7 @@
 # collapse-at-640: a full mesh of 640 routers drowns in its own records
 
 **State:** partly fixed.
-**Known issue:** Routers that stall for want of CPU get their sound links and segments excluded unless more than 2`f` neighbours of a nearby router lag too, and even then if the stalls last 45 s (as `unstable`, where the router is next to its judge); amid routers that lag, a crash costs 0.9 s; and with 640 routers on 32 cores, an ingress may shed over half of a stream for seconds on end.
+**Known issue:** Routers that stall for want of CPU get their sound links and segments excluded unless more than 2`f` neighbours of a nearby router lag too, and even then if the stalls last 45 s (as `unstable` where the router is next to its judge, and as `lossy` further on); amid routers that lag, a crash costs 0.9 s; and with 640 routers on 32 cores, an ingress may shed over half of a stream for seconds on end.
 
 **How it showed.** The review at 3b1411c ran Harrowgate as 640 processes on 32 cores, as `bench/crowded` does. It needs no attacker. In eight runs the streams ended at 0 to 2%, 42 to 70% of all packets were lost, and over 200 sound segments became `lossy`. No correct router was blamed.
 
@@ -63,3 +63,7 @@ One that ran for 25 ms in every 205 overflowed its wire with its bursts, and tha
 **Stalls that last.** The paused router's segment loses 3 to 7% for a minute, so promise 2 demands its exclusion, and a dropper can pause just so. The tester's test, which wanted no verdict, is therefore replaced by `AvoidsStallsThatLastAMinuteOnlyUntilTheyEnd`.
 A judge amid stalls whose next hop stalls now says `unstable`, with a probation of 30 s that doubles at each relapse. A dropper can feign that (`IsExcludedWithinAMinuteThoughItLagsItself`): it then returns sooner, and gets its victims back. But it has no verdict at all there if it spares one interval in nine.
 A judge sees only its neighbours stall, so lasting stalls further along a segment still make it `lossy`. This was not run with 640 processes.
+
+A tester read `AvoidsStallsThatLastAMinuteOnlyUntilTheyEnd`. It allows a verdict where the old test allowed none, and rightly, as the brief demands one for such loss; it pins the one verdict and its end.
+But it left no test for a paused router that is called `lossy`. On real processes, one that stalled two links from its judge was so after 47 s, and not if it stopped after 30. `CallsNothingLossyForStallsTwoLinksAway` is expected to fail.
+In one real run with the stalls next to the judge, the stalling router also became `unstable` as a whole after a minute.

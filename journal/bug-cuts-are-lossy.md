@@ -23,3 +23,5 @@ A dropper gains nothing: what it loses in a silence is a debit as before, and it
 But cuts that take no link down [count against the neighbour that stayed connected](bug-hub-of-crashers.md).
 
 On later code, cuts of 0.85 to 1.05 s gave `lossy` in none of 90 simulations at 50 ms, in 11 at 75 ms and in 24 at 100 ms. The expected failure now searches 30 seeds at 100 ms, and its old case must hold.
+
+A tester found that stricter: the old case must now pass every check, and the search adds a harder one with the same limit.

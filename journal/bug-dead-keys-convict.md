@@ -39,3 +39,5 @@ That is mended. To pass over only that router's own pardons would not do: a witn
 Another tester pardoned a convict and then its witness within one second, and the sound file was invalid from then on; 1.1 s apart, or before this mend, it stayed valid. So it was when the witness's pardon was signed first and handed over last, and the other way round a void file was valid again.
 The router now numbers the pardons in `.pardons` as they come, and one that came after the convict's own does not count: the sound case of `test_pardons.py -k signed_first` fails without that.
 The void case is still expected to fail. The order of arrival alone would mend it, but would void sound files at a router that missed both pardons, and fetches them in any order; the folder looks the same in both cases.
+
+A tester ran `-k signed_first`: its sound case only lost its mark, and its void case still fails as expected. Both are as strict.

@@ -11,3 +11,5 @@
 **Test.** `stay-home` on its three seeds. It holds on 21 seeds of 21.
 
 **Cost.** A victim that takes over a third of a link no longer suspects a dropper there that pleads overflow. It leaves by its loss, or when that router is [shunned](bug-congestion-excuse.md).
+
+**Second reader.** A tester simulated the cost: a victim of 200 packets a second on links of 2 Mbit/s, with a dropper of 2 or 5% that pleads overflow. It used to be rid of it within 12 s; now it loses on and off for about 30 s, and the segment is `lossy` after 36 to 46 s. That is within the promises.

@@ -21,3 +21,5 @@ A starving victim goes back to a suspect that is `unstable` as a whole only if i
 
 **Second reader.** Of the first mend: checked that the new weight stays below a suspect's and far below a bar.
 A tester read the second mend and found no fault, but did not run it on real processes.
+
+A tester found the longer search as strict about this bug. But seeds 1 to 50 are no longer run, so nothing notices if they fail again.

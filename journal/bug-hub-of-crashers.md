@@ -1,6 +1,7 @@
 # hub-of-crashers: a hub that never failed was `unstable` as a whole, because three neighbours kept crashing
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** A hub that never fails is `unstable` as a whole if more than `f` of its busy neighbours keep being cut off for less than the dead time, and each has an idle link besides.
 
 **How it showed.** A tester had three neighbours of a hub crash four times each. Once the links' verdicts were lifted the hub was `unstable` for 10 minutes, and traffic that had nothing to do with them left it.
 
@@ -17,3 +18,5 @@ The segment is excluded as before. Any other verdict spares nobody, nor does thi
 Such [short cuts](bug-cuts-are-lossy.md) are counted by the leaf, and a leaf said that it [was cut off](bug-cut-twice.md) only if a link went down.
 Now it also says so if the links whose cuts it counts in one second leave it in a smaller island: `AHubWhoseLeavesKeepBeingCutOffForAMoment.IsNotCalledUnstable`.
 A cut shows only on a busy link. So a router with a second, idle link cannot tell that it was cut off as a whole, and its verdict counts against its neighbour as for any link that fails.
+
+A tester saw real leaves spare their hub now. With an idle link each to a second hub, the first was `unstable` after 19 s and the second after 38 s, though neither failed and no packet was lost. That breaks promise 2, so `IsNotCalledUnstableThoughTheyHaveIdleLinks` is expected to fail. The older test only lost its mark.

@@ -13,3 +13,5 @@ In a storm or amid stalls it keeps the long turns, as 640 routers need them. No 
 
 **Cost.** A router that lags alone loses more on such a wire, or on any that loses a datagram now and then: 37% in a simulation with pauses of 90 ms, where it lost about 25%; and the tester's real router 61%, as before the long turns, where it lost 40%.
 A router that sees a storm or a shortage still sends its bursts to a neighbour that sees none, and may count them. This was not run with 640 processes.
+
+**Second reader.** A tester read the change and ran its test, which only lost its mark. It was not tried again on real processes.

@@ -23,3 +23,5 @@ Another tester let three idle neighbours of a judge lag, as real processes. A ro
 loss within floors is only ever a debit, and `watch_lasting_loss` is not told of it. One that declared itself late was excluded after 63 s, and one that dropped 2.5% of 20 packets a second never, as chance leaves out an interval.
 Loss within floors now counts as lasting loss too, so `ADropperAmidAShortage.IsExcludedWithinAMinuteThoughItCallsItselfCongested` holds: 46 s in the simulator.
 At 100 packets a second it takes 66 s, as a thin segment's first summary saves up intervals and counts as one. To count each would let one stall stand for four. So `...OnAThinSegment` is expected to fail.
+
+A tester found that `...ThoughItCallsItselfCongested` only lost its mark. In the simulator, a dropper that lagged too was `unstable` after 46 s, and its victim, which had another way, lost nothing in the two minutes after.

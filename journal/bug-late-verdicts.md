@@ -25,3 +25,5 @@ So is `ADropperThatPleadsOverflowOnAThinSegment`: the verdict comes after 38 to 
 **Cost.** One more summary for each thin segment after a restart, unless the router lags.
 
 **Second reader.** A tester restarted real judges of thin segments, with and without overload, and neither the earlier summaries nor the rule for a few packets gave a false verdict. The times to a verdict were not measured again.
+
+A tester ran `ADropperThatIsPardonedBeforeItsVerdict`. It is an addition that loosens nothing, and has a control without the pardon.

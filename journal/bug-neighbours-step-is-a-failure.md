@@ -12,3 +12,5 @@ One did so 0.3 s before the other, which took the new session for a second failu
 **Test.** That scenario fails without the fix, and holds with it.
 
 **Cost.** None that was seen. A neighbour that can [outvote a router](bug-clock-lure.md) can now also reset their link for free meanwhile.
+
+**Second reader.** A tester read the change, which edits no test, and found no fault. It was not tried on real processes.

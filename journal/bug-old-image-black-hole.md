@@ -1,6 +1,7 @@
 # old-image-black-hole: a router from an image of before it had prefixes draws their traffic, and discards it
 
-**State:** fixed.
+**State:** partly fixed.
+**Known issue:** A router that is certified for prefixes but has no `tun` draws their traffic and discards it, though another owner is in reach. `tally keygen` refuses `customers: false` there, but not `tun: ""`, and the daemon accepts such files.
 
 **How it showed.** A tester read it in the code. In a test, a restored router took all traffic for a prefix away from a second egress that also serves it.
 
@@ -16,3 +17,6 @@ An image that had other prefixes has a device, and delivers to its host, whose r
 **Second reader.** A tester restored a real router with real TUN devices, and all 50 packets went to the second egress; a reload with the latest files was refused, as it needs a restart.
 But files from `customers: false` have prefixes and no device. With those the router drew all 50 and discarded them, and raised no alarm. `tally keygen` now refuses the pair: `test_keygen_certifies_no_prefixes_for_a_router_without_a_device`, in `tests/e2e/test_operators_files.py`.
 The daemon does not check it, so files that were written earlier, or had `tun` taken out by hand, must be replaced.
+
+A tester found the rewritten test stricter for `tally keygen`: it demands a refusal and no files. But `settings: {tun: ""}` still gets such files written. A real router without `tun` drew a prefix from its other owner, and none of 10 packets arrived.
+That breaks promise 5 of the brief, so `test_open_edges.py -k names_no_device` is expected to fail. Not yet attempted: to advertise `cannot_deliver` whenever there is no device.

@@ -16,4 +16,6 @@ It misses a victim that was on a detour. Read, and not shown: a very small part 
 **Cost.** A path search each second for up to ten minutes after such a restart, and copies from an ingress that may not have been the victim. On very thin links those can [get sound segments a verdict](bug-inquiries-crowd-summaries.md).
 
 **Second reader.** By reading only: looked for a way to make it suspect routers without a true accusation, to keep it searching beyond ten minutes, or to reach outside a short route, and found none. Later a tester showed the detour on real routers: the victim had left a router that pleaded congestion, and the attacker on its new way was not named in the 73 s after the restart, against 0.3 s without one. `AnIngressThatRestartsWhileItsVictimIsOnADetour` is expected to fail.
-Its first link is now 5 Mbit/s in place of 2, so that the victim still [suspects that queue](bug-doubts-an-honest-queue.md) and takes the detour.
+Its first way is now 5 Mbit/s in place of 2, so that the victim still [suspects that queue](bug-doubts-an-honest-queue.md) and takes the detour.
+
+A tester found that as strict: both checks are unchanged, and the one without a restart still holds.

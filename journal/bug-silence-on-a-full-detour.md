@@ -22,3 +22,5 @@ So the limit held on the test's 24 seeds by luck. Seeds 105 and 126 miss it at b
 **Test.** `AFlowWhoseTransitRouterCrashes`: its check of the longest silence is expected to fail, and its check of the median holds. Any change to what a full link carries can make seed 18 hold again.
 
 **Cost.** None.
+
+**Second reader.** A tester compared the test: its seeds and limits are as they were, and only the name in its mark has changed. While that mark stands, nothing bounds the longest silence.

@@ -58,3 +58,5 @@ With f = 1, a witness, the convict and a second witness were cut off, and the fi
 Both are mended as above: `test_pardons.py -k 'reached_through or joins_the_routers'`.
 Another tester found that the folder is believed where it is ahead of the routers. A site of three was cut off, the rest restarted, and the mesh file moved one of the site's links, which no router had been given: the pardon passed and lifted a conviction. It was refused without that edit, and before this mend.
 The folder now only adds to what the routers show: `test_pardons.py -k has_moved` fails without that. So a single router that is off, and whose certificate no router has, stops another's pardon again. What lies behind a pardoned router that is off is still only as true as the folder.
+
+A tester read the last mend, and ran `-k has_moved`, which only lost its mark and is as strict.

@@ -1,7 +1,7 @@
 # uncertified-link: a full link with no certified capacity makes correct routers `lossy`
 
 **State:** partly fixed.
-**Known issue:** A full link with no certified capacity still becomes `lossy` if its wire queues for under about 25 ms before it drops, as a policer or a small buffer does, or carries little more than 1 Mbit/s, and becomes `lossy` or is used only by half if its delay varies much: certify such links.
+**Known issue:** A full link with no certified capacity still becomes `lossy` if its wire queues for under about 25 ms before it drops, as a policer or a small buffer does, or carries little more than 1 Mbit/s, and becomes `lossy` or is used only by half, or stops a stream for a moment, if its delay varies much: certify such links.
 
 **How it showed.** Row 4 of `testbed/promises/promise-check`: eight TCP flows over wires of 10 Mbit/s gave 8 to 18 verdicts in each run, some on whole routers.
 
@@ -27,3 +27,5 @@ A measured wire that lost a fifth was found in under 10 s. No pace engaged at 1 
 A router that throttled its own wire moved a victim to its other way within 2 s; on the only way it can stay just `congested`, which now has a test. A wire of 1.3 Mbit/s that is offered 8 still becomes `lossy`.
 
 `AMeasuredWire.IsKeptBusyAlthoughItsDelayVaries` had asserted on one seed that such a link gets no verdict, and later fixes tipped that seed. It had held by chance: with a jitter of 25 ms the link became `lossy` on 13 seeds of 30 before them, and on 11 after. The test now tries up to 20 seeds, and expects both checks to fail. On some of those seeds the stream also stops for a moment, which it lets pass as part of this bug.
+
+A tester judged that test **not as strict**. Two checks that had to hold on its first seed, no verdict and "traffic keeps flowing", no longer must on any, and the second is passed over without a mark. The limit of 0.2 is unchanged. It describes the system more truly, but guards less, and the bug is not mended.

@@ -7,10 +7,11 @@ import socket
 import struct
 
 import pytest
+import yaml
 from known_bug import known_bug
 from labs import tally
 from namespaces import Host, eventually, needs_root
-from plain_mesh import Mesh
+from plain_mesh import Anycast, Mesh
 from small_mesh import NAMES, mesh  # noqa: F401
 
 pytestmark = needs_root
@@ -59,6 +60,28 @@ def test_an_aggregate_leaves_the_underlay_its_route(tmp_path, in_parts):
         eventually(lambda: "tally0" in b.host.run("ip route get 198.19.0.1"), "the aggregate's route")
         way = b.host.run("ip route get 198.18.1.1")
     assert "to-a" in way
+
+
+@pytest.mark.parametrize("has_device", [True, False], ids=["with-a-device", "without"])
+def test_a_prefix_is_served_though_its_nearest_owner_names_no_device(tmp_path, has_device):
+    """An earlier `tally keygen` wrote such files for `customers: false`."""
+    with Mesh(tmp_path, {"a-b": 1, "a-c": 5}) as mesh:
+        a, b, c = mesh
+        for name in "bc":
+            mesh.entry(name)["prefixes"].append("10.9.0.0/16")
+        mesh.keygen()
+        if not has_device:
+            settings = yaml.safe_load(b.config.read_text())
+            del settings["tun"], settings["routes"]
+            b.config.write_text(yaml.safe_dump(settings))
+        owners = Anycast([b, c], "10.9.0.0/16")
+        for router in mesh:
+            router.start()
+        mesh.converge()
+        eventually(lambda: answers(a.host, a.address, c.address), "the other owner to answer")
+        is_served = any(owners.reached(a, "10.9.0.1") for _ in range(10))
+    with contextlib.nullcontext() if has_device else known_bug("old-image-black-hole"):
+        assert is_served
 
 
 def test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image(tmp_path):

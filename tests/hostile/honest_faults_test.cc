@@ -149,7 +149,7 @@ TEST(ShortCutsThatAreKnownJustTooLateForTheCredit, AreOutagesAndNoLoss) {
 }
 
 // The cuts are too short to take a link down, so it is the leaves that count them, and declare.
-TEST(AHubWhoseLeavesKeepBeingCutOffForAMoment, IsNotCalledUnstable) {
+Outcome with_leaves_cut_off_for_a_moment(Sketch map) {
   std::string streams;
   std::string events;
   for (int index = 0; index < 3; ++index) {
@@ -157,15 +157,29 @@ TEST(AHubWhoseLeavesKeepBeingCutOffForAMoment, IsNotCalledUnstable) {
     for (int time = 0; time < 4; ++time)
       events += fmt::format("{{at_s: {}, partition: [y{}], for_s: 0.18}},", 3.2 + 2 * index + 6 * time, index);
   }
-  const Outcome outcome = play(star().scenario(1, fmt::format(R"(
+  return play(map.scenario(1, fmt::format(R"(
 duration_s: 30
 protocol: {{k: 1, max_compromised: 2}}
 network: {{batch_ms: 1}}
 traffic: {{pps_per_router: 0, streams: [{}]}}
 events: [{}])",
-                                                              streams, events)));
+                                          streams, events)));
+}
+
+TEST(AHubWhoseLeavesKeepBeingCutOffForAMoment, IsNotCalledUnstable) {
+  const Outcome outcome = with_leaves_cut_off_for_a_moment(star());
   ASSERT_THAT(outcome.verdicts(), Contains("unstable:hub:y0"));
   EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:hub")));
+}
+
+// Their second links are cut too, but are too dear to carry anything that would show it.
+TEST(AHubWhoseLeavesKeepBeingCutOffForAMoment, IsNotCalledUnstableThoughTheyHaveIdleLinks) {
+  Sketch map = star();
+  for (int index = 0; index < 3; ++index) map.line({nth("y", index), "spare"}, "cost: 1000, delay_ms: 5");
+  map.line({"spare", "hub"});
+  const Outcome outcome = with_leaves_cut_off_for_a_moment(map);
+  ASSERT_THAT(outcome.verdicts(), Contains("unstable:hub:y0"));
+  known_bug("hub-of-crashers", [&] { EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:hub"))); });
 }
 
 }  // namespace

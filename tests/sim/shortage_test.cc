@@ -22,6 +22,9 @@ struct Mesh {
   std::string last_link = "delay_ms: 2";
   std::string ingress = "a";  // or h0, since one that is paused is offered nothing
   int pps = 500;
+  std::string routers{};  // besides the usual ones
+  std::string egress = "z";
+  int k = 1;
 
   void join_laggards_to(std::string_view router) {
     for (int laggard = 0; laggard < 3; ++laggard)
@@ -38,14 +41,15 @@ struct Mesh {
     constexpr auto kScenario = R"(
 duration_s: {}
 topology:
-  routers: [{{name: a}}, {{name: m}}, {{name: z}}, {{name: h0}}, {{name: h1}}, {{name: l0}}, {{name: l1}}, {{name: l2}}]
+  routers: [{{name: a}}, {{name: m}}, {{name: z}}, {{name: h0}}, {{name: h1}}, {{name: l0}}, {{name: l1}}, {{name: l2}},
+            {}]
   links: [{{ends: [a, m], cost: 1, {}}}, {{ends: [m, z], cost: 1, {}}}, {}
           {{ends: [a, h0], cost: 1, delay_ms: 2}}, {{ends: [a, h1], cost: 1, delay_ms: 2}}]
-protocol: {{k: 1, max_compromised: 1, dead_time_ms: {}}}
-traffic: {{pps_per_router: 0, streams: [{{name: s, from: {}, to: z, pps: {}, size: 500}}]}}
+protocol: {{k: {}, max_compromised: 1, dead_time_ms: {}}}
+traffic: {{pps_per_router: 0, streams: [{{name: s, from: {}, to: {}, pps: {}, size: 500}}]}}
 events: [{}])";
-    return Simulation(scenario::parse_scenario(fmt::format(kScenario, duration_s, first_link, last_link, links,
-                                                           dead_time_ms, ingress, pps, events)))
+    return Simulation(scenario::parse_scenario(fmt::format(kScenario, duration_s, routers, first_link, last_link, links,
+                                                           k, dead_time_ms, ingress, egress, pps, events)))
         .finish();
   }
 };
@@ -81,6 +85,29 @@ TEST(AJudgeWhoseNeighboursSayThatTheyLag, AvoidsStallsThatLastAMinuteOnlyUntilTh
   const Records records = mesh.play();
   EXPECT_THAT(logged_by_a(records, "excluded"), ElementsAre("unstable:a:m:z"));
   EXPECT_THAT(logged_by_a(records, "readmitted"), ElementsAre("unstable:a:m:z"));
+}
+
+// Each router of the way has three laggards of its own, which give no way round z.
+std::set<std::string> verdicts_on_stalls_two_links_away(int until_s) {
+  Mesh mesh{.duration_s = 70, .routers = "{name: y},", .egress = "y", .k = 2};
+  mesh.links = "{ends: [z, y], cost: 1, delay_ms: 2},";
+  for (const std::string_view router : {"m", "z", "y"}) {
+    for (int laggard = 0; laggard < 3; ++laggard) {
+      mesh.routers += fmt::format("{{name: {}{}}},", router, laggard);
+      mesh.links += fmt::format("{{ends: [{0}, {0}{1}], cost: 9, delay_ms: 2}},", router, laggard);
+    }
+  }
+  mesh.join_laggards_to("a");
+  mesh.lag("l0, l1, l2, m0, m1, m2, z0, z1, z2, y0, y1, y2");
+  mesh.pause("z", 2, 2.5, 6, until_s);
+  return logged_by_a(mesh.play(), "excluded");
+}
+
+TEST(AJudgeWhoseNeighboursSayThatTheyLag, CallsNothingLossyForStallsTwoLinksAway) {
+  const auto has_nothing_lossy = testing::Not(testing::Contains(testing::StartsWith("lossy:")));
+  EXPECT_THAT(verdicts_on_stalls_two_links_away(35), has_nothing_lossy);
+  const auto verdicts = verdicts_on_stalls_two_links_away(68);
+  known_bug("collapse-at-640", [&] { EXPECT_THAT(verdicts, has_nothing_lossy); });
 }
 
 TEST(AJudgeWithFewLinks, HearsOfAShortageFromMoreThanFNeighbours) {
