@@ -14,3 +14,4 @@
 
 **Second reader.** A tester restored a disk from before `f` was lowered, on seven processes, and the router caught up. But it begins with [that disk's `f`](bug-mixed-f.md), refuses its neighbours' finding, and must draw it again by itself.
 That failed when the conviction was by elimination and a later accusation needed a third faulty router: every epoch from then on was split. Before the disk kept `f`, none was. The shelf mends that.
+Another reran that case with the finding shelved: the restored router held the conviction, and none of 42 epochs was split.

@@ -16,3 +16,4 @@ One that nothing upholds still falls back to its accusations, and the guide now 
 
 **Second reader.** A tester reran the case on seven processes, also with `f` raised and put back: the upheld conviction stayed, and no epoch was split. One that nothing upholds fell, with no pardon and no new evidence, which breaks promise 4 whatever the reason, and `tally keygen` gives no warning.
 A finding that had fallen was read again only at a start. So a later `--uphold` did nothing until one router restarted, and nor did putting `f` back once the accusations needed more than `f` faulty routers. It is now [shelved](bug-old-image-higher-f.md), and returns at once.
+Another raised `f` on seven processes, now that findings are shelved. A later `--uphold` brought the conviction back without a restart, also at a router with an empty disk. After a pardon of the convict or of a witness, lowering `f` brought nothing back. No epoch was split.

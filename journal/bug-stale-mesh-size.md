@@ -18,3 +18,6 @@ Only new certificates for all could tell them apart, and promise 47 forbids that
 **Test.** `TwoRoutersOfAMeshThatHas{GrownToFive,ShrunkToThree}.*` and `KeygenTest.GivesANewKeyThePresentSizeOfTheMesh` fail without the fix. `KeygenTest.LetsNoTwoRoutersPassForMost*` and `.LetsThreeRoutersPassForMost*` show what an empty disk has to go by, and are expected to fail.
 
 **Cost.** The disk has one more entry, `size`. Routers that are listed but not yet installed count at every router, as soon as a neighbour of theirs has its new files.
+
+**Second reader.** A tester reran the cases on real processes: old disks of a grown mesh and sound disks of a shrunk one now do right, and two empty disks of five still answer. A mesh that was upgraded all at once kept its conviction and sealed.
+A trap is left for one who shrinks a mesh by restoring the operator's folder, and does not copy the certificates back as the guide says. The size on the disks then has the higher `next_id`, so three of three stayed `catching_up` after a power cut, and `--new-mesh` did not help.

@@ -12,3 +12,6 @@
 The first test's scenario was replaced, as it did not show this bug: its attacker outlived the pardon, withheld the old verdict from its author, and earned a new one.
 
 **Cost.** None. A verdict that was signed after the pardon was, but before it was handed in, still keeps its probation in this case.
+
+**Second reader.** A tester showed the bug on seven processes: with an empty disk the verdict still stood 40 s after the pardon. With the fix it was lifted as soon as its slot had rested, just as with the disk kept.
+The old scenario does earn a new verdict 28 s after the restart, with or without the fix, so it was wrong; the new one asserts the same, but for `unstable` and not for `lossy`.
