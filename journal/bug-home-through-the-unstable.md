@@ -22,4 +22,4 @@ A starving victim goes back to a suspect that is `unstable` as a whole only if i
 **Second reader.** Of the first mend: checked that the new weight stays below a suspect's and far below a bar.
 A tester read the second mend and found no fault, but did not run it on real processes.
 
-A tester found the longer search as strict about this bug. But seeds 1 to 50 are no longer run, so nothing notices if they fail again.
+A tester found the longer search as strict about this bug. But seeds 1 to 50 are no longer run, so nothing notices if they fail again. Of seeds 1 to 700, six fail (55, 92, 110, 238, 279 and 674), and a few commits earlier none of the 200 did: any change can leave the search empty.
