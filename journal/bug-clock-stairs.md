@@ -8,7 +8,10 @@
 
 **Cause.** A packet's age is judged by each router's own clock, and may be 3 s at most. No link is far enough off for a step. A router with one neighbour ahead and one behind is already at the median, so it does not slew.
 
-**Why it is not mended.** Nothing was built. To slew to the mean would level the stairs, but a router on them sees just what the neighbour of a liar sees, so a liar could then move the mesh's time: see [clock-links](bug-clock-links.md).
-What is left to try is to correct a stamp at each link by the difference that its ends have measured, which changes what statements and summaries mean.
+**Tried.** Where no other rule moves an unsynchronised clock, `Timekeeper::slew` aimed at the middle of the neighbours furthest ahead and behind, if that was over 10 ms away and within 1 s of its own wall clock.
+The test below then delivered, and 16 other tests of clocks and lures passed. It was not kept. By reading, one liar could lead every unsynchronised clock up to 1 s away, stairs of over about 5 s would remain, and ordinary skew would set clocks slewing. No seeds and no real processes were run with it.
+
+**Why it is not mended.** To slew to the mean would level the stairs, but a router on them sees just what the neighbour of a liar sees, so a liar could then move the mesh's time: see [clock-links](bug-clock-links.md).
+What is left to try is that bounded slew against liars, or to correct a stamp at each link by the difference that its ends have measured, which changes what statements and summaries mean.
 
 **Test.** `ALongLineWhoseClocksErrorsAddUp.DeliversFromEndToEnd`, in `tests/hostile/clock_stairs_test.cc`, is expected to fail. The test beside it shows that synchronised hosts end the loss.
