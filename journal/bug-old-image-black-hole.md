@@ -20,3 +20,4 @@ The daemon does not check it, so files that were written earlier, or had `tun` t
 
 A tester found the rewritten test stricter for `tally keygen`: it demands a refusal and no files. But `settings: {tun: ""}` still gets such files written. A real router without `tun` drew a prefix from its other owner, and none of 10 packets arrived.
 That breaks promise 5 of the brief, so `test_open_edges.py -k names_no_device` is expected to fail. Not yet attempted: to advertise `cannot_deliver` whenever there is no device.
+Two tests in `test_asking_does_no_harm.py` had used that pair to run without a device. They now say `tun: ""`, and their checks are unchanged.

@@ -41,13 +41,16 @@ TEST(AMeasuredWire, IsKeptBusyAlthoughItsDelayVaries) {
   scenario.network.jitter = 25ms;
   size_t verdicts = 0;
   double worst_loss = 0;
+  bool flows = true;
   // Chance decides whether the link is excluded or only slowed too much.
-  for (scenario.seed = 1; scenario.seed <= 20 && (verdicts == 0 || worst_loss < 0.2); ++scenario.seed) {
+  for (scenario.seed = 1; scenario.seed <= 20 && (verdicts == 0 || worst_loss < 0.2 || flows); ++scenario.seed) {
     const Outcome outcome = play(scenario, "traffic keeps flowing");
+    flows &= static_cast<bool>(outcome.keeps_the_promises());
     verdicts += sound_exclusions(outcome).size();
     worst_loss = std::max(worst_loss, outcome.loss_since(0));
   }
   known_bug("uncertified-link", [&] { EXPECT_EQ(verdicts, 0); });
+  known_bug("uncertified-link", [&] { EXPECT_TRUE(flows); });
   // It lacks a fifth, for half of the run.
   known_bug("uncertified-link", [&] { EXPECT_LT(worst_loss, 0.2); });
 }
