@@ -14,7 +14,7 @@
 **Test.** `AHogThatCallsItsJunkProtected.TakesOnlyItsShareOfALink`, and `Queue.FalseVictimsLeaveEachOtherIngressTwoThirdsOfItsShare`.
 `Queue.AVictimThatFitsInItsPartLosesNothing` demanded 70% of a link for one victim beside two other ingresses, which is the bug. Two tests replace it: within the ingress's share, and within a third of the link.
 
-**Cost.** A true victim that is above its floor gets a third of a full link, where it got four fifths. A false one still gets that third, and more with [other routers' names](bug-junk-in-anothers-name.md) or a second way to the link.
+**Cost.** A true victim that is above its floor gets a third of a full link, where it got four fifths, and the acceptance scenarios [`cascade`](bug-victim-in-a-cascade.md) and [`calm-after-storm`](bug-loss-after-the-storm.md) now miss a limit. A false one still gets that third, and more with [other routers' names](bug-junk-in-anothers-name.md) or a second way to the link.
 Junk reports had been held off only because customers became victims (`JunkReportsByManyWays`), so reports beyond their budget now weigh a quarter of an ingress.
 
 **What is left.** A claim still raises its ingress's share at the cost of all who have none. `AnIngressThatIsWithinItsShare` has two tests of that, which are expected to fail.

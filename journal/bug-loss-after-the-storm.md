@@ -1,9 +1,9 @@
 # loss-after-the-storm: a stream goes on losing a few percent after every fault is over
 
 **State:** open.
-**Known issue:** On links that are sized to their load, a stream can still lose 2 or 3% a minute after an overload has ended, where it used to lose nothing.
+**Known issue:** On links that are sized to their load, a stream can still lose up to 5% a minute after an overload has ended, where it used to lose nothing.
 
-**How it showed.** The acceptance scenario `calm-after-storm` misses its limit of 2% on `settled_loss`, on its own seed. Fixes caused this.
+**How it showed.** The acceptance scenario `calm-after-storm` misses its limit of 2% on `settled_loss`, on its own seed, and by 5.3% on seed 101. Fixes caused this.
 
 | code | `settled_loss` on seeds 12, 103, 104 and 105, in % |
 |---|---|
@@ -15,4 +15,4 @@
 
 **Tried.** [To suspect fewer queues](bug-doubts-an-honest-queue.md) took seed 12 from 5.8% to 3.3%. The new sharing is kept, since before it one surge left other ingresses' customers a fifth of their packets, and a rescued victim could lose a fifth.
 
-**Test.** `test_calm_after_storm_holds_on_its_own_seed`, in `tests/acceptance/test_scenarios.py`, is expected to fail by that limit, and by no other check.
+**Test.** Those two runs are among the `MISSES` of `tests/acceptance/test_scenarios.py`: they are expected to fail by that limit, and by no other check.

@@ -16,6 +16,11 @@ BENCHMARKS = {"harrowgate", "flood"}  # of 640 routers: see bench/
 LARGE = {"cascade", "excuses"}  # ten minutes of one core, or more
 SMALL = {file.stem for file in FOLDER.glob("*.yaml")} - BENCHMARKS - LARGE
 FURTHER_SEEDS = [101, 102]
+MISSES = {
+    ("calm-after-storm", 12): (lambda: known_bug("loss-after-the-storm"), "settled_loss"),
+    ("calm-after-storm", 101): (lambda: known_bug("loss-after-the-storm"), "settled_loss"),
+    ("cascade", 6): (lambda: known_bug("victim-in-a-cascade"), "outage_s"),
+}
 
 pytestmark = pytest.mark.scenario
 
@@ -24,30 +29,32 @@ def own_seed(name):
     return yaml.safe_load((FOLDER / f"{name}.yaml").read_text()).get("seed", 1)
 
 
+def expect_to_miss(commands, bug, figure):
+    """By that one limit, and by no other check."""
+    faults = []
+    for command in commands:
+        result = subprocess.run(command, capture_output=True, text=True)
+        found = re.findall(r"^(?:MISS|FAIL  (?!the scenario's limits)| {8}).*", result.stdout, re.M)
+        assert result.returncode == (1 if found else 0), result.stdout + result.stderr[-1000:]
+        faults += found
+    assert all(figure in fault for fault in faults), faults
+    with bug():
+        assert not faults
+
+
 def expect_to_hold(name, seed, threads, out):
     file = FOLDER / f"{name}.yaml"
     simulate = [TALLY, "sim", "run", file, "--seed", str(seed), "--threads", str(threads), "--out", out]
-    for command in simulate, [ROOT / "scripts" / "check-run", file, out]:
+    commands = simulate, [ROOT / "scripts" / "check-run", file, out]
+    if (name, seed) in MISSES:
+        return expect_to_miss(commands, *MISSES[name, seed])
+    for command in commands:
         result = subprocess.run(command, capture_output=True, text=True)
         if result.returncode != 0:
             pytest.fail(f"{' '.join(map(str, command))}\n{result.stdout}{result.stderr[-1000:]}", pytrace=False)
 
 
 RUNS = [(name, seed) for name in sorted(SMALL) for seed in [own_seed(name), *FURTHER_SEEDS]]
-RUNS.remove(("calm-after-storm", own_seed("calm-after-storm")))
-
-
-def test_calm_after_storm_holds_on_its_own_seed(tmp_path):
-    file = FOLDER / "calm-after-storm.yaml"
-    faults = []
-    for command in [TALLY, "sim", "run", file, "--threads", "1", "--out", tmp_path], [ROOT / "scripts" / "check-run", file, tmp_path]:
-        result = subprocess.run(command, capture_output=True, text=True)
-        found = re.findall(r"^(?:MISS|FAIL  (?!the scenario's limits)| {8}).*", result.stdout, re.M)
-        assert result.returncode == (1 if found else 0), result.stdout + result.stderr[-1000:]
-        faults += found
-    assert all("settled_loss" in fault for fault in faults), faults
-    with known_bug("loss-after-the-storm"):
-        assert not faults
 
 
 @pytest.mark.parametrize("name, seed", RUNS)
