@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** A developer saw it once in the play `liars` of `promise-check` (rows 8 and 9): every router lost power as `q2` was first accused, and it was named only after 102 s, when a victim went through it again.
+**How it showed.** It was seen once, while another fix was checked, in the play `liars` of `promise-check` (rows 8 and 9): every router lost power as `q2` was first accused, and it was named only after 102 s, when a victim went through it again.
 
 **Cause.** Two holes in [the resuming of an inquiry](bug-restart-ends-the-inquiry.md). In that run two routers had drawn the same accusation in different seconds. The ingress looked for the routes that were shortest just before its own, when the other already barred the link, and so found none.
 And while that was traced, the simulator showed that an ingress which had not yet stored the accusation could hear of it a moment after it had caught up, as its neighbours were starting too. Then it resumed nothing, in 200 runs of 200.

@@ -87,3 +87,6 @@ That change, and others to the wire that came with it, moved the dice again. `fu
 | the longest silence in `AFlowWhoseTransitRouterCrashes` | 2 of 200 | 3 of 200 | 800 ms against 700: [a long run of drops](bug-silence-on-a-full-detour.md) |
 
 For the last three rows, "after" is 0fbbdba6. There `seed-16002324` and `fuzz-62` hold on their own seeds again, by luck.
+
+**Since the sharing of links and shunning.** Ten pinned scenarios starve a stream and are expected to fail, where seven did before. `fuzz-85` and `surge-beside-many-customers` hold again.
+`fuzz-30` and the seeds 7001946, 7029209, 9001373 and 618561174 are new on the list, and were not traced one by one. Which ones fail changes with every change of timing.
