@@ -20,3 +20,5 @@ Those stay, as alteration went unseen on links of any size. It now holds on its 
 **Second reader.** A tester read the change, and overfilled links of 0.2 and 1 Mbit/s between real routers: nothing became `lossy`. The restart of a whole mesh was not repeated on real routers.
 
 Since shunning changed its routes, the scenario holds on its own seed. That is no fix: `OnEverySeed.InquiriesLeaveRoomForSummaries` is now the expected failure.
+
+Since later fixes shifted its timing, the scenario fails on its own seed again, and that too is in `tests/sim/expected-failures.txt`.

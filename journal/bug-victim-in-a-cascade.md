@@ -1,7 +1,7 @@
 # victim-in-a-cascade: a large victim loses half its packets on its way round a convicted hub
 
 **State:** open.
-**Known issue:** If a hub is convicted and its load overfills the links around it, a large victim can lose over half of its packets for some seconds, and up to a fifth for a minute after.
+**Known issue:** If a hub is convicted and its load overfills the links around it, a large victim can lose over half of its packets for some seconds, about 30% for the next 40 s, and a fifth after that.
 
 **How it showed.** The acceptance scenario `cascade` misses its limit of 2 on `outage_s`: it is 8. The attacker is still bypassed and named within half a second. It held before links were [shared among ingresses first](bug-false-victims.md), so a fix caused this.
 
@@ -11,3 +11,4 @@
 That is the worse bug, so the third stays. A lead: give the larger part only for a while after a verdict, and only on the word of an ingress whose route that verdict has barred.
 
 **Test.** `cascade` is among the `MISSES` of `tests/acceptance/test_scenarios.py`: it is expected to fail by that limit, and by no other check.
+A tester found with faked outputs that a run which holds, another check or another limit each fail such a test. The miss itself has no ceiling.

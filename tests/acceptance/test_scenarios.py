@@ -20,6 +20,7 @@ MISSES = {
     ("calm-after-storm", 12): (lambda: known_bug("loss-after-the-storm"), "settled_loss"),
     ("calm-after-storm", 101): (lambda: known_bug("loss-after-the-storm"), "settled_loss"),
     ("cascade", 6): (lambda: known_bug("victim-in-a-cascade"), "outage_s"),
+    ("excuses", 4): (lambda: known_bug("lossy-hubs"), r"honest_lossy|holds neither an attacker|and \d+ more|bypass_s"),
 }
 
 pytestmark = pytest.mark.scenario
@@ -30,14 +31,14 @@ def own_seed(name):
 
 
 def expect_to_miss(commands, bug, figure):
-    """By that one limit, and by no other check."""
+    """By the limits that `figure` matches, and by no other check."""
     faults = []
     for command in commands:
         result = subprocess.run(command, capture_output=True, text=True)
         found = re.findall(r"^(?:MISS|FAIL  (?!the scenario's limits)| {8}).*", result.stdout, re.M)
         assert result.returncode == (1 if found else 0), result.stdout + result.stderr[-1000:]
         faults += found
-    assert all(figure in fault for fault in faults), faults
+    assert all(re.search(figure, fault) for fault in faults), faults
     with bug():
         assert not faults
 

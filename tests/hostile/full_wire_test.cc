@@ -45,7 +45,7 @@ TEST(AMeasuredWire, IsKeptBusyAlthoughItsDelayVaries) {
   // Chance decides whether the link is excluded or only slowed too much.
   for (scenario.seed = 1; scenario.seed <= 20 && (verdicts == 0 || worst_loss < 0.2 || flows); ++scenario.seed) {
     const Outcome outcome = play(scenario, "traffic keeps flowing");
-    flows &= static_cast<bool>(outcome.keeps_the_promises());
+    flows &= static_cast<bool>(outcome.passes_every_check_but({}));
     verdicts += sound_exclusions(outcome).size();
     worst_loss = std::max(worst_loss, outcome.loss_since(0));
   }
