@@ -1,7 +1,7 @@
 # collapse-at-640: a full mesh of 640 routers drowns in its own records
 
 **State:** partly fixed.
-**Known issue:** Routers that stall for want of CPU get their sound links and segments excluded unless more than 2`f` neighbours of a nearby router lag too, and even then if the stalls last 45 s (as `unstable` where the router is next to its judge, and as `lossy` further on); amid routers that lag, a crash costs 0.9 s; and with 640 routers on 32 cores, an ingress may shed over half of a stream for seconds on end.
+**Known issue:** Routers that stall for want of CPU get their sound links and segments excluded unless more than 2`f` neighbours of a nearby router lag too, and even then if the stalls last 45 s (as `unstable` where the router is next to its judge, and as `lossy` further on); amid routers that lag, a crash costs 0.9 s; and with 640 routers on 32 cores, streams may lose half of their packets or more, and a few routers may stop sealing.
 
 **How it showed.** The review at 3b1411c ran Harrowgate as 640 processes on 32 cores, as `bench/crowded` does. It needs no attacker. In eight runs the streams ended at 0 to 2%, 42 to 70% of all packets were lost, and over 200 sound segments became `lossy`. No correct router was blamed.
 
@@ -22,6 +22,7 @@ Every run of `bench/crowded`. Those with the fix shared the machine with compile
 | and 5, and shedding the largest customer first (not kept) | 21894 | 59 42 45 39 27 28 25 14 30 30 53 34 19 20 18 | 0 | 1 | 8.5, 9.1, 13 | broken |
 | all five | 12798 | 90 97 97 78 61 76 71 82 88 88 89 89 90 89 88 | 0 | 0 | 6.3, 8.9, 9.9 | holds |
 | and other fixes of that day, in version 6 | 12557 | 93 98 96 84 57 81 69 79 89 96 96 97 99 93 91 | 0 | 0 | 5.5, 6.9, 17 | broken: two streams out for 6 s |
+| and shunning and the later mends, at 9087f5b, on a quiet machine | 21915 | 55 73 59 51 24 36 42 54 56 47 37 47 46 36 46 | 0 | 6 | 22, 23, 26 | broken: traffic and sealing. 43% of all packets lost; why was not traced |
 
 **What admissions left.** No core is idle in those runs, and `--squeeze`, which takes half the cores from second 40 to 60, never held. 160 routers on 8 cores do the same, and there every debit was logged. [The rules](../docs/protocol.md#a-shortage-of-cpu) had five faults.
 
