@@ -1,0 +1,13 @@
+# congested-in-the-first-second: neighbours that had seen it all "had nothing to say"
+
+**State:** fixed.
+
+**How it showed.** Three tests of `test_congested.py` failed now and then. In the run that was traced, the routers started 0.08 s into a second, and the verdict came 0.8 s later.
+
+**Cause.** `tally explain` hears a neighbour only if it has run since before the verdict, whose date is rounded down to a whole second. So it took these for younger than the verdict.
+
+**Fix.** It goes by the end of that second.
+
+**Test.** Those three, which are unchanged. They meet the case only by chance, and no test forces it yet. Of four runs with the fix, one met it, and all passed. No second reader has tried this fix.
+
+**Cost.** A neighbour that started under a second after the verdict is heard too.
