@@ -1,6 +1,6 @@
 # aggregate-black-hole: one router's aggregate cut off another's customers
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** Where `routes` is left to `tally keygen`, another router's aggregate still cuts off a customer with a single address that is reached by the default route, and any customer that is reached so if the aggregate holds a neighbour's address.
 
 **How it showed.** Found by a tester. b reached its 10.2.0.0/16 by its default route, and `routes` was left to `tally keygen`. Once c had 10.0.0.0/8, none of 10 pings got to b's customer.

@@ -1,6 +1,6 @@
 # back-to-the-excluded: a starving victim was sent back to its attacker, through what is `lossy`
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A victim whose only clean way carries under a tenth of it goes back through the dropper that is excluded as `lossy`, and is harmed for good.
 
 **How it showed.** A victim that lost 40% on the clean way went back to a 2% dropper for good. Also in six random seeds, and in 12 of the attack matrix's 144 runs. A restart of its ingress sent a victim back to any attacker that had no verdict.

@@ -1,6 +1,6 @@
 # backup-reuses-id: after a restore, a new router got a removed one's id and conviction
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** If the operator's folder comes back from a backup that lacks a convicted router whose key was never retired, a new router of the same name is shown as convicted.
 
 **How it showed.** Found by a tester. The operator's folder was backed up; z was added, convicted and removed; the folder was restored as the guide says. The next new router got z's id, and with it z's name and conviction, or a key that was dead from birth.

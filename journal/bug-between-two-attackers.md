@@ -1,6 +1,6 @@
 # between-two-attackers: a victim swung between two attackers, beside a clean way
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A victim of two compromised routers that drop packets and reset their links can stay with them for over 30 s, though a clean way exists.
 
 **How it showed.** Two attackers that reorder spoiled a route each, and the clean way had one router of each route. The victim kept going back to an

@@ -1,6 +1,6 @@
 # clock-links: sound links stay down after a boot with wrong clocks
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** After routers boot with clocks more than about a second apart across one link of a ring, that sound link can stay down for half a minute, or until the hosts' clocks are synchronised.
 
 **How it showed.** Row 36 of `testbed/promises/promise-check`: links stayed down for 17 s and more. In the simulator, four errors of 0.35 s round a ring kept the only link with room down to the end.

@@ -1,6 +1,6 @@
 # clock-lure: one liar could step a router to a false time, and keep it cut off
 
-**State:** partly fixed.
+**State:** partly fixed; the rest is impossible.
 **Known issue:** A compromised neighbour can step the clock of a router whose host clock is wrong and not synchronised, and so cut it off, if that router has no more correct neighbours than compromised ones.
 
 **How it showed.** A router that restarted beside a liar was stepped by an hour, with all its correct neighbours there. Its stream was out for 86 of

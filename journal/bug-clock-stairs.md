@@ -1,6 +1,6 @@
 # clock-stairs: small differences between clocks add up along a route, and its packets expire
 
-**State:** open.
+**State:** tried and failed.
 **Known issue:** If unsynchronised clocks differ a little on every link of a long route, and by over 3 s between its ends, that route's packets expire, and sound segments can become `lossy`, until the hosts' clocks are synchronised.
 
 **How it showed.** A tester suspected it from the code. In the simulator a line of routers booted with each clock ahead of the one before. With 12 routers and 0.35 s a hop, 20 and 0.2 s, or 30 and 0.12 s, everything from end to end was lost for all of 195 s, and in the first case three sound segments became `lossy`.

@@ -1,6 +1,6 @@
 # cuts-are-lossy: cuts of under a second made sound links and segments `lossy`
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A link of 50 ms or more that is cut for about a second every few seconds can still, now and then, get a sound segment over it called `lossy`.
 
 **How it showed.** A tester cut a router off for 0.35 to 0.95 s, every 6 s, and its wires became `lossy`. With a link of 50 ms the segments over it also had debits of over 1%.

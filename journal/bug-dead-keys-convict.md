@@ -1,6 +1,6 @@
 # dead-keys-convict: a router with an empty disk convicted correct routers, on the word of pardoned keys
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives. `tally-verify` calls a void file valid again if the convict's own pardon was signed before the witness's, or came to that router first; and a sound one invalid if the witness's was signed no later, and overtook the convict's on the way to that router.
 
 **How it showed.** With f = 1, two routers were convicted and pardoned in turn. A third came back with an empty disk, and stored, announced and obeyed convictions of two

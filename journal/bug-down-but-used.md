@@ -1,6 +1,6 @@
 # down-but-used: a dropper said that its link was down, and was never excluded
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A router that says its link is down, and lets no packet or report through, is taken for a failed link even if an accomplice hides that news from the ingress, whose traffic is then lost with no verdict unless it has another way.
 
 **How it showed.** One router dropped 50% for 600 s with no verdict anywhere. It signed two advertisements with one sequence number: its judges got

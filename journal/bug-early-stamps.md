@@ -1,6 +1,6 @@
 # early-stamps: one router got correct routers called `lossy`, at will
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** An accomplice's junk with stamps from 3 s ahead can cover a dropper, if the victim's route has over eight routers.
 
 **How it showed.** A router made up six routers before itself, and stamped junk about 3 s ahead. After 84 s, 21 to 46 exclusions held no attacker, and some were of whole routers.

@@ -1,6 +1,6 @@
 # edge-of-life: very long links are called `lossy`
 
-**State:** open.
+**State:** tried and failed.
 **Known issue:** On links of 150 ms or more that lose datagrams, a compromised ingress that sends nearly expired packets can get sound segments and routers called `lossy`; over several such links in a row, so can ordinary traffic.
 
 **How it showed.** [With links of 250 ms](account.md#the-far-end-of-the-deadline) that lose 1%, five sound segments became `lossy` on each of three seeds.

@@ -1,6 +1,6 @@
 # empty-disk-seals-twice: an epoch is sealed twice, differently
 
-**State:** partly fixed.
+**State:** partly fixed; the rest is impossible.
 **Known issue:** If most routers lose their disks and reach none that was kept, and their clocks go back to within a week of the day on which the operator called the mesh new, old epochs are sealed again, perhaps with another set.
 
 **How it showed.** Four routers reboot 700 s behind, one with an empty disk. It seals 100 epochs a second time, and 30 of them with a newer verdict. The run's own check missed it, as it kept only each router's last seal of an epoch.

@@ -1,6 +1,6 @@
 # empty-pair-votes: two routers with empty disks called themselves caught up, and sealed the empty set
 
-**State:** partly fixed.
+**State:** partly fixed; the rest is impossible.
 **Known issue:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts; if they are most of a mesh that the operator has called new within a week, they also seal.
 
 **How it showed.** `promise-check amnesia`: two neighbours come back with empty disks behind a cut, and each seals nine epochs without a conviction that all others seal.

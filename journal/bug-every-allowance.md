@@ -1,6 +1,6 @@
 # every-allowance: attackers take each of the account's allowances in turn
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A dropper that resets a link after each second of total loss gets no verdict for three or four such outages, so two routers in a row can drop 18% of a segment's packets for 30 s.
 
 **How it showed.** `bench/unpunished.py` [searched for the best plan](../docs/results/unpunished.md).

@@ -1,6 +1,6 @@
 # false-victims: junk that is marked as protected takes most of a link
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** An ingress that needs less than its fair share of a full link loses packets if other ingresses claim victims there: up to a third of its share beside one false claim, and half beside several customers that surge.
 
 **How it showed.** docs/limits.md admitted it. On seeds 1 to 6 of the test below, customers that need under half of the link lost 41 to 51%.

@@ -1,6 +1,6 @@
 # flood-at-640: one flooder gets sound segments of a large mesh called `lossy`
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** In a mesh of hundreds of routers that is short of CPU, one router that floods signed records can stall the others for a moment, which loses packets, and could get sound segments called `lossy` where few routers lag.
 
 **How it showed.** `examples/scenarios/flood.yaml` as 640 processes, in one run: the five promises' checks held, but 8 sound segments became `lossy`.

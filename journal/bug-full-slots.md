@@ -1,6 +1,6 @@
 # full-slots: a verdict that found no free slot was forgotten
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** Faulty routers can put off a verdict by 30 s, by making the judge fill its slots with verdicts on decoys.
 
 **How it showed.** A router dropped everything for 30 s, and was never excluded. Just before the first debit it made its judge declare 32 decoys.

@@ -1,6 +1,6 @@
 # home-through-the-unstable: a victim's home ran through an attacker that was `unstable`
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A victim of a compromised router that alters packets and resets its links is now and then harmed for over 30 s, though a clean way exists.
 
 **How it showed.** In random scenario 2012381 a victim's home ran through a router that was `unstable` as a whole and altered every packet, beside a

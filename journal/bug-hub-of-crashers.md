@@ -1,6 +1,6 @@
 # hub-of-crashers: a hub that never failed was `unstable` as a whole, because three neighbours kept crashing
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A hub that never fails is `unstable` as a whole if more than `f` of its busy neighbours keep being cut off for less than the dead time, and each has an idle link besides.
 
 **How it showed.** A tester had three neighbours of a hub crash four times each. Once the links' verdicts were lifted the hub was `unstable` for 10 minutes, and traffic that had nothing to do with them left it.

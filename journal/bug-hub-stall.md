@@ -1,6 +1,6 @@
 # hub-stall: one neighbour could make a single poll of a hub outlast the dead time
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A router that sends each packet on a new route costs a hub memory for every segment that the map has: by calculation some 700 MB on Harrowgate, and gigabytes if `k` is 3; and such a crowd can put off the verdict on a segment as thin as its own beyond a minute.
 
 **How it showed.** One neighbour sent 20,000 empty packets a second, each on a random route through Harrowgate's largest router. Its longest poll took 140 ms after 9 s, and over 300 ms after 30 s. The dead time is 250 ms.

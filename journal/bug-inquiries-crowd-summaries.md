@@ -1,6 +1,6 @@
 # inquiries-crowd-summaries: after a restart of the whole mesh, sound segments on very thin links became `lossy`
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** If many routers restart just after an accusation, on full links of about 60 kbit/s, the copies with which they all resume the inquiry can get sound segments called `lossy`.
 
 **How it showed.** Random seed 8100094: twelve routers with k = 3 restart at the first accusation, and a customer then surges. 32 sound segments become `lossy`. That happens on 18 of 20 seeds, and at `3b1411c` on none of 10.

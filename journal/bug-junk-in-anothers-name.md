@@ -1,6 +1,6 @@
 # junk-in-anothers-name: junk in a correct ingress's name costs its customers
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A compromised router that sends junk in another ingress's name can cost that ingress's customers a quarter of their packets or more, on a full link beyond their first two.
 
 **How it showed.** docs/limits.md admitted it. With protected junk on a link that five ingresses share, the victim lost 10 to 12%, against under 2% with the same junk in the attacker's own name.

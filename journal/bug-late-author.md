@@ -1,6 +1,6 @@
 # late-author: one key stopped all sealing
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** While a source of late records is deferred, routers seal only the rest of the excluded set, and mark the seal `partial-`: it does not show that they agree on that source's verdicts, which routing obeys.
 
 **How it showed.** No epoch was sealed if a late author broke its session in the same instant, or visited 28 neighbours in turn.

@@ -1,6 +1,6 @@
 # late-verdicts: a verdict comes after more than a minute
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A silent dropper on a thin segment is excluded later than 60 s if the router that judges it restarts over 25 s after it began, and so is one that pleads overflow on a segment of a few packets a second, or on a thin one while a pardon or a link failure wipes out what it has dropped so far.
 
 **How it showed.** In random runs: seeds 2003929 and 2010777 (a restart), 2011703 and 2012661 (thin segments), and `seed-5000426` on 6 of 64 other seeds. 5550113 and 8101054 were not traced.

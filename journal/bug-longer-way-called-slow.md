@@ -1,6 +1,6 @@
 # longer-way-called-slow: a circuit that had become longer was called full
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A link is wrongly reported as full far below its capacity if its way becomes longer just as its load reaches a new height.
 
 **How it showed.** Found by a tester. A link of 1,000 Mbit/s carried 3, and its delay stepped from 1 to 15 ms. Nothing was lost. `TallymeshUnderlayFault` fired, and `tally show neighbors` told the operator to certify about 3 Mbit/s.

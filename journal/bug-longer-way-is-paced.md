@@ -1,6 +1,6 @@
 # longer-way-is-paced: a link whose way had become much longer was throttled
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A link with no certified capacity is throttled though it has room, if its round trip grows by over 250 ms and then swings by tens of milliseconds: certify such links.
 
 **How it showed.** Found by a tester. On a link with no certified capacity the delay stepped from 1 to 150 ms each way. A stream of 4,500 packets a second lost 14,000; on a certified link it lost none.

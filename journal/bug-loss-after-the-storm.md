@@ -1,6 +1,6 @@
 # loss-after-the-storm: a stream goes on losing a few percent after every fault is over
 
-**State:** open.
+**State:** tried and failed.
 **Known issue:** On links that are sized to their load, a stream can still lose about 5% a minute after an overload has ended, where it used to lose nothing.
 
 **How it showed.** The acceptance scenario `calm-after-storm` misses its limit of 2% on `settled_loss`, on its own seed, and with 5.3% on seed 101. Fixes caused this.

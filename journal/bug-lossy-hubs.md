@@ -1,6 +1,6 @@
 # lossy-hubs: in a large, busy mesh under attack, sound segments through its hubs become `lossy`
 
-**State:** open.
+**State:** tried and failed.
 **Known issue:** In a mesh of 640 routers with full links, wires that lose 1% and several attackers, some 200 sound segments can become `lossy` from a minute after the attack began, and a victim can take 12 s to leave.
 
 **How it showed.** The acceptance scenario `excuses` misses two limits: 198 sound segments are `lossy`, where none may be, and `bypass_s` is 12.4 against 10. The checks of the five promises hold, and nobody is blamed.

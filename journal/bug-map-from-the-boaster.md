@@ -1,6 +1,6 @@
 # map-from-the-boaster: a liar drew the operator's map, or set the date of a verdict
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** If every router that `tally` asks is compromised, they can show links as down that are not; and the dates of verdicts, and the states `full`, `lossy` and `unstable`, go by most of those asked. Ask 2f + 1 routers.
 
 **How it showed.** A router that claimed to reach most others had healthy links shown as accused or down, blanked the page's map,

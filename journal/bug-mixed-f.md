@@ -1,6 +1,6 @@
 # mixed-f: routers that differ in `f` lost accusations, and seal different sets
 
-**State:** partly fixed.
+**State:** partly fixed; the rest is impossible.
 **Known issue:** While `max_compromised` is being lowered, routers that all restart while cut off from every router with the old figure convict by the new one, and take that back if they meet such a router again.
 
 **How it showed.** Suspected by reading, and then shown. A router with f = 2 refused the conviction of a neighbour with f = 1, and was sent none of its accusations, so it excluded nothing. And once restarted with the higher f, it sealed every epoch differently from the rest.

@@ -1,6 +1,6 @@
 # needless-congested: one message made idle routers call themselves `congested`
 
-**State:** partly fixed.
+**State:** partly fixed; the rest is impossible.
 **Known issue:** For ten minutes after a router joins a running mesh with an empty disk, a faulty router nearby can make it call itself `congested` though it is idle.
 
 **How it showed.** One made-up objection gave `congested:x` and `congested:y`, with no queue drop and no restart.

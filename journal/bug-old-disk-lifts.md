@@ -1,6 +1,6 @@
 # old-disk-lifts: a router that is restored from a backup lifts its own newer verdict at every router
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A router with an old or empty disk can still lift or overwrite its own newer `lossy` or `unstable` verdict everywhere, if at first it reaches only routers that were cut off from that verdict.
 
 **How it showed.** A tester backed up z while its first slot held a passing `unstable`. Later z put `lossy:q3:z` into that slot. z and a neighbour were restored, and for 4 s reached only each other.

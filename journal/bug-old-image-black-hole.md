@@ -1,6 +1,6 @@
 # old-image-black-hole: a router from an image of before it had prefixes draws their traffic, and discards it
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A router that is certified for prefixes but has no `tun` draws their traffic and discards it, though another owner is in reach. `tally keygen` refuses `customers: false` there, but not `tun: ""`, and the daemon accepts such files.
 
 **How it showed.** A tester read it in the code. In a test, a restored router took all traffic for a prefix away from a second egress that also serves it.

@@ -1,6 +1,6 @@
 # old-image-datagram-size: a router with an old `datagram_bytes` lost its traffic, and blamed the wire
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** If a router comes back with an old, larger `datagram_bytes` while its neighbour still accepts that size and the next router does not, its full-sized packets are lost, and the sound link between those two becomes `lossy`.
 
 **How it showed.** Found by a tester. After `datagram_bytes` had been lowered, a router came back with its old `tallyd.yaml`. It was `running`, its streams lost 70 to 100%, both its sound links became `lossy`, and its alarms spoke of the wires' MTU and rate.

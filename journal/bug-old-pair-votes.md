@@ -1,6 +1,6 @@
 # old-pair-votes: two routers restored from backups vouched for each other, and sealed without a conviction
 
-**State:** partly fixed.
+**State:** partly fixed; the rest is impossible.
 **Known issue:** Routers that are all restored from copies of their disks under 15 s old, or that are most of the mesh, seal without the newer verdicts while they reach only each other.
 
 **How it showed.** A tester restored two neighbours from backups, behind a cut. Both were `running`, answered that no verdict was in force, and sealed without a conviction that they had sealed before.

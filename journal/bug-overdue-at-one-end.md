@@ -1,6 +1,6 @@
 # overdue-at-one-end: junk that was overdue at one end only covered a dropper
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** Two faulty routers can still hide loss behind nearly expired junk if the victim's route has over eight routers.
 
 **How it showed.** A router dropped 100% for 300 s on a route of three, with no verdict. It dragged the far end's clock back by half a second, and an accomplice sent junk that was 2.44 s old.

@@ -1,6 +1,6 @@
 # pace-yields: a link was throttled for a queue that was not its own
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A link with no certified capacity can be slowed to 1 Mbit/s though it has room, and its router called `congested`, if other traffic overflows its wire's buffer or keeps a queue of over 250 ms there, or if its other direction is full: certify such links.
 
 **How it showed.** A tester ran one TCP flow between two hosts, outside the mesh, over a wire of 10 Mbit/s with a buffer of 100 ms. A customer's 3 Mbit/s on that link lost three quarters. Before [wires were measured](bug-uncertified-link.md) it lost nothing.

@@ -1,6 +1,6 @@
 # paused-answers: a router that resumed from a pause answered before it had caught up
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A router whose clock stood still while its machine was paused shows its old verdicts until it has met its neighbours again, which takes about a second.
 
 **How it showed.** Found by a tester. A router was stopped while another was convicted, and asked as it resumed. It said "Nothing is excluded.", and a pardon that was signed through it lifted that conviction everywhere, without a word.

@@ -1,6 +1,6 @@
 # pinned-scenarios-starve: pinned scenarios that had held began to fail "traffic keeps flowing"
 
-**State:** partly fixed. What is left is [starving-streams](bug-starving-streams.md).
+**State:** partly fixed; the rest was tried and failed. What is left is [starving-streams](bug-starving-streams.md).
 
 **How it showed.** Once summaries had grown by two fields, `seed-9000016` and `seed-7034899` each had a stream out for 6 s. Later changes moved
 `seed-1884852101` and `seed-3959950018` back and forth in the same way.

@@ -1,6 +1,6 @@
 # raised-f-lifts: raising `f` lifted a conviction that the operator had upheld
 
-**State:** partly fixed.
+**State:** partly fixed; the rest is impossible.
 **Known issue:** Raising `max_compromised` readmits a convicted router that has too few witnesses for the new figure, until a pardon upholds that conviction.
 
 **How it showed.** A tester replaced three witnesses' keys, each with `--uphold y`, and then raised `f` from 2 to 3. Every router readmitted y, and no verdict on it was left. With `f` put back, only the last router to restart held the conviction, and every epoch was in dispute.

@@ -1,6 +1,6 @@
 # readmitted-dropper: a dropper got its victim back when its probation ended
 
-**State:** partly fixed.
+**State:** partly fixed; the rest is impossible.
 **Known issue:** A dropper that forwards everything for as long as it is `lossy` is readmitted after its probation; it gets its old victims back a day later, or sooner if their detour fails or is short of room, and can harm them until it is found again.
 
 **How it showed.** docs/limits.md admitted it. On seeds 1 to 6, the victim was harmed again about 637 s after the first time.

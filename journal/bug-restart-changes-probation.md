@@ -1,6 +1,6 @@
 # restart-changes-probation: a restart of a verdict's author ended its probation early, or stretched it
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** If the author of a `lossy` or `unstable` verdict loses its disk, a probation that later offences had begun again ends at once, and the link or segment is used until it has offended anew.
 
 **How it showed.** A tester restarted both ends of a link that had failed three times in a row, and its exclusion of 10 minutes ended after 34 s. A mended wire, which is owed 30 s, stayed `lossy` after the same restart.

@@ -1,6 +1,6 @@
 # restart-ends-the-inquiry: after a restart of the ingress the attacker was not named, and the victim went back to it
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** If an ingress restarts at the first accusation of an attacker that its victim met on a detour, that attacker is named only when it next does harm.
 
 **How it showed.** `promise-check reboot`: the ingress is killed at the first accusation. The attacker was named only after 65 s, when the victim went through it again. In `liars` it took 102 s.

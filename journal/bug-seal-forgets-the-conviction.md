@@ -1,6 +1,6 @@
 # seal-forgets-the-conviction: after the clocks are put back, the seals leave out a conviction that stands
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** After the clocks are put back, a `lossy` or `unstable` verdict is obeyed but left out of the seals, and refused by routers that lack it, until its author is up and has dated it anew.
 
 **How it showed.** A tester had p1 convicted while all hosts were an hour fast, set them right, and restarted the routers with their disks. All went on excluding p1, and sealed the empty set.

@@ -1,6 +1,6 @@
 # shunned-onto-a-thin-wire: a flow that lost nothing is moved onto a wire that cannot carry it
 
-**State:** open.
+**State:** not reached.
 **Known issue:** Traffic that shuns a `congested` router takes a spare link with no certified capacity to have room for anything, and loses packets for a few seconds if it has not: certify such links.
 
 **How it showed.** Found by a tester, on real processes with no attacker. One customer overfilled a link of a router for 8 s. Another's 4 Mbit/s crossed that router on empty links, and had a spare way of 2 Mbit/s.

@@ -1,6 +1,6 @@
 # silence-on-a-full-detour: a flow on an overloaded detour gets nothing for over 700 ms
 
-**State:** open.
+**State:** not reached.
 **Known issue:** After a crash, a flow of 100 packets a second whose only detour is overloaded, so that five packets in six are dropped, gets nothing for 0.7 to 0.8 s in about one run of a hundred.
 
 **How it showed.** `AFlowWhoseTransitRouterCrashes` began to fail on seed 18, with 800 ms against 700, after links were [shared among ingresses first](bug-false-victims.md).

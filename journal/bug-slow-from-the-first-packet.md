@@ -1,6 +1,6 @@
 # slow-from-the-first-packet: a route that was always slow is never left
 
-**State:** open.
+**State:** tried and failed.
 **Known issue:** A router that delays a route by up to 0.75 s from its very first packet is not left, even beside a quick way.
 
 **How it showed.** In six random seeds, and with a delay of 0.4 s on four routers.

@@ -1,6 +1,6 @@
 # slower-than-delta: routers far apart seal different sets for one epoch
 
-**State:** partly fixed.
+**State:** partly fixed; the rest is impossible.
 **Known issue:** If a record takes over 3 s to cross the mesh, and the map does not show that, as in the first seconds after many links have turned slow, connected routers can seal different excluded sets for a few epochs.
 
 **How it showed.** With no attacker, on a chain of 30 routers and links of 300 ms, the far end sealed epochs without a verdict that was still on its way.

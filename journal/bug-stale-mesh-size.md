@@ -1,6 +1,6 @@
 # stale-mesh-size: after routers come or go, "most of the mesh" is too few, or too many
 
-**State:** partly fixed.
+**State:** partly fixed; the rest is impossible.
 **Known issue:** Routers whose disks are empty, or older than the last change in the mesh's size, and that reach no router whose certificate changed then, go by the old size: a minority of a grown mesh can seal and answer without the verdicts, and a majority of a shrunk one can stay `catching_up`.
 
 **How it showed.** A tester grew a line of three processes to five, and brought two back behind a cut, with empty or old disks. They sealed twelve epochs without a conviction, and `tally` said that nothing was excluded.

@@ -1,6 +1,6 @@
 # stale-pardon: pardoning one router lifted another's conviction
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, convicts aside, or `--despite-partition` was given; if all that are asked lie, they can also hide routers by showing old certificates. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back.
 
 **How it showed.** y was convicted with x as a witness. The operator pardoned x through a router that was behind, or lied, or with a

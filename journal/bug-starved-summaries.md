@@ -1,6 +1,6 @@
 # starved-summaries: sound segments through a thin link become `lossy`
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A router that spreads a few packets over thousands of segments through one thin link can get sound segments called `lossy`, as the link cannot carry their summaries in time.
 
 **How it showed.** 400 tiny packets a second, over 3,600 segments through a link of 1 Mbit/s, gave 179 to 222 exclusions with no attacker in them. Over 120 segments they gave none.

@@ -1,6 +1,6 @@
 # starving-streams: on overloaded links a stream gets far less than its share
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** On links that are offered much more than they carry, a small customer can get well under its fair share, and sometimes under 10%, for a minute or more.
 
 **How it showed.** In 21 random seeds, and in the pinned `seed-91970` and `seed-7007639`. On one full link a large customer got 75% of its packets through and three small ones 22%, where 49% is fair.

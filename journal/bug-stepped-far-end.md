@@ -1,6 +1,6 @@
 # stepped-far-end: a dropper clears the far end's counts by stepping its clock
 
-**State:** partly fixed.
+**State:** partly fixed; the rest is impossible.
 **Known issue:** A dropper that is an egress's only neighbour can hide the last 9 s of loss, or 24 s on a thin segment, by luring that router's clock to step before anyone has asked for its counts.
 
 **How it showed.** A router dropped all of a thin stream for 30 s, with no verdict at all. It withheld the summaries, and then showed the egress a false time and the true one.

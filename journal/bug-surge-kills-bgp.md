@@ -1,6 +1,6 @@
 # surge-kills-bgp: one source's surge ended the routers' iBGP session
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A customer whose surge is marked CS6 can still crowd out the routers' BGP, and that ingress's rescued customers, if the host answers it with TCP resets or translates its source, or if it forges the host's IPv6 address.
 
 **How it showed.** Found by a tester, with the guide's set-up. A source at the ingress sent three times what a link carries. The iBGP session across the mesh expired 2 to 4 times in 120 s, and a customer of 50 packets a second had no route for 8 to 24 s of those. A named customer's expedited surge also ended it once.

@@ -1,6 +1,6 @@
 # swapped-halves: reordering destroyed split packets, with no verdict
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** On a route of nine routers or more, a compromised router that delays full-sized packets can destroy some without a verdict, once 32 MiB of their halves wait at the egress.
 
 **How it showed.** On a route of nine routers, one that passed each second half first made the customer lose 97%. One that held second halves for 0.4

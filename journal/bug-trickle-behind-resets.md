@@ -1,6 +1,6 @@
 # trickle-behind-resets: a thin route stays with a dropper that resets its links
 
-**State:** open.
+**State:** not reached.
 **Known issue:** A dropper that resets a link after each packet that it drops keeps the routes of about one packet a second, and goes on harming them.
 
 **How it showed.** docs/limits.md admitted it, and the test below shows it. [An earlier review](check-review.md) counted up to 17 packets in three minutes.

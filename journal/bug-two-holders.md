@@ -1,6 +1,6 @@
 # two-holders: two routers that hold packets make them expire elsewhere
 
-**State:** open.
+**State:** tried and failed.
 **Known issue:** On a route of over eight routers, two compromised routers that both delay packets can make all of them expire with no verdict.
 
 **How it showed.** On a line of 20 routers, the fourth holds packets for 1.3 s and the tenth for 1.15 s.

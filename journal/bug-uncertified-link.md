@@ -1,6 +1,6 @@
 # uncertified-link: a full link with no certified capacity makes correct routers `lossy`
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** A full link with no certified capacity still becomes `lossy` if its wire queues for under about 25 ms before it drops, as a policer or a small buffer does, or carries little more than 1 Mbit/s, and becomes `lossy` or is used only by half, or stops a stream for a moment, if its delay varies much: certify such links.
 
 **How it showed.** Row 4 of `testbed/promises/promise-check`: eight TCP flows over wires of 10 Mbit/s gave 8 to 18 verdicts in each run, some on whole routers.

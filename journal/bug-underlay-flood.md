@@ -1,6 +1,6 @@
 # underlay-flood: the wire between two correct routers was flooded past their queue
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** If a neighbour is reached through a gateway, a compromised router can fill that wire until `underlay_devices` names its device; if customers share the device, it cannot be guarded.
 
 **How it showed.** A convicted router sent 20 Mbit/s to an egress, addressed to its neighbour's end of a wire of 10 Mbit/s. 85% of that link's traffic was lost, and it became `lossy`.

@@ -1,6 +1,6 @@
 # victim-in-a-cascade: a large victim loses half its packets on its way round a convicted hub
 
-**State:** open.
+**State:** tried and failed.
 **Known issue:** If a hub is convicted and its load overfills the links around it, a large victim can lose over half of its packets for some seconds, about 30% for the next 40 s, and a fifth after that.
 
 **How it showed.** The acceptance scenario `cascade` misses its limit of 2 on `outage_s`: it is 8. The attacker is still bypassed and named within half a second. It held before links were [shared among ingresses first](bug-false-victims.md), so a fix caused this.

@@ -1,6 +1,6 @@
 # wire-guess: when a wire lost its address, the firewall took the customers' device for it
 
-**State:** partly fixed.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** Unless `underlay_devices` names the wires, devices without ARP, such as tunnels, can be mistaken: a wire that moves to one with a wider subnet is not guarded against a flood, and customers on one, or behind proxy ARP, whose subnet surrounds a wire's get nothing from the mesh until that wire has first had its address.
 
 **How it showed.** Found by a tester. The customers' subnet surrounded a wire's. The wire went down and lost its address, and the customers got nothing more from the mesh, by any link.

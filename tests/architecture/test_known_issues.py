@@ -4,6 +4,15 @@ from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
 PAGES = {page.stem.removeprefix("bug-"): page.read_text() for page in (ROOT / "journal").glob("bug-*.md")}
+CLASS_OF_STATE = {
+    "fixed": "fixed",
+    "impossible": "impossible",
+    "tried and failed": "tried and failed",
+    "not reached": "not reached",
+    "partly fixed; the rest is impossible": "impossible",
+    "partly fixed; the rest was tried and failed": "tried and failed",
+    "partly fixed; the rest was not reached": "not reached",
+}
 
 
 def marked():
@@ -28,3 +37,15 @@ def test_each_of_them_has_a_page_that_says_what_is_left():
 
 def test_the_journal_lists_every_bug():
     assert linked_in((ROOT / "journal/README.md").read_text()) == PAGES.keys()
+
+
+def test_the_journals_table_classes_and_counts_the_bugs_as_their_pages_do():
+    states = {bug: re.search(r"\*\*State:\*\* ([^.\n]*)", text)[1] for bug, text in PAGES.items()}
+    assert {bug: state for bug, state in states.items() if state not in CLASS_OF_STATE} == {}
+    table = (ROOT / "journal/README.md").read_text()
+    for name in set(CLASS_OF_STATE.values()):
+        count, partly, pages = re.search(rf"^\| {name} \| (\d+) \| (\d*) \| (.*)$", table, re.M).groups()
+        bugs = {bug for bug, state in states.items() if CLASS_OF_STATE[state] == name}
+        assert linked_in(pages) == bugs
+        assert int(count) == len(bugs)
+        assert int(partly or 0) == sum(states[bug].startswith("partly") for bug in bugs)
