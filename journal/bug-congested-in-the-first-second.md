@@ -8,6 +8,6 @@
 
 **Fix.** It goes by the end of that second.
 
-**Test.** Those three, which are unchanged. They meet the case only by chance, and no test forces it yet. Of four runs with the fix, one met it, and all passed. No second reader has tried this fix.
+**Test.** `test_congested.py -k within_the_second` forces the case, and fails without the fix. It also shows that a neighbour that started after that second is still not heard. Those three are unchanged, and meet the case only by chance.
 
 **Cost.** A neighbour that started under a second after the verdict is heard too.

@@ -6,9 +6,11 @@ import subprocess
 import pytest
 from congestion import BLUFFER, STUFFER, crowded_lab
 from labs import BIN, rows, tally, wait_until
+from small_mesh import mesh  # noqa: F401
 from test_commands import Operator
 from test_page import page  # noqa: F401
 from test_prometheus import alerts_at, fetch, prometheus_of
+from test_proven_blame import answer, on_status, verdict as made_up
 
 CONGESTED = ["bluffer", "busy", "stuffer"]
 
@@ -103,3 +105,13 @@ def test_the_page_marks_them_and_excludes_nothing(operator, page):
             wait_until(lambda: "They bear it out" in page.text(".reading") and "busy to d" in page.text(".load"))
         finally:
             server.terminate()
+
+
+@pytest.mark.parametrize("started_after, not_heard", [(0.9, []), (1.1, ["b"])])
+def test_a_neighbour_is_heard_if_it_started_within_the_second_that_dates_the_verdict(mesh, started_after, not_heard):
+    def young(reply):
+        epoch = int(reply["mesh_time"]) - 3
+        reply.update(exclusions=[made_up("congested:a") | {"epoch": epoch}], uptime_s=reply["mesh_time"] - epoch - started_after)
+
+    [story] = answer("explain", "a", *mesh.sockets(mesh.liar("b", on_status(young))))["verdicts"]
+    assert story["congestion"]["not_heard"] == not_heard
