@@ -18,7 +18,7 @@ the tool draws a number, a router advertises it, and every router floods a signe
 To read the events again after the wait would have mended only the routers that are asked, and not those at the edge of the group.
 
 **Test.** `ARouterThatResumes.*`, of which `IsCatchingUpThoughItsClockStoodStill` is the expected failure; `AMuster.IsAnsweredOnlySoOften`; `test_aftermath.py -k "pause or stood_still"`; and
-`test_pardons.py -k "no_map_shows or fall_silent"`, which fail without the muster. They replace the four tests of the timing rules that are named below. A cut that is a second old was let pass, and is now refused.
+`test_pardon_reach.py -k "no_map_shows or fall_silent"`, which fail without the muster. They replace the four tests of the timing rules that are named below. A cut that is a second old was let pass, and is now refused.
 
 **Cost.** Two control messages, a command `roll_call` and a field `is_resuming`. After a pause answers come up to 3.5 s later, and a router that is also cut off gives none until it meets a neighbour. A pardon takes up to 3.5 s longer, and one through routers that are all alone needs `--despite-partition`.
 The play `liars` of `promise-check` pardons through a router that it has just cut off, so six rows broke. Such a router looks just like one whose clock stood still behind a cut, so the refusal stays, and the play now gives that flag. Its checks are unchanged.

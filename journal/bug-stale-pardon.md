@@ -41,7 +41,7 @@ Keeping a conviction only at the routers that held it splits the excluded set. L
 
 **Test.** In `test_pardons.py`: `test_it_does_so_too_if_the_router_asked_is_behind_a_partition` and
 `test_a_pardon_that_was_signed_offline_lifts_a_conviction_only_if_the_operator_names_it` fail with the first mend alone, and the three other `test_it_does_so_too` without it.
-`test_the_only_router_asked_cannot_hide_a_conviction_from_a_pardon` fails without the muster.
+`test_the_only_router_asked_cannot_hide_a_conviction_from_a_pardon`, in `test_pardon_reach.py`, fails without the muster.
 `AConviction.OutlastsAPardonThatWasSignedWithoutKnowingOfItOrComesBackOnceItIsUpheld` is the expected failure. Rows 16, 28 and 41 to 43 hold in the plays `stale`, `liars` and `split`; in `liars` [only with `--despite-partition`](bug-paused-answers.md).
 
 **Cost.** A pardon in a split mesh needs a socket on each side, or a flag. A router that is asked can stop a pardon by a lie, until it is left out. `--file` needs a router that has caught up, or the same flag. So does the pardon of a router that is off with three around it, or with two if it is not convicted; or whose certificate neither the routers nor the folder at hand have. The reply to `events` has a new field, `now`,
@@ -50,13 +50,13 @@ and the map leaves out a link that one end's certificate has dropped.
 **Second reader.** Of the first mend: it signed through a router that had caught up and was then cut off, took any `--file`, and could be made to uphold a
 false conviction ([dead-key-upheld](bug-dead-key-upheld.md)).
 Another found no sound rule either, but the argument had let two compromised keys act before any router had the pardon, which f = 1 rules out. It is restated above.
-That reader broke the check for a partition in three ways, all mended, with tests in `test_pardons.py` that fail without the mends. One liar's map hid a partition that a correct router showed.
+That reader broke the check for a partition in three ways, all mended, with tests in `test_pardon_reach.py` that fail without the mends. One liar's map hid a partition that a correct router showed.
 A host's clock that was set after the start made a new cut look old, and an old one new. And a removed site of three routers stopped every pardon for good.
 The look afterwards is from that reader too. The muster has since replaced that check.
 A tester of the muster had a conviction lifted without a word in two ways, each in 3 runs of 3. Both are older than the muster, and come from leaving the pardoned router out of the search for groups.
 With f = 1, a witness, the convict and a second witness were cut off, and the first was given a new key: the other two counted as too few (with one router more it was refused). And with four routers behind a pardoned router that was off, all the others restarted, and so had no certificate that told of those four (with two left running it was refused).
-Both are mended as above: `test_pardons.py -k 'reached_through or joins_the_routers'`.
+Both are mended as above: `test_pardon_reach.py -k 'reached_through or joins_the_routers'`.
 Another tester found that the folder is believed where it is ahead of the routers. A site of three was cut off, the rest restarted, and the mesh file moved one of the site's links, which no router had been given: the pardon passed and lifted a conviction. It was refused without that edit, and before this mend.
-The folder now only adds to what the routers show: `test_pardons.py -k has_moved` fails without that. So a single router that is off, and whose certificate no router has, stops another's pardon again. What lies behind a pardoned router that is off is still only as true as the folder.
+The folder now only adds to what the routers show: `test_pardon_reach.py -k has_moved` fails without that. So a single router that is off, and whose certificate no router has, stops another's pardon again. What lies behind a pardoned router that is off is still only as true as the folder.
 
 A tester read the last mend, and ran `-k has_moved`, which only lost its mark and is as strict.
