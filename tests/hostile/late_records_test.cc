@@ -244,6 +244,15 @@ events: [{}])",
   EXPECT_EQ(disputes_in(outcome).size(), 0);
 }
 
+// `line` leads to a. From there x carries the traffic to `out`, by way of b or c, and z is the way round x.
+Sketch two_witnesses_behind(std::vector<std::string> line) {
+  line.insert(line.end(), {"a", "x", "b", "out"});
+  Sketch map;
+  map.line(line).line({"x", "c", "out"}, "cost: 15, delay_ms: 5");
+  map.line({"a", "z", "out"}, "cost: 90, delay_ms: 5");
+  return map;
+}
+
 // As `tally keygen` does, with a higher serial. Each router takes its new certificate when it next starts.
 void reissue(sim::Simulation& run, uint32_t f) {
   scenario::Protocol& protocol = const_cast<scenario::Scenario&>(run.plan().scenario()).protocol;
@@ -253,9 +262,7 @@ void reissue(sim::Simulation& run, uint32_t f) {
 
 // x is convicted by two witnesses. Then the operator raises f, which takes a restart, and has got as far as `spare`.
 TEST(ARollingRestartThatRaisesF, SplitsNoEpoch) {
-  Sketch map;
-  map.line({"spare", "a", "x", "b", "out"}).line({"x", "c", "out"}, "cost: 15, delay_ms: 5");
-  map.line({"a", "z", "out"}, "cost: 90, delay_ms: 5");
+  const Sketch map = two_witnesses_behind({"spare"});
   sim::Simulation run(map.scenario(1, R"(
 duration_s: 60
 protocol: {k: 1, max_compromised: 1}
@@ -272,9 +279,7 @@ events:
 
 // Two witnesses convict x only once the last certificate with f = 2 has gone. `far` hears of them only through `spare`.
 TEST(ARollingRestartThatLowersF, SplitsNoEpochAndConvictsAtItsEnd) {
-  Sketch map;
-  map.line({"far", "spare", "a", "x", "b", "out"}).line({"x", "c", "out"}, "cost: 15, delay_ms: 5");
-  map.line({"a", "z", "out"}, "cost: 90, delay_ms: 5");
+  const Sketch map = two_witnesses_behind({"far", "spare"});
   sim::Simulation run(map.scenario(1, R"(
 duration_s: 100
 protocol: {k: 1, max_compromised: 3}
@@ -306,9 +311,7 @@ events:
 
 // The accusations come with the lower f already, and only `far` still has the higher one.
 size_t convictions_while_f_is_being_lowered(const std::string& faults) {
-  Sketch map;
-  map.line({"far", "spare", "a", "x", "b", "out"}).line({"x", "c", "out"}, "cost: 15, delay_ms: 5");
-  map.line({"a", "z", "out"}, "cost: 90, delay_ms: 5");
+  const Sketch map = two_witnesses_behind({"far", "spare"});
   sim::Simulation run(map.scenario(1, fmt::format(R"(
 duration_s: 50
 protocol: {{k: 1, max_compromised: 3}}
@@ -337,9 +340,7 @@ TEST(ARollingRestartThatLowersF, LetsNoRoutersThatAllStartAgainBehindACutConvict
 }
 
 TEST(ARouterFromAnImageOfBeforeFWasLowered, JudgesByTheLowerOne) {
-  Sketch map;
-  map.line({"old", "a", "x", "b", "out"}).line({"x", "c", "out"}, "cost: 15, delay_ms: 5");
-  map.line({"a", "z", "out"}, "cost: 90, delay_ms: 5");
+  const Sketch map = two_witnesses_behind({"old"});
   sim::Simulation run(map.scenario(1, R"(
 duration_s: 45
 protocol: {k: 1, max_compromised: 3}

@@ -66,19 +66,31 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: x, to:
   EXPECT_THAT(sound_exclusions(outcome), IsEmpty());
 }
 
-TEST(AStreamThatHasLeftALinkWhichDropsLargeDatagrams, DoesNotGoBack) {
+// The shorter way is through q, and from second 10 on a firewall lets only small datagrams reach q.
+class AStreamThatHasLeftALinkWhichDropsLargeDatagrams : public testing::Test {
+ protected:
+  sim::Simulation& run_until_the_firewall_filters(const std::string& rest) {
+    map.line({"a", "p", "q", "y"}).line({"a", "u", "v", "y"}, "cost: 20, delay_ms: 5");
+    const auto firewall = [this](RouterId, RouterId to, Bytes datagram) {
+      return !filters_ || to != map["q"] || datagram.size() <= 900;
+    };
+    run_.emplace(map.scenario(1, rest), sim::Options{.on_datagram = firewall});
+    run_->run_until(10s);
+    filters_ = true;
+    return *run_;
+  }
+
   Sketch map;
-  map.line({"a", "p", "q", "y"}).line({"a", "u", "v", "y"}, "cost: 20, delay_ms: 5");
-  bool filters = false;
-  const auto firewall = [&](RouterId, RouterId to, Bytes datagram) {
-    return !filters || to != map["q"] || datagram.size() <= 900;
-  };
-  sim::Simulation run(map.scenario(1, R"(
+
+ private:
+  bool filters_ = false;
+  std::optional<sim::Simulation> run_;
+};
+
+TEST_F(AStreamThatHasLeftALinkWhichDropsLargeDatagrams, DoesNotGoBack) {
+  sim::Simulation& run = run_until_the_firewall_filters(R"(
 duration_s: 60
-traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: y, pps: 200, size: 1000}]})"),
-                      {.on_datagram = firewall});
-  run.run_until(10s);
-  filters = true;
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: y, pps: 200, size: 1000}]})");
   int departures = 0;
   for (bool was_there = true; run.now() < 60s; run.run_until(run.now() + kPollPeriod)) {
     const bool is_there = std::ranges::count(run.route_of_stream("acme"), map["q"]) > 0;
@@ -89,24 +101,15 @@ traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to:
 }
 
 // The hold ends while that link is the only way.
-TEST(AStreamThatHasLeftALinkWhichDropsLargeDatagrams, DoesNotGoBackAfterTheOtherWayWasDownForAMoment) {
-  Sketch map;
-  map.line({"a", "p", "q", "y"}).line({"a", "u", "v", "y"}, "cost: 20, delay_ms: 5");
-  bool filters = false;
-  const auto firewall = [&](RouterId, RouterId to, Bytes datagram) {
-    return !filters || to != map["q"] || datagram.size() <= 900;
-  };
-  sim::Simulation run(map.scenario(1, R"(
+TEST_F(AStreamThatHasLeftALinkWhichDropsLargeDatagrams, DoesNotGoBackAfterTheOtherWayWasDownForAMoment) {
+  sim::Simulation& run = run_until_the_firewall_filters(R"(
 duration_s: 90
 traffic:
   pps_per_router: 0
   streams:
     - {name: before, from: a, to: y, pps: 200, size: 1000, stop_s: 15}
     - {name: after, from: a, to: y, pps: 200, size: 1000, start_s: 80}
-events: [{at_s: 20, cut: [[u, v]], for_s: 5}])"),
-                      {.on_datagram = firewall});
-  run.run_until(10s);
-  filters = true;
+events: [{at_s: 20, cut: [[u, v]], for_s: 5}])");
   const Outcome outcome(run.finish());
   EXPECT_EQ(outcome.loss_since(80), 0);
 }
