@@ -24,6 +24,10 @@ namespace {
 // A packet for a customer may have a source that this host would reach by a wire, as by its default route. It passes,
 // but that source is noted, and nothing from customers goes there: an answer may come from any of their addresses.
 // If there is no room to note it, the packet is dropped. What passes from one wire to another is no answer.
+//
+// The router lets what is marked CS6 and has this host's address pass every surge. Only a program here may ask for
+// that: not a customer whose source is translated, wrapped or forged, nor one whom the kernel answers. It would give
+// a SYN-ACK the listener's mark, and its answer to a stray segment that segment's.
 constexpr std::string_view kRules = R"(
 table inet {table} {{ flags owner; }}
 delete table inet {table}
@@ -71,6 +75,26 @@ table inet {table} {{
   }}
   chain from_this_host {{
     type filter hook output priority filter - 1
+  }}
+  chain past_the_hosts_filters {{
+    type filter hook input priority 1000
+    meta l4proto != tcp accept
+    ip dscp cs6 ip dscp set cs0
+    ip6 dscp cs6 ip6 dscp set cs0
+  }}
+  chain in_this_hosts_name {{
+    tcp flags & (syn | ack) != syn | ack meta skuid >= 0 accept
+    meta l4proto udp meta skuid >= 0 accept
+    meta l4proto != {{ tcp, udp }} accept
+    fib saddr type != local accept
+    ip dscp set cs0
+    ip6 dscp set cs0
+  }}
+  chain into_the_mesh {{
+    type filter hook postrouting priority 1000
+    oifname != "{tun}" accept
+    ip dscp cs6 jump in_this_hosts_name
+    ip6 dscp cs6 jump in_this_hosts_name
   }}
 }}
 {onto_wires}

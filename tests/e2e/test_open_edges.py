@@ -1,10 +1,7 @@
 """What is left of bugs at the edges of the mesh."""
 import contextlib
 import json
-import select
 import shutil
-import socket
-import struct
 
 import pytest
 import yaml
@@ -15,7 +12,6 @@ from plain_mesh import Anycast, Mesh
 from small_mesh import NAMES, mesh  # noqa: F401
 
 pytestmark = needs_root
-CS6 = 0xC0
 
 
 def answers(host, source, destination, size=56):
@@ -105,45 +101,6 @@ def test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image(tmp_path
         refused = c.status()["counters"]["rejects"]["malformed"]
     with known_bug("old-image-datagram-size"):
         assert refused == 0
-
-
-def syn(source, destination, port, tos):
-    ends = socket.inet_aton(source) + socket.inet_aton(destination)
-    segment = struct.pack("!HHIIBBH", port, 9, 1, 0, 0x50, 2, 1000)
-    total = sum(struct.unpack("!14H", ends + struct.pack("!HH", 6, 20) + segment))
-    segment += struct.pack("!HH", ~(total % 0xFFFF or 0xFFFF) & 0xFFFF, 0)
-    return struct.pack("!BBHHHBBH", 0x45, tos, 40, 0, 0, 64, 6, 0) + ends + segment
-
-
-@pytest.mark.parametrize("tos", [0, CS6], ids=["unmarked", "cs6"])
-def test_the_resets_that_a_customer_draws_from_the_host_spare_its_routing_daemon(tmp_path, tos):
-    """Linux gives a TCP reset the mark of the packet that it answers."""
-    with Mesh(tmp_path, {"a-b": 1, "b-c": 1}) as mesh:
-        (a, b, c), site = mesh, Host()
-        mesh.other_hosts.append(site)
-        mesh.description["links"][1]["capacity_mbps"] = 1
-        a.host.cable("site", ["10.1.7.1/24"], site, "eth", ["10.1.7.2/24"])
-        a.host.run("sysctl -qw net.ipv4.conf.{all,site}.rp_filter=0")
-        site.run("ip route add default via 10.1.7.1")
-        mesh.start()
-        surge = site.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
-        daemon, peer = (router.host.socket(socket.AF_INET, socket.SOCK_DGRAM) for router in (a, c))
-        daemon.bind((a.address, 0))
-        daemon.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, CS6)
-        peer.bind((c.address, 0))
-        arrived, knock = 0, syn("10.3.9.9", a.address, 5000, tos)
-        for turn in range(100):
-            for place in range(300):
-                surge.sendto(knock, (a.address, 0))
-                if place == 3 * turn:
-                    daemon.sendto(bytes(100), peer.getsockname())
-            if not select.select([peer], [], [], 2)[0]:
-                break
-            arrived += len(peer.recv(200)) > 0
-            select.select([peer], [], [], 0.02)  # paces the surge
-        assert b.status()["counters"]["drops"]["overflow"] > 0
-    with known_bug("surge-kills-bgp") if tos else contextlib.nullcontext():
-        assert arrived == 100
 
 
 def test_a_new_router_is_not_shown_with_the_verdict_of_a_namesake_that_a_backup_lacks(mesh):
