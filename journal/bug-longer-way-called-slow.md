@@ -1,6 +1,6 @@
 # longer-way-called-slow: a circuit that had become longer was called full
 
-**State:** partly fixed; the rest was not reached.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A link is wrongly reported as full far below its capacity if its way becomes longer just as its load reaches a new height.
 
 **How it showed.** Found by a tester. A link of 1,000 Mbit/s carried 3, and its delay stepped from 1 to 15 ms. Nothing was lost. `TallymeshUnderlayFault` fired, and `tally show neighbors` told the operator to certify about 3 Mbit/s.
@@ -8,6 +8,9 @@
 **Cause.** Any round trip 20 ms over the least was taken for a queue, and the least rose by only 50 µs a second.
 
 **Fix.** A round trip that stays within 5 ms for three seconds, with few repairs and no wait in the kernel, is the new least, if the link has carried about that load with no queue before.
+
+**Tried.** Dropping the condition on the load. The expected failure then holds, and real links that cubic TCP fills are still named. But `NamesWhatALinkCarriesWhileItKeepsQueueingOrLosing` fails: a wire that is full under a sender with a fixed window is never named.
+Both tests give the watch the same story: a new load, and from that second on a longer, steady round trip with no loss. So no rule on those figures passes both. To tell them apart the router would have to hold customers' packets back and see whether the delay falls, for the sake of an alarm on which no route or verdict rests.
 
 **Test.** `RateWatch.TakesNoWayThatHasBecomeLongerForAQueue`, with `NamesAWireThatHasBecomeSlower` as its control. The tester's case now shows no fault.
 

@@ -1,6 +1,6 @@
 # paused-answers: a router that resumed from a pause answered before it had caught up
 
-**State:** partly fixed; the rest was not reached.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A router whose clock stood still while its machine was paused shows its old verdicts until it has met its neighbours again, which takes about a second.
 
 **How it showed.** Found by a tester. A router was stopped while another was convicted, and asked as it resumed. It said "Nothing is excluded.", and a pardon that was signed through it lifted that conviction everywhere, without a word.
@@ -16,6 +16,10 @@ and refuses if none is answered. The commands that only read do not: each would 
 **Second fix.** Routers that were paused together answer each other's roll call, and three rules on the timing of links each left a gap (below). Those rules are gone, and a pardon no longer looks at the map. It rests on a *muster* (`router/muster.h`):
 the tool draws a number, a router advertises it, and every router floods a signed answer with the convictions that it holds. A router that is cut off cannot answer, whatever its links look like and whichever clock stood still.
 To read the events again after the wait would have mended only the routers that are asked, and not those at the edge of the group.
+
+**Tried.** A roll call before every command that reads, on seven real routers, with the clocks of the paused ones stopped and the network back 0.6 s after them. One router alone then showed the conviction that it had missed, in 2 runs of 2, where it had said "Nothing is excluded."
+But when its two neighbours had stood still with it, as on one hypervisor, they answered at once, and it said that all the same, in 2 of 2. Metrics and the socket cannot wait either. And every question took 1.2 s at a router with one of two neighbours down, and 3.5 s at one that was alone, where it takes 0.04 s. It was not kept.
+Only a muster would do, at a signature from every router for each question, and with no answer in a partition.
 
 **Test.** `ARouterThatResumes.*`, of which `IsCatchingUpThoughItsClockStoodStill` is the expected failure; `AMuster.IsAnsweredOnlySoOften`; `test_aftermath.py -k "pause or stood_still"`; and
 `test_pardon_reach.py -k "no_map_shows or fall_silent"`, which fail without the muster. They replace the four tests of the timing rules that are named below. A cut that is a second old was let pass, and is now refused.

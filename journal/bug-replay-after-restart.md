@@ -1,6 +1,6 @@
 # replay-after-restart: an egress that had restarted delivered packets a second time
 
-**State:** partly fixed; the rest was not reached.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** An egress that restarts delivers a replayed packet again if the packet's stamp is later than the restart, as when the clocks were set back, or if its disk is empty and the neighbours that answer lie that the mesh is new.
 
 **How it showed.** A router in transit tapes ten packets, and sends them again 0.6 s after the egress has restarted. All ten were delivered twice.
@@ -17,6 +17,10 @@ packets under the old key would then count as forged, and open inquiries after e
 **Tried.** Dropping the exception for a new mesh. The test with the lying neighbour then holds. But every new mesh whose clocks differ loses its first packets, with no fault near: `seed-3565130946` lost 4 of 50, which breaks promise 5,
 and `ClocksThatAreFarOffAndBeingSlewed.PassForNoDelay` moved routes. That takes no attacker, and the duplicate takes an attacker and a lost disk, so it was not kept.
 A lead: grant the exception only for an ingress whose own advertisement is recent, and says that it has just found the mesh new.
+
+Refusing every stamp up to the last epoch that the disk has as spent. That alone let all ten through, as seals lag. With 4 s more none came twice after the clocks went back by 10 s, if the disks were kept.
+But new packets bear the same stamps: that egress delivered nothing for 13 to 16 s, and for 3 to 6 s after every plain restart, where it takes 0.4 s. That breaks promise 5 with no attacker, so it was not kept. With empty disks, as in the test, all ten still came twice.
+Such an egress has nothing by which to tell a taped packet from a new one, unless packets carry something that it has drawn since its boot, which is a new format.
 
 **Test.** `ATapedPacket.IsNotDeliveredAgainAfterTheEgressRestarts` fails without the fix. `...RestartsWithItsClockSetBack` is the expected failure.
 

@@ -42,6 +42,21 @@ def test_anothers_aggregate_leaves_a_router_a_customer_with_a_single_address(tmp
         assert is_served
 
 
+def test_so_does_one_that_holds_a_neighbours_address_leave_it_any_customer(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1, "b-c": 1}) as mesh:
+        b = mesh["b"]
+        del mesh.description["settings"]["routes"]
+        mesh.entry("b")["prefixes"].append("198.19.5.0/24")
+        mesh.entry("c")["prefixes"].append("198.18.0.0/15")
+        b.host.run("ip route add default via 198.18.1.9")
+        mesh.keygen()
+        b.start()
+        eventually(lambda: "tally0" in b.host.run("ip route get 198.19.0.1"), "the aggregate's route")
+        way = b.host.run("ip route get 198.19.5.1")
+    with known_bug("aggregate-black-hole"):
+        assert "tally0" not in way
+
+
 @pytest.mark.parametrize("in_parts", [False, True], ids=["whole", "in-parts"])
 def test_an_aggregate_leaves_the_underlay_its_route(tmp_path, in_parts):
     with Mesh(tmp_path, {"a-b": 1, "b-c": 1}) as mesh:
