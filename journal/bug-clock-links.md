@@ -18,7 +18,7 @@ In 100 simulated boots of that play's mesh with such clocks, a link took over 10
 **Test.** `RoutersThatBootWithClocksSpreadOverASecond.*` failed before. `ARingWhoseClocksErrorsAddUp.*` plays `tests/hostile/open/clock-links.yaml` with hosts that are set right after the boot. `TheOnlyRouterWithASynchronisedWallClock.StaysWithAMeshThatIsOff` guards against overdoing it.
 `ARingThatBootsWithClocksWhoseErrorsAddUp.GetsItsSoundLinkBack`, in which they stay wrong, is expected to fail.
 
-**Cost.** The quick slew can pass for a delay, and so move traffic. Whoever controls the hosts' NTP can move the mesh's time, by 10 ms a second. The systemd unit loses `ProtectClock`, which forbids even the question; `tallyd` still lacks the capability to set the clock. `PrivateDevices` now hides the hardware clock instead, and keeps the unit's rated exposure at 2.0. That unit has not been run under systemd itself; versions 255 and 255.1 cannot bind the TUN device into it (Debian 12 has 252).
+**Cost.** The quick slew can pass for a delay, and so move traffic. Whoever controls the hosts' NTP can move the mesh's time, by 10 ms a second. The systemd unit loses `ProtectClock`, which forbids even the question; `tallyd` still lacks the capability to set the clock. `PrivateDevices` now hides the hardware clock instead, and keeps the unit's rated exposure at 2.0. A tester ran that unit under systemd 252; versions 255 and 255.1 cannot bind the TUN device into it (Debian 12 has 252).
 
 **Second reader.** Read it, and ran its tests. Nobody has tried it against a real NTP daemon.
 A tester told twelve processes in a line that their hosts were synchronised, 30 s from the mesh's time. In over two minutes of slewing no packet was lost and no epoch was disputed, and then an attacker was accused as soon as without.
