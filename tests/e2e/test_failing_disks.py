@@ -1,11 +1,13 @@
 """Real file systems that lose power, fill up or hang under a running router, just as a verdict needs them."""
+import contextlib
+import sqlite3
 import subprocess
 from pathlib import Path
 
 import pytest
 from conviction import VERDICT, await_verdict, convict_x, mesh  # noqa: F401 (a fixture)
-from namespaces import eventually, needs_root
-from plain_mesh import Stream
+from namespaces import eventually, needs_root, needs_strace
+from plain_mesh import BIN, Mesh, Stream
 
 pytestmark = needs_root
 
@@ -91,3 +93,17 @@ def test_a_router_that_starts_on_a_full_disk_runs_and_recovers_when_there_is_roo
     d.host.run(f"rm {disk_of_d}/filler")
     with Stream(d, mesh["a"]):
         assert d.excluded() == VERDICT
+
+
+@needs_strace
+def test_a_router_that_dies_as_it_replaces_a_damaged_store_leaves_it_marked_as_torn(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1}) as pair:
+        a = pair["a"]
+        pair.keygen()
+        a.state.mkdir()
+        (a.state / "store.db").write_bytes(b"junk" * 2048)
+        rebuilt = a.state / "store.db.new"
+        dying = f"strace -D -f -o /dev/null -P {rebuilt} -e trace=/^rename -e inject=/^rename:signal=KILL"
+        a.host.start(*dying.split(), BIN / "tallyd", "--config", a.config).wait(30)
+    with contextlib.closing(sqlite3.connect(rebuilt)) as store:
+        assert (b"torn",) in store.execute("SELECT key FROM entries")
