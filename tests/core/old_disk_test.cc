@@ -47,5 +47,19 @@ TEST_F(ARestoredRouter, RedatesNothingBeforeItIsLevel) {
   EXPECT_THAT(mesh_.ids(), Contains("lossy:a:c"));
 }
 
+// It has met a router with a history, but that one was cut off too.
+TEST_F(ARestoredRouter, LiftsOnlyWhatItHasSignedSinceUntilItTrustsItsSlots) {
+  restored_.is_behind = false;
+  restored_.ledger.doubt_slots();
+  EXPECT_TRUE(restored_.ledger.declare(route({0, 3}), Verdict::kLossy, ""));
+  restored_.run(limits::kSlotRest);
+  EXPECT_FALSE(restored_.ledger.lift(route({0, 1})));
+  EXPECT_TRUE(restored_.ledger.lift(route({0, 3})));
+  heal();
+  EXPECT_THAT(mesh_.ids(), Contains("lossy:a:c"));
+  restored_.ledger.trust_slots();
+  EXPECT_TRUE(restored_.ledger.lift(route({0, 1})));
+}
+
 }  // namespace
 }  // namespace tallymesh::verdict

@@ -22,13 +22,13 @@ std::optional<Declaration> merge(std::span<const Declaration> slots, Epoch epoch
   for (const Declaration& slot : slots) segments.push_back(slot.segment);
   const Route merger = merger_of(segments, f);
   if (merger.empty()) return std::nullopt;
-  Declaration merged{merger, Verdict::kUnstable, epoch, "it stands for several segments", slots.size()};
+  Declaration merged{merger, Verdict::kUnstable, epoch, "it stands for several segments", limits::kSlots};
   for (const Declaration& slot : slots) {
     if (!begins_with(slot.segment, merged.segment)) continue;
     merged.verdict = std::max(merged.verdict, slot.verdict);
     if (has_rested(slot, epoch)) merged.slot = slot.slot;
   }
-  return merged.slot < slots.size() ? std::optional(merged) : std::nullopt;
+  return merged.slot < limits::kSlots ? std::optional(merged) : std::nullopt;
 }
 
 bool was_redated(const Record& old, const Record& version) {
