@@ -1,7 +1,6 @@
 # seal-forgets-the-conviction: after the clocks are put back, the seals leave out a conviction that stands
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** After the clocks are put back, a `lossy` or `unstable` verdict is obeyed but left out of the seals, and refused by routers that lack it, until its author is up and has dated it anew.
+**State:** fixed.
 
 **How it showed.** A tester had p1 convicted while all hosts were an hour fast, set them right, and restarted the routers with their disks. All went on excluding p1, and sealed the empty set.
 The tester also suspected the mirror image, and a test confirmed it: a pardon that is signed on a laptop whose clock is ahead left the conviction in the seals for that long. One whose clock is behind does no harm: it is a late record.
@@ -19,4 +18,8 @@ A record that is under 20 s ahead keeps its epoch.
 
 **Second reader.** On real processes the first case holds, and so does a pardon from a laptop that is 21 s or an hour fast. The changed test is stricter: it asks for one digest, where it took any other.
 But only its author can date a verdict without blame anew. A tester put the clocks back while the author of `lossy:p1:q1` was down: ten routers excluded it and sealed the empty set, and one with an empty disk refused it and said that nothing was excluded. With the author up, four seals lacked it.
-`AnothersVerdictWithoutBlame.IsSealedOrNotObeyedWhenTheClockIsSteppedBack` is expected to fail.
+
+**Second fix.** No router can seal a declaration from beyond the horizon, and one that lacks it refuses it. A router that holds some now skips epochs while their authors date them anew: for Δ + 1 epochs and one more for each, up to 32.
+Those that are left then lie dormant. They stay in the ledger, so that all seal alike when their time comes, but are not obeyed until it is near. To drop them at once would have readmitted every such segment for some seconds, although its author was up.
+`AnothersVerdictWithoutBlame.*` has the former expected failure. A version that is dated anew counts for the seals from Δ + 1 seconds on, as any new verdict does.
+The cost is up to 36 more skipped epochs after such a step, and that the verdict of an author that is down or cut off is readmitted until the author is back, or gives it again.

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "core/keeper.h"
-#include "known_bug.h"
 
 namespace tallymesh::verdict {
 namespace {
@@ -124,7 +123,49 @@ TEST(AnothersVerdictWithoutBlame, IsSealedOrNotObeyedWhenTheClockIsSteppedBack) 
   keeper.step_clock(-1h);
   const std::set<std::string> seals = next_seals(keeper);
   ASSERT_FALSE(seals.empty());
-  known_bug("seal-forgets-the-conviction", [&] { EXPECT_EQ(seals, what_it_excludes(keeper)); });
+  EXPECT_EQ(seals, what_it_excludes(keeper));
+}
+
+TEST(AnothersVerdictWithoutBlame, IsObeyedWithoutABreakIfItsAuthorDatesItAnew) {
+  Keeper author;
+  Keeper keeper;
+  for (Keeper* one : {&author, &keeper}) {
+    one->keep(declaration({0, 1}));
+    one->step_clock(-1h);
+    one->run(6);
+  }
+  EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:a:b"));
+  EXPECT_THAT(keeper.sealed, testing::IsEmpty());
+  author.ledger.redate_a_slot();
+  author.flush();
+  for (const auto& [key, record] : author.ledger.records()) keeper.keep(record.message);
+  next_seals(keeper);
+  EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:a:b"));
+  EXPECT_EQ(next_seals(keeper), what_it_excludes(keeper));
+}
+
+TEST(AnothersVerdictWithoutBlame, IsObeyedAgainWhenItsTimeComes) {
+  Keeper keeper;
+  keeper.keep(declaration({1, 2}));
+  keeper.step_clock(-1h);
+  next_seals(keeper);
+  keeper.keep(declaration({3, 4}, kNow - 3600));
+  EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:d:e"));
+  keeper.step_clock(1h);
+  next_seals(keeper);
+  EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:b:c", "lossy:d:e"));
+}
+
+TEST(AVerdictThatItsAuthorMayNotDateAnew, IsGivenAgainAtTheNextOffence) {
+  Keeper author;
+  author.keep(declaration({0, 1}));
+  author.ledger.doubt_slots();
+  author.step_clock(-1h);
+  next_seals(author);
+  ASSERT_THAT(author.ids(), testing::IsEmpty());
+  author.ledger.declare(route({0, 1}), Verdict::kLossy, "");
+  author.flush();
+  EXPECT_THAT(author.ids(), testing::ElementsAre("lossy:a:b"));
 }
 
 }  // namespace
