@@ -1,7 +1,7 @@
 # dead-keys-convict: a router with an empty disk convicted correct routers, on the word of pardoned keys
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives. `tally-verify` calls a void file valid again if the convict's own pardon was signed before the witness's, or came to that router first; and a sound one invalid if the witness's was signed no later, and overtook the convict's on the way to that router.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives. At a router that missed the pardons of both a convict and its witness, `tally-verify` can call a sound file invalid or a void one valid, if they were handed over in another order than they were signed in, or a compromised neighbour reorders them.
 
 **How it showed.** With f = 1, two routers were convicted and pardoned in turn. A third came back with an empty disk, and stored, announced and obeyed convictions of two
 correct routers for a moment. Their evidence files stayed. An attacker that holds one dead key could do it on any link.
@@ -38,6 +38,9 @@ That is mended. To pass over only that router's own pardons would not do: a witn
 `test_pardons.py -k stays_invalid` and `test_segments.py -k stays_as_it_was` fail without the mend.
 Another tester pardoned a convict and then its witness within one second, and the sound file was invalid from then on; 1.1 s apart, or before this mend, it stayed valid. So it was when the witness's pardon was signed first and handed over last, and the other way round a void file was valid again.
 The router now numbers the pardons in `.pardons` as they come, and one that came after the convict's own does not count: the sound case of `test_pardons.py -k signed_first` fails without that.
-The void case is still expected to fail. The order of arrival alone would mend it, but would void sound files at a router that missed both pardons, and fetches them in any order; the folder looks the same in both cases.
 
-A tester ran `-k signed_first`: its sound case only lost its mark, and its void case still fails as expected. Both are as strict.
+**Third fix.** The order of arrival alone now decides, which mends the void case. For that it has to mean something at a router that missed both pardons: so neighbours send pardons by their signed dates, and no longer by the routers' ids, and no two pardons of one folder are dated to the same second.
+The void case of `-k signed_first` was the expected failure; see also `-k missed_both`. The cost is that pardons that are signed in a quick row count for the seals up to a second later each.
+What such a router cannot know is the order in which they were handed over elsewhere. Nobody signs that, so it is sent the same bytes either way, and a compromised neighbour that answers first can choose the order. Only that router's copy is affected. The last case of `-k missed_both` is expected to fail.
+
+A tester ran `-k signed_first`: its sound case only lost its mark, and its void case still failed as expected then. Both are as strict.

@@ -5,9 +5,6 @@
 namespace tallymesh {
 namespace {
 
-// A pardon counts from a little after its making, so that no router need skip an epoch if it is submitted at once.
-constexpr auto kPardonLead = 5s;
-
 void add_link(pb::Certificate& certificate, const CertificateTerms::Link& terms) {
   pb::Certificate::Link& link = *certificate.add_links();
   link.set_neighbor(number(terms.neighbor));

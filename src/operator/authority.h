@@ -42,6 +42,9 @@ pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::Secret
 pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKeys& keys,
                              const crypto::SecretKey& operator_key);
 
+// A pardon counts from a little after its making, so that no router need skip an epoch if it is submitted at once.
+inline constexpr auto kPardonLead = 5s;
+
 // By id, the key generations of routers whose convictions stand, although a pardoned router was a witness.
 using Upheld = std::map<uint32_t, uint32_t>;
 

@@ -60,6 +60,11 @@ struct Record {
   std::string id() const;
 };
 
+// The first and the end of the pardons, in a map by the keys of records.
+auto pardons_among(auto& by_key) { return std::pair(by_key.lower_bound("pardon/"), by_key.lower_bound("pardon0")); }
+// When the operator signed it. Unlike the epoch of its record, no router can change that.
+Epoch date_of_pardon(const pb::Signed& pardon);
+
 Route route_of(std::span<const Record::Party> parties);
 std::string slot_key(RouterId author, uint32_t generation, size_t slot);
 // Empty if it cannot be read.
