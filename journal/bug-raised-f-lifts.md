@@ -10,6 +10,10 @@
 **Fix.** A conviction that a pardon upholds need only follow by the `f` of its own certificates, by which `tally-verify` judges it too.
 One that nothing upholds still falls back to its accusations, and the guide now says so. That must stay: the operator has just said that three routers may lie, and three that framed a correct one with old certificates leave the very same finding.
 
+**Why the rest cannot be fixed.** Take two meshes in which `f` was raised from 2 to 3. In one, three correct witnesses convicted y before that. In the other, three liars frame a correct y, and show their old certificates, which nobody signs into an accusation.
+A router that was down meanwhile, or has lost its disk, is sent the same finding in both. In the second it must refuse it (promise 1), so it does in the first. If the routers that held it all along kept it, they would differ from that one in every epoch for good.
+Nor can they vouch for it, unless more than the new `f` of them are left. The two tests of `AConvictionThatNoPardonUpholds` show the conflict: the same finding, and opposite demands. Only the operator can say which mesh it is, and `--uphold` is that word.
+
 **Test.** `AConvictionThatAPardonUpholds.*` and `AConvictionThatIsUpheldOnlyAfterFWasRaised.*` failed before. `AConvictionThatNoPardonUpholds.*` has both sides: `.FallsWithAHigherF` guards against overdoing it, and `.IsNotReversedByAChangeOfF` is expected to fail. The tester's case of raising `f` and putting it back now has no epoch of 77 in dispute.
 
 **Cost.** A finding that comes without its certificates and does not follow is asked for once more, whole.
