@@ -21,5 +21,5 @@ But only its author can date a verdict without blame anew. A tester put the cloc
 
 **Second fix.** No router can seal a declaration from beyond the horizon, and one that lacks it refuses it. A router that holds some now skips epochs while their authors date them anew: for Δ + 1 epochs and one more for each, up to 32.
 Those that are left then lie dormant. They stay in the ledger, so that all seal alike when their time comes, but are not obeyed until it is near. To drop them at once would have readmitted every such segment for some seconds, although its author was up.
-`AnothersVerdictWithoutBlame.*` has the former expected failure. A version that is dated anew counts for the seals from Δ + 1 seconds on, as any new verdict does.
-The cost is up to 36 more skipped epochs after such a step, and that the verdict of an author that is down or cut off is readmitted until the author is back, or gives it again.
+`AnothersVerdictWithoutBlame.*` has the former expected failure. On real processes six seals still lacked a verdict whose new date had yet to come, so the router waits for that too, for up to 2Δ + 1 more epochs.
+The cost is up to 43 more skipped epochs after such a step, and that the verdict of an author that is down or cut off is readmitted until the author is back, or gives it again.

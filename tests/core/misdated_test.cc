@@ -126,7 +126,7 @@ TEST(AnothersVerdictWithoutBlame, IsSealedOrNotObeyedWhenTheClockIsSteppedBack) 
   EXPECT_EQ(seals, what_it_excludes(keeper));
 }
 
-TEST(AnothersVerdictWithoutBlame, IsObeyedWithoutABreakIfItsAuthorDatesItAnew) {
+TEST(AnothersVerdictWithoutBlame, IsObeyedAndSealedWithoutABreakIfItsAuthorDatesItAnew) {
   Keeper author;
   Keeper keeper;
   for (Keeper* one : {&author, &keeper}) {
@@ -139,9 +139,8 @@ TEST(AnothersVerdictWithoutBlame, IsObeyedWithoutABreakIfItsAuthorDatesItAnew) {
   author.ledger.redate_a_slot();
   author.flush();
   for (const auto& [key, record] : author.ledger.records()) keeper.keep(record.message);
-  next_seals(keeper);
-  EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:a:b"));
   EXPECT_EQ(next_seals(keeper), what_it_excludes(keeper));
+  EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:a:b"));
 }
 
 TEST(AnothersVerdictWithoutBlame, IsObeyedAgainWhenItsTimeComes) {
