@@ -13,7 +13,7 @@ and a neighbour's bare word only for the 30 epochs that may be newer. See [Epoch
 The first design signed only a time. That was dropped unbuilt: one correct router that had ever been lured to 2096 would have given `f` liars a proof for all time to come. A range holds only what its signer lived through.
 
 **What is left.** Routers that reach no disk that was kept now seal only [within a week of the operator's word](bug-empty-pair-votes.md) that the mesh is new. If their clocks go back into that week, their disks, certificates and clocks are just those of their first boot, at which they had to seal.
-Nor does any rule help a mesh with at most `f` routers that sign. `AMeshThatGoesBackAndKeepsNoDisk` is expected to fail. The pinned scenario `stored-beyond-the-horizon` tears every disk, and meets this by chance.
+Nor does any rule help a mesh with at most `f` routers that sign. `AMeshThatGoesBackAndKeepsNoDisk` is expected to fail. The pinned scenario `stored-beyond-the-horizon` tears every disk, and meets this by chance. It still seals epochs twice, but now with the same sets, as [a probation that begins again](bug-restart-changes-probation.md) keeps its verdict in force. So it holds, and that is no fix.
 
 **Test.** `AMeshThatGoesBackTwelveMinutesAndKeepsOneDisk.SealsNoEpochAgain`, and `ARouterWithAnEmptyDiskInAMeshWhoseClocksWentBack.SealsNoEpochASecondTime`, which was the expected failure. `tests/core/spent_proof_test.cc` has the rules.
 `Checks.ARouterThatSealsAnEpochTwiceDifferentlyIsNoticed` is the planted case for the check. The Spin models have no clock that goes back, and are unchanged.

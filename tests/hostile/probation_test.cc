@@ -70,7 +70,7 @@ TEST(AProbationThatHasBegunAgain, OutlastsTheLossOfItsAuthorsDisk) {
   const Outcome outcome =
       square(130, "{at_s: 1, impair: {links: [[b, z]], wire_loss: 0.2}, for_s: 79}, " + restarts(82, "empty"));
   ASSERT_THAT(outcome.verdicts(), testing::Contains("lossy:b:z"));
-  known_bug("restart-changes-probation", [&] { EXPECT_GE(lifted_at(outcome, "lossy:b:z"), 104); });
+  EXPECT_GE(lifted_at(outcome, "lossy:b:z"), 104);
 }
 
 }  // namespace

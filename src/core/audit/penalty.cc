@@ -123,8 +123,8 @@ void Penalty::judge_as_a_whole(const Route& subject, Account& account) {
   give_verdict(subject, Verdict::kUnstable, limits::kShortProbation, "it keeps failing");
 }
 
-// The declaration may be all that is left of it, as after the loss of a disk. One that the ledger has made by itself
-// names no probation.
+// The declaration may be all that is left of it, as after the loss of a disk. Offences may then have begun the
+// probation again at any time until this boot. One that the ledger has made by itself names no probation.
 void Penalty::allow_for(const verdict::Declaration& declaration, Probation& probation) const {
   const Instant now = clock_.now();
   const Instant since = clock_.instant_of(MeshTime(declaration.since * 1s));
@@ -134,7 +134,8 @@ void Penalty::allow_for(const verdict::Declaration& declaration, Probation& prob
       begin(probation, is_lossy ? limits::kLongProbation : limits::kShortProbation, std::min(now, since));
     return;
   }
-  const Instant until = std::min(now, since - (limits::kDelta + 1) * 1s) + declaration.probation;
+  // A review comes up to a second after the end, and must not lift it later than a whole probation after the boot.
+  const Instant until = std::clamp(since - (limits::kDelta + 1) * 1s, booted_ - 1s, now) + declaration.probation;
   if (until <= probation.until) return;
   probation.verdicts = std::max(probation.verdicts, 1);
   probation.length = std::max(probation.length, declaration.probation);

@@ -94,6 +94,7 @@ class Penalty {
   const link::Strain& strain_;
   RouterId self_;
   Declare declare_;
+  Instant booted_ = clock_.now();
   std::map<Route, Account> accounts_;  // this router first
 };
 
