@@ -8,11 +8,14 @@
 **Cause.** A link gives summaries a fixed share, an ingress chooses how many segments need one, and five unanswered openings are a debit in any case. Repeats queue behind the first opening, and add to the crowd.
 
 **Fix.** Summaries that wait for a link take turns by the way that they came, nearest router first, and only then by segment. So made-up summaries, which must name their maker, crowd out only its own way.
-And they may use [what reports leave](bug-inquiries-crowd-summaries.md) of a link. That does not mend real packets over many segments, whose summaries come from correct routers.
+And they may use [what reports leave](bug-inquiries-crowd-summaries.md) of a link. A repeat is not queued behind a summary of its own segment. That does not mend real packets over many segments, whose summaries come from correct routers.
 
 **Tried.** A repeat that replaces the opening which still waits [did not mend the small cases](bug-inquiries-crowd-summaries.md), and was taken out. Beyond that it needs the bound on routes that [hub-stall](bug-hub-stall.md) lacks.
 
-**Test.** `AnIngressThatUsesEverySegmentThroughAVeryThinLink` is expected to fail: 576 segments and 0.1 Mbit/s give 25 false exclusions, and the same packets over 24 segments none.
+To drop the repeat instead was kept: in 15 runs with 144 to 576 segments on 0.1 Mbit/s it took the false exclusions from 27 to 15, and in [`excuses`](bug-lossy-hubs.md) from 198 to 3. On a map whose ways are all alike it changed nothing.
+To give a router's own summaries the turns of the ways that their counterparts come by helped in some small runs and harmed in others, and left 79 in `excuses`. It was not kept.
+
+**Test.** `AnExchange.IsNotRepeatedBehindASummaryOfItsOwnThatStillWaits`. `AnIngressThatUsesEverySegmentThroughAVeryThinLink` is expected to fail: 576 segments and 0.1 Mbit/s give 25 false exclusions, and the same packets over 24 segments none.
 The first case takes minutes, and is kept as a disabled test, `AnIngressThatUsesEverySegmentThroughOneLink`.
 
 **Second reader.** The small test has the first one's map, attack and check, and its control shows that the same packets alone give no verdict. Since openings take turns by thickness it gives 34 false exclusions.

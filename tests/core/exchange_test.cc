@@ -78,6 +78,34 @@ TEST(AnExchange, IsRepeatedEveryThreeSecondsAsNoEvidenceAndThenAllIsADebit) {
   EXPECT_THAT(chain[0].verdicts(), ElementsAre("lossy:a:b:c"));
 }
 
+TEST(AnExchange, IsNotRepeatedBehindASummaryOfItsOwnThatStillWaits) {
+  Chain chain(3);
+  chain.wait(kFirstOpening + limits::kSummaryInterval);
+  link::Session& session = *chain[1].links.find(RouterId{2})->session();
+  session.summaries().add(route({0, 2}), Buffer(1));
+  const auto relay = [&](bool is_blind, uint32_t objections) {
+    pb::Summary says;
+    for (const RouterId router : chain.whole()) {
+      says.add_route(number(router));
+      says.add_generations(chain[number(router)].self.certificate.generation);
+    }
+    says.set_first(chain.interval() - 2);
+    says.set_intervals(1);
+    says.set_blind(is_blind);
+    says.set_objections(objections);
+    pb::Exchange message;
+    *message.mutable_summary() = wire::sign(says, chain[0].self.key);
+    const uint64_t before = chain[1].counters.summary_bytes;
+    chain[1].auditor.exchange.on_message(RouterId{0}, message);
+    return chain[1].counters.summary_bytes > before;
+  };
+  EXPECT_FALSE(relay(true, 0));
+  EXPECT_TRUE(relay(true, 1));
+  EXPECT_TRUE(relay(false, 0));
+  while (!session.summaries().empty()) session.summaries().next();
+  EXPECT_TRUE(relay(true, 0));
+}
+
 TEST(AnExchange, CostsNothingIfOnlyItsLastRepeatIsAnswered) {
   Chain chain(3);
   chain.on_control = [](RouterId, RouterId, pb::Control&) { return false; };
