@@ -70,6 +70,32 @@ TEST_F(AClaim, NamesAQueueAtOnceThatDropsAVictimAndNothingBesideIt) {
   EXPECT_EQ(claims_.on_outcomes(route_, outcomes), 1);
 }
 
+// Customer 0 sends one packet in fifty, and customer 1 the rest. Both are rescued.
+TEST_F(AClaim, EndsForASmallCustomerThatOnlyWaitsBehindASurge) {
+  for (const uint32_t flow : {0, 10})
+    claims_.on_outcomes(route_, std::array{tally::Outcome{customer_of(flow), 0, Fate::kLost, 0, flow}});
+  claims_.on_suspicion(route_);
+  const auto send_both = [&](const std::function<bool(uint32_t flow)>& is_lost) {
+    for (int packet = 0; packet < 5000 && covers(0); ++packet) {
+      clock_.advance(clock_.now() + 1ms);
+      const uint32_t flow = packet % 50 == 0 ? 0 : 10;
+      const Fate fate = is_lost(flow) ? Fate::kCongestion : Fate::kArrived;
+      const tally::Outcome outcome{customer_of(flow), 0, fate, 1, flow, wire::stamp_time(clock_.mesh()), true};
+      claims_.on_outcomes(route_, std::array{outcome});
+    }
+  };
+  send_both([&](uint32_t) { return chance(0.03); });
+  EXPECT_FALSE(claims_.are_the_rescued_crowded());
+  send_both([&](uint32_t flow) { return flow == 0; });
+  EXPECT_TRUE(covers(0));
+  send_both([&](uint32_t) { return chance(0.6); });
+  EXPECT_FALSE(covers(0));
+  EXPECT_TRUE(covers(10));
+  EXPECT_TRUE(claims_.are_the_rescued_crowded());
+  clock_.advance(clock_.now() + limits::kPriceLife);
+  EXPECT_FALSE(claims_.are_the_rescued_crowded());
+}
+
 TEST_F(AClaim, ThatIsInUseIsNotPushedOutByNewerOnes) {
   for (uint32_t flow = 0; flow < 30 * limits::kMostClaims; flow += 10) {
     clock_.advance(clock_.now() + 1s);

@@ -29,6 +29,8 @@ class Claims {
   bool covers(RouterId egress, CustomerId customer, uint32_t flow);
   // Whether a trace has found that customer harmed. Full links make claims too, and in a long overload thousands.
   bool has_rescued(RouterId egress, CustomerId customer) const;
+  // Whether the line of the rescued has lately overflowed, as it does when one of them surges.
+  bool are_the_rescued_crowded() const { return clock_.now() < crowded_until_; }
   // For the operator: visit(egress, customer, flow or nothing, until).
   template <typename Visit>
   void for_each(Visit visit) const {
@@ -66,6 +68,7 @@ class Claims {
     size_t occasions = 1;
     Count own{};
     Count others{};
+    double ordinary = 0;  // of the others' packets
     bool is_unexplained = false;
 
     // Protected packets are watched at each queue by itself, since one is then to be left.
@@ -80,12 +83,15 @@ class Claims {
   static void watch(Losses& losses, Whose whose, const tally::Outcome& loss);
   std::optional<size_t> judge(const Route& route, Losses& losses);
   bool is_shared_without_need(const Route& route, const Losses& losses, const Watch& watch) const;
+  static bool waits_behind_a_surge(const Watch& watch);
+  void end(RouterId egress, CustomerId customer);
   void add(RouterId egress, Whose whose, bool is_harmed);
 
   const Clock& clock_;
   Fits fits_;
   HashMap<Route, Losses> losses_;
   HashMap<RouterId, std::vector<Claim>> claims_;  // by egress, the oldest first
+  Instant crowded_until_ = Instant::min();
 };
 
 }  // namespace tallymesh::steer
