@@ -88,6 +88,10 @@ def test_the_package_holds_the_manuals_and_no_attacker(package):
     assert "tallyd-lab" not in contents
 
 
+def test_the_package_brings_the_names_of_protocols_that_the_firewall_uses(package):
+    assert "netbase" in output("dpkg-deb", "--field", package, "Depends").strip().split(", ")
+
+
 def test_systemd_rates_the_units_exposure_at_2_of_10_or_less():
     output("systemd-analyze", "security", "--offline=true", "--threshold=20", UNIT)
 
