@@ -46,6 +46,19 @@ class APenalty : public testing::Test {
                    }};
 };
 
+TEST_F(APenalty, PutsAVerdictDownToCutsOnlyWhileTheLinksFailuresWouldGiveNone) {
+  penalty_.failure(kLink, now());
+  EXPECT_FALSE(penalty_.is_unstable_for_cuts(kLink));
+  for (int cut = 0; cut < 2; ++cut) {
+    wait(6s);
+    penalty_.wire_cut(kLink, now());
+  }
+  ASSERT_EQ(verdict(), Verdict::kUnstable);
+  EXPECT_TRUE(penalty_.is_unstable_for_cuts(kLink));
+  penalty_.failure(kLink, now());
+  EXPECT_FALSE(penalty_.is_unstable_for_cuts(kLink));
+}
+
 TEST_F(APenalty, CallsASegmentLossyAtTheThirdStrikeForTenMinutes) {
   strike_each_interval(2);
   EXPECT_THAT(declared_, IsEmpty());

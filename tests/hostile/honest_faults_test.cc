@@ -179,6 +179,28 @@ TEST(AHubWhoseLeavesKeepBeingCutOffForAMoment, IsNotCalledUnstableThoughTheyHave
   map.line({"spare", "hub"});
   const Outcome outcome = with_leaves_cut_off_for_a_moment(map);
   ASSERT_THAT(outcome.verdicts(), Contains("unstable:hub:y0"));
+  EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:hub")));
+}
+
+// These cuts fail the busy links, each time, and the idle ones outlast them.
+TEST(AHubWhoseLeavesAreTwiceCutOffForAThirdOfASecond, IsNotCalledUnstableThoughTheyHaveIdleLinks) {
+  Sketch map = star();
+  for (int index = 0; index < 3; ++index) map.line({nth("y", index), "spare"}, "cost: 1000, delay_ms: 5");
+  map.line({"spare", "hub"});
+  std::string streams;
+  std::string events;
+  for (int index = 0; index < 3; ++index) {
+    streams += fmt::format("{{name: s{0}, from: y{0}, to: a{0}, customer: acme, pps: 50}},", index);
+    for (const int at_s : {5, 55})
+      events += fmt::format("{{at_s: {}, partition: [y{}], for_s: 0.35}},", at_s + 2 * index, index);
+  }
+  const Outcome outcome = play(map.scenario(1, fmt::format(R"(
+duration_s: 70
+protocol: {{k: 1, max_compromised: 2}}
+traffic: {{pps_per_router: 0, streams: [{}]}}
+events: [{}])",
+                                                           streams, events)));
+  ASSERT_THAT(outcome.verdicts(), Contains("unstable:hub:y0"));
   known_bug("hub-of-crashers", [&] { EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:hub"))); });
 }
 

@@ -62,6 +62,7 @@ void Penalty::wire_cut(const Route& link, Instant when) {
   Account& account = account_of(link);
   if (!account.note_strike(when)) return;
   account.failures.add(clock_.now(), 1);
+  account.cuts.add(clock_.now(), 1);
   judge_as_a_whole(link, account);
 }
 
@@ -187,6 +188,13 @@ void Penalty::clear() {
 std::optional<Instant> Penalty::only_overdrawn_since(const Route& segment) const {
   const auto account = accounts_.find(segment);
   return account == accounts_.end() ? std::nullopt : account->second.only_overdrawn_since;
+}
+
+bool Penalty::is_unstable_for_cuts(const Route& link) const {
+  const auto account = accounts_.find(link);
+  if (account == accounts_.end() || account->second.episode > limits::kVerdictPenalty) return false;
+  const double cuts = account->second.cuts.at(clock_.now());
+  return cuts > 0.5 && of(link) - cuts <= limits::kVerdictPenalty;
 }
 
 Probation Penalty::probation_of(const Route& subject) const {

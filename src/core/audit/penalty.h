@@ -54,6 +54,8 @@ class Penalty {
   bool is_lossy_for(const Route& subject, Duration time) const;
   // When its ration was first overdrawn, if nothing else has given it a verdict in this probation.
   std::optional<Instant> only_overdrawn_since(const Route& segment) const;
+  // Whether it has had short cuts lately, and its other offences alone would give it no verdict.
+  bool is_unstable_for_cuts(const Route& link) const;
   Probation probation_of(const Route& subject) const;
   // One from before a restart.
   void resume(const Route& subject, const Probation& probation);
@@ -74,6 +76,7 @@ class Penalty {
   struct Account {
     Figure strikes;
     Figure failures;
+    Figure cuts;      // their part of the failures
     int episode = 0;  // failures, each soon after the one before
     Probation probation;
     std::optional<Instant> only_overdrawn_since;
