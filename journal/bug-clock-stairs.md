@@ -9,7 +9,9 @@
 **Cause.** A packet's age is judged by each router's own clock, and may be 3 s at most. No link is far enough off for a step. A router with one neighbour ahead and one behind is already at the median, so it does not slew.
 
 **Tried.** Where no other rule moves an unsynchronised clock, `Timekeeper::slew` aimed at the middle of the neighbours furthest ahead and behind, if that was over 10 ms away and within 1 s of its own wall clock.
-The test below then delivered, and 16 other tests of clocks and lures passed. It was not kept. By reading, one liar could lead every unsynchronised clock up to 1 s away, stairs of over about 5 s would remain, and ordinary skew would set clocks slewing. No seeds and no real processes were run with it.
+The test below then delivered, and 16 other tests of clocks and lures passed. It was not kept. By reading, one liar could lead every unsynchronised clock up to 1 s away, stairs of over about 5 s would remain, and ordinary skew would set clocks slewing. No real processes were run with it.
+A second attempt measured that rule over 400 s. It ended the loss with 18 routers and 0.2 s a hop, and with 12 and 0.35 s, and gave the ring of [clock-links](bug-clock-links.md) its link back.
+With 30 and 0.12 s, 30 and 0.2 s, or 20 and 0.35 s, everything was still lost at the end, even without the bound of 1 s. So it mends only short stairs, and was again not kept.
 
 **Why it is not mended.** To slew to the mean would level the stairs, but a router on them sees just what the neighbour of a liar sees, so a liar could then move the mesh's time: see [clock-links](bug-clock-links.md).
 What is left to try is that bounded slew against liars, or to correct a stamp at each link by the difference that its ends have measured, which changes what statements and summaries mean.

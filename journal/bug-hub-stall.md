@@ -19,6 +19,10 @@ At 100,000 packets a second it is 55 ms, against 670. All 640 routers together g
 **Tried.** A budget of segments for each neighbour, beyond which an arriving packet was not counted, and so read as "did not arrive". A correct neighbour relays the attacker's routes, and so spends its own budget.
 With a budget of 16, and one ingress that used 576 routes through one link, 199 exclusions held no attacker, against none without it. A larger budget only needs more routes, and to call such packets fine would hide loss. It was taken out.
 To forget settled intervals early would let a dropper void the far end's account, by withholding one answer. A true bound needs a limit on routes that every router can check, which is a change of protocol.
+No thriftier form of the counts gives one. The far end may ask about any segment, and the answer must tell one packet from none, so a router must remember which of them were used. A segment with one packet takes 352 bytes, and the test allows 89.
+
+Against a crowd as thin as the victim, two more kinds of queue were tried. One for repeated openings changed nothing: there was no verdict within 60 s. With queues by how many segments the next router has, the test's verdict came after 43 s.
+But 300 more packets, on segments through the dropper itself, put it off beyond 60 s again. Neither is kept.
 Read, not shown: a full status still reads every segment at once.
 
 **Cost.** In a crowd of over 32,768, the first opening of a segment that has fallen idle can be up to 3.5 s later. No change of format.
