@@ -1,7 +1,6 @@
 # old-image-black-hole: a router from an image of before it had prefixes draws their traffic, and discards it
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** A router that is certified for prefixes but has no `tun` draws their traffic and discards it, though another owner is in reach. `tally keygen` refuses `customers: false` there, but not `tun: ""`, and the daemon accepts such files.
+**State:** fixed.
 
 **How it showed.** A tester read it in the code. In a test, a restored router took all traffic for a prefix away from a second egress that also serves it.
 
@@ -9,15 +8,16 @@
 
 **Fix.** Its advertisement then says `cannot_deliver`, and ingresses give its prefixes to other owners, as for a router that is down. It still carries transit.
 
-**Test.** `ARouterFromAnImageOfBeforeItHadPrefixes.*`, in `tests/hostile/old_image_test.cc`.
+**Second fix.** `tallyd` says so whenever its files name no device, also after a reload. The lab's routers take their packets themselves, and are as before.
+
+**Test.** `ARouterFromAnImageOfBeforeItHadPrefixes.*`, in `tests/hostile/old_image_test.cc`; and `test_open_edges.py -k device`, of which two fail without the second fix.
 
 **Cost.** One more field, which older routers ignore. A liar gains nothing: it can already give up its prefixes by going down.
 An image that had other prefixes has a device, and delivers to its host, whose routes may be as old.
 
 **Second reader.** A tester restored a real router with real TUN devices, and all 50 packets went to the second egress; a reload with the latest files was refused, as it needs a restart.
 But files from `customers: false` have prefixes and no device. With those the router drew all 50 and discarded them, and raised no alarm. `tally keygen` now refuses the pair: `test_keygen_certifies_no_prefixes_for_a_router_without_a_device`, in `tests/e2e/test_operators_files.py`.
-The daemon does not check it, so files that were written earlier, or had `tun` taken out by hand, must be replaced.
 
 A tester found the rewritten test stricter for `tally keygen`: it demands a refusal and no files. But `settings: {tun: ""}` still gets such files written. A real router without `tun` drew a prefix from its other owner, and none of 10 packets arrived.
-That breaks promise 5 of the brief, so `test_open_edges.py -k names_no_device` is expected to fail. Not yet attempted: to advertise `cannot_deliver` whenever there is no device.
+That led to the second fix.
 Two tests in `test_asking_does_no_harm.py` had used that pair to run without a device. They now say `tun: ""`, and their checks are unchanged.

@@ -91,8 +91,22 @@ def test_a_prefix_is_served_though_its_nearest_owner_names_no_device(tmp_path, h
         mesh.converge()
         eventually(lambda: answers(a.host, a.address, c.address), "the other owner to answer")
         is_served = any(owners.reached(a, "10.9.0.1") for _ in range(10))
-    with contextlib.nullcontext() if has_device else known_bug("old-image-black-hole"):
-        assert is_served
+    assert is_served
+
+
+def test_a_reload_that_takes_the_device_away_hands_the_prefix_over_until_it_is_back(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1, "a-c": 5}) as mesh:
+        a, b, c = mesh
+        for name in "bc":
+            mesh.entry(name)["prefixes"].append("10.9.0.0/16")
+        owners = Anycast([b, c], "10.9.0.0/16")
+        mesh.start()
+        for device, owner in (("", "c"), ("tally0", "b")):
+            mesh.entry("b")["settings"] = {"tun": device}
+            mesh.keygen()
+            assert b.ask("reload") == {}
+            eventually(lambda: a.egress_for("10.9.0.1") == owner, f"{owner} to be the egress")
+            owners.expect(a, ["10.9.0.1"], owner)
 
 
 def test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image(tmp_path):

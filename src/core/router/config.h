@@ -22,6 +22,7 @@ struct RouterConfig {
   crypto::Secret key_seed{};
   pb::Signed certificate;  // names this router, its links and its prefixes
   std::vector<Customer> customers;
+  bool can_deliver = true;  // false if the host has nowhere to put a customer's packet
 
   // The longest that an egress waits before it reports on a route where nothing went wrong. The same everywhere.
   Duration interval = 3s;
