@@ -1,5 +1,4 @@
 """What is left of bugs at the edges of the mesh."""
-import contextlib
 import json
 import shutil
 
@@ -126,10 +125,11 @@ def test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image(tmp_path
         mesh.converge()
         eventually(lambda: answers(a.host, a.address, c.address), "small packets to pass")
         assert c.status()["counters"]["rejects"]["malformed"] == 0
-        answers(a.host, a.address, c.address, size=1372)
-        refused = c.status()["counters"]["rejects"]["malformed"]
+        is_served = answers(a.host, a.address, c.address, size=1372)
+        assert c.status()["counters"]["rejects"]["malformed"] == 0
+        assert is_served or b.status()["counters"]["drops"]["too_big"] > 0
     with known_bug("old-image-datagram-size"):
-        assert refused == 0
+        assert is_served
 
 
 def test_a_new_router_is_not_shown_with_the_verdict_of_a_namesake_that_a_backup_lacks(mesh):

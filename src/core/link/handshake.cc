@@ -164,7 +164,7 @@ std::optional<SessionKeys> Handshake::complete(const Peer& peer, const pb::Greet
   last_ = {{cookie_, greeting.cookie()}, *response, session, context_.clock.now()};
   if (!is_initiator()) greet(last_->cookies, *response);
   begin_afresh();
-  return SessionKeys{noise.split(), {said.boot, peer.generation}, is_renewal, is_initiator()};
+  return SessionKeys{noise.split(), {said.boot, peer.generation}, is_renewal, is_initiator(), greeting.accepts()};
 }
 
 crypto::NoiseKK Handshake::begin_noise(const Peer& peer) const {

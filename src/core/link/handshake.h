@@ -16,6 +16,7 @@ struct SessionKeys {
   Incarnation peer;
   bool is_renewal = false;     // of the session that both ends have; else they open a new one
   bool peer_has_them = false;  // if not, it gets them with our answer, which may be lost
+  size_t peer_accepts = 0;     // the largest datagram
 };
 
 // A session's keys. Through a renewal two sets are valid, so that no datagram is lost to it.

@@ -102,6 +102,7 @@ class Link {
   Instant shut_until_{};
   Handshake handshake_;
   Incarnation peer_;  // of the last session
+  size_t peer_accepts_ = 0;
   uint32_t failures_ = 0;
   bool was_interrupted_ = false;
   bool is_released_ = false;
