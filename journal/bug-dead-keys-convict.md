@@ -41,6 +41,7 @@ The router now numbers the pardons in `.pardons` as they come, and one that came
 
 **Third fix.** The order of arrival alone now decides, which mends the void case. For that it has to mean something at a router that missed both pardons: so neighbours send pardons by their signed dates, and no longer by the routers' ids, and no two pardons of one folder are dated to the same second.
 The void case of `-k signed_first` was the expected failure; see also `-k missed_both`. The cost is that pardons that are signed in a quick row count for the seals up to a second later each.
+A second reader found that this voided sound files in folders that an earlier version had numbered by the routers' ids. So only names with `-ordered-` are trusted alone (`-k earlier_version`). A router that catches up from a neighbour of an earlier version can still number them wrongly.
 What such a router cannot know is the order in which they were handed over elsewhere. Nobody signs that, so it is sent the same bytes either way, and a compromised neighbour that answers first can choose the order. Only that router's copy is affected. The last case of `-k missed_both` is expected to fail.
 
 A tester ran `-k signed_first`: its sound case only lost its mark, and its void case still failed as expected then. Both are as strict.

@@ -46,7 +46,8 @@ fs::path save_evidence(const fs::path& folder, const std::string& id, const std:
   return file;
 }
 
-// The name begins with its number in the order of arrival, which no date tells.
+// The name begins with its number in the order of arrival, which no date tells. Earlier versions wrote no "ordered",
+// and fetched the pardons that they had missed in any order.
 void save_pardon_beside_evidence(const fs::path& folder, const std::string& bytes) {
   const std::string ending = digest_of(bytes) + ".pardon";
   fs::path file;
@@ -56,7 +57,7 @@ void save_pardon_beside_evidence(const fs::path& folder, const std::string& byte
     if (other.extension() == ".pardon") ++kept;
     if (other.filename().string().ends_with(ending)) file = other;
   }
-  if (file.empty()) file = folder / ".pardons" / (std::to_string(kept + 1) + "-" + ending);
+  if (file.empty()) file = folder / ".pardons" / (std::to_string(kept + 1) + "-ordered-" + ending);
   if (!fs::exists(file) || read_file(file) != bytes) write_file(file, bytes, {.durable = true});
 }
 
