@@ -1,6 +1,7 @@
 # restart-changes-probation: a restart of a verdict's author ended its probation early, or stretched it
 
-**State:** fixed.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** If the author of a `lossy` or `unstable` verdict is restored from a backup that holds that verdict, a probation that later offences had begun again can end early, and the link or segment is used until it has offended anew.
 
 **How it showed.** A tester restarted both ends of a link that had failed three times in a row, and its exclusion of 10 minutes ended after 34 s. A mended wire, which is owed 30 s, stayed `lossy` after the same restart.
 
@@ -19,3 +20,5 @@ A restart still forgets the penalties, verdicts that wait in the hold-off, and t
 
 **Second reader.** A tester ran both first cases again on real processes, and they hold. But on a wire that went on losing 20%, the author came back with an empty disk and lifted its verdict within a second, as only the first 30 s were in the record. It gave it again 10 s later.
 With its disk kept it lifted it after 27 s, when the probation on the disk had run out. `AProbationThatHasBegunAgain.OutlastsTheLossOfItsAuthorsDisk` failed until the second fix.
+
+Another restored the author from a backup that had figures for the verdict: it lifted it 5 s after the boot, and gave it again 10 s later. Such a disk is just that of a router that has been off since then, whose probation has rightly run out, and no other router holds the renewals. To assume the worst there too would let every reboot of over 10 s stretch a probation, which is the other half of this bug. `.OutlastsTheReturnOfAnOldDisk` is expected to fail.

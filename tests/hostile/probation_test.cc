@@ -1,4 +1,6 @@
 // A verdict without blame lasts as long as its author had decided, whatever then happens to the author.
+#include "audit/probation_book.h"
+#include "core/keeper.h"
 #include "hostile/open_bugs.h"
 
 namespace tallymesh::attack {
@@ -71,6 +73,31 @@ TEST(AProbationThatHasBegunAgain, OutlastsTheLossOfItsAuthorsDisk) {
       square(130, "{at_s: 1, impair: {links: [[b, z]], wire_loss: 0.2}, for_s: 79}, " + restarts(82, "empty"));
   ASSERT_THAT(outcome.verdicts(), testing::Contains("lossy:b:z"));
   EXPECT_GE(lifted_at(outcome, "lossy:b:z"), 104);
+}
+
+TEST(AProbationThatHasBegunAgain, OutlastsTheReturnOfAnOldDisk) {
+  const wire::Self self{verdict::kOperator.public_key(), verdict::key_of(0),
+                        wire::Certificate::read(verdict::certificate_of(0)).value()};
+  Clock clock(Instant(1h), MeshTime(verdict::kNow * 1s));
+  const link::Strain strain(clock);
+  const Route link = verdict::route({0, 1});
+  verdict::Keeper keeper;
+  keeper.keep(verdict::declaration({0, 1}));
+  audit::Penalty before(clock, strain, self.id(), [](auto&&...) {});
+  const auto offend = [&] { before.condemn(link, clock.now(), verdict::Verdict::kLossy, 30s, ""); };
+  offend();
+  audit::ProbationBook(self, clock, keeper.ledger, before).review();
+  const auto backup = keeper.disk;
+  clock.advance(clock.now() + 25s);
+  offend();
+  clock.advance(clock.now() + 10s);
+  ASSERT_TRUE(before.is_on_probation(link));
+
+  audit::Penalty after(clock, strain, self.id(), [](auto&&...) {});
+  audit::ProbationBook book(self, clock, keeper.ledger, after);
+  book.load(backup);
+  book.review();
+  known_bug("restart-changes-probation", [&] { EXPECT_TRUE(after.is_on_probation(link)); });
 }
 
 }  // namespace
