@@ -1,7 +1,7 @@
 # congestion-excuse: a dropper that says that it is `congested` is never excluded
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** A dropper that fills its link, feigns a slow wire where no capacity is certified, or has an accomplice next to it, and calls itself `congested` is shunned but never excluded: it keeps the traffic that finds no room elsewhere, and a single flow of over 30% of the other way that loses nothing.
+**Known issue:** A dropper that fills its link, feigns a slow wire where no capacity is certified, or has an accomplice next to it, and calls itself `congested` is shunned but never excluded: it keeps the traffic that finds no room elsewhere, a single flow of over 30% of the other way that loses nothing, and all that loses nothing while over 64 routers are `congested`.
 
 **How it showed.** Row 7 of `testbed/promises/promise-check`: on the only way, a router dropped 5% of a heavy customer for 72 s, and was only `congested`.
 
@@ -27,7 +27,7 @@ Expected to fail: `APairThatDropsAndSaysThatItIsCongested.IsExcludedWithinAMinut
 | Sprint, seed 1 | 2.11% | 2.66% | 3.22% |
 
 More routers become `congested`, as the detours have less to spare: 103 on Sprint in place of 75, and 7 or 8 in `rolling-upgrade` in place of 4 to 7. Its limit is 8, which one of four other seeds misses with 9.
-To send traffic back from a detour that is over 86% full did not lower that. It has not been run on 640 routers.
+To send traffic back from a detour that is over 86% full did not lower that. On 640 routers it [made sound segments `lossy`](bug-lossy-hubs.md), so it now stops while over 64 routers are `congested`. Sprint's figures are from before that.
 Other overloaded pinned scenarios now [starve a stream](bug-starving-streams.md): 7029620, 31000356 and fuzz-30 do, and 618560353, 7010566 and fuzz-85 no longer. Of 300 fresh random scenarios none failed, before or after.
 Traffic takes longer ways for as long as a router is `congested`, five minutes at the least, and is reordered once when it moves. Each ingress spends up to 12 probes and three searches a second.
 An attacker that floods a correct router until it is `congested` can draw traffic onto itself.

@@ -1,22 +1,27 @@
-# lossy-hubs: in a large, busy mesh under attack, sound segments through its hubs become `lossy`
+# lossy-hubs: in a large, busy mesh under attack, sound segments through its hubs became `lossy`
 
-**State:** tried and failed.
-**Known issue:** In a mesh of 640 routers with full links, wires that lose 1% and several attackers, some 200 sound segments can become `lossy` from a minute after the attack began, and a victim can take 12 s to leave.
+**State:** fixed.
 
-**How it showed.** The acceptance scenario `excuses` misses two limits: 198 sound segments are `lossy`, where none may be, and `bypass_s` is 12.4 against 10. The checks of the five promises hold, and nobody is blamed.
-It held at `077908e`, so a later fix caused this.
+**How it showed.** In the acceptance scenario `excuses`, 198 sound segments were `lossy`, where none may be. Nobody was blamed. It held at `077908e`, so a fix caused this.
 
-**Cause.** It takes [shunning](bug-congestion-excuse.md), but how that leads to debits was not traced. The attackers' own segments are excluded by second 48. From second 77 on come verdicts on segments through a few hubs, mostly "it loses 2% of its packets, overflow included" and "too many of its packets are not confirmed".
-By then some 300 routers are `congested`. Shunning also keeps all traffic off the routers inside each `lossy` segment, and so may feed on itself.
+**Cause.** [Shunning](bug-congestion-excuse.md). Some 300 of the 640 routers are `congested`, so nearly every route had one to leave, and traffic wandered over ever new routes.
+When two hubs were excluded, the spare links between their sites, of 326 kbit/s, got hundreds of new segments in one interval. Their summaries came due together, 80 left in a second, repeats doubled the crowd, and after 15 s unanswered they were debits: [starved-summaries](bug-starved-summaries.md), with no router asking for it.
 
-**Tried.** One run each, as a run takes an hour of one core.
+**Fix.** The part of shunning that did this is undone: while more than 64 routers are `congested`, none is shunned for that. Traffic then moves by its loss, as before shunning. And a repeat no longer joins a summary of its segment that still waits.
+
+**Tried.** One run each, as a run takes an hour of one core. The last row was chosen for removing the cause; the rows above it only make the crowd a little cheaper.
 
 | code | sound, but `lossy` | `bypass_s` |
 |---|---|---|
-| as it is | 198 | 12.4 |
-| with shunning switched off | 0 | 65.7 |
-| from before shunning, with the [new sharing of links](bug-false-victims.md) | 0 | 70.8 |
+| `3cf7df2` | 198 | 12.4 |
+| no shunning of `congested` | 0 | 65.7 |
+| and victims get four fifths of a link again | 0 | 66.2 |
+| shunning, with no repeats behind a waiting summary | 3 | 12.4 |
+| and a router's own summaries take more turns | 79 | 12.7 |
+| the fix | 0 | 12.5 |
 
-So to undo shunning alone would leave a victim with its attacker for over a minute. That regression came earlier, probably with the new sharing. The two are to be mended or undone together.
+The late bypass is [another bug](bug-large-victim-stays.md).
 
-**Test.** `excuses` is among the `MISSES` of `tests/acceptance/test_scenarios.py`: it is expected to fail by those two limits, and by no other check.
+**Test.** `excuses` no longer may have a sound segment `lossy`. `ACongestedRouter.IsLeftOnlyWhileFewOthersAreSo` shows the rule.
+
+**Cost.** In a mesh that is so full, or whose attackers can flood 64 routers until they are `congested`, traffic that loses nothing stays with a dropper that calls itself so. How up to 64 `congested` hubs fare at 640 routers was not run.

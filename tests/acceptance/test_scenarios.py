@@ -20,7 +20,7 @@ MISSES = {
     ("calm-after-storm", 12): (lambda: known_bug("loss-after-the-storm"), "settled_loss"),
     ("calm-after-storm", 101): (lambda: known_bug("loss-after-the-storm"), "settled_loss"),
     ("cascade", 6): (lambda: known_bug("victim-in-a-cascade"), "outage_s"),
-    ("excuses", 4): (lambda: known_bug("lossy-hubs"), r"honest_lossy|holds neither an attacker|and \d+ more|bypass_s"),
+    ("excuses", 4): (lambda: known_bug("large-victim-stays"), "bypass_s"),
 }
 
 pytestmark = pytest.mark.scenario

@@ -24,6 +24,20 @@ TEST(ACongestedRouter, IsLeftByTrafficThatLosesNothingUntilItIsNoLongerSo) {
   EXPECT_NEAR(mesh.share_through(0, 9, 1), 1, 1e-6);
 }
 
+TEST(ACongestedRouter, IsLeftOnlyWhileFewOthersAreSo) {
+  FluidMesh mesh = three_ways();
+  mesh.offer(0, 9, 50);
+  std::set<RouterId> congested{RouterId{1}};
+  while (congested.size() <= limits::kMostShunned) congested.insert(wire::router_id(100 + congested.size()));
+  mesh.call_congested(congested);
+  mesh.run(60s);
+  EXPECT_EQ(mesh.moves, 0);
+  congested.erase(*congested.rbegin());
+  mesh.call_congested(congested);
+  mesh.run(20s);
+  EXPECT_EQ(mesh.share_through(0, 9, 1), 0);
+}
+
 TEST(ACongestedRouter, KeepsWhatFindsNoRoomElsewhere) {
   FluidMesh mesh = three_ways();
   mesh.offer(0, 9, 50);

@@ -22,9 +22,15 @@ void Shunned::forget_old(Instant now) {
   std::erase_if(doubts_, [&](const auto& entry) { return entry.second <= now; });
 }
 
+// Where very many say so, it is the mesh that is full. All its traffic would wander in search of room, and each new
+// route needs summaries, which full links cannot carry in time.
+bool Shunned::is_congested(RouterId router) const {
+  return table_.is_congested(router) && table_.congested().size() <= limits::kMostShunned;
+}
+
 size_t Shunned::congested_on(const Route& route) const {
   if (table_.observe_only()) return 0;
-  return std::ranges::count_if(transit_of(route), [&](RouterId router) { return table_.is_congested(router); });
+  return std::ranges::count_if(transit_of(route), [&](RouterId router) { return is_congested(router); });
 }
 
 bool Shunned::is_in_doubt(RouterId egress, RouterId router) const {
@@ -44,7 +50,7 @@ bool Shunned::is_worse(const Route& route, const Route& present) const {
 void Shunned::charge(routing::Avoid& avoid, const Route& present) const {
   for (size_t id = 0; id < table_.topology().size(); ++id) {
     const RouterId router = wire::router_id(id);
-    if (table_.is_congested(router) || table_.implicated().contains(router)) avoid.add(router, kShunned);
+    if (is_congested(router) || table_.implicated().contains(router)) avoid.add(router, kShunned);
     if (!present.empty() && is_in_doubt(present.back(), router))
       avoid.add(router, std::ranges::count(present, router) > 0 ? kShunned : kNoWayOut);
   }

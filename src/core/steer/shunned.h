@@ -32,6 +32,7 @@ class Shunned {
   void charge(routing::Avoid& avoid, const Route& present) const;
 
  private:
+  bool is_congested(RouterId router) const;
   bool is_in_doubt(RouterId egress, RouterId router) const;
   bool adds_doubt(const Route& route, const Route& present) const;
 
