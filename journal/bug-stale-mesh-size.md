@@ -11,13 +11,16 @@ A line of six was shrunk to four, and switched off for 20 s. The three that came
 **Fix.** A router takes the size from the newest certificate that it has seen: a router that comes or goes changes its neighbours' certificates, and those get the exact size. If that differs from its own, it keeps that certificate on its disk.
 Each change takes a serial above all in the folder, and `tally keygen --replace` gives the new certificate the present size, or it would bring the old one back. A router that has waited 20 s for most of the mesh raises an alarm, unless its disk is empty and the mesh may be new.
 
+A certificate that was issued before the router's own, and before the mesh was last called new, no longer counts. So `--new-mesh` sets the size even from a folder that has forgotten the latest ids.
+
 **What is left, and why.** Two routers whose files have not changed, whose disks are empty or from before the growth, and that reach only each other, have exactly the inputs of two routers of three. Those must seal.
+Likewise three such routers of a mesh that has shrunk to four have exactly the inputs of three of six, which must not.
 Only new certificates for all could tell them apart, and promise 47 forbids that for each router that is added. With empty disks it can happen only in the mesh's [first week](bug-empty-pair-votes.md).
 `tally keygen --new-mesh` renews the size in every certificate, but also begins that week again.
 
-**Test.** `TwoRoutersOfAMeshThatHas{GrownToFive,ShrunkToThree}.*` and `KeygenTest.GivesANewKeyThePresentSizeOfTheMesh` fail without the fix. `KeygenTest.LetsNoTwoRoutersPassForMost*` and `.LetsThreeRoutersPassForMost*` show what an empty disk has to go by, and are expected to fail.
+**Test.** `TwoRoutersOfAMeshThatHas{GrownToFive,ShrunkToThree}.*`, `TwoRoutersOfAMeshThatIsCalledNewWithThree.*` and `KeygenTest.GivesANewKeyThePresentSizeOfTheMesh` fail without the fix. `KeygenTest.LetsNoTwoRoutersPassForMost*` and `.LetsThreeRoutersPassForMost*` show what an empty disk has to go by, and are expected to fail.
 
 **Cost.** The disk has one more entry, `size`. Routers that are listed but not yet installed count at every router, as soon as a neighbour of theirs has its new files.
 
 **Second reader.** A tester reran the cases on real processes: old disks of a grown mesh and sound disks of a shrunk one now do right, and two empty disks of five still answer. A mesh that was upgraded all at once kept its conviction and sealed.
-A trap is left for one who shrinks a mesh by restoring the operator's folder, and does not copy the certificates back as the guide says. The size on the disks then has the higher `next_id`, so three of three stayed `catching_up` after a power cut, and `--new-mesh` did not help.
+There was a trap for one who shrinks a mesh by restoring the operator's folder, and does not copy the certificates back as the guide says. The size on the disks then has the higher `next_id`, so three of three stayed `catching_up` after a power cut, and `--new-mesh` did not help. It does now, as the alarm says.

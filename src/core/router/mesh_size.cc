@@ -3,15 +3,18 @@
 #include "wire/signed.h"
 
 namespace tallymesh {
-namespace {
 
-// Ids only grow, and each change has a higher serial than all before, except in a router's first certificate.
-bool is_newer(const wire::Certificate& one, const wire::Certificate& other) {
-  return one.mesh_size > 0 &&
-         std::tie(one.next_id, one.serial, one.mesh_size) > std::tie(other.next_id, other.serial, other.mesh_size);
+// `tally keygen --new-mesh` gives every router the exact size, even from a folder that has forgotten the latest ids.
+bool MeshSize::predates_founding(const wire::Certificate& one) const {
+  return one.founded < self_.certificate.founded && one.serial < self_.certificate.serial;
 }
 
-}  // namespace
+// Ids only grow, and each change has a higher serial than all before, except in a router's first certificate.
+bool MeshSize::is_newer(const wire::Certificate& one, const wire::Certificate& other) const {
+  return one.mesh_size > 0 && !predates_founding(one) &&
+         (predates_founding(other) ||
+          std::tie(one.next_id, one.serial, one.mesh_size) > std::tie(other.next_id, other.serial, other.mesh_size));
+}
 
 void MeshSize::load(const std::map<std::string, std::string>& stored) {
   const auto entry = stored.find(std::string(verdict::Ledger::kSizeKey));

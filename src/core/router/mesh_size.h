@@ -18,6 +18,9 @@ class MeshSize {
   size_t routers() const { return newest_.mesh_size; }
 
  private:
+  bool predates_founding(const wire::Certificate& one) const;
+  bool is_newer(const wire::Certificate& one, const wire::Certificate& other) const;
+
   const wire::Self& self_;
   const routing::Topology& topology_;
   verdict::Ledger& ledger_;
