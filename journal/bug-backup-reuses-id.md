@@ -1,7 +1,6 @@
 # backup-reuses-id: after a restore, a new router got a removed one's id and conviction
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** If the operator's folder comes back from a backup that lacks a convicted router whose key was never retired, a new router of the same name is shown as convicted.
+**State:** fixed.
 
 **How it showed.** Found by a tester. The operator's folder was backed up; z was added, convicted and removed; the folder was restored as the guide says. The next new router got z's id, and with it z's name and conviction, or a key that was dead from birth.
 
@@ -9,8 +8,13 @@
 
 **Fix.** A certificate says how many ids had been given out (`next_id`). It is renewed only when the certificate changes anyway. The certificates of a router's neighbours change when it comes and when it goes, and the guide has those copied back.
 
-**Test.** `KeygenTest.GivesNoIdAgainThatWasGivenAndLeftSinceABackup`. In both forms of the tester's case the new router now joins, and is reached.
+The new router may still take the removed one's *name*, which no certificate remembers. Verdicts were keyed and shown by name, so it was shown as convicted, and a conviction of its own would have been taken for the old one and not obeyed.
+The excluded set now tells verdicts apart by the routers' ids. A name belongs to the highest id that has it, and the earlier router is shown as `z#7` (`src/core/router/namesakes.h`).
+`tally` checks that against the certificates in the folder, and those that any router shows, so a liar cannot pass the old evidence off as the new router's. `tally keygen --retire z#7` kills all the earlier router's keys.
 
-**Cost.** Three or four bytes in a certificate. A router that came and went under an earlier release leaves no such trace. If the new router takes the removed one's *name*, it gets a new id, but the old verdict is still shown under that name.
+**Test.** `test_namesakes.py`, whose two tests fail without the second fix, and `KeygenTest.GivesNoIdAgainThatWasGivenAndLeftSinceABackup`. In both forms of the tester's case the new router now joins, and is reached.
 
-**Second reader.** A tester ran the first case again, and the new router was clean. So was a namesake, if the old key had been retired. If it had not, the healthy namesake got its links and routes, but all five routers asked showed it as convicted: `test_a_new_router_is_not_shown_with_the_verdict_of_a_namesake_that_a_backup_lacks` is expected to fail.
+**Cost.** Three or four bytes in a certificate. A router that came and went under an earlier release leaves no such trace. A router can tell namesakes apart only once it has the later one's certificate: what it logged before that, as at a start, and the evidence file bear the plain name. So does its status while it has never reached the later one, and `tally` then needs the folder to see that.
+No pardon can uphold the conviction of `z#7`: retire it first. An earlier `tally` takes a status with such a name for malformed.
+
+**Second reader.** A tester ran the first case again, and the new router was clean. So was a namesake, if the old key had been retired. If it had not, the healthy namesake got its links and routes, but all five routers asked showed it as convicted. The second fix is for that.

@@ -1,14 +1,10 @@
 """What is left of bugs at the edges of the mesh."""
-import json
-import shutil
 
 import pytest
 import yaml
 from known_bug import known_bug
-from labs import tally
 from namespaces import Host, eventually, needs_root
 from plain_mesh import Anycast, Mesh
-from small_mesh import NAMES, mesh  # noqa: F401
 
 pytestmark = needs_root
 
@@ -130,35 +126,3 @@ def test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image(tmp_path
         assert is_served or b.status()["counters"]["drops"]["too_big"] > 0
     with known_bug("old-image-datagram-size"):
         assert is_served
-
-
-def test_a_new_router_is_not_shown_with_the_verdict_of_a_namesake_that_a_backup_lacks(mesh):
-    file = mesh.folder / "mesh.yaml"
-    without = json.loads(file.read_text())
-    address = without["routers"][0]["address"].split(":")[0]
-    routers = without["routers"] + [{"name": "z", "address": address}]
-    with_z = without | {"routers": routers, "links": without["links"] + [{"ends": ["z", "b"]}]}
-
-    def change_to(description):
-        file.write_text(json.dumps(description))
-        tally("keygen", file, "--out", mesh.keys)
-        mesh.install("b")
-
-    shutil.copytree(mesh.keys, mesh.folder / "backup")
-    change_to(with_z)
-    mesh.install("z")
-    mesh.plant("z")
-    mesh.await_blame("convicted:z")
-    mesh.kill("z")
-    shutil.rmtree(mesh.folder / "z")
-    change_to(without)
-    shutil.rmtree(mesh.keys)
-    shutil.copytree(mesh.folder / "backup", mesh.keys)
-    for name in NAMES:
-        shutil.copy(mesh.folder / name / "router.cert", mesh.keys / "routers" / name)
-    change_to(with_z)
-    mesh.install("z")
-    eventually(lambda: mesh.status("a")["links_up"] == len(with_z["links"]), "the new router to join")
-    blamed = mesh.blamed("a")
-    with known_bug("backup-reuses-id"):
-        assert "convicted:z" not in blamed

@@ -71,7 +71,7 @@ def blame_shown(sockets):
     lists = answer("explain", *sockets)["verdicts"], answer("show", "exclusions", *sockets)["exclusions"], view_of(sockets)["verdicts"]
     shown = [{row["id"] for row in rows if row["verdict"] in ("accused", "convicted") and not row.get("until")} for rows in lists]
     assert shown[0] == shown[1] == shown[2]
-    assert set(re.findall(r"(\w+) is convicted", told("explain", *sockets))) == {one[10:] for one in shown[0] if "convicted" in one}
+    assert set(re.findall(r"([\w#]+) is convicted", told("explain", *sockets))) == {one[10:] for one in shown[0] if "convicted" in one}
     return shown[0]
 
 

@@ -71,7 +71,7 @@ struct Proof {
 };
 
 // Of the best evidence that any router handed over for a verdict.
-enum class Standing : uint8_t { kNone, kUnsigned, kTooFewWitnesses, kPardoned, kProven };
+enum class Standing : uint8_t { kNone, kUnsigned, kOfANamesake, kTooFewWitnesses, kPardoned, kProven };
 
 // What is signed, of all that running routers say of blame.
 struct Scrutiny {

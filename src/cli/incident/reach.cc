@@ -93,7 +93,9 @@ class Roll {
   void add_answers(const Json& all) {
     const std::scoped_lock lock(mutex_);
     const auto is_suspect = [&](uint32_t id) {
-      return certificates_.contains(id) && suspects_.contains(certificates_.at(id).name);
+      const auto has_id = [&](const std::string& name) { return name.ends_with("#" + std::to_string(id)); };
+      return (certificates_.contains(id) && suspects_.contains(certificates_.at(id).name)) ||
+             std::ranges::any_of(suspects_, has_id);
     };
     for (const Json& hex : all) {
       const pb::Signed envelope = signed_in(hex);

@@ -27,6 +27,8 @@ class Credentials {
   std::optional<size_t> most_compromised() const;
   // The routers whose f is larger than another's: the largest first, and no more than liars can have shown.
   std::vector<uint32_t> with_larger_f() const;
+  // Whether it gives an id with the name of just those routers whose names later ones have taken.
+  bool tells_namesakes_apart(const Proof& proof) const;
 
  private:
   const verdict::Record* add_pardon(const pb::Signed& envelope);  // null unless it is the operator's
@@ -38,6 +40,7 @@ class Credentials {
   verdict::Records pardons_;
   verdict::Records handed_over_;
   std::map<RouterId, std::pair<uint32_t, size_t>> serial_and_f_;
+  std::map<std::string, RouterId> highest_ids_;  // by name
 };
 
 // Fetches from each router the evidence for the blame that it holds or remembers, and keeps it for the next time.

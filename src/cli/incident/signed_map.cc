@@ -33,7 +33,7 @@ bool SignedMap::add(const Json& reply) {
   if (!certificate || !certificate->is_signed_by(key_)) return false;
   const auto says = wire::open<pb::Advertisement>(signed_in(reply.at("advertisement")), certificate->key);
   if (!says || says->router() != number(certificate->id) || says->serial() != certificate->serial) return false;
-  Node node{{says->serial(), says->sequence()}, certificate->generation, says->drained()};
+  Node node{certificate->id, {says->serial(), says->sequence()}, certificate->generation, says->drained()};
   const pb::Certificate terms = wire::abridged(*certificate, 0);
   for (size_t index = 0; const pb::Certificate::Link& link : terms.links()) {
     node.is_up[link.name()] = index / 8 < says->up().size() && (says->up()[index / 8] >> index % 8 & 1);
@@ -41,7 +41,7 @@ bool SignedMap::add(const Json& reply) {
   }
   const std::scoped_lock lock(mutex_);
   Node& latest = nodes_[certificate->name];
-  if (latest.version <= node.version) latest = std::move(node);
+  if (std::tie(latest.id, latest.version) <= std::tie(node.id, node.version)) latest = std::move(node);
   return true;
 }
 

@@ -21,6 +21,7 @@ void ask_for_advertisements(const ControlClient& client, const std::vector<uint3
 class SignedMap {
  public:
   struct Node {
+    RouterId id{};  // of namesakes, the highest counts
     routing::Version version;
     uint32_t generation = 0;
     bool drained = false;

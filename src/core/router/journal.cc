@@ -1,5 +1,7 @@
 #include "router/journal.h"
 
+#include "router/namesakes.h"
+
 namespace tallymesh {
 namespace {
 
@@ -42,13 +44,13 @@ void Journal::moved(const Route& from, const Route& to, std::string_view why, bo
   host_.log(event);
 }
 
-void Journal::exclusion(std::string_view name, const std::string& id, const verdict::Exclusion& exclusion,
-                        bool is_old) {
+void Journal::exclusion(std::string_view name, const verdict::Exclusion& exclusion, bool is_old) {
+  const auto [id, shown] = as_shown(exclusion, topology_);
   pb::Event event = make(name, exclusion.detail);
   if (is_old) event.set_epoch(exclusion.epoch);
   event.set_id(id);
   event.set_verdict(std::string(verdict::name_of(exclusion.verdict)));
-  for (const auto& router : exclusion.routers) event.add_routers(router.name);
+  for (const auto& router : shown.routers) event.add_routers(router.name);
   host_.log(event);
 }
 

@@ -1,0 +1,18 @@
+// An operator's folder that has come back from a backup may give a removed router's name to a new one. Ids only grow,
+// so the name belongs to the highest that has it. A verdict on the earlier router shows its id too, as in "oslo#7".
+#pragma once
+
+#include "routing/topology.h"
+#include "verdict/excluded_set.h"
+
+namespace tallymesh {
+
+// The certificate of a later router with that name. Null if there is none.
+const wire::Certificate* namesake_of(RouterId router, const std::string& name, const routing::Topology& topology);
+
+std::string name_with_id(const verdict::Record::Party& router);
+
+// With the names that an operator is to see, and the id that they make.
+std::pair<std::string, verdict::Exclusion> as_shown(verdict::Exclusion exclusion, const routing::Topology& topology);
+
+}  // namespace tallymesh
