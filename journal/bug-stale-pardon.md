@@ -1,7 +1,7 @@
 # stale-pardon: pardoning one router lifted another's conviction
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, convicts aside, or `--despite-partition` was given; if all that are asked lie, they can also hide routers by showing old certificates. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, convicts aside, or `--despite-partition` was given; if all that are asked lie, and the operator's folder is not at hand, they can also hide routers by showing old certificates. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back.
 
 **How it showed.** y was convicted with x as a witness. The operator pardoned x through a router that was behind, or lied, or with a
 file from `keygen --replace`. Every router then lifted y's conviction. It broke row 16 of the promise check in 7 runs of 7.
@@ -14,7 +14,8 @@ heard, and checked no list at all in a `--file`.
 - `--file` is refused unless it upholds every conviction in force, at the generation that is convicted, or the operator names that router with `--lift`.
 - Nothing is signed or handed over while three or more linked routers, or one whose certificate is unknown, are out of touch (`out_of_touch`). Each must be asked itself, or sign in
   [a muster](bug-paused-answers.md) that it holds no conviction of which the tool has not heard; or the operator must say `--despite-partition`. The tool checks those answers and the certificates itself.
-  So neither a relay nor the routers asked can hide a conviction or a partition, unless all of those show certificates from before the hidden routers were linked, or the operator's public key is not at hand.
+  So neither a relay nor the routers asked can hide a conviction or a partition, unless the operator's public key is not at hand.
+  If at most f are asked, all may show certificates from before the hidden routers were linked, so the links in the operator's folder count too. Without that folder the tool sees just what it would have seen before those links were made, when it had to sign.
   The pardoned router counts like any other while it is silent. A known convict joins those around it, but is not counted: beside it, two routers convict a third only if over f are compromised.
   A certificate that no router shows is taken from the operator's folder. That only adds links and routers: it makes known only a suspect and those behind it, and none if it leaves one of its routers unlinked.
   One or two routers that are down stop nothing, or a large mesh would need the flag every day. Rows 28 and 41 also pardon while two neighbours are out of touch.
@@ -36,15 +37,17 @@ accused could lie about it, and an old statement can be contradicted at any late
 **Considered, and not built.** Each router signs "I held this finding before that pardon's epoch", and f + 1 such words from living keys uphold it. That would cover
 `--despite-partition` where f + 1 routers hold the conviction. But blame would then rest on clocks. One correct router that lacks the
 pardon, and whose clock is early or has been lured, would complete the f words of the attackers, and a correct router would be convicted everywhere and for
-good. With 2f + 1 words that takes f + 1 such routers, which is the lead. It needs a new record, a bound on how many one router can sign, and a new format of evidence.
+good. Nor do 2f + 1 words help, or any number. In the second world above, let all of B's clocks be an hour early, as a site's are that has one bad source of time, and be set right while its routers are down, before the split heals.
+In the first, let B's clocks be right, and the conviction really come an hour sooner. Each router of B signs the same dated word in both, and A receives the same bytes. Promise 1 holds whatever the clocks, so the words can uphold nothing.
+The same goes for one or two silent routers: the tool cannot tell whether they are dead or hold a conviction, and promises 28 and 41 have it pardon while two are down.
 Keeping a conviction only at the routers that held it splits the excluded set. Letting such a finding suspend the pardon lets a dead key revive itself.
 
 **Test.** In `test_pardons.py`: `test_it_does_so_too_if_the_router_asked_is_behind_a_partition` and
 `test_a_pardon_that_was_signed_offline_lifts_a_conviction_only_if_the_operator_names_it` fail with the first mend alone, and the three other `test_it_does_so_too` without it.
-`test_the_only_router_asked_cannot_hide_a_conviction_from_a_pardon`, in `test_pardon_reach.py`, fails without the muster.
+`test_the_only_router_asked_cannot_hide_a_conviction_from_a_pardon`, in `test_pardon_reach.py`, fails without the muster, and `-k before_it_was_linked` there without the folder's links.
 `AConviction.OutlastsAPardonThatWasSignedWithoutKnowingOfItOrComesBackOnceItIsUpheld` is the expected failure. Rows 16, 28 and 41 to 43 hold in the plays `stale`, `liars` and `split`; in `liars` [only with `--despite-partition`](bug-paused-answers.md).
 
-**Cost.** A pardon in a split mesh needs a socket on each side, or a flag. A router that is asked can stop a pardon by a lie, until it is left out. `--file` needs a router that has caught up, or the same flag. So does the pardon of a router that is off with three around it, or with two if it is not convicted; or whose certificate neither the routers nor the folder at hand have. The reply to `events` has a new field, `now`,
+**Cost.** While the folder has three linked routers that are not yet installed, a pardon needs f + 1 sockets. A pardon in a split mesh needs a socket on each side, or a flag. A router that is asked can stop a pardon by a lie, until it is left out. `--file` needs a router that has caught up, or the same flag. So does the pardon of a router that is off with three around it, or with two if it is not convicted; or whose certificate neither the routers nor the folder at hand have. The reply to `events` has a new field, `now`,
 and the map leaves out a link that one end's certificate has dropped.
 
 **Second reader.** Of the first mend: it signed through a router that had caught up and was then cut off, took any `--file`, and could be made to uphold a

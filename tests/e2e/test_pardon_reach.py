@@ -184,3 +184,20 @@ def test_a_pardon_waits_for_a_site_that_the_mesh_file_has_moved_but_no_router_ha
     tally("keygen", "--replace", "x", "--out", mesh.keys)
     result = tally("pardon", "--file", mesh.keys / "pardons/x-2.pardon", *mesh.sockets(*"abc"), check=False)
     assert "out of touch" in result.stderr
+
+
+def test_the_only_router_asked_cannot_hide_a_site_by_certificates_from_before_it_was_linked(monkeypatch, request):
+    monkeypatch.setattr(small_mesh, "LINKS", ["ab", "bc", "ca", "ax", "bx", "cx"])
+    monkeypatch.setattr(small_mesh, "NAMES", "abcx")
+    mesh = request.getfixturevalue("mesh")
+    mesh.plant("x")
+    mesh.await_blame("convicted:x", at="abc")
+    file = mesh.folder / "mesh.yaml"
+    plan = json.loads(file.read_text())
+    plan["routers"] += [{"name": name, "address": "%s:%d" % (plan["routers"][0]["address"].split(":")[0], ord(name))} for name in "pqr"]
+    plan["links"] += [{"ends": list(ends)} for ends in ("ap", "pq", "qr")]
+    file.write_text(json.dumps(plan))
+    tally("keygen", file, "--out", mesh.keys)
+    # Nothing is installed. a could show just the same if it had its new files, and the site were running.
+    assert "out of touch with p, q and r" in tally("pardon", "x", *mesh.sockets("a"), check=False).stderr
+    tally("pardon", "x", *mesh.sockets(*"abc"))  # one of these is correct, and would have the later certificates

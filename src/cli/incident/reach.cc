@@ -74,7 +74,10 @@ Links certified_links(const Certificates& certificates) {
 class Roll {
  public:
   Roll(const Accounts& accounts, Routers suspects)
-      : key_(accounts.scrutiny->key), suspects_(std::move(suspects)), issued_(issued_in_folder(*accounts.scrutiny)) {
+      : key_(accounts.scrutiny->key),
+        suspects_(std::move(suspects)),
+        issued_(issued_in_folder(*accounts.scrutiny)),
+        may_all_lie_(accounts.heard.size() <= accounts.most_liars()) {
     for (const std::string& name : suspects_) {
       if (is_convict(name, accounts)) convicts_.insert(name);
     }
@@ -123,7 +126,8 @@ class Roll {
     all.insert(issued_.begin(), issued_.end());  // only into the gaps, as the folder may be ahead of the routers
     const Links shown_links = certified_links(certificates_);
     Links links = certified_links(all);
-    links.insert(shown_links.begin(), shown_links.end());  // the folder takes none away
+    links.insert(shown_links.begin(), shown_links.end());     // the folder takes none away
+    if (may_all_lie_) links.merge(certified_links(issued_));  // they may show certificates from before a link was made
     const Routers shown = names_in(certificates_);
     const Routers known = names_in(all);
     Routers starts;
@@ -158,6 +162,7 @@ class Roll {
   std::optional<crypto::PublicKey> key_;
   Routers suspects_;
   Certificates issued_;
+  bool may_all_lie_;
   Routers convicts_;  // of the suspects
   Routers heard_;
   mutable std::mutex mutex_;
