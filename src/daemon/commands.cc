@@ -87,8 +87,17 @@ Json advertisement(const CommandTarget& target, const Json& request) {
   return {{"certificate", hex(found->first)}, {"advertisement", hex(found->second)}};
 }
 
+Json declarations(const CommandTarget& target, const Json& request) {
+  Json records = Json::array();
+  for (const pb::Record& one : target.router.declarations_of(request.at("author").get<std::string>()))
+    records.push_back(to_hex(as_bytes(one.SerializeAsString())));
+  return {{"records", records}};
+}
+
 Json credentials(const CommandTarget& target, const Json& /*request*/) {
-  return {{"certificate", hex(target.router.certificate())}, {"pardons", hex(target.router.pardons())}};
+  return {{"certificate", hex(target.router.certificate())},
+          {"pardons", hex(target.router.pardons())},
+          {"namesakes", hex(target.router.namesakes())}};
 }
 
 Json prove_name(const CommandTarget& target, const Json& request) {
@@ -119,12 +128,19 @@ Json muster(const CommandTarget& target, const Json& request) {
 }
 
 constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&)> kCommands[] = {
-    {"status", status},           {"events", events},
-    {"route_of", route_of},       {"evidence", evidence},
-    {"pardon", pardon},           {"drain", drain},
-    {"credentials", credentials}, {"advertisement", advertisement},
-    {"prove_name", prove_name},   {"roll_call", roll_call},
-    {"muster", muster},           {"certificates", certificates}};
+    {"status", status},
+    {"events", events},
+    {"route_of", route_of},
+    {"evidence", evidence},
+    {"pardon", pardon},
+    {"drain", drain},
+    {"credentials", credentials},
+    {"advertisement", advertisement},
+    {"prove_name", prove_name},
+    {"roll_call", roll_call},
+    {"muster", muster},
+    {"certificates", certificates},
+    {"declarations", declarations}};
 
 }  // namespace
 

@@ -11,7 +11,7 @@
 
 #include "operator/evidence_file.h"
 #include "operator/json.h"
-#include "verdict/record.h"
+#include "verdict/excluded_set.h"
 #include "wire/messages.pb.h"
 
 namespace tallymesh::incident {
@@ -86,6 +86,8 @@ struct Scrutiny {
   std::optional<size_t> most_compromised;  // f, by the operator's certificates
   std::optional<crypto::PublicKey> key;    // the operator's
   std::string key_file;                    // empty if no key is at hand
+  // By id, what is signed of the verdicts without blame. Absent if a vote will do: see declarations.h.
+  std::optional<std::map<std::string, verdict::Exclusion>> declared;
 
   Standing standing(const std::string& id) const;
   bool awaits_pardon(const std::string& id) const { return cases.contains(id) && cases.at(id).awaits_pardon; }

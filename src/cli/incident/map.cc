@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/incident/declarations.h"
 #include "cli/incident/reach.h"
 #include "cli/incident/signed_map.h"
 
@@ -106,6 +107,37 @@ void settle(SignedMap& proven, const std::set<std::string>& disputed, const Mesh
   });
 }
 
+bool differ_on_verdict(const std::vector<pb::KnownLink>& votes, size_t maps) {
+  const auto declared = std::ranges::find_if(votes, is_declared, &pb::KnownLink::state);
+  return declared != votes.end() &&
+         static_cast<size_t>(std::ranges::count(votes, declared->state(), &pb::KnownLink::state)) < maps;
+}
+
+// Where maps differ on `lossy` or `unstable`, votes are made to agree with what is signed.
+void settle_verdicts(Lists<pb::KnownLink>& links, const Mesh& mesh, const Authors& authors, const Scrutiny& scrutiny) {
+  std::optional<verdict::ExcludedSet> verdicts;
+  for (std::vector<pb::KnownLink>& votes : links) {
+    if (!differ_on_verdict(votes, authors.size())) continue;
+    if (!verdicts) verdicts = signed_verdicts(mesh, authors, scrutiny);
+    std::string gravest;
+    for (const char* verdict : {"unstable", "lossy", "accused"}) {
+      for (const int first : {0, 1}) {
+        if (verdicts->all().contains(fmt::format("{}:{}:{}", verdict, votes[0].ends(first), votes[0].ends(1 - first))))
+          gravest = verdict;
+      }
+    }
+    for (pb::KnownLink& vote : votes) {
+      if (!gravest.empty()) {
+        vote.set_state(gravest);
+      } else if (is_declared(vote.state())) {
+        vote.set_state(vote.is_up() ? "up" : "down");
+      }
+    }
+    const pb::KnownLink any = votes[0];
+    if (!gravest.empty()) votes.resize(authors.size(), any);  // for the maps that leave it out
+  }
+}
+
 pb::KnownRouter router_from(const std::vector<pb::KnownRouter>& votes, const SignedMap& proven) {
   pb::KnownRouter router = commonest(votes, [](const pb::KnownRouter& one) { return one.SerializeAsString(); });
   if (const SignedMap::Node* node = proven.find(router.name())) {
@@ -168,14 +200,20 @@ std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts) {
   if (all.answers.empty()) return std::nullopt;
   Lists<pb::KnownRouter> routers;
   Lists<pb::KnownLink> links;
+  Authors authors;
   for (const Answers::Answer& answer : all.answers) {
     const pb::Status& one = maps.at(answer.router);
     routers.emplace_back(one.routers().begin(), one.routers().end());
     std::ranges::copy_if(one.links(), std::back_inserter(links.emplace_back()), is_sound);
+    std::set<std::string>& ends = authors[answer.router];
+    for (const pb::KnownLink& link : links.back()) {
+      if (is_declared(link.state())) ends.insert(link.ends().begin(), link.ends().end());
+    }
   }
   Lists<pb::KnownRouter> on_routers = ballots(routers);
   Lists<pb::KnownLink> on_links = ballots(links);
   const Scrutiny& scrutiny = *accounts.scrutiny;
+  if (scrutiny.key && links.size() <= 2 * accounts.most_liars()) settle_verdicts(on_links, mesh, authors, scrutiny);
   SignedMap proven(scrutiny.key.value_or(crypto::PublicKey()));
   if (scrutiny.key) settle(proven, in_dispute(on_routers, on_links, links.size()), mesh.only(asked), maps);
   if (proven.empty()) {
