@@ -1,0 +1,15 @@
+# stolen-key-said-dead: "its old key is dead", and the stolen key still joined
+
+**State:** fixed.
+
+**How it showed.** Found by a tester. z was stolen with its second key, and the other routers had restarted since. A backup of the operator's folder signed the pardon of the first key again.
+`tally pardon --file` confirmed it, and the second key brought all its links up.
+
+**Cause.** [The check](bug-pardon-confirmed-but-void.md) compared the pardon with the generation on the map, and no map had z.
+
+**Fix.** If no map has the router, and a router asked holds another pardon that kills as much, the command fails and says which keys stay alive.
+If they hold just this file, it may be a second try: that succeeds, but says the same, and no longer that the router is pardoned.
+
+**Test.** `test_pardons.py -k no_map_has` fails without the fix.
+
+**Cost.** For such a router, a pardon that comes after a later one is reported as a failure, though it is stored.
