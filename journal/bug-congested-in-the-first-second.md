@@ -11,3 +11,5 @@
 **Test.** `test_congested.py -k within_the_second` forces the case, and fails without the fix. It also shows that a neighbour that started after that second is still not heard. Those three are unchanged, and meet the case only by chance.
 
 **Cost.** A neighbour that started under a second after the verdict is heard too.
+
+**Second reader.** A tester found that to have run since before the verdict [is not enough](bug-restarted-feeder-is-heard.md).

@@ -115,3 +115,14 @@ def test_a_neighbour_is_heard_if_it_started_within_the_second_that_dates_the_ver
 
     [story] = answer("explain", "a", *mesh.sockets(mesh.liar("b", on_status(young))))["verdicts"]
     assert story["congestion"]["not_heard"] == not_heard
+
+
+@pytest.mark.parametrize("uptimes, not_heard", [((9, 600), ["b"]), ((9, 12), []), ((90, 600), [])],
+                         ids=["restarted", "all are young", "restarted long before"])
+def test_a_neighbour_that_restarted_between_the_overflow_and_the_verdict_does_not_refute_it(mesh, uptimes, not_heard):
+    def up_for(name, seconds):
+        return mesh.liar(name, on_status(lambda reply: reply.update(
+            exclusions=[made_up("congested:a") | {"epoch": int(reply["mesh_time"]) - 3}], uptime_s=seconds)))
+
+    [story] = answer("explain", "a", *mesh.sockets(*map(up_for, "bd", uptimes)))["verdicts"]
+    assert story["congestion"]["not_heard"] == not_heard
