@@ -47,5 +47,5 @@ to fill datagrams on 80 ms of credit (40), and to hold a report until a datagram
 **Second reader.** By reading, no divisor is under one, and whoever the old rule singled out the new one does too, so a dropper gains no cover. With 100 flows that all lost 30% to 100% alike for a minute,
 chance made up to three claims of the 32 that there is room for, where it made none before (`AClaim.IsMadeForFewWhereAllLoseMuchAlike`).
 
-The mends of [two-surges](bug-two-surges.md) and [starved-summaries](bug-starved-summaries.md) moved three pinned runs across the line, and changed no rate. Of 16 other seeds, before and after:
-618561174, which now holds, starves on 10 and 10; 1043289473, whose stream got a quarter before and now gets a fifth for 6 s, on 0 and 0; `inquiries-crowd-summaries-seed-3`, which now starves too, on 4 and 3.
+The mends of [two-surges](bug-two-surges.md) and [starved-summaries](bug-starved-summaries.md) moved two pinned runs across the line, and changed no rate. Of 16 other seeds, before and after:
+618561174, which now holds, starves on 10 and 10; 1043289473, whose stream got a quarter before and now gets a fifth for 6 s, on 0 and 0.
