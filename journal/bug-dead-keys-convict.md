@@ -45,3 +45,5 @@ A second reader found that this voided sound files in folders that an earlier ve
 What such a router cannot know is the order in which they were handed over elsewhere. Nobody signs that, so it is sent the same bytes either way, and a compromised neighbour that answers first can choose the order. Only that router's copy is affected. The last case of `-k missed_both` is expected to fail.
 
 A tester ran `-k signed_first`: its sound case only lost its mark, and its void case still failed as expected then. Both are as strict.
+
+After the mend for earlier folders, a tester had a real router miss both pardons under the earlier version, under this one, and under this one among earlier neighbours. Its sound file was valid each time; the last case ran once.

@@ -24,3 +24,5 @@ Nor does any rule help a mesh with at most `f` routers that sign. `AMeshThatGoes
 A tester rebooted twelve processes 75 s behind, after a conviction, with ten disks empty. No epoch was sealed twice or disputed, and sealing went on when those seconds had passed.
 
 A tester found that the expected failure of `stored-beyond-the-horizon` was not as strict: it excuses all of "epochs agree", the very check that the scenario was kept for. All its violations are of a router that seals twice. `AVerdictStoredBeyondTheHorizonSplitsNoEpochBetweenRouters` now forbids any other.
+
+A tester checked that `stored-beyond-the-horizon` still guards what it was kept for: with records that are too far ahead never offered again, two routers seal differently and it fails. Without its mark it is stricter than before.

@@ -25,3 +25,5 @@ And while an author has a bounded number of slots, one that has forgotten them m
 
 **Second reader.** A tester showed the first of these limits on real processes, and one restored disk is enough. z reached only a neighbour that had run on behind a cut since the backup, took that one's history, and lifted the stale verdict. When the cut healed, every router readmitted `lossy:q3:z`, 5 s after it was given. Without the cut it stayed.
 That led to the second fix.
+
+A tester removed six of twelve real routers again after the mend, and the verdict ended after its 30 s. But in the simulator the limit of 10 minutes never came once a running router's clock had been stepped. The seconds of doubt are now counted by themselves: `.StillLiftsItsVerdictAfterAStepOfItsClock` fails without that.

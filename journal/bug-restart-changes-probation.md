@@ -22,3 +22,5 @@ A restart still forgets the penalties, verdicts that wait in the hold-off, and t
 With its disk kept it lifted it after 27 s, when the probation on the disk had run out. `AProbationThatHasBegunAgain.OutlastsTheLossOfItsAuthorsDisk` failed until the second fix.
 
 Another restored the author from a backup that had figures for the verdict: it lifted it 5 s after the boot, and gave it again 10 s later. Such a disk is just that of a router that has been off since then, whose probation has rightly run out, and no other router holds the renewals. To assume the worst there too would let every reboot of over 10 s stretch a probation, which is the other half of this bug. `.OutlastsTheReturnOfAnOldDisk` is expected to fail.
+
+After the second fix, on real processes, the author lifted its verdict 29 s after a restart with an empty disk, and 27 s after one with its disk kept.

@@ -23,3 +23,5 @@ But only its author can date a verdict without blame anew. A tester put the cloc
 Those that are left then lie dormant. They stay in the ledger, so that all seal alike when their time comes, but are not obeyed until it is near. To drop them at once would have readmitted every such segment for some seconds, although its author was up.
 `AnothersVerdictWithoutBlame.*` has the former expected failure. On real processes six seals still lacked a verdict whose new date had yet to come, so the router waits for that too, for up to 2Δ + 1 more epochs.
 The cost is up to 43 more skipped epochs after such a step, and that the verdict of an author that is down or cut off is readmitted until the author is back, or gives it again.
+
+A tester put the clocks of twelve real routers back by an hour with the author up, down, 20 s late, and with half of them on the version before the second fix. The routers agreed each time, and the first seal after the step held what was obeyed. An author that came late had its verdict obeyed again about 5 s after its start.
