@@ -74,3 +74,14 @@ def test_explain_still_names_the_victim_after_its_ingress_has_restarted(tmp_path
         (story,) = [one for one in stories if one["verdict"] == "convicted"]
         assert {harm["customer"] for harm in story["harm"]} == {"acme"}
         assert all(harm["dropped"] > 0 and "b" in harm["routers"] for harm in story["harm"])
+
+
+def test_a_router_that_is_listed_without_links_does_not_say_that_all_is_well(mesh):
+    file = mesh.folder / "mesh.yaml"
+    plan = json.loads(file.read_text())
+    plan["routers"].append({"name": "n", "address": plan["routers"][0]["address"].split(":")[0]})
+    file.write_text(json.dumps(plan))
+    tally("keygen", file, "--out", mesh.keys)
+    mesh.install("n")
+    wait_until(lambda: any(one["event"] == "caught_up" for one in ask(mesh.socket("n"), "events")["events"]))
+    assert "has not caught up" in tally("explain", *mesh.sockets("n"), check=False).stderr
