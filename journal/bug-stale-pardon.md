@@ -63,3 +63,4 @@ Another tester found that the folder is believed where it is ahead of the router
 The folder now only adds to what the routers show: `test_pardon_reach.py -k has_moved` fails without that. So a single router that is off, and whose certificate no router has, stops another's pardon again. What lies behind a pardoned router that is off is still only as true as the folder.
 
 A tester read the last mend, and ran `-k has_moved`, which only lost its mark and is as strict.
+Another found that a removed router's folder, which the guide says to keep, made the folder seem not to fit, so sound pardons were refused. It is now left out once a router shows its retirement (`test_pardon_reach.py -k retired`).

@@ -201,3 +201,24 @@ def test_the_only_router_asked_cannot_hide_a_site_by_certificates_from_before_it
     # Nothing is installed. a could show just the same if it had its new files, and the site were running.
     assert "out of touch with p, q and r" in tally("pardon", "x", *mesh.sockets("a"), check=False).stderr
     tally("pardon", "x", *mesh.sockets(*"abc"))  # one of these is correct, and would have the later certificates
+
+
+def test_the_folder_of_a_retired_router_does_not_stop_the_pardon_of_a_convict_that_is_off(monkeypatch, request):
+    monkeypatch.setattr(small_mesh, "LINKS", ["ab", "bc", "ca", "ax", "xp", "ar"])
+    monkeypatch.setattr(small_mesh, "NAMES", "abcxpr")
+    mesh = request.getfixturevalue("mesh")
+    file = mesh.folder / "mesh.yaml"
+    plan = json.loads(file.read_text())
+    del plan["routers"][-1], plan["links"][-1]
+    file.write_text(json.dumps(plan))
+    tally("keygen", file, "--out", mesh.keys)
+    tally("keygen", "--retire", "r", "--out", mesh.keys)
+    tally("pardon", "--file", mesh.keys / "pardons/r-2.pardon", *mesh.sockets("a"))
+    mesh.plant("x")
+    mesh.await_blame("convicted:x", at="abc")
+    for name in "rxpabc":
+        mesh.kill(name)
+    for name in "abc":
+        mesh.install(name)
+    wait_until(lambda: all(mesh.status(name)["state"] == "running" and mesh.status(name)["links_up"] == 3 for name in "abc"))
+    tally("pardon", "x", *mesh.sockets(*"abc"))

@@ -31,8 +31,8 @@ Routers names_in(const Certificates& certificates) {
   return names;
 }
 
-// What `tally keygen` has left beside the operator's key.
-Certificates issued_in_folder(const Scrutiny& scrutiny) {
+// What `tally keygen` has left beside the operator's key, less the routers that have been retired.
+Certificates issued_in_folder(const Mesh& mesh, const Scrutiny& scrutiny) {
   Certificates all;
   if (!scrutiny.key) return all;
   std::error_code absent;
@@ -44,6 +44,8 @@ Certificates issued_in_folder(const Scrutiny& scrutiny) {
     } catch (const BadInput&) {  // it stays unknown
     }
   }
+  const verdict::ExcludedSet pardons = pardons_in(mesh, *scrutiny.key);
+  std::erase_if(all, [&](const auto& one) { return pardons.is_dead_key(one.second.id, one.second.generation); });
   return all;
 }
 
@@ -73,10 +75,10 @@ Links certified_links(const Certificates& certificates) {
 // operator's key is not at hand. Safe from several threads.
 class Roll {
  public:
-  Roll(const Accounts& accounts, Routers suspects)
+  Roll(const Mesh& mesh, const Accounts& accounts, Routers suspects)
       : key_(accounts.scrutiny->key),
         suspects_(std::move(suspects)),
-        issued_(issued_in_folder(*accounts.scrutiny)),
+        issued_(issued_in_folder(mesh, *accounts.scrutiny)),
         may_all_lie_(accounts.heard.size() <= accounts.most_liars()) {
     for (const std::string& name : suspects_) {
       if (is_convict(name, accounts)) convicts_.insert(name);
@@ -200,7 +202,7 @@ Names take_all_from(const std::string& start, const Links& links, Routers& taken
 // Each muster floods the mesh. So f + 1 routers call one, of which one is correct, and then only those that are cut off
 // from them.
 Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const Routers& suspects) {
-  Roll roll(accounts, suspects);
+  Roll roll(mesh, accounts, suspects);
   Routers callers;
   for (const Account& account : accounts.heard) callers.insert(account.name);
   while (!callers.empty()) {
