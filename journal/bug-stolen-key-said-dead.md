@@ -7,9 +7,11 @@
 
 **Cause.** [The check](bug-pardon-confirmed-but-void.md) compared the pardon with the generation on the map, and no map had z.
 
-**Fix.** If no map has the router, and a router asked holds another pardon that kills as much, the command fails and says which keys stay alive.
+**Fix.** If a router asked holds another pardon that kills as much, the command fails and says which keys stay alive.
 If they hold just this file, it may be a second try: that succeeds, but says the same, and no longer that the router is pardoned.
 
 **Test.** `test_pardons.py -k no_map_has` fails without the fix.
 
-**Cost.** For such a router, a pardon that comes after a later one is reported as a failure, though it is stored.
+**Cost.** A pardon that comes after a later one is reported as a failure, though it is stored.
+
+**Second reader.** The first fix held only for a router that no map had. A tester still got the confirmation where the maps showed the first key, as z had never come up with its second. That condition is gone.
