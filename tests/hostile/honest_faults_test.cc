@@ -148,6 +148,28 @@ TEST(ShortCutsThatAreKnownJustTooLateForTheCredit, AreOutagesAndNoLoss) {
   known_bug("cuts-are-lossy", [&] { EXPECT_THAT(verdicts, Each(StartsWith("unstable:"))); });
 }
 
+// For 70 s the egress is away and back in turn. Its link is in the map mostly while it is gone again.
+std::set<std::string> verdicts_if_it_keeps_failing(std::string_view fault, double up_s, double away_s) {
+  std::string events;
+  for (int time = 0; time * (up_s + away_s) < 70; ++time)
+    events += fmt::format("{{at_s: {}, {}: [y], for_s: {}}},", 5 + time * (up_s + away_s), fault, away_s);
+  const std::string rest = fmt::format(R"(
+duration_s: 100
+protocol: {{k: 1, max_compromised: 1}}
+traffic: {{pps_per_router: 0, streams: [{{name: acme, customer: acme, from: a, to: y, pps: 150}}]}}
+events: [{}])",
+                                       events);
+  return play(Sketch().line({"a", "p", "q", "y"}).scenario(1, rest)).verdicts();
+}
+
+TEST(AnEgressThatKeepsFailing, MakesNothingLossyAlthoughNoSummaryIsAnswered) {
+  for (const double up_s : {0.3, 0.5, 0.7}) {
+    const auto are_failures = AllOf(Contains("unstable:q:y"), Each(StartsWith("unstable:")));
+    EXPECT_THAT(verdicts_if_it_keeps_failing("partition", up_s, 2), are_failures) << up_s;
+    EXPECT_THAT(verdicts_if_it_keeps_failing("pause", up_s, 1.1), are_failures) << up_s;
+  }
+}
+
 // The cuts are too short to take a link down, so it is the leaves that count them, and declare.
 Outcome with_leaves_cut_off_for_a_moment(Sketch map) {
   std::string streams;
