@@ -14,15 +14,14 @@ struct Shares {
   double used;  // of the wire
 };
 
-// A wire carries one datagram in each millisecond, is offered two, and has a buffer for so many. Like most shapers it
-// lets a burst through, so its queue shows late. The first two seconds do not count.
-Shares overfill(size_t buffer) {
+// A wire carries so many datagrams in each millisecond, is offered two, and has a buffer for so many. Like most shapers
+// it lets a burst through, so its queue shows late. The first two seconds do not count.
+Shares overfill(size_t buffer, double rate = 1) {
   constexpr size_t kBytes = 1250;
   constexpr int kSettled = 2000, kEnd = 20'000, kBurst = 13;
   Pace pace;
   std::deque<Instant> waiting;
-  int tokens = 0;
-  double credit = 0, lost = 0, arrived = 0;
+  double tokens = 0, credit = 0, lost = 0, arrived = 0;
   for (int ms = 0; ms < kEnd; ++ms) {
     const Instant now = Instant() + 1h + ms * 1ms;
     const double limit = pace.bytes_per_second() / 1000 / kBytes;
@@ -33,20 +32,29 @@ Shares overfill(size_t buffer) {
       if (!fits) pace.on_receipt(now, {.lost = 1});
       lost += !fits && ms >= kSettled;
     }
-    for (tokens = std::min(tokens + 1, kBurst); tokens > 0 && !waiting.empty(); --tokens) {
+    for (tokens = std::min<double>(tokens + rate, kBurst); tokens >= 1 && !waiting.empty(); --tokens) {
       const Progress arrival{.arrived = 1, .arrived_bytes = kBytes, .round_trip = now - waiting.front()};
       waiting.pop_front();
       arrived += ms >= kSettled;
       pace.on_receipt(now, arrival);
     }
   }
-  return {lost / (lost + arrived), arrived / (kEnd - kSettled)};
+  return {lost / (lost + arrived), arrived / rate / (kEnd - kSettled)};
 }
 
 // Or the far end would call the wire lossy.
 TEST(Pace, TriesForMoreWithoutOverflowingTheWire) {
   for (const size_t buffer : {30, 50, 100}) {
     const Shares shares = overfill(buffer);
+    EXPECT_LT(shares.lost, limits::kSoundWireLoss / 3) << buffer;
+    EXPECT_GT(shares.used, 0.9) << buffer;
+  }
+}
+
+// There a burst is long, so the first queue is deep, and so is the cut.
+TEST(Pace, SettlesOnAThinWireWithADeepBuffer) {
+  for (const auto& [buffer, rate] : {std::pair(30, 0.3), std::pair(80, 0.4)}) {
+    const Shares shares = overfill(buffer, rate);
     EXPECT_LT(shares.lost, limits::kSoundWireLoss / 3) << buffer;
     EXPECT_GT(shares.used, 0.9) << buffer;
   }

@@ -12,6 +12,7 @@ constexpr int64_t kLeastLost = 5;      // datagrams in a round, and a tenth of t
 constexpr int kRises = 3;              // a way that has become longer shows in two rounds at most
 constexpr double kGrowth = 0.02;       // in a calm round. It soon doubles in each, so that no rate stays far too low,
 constexpr int kGentleRounds = 14;      // but only well after these have made up for the last cut: a queue shows late
+constexpr double kWellPast = 1.2;      // times the wire's last rate, which takes longer after a deep cut
 constexpr double kFigureShare = 0.75;  // of the pace when it is set, so that the next cut needs no new figure
 constexpr double kLeastRate = limits::kLeastMeasuredBps / 8.0;
 
@@ -66,6 +67,7 @@ void Pace::slow_down(Instant now, double carried, Duration queue) {
   const double cut = std::clamp(seconds(queue) / seconds(kDrainTime), 0.1, 0.5);
   rate_ = std::max({(1 - cut) * carried, rate_ / 2, kLeastRate});
   growth_ = 0;
+  carried_ = carried;
   last_full_ = now;
   if (drained_at_ == Instant{} || rate_ >= carried) drained_at_ = now + 2 * (kDrainTime + queue + base_);
   if (figure_bps_ == 0 || 8 * rate_ < static_cast<double>(figure_bps_)) set_figure(now, rate_);
@@ -74,6 +76,7 @@ void Pace::slow_down(Instant now, double carried, Duration queue) {
 void Pace::speed_up(Instant now, Duration queue) {
   const bool is_calm = queue <= kWireQueue / 3;
   if (is_calm) growth_ = std::clamp(2 * growth_, kGrowth / (1 << kGentleRounds), 0.5);
+  if (rate_ < kWellPast * carried_) growth_ = std::min(growth_, kGrowth);
   rate_ *= 1 + std::max(is_calm ? growth_ : 0, kGrowth);
   if (8 * rate_ > 2 * static_cast<double>(figure_bps_) && now > figured_ + limits::kPriceLife) set_figure(now, rate_);
 }

@@ -41,6 +41,7 @@ class Pace {
 
   double rate_ = 0;
   double growth_ = 0;
+  double carried_ = 0;  // by the wire, at the last cut
   uint64_t figure_bps_ = 0;
   Instant figured_{};
   Instant last_full_{};
