@@ -1,0 +1,36 @@
+// The copies of a cross-examination must not cost its victims their own packets.
+#include "hostile/open_bugs.h"
+
+namespace tallymesh::attack {
+namespace {
+
+constexpr char kThin[] = "cost: 1, delay_ms: 1, capacity_mbps: 5";
+constexpr char kWide[] = "cost: 1, delay_ms: 1, capacity_mbps: 100";
+
+// One stream takes 85% of the thin link. A wire that is bad for a second begins a cross-examination only now and then,
+// so c feigns one.
+double loss_after_a_bad_spell(Sketch map) {
+  const Outcome outcome(sim::Simulation(map.scenario(1, R"(
+duration_s: 18
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: a, to: e, pps: 400, size: 1200}]}
+events: [{at_s: 3, attack: {routers: [c], action: drop, customer: acme, rate: 0.02, cover: wire}, for_s: 1}])"))
+                            .finish());
+  return outcome.loss_since(7);
+}
+
+TEST(Copies, DoNotOverfillTheOnlyWay) {
+  Sketch map;
+  map.line({"a", "t"}, kThin).line({"t", "c", "e"}, kWide);
+  EXPECT_LT(loss_after_a_bad_spell(map), 0.001);
+}
+
+TEST(Copies, DoNotOverfillALinkThatTheVictimsNewRouteShares) {
+  Sketch map;
+  map.line({"a", "t"}, kThin).line({"t", "c", "e"}, kWide).line({"t", "d", "g", "e"}, kWide);
+  const double loss = loss_after_a_bad_spell(map);
+  known_bug("copies-fill-the-link", [&] { EXPECT_LT(loss, 0.001); });
+}
+
+}  // namespace
+}  // namespace tallymesh::attack
