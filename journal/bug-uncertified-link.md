@@ -1,6 +1,6 @@
 # uncertified-link: a full link with no certified capacity makes correct routers `lossy`
 
-**State:** partly fixed; the rest was not reached.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A full link with no certified capacity still becomes `lossy` if its wire queues for under about 25 ms before it drops, as a policer or a small buffer does, or carries little more than 1 Mbit/s, and becomes `lossy` or is used only by half, or stops a stream for a moment, if its delay varies much: certify such links.
 
 **How it showed.** Row 4 of `testbed/promises/promise-check`: eight TCP flows over wires of 10 Mbit/s gave 8 to 18 verdicts in each run, some on whole routers.
@@ -14,6 +14,10 @@ An earlier experiment had the ingress shed TCP instead. That did nothing for UDP
 **What is left.** A policer or a small buffer looks like a bad wire. And any lower figure than 1 Mbit/s would leave no floor at all.
 The pace takes some of 25 ms of jitter for a queue, so the wire is used only by half, and a few seeds still give a verdict.
 A round trip does not tell [whose queue it shows](bug-pace-yields.md).
+
+**Tried.** To let loss alone set and cut the pace. A small buffer then loses 1.52% instead of half, which is still just more than a sound wire may. With 25 ms of jitter 11 seeds of 30 give a verdict, instead of 17. But a bad wire is throttled too: at a loss of 30%, which repairs had hidden entirely, streams lost 9%.
+To let the pace go down to an eighth of the least figure: a wire of 0.5 Mbit/s still gave verdicts on 5 seeds of 5, now on segments. A lower figure as well would let a liar advertise away every floor.
+To ignore queues of under 250 ms without loss, once there is a pace: the wire with jitter is then kept busy, but gives a verdict on 30 seeds of 30. None of these was kept.
 
 **Test.** `AFullWire.GivesNoVerdictIfItHasNoCertifiedCapacity` fails without the fix. tests/hostile/full_wire_test.cc tries a tenfold flood, a dip, jitter, a longer way, a bad wire and a dropper.
 `AFullWire.GivesNoVerdictIfItIsVeryThin`, `Pace.FindsTheRateOfAWireWithASmallBuffer` and `AMeasuredWire.IsKeptBusyAlthoughItsDelayVaries` are expected to fail. Row 4 of the promise check holds.
