@@ -8,6 +8,7 @@
 #include <fstream>
 #include <future>
 
+#include "known_bug.h"
 #include "temp_folder.h"
 
 namespace tallymesh {
@@ -172,6 +173,54 @@ TEST_F(DatabaseTest, WritesEverythingAgainWhateverIsDoneToItsFilesWhileInUse) {
       EXPECT_EQ(Database(after_crash.path()).entries(), database.entries()) << name << " was " << how;
     }
   }
+}
+
+// What a start finds after a crash, if the log was then spoiled. Returns the damage, and how many entries are left.
+std::pair<std::string, size_t> start_after_crash(const TempFolder& state,
+                                                 const std::function<void(const fs::path&)>& spoil) {
+  const TempFolder copy;
+  fs::copy(state.path(), copy.path());
+  spoil(copy / "store.db-wal");
+  const Database database(copy.path());
+  return {database.damage(), database.entries().size()};
+}
+
+TEST_F(DatabaseTest, NoticesDamageToItsLogBeforeTheLastCommit) {
+  Database database(folder.path());
+  for (const auto* key : {"a", "b"}) database.write({{key, "1"}});
+  const size_t before_the_last = fs::file_size(folder / "store.db-wal");
+  database.write({{"c", "1"}});
+  for (size_t offset = 0; offset < before_the_last; offset += offset < 64 ? 8 : 1021) {
+    const auto [damage, left] = start_after_crash(folder, [&](const auto& log) { overwrite(log, offset, 4); });
+    EXPECT_TRUE(!damage.empty() || left == 3) << offset;
+  }
+}
+
+TEST_F(DatabaseTest, TakesNeitherAnUnfinishedCommitNorOldFramesForDamage) {
+  Database database(folder.path());
+  for (int i = 0; i < 25; ++i) {  // the log starts again twice
+    database.write({{"key", std::string(40'000, static_cast<char>('a' + i))}});
+    EXPECT_EQ(start_after_crash(folder, [](const auto&) {}).first, "") << i;
+  }
+  const TempFolder other;
+  Database young(other.path());
+  young.write({{"a", "1"}});
+  const size_t confirmed = fs::file_size(other / "store.db-wal");
+  young.write({{"b", std::string(10'000, 'b')}});
+  for (size_t offset = confirmed; offset < fs::file_size(other / "store.db-wal"); offset += 2039) {
+    const std::pair<std::string, size_t> sound{"", 1};
+    EXPECT_EQ(start_after_crash(other, [&](const auto& log) { overwrite(log, offset, 4); }), sound) << offset;
+    EXPECT_EQ(start_after_crash(other, [&](const auto& log) { fs::resize_file(log, offset); }), sound) << offset;
+  }
+}
+
+TEST_F(DatabaseTest, NoticesThatTheEndOfItsLogIsLost) {
+  Database database(folder.path());
+  database.write({{"a", "1"}});
+  const size_t size = fs::file_size(folder / "store.db-wal");
+  database.write({{"b", "1"}});
+  const auto found = start_after_crash(folder, [&](const auto& log) { fs::resize_file(log, size); });
+  known_bug("damaged-log", [&] { EXPECT_TRUE(!found.first.empty() || found.second == 2); });
 }
 
 TEST_F(DatabaseTest, ItsLogStaysShortAndItsOwnCheckpointsAreNoDamage) {
