@@ -18,3 +18,4 @@ The excluded set now tells verdicts apart by the routers' ids. A name belongs to
 No pardon can uphold the conviction of `z#7`: retire it first. An earlier `tally` takes a status with such a name for malformed.
 
 **Second reader.** A tester ran the first case again, and the new router was clean. So was a namesake, if the old key had been retired. If it had not, the healthy namesake got its links and routes, but all five routers asked showed it as convicted. The second fix is for that.
+Another asked through one socket: the old router was shown as `z#7`, and its exported evidence verified. While that conviction stands, the pardon of any other router fails with "no router here is called 'z#7'", and signs nothing. It passes with `--lift z#7`.

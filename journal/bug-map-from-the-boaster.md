@@ -42,3 +42,4 @@ most 10 s. For a running mesh, "Since" and the spread leave out up to f correct 
 **Second reader.** The first fix chose by the commonest claim, so a liar that made that claim and came first still drew the map.
 The vote is that reader's. Another found that two liars of three won it, and that one of two could add routers and links, double
 each link by swapping its ends, and set generations. The check of signatures is that reader's.
+A third cut one of two correct routers off before a real `unstable` verdict: the links were `disputed` before the last fix, and are now `unstable`. If both routers still run a release without the command, they are shown as up, which is worse than before. One liar of four could not hide a declaration by putting a dead certificate in it.

@@ -12,3 +12,5 @@
 **Test.** `test_congested.py -k does_not_refute` fails without the fix.
 
 **Cost.** A router that bluffs within a minute of a neighbour's start gets the reading `unclear`, and not `unfounded`. If all its neighbours restart together in that time, they are told from a new mesh only if the router itself is asked.
+
+**Second reader.** A tester ran the first case again on real processes. The neighbour that had restarted counted as not heard, and nothing was said of junk.

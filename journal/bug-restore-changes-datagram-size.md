@@ -12,3 +12,5 @@
 **Test.** `test_restored_folder.py` fails without the fix.
 
 **Cost.** None. A size that was changed after the backup must be in the mesh file, and the guide now has `tallyd.yaml` copied back too.
+
+**Second reader.** A tester ran the first case again on real processes. All four routers stayed at 1,472 bytes, and the links stayed up.

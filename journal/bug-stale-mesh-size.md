@@ -25,3 +25,4 @@ Only new certificates for all could tell them apart, and promise 47 forbids that
 **Second reader.** A tester reran the cases on real processes: old disks of a grown mesh and sound disks of a shrunk one now do right, and two empty disks of five still answer. A mesh that was upgraded all at once kept its conviction and sealed.
 There was a trap for one who shrinks a mesh by restoring the operator's folder, and does not copy the certificates back as the guide says. The size on the disks then has the higher `next_id`, so three of three stayed `catching_up` after a power cut, and `--new-mesh` did not help. It does now, as the alarm says.
 Another showed that a size which is only planned reaches the routers with a replaced key: with four running and four more listed, the four stayed `catching_up` after a power cut, with the alarm. The folder cannot tell a plan from a mesh, so that is left: list only the routers that are about to be installed.
+A tester read the rule for `--new-mesh`, and saw no way in which it sets aside a later certificate of the same folder. It was not run on real processes.

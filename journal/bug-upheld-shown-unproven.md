@@ -12,3 +12,5 @@ Asked through f sockets or fewer, `tally` called it `unproven`, and refused to p
 **Test.** `test_pardons.py -k once_f_is_raised` fails without the fix.
 
 **Cost.** None.
+
+**Second reader.** A tester ran the first case again on real processes. The conviction was shown as proven, its evidence verified, and the pardon went through one socket.
