@@ -30,3 +30,6 @@ The cost: a router that really is cut off for such moments, or feigns that, can 
 
 **Tried.** An idle link counted as cut too if it had lost a datagram at about that time. On wires that lose 1%, the hub was then `unstable` on no seed of 16, against all.
 But chance loses such datagrams too: a hub whose own links kept failing was found on only 4 seeds of 16, against all. It is not kept.
+
+**Second reader.** A tester repeated the case with idle links on real routers: both hubs were `unstable` before the second fix, and neither with it.
+A hub that was itself cut off under load, five times for 0.18 s or for 1.5 s, got the same verdicts with the fix as without, and was `unstable` as a whole at the second long cut. The test that lost its mark has the same check.

@@ -11,3 +11,5 @@
 **Test.** `test_guide.py -k names_of_protocols` fails without the fix. With `netbase` in that root, the tests that had failed there pass.
 
 **Cost.** One more dependency.
+
+**Second reader.** A tester read the change and found nothing. The test checks the package's dependencies only, and not the list that `scripts/setup` installs.

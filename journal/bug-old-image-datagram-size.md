@@ -20,3 +20,6 @@ A neighbour's word cannot settle the size. It belongs in the certificate, which 
 **Cost.** Six bytes in a greeting; a router that does not send them is refused. The router's customers get nothing until its file is mended, where a few small packets used to pass.
 
 **Second reader.** A tester brought an old image back beside a neighbour that still accepted the old size, while the next router no longer did. All links came up, none of 2,000 full-sized packets arrived, and the sound link between the other two became `lossy` and `unstable`, with no alarm. `test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image` fails without the second fix, and its last check, that the packets arrive, is expected to fail.
+
+A tester ran the second fix on five real routers, with one and with two relays that still accepted the old size. Three streams beside the large packets lost nothing, where they had lost up to all of theirs, and no link got a verdict.
+Three or four segments became `lossy`: all that the large packets tried, also those that begin at the relay. While all routers still accepted the old size, nothing was lost. The changed test is stricter than before.

@@ -26,3 +26,6 @@ That form also went round accused routers, which a resumed inquiry itself makes 
 **What is left.** A detour for load, or one whose reason went with the disk. `StillNamesTheAttackerIfNothingShowsWhyItWasThere` is expected to fail. An accusation holds only a hash of the packet's stamp, so it does not show the route.
 
 **Tried.** Every restarted ingress examined every recent accusation, whatever its routes. That test then held. But on seeds 1 to 4 of [inquiries-crowd-summaries](bug-inquiries-crowd-summaries.md) the copies raised the `lossy` segments from 161 in all to 245. It is not kept.
+
+**Second reader.** A tester repeated the detour on real routers. With the second fix the attacker was convicted 8 s after the first accusation in 3 runs of 3; without it, within a minute in 1 of 3.
+The test that lost its mark has the same map, traffic and checks.

@@ -19,3 +19,5 @@ A daemon's SYN-ACK waits with the customers' packets, as does all of a daemon in
 A program on the host that itself marks its answers to strangers CS6 is taken for a routing daemon, and the guide says so.
 
 **Second reader.** A tester got a customer's surge into that line in three ways: SYNs marked CS6 to a closed port of the host, whose resets take the mark; UDP marked CS6 through the host's source NAT; and the host's IPv6 address, forged. Of 200 packets sent as a routing daemon's, 96, 27 and 32 arrived, and all 200 when the surge was unmarked. That led to the second fix.
+
+A tester compared the test of resets after its move to `test_network_control.py`: the surge and both checks are the same, and it has lost its mark.

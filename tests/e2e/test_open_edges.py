@@ -1,4 +1,5 @@
 """What is left of bugs at the edges of the mesh."""
+import contextlib
 
 import pytest
 import yaml
@@ -102,6 +103,20 @@ def test_a_reload_that_takes_the_device_away_hands_the_prefix_over_until_it_is_b
             assert b.ask("reload") == {}
             eventually(lambda: a.egress_for("10.9.0.1") == owner, f"{owner} to be the egress")
             owners.expect(a, ["10.9.0.1"], owner)
+
+
+@pytest.mark.parametrize("device", ["tally0", ""], ids=["with-a-device", "without"])
+def test_no_router_speaks_to_a_host_from_the_address_of_another(tmp_path, device):
+    with Mesh(tmp_path, {"a-b": 1, "a-c": 1}) as mesh:
+        a, b, c = mesh
+        mesh.entry("b")["settings"] = {"tun": device}
+        mesh.start()
+        c.host.run(f"ip address add {b.address} dev lo")
+        eventually(lambda: answers(c.host, c.address, a.address), "a to answer")
+        answers(c.host, b.address, a.address)
+        refused = a.status()["counters"]["drops"]["spoofed"]
+    with contextlib.nullcontext() if device else known_bug("old-image-black-hole"):
+        assert refused > 0
 
 
 def test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image(tmp_path):
