@@ -11,3 +11,6 @@
 **Test.** `AClaim.EndsForASmallCustomerThatOnlyWaitsBehindASurge`. In the tester's case, run once, keepalives and the small customer lose about 2 s of the surge, and then nothing.
 
 **Cost.** BGP's packets may be reordered once when they change lines. If surges fill both lines of victims at once, BGP shares their loss, as a small customer does in two-surges.
+
+**Second reader.** A tester let one customer surge to two egresses by separate links, after a bad wire on the way to the first. Keepalives to the first now lose nothing after 2 s, where they lost 72%.
+But those to the second lose 72%, where they lost nothing, in 2 runs of 2: the host's packets change lines for all egresses at once. That is listed under [two-surges](bug-two-surges.md), and has no test of its own.

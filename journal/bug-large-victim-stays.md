@@ -11,3 +11,5 @@ In a run of 66 s that was traced, a sixteenth of the victim left after 3 s, befo
 **Tried.** To put such a router in doubt for that egress, which moves traffic only to where there is room: 12.4 s. To give victims four fifths of a link again, with the suspicion that goes with it: 66 s, by the chance above, and any router can then take four fifths of a link.
 
 **Test.** `excuses` is among the `MISSES` of `tests/acceptance/test_scenarios.py`: it is expected to fail by that limit, and by no other check.
+
+**Second reader.** By reading, `excuses` is checked more strictly than under its former mark, as no sound segment may be `lossy` now, and less strictly than with none. No mark of `MISSES` has a ceiling, so a bypass of 66 s would pass as one of 12.5 s does.

@@ -25,3 +25,6 @@ The late bypass is [another bug](bug-large-victim-stays.md).
 **Test.** `excuses` no longer may have a sound segment `lossy`. `ACongestedRouter.IsLeftOnlyWhileFewOthersAreSo` shows the rule.
 
 **Cost.** In a mesh that is so full, or whose attackers can flood 64 routers until they are `congested`, traffic that loses nothing stays with a dropper that calls itself so. How up to 64 `congested` hubs fare at 640 routers was not run.
+
+**Second reader.** A tester read the rule, and did not run `excuses`. In a model of steering alone, traffic does not merely stay: with the 65th `congested` router, all that had left such a dropper goes back to it within a minute (`ACongestedRouter.DoesNotGetBackWhatLeftItWhenManyOthersAreSoToo`, expected to fail).
+That is no worse than before shunning, and meshes of up to 64 routers are untouched.

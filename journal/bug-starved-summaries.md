@@ -21,3 +21,6 @@ The first case takes minutes, and is kept as a disabled test, `AnIngressThatUses
 **Second reader.** The small test has the first one's map, attack and check, and its control shows that the same packets alone give no verdict. Since openings take turns by thickness it gives 34 false exclusions.
 A router need not even send packets. Made-up summaries for 900 segments got a sound one called `lossy` on 1 Mbit/s, and for 60 on 0.1 Mbit/s, both before and after
 [the cap on summaries](bug-control-before-data.md). `JunkSummaries` shows that, and holds with the fix. A tester read the fix and found no fault, but ran no attacker against it.
+
+Another read the rule on repeats: the lines of two segments never share a name, so only a router of a segment can hold back its repeats. In the simulator, with 36 streams over 0.1 Mbit/s and three seeds,
+crashes and pauses gave no verdict, and a silent dropper became `lossy` at the same moment, with and without the rule.

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/limits.h"
+#include "known_bug.h"
 
 namespace tallymesh::steer {
 namespace {
@@ -94,6 +95,23 @@ TEST_F(AClaim, EndsForASmallCustomerThatOnlyWaitsBehindASurge) {
   EXPECT_TRUE(claims_.are_the_rescued_crowded());
   clock_.advance(clock_.now() + limits::kPriceLife);
   EXPECT_FALSE(claims_.are_the_rescued_crowded());
+}
+
+// Customers 0 to 2 send 4% each, and customer 3 the rest. Of the 30% that get through, a fifth holds only one of them.
+TEST_F(AClaim, DoesNotEndForMoreCustomersThanTheOrdinaryLineHolds) {
+  for (const uint32_t flow : {0, 10, 20, 30})
+    claims_.on_outcomes(route_, std::array{tally::Outcome{customer_of(flow), 0, Fate::kLost, 0, flow}});
+  claims_.on_suspicion(route_);
+  for (uint32_t packet = 0; packet < 5000; ++packet) {
+    clock_.advance(clock_.now() + 1ms);
+    const uint32_t flow = 10 * std::min(packet % 25, 3U);
+    const bool is_protected = covers(flow);
+    const Fate fate = is_protected && (packet + packet / 25) % 10 < 7 ? Fate::kCongestion : Fate::kArrived;
+    const tally::Outcome outcome{customer_of(flow), 0, fate, 1, flow, wire::stamp_time(clock_.mesh()), is_protected};
+    claims_.on_outcomes(route_, std::array{outcome});
+  }
+  ASSERT_TRUE(covers(30));
+  known_bug("two-surges", [&] { EXPECT_EQ(covers(0) + covers(10) + covers(20), 2); });
 }
 
 TEST_F(AClaim, ThatIsInUseIsNotPushedOutByNewerOnes) {

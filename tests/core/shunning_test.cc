@@ -38,6 +38,19 @@ TEST(ACongestedRouter, IsLeftOnlyWhileFewOthersAreSo) {
   EXPECT_EQ(mesh.share_through(0, 9, 1), 0);
 }
 
+TEST(ACongestedRouter, DoesNotGetBackWhatLeftItWhenManyOthersAreSoToo) {
+  FluidMesh mesh = three_ways();
+  mesh.offer(0, 9, 50);
+  std::set<RouterId> congested{RouterId{1}};
+  mesh.call_congested(congested);
+  mesh.run(20s);
+  ASSERT_EQ(mesh.share_through(0, 9, 1), 0);
+  while (congested.size() <= limits::kMostShunned) congested.insert(wire::router_id(100 + congested.size()));
+  mesh.call_congested(congested);
+  mesh.run(60s);
+  known_bug("congestion-excuse", [&] { EXPECT_EQ(mesh.share_through(0, 9, 1), 0); });
+}
+
 TEST(ACongestedRouter, KeepsWhatFindsNoRoomElsewhere) {
   FluidMesh mesh = three_ways();
   mesh.offer(0, 9, 50);
