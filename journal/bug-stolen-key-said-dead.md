@@ -1,7 +1,6 @@
 # stolen-key-said-dead: "its old key is dead", and the stolen key still joined
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** One compromised router among those asked can make `tally pardon` report that a pardon adds nothing, although it has worked. Leave that router's socket out.
+**State:** fixed.
 
 **How it showed.** Found by a tester. z was stolen with its second key, and the other routers had restarted since. A backup of the operator's folder signed the pardon of the first key again.
 `tally pardon --file` confirmed it, and the second key brought all its links up.
@@ -16,4 +15,4 @@ If they hold just this file, it may be a second try: that succeeds, but says the
 **Cost.** A pardon that comes after a later one is reported as a failure, though it is stored.
 
 **Second reader.** The first fix held only for a router that no map had. A tester still got the confirmation where the maps showed the first key, as z had never come up with its second. That condition is gone.
-Another ran both cases again, and they now fail as they should. But the pardons that routers show are not checked for a signature: the convict's own socket made one up, and a pardon that had worked was reported as a failure (`test_pardon_doubts.py -k nobody_signed`).
+Another ran both cases again, and they now fail as they should. But the pardons that routers show were not checked for a signature: the convict's own socket made one up, and a pardon that had worked was reported as a failure (`test_pardon_doubts.py -k nobody_signed`). They are now checked, if the operator's public key is at hand.

@@ -1,9 +1,6 @@
 """What must not sway `tally pardon`: one router's unsigned word, or a plan that no router has been given."""
-import contextlib
-
 import pytest
 import small_mesh
-from known_bug import known_bug
 from labs import tally, wait_until
 from small_mesh import Signer, mesh, pb  # noqa: F401
 
@@ -19,8 +16,7 @@ def test_a_pardon_that_nobody_signed_does_not_make_the_real_one_a_failure(mesh):
 
     result = tally("pardon", "x", *mesh.sockets(*"abcd", mesh.liar("x", edit)), check=False)
     mesh.await_blame()
-    with known_bug("stolen-key-said-dead"):
-        assert result.returncode == 0 and "x is pardoned" in result.stdout, result.stderr
+    assert result.returncode == 0 and "x is pardoned" in result.stdout, result.stderr
 
 
 @pytest.mark.parametrize("asked", ["abc", "a"])
@@ -38,5 +34,4 @@ def test_a_pardon_waits_for_a_site_behind_its_router_that_only_the_mesh_file_has
     tally("keygen", file, "--out", mesh.keys)
     tally("keygen", "--replace", "x", "--out", mesh.keys)
     result = tally("pardon", "--file", mesh.keys / "pardons/x-2.pardon", *mesh.sockets(*asked), check=False)
-    with known_bug("stale-pardon") if asked == "a" else contextlib.nullcontext():
-        assert "out of touch" in result.stderr
+    assert "out of touch" in result.stderr

@@ -124,12 +124,21 @@ class Roll {
   Names missing() const {
     const std::scoped_lock lock(mutex_);
     if (certificates_.empty()) return {heard_.begin(), heard_.end()};
+    // Liars may show certificates from before a link was made. But the folder's links may be only planned, so they
+    // excuse nobody who is missing without them.
+    Names by_the_routers = missing_with({});
+    if (!by_the_routers.empty() || !may_all_lie_) return by_the_routers;
+    return missing_with(certified_links(issued_));
+  }
+
+ private:
+  Names missing_with(Links more) const {
     Certificates all = certificates_;
     all.insert(issued_.begin(), issued_.end());  // only into the gaps, as the folder may be ahead of the routers
     const Links shown_links = certified_links(certificates_);
     Links links = certified_links(all);
-    links.insert(shown_links.begin(), shown_links.end());     // the folder takes none away
-    if (may_all_lie_) links.merge(certified_links(issued_));  // they may show certificates from before a link was made
+    links.insert(shown_links.begin(), shown_links.end());  // the folder takes none away
+    links.merge(more);
     const Routers shown = names_in(certificates_);
     const Routers known = names_in(all);
     Routers starts;
@@ -159,7 +168,6 @@ class Roll {
     return missing;
   }
 
- private:
   const uint64_t call_ = load<uint64_t>(fresh_secret().data()) | 1;
   std::optional<crypto::PublicKey> key_;
   Routers suspects_;
