@@ -1,7 +1,7 @@
 # congestion-excuse: a dropper that says that it is `congested` is never excluded
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** A dropper that fills its link, feigns a slow wire where no capacity is certified, or has an accomplice next to it, and calls itself `congested` is shunned but never excluded: it keeps the traffic that finds no room elsewhere, a single flow of over 30% of the other way that loses nothing, and all that loses nothing, even what had left it, while over 64 routers are `congested`.
+**Known issue:** A dropper that fills its link, feigns a slow wire where no capacity is certified, or has an accomplice next to it, and calls itself `congested` is shunned but never excluded: it keeps the traffic that finds no room elsewhere, a single flow of over 30% of the other way that loses nothing, and all that loses nothing, even what had left it, while over 64 routers are `congested`; and on the only way it can drop all of a small customer's packets for about 4 s, at first and whenever the ingress restarts.
 
 **How it showed.** Row 7 of `testbed/promises/promise-check`: on the only way, a router dropped 5% of a heavy customer for 72 s, and was only `congested`.
 
@@ -35,3 +35,5 @@ An attacker that floods a correct router until it is `congested` can draw traffi
 **Second reader.** A tester planted two bugs, no shunning and a return to what is shunned, and the new check caught each on 3 seeds of 3. No other check was eased. It passes over a stream that was ever harmed, and over the 70 s around any fault.
 The bystander's scenario passed on real processes, but shunning can [overfill a way of unknown capacity](bug-shunned-onto-a-thin-wire.md).
 Row 7's victim now loses 24% in place of 5%. In the simulator that came with the sharing of a link [among ingresses first](bug-starving-streams.md), presumably since the dropper's junk gets a share of its own.
+
+**In random runs.** In seed 91003046 such a dropper takes every packet that is not protected. Its victims are protected after 4 s, and one loses 4 s more when its ingress restarts. It gets no exclusion on 6 seeds of 6; without that restart the harm is too short for the check.

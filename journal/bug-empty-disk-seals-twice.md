@@ -1,7 +1,7 @@
 # empty-disk-seals-twice: an epoch is sealed twice, differently
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** If most routers lose their disks and reach none that was kept, and their clocks go back to within a week of the day on which the operator called the mesh new, old epochs are sealed again, perhaps with another set.
+**Known issue:** If most routers lose their disks and reach none that was kept, and their clocks go back to within a week of the day on which the operator called the mesh new, or if all are restored from older copies and their clocks go back too, old epochs are sealed again, perhaps with another set.
 
 **How it showed.** Four routers reboot 700 s behind, one with an empty disk. It seals 100 epochs a second time, and 30 of them with a newer verdict. The run's own check missed it, as it kept only each router's last seal of an epoch.
 
@@ -26,3 +26,6 @@ A tester rebooted twelve processes 75 s behind, after a conviction, with ten dis
 A tester found that the expected failure of `stored-beyond-the-horizon` was not as strict: it excuses all of "epochs agree", the very check that the scenario was kept for. All its violations are of a router that seals twice. `AVerdictStoredBeyondTheHorizonSplitsNoEpochBetweenRouters` now forbids any other.
 
 A tester checked that `stored-beyond-the-horizon` still guards what it was kept for: with records that are too far ahead never offered again, two routers seal differently and it fails. Without its mark it is stricter than before.
+
+**In random runs.** Seed 92000075 seals six epochs while the clocks are 30 s ahead, puts them right, and then restores all five disks from second 0. Those epochs are sealed again, without two `unstable` verdicts, on 6 seeds of 6; with one disk kept, on none.
+By reading, the week is no bound there: a restored disk has had a history, and so needs no word of the operator. No input tells it from a disk that was kept.

@@ -1,7 +1,7 @@
 # empty-pair-votes: two routers with empty disks called themselves caught up, and sealed the empty set
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts; if they are most of a mesh that the operator has called new within a week, they also seal.
+**Known issue:** Routers that have all lost their disks, and reach only each other or a compromised router that withholds its ledger, forward without the old verdicts and seal nothing; if they are most of a mesh that the operator has called new within a week, they seal without those verdicts.
 
 **How it showed.** `promise-check amnesia`: two neighbours come back with empty disks behind a cut, and each seals nine epochs without a conviction that all others seal.
 
@@ -39,3 +39,5 @@ By reading: a liar cannot take a history away, and can keep one from a router on
 Another read that mend, and found no fault.
 A tester ran lines of real processes: two empty disks of five sealed nothing, and three raised the alarm a month on, until `--new-mesh` and a reload. But certificates of an earlier version have no date, and `tally keygen` gave them none, so three of five then sealed and answered that nothing was excluded. Such a mesh is now dated long ago (`KeygenTest.DatesAMeshWhoseCertificatesAreOfAnEarlierVersion` failed before), so one that has never run needs `--new-mesh`.
 And the size [goes stale](bug-stale-mesh-size.md).
+
+**In random runs.** In seed 91001261 every disk is lost, and the only way from two routers to the other ten is an attacker that keeps resetting its sessions. Their link to it never comes up, so they stay `catching_up` and seal nothing, on 6 seeds of 6. With the disks kept, or without those resets, they seal.

@@ -1,7 +1,7 @@
 # late-verdicts: a verdict comes after more than a minute
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** A silent dropper on a thin segment is excluded later than 60 s if the router that judges it restarts over 25 s after it began, and so is one that pleads overflow on a segment of a few packets a second, or on a thin one while a pardon or a link failure wipes out what it has dropped so far.
+**Known issue:** A silent dropper on a thin segment is excluded later than 60 s if the router that judges it restarts over 25 s after it began, and so is one that pleads overflow on a segment of a few packets a second, where it may never be, or on a thin one while a pardon or a link failure wipes out what it has dropped so far, and one that is pardoned before its verdict while it frames its neighbours and floods the egress with invented packets.
 
 **How it showed.** In random runs: seeds 2003929 and 2010777 (a restart), 2011703 and 2012661 (thin segments), and `seed-5000426` on 6 of 64 other seeds. 5550113 and 8101054 were not traced.
 
@@ -27,3 +27,7 @@ So is `ADropperThatPleadsOverflowOnAThinSegment`: the verdict comes after 38 to 
 **Second reader.** A tester restarted real judges of thin segments, with and without overload, and neither the earlier summaries nor the rule for a few packets gave a false verdict. The times to a verdict were not measured again.
 
 A tester ran `ADropperThatIsPardonedBeforeItsVerdict`. It is an addition that loosens nothing, and has a control without the pardon.
+
+**In random runs.** In seed 91002808 a dropper that says it is `congested` is left by most of its traffic, takes 30% of the rest, at most 6 packets of a segment in 10 s, and is never excluded (2 seeds of 6).
+In seed 91003216 an attacker holds 5% of a stream until it expires, frames its neighbours and invents packets, and is pardoned 13 s later. Its verdict comes after 67 to 72 s on 6 seeds of 6, and after 27 to 32 s without the pardon.
+On its own seed that is 58 s after the pardon, and it holds if either the framing or the inventing is left out. Why the second verdict takes twice as long as a first was not found, and no fix was tried. `seed-91003216` is expected to fail.

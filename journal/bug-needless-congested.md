@@ -17,3 +17,6 @@
 
 **Second reader.** Of the first half: the limit is the one at which an end gives up its own entries, so by reading it neither excuses a dropper nor leaves a sound segment's objection unheard.
 A tester restarted overflowing routers, as processes, with kept, torn and empty disks: no segment became `lossy`, and no idle router `congested`. No liar took part. By reading, the bit is also lost when a router's key is replaced, as the old key signed it.
+
+**In random runs.** In seeds 91002446 and 91000848 a router beside an attacker comes back with an empty disk, and says `congested` 25 to 28 s later. The first holds with the disk kept, or without the attacker.
+The second also fails with the disk kept. The check counts only the drops since the last boot, so that router may have had cause; this was not traced.

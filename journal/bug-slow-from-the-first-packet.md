@@ -1,7 +1,7 @@
 # slow-from-the-first-packet: a route that was always slow is never left
 
 **State:** tried and failed.
-**Known issue:** A router that delays a route by up to 0.75 s from its very first packet is not left, even beside a quick way.
+**Known issue:** A router that delays a route by up to 0.75 s from its very first packet, or from the first after a restart, is not left, even beside a quick way.
 
 **How it showed.** In six random seeds, and with a delay of 0.4 s on four routers.
 
@@ -13,3 +13,5 @@ Another had the ingress compare each report's round trip, which needs no clocks,
 But a correct router advertises anew only when its links have become 100 ms slower. With that allowed for at each hop, the stream stayed on all 6 seeds. Neither form is kept.
 
 **Test.** `ARouteThatIsSlowFromItsFirstPacket.IsLeft` is expected to fail. On seeds 1 to 6, the stream stays to the end, 118 s. Its scenario is `tests/hostile/open/slow-from-the-first-packet.yaml`.
+
+**In random runs.** In seed 91001543 all routers restart just as a delay of 0.4 s begins, and the stream never leaves (6 seeds of 6). Without the restart it leaves within 2 s. In 91001389 the three routes that were looked at were first used after the delay had begun.
