@@ -1,7 +1,6 @@
 # old-image-black-hole: a router from an image of before it had prefixes draws their traffic, and discards it
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** While a router is certified for prefixes but has no `tun`, their addresses count as nobody's, so any other router can send from them to a router's host.
+**State:** fixed.
 
 **How it showed.** A tester read it in the code. In a test, a restored router took all traffic for a prefix away from a second egress that also serves it.
 
@@ -24,5 +23,5 @@ That led to the second fix.
 Two tests in `test_asking_does_no_harm.py` had used that pair to run without a device. They now say `tun: ""`, and their checks are unchanged.
 
 A tester found that the second fix also takes those prefixes out of the check for `spoofed` sources, which reads the same table. On real routers, 20 of 20 packets from a third router reached a host in the name of the one without a device.
-None did before the fix, nor with that router up or down. `test_no_router_speaks_to_a_host_from_the_address_of_another` is expected to fail without a device. Not yet attempted: to keep the prefixes in the table, and count their owner as out of reach.
+None did before the fix, nor with that router up or down. So the prefixes now stay in the table, and their owner counts as out of reach: `test_no_router_speaks_to_a_host_from_the_address_of_another`.
 For the same reason `test_asking_does_no_harm.py` no longer noticed a router that built that table anew for each question. Its new `test_nor_if_their_owners_have_devices` does.

@@ -1,5 +1,4 @@
 """What is left of bugs at the edges of the mesh."""
-import contextlib
 
 import pytest
 import yaml
@@ -115,8 +114,7 @@ def test_no_router_speaks_to_a_host_from_the_address_of_another(tmp_path, device
         eventually(lambda: answers(c.host, c.address, a.address), "a to answer")
         answers(c.host, b.address, a.address)
         refused = a.status()["counters"]["drops"]["spoofed"]
-    with contextlib.nullcontext() if device else known_bug("old-image-black-hole"):
-        assert refused > 0
+    assert refused > 0
 
 
 def test_a_relay_sends_no_neighbour_the_large_datagrams_of_an_old_image(tmp_path):
