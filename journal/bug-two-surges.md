@@ -1,7 +1,7 @@
 # two-surges: a customer that once filled a link is starved by the next that does
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** A small customer shares the loss of its own ingress's surges if two or more customers surge at once, if a surge goes to another egress over the same link, or if the other customers need over a fifth of what the ingress gets there; and the host's BGP does if surges fill both lines of victims, even on different links.
+**Known issue:** A small customer shares the loss of its own ingress's surges if two or more customers surge at once, if a surge goes to another egress over the same link, or if the other customers need over a fifth of what the ingress gets there; and the host's BGP does if surges fill both lines of victims, or a rescued customer surges to another egress over the same link.
 
 **How it showed.** Found by a tester, on real routers with no fault. A customer ran one TCP transfer of 5 s. Another then surged to three times the link, and the first, at 50 packets a second, lost 70% from then on. Without the transfer it lost only the first 1.5 s.
 
@@ -18,5 +18,5 @@ In the tester's case, on a transit link and on the ingress's own, the small cust
 **Cost.** A dropper that pleads overflow can end a small victim's claim, by dropping a quarter of a much larger one's packets too. The larger keeps its claim, and the small one is claimed again once it is singled out.
 
 **Second reader.** A tester ran real routers before and after the fix. With either, one surge costs a customer of 20 packets a second 70% for good if it goes to another egress: alone on its route, it is claimed into the surge's line (`ASmallCustomer.IsNotStarvedByOneSurgeToAnotherEgress`, expected to fail).
-The fix made one case worse: three claims of a tenth of the link each end together and overfill the ordinary line, so a bystander that lost nothing loses 8 to 50%, in 5 runs of 5, while the three lose less than their former 72% (`AClaim.DoesNotEndForMoreCustomersThanTheOrdinaryLineHolds`).
+The fix made one case worse: three claims of a tenth of the link each end together and overfill the ordinary line, so a bystander that lost nothing loses 8 to 50%, in 5 runs of 5, while the three lose less than their former 72% (`AClaim.DoesNotEndForMoreCustomersThanTheOrdinaryLineHolds`). That is mended: when a claim ends, the others on its route are counted afresh.
 No mend has been tried for the first; a lead is to compare a customer with all routes through the queue that dropped it.

@@ -12,4 +12,4 @@ With four fifths for all victims, as before, `outage_s` was 4.
 That is the worse bug, so the third stays. A lead: give the larger part only for a while after a verdict, and only on the word of an ingress whose route that verdict has barred.
 
 **Test.** `cascade` is among the `MISSES` of `tests/acceptance/test_scenarios.py`: it is expected to fail by that limit, and by no other check.
-A tester found with faked outputs that a run which holds, another check or another limit each fail such a test. The miss itself has no ceiling.
+A tester found with faked outputs that a run which holds, another check or another limit each fail such a test. The miss has a ceiling of 10 s.

@@ -5,7 +5,6 @@
 #include <random>
 
 #include "base/limits.h"
-#include "known_bug.h"
 
 namespace tallymesh::steer {
 namespace {
@@ -86,15 +85,16 @@ TEST_F(AClaim, EndsForASmallCustomerThatOnlyWaitsBehindASurge) {
     }
   };
   send_both([&](uint32_t) { return chance(0.03); });
-  EXPECT_FALSE(claims_.are_the_rescued_crowded());
+  EXPECT_FALSE(claims_.are_the_rescued_crowded(route_.back()));
   send_both([&](uint32_t flow) { return flow == 0; });
   EXPECT_TRUE(covers(0));
   send_both([&](uint32_t) { return chance(0.6); });
   EXPECT_FALSE(covers(0));
   EXPECT_TRUE(covers(10));
-  EXPECT_TRUE(claims_.are_the_rescued_crowded());
+  EXPECT_TRUE(claims_.are_the_rescued_crowded(route_.back()));
+  EXPECT_FALSE(claims_.are_the_rescued_crowded(RouterId{3}));
   clock_.advance(clock_.now() + limits::kPriceLife);
-  EXPECT_FALSE(claims_.are_the_rescued_crowded());
+  EXPECT_FALSE(claims_.are_the_rescued_crowded(route_.back()));
 }
 
 // Customers 0 to 2 send 4% each, and customer 3 the rest. Of the 30% that get through, a fifth holds only one of them.
@@ -111,7 +111,7 @@ TEST_F(AClaim, DoesNotEndForMoreCustomersThanTheOrdinaryLineHolds) {
     claims_.on_outcomes(route_, std::array{outcome});
   }
   ASSERT_TRUE(covers(30));
-  known_bug("two-surges", [&] { EXPECT_EQ(covers(0) + covers(10) + covers(20), 2); });
+  EXPECT_EQ(covers(0) + covers(10) + covers(20), 2);
 }
 
 TEST_F(AClaim, ThatIsInUseIsNotPushedOutByNewerOnes) {
