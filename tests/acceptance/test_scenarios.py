@@ -17,10 +17,10 @@ LARGE = {"cascade", "excuses"}  # ten minutes of one core, or more
 SMALL = {file.stem for file in FOLDER.glob("*.yaml")} - BENCHMARKS - LARGE
 FURTHER_SEEDS = [101, 102]
 MISSES = {
-    ("calm-after-storm", 12): (lambda: known_bug("loss-after-the-storm"), "settled_loss"),
-    ("calm-after-storm", 101): (lambda: known_bug("loss-after-the-storm"), "settled_loss"),
-    ("cascade", 6): (lambda: known_bug("victim-in-a-cascade"), "outage_s"),
-    ("excuses", 4): (lambda: known_bug("large-victim-stays"), "bypass_s"),
+    ("calm-after-storm", 12): (lambda: known_bug("loss-after-the-storm"), "settled_loss", 0.06),
+    ("calm-after-storm", 101): (lambda: known_bug("loss-after-the-storm"), "settled_loss", 0.06),
+    ("cascade", 6): (lambda: known_bug("victim-in-a-cascade"), "outage_s", 10),
+    ("excuses", 4): (lambda: known_bug("large-victim-stays"), "bypass_s", 15),
 }
 
 pytestmark = pytest.mark.scenario
@@ -30,8 +30,8 @@ def own_seed(name):
     return yaml.safe_load((FOLDER / f"{name}.yaml").read_text()).get("seed", 1)
 
 
-def expect_to_miss(commands, bug, figure):
-    """By the limits that `figure` matches, and by no other check."""
+def expect_to_miss(commands, bug, figure, ceiling):
+    """By the limit on `figure`, by no more than its known issue admits, and by no other check."""
     faults = []
     for command in commands:
         result = subprocess.run(command, capture_output=True, text=True)
@@ -39,6 +39,8 @@ def expect_to_miss(commands, bug, figure):
         assert result.returncode == (1 if found else 0), result.stdout + result.stderr[-1000:]
         faults += found
     assert all(re.search(figure, fault) for fault in faults), faults
+    figures = [float(value) for value in re.findall(rf"{figure} is (\S+),", "\n".join(faults))]
+    assert bool(figures) == bool(faults) and all(value <= ceiling for value in figures), faults
     with bug():
         assert not faults
 
