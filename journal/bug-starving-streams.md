@@ -48,4 +48,4 @@ to fill datagrams on 80 ms of credit (40), and to hold a report until a datagram
 chance made up to three claims of the 32 that there is room for, where it made none before (`AClaim.IsMadeForFewWhereAllLoseMuchAlike`).
 
 The mends of [two-surges](bug-two-surges.md) and [starved-summaries](bug-starved-summaries.md) moved two pinned runs across the line, and changed no rate. Of 16 other seeds, before and after:
-618561174, which now holds, starves on 10 and 10; 1043289473, whose stream got a quarter before and now gets a fifth for 6 s, on 0 and 0.
+618561174, which now holds, starves on 10 and 10; `inquiries-crowd-summaries-seed-3`, which now starves too, on 4 and 3.

@@ -16,25 +16,28 @@ const std::filesystem::path kFolder = TALLYMESH_SOURCE_DIR "/tests/sim";
 struct ExpectedFailure {
   std::string bug;
   std::string check;  // the one that it breaks
+
+  bool operator()(const std::string& violation) const { return violation.starts_with(check + ":"); }
 };
 
-std::optional<ExpectedFailure> expected_failure_of(const std::string& scenario) {
+std::vector<ExpectedFailure> expected_failures_of(const std::string& scenario) {
   std::ifstream list(kFolder / "expected-failures.txt");
+  std::vector<ExpectedFailure> found;
   for (std::string name, bug, check; list >> name >> bug >> std::ws && std::getline(list, check);) {
-    if (name == scenario) return ExpectedFailure{bug, check};
+    if (name == scenario) found.push_back({bug, check});
   }
-  return std::nullopt;
+  return found;
 }
 
 void expect_to_hold(const std::string& name, const Trial& trial) {
-  const auto expected = expected_failure_of(name);
-  const auto is_expected = [&](const std::string& one) { return expected && one.starts_with(expected->check + ":"); };
+  const auto expected = expected_failures_of(name);
   for (const std::string& violation : trial.violations) {
-    if (!is_expected(violation)) ADD_FAILURE() << "FAIL " << name << ": " << violation;
+    if (std::ranges::none_of(expected, [&](const ExpectedFailure& explains) { return explains(violation); }))
+      ADD_FAILURE() << "FAIL " << name << ": " << violation;
   }
-  if (!expected) return;
   SCOPED_TRACE(name);
-  known_bug(expected->bug, [&] { EXPECT_THAT(trial.violations, Not(Contains(testing::Truly(is_expected)))); });
+  for (const ExpectedFailure& one : expected)
+    known_bug(one.bug, [&] { EXPECT_THAT(trial.violations, Not(Contains(testing::Truly(one)))); });
 }
 
 // The seeds are fixed, so that the suite gives the same answer every time: scripts/soak draws fresh ones. They are
