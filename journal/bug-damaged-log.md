@@ -1,6 +1,6 @@
 # damaged-log: one wrong bit in the store's log lost a conviction, with no alarm
 
-**State:** partly fixed; the rest is impossible.
+**State:** partly fixed; the rest was not reached.
 **Known issue:** If after a crash `store.db-wal` is deleted, cut short, or damaged in its last commit or two, the router loses those commits with no alarm, and lacks their verdicts until it meets a neighbour that has them.
 
 **How it showed.** A tester suspected it. On twelve real routers, one was killed after a conviction, and one bit of its `store.db-wal` was flipped. It came back behind a cut, beside one with an empty disk.
@@ -11,7 +11,7 @@ Both were `running` with no alarm. It said "Nothing is excluded.", and sealed si
 **Fix.** A start checks the log's checksums itself. A commit begins only when the one before is on the disk. So a bad header, or a bad frame with a commit's end and a further frame behind it, is damage:
 the router raises the alarm, sets the files aside, and has no history. The commits behind the damage are not salvaged; neighbours supply them.
 
-**What is left.** A log that has lost its end is, byte for byte, what a loss of power before or in that commit leaves, and that must be no damage. So is one that has lost the frame header which ends the last commit but one. No reading of these files can tell; it would take a second copy of each commit elsewhere.
+**What is left.** A log that has lost its end is, byte for byte, what a loss of power before or in that commit leaves, and that must be no damage. So is one that has lost the frame header which ends the last commit but one. No reading of these files can tell. A count of commits in a further file could, for a second fsync in each commit; that was not tried.
 
 **Test.** `DatabaseTest.NoticesDamageToItsLogBeforeTheLastCommit` fails without the fix. `TakesNeitherAnUnfinishedCommitNorOldFramesForDamage` guards the other side. `NoticesThatTheEndOfItsLogIsLost` is expected to fail.
 In the first case the router now raises the alarm, both stay `catching_up`, and it seals nothing.

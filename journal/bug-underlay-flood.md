@@ -1,6 +1,6 @@
 # underlay-flood: the wire between two correct routers was flooded past their queue
 
-**State:** partly fixed; the rest was not reached.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** If a neighbour is reached through a gateway, a compromised router can fill that wire until `underlay_devices` names its device; if customers share the device, it cannot be guarded.
 
 **How it showed.** A convicted router sent 20 Mbit/s to an egress, addressed to its neighbour's end of a wire of 10 Mbit/s. 85% of that link's traffic was lost, and it became `lossy`.
@@ -22,4 +22,16 @@ A neighbour behind a gateway stays unguarded by default (`test_the_way_to_a_neig
 **Why no default closes it.** Take two hosts with the same files, addresses and routes, on each of which 192.0.2.0/24 and the neighbour lie behind one gateway. On the first, 192.0.2.9 is a customer that an ingress reaches by a BGP next hop: the usual egress to the Internet.
 On the second it is only the underlay. The same packet from the same ingress must pass on the first, and be dropped on the second. An egress cannot ask for a certified prefix, as such customers have none. So only the operator can say, which is what `underlay_devices` is for.
 The guess "guard the gateway's device" is that setting, and `test_the_operator_says_which_devices...` shows what it would do to the first host: none of 200 packets passes.
-A shared device could be guarded only by shaping it in the kernel, with the link's datagrams first, and only if the narrowest part of the way is known. That was not tried.
+A shared device could be guarded only by shaping it in the kernel, with the link's datagrams first, and only if the narrowest part of the way is known.
+
+**Tried.** Such shaping, by hand and with plain UDP in three namespaces: 4 Mbit/s with priority for the link, and 20 Mbit/s of other traffic, through one device and a gateway (`tbf` over `pfifo_fast`; one run each).
+
+| the way beyond the gateway | shaped to | the link lost | the rest lost |
+|---|---|---|---|
+| 10 Mbit/s | nothing | 83% | 53% |
+| 10 Mbit/s | 9.5 | 0% | 62% |
+| 10 Mbit/s | 100 | 79% | 53% |
+| 100 Mbit/s | 9.5 | 0% | 62% |
+| 100 Mbit/s | nothing | 0% | 0% |
+
+So an operator who knows the rate can guard a shared device. A default cannot: too high a guess guards nothing, and a low one, such as a link's certified share of the device, throttles the customers. It was not built into `tallyd`.

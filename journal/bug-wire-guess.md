@@ -14,6 +14,9 @@ A wire on which it has once answered stays guarded while it is silent.
 
 **Third fix.** Anyone can answer ARP. So a known wire is given up for a wider subnet only once the link's session has lasted there too, for longer than a session outlives its wire. The wires are also saved at the very first start, and not a second later.
 
+**Tried.** On a device without ARP, a session that lasts was taken as proof enough. A wire that had moved to such a device then leaked 0 of 200 packets after 13 s, where it leaks all. But a session does not show which device carries it.
+With customers on such a device, the wire deleted, and the link going on through a gateway, the customers got 0 of 200, where they get all. That is the first bug again, so it was not kept. Nothing was tried for a wire that has never had its address: no session exists then, to tell by.
+
 **Test.** `test_nor_does_it_when_the_wire_loses_its_address_or_after_a_restart_then` in tests/e2e/test_egress_host.py. `test_nor_does_it_when_the_wire_has_yet_to_get_its_address` and `test_a_wire_that_moves...[on]` fail without the second fix, and now wait for the firewall's next look.
 `test_a_wire_that_moves...[off]` is the expected failure.
 
