@@ -66,6 +66,13 @@ One that ran for 25 ms in every 205 overflowed its wire with its bursts, and tha
 A judge amid stalls whose next hop stalls now says `unstable`, with a probation of 30 s that doubles at each relapse. A dropper can feign that (`IsExcludedWithinAMinuteThoughItLagsItself`): it then returns sooner, and gets its victims back. But it has no verdict at all there if it spares one interval in nine.
 A judge sees only its neighbours stall, so lasting stalls further along a segment still make it `lossy`. This was not run with 640 processes.
 
+**Tried for the crash.** To be patient amid stalls only with a neighbour that has itself stalled. The crash then cost at most 0.5 s, but a first stall failed a sound link at both dead times of `FailsNoLinkForAFirstStall`, and failing links are what kept the mesh down.
+Until it ends, a first stall of 0.7 s is the same silence as a crash, so no dead time passes both tests. To move traffic off a silent link without failing it was not tried.
+
+**A lead for stalls two links away, which is not in.** A judge amid stalls could say `unstable` for lasting loss on any segment of over three routers. With that prototype `CallsNothingLossyForStallsTwoLinksAway` had nothing `lossy`, and the other tests of a shortage were as before.
+Two adjacent droppers that blame their wire gain the same without feigning a stall: their segment was `unstable` in place of `lossy`, as soon, and was readmitted after 160 s, where it had stayed out to the run's end.
+No scenario of `tests/sim/regressions` changed its outcome. It came too late for the whole suite, a second reader or a run of 640 processes.
+
 A tester read `AvoidsStallsThatLastAMinuteOnlyUntilTheyEnd`. It allows a verdict where the old test allowed none, and rightly, as the brief demands one for such loss; it pins the one verdict and its end.
 But it left no test for a paused router that is called `lossy`. On real processes, one that stalled two links from its judge was so after 47 s, and not if it stopped after 30. `CallsNothingLossyForStallsTwoLinksAway` is expected to fail.
 In one real run with the stalls next to the judge, the stalling router also became `unstable` as a whole after a minute.

@@ -1,6 +1,6 @@
 # congestion-excuse: a dropper that says that it is `congested` is never excluded
 
-**State:** partly fixed; the rest was not reached.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A dropper that fills its link, feigns a slow wire where no capacity is certified, or has an accomplice next to it, and calls itself `congested` is shunned but never excluded: it keeps the traffic that finds no room elsewhere, a single flow of over 30% of the other way that loses nothing, and all that loses nothing, even what had left it, while over 64 routers are `congested`; and on the only way it can drop all of a small customer's packets for about 4 s, at first and whenever the ingress restarts.
 
 **How it showed.** Row 7 of `testbed/promises/promise-check`: on the only way, a router dropped 5% of a heavy customer for 72 s, and was only `congested`.
@@ -14,7 +14,11 @@ A link that notes no load may be 70% full, so it has room only for 30% of its ca
 
 **What no fix can do.** Both ends count the same for a dropper on a full link and for a full link. So whatever excludes one excludes the other, and to leave where there is no room is the 10 to 15% above. Row 7 stays broken.
 
-**What is left besides.** One flow of over 30% of an empty way stays until it loses packets. Not yet attempted: to have a probe's report note every load, however low.
+**What is left besides.** One flow of over 30% of an empty way stays until it loses packets.
+
+**Tried for that flow.** A prototype had every report on a single packet, as a probe's is, note each load however low, and took a link to have room for all that the note left free.
+In the fluid model the flow of 50% then left, and up to six ingresses that saw the same empty way did not overfill it. But a note shows one moment. Where the way's own traffic was 65% for 20 s in every 40, 0.7% of the traffic was lost in 59 moves, against none and no move before.
+In the simulator three pinned scenarios newly starved a stream (`seed-618560353`, `seed-2461364375`, `inquiries-crowd-summaries-seed-3`), and five no longer did; they were not traced. Reports on healthy paths also grow. It is not kept.
 
 **Test.** `ACongestedRouter.*`, `ABystander.LeavesADropperThatIsOnlyCongested`, and a new check of every run, "traffic leaves what is congested". No check counts `congested` as an exclusion.
 Expected to fail: `APairThatDropsAndSaysThatItIsCongested.IsExcludedWithinAMinute`, `AMeasuredWire.DoesNotExcuseTheLossOfAHeavyVictim` for a link that is [measured](bug-uncertified-link.md), and `ACongestedRouter.IsLeftByAFlowThatWouldHalfFillAnEmptyWay`.

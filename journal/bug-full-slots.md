@@ -1,6 +1,6 @@
 # full-slots: a verdict that found no free slot was forgotten
 
-**State:** partly fixed; the rest was not reached.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** Faulty routers can put off a verdict by 30 s, by making the judge fill its slots with verdicts on decoys.
 
 **How it showed.** A router dropped everything for 30 s, and was never excluded. Just before the first debit it made its judge declare 32 decoys.
@@ -24,5 +24,9 @@ A third read those mends. While the head of the queue finds no slot, a verdict t
 **Second fix.** Verdicts that queue are merged before they take slots, each of which would then have to rest. Decoys hold a faulty router, so they need only a few slots for each of those.
 `AHoldoff.FindsASlotInTimeBehindTheDecoysOfTwoRouters` now passes, and behind seven routers' decoys a verdict waits for one rest. That it need not wait at all is the check of `WaitsForOneRestAtMostHoweverManyRoutersMakeDecoys` that is expected to fail:
 the rest is what bounds the flooding.
+
+**Tried.** To keep slots in hand: once only 16 are ready, or 24, a verdict that shares a router with an earlier one is merged at once. Behind the test's seven routers the verdict then waited under 2 s.
+But 40 decoys through two faulty neighbours, with ways on that share little, still took all 32 slots, and the verdict still waited 30 s. With 16, eleven of the slots then held mergers on *correct* routers, which exclude sound ways; without the rule there was none.
+Decoys that share a faulty router cannot be told from those that share a correct one until many are there. It is not kept.
 
 A tester read the second fix, and found no merger that a full set of slots could not make before. It was not run on real processes.

@@ -13,6 +13,12 @@ And no shortage excuses a segment that loses 1% in each of nine summaries runnin
 **What is left.** Under a graver shortage [sound segments do lose packets](bug-collapse-at-640.md), which is what the excuse is for. So a dropper that leaves out one interval in nine, or stops after 30 s, goes free there.
 A shorter run was weighed against the logged debits of 640 processes: 3 sound segments lost 1% in six intervals of seven, and 86 when half the cores were taken away. With nine, none has had a verdict.
 
+**Tried.** Five summaries running in place of nine. Both tests that are expected to fail then had their verdict, but a sound router that stalled for only 29 s, two links from its judge, got a segment called `lossy`. It is not kept.
+
+**A lead that works, and is not in.** A saved-up summary has a count for each interval, so it can count for as many of its last intervals as have *each* lost 1%, and one stall then stands for one.
+With that prototype `...OnAThinSegment` had its verdict within the minute. A sound router that stalled for 29 to 44 s, at 10 to 100 packets a second, got the same verdicts as without it in 21 runs.
+No scenario of `tests/sim/regressions` changed its outcome. It came too late for the whole suite, a second reader or real processes. A dropper that calls itself `congested` late was not tried.
+
 **Test.** `ADropperThatBlamesItsWire.IsExcludedByAJudgeThatIsShortOfCpu` had no verdict in 82 s, and now has one within the minute. So has `ASilentDropper.IsExcludedByAJudgeThatIsShortOfCpu`, and `ADropperWhoseJudgeKeepsPausing.IsExcludedWithinAMinuteIfItGoesOn`. `IsExcludedThoughItStopsAfterHalfAMinute` is expected to fail.
 
 **Cost.** A judge that lags a little now treats a neighbour that loses packets for lack of CPU as any other judge does.

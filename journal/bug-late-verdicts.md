@@ -1,6 +1,6 @@
 # late-verdicts: a verdict comes after more than a minute
 
-**State:** partly fixed; the rest was not reached.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** A silent dropper on a thin segment is excluded later than 60 s if the router that judges it restarts over 25 s after it began, and so is one that pleads overflow on a segment of a few packets a second, where it may never be, or on a thin one while a pardon or a link failure wipes out what it has dropped so far, and one that is pardoned before its verdict while it frames its neighbours and floods the egress with invented packets.
 
 **How it showed.** In random runs: seeds 2003929 and 2010777 (a restart), 2011703 and 2012661 (thin segments), and `seed-5000426` on 6 of 64 other seeds. 5550113 and 8101054 were not traced.
@@ -18,6 +18,12 @@ It is not new, nor worse: of 160 other seeds 12 were late at 077908e and 6 at 0f
 With the pardon taken out of the scenario 5 of the 160 are late. One of those is a saved-up summary with a link failure in it, and four were not traced.
 
 **Tried.** Not to save up while a segment has credit for an outage: 8 of the 160 were late, so it is not kept. And a pardon must cancel debits, or the repaired router would be condemned for its past.
+
+Never to save up a thin segment's summaries, so that a restart has less to wipe out. With a restart at each of 13 times the latest verdict came after 50 s in place of 65, and the pardoned dropper's after 52 s in place of 64. The one at five packets a second still took 86 s.
+But thin segments then send up to four times the summaries, and two pinned scenarios broke: `seed-91970` called a sound segment `lossy`, and `misrouted-by-a-pair` did not exclude its pair in time. Three that starve a stream no longer did.
+
+To leave the 4 packets out of normal loss. The dropper at five packets a second was still late, with 66 s at worst in place of 86, and `seed-618561174` starved a stream, while two others no longer did.
+Neither is kept, and the scenarios that changed were not traced. To write the counts to disk was not built: both ends would have to, and what came after the last write would still be lost.
 
 **Test.** `ADropperWhoseJudgeRestarts`: with a restart 25 s into the attack the verdict came after 70 s, and now after 55 s. Its case with a restart after 34 s is expected to fail.
 So is `ADropperThatPleadsOverflowOnAThinSegment`: the verdict comes after 38 to 86 s, and late on four seeds of eight, where it was six. So is `ADropperThatIsPardonedBeforeItsVerdict`: 64 s at worst, and 39 s without the pardon. Their scenarios are `tests/hostile/open/late-verdicts*.yaml`.
