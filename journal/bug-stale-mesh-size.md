@@ -1,7 +1,7 @@
 # stale-mesh-size: after routers come or go, "most of the mesh" is too few, or too many
 
-**State:** partly fixed; the rest is impossible.
-**Known issue:** Routers whose disks are empty, or older than the last change in the mesh's size, and that reach no router whose certificate changed then, go by the old size: a minority of a grown mesh can seal and answer without the verdicts, and a majority of a shrunk one can stay `catching_up`.
+**State:** partly fixed; the rest was tried and failed.
+**Known issue:** Routers whose disks are empty, or older than the last change in the mesh's size, and that reach no router whose certificate changed then, go by the old size: a minority of a grown mesh can seal and answer without the verdicts, and a majority of a shrunk one can stay `catching_up`. So can all routers after a power cut, if a key was replaced while the mesh file listed as many again that were not installed.
 
 **How it showed.** A tester grew a line of three processes to five, and brought two back behind a cut, with empty or old disks. They sealed twelve epochs without a conviction, and `tally` said that nothing was excluded.
 A line of six was shrunk to four, and switched off for 20 s. The three that came back sealed nothing and refused to answer. Meshes that had had those sizes from the start did right.
@@ -18,7 +18,11 @@ Likewise three such routers of a mesh that has shrunk to four have exactly the i
 Only new certificates for all could tell them apart, and promise 47 forbids that for each router that is added. With empty disks it can happen only in the mesh's [first week](bug-empty-pair-votes.md).
 `tally keygen --new-mesh` renews the size in every certificate, but also begins that week again.
 
-**Test.** `TwoRoutersOfAMeshThatHas{GrownToFive,ShrunkToThree}.*`, `TwoRoutersOfAMeshThatIsCalledNewWithThree.*` and `KeygenTest.GivesANewKeyThePresentSizeOfTheMesh` fail without the fix. `KeygenTest.LetsNoTwoRoutersPassForMost*` and `.LetsThreeRoutersPassForMost*` show what an empty disk has to go by, and are expected to fail.
+**Tried.** A size that is only planned reaches the routers with a replaced key. With `--replace` no longer copying the newest size, four of four still stayed `catching_up` after a power cut: a plan that large has already renewed every certificate in the folder.
+The folder is byte for byte that of a mesh in which the others have been installed, and where four must not pass for most. The change was not kept. Routers could count only those to which certified links lead; that was not tried.
+To avoid it, take the planned routers out of the mesh file and run `tally keygen` before the key is replaced.
+
+**Test.** `TwoRoutersOfAMeshThatHas{GrownToFive,ShrunkToThree}.*`, `TwoRoutersOfAMeshThatIsCalledNewWithThree.*` and `KeygenTest.GivesANewKeyThePresentSizeOfTheMesh` fail without the fix. `KeygenTest.LetsNoTwoRoutersPassForMost*` and `.LetsThreeRoutersPassForMost*` show what an empty disk has to go by, and are expected to fail, as is `.GivesANewKeyNoSizeThatIsOnlyPlanned`.
 
 **Cost.** The disk has one more entry, `size`. Routers that are listed but not yet installed count at every router, as soon as a neighbour of theirs has its new files.
 

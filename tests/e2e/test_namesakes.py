@@ -3,14 +3,14 @@ import json
 import shutil
 
 import pytest
+from known_bug import known_bug
 from labs import tally, wait_until
 from plain_mesh import ask
-from small_mesh import NAMES, mesh  # noqa: F401
+from small_mesh import LINKS, NAMES, mesh  # noqa: F401
 from test_proven_blame import blame_shown, claiming, keep_only_the_public_key, told
 
 
-@pytest.fixture
-def renamed(mesh):
+def rename(mesh, *accusations):
     file = mesh.folder / "mesh.yaml"
     without = json.loads(file.read_text())
     address = without["routers"][0]["address"].split(":")[0]
@@ -25,7 +25,7 @@ def renamed(mesh):
     shutil.copytree(mesh.keys, mesh.folder / "backup")
     change_to(with_z)
     mesh.install("z")
-    mesh.plant("z")
+    mesh.plant(*accusations)
     mesh.await_blame("convicted:z")
     mesh.kill("z")
     shutil.rmtree(mesh.folder / "z")
@@ -37,6 +37,11 @@ def renamed(mesh):
     change_to(with_z)
     mesh.install("z")
     wait_until(lambda: all(mesh.status(name)["links_up"] == len(with_z["links"]) for name in "abcd"))
+
+
+@pytest.fixture
+def renamed(mesh):
+    rename(mesh, "z")
     return mesh
 
 
@@ -64,3 +69,38 @@ def test_each_is_convicted_and_pardoned_by_itself(renamed):
     assert [one["id"] for one in ask(mesh.socket("d"), "events")["events"] if one["event"] == "readmitted"] == ["convicted:z#7"]
     tally("pardon", "z", *mesh.sockets("d"))
     mesh.await_blame()
+
+
+def test_a_pardon_upholds_the_conviction_of_the_earlier_one(mesh):
+    rename(mesh, "az", "bz", "cz")
+    for wrong in ("z#3", "z#8", "z#7:0", "w#7"):
+        assert tally("keygen", "--replace", "a", "--uphold", wrong, "--out", mesh.keys, check=False).returncode == 2
+    tally("keygen", "--replace", "a", "--uphold", "z#7", "--out", mesh.keys)
+    tally("pardon", "--file", mesh.keys / "pardons/a-2.pardon", *mesh.sockets(*"bcd"))
+    mesh.install("a")
+    mesh.await_blame("convicted:z#7")
+    mesh.plant("c")
+    mesh.await_blame("convicted:c", "convicted:z#7", at="abd")
+    assert "upholds the conviction of z#7" in tally("pardon", "c", *mesh.sockets(*"abd")).stdout
+    mesh.await_blame("convicted:z#7", at="abd")
+
+
+def test_the_two_are_told_apart_by_routers_that_have_never_reached_the_later_one(renamed):
+    for name in "z" + NAMES:
+        renamed.kill(name)
+    for name in NAMES:
+        renamed.start(name)
+    wait_until(lambda: renamed.status("d")["links_up"] == len(LINKS))
+    assert len(renamed.blamed("d")) == 1
+    assert "convicted:z" not in blame_shown(renamed.sockets("d"))  # the folder has the later one's certificate
+    with known_bug("backup-reuses-id"):
+        assert renamed.blamed("d") == {"convicted:z#7"}
+
+
+def test_they_are_told_apart_by_a_router_that_has_restarted_and_reaches_nobody(renamed):
+    for name in "z" + NAMES:
+        renamed.kill(name)
+    renamed.start("d")
+    assert len(renamed.blamed("d")) == 1
+    with known_bug("backup-reuses-id"):
+        assert renamed.blamed("d") == {"convicted:z#7"}

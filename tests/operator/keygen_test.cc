@@ -320,6 +320,20 @@ TEST_F(KeygenTest, GivesANewKeyThePresentSizeOfTheMesh) {
   EXPECT_EQ(certificate("a").mesh_size(), 4);
 }
 
+// The folder cannot tell that the last four were never installed.
+TEST_F(KeygenTest, GivesANewKeyNoSizeThatIsOnlyPlanned) {
+  run(line_of(4));
+  run(line_of(8));
+  replace_key(folder.path(), "a", {});
+  known_bug("stale-mesh-size", [&] { EXPECT_LT(certificate("a").mesh_size(), 2 * 4); });
+}
+
+TEST_F(KeygenTest, GivesANewKeyNoSizeOfAPlanThatWasTakenBack) {
+  for (const int size : {4, 8, 4}) run(line_of(size));
+  replace_key(folder.path(), "a", {});
+  EXPECT_EQ(certificate("a").mesh_size(), 4);
+}
+
 // Without a date, empty disks may take the mesh for new for ever.
 TEST_F(KeygenTest, DatesAMeshWhoseCertificatesAreOfAnEarlierVersion) {
   for (const std::string name : {"a", "b", "c"}) {
