@@ -1,7 +1,7 @@
 # cuts-are-lossy: cuts of under a second made sound links and segments `lossy`
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A link of 50 ms or more that is cut for about a second every few seconds can still, now and then, get a sound segment over it called `lossy`, and so can a router that keeps pausing for one second.
+**Known issue:** A link of 50 ms or more that is cut for about a second every few seconds can still, now and then, get a sound segment over it called `lossy`.
 
 **How it showed.** A tester cut a router off for 0.35 to 0.95 s, every 6 s, and its wires became `lossy`. With a link of 50 ms the segments over it also had debits of over 1%.
 
@@ -13,7 +13,7 @@ A link that brings expired packets after a silence, or news that datagrams were 
 
 **What is left.** Twelve cuts of 0.1 to 1.05 s, on links of 5 to 100 ms, one way or both, gave a `lossy` verdict in 70 simulations of 84, and now in 2 of 288. Those two have cuts of 0.95 and 1.05 s, and three strikes.
 The likely cause is that the failure is known a little over 1 s after the first packet was lost, which is all that an outage is sure to be credited. A longer credit, or to take those strikes for failures, would give a dropper that resets links more cover.
-A tester also stopped a real egress for 1 s in every 1.4 s. In 2 runs of 3, one of them after the fix of [crash-loop-is-lossy](bug-crash-loop-is-lossy.md), segments that end at it became `lossy` for packets that were not confirmed. That was not traced, and 88 simulations of such pauses did not show it, so it has no test of its own.
+A router that kept pausing gave `lossy` for [another reason](bug-stale-stamps.md).
 
 **Tried.** Twice the credit. Cuts of 0.95 s at 100 ms then gave `lossy` on none of 30 seeds, where they do on 10. But two routers that drop everything for 2 s before each reset then took 37% of a segment's packets for 30 s with no verdict.
 Now they are excluded at 1.6 s, and get away with 23%. `AGangThatTakesEveryAllowanceInTurn.IsExcludedIfItOverdrawsAnyOfThem` failed. It was not kept.

@@ -11,3 +11,6 @@
 **Test.** `Pace.SettlesOnAThinWireWithADeepBuffer` fails without the fix. Four of the tester's runs now give only `congested`, and next to no repairs after the first seconds.
 
 **Cost.** After a deep cut a wire that has room again is found so up to 30 rounds later. In simulation a dip of 0.6 s cost a stream 11.4% of its run, where it cost 9.7%. With 25 ms of jitter, 17 seeds of 30 give a verdict, and 16 did.
+
+**Second reader.** A tester ran real routers before and after the fix on four wires, of 2 to 10 Mbit/s with buffers of 100 to 400 ms. After it none became `lossy`, repairs all but ended after two seconds, and each wire delivered 13 to 48% more of the surge.
+`overfill` computes the same as before at its default rate, so the older test is as strict. No far end that lies in its receipts was tried.

@@ -32,5 +32,28 @@ TEST(Copies, DoNotOverfillALinkThatTheVictimsNewRouteShares) {
   known_bug("copies-fill-the-link", [&] { EXPECT_LT(loss, 0.001); });
 }
 
+// x drops only short packets, and lies. The victim sends a few, and from then on only long ones, by x and r. So only
+// copies of the harmed length can make x contradict r too.
+std::set<std::string> verdicts_on_a_rare_length(int long_pps) {
+  Sketch map;
+  map.line({"a", "t"}, kThin).line({"t", "x", "q", "e"}, kWide).line({"x", "r", "s", "e"}, kWide);
+  const std::string rest = fmt::format(R"(
+duration_s: 70
+protocol: {{k: 1, max_compromised: 1}}
+traffic:
+  pps_per_router: 0
+  streams:
+    - {{name: long, customer: acme, from: a, to: e, pps: {}, size: 1200}}
+    - {{name: short, customer: acme, from: a, to: e, pps: 200, size: 100, start_s: 6, stop_s: 6.03}}
+events: [{{at_s: 3, attack: {{routers: [x], action: drop, customer: acme, rate: 1, size: [50, 200], cover: lie}}}}])",
+                                       long_pps);
+  return Outcome(sim::Simulation(map.scenario(1, rest)).finish()).verdicts();
+}
+
+TEST(Copies, ConvictALiarThatDropsARareLengthBehindANearlyFullLink) {
+  EXPECT_THAT(verdicts_on_a_rare_length(300), testing::Contains("convicted:x"));
+  EXPECT_THAT(verdicts_on_a_rare_length(380), testing::Contains("convicted:x"));
+}
+
 }  // namespace
 }  // namespace tallymesh::attack
