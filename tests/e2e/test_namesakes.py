@@ -6,7 +6,7 @@ import pytest
 from known_bug import known_bug
 from labs import tally, wait_until
 from plain_mesh import ask
-from small_mesh import LINKS, NAMES, mesh  # noqa: F401
+from small_mesh import NAMES, mesh  # noqa: F401
 from test_proven_blame import blame_shown, claiming, keep_only_the_public_key, told
 
 
@@ -85,16 +85,14 @@ def test_a_pardon_upholds_the_conviction_of_the_earlier_one(mesh):
     mesh.await_blame("convicted:z#7", at="abd")
 
 
-def test_the_two_are_told_apart_by_routers_that_have_never_reached_the_later_one(renamed):
+def test_the_two_are_told_apart_by_routers_that_have_never_reached_the_later_one(renamed, monkeypatch):
     for name in "z" + NAMES:
         renamed.kill(name)
     for name in NAMES:
         renamed.start(name)
-    wait_until(lambda: renamed.status("d")["links_up"] == len(LINKS))
-    assert len(renamed.blamed("d")) == 1
-    assert "convicted:z" not in blame_shown(renamed.sockets("d"))  # the folder has the later one's certificate
-    with known_bug("backup-reuses-id"):
-        assert renamed.blamed("d") == {"convicted:z#7"}
+    renamed.await_blame("convicted:z#7")
+    keep_only_the_public_key(renamed, monkeypatch)
+    assert blame_shown(renamed.sockets("d")) == {"convicted:z#7"}
 
 
 def test_they_are_told_apart_by_a_router_that_has_restarted_and_reaches_nobody(renamed):

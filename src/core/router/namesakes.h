@@ -10,6 +10,11 @@ namespace tallymesh {
 // The certificate of a later router with that name. Null if there is none.
 const wire::Certificate* namesake_of(RouterId router, const std::string& name, const routing::Topology& topology);
 
+// The same for a router in a verdict. If that is blame, and the later router has not been reached, the certificate of
+// one of its neighbours will do.
+const wire::Certificate* proof_of_namesake(const verdict::Exclusion& exclusion, const verdict::Record::Party& router,
+                                           const routing::Topology& topology);
+
 std::string name_with_id(const verdict::Record::Party& router);
 
 // With the names that an operator is to see, and the id that they make.
