@@ -13,6 +13,9 @@ the router raises the alarm, sets the files aside, and has no history. The commi
 
 **What is left.** A log that has lost its end is, byte for byte, what a loss of power before or in that commit leaves, and that must be no damage. So is one that has lost the frame header which ends the last commit but one. No reading of these files can tell. A count of commits in a further file could, for a second fsync in each commit; that was not tried.
 
+**Tried.** A checkpoint after every commit, so that nothing confirmed is only in the log. The entries then outlive the loss of the log, at several fsyncs a commit in place of one. But the log no longer grows, so three fault tests in `test_lost_writes.py` never meet their full disk, and fail.
+It was not kept, for want of time to replace those with tests as strict, and to run 640 routers on it. It is the most promising lead.
+
 **Test.** `DatabaseTest.NoticesDamageToItsLogBeforeTheLastCommit` fails without the fix. `TakesNeitherAnUnfinishedCommitNorOldFramesForDamage` guards the other side. `NoticesThatTheEndOfItsLogIsLost` is expected to fail.
 In the first case the router now raises the alarm, both stay `catching_up`, and it seals nothing.
 
