@@ -1,7 +1,7 @@
 # damaged-log: one wrong bit in the store's log lost a conviction, with no alarm
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** If after a crash `store.db-wal` is deleted, cut short, or damaged in its last commit or two, the router loses those commits with no alarm, and lacks their verdicts until it meets a neighbour that has them.
+**State:** partly fixed; the rest was tried and failed.
+**Known issue:** If after a crash `store.db-wal` is deleted, cut short, or damaged in its last commit or two, the router keeps all blame and pardons, but loses its latest `lossy` and `unstable` verdicts with no alarm, as from an old disk, until it meets a neighbour that has them.
 
 **How it showed.** A tester suspected it. On twelve real routers, one was killed after a conviction, and one bit of its `store.db-wal` was flipped. It came back behind a cut, beside one with an empty disk.
 Both were `running` with no alarm. It said "Nothing is excluded.", and sealed six epochs unlike the mesh.
@@ -11,12 +11,14 @@ Both were `running` with no alarm. It said "Nothing is excluded.", and sealed si
 **Fix.** A start checks the log's checksums itself. A commit begins only when the one before is on the disk. So a bad header, or a bad frame with a commit's end and a further frame behind it, is damage:
 the router raises the alarm, sets the files aside, and has no history. The commits behind the damage are not salvaged; neighbours supply them.
 
+**Second fix.** A commit that holds an accusation, a finding or a pardon is confirmed only once it is in `store.db` itself, and the log is empty.
+
 **What is left.** A log that has lost its end is, byte for byte, what a loss of power before or in that commit leaves, and that must be no damage. So is one that has lost the frame header which ends the last commit but one. No reading of these files can tell. A count of commits in a further file could, for a second fsync in each commit; that was not tried.
 
 **Tried.** A checkpoint after every commit, so that nothing confirmed is only in the log. The entries then outlive the loss of the log, at several fsyncs a commit in place of one. But the log no longer grows, so three fault tests in `test_lost_writes.py` never meet their full disk, and fail.
-It was not kept, for want of time to replace those with tests as strict, and to run 640 routers on it. It is the most promising lead.
+So only blame and pardons get that. Declarations come by the hundred in a storm, and whether they would still cross 640 routers within Δ at that cost was not measured.
 
-**Test.** `DatabaseTest.NoticesDamageToItsLogBeforeTheLastCommit` fails without the fix. `TakesNeitherAnUnfinishedCommitNorOldFramesForDamage` guards the other side. `NoticesThatTheEndOfItsLogIsLost` is expected to fail.
+**Test.** `DatabaseTest.NoticesDamageToItsLogBeforeTheLastCommit` fails without the fix. `TakesNeitherAnUnfinishedCommitNorOldFramesForDamage` guards the other side. `test_a_verdict_survives_if_the_log_of_the_store_is_cut_short_after_a_crash`, on real routers, fails without the second fix, and `KeepsBlameAndPardonsWhateverBecomesOfItsLog` has each kind. `NoticesThatTheEndOfItsLogIsLost` is expected to fail.
 In the first case the router now raises the alarm, both stay `catching_up`, and it seals nothing.
 
-**Cost.** A start reads the log once more. By reading, two losses of power in mid-commit, soon after each other, can leave frames that look like damage: that costs an alarm and the history, and no entry.
+**Cost.** Blame and pardons wait for about two more fsyncs at each router that they pass. A start reads the log once more. By reading, two losses of power in mid-commit, soon after each other, can leave frames that look like damage: that costs an alarm and the history, and no entry.

@@ -214,6 +214,20 @@ TEST_F(DatabaseTest, TakesNeitherAnUnfinishedCommitNorOldFramesForDamage) {
   }
 }
 
+TEST_F(DatabaseTest, KeepsBlameAndPardonsWhateverBecomesOfItsLog) {
+  for (const auto* key : {"accusation/1.1/2.1", "finding/1.1/x", "pardon/1.1"}) {
+    const TempFolder state;
+    Database database(state.path());
+    database.write({{"a", "1"}});
+    database.write({{key, "1"}});
+    for (const auto* value : {"2", "3"}) database.write({{"a", value}});
+    for (size_t size = 0; size < fs::file_size(state / "store.db-wal"); size += 2039) {
+      const std::pair<std::string, size_t> whole{"", 2};
+      EXPECT_EQ(start_after_crash(state, [&](const auto& log) { fs::resize_file(log, size); }), whole) << key << size;
+    }
+  }
+}
+
 TEST_F(DatabaseTest, NoticesThatTheEndOfItsLogIsLost) {
   Database database(folder.path());
   database.write({{"a", "1"}});
