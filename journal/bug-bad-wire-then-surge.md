@@ -13,4 +13,5 @@
 **Cost.** BGP's packets may be reordered once when they change lines. If surges fill both lines of victims at once, BGP shares their loss, as a small customer does in two-surges.
 
 **Second reader.** A tester let one customer surge to two egresses by separate links, after a bad wire on the way to the first. Keepalives to the first now lose nothing after 2 s, where they lost 72%.
-But those to the second lose 72%, where they lost nothing, in 2 runs of 2: the host's packets changed lines for all egresses at once. They now do so only for the egress of the surge, so a rescued surge to another egress over the same link is left to [two-surges](bug-two-surges.md).
+But those to the second lose 72%, where they lost nothing, in 2 runs of 2: the host's packets change lines for all egresses at once.
+To change only for the egress of the surge was undone: another tester found that one surge then cost BGP 25 to 60% to every other peer behind that link, where this case takes two. It is listed under [two-surges](bug-two-surges.md), and has no test of its own.

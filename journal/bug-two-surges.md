@@ -1,7 +1,7 @@
 # two-surges: a customer that once filled a link is starved by the next that does
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** A small customer shares the loss of its own ingress's surges if two or more customers surge at once, if a surge goes to another egress over the same link, or if the other customers need over a fifth of what the ingress gets there; and the host's BGP does if surges fill both lines of victims, or a rescued customer surges to another egress over the same link.
+**Known issue:** A small customer shares the loss of its own ingress's surges if two or more customers surge at once, if a surge goes to another egress over the same link, or if the other customers need over a fifth of what the ingress gets there; and the host's BGP does if surges fill both lines of victims, even on different links.
 
 **How it showed.** Found by a tester, on real routers with no fault. A customer ran one TCP transfer of 5 s. Another then surged to three times the link, and the first, at 50 packets a second, lost 70% from then on. Without the transfer it lost only the first 1.5 s.
 

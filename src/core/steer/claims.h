@@ -29,10 +29,8 @@ class Claims {
   bool covers(RouterId egress, CustomerId customer, uint32_t flow);
   // Whether a trace has found that customer harmed. Full links make claims too, and in a long overload thousands.
   bool has_rescued(RouterId egress, CustomerId customer) const;
-  // Whether the line of the rescued has lately overflowed on the way there, as it does when one of them surges.
-  bool are_the_rescued_crowded(RouterId egress) const {
-    return crowded_until_.contains(egress) && clock_.now() < crowded_until_.at(egress);
-  }
+  // Whether the line of the rescued has lately overflowed, as it does when one of them surges. All egresses share it.
+  bool are_the_rescued_crowded() const { return clock_.now() < crowded_until_; }
   // For the operator: visit(egress, customer, flow or nothing, until).
   template <typename Visit>
   void for_each(Visit visit) const {
@@ -93,7 +91,7 @@ class Claims {
   Fits fits_;
   HashMap<Route, Losses> losses_;
   HashMap<RouterId, std::vector<Claim>> claims_;  // by egress, the oldest first
-  HashMap<RouterId, Instant> crowded_until_;
+  Instant crowded_until_ = Instant::min();
 };
 
 }  // namespace tallymesh::steer
