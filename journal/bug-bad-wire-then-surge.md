@@ -15,3 +15,4 @@
 **Second reader.** A tester let one customer surge to two egresses by separate links, after a bad wire on the way to the first. Keepalives to the first now lose nothing after 2 s, where they lost 72%.
 But those to the second lose 72%, where they lost nothing, in 2 runs of 2: the host's packets change lines for all egresses at once.
 To change only for the egress of the surge was undone: another tester found that one surge then cost BGP 25 to 60% to every other peer behind that link, where this case takes two. It is listed under [two-surges](bug-two-surges.md), and has no test of its own.
+At one keepalive a second those peers lost 70 to 80% for good. With the change undone they lose nothing after the first seconds of the surge.

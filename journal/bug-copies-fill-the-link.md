@@ -18,3 +18,4 @@ An ingress does not count other traffic on the link either, as it knows that onl
 
 **Second reader.** A tester's real run lost nothing from a second after the wire healed, and a fifth for 10 s without the fix. But the fix at first held back copies of any length. So a liar that drops only a rare length, and cannot be avoided, was convicted after 66 s, when the victim next sent one, in 3 real runs of 3, and after 0.1 s before the fix.
 That is mended, and the real run takes 0.1 s again. `Copies.ConvictALiarThatDropsARareLengthBehindANearlyFullLink` fails without the mend.
+Another tester ran that case on real routers again, and the liar was named in 0.2 s.

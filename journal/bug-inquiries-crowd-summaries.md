@@ -22,3 +22,4 @@ Those stay, as alteration went unseen on links of any size. It now holds on its 
 Since shunning changed its routes, the scenario holds on its own seed. That is no fix: `OnEverySeed.InquiriesLeaveRoomForSummaries` is now the expected failure.
 
 Since later fixes shifted its timing, the scenario fails on its own seed again, and that too is in `tests/sim/expected-failures.txt`.
+Its pinned run with seed 3 has two marks. A tester took each away in turn, and added a third that holds, and the test failed each time. Neither mark has a ceiling, so that run no longer guards how long a stream may starve.

@@ -25,3 +25,4 @@ Two tests in `test_asking_does_no_harm.py` had used that pair to run without a d
 A tester found that the second fix also takes those prefixes out of the check for `spoofed` sources, which reads the same table. On real routers, 20 of 20 packets from a third router reached a host in the name of the one without a device.
 None did before the fix, nor with that router up or down. So the prefixes now stay in the table, and their owner counts as out of reach: `test_no_router_speaks_to_a_host_from_the_address_of_another`.
 For the same reason `test_asking_does_no_harm.py` no longer noticed a router that built that table anew for each question. Its new `test_nor_if_their_owners_have_devices` does.
+Another tester sent packets in the name of a real router without a device, after the last mend: all 20 were dropped as spoofed, and the sender's own arrived.

@@ -10,4 +10,7 @@
 
 **Test.** `test_paused_ingress.py` places a pause there with `strace`, and fails without the fix. Two such pauses gave `lossy` in 3 runs of 3 before, and lose nothing now. The tester's first case gave only `unstable` in 6 runs of 6. The simulator has no such pauses.
 
-**Cost.** One reading of the clock for each packet that enters; it was not measured. The tester who traced it proposed the fix, and nobody else has tried to break it.
+**Cost.** One reading of the clock for each packet that enters; it was not measured. The tester who traced it proposed the fix.
+
+**Second reader.** Another tester held a real ingress for 1.1 s at eight reads of its device, under UDP and TCP both ways. 3 packets expired, against 1,128 before the fix; nothing was doubled or altered, and the link was no longer `unstable`.
+Such pauses while it sends to its socket still cost 7% of its packets, and the link was `unstable`, but nothing was `lossy`.

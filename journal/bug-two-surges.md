@@ -20,3 +20,4 @@ In the tester's case, on a transit link and on the ingress's own, the small cust
 **Second reader.** A tester ran real routers before and after the fix. With either, one surge costs a customer of 20 packets a second 70% for good if it goes to another egress: alone on its route, it is claimed into the surge's line (`ASmallCustomer.IsNotStarvedByOneSurgeToAnotherEgress`, expected to fail).
 The fix made one case worse: three claims of a tenth of the link each end together and overfill the ordinary line, so a bystander that lost nothing loses 8 to 50%, in 5 runs of 5, while the three lose less than their former 72% (`AClaim.DoesNotEndForMoreCustomersThanTheOrdinaryLineHolds`). That is mended: when a claim ends, the others on its route are counted afresh.
 No mend has been tried for the first; a lead is to compare a customer with all routes through the queue that dropped it.
+Another tester ran the three claims again on real routers: one ended, and the bystander lost nothing after the first seconds. The other two stay behind the surge, and lose 75%.

@@ -13,3 +13,5 @@ That is the worse bug, so the third stays. A lead: give the larger part only for
 
 **Test.** `cascade` is among the `MISSES` of `tests/acceptance/test_scenarios.py`: it is expected to fail by that limit, and by no other check.
 A tester found with faked outputs that a run which holds, another check or another limit each fail such a test. The miss has a ceiling of 10 s.
+
+**Second reader.** With faked outputs, a figure over the ceiling, or one that is no number, fails the test. The ceiling binds only the simulator's figure, and not the one that `scripts/check-run` works out.
