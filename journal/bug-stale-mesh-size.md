@@ -29,4 +29,6 @@ To avoid it, take the planned routers out of the mesh file and run `tally keygen
 **Second reader.** A tester reran the cases on real processes: old disks of a grown mesh and sound disks of a shrunk one now do right, and two empty disks of five still answer. A mesh that was upgraded all at once kept its conviction and sealed.
 There was a trap for one who shrinks a mesh by restoring the operator's folder, and does not copy the certificates back as the guide says. The size on the disks then has the higher `next_id`, so three of three stayed `catching_up` after a power cut, and `--new-mesh` did not help. It does now, as the alarm says.
 Another showed that a size which is only planned reaches the routers with a replaced key: with four running and four more listed, the four stayed `catching_up` after a power cut, with the alarm. The folder cannot tell a plan from a mesh, so that is left: list only the routers that are about to be installed.
-A tester read the rule for `--new-mesh`, and saw no way in which it sets aside a later certificate of the same folder. It was not run on real processes.
+A tester read the rule for `--new-mesh`, and saw no way in which it sets aside a later certificate of the same folder.
+Another grew three real routers to six, took three away, and restored the folder of three. Without `--new-mesh` all stayed `catching_up` after a power cut; with it and a reload they sealed, and kept their conviction.
+Two of the three sealed after a power cut whether the files had come by reload or by restart, and after `--replace`. When that mesh had grown to five, two waited and three sealed.

@@ -11,3 +11,7 @@
 **Test.** `test_failing_disks.py -k marked_as_torn` fails without the fix. In the tester's case both routers now stay `catching_up`.
 
 **Cost.** None.
+
+**Second reader.** A tester killed a real router at the rename, twice, and at four fsyncs. It stayed `catching_up` and sealed nothing in all six runs.
+Another damaged the file's header, one of its pages, or its log's header, and started a real router on each 33 times, with a kill at one of its first renames, unlinks, syncs or writes, or with such calls failing. 65 of the 99 ended early, and after the next start the store had the mark every time.
+After one kill for each kind of damage, the router and a neighbour with an empty disk stayed `catching_up`; without damage they sealed. A loss of power was not tried.

@@ -6,9 +6,10 @@ import urllib.request
 
 import pytest
 import yaml
+from known_bug import known_bug
 from labs import Lab, scenario_file, tally, wait_until
 from plain_mesh import ask
-from small_mesh import mesh  # noqa: F401
+from small_mesh import Signer, mesh, pb  # noqa: F401
 
 VERDICT_SERIES = ["tallymesh_exclusions", "tallymesh_excluded_segments", "tallymesh_too_many_faulty", "tallymesh_convicted"]
 
@@ -85,3 +86,17 @@ def test_a_router_that_is_listed_without_links_does_not_say_that_all_is_well(mes
     mesh.install("n")
     wait_until(lambda: any(one["event"] == "caught_up" for one in ask(mesh.socket("n"), "events")["events"]))
     assert "has not caught up" in tally("explain", *mesh.sockets("n"), check=False).stderr
+
+
+def test_a_router_that_was_listed_alone_is_told_that_the_mesh_has_grown(tmp_path):
+    """While it has no links, only its own certificate can tell it."""
+    def size_told_to_the_first(names, links):
+        routers = [{"name": name, "address": f"192.0.2.{n}"} for n, name in enumerate(names, 1)]
+        (tmp_path / "mesh.yaml").write_text(json.dumps({"routers": routers, "links": links}))
+        tally("keygen", tmp_path / "mesh.yaml", "--out", tmp_path / "mesh")
+        return pb.Certificate.FromString(Signer(tmp_path / "mesh/routers/a").certificate.body).mesh_size
+
+    assert size_told_to_the_first("a", []) == 1
+    size = size_told_to_the_first("apq", [{"ends": ["p", "q"]}])
+    with known_bug("lone-router-answers"):
+        assert size > 1
