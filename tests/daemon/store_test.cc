@@ -214,6 +214,19 @@ TEST_F(DatabaseTest, TakesNeitherAnUnfinishedCommitNorOldFramesForDamage) {
   }
 }
 
+// As after crashes in commits, each of which has overwritten a part of the last.
+TEST_F(DatabaseTest, TakesNoRemainsOfSeveralUnfinishedCommitsForDamage) {
+  Database database(folder.path());
+  database.write({{"a", "1"}});
+  const size_t before = fs::file_size(folder / "store.db-wal");
+  database.write({{"b", "1"}});
+  const auto add_remains = [&](const fs::path& log) {
+    const std::string sound = read_file(log);
+    write_file(log, sound + sound.substr(before) + sound.substr(before));
+  };
+  EXPECT_EQ(start_after_crash(folder, add_remains), (std::pair<std::string, size_t>{"", 2}));
+}
+
 TEST_F(DatabaseTest, KeepsBlameAndPardonsWhateverBecomesOfItsLog) {
   for (const auto* key : {"accusation/1.1/2.1", "finding/1.1/x", "pardon/1.1"}) {
     const TempFolder state;
