@@ -1,7 +1,6 @@
 # lone-router-answers: a router without links said that no verdict was in force
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** A router that was once the only one in the mesh file, and still has no links, seals and says that no verdict is in force although the mesh has grown to three routers and holds one.
+**State:** fixed.
 
 **How it showed.** Found by a tester. A router was listed before its links were, and started with an empty disk. It was `running`, sealed, and answered that no verdict was in force, while the mesh held a conviction.
 
@@ -9,11 +8,11 @@
 
 **Fix.** Only if its certificate says that the mesh has one router, or does not say. Otherwise it stays `catching_up`.
 
-**Test.** `test_behind.py -k without_links` fails without the fix. `-k listed_alone` is expected to fail.
+**Test.** `test_behind.py -k without_links` fails without the fix. So does `-k listed_alone` without the second, below.
 
 **Cost.** None known.
 
 **Second reader.** A tester ran a real router without links. It stayed `catching_up` with an empty disk, with a sound one, and after a pause, and it had the conviction once a reload had linked it. A mesh that had shrunk to one router sealed and answered.
 One that loses its last link by a reload goes on sealing and answering without new verdicts, as does any running router that is cut off.
 But `tally keygen` takes a certified size of one for [near enough](bug-stale-mesh-size.md) to three. So a router that was listed alone, and stayed without links when a pair was added, said "No verdict is in force." while the pair held a conviction, in 2 runs of 2; with three added it waited.
-That came too late for a mend. A lead: a size of one should never count as near enough.
+So a size of one is now never near enough.

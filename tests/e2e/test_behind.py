@@ -6,7 +6,6 @@ import urllib.request
 
 import pytest
 import yaml
-from known_bug import known_bug
 from labs import Lab, scenario_file, tally, wait_until
 from plain_mesh import ask
 from small_mesh import Signer, mesh, pb  # noqa: F401
@@ -97,6 +96,4 @@ def test_a_router_that_was_listed_alone_is_told_that_the_mesh_has_grown(tmp_path
         return pb.Certificate.FromString(Signer(tmp_path / "mesh/routers/a").certificate.body).mesh_size
 
     assert size_told_to_the_first("a", []) == 1
-    size = size_told_to_the_first("apq", [{"ends": ["p", "q"]}])
-    with known_bug("lone-router-answers"):
-        assert size > 1
+    assert size_told_to_the_first("apq", [{"ends": ["p", "q"]}]) > 1
