@@ -12,4 +12,4 @@ In a run of 66 s that was traced, a sixteenth of the victim left after 3 s, befo
 
 **Test.** `excuses` is among the `MISSES` of `tests/acceptance/test_scenarios.py`: it is expected to fail by that limit, and by no other check.
 
-**Second reader.** By reading, `excuses` is checked more strictly than under its former mark, as no sound segment may be `lossy` now, and less strictly than with none. No mark of `MISSES` had a ceiling, so a bypass of 66 s would have passed as one of 12.5 s does. Each has one now.
+**Second reader.** By reading, `excuses` is checked more strictly than under its former mark, as no sound segment may be `lossy` now, and less strictly than with none. No mark of `MISSES` had a ceiling, so a bypass of 66 s would have passed as one of 12.5 s does. Each has one now, on the simulator's own figure.
