@@ -24,6 +24,7 @@ Every run of `bench/crowded`. Those with the fix shared the machine with compile
 | and other fixes of that day, in version 6 | 12557 | 93 98 96 84 57 81 69 79 89 96 96 97 99 93 91 | 0 | 0 | 5.5, 6.9, 17 | broken: two streams out for 6 s |
 | and shunning and the later mends, at 9087f5b, on a quiet machine | 21915 | 55 73 59 51 24 36 42 54 56 47 37 47 46 36 46 | 0 | 6 | 22, 23, 26 | broken: traffic and sealing. 43% of all packets lost; why was not traced |
 | and no shunning where [over 64 are `congested`](bug-lossy-hubs.md), beside compilers | 15774 | 95 98 98 76 58 52 32 43 50 55 54 56 56 57 58 | 0 | 0 | 2.9, 3.0, 9.6 | broken: traffic. 31% of all packets lost |
+| and nearly all later fixes, at bd704a3, on a quiet machine | 12249 | 93 95 95 78 54 71 57 37 64 76 71 68 79 71 69 | 0 | 0 | 10, 13, 20 | broken: three streams out for 6 s. 23% of all packets lost |
 
 **What admissions left.** No core is idle in those runs, and `--squeeze`, which takes half the cores from second 40 to 60, never held. 160 routers on 8 cores do the same, and there every debit was logged. [The rules](../docs/protocol.md#a-shortage-of-cpu) had five faults.
 
