@@ -24,5 +24,5 @@ In the first case the router now raises the alarm, both stay `catching_up`, and 
 **Cost.** Blame and pardons wait for about three more fsyncs at each router that they pass. A start reads the log once more.
 
 **Second reader.** A tester ended the store's code at a random write 20,000 times, half of them with a random part of the unsynced log lost, and restarted a real router about 190 times. Nothing confirmed was lost.
-A sound log was taken for damage 34 times, always after a crash in the first commit of a start, among about 5,700 such; once that took no loss of power. So the frame behind a lost commit now counts only if its checksum follows from that commit's: `TakesNoRemainsOfSeveralUnfinishedCommitsForDamage`. The tester's harness then found no false damage, and no loss, in 7,900 crashes.
+A sound log was taken for damage 34 times, always after a crash in the first commit of a start, among about 5,700 such; once that took no loss of power. So the frame behind a lost commit now counts only if its checksum follows from that commit's: `TakesNoRemainsOfSeveralUnfinishedCommitsForDamage`. The tester's harness then found no false damage, and no loss, in 18,800 crashes.
 With slow syncs on real routers, the second fix made an accusation cross the mesh three times more slowly: 1.0 s in place of 0.4 s over 10 hops at 30 ms. Over 26 hops at 120 ms, which was just beyond Δ before, routers now [seal 3 or 4 epochs differently](bug-slower-than-delta.md), where they sealed all alike; over 20 hops at 100 ms they still agree.
