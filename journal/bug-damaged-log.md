@@ -18,7 +18,7 @@ the router raises the alarm, sets the files aside, and has no history. The commi
 **Tried.** A checkpoint after every commit, so that nothing confirmed is only in the log. The entries then outlive the loss of the log, at several fsyncs a commit in place of one. But the log no longer grows, so three fault tests in `test_lost_writes.py` never meet their full disk, and fail.
 So only blame and pardons get that. Declarations come by the hundred in a storm, and whether they would still cross 640 routers within Δ at that cost was not measured.
 
-**Test.** `DatabaseTest.NoticesDamageToItsLogBeforeTheLastCommit` fails without the fix. `TakesNeitherAnUnfinishedCommitNorOldFramesForDamage` guards the other side. `test_a_verdict_survives_if_the_log_of_the_store_is_cut_short_after_a_crash`, on real routers, fails without the second fix, and `KeepsBlameAndPardonsWhateverBecomesOfItsLog` has each kind. `NoticesThatTheEndOfItsLogIsLost` is expected to fail.
+**Test.** `DatabaseTest.NoticesDamageToItsLogBeforeTheLastCommit` fails without the fix. `TakesNeitherAnUnfinishedCommitNorOldFramesForDamage` guards the other side. `test_a_verdict_survives_if_the_log_of_the_store_is_cut_short_after_a_crash`, on real routers, fails without the second fix, and `KeepsBlameAndPardonsWhateverBecomesOfItsLog` has each kind. `NoticesThatTheEndOfItsLogIsLost` and `NoticesDamageAcrossTheBorderOfItsLastTwoCommits` are expected to fail.
 In the first case the router now raises the alarm, both stay `catching_up`, and it seals nothing.
 
 **Cost.** Blame and pardons wait for about three more fsyncs at each router that they pass. A start reads the log once more.
@@ -26,3 +26,5 @@ In the first case the router now raises the alarm, both stay `catching_up`, and 
 **Second reader.** A tester ended the store's code at a random write 20,000 times, half of them with a random part of the unsynced log lost, and restarted a real router about 190 times. Nothing confirmed was lost.
 A sound log was taken for damage 34 times, always after a crash in the first commit of a start, among about 5,700 such; once that took no loss of power. So the frame behind a lost commit now counts only if its checksum follows from that commit's: `TakesNoRemainsOfSeveralUnfinishedCommitsForDamage`. The tester's harness then found no false damage, and no loss, in 18,800 crashes.
 With slow syncs on real routers, the second fix made an accusation cross the mesh three times more slowly: 1.0 s in place of 0.4 s over 10 hops at 30 ms. Over 26 hops at 120 ms, which was just beyond Δ before, routers now [seal 3 or 4 epochs differently](bug-slower-than-delta.md), where they sealed all alike; over 20 hops at 100 ms they still agree.
+Another tester read the checksum rule and the router's own sync. In 44 rounds of crashes at a random write, some with lost power or a failed fsync, a real router kept its conviction and raised no false alarm.
+But the rule has a price: one zeroed block of 4 kB across the border of the last two commits raised the alarm before it, in 4 cases of 4 on a real router, and now raises none. Two torn commits can leave much the same bytes. Flipped bits in the last commit but one are still noticed.

@@ -250,6 +250,15 @@ TEST_F(DatabaseTest, NoticesThatTheEndOfItsLogIsLost) {
   known_bug("damaged-log", [&] { EXPECT_TRUE(!found.first.empty() || found.second == 2); });
 }
 
+TEST_F(DatabaseTest, NoticesDamageAcrossTheBorderOfItsLastTwoCommits) {
+  Database database(folder.path());
+  database.write({{"a", "1"}});
+  const size_t border = fs::file_size(folder / "store.db-wal");
+  database.write({{"b", "1"}});
+  const auto found = start_after_crash(folder, [&](const auto& log) { overwrite(log, border - 32, 64); });
+  known_bug("damaged-log", [&] { EXPECT_TRUE(!found.first.empty() || found.second == 2); });
+}
+
 TEST_F(DatabaseTest, ItsLogStaysShortAndItsOwnCheckpointsAreNoDamage) {
   Database database(folder.path());
   for (int i = 0; i < 40; ++i) database.write({{"key", std::string(40'000, static_cast<char>('a' + i))}});

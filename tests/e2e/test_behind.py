@@ -6,6 +6,7 @@ import urllib.request
 
 import pytest
 import yaml
+from known_bug import known_bug
 from labs import Lab, scenario_file, tally, wait_until
 from plain_mesh import ask
 from small_mesh import Signer, mesh, pb  # noqa: F401
@@ -97,3 +98,25 @@ def test_a_router_that_was_listed_alone_is_told_that_the_mesh_has_grown(tmp_path
 
     assert size_told_to_the_first("a", []) == 1
     assert size_told_to_the_first("apq", [{"ends": ["p", "q"]}]) > 1
+
+
+def test_a_router_that_ran_alone_stops_answering_once_a_reload_says_that_the_mesh_has_grown(mesh):
+    file = mesh.folder / "mesh.yaml"
+    plan = json.loads(file.read_text())
+    mesh.close()
+    shutil.rmtree(mesh.keys)
+    first, *others = [{**router, "name": name} for router, name in zip(plan["routers"], "npq")]
+
+    def certify(routers, links):
+        file.write_text(json.dumps({**plan, "routers": routers, "links": links}))
+        tally("keygen", file, "--out", mesh.keys)
+
+    certify([first], [])
+    mesh.install("n")
+    wait_until(lambda: mesh.status("n")["state"] == "running")
+    certify([first, *others], [{"ends": ["p", "q"]}])
+    shutil.copytree(mesh.keys / "routers/n", mesh.folder / "n", dirs_exist_ok=True)
+    assert ask(mesh.socket("n"), "reload") == {}
+    answer = tally("explain", *mesh.sockets("n"), check=False)
+    with known_bug("lone-router-answers"):
+        assert "No verdict" not in answer.stdout
