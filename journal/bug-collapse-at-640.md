@@ -77,3 +77,6 @@ No scenario of `tests/sim/regressions` changed its outcome. It came too late for
 A tester read `AvoidsStallsThatLastAMinuteOnlyUntilTheyEnd`. It allows a verdict where the old test allowed none, and rightly, as the brief demands one for such loss; it pins the one verdict and its end.
 But it left no test for a paused router that is called `lossy`. On real processes, one that stalled two links from its judge was so after 47 s, and not if it stopped after 30. `CallsNothingLossyForStallsTwoLinksAway` is expected to fail.
 In one real run with the stalls next to the judge, the stalling router also became `unstable` as a whole after a minute.
+
+**On twelve routers, in the outside check.** Six runs at a load of up to 394 on 32 cores broke row 22 twice and row 4 three times; [three at a load of 18 to 57](../testbed/promises/RESULTS.md#the-control-at-66cc49b) broke neither. The shortage explains row 22: while a customer of 100 packets a second got under half, for up to 12 s, its ingress lagged under another's surge and shed some 27,000 to 30,000 packets. So an ingress that lags does not shield a small customer.
+It also explains two sound links that became `unstable` in row 4: one end lagged, and twice fell silent. It is not shown to explain that row's five `lossy` verdicts, whose judges logged no lag at the time.
