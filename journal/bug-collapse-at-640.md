@@ -1,7 +1,7 @@
 # collapse-at-640: a full mesh of 640 routers drowns in its own records
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** Routers that stall for want of CPU get their sound links and segments excluded unless more than 2`f` neighbours of a nearby router lag too, and even then if the stalls last 45 s (as `unstable` where the router is next to its judge, and as `lossy` further on); amid routers that lag, a crash costs 0.9 s; and with 640 routers on 32 cores, streams may lose half of their packets or more, and a few routers may stop sealing.
+**Known issue:** Routers that stall for want of CPU get their sound links and segments excluded unless more than 2`f` neighbours of a nearby router lag too, and even then if the stalls last 45 s (as `unstable` where the router is next to its judge, and as `lossy` further on); amid routers that lag, a crash costs 0.9 s, a full link with no certified capacity can get a verdict, and an ingress sheds a small customer's packets with a surge's; and with 640 routers on 32 cores, streams may lose half of their packets or more, and a few routers may stop sealing.
 
 **How it showed.** The review at 3b1411c ran Harrowgate as 640 processes on 32 cores, as `bench/crowded` does. It needs no attacker. In eight runs the streams ended at 0 to 2%, 42 to 70% of all packets were lost, and over 200 sound segments became `lossy`. No correct router was blamed.
 
