@@ -120,7 +120,7 @@ became `lossy`. What is sent on a route that was barred until a moment ago is no
 
 [One test](../tests/hostile/every_allowance_test.cc) has two routers take every allowance in turn, on a stream that is above its floor and has no other way. The stream loses 25% of the first half minute and 3.4% of ten
 minutes, the outages included, with no verdict. With a burst of overflow too, it loses 37% and 4%. One or two thirds more of any one allowance ends in one.
-Both plans have a verdict since [the backstop](bug-every-allowance.md), which also bounds the burst.
+Both plans have a verdict since [the backstop](bugs/every-allowance.md), which also bounds the burst.
 
 A record costs 120 bytes, and about 280 for each interval that had packets. To keep a thin one's shares inline would save two fifths, and cost every packet of a busy one another cache miss, so it was not done. Harrowgate's largest router
 ends 244,000 segments, or 11 million if `k` is 3. But a packet makes at most 2`k` records at a router, for a minute: an ingress that sends 1,000 packets/s through it, each on a new route, holds 90 MB there, or 140 MB if `k` is 3.

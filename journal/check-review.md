@@ -212,7 +212,7 @@ Such a line excuses every violation of its check in that scenario, so a second b
 `known_bug` fails if its check holds, is empty, skips or throws, and in C++ if anything fails before or after it. Two traps: any one failure within it will do, so it must hold a single check; and in Python nothing after it runs.
 
 **`test_well_formed_packets_that_fit_arrive_byte_for_byte`, for `icmpv6` and `vrrp`.** **The old cases were wrong.** They demanded that an egress hand its host 69 packets with link-local sources,
-among them router advertisements to `ff02::1`, which is [host-takeover](bug-host-takeover.md) itself. The new ones demand that exactly those do not arrive, and that the other 101 of `vrrp` do. The other 15 captures have no such packet.
+among them router advertisements to `ff02::1`, which is [host-takeover](bugs/host-takeover.md) itself. The new ones demand that exactly those do not arrive, and that the other 101 of `vrrp` do. The other 15 captures have no such packet.
 
 | planted in the egress | caught by |
 |---|---|
@@ -231,4 +231,4 @@ A third reader read these edits, and planted no bug.
 | `test_blocked.py`, `test_lying_router.py` | one drip in place of two; drips and requests are counted, not seconds | As strict, and free of speed |
 | `test_stale_routes.py` | a control is gone; the storm runs alone | As strict: both faults are played as before |
 | `test_a_pardon_waits_for_no_router_or_two...` | two more cases, and a skewed clock | Stricter |
-| `ACensus.KeepsNoRecordOfAnUncertifiedSegment...` | a segment that is too long is kept for a tick | Follows [the new rule](bug-mixed-k.md), and still demands that the record goes |
+| `ACensus.KeepsNoRecordOfAnUncertifiedSegment...` | a segment that is too long is kept for a tick | Follows [the new rule](bugs/mixed-k.md), and still demands that the record goes |

@@ -36,7 +36,7 @@ The last two look like harmless economies, and are the reason why the model was 
 sealing. So the ledger makes one exception: late link verdicts do not spoil an epoch whose set is the same whether their
 registers all say `lossy` or all say `clean`, as when their author is excluded as a whole anyway. That is not
 *skip only on change*, which looks at what the late records say; this looks at all that their registers could say.
-A model, since replaced by that of [deferral](bug-late-author.md), tried every history of three registers at two routers, taking the
+A model, since replaced by that of [deferral](bugs/late-author.md), tried every history of three registers at two routers, taking the
 flooding bound as given. The exception holds. Testing the late registers one at a time, or only for `lossy`, gives two sets.
 
 **What failed.** The first model began Δ before the epoch and let flooding take any step at any time. With two faults

@@ -40,7 +40,7 @@ while it doubled. A thread reads netlink and hands over 512 changes at a time, s
 - A dump of the IPv6 table finds its place by counting, so a deletion can make it skip other routes. Such a dump removes
   nothing, and is repeated. This is from knowledge of the kernel's code: no test provokes it.
 - IPv6 announces the hops of a multipath route one at a time. So the copy holds hops, each with the route that it belongs to
-  ([equal-metric](bug-equal-metric.md)).
+  ([equal-metric](bugs/equal-metric.md)).
 - BIRD leaves out the next hop on a point-to-point device. The guide has the export filter that puts it back. FRR needed nothing.
 
 ## What we got wrong

@@ -61,7 +61,7 @@ was wrong twice on the way.
 
 - We first tested whether the set is the same if the author says nothing, or calls all its links lossy, taking links for the
   strongest thing that it can say. They are not: its segment `a b x` counts toward naming `x`, and its link `a b` does not. Now the
-  worst case is that it speaks against every router. The model failed without that. [Deferral](bug-late-author.md) has since replaced the exception.
+  worst case is that it speaks against every router. The model failed without that. [Deferral](bugs/late-author.md) has since replaced the exception.
 - Neighbours complained only of what was late for them. An author that is 50 ms early for its neighbours is late for everyone else,
   once a second, within its rate. Now less than a second to spare is a lapse.
 

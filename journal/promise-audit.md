@@ -106,7 +106,7 @@ Findings 26 and 27 come from reading the changes since 8a42752, and were shown i
 | 22 | **Mended for crashes and pauses** in 2c3c32b, here and in the simulator. **Open for routers that are cut off:** they stay up and declare their links too, so c2, which never failed, is `unstable` as a whole for 23 s | simulate `DIR/rest.yaml` with only these events: a0, c1 and c3 are each partitioned for 1.5 s, at 8, 11 and 14 s and again 20 s later |
 | 23 | **Open.** c0 left its route as it resumed from its own pause | `hostile.yaml`, at 22 s |
 | 24 | **Open, and it broke the check.** `bolt` delivered 28% to 42% for 4 s, after a0 had moved its buckets onto the link from a4 to a3 | `testbed/audit/run surge --out DIR` |
-| 25 | **[Mended](bug-audit-keeps-the-replaced.md), in the checker.** `in_force` knew that blame replaces accusations, but not that it replaces what is `lossy`. Two routers went from `lossy:a5` straight to its conviction, so no event ended the first. All 24 ended with the same verdicts and digest | `full.yaml`, at 91 s |
+| 25 | **[Mended](bugs/audit-keeps-the-replaced.md), in the checker.** `in_force` knew that blame replaces accusations, but not that it replaces what is `lossy`. Two routers went from `lossy:a5` straight to its conviction, so no event ended the first. All 24 ended with the same verdicts and digest | `full.yaml`, at 91 s |
 | 26 | **Mended** in aaa783e. **A dead key's certificate is installed but not passed on.** Of routers that restart together, only those beside one that stayed up get it. The others refuse routes that their neighbours forward, so one attacker, with 50 packets/s, has two segments of correct routers called `lossy` | the test `ARouteFromAPardonedRouter` |
 | 27 | **Mended** in aaa783e. **The first dead certificate that a router hears is final.** An attacker that holds a dead key gives a restarted neighbour an earlier one, with other links. It then refuses the later one, with the same result | the test `AnEarlierCertificateOfADeadKey` |
 

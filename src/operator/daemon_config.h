@@ -29,7 +29,7 @@ struct DaemonConfig {
   std::filesystem::path evidence_dir = "evidence";  // several routers may share one
 
   // Serves Prometheus, which the packaged alerts need; neither gain nor cost was measured. Off, because it has no
-  // authentication. Turn it on wherever there is a management address. See journal/bug-metrics-blocked.md.
+  // authentication. Turn it on wherever there is a management address. See journal/bugs/metrics-blocked.md.
   std::optional<Endpoint> metrics;
   // Zero: answer every batch of input at once. Else wake only this often, which costs delay and saves CPU: at 1 ms a
   // transit packet took 5 to 6 µs in place of 12 to 15, and a ping over three routers 3 to 7 ms in place of under 1.

@@ -1,23 +1,0 @@
-# edge-of-life: very long links are called `lossy`
-
-**State:** tried and failed.
-**Known issue:** On links of 150 ms or more that lose datagrams, a compromised ingress that sends nearly expired packets can get sound segments and routers called `lossy`; over several such links in a row, so can ordinary traffic.
-
-**How it showed.** [With links of 250 ms](account.md#the-far-end-of-the-deadline) that lose 1%, five sound segments became `lossy` on each of three seeds.
-
-**Cause.** The deadline's step of 334 ms must cover a link's delay, the clocks' difference and a repair, which takes a round trip more. While a gap waits for its repair, all that follows it waits too, so 1% of loss expires far more.
-One long link is enough for the attack. And with no attacker, 500 packets a second over the five links of 250 ms lost 3%, and gave `lossy` verdicts on two seeds of two.
-
-**Tried.** Two changes to the link, and neither is kept. The receiver passed on at once what would expire while it waited for a gap. The sender sent a datagram twice if a packet in it could not outlive a repair. Of three seeds, so many had a false verdict:
-
-| | the test's scenario | links of 150 ms | the same 1% in bursts of 5 | no attacker |
-|---|---|---|---|---|
-| no waiting | 3 | 3 | 3 | 2 |
-| no waiting, and sending twice | 0 | 1 | 3 | 2 |
-
-Sending twice alone failed on both seeds tried. So the two together pass the test and do not mend the bug: a second copy must follow within the 84 ms that the step has to spare, and a burst takes both. They also reorder ordinary traffic, and let one old packet in each datagram double a link's load.
-
-Two more ways were only worked out. A step from the link's certificate, of three delays and 150 ms, needs 4.5 s for this route, where intervals close after 3 s; it would mend routes with one or two long links.
-An allowance for packets that cannot outlive a repair is [cover for a dropper](bug-overdue-at-one-end.md) whose accomplice sends them. What is left is a longer lifetime, which delays every summary and promise 2 with it.
-
-**Test.** `AnIngressThatSendsOldPacketsOverVeryLongLinks.FramesNoOne` is expected to fail. On seeds 1 to 6, four sound segments and two correct routers become `lossy`. Its scenario is `tests/hostile/open/edge-of-life.yaml`.

@@ -1,25 +1,0 @@
-# home-through-the-unstable: a victim's home ran through an attacker that was `unstable`
-
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A victim of a compromised router that alters packets and resets its links is now and then harmed for over 30 s, though a clean way exists.
-
-**How it showed.** In random scenario 2012381 a victim's home ran through a router that was `unstable` as a whole and altered every packet, beside a
-clean way. After the first mend the scenario still failed on 3 to 8 of seeds 1 to 24.
-
-**Cause.** One router that had merely been on a spoiled route outweighed any number of `unstable` verdicts. And a victim that starved on the clean way went back each time that the attacker's links came up.
-
-**Fix.** For an egress that has suspects, what is `unstable` weighs as much as eight such routers: at first only in the search for its home, and now in every choice.
-A starving victim goes back to a suspect that is `unstable` as a whole only if it loses 90%, [as for what is `lossy`](bug-back-to-the-excluded.md).
-
-**What is left.** With both rules it failed on none of seeds 25 to 72, but still does on seed 21, where the victim stays from the first harm on. Why is not traced.
-
-**Tried.** To treat a suspect at an end of an `unstable` link in the same way: none of 72 seeds failed. It is the lead, but what it costs beside honest links that flap has not been measured, and it is not kept.
-
-**Test.** `OnEverySeed.AVictimLeavesAnAttackerThatIsUnstable`, is expected to fail. About one seed in fifty does, and none of the first 50 any more, so it tries up to 200 from there on. `Steering.AVictimPrefersARouterThatWasMerelyOnItsRouteToWhatIsUnstable` guards the first mend.
-
-**Cost.** Each choice for such an egress walks the excluded set once more. A victim can starve beside a correct suspect that is `unstable`, until that probation ends.
-
-**Second reader.** Of the first mend: checked that the new weight stays below a suspect's and far below a bar.
-A tester read the second mend and found no fault, but did not run it on real processes.
-
-A tester found the longer search as strict about this bug. But seeds 1 to 50 are no longer run, so nothing notices if they fail again. Of seeds 1 to 700, six fail (55, 92, 110, 238, 279 and 674), and a few commits earlier none of the 200 did: any change can leave the search empty.

@@ -1,35 +1,0 @@
-# hub-of-crashers: a hub that never failed was `unstable` as a whole, because three neighbours kept crashing
-
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A hub that never fails is `unstable` as a whole if more than `f` of its busy neighbours keep being cut off for about half a second or less, long enough to fail that link but not an idle one that each has besides.
-
-**How it showed.** A tester had three neighbours of a hub crash four times each. Once the links' verdicts were lifted the hub was `unstable` for 10 minutes, and traffic that had nothing to do with them left it.
-
-**Cause.** The segments through the hub had overdrawn their rations, and each verdict counted against every router but its author. No `f` others explained all three.
-
-**Fix.** A verdict for an overdrawn ration says whom it *spares*: the routers whose links in the segment have not failed lately, or only toward a router that was left in a smaller island, as in [cut-twice](bug-cut-twice.md).
-The segment is excluded as before. Any other verdict spares nobody, nor does this one if the segment has offended in another way too.
-
-**Test.** `AHubWhoseNeighboursKeepCrashing`, with crashers at the segments' ends and inside them. `AHubWhoseOwnLinksKeepFailing.IsStillCalledUnstable` is the control.
-
-**Cost.** A new field in a declaration. A router that resets only links by which it cuts off smaller islands is not `unstable` as a whole for that. It is their only way, and each of those segments is still excluded.
-
-**Second reader.** On real processes the first case holds, also if all the hub's other neighbours have just restarted. But a tester cut each of three leaves off for 0.12 s every 6 s, and after 19 s the hub was `unstable` and other traffic left it, though no packet was lost. With cuts of 1.5 s it was not.
-Such [short cuts](bug-cuts-are-lossy.md) are counted by the leaf, and a leaf said that it [was cut off](bug-cut-twice.md) only if a link went down.
-Now it also says so if the links whose cuts it counts in one second leave it in a smaller island: `AHubWhoseLeavesKeepBeingCutOffForAMoment.IsNotCalledUnstable`.
-A cut shows only on a busy link. So a router with a second, idle link cannot tell that it was cut off as a whole, and its verdict counts against its neighbour as for any link that fails.
-
-A tester saw real leaves spare their hub now. With an idle link each to a second hub, the first was `unstable` after 19 s and the second after 38 s, though neither failed and no packet was lost. That breaks promise 2, which `IsNotCalledUnstableThoughTheyHaveIdleLinks` shows.
-
-**Second fix.** A link's verdict spares the neighbour if the link has had short cuts lately, and its other offences alone would give it no verdict. That test now holds, and `PutsAVerdictDownToCutsOnlyWhile...` is the control.
-With seven cuts of 0.18 s, 6 s apart, the hub was `unstable` on 2 seeds of 2 before. Now it is on none, with cuts of 0.18, 0.3, 0.35, 0.5 and 0.8 s.
-The cost: a router that really is cut off for such moments, or feigns that, can escape `unstable` as a whole. Each of those links is still excluded.
-
-**What is left.** Cuts that are far enough apart each fail the busy link, and the idle one outlasts them. With two cuts 50 s apart the hub was `unstable` in 4 runs of 4 at 0.35 s, in 2 at 0.5 s, and in none at 0.6 s.
-`AHubWhoseLeavesAreTwiceCutOffForAThirdOfASecond` is expected to fail.
-
-**Tried.** An idle link counted as cut too if it had lost a datagram at about that time. On wires that lose 1%, the hub was then `unstable` on no seed of 16, against all.
-But chance loses such datagrams too: a hub whose own links kept failing was found on only 4 seeds of 16, against all. It is not kept.
-
-**Second reader.** A tester repeated the case with idle links on real routers: both hubs were `unstable` before the second fix, and neither with it.
-A hub that was itself cut off under load, five times for 0.18 s or for 1.5 s, got the same verdicts with the fix as without, and was `unstable` as a whole at the second long cut. The test that lost its mark has the same check.

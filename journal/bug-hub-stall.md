@@ -1,33 +1,0 @@
-# hub-stall: one neighbour could make a single poll of a hub outlast the dead time
-
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A router that sends each packet on a new route costs a hub memory for every segment that the map has: by calculation some 700 MB on Harrowgate, and gigabytes if `k` is 3; and such a crowd can put off the verdict on a segment as thin as its own beyond a minute.
-
-**How it showed.** One neighbour sent 20,000 empty packets a second, each on a random route through Harrowgate's largest router. Its longest poll took 140 ms after 9 s, and over 300 ms after 30 s. The dead time is 250 ms.
-
-**Cause.** Any packet may create segments, and twice a second one poll sorted and walked them all. Each took 300 bytes for every interval, in a vector that doubled.
-
-**Fix.** Segments stay in order, and a poll keeps a tenth of them (or 2,048). In a crowd, one with no recent packet or question is kept only every 1 to 4 s. None is refused or forgotten, so nothing reads as fine for want of room.
-Segments wait to be opened in queues by thickness, which take turns. An interval with few packets takes 192 bytes, and no room is kept spare. Verdicts that wait for a slot no longer each search for one every second ([full-slots](bug-full-slots.md)).
-
-**Test.** `ACrowdOfSegments` counts work and bytes. `IsKeptATenthInEachPoll...` and `TakesUnderThreeKilobytes...` fail without the fix. Two more show that a crowd neither hides loss nor gives a verdict.
-In the first case (`ANeighbourThatSendsEachPacketOnANewRoute`, seed 1, on a busy machine) the longest poll is now 21 ms after 9 s, 37 ms after 30 s, and 60 ms at the most in 75 s.
-At 100,000 packets a second it is 55 ms, against 670. All 640 routers together grew by 1.2 GB in the 75 s, and by 0.9 GB in 24 s at the higher rate, where they had grown by 2.2 GB in 30 s.
-
-**What is left.** Only the map and the packet rate bound the memory, and a poll still grows with it, at a tenth of the pace. `TakesUnderAGigabyte...` is expected to fail.
-
-**Tried.** A budget of segments for each neighbour, beyond which an arriving packet was not counted, and so read as "did not arrive". A correct neighbour relays the attacker's routes, and so spends its own budget.
-With a budget of 16, and one ingress that used 576 routes through one link, 199 exclusions held no attacker, against none without it. A larger budget only needs more routes, and to call such packets fine would hide loss. It was taken out.
-To forget settled intervals early would let a dropper void the far end's account, by withholding one answer. A true bound needs a limit on routes that every router can check, which is a change of protocol.
-No thriftier form of the counts gives one. The far end may ask about any segment, and the answer must tell one packet from none, so a router must remember which of them were used. A segment with one packet takes 352 bytes, and the test allows 89.
-
-Against a crowd as thin as the victim, two more kinds of queue were tried. One for repeated openings changed nothing: there was no verdict within 60 s. With queues by how many segments the next router has, the test's verdict came after 43 s.
-But 300 more packets, on segments through the dropper itself, put it off beyond 60 s again. Neither is kept.
-Read, not shown: a full status still reads every segment at once.
-
-**Cost.** In a crowd of over 32,768, the first opening of a segment that has fallen idle can be up to 3.5 s later. No change of format.
-
-**Second reader.** A crowd of 70,000 one-packet segments that nobody answered kept a dropper of 1,000 packets, which withheld its summaries, from any verdict for over 60 s: each repeat waited behind the whole crowd.
-Hence the queues by thickness (`KeepsNoThickerOneWaitingForItsOpenings`, which failed before). A crowd as thick as the victim still does that, and `KeepsNoneWaitingThatIsAsThinAsItsOwn` is expected to fail. Reading found no credit or debit that a missed tick changes.
-
-Another read the queues, and found no way to keep one from its turn.

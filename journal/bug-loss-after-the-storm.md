@@ -1,18 +1,0 @@
-# loss-after-the-storm: a stream goes on losing a few percent after every fault is over
-
-**State:** tried and failed.
-**Known issue:** On links that are sized to their load, a stream can still lose about 5% a minute after an overload has ended, where it used to lose nothing.
-
-**How it showed.** The acceptance scenario `calm-after-storm` misses its limit of 2% on `settled_loss`, on its own seed, and with 5.3% on seed 101. Fixes caused this.
-
-| code | `settled_loss` on seeds 12, 103, 104 and 105, in % |
-|---|---|
-| before links were [shared among ingresses first](bug-false-victims.md) | 0, 0, 0, 0 |
-| with that | 0.3, 0.3, 2.6, 0.9 |
-| and with [shunning](bug-congestion-excuse.md) | 3.3, 0.4, 2.1, 0.3 |
-
-**Cause.** It comes with the new sharing, and was not traced packet by packet. The likely cause: these links lose 1% by design, and a stream that was claimed as a victim used to be spared that, as victims had four fifths of a link. Shunning caused only 4 of some 1,200 logged moves in the last 40 s.
-
-**Tried.** [To suspect fewer queues](bug-doubts-an-honest-queue.md) took seed 12 from 5.8% to 3.3%. The new sharing is kept, since before it one surge left other ingresses' customers a fifth of their packets, and a rescued victim could lose a fifth.
-
-**Test.** Those two runs are among the `MISSES` of `tests/acceptance/test_scenarios.py`: they are expected to fail by that limit, and by no other check.

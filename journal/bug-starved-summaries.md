@@ -1,26 +1,0 @@
-# starved-summaries: sound segments through a thin link become `lossy`
-
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** A router that spreads a few packets over thousands of segments through one thin link can get sound segments called `lossy`, as the link cannot carry their summaries in time.
-
-**How it showed.** 400 tiny packets a second, over 3,600 segments through a link of 1 Mbit/s, gave 179 to 222 exclusions with no attacker in them. Over 120 segments they gave none.
-
-**Cause.** A link gives summaries a fixed share, an ingress chooses how many segments need one, and five unanswered openings are a debit in any case. Repeats queue behind the first opening, and add to the crowd.
-
-**Fix.** Summaries that wait for a link take turns by the way that they came, nearest router first, and only then by segment. So made-up summaries, which must name their maker, crowd out only its own way.
-And they may use [what reports leave](bug-inquiries-crowd-summaries.md) of a link. A repeat is not queued behind a summary of its own segment. That does not mend real packets over many segments, whose summaries come from correct routers.
-
-**Tried.** A repeat that replaces the opening which still waits [did not mend the small cases](bug-inquiries-crowd-summaries.md), and was taken out. Beyond that it needs the bound on routes that [hub-stall](bug-hub-stall.md) lacks.
-
-To drop the repeat instead was kept: in 15 runs with 144 to 576 segments on 0.1 Mbit/s it took the false exclusions from 27 to 15, and in [`excuses`](bug-lossy-hubs.md) from 198 to 3. On a map whose ways are all alike it changed nothing.
-To give a router's own summaries the turns of the ways that their counterparts come by helped in some small runs and harmed in others, and left 79 in `excuses`. It was not kept.
-
-**Test.** `AnExchange.IsNotRepeatedBehindASummaryOfItsOwnThatStillWaits`. `AnIngressThatUsesEverySegmentThroughAVeryThinLink` is expected to fail: 576 segments and 0.1 Mbit/s give 25 false exclusions, and the same packets over 24 segments none.
-The first case takes minutes, and is kept as a disabled test, `AnIngressThatUsesEverySegmentThroughOneLink`.
-
-**Second reader.** The small test has the first one's map, attack and check, and its control shows that the same packets alone give no verdict. Since openings take turns by thickness it gives 34 false exclusions.
-A router need not even send packets. Made-up summaries for 900 segments got a sound one called `lossy` on 1 Mbit/s, and for 60 on 0.1 Mbit/s, both before and after
-[the cap on summaries](bug-control-before-data.md). `JunkSummaries` shows that, and holds with the fix. A tester read the fix and found no fault, but ran no attacker against it.
-
-Another read the rule on repeats: the lines of two segments never share a name, so only a router of a segment can hold back its repeats. In the simulator, with 36 streams over 0.1 Mbit/s and three seeds,
-crashes and pauses gave no verdict, and a silent dropper became `lossy` at the same moment, with and without the rule.

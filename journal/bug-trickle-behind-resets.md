@@ -1,23 +1,0 @@
-# trickle-behind-resets: a thin route stays with a dropper that resets its links
-
-**State:** tried and failed.
-**Known issue:** A dropper that resets a link after each packet that it drops keeps the routes of about one packet a second, and goes on harming them.
-
-**How it showed.** docs/limits.md admitted it, and the test below shows it. [An earlier review](check-review.md) counted up to 17 packets in three minutes.
-
-**Cause.** Each strike looks like one failure of one link. On a thin route they come too seldom to keep that link `unstable`.
-
-**Tried.** With [shunning](bug-congestion-excuse.md) and the rules built on it, the harm still lasts 656 to 830 s on seeds 1 to 8: the attacker is only `unstable`, and the busy victim too returns after ten minutes.
-
-Three rules were tried, each on top of the last. None is kept.
-
-| rule | seeds of 8 with harm for over 60 s |
-|---|---|
-| a link's first failure under our traffic makes a suspect of a router that is in any other verdict | 8 |
-| a suspect that is in any verdict stays in doubt for a day | 5 |
-| so does every router that another's verdict names, suspect or not | 4 |
-
-With all three, the same one of 200 random scenarios failed as without. But they send traffic away for a day from any router that has crashed twice, and the last lets one liar do that to its neighbours.
-What a thin route has seen before its first loss is a few failed links, just as of a router with bad wires. At one packet a second and 2%, that loss comes after more than a minute in three cases of ten.
-
-**Test.** `ADropperThatResetsALinkAfterEachStrike.LosesItsThinRoutesToo` is expected to fail. On seeds 1 to 6, the last harm comes 656 to 830 s after the first. Its scenario is `tests/hostile/open/trickle-behind-resets.yaml`.

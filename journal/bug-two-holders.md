@@ -1,14 +1,0 @@
-# two-holders: two routers that hold packets make them expire elsewhere
-
-**State:** tried and failed.
-**Known issue:** On a route of over eight routers, two compromised routers that both delay packets can make all of them expire with no verdict.
-
-**How it showed.** On a line of 20 routers, the fourth holds packets for 1.3 s and the tenth for 1.15 s.
-
-**Cause.** [The deadline stops growing](account.md#the-far-end-of-the-deadline) at the eighth router. Beyond it, packets may expire at correct routers, and that is excused.
-
-**Tried.** With [a backstop on raw loss](bug-every-allowance.md), which was not kept, the segment in which the packets expire was excluded. The holders were not. To find those takes a deadline that grows along the whole route.
-The backstop that was kept leaves these packets out. That segment is sound, and sees just what it sees when one faulty ingress sends old packets (`AnIngressThatSendsOldPacketsFar`), so one router could have any segment excluded.
-By reading, a second threshold for overdue packets would catch this scenario's second holder, but not one that holds a little less.
-
-**Test.** `TwoHoldersOnALongRoute.LeaveNoSegmentThatLosesEverythingUnexcluded` is expected to fail. On seeds 1 to 6, there is no verdict in 80 s. Its scenario is `tests/hostile/open/two-holders.yaml`.

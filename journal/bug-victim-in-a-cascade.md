@@ -1,17 +1,0 @@
-# victim-in-a-cascade: a large victim loses half its packets on its way round a convicted hub
-
-**State:** tried and failed.
-**Known issue:** If a hub is convicted and its load overfills the links around it, a large victim can lose over half of its packets for some seconds, a large part for the next 40 s, and 7% after that.
-
-**How it showed.** The acceptance scenario `cascade` misses its limit of 2 on `outage_s`: it is 8. The attacker is still bypassed and named within half a second. It held before links were [shared among ingresses first](bug-false-victims.md), so a fix caused this.
-
-**Cause.** A rescued victim now gets a third of a full link, where it got four fifths, and this one needs more. That is not all of it: see below. [Shunning](bug-congestion-excuse.md) is not the cause: it stops in so full a mesh, and the outage is still 8 s, though the settled loss is now 7%.
-
-**Tried.** With four fifths for rescued victims alone, `outage_s` was 3, still a miss, and the settled loss 2% in place of 18%. But any ingress can call its junk rescued. Small customers beside such a hog then lost 32 to 46%, and one was out for 6 s, which breaks promise 5 at one router's will.
-With four fifths for all victims, as before, `outage_s` was 4.
-That is the worse bug, so the third stays. A lead: give the larger part only for a while after a verdict, and only on the word of an ingress whose route that verdict has barred.
-
-**Test.** `cascade` is among the `MISSES` of `tests/acceptance/test_scenarios.py`: it is expected to fail by that limit, and by no other check.
-A tester found with faked outputs that a run which holds, another check or another limit each fail such a test. The miss has a ceiling of 10 s.
-
-**Second reader.** With faked outputs, a figure over the ceiling, or one that is no number, fails the test. The ceiling binds only the simulator's figure, and not the one that `scripts/check-run` works out.

@@ -1,0 +1,15 @@
+# Bugs
+
+One page for each bug that was found at `3b1411c` or since: how it showed, its cause, its fix, its test and what it cost.
+
+A bug that is only partly fixed is classed by what remains of it.
+
+- **Impossible:** its page argues, for all that remains, that no fix can exist without breaking another promise.
+- **Tried and failed:** its page records a real attempt at what remains.
+- **Not reached:** some of what remains has neither. A fix that was only weighed, or put aside for its cost, counts as not reached.
+
+Each page opens with its `State`. To list the pages of one class:
+
+    grep -l 'State:.*not reached' journal/bugs/*.md
+
+[The known issues](../../docs/known-issues.md) lists those that are open.

@@ -1,0 +1,24 @@
+# back-to-the-excluded: a starving victim was sent back to its attacker, through what is `lossy`
+
+**State:** partly fixed; the rest was tried and failed.
+**Known issue:** A victim whose only clean way carries under a tenth of it goes back through the dropper that is excluded as `lossy`, and is harmed for good.
+
+**How it showed.** A victim that lost 40% on the clean way went back to a 2% dropper for good. Also in six random seeds, and in 12 of the attack matrix's 144 runs. A restart of its ingress sent a victim back to any attacker that had no verdict.
+
+**Cause.** For traffic that starves, what is `lossy` and a suspect whose pause is over were only dear. And suspects were kept only in memory.
+
+**Fix.** A suspect that is `lossy`, or inside such a segment, stays a suspect for a starving bucket, unless that loses 90%. Traffic that has nothing against those routers may still use them for relief.
+An ingress writes its suspects to disk with its record of harm, within about a second, and with them the routers that it [shuns for a day](readmitted-dropper.md). It forgets their pauses and their levels above 1, and what only [thin traffic](thin-victim-comes-home.md) shuns.
+
+**Tried.** To let no starving traffic cross what is `lossy`. Overloaded pinned scenarios then failed, apparently for want of that relief.
+
+**What is left.** A bucket that loses 90% goes back, by choice: its detour hardly delivers. The dropper is then not bypassed.
+
+**Test.** `AVictimWhoseCleanWayIsTooThin.DoesNotGoBackToWhatIsExcluded`, which was expected to fail: on seeds 1 to 8 the harm lasts 14 to 19 s, where it lasted to the end. `AVictimWhoseIngressRestarts.*`.
+Expected to fail: `AVictimWhoseCleanWayCarriesUnderATenthOfIt.*`.
+
+**Cost.** That victim now loses half of its packets, in place of 2%. One more write to disk when an ingress's suspects change, at most once a second.
+After a restart, traffic starts on a router that is only shunned, and leaves it within 10 s.
+
+**Second reader.** On real processes a tester saw the harm end after 17 s beside a way for half of the victim, and last to the end beside one for under a tenth, in two runs.
+Suspects outlasted one restart of the ingress in three runs. A second restart 15 s later made the link to the clean way `unstable`, and the victim went back to its suspect for those 30 s.

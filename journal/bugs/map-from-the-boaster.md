@@ -1,0 +1,45 @@
+# map-from-the-boaster: a liar drew the operator's map, or set the date of a verdict
+
+**State:** partly fixed; the rest is impossible.
+**Known issue:** If every router that `tally` asks is compromised, they can show links as down, `lossy` or `unstable` that are not; and the state `full`, and the date of a verdict, go by most of those asked, though `tally explain` says so if dates are disputed. Ask 2f + 1 routers.
+
+**How it showed.** A router that claimed to reach most others had healthy links shown as accused or down, blanked the page's map,
+or froze it with 30,000 routers. One liar could set the date in "Since".
+
+**Cause.** One router's map was used, and the earliest date.
+
+**Fix.** Up to 2f + 2 routers are asked for their maps (`src/cli/incident/map.cc`). Where these differ, each hands over the
+certificates and signed advertisements in question, by the new command `advertisement`, and the latest that verify decide which
+routers and links there are, which are down, and each router's generation (`signed_map.cc`). So one correct router is enough. The
+rest goes by majority, as all does without the operator's key. A split is `disputed`, and `accused` needs proof. The f earliest and
+the f latest dates are left out.
+
+If 2f routers or fewer are asked, and they differ on what is `lossy` or `unstable`, each hands over the signed declarations of those links' and segments' ends, liftings included, by the new command `declarations` (`declarations.cc`).
+The tool draws the excluded set from those, the pardons and the proven blame. That decides the link's state, whether the verdict is doubted, and its epoch and reason. So one correct router is enough here too.
+If so few give dates that are over 6 s beyond those shown, `tally explain` gives the whole range and calls the date disputed. Of 2f + 1 or more, a majority includes a correct router, and nothing changes.
+
+**Tried.** To check a map on which all agree would not help. An advertisement is signed only when something changes, so liars can
+replay one from when a link was down, and nothing but a later one shows it to be old. Dates and `full` are signed by no one, and signing
+them would not help: each is one router's own experience. A correct router may have been told of a verdict late, or have heard of no overflow, so two liars
+beside one correct router can say exactly what two correct routers say beside one liar.
+That routers now [prove their names](harm-on-anothers-route.md) does not end it: liars hold their real keys, and the router whose old advertisement they show is not asked.
+Nor does [a muster](paused-answers.md), though its answers are fresh: liars can leave them out, and are then just like correct routers that were cut off while that link was down. Those must be believed, so for links that are shown as down no fix is possible.
+The same holds for a declaration that was lifted later. One that was never signed could be caught, but is not looked for if all agree: liars that are alone would only have to
+pass for routers of the last release, which have no such command and must be believed during an upgrade.
+
+**Test.** Both tests of `tests/e2e/test_declarations.py` fail without the last fix.
+`test_one_correct_router_is_enough_for_the_map` and `test_an_old_or_forged_advertisement_counts_for_nothing_beside_the_latest`,
+in `tests/e2e/test_weighed_words.py`, fail with the vote alone. The latter's last check, of liars only, is expected to fail.
+`test_liars_that_come_first_do_not_draw_the_map` and `test_a_liar_sets_neither_the_date_nor_the_reason_of_a_verdict`, in
+`test_proven_blame.py`, fail with only the first fix. The former's checks of the vote now also run without the key. The first case,
+in `test_lying_router.py`, passes.
+
+**Cost.** Few routers that differ are asked once more for each end in question, for at most 10 s. If none of them has that command yet, the verdicts are doubted, and the links in dispute are shown as up or down.
+A compromised router among those few can show a declaration of its own, or a lifting, that it has sent to no one else. The page and `show exclusions` give the middle date without the range.
+Up to 2f + 2 routers write out a full status, where one did. Each is asked once more for each router in dispute, for at
+most 10 s. For a running mesh, "Since" and the spread leave out up to f correct routers at each end.
+
+**Second reader.** The first fix chose by the commonest claim, so a liar that made that claim and came first still drew the map.
+The vote is that reader's. Another found that two liars of three won it, and that one of two could add routers and links, double
+each link by swapping its ends, and set generations. The check of signatures is that reader's.
+A third cut one of two correct routers off before a real `unstable` verdict: the links were `disputed` before the last fix, and are now `unstable`. If both routers still run a release without the command, they are shown as up, which is worse than before. One liar of four could not hide a declaration by putting a dead certificate in it.

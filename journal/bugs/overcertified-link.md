@@ -1,0 +1,17 @@
+# overcertified-link: a link that is certified for more than it carries becomes `lossy`
+
+**State:** impossible.
+**Known issue:** A full link whose certified capacity is more than its wire carries becomes `lossy`, though both its routers are correct: certify less, or nothing.
+
+**How it showed.** docs/limits.md admitted it, and the test below shows it.
+
+**Cause.** The queue shapes to the certified figure, so the excess is lost on the wire, where it cannot be pleaded as overflow.
+
+**Why it stays.** A dropper on a link with room can delay and withhold datagrams exactly as a slower wire would, so both ends' neighbours see the same in either case. One of the two must be misjudged.
+To [measure](uncertified-link.md) certified links too would pass the test below, but every dropper could then escape exclusion on every link, and no floor could be relied on.
+So the operator chooses for each link: a certified capacity is held to, and a link without one is measured. The verdict blames nobody, and `tallyd` raises an alarm with the rate that it found.
+
+**Test.** `AFullWire.GivesNoVerdictIfItIsCertifiedForTooMuch` is expected to fail. Its scenario is `tests/hostile/open/overcertified-link.yaml`.
+
+**Second reader.** A tester agrees that no rule can both spare this link and exclude a dropper that mimics it. Which to give up is a choice, and on uncertified links it is made the other way.
+The argument covers the verdict, but not the outages: a real wire of 10 Mbit/s, certified for 50 and offered 20, failed every 2.5 s and delivered about a fifth. To pace it without pleading overflow has not been tried. The alarm came after 4 s.
