@@ -11,7 +11,7 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
-BETWEEN_ROUTERS = "(tallymesh.type == 0x61 || tallymesh.type == 0x62)"
+BETWEEN_ROUTERS = "(tallymesh.type == 0x71 || tallymesh.type == 0x72)"
 RAW_IP = 101
 SCENARIO = """
 topology:
@@ -101,7 +101,7 @@ def test_declarations_and_summaries_show_their_segments():
     summary = part(15, part(1, part(1, part(1, b"\x01\x02\x03"))))
     chunk = bytes(4) + b"".join(bytes([len(message)]) + message for message in (declaration, summary))
     footer = b"\x02" + bytes(6)
-    datagram = b"\x62" + bytes(8) + chunk + footer + struct.pack("<H", len(footer)) + bytes(12)
+    datagram = b"\x72" + bytes(8) + chunk + footer + struct.pack("<H", len(footer)) + bytes(12)
     rows = dissect(as_capture([datagram]), "tallymesh", "tallymesh.verdict", "tallymesh.segment")
     assert rows == [[["unstable"], ["7>*>9", "1>2>3"]]]
 

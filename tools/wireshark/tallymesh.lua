@@ -5,7 +5,7 @@
 --   tallymesh.route == 7 && tallymesh.missing             reports of loss on routes through router 7
 local tallymesh = Proto("tallymesh", "Tallymesh")
 
-local PORT, GREETING, SEALED = 7475, 0x61, 0x62
+local PORT, GREETING, SEALED = 7475, 0x71, 0x72
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local NOTHING, FRAMES, CHUNK = 0, 1, 2
 local HAS_TIME, HAS_LAG, HAS_STRAY, HAS_DELAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 3, 4, 1, 2, 4 -- bit numbers

@@ -1,7 +1,7 @@
 // What crosses a link, as UDP payload. The first byte holds the format's version and the datagram's type.
 //
-//   greeting:  0x61 | sender (2) | pb::Greeting | tag (16)
-//   sealed:    0x62 | sender (2) | counter (6) | content | footer | the footer's size (2) | tag (12)
+//   greeting:  0x71 | sender (2) | pb::Greeting | tag (16)
+//   sealed:    0x72 | sender (2) | counter (6) | content | footer | the footer's size (2) | tag (12)
 //
 // The counter is new for every transmission, and is the nonce of the tag. The content is nothing, or frames (each a
 // length (2) and a packet or report), or an index (4) and a chunk of the control stream. The footer comes last so
@@ -24,7 +24,7 @@
 
 namespace tallymesh::wire {
 
-inline constexpr uint8_t kVersion = 6;  // versions count packets differently, so a mixed segment would be accused
+inline constexpr uint8_t kVersion = 7;  // versions count packets differently, so a mixed segment would be accused
 enum class DatagramType : uint8_t { kGreeting = kVersion << 4 | 1, kSealed = kVersion << 4 | 2 };
 
 inline constexpr size_t kAddressSize = 3;  // the type and the sender
