@@ -98,6 +98,7 @@ struct Event {
 
   bool one_way = false;     // cut, partition
   Disk disk = Disk::kKept;  // crash
+  bool reboot = false;      // crash: of the whole host, and not only of the router's process
   Impairment impairment;    // impair
   Duration step{};          // clock_step
   std::string customer;     // surge

@@ -163,7 +163,7 @@ std::string to_yaml(const Event& event, const Scenario& scenario) {
   if (!event.at) fields.raw("when", "first_verdict");
   fields.s("at_s", event.at).raw(name_of(event.kind), details_text(event, scenario)).s("for_s", event.lasts);
   if (event.disk != Disk::kKept) fields.raw("disk", kDiskNames[static_cast<size_t>(event.disk)]);
-  return fields.flag("one_way", event.one_way).text();
+  return fields.flag("one_way", event.one_way).flag("reboot", event.reboot).text();
 }
 
 std::string to_yaml_without_topology(const Scenario& scenario) {

@@ -49,6 +49,7 @@ void Director::end(size_t index) {
 void Director::begin_at(RouterId router, const Event& event, Duration now) {
   switch (event.kind) {
     case Kind::kCrash:
+      if (event.reboot) machine(router).lose_memory();
       return machine(router).crash(event.disk);
     case Kind::kPause:
       return machine(router).pause();

@@ -80,7 +80,9 @@ void Machine::boot() {
   const Boot boot{.seed = plan.secret("boot", boots_++ << 16 | number(id_)),
                   .now = monotonic_time(now_),
                   .wall_clock = true_time(now_) + clock_error_,
-                  .stored = disk_.contents()};
+                  .stored = disk_.contents(),
+                  .is_whole = mark_ && std::chrono::abs(*mark_ - clock_error_) <= Boot::kLargestClockShift};
+  if (!boot.is_whole) mark_.reset();
   if (world_.options.stages) custom_stage_ = world_.options.stages(plan, id_);
   has_custom_stage_ |= custom_stage_ != nullptr;
   Stage* stage = custom_stage_ || !intruder_ ? custom_stage_.get() : &intruder_->attacker();
@@ -105,6 +107,7 @@ void Machine::crash(scenario::Disk aftermath) {
   if (router_) earlier_ += scenario::Totals::of(router_->counters());
   router_.reset();
   disk_.lose_power(aftermath);
+  if (aftermath != scenario::Disk::kKept) mark_.reset();  // it no longer matches
   free_at_ = {};
 }
 

@@ -29,6 +29,8 @@ class Machine final : private Host {
 
   // Calls nest: it runs again once every crash and pause has ended.
   void crash(scenario::Disk aftermath);
+  // With crash(), if the whole machine went down, and not only the router's process.
+  void lose_memory() { mark_.reset(); }
   void restore_power() { --crashes_; }
   void pause() { ++pauses_; }
   void resume() { --pauses_; }
@@ -57,6 +59,7 @@ class Machine final : private Host {
   std::optional<MeshTime> synchronised_time() const override;
   void deliver(Bytes packet) override;
   void store(uint64_t ticket, const std::string& key, const std::string& value) override;
+  void mark_store() override { mark_ = clock_error_; }
   void log(const pb::Event& event) override;
 
   void boot();
@@ -71,6 +74,7 @@ class Machine final : private Host {
   Duration search_time_;
   Duration clock_error_;
   Disk disk_;
+  std::optional<Duration> mark_;  // clock_error_ when it was last set
   Customers customers_;
   std::unique_ptr<Intruder> intruder_;
   std::unique_ptr<Stage> custom_stage_;

@@ -57,10 +57,16 @@ size_t customer_mtu(size_t datagram_bytes);
 std::string check_config(const RouterConfig& config);
 
 struct Boot {
+  // A snapshot of memory holds the mark. So the mark is void once the wall clock has been set by more than this since
+  // the last seal.
+  static constexpr Duration kLargestClockShift = 10s;
+
   crypto::Secret seed{};  // fresh for every start: the router's only source of randomness
   Instant now;
   MeshTime wall_clock;  // read once; from here on the router keeps time by the monotonic clock and its neighbours
   std::map<std::string, std::string> stored;  // what Host::store was given. Anything may be missing, old or damaged
+  // The host's mark proves that `stored` has every write that was confirmed: see Host::mark_store.
+  bool is_whole = false;
 };
 
 }  // namespace tallymesh
