@@ -3,6 +3,7 @@ project(tallymesh VERSION 0.2.0 LANGUAGES CXX)
 
 include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/units.cmake)
 include(cmake/targets.cmake)
 include(cmake/page.cmake)
 

@@ -1,12 +1,10 @@
 # One static library, tallymesh_NAME, from the files in a folder whose last part is NAME, except a program's main.cc.
 # Its headers are included by a path that begins with the folder's name, or for a part of `tally` with cli/.
 function(tallymesh_library folder)
-  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cc ${folder}/*.h)
-  list(FILTER sources EXCLUDE REGEX "main\\.cc$")
   cmake_path(GET folder FILENAME name)
   string(REGEX MATCH "^(src/core|src|testbed)" root ${folder})
-  add_library(tallymesh_${name} STATIC ${sources})
-  set_target_properties(tallymesh_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  add_library(tallymesh_${name} STATIC)
+  tallymesh_folder_sources(tallymesh_${name} ${folder})
   target_include_directories(tallymesh_${name} PUBLIC ${PROJECT_SOURCE_DIR}/${root})
   target_link_libraries(tallymesh_${name} PUBLIC ${ARGN})
 endfunction()

@@ -14,7 +14,7 @@ namespace fs = std::filesystem;
 using Local = asio::local::stream_protocol;
 
 constexpr size_t kLongestRequest = 1 << 20;
-constexpr std::chrono::seconds kPatience{10};
+constexpr std::chrono::seconds kLongestSession{10};
 constexpr std::chrono::milliseconds kPauseAfterError{100};
 
 void answer(const ControlServer::Handler& handler, const std::string& text, const ControlServer::Reply& reply) {
@@ -29,7 +29,8 @@ void answer(const ControlServer::Handler& handler, const std::string& text, cons
 
 class Session : public std::enable_shared_from_this<Session> {
  public:
-  explicit Session(Local::socket socket) : socket_(std::move(socket)), deadline_(socket_.get_executor(), kPatience) {}
+  explicit Session(Local::socket socket)
+      : socket_(std::move(socket)), deadline_(socket_.get_executor(), kLongestSession) {}
 
   void serve(const ControlServer::Handler& handler) {
     deadline_.async_wait([self = shared_from_this()](std::error_code) { self->socket_.close(); });

@@ -8,12 +8,12 @@ namespace tallymesh {
 namespace {
 
 constexpr Duration kSpacing = 5ms;
-constexpr Duration kPatience = 250ms;  // then the datagram was dropped
+constexpr Duration kLongestDeparture = 250ms;  // then the datagram was dropped
 
 }  // namespace
 
 bool Departures::wants_sample() const {
-  return std::chrono::abs(Clock::now() - asked_) > (awaited_ ? kPatience : kSpacing);
+  return std::chrono::abs(Clock::now() - asked_) > (awaited_ ? kLongestDeparture : kSpacing);
 }
 
 void Departures::ask(int socket, msghdr& message, const Endpoint& to) {

@@ -12,8 +12,8 @@ namespace {
 
 using Tcp = asio::ip::tcp;
 
-constexpr size_t kLongestRequest = 8 << 10;
-constexpr auto kPauseAfterError = 100ms;  // out of descriptors
+constexpr size_t kLongestHttpRequest = 8 << 10;
+constexpr auto kPauseAfterAcceptError = 100ms;  // out of descriptors
 
 }  // namespace
 
@@ -41,7 +41,7 @@ ScrapeServer::~ScrapeServer() {
 // Takes those that came during the last look together, or each would have to wait for a look of its own.
 void ScrapeServer::accept() {
   acceptor_.async_accept([this](std::error_code error, Tcp::socket socket) {
-    pause_.expires_after(error ? kPauseAfterError : 0ms);
+    pause_.expires_after(error ? kPauseAfterAcceptError : 0ms);
     pause_.async_wait([this](std::error_code) { accept(); });
     if (!error) admit(std::move(socket));
     for (size_t taken = 1; !error && taken < kMostConnections / 2; ++taken) {
@@ -75,7 +75,7 @@ void ScrapeServer::read(const Shared& connection) {
     if (waiting_.empty()) asio::post(thread_, [this] { answer_waiting(); });
     waiting_.push_back(connection);
   };
-  asio::async_read_until(connection->socket, asio::dynamic_buffer(connection->text, kLongestRequest), "\r\n\r\n",
+  asio::async_read_until(connection->socket, asio::dynamic_buffer(connection->text, kLongestHttpRequest), "\r\n\r\n",
                          on_request);
 }
 

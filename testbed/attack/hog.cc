@@ -7,8 +7,8 @@ namespace {
 
 constexpr size_t kTours = 100;  // for each neighbour: enough for every name to have a share of every queue
 constexpr int kAttemptsAtALongTour = 8;
-constexpr double kLoad = 1.4;                      // of a link's capacity: about what a neighbour puts up with
-constexpr double kUnlimitedBytesPerSecond = 50e3;  // where there is no capacity to fill
+constexpr double kLoad = 1.4;                // of a link's capacity: about what a neighbour puts up with
+constexpr double kHogBytesPerSecond = 50e3;  // where there is no capacity to fill
 constexpr Duration kLongestPause = 100ms;
 
 }  // namespace
@@ -24,7 +24,7 @@ void Hog::on_poll(Scene& scene) {
     Outlet& outlet = outlets_[neighbor];
     if (outlet.tours.size() < kTours) outlet.tours.emplace_back(scene, plan_tour(scene, neighbor));
     const double capacity = atlas_.bytes_per_second(scene, scene.gang.self(), neighbor);
-    outlet.owed_bytes += seconds(elapsed) * (capacity > 0 ? kLoad * capacity : kUnlimitedBytesPerSecond);
+    outlet.owed_bytes += seconds(elapsed) * (capacity > 0 ? kLoad * capacity : kHogBytesPerSecond);
     for (Barrage barrage(scene, neighbor); outlet.owed_bytes > 0;) {
       const Buffer frame = outlet.tours[scene.dice.below(outlet.tours.size())].next(scene, kLargeJunk);
       outlet.owed_bytes -= static_cast<double>(frame.size());

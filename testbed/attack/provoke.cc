@@ -7,7 +7,7 @@
 namespace tallymesh::attack {
 namespace {
 
-constexpr double kUnlimitedBytesPerSecond = 20e3;  // stands in for the capacity of a link that has none
+constexpr double kAssumedBytesPerSecond = 20e3;  // stands in for the capacity of a link that has none
 
 constexpr double kBurstSeconds = 0.11;  // of the link's time: a little more than its queue holds
 constexpr double kFramesInABurst = 150;
@@ -103,7 +103,7 @@ Interrogate::Round Interrogate::begin_round(Scene& scene, RouterId victim) {
   is_brazen ? route.push_back(kNowhere) : atlas_.extend(scene, route, 3);
   Round round{scene.now, JunkRun(scene, route).next(scene, 1, -1800ms)};
   const double capacity = atlas_.bytes_per_second(scene, scene.gang.self(), victim);
-  const double bytes_per_second = capacity > 0 ? capacity : kUnlimitedBytesPerSecond;
+  const double bytes_per_second = capacity > 0 ? capacity : kAssumedBytesPerSecond;
   round.frames_per_second =
       is_brazen ? kCrowdingLoad * bytes_per_second : bytes_per_second / static_cast<double>(round.frame.size());
   return round;

@@ -7,7 +7,7 @@
 namespace tallymesh::scenario::checks {
 namespace {
 
-constexpr int kDeadlineSeconds = 60;
+constexpr int kShunDeadlineSeconds = 60;
 // A change of the mesh may send a stream back for a moment.
 constexpr int kStaySeconds = 10;
 
@@ -43,11 +43,11 @@ bool was_harmed(const Run& run, const Stream& stream) {
 // All through the minute before `t`, and the stay after it.
 bool had_to_leave(FairShares& shares, const Run& run, const Stream& stream, const std::string& attacker, double t) {
   const std::string& ingress = run.scenario().topology[stream.from].name;
-  const double from = t - kDeadlineSeconds;
+  const double from = t - kShunDeadlineSeconds;
   const double to = t + kStaySeconds;
   if (from < run.start() + seconds(stream.start) || !run.faults(kDisturbances, from, to).empty()) return false;
   const Names avoided = held(run, ingress, kEveryVerdict, from, to);
-  for (int second = 0; second < kDeadlineSeconds + kStaySeconds; ++second) {
+  for (int second = 0; second < kShunDeadlineSeconds + kStaySeconds; ++second) {
     const double now = from + second;
     if (!held(run, ingress, {"congested"}, now, now).contains(attacker)) return false;
     if (!shares.has_room_without(stream, now, avoided)) return false;

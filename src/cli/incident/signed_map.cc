@@ -6,7 +6,7 @@
 namespace tallymesh::incident {
 namespace {
 
-constexpr std::chrono::seconds kMostTime{10};
+constexpr std::chrono::seconds kMostMapTime{10};
 
 }  // namespace
 
@@ -17,7 +17,7 @@ pb::Signed signed_in(const Json& hex) {
 
 void ask_for_advertisements(const ControlClient& client, const std::vector<uint32_t>& routers,
                             const std::function<bool(const Json&)>& take) {
-  const auto deadline = std::chrono::steady_clock::now() + kMostTime;
+  const auto deadline = std::chrono::steady_clock::now() + kMostMapTime;
   for (const uint32_t router : routers) {
     try {
       if (std::chrono::steady_clock::now() > deadline || !take(client.advertisement(router))) return;

@@ -8,7 +8,6 @@
 namespace tallymesh::topology {
 namespace {
 
-using scenario::Link;
 using scenario::Node;
 using scenario::Topology;
 
@@ -17,7 +16,7 @@ std::string in_quotes(const std::string& text) {
   return '"' + absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}}) + '"';
 }
 
-double delay_ms(const Link& link) { return static_cast<double>(link.delay.count()) / 1e3; }
+double delay_ms(const scenario::Link& link) { return static_cast<double>(link.delay.count()) / 1e3; }
 
 std::string yaml_line(const Node& router) {
   std::string fields = "name: " + in_quotes(router.name);
@@ -27,7 +26,7 @@ std::string yaml_line(const Node& router) {
   return fmt::format("  - {{{}}}\n", fields);
 }
 
-std::string yaml_line(const Link& link, const Topology& topology) {
+std::string yaml_line(const scenario::Link& link, const Topology& topology) {
   std::string fields = fmt::format("ends: [{}, {}], cost: {}, delay_ms: {}", in_quotes(topology[link.ends[0]].name),
                                    in_quotes(topology[link.ends[1]].name), link.cost, delay_ms(link));
   if (link.capacity_bps > 0) fields += fmt::format(", capacity_mbps: {}", static_cast<double>(link.capacity_bps) / 1e6);
@@ -48,7 +47,7 @@ std::string to_topology_file(const Topology& topology) {
   std::string text = "routers:\n";
   for (const Node& router : topology.routers()) text += yaml_line(router);
   text += "links:\n";
-  for (const Link& link : topology.links()) text += yaml_line(link, topology);
+  for (const scenario::Link& link : topology.links()) text += yaml_line(link, topology);
   return text;
 }
 
@@ -62,7 +61,7 @@ std::string to_dot(const Topology& topology) {
   for (const auto& [site, routers] : sites) {
     text += fmt::format("  subgraph {} {{ label={};{} }}\n", in_quotes("cluster_" + site), in_quotes(site), routers);
   }
-  for (const Link& link : topology.links()) {
+  for (const scenario::Link& link : topology.links()) {
     text += fmt::format("  {} -- {} [label={}, tooltip=\"{} ms\"];\n", in_quotes(topology[link.ends[0]].name),
                         in_quotes(topology[link.ends[1]].name), link.cost, delay_ms(link));
   }
