@@ -1,0 +1,32 @@
+"""scripts/lint finds what it is there for, and its list of exempt files only shrinks."""
+import subprocess
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+
+
+@pytest.mark.parametrize("source, complaint", [
+    ("def twice(number: int) -> int:\n    return 2 * number\n", ""),
+    ("import os\n", "imported but unused"),
+    ("def twice(number):\n    return 2 * number\n", "missing a type annotation"),
+    ("def twice(number: int) -> str:\n    return 2 * number\n", "Incompatible return value"),
+], ids=["sound", "unused", "unannotated", "mistyped"])
+def test_new_python_must_be_clean_annotated_and_well_typed(source: str, complaint: str, tmp_path: Path) -> None:
+    (tmp_path / "new.py").write_text(source)
+    result = subprocess.run([ROOT / "scripts/lint", tmp_path / "new.py"], capture_output=True, text=True)
+    assert result.returncode == (1 if complaint else 0), result.stdout + result.stderr
+    assert complaint in result.stdout
+
+
+@pytest.mark.skipif(not (ROOT / ".git").exists(), reason="this checkout has no history")
+def test_no_file_has_been_added_to_the_exempt_ones() -> None:
+    def git(*words: str) -> list[str]:
+        command = ["git", "-c", "safe.directory=*", "-C", str(ROOT), *words]
+        return subprocess.run(command, check=True, capture_output=True, text=True).stdout.splitlines()
+
+    exempt = "scripts/lint-exempt.txt"
+    now = {line for line in (ROOT / exempt).read_text().splitlines() if not line.startswith("#")}
+    for commit in git("log", "--format=%H", "--", exempt):
+        assert now - set(git("show", f"{commit}:{exempt}")) == set()
