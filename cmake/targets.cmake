@@ -19,7 +19,7 @@ function(tallymesh_protobuf name root)
       OUTPUT ${stem}.cc ${stem}.h
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/${root} -I ${PROJECT_SOURCE_DIR}/src/core --cpp_out ${out} ${proto}
       DEPENDS ${PROJECT_SOURCE_DIR}/${root}/${proto})
-    target_sources(tallymesh_${name} PRIVATE ${stem}.cc)
+    tallymesh_add_generated(tallymesh_${name} ${stem}.cc)
   endforeach()
   target_include_directories(tallymesh_${name} SYSTEM PUBLIC ${out})
 endfunction()

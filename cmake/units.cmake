@@ -21,6 +21,14 @@ set(cuts_tests/core cl fi le pa st)
 set(cuts_tests/hostile cl e ho le o re s st)
 set(cuts_tests/sim o)
 
+# Compiles a generated file into `target`. Unless a target without dependencies asks for the file too, CMake generates it
+# only after building every library that `target` links, and the libraries are compiled one after another.
+function(tallymesh_add_generated target file)
+  cmake_path(GET file STEM stem)
+  add_custom_target(generate_${target}_${stem} DEPENDS ${file})
+  target_sources(${target} PRIVATE ${file})
+endfunction()
+
 # Writes build/units/FOLDER/PART.cc from the files that follow, and compiles it into `target`.
 function(tallymesh_unit target folder part)
   if(NOT ARGN)
@@ -38,7 +46,7 @@ function(tallymesh_unit target folder part)
     COMMAND ${PROJECT_SOURCE_DIR}/cmake/join-sources ${relative_paths} > ${unit}
     DEPENDS ${ARGN} ${PROJECT_SOURCE_DIR}/cmake/join-sources
     WORKING_DIRECTORY ${PROJECT_BINARY_DIR})
-  target_sources(${target} PRIVATE ${unit})
+  tallymesh_add_generated(${target} ${unit})
 endfunction()
 
 # Gives each file an entry of its own in compile_commands.json, for editors and for `clang-tidy -p build FILE`.
