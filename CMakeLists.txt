@@ -19,7 +19,7 @@ tallymesh_library(src/core/tally tallymesh_routing)
 tallymesh_library(src/core/audit tallymesh_tally)
 tallymesh_library(src/core/steer tallymesh_audit)
 tallymesh_library(src/core/forward tallymesh_steer)
-tallymesh_library(src/core/router tallymesh_forward)
+tallymesh_library(src/core/router tallymesh_forward absl::strings)
 
 # Keys, certificates, configuration files and the control socket's client.
 tallymesh_library(src/operator tallymesh_router yaml-cpp nlohmann_json::nlohmann_json absl::strings)

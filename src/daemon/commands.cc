@@ -127,6 +127,20 @@ Json muster(const CommandTarget& target, const Json& request) {
   return {{"answers", hex(target.router.muster_answers())}};
 }
 
+// Certificates can be long, so a tool that asks again says how many answers it has.
+Json canvass(const CommandTarget& target, const Json& request) {
+  const uint64_t challenge = request.at("challenge");
+  if (request.contains("items")) return done_unless(target.router.canvass(challenge, request.at("items")));
+  const auto result = target.router.canvassed(challenge);
+  if (!result) return Json::object();
+  Json answers = Json::array();
+  for (size_t next = request.value("since", size_t{0}); next < result->answers.size(); ++next) {
+    const wire::Canvassed::Answer& one = result->answers[next];
+    answers.push_back({{"holding", hex(one.envelope)}, {"certificate", hex(one.certificate)}});
+  }
+  return {{"query", to_hex(as_bytes(result->query))}, {"asked", result->asked}, {"answers", answers}};
+}
+
 constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&)> kCommands[] = {
     {"status", status},
     {"events", events},
@@ -139,6 +153,7 @@ constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&
     {"prove_name", prove_name},
     {"roll_call", roll_call},
     {"muster", muster},
+    {"canvass", canvass},
     {"certificates", certificates},
     {"declarations", declarations}};
 

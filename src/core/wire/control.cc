@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "wire/packet.h"
+#include "wire/query.h"
 #include "wire/signed.h"
 
 namespace tallymesh::wire {
@@ -65,6 +66,8 @@ size_t largest_size(ControlKind kind) {
       return limits::kAdmissionsAtOnce * (limits::kLargestAdmission + 3);
     case pb::Control::kExchange:
       return kEnvelope + kSample;
+    case pb::Control::kCanvass:
+      return kLargestQuery + kEnvelope;
     default:
       return kEnvelope;
   }

@@ -1,0 +1,72 @@
+// One router's word on verdicts may be stale or false, and a muster costs a signature from every router. So a router
+// puts a query to the 2f nearest, each along a route of its own, and each that is running signs which of the items it
+// holds. More than f such answers include a correct router's, and the fresh number in the query shows them to be new.
+//
+// Relays check no signature. They pass on one message for each that they get, and only as the way that it came by has
+// a budget for: see admit().
+#pragma once
+
+#include <deque>
+
+#include "base/pacing.h"
+#include "router/holdings.h"
+
+namespace tallymesh {
+
+class Canvass {
+ public:
+  Canvass(tally::Context& context, const audit::Admissions& admissions, std::function<bool()> is_running)
+      : context_(context), holdings_(context, admissions), is_running_(std::move(is_running)) {}
+
+  // Asks the nearest 2f + 1 routers that are neither convicted nor left out. This one is the nearest. Questions that
+  // come faster than signers answer them wait, and share a query. False if it is too long, or too many are waiting.
+  bool ask(uint64_t challenge, std::vector<std::string> items, const std::set<RouterId>& left_out = {});
+  // Null until the query has left, and again some seconds later. The answers in it are verified.
+  const wire::Canvassed* result(uint64_t challenge) const;
+
+  void on_message(RouterId from, const pb::Canvass& message);
+  void poll();
+
+ private:
+  struct Round {
+    pb::Query query;
+    std::set<RouterId> left_out;
+    wire::Canvassed result;
+    std::string digest;  // of the query
+    std::set<Route> awaited;
+    Instant sent{};
+  };
+  struct Allowance {
+    Budget budget;
+    Instant used{};
+    size_t answers_owed = 0;
+  };
+  struct Outgoing {
+    pb::Control message;
+    Instant since;
+  };
+
+  static Budget budget_of_askers();
+  std::vector<Route> routes_to_nearest(const std::set<RouterId>& left_out) const;
+  void begin(Round& round);
+  void take(Round& round, RouterId signer, const pb::Signed& envelope);
+  void on_query(const Route& route, size_t hop, const std::string& query);
+  void on_answer(const Route& route, size_t hop, const pb::Signed& envelope);
+  bool admit(const Route& route, size_t hop, size_t bytes);
+  pb::Canvass& send(const Route& route, size_t to_hop);
+  void flush();
+  void forget();
+
+  tally::Context& context_;
+  Holdings holdings_;
+  std::function<bool()> is_running_;
+  std::deque<Round> waiting_;
+  std::deque<Round> rounds_;  // that have left
+  Budget own_ = budget_of_askers();
+  std::map<Route, Allowance> by_route_;
+  std::map<Route, Allowance> by_way_;  // the last few routers before this one
+  std::map<RouterId, std::deque<Outgoing>> outgoing_;
+  Ticker sweeps_{1s};
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,82 @@
+#include "router/holdings.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+namespace tallymesh {
+namespace {
+
+constexpr int kMostConvictsNamed = 100;  // that fit into a body beside the bits: far more than any f
+
+}  // namespace
+
+std::optional<pb::Signed> Holdings::answer(Bytes query) {
+  const auto asked = wire::read_query(query);
+  if (!asked) return std::nullopt;
+  pb::Holding says;
+  says.set_router(number(context_.self.id()));
+  says.set_serial(context_.self.certificate.serial);
+  says.set_query(std::string(as_text(crypto::sha256(query))));
+  says.set_time_ms(context_.clock.mesh().time_since_epoch() / 1ms);
+  std::string& bits = *says.mutable_held() = std::string((asked->items_size() + 7) / 8, 0);
+  for (int item = 0; item < asked->items_size(); ++item) {
+    if (holds(asked->items(item))) bits[item / 8] = static_cast<char>(bits[item / 8] | 1 << item % 8);
+  }
+  const auto& verdicts = context_.ledger.excluded().all();
+  for (auto one = verdicts.lower_bound("convicted:"); one != verdicts.end(); ++one) {
+    if (one->second.verdict != verdict::Verdict::kConvicted || says.convicted_size() == kMostConvictsNamed) break;
+    says.add_convicted(number(one->second.routers[0].id));
+  }
+  return wire::sign(says, context_.self.key);
+}
+
+bool Holdings::holds(std::string_view item) {
+  std::vector<std::string> words = absl::StrSplit(std::string(item), absl::MaxSplits(':', limits::kLongestSegment));
+  // Routers differ in whether they know that a name was given out again: see router/namesakes.h.
+  for (std::string& word : words) word.resize(std::min(word.size(), word.find('#')));
+  if (words[0] == wire::kDownItem) return words.size() == 3 && is_down(words[1], words[2]);
+  if (words[0] == name_of(verdict::Verdict::kCongested) && words.size() == 2) {
+    return std::ranges::any_of(routers_called(words[1]),
+                               [&](RouterId router) { return admissions_.in_force().contains(router); });
+  }
+  const auto is_in_force = [&] { return context_.ledger.excluded().all().contains(absl::StrJoin(words, ":")); };
+  if (is_in_force()) return true;
+  std::reverse(words.begin() + 1, words.end());
+  return is_in_force();
+}
+
+// One end may never have been reached, and then only the other's certificate has the link.
+bool Holdings::is_down(const std::string& a, const std::string& b) {
+  const routing::Topology& topology = context_.topology;
+  for (const RouterId one : routers_called(a)) {
+    for (const RouterId other : routers_called(b)) {
+      if ((topology.edge(one, other) || topology.edge(other, one)) && !topology.is_up(one, other)) return true;
+    }
+  }
+  return false;
+}
+
+std::vector<RouterId> Holdings::routers_called(const std::string& name) {
+  const uint64_t seen = context_.topology.certificates_seen();
+  if (std::exchange(certificates_indexed_, seen) != seen) index_names();
+  std::vector<RouterId> routers;
+  for (auto [at, end] = by_name_.equal_range(name); at != end; ++at) routers.push_back(at->second);
+  return routers;
+}
+
+void Holdings::index_names() {
+  const routing::Topology& topology = context_.topology;
+  by_name_.clear();
+  std::set<RouterId> unreached;
+  for (size_t id = 0; id < topology.size(); ++id) {
+    const routing::Node& node = topology.node(wire::router_id(id));
+    if (!node.certificate) continue;
+    by_name_.emplace(node.certificate->name, node.certificate->id);
+    for (const routing::Edge& edge : node.edges) {
+      if (!topology.certificate(edge.to) && unreached.insert(edge.to).second)
+        by_name_.emplace(node.certificate->name_of(edge.to), edge.to);
+    }
+  }
+}
+
+}  // namespace tallymesh

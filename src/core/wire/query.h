@@ -1,0 +1,39 @@
+// The question behind an operator's answer, and what routers sign in reply. router/canvass.h says how they travel.
+#pragma once
+
+#include <vector>
+
+#include "wire/certificate.h"
+
+namespace tallymesh::wire {
+
+// Some 400 items. A record that is queued behind one waits no longer than behind any other bulk message.
+inline constexpr size_t kLargestQuery = 8 << 10;
+inline constexpr int kMostQueryItems = 1024;  // their bits must fit into a signed body
+
+inline constexpr std::string_view kDownItem = "down";
+// The item that says that this link is down.
+std::string down_item(std::string_view a, std::string_view b);
+
+bool fits(const pb::Query& query);
+// Empty if it is malformed or too long.
+std::optional<pb::Query> read_query(Bytes bytes);
+
+// Empty unless this router signed it, under this certificate, in answer to just this query.
+std::optional<pb::Holding> open_holding(const pb::Signed& envelope, const Certificate& signer, Bytes query);
+bool holds(const pb::Holding& holding, size_t item);
+
+// A query that has left its asker, with the answers that have come so far.
+struct Canvassed {
+  struct Answer {
+    pb::Holding says;
+    pb::Signed envelope;
+    pb::Signed certificate;  // its signer's
+  };
+
+  std::string query;
+  size_t asked = 0;  // routers, the asker among them unless it was left out
+  std::vector<Answer> answers;
+};
+
+}  // namespace tallymesh::wire
