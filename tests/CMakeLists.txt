@@ -1,30 +1,55 @@
+include(GoogleTest)
+add_custom_target(test_programs)
+
 add_library(source_dir OBJECT source_dir.cc)
 target_compile_definitions(source_dir PRIVATE TALLYMESH_CHECKOUT="${PROJECT_SOURCE_DIR}")
 
-# One GoogleTest program, test_FOLDER, from the sources in tests/FOLDER.
-function(tallymesh_test folder)
-  add_executable(test_${folder})
-  tallymesh_folder_sources(test_${folder} tests/${folder})
-  set_target_properties(test_${folder} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  target_include_directories(test_${folder} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-  target_compile_definitions(test_${folder} PRIVATE TALLYMESH_SOURCE_DIR=".")
-  target_link_libraries(test_${folder} PRIVATE source_dir GTest::gmock_main ${ARGN})
-  gtest_discover_tests(test_${folder} DISCOVERY_MODE PRE_TEST)
+# Values in a test's name would hide its duration from CTest, and a busy machine may be slow even to list the tests.
+function(tallymesh_discover program filter)
+  gtest_discover_tests(${program} TEST_FILTER ${filter} NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 600 ${ARGN})
 endfunction()
-include(GoogleTest)
+
+# tallymesh_test(FOLDER LIBRARY... [THREADS PATTERN...])
+# One GoogleTest program, test_FOLDER, from the sources in tests/FOLDER. The patterns name the tests that start threads.
+# Only those run under ThreadSanitizer, and thread_guard.cc fails any other that starts one.
+function(tallymesh_test folder)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" "" THREADS)
+  list(JOIN test_THREADS ":" threaded)
+  if(TALLYMESH_SANITIZE STREQUAL thread AND NOT threaded)
+    return()
+  endif()
+
+  set(program test_${folder})
+  add_executable(${program})
+  add_dependencies(test_programs ${program})
+  tallymesh_folder_sources(${program} tests/${folder})
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_include_directories(${program} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+  target_compile_definitions(${program} PRIVATE TALLYMESH_SOURCE_DIR=".")
+  target_link_libraries(${program} PRIVATE source_dir GTest::gmock_main ${test_UNPARSED_ARGUMENTS})
+
+  if(NOT TALLYMESH_SANITIZE) # The sanitizers have a pthread_create of their own.
+    add_library(${program}_guard OBJECT thread_guard.cc)
+    target_compile_definitions(${program}_guard PRIVATE TALLYMESH_THREADED_TESTS="${threaded}")
+    target_link_libraries(${program} PRIVATE ${program}_guard)
+  endif()
+
+  tallymesh_discover(${program} "*-${threaded}")
+  if(threaded)
+    tallymesh_discover(${program} ${threaded} PROPERTIES LABELS threads)
+  endif()
+endfunction()
 
 tallymesh_test(core tallymesh_router)
 tallymesh_test(operator tallymesh_operator)
-tallymesh_test(daemon tallymesh_daemon)
+tallymesh_test(daemon tallymesh_daemon THREADS *)
 tallymesh_test(topology tallymesh_topology)
-tallymesh_test(incident tallymesh_web)
+tallymesh_test(incident tallymesh_web THREADS *)
 tallymesh_test(scenario tallymesh_checks)
-tallymesh_test(sim tallymesh_sim)
-tallymesh_test(lab tallymesh_lab)
-
-# These are most of the suite's time, and run on one thread, where ThreadSanitizer has nothing to find.
-if(NOT TALLYMESH_SANITIZE STREQUAL thread)
-  tallymesh_test(attack tallymesh_sim)
-  tallymesh_test(hostile tallymesh_sim tallymesh_operator)
+tallymesh_test(sim tallymesh_sim THREADS Fuzz.RandomScenariosGiveTheSameRecordsTwice ManyAskers.* *Threads*)
+tallymesh_test(lab tallymesh_lab THREADS *)
+tallymesh_test(attack tallymesh_sim)
+tallymesh_test(hostile tallymesh_sim tallymesh_operator)
+if(TARGET test_hostile)
   target_sources(test_hostile PRIVATE attack/arena.cc attack/rogue.cc)
 endif()

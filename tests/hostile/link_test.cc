@@ -281,7 +281,8 @@ TEST_F(ALinkThatKeepsOrder, TakesEachPacketInOrderOrGivesItUpWhateverTheWireDoes
       from->link().poll();
       if (name % 5 != 0) continue;
       std::ranges::shuffle(from->sent, random);
-      std::erase_if(from->sent, [&](const Buffer&) { return from == &upstream_ && random() % 100 < percent_lost; });
+      std::erase_if(from->sent,
+                    [&, from = from](const Buffer&) { return from == &upstream_ && random() % 100 < percent_lost; });
       from->deliver_to(*to);
     }
     ASSERT_TRUE(upstream_.link().session());
