@@ -64,6 +64,7 @@ written, so they name mechanisms and files that are gone.
 | [harmed-share.md](harmed-share.md) | Checks that measure the harm, and ask only for what is possible | Stands |
 | [hostile-review.md](hostile-review.md) | Attacks designed from the protocol alone | A record. Its rules for excuses, overload and dating records were **replaced** by [summaries](summaries.md), [penalty](penalty.md) and [ledger](ledger.md) |
 | [random-simulation.md](random-simulation.md) | Random scenarios and planted bugs | Stands. Fresh seeds in the test suite were replaced by [test-bed](test-bed.md) |
+| [seeds.md](seeds.md) | Tests that count failures over many seeds, and a random stream for each part | Stands |
 | [fuzzing.md](fuzzing.md) | Hostile bytes from a peer that holds a real key | Stands |
 | [simulator.md](simulator.md) | A scenario in virtual time | Stands. Links are now sized as in [queue](queue.md) |
 | [lab.md](lab.md) | A scenario as real processes | Stands |

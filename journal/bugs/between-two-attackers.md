@@ -24,3 +24,5 @@ Neither is kept: the first was tested only together with [shunning](congestion-e
 **Cost.** None that was measured.
 
 **Second reader.** Checked that a suspect is never the last router of the route that is kept for it, so the link after it exists. Ran the seeds above.
+
+That test is now [a count over seeds](../seeds.md), with the scenario's line in `tests/sim/expected-failures.txt`.

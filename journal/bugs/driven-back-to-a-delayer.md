@@ -10,4 +10,4 @@ Why the route does not leave after those 30 s, or [for the delay](slow-from-the-
 
 **Tried.** Nothing.
 
-**Test.** The pinned `seed-91003314` is expected to fail.
+**Test.** The line of `seed-91003314` in `tests/sim/expected-failures.txt`.

@@ -23,3 +23,5 @@ A starving victim goes back to a suspect that is `unstable` as a whole only if i
 A tester read the second mend and found no fault, but did not run it on real processes.
 
 A tester found the longer search as strict about this bug. But seeds 1 to 50 are no longer run, so nothing notices if they fail again. Of seeds 1 to 700, six fail (55, 92, 110, 238, 279 and 674), and a few commits earlier none of the 200 did: any change can leave the search empty.
+
+The search is now [a count over seeds](../seeds.md). The bug must show in `tests/sim/open/home-through-lossy-wires.yaml`, a variant with less traffic and lossier wires, which breaks the same check in the same words far more often. Its runs were not traced.

@@ -23,3 +23,5 @@ Since shunning changed its routes, the scenario holds on its own seed. That is n
 
 Since later fixes shifted its timing, the scenario fails on its own seed again, and that too is in `tests/sim/expected-failures.txt`.
 Its pinned run with seed 3 has two marks. A tester took each away in turn, and added a third that holds, and the test failed each time. Neither mark has a ceiling, so that run no longer guards how long a stream may starve.
+
+Those three tests are now one [count over seeds](../seeds.md), with seed 3 among them.

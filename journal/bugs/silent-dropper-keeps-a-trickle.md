@@ -10,4 +10,4 @@ Why the ingress does not leave for the loss itself was not found. It moves only 
 
 **Tried.** Nothing.
 
-**Test.** The pinned `seed-91002807` is expected to fail.
+**Test.** The line of `seed-91002807` in `tests/sim/expected-failures.txt`.

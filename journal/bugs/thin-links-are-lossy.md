@@ -11,4 +11,4 @@ Both hold with links four times as wide. The first holds with `k` = 1 or without
 
 **Tried.** Nothing.
 
-**Test.** The pinned `seed-91001657` is expected to fail.
+**Test.** The line of `seed-91001657` in `tests/sim/expected-failures.txt`.

@@ -2,9 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include <fstream>
-
-#include "known_bug.h"
+#include "sim/expected_failures.h"
 
 namespace tallymesh::sim {
 namespace {
@@ -13,43 +11,21 @@ using testing::Contains;
 
 const std::filesystem::path kFolder = TALLYMESH_SOURCE_DIR "/tests/sim";
 
-struct ExpectedFailure {
-  std::string bug;
-  std::string check;  // the one that it breaks
-
-  bool operator()(const std::string& violation) const { return violation.starts_with(check + ":"); }
-};
-
-std::vector<ExpectedFailure> expected_failures_of(const std::string& scenario) {
-  std::ifstream list(kFolder / "expected-failures.txt");
-  std::vector<ExpectedFailure> found;
-  for (std::string name, bug, check; list >> name >> bug >> std::ws && std::getline(list, check);) {
-    if (name == scenario) found.push_back({bug, check});
-  }
-  return found;
+// Those that are known to fail on some seeds run in marginal_test.cc. Any other has no allowance.
+void expect_to_hold(const std::string& name) {
+  if (!expected_failures_where(&ExpectedFailure::scenario, name).empty()) return;
+  for (const std::string& violation : try_scenario(scenario_named(name)).violations)
+    ADD_FAILURE() << "FAIL " << name << ": " << violation;
 }
 
-void expect_to_hold(const std::string& name, const Trial& trial) {
-  const auto expected = expected_failures_of(name);
-  for (const std::string& violation : trial.violations) {
-    if (std::ranges::none_of(expected, [&](const ExpectedFailure& explains) { return explains(violation); }))
-      ADD_FAILURE() << "FAIL " << name << ": " << violation;
-  }
-  SCOPED_TRACE(name);
-  for (const ExpectedFailure& one : expected)
-    known_bug(one.bug, [&] { EXPECT_THAT(trial.violations, Not(Contains(testing::Truly(one)))); });
-}
-
-// The seeds are fixed, so that the suite gives the same answer every time: scripts/soak draws fresh ones. They are
+// The seeds are fixed, so that one program always gives the same answer: scripts/soak draws fresh ones. They are
 // dealt into batches, so that no one test takes long.
 constexpr size_t kBatches = 24;
 class Batch : public testing::TestWithParam<size_t> {
  protected:
   static void try_seeds(uint64_t seeds, Mode mode) {
-    for (uint64_t seed = 1 + GetParam(); seed <= seeds; seed += kBatches) {
-      const scenario::Scenario scenario = random_scenario(seed, mode);
-      expect_to_hold(scenario.name, try_scenario(scenario));
-    }
+    for (uint64_t seed = 1 + GetParam(); seed <= seeds; seed += kBatches)
+      expect_to_hold(random_scenario(seed, mode).name);
   }
 };
 
@@ -63,9 +39,7 @@ TEST_P(Batch, OfTheScenariosThatEverFailedNowHolds) {
   std::vector<std::filesystem::path> files(begin(folder), end(folder));
   std::ranges::sort(files);
   ASSERT_GE(files.size(), kBatches);
-  for (size_t i = GetParam(); i < files.size(); i += kBatches) {
-    expect_to_hold(files[i].stem(), try_scenario(scenario::load_scenario(files[i])));
-  }
+  for (size_t i = GetParam(); i < files.size(); i += kBatches) expect_to_hold(files[i].stem());
 }
 
 INSTANTIATE_TEST_SUITE_P(Fuzz, Batch, testing::Range(size_t{0}, kBatches));
