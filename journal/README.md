@@ -54,6 +54,7 @@ written, so they name mechanisms and files that are gone.
 | [growth.md](growth.md) | 2,560 routers, spreading displaced traffic, and a machine lost | A record of the first version. Its spreading of traffic was **replaced** by [steering](steering.md) |
 | [line-rate.md](line-rate.md) | What 100 Gbit/s would need | Arithmetic, from the first version's costs |
 | [kernel-routes.md](kernel-routes.md) | Prefixes that fail over, and a full BGP table at the edge | Stands |
+| [routing-tables.md](routing-tables.md) | Following policy rules by asking the kernel, and not by copying them | Stands |
 | [offloads.md](offloads.md) | One TCP flow, and who may drop to keep its queue short | Stands |
 | [daemon.md](daemon.md) | When to wake, and what to believe of a disk | Stands |
 

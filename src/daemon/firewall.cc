@@ -2,10 +2,8 @@
 
 #include <fmt/format.h>
 #include <ifaddrs.h>
-#include <linux/netlink.h>
 #include <net/if.h>
 #include <netinet/in.h>
-#include <nftables/libnftables.h>
 
 #include <bit>
 #include <fstream>
@@ -141,12 +139,6 @@ Interface interface_of(const ifaddrs& entry) {
 
 bool fits_a_rule(unsigned char c) { return std::isgraph(c) && c != '"' && c != '\\' && c != '*'; }
 
-// The library would end the process if it could not open this socket.
-nft_ctx* new_context() {
-  const Descriptor trial(checked(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_NETFILTER), "use nftables"));
-  return nft_ctx_new(NFT_CTX_DEFAULT);
-}
-
 }  // namespace
 
 std::vector<Interface> read_interfaces() {
@@ -236,11 +228,6 @@ void Firewall::save_ways(const std::filesystem::path& file) {
   if (std::ofstream(file) << text << std::flush) saved_ = ways_;
 }
 
-Firewall::Firewall(bool is_trial) : context_(new_context(), nft_ctx_free), is_trial_(is_trial) {
-  nft_ctx_set_dry_run(context_.get(), is_trial);
-  nft_ctx_buffer_error(context_.get());
-}
-
 void Firewall::install(const FirewallPolicy& policy, const std::vector<Interface>& interfaces,
                        const Names& in_session) {
   const std::string table = (is_trial_ ? "trial_" : "tallymesh_") + policy.tun;
@@ -253,12 +240,7 @@ void Firewall::install(const FirewallPolicy& policy, const std::vector<Interface
       fmt::format(kRules, fmt::arg("table", table), fmt::arg("tun", policy.tun), fmt::arg("onto_wires", onto_wires),
                   fmt::arg("about_neighbors", about_neighbors), fmt::arg("noted", kNoted));
   if (rules == installed_) return;
-  if (nft_run_cmd_from_buffer(context_.get(), rules.c_str()) != 0) {
-    const std::string_view why = nft_ctx_get_error_buffer(context_.get());
-    throw std::runtime_error(
-        fmt::format("cannot install the firewall for {}, which needs CAP_NET_ADMIN and nftables: {}", policy.tun,
-                    why.substr(0, why.find('\n'))));
-  }
+  nftables_.run(rules, "install the firewall for " + policy.tun);
   installed_ = rules;
 }
 

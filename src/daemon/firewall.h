@@ -2,13 +2,10 @@
 // knows where it would send a packet next, so these nftables rules do the refusing.
 #pragma once
 
-#include <memory>
-
 #include "base/limits.h"
+#include "daemon/nftables.h"
 #include "daemon/resolutions.h"
 #include "operator/daemon_config.h"
-
-struct nft_ctx;
 
 namespace tallymesh {
 
@@ -48,7 +45,7 @@ class Firewall {
   static constexpr Duration kPause = 1s;  // at least, between two calls of install()
 
   // A trial only asks the kernel whether it would take the rules.
-  explicit Firewall(bool is_trial = false);
+  explicit Firewall(bool is_trial = false) : nftables_(is_trial), is_trial_(is_trial) {}
 
   // Throws if the kernel refuses, and then the old rules stay. Needs CAP_NET_ADMIN. `in_session` are the neighbours
   // that had a session after the last call.
@@ -72,7 +69,7 @@ class Firewall {
   static Ways read_ways(const std::filesystem::path& file);
   void save_ways(const std::filesystem::path& file);
 
-  std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> context_;
+  Nftables nftables_;
   bool is_trial_;
   std::string installed_;
   Ways ways_;

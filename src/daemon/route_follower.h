@@ -1,6 +1,6 @@
-// Keeps a KernelRoutes equal to the kernel's table. Netlink can block for seconds while a routing daemon loads a full
+// Keeps a KernelRoutes equal to the kernel's tables. Netlink can block for seconds while a routing daemon loads a full
 // table, so a thread of its own reads it, and hands the changes to the loop a small batch at a time. That thread
-// also sees when the Tun's own routes need mending.
+// also sees when the Tun's own routes need mending, and when the NextHopLog is needed.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "daemon/kernel_routes.h"
+#include "daemon/next_hop_log.h"
 #include "daemon/tun.h"
 
 struct mnl_socket;
@@ -18,7 +19,7 @@ namespace tallymesh {
 class RouteFollower {
  public:
   // `routes` is touched only on the thread that runs `loop`, which must have stopped before this is destroyed.
-  RouteFollower(asio::io_context& loop, KernelRoutes& routes, Tun& tun);
+  RouteFollower(asio::io_context& loop, KernelRoutes& routes, Tun& tun, NextHopLog& log);
 
  private:
   using Socket = std::unique_ptr<mnl_socket, int (*)(mnl_socket*)>;
@@ -27,6 +28,7 @@ class RouteFollower {
   void follow();
   void resync();
   void restore_own_routes();
+  void keep_log(bool is_wanted);
   Sweep::Gaps dump(uint16_t request, uint8_t family);
   // Until none is waiting.
   void read_notifications(const Visit& visit);
@@ -37,6 +39,7 @@ class RouteFollower {
   asio::io_context& loop_;
   KernelRoutes& routes_;
   Tun& tun_;
+  NextHopLog& log_;
   unsigned device_;
   Socket notifications_;
   Buffer received_;
@@ -47,6 +50,7 @@ class RouteFollower {
   bool may_lack_own_routes_ = true;
   Instant next_expiry_ = Instant::max();  // of a route that may lead into the mesh
   std::string last_refusal_;
+  Instant next_try_of_log_{};
   std::stop_token stop_;
   std::jthread thread_;
 };

@@ -13,6 +13,7 @@ namespace tallymesh {
 namespace {
 
 constexpr uint8_t kIpv4Bits = 96;  // that come before an IPv4 address
+static_assert(RouteChange::kMainTable == RT_TABLE_MAIN);
 
 // The values of a run of attributes, by type.
 class Attributes {
@@ -95,15 +96,17 @@ std::optional<KernelChange> read_route(const nlmsghdr& message, unsigned device)
   const bool is_plain = !(route.rtm_flags & RTM_F_CLONED);
   const bool is_ipv4 = route.rtm_family == AF_INET;
   const bool is_local = route.rtm_table == RT_TABLE_LOCAL && route.rtm_type == RTN_LOCAL && route.rtm_tos == 0;
-  const bool is_wanted = is_local || route.rtm_table == RT_TABLE_MAIN;
+  const bool is_wanted = is_local || route.rtm_table != RT_TABLE_LOCAL || route.rtm_type == RTN_UNICAST;
   if (!is_plain || !is_wanted || !(is_ipv4 || route.rtm_family == AF_INET6)) return std::nullopt;
 
   const Attributes attributes(message, sizeof route);
   const std::array<uint8_t, sizeof(in_addr)> any{};
   const wire::Address destination = address_in(is_ipv4 && attributes[RTA_DST].empty() ? any : attributes[RTA_DST]);
   if (wire::is_ipv4(destination) != is_ipv4) return std::nullopt;
+  if (route.rtm_table == RT_TABLE_LOCAL && destination[0] == 0xff) return std::nullopt;  // each device's ff00::/8
 
   RouteChange change{.kind = kind_of(message, is_ipv4),
+                     .table = attributes.number(RTA_TABLE),
                      .prefix = {destination, static_cast<uint8_t>(route.rtm_dst_len + (is_ipv4 ? kIpv4Bits : 0))},
                      .source = {address_in(attributes[RTA_SRC]), route.rtm_src_len},
                      .tos = route.rtm_tos,
@@ -178,8 +181,9 @@ std::optional<wire::Prefix> plain_route_in(const nlmsghdr& message, unsigned dev
   if (!is_route || header_of<rtmsg>(message).rtm_protocol != RTPROT_BOOT) return std::nullopt;
   const auto change = read_route(message, device);
   const auto* route = change ? std::get_if<RouteChange>(&*change) : nullptr;
-  const bool is_plain = route && route->metric == metric && route->source.length == 0 && route->tos == 0 &&
-                        route->hops.size() == 1 && route->hops[0].gateway == Gateway{};
+  const bool is_plain = route && route->table == RT_TABLE_MAIN && route->metric == metric &&
+                        route->source.length == 0 && route->tos == 0 && route->hops.size() == 1 &&
+                        route->hops[0].gateway == Gateway{};
   return is_plain ? std::optional(route->prefix) : std::nullopt;
 }
 

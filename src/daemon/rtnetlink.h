@@ -7,7 +7,7 @@
 
 namespace tallymesh {
 
-// Empty if it changes nothing about the main table, or about the local routes. The mesh is that device.
+// Empty if it changes nothing about where the host forwards, or about the local routes. The mesh is that device.
 std::optional<KernelChange> read_change(const nlmsghdr& message, unsigned device);
 
 // Of an IPv6 route that expires; negative if it has. The kernel skips it at once, but deletes it up to 30 s later.

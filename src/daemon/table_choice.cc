@@ -1,0 +1,58 @@
+#include "daemon/table_choice.h"
+
+#include <fmt/format.h>
+
+#include "operator/endpoint.h"
+
+namespace tallymesh {
+namespace {
+
+constexpr auto kRefusalAlarmSpacing = 60s;
+
+}  // namespace
+
+bool TableChoice::choose(Instant now, Bytes packet, uint64_t read) {
+  if (std::exchange(read_, read) == read && !chosen_.empty()) return true;  // the kernel routed them as one
+  chosen_.clear();
+  const auto header = wire::IpHeader::parse(packet);
+  if (!header) return true;  // the router counts it
+  const KernelRoutes::Answers answers = routes_.answers(*header);
+  if (answers.size() <= 1) return true;
+  admitted_ = *header;
+  chosen_ = common_to_those_taken(*header, answers);
+  if (chosen_.empty()) refuse(now, *header);
+  return !chosen_.empty();
+}
+
+// The packet came by one of the tables whose next hops were taken, so a next hop that they all have is right for it.
+wire::NextHops TableChoice::common_to_those_taken(const wire::IpHeader& header,
+                                                  const KernelRoutes::Answers& answers) const {
+  std::optional<wire::NextHops> common;
+  for (const wire::NextHops& hops : answers) {
+    if (std::ranges::none_of(hops, [&](const wire::Address& hop) { return was_taken_(header, hop); })) continue;
+    if (!common) common = hops;
+    const auto is_missing = [&](const wire::Address& hop) { return std::ranges::count(hops, hop) == 0; };
+    common->erase(std::remove_if(common->begin(), common->end(), is_missing), common->end());
+  }
+  return common.value_or(wire::NextHops());
+}
+
+void TableChoice::refuse(Instant now, const wire::IpHeader& header) {
+  ++refused_;
+  if (now < next_alarm_) return;
+  next_alarm_ = now + kRefusalAlarmSpacing;
+  alarm_(fmt::format(
+      "packets from {} to {} are dropped: this host's routing tables differ on their next hop into the mesh, and it "
+      "cannot be told which table they came by. Let one table serve each pair of addresses; see 'ip rule'",
+      to_text(header.source), to_text(header.destination)));
+}
+
+wire::NextHops TableChoice::next_hops(const wire::IpHeader& header) {
+  if (!routes_.has_other_tables()) return routes_.next_hops(header);
+  const KernelRoutes::Answers answers = routes_.answers(header);
+  if (answers.empty()) return {};
+  const bool is_admitted = header.source == admitted_.source && header.destination == admitted_.destination;
+  return answers.size() > 1 && is_admitted && !chosen_.empty() ? chosen_ : answers.front();
+}
+
+}  // namespace tallymesh
