@@ -23,6 +23,9 @@ namespace {
 // but that source is noted, and nothing from customers goes there: an answer may come from any of their addresses.
 // If there is no room to note it, the packet is dropped. What passes from one wire to another is no answer.
 //
+// No link runs through the mesh: it would seem up without a wire, and carry its own datagrams. They are stopped both
+// where they would enter, and where they would arrive, since another router's host may have routed them in.
+//
 // The router lets what is marked CS6 and has this host's address pass every surge. Only a program here may ask for
 // that: not a customer whose source is translated, wrapped or forged, nor one whom the kernel answers. It would give
 // a SYN-ACK the listener's mark, and its answer to a stray segment that segment's.
@@ -64,6 +67,7 @@ table inet {table} {{
   chain to_this_host {{
     type filter hook input priority filter - 1
     iifname != "{tun}" accept
+    udp dport {port} {to_listener} counter drop comment "a link's datagram that came through the mesh"
     fib daddr type != local counter drop comment "broadcast or multicast"
     icmp type redirect counter drop comment "would change the routes"
     {about_neighbors}
@@ -91,6 +95,7 @@ table inet {table} {{
   chain into_the_mesh {{
     type filter hook postrouting priority 1000
     oifname != "{tun}" accept
+    udp sport {port} {from_listener} counter drop comment "a link's datagram that would enter the mesh"
     ip dscp cs6 jump in_this_hosts_name
     ip6 dscp cs6 jump in_this_hosts_name
   }}
@@ -114,6 +119,12 @@ std::string rule_for_errors_about(const wire::Address& neighbor) {
   return fmt::format("{} 0x{:02x} counter drop comment \"would shrink a wire's MTU\"\n",
                      is_ipv4 ? "icmp type destination-unreachable @th,192,32" : "icmpv6 type < 128 @th,256,128",
                      fmt::join(Bytes(neighbor).last(is_ipv4 ? 4 : 16), ""));
+}
+
+// `end` is "saddr" or "daddr". Another program may have the same port on another address.
+std::string match_listener(const wire::Address& listen, std::string_view end) {
+  if (is_unspecified(listen)) return fmt::format("fib {} type local", end);
+  return fmt::format("{} {} {}", wire::is_ipv4(listen) ? "ip" : "ip6", end, to_text(listen));
 }
 
 wire::Address address_in(const sockaddr* address, uint8_t padding = 0) {
@@ -236,9 +247,11 @@ void Firewall::install(const FirewallPolicy& policy, const std::vector<Interface
     onto_wires += fmt::format(kWireRules, table, device);
   std::string about_neighbors;
   for (const auto& [name, endpoint] : policy.neighbors) about_neighbors += rule_for_errors_about(endpoint.address);
-  const std::string rules =
-      fmt::format(kRules, fmt::arg("table", table), fmt::arg("tun", policy.tun), fmt::arg("onto_wires", onto_wires),
-                  fmt::arg("about_neighbors", about_neighbors), fmt::arg("noted", kNoted));
+  const std::string rules = fmt::format(
+      kRules, fmt::arg("table", table), fmt::arg("tun", policy.tun), fmt::arg("onto_wires", onto_wires),
+      fmt::arg("about_neighbors", about_neighbors), fmt::arg("noted", kNoted), fmt::arg("port", policy.listen.port),
+      fmt::arg("to_listener", match_listener(policy.listen.address, "daddr")),
+      fmt::arg("from_listener", match_listener(policy.listen.address, "saddr")));
   if (rules == installed_) return;
   nftables_.run(rules, "install the firewall for " + policy.tun);
   installed_ = rules;

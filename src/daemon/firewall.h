@@ -26,12 +26,14 @@ std::vector<Interface> read_interfaces();
 struct FirewallPolicy {
   explicit FirewallPolicy(const DaemonConfig& config)
       : tun(config.tun),
+        listen(config.listen),
         neighbors(config.neighbors),
         underlay_devices(config.underlay_devices),
         ways_file(config.state_dir / "wires"),
         longest_silence(limits::kMostDeadTimes * std::max(config.router.dead_time, limits::kIdleDeadTime)) {}
 
   std::string tun;
+  Endpoint listen;
   std::map<std::string, Endpoint> neighbors;
   std::optional<std::vector<std::string>> underlay_devices;
   std::filesystem::path ways_file;  // so that a restart while a wire is down does not forget it

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "daemon/firewall.h"
+#include "daemon/netlink.h"
 #include "daemon/underlay_watch.h"
 #include "wire/signed.h"
 
@@ -37,7 +38,7 @@ void check_routes(const DaemonConfig& config, std::vector<std::string>& warnings
     if (!route) continue;
     warnings.push_back(
         fmt::format("the route {} covers the address of {}, {}: whenever this host has no longer route to it, "
-                    "that link's datagrams go into the mesh itself. Narrow 'routes'",
+                    "that link is down, as its datagrams may not go into the mesh itself. Narrow 'routes'",
                     to_text(*route), name, to_text(endpoint.address)));
   }
 }
@@ -65,6 +66,16 @@ void check_firewall(const DaemonConfig& config, std::vector<std::string>& warnin
 
 }  // namespace
 
+std::string check_loop(const DaemonConfig& config, const std::string& neighbor) {
+  const wire::Address& address = config.neighbors.at(neighbor).address;
+  const unsigned device = config.tun.empty() ? 0 : device_towards(address, config.listen.address);
+  if (device == 0 || device != ::if_nametoindex(config.tun.c_str())) return "";
+  return fmt::format(
+      "this host routes the address of {}, {}, into the mesh itself, so that link is down. Mend its wire, or the "
+      "route by that wire",
+      neighbor, to_text(address));
+}
+
 std::vector<std::string> check_host(const DaemonConfig& config) {
   std::vector<std::string> warnings;
   if (!config.tun.empty()) {
@@ -73,7 +84,9 @@ std::vector<std::string> check_host(const DaemonConfig& config) {
     check_firewall(config, warnings);
   }
   for (const auto& [name, endpoint] : config.neighbors) {
-    if (auto fault = check_mtu(name, endpoint, config.router.datagram_bytes); !fault.empty()) warnings.push_back(fault);
+    std::string fault = check_loop(config, name);
+    if (fault.empty()) fault = check_mtu(name, endpoint, config.router.datagram_bytes);
+    if (!fault.empty()) warnings.push_back(fault);
   }
   return warnings;
 }

@@ -1,10 +1,14 @@
-// What `tallyd --check` warns of: a valid configuration that will not work as meant on this host.
+// A valid configuration that will not work as meant on this host.
 #pragma once
 
 #include "operator/daemon_config.h"
 
 namespace tallymesh {
 
+// Empty unless this host now routes that neighbour's address into the mesh itself.
+std::string check_loop(const DaemonConfig& config, const std::string& neighbor);
+
+// What `tallyd --check` warns of.
 std::vector<std::string> check_host(const DaemonConfig& config);
 
 }  // namespace tallymesh

@@ -171,6 +171,10 @@ std::optional<Resolution> resolution_in(const nlmsghdr& message) {
                     !(entry.ndm_state & (NUD_INCOMPLETE | NUD_FAILED))};
 }
 
+unsigned device_in_route(const nlmsghdr& message) {
+  return message.nlmsg_type == RTM_NEWROUTE ? Attributes(message, sizeof(rtmsg)).number(RTA_OIF) : 0;
+}
+
 bool is_about_device(const nlmsghdr& message, unsigned device) {
   if (message.nlmsg_type == RTM_DELADDR) return header_of<ifaddrmsg>(message).ifa_index == device;
   return message.nlmsg_type == RTM_NEWLINK && std::cmp_equal(header_of<ifinfomsg>(message).ifi_index, device);

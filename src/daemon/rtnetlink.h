@@ -19,6 +19,9 @@ bool may_hide_deletions(const nlmsghdr& message);
 // As Sweep::Gaps counts. Empty unless it is a route of the main IPv6 table, into whichever device.
 std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message);
 
+// Of the answer to a question for one route: its device's index, or 0 if the answer is an error.
+unsigned device_in_route(const nlmsghdr& message);
+
 // Whether that device has changed, or has lost an address.
 bool is_about_device(const nlmsghdr& message, unsigned device);
 

@@ -4,6 +4,8 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace tallymesh {
 namespace {
 
@@ -16,6 +18,11 @@ std::optional<wire::Address> parse_address(const std::string& text) {
   wire::Address address;
   if (::inet_pton(AF_INET6, mapped.c_str(), address.data()) != 1) return std::nullopt;
   return address;
+}
+
+bool is_unspecified(const wire::Address& address) {
+  const Bytes own = Bytes(address).subspan(wire::is_ipv4(address) ? kMappedBytes : 0);
+  return std::ranges::all_of(own, [](uint8_t byte) { return byte == 0; });
 }
 
 std::string to_text(const wire::Address& address) {

@@ -1,0 +1,69 @@
+#include "daemon/netlink.h"
+
+#include <libmnl/libmnl.h>
+#include <linux/rtnetlink.h>
+
+#include "daemon/rtnetlink.h"
+#include "operator/files.h"
+
+namespace tallymesh {
+namespace {
+
+Descriptor open_rtnetlink() { return Descriptor(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE)); }
+
+nlmsghdr* begin_request(Buffer& bytes, uint16_t type, uint16_t flags) {
+  nlmsghdr* request = mnl_nlmsg_put_header(bytes.data());
+  request->nlmsg_type = type;
+  request->nlmsg_flags = NLM_F_REQUEST | flags;
+  return request;
+}
+
+}  // namespace
+
+int visit_messages(Bytes bytes, VisitMessage visit) {
+  const auto call = [](const nlmsghdr* message, void* function) {
+    (*static_cast<VisitMessage*>(function))(*message);
+    return int{MNL_CB_OK};
+  };
+  return mnl_cb_run(bytes.data(), bytes.size(), 0, 0, call, &visit);
+}
+
+bool overlook_interruption(void* messages, int size) {
+  bool was_interrupted = false;
+  for (auto* one = static_cast<nlmsghdr*>(messages); mnl_nlmsg_ok(one, size); one = mnl_nlmsg_next(one, &size)) {
+    was_interrupted |= (one->nlmsg_flags & NLM_F_DUMP_INTR) != 0;
+    one->nlmsg_flags &= ~NLM_F_DUMP_INTR;
+  }
+  return was_interrupted;
+}
+
+void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& visit, const std::string& what) {
+  const Descriptor socket = open_rtnetlink();
+  checked(socket.get(), what);
+  Buffer bytes(32 << 10);  // the most that the kernel puts into one read
+  nlmsghdr* request = begin_request(bytes, type, NLM_F_DUMP);
+  mnl_nlmsg_put_extra_header(request, header_bytes);
+  checked(::send(socket.get(), request, request->nlmsg_len, 0), what);
+  for (int result = MNL_CB_OK; result != MNL_CB_STOP;) {
+    const int size = checked(::recv(socket.get(), bytes.data(), bytes.size(), 0), what);
+    overlook_interruption(bytes.data(), size);
+    result = checked(visit_messages(Bytes(bytes).first(size), visit), what);
+  }
+}
+
+unsigned device_towards(const wire::Address& destination, const wire::Address& source) {
+  const bool is_ipv4 = wire::is_ipv4(destination);
+  Buffer bytes(1024);
+  nlmsghdr* request = begin_request(bytes, RTM_GETROUTE, 0);
+  static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg)))->rtm_family = is_ipv4 ? AF_INET : AF_INET6;
+  for (const auto& [type, address] : {std::pair{RTA_DST, &destination}, {RTA_SRC, &source}}) {
+    const Bytes value = Bytes(*address).last(is_ipv4 ? 4 : 16);
+    mnl_attr_put(request, type, value.size(), value.data());
+  }
+  const Descriptor socket = open_rtnetlink();
+  const bool is_answered = ::send(socket.get(), request, request->nlmsg_len, 0) > 0 &&
+                           ::recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT) > 0;
+  return is_answered ? device_in_route(*request) : 0;
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,28 @@
+// One question to the kernel about its network (rtnetlink(7)). A dump may wait for a lock that a routing daemon holds.
+#pragma once
+
+#include <linux/netlink.h>
+
+#include <functional>
+#include <string>
+
+#include "wire/ip.h"
+
+namespace tallymesh {
+
+using VisitMessage = std::function<void(const nlmsghdr&)>;
+
+// Returns as mnl_cb_run does.
+int visit_messages(Bytes bytes, VisitMessage visit);
+
+// True if a change had interrupted the dump, which mnl_cb_run would take for an error.
+bool overlook_interruption(void* messages, int size);
+
+// Visits all that a request of that type lists, for every family. Throws std::system_error, about `what`.
+void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& visit, const std::string& what);
+
+// The index of the device by which this host would now send there, or 0. A source of zeros is left to the kernel.
+// It takes no lock.
+unsigned device_towards(const wire::Address& destination, const wire::Address& source);
+
+}  // namespace tallymesh
