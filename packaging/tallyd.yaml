@@ -23,7 +23,8 @@ tun: tally0                  # restart
 routes: [10.0.0.0/8, "2001:db8::/32"]
 
 # The devices that carry links, and no customers: tallyd's firewall lets nothing from the mesh out by them. Left out,
-# they are those whose subnet holds a neighbour. Write [] if customers are reached by the same device as a neighbour.
+# they are those whose subnet holds a neighbour. It is needed if one is behind a gateway, or on a device without ARP.
+# Write [] if customers are reached by the same device as a neighbour.
 underlay_devices: [eth0]
 
 # Customers, by source address. Loss is summed for each, so that 2% of a small one is not hidden by a large one.

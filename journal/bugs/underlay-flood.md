@@ -1,7 +1,7 @@
 # underlay-flood: the wire between two correct routers was flooded past their queue
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** If a neighbour is reached through a gateway, a compromised router can fill that wire until `underlay_devices` names its device; if customers share the device, it cannot be guarded.
+**Known issue:** If a neighbour is reached through a gateway, a compromised router can fill that wire until `underlay_devices` names its device, for which `tallyd --check` and an alarm ask; if customers share the device, it cannot be guarded.
 
 **How it showed.** A convicted router sent 20 Mbit/s to an egress, addressed to its neighbour's end of a wire of 10 Mbit/s. 85% of that link's traffic was lost, and it became `lossy`.
 
@@ -18,6 +18,8 @@
 A second reader of the firewall broke it in three ways, each now mended, with a test that failed before. The kernel sends "too big" and "time exceeded" before its forward hook, so 200 of 200 large packets in a neighbour's name were answered on the wire: sources are now checked before routing, and no IPv6 "parameter problem" leaves by a wire. The rule on sources dropped honest ICMP errors from a neighbour's underlay address, even for customers, which stops path MTU discovery. And a customers' subnet that surrounded a wire's made their device a wire, and cut them off. `--check` now also names a listed device that does not exist.
 
 A neighbour behind a gateway stays unguarded by default (`test_the_way_to_a_neighbour_behind_a_gateway...`, expected to fail). A gateway leads to customers as readily as to a neighbour, and no route says which, so a guess would cut customers off.
+
+**Narrowed.** It is no longer open in silence: `tallyd --check` fails, and the router has the underlay fault `unguarded`, until `underlay_devices` is set. See [unnamed-wires](../unnamed-wires.md).
 
 **Why no default closes it.** Take two hosts with the same files, addresses and routes, on each of which 192.0.2.0/24 and the neighbour lie behind one gateway. On the first, 192.0.2.9 is a customer that an ingress reaches by a BGP next hop: the usual egress to the Internet.
 On the second it is only the underlay. The same packet from the same ingress must pass on the first, and be dropped on the second. An egress cannot ask for a certified prefix, as such customers have none. So only the operator can say, which is what `underlay_devices` is for.

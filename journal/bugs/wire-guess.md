@@ -1,7 +1,7 @@
 # wire-guess: when a wire lost its address, the firewall took the customers' device for it
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** Unless `underlay_devices` names the wires, devices without ARP, such as tunnels, can be mistaken: a wire that moves to one with a wider subnet is not guarded against a flood, and customers on one, or behind proxy ARP, whose subnet surrounds a wire's get nothing from the mesh until that wire has first had its address.
+**Known issue:** Until `underlay_devices` names the wires, for which `tallyd --check` and an alarm then ask, a device without ARP, such as a tunnel, can be mistaken for a wire or for the customers'. With no such warning, customers behind proxy ARP whose subnet surrounds a wire's get nothing from the mesh until that wire has first had its address.
 
 **How it showed.** Found by a tester. The customers' subnet surrounded a wire's. The wire went down and lost its address, and the customers got nothing more from the mesh, by any link.
 
@@ -13,6 +13,8 @@
 A wire on which it has once answered stays guarded while it is silent.
 
 **Third fix.** Anyone can answer ARP. So a known wire is given up for a wider subnet only once the link's session has lasted there too, for longer than a session outlives its wire. The wires are also saved at the very first start, and not a second later.
+
+**Narrowed.** A neighbour on a device without ARP now makes `tallyd --check` fail, and raises an alarm, until `underlay_devices` is set. See [unnamed-wires](../unnamed-wires.md).
 
 **Tried.** On a device without ARP, a session that lasts was taken as proof enough. A wire that had moved to such a device then leaked 0 of 200 packets after 13 s, where it leaks all. But a session does not show which device carries it.
 With customers on such a device, the wire deleted, and the link going on through a gateway, the customers got 0 of 200, where they get all. That is the first bug again, so it was not kept. Nothing was tried for a wire that has never had its address: no session exists then, to tell by.

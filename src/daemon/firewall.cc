@@ -1,16 +1,6 @@
 #include "daemon/firewall.h"
 
 #include <fmt/format.h>
-#include <ifaddrs.h>
-#include <net/if.h>
-#include <netinet/in.h>
-
-#include <bit>
-#include <fstream>
-#include <sstream>
-
-#include "base/codec.h"
-#include "operator/files.h"
 
 namespace tallymesh {
 namespace {
@@ -127,124 +117,12 @@ std::string match_listener(const wire::Address& listen, std::string_view end) {
   return fmt::format("{} {} {}", wire::is_ipv4(listen) ? "ip" : "ip6", end, to_text(listen));
 }
 
-wire::Address address_in(const sockaddr* address, uint8_t padding = 0) {
-  if (address->sa_family == AF_INET6) {
-    return std::bit_cast<wire::Address>(reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr);
-  }
-  wire::Address mapped;
-  mapped.fill(padding);
-  mapped[10] = mapped[11] = 0xff;
-  store(&mapped[12], reinterpret_cast<const sockaddr_in*>(address)->sin_addr);
-  return mapped;
-}
-
-Interface interface_of(const ifaddrs& entry) {
-  const std::string label = entry.ifa_name;  // an alias is written eth0:1
-  uint8_t length = 0;
-  for (const uint8_t byte : address_in(entry.ifa_netmask, 0xff)) length += std::popcount(byte);
-  // This field holds the broadcast address if there is no peer, and that is in the subnet too.
-  const sockaddr* on_link = entry.ifa_dstaddr ? entry.ifa_dstaddr : entry.ifa_addr;
-  return {label.substr(0, label.find(':')), address_in(entry.ifa_addr),
-          wire::Prefix::covering(address_in(on_link), length), (entry.ifa_flags & IFF_LOOPBACK) != 0};
-}
-
-bool fits_a_rule(unsigned char c) { return std::isgraph(c) && c != '"' && c != '\\' && c != '*'; }
-
 }  // namespace
 
-std::vector<Interface> read_interfaces() {
-  ifaddrs* first = nullptr;
-  checked(::getifaddrs(&first), "read this host's addresses");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> all(first, ::freeifaddrs);
-  std::vector<Interface> interfaces;
-  for (const ifaddrs* entry = first; entry; entry = entry->ifa_next) {
-    const int family = entry->ifa_addr && entry->ifa_netmask ? entry->ifa_addr->sa_family : AF_UNSPEC;
-    if (family == AF_INET || family == AF_INET6) interfaces.push_back(interface_of(*entry));
-  }
-  return interfaces;
-}
-
-Firewall::Way Firewall::way_to(const wire::Address& neighbor, const Way& known,
-                               const std::vector<Interface>& interfaces, const Resolutions& resolutions) {
-  Way way;
-  for (const Interface& one : interfaces) {
-    if (!one.adjoins(neighbor)) continue;
-    if (one.subnet.length > way.length) way = {one.subnet.length};
-    if (one.subnet.length == way.length && !one.is_loopback) way.devices[one.device] = false;
-  }
-  for (auto& [device, has_answered] : way.devices) {
-    has_answered = resolutions.of(device, neighbor).value_or(false) ||
-                   (known.devices.contains(device) && known.devices.at(device));
-  }
-  return way;
-}
-
-Firewall::Names Firewall::wires(const FirewallPolicy& policy, const std::vector<Interface>& interfaces,
-                                const Names& in_session) {
-  Names devices;
-  if (policy.underlay_devices) devices.insert(policy.underlay_devices->begin(), policy.underlay_devices->end());
-  if (!saved_) saved_ = ways_ = read_ways(policy.ways_file);
-  const Resolutions resolutions;
-  auto moved_before = std::exchange(moved_for_, {});
-  Ways ways;
-  for (const auto& [name, endpoint] : policy.neighbors) {
-    const wire::Address& address = endpoint.address;
-    const Way& known = ways_[address];
-    Way way = way_to(address, known, interfaces, resolutions);
-    const auto is_known_wire = [&](const Interface& one) {
-      return one.adjoins(address) && known.devices.contains(one.device);
-    };
-    if (way.length < known.length && std::ranges::none_of(interfaces, is_known_wire)) {
-      const bool is_answered = std::ranges::any_of(way.devices, [](const auto& one) { return one.second; });
-      if (is_answered && in_session.contains(name)) moved_for_[name] = moved_before[name] + kPause;
-      // The first look proves nothing, and each has the sessions as they were a pause ago.
-      if (moved_for_[name] <= policy.longest_silence + 2 * kPause) way = known;
-    }
-    for (const auto& [device, has_answered] : way.devices) {
-      const bool may_be_there = has_answered || resolutions.of(device, address).value_or(true);
-      if (may_be_there && !policy.underlay_devices) devices.insert(device);
-    }
-    if (!way.devices.empty()) ways[address] = way;
-  }
-  ways_ = std::move(ways);
-  if (ways_ != *saved_ && !is_trial_) save_ways(policy.ways_file);
-  devices.erase(policy.tun);
-  return devices;
-}
-
-Firewall::Ways Firewall::read_ways(const std::filesystem::path& file) {
-  Ways ways;
-  std::ifstream lines(file);
-  for (std::string line; std::getline(lines, line);) {
-    int length = 0;
-    std::string neighbor;
-    std::string device;
-    std::string remark;
-    std::istringstream(line) >> neighbor >> length >> device >> remark;
-    const auto address = parse_address(neighbor);
-    if (!address || device.empty() || device.size() >= IFNAMSIZ || !std::ranges::all_of(device, fits_a_rule)) continue;
-    ways[*address].length = static_cast<uint8_t>(length);
-    ways[*address].devices[device] = remark.empty();
-  }
-  return ways;
-}
-
-void Firewall::save_ways(const std::filesystem::path& file) {
-  std::string text;
-  for (const auto& [neighbor, way] : ways_) {
-    for (const auto& [device, has_answered] : way.devices)
-      text += fmt::format("{} {} {}{}\n", to_text(neighbor), way.length, device, has_answered ? "" : " unanswered");
-  }
-  // The disk may be full. The next look tries again.
-  if (std::ofstream(file) << text << std::flush) saved_ = ways_;
-}
-
-void Firewall::install(const FirewallPolicy& policy, const std::vector<Interface>& interfaces,
-                       const Names& in_session) {
+void Firewall::install(const FirewallPolicy& policy, const Wires::Names& wires) {
   const std::string table = (is_trial_ ? "trial_" : "tallymesh_") + policy.tun;
   std::string onto_wires;
-  for (const std::string& device : wires(policy, interfaces, in_session))
-    onto_wires += fmt::format(kWireRules, table, device);
+  for (const std::string& device : wires) onto_wires += fmt::format(kWireRules, table, device);
   std::string about_neighbors;
   for (const auto& [name, endpoint] : policy.neighbors) about_neighbors += rule_for_errors_about(endpoint.address);
   const std::string rules = fmt::format(

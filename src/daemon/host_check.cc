@@ -43,22 +43,30 @@ void check_routes(const DaemonConfig& config, std::vector<std::string>& warnings
   }
 }
 
+void check_addresses(const DaemonConfig& config, std::vector<std::string>& warnings) {
+  for (const auto& [key, endpoint] : {std::pair{"listen", std::optional(config.listen)}, {"metrics", config.metrics}}) {
+    if (!endpoint || !is_foreign_address(endpoint->address)) continue;
+    warnings.push_back(fmt::format("'{}' is {}, but this host has no such address, so tallyd will not start here", key,
+                                   endpoint->text()));
+  }
+}
+
+void check_underlay_device(const std::string& device, std::vector<std::string>& warnings) {
+  if (::if_nametoindex(device.c_str()) == 0) {
+    warnings.push_back(fmt::format("'underlay_devices' names {}, but this host has no such device", device));
+  } else if (const std::string master = master_of(device); !master.empty()) {
+    warnings.push_back(fmt::format(
+        "'underlay_devices' names {}, which belongs to {}. If that is a bridge or a bond, only its own name guards it",
+        device, master));
+  }
+}
+
 void check_firewall(const DaemonConfig& config, std::vector<std::string>& warnings) {
-  const std::vector<Interface> interfaces = read_interfaces();
-  for (const auto& [name, endpoint] : config.neighbors) {
-    const auto adjoins = [address = endpoint.address](const Interface& one) { return one.adjoins(address); };
-    if (config.underlay_devices || std::ranges::any_of(interfaces, adjoins)) continue;
-    warnings.push_back(
-        fmt::format("{} is on no subnet of this host, so the firewall has no rule for the way there, and any router "
-                    "can fill it. Name its device in 'underlay_devices'",
-                    name));
-  }
-  for (const std::string& device : config.underlay_devices.value_or(std::vector<std::string>())) {
-    if (::if_nametoindex(device.c_str()) == 0)
-      warnings.push_back(fmt::format("'underlay_devices' names {}, but this host has no such device", device));
-  }
+  for (const std::string& device : config.underlay_devices.value_or(std::vector<std::string>()))
+    check_underlay_device(device, warnings);
+  const FirewallPolicy policy(config);
   try {
-    if (::geteuid() == 0) Firewall(/*is_trial=*/true).install(FirewallPolicy(config), interfaces);
+    if (::geteuid() == 0) Firewall(/*is_trial=*/true).install(policy, Wires().look(policy, read_interfaces()).devices);
   } catch (const std::runtime_error& error) {
     warnings.push_back(std::string(error.what()) + ". tallyd will not start without it");
   }
@@ -76,8 +84,16 @@ std::string check_loop(const DaemonConfig& config, const std::string& neighbor) 
       neighbor, to_text(address));
 }
 
+// Another host's files can be checked here too, but not against its wires.
+void require_known_wires(const std::filesystem::path& file, const DaemonConfig& config) {
+  if (config.tun.empty() || is_foreign_address(config.listen.address)) return;
+  const Wires::Doubts doubts = Wires().look(FirewallPolicy(config), read_interfaces()).doubts;
+  if (!doubts.empty()) throw BadInput(file, doubts.begin()->second);
+}
+
 std::vector<std::string> check_host(const DaemonConfig& config) {
   std::vector<std::string> warnings;
+  check_addresses(config, warnings);
   if (!config.tun.empty()) {
     check_forwarding(config, warnings);
     check_routes(config, warnings);

@@ -8,6 +8,9 @@ namespace tallymesh {
 // Empty unless this host now routes that neighbour's address into the mesh itself.
 std::string check_loop(const DaemonConfig& config, const std::string& neighbor);
 
+// Throws BadInput if `underlay_devices` is left out, and a neighbour's wire cannot be told without it.
+void require_known_wires(const std::filesystem::path& file, const DaemonConfig& config);
+
 // What `tallyd --check` warns of.
 std::vector<std::string> check_host(const DaemonConfig& config);
 

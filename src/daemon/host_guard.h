@@ -7,13 +7,14 @@
 #include <asio/thread_pool.hpp>
 
 #include "daemon/firewall.h"
+#include "daemon/process.h"
 
 namespace tallymesh {
 
 class HostGuard {
  public:
   using Alarm = std::function<void(const std::string&)>;
-  using Sessions = std::function<Firewall::Names()>;  // the neighbours that have one
+  using Sessions = std::function<Wires::Names()>;  // the neighbours that have one
 
   // Throws unless the firewall is in force. All else happens on the thread that runs `loop`, which must have stopped
   // before this is destroyed.
@@ -21,21 +22,31 @@ class HostGuard {
 
   void reconfigure(const DaemonConfig& config);
   bool is_own(const wire::Address& address) const { return own_.find(address).has_value(); }
+  // One for each neighbour whose wire the operator has yet to name.
+  void add_faults(std::vector<UnderlayFault>& faults) const;
 
  private:
   using Addresses = wire::PrefixTable<bool>;
 
-  Addresses look();
+  struct Seen {
+    Addresses own;
+    Wires::Doubts doubts;
+  };
+
+  Seen look();
+  void raise_alarms(const Wires::Doubts& doubts);
   void keep_looking();
 
   asio::io_context& loop_;
   Alarm alarm_;
   Sessions sessions_;
-  FirewallPolicy policy_;  // these four are the thread's
-  Firewall::Names in_session_;
+  FirewallPolicy policy_;  // these five are the thread's
+  Wires::Names in_session_;
+  Wires wires_;
   Firewall firewall_;
   bool is_failing_ = false;
   Addresses own_;
+  Wires::Doubts doubts_;
   asio::thread_pool thread_{1};
 };
 

@@ -11,6 +11,7 @@ namespace {
 
 void check(const std::string& file) {
   const DaemonConfig config = read_daemon_config(file);
+  require_known_wires(file, config);
   fmt::print("{} is valid: {} neighbours, packets of up to {} bytes{}\n", file, config.neighbors.size(),
              customer_mtu(config.router.datagram_bytes), config.router.observe_only ? ", observe only" : "");
   for (const std::string& warning : check_host(config)) fmt::print(stderr, "warning: {}\n", warning);

@@ -8,7 +8,7 @@ namespace tallymesh {
 
 struct UnderlayFault {
   std::string neighbor;
-  std::string kind;  // "mtu", "rate" or "loop"
+  std::string kind;  // "mtu", "rate", "loop" or "unguarded"
   std::string detail;
 };
 

@@ -164,6 +164,25 @@ std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message) {
   return last_address_in({address_in(Attributes(message, sizeof route)[RTA_DST]), route.rtm_dst_len});
 }
 
+Device device_in(const nlmsghdr& message) {
+  const auto& link = header_of<ifinfomsg>(message);
+  const Attributes attributes(message, sizeof link);
+  const std::string_view name = as_text(attributes[IFLA_IFNAME]);
+  return {static_cast<unsigned>(link.ifi_index), std::string(name.substr(0, name.find('\0'))), link.ifi_flags,
+          attributes.number(IFLA_MASTER)};
+}
+
+// IFA_ADDRESS is the peer's, if there is one.
+std::optional<AssignedAddress> assigned_address_in(const nlmsghdr& message) {
+  const auto& entry = header_of<ifaddrmsg>(message);
+  if (entry.ifa_family != AF_INET && entry.ifa_family != AF_INET6) return std::nullopt;
+  const Attributes attributes(message, sizeof entry);
+  const wire::Address on_link = address_in(attributes[IFA_ADDRESS]);
+  const uint8_t length = entry.ifa_prefixlen + (entry.ifa_family == AF_INET ? kIpv4Bits : 0);
+  return AssignedAddress{entry.ifa_index, attributes[IFA_LOCAL].empty() ? on_link : address_in(attributes[IFA_LOCAL]),
+                         wire::Prefix::covering(on_link, length)};
+}
+
 std::optional<Resolution> resolution_in(const nlmsghdr& message) {
   const auto& entry = header_of<ndmsg>(message);
   if (entry.ndm_state == NUD_NONE || entry.ndm_state == NUD_NOARP) return std::nullopt;

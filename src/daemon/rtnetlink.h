@@ -28,6 +28,22 @@ bool is_about_device(const nlmsghdr& message, unsigned device);
 // The prefix, if this is about a route such as Tun makes: straight into the device, with that metric, and no daemon's.
 std::optional<wire::Prefix> plain_route_in(const nlmsghdr& message, unsigned device, uint32_t metric);
 
+struct Device {
+  unsigned index = 0;
+  std::string name;
+  unsigned flags = 0;   // as IFF_RUNNING
+  unsigned master = 0;  // the index of its bridge, bond or VRF
+};
+Device device_in(const nlmsghdr& message);
+
+struct AssignedAddress {
+  unsigned device;
+  wire::Address address;
+  wire::Prefix subnet;  // or the far end, on a point-to-point device
+};
+// Empty unless it is IPv4 or IPv6.
+std::optional<AssignedAddress> assigned_address_in(const nlmsghdr& message);
+
 struct Resolution {
   unsigned device;
   wire::Address address;

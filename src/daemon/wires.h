@@ -1,0 +1,69 @@
+// The devices that carry links, and no customer's packets, so that the firewall can keep the mesh's packets off them.
+//
+// They are as configured, or else each neighbour's way. One that has lost its address stays the way, since a wider
+// subnet that is left may be the customers'. A gateway there may answer ARP in the neighbour's name, so only a session
+// that lasts tells the two apart. Where there is neither a subnet nor ARP to go by, the operator must say.
+#pragma once
+
+#include "base/limits.h"
+#include "daemon/interfaces.h"
+#include "daemon/resolutions.h"
+#include "operator/daemon_config.h"
+
+namespace tallymesh {
+
+// The part of the configuration from which the wires and the firewall's rules follow.
+struct FirewallPolicy {
+  explicit FirewallPolicy(const DaemonConfig& config)
+      : tun(config.tun),
+        listen(config.listen),
+        neighbors(config.neighbors),
+        underlay_devices(config.underlay_devices),
+        ways_file(config.state_dir / "wires"),
+        longest_silence(limits::kMostDeadTimes * std::max(config.router.dead_time, limits::kIdleDeadTime)) {}
+
+  std::string tun;
+  Endpoint listen;
+  std::map<std::string, Endpoint> neighbors;
+  std::optional<std::vector<std::string>> underlay_devices;
+  std::filesystem::path ways_file;  // so that a restart while a wire is down does not forget it
+  Duration longest_silence;         // that a session outlives
+};
+
+class Wires {
+ public:
+  using Names = std::set<std::string>;
+  using Doubts = std::map<std::string, std::string>;  // by neighbour: why its wire must be named, in words
+  static constexpr Duration kPause = 1s;              // at least, between two calls of look()
+
+  struct Found {
+    Names devices;
+    Doubts doubts;
+  };
+
+  // `in_session` are the neighbours that had a session after the last call. Throws std::system_error.
+  Found look(const FirewallPolicy& policy, const std::vector<Interface>& interfaces, const Names& in_session = {});
+  // For the next run.
+  void save(const FirewallPolicy& policy);
+
+ private:
+  // The devices with the narrowest subnet that holds a neighbour.
+  struct Way {
+    uint8_t length = 0;
+    std::map<std::string, bool> devices;  // and whether the neighbour has ever answered there
+    bool operator==(const Way&) const = default;
+  };
+  using Ways = std::map<wire::Address, Way>;
+
+  static Way way_to(const wire::Address& neighbor, const Way& known, const std::vector<Interface>& interfaces,
+                    const Resolutions& resolutions);
+  static std::string doubt_about(const wire::Address& neighbor, const Way& way, const FirewallPolicy& policy,
+                                 const std::vector<Interface>& interfaces);
+  static Ways read_ways(const std::filesystem::path& file);
+
+  Ways ways_;
+  std::optional<Ways> saved_;
+  std::map<std::string, Duration> moved_for_;  // by neighbour: how long it has had a session on a wider subnet
+};
+
+}  // namespace tallymesh

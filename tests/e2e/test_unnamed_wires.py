@@ -1,0 +1,118 @@
+"""A wire is guarded, or else the operator is asked to name it."""
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from namespaces import eventually, needs_root
+from plain_mesh import BIN, Mesh, Router
+from test_egress_host import send_through, tally, udp
+
+pytestmark = needs_root
+
+
+@pytest.fixture
+def pair(tmp_path: Path) -> Iterator[Mesh]:
+    """Not yet started. The host of a would send 192.0.2.0/24 onto the wire."""
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        mesh["a"].host.run("sysctl -qw net.ipv4.ip_forward=1; ip route add 192.0.2.0/24 via 198.18.1.2")
+        yield mesh
+
+
+def check(router: Router) -> str:
+    return str(router.host.run(f"{BIN}/tallyd --check --config {router.config} 2>&1 || echo status $?"))
+
+
+def unguarded(router: Router) -> list[str]:
+    return [fault["detail"] for fault in router.status()["process"]["underlay"] if fault["kind"] == "unguarded"]
+
+
+def leaked(mesh: Mesh) -> int:
+    a, b = mesh
+    count = tally(a.host, "postrouting", "oifname to-b udp dport 4784")
+    send_through(a, b, udp(b.address, "192.0.2.9"))
+    return int(count())
+
+
+def behind_a_gateway(mesh: Mesh) -> str:
+    mesh["b"].host.run("ip address add 192.0.2.1 dev lo")
+    mesh.description["links"][0]["addresses"][1] = "192.0.2.1"
+    return "b is on no subnet of this host, but is reached by to-b"
+
+
+def behind_a_gateway_though_on_another_subnet(mesh: Mesh) -> str:
+    behind_a_gateway(mesh)
+    mesh["a"].host.cable("other", ["192.0.0.1/16"], mesh["b"].host, "other", [])
+    return "b is on the subnet of other, but is reached by to-b"
+
+
+def without_arp(mesh: Mesh) -> str:
+    for router, device in zip(mesh, ("to-b", "to-a")):
+        router.host.run(f"ip link set {device} arp off address 02:00:00:00:00:01")
+    return "b is on the subnet of to-b, which has no ARP"
+
+
+@pytest.mark.parametrize("answer", [["to-b"], []], ids=["named", "none"])
+@pytest.mark.parametrize("way", [behind_a_gateway, behind_a_gateway_though_on_another_subnet, without_arp])
+def test_the_check_fails_and_the_router_has_a_fault_until_the_operator_answers(pair, way, answer):
+    a, words = pair["a"], way(pair)
+    pair.start()
+    assert words in check(a) and "status 2" in check(a) and "is valid" not in check(a)
+    assert words in eventually(lambda: unguarded(a), "the fault")[0]
+    assert sum(words in alarm["detail"] for alarm in a.events("alarm")) == 1
+    pair.entry("a")["settings"] = {"underlay_devices": answer}
+    pair.keygen()
+    assert "is valid" in check(a) and "status" not in check(a) and a.ask("reload") == {}
+    eventually(lambda: not unguarded(a), "the fault to end")
+    assert (leaked(pair) == 0) == bool(answer)
+
+
+def test_so_it_does_when_a_wire_moves_to_a_device_without_arp(pair: Mesh) -> None:
+    a, b = pair
+    pair.start()
+    a.host.run("ip link delete to-b")
+    a.host.cable("moved", ["198.18.1.1/23"], b.host, "moved", ["198.18.1.2/23"])
+    a.host.run("ip link set moved arp off")
+    eventually(lambda: any("moved, which has no ARP" in fault for fault in unguarded(a)), "the fault")
+    assert "status 2" in check(a)
+
+
+@pytest.mark.parametrize("outage", ["ip link set to-b down", "ip address flush to-b"])
+def test_a_wire_that_is_only_down_does_not_stop_a_reload(pair: Mesh, outage: str) -> None:
+    a, b = pair
+    a.host.cable("out", ["203.0.113.1/24"], b.host, "out", ["203.0.113.2/24"])
+    a.host.run("ip route add default via 203.0.113.2")
+    pair.start()
+    a.host.run(outage)
+    assert "is valid" in check(a) and "status" not in check(a)
+
+
+def test_another_hosts_files_are_checked_with_a_warning_of_each_address_that_this_one_lacks(pair: Mesh) -> None:
+    behind_a_gateway(pair)
+    del pair.description["links"][0]["addresses"]
+    pair.entry("a").update(address="203.0.113.1", settings={"metrics": "[2001:db8:99::1]:9475"})
+    pair.keygen()
+    said = check(pair["a"])
+    assert "is valid" in said and "status" not in said
+    assert "'listen' is 203.0.113.1:7475, but" in said and "'metrics' is [2001:db8:99::1]:9475, but" in said
+
+
+@pytest.mark.parametrize("address", ["198.18.1.1/24 label to-bvip", "198.18.1.1 peer 198.18.1.2 label to-b:1"])
+def test_a_wire_is_guarded_whatever_label_its_address_has(pair: Mesh, address: str) -> None:
+    pair["a"].host.run(f"ip address flush to-b; ip address add {address} dev to-b")
+    pair["a"].host.run("ip route replace 192.0.2.0/24 via 198.18.1.2")
+    pair.start()
+    assert leaked(pair) == 0 and "status" not in check(pair["a"])
+
+
+def test_a_wire_that_is_listed_by_an_alternative_name_is_guarded(pair: Mesh) -> None:
+    pair["a"].host.run("ip link property add dev to-b altname enp9s0")
+    pair.entry("a")["settings"] = {"underlay_devices": ["enp9s0"]}
+    pair.start()
+    assert leaked(pair) == 0
+
+
+def test_the_check_warns_of_a_listed_device_that_is_a_bridges_port(pair: Mesh) -> None:
+    pair["a"].host.run("ip link add br0 type bridge; ip link set to-b master br0")
+    pair.entry("a")["settings"] = {"underlay_devices": ["to-b"]}
+    pair.keygen()
+    assert "names to-b, which belongs to br0" in check(pair["a"])
