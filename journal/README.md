@@ -27,6 +27,7 @@ written, so they name mechanisms and files that are gone.
 | [penalty.md](penalty.md) | One penalty for bad wires, failing links and lossy segments, and a shortage of CPU without votes | Stands |
 | [epochs.md](epochs.md) | Agreement without a quorum, and its model | Stands. Its registers were replaced by [ledger](ledger.md) |
 | [ledger.md](ledger.md) | Slots for verdicts without blame, convictions that last, and a flooder that the mesh does not multiply | Stands |
+| [lapsed.md](lapsed.md) | A conviction that loses a witness is remembered and avoided; and where a router or `tally-verify` cannot tell, it says so | Stands |
 | [imitation.md](imitation.md) | Attackers that hide in failing, full or young links | **Replaced** by [summaries](summaries.md), [penalty](penalty.md) and [floors](floors.md) |
 | [attackers.md](attackers.md) | Which attackers won at first, and what changed | Its counting of excuses was **replaced** by [summaries](summaries.md) and [penalty](penalty.md) |
 | [test-bed.md](test-bed.md) | Attackers that beat the first version, checks that no longer look away, a gate without dice, and a bound on any routing | Stands |

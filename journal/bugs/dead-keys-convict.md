@@ -1,7 +1,7 @@
 # dead-keys-convict: a router with an empty disk convicted correct routers, on the word of pardoned keys
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives. At a router that missed the pardons of both a convict and its witness, `tally-verify` can call a sound file invalid or a void one valid, if they were handed over in another order than they were signed in, or a compromised neighbour reorders them.
+**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives. That router is then `lapsed` there until the operator lifts it. If the keys of a convict and of its witness are both dead, and no pardon names the conviction, `tally-verify` cannot tell whether the file is sound, and says so.
 
 **How it showed.** With f = 1, two routers were convicted and pardoned in turn. A third came back with an empty disk, and stored, announced and obeyed convictions of two
 correct routers for a moment. Their evidence files stayed. An attacker that holds one dead key could do it on any link.
@@ -47,3 +47,6 @@ What such a router cannot know is the order in which they were handed over elsew
 A tester ran `-k signed_first`: its sound case only lost its mark, and its void case still failed as expected then. Both are as strict.
 
 After the mend for earlier folders, a tester had a real router miss both pardons under the earlier version, under this one, and under this one among earlier neighbours. Its sound file was valid each time; the last case ran once.
+
+**Fourth fix, which replaces the third.** The order of arrival was a guess, and a liar could choose it. Now a convict's pardon names the conviction that it ends, and `tally-verify` says "cannot tell" where both keys are dead and no pardon does: see [lapsed](../lapsed.md).
+The numbers in `.pardons` and the order of sending are gone. `test_cannot_tell.py` tests it.

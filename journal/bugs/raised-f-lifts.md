@@ -1,7 +1,7 @@
 # raised-f-lifts: raising `f` lifted a conviction that the operator had upheld
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** Raising `max_compromised` readmits a convicted router that has too few witnesses for the new figure, until a pardon upholds that conviction.
+**Known issue:** Raising `max_compromised` ends a conviction that has too few witnesses for the new figure, unless a pardon upholds it. `tally keygen` asks for the operator's word first, and a conviction that nobody named is `lapsed`: alarmed and avoided, but no longer excluded.
 
 **How it showed.** A tester replaced three witnesses' keys, each with `--uphold y`, and then raised `f` from 2 to 3. Every router readmitted y, and no verdict on it was left. With `f` put back, only the last router to restart held the conviction, and every epoch was in dispute.
 
@@ -21,3 +21,6 @@ Nor can they vouch for it, unless more than the new `f` of them are left. The tw
 **Second reader.** A tester reran the case on seven processes, also with `f` raised and put back: the upheld conviction stayed, and no epoch was split. One that nothing upholds fell, with no pardon and no new evidence, which breaks promise 4 whatever the reason, and `tally keygen` gives no warning.
 A finding that had fallen was read again only at a start. So a later `--uphold` did nothing until one router restarted, and nor did putting `f` back once the accusations needed more than `f` faulty routers. It is now [shelved](old-image-higher-f.md), and returns at once.
 Another raised `f` on seven processes, now that findings are shelved. A later `--uphold` brought the conviction back without a restart, also at a router with an empty disk. After a pardon of the convict or of a witness, lowering `f` brought nothing back. No epoch was split.
+
+**No longer silent.** `tally keygen` refuses a higher `f` until the operator upholds or lifts the convictions, or says that there are none. One that falls unnamed is [lapsed](../lapsed.md).
+`AFallenConviction.*` and `test_lapsed.py` test that; the expected failure is unchanged.

@@ -1,7 +1,7 @@
 # stale-pardon: pardoning one router lifted another's conviction
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, convicts aside, or `--despite-partition` was given; if all that are asked lie, and the operator's folder is not at hand, they can also hide routers by showing old certificates. `tally pardon` fails if it sees that afterwards, and a later pardon with `--uphold` brings the conviction back.
+**Known issue:** A pardon still lifts a conviction that rests on the pardoned key if no router asked has told of it, and it came in the moment before the pardon, is held only by routers of which no three are linked, convicts aside, or `--despite-partition` was given; if all that are asked lie, and the operator's folder is not at hand, they can also hide routers by showing old certificates. The routers that held it then call it `lapsed`, raise an alarm and avoid the convict, until `tally pardon --uphold` brings it back or `--lift` gives it up. Other routers may send traffic through it meanwhile.
 
 **How it showed.** y was convicted with x as a witness. The operator pardoned x through a router that was behind, or lied, or with a
 file from `keygen --replace`. Every router then lifted y's conviction. It broke row 16 of the promise check in 7 runs of 7.
@@ -66,3 +66,5 @@ A tester read the last mend, and ran `-k has_moved`, which only lost its mark an
 Another found that a removed router's folder, which the guide says to keep, made the folder seem not to fit, so sound pardons were refused. It is now left out once a router shows its retirement (`test_pardon_reach.py -k retired`).
 A third found that counting the folder's links, where f routers or fewer are asked, also made the folder seem to fit. A site behind the pardoned router was off, the rest had restarted, and the mesh file had split the site: through one socket the pardon passed, and a conviction was lost. It was refused through three, without the edit, and before that change (`test_pardon_doubts.py -k has_split`).
 The tool now looks for missing routers without those links first, and then with them, so they can only add a refusal.
+
+**No longer silent.** The conviction still falls, but is [lapsed](../lapsed.md) at each router that held it. `AFallenConviction.*` and `test_lapsed.py` test that; the expected failure is unchanged.

@@ -49,10 +49,13 @@ pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKeys& keys
 }
 
 pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key,
-                        const Upheld& upheld) {
+                        const Generations& upheld, const Generations& lifted) {
   pb::Pardon pardon;
-  pardon.mutable_upheld()->insert(upheld.begin(), upheld.end());
-  pardon.mutable_upheld()->erase(current.id());
+  for (const auto& [router, generation] : upheld) {
+    const bool is_new_key = current.generation() > 0 && router == current.id() && generation >= current.generation();
+    if (!is_new_key) (*pardon.mutable_upheld())[router] = generation;
+  }
+  pardon.mutable_lifted()->insert(lifted.begin(), lifted.end());
   pardon.set_router(current.id());
   pardon.set_name(current.name());
   pardon.set_generation(current.generation());

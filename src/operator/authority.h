@@ -45,11 +45,12 @@ pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKeys& keys
 // A pardon counts from a little after its making, so that no router need skip an epoch if it is submitted at once.
 inline constexpr auto kPardonLead = 5s;
 
-// By id, the key generations of routers whose convictions stand, although a pardoned router was a witness.
-using Upheld = std::map<uint32_t, uint32_t>;
+// By id, the generations of routers' keys.
+using Generations = std::map<uint32_t, uint32_t>;
 
-// Kills every key of this router that is older than the one in `current`, and all evidence that names them.
+// Kills every key of this router that is older than the one in `current`, and all evidence that names them. With an
+// empty certificate it kills none. pb::Pardon says what the other two mean.
 pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key,
-                        const Upheld& upheld);
+                        const Generations& upheld, const Generations& lifted = {});
 
 }  // namespace tallymesh

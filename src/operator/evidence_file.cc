@@ -46,18 +46,14 @@ fs::path save_evidence(const fs::path& folder, const std::string& id, const std:
   return file;
 }
 
-// The name begins with its number in the order of arrival, which no date tells. Earlier versions wrote no "ordered",
-// and fetched the pardons that they had missed in any order.
+// The first release put a number before the digest.
 void save_pardon_beside_evidence(const fs::path& folder, const std::string& bytes) {
-  const std::string ending = digest_of(bytes) + ".pardon";
-  fs::path file;
-  size_t kept = 0;
+  const std::string name = digest_of(bytes) + ".pardon";
+  fs::path file = folder / ".pardons" / name;
   std::error_code absent;
   for (const fs::path& other : fs::directory_iterator(folder / ".pardons", absent)) {
-    if (other.extension() == ".pardon") ++kept;
-    if (other.filename().string().ends_with(ending)) file = other;
+    if (other.filename().string().ends_with(name)) file = other;
   }
-  if (file.empty()) file = folder / ".pardons" / (std::to_string(kept + 1) + "-ordered-" + ending);
   if (!fs::exists(file) || read_file(file) != bytes) write_file(file, bytes, {.durable = true});
 }
 

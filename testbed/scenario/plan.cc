@@ -142,7 +142,7 @@ RouterConfig Plan::config(RouterId router, uint32_t generation) const {
 }
 
 pb::Signed Plan::pardon(RouterId router, uint32_t generation, MeshTime now, const pb::Status& asked) const {
-  Upheld upheld;
+  Generations upheld;
   for (const pb::Exclusion& exclusion : asked.exclusions()) {
     const auto culprit = std::ranges::find(asked.routers(), exclusion.routers(0), &pb::KnownRouter::name);
     if (exclusion.verdict() == "convicted" && culprit != asked.routers().end())

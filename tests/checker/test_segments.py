@@ -213,11 +213,12 @@ def test_an_upheld_conviction_ends_with_the_routers_own_pardon():
     refused("pardon of x has", evidence("convicted", [X], *AROUND_X), pardon(A, upheld=[X]), pardon(X))
 
 
-def test_the_file_of_a_pardoned_convict_stays_as_it_was_at_that_pardon():
+def test_the_file_of_a_pardoned_convict_stays_valid_if_it_has_its_witnesses_or_a_pardon_names_it():
     conviction, own = evidence("convicted", [X], *AROUND_X), [pardon(X, epoch=20), pardon(X, 3, epoch=40)]
-    check(conviction, beside=[*own, pardon(A, epoch=30)])
+    check(conviction, beside=own)
     check(conviction, beside=[*own, pardon(A, epoch=10, upheld=[X])])
-    refused("pardon of a has", conviction, beside=[*own, pardon(A, epoch=10)])
+    for epoch in (10, 30):
+        check(conviction, beside=[pardon(X, epoch=20, upheld=[X]), pardon(A, epoch=epoch)])
 
 
 def test_upholding_saves_no_accusation_and_proves_no_conviction():

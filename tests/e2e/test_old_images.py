@@ -20,7 +20,7 @@ def test_a_router_that_comes_back_with_an_older_certificate_is_heard_again(mesh,
     terms = json.loads((mesh.folder / "mesh.yaml").read_text()) | change
     next(link for link in terms["links"] if link["ends"] == ["d", "a"])["cost"] = 21
     (mesh.folder / "mesh.yaml").write_text(json.dumps(terms))
-    tally("keygen", mesh.folder / "mesh.yaml", "--out", mesh.keys)
+    tally("keygen", mesh.folder / "mesh.yaml", "--out", mesh.keys, "--no-convictions")
     mesh.install("d")
     ask(mesh.socket("d"), "drain", drained=True)
     wait_until(lambda: is_drained(mesh, "d", at="b"))

@@ -126,8 +126,8 @@ def test_a_conviction_that_comes_while_the_pardon_is_signed_is_reported_and_can_
 
     result = tally("pardon", "x", "--keys", mesh.keys, *mesh.sockets(mesh.liar("d", learn_late)), check=False)
     assert result.returncode != 0 and "x is pardoned" in result.stdout
-    tally(*re.search("`tally (keygen .*?)`", result.stderr)[1].split(), "--out", mesh.keys)
-    tally("pardon", "--file", mesh.keys / "pardons/x-3.pardon", *mesh.sockets("d"))
+    assert "y is lapsed" in result.stderr
+    tally(*re.findall("`tally (pardon .*?)`", result.stderr)[-1].split(), *mesh.sockets("d"))
     mesh.await_blame("convicted:y")
 
 

@@ -8,6 +8,7 @@
 #include "cli/incident/signed_map.h"
 #include "operator/bad_input.h"
 #include "operator/key_files.h"
+#include "operator/shown_name.h"
 #include "wire/signed.h"
 
 namespace tallymesh::incident {
@@ -32,7 +33,7 @@ Routers names_in(const Certificates& certificates) {
 }
 
 // What `tally keygen` has left beside the operator's key, less the routers that have been retired.
-Certificates issued_in_folder(const Mesh& mesh, const Scrutiny& scrutiny) {
+Certificates issued_in_folder(const verdict::ExcludedSet& pardons, const Scrutiny& scrutiny) {
   Certificates all;
   if (!scrutiny.key) return all;
   std::error_code absent;
@@ -44,7 +45,6 @@ Certificates issued_in_folder(const Mesh& mesh, const Scrutiny& scrutiny) {
     } catch (const BadInput&) {  // it stays unknown
     }
   }
-  const verdict::ExcludedSet pardons = pardons_in(mesh, *scrutiny.key);
   std::erase_if(all, [&](const auto& one) { return pardons.is_dead_key(one.second.id, one.second.generation); });
   return all;
 }
@@ -75,10 +75,10 @@ Links certified_links(const Certificates& certificates) {
 // operator's key is not at hand. Safe from several threads.
 class Roll {
  public:
-  Roll(const Mesh& mesh, const Accounts& accounts, Routers suspects)
+  Roll(const Accounts& accounts, const verdict::Records& pardons, Routers suspects)
       : key_(accounts.scrutiny->key),
         suspects_(std::move(suspects)),
-        issued_(issued_in_folder(mesh, *accounts.scrutiny)),
+        issued_(issued_in_folder({pardons, 0}, *accounts.scrutiny)),
         may_all_lie_(accounts.heard.size() <= accounts.most_liars()) {
     for (const std::string& name : suspects_) {
       if (is_convict(name, accounts)) convicts_.insert(name);
@@ -98,7 +98,7 @@ class Roll {
   void add_answers(const Json& all) {
     const std::scoped_lock lock(mutex_);
     const auto is_suspect = [&](uint32_t id) {
-      const auto has_id = [&](const std::string& name) { return name.ends_with("#" + std::to_string(id)); };
+      const auto has_id = [&](const std::string& name) { return parse_shown_name(name).id == id; };
       return (certificates_.contains(id) && suspects_.contains(certificates_.at(id).name)) ||
              std::ranges::any_of(suspects_, has_id);
     };
@@ -207,10 +207,28 @@ Names take_all_from(const std::string& start, const Links& links, Routers& taken
   return found;
 }
 
+verdict::Records pardons_shown_by(const Mesh& mesh, const std::optional<crypto::PublicKey>& key) {
+  const Answers all = mesh.ask([](const Contact& router) {
+    return Json(router.client.credentials().at("pardons").get<std::vector<std::string>>());
+  });
+  verdict::Records pardons;
+  for (const auto& [router, shown] : all.answers) {
+    for (const Json& hex : shown) {
+      pb::Record message;
+      *message.mutable_pardon() = signed_in(hex);
+      const auto pardon = verdict::Record::read(message);
+      if (!pardon || (key && !wire::open<pb::Pardon>(message.pardon(), *key))) break;
+      pardons.try_emplace(message.pardon().body(), *pardon);  // two that kill the same keys may share a record's key
+    }
+  }
+  return pardons;
+}
+
 // Each muster floods the mesh. So f + 1 routers call one, of which one is correct, and then only those that are cut off
 // from them.
-Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const Routers& suspects) {
-  Roll roll(mesh, accounts, suspects);
+Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const verdict::Records& pardons,
+                   const Routers& suspects) {
+  Roll roll(accounts, pardons, suspects);
   Routers callers;
   for (const Account& account : accounts.heard) callers.insert(account.name);
   while (!callers.empty()) {

@@ -13,9 +13,13 @@ using Links = std::multimap<std::string, std::string>;
 // What these links join to `start`, of the routers that are not `taken`. They are taken afterwards.
 Names take_all_from(const std::string& start, const Links& links, std::set<std::string>& taken);
 
+// One router may show them, as the others may be the liars. Without the operator's key, each is taken on trust.
+verdict::Records pardons_shown_by(const Mesh& mesh, const std::optional<crypto::PublicKey>& key);
+
 // The routers that were not heard, and have not signed that they hold no conviction but of the `suspects`. Any answer
 // will do from those. A router or two that are down do not count: they must be linked, and three without the convicts
 // among them, or include one whose certificate neither the routers nor the operator's folder have.
-Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const std::set<std::string>& suspects);
+Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const verdict::Records& pardons,
+                   const std::set<std::string>& suspects);
 
 }  // namespace tallymesh::incident

@@ -54,6 +54,9 @@ struct Record {
   bool is_true(const crypto::PublicKey& operator_key, size_t f, const CertificateOf& known) const;
 
   bool blames() const { return verdict && is_blame(*verdict); }
+  bool convicts_by_witnesses() const { return kind == Kind::kFinding && parties.size() == 1; }
+  // Some pardons only uphold or lift convictions.
+  bool kills_keys() const { return kind == Kind::kPardon && parties[0].generation > 0; }
   // kAnyRouter unless it is a declaration.
   RouterId author() const { return kind == Kind::kDeclaration ? parties[0].id : kAnyRouter; }
   // For operators. The same at every router.
@@ -62,8 +65,8 @@ struct Record {
 
 // The first and the end of the pardons, in a map by the keys of records.
 auto pardons_among(auto& by_key) { return std::pair(by_key.lower_bound("pardon/"), by_key.lower_bound("pardon0")); }
-// When the operator signed it. Unlike the epoch of its record, no router can change that.
-Epoch date_of_pardon(const pb::Signed& pardon);
+// Whether the record is a pardon that upholds the conviction of this key.
+bool upholds(const Record& record, const Record::Party& convict);
 
 Route route_of(std::span<const Record::Party> parties);
 std::string slot_key(RouterId author, uint32_t generation, size_t slot);

@@ -1,0 +1,60 @@
+// A conviction by witnesses falls when a pardon kills a witness's key, or when f is raised. It must, as the same
+// records could be a frame-up. But it must not fall in silence. So a router notes each such conviction on its disk, and
+// one that has gone without the operator having named it is `lapsed`. That is this router's own memory: it is neither
+// flooded nor sealed, so a dead key gains nothing by it at any router that has the pardon.
+#pragma once
+
+#include <functional>
+
+#include "verdict/excluded_set.h"
+
+namespace tallymesh::verdict {
+
+class Lapses {
+ public:
+  using Lapsed = std::map<RouterId, Exclusion>;
+
+  // What the notes need of the ledger whose disk they share.
+  class Store {
+   public:
+    virtual uint64_t store_note(const std::string& key, const std::string& value) = 0;  // returns its ticket
+    virtual bool is_stored(uint64_t ticket) const = 0;
+    // A finding against that key is on its way to the disk, or waits there.
+    virtual bool is_about_to_convict(const Record::Party& convict) const = 0;
+    virtual std::string why_not_convicted(const Record::Party& convict) const = 0;
+
+   protected:
+    ~Store() = default;
+  };
+
+  Lapses(const crypto::PublicKey& operator_key, const ExcludedSet& excluded, Store& store);
+
+  static bool is_note(std::string_view key) { return key.starts_with(kPrefix); }
+  void load(const std::map<std::string, std::string>& stored);
+  // Does nothing unless the record is a conviction by witnesses, of a key that has no note yet.
+  void note(const Record& record);
+  // Ends the notes that the operator has settled, and finds which of the others have lapsed. True if that has changed.
+  bool review();
+  const Lapsed& lapsed() const { return lapsed_; }
+
+ private:
+  struct Note {
+    Record::Party convict;
+    Epoch epoch = 0;
+    size_t liftings = 0;  // pardons that had lifted an earlier conviction of that key, and say nothing of this one
+    uint64_t ticket = 0;
+  };
+
+  static constexpr std::string_view kPrefix = "held/";
+
+  bool is_settled(const Note& note) const;
+  bool has_lapsed(const Note& note) const;
+
+  std::string prefix_;  // names the mesh, as a router may be run with another's files by mistake
+  const ExcludedSet& excluded_;
+  Store& store_;
+  std::map<std::string, Note> notes_;  // by their keys on the disk
+  Lapsed lapsed_;
+};
+
+}  // namespace tallymesh::verdict

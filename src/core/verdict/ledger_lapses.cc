@@ -1,0 +1,57 @@
+// What the ledger does so that no conviction falls in silence: see lapses.h.
+#include <fmt/format.h>
+
+#include "verdict/ledger.h"
+
+namespace tallymesh::verdict {
+
+void Ledger::note_convictions() {
+  for (const auto& [id, exclusion] : excluded_.all()) {
+    if (exclusion.verdict == Verdict::kConvicted) lapses_.note(records_.at(exclusion.key));
+  }
+}
+
+// Before a pardon goes to the disk. A conviction that is ahead of it may be confirmed together with it, and so never be
+// in force.
+void Ledger::note_coming_convictions() {
+  for (const Pending& one : pending_) {
+    if (one.is_pardon() && !one.record.kills_keys()) continue;
+    if (one.is_pardon()) return;  // what came after that one may be the work of a dead key
+    if (!is_withheld(one.record) && !excluded_.voids(one.record)) lapses_.note(one.record);
+  }
+}
+
+void Ledger::review_lapses() {
+  const Lapses::Lapsed before = lapsed();
+  if (lapses_.review()) listener_.on_lapses_changed(before);
+}
+
+uint64_t Ledger::store_note(const std::string& key, const std::string& value) {
+  store_aside(key, value);
+  return last_ticket_;
+}
+
+bool Ledger::is_about_to_convict(const Record::Party& convict) const {
+  return std::ranges::any_of(pending_, [&](const Pending& one) {
+    return one.record.convicts_by_witnesses() && one.record.parties[0] == convict && !excluded_.voids(one.record);
+  });
+}
+
+// A finding that does not follow by the present f is not among the records.
+std::string Ledger::why_not_convicted(const Record::Party& convict) const {
+  std::set<std::string> pardoned;
+  for (const auto& [key, record] : records_) {
+    if (!record.convicts_by_witnesses() || record.parties[0] != convict) continue;
+    for (const Record& ground : record.grounds) {
+      for (const Record::Party& one : ground.parties) {
+        if (excluded_.is_dead_key(one.id, one.generation)) pardoned.insert(one.name);
+      }
+    }
+  }
+  const std::string cause = pardoned.empty()
+                                ? fmt::format("too few witnesses for max_compromised {}", f())
+                                : fmt::format("lost a witness to the pardon of {}", fmt::join(pardoned, ", "));
+  return fmt::format("the conviction of its key of generation {} has {}", convict.generation, cause);
+}
+
+}  // namespace tallymesh::verdict
