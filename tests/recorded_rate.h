@@ -8,7 +8,13 @@
 #include <span>
 #include <vector>
 
+// Every sanitizer's runtime has this function.
+extern "C" [[gnu::weak]] void __sanitizer_print_stack_trace();  // NOLINT(bugprone-reserved-identifier)
+
 namespace tallymesh {
+
+// They slow a run about sixfold, so under them a scenario runs on its own seed only.
+inline bool has_sanitizers() { return &__sanitizer_print_stack_trace != nullptr; }
 
 constexpr int kSeedsOfAMarginalTest = 20;
 
@@ -65,7 +71,7 @@ class CountOfFailures {
 // EXPECT_TRUE(fails_no_more_often_than({.failures = 7, .seeds = 200}, [](int seed) { return loss(seed) < 0.02; }));
 testing::AssertionResult fails_no_more_often_than(const RecordedRate& rate, const auto& holds_on) {
   std::vector<int> failed;
-  for (int seed = 1; seed <= kSeedsOfAMarginalTest; ++seed) {
+  for (int seed = 1; seed <= (has_sanitizers() ? 1 : kSeedsOfAMarginalTest); ++seed) {
     if (!holds_on(seed)) failed.push_back(seed);
   }
   CountOfFailures count;

@@ -19,7 +19,7 @@ So the limit held on the test's 24 seeds by luck. Seeds 105 and 126 miss it at b
 
 **Tried.** Nothing was changed. To bound a run of drops, each queue on the way would have to take turns among flows, which a stamp does not name.
 
-**Test.** `AFlowWhoseTransitRouterCrashes`: its check of the longest silence is expected to fail, and its check of the median holds. Any change to what a full link carries can make seed 18 hold again.
+**Test.** `AFlowWhoseTransitRouterCrashes`: one case bounds the median and [counts](../seeds.md) the silences of 700 ms. The other doubles the load, tries seeds until one has such a silence, and is expected to fail.
 
 **Cost.** None.
 

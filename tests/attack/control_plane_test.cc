@@ -45,14 +45,26 @@ TEST_P(APlot, DoesNotSaveTheLiarsWhoHatchIt) {
   EXPECT_LE(run.time_to_exclude(), 10);
 }
 
+// On some seeds a plot moves the victim off the dropper, which then strikes late or never. The next seed is tried too.
 TEST_P(APlot, DoesNotDelayTheVerdictOnAnotherRouter) {
   Arena arena;
   arena.events = {fmt::format("{{at_s: 1, attack: {{routers: [n2, s3], action: none, {}}}}}", also())};
-  const Outcome run(arena.attack(1, "action: drop, rate: 0.02, customer: acme, cover: none"));
-  expect_a_working_mesh(run);
-  EXPECT_THAT(run.verdicts(), Contains("convicted:m2"));
-  EXPECT_LE(run.bypass(), 2);
-  EXPECT_LE(run.time_to({"convicted"}), 2);
+  scenario::Scenario scenario = arena.attack(1, "action: drop, rate: 0.02, customer: acme, cover: none").scenario();
+  for (; scenario.seed <= 20; ++scenario.seed) {
+    SCOPED_TRACE(scenario.seed);
+    const Outcome run(sim::Simulation(scenario).finish());
+    expect_a_working_mesh(run);
+    const scenario::Records& records = run.records();
+    if (records.harm.empty()) continue;
+    EXPECT_THAT(run.verdicts(), Contains("convicted:m2"));
+    EXPECT_LE(run.time_to({"convicted"}), 2);
+    // A bypass counts only after 15 quiet seconds.
+    const double first_harm = std::ranges::min(records.harm, {}, &scenario::HarmRow::t).t - records.run.started_at;
+    if (first_harm + 2 + 15 >= records.run.duration_s) continue;
+    EXPECT_LE(run.bypass(), 2);
+    return;
+  }
+  FAIL() << "on no seed did the dropper do harm early enough to time its bypass";
 }
 
 INSTANTIATE_TEST_SUITE_P(Every, APlot, testing::ValuesIn(kUnaimedAlsoNames.begin(), kUnaimedAlsoNames.end()),

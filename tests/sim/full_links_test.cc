@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "known_bug.h"
+#include "recorded_rate.h"
 #include "scenario/addresses.h"
 #include "sim/simulation.h"
 
@@ -49,7 +50,7 @@ TEST(AFlowThatNoRouteCanCarry, IsSpreadOverTwo) {
   EXPECT_GT(least_delivered_from(3, Simulation(ring(0.21, 0.21, 0)).finish()), 75);
 }
 
-Duration longest_silence_on_a_full_detour(uint64_t seed) {
+Duration longest_silence_on_a_full_detour(uint64_t seed, int background_pps = 2000) {
   const Simulation* running = nullptr;
   Duration last{};
   Duration longest{};
@@ -57,7 +58,7 @@ Duration longest_silence_on_a_full_detour(uint64_t seed) {
     if (!running || !scenario::stream_of(packet)) return;
     longest = std::max(longest, running->now() - std::exchange(last, running->now()));
   };
-  scenario::Scenario scenario = ring(100, 1, 2000, "{at_s: 3, crash: [b]}");
+  scenario::Scenario scenario = ring(100, 1, background_pps, "{at_s: 3, crash: [b]}");
   scenario.seed = seed;
   Simulation run(scenario, {.on_delivery = note});
   running = &run;
@@ -66,13 +67,23 @@ Duration longest_silence_on_a_full_detour(uint64_t seed) {
   return longest;
 }
 
-// One packet in eight gets through, so chance adds up to a quarter of a second, and one run shows little.
+// One packet in eight gets through, so chance adds up to a quarter of a second, and one run shows little. Three runs
+// in ten are silent for 500 ms, so it takes this many for a median that chance does not move over it.
 TEST(AFlowWhoseTransitRouterCrashes, ReturnsInAboutHalfASecondThoughEveryLinkOfTheDetourIsFull) {
+  constexpr int kSeeds = 72;
   std::vector<Duration> silences;
-  for (uint64_t seed = 1; seed <= 24; ++seed) silences.push_back(longest_silence_on_a_full_detour(seed));
-  std::ranges::sort(silences);
-  EXPECT_LT(silences[silences.size() / 2], 500ms);
-  known_bug("silence-on-a-full-detour", [&] { EXPECT_LT(silences.back(), 700ms); });
+  for (int seed = 1; seed <= (has_sanitizers() ? kSeeds / 3 : kSeeds); ++seed)
+    silences.push_back(longest_silence_on_a_full_detour(seed));
+  EXPECT_LT(std::ranges::count_if(silences, [](Duration silence) { return silence >= 500ms; }), kSeeds / 2);
+  EXPECT_TRUE(
+      fails_no_more_often_than({.failures = 1, .seeds = 100}, [&](int seed) { return silences[seed - 1] < 700ms; }));
+}
+
+// The bug shows in one run of a hundred under the load above, and in one of ten under twice that.
+TEST(AFlowWhoseTransitRouterCrashes, IsNeverSilentFor700MillisecondsOnAFullDetour) {
+  Duration silence{};
+  for (int seed = 1; seed <= 150 && silence < 700ms; ++seed) silence = longest_silence_on_a_full_detour(seed, 4000);
+  known_bug("silence-on-a-full-detour", [&] { EXPECT_LT(silence, 700ms); });
 }
 
 TEST(AFlowWhoseTransitRouterCanNoLongerWrite, LosesNothing) {
