@@ -58,6 +58,7 @@ std::string daemon_config_text(const DaemonConfig& config);
 
 // Pieces that the mesh file shares with this one.
 Endpoint read_endpoint(const Yaml& value);
+void require_reachable(const Endpoint& neighbor, const Yaml& source);
 std::vector<wire::Prefix> read_prefixes(const Yaml& list);
 void read_settings(const Yaml& mapping, DaemonConfig& config);
 extern const std::vector<std::string_view> kSettingKeys;

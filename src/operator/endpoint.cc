@@ -25,6 +25,12 @@ bool is_unspecified(const wire::Address& address) {
   return std::ranges::all_of(own, [](uint8_t byte) { return byte == 0; });
 }
 
+bool is_unicast(const wire::Address& address) {
+  if (is_unspecified(address)) return false;
+  if (!wire::is_ipv4(address)) return address[0] != 0xff;
+  return address[kMappedBytes] >> 4 != 0xe && address != parse_address("255.255.255.255");
+}
+
 std::string to_text(const wire::Address& address) {
   std::array<char, INET6_ADDRSTRLEN> text;
   return wire::is_ipv4(address) ? ::inet_ntop(AF_INET, &address[kMappedBytes], text.data(), text.size())

@@ -9,7 +9,6 @@ namespace {
 
 constexpr size_t kIpv6Datagram = 1452;  // fills 1,500 bytes
 
-// Names become folders, and parts of ids and file names.
 Endpoint read_address(const Yaml& value) {
   const auto bare = value.is_list() ? std::nullopt : parse_address(value.text());
   return bare ? Endpoint{*bare, kDefaultPort} : read_endpoint(value);
@@ -92,6 +91,7 @@ class MeshReader {
       entry["customers"].fail(
           "this router would draw traffic for its 'prefixes' and discard it: remove one of the two");
     for (const MeshRouter& other : routers_) check_distinct(entry, router, other);
+    addresses_.emplace(router.terms.name, entry["address"]);
     routers_.push_back(std::move(router));
   }
 
@@ -130,6 +130,8 @@ class MeshReader {
       const MeshRouter& neighbor = find(ends[far]);
       Endpoint address = neighbor.config.listen;
       if (!addresses.empty()) address.address = read_link_address(addresses[far]);
+      require_reachable(address,
+                        addresses.empty() || address.port == 0 ? addresses_.at(neighbor.terms.name) : addresses[far]);
       if (!router.config.neighbors.emplace(neighbor.terms.name, address).second) {
         entry.fail("these two routers already have a link; make it one with the sum of the capacities");
       }
@@ -172,6 +174,7 @@ class MeshReader {
 
   MeshRouter shared_;
   std::vector<MeshRouter> routers_;
+  std::map<std::string, Yaml> addresses_;  // by router, to point at
   std::set<std::string> multihomed_;
 };
 

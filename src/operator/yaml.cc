@@ -1,5 +1,6 @@
 #include "operator/yaml.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <set>
 
 #include "operator/files.h"
+#include "operator/yaml_syntax.h"
 
 namespace tallymesh {
 namespace {
@@ -53,26 +55,26 @@ Yaml::Yaml(const YAML::Node& node, std::shared_ptr<const std::filesystem::path> 
     : node_(node),
       file_(std::move(file)),
       name_(std::move(name)),
-      line_(*this ? node.Mark().line + 1 : fallback_line) {}
+      line_(has_value() ? node.Mark().line + 1 : fallback_line) {}
 
 Yaml Yaml::load(const std::filesystem::path& file) { return parse(read_file(file), file); }
 
 Yaml Yaml::parse(const std::string& text, const std::filesystem::path& file) {
-  try {
-    return {YAML::Load(text), std::make_shared<const std::filesystem::path>(file), "the file", 1};
-  } catch (const YAML::Exception& error) {
-    throw BadInput(file, error.mark.line + 1, "this is not valid YAML: " + error.msg);
-  }
+  return {parse_one_document(text, file), std::make_shared<const std::filesystem::path>(file), "the file", 1};
 }
 
 Yaml Yaml::operator[](const std::string& key) const {
-  if (*this && !is_map()) expected("a mapping of keys to values");
-  return {*this ? node_[key] : YAML::Node(), file_, "'" + key + "'", line_};
+  const std::string name = "'" + key + "'";
+  if (!has_value()) return {YAML::Node(YAML::NodeType::Undefined), file_, name, line_};
+  if (!is_map()) expected("a mapping of keys to values");
+  for (const auto& entry : node_) {
+    if (entry.first.Scalar() == key) return {entry.second, file_, name, entry.first.Mark().line + 1};
+  }
+  return {YAML::Node(YAML::NodeType::Undefined), file_, name, line_};
 }
 
 void Yaml::allow_keys(const std::vector<std::string_view>& keys) const {
-  entries();
-  if (!*this) return;
+  if (entries().empty()) return;
   for (const auto& entry : node_) {
     const std::string& key = entry.first.Scalar();
     if (std::ranges::find(keys, key) != keys.end()) continue;
@@ -81,7 +83,7 @@ void Yaml::allow_keys(const std::vector<std::string_view>& keys) const {
 }
 
 std::vector<Yaml> Yaml::items() const {
-  if (!*this) return {};
+  if (!has_value()) return {};
   if (!is_list()) expected("a list, such as [a, b]");
   std::vector<Yaml> items;
   for (const auto& item : node_) items.push_back({item, file_, "each entry of " + name_, line_});
@@ -89,7 +91,7 @@ std::vector<Yaml> Yaml::items() const {
 }
 
 std::vector<std::pair<std::string, Yaml>> Yaml::entries() const {
-  if (!*this) return {};
+  if (!has_value()) return {};
   if (!is_map()) expected("a mapping of keys to values");
   std::vector<std::pair<std::string, Yaml>> entries;
   std::set<std::string> seen;
@@ -100,6 +102,10 @@ std::vector<std::pair<std::string, Yaml>> Yaml::entries() const {
     entries.emplace_back(key, Yaml(entry.second, file_, "'" + key + "'", line));
   }
   return entries;
+}
+
+void Yaml::refuse_blank() const {
+  if (*this && !has_value()) fail(name_ + " has no value; write [] for none, or remove the key");
 }
 
 std::string Yaml::text() const {
@@ -123,6 +129,10 @@ double Yaml::number(double least, double most) const {
 int64_t Yaml::integer(int64_t least, int64_t most) const {
   int64_t value = 0;
   const bool read = *this && YAML::convert<int64_t>::decode(node_, value);
+  int64_t decimal = 0;
+  if (*this && absl::SimpleAtoi(node_.Scalar(), &decimal) && !(read && value == decimal) &&
+      node_.Scalar().size() <= kLongestQuote)
+    fail(fmt::format("{} is '{}', which YAML may take for octal; leave out the leading zero", name_, node_.Scalar()));
   if (!read || value < least || value > most) expected(fmt::format("a whole number from {} to {}", least, most));
   return value;
 }
@@ -133,6 +143,7 @@ void Yaml::fail(const std::string& message) const { throw BadInput(file(), line_
 
 void Yaml::expected(const std::string& what) const {
   if (!*this) fail(fmt::format("{} is missing; it must be {}", name_, what));
+  if (!has_value()) fail(fmt::format("{} has no value; it must be {}", name_, what));
   const bool quotable = node_.IsScalar() && node_.Scalar().size() <= kLongestQuote;
   fail(fmt::format("{} must be {}{}", name_, what, quotable ? ", not '" + node_.Scalar() + "'" : ""));
 }

@@ -19,8 +19,9 @@ class Yaml {
   Yaml& operator=(const Yaml&) = delete;  // assigning a YAML::Node would change the document
 
   // An absent key gives a value that is false. Reading it is an error, which names the key.
+  // A key with nothing after it is there: it reads as an empty list or mapping, and as nothing else.
   Yaml operator[](const std::string& key) const;
-  explicit operator bool() const { return node_.IsDefined() && !node_.IsNull(); }
+  explicit operator bool() const { return node_.IsDefined(); }
 
   bool is_map() const { return *this && node_.IsMap(); }
   bool is_list() const { return *this && node_.IsSequence(); }
@@ -31,6 +32,9 @@ class Yaml {
   // An absent list or mapping is empty.
   std::vector<Yaml> items() const;
   std::vector<std::pair<std::string, Yaml>> entries() const;
+
+  // For a list that means something else when it is empty than when it is left out.
+  void refuse_blank() const;
 
   std::string text() const;
   bool boolean() const;
@@ -51,6 +55,7 @@ class Yaml {
 
  private:
   Yaml(const YAML::Node& node, std::shared_ptr<const std::filesystem::path> file, std::string name, int fallback_line);
+  bool has_value() const { return *this && !node_.IsNull(); }
   [[noreturn]] void expected(const std::string& what) const;
 
   YAML::Node node_;

@@ -236,6 +236,41 @@ TEST_F(KeygenTest, AMistakeInTheMeshFileIsPointedAt) {
   expect_bad_mesh("[a, b]", "[a, b", "not valid YAML");
 }
 
+TEST_F(KeygenTest, WhatWouldBeMisreadIsRefusedWithItsLine) {
+  expect_bad_mesh("links:", "---\nlinks:", "mesh.yaml:8: a second YAML document begins here");
+  expect_bad_mesh("links:", "...\nlinks:", "mesh.yaml:9: a second YAML document begins here");
+  expect_bad_mesh("settings:\n", " settings:\n", "mesh.yaml:4: a second YAML document begins here");
+  expect_bad_mesh(kMesh, ",", "mesh.yaml:1: a second YAML document begins here");
+  expect_bad_mesh("cost: 10", "cost: 0100", "mesh.yaml:9: 'cost' is '0100', which YAML may take for octal");
+  expect_bad_mesh("cost: 10", "cost: ", "mesh.yaml:9: 'cost' has no value; it must be a whole number");
+  expect_bad_mesh("  routes:", "  observe_only:\n\n  routes:", "mesh.yaml:2: 'observe_only' has no value");
+  expect_bad_mesh("[10.0.0.0/8]", "", "mesh.yaml:2: 'routes' has no value; write [] for none");
+  expect_bad_mesh("  routes:", "\troutes:", "mesh.yaml:2: this is not valid YAML: indent with spaces");
+  expect_bad_mesh("routes: ", "routes:\xc2\xa0", "mesh.yaml:2: this is not valid YAML: there is a no-break space");
+  expect_bad_mesh("settings:\n", "```yaml\nsettings:\n", "mesh.yaml:1: this is not valid YAML: remove the lines");
+  expect_bad_config("batch_ms: 0", "underlay_devices:", "'underlay_devices' has no value");
+}
+
+TEST_F(KeygenTest, ANeighbourThatNobodyCouldSendToIsRefused) {
+  for (const std::string address : {"0.0.0.0", "224.0.0.5", "255.255.255.255", "ff02::1", "::"}) {
+    const std::string why = ": " + address + " is not the address of one host";
+    expect_bad_mesh("192.0.2.3", '"' + address + '"', "mesh.yaml:7" + why);
+    expect_bad_mesh("[b, c]", "[b, c], addresses: [192.0.2.2, \"" + address + "\"]", "mesh.yaml:10" + why);
+  }
+  expect_bad_mesh(":9000", ":0", "mesh.yaml:6: no neighbour can send to port 0");
+  expect_bad_config("192.0.2.2:9000", "0.0.0.0:9000", "is not the address of one host");
+}
+
+TEST_F(KeygenTest, HarmlessWaysToWriteTheSameFileChangeNothing) {
+  const std::string mesh = kMesh;
+  for (const std::string& same :
+       {"---\n" + mesh + "...\n", mesh + "---\n# no more\n", "\xef\xbb\xbf" + mesh, mesh + "protocol:\n  # k: 3\n",
+        absl::StrReplaceAll(mesh, {{"\n", " # note\r"}}), absl::StrReplaceAll(mesh, {{"\n", "\r\n"}}),
+        absl::StrReplaceAll(mesh, {{"cost: 10", "cost: 0xa"}, {"9000\"", "9000\", prefixes: , settings: "}})}) {
+    EXPECT_EQ(run(same).unchanged, 3) << same;
+  }
+}
+
 TEST_F(KeygenTest, AMistakeInAConfigurationIsPointedAt) {
   expect_bad_config("batch_ms: 0", "batch_ms: soon", "'batch_ms' must be a number from 0 to 20, not 'soon'");
   expect_bad_config("batch_ms: 0", "batch_ms: 0\nbatch_ms: 1", "given twice");

@@ -103,6 +103,56 @@ TEST(Import, CostsThatAreTooHighKeepTheirRatio) {
   EXPECT_EQ(link(map, "b", "c").cost, 21845);
 }
 
+TEST(Import, AKeysDefaultCountsForTheElementsThatItIsFor) {
+  const Topology map = import_map({"map", R"(<graphml>
+    <key id="c" for="edge" attr.name="cost"><default>100</default></key>
+    <key id="d" for="node" attr.name="delay_ms"><default>9</default></key>
+    <key id="s" attr.name="site"><default>oslo</default></key>
+    <graph><node id="a"/><node id="b"/><node id="c"/>
+    <edge source="a" target="b"/><edge source="b" target="c"><data key="c">7</data></edge></graph></graphml>)"})
+                           .topology;
+  EXPECT_EQ(link(map, "a", "b").cost, 100);
+  EXPECT_EQ(link(map, "b", "c").cost, 7);
+  EXPECT_EQ(link(map, "a", "b").delay, 1ms);
+  EXPECT_EQ(map[map.find("a").value()].site, "oslo");
+}
+
+TEST(Import, YedsGroupsAreOpenedAndItsCaptionsNameTheRouters) {
+  const auto node = [](const std::string& id, const std::string& caption, const std::string& inside = "") {
+    return "<node id='" + id + "'><data key='g'><y:ShapeNode><y:NodeLabel>" + caption +
+           "<y:LabelModel/></y:NodeLabel></y:ShapeNode></data>" + inside + "</node>";
+  };
+  const std::string inside =
+      node("n1::n0", "Bergen") + node("n1::n1", "Voss") + "<edge source='n1::n0' target='n1::n1'/>";
+  const auto [map, notes] =
+      import_map(graphml(node("n0", "Oslo") + node("n1", "West", "<graph>" + inside + "</graph>") +
+                         "<edge source='n0' target='n1::n0'/>"));
+  EXPECT_EQ(map.size(), 3);
+  EXPECT_EQ(link(map, "oslo", "bergen").cost, link(map, "bergen", "voss").cost);
+  EXPECT_THAT(notes, Contains(HasSubstr("1 group was opened")));
+}
+
+TEST(Import, WhatIsNoRouterOrNoLinkIsNoted) {
+  const auto notes =
+      import_map({"map", R"(<graphml><key id="i" attr.name="Internal"/><key id="h" attr.name="hyperedge"/>
+    <graph><node id="Ålesund"><data key="i">1</data></node><node id="b"><data key="i">0</data></node>
+    <node id="c"><data key="h">1</data></node><edge source="Ålesund" target="c"/><edge source="b" target="c"/>
+    <hyperedge/></graph><graph/></graphml>)"})
+          .notes;
+  for (const char* note : {"1 outside network was", "1 junction was", "1 hyperedge was left out",
+                           "1 graph was left out", "1 name was stripped", "2 links were given a cost"})
+    EXPECT_THAT(notes, Contains(HasSubstr(note)));
+}
+
+TEST(Import, AByteOrderMarkAndOtherLineEndsChangeNothing) {
+  for (const char* text : {"\xef\xbb\xbfx y 1\ny x 1\ny z 1\n", "x y 1\r\ny x 1\r\ny z 1", "# map\rx y 1\ry z 1\r"}) {
+    const Topology map = import_map({"map", text}, Source{"latencies", "\xef\xbb\xbfx y 5\ry z 2\r"}).topology;
+    EXPECT_EQ(map.size(), 3) << text;
+    EXPECT_EQ(link(map, "x", "y").delay, 5ms) << text;
+  }
+  EXPECT_THAT(importing({"map", std::string("\xff\xfe{\0}\0", 6)}), refused("map:1: this is UTF-16"));
+}
+
 TEST(Import, AMistakeIsNamedWithItsLine) {
   EXPECT_THAT(importing({"map", "a b 1\nb c nan\n"}), refused("map:2: expected Rocketfuel"));
   EXPECT_THAT(importing({"map", "<graphml>\n<graph>\n</grph>"}), refused("map:3: this is not XML"));

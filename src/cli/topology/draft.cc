@@ -47,6 +47,8 @@ void fill_delays_and_costs(Draft& draft) {
   if (known.size() < draft.links.size()) {
     draft.notes.push_back(fmt::format("links with no delay or coordinates were given {} ms", typical));
   }
+  draft.note(std::ranges::count(draft.links, std::optional<double>(), &Link::cost), "link",
+             "given a cost by the delay");
   for (Link& link : draft.links) {
     link.delay_ms = link.delay_ms.value_or(typical);
     link.cost = link.cost.value_or(std::round(kCostPerHop + kCostPerMs * *link.delay_ms));
@@ -121,6 +123,8 @@ std::string plain(std::string label) {
 void make_names_plain(Draft& draft) {
   std::set<std::string> taken;
   size_t renamed = 0;
+  const auto is_foreign = [](const Node& router) { return !std::ranges::all_of(router.name, absl::ascii_isascii); };
+  draft.note(std::ranges::count_if(draft.routers, is_foreign), "name", "stripped of letters beyond ASCII");
   for (Node& router : draft.routers) {
     router.site = plain(router.site);
     std::string stem = plain(router.name);

@@ -73,7 +73,9 @@ Draft read_frr(const Source& source) try {
   for (const json& area : instance.at("routerLinkStates").at("areas")) {
     for (const json& lsa : area) database.add(lsa);
   }
-  return std::move(database).finish();
+  Draft draft = std::move(database).finish();
+  if (&instance != &document) draft.note(document.size() - 1, "VRF", "left out, since only the default one is read");
+  return draft;
 } catch (const json::parse_error& error) {
   throw BadInput(source.file, source.line_at(error.byte), fmt::format("this is not whole JSON; {}", kAdvice));
 } catch (const json::exception&) {

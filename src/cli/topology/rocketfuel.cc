@@ -18,7 +18,7 @@ std::vector<Row> read_rows(const Source& source, double most) {
   int line = 0;
   for (const auto text : absl::StrSplit(source.text, '\n')) {
     ++line;
-    const std::vector<std::string> words = absl::StrSplit(text, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+    const std::vector<std::string> words = absl::StrSplit(text, absl::ByAnyChar(" \t"), absl::SkipEmpty());
     if (words.empty() || words[0].starts_with('#')) continue;
     const auto value = words.size() == 3 ? number_in(words[2], 0, most) : std::nullopt;
     if (!value) {
