@@ -1,7 +1,7 @@
 # aggregate-black-hole: one router's aggregate cut off another's customers
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** Where `routes` is left to `tally keygen`, another router's aggregate still cuts off a customer with a single address that is reached by the default route, and any customer that is reached so if the aggregate holds a neighbour's address.
+**Known issue:** Where `routes` is left to `tally keygen`, another router's aggregate still cuts off a customer with a single address that is reached by the default route, and any customer that is reached so if the aggregate holds a neighbour's address. `tally keygen` warns of both.
 
 **How it showed.** Found by a tester. b reached its 10.2.0.0/16 by its default route, and `routes` was left to `tally keygen`. Once c had 10.0.0.0/8, none of 10 pings got to b's customer.
 
@@ -14,6 +14,8 @@ The mesh file is the same in the case that needs the parts and in the one that t
 A route on the host to the customer's prefix avoids the bug.
 
 **Test.** `KeygenTest.RoutesAnAggregateAroundARoutersOwnPrefixes`. In the tester's case all 10 pings now come back.
+
+**Narrowed.** `tally keygen` names each prefix that such a whole aggregate holds (`KeygenTest.WarnsOfAnAggregateThatItCannotRouteAroundARoutersOwnPrefix`).
 
 **Cost.** More routes: 8 for a /8 round a /16. The parts also beat a route of the host's that lies between the two in length. Run `tally keygen` again, and reload.
 

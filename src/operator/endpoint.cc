@@ -42,6 +42,17 @@ std::string to_text(const wire::Prefix& prefix) {
   return fmt::format("{}/{}", to_text(prefix.address), prefix.length - hidden_bits);
 }
 
+bool is_default_route(const wire::Prefix& prefix) {
+  return prefix.length == (wire::is_ipv4(prefix.address) ? kMappedBytes * 8 : 0);
+}
+
+std::array<wire::Prefix, 2> halves_of(const wire::Prefix& prefix) {
+  const wire::Prefix low{prefix.address, static_cast<uint8_t>(prefix.length + 1)};
+  wire::Prefix high = low;
+  high.address[prefix.length / 8] |= 0x80 >> prefix.length % 8;
+  return {low, high};
+}
+
 std::optional<Endpoint> Endpoint::parse(std::string_view text) {
   const size_t colon = text.rfind(':');
   if (colon == std::string_view::npos) return std::nullopt;

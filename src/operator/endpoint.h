@@ -30,4 +30,8 @@ bool is_unicast(const wire::Address& address);
 std::string to_text(const wire::Address& address);
 std::string to_text(const wire::Prefix& prefix);
 
+bool is_default_route(const wire::Prefix& prefix);
+// Of one that is more than a single address.
+std::array<wire::Prefix, 2> halves_of(const wire::Prefix& prefix);
+
 }  // namespace tallymesh

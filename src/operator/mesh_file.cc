@@ -42,7 +42,6 @@ CertificateTerms shared_terms(const Yaml& protocol) {
 // rule the host's own: these stay whole.
 void route_around(std::span<const wire::Prefix> own, DaemonConfig& config, const wire::Prefix& prefix) {
   if (std::ranges::count(own, prefix) > 0) return;
-  const bool is_default = prefix.length == (wire::is_ipv4(prefix.address) ? 96 : 0);
   const auto holds = [&](const wire::Address& address) {
     return wire::is_ipv4(address) == wire::is_ipv4(prefix.address) &&
            wire::Prefix::covering(address, prefix.length) == prefix;
@@ -51,12 +50,10 @@ void route_around(std::span<const wire::Prefix> own, DaemonConfig& config, const
     return one.length > prefix.length && one.length < 128 && holds(one.address);
   };
   const auto is_reached_there = [&](const auto& neighbor) { return holds(neighbor.second.address); };
-  if (is_default || std::ranges::none_of(own, is_inside) || std::ranges::any_of(config.neighbors, is_reached_there))
+  if (is_default_route(prefix) || std::ranges::none_of(own, is_inside) ||
+      std::ranges::any_of(config.neighbors, is_reached_there))
     return config.routes.push_back(prefix);
-  wire::Prefix half{prefix.address, static_cast<uint8_t>(prefix.length + 1)};
-  route_around(own, config, half);
-  half.address[prefix.length / 8] |= 0x80 >> prefix.length % 8;
-  route_around(own, config, half);
+  for (const wire::Prefix& half : halves_of(prefix)) route_around(own, config, half);
 }
 
 class MeshReader {
@@ -67,7 +64,8 @@ class MeshReader {
     for (const Yaml& link : root["links"].items()) add_link(link);
     for (size_t i = 0; const Yaml& entry : root["routers"].items()) {
       routers_[i].names_datagram_bytes = root["settings"]["datagram_bytes"] || entry["settings"]["datagram_bytes"];
-      finish(routers_[i++], root["settings"]["routes"] || entry["settings"]["routes"]);
+      routers_[i].names_routes = root["settings"]["routes"] || entry["settings"]["routes"];
+      finish(routers_[i++]);
     }
   }
 
@@ -148,11 +146,11 @@ class MeshReader {
     value.fail("write an IP address without a port: the port is that of the router's 'address'");
   }
 
-  void finish(MeshRouter& router, bool routes_given) const {
+  void finish(MeshRouter& router) const {
     DaemonConfig& config = router.config;
     std::ranges::sort(router.terms.links, {}, &CertificateTerms::Link::name);
     listen_for_all_neighbors(config, multihomed_.contains(router.terms.name));
-    if (config.tun.empty() || routes_given) return;
+    if (config.tun.empty() || router.names_routes) return;
     std::vector<wire::Prefix> own;
     own.reserve(router.terms.prefixes.size());
     for (const std::string& prefix : router.terms.prefixes) own.push_back(*wire::Prefix::parse(prefix));

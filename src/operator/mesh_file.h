@@ -13,6 +13,7 @@ struct MeshRouter {
   DaemonConfig config;
   int line = 0;
   bool names_datagram_bytes = false;  // else it is a guess from the addresses
+  bool names_routes = false;          // else they are the other routers' prefixes
 };
 
 // Throws BadInput.

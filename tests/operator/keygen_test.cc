@@ -211,6 +211,40 @@ TEST_F(KeygenTest, NeverMakesASecondOperatorKey) {
   EXPECT_THAT([&] { run(kMesh); }, ThrowsMessage<BadInput>(HasSubstr("put it back")));
 }
 
+TEST_F(KeygenTest, NorDoesItWhenThePublicKeyIsGoneToo) {
+  fs::rename(folder / "operator.key", folder / "kept");
+  fs::remove(folder / "operator.pub");
+  EXPECT_THAT([&] { run(kMesh); }, ThrowsMessage<BadInput>(HasSubstr("operator.key: this key is missing")));
+  EXPECT_FALSE(fs::exists(folder / "operator.key"));
+  fs::rename(folder / "kept", folder / "operator.key");
+  EXPECT_EQ(run(kMesh).unchanged, 3);
+}
+
+TEST_F(KeygenTest, WarnsOfJustThePrefixesThatRoutesLeaveOut) {
+  const auto uncovered = [&](const std::string& routes, const std::string& prefix) {
+    return run(absl::StrReplaceAll(kMesh, {{"10.0.0.0/8", routes}, {"10.3.0.0/16", prefix}})).routes.uncovered;
+  };
+  EXPECT_THAT(uncovered("10.0.0.0/8", "10.3.0.0/16"), IsEmpty());
+  EXPECT_THAT(uncovered("10.0.0.0/8", "198.51.100.0/24"), ElementsAre("198.51.100.0/24 of c at a"));
+  EXPECT_THAT(uncovered("10.0.0.0/8", "10.0.0.0/7"), ElementsAre("10.0.0.0/7 of c at a"));
+  EXPECT_THAT(uncovered("10.0.0.0/8, 11.0.0.0/8", "10.0.0.0/7"), IsEmpty());
+  EXPECT_THAT(uncovered("10.0.0.0/16", "10.0.0.0/15"), IsEmpty());  // the rest is a's own
+  EXPECT_THAT(uncovered("0.0.0.0/0", "'3fff::/32'"), ElementsAre("3fff::/32 of c at a"));
+  EXPECT_THAT(uncovered("", "198.51.100.0/24"), IsEmpty());
+}
+
+TEST_F(KeygenTest, WarnsOfAnAggregateThatItCannotRouteAroundARoutersOwnPrefix) {
+  const auto swallowed = [&](const std::string& own, const std::string& aggregate) {
+    return run(absl::StrReplaceAll(
+                   kMesh, {{"  routes: [10.0.0.0/8]\n", ""}, {"10.1.0.0/16", own}, {"10.3.0.0/16", aggregate}}))
+        .routes.swallowed;
+  };
+  EXPECT_THAT(swallowed("10.1.0.1/32", "10.0.0.0/8"), ElementsAre("10.1.0.1/32 in 10.0.0.0/8 at a"));
+  EXPECT_THAT(swallowed("192.0.3.0/24", "192.0.0.0/16"), ElementsAre("192.0.3.0/24 in 192.0.0.0/16 at a"));
+  EXPECT_THAT(swallowed("10.1.0.0/16", "10.0.0.0/8"), IsEmpty());
+  EXPECT_THAT(swallowed("10.1.0.1/32", "0.0.0.0/0"), IsEmpty());
+}
+
 TEST_F(KeygenTest, PrivateKeysAreForTheirOwnerAndRefusedOtherwise) {
   for (const fs::path& key : {folder / "operator.key", home("a") / "router.key"}) {
     EXPECT_EQ(fs::status(key).permissions(), fs::perms::owner_read | fs::perms::owner_write);

@@ -1,0 +1,17 @@
+// Prefixes that a mesh file leaves out of reach. A host may have routes of its own for them, so these are warnings.
+#pragma once
+
+#include "operator/mesh_file.h"
+
+namespace tallymesh {
+
+struct RouteWarnings {
+  // Those that a router's `routes` leave out, as "192.0.2.0/24 of c at a and 3 more".
+  std::vector<std::string> uncovered;
+  // A router's own that lie in another's aggregate, which it routes into the mesh, as "10.2.5.1/32 in 10.0.0.0/8 at b".
+  std::vector<std::string> swallowed;
+};
+
+RouteWarnings check_mesh_routes(const std::vector<MeshRouter>& routers);
+
+}  // namespace tallymesh
