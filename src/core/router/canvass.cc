@@ -32,7 +32,7 @@ std::optional<Route> route_in(const pb::Canvass& message) {
 pb::Query with_question(pb::Query query, uint64_t challenge, std::vector<std::string> items) {
   items.insert(items.end(), query.items().begin(), query.items().end());
   std::ranges::sort(items);
-  query.mutable_items()->Assign(items.begin(), std::ranges::unique(items).begin());
+  query.mutable_items()->Assign(items.begin(), std::unique(items.begin(), items.end()));
   query.add_challenges(challenge);
   return query;
 }
