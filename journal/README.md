@@ -21,6 +21,9 @@ written, so they name mechanisms and files that are gone.
 | [gaps.md](gaps.md) | Reporting a gap at once, reordering and delay as harm, and no timer for thin routes | Stands |
 | [bounds.md](bounds.md) | Which way each bounded table fails, refusing bad routes, and indexing the packet log | Stands |
 | [packets.md](packets.md) | Encryption without stored nonces, and 1,400 bytes on any route | Stands |
+| [egress-boot.md](egress-boot.md) | No packet opens in another boot of its egress | Stands |
+| [capacity-changes.md](capacity-changes.md) | A capacity changes within the session, and the lower certificate counts | Stands |
+| [egress-drop.md](egress-drop.md) | An egress whose host cannot keep up drops after the audit | Stands |
 | [digest.md](digest.md) | A private fingerprint in place of SHA-256 | Stands, amended by [bounds](bounds.md) and [packets](packets.md) |
 | [link-repair.md](link-repair.md) | Repairing the wire's losses, against allowing for them | Stands. [order](order.md) adds to it |
 | [order.md](order.md) | Keeping order on each link, against restoring it at the egress, with real TCP | Stands |

@@ -2,7 +2,9 @@
 
 #include <linux/filter.h>
 #include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include "base/codec.h"
@@ -240,6 +242,13 @@ void UdpSocket::send_one_by_one(int sender, msghdr train) {
 }
 
 void UdpSocket::count_refusal() { ++(errno == EAGAIN || errno == ENOBUFS ? send_overflows_ : send_errors_); }
+
+Duration UdpSocket::last_wait() const {
+  timespec came{};
+  if (::ioctl(socket_.get(), SIOCGSTAMPNS, &came) < 0) return 0s;
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  return std::chrono::duration_cast<Duration>(now - came.tv_sec * 1s - came.tv_nsec * 1ns);
+}
 
 uint64_t UdpSocket::receive_overflows() const {
   std::array<uint32_t, SK_MEMINFO_VARS> memory{};

@@ -46,6 +46,8 @@ class UdpSocket {
   // Never waits. Valid until the next call. An oversize datagram is cut to one byte more than the limit.
   std::span<const Datagram> receive();
   bool was_emptied() const { return was_emptied_; }  // by that call
+  // For how long the last datagram that it read had been in the socket. It takes a system call.
+  Duration last_wait() const;
 
   // Sends the datagram now, or a copy by the next flush. What the kernel refuses is counted, and left to link repair.
   void send(const Endpoint& to, Bytes datagram);

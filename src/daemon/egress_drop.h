@@ -1,0 +1,42 @@
+// Keeps an egress on its links when its host cannot take all that they bring.
+//
+// To hand the kernel a packet costs several times what the mesh spent on it. Left alone, the socket becomes a queue
+// with no loss notes: receipts and probes wait in it, and sound links look lossy or dead. So the excess is dropped
+// here, after the audit has ticked it off, where it needs no excuse. Thin flows are spared, as they are not the cause.
+#pragma once
+
+#include <array>
+
+#include "base/pacing.h"
+
+namespace tallymesh {
+
+class EgressDrop {
+ public:
+  // After each read of the socket: for how long the last datagram had waited there, or 0 if it was emptied.
+  void on_read(Instant now, Duration wait);
+  // Every few packets, since the host may take long over those of one read.
+  void on_time(Instant now);
+  // For each packet that is about to be given to the host.
+  bool drops(uint32_t flow) { return is_counting_ && count_and_judge(flow); }
+  uint64_t dropped() const { return dropped_; }
+
+ private:
+  enum class Dropped : uint8_t { kNone, kHeavyFlows, kAll };
+
+  bool count_and_judge(uint32_t flow);
+  void halve_counts();
+
+  Dropped dropping_ = Dropped::kNone;
+  Instant came_{};  // to the socket: what was read last
+  Instant late_since_ = Instant::max();
+  Instant last_late_ = Instant::min();
+  bool is_counting_ = false;
+  std::array<uint32_t, 4096> packets_{};  // of late, by the hash of their flow
+  uint64_t all_packets_ = 0;
+  uint64_t flows_ = 0;  // the counts that are not 0
+  Ticker halvings_{100ms};
+  uint64_t dropped_ = 0;
+};
+
+}  // namespace tallymesh
