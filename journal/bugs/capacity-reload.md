@@ -7,6 +7,7 @@
 **Cause.** A new capacity takes a new session, so the link closes at each reload. Both ends counted both closings, and two failures are a verdict.
 
 **Fix.** A router does not count what it closes for its own certificate. Each end then counts one failure, as in a rolling restart.
+That hid the resets, and left them in. [A capacity now changes within the session](../capacity-changes.md).
 
 **Test.** `ANewCapacity.GivesNoVerdictIfALinksEndsAreReloadedInTurn`.
 

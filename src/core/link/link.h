@@ -41,7 +41,6 @@ class Link {
   // Counts one message of a kind that a correct neighbour seldom sends. Too many close the link, and keep it closed.
   void on_waste();
   bool is_shut() const { return context_.clock.now() < shut_until_; }
-  // A new capacity takes a new session.
   void set_terms(const wire::Certificate::Link& terms);
 
   // Empty if the frame was queued; else why not. Arguments as for Queue::push.
@@ -51,6 +50,8 @@ class Link {
 
   RouterId neighbor() const { return terms_.neighbor; }
   const wire::Certificate::Link& terms() const { return terms_; }
+  // The lower of the two certificates'. Both ends shape to it and vouch by it.
+  uint64_t capacity_bps() const { return wire::lower_capacity(terms_.capacity_bps, peers_capacity_bps_); }
   State state() const { return state_; }
   // In words for the operator. Empty if it is up.
   std::string_view why_not_up() const;
@@ -72,9 +73,10 @@ class Link {
   double load() const { return session_ ? session_->load() : 0; }
   // What came in between while the link was full, as time at its capacity. 0 if that is too little for any overflow.
   Duration time_full(Instant from, Instant to) const;
+  void on_certified_by_peer(uint64_t capacity_bps);
   // The neighbour advertises this for its direction. It counts only if the link has no certified capacity.
   void on_measured_by_peer(uint64_t capacity_bps) {
-    if (terms_.capacity_bps == 0) health_.fullness.set_capacity(capacity_bps);
+    if (this->capacity_bps() == 0) health_.fullness.set_capacity(capacity_bps);
   }
   const Health& health() const { return health_; }
   WireLoss& wire_loss() { return health_.wire_loss; }
@@ -89,12 +91,14 @@ class Link {
     return context_.clock.now() < held_until_ || (health_.doubted_bytes > 0 && !is_released_);
   }
   void complain();
+  void follow_capacity(uint64_t before_bps);
   void end_session(std::string_view why);
 
   Context& context_;
   State state_ = State::kDown;
   std::unique_ptr<Session> session_;
   wire::Certificate::Link terms_;
+  uint64_t peers_capacity_bps_ = 0;
   Health health_;
   Budget work_{limits::kPublicKeyWorkPerLink, 8 * limits::kPublicKeyWorkPerLink};
   Budget waste_{limits::kWastePerSecond, 10 * limits::kWastePerSecond};

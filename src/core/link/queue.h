@@ -26,6 +26,8 @@ class Queue {
   void charge(size_t bytes);
   // For a link whose capacity is measured. A limit can be lifted only while there is no backlog.
   void set_rate(double bytes_per_second);
+  // What waits was taken at the old capacity, and might expire at the new one. So it leaves at once.
+  void recertify(Instant now, uint64_t capacity_bps);
   void set_lagging(bool is_lagging) { is_lagging_ = is_lagging; }
   // What may be sent out of turn now, before any frame, without a burst that the wire would drop.
   double spare_bytes(Instant now);

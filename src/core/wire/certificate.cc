@@ -51,6 +51,11 @@ bool Certificate::is_signed_by(const crypto::PublicKey& operator_key) const {
 
 pb::Certificate Certificate::message() const { return peek<pb::Certificate>(envelope).value_or(pb::Certificate()); }
 
+uint64_t Certificate::capacity_to(RouterId neighbor) const {
+  const auto link = std::ranges::find(links, neighbor, &Link::neighbor);
+  return link == links.end() ? 0 : link->capacity_bps;
+}
+
 std::string Certificate::name_of(RouterId neighbor) const {
   const pb::Certificate brief = abridged(*this, 0);
   for (const auto& link : brief.links()) {

@@ -15,12 +15,21 @@ std::optional<crypto::PublicKey> public_key(std::string_view bytes);
 // Zeros, with which no exchange succeeds, unless the bytes are a key.
 crypto::ExchangeKey exchange_key(std::string_view bytes);
 
+// A link's two certificates differ while the operator changes its capacity. The lower figure counts; 0 is none.
+template <typename Bps>
+constexpr Bps lower_capacity(Bps a, Bps b) {
+  return a == 0 || b == 0 ? a + b : std::min(a, b);
+}
+
 struct Certificate {
   struct Link {
     RouterId neighbor;
     uint32_t cost;
     uint64_t capacity_bps;
   };
+
+  // 0 if there is no such link, or it has no certified capacity.
+  uint64_t capacity_to(RouterId neighbor) const;
 
   RouterId id{};
   std::string name;
