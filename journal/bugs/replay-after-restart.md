@@ -1,7 +1,6 @@
 # replay-after-restart: an egress that had restarted delivered packets a second time
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** An egress that restarts delivers a replayed packet again if the packet's stamp is later than the restart, as when the clocks were set back, or if its disk is empty and the neighbours that answer lie that the mesh is new.
+**State:** fixed. [The packet key now includes the egress's boot](../egress-boot.md), which replaces all that follows. Both expected failures pass.
 
 **How it showed.** A router in transit tapes ten packets, and sends them again 0.6 s after the egress has restarted. All ten were delivered twice.
 

@@ -1,6 +1,7 @@
 #include "attack/attacker.h"
 
 #include "attack/campaign.h"
+#include "wire/report.h"
 
 namespace tallymesh::attack {
 
@@ -52,6 +53,7 @@ void Attacker::end_harm(size_t id) {
 bool Attacker::on_transit(Insider& router, const wire::Packet& packet) {
   const auto hop = parts_->campaigns.empty() ? std::nullopt : Hop::of(parts_->gang.self(), packet.stamp.route);
   if (!hop) return true;
+  parts_->setup.on_boot(packet.stamp.route.egress(), router.advertised_boot(packet.stamp.route.egress()));
   Scene scene = parts_->scene(router);
   const bool goes_on = parts_->all_allow([&](Tactic& tactic) { return tactic.on_transit(scene, packet, *hop); });
   Campaign* striker = goes_on ? parts_->tempted_by(scene, packet, *hop) : nullptr;
@@ -73,6 +75,8 @@ const Route& Attacker::on_route(const Route& chosen) {
 }
 
 bool Attacker::on_report(Insider& router, Bytes frame) {
+  if (const auto report = wire::Report::skim(frame); report && report->blemishes.boot != BootId{})
+    parts_->setup.on_boot(report->route.egress(), report->blemishes.boot);
   Scene scene = parts_->scene(router);
   return parts_->all_allow([&](Tactic& tactic) { return tactic.on_report(scene, frame); });
 }

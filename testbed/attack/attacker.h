@@ -22,6 +22,8 @@ struct AttackerSetup {
   std::function<void(const wire::Packet&)> on_harm;
   // Called with each transit packet from the first attack on: see TransitRecorder.
   std::function<void(const Crossing&)> on_crossing = [](const Crossing&) {};
+  // Called with what it sees of an egress's boot, before any question about a packet to it: see Oracle.
+  std::function<void(RouterId, BootId)> on_boot = [](RouterId, BootId) {};
 };
 
 // Until its first attack it changes nothing, so a host may put one into every router. It may outlive a Router and

@@ -22,8 +22,7 @@ Route random_walk(Scene& scene, RouterId first_hop) {
   return route;
 }
 
-// A well-sealed packet of a new run on a new route, which the egress must keep a tally for. It is sealed as a copy
-// so that no customer sees it.
+// A well-sealed packet of a new run on a new route, which the egress must keep a tally for.
 void spray_route(Scene& scene, RouterId neighbor) {
   const Route route = random_walk(scene, neighbor);
   const auto key = scene.key_shared_with(route.back());
@@ -31,7 +30,7 @@ void spray_route(Scene& scene, RouterId neighbor) {
   const std::string stamp = invent_stamp(scene, route);
   const std::string payload = scene.dice.junk(40);
   Buffer frame(stamp.begin(), stamp.end());
-  key->seal(frame, as_bytes(payload), wire::Sealed::kCopy);
+  scene.seal(*key, frame, as_bytes(payload));
   scene.router.send_frame(neighbor, frame);
 }
 

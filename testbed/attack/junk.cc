@@ -48,7 +48,7 @@ Buffer JunkRun::next(Scene& scene, size_t payload_bytes, Duration age) {
   Buffer frame;
   wire::Stamp::put(frame, route_, run_, sequence_++, wire::stamp_time(scene.router.mesh_time() - age));
   if (key_) {
-    key_->seal(frame, payload, wire::Sealed::kCopy);
+    scene.seal(*key_, frame, payload);
   } else {
     append(frame, as_bytes(scene.dice.junk(wire::kPacketTagSize)));
     append(frame, payload);

@@ -5,9 +5,16 @@
 
 namespace tallymesh::attack {
 
+void Oracle::on_boot(RouterId egress, BootId boot) {
+  constexpr size_t kBootsKept = 4;
+  std::deque<BootId>& boots = boots_[egress];
+  if (std::ranges::count(boots, boot) > 0) return;
+  boots.push_front(boot);
+  if (boots.size() > kBootsKept) boots.pop_back();
+}
+
 Owner Oracle::owner_of(const wire::Packet& packet) {
-  const wire::PairKey* key = key_of(packet.stamp.route);
-  if (!key || key->open(packet, payload_) == wire::Sealed::kForged || payload_.empty()) return {};
+  if (open(packet) == wire::Sealed::kForged || payload_.empty()) return {};
   // The second half of a packet follows the first, whose IP header says whose both are.
   if (payload_[0] == static_cast<uint8_t>(forward::Half::kSecond)) return last_owner_;
   if (payload_[0] != static_cast<uint8_t>(forward::Half::kFirst)) return owner_of_(payload_);
@@ -16,9 +23,15 @@ Owner Oracle::owner_of(const wire::Packet& packet) {
   return last_owner_ = owner_of_(payload_);
 }
 
-bool Oracle::is_real(const wire::Packet& packet) {
+bool Oracle::is_real(const wire::Packet& packet) { return open(packet) == wire::Sealed::kReal; }
+
+wire::Sealed Oracle::open(const wire::Packet& packet) {
   const wire::PairKey* key = key_of(packet.stamp.route);
-  return key && key->open(packet, payload_) == wire::Sealed::kReal;
+  if (!key) return wire::Sealed::kForged;
+  for (const BootId boot : boots_[packet.stamp.route.egress()]) {
+    if (const wire::Sealed as = key->open(packet, payload_, boot); as != wire::Sealed::kForged) return as;
+  }
+  return wire::Sealed::kForged;
 }
 
 const wire::PairKey* Oracle::key_of(const wire::RouteView& route) {

@@ -3,6 +3,7 @@
 // the packet is a copy made for cross-examination: only the record of its harm is.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -21,12 +22,15 @@ class Oracle {
   Oracle(KeySeedOf key_seed_of, OwnerOf owner_of, MeshTime now = {})
       : key_seed_of_(std::move(key_seed_of)), owner_of_(std::move(owner_of)), now_(now) {}
 
+  // Packets to this router may be sealed for this boot, or still for one of the last few before it.
+  void on_boot(RouterId egress, BootId boot);
   // The same for a copy as for its original.
   Owner owner_of(const wire::Packet& packet);
   // Neither a copy, nor invented or altered on the way.
   bool is_real(const wire::Packet& packet);
 
  private:
+  wire::Sealed open(const wire::Packet& packet);
   const wire::PairKey* key_of(const wire::RouteView& route);
 
   KeySeedOf key_seed_of_;
@@ -34,6 +38,7 @@ class Oracle {
   MeshTime now_;
   Buffer payload_;
   Owner last_owner_;
+  std::map<RouterId, std::deque<BootId>> boots_;  // the latest first
   std::map<std::pair<crypto::Secret, crypto::Secret>, wire::PairKey> pair_keys_;
 };
 

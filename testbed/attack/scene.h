@@ -58,6 +58,8 @@ struct Scene {
   // These two are empty if the router is unknown.
   std::optional<pb::Certificate> certificate_of(RouterId id) const;
   std::optional<wire::PairKey> key_shared_with(RouterId id) const;
+  // Makes a packet of the stamp in `frame`. It is sealed as a copy, so that no customer sees it.
+  void seal(const wire::PairKey& key, Buffer& frame, Bytes payload) const;
   std::vector<RouterId> correct_neighbors() const;
   // Of the attack's victims, or else of the correct neighbours, those that a working link leads to.
   std::vector<RouterId> victims_next_door(const Attack& attack) const;

@@ -56,7 +56,7 @@ void Wander::send_on_a_new_route(Scene& scene) {
   Buffer frame;
   wire::Stamp::put(frame, route, wire::run_id(++runs_, wire::Class::kOrdinary), 0,
                    wire::stamp_time(scene.router.mesh_time() + kHeadStart));
-  key->seal(frame, Buffer(1), wire::Sealed::kCopy);
+  scene.seal(*key, frame, Buffer(1));
   scene.router.send_frame(route[1], frame);
 }
 

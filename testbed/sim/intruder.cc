@@ -21,12 +21,12 @@ Intruder::Intruder(const scenario::Plan& plan, RouterId router, const std::vecto
                      [this](const std::string& line) { harm_.push_back(harm_row(line)); }),
       transit_recorder_(plan.topology()[router].name,
                         [this](const std::string& line) { transit_.push_back(Json::parse(line)); }),
-      attacker_(
-          {.self = router,
-           .seed = plan.secret("attacker", number(router)),
-           .owner_of = [this](const wire::Packet& packet) { return oracle_.owner_of(packet); },
-           .on_harm = [this](const wire::Packet& packet) { harm_recorder_.record(packet, now_); },
-           .on_crossing = [this](const attack::Crossing& crossing) { transit_recorder_.record(crossing, now_); }}) {}
+      attacker_({.self = router,
+                 .seed = plan.secret("attacker", number(router)),
+                 .owner_of = [this](const wire::Packet& packet) { return oracle_.owner_of(packet); },
+                 .on_harm = [this](const wire::Packet& packet) { harm_recorder_.record(packet, now_); },
+                 .on_crossing = [this](const attack::Crossing& crossing) { transit_recorder_.record(crossing, now_); },
+                 .on_boot = [this](RouterId egress, BootId boot) { oracle_.on_boot(egress, boot); }}) {}
 
 void Intruder::set_time(Duration now) {
   now_ = unix_seconds(now);

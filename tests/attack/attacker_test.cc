@@ -14,6 +14,7 @@ using testing::ElementsAre;
 using testing::Return;
 
 const Route kRoute{RouterId{0}, RouterId{1}, RouterId{2}, RouterId{3}, RouterId{4}};
+constexpr BootId kEgressBoot{7};
 
 crypto::Secret seed_of(RouterId router) { return {static_cast<uint8_t>(number(router) + 1)}; }
 
@@ -23,7 +24,7 @@ Buffer make_frame(uint32_t sequence, wire::Sealed as = wire::Sealed::kReal, cons
                                      .value());
   Buffer frame;
   wire::Stamp::put(frame, kRoute, {}, sequence, {});
-  key.seal(frame, payload, as);
+  key.seal(frame, payload, as, kEgressBoot);
   return frame;
 }
 
@@ -42,6 +43,7 @@ class MockRouter : public Insider {
   MOCK_METHOD(BootId, boot, (), (const, override));
   MOCK_METHOD(BootId, boot_of, (RouterId), (const, override));
   MOCK_METHOD(MeshTime, mesh_time, (), (const, override));
+  MOCK_METHOD(BootId, advertised_boot, (RouterId), (const, override));
   MOCK_METHOD(const pb::Signed*, certificate_of, (RouterId), (const, override));
 };
 
@@ -146,6 +148,7 @@ TEST(TheTransitRecorder, CountsAllThatCrossesAttackersInARowAndWhatTheyDestroy) 
 TEST(TheHarmRecorder, LeavesOutCopiesAndWritesAtMostTenLinesASecond) {
   std::vector<std::string> lines;
   Oracle oracle(seed_of, [](Bytes) { return Owner{"acme"}; });
+  oracle.on_boot(kRoute.back(), kEgressBoot);
   HarmRecorder recorder("de", oracle, [&](const std::string& line) { lines.push_back(line); });
   recorder.record(packet_in(make_frame(0, wire::Sealed::kCopy)), 9);
   for (const double t : {10.0, 10.01, 10.02}) recorder.record(packet_in(make_frame(1)), t);

@@ -117,7 +117,7 @@ Buffer seal_packet(Scene& scene, const Route& route, Duration age) {
   Buffer frame;
   wire::Stamp::put(frame, route, wire::run_id(scene.dice(), wire::Class::kOrdinary), 0,
                    wire::stamp_time(scene.router.mesh_time() - age));
-  scene.key_shared_with(route.back()).value().seal(frame, payload, wire::Sealed::kCopy);
+  scene.seal(scene.key_shared_with(route.back()).value(), frame, payload);
   return frame;
 }
 

@@ -123,6 +123,7 @@ void Chain::overflow(int packets, size_t last, wire::Class traffic_class) {
 void Chain::advertise(size_t position, bool is_up) {
   pb::Advertisement says;
   says.set_up(is_up ? "\3" : "\2");
+  says.set_boot(1);
   auto certificate = topology.node(nodes_.at(position)->self.id()).certificate;
   if (!certificate) certificate = std::make_shared<wire::Certificate>(nodes_[position]->self.certificate);
   topology.install(clock.now(), certificate, says, {});

@@ -27,29 +27,31 @@ TEST(Signed, ASignatureOnOneKindOfMessageDoesNotPassForAnother) {
   EXPECT_FALSE(wire::open<pb::Advertisement>(envelope, kAlice.public_key()));
 }
 
+constexpr BootId kBoot{7};
+
 TEST(APacketsTag, CoversEveryBitAndTheLength) {
   const wire::PairKey key(*kAlice.shared_with(kBob.public_keys().exchange));
   for (const size_t size : {1, 15, 16, 17, 127, 128, 300, 800, 1500}) {
     const Buffer payload(size, 0);
     Buffer frame;
     wire::Stamp::put(frame, {RouterId{1}, RouterId{2}, RouterId{3}}, wire::RunId{4}, 5, wire::StampTime{6});
-    key.seal(frame, payload, wire::Sealed::kCopy);
+    key.seal(frame, payload, wire::Sealed::kCopy, kBoot);
     Buffer opened;
-    ASSERT_EQ(key.open(*wire::Packet::parse(frame), opened), wire::Sealed::kCopy);
+    ASSERT_EQ(key.open(*wire::Packet::parse(frame), opened, kBoot), wire::Sealed::kCopy);
     for (size_t bit = 8; bit < frame.size() * 8; ++bit) {
       frame[bit / 8] ^= 1 << bit % 8;
-      ASSERT_EQ(key.open(*wire::Packet::parse(frame), opened), wire::Sealed::kForged) << size << " " << bit;
+      ASSERT_EQ(key.open(*wire::Packet::parse(frame), opened, kBoot), wire::Sealed::kForged) << size << " " << bit;
       frame[bit / 8] ^= 1 << bit % 8;
     }
     frame.push_back(0);
-    EXPECT_EQ(key.open(*wire::Packet::parse(frame), opened), wire::Sealed::kForged);
+    EXPECT_EQ(key.open(*wire::Packet::parse(frame), opened, kBoot), wire::Sealed::kForged);
   }
 }
 
 Buffer sealed(const Route& route, uint32_t run, uint32_t sequence, uint32_t time, wire::Sealed as) {
   Buffer frame;
   wire::Stamp::put(frame, route, wire::RunId{run}, sequence, wire::StampTime{time});
-  wire::PairKey({9}).seal(frame, Buffer(32, 7), as);
+  wire::PairKey({9}).seal(frame, Buffer(32, 7), as, kBoot);
   return frame;
 }
 
@@ -65,9 +67,19 @@ TEST(APacketsCiphertext, DiffersWithItsRunNumberTimeAndDirectionAndFromItsCopy) 
       const wire::Packet packet = wire::Packet::parse(frame).value();
       EXPECT_TRUE(seen.emplace(as_text(packet.payload)).second);
       Buffer opened;
-      EXPECT_EQ(wire::PairKey({9}).open(packet, opened), as);
+      EXPECT_EQ(wire::PairKey({9}).open(packet, opened, kBoot), as);
       EXPECT_EQ(opened, Buffer(32, 7));
     }
+  }
+}
+
+TEST(APacket, OpensOnlyInTheBootThatItWasSealedFor) {
+  const Buffer frame = sealed({RouterId{1}, RouterId{2}}, 1, 0, 1, wire::Sealed::kReal);
+  const wire::PairKey key({9});
+  Buffer opened;
+  for (int turn = 0; turn < 2; ++turn) {
+    EXPECT_EQ(key.open(*wire::Packet::parse(frame), opened, kBoot), wire::Sealed::kReal);
+    EXPECT_EQ(key.open(*wire::Packet::parse(frame), opened, BootId{9}), wire::Sealed::kForged);
   }
 }
 

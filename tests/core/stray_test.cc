@@ -56,6 +56,37 @@ TEST_F(AForgery, IsChargedToItsOwnCustomerAtOnceAndOnlyOnce) {
   EXPECT_EQ(size_of_copies(), kVictim.length);
 }
 
+TEST_F(AForgery, OfTheFirstPacketOfARunIsChargedToo) {
+  forge(send(kVictim));
+  EXPECT_THAT(harm(), ElementsAre("8: 0 1 0 0"));
+}
+
+TEST_F(AForgery, IsNoneIfTheEgressHasBootedSince) {
+  const Buffer stale = send(kVictim);
+  chain_[2].self.boot = BootId{77};
+  EXPECT_FALSE(egress_.on_forged(wire::Stamp::parse(stale).value()));
+  EXPECT_THAT(harm(), IsEmpty());
+  Buffer fresh;
+  EXPECT_EQ(ingress_.ingress.stamp(fresh, chain_.whole(), kVictim), BootId{77});
+  EXPECT_NE(wire::Stamp::parse(fresh)->run, wire::Stamp::parse(stale)->run);
+}
+
+TEST_F(AForgery, CannotTakeTheIngressBackToAnEarlierBootByAnOldReport) {
+  std::vector<Buffer> reports;
+  egress_.set_sender([&](Bytes report) { reports.emplace_back(report.begin(), report.end()); });
+  for (const BootId boot : {BootId{77}, BootId{79}}) {
+    const Buffer stale = send(kVictim);
+    chain_[2].self.boot = boot;
+    egress_.clear();
+    forge(stale);
+    ingress_.ingress.on_report(wire::Report::skim(reports.back()).value());
+  }
+  send(kVictim);
+  ingress_.ingress.on_report(wire::Report::skim(reports.front()).value());
+  Buffer fresh;
+  EXPECT_EQ(ingress_.ingress.stamp(fresh, chain_.whole(), kVictim), BootId{79});
+}
+
 TEST_F(AForgery, IsAnInventionIfTheRealPacketComesAfterAll) {
   deliver(send(kBystander));
   const Buffer real = send(kVictim);

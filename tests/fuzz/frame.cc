@@ -23,7 +23,7 @@ void read_packet(const wire::Packet& packet) {
   require(packet.payload.size() + wire::packet_overhead(packet.stamp.route.size()) == packet.bytes.size(),
           "a packet is its header and its payload");
   Buffer payload;
-  key().open(packet, payload);
+  key().open(packet, payload, BootId{1});
 }
 
 void read_report(const wire::Report& report) {

@@ -1,7 +1,6 @@
 // A router in transit tapes packets, and sends them again when the egress may have forgotten them.
 #include "base/limits.h"
 #include "hostile/row.h"
-#include "known_bug.h"
 #include "wire/pair_key.h"
 
 namespace tallymesh {
@@ -17,6 +16,7 @@ struct Taper : Stage {
   }
   void on_poll(Insider& router, Instant) override {
     now = router.mesh_time();
+    egress_boot = router.advertised_boot(kRoute[2]);
     const auto is_due = [&] { return wire::nearest(wire::Stamp::parse(tape.front())->time, now) <= now; };
     while (is_playing && !tape.empty() && is_due() && router.send_frame(kRoute[2], tape.front())) tape.pop_front();
   }
@@ -31,6 +31,7 @@ struct Taper : Stage {
   bool is_playing = false;
   std::deque<Buffer> tape;
   MeshTime now;
+  BootId egress_boot{};
 };
 
 class ATapedPacket : public testing::Test {
@@ -76,8 +77,7 @@ TEST_F(ATapedPacket, IsNotDeliveredAgainToAnEmptyDiskThatIsToldThatTheMeshIsNew)
   taper_.denies_history = true;
   row_.restart(2);
   row_.run(600ms);
-  const size_t delivered = delivered_in_playing(100ms);
-  known_bug("replay-after-restart", [&] { EXPECT_EQ(delivered, 0); });
+  EXPECT_EQ(delivered_in_playing(100ms), 0);
 }
 
 TEST_F(ATapedPacket, IsNotDeliveredAgainAfterTheEgressHasSteppedBack) {
@@ -95,8 +95,7 @@ TEST_F(ATapedPacket, IsNotDeliveredAgainAfterTheEgressHasSteppedBack) {
 TEST_F(ATapedPacket, IsNotDeliveredAgainAfterTheEgressRestartsWithItsClockSetBack) {
   tape(20s);
   for (const uint16_t id : {0, 1, 2}) row_.restart(id, -10s);
-  const size_t delivered = delivered_in_playing(12s);
-  known_bug("replay-after-restart", [&] { EXPECT_EQ(delivered, 0); });
+  EXPECT_EQ(delivered_in_playing(12s), 0);
 }
 
 TEST_F(ATapedPacket, IsNotDeliveredAgainWhenItsStampComesRound) {
@@ -117,7 +116,7 @@ TEST_F(ATapedPacket, IsDeliveredOnceThoughItsIngressHasMoreRunsThanAreReportedOn
   for (uint32_t run = 0; run < runs; ++run) {
     Buffer frame;
     wire::Stamp::put(frame, kRoute, wire::RunId{run}, 0, wire::stamp_time(taper_.now));
-    key.seal(frame, Buffer(20, 0x45), wire::Sealed::kReal);
+    key.seal(frame, Buffer(20, 0x45), wire::Sealed::kReal, taper_.egress_boot);
     taper_.tape.insert(taper_.tape.end(), 2, frame);
   }
   EXPECT_EQ(delivered_in_playing(1s), runs);

@@ -12,7 +12,7 @@ local HAS_TIME, HAS_LAG, HAS_STRAY, HAS_DELAY, DROPPED_SOME, DROPPED_ALL, HAS_LO
 local HAS_COVERED = 4
 local MOST_SKIPPED = 64 -- counters, between two datagrams of a train
 local PACKET, REPORT = 1, 0
-local HAS_CARRIED, HAS_MARKED = 0, 5
+local HAS_CARRIED, HAS_MARKED, HAS_BOOT = 0, 5, 7
 
 local function has(flags, number) return bit.band(flags, bit.lshift(1, number)) ~= 0 end
 
@@ -70,6 +70,7 @@ field("since", "uint32", "Since (ms)")
 field("class", "uint32", "Class", base.DEC, {[0] = "ordinary", "protected", "expedited"}, 0xc0000000)
 field("congested", "bool", "Congestion mark", 16, nil, 0x8000)
 field("marked", "uint32", "Marked")
+field("boot", "uint64", "The egress's boot", base.HEX)
 field("stray", "uint32", "Stray")
 field("missing", "string", "Missing")
 field("delay", "uint32", "Held up by (ms)")
@@ -201,6 +202,7 @@ local function show_report(frame, tree)
   if has(present, HAS_STRAY) then frame:show_varint(tree, "stray") end
   if has(present, HAS_DELAY) then frame:show_varint(tree, "delay") end
   if has(present, HAS_MARKED) then frame:show_varint(tree, "marked") end
+  if has(present, HAS_BOOT) then frame:show(tree, "boot", 8) end
   if sets.missing then frame:show(tree, "since", 4) end
   frame:show(tree, "tag", 8)
   while frame:left() > 0 do show_note(frame, tree, first, sets.missing) end

@@ -68,9 +68,9 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally
 
   void carry(Bytes payload, Fate fate) override {
     frame_.clear();
-    ingress_.stamp(frame_, kRoute,
-                   {payload.empty() ? CustomerId{} : load<CustomerId>(payload.data()), 0, payload.empty()});
-    nodes_[0]->context.keys.key_for(kRoute.back())->seal(frame_, payload, wire::Sealed::kReal);
+    boot_ = ingress_.stamp(frame_, kRoute,
+                           {payload.empty() ? CustomerId{} : load<CustomerId>(payload.data()), 0, payload.empty()});
+    nodes_[0]->context.keys.key_for(kRoute.back())->seal(frame_, payload, wire::Sealed::kReal, boot_);
     const wire::Packet packet = wire::Packet::parse(frame_).value();
     for (size_t at = 0; at <= kMiddle; ++at) nodes_[at]->log.took(kRoute[at == 0 ? 0 : at - 1], packet);
     if (fate == Fate::kOverflows) {
@@ -107,7 +107,7 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally
   void arrive(const wire::Packet& packet) {
     fullness_.add(clock_.now(), packet.bytes.size());
     for (size_t at = kMiddle + 1; at < kRouters; ++at) nodes_[at]->log.took(kRoute[at - 1], packet);
-    if (nodes_.back()->context.keys.key_for(kRoute[0])->open(packet, opened_) == wire::Sealed::kForged) {
+    if (nodes_.back()->context.keys.key_for(kRoute[0])->open(packet, opened_, boot_) == wire::Sealed::kForged) {
       egress_.on_forged(packet.stamp);
     } else {
       egress_.on_packet(packet, 0s);
@@ -144,6 +144,7 @@ class RouteTallies final : public Scheme, tally::IngressTallies::Listener, tally
   Ticker polls_{40ms};
   Buffer frame_;
   Buffer opened_;
+  BootId boot_{};
 };
 
 }  // namespace

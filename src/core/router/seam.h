@@ -66,6 +66,7 @@ class Router::Parts::Seam final : Insider {
     const link::Link* link = parts_.links.find(neighbor);
     return link ? link->peer_boot() : BootId{};
   }
+  BootId advertised_boot(RouterId router) const override { return parts_.topology.node(router).boot; }
   MeshTime mesh_time() const override { return parts_.clock.mesh(); }
   const pb::Signed* certificate_of(RouterId router) const override {
     const wire::Certificate* certificate = parts_.topology.certificate(router);

@@ -27,6 +27,7 @@ class Insider {
   virtual std::vector<RouterId> neighbors_up() const = 0;
   virtual BootId boot() const = 0;
   virtual BootId boot_of(RouterId neighbor) const = 0;
+  virtual BootId advertised_boot(RouterId router) const = 0;
   virtual MeshTime mesh_time() const = 0;
   // Null if the router is unknown.
   virtual const pb::Signed* certificate_of(RouterId router) const = 0;

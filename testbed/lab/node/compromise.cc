@@ -15,12 +15,12 @@ Compromise::Compromise(const scenario::Plan& plan, RouterId self, LabClock clock
               std::chrono::time_point_cast<Duration>(MeshTime::clock::now())),
       harm_(plan.topology()[self].name, oracle_, [this](const std::string& line) { harm_file_.write(line + "\n"); }),
       transit_(plan.topology()[self].name, [this](const std::string& line) { transit_file_.write(line + "\n"); }),
-      attacker_(
-          {.self = self,
-           .seed = plan.secret("attacker", number(self)),
-           .owner_of = [this](const wire::Packet& packet) { return oracle_.owner_of(packet); },
-           .on_harm = [this](const wire::Packet& packet) { harm_.record(packet, clock_.now()); },
-           .on_crossing = [this](const attack::Crossing& crossing) { transit_.record(crossing, clock_.now()); }}) {}
+      attacker_({.self = self,
+                 .seed = plan.secret("attacker", number(self)),
+                 .owner_of = [this](const wire::Packet& packet) { return oracle_.owner_of(packet); },
+                 .on_harm = [this](const wire::Packet& packet) { harm_.record(packet, clock_.now()); },
+                 .on_crossing = [this](const attack::Crossing& crossing) { transit_.record(crossing, clock_.now()); },
+                 .on_boot = [this](RouterId egress, BootId boot) { oracle_.on_boot(egress, boot); }}) {}
 
 void Compromise::apply(const Cue& cue) {
   if (cue.is(Kind::kPardon) && cue.begins) {
