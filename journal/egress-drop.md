@@ -1,0 +1,27 @@
+# An egress that cannot keep up drops after the audit
+
+**The problem.** One UDP flood, and no fault, got every way to a healthy egress excluded: about 200 Mbit/s of small packets, or 1.2 Gbit/s of large ones.
+A write to the TUN device runs the host's whole forwarding path, and costs several times what the mesh spends on a packet. The socket became a queue with no loss notes.
+Probes waited in it, so links fell silent; and the router before it filled its window, and called that overflow on a link that was not full.
+
+**The decision.** The egress drops the excess between the tally and the host. The packet has arrived as far as the audit goes, so nobody needs an excuse, and nobody else can cause a drop but by really overloading this host.
+
+| the sign of overload | outcome |
+|---|---|
+| the turn has lasted 10 ms, as in the first trial | No verdict in four runs. Not kept (argued): a process that is kept off its core for 10 ms would drop what it could have delivered, and so would one TCP flow whose window takes that long to read |
+| how full the socket is | Not built: the same bytes are 8 ms of large packets and 135 ms of small ones |
+| the last datagram waited 20 ms, for 40 ms on end; asked at each read | **Failed** its test. Behind a long firewall one read holds enough packets for the link to fall silent |
+| **the same, asked again at every 32nd packet** | Holds. A turn that has delivered for 20 ms also ends, so that receipts leave |
+
+The kernel stamps the datagram, and is asked only after a read that has not emptied the socket. A router that keeps up pays one reading of the clock for 32 packets.
+
+**Thin flows are spared.** While it is late the egress counts packets by flow, and drops those of flows with over half of the mean. If that has not helped after 120 ms it drops all, since a flood can be made of thin flows.
+
+Four real routers on three shared cores, links certified for 10 Gbit/s, 30 s, with a flow of 200 packets/s beside a flood of 200 flows. One run each, with the sign asked at every 32nd packet:
+
+| flood | before | now | the thin flow lost, before; now |
+|---|---|---|---|
+| 120,000 packets/s of 1,300 bytes | both ways `lossy` within 20 s | no failure, no verdict | 14 to 27%; 0.4% |
+| 155,000 of 18 bytes | links silent, and `unstable` | no failure, no verdict | gaps of over 1 s; none |
+
+**What is left.** The ingress is not told, so its tallies count these packets as arrived; only the egress's `egress_drop` shows them. A router that cannot even read and audit what arrives is still [short of CPU](bugs/collapse-at-640.md).
