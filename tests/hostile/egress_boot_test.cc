@@ -12,7 +12,8 @@ using testing::IsEmpty;
 Sketch way_to_a_hub(int links) {
   Sketch map;
   map.line({"a", "b", "c", "e"});
-  for (int spoke = 1; spoke < links; ++spoke) map.line({"e", nth("s", spoke)}).line({nth("s", spoke), "b"}, "cost: 99, delay_ms: 5");
+  for (int spoke = 1; spoke < links; ++spoke)
+    map.line({"e", nth("s", spoke)}).line({nth("s", spoke), "b"}, "cost: 99, delay_ms: 5");
   return map;
 }
 
