@@ -25,4 +25,4 @@ So no guess was deleted: each one that is left guards a wire that the question w
 **Tests.** [test_unnamed_wires.py](../tests/e2e/test_unnamed_wires.py). The two expected failures stay, as a wire is still open until the operator answers.
 
 **Edited tests.** `test_the_operator_says_which_devices_are_wires_and_the_check_says_when_one_is_missing` demanded exit status 0 of the check in all four of its cases. With the key left out it now takes any, and demands the same words.
-The new tests demand status 2 there.
+The new tests demand status 2 there. The ring of `test_link_through_the_mesh.py` peers through gateways, so it now names its wires. Its assertions are unchanged.

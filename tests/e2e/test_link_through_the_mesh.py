@@ -35,6 +35,8 @@ def ring(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Mesh]:
         for router in mesh:
             router.peers_at = mesh.entry(router.name)["address"] = peering_address(router, request.param)
             router.host.run(f"ip address add {router.peers_at} dev lo")
+            wires = [f"to-{other.name}" for other in mesh if other is not router]
+            mesh.entry(router.name)["settings"] = {"underlay_devices": wires}
         for link in mesh.description["links"]:
             ends = list(zip(link["ends"], link.pop("addresses")))
             for (near, _), (far, gateway) in (ends, ends[::-1]):
