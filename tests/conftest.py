@@ -2,7 +2,13 @@
 import pytest
 
 # Parts of the names of the longest cases, longest first. They start first, so that no worker ends long after the rest.
-LONGEST = ["one-customer", "test_pardons.py"]
+LONGEST = [
+    "[one-customer-", "[long-flows-", "[honest-storm-", "[colluding-rewrite-", "[calm-after-storm-", "[rolling-",
+    "[healing-", "[split-", "[only-way-", "[room-to-spare-",
+    "seal_different_sets", "in_a_slow_mesh", "test_no_more_arrives",
+    "test_dissector.py", "test_liars_that_come_first", "test_lab_hosts.py", "test_guide.py", "test_lab.py",
+    "test_640_routers", "test_commands.py", "test_stale_routes.py", "test_congested.py", "test_pardons.py",
+]
 
 
 def shares_a_fixture(item: pytest.Function) -> bool:
