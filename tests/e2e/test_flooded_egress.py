@@ -32,6 +32,6 @@ def test_a_flood_costs_its_own_packets_and_no_link(tmp_path):
             assert flood.wait(60) == 0
             thin.flows()
         assert [event for router in mesh for event in router.events("link_down")] == []
-        assert [event for router in mesh for event in router.events("excluded") if event["verdict"] != "congested"] == []
+        assert {event["verdict"] for router in mesh for event in router.events("excluded")} <= {"congested"}
         assert z.status()["process"]["kernel_drops"]["egress_drop"] > 0
         eventually(lambda: len(thin.collect()) > 0.9 * thin.sent, "nine tenths of the thin flow", 5)
