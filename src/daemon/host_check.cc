@@ -14,9 +14,29 @@
 namespace tallymesh {
 namespace {
 
-bool is_off(std::string setting) {
+// Negative if it cannot be read.
+int read_setting(std::string setting) {
   std::ranges::replace(setting, '.', '/');
-  return std::ifstream("/proc/sys/" + setting).get() == '0';
+  int value = 0;
+  return std::ifstream("/proc/sys/" + setting) >> value ? value : -1;
+}
+
+// The device takes the default when it is made.
+int setting_for_tun(const DaemonConfig& config, const std::string& family, const std::string& name) {
+  const int own = read_setting(fmt::format("net.{}.conf.{}.{}", family, config.tun, name));
+  return own >= 0 ? own : read_setting(fmt::format("net.{}.conf.default.{}", family, name));
+}
+
+void check_device_settings(const DaemonConfig& config, std::vector<std::string>& warnings) {
+  if (std::max(read_setting("net.ipv4.conf.all.rp_filter"), setting_for_tun(config, "ipv4", "rp_filter")) == 1) {
+    warnings.push_back(
+        fmt::format("rp_filter is 1 for {}, so packets and ICMP errors from a source that is not routed into the mesh "
+                    "are lost, and path MTU discovery can fail; set net.ipv4.conf.all.rp_filter to 2",
+                    config.tun));
+  }
+  const auto is_ipv6 = [](const wire::Prefix& route) { return !wire::is_ipv4(route.address); };
+  if (std::ranges::any_of(config.routes, is_ipv6) && setting_for_tun(config, "ipv6", "disable_ipv6") == 1)
+    warnings.push_back(fmt::format("IPv6 is switched off for {}, so only the IPv4 'routes' will work", config.tun));
 }
 
 void check_forwarding(const DaemonConfig& config, std::vector<std::string>& warnings) {
@@ -25,7 +45,7 @@ void check_forwarding(const DaemonConfig& config, std::vector<std::string>& warn
     const auto is_of_family = [mark = family](const std::string& prefix) {
       return prefix.find(mark) != std::string::npos;
     };
-    if (std::ranges::none_of(certificate.prefixes(), is_of_family) || !is_off(setting)) continue;
+    if (std::ranges::none_of(certificate.prefixes(), is_of_family) || read_setting(setting) != 0) continue;
     warnings.push_back(fmt::format("{} is 0, so only this host itself can use the mesh; set it to 1", setting));
   }
 }
@@ -44,11 +64,12 @@ void check_routes(const DaemonConfig& config, std::vector<std::string>& warnings
 }
 
 void check_addresses(const DaemonConfig& config, std::vector<std::string>& warnings) {
-  for (const auto& [key, endpoint] : {std::pair{"listen", std::optional(config.listen)}, {"metrics", config.metrics}}) {
-    if (!endpoint || !is_foreign_address(endpoint->address)) continue;
-    warnings.push_back(fmt::format("'{}' is {}, but this host has no such address, so tallyd will not start here", key,
-                                   endpoint->text()));
-  }
+  const auto check = [&](std::string_view key, const Endpoint& endpoint, std::string_view effect) {
+    if (!is_foreign_address(endpoint.address)) return;
+    warnings.push_back(fmt::format("'{}' is {}, but this host has no such address: {}", key, endpoint.text(), effect));
+  };
+  check("listen", config.listen, "tallyd will not start here without it");
+  if (config.metrics) check("metrics", *config.metrics, "none can be scraped without it");
 }
 
 void check_underlay_device(const std::string& device, std::vector<std::string>& warnings) {
@@ -96,6 +117,7 @@ std::vector<std::string> check_host(const DaemonConfig& config) {
   check_addresses(config, warnings);
   if (!config.tun.empty()) {
     check_forwarding(config, warnings);
+    check_device_settings(config, warnings);
     check_routes(config, warnings);
     check_firewall(config, warnings);
   }

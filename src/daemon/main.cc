@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "crypto/fast.h"
 #include "daemon/daemon.h"
 #include "daemon/host_check.h"
 #include "daemon/log.h"
@@ -27,6 +28,7 @@ int run(int argc, char** argv) {
   app.footer("Example:\n  tallyd --check --config mesh/routers/oslo/tallyd.yaml");
   try {
     app.parse(argc, argv);
+    crypto::require_instructions();
     only_check ? check(file) : Daemon(file).run();
     return 0;
   } catch (const CLI::ParseError& error) {

@@ -3,6 +3,7 @@
 #include <libmnl/libmnl.h>
 #include <linux/rtnetlink.h>
 
+#include "base/codec.h"
 #include "daemon/rtnetlink.h"
 #include "operator/files.h"
 
@@ -16,6 +17,13 @@ nlmsghdr* begin_request(Buffer& bytes, uint16_t type, uint16_t flags) {
   request->nlmsg_type = type;
   request->nlmsg_flags = NLM_F_REQUEST | flags;
   return request;
+}
+
+// Sends the request that is in `bytes`, and reads the answer into them. Empty if that fails.
+Bytes exchange_with_kernel(Buffer& bytes) {
+  const Descriptor socket = open_rtnetlink();
+  if (::send(socket.get(), bytes.data(), load<nlmsghdr>(bytes.data()).nlmsg_len, 0) < 0) return {};
+  return Bytes(bytes).first(std::max<ssize_t>(0, ::recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT)));
 }
 
 }  // namespace
@@ -51,6 +59,17 @@ void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& vi
   }
 }
 
+void add_ipv4_address(unsigned device, const std::array<uint8_t, 4>& address, const std::string& what) {
+  Buffer bytes(1024);
+  nlmsghdr* request = begin_request(bytes, RTM_NEWADDR, NLM_F_CREATE | NLM_F_EXCL | NLM_F_ACK);
+  *static_cast<ifaddrmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(ifaddrmsg))) = {
+      .ifa_family = AF_INET, .ifa_prefixlen = 32, .ifa_scope = RT_SCOPE_HOST, .ifa_index = device};
+  mnl_attr_put(request, IFA_LOCAL, address.size(), address.data());
+  const Bytes answer = exchange_with_kernel(bytes);
+  const int result = answer.empty() ? -1 : visit_messages(answer, [](const nlmsghdr&) {});
+  if (result < 0 && errno != EEXIST) checked(result, what);
+}
+
 unsigned device_towards(const wire::Address& destination, const wire::Address& source) {
   const bool is_ipv4 = wire::is_ipv4(destination);
   Buffer bytes(1024);
@@ -60,10 +79,7 @@ unsigned device_towards(const wire::Address& destination, const wire::Address& s
     const Bytes value = Bytes(*address).last(is_ipv4 ? 4 : 16);
     mnl_attr_put(request, type, value.size(), value.data());
   }
-  const Descriptor socket = open_rtnetlink();
-  const bool is_answered = ::send(socket.get(), request, request->nlmsg_len, 0) > 0 &&
-                           ::recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT) > 0;
-  return is_answered ? device_in_route(*request) : 0;
+  return exchange_with_kernel(bytes).empty() ? 0 : device_in_route(*request);
 }
 
 }  // namespace tallymesh

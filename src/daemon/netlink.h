@@ -21,6 +21,9 @@ bool overlook_interruption(void* messages, int size);
 // Visits all that a request of that type lists, for every family. Throws std::system_error, about `what`.
 void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& visit, const std::string& what);
 
+// Of the scope `host`. One that is there already stays. Throws std::system_error, about `what`.
+void add_ipv4_address(unsigned device, const std::array<uint8_t, 4>& address, const std::string& what);
+
 // The index of the device by which this host would now send there, or 0. A source of zeros is left to the kernel.
 // It takes no lock.
 unsigned device_towards(const wire::Address& destination, const wire::Address& source);

@@ -25,10 +25,16 @@ struct ScrapeServer::Connection {
 
 ScrapeServer::ScrapeServer(const Endpoint& listen, Source source) : source_(std::move(source)) {
   try {
-    acceptor_ = Tcp::acceptor(thread_, Tcp::endpoint(asio::ip::make_address(to_text(listen.address)), listen.port));
+    const Tcp::endpoint endpoint(asio::ip::make_address(to_text(listen.address)), listen.port);
+    acceptor_ = Tcp::acceptor(thread_, endpoint.protocol());
+    acceptor_.set_option(Tcp::acceptor::reuse_address(true));
+    const int on = 1;  // a management address that comes late must not keep the router from forwarding
+    ::setsockopt(acceptor_.native_handle(), IPPROTO_IP, IP_FREEBIND, &on, sizeof on);
+    acceptor_.bind(endpoint);
+    acceptor_.listen();
     acceptor_.non_blocking(true);
-  } catch (const std::system_error&) {
-    throw std::runtime_error(fmt::format("cannot serve metrics on {}: it is taken, or not this host's", listen.text()));
+  } catch (const std::system_error& error) {
+    throw std::runtime_error(fmt::format("cannot serve metrics on {}: {}", listen.text(), error.code().message()));
   }
   asio::post(thread_, [this] { accept(); });
 }

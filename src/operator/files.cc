@@ -1,6 +1,7 @@
 #include "operator/files.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -32,6 +33,15 @@ std::string read_file(const std::filesystem::path& file) {
     contents.append(block.data(), size);
   }
   throw BadInput(file, std::string("cannot read this file: ") + std::strerror(errno));
+}
+
+void require_access(const std::filesystem::path& file) {
+  struct stat found {};
+  if (::faccessat(AT_FDCWD, file.c_str(), R_OK | W_OK, AT_EACCESS) == 0 || errno != EACCES) return;
+  if (::stat(file.c_str(), &found) < 0) return;
+  throw std::runtime_error(
+      fmt::format("{} belongs to user {} with mode {:o}, and user {} may not write it; mend that with chown or chmod",
+                  file.string(), found.st_uid, found.st_mode & ALLPERMS, ::geteuid()));
 }
 
 void write_file(const std::filesystem::path& file, std::string_view contents, WriteOptions options) {

@@ -35,6 +35,9 @@ int checked(long result, const std::string& what);
 // Throws BadInput.
 std::string read_file(const std::filesystem::path& file);
 
+// Throws std::runtime_error, naming its owner, if the file is there and its permissions keep this process out.
+void require_access(const std::filesystem::path& file);
+
 struct WriteOptions {
   bool owner_only = false;
   bool durable = false;  // survives a loss of power once write_file returns

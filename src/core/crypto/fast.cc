@@ -3,6 +3,8 @@
 #include <intel-ipsec-mb.h>
 #include <sodium.h>
 
+#include <stdexcept>
+
 #include "base/codec.h"
 
 namespace tallymesh::crypto {
@@ -11,6 +13,7 @@ namespace {
 // Only its table of functions for this processor is used, and those keep no state.
 IMB_MGR* library() {
   static const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager = [] {
+    require_instructions();
     IMB_MGR* created = alloc_mb_mgr(0);
     init_mb_mgr_auto(created, nullptr);
     return std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)>(created, free_mb_mgr);
@@ -19,6 +22,13 @@ IMB_MGR* library() {
 }
 
 }  // namespace
+
+void require_instructions() {
+  if (__builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") && __builtin_cpu_supports("sse4.2")) return;
+  throw std::runtime_error(
+      "this processor lacks AES-NI, PCLMULQDQ or SSE4.2. If it is a virtual one, give it the host's model, as with "
+      "QEMU's -cpu host");
+}
 
 UniversalHash::UniversalHash(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {
   IMB_GHASH_PRE(library(), key.data(), key_.get());

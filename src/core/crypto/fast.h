@@ -9,6 +9,9 @@ struct gcm_key_data;
 
 namespace tallymesh::crypto {
 
+// Throws std::runtime_error unless this processor has the instructions for them, as does making a key.
+void require_instructions();
+
 // GHASH under a uniformly random, secret key: a universal hash. Inputs that differ collide with negligible probability,
 // but only as long as no output is revealed: compare outputs privately, or pass them through a ShortMac.
 class UniversalHash {

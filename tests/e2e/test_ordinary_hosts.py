@@ -1,0 +1,106 @@
+"""Hosts whose settings differ from the other tests' in ways that operators' do."""
+import os
+import shutil
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from known_bug import known_bug
+from namespaces import Host, eventually, needs_root
+from plain_mesh import BIN, Mesh, Router
+from test_egress_host import customer_of, send_through, settle, tally, udp
+
+pytestmark = needs_root
+NOBODY = 65534
+
+
+@pytest.fixture
+def pair(tmp_path: Path) -> Iterator[Mesh]:
+    """Not yet started."""
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        for router in mesh:
+            router.host.run("sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1")
+        yield mesh
+
+
+def check(router: Router) -> str:
+    return str(router.host.run(f"{BIN}/tallyd --check --config {router.config}"))
+
+
+def is_answered(host: Host, source: str, destination: str, seconds: int = 30) -> bool:
+    return " 0 received" not in host.run(f"ping -c 1 -i 0.1 -w {seconds} -I {source} {destination}", check=False)
+
+
+@pytest.mark.parametrize("is_flushed", [False, True])
+def test_a_loose_rp_filter_passes_a_packet_whose_way_back_is_another(pair: Mesh, is_flushed: bool) -> None:
+    a, b = pair
+    arrived = tally(customer_of(pair, a, "10.1.7"), "prerouting", "udp dport 4784")
+    a.host.run("sysctl -qw net.ipv4.conf.{all,default}.rp_filter=2; ip route add 203.0.113.0/24 via 10.1.7.2")
+    pair.start()
+    if is_flushed:
+        a.host.run("ip -4 address flush tally0")
+    eventually(lambda: "10.0.0.0/8" in a.host.run("ip route show dev tally0"), "the route")
+    send_through(a, b, udp("203.0.113.9", "10.1.7.2"))
+    assert arrived() > 0 and "warning" not in check(a)
+    assert f"src {a.address}" in a.host.run(f"ip route get {b.address}")
+
+
+def test_the_check_warns_of_a_strict_rp_filter(pair: Mesh) -> None:
+    pair.keygen()
+    pair["a"].host.run("sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=1")
+    assert "rp_filter is 1 for tally0" in check(pair["a"])
+
+
+def test_a_host_without_ipv6_carries_ipv4_and_takes_its_other_routes_once_it_can(pair: Mesh) -> None:
+    a, b = pair
+    a.host.run("sysctl -qw net.ipv6.conf.default.disable_ipv6=1")
+    pair.start()
+    settle(a, b)
+    assert "IPv6 is switched off for tally0" in check(a)
+    assert any("2001:db8::/32" in alarm["detail"] for alarm in a.events("alarm"))
+    assert a.ask("reload") == {}
+    a.host.run("sysctl -qw net.ipv6.conf.tally0.disable_ipv6=0")
+    eventually(lambda: "2001:db8::/32" in a.host.run("ip -6 route show dev tally0"), "the route")
+
+
+@pytest.mark.parametrize("address, written", [("203.0.113.1", "203.0.113.1"), ("3fff::1", "[3fff::1]")])
+def test_a_router_forwards_before_its_host_has_the_metrics_address(pair: Mesh, address: str, written: str) -> None:
+    a, b = pair
+    pair.entry("a")["settings"] = {"metrics": f"{written}:9475"}
+    pair.start()
+    settle(a, b)
+    a.host.run(f"ip address add {address} dev lo")
+    with a.host.socket(socket.AF_INET6 if ":" in address else socket.AF_INET, socket.SOCK_STREAM) as scraper:
+        eventually(lambda: scraper.connect_ex((address, 9475)) == 0, "the address to answer")
+        scraper.sendall(b"GET /metrics HTTP/1.0\r\n\r\n")
+        assert "tallymesh_link_up" in scraper.makefile().read()
+
+
+def test_a_ledger_of_another_user_is_not_called_a_fault_of_the_disk(pair: Mesh) -> None:
+    a = pair["a"]
+    del pair.entry("a")["prefixes"]
+    pair.start()
+    eventually((a.state / "store.db").exists, "the ledger")
+    a.kill()
+    shutil.copy(BIN / "tallyd", a.folder)
+    for path in [a.folder, *a.folder.rglob("*")]:
+        os.chown(path, 0 if path.name == "store.db" else NOBODY, NOBODY)
+    as_nobody = f"setpriv --reuid {NOBODY} --regid {NOBODY} --clear-groups"
+    said = a.host.run(f"mount --bind {a.folder} /mnt; {as_nobody} /mnt/tallyd -c /mnt/tallyd.yaml", check=False)
+    assert "store.db belongs to user 0" in said and "I/O error" not in said and "aside" not in said
+
+
+def test_a_backup_route_through_the_mesh_serves_while_a_port_has_no_carrier(pair: Mesh) -> None:
+    a, b = pair
+    customer, port = customer_of(pair, a, "10.1.7"), customer_of(pair, a, "203.0.113")
+    a.host.run("sysctl -qw net.ipv4.conf.all.ignore_routes_with_linkdown=1")
+    b.host.run("ip address add 203.0.113.9 dev lo")
+    pair.start()
+    a.host.run(f"ip route add 203.0.113.0/24 via {b.address} metric 20")
+    port.run("ip link set to-router down")
+    eventually(lambda: "tally0" in a.host.run("ip route get 203.0.113.9"), "the kernel to take the backup")
+    assert is_answered(customer, "10.1.7.2", "203.0.113.9")
+    is_host_answered = is_answered(a.host, a.address, "203.0.113.9", seconds=2)
+    with known_bug("linkdown-route"):
+        assert is_host_answered
