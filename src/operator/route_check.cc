@@ -13,35 +13,51 @@ Prefixes certified_to(const MeshRouter& router) {
   return prefixes;
 }
 
-bool encloses(const wire::Prefix& outer, const wire::Prefix& inner) {
-  return wire::is_ipv4(outer.address) == wire::is_ipv4(inner.address) && outer.length <= inner.length &&
-         wire::Prefix::covering(inner.address, outer.length) == outer;
-}
-
-// By one of them, or by several together.
-bool is_covered(const wire::Prefix& prefix, const Prefixes& routes) {
-  Prefixes inside;
-  for (const wire::Prefix& route : routes) {
-    if (encloses(route, prefix)) return true;
-    if (encloses(prefix, route)) inside.push_back(route);
+class RouteSet {
+ public:
+  void add(const Prefixes& routes) {
+    for (const wire::Prefix& route : routes) {
+      table_.insert(route, route);
+      starts_.insert(route.address);
+    }
   }
-  if (inside.empty()) return false;
-  const auto [low, high] = halves_of(prefix);
-  return is_covered(low, inside) && is_covered(high, inside);
-}
+
+  // The longest route that holds all of it.
+  std::optional<wire::Prefix> around(const wire::Prefix& prefix) const {
+    std::optional<wire::Prefix> found;
+    table_.any_match(prefix.address, [&](const wire::Prefix& route) {
+      if (route.length <= prefix.length) found = route;
+      return found.has_value();
+    });
+    return found;
+  }
+
+  // By one route, or by several together.
+  bool covers(const wire::Prefix& prefix) const {
+    if (around(prefix)) return true;
+    if (!starts_.contains(prefix.address) || prefix.length == 8 * prefix.address.size()) return false;
+    const auto [low, high] = halves_of(prefix);
+    return covers(low) && covers(high);
+  }
+
+ private:
+  wire::PrefixTable<wire::Prefix> table_;
+  std::set<wire::Address> starts_;
+};
 
 // A router with no routes at all leaves them to its host.
 std::vector<std::string> find_uncovered(const std::vector<MeshRouter>& routers) {
-  std::vector<std::pair<std::string_view, Prefixes>> reaches;
+  std::vector<std::pair<std::string_view, RouteSet>> reaches;
   for (const MeshRouter& router : routers) {
     if (!router.names_routes || router.config.tun.empty() || router.config.routes.empty()) continue;
-    Prefixes& reach = reaches.emplace_back(router.terms.name, router.config.routes).second;
-    std::ranges::copy(certified_to(router), std::back_inserter(reach));
+    RouteSet& reach = reaches.emplace_back(router.terms.name, RouteSet()).second;
+    reach.add(router.config.routes);
+    reach.add(certified_to(router));
   }
   std::vector<std::string> uncovered;
   for (const MeshRouter& owner : routers) {
     for (const wire::Prefix& prefix : certified_to(owner)) {
-      const auto lacks_it = [&](const auto& reach) { return !is_covered(prefix, reach.second); };
+      const auto lacks_it = [&](const auto& reach) { return !reach.second.covers(prefix); };
       const auto first = std::ranges::find_if(reaches, lacks_it);
       if (first == reaches.end()) continue;
       const auto more = std::count_if(first + 1, reaches.end(), lacks_it);
@@ -57,10 +73,11 @@ std::vector<std::string> find_swallowed(const std::vector<MeshRouter>& routers) 
   std::vector<std::string> swallowed;
   for (const MeshRouter& router : routers) {
     if (router.names_routes) continue;
+    RouteSet routes;
+    routes.add(router.config.routes);
     for (const wire::Prefix& own : certified_to(router)) {
-      const auto swallows = [&](const wire::Prefix& route) { return encloses(route, own) && !is_default_route(route); };
-      const auto route = std::ranges::find_if(router.config.routes, swallows);
-      if (route == router.config.routes.end()) continue;
+      const auto route = routes.around(own);
+      if (!route || is_default_route(*route)) continue;
       swallowed.push_back(fmt::format("{} in {} at {}", to_text(own), to_text(*route), router.terms.name));
     }
   }
