@@ -25,3 +25,5 @@ Those that are left then lie dormant. They stay in the ledger, so that all seal 
 The cost is up to 43 more skipped epochs after such a step, and that the verdict of an author that is down or cut off is readmitted until the author is back, or gives it again.
 
 A tester put the clocks of twelve real routers back by an hour with the author up, down, 20 s late, and with half of them on the version before the second fix. The routers agreed each time, and the first seal after the step held what was obeyed. An author that came late had its verdict obeyed again about 5 s after its start.
+
+**Third fix.** That cost was a lost verdict, so the second fix is gone. A declaration that is dated far ahead now [counts at once](../branches.md#dates), for routing and in the seals, whether its author is there or not. No epoch is skipped for it at a router that holds it.

@@ -140,6 +140,16 @@ class Keeper final : Ledger::Listener {
     ledger.spent().on_return(clock_.epoch());
     ledger.epochs().resume(clock_.epoch());
   }
+  // A start with this disk. Its boot gives the tag of the branches that it begins.
+  void boot(uint32_t tag, const std::map<std::string, std::string>& stored = {}, bool is_whole = false) {
+    self_.boot = BootId{uint64_t{tag} << 32};
+    disk = stored;
+    ledger.load(stored, is_whole);
+    flush();
+  }
+  void hear_from(const Keeper& other) {
+    for (const auto& [key, record] : other.ledger.records()) keep(record.message);
+  }
   void set_wall_clock(Duration later) { clock_ = Clock(clock_.now(), clock_.mesh() + later); }
   std::vector<std::string> ids() const {
     std::vector<std::string> ids;

@@ -113,58 +113,63 @@ TEST(ADiskThatBootsWithItsClockBehind, HasNoHistory) {
   EXPECT_FALSE(put_on.ledger.has_history());
 }
 
-// Its author, who alone can date it anew, is down.
-TEST(AnothersVerdictWithoutBlame, IsSealedOrNotObeyedWhenTheClockIsSteppedBack) {
+// Its author is down.
+TEST(AnothersVerdictWithoutBlame, IsObeyedAndSealedWhenTheClockIsSteppedBack) {
   Keeper keeper;
   keeper.ledger.epochs().resume(kNow);
   keeper.keep(declaration({1, 2}));
   next_seals(keeper);
   ASSERT_EQ(next_seals(keeper), what_it_excludes(keeper));
   keeper.step_clock(-1h);
-  const std::set<std::string> seals = next_seals(keeper);
-  ASSERT_FALSE(seals.empty());
-  EXPECT_EQ(seals, what_it_excludes(keeper));
-}
-
-TEST(AnothersVerdictWithoutBlame, IsObeyedAndSealedWithoutABreakIfItsAuthorDatesItAnew) {
-  Keeper author;
-  Keeper keeper;
-  for (Keeper* one : {&author, &keeper}) {
-    one->keep(declaration({0, 1}));
-    one->step_clock(-1h);
-    one->run(6);
-  }
-  EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:a:b"));
-  EXPECT_THAT(keeper.sealed, testing::IsEmpty());
-  author.ledger.redate_a_slot();
-  author.flush();
-  for (const auto& [key, record] : author.ledger.records()) keeper.keep(record.message);
   EXPECT_EQ(next_seals(keeper), what_it_excludes(keeper));
-  EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:a:b"));
+  EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:b:c"));
 }
 
-TEST(AnothersVerdictWithoutBlame, IsObeyedAgainWhenItsTimeComes) {
+TEST(AnothersVerdictWithoutBlame, IsTakenFromFarAheadByARouterThatLacksItAndIsLateThere) {
+  Keeper keeper;
+  keeper.step_clock(-1h);
+  next_seals(keeper);
+  keeper.keep(declaration({1, 2}));
+  EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:b:c"));
+  EXPECT_EQ(next_seals(keeper), what_it_excludes(keeper));
+  EXPECT_EQ(keeper.sealed.begin()->first, kNow - 3600 + 11) << "none that a neighbour may have sealed without it";
+}
+
+TEST(AnothersVerdictWithoutBlame, IsStillObeyedAndSealedWhenItsTimeComes) {
   Keeper keeper;
   keeper.keep(declaration({1, 2}));
   keeper.step_clock(-1h);
   next_seals(keeper);
   keeper.keep(declaration({3, 4}, kNow - 3600));
-  EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:d:e"));
-  keeper.step_clock(1h);
-  next_seals(keeper);
+  EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:b:c", "lossy:d:e"));
+  keeper.step_clock(1h - 6s);
+  EXPECT_EQ(next_seals(keeper), what_it_excludes(keeper));
   EXPECT_THAT(keeper.ids(), testing::ElementsAre("lossy:b:c", "lossy:d:e"));
 }
 
-TEST(AVerdictThatItsAuthorMayNotDateAnew, IsGivenAgainAtTheNextOffence) {
+// Or one relay could make every correct author late.
+TEST(AnothersVerdictWithoutBlame, TakesNoDateFromWhoeverPassesItOn) {
+  for (const Epoch signed_for : {kNow + 4, kNow + 3600}) {
+    pb::Record message = declaration({1, 2}, signed_for);
+    message.set_epoch(kNow - 1);
+    EXPECT_EQ(Record::read(message)->epoch, signed_for);
+  }
+}
+
+TEST(AVerdictFromBeforeTheClockWentBack, IsLiftedAndGivenAgainByItsAuthorAsEver) {
   Keeper author;
-  author.keep(declaration({0, 1}));
-  author.ledger.doubt_slots();
+  author.ledger.declare(route({0, 1}), Verdict::kLossy, "");
   author.step_clock(-1h);
   next_seals(author);
-  ASSERT_THAT(author.ids(), testing::IsEmpty());
-  author.ledger.declare(route({0, 1}), Verdict::kLossy, "");
-  author.flush();
+  ASSERT_THAT(author.ids(), testing::ElementsAre("lossy:a:b"));
+  EXPECT_TRUE(author.ledger.lift(route({0, 1})));
+  next_seals(author);
+  EXPECT_THAT(author.ids(), testing::IsEmpty());
+  EXPECT_EQ(next_seals(author), what_it_excludes(author));
+  EXPECT_TRUE(author.ledger.declare(route({0, 1}), Verdict::kLossy, ""));
+  next_seals(author);
   EXPECT_THAT(author.ids(), testing::ElementsAre("lossy:a:b"));
+  EXPECT_EQ(next_seals(author), what_it_excludes(author));
 }
 
 }  // namespace

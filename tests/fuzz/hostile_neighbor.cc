@@ -178,6 +178,8 @@ class Puppet : public Stage {
     says.set_slot(script_.ConsumeIntegral<uint8_t>());
     says.set_state(static_cast<pb::Declaration::State>(script_.ConsumeIntegralInRange(0, 3)));
     says.set_epoch(epoch(insider));
+    says.set_branch(script_.ConsumeIntegral<uint8_t>());
+    says.set_version(script_.ConsumeIntegral<uint8_t>());
     *record.mutable_declared()->mutable_declaration() = sign(says);
     return record;
   }

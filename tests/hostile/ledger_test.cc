@@ -145,6 +145,11 @@ size_t stored_at(const Outcome& outcome, std::string_view router) {
 TEST(AFlooderThatHandsOnAnAccomplicesPast, IsCutToOneRecordASecondAndSplitsNoEpoch) {
   RogueRun run({id("m1"), id("m5")}, Arena{.duration_s = 60, .background_pps = 10}.scenario());
   run.wait(kAttackTime);
+  // Or the accomplice's own router would lift those verdicts, and so be a second source of records.
+  run.on_control_in = [](const pb::Control& message) {
+    const auto says = wire::peek<pb::Declaration>(message.record().declared().declaration());
+    return !says || says->segment().empty() || says->segment(0) != number(id("m5"));
+  };
   run.on_poll = [&, turn = 0U, pace = Ticker(10ms)](Scene& scene) mutable {
     if (scene.gang.self() != id("m1") || !pace.due(scene.now)) return;
     const Gang::Identity& author = scene.gang.members().at(id("m5"));

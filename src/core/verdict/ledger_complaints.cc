@@ -65,8 +65,9 @@ void Ledger::complain(const Source& source, Epoch from, const Complaints& known)
     return;
   }
   for (size_t index = kFirstComplaintSlot; index < kFirstComplaintSlot + limits::kComplaintSlots; ++index) {
-    if (slot(index).since + complaint_life(f()) > from) continue;
-    sign({.since = from, .slot = index, .complains_of = source});
+    const std::vector<const Record*> earlier = versions_in(index);
+    if (!earlier.empty() && earlier.back()->epoch + complaint_life(f()) > from) continue;
+    sign({.since = from, .slot = index, .complains_of = source}, {});
     return;
   }
 }

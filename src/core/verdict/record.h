@@ -22,6 +22,18 @@ using Source = Route;
 // Null for a router that is not known.
 using CertificateOf = std::function<const wire::Certificate*(RouterId)>;
 
+// As in pb::Declaration. See branches.h.
+struct Branch {
+  uint32_t number = 0;
+  uint32_t tag = 0;
+  bool operator==(const Branch&) const = default;
+};
+struct Rank {
+  Branch branch;
+  uint32_t era = 0;
+  uint32_t version = 0;
+};
+
 struct Record {
   enum class Kind : uint8_t { kAccusation, kFinding, kDeclaration, kPardon };
   struct Party {
@@ -40,8 +52,8 @@ struct Record {
   uint32_t spared = 0;          // likewise
   Duration probation{};         // likewise
   std::string key;              // records with one key say the same, so the ledger keeps one of them
-  std::string slot;             // a declaration's key begins with this, and of one slot's keys the highest counts
-  uint32_t era = 0;             // a declaration's
+  std::string slot;             // a declaration's key begins with this, and goes on with its rank
+  Rank rank;                    // a declaration's
   Source complains_of;          // empty unless it is a complaint, which is a declaration without a verdict
   size_t certified_f = 0;       // the highest in its certificates, by which an outsider judges it
   std::vector<Record> grounds;  // a finding's accusations

@@ -31,8 +31,11 @@ std::optional<Declaration> merge(std::span<const Declaration> slots, Epoch epoch
   return merged.slot < limits::kSlots ? std::optional(merged) : std::nullopt;
 }
 
-bool was_redated(const Record& old, const Record& version) {
-  return old.era < version.era && old.epoch > uint64_t{version.epoch} + limits::kRecordHorizon;
+// The lowest is taken first. A verdict that the new one cannot replace would stay beside it, one step nearer to
+// eviction.
+int reluctance_to_use(const Declaration& slot, const Declaration& wanted) {
+  if (!slot.segment.empty() && !slot.is_replaceable) return 2;
+  return slot.segment == wanted.segment ? 0 : 1;
 }
 
 }  // namespace
@@ -60,14 +63,14 @@ bool has_rested(const Declaration& slot, Epoch epoch) {
   return slot.since == 0 || slot.since + limits::kSlotRest <= epoch;
 }
 
-// It goes by the epochs that the author signed, as a wire can bring any versions together. Two may be from before and
-// after a lost disk.
+// It goes by the epochs that the author signed, as a wire can bring any versions together. It counts across branches,
+// or a liar would begin one for each version. Two may be from before and after a lost disk.
 bool has_had_no_rest(const Record& version, const Records& records) {
   const auto first = records.lower_bound(version.slot);
   const auto end = records.lower_bound(version.slot + '~');
   const auto is_near = [&](const auto& one) {
     const auto [early, late] = std::minmax(one.second.epoch, version.epoch);
-    return late - early < limits::kSlotRest && !was_redated(one.second, version);
+    return late - early < limits::kSlotRest;
   };
   return std::count_if(first, end, is_near) > 2;
 }
@@ -80,12 +83,13 @@ bool is_needless(const Declaration& wanted, std::span<const Declaration> slots, 
 
 std::optional<Declaration> place(Declaration wanted, std::span<const Declaration> slots, const ExcludedSet& excluded,
                                  size_t f) {
-  const auto is_open = [&](const Declaration& slot) { return has_rested(slot, wanted.since); };
-  auto slot =
-      std::ranges::find_if(slots, [&](const auto& one) { return one.segment == wanted.segment && is_open(one); });
   const auto is_spare = [&](const Declaration& one) { return is_free(one, slots, excluded); };
-  if (slot == slots.end()) slot = std::ranges::find_if(slots, [&](auto& one) { return is_open(one) && is_spare(one); });
-  if (slot == slots.end()) return std::ranges::any_of(slots, is_spare) ? std::nullopt : merge(slots, wanted.since, f);
+  const Declaration* slot = nullptr;
+  for (const Declaration& one : slots) {
+    if (slot && reluctance_to_use(one, wanted) >= reluctance_to_use(*slot, wanted)) continue;
+    if (has_rested(one, wanted.since) && (one.segment == wanted.segment || is_spare(one))) slot = &one;
+  }
+  if (!slot) return std::ranges::any_of(slots, is_spare) ? std::nullopt : merge(slots, wanted.since, f);
   wanted.slot = slot->slot;
   return wanted;
 }

@@ -15,6 +15,10 @@ struct Declaration {
   Source complains_of;
   Duration probation{};  // as in pb::Declaration
   uint32_t spared = 0;   // likewise
+  // Of one that is in the ledger:
+  std::string key;
+  bool is_replaceable = false;  // the next verdict in its slot would end it, and not stand beside it in a new branch
+  bool is_evicted = false;      // by higher branches, so it is no longer obeyed
 };
 
 // Whether the slot takes a version that counts from `epoch`.
