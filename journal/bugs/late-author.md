@@ -1,7 +1,7 @@
 # late-author: one key stopped all sealing
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** While a source of late records is deferred, routers seal only the rest of the excluded set, and mark the seal `partial-`: it does not show that they agree on that source's verdicts, which routing obeys.
+**Known issue:** A seal is one router's word, and one that is marked `partial-` leaves out the records of a deferred source, which routing obeys. So equal seals of that kind do not show that routers agree on that source's verdicts: only `tally agree` does. A record that comes for sealed epochs logs `superseded`, with their range.
 
 **How it showed.** No epoch was sealed if a late author broke its session in the same instant, or visited 28 neighbours in turn.
 

@@ -1,7 +1,7 @@
 # slower-than-delta: routers far apart seal different sets for one epoch
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** If a record takes over 3 s to cross the mesh, and the map does not show that, as in the first seconds after many links have turned slow, connected routers can seal different excluded sets for a few epochs.
+**Known issue:** A seal is one router's word, and routers that a record takes over 3 s to pass between count as partitioned. If the map does not show that delay, as in the first seconds after many links have turned slow, connected routers can seal different excluded sets for a few epochs. A router that then gets the record logs `superseded`, with the range of its seals that lack it.
 
 **How it showed.** With no attacker, on a chain of 30 routers and links of 300 ms, the far end sealed epochs without a verdict that was still on its way.
 
@@ -11,6 +11,9 @@
 A link counts with the lesser of its two ends' delays, and at most 0.75 s, so one liar adds no more than its own links could.
 
 **Why the rest cannot be fixed.** The map does not show links that have only just become slow, or each only a little, nor a path that only a liar makes look short. Until a slow record comes, a router sees just what it would see if the record had never been made, or if it had been cut off from the record's author. In that case it must go on sealing. So it seals here too. Any longer wait has a slower network that beats it, and a partition can only be defined by that wait.
+
+**What the router says.** To allow 0.75 s for every hop makes the test pass, but a line of 24 routers with a verdict every 10 s then sealed 0 epochs of 70, where it seals 61. So the router does not refuse, and says afterwards which seals a record came too late for.
+`*.LogEveryDisputedEpochAsSuperseded*` demands that the seals which no router has taken back all agree. A verdict that is given and lifted before the other side hears of it never arrives there, so nothing is logged for its epochs.
 
 **Test.** `RoutersThatARecordTakesNineSecondsToReach.*` had 3 to 5 epochs in dispute. `RoutersWhoseLinksHaveBecomeThatSlow.*` and `ABusyAuthorInAMeshThatLooksSlow.*` were expected failures, and `RoutersWhoseLinksTurnThatSlowJustBeforeARecord.*` is one.
 `model/epochs.pml` holds with a Δ that is a tick too short if records are late a tick sooner (`EXCESS`), and fails if they are not.

@@ -35,12 +35,12 @@ TEST(RoutersThatARecordTakesNineSecondsToReach, SealTheSameSets) {
 }
 
 // No link of those fails meanwhile. The record is made at second 27.
-size_t epochs_in_dispute_if_links_turn_slow(double at_s) {
+Outcome if_links_turn_slow(double at_s) {
   Sketch map;
   std::vector<std::string> chain;
   for (int index = 0; index < 24; ++index) chain.push_back(nth("r", index));
   map.line(chain, "cost: 1, delay_ms: 2");
-  const Outcome outcome = play(map.scenario(1, fmt::format(R"(
+  return play(map.scenario(1, fmt::format(R"(
 duration_s: 50
 protocol: {{k: 1, max_compromised: 1, dead_time_ms: 1000}}
 traffic: {{pps_per_router: 0, streams: [{{name: acme, from: r0, to: r1, pps: 10}}]}}
@@ -48,10 +48,11 @@ events:
   - {{at_s: {}, impair: {{routers: [{}], delay_ms: 300}}}}
   - {{at_s: 10, crash: [r0], for_s: 2}}
   - {{at_s: 25, crash: [r0], for_s: 2}})",
-                                                           at_s, fmt::join(std::span(chain).subspan(2), ", "))),
-                               kAgreement);
-  return epochs_in_dispute(outcome);
+                                          at_s, fmt::join(std::span(chain).subspan(2), ", "))),
+              kAgreement);
 }
+
+size_t epochs_in_dispute_if_links_turn_slow(double at_s) { return epochs_in_dispute(if_links_turn_slow(at_s)); }
 
 TEST(RoutersWhoseLinksHaveBecomeThatSlow, SealTheSameSets) { EXPECT_EQ(epochs_in_dispute_if_links_turn_slow(5), 0); }
 
@@ -59,6 +60,50 @@ TEST(RoutersWhoseLinksHaveBecomeThatSlow, SealTheSameSets) { EXPECT_EQ(epochs_in
 TEST(RoutersWhoseLinksTurnThatSlowJustBeforeARecord, SealTheSameSets) {
   const size_t disputed = epochs_in_dispute_if_links_turn_slow(24);
   known_bug("slower-than-delta", [&] { EXPECT_EQ(disputed, 0); });
+}
+
+bool is_superseded(const std::vector<scenario::EventRow>& events, Epoch epoch) {
+  return std::ranges::any_of(events, [&](const scenario::EventRow& row) {
+    return row.event.event() == "superseded" && row.event.epoch() <= epoch && epoch <= row.event.last_epoch();
+  });
+}
+
+// So the seals that no router has taken back all agree.
+void expect_disputes_to_be_logged(const Outcome& outcome) {
+  ASSERT_GT(epochs_in_dispute(outcome), 0);
+  std::map<Epoch, std::set<std::string>> standing;
+  for (const auto& [router, events] : outcome.records().events) {
+    for (const auto& [t, event] : events) {
+      if (event.event() == "epoch" && !is_superseded(events, event.epoch()))
+        standing[event.epoch()].insert(event.excluded());
+    }
+  }
+  EXPECT_THAT(standing, testing::Each(testing::Pair(testing::_, testing::SizeIs(1))));
+  EXPECT_GE(standing.size(), 30) << "it takes back no more than it must";
+}
+
+TEST(RoutersWhoseLinksTurnThatSlowJustBeforeARecord, LogEveryDisputedEpochAsSuperseded) {
+  expect_disputes_to_be_logged(if_links_turn_slow(24));
+}
+
+TEST(TheTwoSidesOfAPartition, LogEveryDisputedEpochAsSupersededWhenItHeals) {
+  expect_disputes_to_be_logged(play(Sketch().line({"a", "b", "c", "d", "e"}).scenario(1, R"(
+duration_s: 50
+traffic: {pps_per_router: 0}
+events:
+  - {at_s: 8, partition: [a], for_s: 2}
+  - {at_s: 18, partition: [d, e], for_s: 20}
+  - {at_s: 22, partition: [a], for_s: 2}
+  - {at_s: 33, crash: [e], for_s: 1})")));
+}
+
+TEST(RoutersThatGetEveryRecordInTime, SupersedeNoSeal) {
+  const Outcome outcome = play(Sketch().line({"a", "b", "c"}).line({"a", "c"}).scenario(1, R"(
+duration_s: 35
+traffic: {pps_per_router: 0}
+events: [{at_s: 8, cut: [[a, b]], for_s: 2}, {at_s: 22, cut: [[a, b]], for_s: 2}])"));
+  ASSERT_THAT(outcome.verdicts(), testing::Contains("unstable:a:b"));
+  EXPECT_THAT(outcome.events("superseded"), testing::IsEmpty());
 }
 
 // A line of fast links, with a site far from each router. The rogue's declarations are within its budget.

@@ -1,5 +1,7 @@
 #include "router/journal.h"
 
+#include <fmt/format.h>
+
 #include "router/namesakes.h"
 
 namespace tallymesh {
@@ -33,6 +35,15 @@ void Journal::epoch(Epoch epoch, const std::string& digest, std::string_view det
   pb::Event event = make("epoch", detail);
   event.set_epoch(epoch);
   event.set_excluded(digest);
+  host_.log(event);
+}
+
+void Journal::superseded(Epoch first, Epoch last, const std::set<std::string>& ids) {
+  const std::string more = ids.size() > 1 ? fmt::format(" and {} more", ids.size() - 1) : "";
+  pb::Event event = make("superseded", fmt::format("{}{} came too late for its seals of epochs {} to {}", *ids.begin(),
+                                                   more, first, last));
+  event.set_epoch(first);
+  event.set_last_epoch(last);
   host_.log(event);
 }
 

@@ -16,6 +16,7 @@ class Journal {
   void record(std::string_view event, const std::string& id);
   void link(std::string_view event, RouterId neighbor, std::string_view detail);
   void epoch(Epoch epoch, const std::string& digest, std::string_view detail);
+  void superseded(Epoch first, Epoch last, const std::set<std::string>& ids);
   void moved(const Route& from, const Route& to, std::string_view why, bool is_for_load);
   void exclusion(std::string_view event, const verdict::Exclusion& exclusion, bool is_old = false);
 
