@@ -54,6 +54,13 @@ It costs two things.
 A declaration has 12 more bytes. An author writes one more entry for its first verdict after a start that is not whole. Nothing is done for each packet, and a router that holds one version of a slot does one more look-up in a map when it prunes.
 Three starts within a minute, each with a lost disk and each signing in the same slot unheard by the others, look like an author that gives a slot no rest. Its neighbours may then call their links to it `lossy`.
 
+## Old stores
+
+`tests/data/old-meshes` has a mesh of seven routers as each of four earlier versions left it, and `test_upgrades.py` starts today's routers on each. Blame, pardons, evidence and keys already opened whole.
+The first version's `lossy` records did not: they were dropped. No router can check them now, so each author declares its own again, about a second after it has caught up, with a new probation.
+
+A review listed code that is there only for old versions. All of it reads their files, but for five `reserved` lines of messages that are never stored, which are gone.
+
 ## Edited tests
 
 | test | it demanded | it demands | why that is as strict |
@@ -61,6 +68,8 @@ Three starts within a minute, each with a lost disk and each signing in the same
 | `ALostDiskThatMeetsMostOfTheMesh.*` | no readmission, as an expected failure | the same, and passes | only `known_bug` is gone |
 | `AnOldDiskBehindACut.LiftsItsVerdictOnlyWhenItHasCaughtUp` | no lifting behind the cut, after a crash | the same, after a reboot | a kept disk stood for an old one. Only after a reboot is it still taken for one |
 | `AFlooderThatHandsOnAnAccomplicesPast.*` | at most 127 records at s4, and the same number there as at m0 | the same limits, with the accomplice's own router deaf to the versions that are signed in its name | see below |
+| `ALedgerOfTheFirstVersion.*` | a `link/` entry is erased, and is no damage | that of another author is. Its own is kept, and is no damage either | to erase its own lost the verdict |
+| `RoutersWhoseLinks*.SealTheSameSets` | | | their helper was split in two, and plays the same scenario |
 | `AnothersVerdictWithoutBlame.IsSealedOrNotObeyedWhenTheClockIsSteppedBack`, now `.IsObeyedAndSealedWhen…` | the seals equal what is obeyed | that, and the verdict is obeyed | it adds a demand |
 | `.IsObeyedAndSealedWithoutABreakIfItsAuthorDatesItAnew`, deleted | obeyed throughout, no seal that lacks it, and sealed once the author has signed anew | the row above demands all three with no author. `.IsTakenFromFarAhead…` covers a router that lacks it | nothing is signed anew |
 | `.IsObeyedAgainWhenItsTimeComes`, now `.IsStillObeyedAndSealedWhenItsTimeComes` | not obeyed after the step, and obeyed at its time | obeyed at both, and sealed at its time | the first half pinned the bug |

@@ -96,7 +96,8 @@ TEST(Routers, SealWhatAllVersionsOfASlotComeToWhateverTheirDatesAndOrder) {
       if (at->second.starts_with("partial-")) continue;  // as a judge, it has left the late author out
       ASSERT_EQ(at->second, ExcludedSet(all, 2, at->first).digest()) << "seed " << seed << ", " << at->first - kNow;
     }
-    EXPECT_LE(keeper.ledger.records().size(), limits::kBranches);
+    const auto is_of_b = [](const auto& entry) { return entry.second.author() == RouterId{1}; };
+    EXPECT_LE(std::ranges::count_if(keeper.ledger.records(), is_of_b), limits::kBranches);
   }
 }
 

@@ -200,12 +200,12 @@ TEST_F(AnAuthor, WithAnEmptyDiskDeclaresAgainWhatItsForgottenBranchesEvict) {
   ASSERT_THAT(author_->ids(), IsEmpty());
   rest();
   start(author_->disk);  // it must not be forgotten meanwhile
-  author_->ledger.declare_evicted_again();
+  author_->ledger.declare_again();
   rest();
   heal();
   EXPECT_THAT(mesh_.ids(), ElementsAre("lossy:a:b"));
   lift(1);
-  author_->ledger.declare_evicted_again();
+  author_->ledger.declare_again();
   rest();
   EXPECT_THAT(author_->ids(), IsEmpty());
   EXPECT_EQ(author_->ledger.records().size(), limits::kBranches);
@@ -223,6 +223,19 @@ TEST_F(AnAuthor, LosesNoVerdictInFourStartsThatHaveForgottenIt) {
   use_the_first_slot_in(4);
   heal();
   known_bug("old-disk-lifts", [&] { EXPECT_THAT(mesh_.ids(), ElementsAre("lossy:a:b")); });
+}
+
+TEST_F(AnAuthor, DeclaresAgainOnlyItsOwnLinksThatTheFirstVersionLeftLossy) {
+  start({{"link/0.1/1/01", "."}, {"link/0.1/2/01", "."}, {"link/0.1/2/02", "."}, {"link/3.1/4/01", "."}});
+  start(author_->disk);  // it must not be forgotten meanwhile
+  author_->ledger.declare_again();
+  rest();
+  EXPECT_THAT(author_->ids(), ElementsAre("lossy:a:b"));
+  lift(1);
+  start(author_->disk);
+  author_->ledger.declare_again();
+  rest();
+  EXPECT_THAT(author_->ids(), IsEmpty());
 }
 
 }  // namespace

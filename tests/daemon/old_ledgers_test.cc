@@ -31,10 +31,10 @@ wire::Self self_in(const std::filesystem::path& data) {
           wire::Certificate::read(read_signed(data / "router.cert")).value()};
 }
 
-TEST(ALedgerOfTheFirstVersion, KeepsItsConvictionsAndPardonsAndDropsItsVerdictsWithoutBlame) {
+TEST(ALedgerOfTheFirstVersion, KeepsItsConvictionsAndPardonsAndOnlyItsOwnVerdictsWithoutBlame) {
   const std::filesystem::path data = TALLYMESH_SOURCE_DIR "/tests/data/first-version";
   Entries entries = entries_in(data);
-  entries["link/2.1/0/01"] = "\x12\x02\x0a\x00";
+  entries["link/2.1/0/01"] = entries["link/3.1/0/01"] = "\x12\x02\x0a\x00";
 
   const wire::Self self = self_in(data);
   const Clock clock(Instant(1h), MeshTime(1'900'000'000s));
@@ -47,7 +47,7 @@ TEST(ALedgerOfTheFirstVersion, KeepsItsConvictionsAndPardonsAndDropsItsVerdictsW
   EXPECT_THAT(ledger.excluded().all(), testing::ElementsAre(testing::Key("convicted:hub")));
   EXPECT_TRUE(ledger.excluded().is_dead_key(RouterId{6}, 1));
   EXPECT_TRUE(ledger.evidence("convicted:x"));
-  EXPECT_THAT(disk.erased, testing::ElementsAre("link/2.1/0/01"));
+  EXPECT_THAT(disk.erased, testing::ElementsAre("link/3.1/0/01")) << "its author declares that one again";
 }
 
 TEST(ALedgerOfTheSecondVersion, KeepsEveryVerdictWithItsEvidence) {

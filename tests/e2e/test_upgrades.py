@@ -1,0 +1,105 @@
+"""Today's programs take over the folders that each earlier version left: see tests/data/old-meshes."""
+import contextlib
+import shutil
+import sqlite3
+import subprocess
+import tarfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from labs import BIN, ROOT, rows, tally, wait_until
+from small_mesh import Signer, SmallMesh, forge
+
+NAMES = ["a", "b", "c", "d", "hub", "m", "x"]
+LINKS = 11
+RELEASE = "d0ea2076"
+VERSIONS = ["bb59a2c", "27361cb", "3b1411c", RELEASE]
+BLAME = ["accused:d:m", "convicted:hub"]
+
+
+class OldMesh(SmallMesh):
+    """Its routers have yet to start."""
+
+    def __init__(self, folder: Path, version: str) -> None:
+        self.folder, self.keys, self.version = folder / "hosts", folder / "mesh", version
+        self.processes, self.liars = {}, []
+        with tarfile.open(ROOT / "tests/data/old-meshes" / f"{version}.tar.xz") as archive:
+            archive.extractall(folder)
+        address = ".".join(["127", *(str(1 + byte % 250) for byte in forge.sha256(bytes(folder)).digest()[:3])])
+        for file in folder.rglob("*.yaml"):
+            file.write_text(file.read_text().replace(f"127.77.0.{VERSIONS.index(version) + 1}:", f"{address}:"))
+        self.old_events = {name: len(rows(self.folder / name / "events.jsonl")) for name in NAMES}
+
+    def keygen(self) -> None:
+        tally("keygen", self.keys.parent / "mesh.yaml", "--out", self.keys)
+
+    def upgrade(self) -> None:
+        """As the changelog says: the release needs no new files."""
+        if self.version != RELEASE:
+            self.keygen()
+            shutil.copytree(self.keys / "routers", self.folder, dirs_exist_ok=True)
+        for name in NAMES:
+            self.start(name)
+        wanted = {"state": "running", "links_up": LINKS}
+        wait_until(lambda: all(wanted.items() <= self.status(name).items() for name in NAMES))
+
+    def logged(self, name: str, kind: str, field: str) -> list[str]:
+        events = rows(self.folder / name / "events.jsonl")[self.old_events[name]:]
+        return [event[field] for event in events if event["event"] == kind]
+
+    def lasting_records(self, name: str) -> dict[bytes, bytes]:
+        """Read from a copy, so that the router is the first to open what was left."""
+        copy = shutil.copytree(self.folder / name / "state", self.folder / "copy")
+        with contextlib.closing(sqlite3.connect(copy / "store.db")) as store:
+            entries = dict(store.execute("SELECT * FROM entries"))
+        shutil.rmtree(copy)
+        kinds = (b"accusation/", b"finding/", b"pardon/")
+        return {key: value for key, value in entries.items() if key.startswith(kinds)}
+
+    def is_valid(self, evidence: Path) -> bool:
+        command = [BIN / "tally-verify", "--key", self.keys / "operator.pub", evidence]
+        return subprocess.run(command, capture_output=True, check=False).returncode == 0
+
+
+@pytest.fixture(params=VERSIONS)
+def old(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[OldMesh]:
+    mesh = OldMesh(tmp_path_factory.mktemp("m"), request.param)
+    yield mesh
+    mesh.close()
+
+
+def test_routers_keep_every_verdict_and_pardon_of_their_old_stores(old: OldMesh) -> None:
+    before = {name: old.lasting_records(name) for name in NAMES}
+    assert all(b"accusation/6.1" in records and b"pardon/6.2" in records for records in before.values()), "x confessed"
+    old.upgrade()
+    old.await_blame(*BLAME, at=NAMES)
+    # Their probations may have ended since the files were made, so they need not stay.
+    without_blame = {"lossy:a:b"} if old.version == "bb59a2c" else {"lossy:a:b", "unstable:c:d"}
+    wait_until(lambda: all(without_blame <= set(old.logged(name, "excluded", "id")) for name in NAMES))
+    wait_until(lambda: all(old.logged(name, "epoch", "excluded") for name in NAMES))
+    for name in NAMES:
+        assert old.logged(name, "alarm", "detail") == []
+        old.kill(name)
+        assert before[name].items() <= old.lasting_records(name).items()
+
+
+def test_old_evidence_files_are_valid_and_so_are_those_made_from_old_stores(old: OldMesh, tmp_path: Path) -> None:
+    files = ["accused_d_m.evidence", "convicted_hub.evidence"]
+    assert all(old.is_valid(old.folder / "b/evidence" / file) for file in files)
+    old.upgrade()
+    tally("evidence", "export", "--out", tmp_path, *old.sockets("b"))
+    assert all(old.is_valid(tmp_path / file) for file in files)
+
+
+def test_an_old_key_folder_keeps_every_key_and_still_signs_pardons(old: OldMesh) -> None:
+    def identities() -> list[tuple[int, int, bytes]]:
+        signers = [Signer(old.keys / "routers" / name) for name in NAMES]
+        return [(one.id, one.generation, bytes(one.key)) for one in signers]
+
+    before = identities()
+    old.upgrade()
+    old.keygen()
+    assert identities() == before
+    tally("pardon", "hub", "--keys", old.keys, *old.sockets(*NAMES))
+    old.await_blame("accused:d:m", at="abcd")
