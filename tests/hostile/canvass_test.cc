@@ -140,6 +140,24 @@ TEST_F(ACanvass, IsNotCrowdedOutByALiarThatMakesUpAskers) {
   EXPECT_THAT(signers(ask("z")), testing::IsSupersetOf({"z", "c", "d"}));
 }
 
+TEST(JunkQueries, LeaveAStreamItsHalfOfAThinLink) {
+  Sketch map;
+  map.line({"rogue", "near", "in"}).line({"near", "far"}, "cost: 1, delay_ms: 1, capacity_mbps: 0.25");
+  RogueRun run(map.route({"rogue"}),
+               map.scenario(1,
+                            "duration_s: 30\ntraffic: {pps_per_router: 0, streams: [{name: acme, from: in, to: far, "
+                            "pps: 25, size: 200}]}"));
+  run.on_poll = [&, made_up = 100](Scene& scene) mutable {
+    pb::Control message;
+    for (const int router : {++made_up, 0, 1, 3}) message.mutable_canvass()->add_route(router);
+    message.mutable_canvass()->set_query(std::string(wire::kLargestQuery, 'x'));
+    scene.send(map["near"], message);
+  };
+  const Outcome outcome = run.finish();
+  EXPECT_LT(outcome.loss_since(5), 0.05);
+  EXPECT_THAT(sound_exclusions(outcome), IsEmpty());
+}
+
 TEST(ARouterThatIsCatchingUp, SignsNoQuery) {
   Row row;
   row.run(5s);

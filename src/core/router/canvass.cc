@@ -29,6 +29,12 @@ std::optional<Route> route_in(const pb::Canvass& message) {
   return route;
 }
 
+pb::Control canvass_along(const Route& route) {
+  pb::Control message;
+  for (const RouterId router : route) message.mutable_canvass()->add_route(number(router));
+  return message;
+}
+
 pb::Query with_question(pb::Query query, uint64_t challenge, std::vector<std::string> items) {
   items.insert(items.end(), query.items().begin(), query.items().end());
   std::ranges::sort(items);
@@ -109,7 +115,7 @@ void Canvass::begin(Round& round) {
   for (const Route& route : routes_to_nearest(round.left_out)) {
     ++round.result.asked;
     if (route.size() > 1) {
-      send(route, 1).set_query(query);
+      send_query(route, 0, query);
       round.awaited.insert(route);
     } else if (const auto own = is_running_() ? holdings_.answer(as_bytes(query)) : std::nullopt) {
       take(round, route[0], *own);
@@ -152,12 +158,12 @@ void Canvass::on_query(const Route& route, size_t hop, const std::string& query)
   if (is_relay) {
     size_t& owed = by_route_.at(route).answers_owed;
     owed = std::min(owed + 1, static_cast<size_t>(kQueryBurst));
-    return send(route, hop + 1).set_query(query);
+    return send_query(route, hop, query);
   }
   if (!is_running_()) return;
   const auto answer = holdings_.answer(as_bytes(query));
   if (!answer) return context_.counters.count(Reject::kMalformed);
-  *send(route, hop - 1).mutable_holding() = *answer;
+  send_answer(route, hop, *answer);
 }
 
 void Canvass::on_answer(const Route& route, size_t hop, const pb::Signed& envelope) {
@@ -166,8 +172,7 @@ void Canvass::on_answer(const Route& route, size_t hop, const pb::Signed& envelo
     if (relayed == by_route_.end() || relayed->second.answers_owed == 0)
       return context_.counters.count(Reject::kUnexpected);
     --relayed->second.answers_owed;
-    *send(route, hop - 1).mutable_holding() = envelope;
-    return;
+    return send_answer(route, hop, envelope);
   }
   const std::string digest = wire::peek<pb::Holding>(envelope).value_or(pb::Holding()).query();
   for (Round& round : rounds_) {
@@ -206,23 +211,18 @@ bool Canvass::admit(const Route& route, size_t hop, size_t bytes) {
   return true;
 }
 
-pb::Canvass& Canvass::send(const Route& route, size_t to_hop) {
-  Outgoing& outgoing = outgoing_[route[to_hop]].emplace_back(Outgoing{{}, context_.clock.now()});
-  pb::Canvass& message = *outgoing.message.mutable_canvass();
-  for (const RouterId router : route) message.add_route(number(router));
-  return message;
+// They wait with the traces, behind records, and take turns by the neighbour that they came from. All of them together
+// get the turn of one asker.
+void Canvass::send_query(const Route& route, size_t hop, const std::string& query) {
+  pb::Control message = canvass_along(route);
+  message.mutable_canvass()->set_query(query);
+  context_.links.send(route[hop + 1], message, {kAnyRouter, route[hop == 0 ? 0 : hop - 1]});
 }
 
-// Only into a stream that is nearly empty, so that records always find room first.
-void Canvass::flush() {
-  for (auto& [neighbor, queue] : outgoing_) {
-    link::Link* link = context_.links.find(neighbor);
-    if (!link || !link->session()) queue.clear();
-    while (!queue.empty() && context_.clock.now() - queue.front().since > kCanvassMemory) queue.pop_front();
-    for (; !queue.empty() && link->session()->stream().is_running_dry(SIZE_MAX); queue.pop_front())
-      context_.links.send(neighbor, queue.front().message);
-  }
-  std::erase_if(outgoing_, [](const auto& one) { return one.second.empty(); });
+void Canvass::send_answer(const Route& route, size_t hop, const pb::Signed& envelope) {
+  pb::Control message = canvass_along(route);
+  *message.mutable_canvass()->mutable_holding() = envelope;
+  context_.links.send(route[hop - 1], message, {kAnyRouter, route[std::min(hop + 1, route.size() - 1)]});
 }
 
 void Canvass::forget() {
@@ -236,7 +236,6 @@ void Canvass::poll() {
   if (sweeps_.due(context_.clock.now())) forget();
   for (; !waiting_.empty() && own_.take(context_.clock.now()); waiting_.pop_front())
     begin(rounds_.emplace_back(std::move(waiting_.front())));
-  flush();
 }
 
 }  // namespace tallymesh

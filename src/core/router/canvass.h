@@ -41,10 +41,6 @@ class Canvass {
     Instant used{};
     size_t answers_owed = 0;
   };
-  struct Outgoing {
-    pb::Control message;
-    Instant since;
-  };
 
   static Budget budget_of_askers();
   std::vector<Route> routes_to_nearest(const std::set<RouterId>& left_out) const;
@@ -53,8 +49,8 @@ class Canvass {
   void on_query(const Route& route, size_t hop, const std::string& query);
   void on_answer(const Route& route, size_t hop, const pb::Signed& envelope);
   bool admit(const Route& route, size_t hop, size_t bytes);
-  pb::Canvass& send(const Route& route, size_t to_hop);
-  void flush();
+  void send_query(const Route& route, size_t hop, const std::string& query);
+  void send_answer(const Route& route, size_t hop, const pb::Signed& envelope);
   void forget();
 
   tally::Context& context_;
@@ -65,7 +61,6 @@ class Canvass {
   Budget own_ = budget_of_askers();
   std::map<Route, Allowance> by_route_;
   std::map<Route, Allowance> by_way_;  // the last few routers before this one
-  std::map<RouterId, std::deque<Outgoing>> outgoing_;
   Ticker sweeps_{1s};
 };
 
