@@ -3,7 +3,6 @@ import json
 import shutil
 
 import pytest
-from known_bug import known_bug
 from labs import tally, wait_until
 from plain_mesh import ask
 from small_mesh import NAMES, mesh  # noqa: F401
@@ -100,5 +99,4 @@ def test_they_are_told_apart_by_a_router_that_has_restarted_and_reaches_nobody(r
         renamed.kill(name)
     renamed.start("d")
     assert len(renamed.blamed("d")) == 1
-    with known_bug("backup-reuses-id"):
-        assert renamed.blamed("d") == {"convicted:z#7"}
+    assert renamed.blamed("d") == {"convicted:z#7"}

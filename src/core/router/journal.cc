@@ -62,6 +62,7 @@ void Journal::exclusion(std::string_view name, const verdict::Exclusion& exclusi
   event.set_id(id);
   event.set_verdict(std::string(verdict::name_of(exclusion.verdict)));
   for (const auto& router : shown.routers) event.add_routers(router.name);
+  for (const auto& router : shown.routers) event.add_ids(number(router.id));
   host_.log(event);
 }
 

@@ -2,8 +2,9 @@
 // so the name belongs to the highest that has it. A verdict on the earlier router shows its id too, as in "oslo#7".
 #pragma once
 
+#include "base/pacing.h"
 #include "routing/topology.h"
-#include "verdict/excluded_set.h"
+#include "verdict/ledger.h"
 
 namespace tallymesh {
 
@@ -11,7 +12,7 @@ namespace tallymesh {
 const wire::Certificate* namesake_of(RouterId router, const std::string& name, const routing::Topology& topology);
 
 // The same for a router in a verdict. If that is blame, and the later router has not been reached, the certificate of
-// one of its neighbours will do.
+// one of its neighbours will do, or one that was kept from before a restart.
 const wire::Certificate* proof_of_namesake(const verdict::Exclusion& exclusion, const verdict::Record::Party& router,
                                            const routing::Topology& topology);
 
@@ -19,5 +20,22 @@ std::string name_with_id(const verdict::Record::Party& router);
 
 // With the names that an operator is to see, and the id that they make.
 std::pair<std::string, verdict::Exclusion> as_shown(verdict::Exclusion exclusion, const routing::Topology& topology);
+
+// Keeps those proofs on the disk for as long as the blame stands, since the blame is there too, and the map is not.
+class NamesakeBook {
+ public:
+  NamesakeBook(routing::Topology& topology, verdict::Ledger& ledger) : topology_(topology), ledger_(ledger) {}
+
+  void load(const std::map<std::string, std::string>& stored, const crypto::PublicKey& operator_key);
+  void on_blame_changed() { certificates_seen_.reset(); }
+  void poll(Instant now);
+
+ private:
+  routing::Topology& topology_;
+  verdict::Ledger& ledger_;
+  std::string entry_;  // as on the disk
+  std::optional<uint64_t> certificates_seen_;
+  Ticker searches_{200ms};
+};
 
 }  // namespace tallymesh
