@@ -76,6 +76,7 @@ written, so they name mechanisms and files that are gone.
 | [simulator.md](simulator.md) | A scenario in virtual time | Stands. Links are now sized as in [queue](queue.md) |
 | [lab.md](lab.md) | A scenario as real processes | Stands |
 | [operator-view.md](operator-view.md) | What the operator sees | Stands |
+| [signed-answers.md](signed-answers.md) | An answer says who holds it and as of when, for 2f + 1 signatures | Stands |
 | [busy-or-not.md](busy-or-not.md) | Telling a busy router from one that only says so, and a restart that keeps its routes | Stands |
 | [incident-drill.md](incident-drill.md) | A newcomer's drill | A record of the first version |
 

@@ -1,7 +1,6 @@
 # backup-reuses-id: after a restore, a new router got a removed one's id and conviction
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** If a folder from a backup has given a convict's name to a new router, a router that has reached neither the new one nor its neighbours since its own start shows the old conviction under the plain name, as do evidence files and what was logged at that start: retire the old router.
+**State:** fixed.
 
 **How it showed.** Found by a tester. The operator's folder was backed up; z was added, convicted and removed; the folder was restored as the guide says. The next new router got z's id, and with it z's name and conviction, or a key that was dead from birth.
 
@@ -14,12 +13,12 @@ The excluded set now tells verdicts apart by the routers' ids. A name belongs to
 `tally` checks that against the certificates in the folder, and those that any router shows, so a liar cannot pass the old evidence off as the new router's. `tally keygen --retire z#7` kills all the earlier router's keys, and `--uphold z#7` and `tally pardon` uphold its conviction.
 For an accusation or a conviction, the certificate of a neighbour of the later router will do, as it has that one's name and id. So the two are also told apart while the later one is off.
 
-**What is left.** That use of the neighbours' certificates was meant for all routers that lack the later one's, but fails for one that has restarted and reaches none of them. It then has the same files and messages as in a mesh where the name was never given again, and where the plain name is right.
-To keep the certificate on the disk would help only those that once saw it, and was not tried. Only the name is wrong: the router excludes by id, and `tally` with the folder does not take the verdict for proven.
+**Third fix.** That use of the neighbours' certificates was meant for all routers that lack the later one's, but fails for one that has restarted and reaches none of them. So a router now keeps that certificate on its disk for as long as the blame stands (`NamesakeBook`), and reads it before it logs anything.
+One that has never seen such a certificate has the same files and messages as in a mesh where the name was never given again, and an evidence file keeps the name that was certified. So every verdict now carries its routers' ids: in the status, in events, in the tools' JSON and in `tally-verify`.
 
-**Test.** `test_namesakes.py`, whose first two tests fail without the second fix, `-k 'upholds or never_reached'` without what was added to it, and `KeygenTest.GivesNoIdAgainThatWasGivenAndLeftSinceABackup`. In both forms of the tester's case the new router now joins, and is reached. `-k reaches_nobody` is expected to fail.
+**Test.** `test_namesakes.py`, whose first two tests fail without the second fix, `-k 'upholds or never_reached'` without what was added to it, and `KeygenTest.GivesNoIdAgainThatWasGivenAndLeftSinceABackup`. In both forms of the tester's case the new router now joins, and is reached. `-k reaches_nobody` fails without the third.
 
-**Cost.** Three or four bytes in a certificate. A router that came and went under an earlier release leaves no such trace. A router can tell namesakes apart only once it has such a certificate: what it logged before that, as at a start, and the evidence file bear the plain name.
+**Cost.** Three or four bytes in a certificate. A router that came and went under an earlier release leaves no such trace. A router can tell namesakes apart only once it has such a certificate: what it logged before that, and the evidence file bear the plain name.
 An earlier `tally` takes a status with such a name for malformed.
 
 **Second reader.** A tester ran the first case again, and the new router was clean. So was a namesake, if the old key had been retired. If it had not, the healthy namesake got its links and routes, but all five routers asked showed it as convicted. The second fix is for that.

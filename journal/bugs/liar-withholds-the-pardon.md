@@ -1,7 +1,7 @@
 # liar-withholds-the-pardon: evidence that a pardon has voided still convicts, if only liars are asked
 
-**State:** impossible.
-**Known issue:** If every router that `tally` asks is compromised, and the operator's folder is not at hand, they can show a pardoned router as still convicted, or use certificates from before `max_compromised` was raised.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** If the operator's folder is not at hand, f compromised routers can show a pardoned router as still convicted, with the signature of one correct router from which they keep the pardon, or of one dead key. The answer names its signers. Certificates from before `max_compromised` was raised serve them likewise.
 
 **How it showed.** x was convicted and pardoned. A liar kept the evidence, and was the only socket asked, on a machine that had
 only `operator.pub`. `tally explain` said "x is convicted".
@@ -14,7 +14,10 @@ folder from `tally keygen`, is enough. Only evidence that expires would close th
 A [signed challenge](harm-on-anothers-route.md) shows who answers, and that the answer is fresh, but not that it is complete.
 
 **Test.** The last check of `test_pardoned_evidence_convicts_no_one_if_the_folder_or_any_router_has_the_pardon`, in
-`tests/e2e/test_proven_blame.py`, is expected to fail.
+`tests/e2e/test_proven_blame.py`, failed until the fix below. `test_signed_answers.py -k f_liars` is expected to fail.
 
 **Second reader.** The argument holds: nothing that is signed says that it is the latest. For the same reason, the certificate of a router that was
 removed before f was lowered cannot be told from a current one. That blames no one, and f + 1 holders of the verdict outweigh it.
+
+**Fix.** The argument overlooked that routers can be asked now. Without the folder, a conviction is `unproven` unless more than f routers [sign a fresh number and that they hold it](../signed-answers.md).
+Liars alone no longer suffice. With one correct router that lacks the pardon they still do, and its bytes are those of a mesh in which there was no pardon.

@@ -1,7 +1,7 @@
 # map-from-the-boaster: a liar drew the operator's map, or set the date of a verdict
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** If every router that `tally` asks is compromised, they can show links as down, `lossy` or `unstable` that are not; and the state `full`, and the date of a verdict, go by most of those asked, though `tally explain` says so if dates are disputed. Ask 2f + 1 routers.
+**Known issue:** If every router that `tally` asks is compromised, they can have sound links shown as `unproven`, show a link as up that is not, or hide any verdict but a conviction; and the state `full`, and the date of a verdict, go by most of those asked. Ask 2f + 1 routers.
 
 **How it showed.** A router that claimed to reach most others had healthy links shown as accused or down, blanked the page's map,
 or froze it with 30,000 routers. One liar could set the date in "Since".
@@ -43,3 +43,6 @@ most 10 s. For a running mesh, "Since" and the spread leave out up to f correct 
 The vote is that reader's. Another found that two liars of three won it, and that one of two could add routers and links, double
 each link by swapping its ends, and set generations. The check of signatures is that reader's.
 A third cut one of two correct routers off before a real `unstable` verdict: the links were `disputed` before the last fix, and are now `unstable`. If both routers still run a release without the command, they are shown as up, which is worse than before. One liar of four could not hide a declaration by putting a dead certificate in it.
+
+**Narrowed.** A link is now shown as down, `lossy` or `unstable` only if more than f routers [sign that they hold that now](../signed-answers.md), and otherwise as `unproven`. So correct routers that were cut off are no longer simply believed: their answer may be behind.
+The expected failure demands `up`, and gets `unproven`. Signers are asked only about what is to be shown, so liars can still leave things out. `test_signed_answers.py -k only_f_routers` fails without this.

@@ -1,7 +1,7 @@
 # paused-answers: a router that resumed from a pause answered before it had caught up
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A router whose clock stood still while its machine was paused shows its old verdicts until it has met its neighbours again, which takes about a second.
+**Known issue:** A router whose clock stood still while its machine was paused calls itself `running`, with its old verdicts, in its status and metrics until it has met its neighbours again, which takes about a second. `tally` says that the answer may be behind; if more than f routers stood still together, it gives their old answer, as of their old time.
 
 **How it showed.** Found by a tester. A router was stopped while another was convicted, and asked as it resumed. It said "Nothing is excluded.", and a pardon that was signed through it lifted that conviction everywhere, without a word.
 
@@ -39,3 +39,7 @@ A further tester found the pardon refused at a `dead_time_ms` of 2000 when it wa
 But the wait is reckoned only once: if they ran for 1.5 s and were then paused three times for about 1 s each, their dead links still looked up when it ended, and the pardon lifted the conviction without a word in 3 runs of 3, though no clock had stood still (at 250, 500, 1000 and 1500 it was refused, in one run each).
 That led to the second fix.
 A tester found the muster's tests as strict as the four that they replace. The one case that was refused and now passes has a router asked on each side of the cut, whose answers are signed. In 90 key changes on 15 real routers, each just after restarts, emptied disks, pauses or drains, no pardon was refused, and none took over 0.2 s.
+
+**Third fix.** The commands that read now have [the 2f + 1 nearest routers sign a fresh number](../signed-answers.md). A router that stood still gets no answer on its dead sessions, so the tool tries once more, and then says that the answer may be behind and exits with 3.
+If more than f stood still together, they sign their old verdicts with their old time, which the answer shows. The router's own status cannot know, so `IsCatchingUpThoughItsClockStoodStill` stays an expected failure.
+See `ARouterThatResumes.GetsTooFewSignersForWhatItHeldWhileItsClockStoodStill` and `test_signed_answers.py -k before_it_knows`.

@@ -99,6 +99,18 @@ const incident::Accounts& gather(incident::Inquiry& inquiry) {
   return accounts;
 }
 
+const incident::Accounts& gather(incident::Briefing& briefing) {
+  const incident::Accounts& accounts = briefing.gather();
+  report_silence(accounts.silent, accounts.heard.size());
+  return accounts;
+}
+
+void require_current(const std::optional<incident::Support>& support) {
+  if (!support || !support->may_be_behind()) return;
+  std::fflush(stdout);
+  throw Unreachable("the answer may be behind; ask another router");
+}
+
 void require_router(const std::string& name, const incident::Names& known) {
   if (std::ranges::count(known, name) > 0) return;
   throw BadInput(fmt::format("there is no router '{}'; {}", name, suggest(name, {known.begin(), known.end()})));

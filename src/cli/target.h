@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 
-#include "cli/incident/mesh.h"
+#include "cli/incident/briefing.h"
 
 namespace tallymesh::cli {
 
@@ -32,6 +32,10 @@ void report_silence(const std::vector<incident::Silence>& silent, size_t answere
 
 // Gathers once, and reports silence.
 const incident::Accounts& gather(incident::Inquiry& inquiry);
+const incident::Accounts& gather(incident::Briefing& briefing);
+
+// For after an answer has been printed. Throws if it may be behind, as for a router that is catching up.
+void require_current(const std::optional<incident::Support>& support);
 
 // Throws BadInput, with a suggestion, unless the name is one of these.
 void require_router(const std::string& name, const incident::Names& known);

@@ -11,7 +11,6 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from known_bug import known_bug
 from labs import BIN, tally
 from nacl.signing import SigningKey
 from plain_mesh import ask
@@ -66,12 +65,14 @@ def told(*words):
     return " ".join(tally(*words).stdout.split())
 
 
-def blame_shown(sockets):
+def blame_shown(sockets, status=0):
     """What explain, show exclusions and the page call convicted or accused now. They must all say the same."""
     lists = answer("explain", *sockets)["verdicts"], answer("show", "exclusions", *sockets)["exclusions"], view_of(sockets)["verdicts"]
     shown = [{row["id"] for row in rows if row["verdict"] in ("accused", "convicted") and not row.get("until")} for rows in lists]
     assert shown[0] == shown[1] == shown[2]
-    assert set(re.findall(r"([\w#]+) is convicted", told("explain", *sockets))) == {one[10:] for one in shown[0] if "convicted" in one}
+    story = tally("explain", *sockets, check=False)
+    assert story.returncode == status, story.stdout + story.stderr
+    assert set(re.findall(r"([\w#]+) is convicted", " ".join(story.stdout.split()))) == {one[10:] for one in shown[0] if "convicted" in one}
     return shown[0]
 
 
@@ -99,7 +100,7 @@ def test_without_the_operators_key_blame_is_only_said_to_be(mesh, monkeypatch):
     mesh.plant("x")
     mesh.await_blame("convicted:x")
     monkeypatch.setenv("TALLY_KEYS", str(mesh.folder / "nowhere"))
-    assert blame_shown(mesh.sockets(mesh.liar("y", claiming("convicted:c", FORGED)))) == set()
+    assert blame_shown(mesh.sockets(mesh.liar("y", claiming("convicted:c", FORGED))), status=3) == set()  # it hides x's
     assert re.match("x is said to be convicted.*TALLY_KEYS", told("explain", *mesh.sockets("a")))
 
 
@@ -136,8 +137,8 @@ def test_pardoned_evidence_convicts_no_one_if_the_folder_or_any_router_has_the_p
     assert blame_shown(mesh.sockets(liars[0])) == set()
     keep_only_the_public_key(mesh, monkeypatch)
     assert blame_shown(mesh.sockets(*liars, "a")) == set()
-    with known_bug("liar-withholds-the-pardon"):
-        assert "x is convicted" not in told("explain", *mesh.sockets(liars[0]))
+    assert "x is convicted" not in told("explain", *mesh.sockets(liars[0]))
+    assert [one["verdict"] for one in answer("explain", *mesh.sockets(liars[0]))["verdicts"]] == ["unproven"]
 
 
 def test_pardoned_evidence_does_not_get_the_new_key_killed(mesh, pardoned):

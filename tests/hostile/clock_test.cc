@@ -85,6 +85,24 @@ TEST(AClockThatIsShownALittleOff, DragsItsNeighboursOnlyALittleAndTheMeshNotAtAl
   EXPECT_EQ(outcome.failures_of_correct_links(), 0);
 }
 
+TEST(ARouterWhoseClockIsStepped, IsCatchingUpUntilItHasLevelledAgain) {
+  const std::string rest = "[m0, m1, m2, m3, m4, m5, n0, n1, n2, n3, n4, n5, n6, s0, s1, s2, s3, s4, s5, s6]";
+  sim::Simulation run(Arena{.victim_pps = 1,
+                            .background_pps = 0,
+                            .events = {"{at_s: 5, clock_step: {routers: " + rest + ", by_ms: 60000}}",
+                                       "{at_s: 5, crash: " + rest + ", for_s: 1}"}}
+                          .scenario());
+  const auto status = [&] { return run.router("m6")->status(Router::Detail::kBrief); };
+  run.run_until(4s);
+  for (const double before = status().mesh_time(); status().mesh_time() < before + 60;) {
+    ASSERT_LT(run.now(), 25s);
+    run.run_until(run.now() + 1ms);
+  }
+  EXPECT_EQ(status().state(), "catching_up");
+  run.run_until(run.now() + 5s);
+  EXPECT_EQ(status().state(), "running");
+}
+
 // All but m6 come back with empty disks, 15 s behind, and m6 gives way. Only it knows what has been sealed, and it is
 // up to six links away.
 TEST(AMeshThatGoesBackInTime, SealsNoEpochAgainThatOneRouterRemembers) {

@@ -82,6 +82,17 @@ TEST_F(ARouterThatResumes, IsNotReassuredByANeighborWhoseClockStoodStillToo) {
   EXPECT_EQ(last().pardons().size(), 1);
 }
 
+// Its neighbour stood still with it, and so is no wiser. But the two are not more than f.
+TEST_F(ARouterThatResumes, GetsTooFewSignersForWhatItHeldWhileItsClockStoodStill) {
+  pause({1, 2}, 8s);
+  last().canvass(7, {});
+  for (Duration since{}; last().pardons().empty(); since += kPollPeriod) {
+    ASSERT_LT(since, 5s);
+    ASSERT_LE(last().canvassed(7).value_or(wire::Canvassed()).answers.size(), 2);
+    row_.run(kPollPeriod);
+  }
+}
+
 using AMuster = ARouterThatResumes;
 
 TEST_F(AMuster, IsAnsweredOnlySoOften) {

@@ -73,6 +73,11 @@ size_t Accounts::most_liars() const {
   return scrutiny->most_compromised.value_or(std::max<size_t>(1, claims[claims.size() / 2]));
 }
 
+bool Accounts::lacks_signers(const std::string& item) const {
+  if (!support || (support->has_folder && is_blame(item.substr(0, item.find(':'))))) return false;
+  return !support->bears_out(item);
+}
+
 void Accounts::set_aside_convicted() {
   Names convicted;
   for (const Account& account : heard) {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "cli/incident/support.h"
 #include "operator/evidence_file.h"
 #include "operator/json.h"
 #include "verdict/excluded_set.h"
@@ -16,14 +17,12 @@
 
 namespace tallymesh::incident {
 
-using Names = std::vector<std::string>;
-
 inline Names names_of(const google::protobuf::RepeatedPtrField<std::string>& field) {
   return {field.begin(), field.end()};
 }
 
 inline bool is_blame(std::string_view verdict) { return verdict == "accused" || verdict == "convicted"; }
-// Shown in place of either, if nothing bears it out.
+// Shown in place of a verdict or a link's state, if nothing bears it out.
 inline constexpr std::string_view kUnproven = "unproven";
 
 // The first of those whose key most have. There must be one.
@@ -100,6 +99,7 @@ struct Accounts {
   std::function<std::optional<Exhibit>(const std::string& id)> exhibit;
   std::vector<Account> convicts;     // the accounts of the running routers that are set aside
   std::optional<Scrutiny> scrutiny;  // absent for a run, of which only the correct routers are read
+  std::optional<Support> support;    // absent unless these come from a Briefing
 
   // Takes out the accounts of routers that are proven convicted, unless no other holds that. Also of those that hold
   // their own conviction though it is pardoned: a pardon cuts off the old key before it can hear the news.
@@ -108,6 +108,10 @@ struct Accounts {
   Names observers() const;  // those that say that they are in observe-only mode
   // How many of those heard may lie.
   size_t most_liars() const;
+  bool may_be_behind() const { return support && support->may_be_behind(); }
+  // Whether this verdict or link's state needs signers, and has too few.
+  bool lacks_signers(const std::string& item) const;
+  bool is_too_new(const std::string& item) const { return support && support->too_new.contains(item); }
 };
 
 // Throws BadInput.

@@ -5,6 +5,7 @@
 #include "cli/incident/declarations.h"
 #include "cli/incident/reach.h"
 #include "cli/incident/signed_map.h"
+#include "wire/query.h"
 
 namespace tallymesh::incident {
 namespace {
@@ -170,7 +171,9 @@ pb::KnownLink link_from(std::vector<pb::KnownLink> votes, size_t maps, const Sig
 void mark_unreachable(pb::Status& map, const Accounts& accounts) {
   std::multimap<std::string, std::string> joined;
   for (const pb::KnownLink& link : map.links()) {
-    if (works(link) || link.state() == "disputed" || (link.is_up() && !is_down(link)))
+    // A router that is cut off cannot prove that its links are down, but knows no better of those beyond them.
+    const bool may_work = link.state() == "disputed" || (link.state() == kUnproven && !accounts.may_be_behind());
+    if (works(link) || may_work || (link.is_up() && !is_down(link)))
       joined.insert({{link.ends(0), link.ends(1)}, {link.ends(1), link.ends(0)}});
   }
   std::set<std::string> reached;
@@ -230,6 +233,24 @@ std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts) {
   pb::Status map;
   for (const auto& votes : on_routers) *map.add_routers() = router_from(votes, proven);
   for (const auto& votes : on_links) *map.add_links() = link_from(votes, links.size(), proven, scrutiny);
+  return map;
+}
+
+std::string item_of(const pb::KnownLink& link) {
+  if (is_down(link)) return wire::down_item(link.ends(0), link.ends(1));
+  const bool is_verdict = is_declared(link.state()) || is_blame(link.state());
+  return is_verdict ? fmt::format("{}:{}:{}", link.state(), link.ends(0), link.ends(1)) : "";
+}
+
+pb::Status qualify_links(pb::Status map, const Accounts& accounts) {
+  for (pb::KnownLink& link : *map.mutable_links()) {
+    const std::string item = item_of(link);
+    if (accounts.is_too_new(item)) {
+      link.set_state("up");
+    } else if (!item.empty() && accounts.lacks_signers(item)) {
+      link.set_state(std::string(kUnproven));
+    }
+  }
   mark_unreachable(map, accounts);
   return map;
 }

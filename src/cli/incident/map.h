@@ -7,8 +7,14 @@
 namespace tallymesh::incident {
 
 // Only `routers` and `links` are set. A link is "disputed" if no state has most of the votes, and "unproven" if they
-// call it accused without proof. It is "unreachable" if its ends last called it up, but are cut off from all that were
-// asked. Empty if no router gave its map.
+// call it accused without proof. Empty if no router gave its map.
 std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts);
+
+// What signers must hold for this link's state to be shown. Empty if nothing.
+std::string item_of(const pb::KnownLink& link);
+
+// Calls a link "unproven" if its state lacks signers, and "unreachable" if its ends last called it up, but are cut off
+// from all that were asked.
+pb::Status qualify_links(pb::Status map, const Accounts& accounts);
 
 }  // namespace tallymesh::incident

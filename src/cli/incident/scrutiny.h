@@ -18,6 +18,8 @@ class Credentials {
 
   // A router's answer to the command of that name. Safe from several threads.
   void add(const Json& reply);
+  // A router's certificate.
+  void add(const pb::Signed& certificate);
   // The certificate that the operator's folder has for this router, if any.
   void look_up(const std::string& router);
 

@@ -63,12 +63,13 @@ class Server : public httplib::Server {
 
 class LiveView {
  public:
-  LiveView(incident::Mesh mesh, std::string title) : inquiry_(std::move(mesh)), title_(std::move(title)) {}
+  LiveView(incident::Mesh mesh, std::string title)
+      : briefing_(std::move(mesh), incident::Briefing::Of::kBoth), title_(std::move(title)) {}
 
   Json get() {
     const std::scoped_lock lock(mutex_);
     if (std::chrono::steady_clock::now() >= stale_at_) {
-      view_ = view_of_mesh(inquiry_, title_);
+      view_ = view_of_mesh(briefing_, title_);
       stale_at_ = std::chrono::steady_clock::now() + kFreshFor;
     }
     return view_;
@@ -76,7 +77,7 @@ class LiveView {
 
  private:
   std::mutex mutex_;
-  incident::Inquiry inquiry_;
+  incident::Briefing briefing_;
   std::string title_;
   Json view_;
   std::chrono::steady_clock::time_point stale_at_;

@@ -12,13 +12,13 @@
 //   answering                       live only: witnesses, and convicted routers, which answer but are not believed
 #pragma once
 
-#include "cli/incident/mesh.h"
+#include "cli/incident/briefing.h"
 
 namespace tallymesh::web {
 
 // Throws BadInput.
 Json view_of_run(const std::filesystem::path& run_folder);
 
-Json view_of_mesh(incident::Inquiry& inquiry, const std::string& title);
+Json view_of_mesh(incident::Briefing& briefing, const std::string& title);
 
 }  // namespace tallymesh::web

@@ -53,6 +53,7 @@ std::vector<RouterId> neighbors_of(RouterId router, const tally::Context& contex
   }
   std::ranges::sort(by_cost);
   std::vector<RouterId> neighbors;
+  neighbors.reserve(by_cost.size());
   for (const auto& [cost, neighbor] : by_cost) neighbors.push_back(neighbor);
   return neighbors;
 }

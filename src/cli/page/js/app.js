@@ -20,11 +20,15 @@ function useView() {
   return [view, stale];
 }
 
+const BEHIND = 'This view may be behind';
+
 function headlineOf(view) {
   if (view.witnesses === 0) return ['down', 'No router answers'];
   const kinds = d3.groups(view.verdicts.filter(verdict => inForce(verdict) && !verdict.doubtful), verdict => verdict.verdict);
   if (kinds.length === 0 && view.verdicts.some(verdict => inForce(verdict) && excludes(verdict)))
-    return ['accused', view.verdicts.some(verdict => inForce(verdict) && verdict.verdict === 'unproven') ? 'Blame is claimed, but not proven' : 'The routers disagree'];
+    return ['accused', view.verdicts.some(verdict => inForce(verdict) && blames(verdict)) ? 'Blame is claimed, but not proven'
+      : view.may_be_behind ? BEHIND : 'A verdict is claimed, but too few routers hold it'];
+  if (view.may_be_behind && !kinds.some(([, verdicts]) => excludes(verdicts[0]))) return ['down', BEHIND];
   if (kinds.length === 0) return [view.silent.length ? 'down' : 'well', 'Nothing is excluded'];
   const phrase = ([kind, verdicts], rank) => {
     const are = verdicts.length === 1 ? 'is' : 'are';
@@ -58,6 +62,7 @@ function Header({view, stale}) {
       ${figuresOf(view).map(([value, name]) => html`<div class="figure"><b>${value}</b>${name}</div>`)}
     </header>
     ${stale && html`<p class="warning">tally web has stopped answering. This is the mesh as it was at ${timeLabel(view, view.end)}.</p>`}
+    ${view.support && html`<p id="support" class=${view.may_be_behind ? 'warning' : 'soft'}>${view.support}</p>`}
     ${view.notices.map(notice => html`<p class="warning">${notice}</p>`)}`;
 }
 

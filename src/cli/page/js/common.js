@@ -13,7 +13,8 @@ const span = s => `${s.toFixed(Math.abs(s) < 10 ? 2 : 1)} s`;
 const nameOf = routers => routers.join(' – ');
 const holdsAt = (spell, t) => spell.from <= t && (spell.until == null || t < spell.until);
 const inForce = verdict => verdict.until == null;
-const excludes = verdict => verdict.verdict !== 'congested';
+const excludes = verdict => verdict.claim !== 'congested';
+const blames = verdict => ['accused', 'convicted'].includes(verdict.claim);
 const isUnfounded = verdict => verdict.congestion?.reading === 'unfounded';
 
 // A run counts from its second 0; a live mesh goes by the clock on the wall.

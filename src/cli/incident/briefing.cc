@@ -1,0 +1,128 @@
+#include "cli/incident/briefing.h"
+
+#include <thread>
+
+#include "cli/incident/map.h"
+
+namespace tallymesh::incident {
+namespace {
+
+constexpr Duration kTimeToSettle = 1s;
+constexpr Duration kTimeToSpread = limits::kDelta * 1s;  // for a verdict that is new, or takes the slow lane
+constexpr Duration kBetweenTries = 100ms;                // and as much more each time
+// While nothing changes.
+constexpr Duration kSupportLasts = 30s;
+constexpr Duration kDoubtLasts = 2s;
+
+Duration time_for(const pb::Exclusion& verdict, const pb::Status& holder) {
+  const bool is_new = std::abs(verdict.epoch() - holder.mesh_time()) < 3 * limits::kDelta;
+  return is_new || verdict.verdict() == "congested" ? kTimeToSpread : kTimeToSettle;
+}
+
+// Those that hold most of the items, and then those that reach most routers. Each puts only its own verdicts, so those
+// that a liar makes up crowd out nobody else's.
+std::map<std::string, Names> askers_for(const Items& items, const Items& links, const Accounts& accounts, size_t most) {
+  std::vector<std::tuple<size_t, uint32_t, std::string, Names>> all;
+  for (const Account& account : accounts.heard) {
+    Names own;
+    for (const pb::Exclusion& one : account.status->exclusions()) {
+      if (items.contains(one.id())) own.push_back(one.id());
+    }
+    all.emplace_back(own.size(), account.status->reachable_routers(), account.name, own);
+  }
+  std::ranges::stable_sort(all, std::greater(),
+                           [](const auto& one) { return std::pair(std::get<0>(one), std::get<1>(one)); });
+  std::map<std::string, Names> askers;
+  for (auto& [count, reach, name, own] : std::span(all).first(std::min(all.size(), most))) {
+    std::ranges::set_intersection(items, links, std::back_inserter(own));
+    askers[name] = std::move(own);
+  }
+  return askers;
+}
+
+Items items_on(const std::optional<pb::Status>& map) {
+  Items items;
+  if (!map) return items;
+  for (const pb::KnownLink& link : map->links()) {
+    if (std::string item = item_of(link); !item.empty()) items.insert(std::move(item));
+  }
+  return items;
+}
+
+}  // namespace
+
+Accounts& Briefing::read() {
+  Accounts& accounts = inquiry_.gather();
+  if (subject_ != Of::kVerdicts) map_ = map_of(mesh(), accounts);
+  return accounts;
+}
+
+// Blame without evidence is unproven whoever signs.
+Briefing::Claims Briefing::claims_in(const Accounts& accounts) const {
+  Claims claims;
+  for (const std::string& item : items_on(map_)) claims[item] = kTimeToSettle;
+  if (subject_ == Of::kLinks) return claims;
+  for (const Account& account : accounts.heard) {
+    for (const pb::Exclusion& one : account.status->exclusions()) {
+      if (!is_blame(one.verdict()) || accounts.scrutiny->standing(one.id()) >= Standing::kPardoned)
+        claims[one.id()] = std::max(claims[one.id()], time_for(one, *account.status));
+    }
+  }
+  return claims;
+}
+
+Names Briefing::situation_in(const Accounts& accounts) const {
+  Names parts;
+  for (const auto& [item, time] : claims_in(accounts)) parts.push_back(item);
+  for (const Account& account : accounts.heard)
+    parts.push_back(account.name + " " + std::to_string(account.status->reachable_routers()));
+  return parts;
+}
+
+const Accounts& Briefing::gather() {
+  Accounts& accounts = read();
+  if (accounts.heard.empty()) return accounts;
+  const bool is_known = remembered_ && std::chrono::steady_clock::now() < remembered_->until &&
+                        remembered_->situation == situation_in(accounts);
+  if (is_known) {
+    accounts.support = remembered_->support;
+  } else if (const bool is_settled = find_support(accounts); accounts.support) {
+    remembered_ = {situation_in(accounts), *accounts.support,
+                   std::chrono::steady_clock::now() + (is_settled ? kSupportLasts : kDoubtLasts)};
+  }
+  return accounts;
+}
+
+// It waits only for what was there from the start, as in a busy mesh something is always spreading. False if anything
+// is left in doubt. Each try reads `accounts` anew.
+bool Briefing::find_support(Accounts& accounts) {
+  const auto began = std::chrono::steady_clock::now();
+  const Claims first = claims_in(accounts);
+  Signatures signatures(mesh());
+  Support support;
+  for (int tries = 1; !accounts.heard.empty(); ++tries) {
+    const Claims claims = claims_in(accounts);
+    Items open;
+    for (const auto& [item, time] : claims) {
+      if (!support.bears_out(item)) open.insert(item);
+    }
+    const bool have_all_answered =
+        signatures.collect(askers_for(open, items_on(map_), accounts, tries == 1 ? 1 : support.f + 1), accounts,
+                           tries == 1 ? Signatures::Wait::kForMost : Signatures::Wait::kForAll);
+    accounts.support = support = signatures.weigh(accounts);
+    Duration patience = !support.missed.empty() ? kTimeToSpread : support.has_enough_signers() ? 0s : kTimeToSettle;
+    for (const auto& [item, time] : claims) {
+      if (!accounts.lacks_signers(item)) continue;
+      if (first.contains(item)) patience = std::max(patience, time);
+      if (!first.contains(item) && !support.may_be_behind()) accounts.support->too_new.insert(item);
+    }
+    if (patience == 0s) return accounts.support->too_new.empty();
+    const bool is_cut_off = have_all_answered && !support.has_enough_signers();
+    if (tries > 1 && (is_cut_off || std::chrono::steady_clock::now() - began > patience)) return false;
+    if (!is_cut_off) std::this_thread::sleep_for(tries * kBetweenTries);
+    read();
+  }
+  return false;
+}
+
+}  // namespace tallymesh::incident

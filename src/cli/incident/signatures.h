@@ -1,0 +1,38 @@
+// Collects routers' signed answers to the queries of one command, and counts those that may be counted. The router that
+// passes them on is not trusted: it can only leave some out.
+#pragma once
+
+#include "cli/incident/mesh.h"
+
+namespace tallymesh::incident {
+
+class Signatures {
+ public:
+  explicit Signatures(Mesh mesh) : mesh_(std::move(mesh)) {}
+
+  enum class Wait : uint8_t { kForMost, kForAll };
+  // Has each of these routers put its items to those nearest to it. False if any that they asked has not answered.
+  bool collect(const std::map<std::string, Names>& items_by_asker, const Accounts& accounts, Wait wait);
+  // Of all that have been collected.
+  Support weigh(const Accounts& accounts);
+
+ private:
+  struct Signer {
+    wire::Certificate certificate;
+    pb::Holding latest;
+    Items holds;
+  };
+  struct Question;
+
+  bool ask(const ControlClient& client, const Names& items, const std::optional<crypto::PublicKey>& key, Wait wait);
+  void read_on(const ControlClient& client, Question& question, const std::optional<crypto::PublicKey>& key);
+  void weigh_keys(const Accounts& accounts, Support& support);
+  bool are_all_but_convicts(const Accounts& accounts) const;
+  std::string name_of(RouterId router) const;
+
+  Mesh mesh_;
+  std::mutex mutex_;
+  std::map<std::pair<RouterId, uint32_t>, Signer> signers_;  // by id and key generation
+};
+
+}  // namespace tallymesh::incident

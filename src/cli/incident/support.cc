@@ -1,0 +1,84 @@
+#include "cli/incident/support.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "cli/incident/story.h"
+
+namespace tallymesh::incident {
+namespace {
+
+constexpr size_t kMostSignersNamed = 9;
+constexpr double kSameMoment = 2;  // seconds: clocks differ, and a tool may have asked twice
+
+std::string date_text(double unix_seconds) {
+  return fmt::format("{:%F %T}", fmt::localtime(static_cast<std::time_t>(unix_seconds)));
+}
+
+std::string signers_text(const Support& support) {
+  Items borne_out;
+  for (const Support::Signer& signer : support.signers) {
+    std::ranges::copy_if(signer.holds, std::inserter(borne_out, borne_out.end()),
+                         [&](const std::string& item) { return support.bears_out(item); });
+  }
+  Names names;
+  for (const Support::Signer& signer : support.signers) {
+    std::string& name = names.emplace_back(signer.name);
+    if (!std::ranges::includes(signer.holds, borne_out)) name += " (in part)";
+    if (std::abs(signer.as_of - support.as_of()) > kSameMoment)
+      name += fmt::format(" (at {})", date_text(signer.as_of));
+  }
+  return fmt::format("{}, as of {}", in_words(names, kMostSignersNamed), date_text(support.as_of()));
+}
+
+}  // namespace
+
+Names Support::holders_of(const std::string& item) const {
+  Names names;
+  for (const Signer& signer : signers) {
+    if (signer.holds.contains(item)) names.push_back(signer.name);
+  }
+  return names;
+}
+
+double Support::as_of() const {
+  std::vector<double> times;
+  for (const Signer& signer : signers) times.push_back(signer.as_of);
+  std::ranges::sort(times);
+  return times.at((times.size() - 1) / 2);
+}
+
+std::string Support::text() const {
+  if (signers.empty()) return "This answer may be behind: no router has signed for it.";
+  if (!has_enough_signers()) {
+    return fmt::format("This answer may be behind: it is held only by {}, and with f = {} it takes {} routers.",
+                       signers_text(*this), f, needed);
+  }
+  if (!missed.empty()) {
+    return fmt::format("This answer may be behind: it lacks the conviction of {}, which is held by {} or more of {}.",
+                       in_words(missed), needed, signers_text(*this));
+  }
+  return fmt::format("Held by {}, with f = {}.{}", signers_text(*this), f,
+                     is_checked ? "" : " Their keys are not checked, as operator.pub is not at hand.");
+}
+
+std::string Support::shortfall(const std::string& item) const {
+  const Names holders = holders_of(item);
+  if (holders.empty()) return "no router has signed that it holds that now";
+  return fmt::format("only {} signed that it holds that now, and it takes {} routers",
+                     holders.size() == 1 ? holders[0] : "each of " + in_words(holders), needed);
+}
+
+Json Support::json() const {
+  Json rows = Json::array();
+  for (const Signer& signer : signers)
+    rows.push_back({{"router", signer.name}, {"id", signer.id}, {"as_of", signer.as_of}});
+  return {{"signed_by", rows},
+          {"as_of", signers.empty() ? Json() : Json(as_of())},
+          {"f", f},
+          {"keys_checked", is_checked},
+          {"may_be_behind", may_be_behind()},
+          {"missed_convictions", missed}};
+}
+
+}  // namespace tallymesh::incident

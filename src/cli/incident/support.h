@@ -1,0 +1,45 @@
+// Who has signed for an answer, and as of when. A router that is asked may lie, be cut off, or have stood still without
+// knowing it. So what a tool shows as fact needs the fresh signatures of more than f routers: see router/canvass.h.
+#pragma once
+
+#include <set>
+
+#include "operator/json.h"
+
+namespace tallymesh::incident {
+
+using Names = std::vector<std::string>;
+using Items = std::set<std::string>;  // as in pb::Query
+
+struct Support {
+  struct Signer {
+    std::string name;
+    uint32_t id = 0;
+    double as_of = 0;  // by its own clock, in Unix seconds
+    Items holds;
+  };
+
+  std::vector<Signer> signers;  // by name. No convict or dead key is among them
+  size_t f = 0;
+  size_t needed = 1;        // f + 1, or all but the convicts of a mesh that has no more
+  bool is_checked = false;  // against the operator's key
+  bool has_folder = false;  // the operator's, with every pardon: then evidence that verifies needs no signers
+  Names missed;             // routers that enough signers hold convicted, and that no router asked shows as such
+  Items too_new;            // these came while the tool waited for others, and are left for the next answer
+
+  bool has_enough_signers() const { return signers.size() >= needed; }
+  bool may_be_behind() const { return !has_enough_signers() || !missed.empty(); }
+  Names holders_of(const std::string& item) const;
+  bool bears_out(const std::string& item) const { return holders_of(item).size() >= needed; }
+  // The middle one of the signers' times. There must be a signer.
+  double as_of() const;
+
+  // One or two sentences: who holds the answer and as of when, or why it may be behind.
+  std::string text() const;
+  // Why this item, which is not borne out, is unproven.
+  std::string shortfall(const std::string& item) const;
+  // Keys for the top level of an answer.
+  Json json() const;
+};
+
+}  // namespace tallymesh::incident
