@@ -77,6 +77,7 @@ written, so they name mechanisms and files that are gone.
 | [lab.md](lab.md) | A scenario as real processes | Stands |
 | [operator-view.md](operator-view.md) | What the operator sees | Stands |
 | [signed-answers.md](signed-answers.md) | An answer says who holds it and as of when, for 2f + 1 signatures | Stands |
+| [who-was-hurt.md](who-was-hurt.md) | Which customers an incident is said to have hurt | Stands |
 | [busy-or-not.md](busy-or-not.md) | Telling a busy router from one that only says so, and a restart that keeps its routes | Stands |
 | [incident-drill.md](incident-drill.md) | A newcomer's drill | A record of the first version |
 

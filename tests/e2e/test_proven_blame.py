@@ -257,7 +257,7 @@ def test_one_router_does_not_put_the_mesh_in_observe_only_mode(mesh):
 def test_a_router_tells_of_harm_on_its_own_routes_only(mesh):
     mesh.plant("x")
     mesh.await_blame("convicted:x")
-    harm = [{"customer": customer, "routers": list(route), "dropped": 9} for customer, route in (("own", "axc"), ("other", "cxa"))]
+    harm = [{"customer": customer, "routers": list(route), "dropped": 9, "proven_at": ["x"]} for customer, route in (("own", "axc"), ("other", "cxa"))]
     [story] = answer("explain", *mesh.sockets(mesh.liar("a", on_status(lambda reply: reply.update(harm=harm))), *"bcd"))["verdicts"]
     assert [one["customer"] for one in story["harm"]] == ["own"]
 

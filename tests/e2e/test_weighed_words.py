@@ -164,9 +164,9 @@ def test_a_certificate_from_when_f_was_larger_hides_no_conviction(mesh, monkeypa
 def test_a_liar_cannot_speak_for_a_router_that_is_not_asked(mesh):
     mesh.plant("x")
     mesh.await_blame("convicted:x")
-    harm = [{"customer": "other", "routers": list("cxa"), "dropped": 9}]
+    harm = [{"customer": "other", "routers": list("cxa"), "dropped": 9, "proven_at": ["x"]}]
     [story] = answer("explain", *mesh.sockets(mesh.liar("a", on_status(lambda reply: reply.update(name="c", harm=harm))), *"bd"))["verdicts"]
-    assert story["harm"] == []
+    assert story["harm"] == story["untied_harm"] == []
 
 
 @pytest.mark.parametrize("trick", ["its own key", "an old proof", "another mesh"])

@@ -21,8 +21,9 @@ Json event(const std::string& kind, Json verdict, double t) {
   return verdict;
 }
 
+// Placed at every router of its route, so that only the route decides whose it is.
 Json harm(const std::string& customer, const Names& route, int dropped) {
-  return {{"customer", customer}, {"routers", route}, {"dropped", dropped}};
+  return {{"customer", customer}, {"routers", route}, {"dropped", dropped}, {"found_at", route}, {"proven_at", route}};
 }
 
 using List = std::vector<Json>;
@@ -55,7 +56,7 @@ Names customers_hurt(const Json& verdict, const List& harm) {
   Story story = verdicts_in(accounts).at(0);
   tell(story, accounts);
   Names customers;
-  for (const pb::Harm& entry : story.harm) customers.push_back(entry.customer());
+  for (const pb::Harm& entry : story.hurt->tied) customers.push_back(entry.customer());
   return customers;
 }
 

@@ -25,6 +25,7 @@ class HarmBook {
     pb::Harm harm;
     tally::BucketId bucket = 0;
   };
+  pb::Harm message_of(const audit::HarmCounts::Row& row) const;
   std::vector<Entry> worst() const;
   void add_suspicions(pb::Book& book) const;
   void add_doubts(pb::Book& book) const;

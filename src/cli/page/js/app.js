@@ -79,7 +79,7 @@ function App() {
   return html`<${Header} ...${{view, stale}} />
     <main>
       <${NetworkMap} ...${{view, moment, selected, detour, onSelect}} />
-      <${Verdicts} ...${{view, selected, detours, detour, onSelect, onDetour}} />
+      <${Verdicts} ...${{view, selected, detour, onSelect, onDetour}} />
       <${Timeline} ...${{view, moment, selected, onMoment, onSelect}} />
     </main>`;
 }

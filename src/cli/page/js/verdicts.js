@@ -33,16 +33,31 @@ function stepsOf(view, verdict) {
   return d3.sort(steps.filter(([t]) => t != null).map(([t, text]) => ({t, text})), step => step.t);
 }
 
-function Harm({verdict, detours, detour, onDetour}) {
-  if (!verdict.harm.length) return html`<p class="soft">No ingress reports unexplained damage on a route through it.</p>`;
-  const kinds = ['dropped', 'altered', 'invented', 'duplicated'].filter(kind => verdict.harm.some(harm => harm[kind] > 0));
-  return html`<table class="hurt">
-    <tr><th>customer</th><th>route</th>${kinds.map(kind => html`<th>${kind}</th>`)}</tr>
-    ${detours.map((harm, i) => html`<tr class="pick ${harm === detour ? 'picked' : ''}" onClick=${() => onDetour(i)}>
+const HARM_COLUMNS = {dropped: 'dropped', altered: 'altered', invented: 'invented', duplicated: 'duplicated', unreported: 'no report'};
+
+// Rows can be picked if there is an onPick.
+function HarmTable({name, harms, more, columns = HARM_COLUMNS, picked, onPick}) {
+  const kinds = Object.keys(columns).filter(kind => harms.some(harm => harm[kind] > 0));
+  return html`<table class=${name}>
+    <tr><th>customer</th><th>route</th>${kinds.map(kind => html`<th>${columns[kind]}</th>`)}</tr>
+    ${harms.map((harm, i) => html`<tr class="${onPick ? 'pick' : ''} ${harm === picked ? 'picked' : ''}" onClick=${() => onPick?.(i)}>
       <td>${harm.customer}</td><td>${harm.routers[0]} → ${harm.routers.at(-1)}</td>
       ${kinds.map(kind => html`<td>${count(harm[kind])}</td>`)}</tr>`)}
   </table>
-  ${verdict.more_harm > 0 && html`<p class="soft">and ${count(verdict.more_harm)} more with less damage: see tally explain --json</p>`}`;
+  ${more > 0 && html`<p class="soft">and ${count(more)} more with less damage: see tally explain --json</p>`}`;
+}
+
+function Harm({verdict, detour, onDetour}) {
+  if (!verdict.harm.length) return html`<p class="soft">${verdict.hurt.tied}</p>`;
+  return html`<${HarmTable} name="hurt" harms=${verdict.harm} more=${verdict.more_harm} picked=${detour} onPick=${onDetour} />
+    ${verdict.hurt.also_elsewhere && html`<p class="soft">Traces placed some of that at other routers.</p>`}`;
+}
+
+function UntiedHarm({verdict}) {
+  return html`${verdict.hurt.untied && html`<p>${verdict.hurt.untied}</p>`}
+    ${verdict.untied_harm.length > 0 && html`<${HarmTable} name="untied" harms=${verdict.untied_harm} more=${verdict.more_untied_harm}
+                                                           columns=${{...HARM_COLUMNS, dropped: 'missing'}} />`}
+    <p class="soft">${verdict.hurt.unknown}</p>`;
 }
 
 function Paths({verdict, detour}) {
@@ -62,7 +77,8 @@ function Neighbours({congestion}) {
   return html`<p class="reading">${congestion.text}</p>${congestion.links.map(link => html`<p class="load">${link.text}</p>`)}`;
 }
 
-function Story({view, verdict, detours, detour, onDetour}) {
+function Story({view, verdict, detour, onDetour}) {
+  const tellsHarm = verdict.hurt && (excludes(verdict) || verdict.harm.length > 0);
   const steps = stepsOf(view, verdict);
   const part = (title, body) => html`<div><h3>${title}</h3>${body}</div>`;
   return html`<div class="story">
@@ -70,8 +86,9 @@ function Story({view, verdict, detours, detour, onDetour}) {
     ${part('Proven', html`<p>${verdict.proven}</p>`)}
     ${part('Not proven', html`<p>${verdict.suspected}</p>`)}
     ${verdict.congestion && part('What its neighbours saw', html`<${Neighbours} congestion=${verdict.congestion} />`)}
-    ${(excludes(verdict) && !verdict.doubtful || verdict.harm.length > 0) && part('Whom it hurt', html`<${Harm} ...${{verdict, detours, detour, onDetour}} />`)}
+    ${tellsHarm && part('Whom it hurt', html`<${Harm} ...${{verdict, detour, onDetour}} />`)}
     ${detour && part('Where traffic went', html`<${Paths} ...${{verdict, detour}} />`)}
+    ${tellsHarm && part('Not tied to it, or unknown', html`<${UntiedHarm} verdict=${verdict} />`)}
     ${part(`What happened, from ${timeLabel(view, steps[0].t)}`,
            html`<ol class="steps">${steps.map(step => html`<li><span>+${span(step.t - steps[0].t)}</span>${step.text}</li>`)}</ol>`)}
     ${(verdict.testimony.length > 0 || verdict.check) && part('Evidence', html`<${Evidence} verdict=${verdict} />`)}

@@ -1,0 +1,200 @@
+#include "cli/incident/hurt.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/limits.h"
+#include "base/search.h"
+#include "cli/incident/story.h"
+
+namespace tallymesh::incident {
+namespace {
+
+// In seconds. Slight loss takes minutes to earn a verdict, and an ingress waits a while for its reports.
+constexpr double kHarmBeforeVerdict = 600;
+constexpr double kHarmAfterVerdict = 30;
+constexpr size_t kMostVictimsNamed = 10;
+constexpr size_t kMostBystandersNamed = 3;
+
+// The routers of the route that the verdict is on. Empty if the route does not cross it.
+Names part_under_verdict(const Names& route, const Names& routers) {
+  if (route.size() < 2) return {};
+  if (routers.size() == 1) return std::count(route.begin() + 1, route.end() - 1, routers[0]) > 0 ? routers : Names();
+  const auto fits = [](const std::string& router, const std::string& wanted) {
+    return wanted == router || wanted == "*";
+  };
+  auto first = position_in(route, routers, fits);
+  if (!first) first = position_in(route, Names(routers.rbegin(), routers.rend()), fits);
+  if (!first) return {};
+  const auto part = std::span(route).subspan(*first, routers.size());
+  return {part.begin(), part.end()};
+}
+
+// A link that only begins where the verdict's ends is another link.
+bool lies_in(const Names& place, const Names& part) {
+  const size_t shared = std::ranges::count_if(place, [&](const auto& one) { return std::ranges::count(part, one); });
+  return shared > 0 && shared >= std::min({size_t{2}, place.size(), part.size()});
+}
+
+uint64_t known_damage(const pb::Harm& harm) {
+  return harm.dropped() + harm.altered() + harm.invented() + harm.duplicated();
+}
+
+bool is_timely(const pb::Harm& harm, const Story& story, bool is_proven) {
+  if (story.until && harm.first_at() > *story.until + kHarmAfterVerdict) return false;
+  return is_proven || harm.last_at() >= story.from - kHarmBeforeVerdict;
+}
+
+bool is_overflow(const pb::Harm& harm) { return harm.cause() == pb::Harm::OVERFLOW; }
+
+// An excuse may be true, even a convict's. So blame answers only for what a contradiction places, and a queue's drops
+// count only against those who can have earned the verdict by them.
+bool is_placed(const pb::Harm& harm, const Story& story, const Names& part) {
+  const Names found = names_of(harm.found_at());
+  if (story.blames()) return lies_in(names_of(harm.proven_at()), part);
+  if (!story.excludes())
+    return harm.proven_at().empty() && !found.empty() && found[0] == part[0] && harm.cause() != pb::Harm::LINK_FAILURE;
+  if (!is_overflow(harm)) return lies_in(found, part);
+  return story.verdict == "lossy" && lies_in(found, part.size() == 1 ? part : Names(part.begin() + 1, part.end() - 1));
+}
+
+// One place is at most a link, which has two routers.
+bool is_found_elsewhere(const pb::Harm& harm, const Story& story, const Names& part) {
+  const Names near = story.blames() ? names_of(harm.proven_at()) : part;
+  const auto is_far = [&](const std::string& router) { return std::ranges::count(near, router) == 0; };
+  return harm.found_at_size() > 2 && std::ranges::any_of(harm.found_at(), is_far);
+}
+
+uint64_t total(const Harms& harms, auto count_of) {
+  uint64_t packets = 0;
+  for (const pb::Harm& harm : harms) packets += std::invoke(count_of, harm);
+  return packets;
+}
+
+// Those with any such packets, in the order of the harms.
+Names customers_with(const Harms& harms, auto count_of) {
+  Names customers;
+  std::set<std::string> seen;
+  for (const pb::Harm& harm : harms) {
+    if (std::invoke(count_of, harm) > 0 && seen.insert(harm.customer()).second) customers.push_back(harm.customer());
+  }
+  return customers;
+}
+
+std::string packets_text(uint64_t packets) { return fmt::format("{} packet{}", packets, packets == 1 ? "" : "s"); }
+
+std::string counts_text(const Harms& harms, std::string_view word_for_missing) {
+  const uint64_t overflow = total(harms, [](const pb::Harm& harm) { return is_overflow(harm) ? harm.dropped() : 0; });
+  const std::array<std::pair<uint64_t, std::string_view>, 5> kinds = {{
+      {total(harms, &pb::Harm::dropped) - overflow, word_for_missing},
+      {total(harms, &pb::Harm::altered), "altered"},
+      {total(harms, &pb::Harm::invented), "invented"},
+      {total(harms, &pb::Harm::duplicated), "duplicated"},
+      {overflow, "put down to a full queue"},
+  }};
+  Names parts;
+  for (const auto& [packets, kind] : kinds) {
+    if (packets > 0) parts.push_back(fmt::format("{} {}", packets_text(packets), kind));
+  }
+  return in_words(parts);
+}
+
+// What went unreported on a victim's route belongs with what it is known to have lost there.
+void add_unreported_to_victims(Hurt& hurt) {
+  std::map<std::pair<std::string, Names>, pb::Harm*> victims;
+  for (pb::Harm& harm : hurt.tied) victims.try_emplace({harm.customer(), names_of(harm.routers())}, &harm);
+  for (pb::Harm& harm : hurt.untied) {
+    const auto victim = victims.find({harm.customer(), names_of(harm.routers())});
+    if (victim == victims.end()) continue;
+    victim->second->set_unreported(victim->second->unreported() + harm.unreported());
+    harm.clear_unreported();
+  }
+  std::erase_if(hurt.untied, [](const pb::Harm& harm) { return known_damage(harm) + harm.unreported() == 0; });
+}
+
+void add_account(Hurt& hurt, const Story& story, const Account& account) {
+  if (static_cast<size_t>(account.status->harm_size()) >= limits::kMostHarms) hurt.full_books.push_back(account.name);
+  for (const pb::Harm& harm : account.status->harm()) {
+    // Only the ingress of a route knows of harm on it.
+    if (harm.routers().empty() || harm.routers(0) != account.name) continue;
+    const Names part = part_under_verdict(names_of(harm.routers()), story.routers);
+    if (part.empty()) continue;
+    const bool is_tied = known_damage(harm) > 0 && is_placed(harm, story, part);
+    if (!is_timely(harm, story, is_tied && story.blames())) continue;
+    // Another router's queue has owned up to these. And `congested` is no reason to list all that passed.
+    if (!is_tied && (!story.excludes() || (is_overflow(harm) && !lies_in(names_of(harm.found_at()), part)))) continue;
+    (is_tied ? hurt.tied : hurt.untied).push_back(harm);
+    if (!is_tied && harm.cause() == pb::Harm::LINK_FAILURE && is_placed(harm, story, part))
+      hurt.cut_off.push_back(harm);
+    hurt.is_also_elsewhere |= is_tied && is_found_elsewhere(harm, story, part);
+  }
+}
+
+}  // namespace
+
+Hurt Hurt::by(const Story& story, const Accounts& accounts) {
+  Hurt hurt;
+  for (const Account& account : accounts.heard) {
+    if (account.status) add_account(hurt, story, account);
+  }
+  std::ranges::stable_sort(hurt.tied, std::greater(), known_damage);
+  add_unreported_to_victims(hurt);
+  // No accident forges a packet.
+  std::ranges::stable_sort(hurt.untied, std::greater(), [](const pb::Harm& harm) {
+    return std::tuple(known_damage(harm) - harm.dropped(), harm.dropped(), harm.unreported());
+  });
+  return hurt;
+}
+
+std::string damage_text(const Harms& harms) {
+  const uint64_t unreported = total(harms, &pb::Harm::unreported);
+  return fmt::format("{}: {}{}", in_words(customers_with(harms, known_damage), kMostVictimsNamed),
+                     counts_text(harms, "dropped"),
+                     unreported > 0 ? fmt::format(", and up to {} more on which no report came", unreported) : "");
+}
+
+std::string Hurt::tied_text() const {
+  if (!tied.empty())
+    return damage_text(tied) + (is_also_elsewhere ? ". Traces placed some of that at other routers." : ".");
+  if (!cut_off.empty()) {
+    return fmt::format("{}: up to {} lost. They were on their way when it failed, and no report on them came.",
+                       in_words(customers_with(cut_off, &pb::Harm::unreported), kMostVictimsNamed),
+                       packets_text(total(cut_off, &pb::Harm::unreported)));
+  }
+  if (!untied.empty()) return "Not known. No trace ties damage to it, but it may have hurt those named below.";
+  return "No ingress that was heard reports damage on a route through it. One forgets after a day, or if it loses its "
+         "disk.";
+}
+
+std::string Hurt::untied_text() const {
+  const Names customers = customers_with(untied, known_damage);
+  if (customers.empty()) return "";
+  return fmt::format(
+      "{}: {} on routes through it. Nothing shows that it did that: any router or link on them may have.",
+      in_words(customers, kMostBystandersNamed), counts_text(untied, "missing"));
+}
+
+std::string Hurt::unknown_text() const {
+  Names sentences;
+  if (const Names customers = customers_with(untied, &pb::Harm::unreported); !customers.empty()) {
+    sentences.push_back(fmt::format("No report came on {} of {} on routes through it, so all or none may be lost.",
+                                    packets_text(total(untied, &pb::Harm::unreported)),
+                                    in_words(customers, kMostBystandersNamed)));
+  }
+  if (!full_books.empty())
+    sentences.push_back(
+        fmt::format("Only the {} worst counts are kept at {}.", limits::kMostHarms, in_words(full_books)));
+  sentences.emplace_back("Drops that a full queue owned up to are counted only for protected customers.");
+  return fmt::format("{}", fmt::join(sentences, " "));
+}
+
+Json Hurt::json() const {
+  return {{"tied", tied_text()},
+          {"untied", untied_text()},
+          {"unknown", unknown_text()},
+          {"also_elsewhere", is_also_elsewhere},
+          {"full_books", full_books}};
+}
+
+}  // namespace tallymesh::incident

@@ -1,0 +1,189 @@
+#include "audit/harm_counts.h"
+
+#include <numeric>
+
+#include "base/search.h"
+#include "base/segments.h"
+#include "verdict/statement.h"
+
+namespace tallymesh::audit {
+namespace {
+
+using tally::Cause;
+using DamageKind = tally::Damage::Kind;
+
+// Harm after so long a rest is another incident. A verdict on a link that keeps failing comes sooner.
+constexpr Duration kIncidentGap = 3min;
+// Counts of packets that may have arrived get only half of the room, so that they crowd out no known loss.
+constexpr size_t kMostOpenCounts = 8192;
+
+uint64_t& packets_of(Harm& harm, DamageKind kind) { return harm.packets[static_cast<size_t>(kind)]; }
+
+Places places_between(size_t first, size_t last) {
+  Places places;
+  for (size_t position = first; position <= last; ++position) places.set(position);
+  return places;
+}
+
+std::optional<size_t> position_either_way(const Route& route, const verdict::Exclusion& exclusion) {
+  Route routers;
+  for (const auto& party : exclusion.routers) routers.push_back(party.id);
+  const auto fits = [](RouterId router, RouterId wanted) { return wanted == router || wanted == kAnyRouter; };
+  const auto forward = position_in(route, routers, fits);
+  return forward ? forward : position_in(route, reversed(routers), fits);
+}
+
+uint64_t known_packets(const Harm& harm) { return std::reduce(harm.packets.begin(), harm.packets.end()); }
+
+auto gravity_of(const Harm& harm) {
+  return gravity(harm.proven_at.any(), harm.found_at.any(), known_packets(harm), harm.unreported);
+}
+
+void keep_worst(std::vector<HarmCounts::Row>& rows, size_t most) {
+  std::ranges::stable_sort(rows, std::greater(), [](const auto& row) { return gravity_of(std::get<Harm>(row)); });
+  rows.resize(std::min(rows.size(), most));
+}
+
+}  // namespace
+
+// Null if there is no room.
+Harm* HarmCounts::count_on(const Route& route, Key key, tally::BucketId bucket, bool is_reported) {
+  const Instant now = context_.clock.now();
+  const bool has_room = open_counts_ < (is_reported ? kMostOpenCounts : kMostOpenCounts / 2);
+  if (!has_room && !(routes_.contains(route) && routes_.at(route).by_key.contains(key))) return nullptr;
+  Counts& counts = routes_[route];
+  const auto [entry, is_new] = counts.by_key.try_emplace(key, Harm{.cause = key.cause, .first = now});
+  open_counts_ += is_new;
+  if (is_new && (key.cause == Cause::kForgery || context_.ledger.excluded().worst_in(route)))
+    counts.is_of_interest = true;
+  entry->second.last = now;
+  entry->second.bucket = bucket;
+  return &entry->second;
+}
+
+void HarmCounts::on_damage(const Route& route, const tally::Damage& damage) {
+  const tally::Sender& sender = damage.sender;
+  if (sender.is_copy || sender.customer == kAllCustomers) return;
+  const Cause cause = damage.kind == DamageKind::kDropped ? Cause::kUnexplained : Cause::kForgery;
+  Harm* harm = count_on(route, {sender.customer, cause}, sender.bucket, damage.is_reported);
+  if (!harm) return;
+  (damage.is_reported ? packets_of(*harm, damage.kind) : harm->unreported) += damage.count;
+  uint64_t& altered = packets_of(*harm, DamageKind::kAltered);
+  if (damage.was_called_altered && altered > 0) --altered;
+  place_forgery(route, *harm);
+}
+
+void HarmCounts::on_write_off(const Route& route, const tally::WriteOff& packet) {
+  Harm* harm = count_on(route, {packet.customer, packet.cause, packet.hop}, packet.bucket, packet.is_reported);
+  if (!harm) return;
+  ++(packet.is_reported ? packets_of(*harm, DamageKind::kDropped) : harm->unreported);
+  if (packet.cause == Cause::kLinkFailure) harm->found_at = places_between(packet.hop, packet.hop + 1);
+  if (packet.cause == Cause::kOverflow) harm->found_at.set(packet.hop);
+}
+
+void HarmCounts::on_question(const Route& route, const tally::Damage& damage, Bytes stamp) {
+  const tally::Sender& sender = damage.sender;
+  if (sender.is_copy && sender.length == 0) return;  // a marker is no customer's
+  questions_[std::string(as_text(crypto::sha256(stamp)))] = {route, sender.customer, sender.is_copy,
+                                                             context_.clock.now()};
+}
+
+// A copy that is lost shows where its customer's packets went missing on that route, but not that any did.
+void HarmCounts::on_loss_found(const pb::Statement& statement, size_t hop, bool is_contradiction) {
+  const auto asked = questions_.find(statement.subject());
+  if (asked == questions_.end()) return;
+  const Question& question = asked->second;
+  const auto counts = routes_.find(question.route);
+  if (counts == routes_.end() || hop + 1 >= question.route.size()) return;
+  const auto entry = counts->second.by_key.find({question.customer, Cause::kUnexplained});
+  if (entry == counts->second.by_key.end()) return;
+  Harm& harm = entry->second;
+  uint64_t& dropped = packets_of(harm, DamageKind::kDropped);
+  if (question.is_copy && dropped == 0) return;
+  dropped = std::max<uint64_t>(dropped, 1);  // it may have been only overdue when the trace began
+  harm.found_at |= places_between(hop, hop + 1);
+  if (is_contradiction) harm.proven_at |= accomplices(question.route, hop, hop + 1);
+  counts->second.is_of_interest = true;
+}
+
+// Up to k routers in a row can agree on where the contradiction shall lie.
+Places HarmCounts::accomplices(const Route& route, size_t first, size_t last) const {
+  const size_t reach = std::max<size_t>(context_.self.certificate.max_adjacent, 1) - 1;
+  return places_between(first - std::min(first, reach), std::min(last + reach, route.size() - 1));
+}
+
+// The egress traces forged packets, and we see only the blame that follows. No accident forges a packet, and a route
+// is not used once it is barred, so the first blame on the route is taken for the forger's.
+void HarmCounts::place_forgery(const Route& route, Harm& harm) const {
+  const verdict::ExcludedSet& excluded = context_.ledger.excluded();
+  if (harm.cause != Cause::kForgery || harm.proven_at.any() || !excluded.bars(route)) return;
+  for (const auto& [id, blamed] : excluded.all()) {
+    const auto first = verdict::is_blame(blamed.verdict) ? position_either_way(route, blamed) : std::nullopt;
+    if (!first) continue;
+    const size_t last = *first + blamed.routers.size() - 1;
+    if (last > 0 && *first + 1 < route.size()) harm.proven_at |= accomplices(route, *first, last);
+  }
+}
+
+void HarmCounts::on_excluded(const verdict::Exclusion& exclusion) {
+  has_new_verdict_ = true;
+  if (!verdict::is_blame(exclusion.verdict)) return;
+  heed_accusation(exclusion);
+  heed_verdicts();  // at once, as it matters which blame came first
+}
+
+// A liar can withhold the answer to our trace, but not the accusation that the trace drew.
+void HarmCounts::heed_accusation(const verdict::Exclusion& exclusion) {
+  const auto record = context_.ledger.records().find(exclusion.key);
+  if (record == context_.ledger.records().end()) return;
+  const auto& statements = record->second.message.accusation().statements();
+  const auto first = statements.empty() ? std::nullopt : verdict::Statement::read(statements[0]);
+  const auto asked = first ? questions_.find(first->says.subject()) : questions_.end();
+  if (asked == questions_.end()) return;
+  if (const auto hop = position_either_way(asked->second.route, exclusion)) on_loss_found(first->says, *hop, true);
+}
+
+void HarmCounts::heed_verdicts() {
+  has_new_verdict_ = false;
+  for (auto& [route, counts] : routes_) {
+    if (!counts.is_of_interest && !context_.ledger.excluded().worst_in(route)) continue;
+    counts.is_of_interest = true;
+    for (auto& [key, harm] : counts.by_key) place_forgery(route, harm);
+  }
+}
+
+void HarmCounts::poll() {
+  const Instant now = context_.clock.now();
+  if (has_new_verdict_ && verdict_reviews_.due(now)) heed_verdicts();
+  if (!sweeps_.due(now)) return;
+  std::erase_if(questions_, [&](const auto& entry) { return now - entry.second.asked > limits::kRunIdle; });
+  std::erase_if(ended_, [&](const Row& row) { return now - std::get<Harm>(row).last > limits::kCaseMemory; });
+  end_quiet_counts();
+}
+
+void HarmCounts::end_quiet_counts() {
+  const auto is_quiet = [&](const auto& entry) { return context_.clock.now() - entry.second.last > kIncidentGap; };
+  for (auto& [route, counts] : routes_) {
+    for (const auto& entry : counts.by_key) {
+      if (counts.is_of_interest && is_quiet(entry)) ended_.emplace_back(route, entry.first.customer, entry.second);
+    }
+    open_counts_ -= std::erase_if(counts.by_key, is_quiet);
+  }
+  std::erase_if(routes_, [](const auto& entry) { return entry.second.by_key.empty(); });
+  if (ended_.size() > limits::kMostHarms) keep_worst(ended_, limits::kMostHarms);
+}
+
+std::vector<HarmCounts::Row> HarmCounts::worst(size_t most) const {
+  std::vector<Row> rows = ended_;
+  for (const auto& [route, counts] : routes_) {
+    if (!counts.is_of_interest) continue;
+    for (const auto& [key, harm] : counts.by_key) rows.emplace_back(route, key.customer, harm);
+  }
+  // A report that was only late has cost nothing.
+  std::erase_if(rows, [](const Row& row) { return gravity_of(std::get<Harm>(row)) == gravity_of({}); });
+  keep_worst(rows, most);
+  std::ranges::stable_sort(rows, std::greater(), [](const Row& row) { return known_packets(std::get<Harm>(row)); });
+  return rows;
+}
+
+}  // namespace tallymesh::audit

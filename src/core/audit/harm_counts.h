@@ -1,0 +1,88 @@
+// Which customers' packets came to harm on which routes, and where. It is only for the operator: nothing is traced,
+// suspected or steered by it.
+//
+// An ingress counts for whole routes, and a crowded mesh loses packets on many that merely pass a liar. So a count has
+// a place only if something shows that place for that very customer. And a packet on which no report came is kept
+// apart, since it may well have arrived.
+#pragma once
+
+#include <bitset>
+#include <map>
+
+#include "tally/ingress_tallies.h"
+
+namespace tallymesh::audit {
+
+using Places = std::bitset<wire::kMaxRoute>;  // routers, by their positions on a route
+
+struct Harm {
+  std::array<uint64_t, 4> packets{};  // by tally::Damage::Kind
+  uint64_t unreported = 0;
+  tally::Cause cause{};
+  Places found_at;   // by a trace, a failed link or a queue's note
+  Places proven_at;  // one of these did it, as signed statements contradict each other there
+  Instant first{};
+  Instant last{};
+  tally::BucketId bucket = 0;
+};
+
+// What is kept when there is no room for all: the best founded, and then the largest.
+inline auto gravity(bool is_proven, bool is_found, uint64_t packets, uint64_t unreported) {
+  return std::tuple(is_proven, is_found && packets > 0, packets, unreported);
+}
+
+class HarmCounts {
+ public:
+  using Row = std::tuple<Route, CustomerId, Harm>;
+
+  explicit HarmCounts(const tally::Context& context) : context_(context) {}
+
+  void on_damage(const Route& route, const tally::Damage& damage);
+  void on_write_off(const Route& route, const tally::WriteOff& packet);
+  // A trace of the packet with this stamp begins.
+  void on_question(const Route& route, const tally::Damage& damage, Bytes stamp);
+  // The packet that this statement is about was lost on the link from route[hop], or at one of its ends.
+  void on_loss_found(const pb::Statement& statement, size_t hop, bool is_contradiction);
+  void on_excluded(const verdict::Exclusion& exclusion);
+  void poll();
+
+  // On routes that have had a verdict or a forgery, or where a trace found loss. So many of the gravest, most packets
+  // first.
+  std::vector<Row> worst(size_t most) const;
+
+ private:
+  struct Key {
+    CustomerId customer;
+    tally::Cause cause;
+    size_t hop = 0;
+    auto operator<=>(const Key&) const = default;
+  };
+  struct Counts {
+    std::map<Key, Harm> by_key;
+    bool is_of_interest = false;
+  };
+  struct Question {
+    Route route;
+    CustomerId customer;
+    bool is_copy;
+    Instant asked;
+  };
+
+  Harm* count_on(const Route& route, Key key, tally::BucketId bucket, bool is_reported);
+  Places accomplices(const Route& route, size_t first, size_t last) const;
+  void place_forgery(const Route& route, Harm& harm) const;
+  void heed_accusation(const verdict::Exclusion& exclusion);
+  void heed_verdicts();
+  void end_quiet_counts();
+
+  const tally::Context& context_;
+  std::map<Route, Counts> routes_;
+  size_t open_counts_ = 0;
+  std::vector<Row> ended_;
+  std::map<std::string, Question> questions_;  // by the digest of the stamp
+  bool has_new_verdict_ = false;
+  Ticker verdict_reviews_{100ms};
+  Ticker sweeps_{5s};
+};
+
+}  // namespace tallymesh::audit
