@@ -84,7 +84,8 @@ void print_paragraph(std::string_view label, std::string_view text) {
 }
 
 std::string quoted_from(const std::string& router, const std::string& words) {
-  return words.empty() ? words : router + " says: " + words;
+  const std::string says = router + " says: ";
+  return words.empty() || words.starts_with(says) ? words : says + words;
 }
 
 std::string route_text(const Json& routers) {

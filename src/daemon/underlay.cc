@@ -1,6 +1,7 @@
 #include "daemon/underlay.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tallymesh {
 namespace {
@@ -10,11 +11,12 @@ constexpr size_t kAlwaysFits = 512;
 // fail, chance does that once in a thousand times.
 constexpr int kConfirmations = 5;
 
-constexpr int kFullSeconds = 5;
+constexpr int kSpellSeconds = 5;
+constexpr int kMostSeconds = kSpellSeconds / 2 + 1;
 constexpr int kMemorySeconds = 600;
 constexpr Duration kLongQueue = 20ms;
 constexpr Duration kDrift = 50us;  // each second, so that a way that has become longer is not a queue for ever
-constexpr int kSteadySeconds = 2;  // after the one or two in which a round trip settles: fewer than kFullSeconds in all
+constexpr int kSteadySeconds = 2;  // after the one or two in which a round trip settles: fewer than a spell in all
 constexpr Duration kSteadyWithin = 5ms;
 constexpr double kMoreLoad = 1.25;
 constexpr double kManyRepairs = 0.01;
@@ -47,15 +49,38 @@ std::optional<size_t> SizeSearch::limit() const {
 
 void RateWatch::on_second(const Second& second) {
   follow_way(second);
-  quiet_for_ = std::max(0, quiet_for_ - 1);
-  if (!seems_full(second)) {
-    carried_bits_ = full_seconds_ = 0;
-    return;
+  ++seconds_;
+  if (!does_badly(second)) return bad_seconds_.clear();
+  bad_seconds_.push_back(second);
+  if (bad_seconds_.size() == kSpellSeconds) judge_spell();
+}
+
+void RateWatch::judge_spell() {
+  Spell spell{.least_round_trip = least_round_trip_};
+  int queued = 0;
+  int lossy = 0;
+  int waited = 0;
+  for (const Second& second : std::exchange(bad_seconds_, {})) {
+    spell.carried_bps += second.sent_bps * (1 - second.repaired_share) / kSpellSeconds;
+    spell.repaired_share += second.repaired_share / kSpellSeconds;
+    spell.round_trip += second.round_trip / kSpellSeconds;
+    queued += has_long_queue(second);
+    lossy += second.repaired_share > kManyRepairs;
+    waited += second.waited_in_kernel;
   }
-  carried_bits_ += second.sent_bps * (1 - second.repaired_share);
-  if (++full_seconds_ < kFullSeconds) return;
-  full_at_bps_ = carried_bits_ / full_seconds_;
-  quiet_for_ = kMemorySeconds;
+  const bool is_full = waited >= kMostSeconds || (queued >= kMostSeconds && lossy + waited > 1);
+  const Memory memory{spell, seconds_ + kMemorySeconds};
+  if (is_full) full_ = memory;
+  if (lossy >= kMostSeconds) loss_ = memory;
+  if (queued >= kMostSeconds) delay_ = memory;
+}
+
+std::optional<RateWatch::Spell> RateWatch::recall(const Memory& memory) const {
+  return seconds_ < memory.until ? std::optional(memory.spell) : std::nullopt;
+}
+
+std::optional<double> RateWatch::full_at_bps() const {
+  return recall(full_) ? std::optional(full_.spell.carried_bps) : std::nullopt;
 }
 
 // A queue grows, swings or overflows. A round trip that just stays longer, at a load that the link has carried with no
@@ -79,7 +104,7 @@ bool RateWatch::has_long_queue(const Second& second) const {
 }
 
 // A queue lengthens the round trip for both ends, so only the one that sends more may speak.
-bool RateWatch::seems_full(const Second& second) const {
+bool RateWatch::does_badly(const Second& second) const {
   if (second.sent_bps < std::max(kLeastBps, second.received_bps / 2)) return false;
   if (second.capacity_bps == 0) return has_long_queue(second);
   return second.sent_bps * (1 - second.repaired_share) < kNearCapacity * second.capacity_bps &&

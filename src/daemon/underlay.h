@@ -1,6 +1,6 @@
-// Two faults of the network under a link that would otherwise show only as a bad wire: a smaller MTU than the
-// configuration assumes, and a lower rate than the certificate's. They are only named: no route or verdict rests on
-// this.
+// Faults of the network under a link that would otherwise show only as a bad wire: a smaller MTU than the configuration
+// assumes, a lower rate than the certificate's, or loss that is being repaired. They are only named: no route or
+// verdict rests on this.
 #pragma once
 
 #include <optional>
@@ -33,7 +33,8 @@ class SizeSearch {
   int confirmations_ = 0;
 };
 
-// Judges a link's seconds, one after another.
+// Judges a link's seconds, one after another. Loss alone may be a bad wire's at any rate, and a longer round trip alone
+// may be that of a longer way. So a link is called full only on both, or if its datagrams wait in the kernel.
 class RateWatch {
  public:
   struct Second {
@@ -45,23 +46,41 @@ class RateWatch {
     bool waited_in_kernel = false;
   };
 
+  // Averages over a few seconds in which the link did badly, although it was below its capacity.
+  struct Spell {
+    double carried_bps = 0;
+    double repaired_share = 0;
+    Duration round_trip{};
+    Duration least_round_trip{};
+  };
+
   void on_second(const Second& second);
-  // What the link carried when it last seemed full although it should not have been.
-  std::optional<double> full_at_bps() const { return quiet_for_ > 0 ? std::optional(full_at_bps_) : std::nullopt; }
+  // The latest of each kind, for ten minutes. The last two are empty while the first is not.
+  std::optional<double> full_at_bps() const;
+  std::optional<Spell> loss() const { return full_at_bps() ? std::nullopt : recall(loss_); }
+  std::optional<Spell> delay() const { return full_at_bps() ? std::nullopt : recall(delay_); }
 
  private:
+  struct Memory {
+    Spell spell;
+    int64_t until = 0;
+  };
+
+  std::optional<Spell> recall(const Memory& memory) const;
+  void judge_spell();
   void follow_way(const Second& second);
   bool has_long_queue(const Second& second) const;
-  bool seems_full(const Second& second) const;
+  bool does_badly(const Second& second) const;
 
   Duration least_round_trip_ = 1h;
   Duration steady_round_trip_{};
   int steady_seconds_ = 0;
   double most_unqueued_bps_ = 0;
-  int full_seconds_ = 0;
-  double carried_bits_ = 0;  // in those
-  double full_at_bps_ = 0;
-  int quiet_for_ = 0;  // seconds more, and it is forgotten
+  int64_t seconds_ = 0;
+  std::vector<Second> bad_seconds_;  // in a row, and not yet judged
+  Memory full_;
+  Memory loss_;
+  Memory delay_;
 };
 
 }  // namespace tallymesh

@@ -131,7 +131,9 @@ class MeshReader {
       require_reachable(address,
                         addresses.empty() || address.port == 0 ? addresses_.at(neighbor.terms.name) : addresses[far]);
       if (!router.config.neighbors.emplace(neighbor.terms.name, address).second) {
-        entry.fail("these two routers already have a link; make it one with the sum of the capacities");
+        entry.fail(
+            "these two routers already have a link; keep one entry, with the capacity of one circuit. A link is a "
+            "single UDP flow, so a bundle carries it on one member only");
       }
       router.terms.links.push_back(
           {.name = neighbor.terms.name,

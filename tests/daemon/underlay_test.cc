@@ -4,8 +4,6 @@
 
 #include <random>
 
-#include "known_bug.h"
-
 namespace tallymesh {
 namespace {
 
@@ -40,25 +38,62 @@ TEST(SizeSearch, TakesNeitherLossNorSilenceForALimit) {
   }
 }
 
-std::optional<double> after(int count, const RateWatch::Second& second) {
+RateWatch watch_after(int count, const RateWatch::Second& second) {
   RateWatch watch;
   watch.on_second({.round_trip = 10ms});
   for (int i = 0; i < count; ++i) watch.on_second(second);
-  return watch.full_at_bps();
+  return watch;
 }
 
-TEST(RateWatch, NamesWhatALinkCarriesWhileItKeepsQueueingOrLosing) {
-  EXPECT_EQ(after(5, {.capacity_bps = 100e6, .sent_bps = 50e6, .round_trip = 60ms}), 50e6);
-  EXPECT_EQ(after(5, {.capacity_bps = 100e6, .sent_bps = 100e6, .repaired_share = 0.5, .round_trip = 10ms}), 50e6);
-  EXPECT_EQ(after(5, {.sent_bps = 50e6, .round_trip = 60ms}), 50e6);
+std::optional<double> after(int count, const RateWatch::Second& second) {
+  return watch_after(count, second).full_at_bps();
+}
+
+TEST(RateWatch, NamesWhatALinkCarriesWhileItKeepsQueueingAndLosing) {
+  for (const double capacity : {0.0, 100e6}) {
+    EXPECT_EQ(after(5, {.capacity_bps = capacity, .sent_bps = 100e6, .repaired_share = 0.5, .round_trip = 60ms}), 50e6);
+    EXPECT_EQ(after(5, {.capacity_bps = capacity, .sent_bps = 50e6, .round_trip = 60ms, .waited_in_kernel = true}),
+              50e6);
+  }
+}
+
+TEST(RateWatch, TellsOfALongerRoundTripAloneButCallsNoLinkFullForIt) {
+  for (const double capacity : {0.0, 100e6}) {
+    const RateWatch watch = watch_after(5, {.capacity_bps = capacity, .sent_bps = 50e6, .round_trip = 60ms});
+    EXPECT_FALSE(watch.full_at_bps() || watch.loss());
+    EXPECT_EQ(watch.delay().value().carried_bps, 50e6);
+    EXPECT_EQ(watch.delay().value().round_trip, 60ms);
+  }
+}
+
+TEST(RateWatch, TellsOfLossAloneButCallsNoLinkFullForIt) {
+  for (const auto& [sent, lost] : {std::pair(100e6, 0.5), std::pair(4e6, 0.03)}) {
+    const RateWatch watch =
+        watch_after(5, {.capacity_bps = 100e6, .sent_bps = sent, .repaired_share = lost, .round_trip = 10ms});
+    EXPECT_FALSE(watch.full_at_bps() || watch.delay());
+    EXPECT_DOUBLE_EQ(watch.loss().value().carried_bps, sent * (1 - lost));
+  }
+}
+
+TEST(RateWatch, ForgetsAfterTenMinutes) {
+  RateWatch watch = watch_after(5, {.sent_bps = 50e6, .repaired_share = 0.1, .round_trip = 60ms});
+  for (int second = 0; second < 600; ++second) {
+    ASSERT_TRUE(watch.full_at_bps() && !watch.loss() && !watch.delay());
+    watch.on_second({.round_trip = 10ms});
+  }
+  EXPECT_FALSE(watch.full_at_bps() || watch.loss() || watch.delay());
 }
 
 // After a minute at 3 Mbit/s and 2 ms.
-std::optional<double> after_a_change(const std::function<RateWatch::Second(int)>& second) {
+RateWatch watch_after_a_change(const std::function<RateWatch::Second(int)>& second) {
   RateWatch watch;
   for (int i = 0; i < 60; ++i) watch.on_second({.capacity_bps = 1e9, .sent_bps = 3e6, .round_trip = 2ms});
   for (int i = 0; i < 60; ++i) watch.on_second(second(i));
-  return watch.full_at_bps();
+  return watch;
+}
+
+std::optional<double> after_a_change(const std::function<RateWatch::Second(int)>& second) {
+  return watch_after_a_change(second).full_at_bps();
 }
 
 TEST(RateWatch, TakesNoWayThatHasBecomeLongerForAQueue) {
@@ -74,13 +109,14 @@ TEST(RateWatch, TakesNoWayThatHasBecomeLongerForAQueue) {
 TEST(RateWatch, TakesNoLongerWayForAQueueThoughTheLoadRisesWithIt) {
   const auto full_at = after_a_change(
       [](int) -> RateWatch::Second { return {.capacity_bps = 1e9, .sent_bps = 6e6, .round_trip = 30ms}; });
-  known_bug("longer-way-called-slow", [&] { EXPECT_FALSE(full_at); });
+  EXPECT_FALSE(full_at);
 }
 
 TEST(RateWatch, NamesAWireThatHasBecomeSlower) {
-  EXPECT_TRUE(after_a_change([](int at) -> RateWatch::Second {
+  const RateWatch swinging = watch_after_a_change([](int at) -> RateWatch::Second {
     return {.capacity_bps = 1e9, .sent_bps = 2e6, .round_trip = 30ms + at % 10 * 4ms};
-  }));
+  });
+  EXPECT_TRUE(swinging.delay() && !swinging.full_at_bps());
   EXPECT_TRUE(after_a_change(
       [](int) -> RateWatch::Second { return {.sent_bps = 3e6, .repaired_share = 0.1, .round_trip = 30ms}; }));
   EXPECT_TRUE(after_a_change(

@@ -7,6 +7,7 @@ import select
 import socket
 import statistics
 import subprocess
+from pathlib import Path
 
 import pytest
 from namespaces import eventually, needs_root
@@ -105,6 +106,18 @@ def test_a_link_slower_than_its_certificate_says_is_named_with_its_rate(tmp_path
         terms = "but is certified for 100" if capacity else "and has no certified capacity"
         rate = re.match(rf"the link to {towards} .* about (\d+) Mbit/s, {terms}\.", said)
         assert 10 <= int(rate[1]) <= 25 and not fault(mesh[towards], "rate")
+
+
+def test_a_wire_that_loses_datagrams_at_random_is_named_and_is_not_called_full(tmp_path: Path) -> None:
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        a, b = mesh
+        mesh.description["links"][0]["capacity_mbps"] = 98
+        mesh.start()
+        chain = "type filter hook input priority 0; udp dport 7475 numgen random mod 100 < 3 drop;"
+        b.host.run(f"nft 'add table ip t; add chain ip t c {{ {chain} }}'")
+        a.host.start("ping", *f"-q -i 0.002 -s 1000 -I {a.address} {b.address}".split(), stdout=subprocess.DEVNULL)
+        assert "says nothing of its capacity" in eventually(lambda: fault(a, "loss"), "the fault", 60)
+        assert not fault(a, "rate")
 
 
 @pytest.mark.alone

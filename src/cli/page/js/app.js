@@ -35,8 +35,9 @@ function headlineOf(view) {
     const routers = verdicts.filter(verdict => verdict.routers.length === 1).map(verdict => verdict.routers[0]);
     if (rank === 0 && routers.length === verdicts.length && routers.length <= 3) return `${new Intl.ListFormat('en-GB').format(routers)} ${are} ${kind}`;
     if (rank === 0 && verdicts.length === 1) return `The ${verdicts[0].routers.length > 2 ? 'segment' : 'link'} ${nameOf(verdicts[0].routers)} is ${kind}`;
-    const counted = [[routers.length, 'router'], [verdicts.length - routers.length, 'link']].filter(([n]) => n > 0);
-    return `${counted.map(([n, noun]) => plural(n, noun)).join(' and ')} ${are} ${kind}`;
+    const links = verdicts.filter(verdict => verdict.routers.length === 2).length;
+    const counted = [[routers.length, 'router'], [links, 'link'], [verdicts.length - routers.length - links, 'segment']].filter(([n]) => n > 0);
+    return `${new Intl.ListFormat('en-GB').format(counted.map(([n, noun]) => plural(n, noun)))} ${are} ${kind}`;
   };
   const phrases = kinds.map(phrase).join('; ');
   return [kinds[0][0], kinds[0][0] === 'congested' ? `Nothing is excluded; ${phrases}` : phrases];
