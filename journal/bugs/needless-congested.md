@@ -1,7 +1,7 @@
 # needless-congested: one message made idle routers call themselves `congested`
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** For ten minutes after a router joins a running mesh with an empty disk, a faulty router nearby can make it call itself `congested` though it is idle.
+**Known issue:** For ten minutes after a router joins a running mesh with an empty disk, a faulty router nearby can make it `congested` though it is idle. It then says only that it cannot tell, but traffic shuns it, and the alert fires.
 
 **How it showed.** One made-up objection gave `congested:x` and `congested:y`, with no queue drop and no restart.
 
@@ -11,7 +11,11 @@
 
 **What is left.** An empty disk does not say. To suppose the best there would make a sound segment `lossy` when an overflowing router loses its disk, which is worse than a needless `congested`.
 
-**Test.** `AnObjectorToLongForgottenOverflow`, `AnObjectorToOverflowFromBeforeABoot` and `AnObjectorToOverflowFromBeforeARestart` fail without the fix. `AnObjectorToOverflowFromBeforeALostDisk` is expected to fail.
+**Second fix.** The router no longer signs what it does not know. An admission for a time of which it has no counts says `cannot_tell`, and `tally explain`, the page and the verdict's detail say so.
+That also covers a restart with a kept disk whose bit is set, since the bit does not say whether the loss was above normal. At its first counted cause the router signs a plain admission, which ends one interval later if need be, so that it replaces the other.
+The verdict is treated alike either way. If traffic did not shun a router that cannot tell, every dropper would say that.
+
+**Test.** `MakesNoIdleRouterSayThatItOverflows` and `Congested.SaysThatItCannotTellOnlyUntilItHasCountedCause` are for the second fix. `AnObjectorToLongForgottenOverflow`, `AnObjectorToOverflowFromBeforeABoot` and `AnObjectorToOverflowFromBeforeARestart` fail without the fix. `AnObjectorToOverflowFromBeforeALostDisk.MakesNoIdleRouterCallItselfCongested` is expected to fail.
 
 **Cost.** Two writes for each spell of overflow. An old copy of a disk may have the bit wrong. If the router had just begun to lose over 1% and had not yet admitted it, that segment then becomes `lossy`.
 

@@ -47,6 +47,20 @@ TEST(Congested, IsNeitherShownNorAnnouncedUntilTheDiskConfirmsIt) {
   EXPECT_THAT(chain[1].verdicts(), ElementsAre("congested:a"));
 }
 
+TEST(Congested, SaysThatItCannotTellOnlyUntilItHasCountedCause) {
+  Chain chain(2);
+  const auto cannot_tell = [&] { return at(chain, 1).in_force().at(RouterId{0})->cannot_tell; };
+  at(chain, 0).admit_ignorance();
+  chain.wait(2s);
+  EXPECT_TRUE(cannot_tell());
+  at(chain, 0).admit();
+  chain.wait(2s);
+  EXPECT_FALSE(cannot_tell());
+  at(chain, 0).admit_ignorance();
+  chain.wait(2s);
+  EXPECT_FALSE(cannot_tell());
+}
+
 TEST(Congested, SurvivesARestartAndStillEndsInTime) {
   Chain chain(2);
   at(chain, 0).admit();

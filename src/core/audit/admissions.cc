@@ -1,5 +1,7 @@
 #include "audit/admissions.h"
 
+#include <fmt/core.h>
+
 #include "wire/signed.h"
 
 namespace tallymesh::audit {
@@ -14,12 +16,16 @@ constexpr Duration kRelayHorizon = kHorizon - 2 * limits::kLargestSkew;
 Admission::Version version_of(const pb::Admission& says) { return {says.generation(), says.until()}; }
 
 std::shared_ptr<const Admission> make(const pb::Signed& envelope, const pb::Admission& says, const std::string& name) {
+  const std::string_view words =
+      says.cannot_tell() ? "it cannot tell whether its queues overflowed, as it has lost its disk or its counts"
+                         : "its queues drop more than normal loss";
   return std::make_shared<Admission>(Admission{envelope,
                                                version_of(says),
                                                {verdict::Verdict::kCongested,
                                                 {{wire::router_id(says.router()), says.generation(), name}},
                                                 says.since(),
-                                                name + " says: its queues drop more than normal loss"}});
+                                                fmt::format("{} says: {}", name, words)},
+                                               says.cannot_tell()});
 }
 
 }  // namespace
@@ -46,6 +52,11 @@ bool Admissions::may_have_overflowed() const {
 }
 
 void Admissions::admit() {
+  counted_cause_until_ = context_.clock.now() + limits::kCongestedTime;
+  admit_ignorance();
+}
+
+void Admissions::admit_ignorance() {
   cause_lasts_until_ = context_.clock.now() + limits::kCongestedTime;
   renew();
 }
@@ -59,11 +70,14 @@ void Admissions::renew() {
   says.set_generation(context_.self.certificate.generation);
   says.set_since(clock.epoch());
   says.set_until(tally::interval_of(clock.mesh_of(cause_lasts_until_)) + 1);
+  says.set_cannot_tell(clock.now() >= counted_cause_until_);
   if (!stands(context_.self.id(), version_of(says))) return;
   if (admits()) {
     const Admission& own = *known_.at(context_.self.id());
     const bool lasts = own.version.first == says.generation() && own.end() > clock.mesh() + limits::kAdmissionRenewal;
-    if (lasts || own.version >= version_of(says)) return;
+    const bool knows_better = own.cannot_tell && !says.cannot_tell();
+    if (knows_better) says.set_until(std::max(says.until(), own.version.second + 1));  // or it would not replace it
+    if ((lasts && !knows_better) || own.version >= version_of(says)) return;
     says.set_since(own.shown.epoch);
   }
   known_[context_.self.id()] = make(wire::sign(says, context_.self.key), says, context_.self.certificate.name);

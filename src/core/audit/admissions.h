@@ -21,6 +21,7 @@ class Admissions {
     pb::Signed envelope;
     Version version;  // the key's generation, and the end
     verdict::Exclusion shown;
+    bool cannot_tell = false;
 
     RouterId router() const { return shown.routers[0].id; }
     MeshTime end() const { return tally::start_of(version.second); }
@@ -51,6 +52,9 @@ class Admissions {
 
   // This router has cause to say it, and so says it for limits::kCongestedTime more.
   void admit();
+  // The same, for a time of which it has lost its counts. It then says only that it cannot tell, but is treated alike:
+  // to deny it could get a sound segment called lossy, and to be spared would suit a dropper.
+  void admit_ignorance();
   bool admits() const { return known_.contains(context_.self.id()); }
   // Whether that router's admission will stand for long enough to reach everyone, and to move their traffic.
   bool excuses(RouterId router) const;
@@ -95,6 +99,7 @@ class Admissions {
   std::set<RouterId> unannounced_;
   std::map<RouterId, Peer> peers_;
   Instant cause_lasts_until_{};
+  Instant counted_cause_until_{};
   Ticker writes_{limits::kAdmissionSpacing};
   Ticker reviews_{1s};
 };

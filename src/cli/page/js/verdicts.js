@@ -82,7 +82,7 @@ function Story({view, verdict, detour, onDetour}) {
   const steps = stepsOf(view, verdict);
   const part = (title, body) => html`<div><h3>${title}</h3>${body}</div>`;
   return html`<div class="story">
-    ${!excludes(verdict) && html`<p class="soft">This is its own word. It is not blamed, and is still used.</p>`}
+    ${!excludes(verdict) && html`<p class="soft">${verdict.congestion?.cannot_tell ? 'This is a precaution, as it cannot tell' : 'This is its own word'}. It is not blamed, and is still used.</p>`}
     ${part('Proven', html`<p>${verdict.proven}</p>`)}
     ${part('Not proven', html`<p>${verdict.suspected}</p>`)}
     ${verdict.congestion && part('What its neighbours saw', html`<${Neighbours} congestion=${verdict.congestion} />`)}
@@ -103,7 +103,7 @@ function Verdicts({view, selected, onSelect, ...story}) {
       <div key=${verdict.id} class="verdict ${verdict.verdict} ${inForce(verdict) ? '' : 'ended'}" data-id=${verdict.id}>
         <button aria-expanded=${verdict === selected} onClick=${() => onSelect(verdict === selected ? null : verdict.id)}>
           <span class="badge">${verdict.verdict}${verdict.doubtful && '?'}</span><b>${nameOf(verdict.routers)}</b>
-          ${isUnfounded(verdict) && html`<span class="soft">not borne out</span>`}
+          ${verdict.congestion?.cannot_tell ? html`<span class="soft">cannot tell</span>` : isUnfounded(verdict) && html`<span class="soft">not borne out</span>`}
           <span class="soft">${timeLabel(view, verdict.from)}${inForce(verdict) ? '' : ` to ${timeLabel(view, verdict.until)}`}</span>
         </button>
         ${verdict === selected && html`<${Story} ...${{view, verdict, ...story}} />`}
