@@ -27,6 +27,7 @@ class Row {
       ++writes[key];
     }
     void log(const pb::Event& event) override {
+      if (event.event() == "stalled") stalls.push_back(event.detail());
       if (event.event() == "alarm") alarms.push_back(event.detail());
       if (event.event() == "excluded" && (event.verdict() == "accused" || event.verdict() == "convicted"))
         blame.push_back(event.id());
@@ -39,6 +40,7 @@ class Row {
     std::optional<uint64_t> written;
     std::vector<std::string> blame;
     std::vector<std::string> alarms;
+    std::vector<std::string> stalls;
     size_t delivered = 0;
     std::map<std::string, size_t> writes;
     std::map<std::string, std::string> disk;  // a boot has only what is put into `start`

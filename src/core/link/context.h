@@ -36,6 +36,8 @@ class Listener {
   virtual void on_session_opened(RouterId neighbor, bool may_have_forgotten) = 0;
   virtual void on_link_up(RouterId neighbor) = 0;
   virtual void on_link_down(RouterId neighbor, std::string_view why) = 0;
+  // The session with that boot of the neighbour is about to end, as one end has forgotten part of it.
+  virtual void on_rollback(RouterId /*neighbor*/, BootId /*its_boot*/) {}
   // The figure of a link's Pace has changed.
   virtual void on_measured() {}
   virtual void on_link_blocked(RouterId /*neighbor*/, std::string_view /*why*/) {}
