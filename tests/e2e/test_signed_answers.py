@@ -165,6 +165,18 @@ def test_a_verdict_that_has_yet_to_reach_the_signers_is_waited_for(
     assert len(set(first)) > 1
 
 
+def test_an_answer_with_more_items_than_fit_one_query_is_signed_to_its_end(
+        mesh: SmallMesh, monkeypatch: pytest.MonkeyPatch) -> None:
+    mesh.plant("x")
+    mesh.await_blame("convicted:x", at="abcdey")
+    keep_only_the_public_key(mesh, monkeypatch)
+    filling = [verdict(f"lossy:router-{n}:its-neighbour") for n in range(700)]
+    liar = mesh.liar("a", on_status(lambda reply: reply.update(exclusions=filling + reply["exclusions"])))
+    reply = answer("show", "exclusions", *mesh.sockets(liar))
+    assert [row["id"] for row in reply["exclusions"] if row["verdict"] != "unproven"] == ["convicted:x"]
+    assert not reply["may_be_behind"]
+
+
 def test_many_operators_at_once_all_get_their_answers(mesh: SmallMesh) -> None:
     with ThreadPoolExecutor(6) as operators:
         replies = list(operators.map(lambda n: answer(*QUESTIONS[n % len(QUESTIONS)], *mesh.sockets("d")), range(36)))
