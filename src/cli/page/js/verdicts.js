@@ -33,16 +33,18 @@ function stepsOf(view, verdict) {
   return d3.sort(steps.filter(([t]) => t != null).map(([t, text]) => ({t, text})), step => step.t);
 }
 
-const HARM_COLUMNS = {dropped: 'dropped', altered: 'altered', invented: 'invented', duplicated: 'duplicated', unreported: 'no report'};
+const HARM_COLUMNS = {dropped: 'dropped', altered: 'altered', invented: 'invented', duplicated: 'duplicated', overflow: 'full queue',
+                      unreported: 'no report'};
+const packetsOf = (harm, kind) => (harm.cause === 'OVERFLOW' ? {overflow: harm.dropped, unreported: harm.unreported} : harm)[kind] ?? 0;
 
 // Rows can be picked if there is an onPick.
 function HarmTable({name, harms, more, columns = HARM_COLUMNS, picked, onPick}) {
-  const kinds = Object.keys(columns).filter(kind => harms.some(harm => harm[kind] > 0));
+  const kinds = Object.keys(columns).filter(kind => harms.some(harm => packetsOf(harm, kind) > 0));
   return html`<table class=${name}>
     <tr><th>customer</th><th>route</th>${kinds.map(kind => html`<th>${columns[kind]}</th>`)}</tr>
     ${harms.map((harm, i) => html`<tr class="${onPick ? 'pick' : ''} ${harm === picked ? 'picked' : ''}" onClick=${() => onPick?.(i)}>
       <td>${harm.customer}</td><td>${harm.routers[0]} → ${harm.routers.at(-1)}</td>
-      ${kinds.map(kind => html`<td>${count(harm[kind])}</td>`)}</tr>`)}
+      ${kinds.map(kind => html`<td>${count(packetsOf(harm, kind))}</td>`)}</tr>`)}
   </table>
   ${more > 0 && html`<p class="soft">and ${count(more)} more with less damage: see tally explain --json</p>`}`;
 }
