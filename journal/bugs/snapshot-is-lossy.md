@@ -1,7 +1,7 @@
 # snapshot-is-lossy: a router that was resumed from a snapshot gets sound segments called `lossy`
 
-**State:** tried and failed.
-**Known issue:** A router that is resumed from a snapshot of its memory, and not restarted, can get sound segments and routers called `lossy`, and can log an epoch twice: restart `tallyd` after a restore.
+**State:** partly fixed; the rest was tried and failed.
+**Known issue:** A router that is resumed from a snapshot of its memory, and not restarted, can log an epoch twice. If at most `f` neighbours notice, as when it has no more or their sessions have ended meanwhile, it can also get sound segments and routers called `lossy`: restart `tallyd` after a restore.
 
 **How it showed.** A tester put back the memory of real routers, nine times in each of two runs. That gave 10 and 7 `lossy` verdicts, one on a healthy router as a whole, though only 220 and 355 of 105,000 packets were lost.
 In each run a router also logged one epoch twice. Nobody was [blamed](snapshot-accused.md). In a row of three, a rollback of the ingress by 20 ms to 5 s shows it in 6 cases of 6.
@@ -16,8 +16,14 @@ In each run a router also logged one epoch twice. Nobody was [blamed](snapshot-a
 
 The cure is for the router to start afresh, as when its kernel reports the restore. But it has only a neighbour's word that it was rolled back, and one neighbour could then reset all of its links at will.
 
+**Fix.** It takes that word from more than `f` neighbours, within 5 s and about its present boot id. A session whose ends remember different datagrams counts as that neighbour's word, whichever end noticed. One of so many is correct, so either it or this router was truly rolled back.
+Starting afresh blames nobody. But it forgets the router's debits, so "all its neighbours" will not do where those are `f` or fewer: a dropper that is its only neighbour could clear them at will.
+In a triangle with `f` = 1, rollbacks of the ingress by 0.4, 1 and 5 s each gave `lossy` and `unstable` without this, and give no verdict with it. No real router was rolled back.
+
+**What is left.** Neighbours notice only while their sessions last, and a router with `f` or fewer has too few. It may also seal before their word has come.
+
 **The epoch.** A router that is rolled back across a seal has forgotten it, and reaches the next seal before any neighbour need have told it. In the one case that was looked at, both seals had the same set. No fix was tried: it would have to read its disk before each seal, which a snapshot of the whole machine rolls back too.
 
-**Test.** `ARouterThatIsResumedFromASnapshot.GetsNoSoundSegmentCalledLossy` is expected to fail. The epoch has no test.
+**Test.** `ARouterThatIsResumedFromASnapshot.GetsNoSoundSegmentCalledLossy` is expected to fail: its ingress has one neighbour. `StartsAfreshOnTheWordOfMoreThanFNeighborsAndNothingIsCalledLossy` fails without the fix, and `ANeighborThatFeignsRollbacks` is its control. The epoch has no test.
 
-**Cost.** None.
+**Cost.** One short message after such a session. If more than `f` neighbours of a router are rolled back together, it starts afresh too.
