@@ -30,6 +30,7 @@ written, so they name mechanisms and files that are gone.
 | [order.md](order.md) | Keeping order on each link, against restoring it at the egress, with real TCP | Stands |
 | [penalty.md](penalty.md) | One penalty for bad wires, failing links and lossy segments, and a shortage of CPU without votes | Stands |
 | [epochs.md](epochs.md) | Agreement without a quorum, and its model | Stands. Its registers were replaced by [ledger](ledger.md) |
+| [whole-stores.md](whole-stores.md) | A mark in memory proves a store whole; without one, a mesh waits for every router or for the operator | Stands. Replaces the 10 s rule, "most of the mesh" and the reading of SQLite's log |
 | [ledger.md](ledger.md) | Slots for verdicts without blame, convictions that last, and a flooder that the mesh does not multiply | Stands |
 | [lapsed.md](lapsed.md) | A conviction that loses a witness is remembered and avoided; and where a router or `tally-verify` cannot tell, it says so | Stands |
 | [imitation.md](imitation.md) | Attackers that hide in failing, full or young links | **Replaced** by [summaries](summaries.md), [penalty](penalty.md) and [floors](floors.md) |

@@ -43,6 +43,14 @@ evidence_dir: /var/lib/tallymesh/evidence
 events: /var/log/tallymesh/events.jsonl       # restart
 control_socket: /run/tallymesh/control.sock   # restart
 
+# Names the ledger's last commit, and so proves after a restart that it is no backup. Kept only if it is on tmpfs.
+# Left out, it is the control socket's path with ".mark".
+mark: /run/tallymesh/control.sock.mark        # restart
+
+# A mesh that is new, or has been down as a whole, begins to seal by itself only at a host whose clock is synchronised.
+# Set this to false on hosts without NTP. If their disks and clocks all go back, old epochs are then sealed again.
+require_ntp: true
+
 # Of the JSON lines on standard error: debug, info, warning or error.
 log_level: info
 

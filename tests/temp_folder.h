@@ -8,8 +8,8 @@ namespace tallymesh {
 
 class TempFolder {
  public:
-  TempFolder() {
-    std::string name = std::filesystem::temp_directory_path() / "tallymesh-XXXXXX";
+  explicit TempFolder(const std::filesystem::path& parent = std::filesystem::temp_directory_path()) {
+    std::string name = parent / "tallymesh-XXXXXX";
     path_ = ::mkdtemp(name.data());
   }
   TempFolder(const TempFolder&) = delete;

@@ -1,7 +1,8 @@
 # damaged-log: one wrong bit in the store's log lost a conviction, with no alarm
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** If after a crash `store.db-wal` is deleted, cut short, or damaged in its last commit or two, the router keeps all blame and pardons, but loses its latest `lossy` and `unstable` verdicts with no alarm, as from an old disk, until it meets a neighbour that has them.
+**State:** fixed.
+
+**Now.** The store counts its commits, and a file beside it holds the count of the last that was confirmed. A store that is behind it is damaged, so the parser of SQLite's log is gone. That file is synced within 4 s, so after a loss of power a log that has also lost just those seconds raises no alarm. But then there is no mark either, and the router catches up before it seals or answers. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
 
 **How it showed.** A tester suspected it. On twelve real routers, one was killed after a conviction, and one bit of its `store.db-wal` was flipped. It came back behind a cut, beside one with an empty disk.
 Both were `running` with no alarm. It said "Nothing is excluded.", and sealed six epochs unlike the mesh.

@@ -1,7 +1,9 @@
 # empty-disk-seals-twice: an epoch is sealed twice, differently
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** If most routers lose their disks and reach none that was kept, and their clocks go back to within a week of the day on which the operator called the mesh new, or if all are restored from older copies and their clocks go back too, old epochs are sealed again, perhaps with another set.
+**Known issue:** If every router loses its disk or is restored from an older copy, and all clocks go back too, old epochs are sealed again, perhaps with another set, once the operator runs `tally resume`, or at once with `require_ntp: false` or a time server that is wrong.
+
+**Now.** Most of a mesh no longer begins a history, and all of it does so only at a host whose clock is synchronised. If the operator waives or overrides that, no trace is left of the earlier seals. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
 
 **How it showed.** Four routers reboot 700 s behind, one with an empty disk. It seals 100 epochs a second time, and 30 of them with a newer verdict. The run's own check missed it, as it kept only each router's last seal of an epoch.
 

@@ -1,7 +1,8 @@
 # lone-router-answers: a router without links said that no verdict was in force
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** A router that ran as the only one in the mesh file, still has no links, and is reloaded and not restarted when the mesh grows, goes on saying that no verdict is in force although the others hold one.
+**State:** fixed.
+
+**Now.** A reload weighs the certificate again. A router that was the whole mesh, or that is left without links in a larger one, is `catching_up` until it has met a neighbour. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
 
 **How it showed.** Found by a tester. A router was listed before its links were, and started with an empty disk. It was `running`, sealed, and answered that no verdict was in force, while the mesh held a conviction.
 

@@ -1,7 +1,8 @@
 # mixed-f: routers that differ in `f` lost accusations, and seal different sets
 
-**State:** partly fixed; the rest is impossible.
-**Known issue:** While `max_compromised` is being lowered, routers that all restart while cut off from every router with the old figure convict by the new one, and take that back if they meet such a router again.
+**State:** fixed.
+
+**Now.** `f` is lowered only on a map with every router's certificate, and a router that starts with an `f` which its map does not bear out is `catching_up`. Routers that have all lost their disks behind a cut know only the operator's latest figure, and judge by it, but they neither seal nor answer. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
 
 **How it showed.** Suspected by reading, and then shown. A router with f = 2 refused the conviction of a neighbour with f = 1, and was sent none of its accusations, so it excluded nothing. And once restarted with the higher f, it sealed every epoch differently from the rest.
 

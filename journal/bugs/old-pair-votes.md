@@ -1,7 +1,9 @@
 # old-pair-votes: two routers restored from backups vouched for each other, and sealed without a conviction
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** Routers that are all restored from copies of their disks under 15 s old, or that are most of the mesh, seal without the newer verdicts while they reach only each other.
+**Known issue:** Routers that are all resumed from snapshots of their memory, on hosts that neither report that nor put their clocks right, and whose marks are not deleted, seal without the newer verdicts while they reach only each other.
+
+**Now.** A mark in memory tells a restart from a backup of any age, so the argument below that no input can was wrong. A snapshot of memory holds the mark too. It is void once the host reports the restore or its wall clock is put right; until then that host is, bit for bit, the one of the snapshot's moment. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
 
 **How it showed.** A tester restored two neighbours from backups, behind a cut. Both were `running`, answered that no verdict was in force, and sealed without a conviction that they had sealed before.
 

@@ -1,7 +1,8 @@
 # restart-changes-probation: a restart of a verdict's author ended its probation early, or stretched it
 
-**State:** partly fixed; the rest is impossible.
-**Known issue:** If the author of a `lossy` or `unstable` verdict is restored from a backup that holds that verdict, a probation that later offences had begun again can end early, and the link or segment is used until it has offended anew.
+**State:** fixed.
+
+**Now.** A store that is not proven whole begins every probation again, and a probation that grows is signed anew. The price is that a reboot, though not a restart, can stretch a probation by its own length. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
 
 **How it showed.** A tester restarted both ends of a link that had failed three times in a row, and its exclusion of 10 minutes ended after 34 s. A mended wire, which is owed 30 s, stayed `lossy` after the same restart.
 

@@ -1,7 +1,9 @@
 # stale-mesh-size: after routers come or go, "most of the mesh" is too few, or too many
 
-**State:** partly fixed; the rest was tried and failed.
-**Known issue:** Routers whose disks are empty, or older than the last change in the mesh's size, and that reach no router whose certificate changed then, go by the old size: a minority of a grown mesh can seal and answer without the verdicts, and a majority of a shrunk one can stay `catching_up`. So can all routers after a power cut, if a key was replaced while the mesh file listed as many again that were not installed.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** If the routers of an earlier, smaller mesh all reboot, and those that were linked to the rest since then come back with their old certificates, or are compromised and show them, they begin a history by themselves as long as they are over half of the size in their own.
+
+**Now.** Routers no longer count heads: an island begins a history when no certified link leads out of it, which is exact whatever the mesh's size. The size remains only as a guard against a gateway's old certificate, and for `tally resume`. Routers that all have the files of an earlier mesh have the inputs of that mesh. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
 
 **How it showed.** A tester grew a line of three processes to five, and brought two back behind a cut, with empty or old disks. They sealed twelve epochs without a conviction, and `tally` said that nothing was excluded.
 A line of six was shrunk to four, and switched off for 20 s. The three that came back sealed nothing and refused to answer. Meshes that had had those sizes from the start did right.

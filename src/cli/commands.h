@@ -25,6 +25,7 @@ void add_explain_commands(CLI::App& app, int& status);
 void add_inspect_commands(CLI::App& app, int& status);
 void add_respond_commands(CLI::App& app, int& status);
 void add_pardon_commands(CLI::App& app, int& status);
+void add_resume_command(CLI::App& app, int& status);
 void add_web_commands(CLI::App& app, int& status);
 void add_lab_commands(CLI::App& app, int& status);
 void add_sim_commands(CLI::App& app, int& status);

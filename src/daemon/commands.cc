@@ -117,6 +117,10 @@ Json drain(const CommandTarget& target, const Json& request) {
   return Json::object();
 }
 
+Json resume(const CommandTarget& target, const Json& request) {
+  return done_unless(target.router.resume(request.value("despite_partition", false)));
+}
+
 Json roll_call(const CommandTarget& target, const Json& request) {
   const uint32_t call = request.contains("call") ? request.at("call").get<uint32_t>() : target.router.call_roll();
   return {{"call", call}, {"answered", target.router.is_roll_answered(call)}};
@@ -148,6 +152,7 @@ constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&
     {"evidence", evidence},
     {"pardon", pardon},
     {"drain", drain},
+    {"resume", resume},
     {"credentials", credentials},
     {"advertisement", advertisement},
     {"prove_name", prove_name},

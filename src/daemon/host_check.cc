@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "daemon/firewall.h"
+#include "daemon/mark.h"
 #include "daemon/netlink.h"
 #include "daemon/underlay_watch.h"
 #include "wire/signed.h"
@@ -120,6 +121,12 @@ std::vector<std::string> check_host(const DaemonConfig& config) {
     check_device_settings(config, warnings);
     check_routes(config, warnings);
     check_firewall(config, warnings);
+  }
+  if (!Mark::is_in_memory(config.mark_file())) {
+    warnings.push_back(
+        fmt::format("{} is not on tmpfs, so every restart counts as a reboot: the router seals and answers only once "
+                    "it has met another that can vouch for the ledger. Set 'mark' to a file on tmpfs",
+                    config.mark_file().string()));
   }
   for (const auto& [name, endpoint] : config.neighbors) {
     std::string fault = check_loop(config, name);

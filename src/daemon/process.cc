@@ -1,5 +1,6 @@
 #include "daemon/process.h"
 
+#include <sys/timex.h>
 #include <fstream>
 
 namespace tallymesh {
@@ -19,6 +20,13 @@ ProcessStatus measure_process() {
   process.rss_bytes *= 1024;
   process.max_rss_bytes *= 1024;
   return process;
+}
+
+// With no mode set, this changes nothing and needs no privilege.
+bool is_kernel_clock_synchronised() {
+  timex state{};
+  const int result = ::adjtimex(&state);
+  return result >= 0 && result != TIME_ERROR;
 }
 
 Json to_json(const ProcessStatus& process) {

@@ -28,6 +28,9 @@ struct ProcessStatus {
 // Fills in CPU and memory.
 ProcessStatus measure_process();
 
+// Whether something such as NTP keeps the wall clock right.
+bool is_kernel_clock_synchronised();
+
 Json to_json(const ProcessStatus& process);
 
 }  // namespace tallymesh

@@ -1,6 +1,7 @@
 #include "daemon/store.h"
 
 #include "base/limits.h"
+#include "verdict/ledger.h"
 
 namespace tallymesh {
 namespace {
@@ -17,9 +18,10 @@ constexpr Duration kLongestTurn = 100ms;
 
 }  // namespace
 
-Store::Store(std::unique_ptr<Database> database, Callbacks callbacks)
+Store::Store(std::unique_ptr<Database> database, Callbacks callbacks, Mark* mark)
     : database_(std::move(database)),
       callbacks_(std::move(callbacks)),
+      mark_(mark),
       thread_([this](const std::stop_token& stop) { work(stop); }) {}
 
 void Store::write(uint64_t ticket, const std::string& key, const std::string& value) {
@@ -48,6 +50,7 @@ void Store::work(const std::stop_token& stop) {
     lock.unlock();
     const std::string why = try_write(changes);
     why.empty() ? callbacks_.on_stored(stored_ticket_ = ticket) : callbacks_.on_failed(why);
+    if (why.empty()) sync_count_with_pulse(changes);
     lock.lock();
     if (why.empty()) continue;
     waiting_.merge(changes);  // newer values stay
@@ -56,10 +59,18 @@ void Store::work(const std::stop_token& stop) {
   }
 }
 
+// An idle router writes only its pulse, and so pays for no second sync.
+void Store::sync_count_with_pulse(const Entries& changes) {
+  const size_t pulses = changes.count(std::string(verdict::Ledger::kPulseKey));
+  is_count_owed_ |= changes.size() > pulses;
+  if (pulses > 0 && std::exchange(is_count_owed_, false)) database_->sync_count();
+}
+
 std::string Store::try_write(const Entries& changes) {
   if (failing_) return "database or disk is full";
   try {
     database_->write(changes);
+    if (mark_) mark_->on_commit(database_->progress());
     return {};
   } catch (const std::runtime_error& error) {
     return error.what();

@@ -20,7 +20,8 @@ class Store {
     std::function<void(const std::string& why)> on_failed;  // for each try
   };
 
-  Store(std::unique_ptr<Database> database, Callbacks callbacks);
+  // The mark, if any, follows each commit, and must outlive the store.
+  Store(std::unique_ptr<Database> database, Callbacks callbacks, Mark* mark = nullptr);
 
   void write(uint64_t ticket, const std::string& key, const std::string& value);
 
@@ -33,9 +34,12 @@ class Store {
  private:
   void work(const std::stop_token& stop);
   std::string try_write(const Entries& changes);
+  void sync_count_with_pulse(const Entries& changes);
 
   std::unique_ptr<Database> database_;
   Callbacks callbacks_;
+  Mark* mark_;
+  bool is_count_owed_ = false;  // a sync, since more than the pulse was written
   std::atomic<bool> failing_ = false;
 
   std::mutex mutex_;

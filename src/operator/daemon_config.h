@@ -27,6 +27,7 @@ struct DaemonConfig {
   std::filesystem::path control_socket = "control.sock";
   std::filesystem::path events = "events.jsonl";
   std::filesystem::path evidence_dir = "evidence";  // several routers may share one
+  std::filesystem::path mark;                       // see daemon/mark.h; if empty, beside the control socket
 
   // Serves Prometheus, which the packaged alerts need; neither gain nor cost was measured. Off, because it has no
   // authentication. Turn it on wherever there is a management address. See journal/bugs/metrics-blocked.md.
@@ -41,6 +42,8 @@ struct DaemonConfig {
   // operator knows the underlay's classes. Set it if the links share wires that have some.
   int dscp = 0;
   std::string log_level = "info";
+
+  std::filesystem::path mark_file() const { return mark.empty() ? control_socket.string() + ".mark" : mark.string(); }
 };
 
 // Makes them absolute, as they are meant in a file in that folder.

@@ -4,6 +4,7 @@
 
 #include "operator/daemon_config.h"
 #include "operator/files.h"
+#include "operator/key_files.h"
 
 namespace tallymesh::lab {
 namespace {
@@ -35,13 +36,20 @@ void tear(const fs::path& folder, scenario::Dice& dice) {
   }
 }
 
+// A lab's folder is seldom on tmpfs. The name is one that no other lab has, and no stranger can foresee.
+fs::path mark_of(const Setup& setup, const fs::path& folder) {
+  const auto hash = crypto::sha256(as_bytes(setup.secret() + fs::absolute(folder).string()));
+  return "/dev/shm/tallymesh-lab-" + to_hex(Bytes(hash).first(12)) + ".mark";
+}
+
 }  // namespace
 
 Disk::Disk(const Setup& setup, const Folders& folders, RouterId router)
     : setup_(setup),
       router_(router),
       folder_(folders.router(setup.name_of(router))),
-      evidence_(fs::relative(folders.records / "evidence", folder_)) {}
+      evidence_(fs::relative(folders.records / "evidence", folder_)),
+      mark_(mark_of(setup, folder_)) {}
 
 void Disk::install(uint32_t generation, const Pace& pace) const {
   DaemonConfig config;
@@ -51,6 +59,7 @@ void Disk::install(uint32_t generation, const Pace& pace) const {
     config.neighbors[setup_.name_of(neighbor)] = setup_.link_port(neighbor);
   }
   config.state_dir = kState;
+  config.mark = mark_;
   config.events = "/dev/null";  // the recorder writes them, by the lab's clock
   config.evidence_dir = evidence_;
   config.metrics = setup_.metrics_port(router_);
@@ -59,6 +68,11 @@ void Disk::install(uint32_t generation, const Pace& pace) const {
   config.router.dead_time = pace.dead_time;
   config.router.observe_only = setup_.observe_only();
   write_daemon_config(folder_, config);
+}
+
+void Disk::lose_memory() const {
+  std::error_code ignored;
+  fs::remove(mark_, ignored);
 }
 
 void Disk::remember() const { replace_folder(folder_ / kOldState, folder_ / kState); }

@@ -12,6 +12,8 @@ class Disk {
   // Writes the configuration, keys and certificate.
   void install(uint32_t generation, const Pace& pace) const;
 
+  // As at a reboot: the router's mark goes, so it cannot prove its store whole.
+  void lose_memory() const;
   // Keeps the state as it is now, for scenario::Disk::kOld.
   void remember() const;
   void spoil(scenario::Disk how, scenario::Dice dice) const;
@@ -21,6 +23,7 @@ class Disk {
   RouterId router_;
   std::filesystem::path folder_;
   std::filesystem::path evidence_;
+  std::filesystem::path mark_;
 };
 
 }  // namespace tallymesh::lab

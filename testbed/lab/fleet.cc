@@ -29,12 +29,17 @@ Fleet::Fleet(const Setup& setup, const Folders& folders, HostIndex host, LabCloc
       joined_at_(clock.now()),
       lines_(checked(epoll_create1(EPOLL_CLOEXEC), "watch the routers")) {
   for (const RouterId id : setup.routers_of(host)) members_.emplace(id, Member{Disk(setup, folders, id)});
+  for (const auto& [id, member] : members_) member.disk.lose_memory();  // the lab's start is its host's boot
 }
 
 // All at once, so that hundreds do not die one after the other.
 Fleet::~Fleet() {
   for (const auto& [id, member] : members_) {
     if (member.running) member.running->process.signal(SIGKILL);
+  }
+  for (auto& [id, member] : members_) {
+    stop(member);
+    member.disk.lose_memory();
   }
 }
 
@@ -53,6 +58,7 @@ void Fleet::strike(RouterId id, Member& member, const Cue& cue) {
   if (cue.is(Kind::kCrash)) {
     member.crashes += cue.begins ? 1 : -1;
     if (cue.begins) stop(member);
+    if (!cue.begins && cue.t > joined_at_ && cue.event.reboot) member.disk.lose_memory();
     if (!cue.begins && cue.t > joined_at_) member.disk.spoil(cue.event.disk, setup_.plan().dice("tear", number(id)));
   } else if (cue.is(Kind::kPause)) {
     member.pauses += cue.begins ? 1 : -1;

@@ -128,6 +128,7 @@ RouterConfig Plan::config(RouterId router, uint32_t generation) const {
                       .key_seed = key_seed(router, generation),
                       .certificate = certificate(router, generation)};
   config.summaries_only = scenario_.protocol.summaries_only;
+  config.requires_ntp = scenario_.protocol.requires_ntp;
   config.observe_only = scenario_.protocol.observe_only;
   config.interval = scenario_.protocol.interval.value_or(config.interval);
   config.dead_time = scenario_.protocol.dead_time.value_or(config.dead_time);

@@ -26,12 +26,14 @@ Topology read_inline_or_file(const Yaml& yaml) {
 }
 
 Protocol read_protocol(const Yaml& yaml) {
-  yaml.allow_keys({"k", "max_compromised", "interval_s", "dead_time_ms", "summaries_only", "observe_only"});
+  yaml.allow_keys(
+      {"k", "max_compromised", "interval_s", "dead_time_ms", "summaries_only", "observe_only", "require_ntp"});
   Protocol protocol;
   if (const auto value = yaml["k"]) protocol.max_adjacent = value.integer(1, 3);
   if (const auto value = yaml["max_compromised"]) protocol.max_compromised = value.integer(1, 64);
   if (const auto value = yaml["interval_s"]) protocol.interval = read_seconds(value, 0.1);
   if (const auto value = yaml["dead_time_ms"]) protocol.dead_time = read_milliseconds(value, 50);
+  protocol.requires_ntp = yaml["require_ntp"].boolean_or(protocol.requires_ntp);
   if (const auto value = yaml["summaries_only"]) protocol.summaries_only = value.boolean();
   if (const auto value = yaml["observe_only"]) protocol.observe_only = value.boolean();
   return protocol;

@@ -18,6 +18,7 @@ struct Protocol {
   // RouterConfig says what these two gain, why they are off, when to turn them on, and where the journal has them.
   bool summaries_only = false;
   bool observe_only = false;
+  bool requires_ntp = true;
 };
 
 struct Network {

@@ -110,6 +110,7 @@ std::string protocol_text(const Protocol& protocol) {
   Fields fields;
   fields.real("k", protocol.max_adjacent).real("max_compromised", protocol.max_compromised);
   fields.flag("summaries_only", protocol.summaries_only).flag("observe_only", protocol.observe_only);
+  if (!protocol.requires_ntp) fields.raw("require_ntp", "false");
   return fields.s("interval_s", protocol.interval).ms("dead_time_ms", protocol.dead_time).text();
 }
 

@@ -59,6 +59,7 @@ class Machine final : private Host {
   std::optional<MeshTime> synchronised_time() const override;
   void deliver(Bytes packet) override;
   void store(uint64_t ticket, const std::string& key, const std::string& value) override;
+  void erase_mark() override { mark_.reset(); }
   void mark_store() override { mark_ = clock_error_; }
   void log(const pb::Event& event) override;
 

@@ -103,11 +103,16 @@ class Simulation::World {
       return status.state() == "running" && status.reachable_routers() == machines_.size() &&
              status.links_up() == plan_.topology().links().size();
     };
+    bool is_resumed = false;
     do {
       if (now_ > kLongestConvergence) {
         throw std::runtime_error(fmt::format("routing has not converged after {} s", seconds(kLongestConvergence)));
       }
-      for (const Duration until = now_ + kConvergenceCheckPeriod; now_ < until;) step();
+      for (const Duration until = now_ + kConvergenceCheckPeriod; now_ < until;) {
+        step();
+        // The last step of an installation. It spares every run the seconds in which a closed island only waits.
+        is_resumed = is_resumed || machines_.front().router()->resume(/*despite_partition=*/false).empty();
+      }
     } while (!std::ranges::all_of(machines_, has_converged));
     surroundings_.start = now_;
     for (Machine& machine : machines_) machine.begin_counting();

@@ -1,6 +1,7 @@
 // A ledger with a disk, and records to put into it.
 #pragma once
 
+#include "router/config.h"
 #include "verdict/ledger.h"
 
 namespace tallymesh::verdict {
@@ -151,6 +152,13 @@ class Keeper final : Ledger::Listener {
     for (const auto& [key, record] : other.ledger.records()) keep(record.message);
   }
   void set_wall_clock(Duration later) { clock_ = Clock(clock_.now(), clock_.mesh() + later); }
+  // Starts from this disk, on the host on which `before` ran and left its mark.
+  void restart_after(const Keeper& before, const std::map<std::string, std::string>& stored) {
+    mark_ = before.mark_ && Boot::is_mark_valid(*before.mark_, wall_clock_offset()) ? before.mark_ : std::nullopt;
+    ledger.load(stored, mark_.has_value());
+  }
+  Duration uptime() const { return clock_.now() - Instant(1h); }
+  void wait(Duration time) { clock_.advance(clock_.now() + time); }
   std::vector<std::string> ids() const {
     std::vector<std::string> ids;
     for (const auto& [id, exclusion] : ledger.excluded().all()) ids.push_back(id);
@@ -162,7 +170,11 @@ class Keeper final : Ledger::Listener {
     value.empty() ? void(disk.erase(key)) : void(disk[key] = value);
   }
   void on_durable(const Record& record, RouterId, const ExcludedSet&) override { announced.push_back(record.id()); }
-  void on_sealed(Epoch epoch, const std::string& digest) override { sealed[epoch] = digest; }
+  void on_sealed(Epoch epoch, const std::string& digest) override { sealed[epoch] = digest, on_history(); }
+  void on_history() override { mark_ = wall_clock_offset(); }
+  Duration wall_clock_offset() const {
+    return clock_.mesh().time_since_epoch() - clock_.adjusted() - clock_.now().time_since_epoch();
+  }
   void on_pardoned(RouterId) override { ++pardons; }
   bool is_level() const override { return !is_behind; }
   void on_too_many_faulty() override { ++alarms; }
@@ -177,6 +189,7 @@ class Keeper final : Ledger::Listener {
   wire::Self self_{kOperator.public_key(), key_of(0), wire::Certificate::read(verdict::certificate_of(0)).value()};
   Clock clock_{Instant(1h), MeshTime(kNow * 1s + 500ms)};
   Counters counters_;
+  std::optional<Duration> mark_;
 
  public:
   Ledger ledger{self_, clock_, counters_, *this};

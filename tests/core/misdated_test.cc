@@ -82,10 +82,12 @@ TEST(APardon, CannotBePutOffByWhoeverPassesItOn) {
   EXPECT_EQ(Record::read(message)->epoch, kNow + 4);
 }
 
+// As from a snapshot of memory and disk, with a wall clock that shows so much later than at the first start.
 bool has_history_when_booted(Duration later, const Keeper& before) {
   Keeper after;
-  after.set_wall_clock(later);
-  after.ledger.load(before.disk);
+  after.wait(before.uptime());
+  after.set_wall_clock(later - before.uptime());
+  after.restart_after(before, before.disk);
   return after.ledger.has_history();
 }
 
@@ -108,8 +110,10 @@ TEST(ADiskThatBootsWithItsClockBehind, HasNoHistory) {
   for (int round = 0; round < 10; ++round) next_seals(keeper);
   for (const Duration later : {Duration(-1h), Duration(50s)}) EXPECT_FALSE(has_history_when_booted(later, keeper));
   Keeper put_on;  // as at a boot, to the end of what it has sealed
+  put_on.wait(keeper.uptime());
+  put_on.set_wall_clock(-keeper.uptime());
   put_on.step_clock(100s);
-  put_on.ledger.load(keeper.disk);
+  put_on.restart_after(keeper, keeper.disk);
   EXPECT_FALSE(put_on.ledger.has_history());
 }
 

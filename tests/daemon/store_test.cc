@@ -8,7 +8,6 @@
 #include <fstream>
 #include <future>
 
-#include "known_bug.h"
 #include "temp_folder.h"
 
 namespace tallymesh {
@@ -206,7 +205,9 @@ TEST_F(DatabaseTest, TakesNeitherAnUnfinishedCommitNorOldFramesForDamage) {
   Database young(other.path());
   young.write({{"a", "1"}});
   const size_t confirmed = fs::file_size(other / "store.db-wal");
+  const std::string count = read_file(other / "commits");
   young.write({{"b", std::string(10'000, 'b')}});
+  write_file(other / "commits", count);  // it is written only once the commit is finished
   for (size_t offset = confirmed; offset < fs::file_size(other / "store.db-wal"); offset += 2039) {
     const std::pair<std::string, size_t> sound{"", 1};
     EXPECT_EQ(start_after_crash(other, [&](const auto& log) { overwrite(log, offset, 4); }), sound) << offset;
@@ -235,8 +236,9 @@ TEST_F(DatabaseTest, KeepsBlameAndPardonsWhateverBecomesOfItsLog) {
     database.write({{key, "1"}});
     for (const auto* value : {"2", "3"}) database.write({{"a", value}});
     for (size_t size = 0; size < fs::file_size(state / "store.db-wal"); size += 2039) {
-      const std::pair<std::string, size_t> whole{"", 2};
-      EXPECT_EQ(start_after_crash(state, [&](const auto& log) { fs::resize_file(log, size); }), whole) << key << size;
+      const auto [damage, left] = start_after_crash(state, [&](const auto& log) { fs::resize_file(log, size); });
+      EXPECT_EQ(left, 2) << key << size;
+      EXPECT_EQ(damage, "it has lost commits") << key << size;
     }
   }
 }
@@ -247,7 +249,7 @@ TEST_F(DatabaseTest, NoticesThatTheEndOfItsLogIsLost) {
   const size_t size = fs::file_size(folder / "store.db-wal");
   database.write({{"b", "1"}});
   const auto found = start_after_crash(folder, [&](const auto& log) { fs::resize_file(log, size); });
-  known_bug("damaged-log", [&] { EXPECT_TRUE(!found.first.empty() || found.second == 2); });
+  EXPECT_TRUE(!found.first.empty() || found.second == 2);
 }
 
 TEST_F(DatabaseTest, NoticesDamageAcrossTheBorderOfItsLastTwoCommits) {
@@ -256,7 +258,30 @@ TEST_F(DatabaseTest, NoticesDamageAcrossTheBorderOfItsLastTwoCommits) {
   const size_t border = fs::file_size(folder / "store.db-wal");
   database.write({{"b", "1"}});
   const auto found = start_after_crash(folder, [&](const auto& log) { overwrite(log, border - 32, 64); });
-  known_bug("damaged-log", [&] { EXPECT_TRUE(!found.first.empty() || found.second == 2); });
+  EXPECT_TRUE(!found.first.empty() || found.second == 2);
+}
+
+TEST_F(DatabaseTest, RaisesTheAlarmForLostCommitsOnce) {
+  Database(folder.path()).write({{"a", "1"}});
+  const std::string earlier = read_file(file);
+  Database(folder.path()).write({{"b", "1"}});
+  write_file(file, earlier);
+  {
+    Database database(folder.path());
+    EXPECT_EQ(database.damage(), "it has lost commits");
+    database.write({});
+  }
+  EXPECT_EQ(Database(folder.path()).damage(), "");
+  EXPECT_EQ(entries_after_restart(), (Entries{{"a", "1"}}));
+}
+
+TEST_F(DatabaseTest, TakesNoDamageToItsCountForDamageToItself) {
+  fill();
+  const std::string count = read_file(folder / "commits");
+  for (size_t offset = 0; offset < count.size(); ++offset) {
+    write_file(folder / "commits", std::string(count).replace(offset, 1, "9"));
+    EXPECT_EQ(Database(folder.path()).damage(), "") << offset;
+  }
 }
 
 TEST_F(DatabaseTest, ItsLogStaysShortAndItsOwnCheckpointsAreNoDamage) {

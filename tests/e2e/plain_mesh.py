@@ -35,6 +35,7 @@ class Router:
         self.address, self.address6 = f"10.{number}.0.1", f"2001:db8:{number}::1"
         self.prefixes = [f"10.{number}.0.0/16", f"2001:db8:{number}::/48"]
         self.host.run(f"ip address add {self.address} dev lo; ip address add {self.address6} dev lo nodad")
+        self.host.run("mount -t tmpfs tmpfs /run/lock")  # of its own, for its mark
         self.config, self.state = folder / "tallyd.yaml", folder / "state"
 
     def start(self, as_service=False):
@@ -91,6 +92,7 @@ class Mesh:
         self.folder, self.routers, self.other_hosts = folder, {}, []
         paths = {"state_dir": "state", "events": "events.jsonl", "control_socket": "control.sock"}
         defaults = {"evidence_dir": "evidence", "routes": ["10.0.0.0/8", "2001:db8::/32"], "log_level": "debug"}
+        defaults |= {"mark": "/run/lock/tallyd.mark", "require_ntp": False}  # nothing says that this machine has NTP
         self.description = {"settings": paths | defaults | settings, "routers": [], "links": []}
         for ends, cost in links.items():
             self.link(*ends.split("-"), cost, ends in over_ipv6)

@@ -6,7 +6,6 @@ import urllib.request
 
 import pytest
 import yaml
-from known_bug import known_bug
 from labs import Lab, scenario_file, tally, wait_until
 from plain_mesh import ask
 from small_mesh import Signer, mesh, pb  # noqa: F401
@@ -52,6 +51,24 @@ def test_an_empty_disk_gives_no_verdicts_until_it_meets_the_mesh(mesh, company):
     mesh.start("b")
     wait_until(lambda: mesh.status("c")["state"] == "running")
     assert 'tallymesh_convicted{culprit="e"} 1' in scrape()
+
+
+def test_a_router_that_waits_exports_only_the_blame_that_is_new_since_its_start(mesh):
+    mesh.plant("e")
+    mesh.await_blame("convicted:e")
+    (old,) = mesh.status("c")["exclusions"]
+    wait_until(lambda: mesh.status("c")["sealed_epoch"] > old["epoch"])
+    for name in "abcdexy":
+        mesh.kill(name)
+        (mesh.memory / name).unlink()
+    scrape = start_with_metrics(mesh, "c")
+    mesh.plant("x")
+    mesh.await_blame("convicted:e", "convicted:x", at="c")
+    text = scrape()
+    assert 'tallymesh_router_state{state="catching_up"} 1' in text and 'tallymesh_convicted{culprit="x"} 1' in text
+    assert 'culprit="e"' not in text and 'verdict="lossy"' not in text
+    answer = tally("show", "exclusions", *mesh.sockets("c"), check=False)
+    assert answer.returncode != 0 and "has stored convicted:x since its start" in answer.stderr
 
 
 def test_a_router_whose_disk_works_again_is_behind_until_it_has_met_a_neighbour(tmp_path):
@@ -118,5 +135,5 @@ def test_a_router_that_ran_alone_stops_answering_once_a_reload_says_that_the_mes
     shutil.copytree(mesh.keys / "routers/n", mesh.folder / "n", dirs_exist_ok=True)
     assert ask(mesh.socket("n"), "reload") == {}
     answer = tally("explain", *mesh.sockets("n"), check=False)
-    with known_bug("lone-router-answers"):
-        assert "No verdict" not in answer.stdout
+    assert "No verdict" not in answer.stdout
+    assert answer.returncode != 0 and mesh.status("n")["state"] == "catching_up"

@@ -332,11 +332,10 @@ TEST(ARollingRestartThatLowersF, LetsNoRouterThatStartsAgainMeanwhileConvictTooS
   EXPECT_EQ(convictions_while_f_is_being_lowered("{at_s: 40, crash: [spare, a, x, b, c, z, out], for_s: 1}"), 0);
 }
 
-// They see just what they would if `far` had been taken out of the mesh.
 TEST(ARollingRestartThatLowersF, LetsNoRoutersThatAllStartAgainBehindACutConvictTooSoon) {
   const size_t convictions = convictions_while_f_is_being_lowered(
       "{at_s: 39, partition: [far], for_s: 8}, {at_s: 40, crash: [spare, a, x, b, c, z, out], for_s: 1}");
-  known_bug("mixed-f", [&] { EXPECT_EQ(convictions, 0); });
+  EXPECT_EQ(convictions, 0);
 }
 
 TEST(ARouterFromAnImageOfBeforeFWasLowered, JudgesByTheLowerOne) {

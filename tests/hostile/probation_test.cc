@@ -49,6 +49,13 @@ TEST_P(AProbation, OfTenMinutesIsNotCutShortByItsAuthorsRestart) {
   EXPECT_EQ(lifted_at(outcome, "unstable:b:z"), kNever);
 }
 
+// Two failures give half a minute. Two more in quick succession make it ten, while the verdict is in force.
+TEST_P(AProbation, ThatHasGrownLongerIsNotCutShortByItsAuthorsRestart) {
+  const Outcome outcome = square(110, cuts(3, 0, 1) + cuts(20, 8, 3) + restarts(55, GetParam()));
+  ASSERT_THAT(outcome.verdicts(), testing::Contains("unstable:b:z"));
+  EXPECT_EQ(lifted_at(outcome, "unstable:b:z"), kNever);
+}
+
 TEST_P(AProbation, OfABadWireIsNotStretchedByItsAuthorsRestart) {
   const Outcome outcome =
       square(90, "{at_s: 1, impair: {links: [[b, z]], wire_loss: 0.2}, for_s: 39}, " + restarts(45, GetParam()));
@@ -59,6 +66,15 @@ TEST(AProbationThatHasBegunAgain, OutlastsItsAuthorsRestart) {
   const Outcome outcome =
       square(130, "{at_s: 1, impair: {links: [[b, z]], wire_loss: 0.2}, for_s: 79}, " + restarts(82, "kept"));
   EXPECT_THAT(lifted_at(outcome, "lossy:b:z"), testing::AllOf(testing::Ge(104), testing::Le(115)));
+}
+
+TEST(AProbationThatHasBegunAgain, IsBegunOnceMoreByARebootButNotByARestart) {
+  const auto lifted_after = [](const std::string& how) {
+    const std::string wire = "{at_s: 1, impair: {links: [[b, z]], wire_loss: 0.2}, for_s: 39}";
+    return lifted_at(square(100, wire + ", {at_s: 55, crash: [b, z], for_s: 1, " + how + "}"), "lossy:b:z");
+  };
+  EXPECT_LE(lifted_after("reboot: false"), 75);
+  EXPECT_THAT(lifted_after("reboot: true"), testing::AllOf(testing::Ge(85), testing::Le(95)));
 }
 
 TEST(AProbationOfTenMinutes, OutlastsAStepOfItsAuthorsClocks) {
@@ -97,7 +113,7 @@ TEST(AProbationThatHasBegunAgain, OutlastsTheReturnOfAnOldDisk) {
   audit::ProbationBook book(self, clock, keeper.ledger, after);
   book.load(backup);
   book.review();
-  known_bug("restart-changes-probation", [&] { EXPECT_TRUE(after.is_on_probation(link)); });
+  EXPECT_TRUE(after.is_on_probation(link));
 }
 
 }  // namespace

@@ -26,6 +26,8 @@ class Row {
       disk[key] = value;
       ++writes[key];
     }
+    void mark_store() override { has_mark = true; }
+    void erase_mark() override { has_mark = false; }
     void log(const pb::Event& event) override {
       if (event.event() == "stalled") stalls.push_back(event.detail());
       if (event.event() == "alarm") alarms.push_back(event.detail());
@@ -42,6 +44,7 @@ class Row {
     std::vector<std::string> alarms;
     std::vector<std::string> stalls;
     size_t delivered = 0;
+    bool has_mark = false;
     std::map<std::string, size_t> writes;
     std::map<std::string, std::string> disk;  // a boot has only what is put into `start`
     bool is_paused = false;                   // and what is sent to it is lost
@@ -88,8 +91,9 @@ class Row {
     Node& node = nodes[id];
     if (node.amend) node.amend(terms);
     node.wire = nullptr;
-    node.router.emplace(RouterConfig{operator_key.public_key(), seed, issue_certificate(terms, operator_key)},
-                        node.start, node, node.stage);
+    RouterConfig config{operator_key.public_key(), seed, issue_certificate(terms, operator_key)};
+    config.requires_ntp = false;  // no clock here is synchronised
+    node.router.emplace(config, node.start, node, node.stage);
     node.inputs.resize(inputs);
     for (const auto& input : node.inputs) input(*node.router);
     node.written.reset();

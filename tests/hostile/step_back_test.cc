@@ -1,4 +1,6 @@
 // A mesh whose clocks go back meets its epochs again, and a liar only says so.
+#include <ranges>
+
 #include "hostile/open_bugs.h"
 
 namespace tallymesh::attack {
@@ -43,16 +45,23 @@ TEST(AMeshThatGoesBackTwelveMinutesAndKeepsOneDisk, SealsNoEpochAgain) {
   EXPECT_GT(outcome.epochs_sealed_since(1460), 5);
 }
 
-// It sees just what a new mesh would.
-TEST(AMeshThatGoesBackAndKeepsNoDisk, SealsNoEpochAgain) {
-  const Outcome outcome = play(triangle_with_a_tail(50, R"(
+// How often the routers, all together, sealed the epoch that they sealed most often.
+size_t most_seals_when_no_disk_is_kept(bool requires_ntp) {
+  scenario::Scenario scenario = triangle_with_a_tail(50, R"(
     {at_s: 25, clock_step: {routers: [a, b, c, tail], by_ms: -20000}},
-    {at_s: 25, crash: [a, b, c, tail], for_s: 1, disk: empty})"),
-                               kAgreement);
+    {at_s: 25, crash: [a, b, c, tail], for_s: 1, disk: empty})");
+  scenario.protocol.requires_ntp = requires_ntp;
   std::map<Epoch, size_t> seals;
-  for (const auto& [t, event] : outcome.events("epoch")) ++seals[event.epoch()];
-  known_bug("empty-disk-seals-twice",
-            [&] { EXPECT_THAT(seals, testing::Each(testing::Pair(testing::_, testing::Le(4)))); });
+  for (const auto& [t, event] : play(scenario, kAgreement).events("epoch")) ++seals[event.epoch()];
+  return std::ranges::max(seals | std::views::values);
+}
+
+TEST(AMeshThatGoesBackAndKeepsNoDisk, SealsNoEpochAgain) { EXPECT_LE(most_seals_when_no_disk_is_kept(true), 4); }
+
+// It sees just what a new mesh would.
+TEST(AMeshThatGoesBackAndKeepsNoDisk, SealsNoEpochAgainThoughItDoesWithoutNtp) {
+  const size_t seals = most_seals_when_no_disk_is_kept(false);
+  known_bug("empty-disk-seals-twice", [&] { EXPECT_LE(seals, 4); });
 }
 
 TEST(AMeshWhoseClocksWentBack, GoesOnSealing) { EXPECT_GT(play(load("clock-step-back")).epochs_sealed_since(660), 0); }

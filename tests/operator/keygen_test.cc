@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "known_bug.h"
 #include "operator/daemon_config.h"
 #include "operator/key_files.h"
 #include "temp_folder.h"
@@ -370,37 +369,14 @@ std::string line_of(int size) {
   return routers + links;
 }
 
-TEST_F(KeygenTest, LetsNoTwoRoutersPassForMostOfAMeshThatHasGrownToFive) {
-  run(line_of(3));
-  run(line_of(5));
-  known_bug("stale-mesh-size", [&] { EXPECT_GE(certificate("a").mesh_size(), 2 * 2); });
-}
-
-TEST_F(KeygenTest, LetsThreeRoutersPassForMostOfAMeshThatHasShrunkToFour) {
-  run(line_of(6));
-  run(line_of(4));
-  known_bug("stale-mesh-size", [&] { EXPECT_LT(certificate("a").mesh_size(), 2 * 3); });
-}
-
-TEST_F(KeygenTest, GivesANewKeyThePresentSizeOfTheMesh) {
-  run(line_of(6));
-  run(line_of(4));
-  replace_key(folder.path(), "a", {});
-  EXPECT_EQ(certificate("a").mesh_size(), 4);
-}
-
-// The folder cannot tell that the last four were never installed.
-TEST_F(KeygenTest, GivesANewKeyNoSizeThatIsOnlyPlanned) {
-  run(line_of(4));
-  run(line_of(8));
-  replace_key(folder.path(), "a", {});
-  known_bug("stale-mesh-size", [&] { EXPECT_LT(certificate("a").mesh_size(), 2 * 4); });
-}
-
-TEST_F(KeygenTest, GivesANewKeyNoSizeOfAPlanThatWasTakenBack) {
-  for (const int size : {4, 8, 4}) run(line_of(size));
-  replace_key(folder.path(), "a", {});
-  EXPECT_EQ(certificate("a").mesh_size(), 4);
+// Or a mesh that is all there would wait for the operator after every power cut.
+TEST_F(KeygenTest, LeavesEveryRouterASizeOfWhichTheWholeMeshIsOverHalf) {
+  for (const int size : {9, 8, 7, 6, 5, 4, 3, 2, 1, 2, 3, 4, 8, 4}) {
+    run(line_of(size));
+    replace_key(folder.path(), "a", {});
+    EXPECT_LT(certificate("a").mesh_size(), 2 * size);
+    EXPECT_GT(2 * certificate("a").mesh_size(), size);
+  }
 }
 
 // Without a date, empty disks may take the mesh for new for ever.

@@ -10,6 +10,14 @@ void ProbationBook::load(const std::map<std::string, std::string>& stored) {
   if (entry == stored.end() || !wire::parse(envelope, as_bytes(entry->second))) return;
   earlier_ = wire::open<pb::KeptProbations>(envelope, self_.key.public_key()).value_or(pb::KeptProbations());
   saved_ = entry->second;
+  if (!ledger_.is_whole()) begin_again();
+}
+
+// The book may be a backup's, and offences may have begun each probation again at any time until this start. It leaves
+// the disk at once, or a restart that comes before the first review would take it for the present one.
+void ProbationBook::begin_again() {
+  ledger_.store_aside(verdict::Ledger::kProbationsKey, "");
+  doubted_until_ = clock_.now() - 1s;  // a review comes up to a second after a probation's end
 }
 
 void ProbationBook::forgive(RouterId router) {
@@ -29,6 +37,21 @@ void ProbationBook::review() {
   const std::vector<Route> passed = penalty_.review(declared);
   if (ledger_.may_store_aside()) save(declared);
   for (const Route& segment : passed) ledger_.lift(segment);
+  sign_longer_ones(declared);
+}
+
+// A disk that is lost, or older than the change, has only the declaration to go by. A probation that merely begins
+// again is about as long as was signed, and one that grows at least doubles.
+void ProbationBook::sign_longer_ones(std::span<const verdict::Declaration> declared) {
+  std::map<Route, const verdict::Declaration*> longest;  // a segment may stand in two slots
+  for (const verdict::Declaration& one : declared) {
+    const verdict::Declaration*& known = longest[one.segment];
+    if (!known || one.probation > known->probation) known = &one;
+  }
+  for (const auto& [segment, one] : longest) {
+    const Duration left = penalty_.probation_of(segment).until - clock_.now();
+    if (one->probation > 0s && left > one->probation * 3 / 2) ledger_.renew(*one);
+  }
 }
 
 // If the clock has gone back, no time has passed since the book was written.
@@ -39,7 +62,9 @@ void ProbationBook::resume(std::span<const verdict::Declaration> declared) {
     const auto declaration = std::ranges::find_if(
         declared, [&](const auto& one) { return std::ranges::equal(one.segment, kept.segment(), {}, number); });
     if (declaration == declared.end()) continue;
-    const Instant until = clock_.now() + std::max<Duration>(MeshTime(kept.until() * 1s) - today, 0s);
+    Instant until = clock_.now() + std::max<Duration>(MeshTime(kept.until() * 1s) - today, 0s);
+    const bool is_forgiven = kept.until() == 0;
+    if (doubted_until_ && !is_forgiven) until = std::max(until, *doubted_until_ + kept.length_s() * 1s);
     penalty_.resume(declaration->segment, {.verdicts = static_cast<int>(kept.verdicts()),
                                            .length = kept.length_s() * 1s,
                                            .until = until,

@@ -1,5 +1,6 @@
 // A declaration says how long its probation was when it was signed. Offences begin that again without a new record, so
 // the author keeps the present figures on its disk, and a restart neither ends a probation nor stretches it.
+// A store that is not proven whole may lack the last offences, so there each probation begins again.
 #pragma once
 
 #include "audit/penalty.h"
@@ -19,15 +20,18 @@ class ProbationBook {
   void review();
 
  private:
+  void begin_again();
   void resume(std::span<const verdict::Declaration> declared);
+  void sign_longer_ones(std::span<const verdict::Declaration> declared);
   void save(std::span<const verdict::Declaration> declared);
 
   const wire::Self& self_;
   const Clock& clock_;
   verdict::Ledger& ledger_;
   Penalty& penalty_;
-  pb::KeptProbations earlier_;  // until they are resumed
-  std::string saved_;           // without its date
+  pb::KeptProbations earlier_;            // until they are resumed
+  std::optional<Instant> doubted_until_;  // the book may lack offences until then
+  std::string saved_;                     // without its date
 };
 
 }  // namespace tallymesh::audit

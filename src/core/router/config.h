@@ -38,6 +38,9 @@ struct RouterConfig {
   // 300 packets/s: 2.3 to 2.4% against 1.7 to 1.9%). Turn it on for a first deployment, or as a baseline.
   // See journal/steering.md and journal/incident-drill.md.
   bool observe_only = false;
+  // Whether a mesh that was down as a whole begins to seal by itself only at a host whose clock is synchronised.
+  // Without that, one whose disks and clocks have all gone back seals old epochs again. See journal/whole-stores.md.
+  bool requires_ntp = true;
   // For the test bed: no reports and no traces, so that the segment summaries can be seen to work by themselves.
   // What it saves in control traffic was not measured. Off, because an attacker that makes excuses then lasts 17 to
   // 28 s, and a silent one 35 s. Turn it on only to test the summaries. See journal/summaries.md.
@@ -57,9 +60,11 @@ size_t customer_mtu(size_t datagram_bytes);
 std::string check_config(const RouterConfig& config);
 
 struct Boot {
-  // A snapshot of memory holds the mark. So the mark is void once the wall clock has been set by more than this since
-  // the last seal.
-  static constexpr Duration kLargestClockShift = 10s;
+  // A snapshot of memory holds the mark. So it is void if the wall clock, less the monotonic clock, has moved by over
+  // 10 s since the last seal, as it does when the clock of a restored machine is put right.
+  static bool is_mark_valid(Duration marked_offset, Duration offset) {
+    return std::chrono::abs(offset - marked_offset) <= 10s;
+  }
 
   crypto::Secret seed{};  // fresh for every start: the router's only source of randomness
   Instant now;

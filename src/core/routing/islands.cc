@@ -4,20 +4,33 @@
 #include <queue>
 
 namespace tallymesh::routing {
+namespace {
 
-std::vector<RouterId> joined_to(const Topology& topology, RouterId router, const IsLeftOut& is_left_out) {
+template <typename MayCross>
+std::vector<RouterId> reached_from(const Topology& topology, RouterId router, MayCross may_cross) {
   std::vector<bool> seen(topology.size());
   std::vector<RouterId> members{router};
   for (size_t next = 0; next < members.size(); ++next) {
     for (const Edge& edge : topology.node(members[next]).edges) {
-      if (!edge.up || edge.to == router || seen[number(edge.to)]) continue;
-      if (is_left_out && is_left_out(members[next], edge.to)) continue;
+      if (edge.to == router || seen[number(edge.to)] || !may_cross(members[next], edge)) continue;
       seen[number(edge.to)] = true;
       members.push_back(edge.to);
     }
   }
   std::ranges::sort(members);
   return members;
+}
+
+}  // namespace
+
+std::vector<RouterId> joined_to(const Topology& topology, RouterId router, const IsLeftOut& is_left_out) {
+  return reached_from(topology, router, [&](RouterId from, const Edge& edge) {
+    return edge.up && !(is_left_out && is_left_out(from, edge.to));
+  });
+}
+
+std::vector<RouterId> certified_from(const Topology& topology, RouterId router) {
+  return reached_from(topology, router, [](RouterId, const Edge&) { return true; });
 }
 
 std::vector<link::Island> islands_of(const Topology& topology, std::span<const RouterId> routers,

@@ -13,6 +13,10 @@ using IsLeftOut = std::function<bool(RouterId, RouterId)>;  // of a link, which 
 // The island of `router`, in the order of their ids.
 std::vector<RouterId> joined_to(const Topology& topology, RouterId router, const IsLeftOut& is_left_out = {});
 
+// All that certified links lead to from `router`, up or not and however far, in the order of their ids. Those at the
+// edge of the map have no certificate in it.
+std::vector<RouterId> certified_from(const Topology& topology, RouterId router);
+
 // One for each of `routers`.
 std::vector<link::Island> islands_of(const Topology& topology, std::span<const RouterId> routers,
                                      const IsLeftOut& is_left_out = {});

@@ -1,0 +1,81 @@
+# A router proves that its store is whole, or it catches up
+
+**Decision.** A mark on tmpfs proves after a restart that the store is no backup. A router without that proof takes a neighbour's word. If no router has it, the mesh
+waits until nobody is left to ask, or for `tally resume`. [The protocol](../docs/protocol.md#epochs) has the rule, and [the guide](../docs/operating.md#when-the-whole-mesh-has-been-down) what to do.
+
+## The problem
+
+Eight bugs had one cause: a router guessed whether it had forgotten something. It guessed from a clock (a disk that had sealed in the last 10 s was current), from a head count (most of the mesh could not all have forgotten),
+and from SQLite's log (a bad frame with commits behind it was damage). Each guess had a test that showed routers sealing, or answering, without a verdict that had been confirmed.
+
+| bug | now |
+|---|---|
+| [damaged-log](bugs/damaged-log.md), [restart-changes-probation](bugs/restart-changes-probation.md), [mixed-f](bugs/mixed-f.md), [lone-router-answers](bugs/lone-router-answers.md) | fixed |
+| [old-pair-votes](bugs/old-pair-votes.md) | left: a snapshot of memory that nothing gives away |
+| [empty-pair-votes](bugs/empty-pair-votes.md) | left: they forward; and a liar's word, to one that hears nobody else |
+| [stale-mesh-size](bugs/stale-mesh-size.md) | left: an earlier, smaller mesh with its old certificates |
+| [empty-disk-seals-twice](bugs/empty-disk-seals-twice.md) | left: the operator waives or overrides the clock |
+| [waits-for-the-operator](bugs/waits-for-the-operator.md) | new: the price |
+
+## The options
+
+The figures of this table are from a prototype in the simulator.
+
+| option | what it gave |
+|---|---|
+| The 10 s rule and most of the mesh | Two backups from 4 s ago sealed 11 epochs behind a cut. A site that was merely stopped for 11 s sealed nothing |
+| Every restart counts as an old disk, with no mark | Mends two tests, and breaks four: two sites that restart behind a cut, and two probations |
+| A founding command for every mesh | Does not help with backups, and breaks the guide and every rig. It survives as `tally resume` |
+| A hash-chained roster, or leases | An operator's folder from a backup forks the chain. A lease lapses behind a cut, which reverses a verdict without evidence |
+| **The mark, and closed islands** | The backups seal 0 epochs, and the stopped site seals. With one router of seven away after a power cut the rest seal 0 epochs, where they sealed 877 |
+
+## What each part gains by itself
+
+| part | without it |
+|---|---|
+| The mark's count | A backup from one commit ago is whole (`AStore.IsNotWholeAsABackup…`) |
+| Its id of the run | A copy that has gone its own way, and is further on, is whole (model: `NO_RUN`) |
+| Its clock offset | A snapshot of any age is whole once `tallyd` restarts (model: `NO_CLOCK`) |
+| The count beside the store | A log that has lost its end raises no alarm. It costs one unsynced write for each commit, and one sync with the next pulse, which an idle router does not pay |
+| Closed, in place of most | Three of five seal without the other two's verdicts (model: `MAJORITY`) |
+| Closed for Δ and the crossing time | The news of a link overtakes a conviction (model: `NO_WAIT`). It delays the first `running` of a cold start by 3 s; `tally` waits that out |
+| Over half of `mesh_size` | One gateway's old certificate closes a site |
+| A synchronised clock | A mesh whose disks and clocks all went back seals its epochs again |
+| `f` falls only on a full map | Routers that restart behind a cut convict by the lower figure, and take that back |
+| A probation that grows is signed anew | An author with an empty disk lifts a verdict of 10 minutes after 30 s |
+
+A waiting router walks its map twice, at most five times a second, and only when the map has changed. A router that has a history never does. One survey takes 0.12 ms at 640 routers and 0.73 ms at 3,200, with 28 links each, on one core of an EPYC.
+
+## Wrong guesses
+
+- **One id for as long as the store stays whole.** That would have kept the proof when a process dies between its first commit and the mark. Spin found the hole in 15 steps: a commit that was never confirmed is copied, and lost;
+  the next run makes another with the same count; the copy comes back, and fits. So each run draws its own id.
+- **A table for the count.** It moved the pages of the file, and a cut in the middle then gave a row of junk. The two words of SQLite's header that belong to the application need no change of schema, so old stores are simply at commit 0.
+- **Advertisements behind records,** so that no link is heard of before what crossed it. A liar's records could then delay the news of a failed link. The wait does the same for nothing.
+- **A store that is not whole forgets its `f`.** While `f` is being raised, a reboot behind a cut would return a router to the lower figure, and could blame a correct one.
+
+## Choices that the design left open
+
+- `tally keygen` still leaves a certificate's size alone when a router comes or goes elsewhere, as row 47 demands. It renews all of them when the mesh has doubled or halved: from there on the whole mesh would no longer be over half of it.
+- A router that restarts with an `f` which its map does not bear out is `catching_up` even if its store is whole. The mesh may have lowered `f` while it was down. `tally resume` lets that one router seal by the higher figure.
+- A retired router is not waited for, since no certificate links to it. Nor is one whose certificate in the map has a dead key. A pardon does not say whether a new key was given out, so a router with no certificate in the map is waited for even if it has one.
+- The simulator says `tally resume` to one router of its new mesh, as the guide does. Waiting for the island moved second 0 by 3.3 s against every timer, and so changed scenarios that aim at one. The lab waits.
+- The mark lies beside the control socket, so configurations of 0.1.0 need no change.
+
+## Edited tests
+
+| test | before | now | why it is as strict |
+|---|---|---|---|
+| `NoticesThatTheEndOfItsLogIsLost`, `NoticesDamageAcrossTheBorder…`, `AProbationThatHasBegunAgain.OutlastsTheReturnOfAnOldDisk`, `…LetsNoRoutersThatAllStartAgainBehindACut…`, `EmptyDisksThatAreMostOfAMeshInItsFirstWeek` | expected to fail | must pass | The checks are unchanged |
+| `AMeshThatGoesBackAndKeepsNoDisk` | expected to fail | must pass; a copy with `require_ntp: false` is expected to fail | The same scenario and limit |
+| `test_a_router_that_ran_alone…` | expected to fail | must pass, and be `catching_up` | It demands more |
+| `TakesNeitherAnUnfinishedCommit…` | no alarm when the last commit is lost | the same, with the count put back | The count is written only after a commit has finished |
+| `KeepsBlameAndPardonsWhateverBecomesOfItsLog` | blame survives every cut, with no alarm | blame survives every cut, with the alarm | Confirmed commits were lost, so silence was the bug |
+| `TwoDisksFromAMomentAgo…` | kept disks stood for backups; expected to fail | real copies, a cut at 3 s and a crash at 4 s; must pass | The old rule sealed 11 epochs there |
+| `TwoOldDisksThatReachOnlyEachOther`, `OldDisksThatOutnumber…`, `AnOldDiskBehindACut` | a crash of 15 or 16 s stood for an old disk | the same crash is a reboot | The same demands. `ASiteWhoseDaemonsRestartBehindACut` has the restart |
+| `TwoRoutersOfAMeshThatHas{GrownToFive,ShrunkToThree}`, `…IsCalledNewWithThree` | the first sealed nothing; the others sealed by themselves | `TwoRoutersOfAMeshThatHasChanged`: no seal and the alarm, then seals after `resume` | Stricter on row 26, and looser on row 18, which is listed |
+| `ANewMesh.SealsAlthoughSomeOfItsRoutersNeverStart` | passed because those routers did start first | `AMeshOfWhichOneRouterStaysOff` with empty disks: as the row above | Likewise |
+| `KeygenTest.LetsNoTwoRoutersPassForMost…`, `.LetsThreeRoutersPassForMost…`, `.GivesANewKeyNoSizeThatIsOnlyPlanned` | sizes in certificates; expected to fail | three runs of real routers in `test_resume.py` | The minority seals nothing, and the majority does after `resume` |
+| `KeygenTest.GivesANewKeyThePresentSize…`, `.GivesANewKeyNoSizeOfAPlan…` | a new key got the exact size, which all routers then took | `.LeavesEveryRouterASizeOfWhichTheWholeMeshIsOverHalf` | No router reads another's size any more |
+| `Ledger.HasNoHistoryFromAnOldDisk…`, `…FromATornDisk…`, `.GainsNoHistoryFromHearing…`, `.HasAHistoryIfItsDiskShows…` (now `…AfterARestartIfItHasSealed`), `ADiskThatOnceSealed…`, `ADiskThatBootsWithItsClockBehind` | a history by the 10 s rule | every case, the refusing ones too, starts with the earlier run's mark | The same outcomes at the same clocks |
+| The rigs: `Row`, `small_mesh.py`, `plain_mesh.py`, `test_upgrades.py`, and `promises/mesh.py` | | `require_ntp: false`. The two Python meshes keep their marks on tmpfs, and `SmallMesh` waits until all are `running`. The promises' rig deletes the mark when it cuts a router's power | Their clocks are not synchronised. No check changed |

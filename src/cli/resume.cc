@@ -1,0 +1,79 @@
+// `tally resume`: the operator's word to a router that waits because no store is proven whole. See router/history.h.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/incident/story.h"
+#include "cli/output.h"
+#include "cli/target.h"
+#include "operator/bad_input.h"
+
+namespace tallymesh::cli {
+namespace {
+
+// For a router that has only just started, to meet its neighbours; and then for the order to take effect.
+constexpr Duration kResumePatience = 5s;
+
+struct ResumeRequest {
+  std::string router;
+  // Resumes a router that reaches no more than half of the mesh, which then seals and answers at once. Off, because the
+  // larger side is probably running, with verdicts that this side lacks. Turn it on if the rest is down for good, or a
+  // site must work by itself. See journal/whole-stores.md.
+  bool despite_partition = false;
+};
+
+// The first status that is `wanted`, or the last if none is in time.
+pb::Status await_status(const incident::Contact& router, const std::function<bool(const pb::Status&)>& wanted) {
+  const auto deadline = std::chrono::steady_clock::now() + kResumePatience;
+  for (;; std::this_thread::sleep_for(100ms)) {
+    pb::Status status = incident::status_in(router.client.status());
+    if (wanted(status) || std::chrono::steady_clock::now() > deadline) return status;
+  }
+}
+
+bool is_running(const pb::Status& status) { return status.state() == "running"; }
+
+void resume(const ResumeRequest& request, const Target& target) {
+  const incident::Mesh mesh = target.whole_mesh();
+  if (request.router.empty() && mesh.contacts().size() != 1) throw BadInput("name one router: tally resume ROUTER");
+  const incident::Contact& router = request.router.empty() ? mesh.contacts()[0] : mesh.contact(request.router);
+  const pb::Status before = await_status(router, [](const pb::Status& status) {
+    const bool has_met_all = status.reachable_routers() > 1 && status.waits_for().empty();
+    return is_running(status) ||
+           (!status.is_resuming() && (has_met_all || status.uptime_s() > seconds(kResumePatience)));
+  });
+  if (is_running(before)) return print_line(fmt::format("{} is running: there is nothing to resume.", router.name));
+  if (before.state() == "failed") throw ControlError(router.name + " cannot write its ledger; mend its disk first");
+  if (!before.waits_for().empty()) {
+    const incident::Names missing(before.waits_for().begin(), before.waits_for().end());
+    print_line(fmt::format("{} waits for {}.", router.name, incident::in_words(missing, missing.size())));
+  }
+  try {
+    router.client.call({{"command", "resume"}, {"despite_partition", request.despite_partition}});
+  } catch (const Unreachable&) {
+    throw;
+  } catch (const ControlError& refusal) {
+    throw BadInput(fmt::format("{} is not resumed: {}", router.name, refusal.what()));
+  }
+  if (!is_running(await_status(router, is_running)))
+    throw ControlError(router.name + " has taken the order, but is not running yet; see `tally show neighbors`");
+  print_line(fmt::format(
+      "{} seals and answers again, and tells the routers that it reaches.{}", router.name,
+      before.waits_for().empty() ? "" : " Verdicts that only the others hold are missing until they are back."));
+}
+
+}  // namespace
+
+void add_resume_command(CLI::App& app, int& /*status*/) {
+  CLI::App* command = add_command(
+      app, "resume", "Let a mesh that is new, or was down as a whole, seal and answer without waiting for every router",
+      "tally resume");
+  auto request = std::make_shared<ResumeRequest>();
+  command->add_option("ROUTER", request->router, "Any one that is waiting; this host's own if it is left out");
+  command->add_flag("--despite-partition", request->despite_partition,
+                    "Even if it reaches no more than half of the mesh");
+  command->callback([request, target = add_target(*command)] { resume(*request, *target); });
+}
+
+}  // namespace tallymesh::cli

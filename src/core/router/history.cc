@@ -1,0 +1,159 @@
+#include "router/history.h"
+
+#include <fmt/format.h>
+
+#include "routing/islands.h"
+
+namespace tallymesh {
+namespace {
+
+// Before the operator is told. Routers that start together take some seconds to meet. In a closed island, another
+// router may be able to begin the history, and its word has to come round.
+constexpr Duration kPatienceWithRouters = 20s;
+constexpr Duration kPatienceWhenClosed = 2 * limits::kDelta * 1s;
+
+constexpr size_t kMostNamedInAlarm = 10;
+constexpr size_t kMostNamedInStatus = 64;
+
+// True once, when its time has come.
+bool rings(std::optional<Instant>& alarm_at, Instant now) {
+  return alarm_at && now >= *alarm_at && std::exchange(alarm_at, std::nullopt);
+}
+
+}  // namespace
+
+void History::load() { set_f_in_doubt(ledger_.f() > self_.certificate.max_compromised); }
+
+void History::on_restore() {
+  ledger_.on_restore();
+  is_resumed_ = has_run_ = false;
+  surveyed_.reset();
+  level_at_.reset();
+  obstacle_ = Obstacle::kNone;
+}
+
+void History::poll() {
+  has_run_ |= is_known();
+  if (rings(f_alarm_at_, clock_.now())) {
+    journal_.note("alarm", fmt::format("it keeps max_compromised at {}{}, as it has no certificate of {}: start those "
+                                       "routers, or take them out of the mesh file",
+                                       ledger_.f(), is_known() ? "" : " and seals nothing", in_words(uncertified_)));
+  }
+  if (ledger_.has_history()) return;
+  if (is_resumed_) return ledger_sync_.gain_history();
+  if (!surveys_.due(clock_.now())) return;
+  if (surveyed_ != revision()) survey();
+  if (const Obstacle found = find_obstacle(); std::exchange(obstacle_, found) != found)
+    alarm_at_ = level_at_ ? *level_at_ + kPatienceWhenClosed : clock_.now() + kPatienceWithRouters;
+  if (obstacle_ == Obstacle::kNone && clock_.now() >= level_at_) return ledger_sync_.gain_history();
+  if (obstacle_ != Obstacle::kNone && rings(alarm_at_, clock_.now())) journal_.note("alarm", alarm_for(obstacle_));
+}
+
+// The news of a link can overtake the records that crossed it, so the island must stay closed until those are here.
+void History::survey() {
+  surveyed_ = revision();
+  const std::vector<RouterId> island = routing::joined_to(topology_, self_.id());
+  away_ = awaited([&](RouterId router) { return std::ranges::binary_search(island, router); });
+  if (std::exchange(joined_, island.size()) != island.size() || !away_.empty()) level_at_.reset();
+  if (away_.empty() && !level_at_)
+    level_at_ = clock_.now() + limits::kDelta * 1s + routing::crossing_time(topology_, self_.id());
+}
+
+// A router whose key is dead has nothing to tell, though those behind it may.
+std::vector<RouterId> History::awaited(const std::function<bool(RouterId)>& is_here) const {
+  std::vector<RouterId> routers = routing::certified_from(topology_, self_.id());
+  std::erase_if(routers, [&](RouterId router) {
+    const wire::Certificate* certificate = topology_.certificate(router);
+    return is_here(router) || (certificate && ledger_.excluded().is_dead_key(router, certificate->generation));
+  });
+  return routers;
+}
+
+History::Obstacle History::find_obstacle() const {
+  if (!away_.empty()) return Obstacle::kRoutersAway;
+  // One gateway could close a site, by showing its certificate from before the site was linked.
+  if (2 * joined_ <= self_.certificate.mesh_size) return Obstacle::kTooFew;
+  // Empty disks look alike, whether the mesh is new or they were lost. Only the operator can tell.
+  const int64_t founded = self_.certificate.founded;
+  const bool may_be_new = founded == 0 || std::abs(founded - clock_.epoch()) < limits::kFoundingTime;
+  if (!ledger_.had_history() && !may_be_new) return Obstacle::kEmptyDisk;
+  // If every disk and every clock has gone back, nothing else shows that these seconds have been sealed before.
+  const bool is_on_time = clock_.is_wall_synchronised() && std::chrono::abs(clock_.adjusted()) <= limits::kDelta * 1s;
+  return requires_ntp_ && !is_on_time ? Obstacle::kClock : Obstacle::kNone;
+}
+
+std::string History::alarm_for(Obstacle obstacle) const {
+  constexpr std::string_view kState = "it forwards, but may lack verdicts, and neither seals nor answers";
+  switch (obstacle) {
+    case Obstacle::kRoutersAway:
+      return fmt::format("{}: it cannot reach {}, which may hold some. Bring them back, or run `tally resume`", kState,
+                         in_words(away_));
+    case Obstacle::kTooFew:
+      return fmt::format(
+          "{}: certified links join it to {} of about {} routers. Link it to the rest, or run `tally resume`", kState,
+          joined_, self_.certificate.mesh_size);
+    case Obstacle::kEmptyDisk:
+      return fmt::format(
+          "{}: its disk is empty, and no router has kept the ledger. If the mesh is new, or the ledger is lost for "
+          "good, run `tally resume`",
+          kState);
+    case Obstacle::kClock:
+    case Obstacle::kNone:
+      break;
+  }
+  return fmt::format(
+      "{}: no router has stayed up, and this host's clock is not synchronised, or not with the mesh's. Check the "
+      "time, and run `tally resume`; hosts without NTP need `require_ntp: false`",
+      kState);
+}
+
+std::string History::in_words(std::span<const RouterId> routers) const {
+  std::string words;
+  for (const RouterId router : routers.first(std::min(routers.size(), kMostNamedInAlarm)))
+    words += (words.empty() ? "" : ", ") + topology_.name_of(router);
+  if (routers.size() > kMostNamedInAlarm) words += fmt::format(" and {} more", routers.size() - kMostNamedInAlarm);
+  return words;
+}
+
+std::vector<std::string> History::waits_for() const {
+  const std::span<const RouterId> routers = ledger_.has_history() ? uncertified_ : away_;
+  std::vector<std::string> names;
+  for (const RouterId router : routers.first(std::min(routers.size(), kMostNamedInStatus)))
+    names.push_back(topology_.name_of(router));
+  return names;
+}
+
+std::string History::resume(bool despite_partition) {
+  survey();
+  const size_t all = std::max<size_t>(joined_ + away_.size(), self_.certificate.mesh_size);
+  if (!despite_partition && 2 * joined_ <= all) {
+    return fmt::format(
+        "it reaches only {} of about {} routers, and the rest may be running, with verdicts that it lacks; resume a "
+        "router on the larger side, or take the risk with --despite-partition",
+        joined_, all);
+  }
+  is_resumed_ = true;
+  journal_.note("resumed", fmt::format("by the operator, with {} of about {} routers{}", joined_, all,
+                                       away_.empty() ? "" : ", and without " + in_words(away_)));
+  return {};
+}
+
+bool History::weigh_f(size_t f) {
+  if (f >= ledger_.f()) {
+    uncertified_.clear();
+    certificates_seen_.reset();
+  } else if (std::exchange(certificates_seen_, topology_.certificates_seen()) != topology_.certificates_seen()) {
+    uncertified_ = awaited([&](RouterId router) { return topology_.certificate(router) != nullptr; });
+  }
+  set_f_in_doubt(!uncertified_.empty());
+  return !is_f_in_doubt_;
+}
+
+// A neighbour with an empty disk would take the history, and seal by the lower f.
+void History::set_f_in_doubt(bool is_in_doubt) {
+  if (std::exchange(is_f_in_doubt_, is_in_doubt) == is_in_doubt) return;
+  ledger_sync_.withhold_history(is_in_doubt);
+  f_alarm_at_ = is_in_doubt ? std::optional(clock_.now() + kPatienceWithRouters) : std::nullopt;
+}
+
+}  // namespace tallymesh
