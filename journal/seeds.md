@@ -1,5 +1,94 @@
 # Tests that do not pass by luck
 
-About 20 pinned scenarios failed on a large share of other seeds, so one extra random draw turned eight tests red.
-Each such scenario now runs on 20 seeds, and is judged by how often it fails, against a count recorded from d0ea2076.
-The counts are in `tests/sim/expected-failures.txt`, and the bounds in `tests/recorded_rate.h`.
+A simulated run repeats exactly, but any change to the router redraws it. A pinned scenario that fails on a third of all
+seeds therefore tests its seed. One extra random draw turned eight tests of d0ea2076 red, and each was "mended" by editing the list of expected failures.
+
+**Decision.** A scenario that has been seen to fail runs on 20 seeds, and is judged by how often it fails, against a count recorded from d0ea2076.
+Each part of the core has its own random stream. **The aim of under 1% false alarms is met for the counted tests, and missed for the whole gate:** see [what is left](#what-is-left).
+
+## What d0ea2076 does
+
+Some 9,300 runs of its 299 pinned scenarios, of two kinds. *Other seeds:* 19 for each regression file, 8 for each random scenario, and 38 to 100 for those that had failed.
+*Redraws:* the own seed ten times, with only the routers' random stream salted, which is what a harmless change does.
+
+- A redraw changes the outcome of 7 to 13 scenarios, and never of none.
+- 30 scenarios fail on their own seed in some redraw, on average in 45% of them. Other seeds predict that badly: `seed-7034899` fails 9 of 11 runs on its own, and on next to no other.
+- No run blamed a correct router or lost a verdict.
+- **`stored-beyond-the-horizon` breaks "epochs agree" on 15 of 57 other seeds**, and in no redraw of its own. That is [empty-disk-seals-twice](bugs/empty-disk-seals-twice.md). It gets no allowance, and stays pinned as it was.
+- New: [unstable-after-a-step](bugs/unstable-after-a-step.md). `seed-9001232` called a sound segment `lossy` on one seed of 19, which was not traced.
+
+The record in `tests/sim/expected-failures.txt` is of seeds 1001 to 1019 and those from 1 up, as many as there was CPU for. 200 were meant. A line's bug is that of its symptom, and few runs were traced.
+
+## The rule
+
+| test | fails if | false alarms, by the record |
+|---|---|---|
+| any run | blame, durability or agreement breaks, or the own seed breaks a check without a line | none known |
+| each of 44 lines | its count on 20 seeds is beyond the 99.99% bound | 0.2% for all |
+| each of four checks | the sum over its lines is beyond the 99.9% bound | under 0.4% |
+| checks without a line | more than two of the 800 further runs break one | about 0.2%, from three such runs in 2,200 |
+| each of nine bugs | it shows on no seed, of up to 300 | about 0.3% |
+
+The bounds are beta-binomial, since the record is itself a sample. An own seed that has failed counts as a toss of a coin. `scripts/seeds --record` lowers a count only if Fisher's test says that it fell (0.1%):
+a record that followed every lucky count would sink below the truth. The cases are separate processes of five runs, so they leave their outcomes in files beside the program, and each judges the sums so far.
+
+It costs about 1,030 CPU seconds on a busy machine, where the same scenarios took 50, and `calm-after-storm` 750 more. That is over three times the aim of 500: twice as many scenarios are marginal as was thought.
+
+## Harmless changes
+
+The counts are of "traffic keeps flowing", "lasting harm is excluded" and "the scenario's limits are met". The first 40 lines expected 136, 34 and 41, and allowed 167, 48 and 49.
+
+| change | counts | counted tests that failed | pinned scenarios without a line that failed |
+|---|---|---|---|
+| the split into four streams | 128, 29, 40 | none | none |
+| an extra draw in each stream | 125, 38, 40 | the search for `driven-back-to-a-delayer`, ended after 100 CPU s, and rewritten since | `seed-1043289473`, `soak-19` |
+| audit tick 35 ms for 40 | 130, 39, 40 | none | `seed-1043289473` |
+
+`seed-1043289473` had failed one of 57 runs at d0ea2076, and has a line now, as have three more such. `soak-19` held in all 149, so it has none.
+
+## Planted bugs
+
+Each was planted in d0ea2076, and both forms of the pinned tests were judged on the same program. Seven of the 18 patches in `tests/sim/planted` no longer applied, and were rewritten.
+
+| bug | old | new |
+|---|---|---|
+| 16 of `tests/sim/planted` | caught by a scenario that has no line | the same run, so caught |
+| `no-floors`, `overflow-unseen` | missed: they need scenarios of their own | not run on further seeds |
+| a bucket's patience wears four times as slowly | 5 marginal scenarios fail anew | caught, as `fuzz-85` breaks an unlisted check on its own seed, which may be luck |
+| a probe costs eight times as much | 6 fail anew | counts 152, 35, 42: within their bounds. But two scenarios without a line fail, so both forms catch it |
+| ordinary customers weigh a quarter as much beside victims | 2 fail anew | counts 130, 43, 40: missed, and no scenario without a line fails |
+
+So the marginal scenarios' old tests went red for the last two, and their counts did not. But the old tests went red for all ten redraws as well, so their alarm said nothing. The sum catches about a quarter more failures, and not less.
+
+## What is left
+
+- **Scenarios without a line still flip.** Some 255 have no allowance, and each fails perhaps one redraw in 500. That made one of the three changes above red, even with today's lines.
+  More runs find more of them, but never all. One allowance for all of them together would end it, but would excuse one real regression at a time, so it was not given.
+- **Other simulated tests flip too.** The split flipped four of some 1,400 C++ tests, which are mended below. Only that one redraw was run, so more remain.
+- **`cascade` and `excuses`** are expected to miss on one seed each, and cost ten minutes a run. They and the other acceptance scenarios were not run again, so any of them may flip.
+- **The search for a rare bug** takes 10 to 20 CPU seconds on average, and now and then over a minute.
+- **The sums could be tighter.** Their seeds are fixed, so redraws scatter less than the bound assumes. A record of the very same runs over ten redraws (`sim::Options::redraw`) might allow about 150 for 167.
+
+## Tried, and wrong guesses
+
+- To run the other 19 seeds only when the own seed fails costs next to nothing. But it can only pass where the old test failed, so it is weaker.
+- To show a rare bug by moving the events 10 ms at a time showed `driven-back-to-a-delayer` in 5 runs of 20, but only with that program's draws. Redraws show it in 3 of 50.
+  `home-through-the-unstable` showed in none of 54 such runs, so it has a variant with lossier wires, which shows it in 9 of 100.
+- `APlot` with `frame` was thought to fail because no harm was done. On its seed the harm came too late to be timed. Both happen.
+
+## Edited tests
+
+| test | demanded before | demands now | strictness |
+|---|---|---|---|
+| the 42 listed scenarios of `Fuzz/Batch` | own seed: every check holds, but a listed one must fail | `AMarginalScenario`, by the rule above | One failure of a listed check on the own seed now passes. A listed check is now bounded, and 19 more runs must keep blame, durability and agreement |
+| `OnEverySeed` (three), and each line's duty to fail | the bug shows within 20 or 200 seeds, and no one is blamed | `AKnownBug`: each bug shows in its likeliest scenario, with blame, durability and agreement kept | A bug must show, where each line had to. `home-through-the-unstable` shows in a variant. Not run under sanitizers |
+| `inquiries-crowd-summaries-seed-3.yaml` | two checks fail | deleted | Seed 3 is among the 20 of the original |
+| `AnExpectedFailure.NamesOneCheck…` | deleted in cd302bfa | restored | Stricter |
+| `AnIngressThatIsWithinItsShare` (two) | controls lose under 2% on seed 1 | counts at 2%, recorded as 1 of 40 and 84 of 100. The second also at 4% (40 of 100). Its bug shows on some seed | The second control held by luck, and its count at 2% bounds nothing |
+| `AHundredStreams` | no violation on seed 1 | a count, 29 of 80, of "traffic keeps flowing" only | The wrong check that it guards against would fail on every seed |
+| `AFlowWhoseTransitRouterCrashes` | median of 24 seeds under 500 ms; one of them reaches 700 ms | the same of 72 seeds; a count of those that reach 700 ms (1 of 100); the bug shows under twice the load | The same median, better estimated, and a new bound |
+| `APlot.DoesNotDelayTheVerdictOnAnotherRouter` | four checks on seed 1 | the same, going on to the next seed while harm comes too late to time, or never | Unchanged where the dropper strikes by second 18 |
+| `calm-after-storm` | two seeds miss by at most 6%, and a third holds | 20 seeds: counts over 2% and over 6%; one misses; no other check fails | The record is short, so the allowances are wide (17 and 13 of 20, from 6 and 2 of 21). **It is weaker against a small regression.** Two seeds of d0ea2076 are over the old ceiling |
+| `edge-of-life` | three seeds hold | 20 seeds: a count, 6 of 200, of verdicts without blame and lasting loss | It allows 6 of 20, so it catches less until four runs in ten fail, and more from there |
+
+Under sanitizers a counted test runs its own seed only, where it can fail by any check but the counted one.

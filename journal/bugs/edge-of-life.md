@@ -21,3 +21,5 @@ Two more ways were only worked out. A step from the link's certificate, of three
 An allowance for packets that cannot outlive a repair is [cover for a dropper](overdue-at-one-end.md) whose accomplice sends them. What is left is a longer lifetime, which delays every summary and promise 2 with it.
 
 **Test.** `AnIngressThatSendsOldPacketsOverVeryLongLinks.FramesNoOne` is expected to fail. On seeds 1 to 6, four sound segments and two correct routers become `lossy`. Its scenario is `tests/hostile/open/edge-of-life.yaml`.
+
+The acceptance scenario of this name, with links of 100 ms, fails on 6 of 200 seeds at d0ea2076: four by a verdict without blame, and two by lasting loss. Those were not traced, and the suite [counts them](../seeds.md).

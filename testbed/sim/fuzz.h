@@ -15,8 +15,8 @@ struct Trial {
   bool blamed = false;                  // some router was accused or convicted
 };
 
-// Runs the scenario as read back from its own text, so that the text replays it exactly.
-Trial try_scenario(const scenario::Scenario& scenario, bool twice = false);
+// Runs the scenario as read back from its own text, so that the text replays it exactly. `redraw` is as in Options.
+Trial try_scenario(const scenario::Scenario& scenario, bool twice = false, uint16_t redraw = 0);
 
 // All of the records that must repeat: everything but the measured processor time and memory.
 std::string transcript_of(const scenario::Records& records);

@@ -77,7 +77,7 @@ void Machine::run() {
 
 void Machine::boot() {
   const scenario::Plan& plan = world_.plan;
-  const Boot boot{.seed = plan.secret("boot", boots_++ << 16 | number(id_)),
+  const Boot boot{.seed = plan.secret("boot", uint64_t{world_.options.redraw} << 48 | boots_++ << 16 | number(id_)),
                   .now = monotonic_time(now_),
                   .wall_clock = true_time(now_) + clock_error_,
                   .stored = disk_.contents(),

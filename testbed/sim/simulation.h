@@ -27,6 +27,8 @@ struct Options {
   std::function<void(RouterId egress, Bytes packet)> on_delivery;
   // Called once in each virtual second, with negative times before second 0.
   std::function<void(Duration now)> on_progress;
+  // Each value gives the routers other random streams, and leaves the traffic, clocks and faults as the seed has them.
+  uint16_t redraw = 0;
 };
 
 class Simulation {

@@ -150,34 +150,31 @@ INSTANTIATE_TEST_SUITE_P(
       return as_identifier(std::get<0>(info.param) + "_" + std::to_string(std::get<1>(info.param)));
     });
 
-// The scenario on another seed, and on its own with every event a little later. A bug that needs the traffic of its own
-// seed shows far more often in the second.
-std::vector<scenario::Scenario> variations_of(const ExpectedFailure& line, int round) {
-  scenario::Scenario reseeded = scenario_named(line.scenario);
-  scenario::Scenario later = reseeded;
-  reseeded.seed = round;
-  if (!line.rate.own_seed_fails) return {reseeded};
-  for (scenario::Event& event : later.events) {
-    if (event.at) *event.at += (round - 1) * 10ms;
+// Empty if the line's check holds.
+std::string violation_in(const Trial& trial, const ExpectedFailure& line, int round) {
+  std::string found;
+  for (const std::string& violation : trial.violations) {
+    const std::string text =
+        fmt::format("{}, round {}, seed {}: {}", line.scenario, round, trial.scenario.seed, violation);
+    EXPECT_TRUE(may_be_broken(check_of(violation))) << text;
+    if (check_of(violation) == line.check) found = text;
   }
-  return {later, reseeded};
+  return found;
 }
 
-// Empty if the check holds so often that chance does not explain it.
+// Empty if the check holds so often that chance does not explain it. Each round tries another seed, and the own seed
+// with other random streams: a bug that needs the traffic of that seed shows far more often so.
 std::string first_violation(const ExpectedFailure& line) {
-  for (int round = 1; round <= kMostRoundsToShowABug && line.rate.chance_of(0, round - 1) > kFalseAlarmOfABug;
-       ++round) {
-    for (const scenario::Scenario& run : variations_of(line, round)) {
-      std::string found;
-      for (const std::string& violation : try_scenario(run).violations) {
-        const std::string text = fmt::format("{}, round {}, seed {}: {}", line.scenario, round, run.seed, violation);
-        EXPECT_TRUE(may_be_broken(check_of(violation))) << text;
-        if (check_of(violation) == line.check) found = text;
-      }
-      if (!found.empty()) return found;
-    }
+  const scenario::Scenario own = scenario_named(line.scenario);
+  scenario::Scenario other = own;
+  std::string found;
+  for (int round = 0; found.empty() && round < kMostRoundsToShowABug; ++round) {
+    if (line.rate.chance_of(0, round) <= kFalseAlarmOfABug) break;
+    if (line.rate.own_seed_fails) found = violation_in(try_scenario(own, false, round), line, round);
+    other.seed = round + 1;
+    if (found.empty()) found = violation_in(try_scenario(other), line, round);
   }
-  return "";
+  return found;
 }
 
 class AKnownBug : public testing::TestWithParam<std::string> {};
