@@ -32,7 +32,7 @@ The record in `tests/sim/expected-failures.txt` is of seeds 1001 to 1019 and tho
 The bounds are beta-binomial, since the record is itself a sample. An own seed that has failed counts as a toss of a coin. `scripts/seeds --record` lowers a count only if Fisher's test says that it fell (0.1%):
 a record that followed every lucky count would sink below the truth. The cases are separate processes of five runs, so they leave their outcomes in files beside the program, and each judges the sums so far.
 
-It costs about 1,030 CPU seconds on a busy machine, where the same scenarios took 50, and `calm-after-storm` 750 more. That is over three times the aim of 500: twice as many scenarios are marginal as was thought.
+It costs about 1,030 CPU seconds on a busy machine, where the same scenarios took 50. That is twice the aim of 500: twice as many scenarios are marginal as was thought.
 
 ## Harmless changes
 
@@ -65,6 +65,8 @@ So the marginal scenarios' old tests went red for the last two, and their counts
 - **Scenarios without a line still flip.** Some 255 have no allowance, and each fails perhaps one redraw in 500. That made one of the three changes above red, even with today's lines.
   More runs find more of them, but never all. One allowance for all of them together would end it, but would excuse one real regression at a time, so it was not given.
 - **Other simulated tests flip too.** The split flipped four of some 1,400 C++ tests, which are mended below. Only that one redraw was run, so more remain.
+- **`calm-after-storm` is still pinned, and fails.** At d0ea2076 it misses its 2% on 6 of 21 seeds, and its ceiling of 6% on two, the worst with 7.7%. [A counted form](seeds-calm-after-storm.patch) costs 750 CPU s more.
+  From so short a record it would allow 17 and 13 of 20, which is less strict, so it is not applied. At 074dc49d it passed, though seed 12 lost 11.6% and another 17.3%. Whether that is chance or a regression is not known.
 - **`cascade` and `excuses`** are expected to miss on one seed each, and cost ten minutes a run. They and the other acceptance scenarios were not run again, so any of them may flip.
 - **The search for a rare bug** takes 10 to 20 CPU seconds on average, and now and then over a minute.
 - **The sums could be tighter.** Their seeds are fixed, so redraws scatter less than the bound assumes. A record of the very same runs over ten redraws (`sim::Options::redraw`) might allow about 150 for 167.
@@ -88,7 +90,6 @@ So the marginal scenarios' old tests went red for the last two, and their counts
 | `AHundredStreams` | no violation on seed 1 | a count, 29 of 80, of "traffic keeps flowing" only | The wrong check that it guards against would fail on every seed |
 | `AFlowWhoseTransitRouterCrashes` | median of 24 seeds under 500 ms; one of them reaches 700 ms | the same of 72 seeds; a count of those that reach 700 ms (1 of 100); the bug shows under twice the load | The same median, better estimated, and a new bound |
 | `APlot.DoesNotDelayTheVerdictOnAnotherRouter` | four checks on seed 1 | the same, going on to the next seed while harm comes too late to time, or never | Unchanged where the dropper strikes by second 18 |
-| `calm-after-storm` | two seeds miss by at most 6%, and a third holds | 20 seeds: counts over 2% and over 6%; one misses; no other check fails | The record is short, so the allowances are wide (17 and 13 of 20, from 6 and 2 of 21). **It is weaker against a small regression.** Two seeds of d0ea2076 are over the old ceiling |
 | `edge-of-life` | three seeds hold | 20 seeds: a count, 6 of 200, of verdicts without blame and lasting loss | It allows 6 of 20, so it catches less until four runs in ten fail, and more from there |
 
 Under sanitizers a counted test runs its own seed only, where it can fail by any check but the counted one.

@@ -15,4 +15,4 @@
 
 **Tried.** [To suspect fewer queues](doubts-an-honest-queue.md) took seed 12 from 5.8% to 3.3%. The new sharing is kept, since before it one surge left other ingresses' customers a fifth of their packets, and a rescued victim could lose a fifth.
 
-**Test.** `test_calm_after_storm_fails_no_more_often_than_recorded` [counts](../seeds.md) the seeds that miss that limit, and allows no other fault. At d0ea2076 about three in ten did, the worst by 7.7%.
+**Test.** Those two runs are among the `MISSES` of `tests/acceptance/test_scenarios.py`: they are expected to fail by that limit, and by no other check. At d0ea2076, [6 of 21 seeds](../seeds.md) miss it, the worst with 7.7%.

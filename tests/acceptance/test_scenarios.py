@@ -3,18 +3,21 @@
 import os
 import re
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 import yaml
 from known_bug import known_bug
+from recorded_rate import SEEDS_OF_A_MARGINAL_TEST, allowance
 
 ROOT = Path(__file__).resolve().parents[2]
 TALLY = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")) / "tally"
 FOLDER = ROOT / "examples" / "scenarios"
 BENCHMARKS = {"harrowgate", "flood"}  # of 640 routers: see bench/
 LARGE = {"cascade", "excuses"}  # ten minutes of one core, or more
-SMALL = {file.stem for file in FOLDER.glob("*.yaml")} - BENCHMARKS - LARGE
+MARGINAL = {"edge-of-life"}  # it fails on some seeds, and on others after any change
+SMALL = {file.stem for file in FOLDER.glob("*.yaml")} - BENCHMARKS - LARGE - MARGINAL
 FURTHER_SEEDS = [101, 102]
 MISSES = {
     ("calm-after-storm", 12): (lambda: known_bug("loss-after-the-storm"), "settled_loss", 0.06),
@@ -30,31 +33,64 @@ def own_seed(name):
     return yaml.safe_load((FOLDER / f"{name}.yaml").read_text()).get("seed", 1)
 
 
-def expect_to_miss(commands, bug, figure, ceiling):
-    """By the limit on `figure`, by no more than its known issue admits, and by no other check."""
+def cores():
+    return int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))
+
+
+def commands_of(name, seed, threads, out):
+    file = FOLDER / f"{name}.yaml"
+    simulate = [TALLY, "sim", "run", file, "--seed", str(seed), "--threads", str(threads), "--out", out]
+    return simulate, [ROOT / "scripts" / "check-run", file, out]
+
+
+def faults_of(commands, only):
+    """The complaints of both judges, each of which must match `only`."""
     faults = []
     for command in commands:
         result = subprocess.run(command, capture_output=True, text=True)
         found = re.findall(r"^(?:MISS|FAIL  (?!the scenario's limits)| {8}).*", result.stdout, re.M)
         assert result.returncode == (1 if found else 0), result.stdout + result.stderr[-1000:]
         faults += found
-    assert all(re.search(figure, fault) for fault in faults), faults
+    assert all(re.search(only, fault) for fault in faults), (commands[0], faults)
+    return faults
+
+
+def worst(figure, faults):
     figures = [float(value) for value in re.findall(rf"{figure} is (\S+),", "\n".join(faults))]
-    assert bool(figures) == bool(faults) and all(value <= ceiling for value in figures), faults
+    assert bool(figures) == bool(faults) and all(value >= 0 for value in figures), faults
+    return max(figures, default=0)
+
+
+def faults_by_seed(name, only, out):
+    """Of the seeds that fail, among its own and those from 101 up."""
+    seeds = [own_seed(name), *range(101, 100 + SEEDS_OF_A_MARGINAL_TEST)]
+    with ThreadPoolExecutor(cores()) as pool:
+        runs = pool.map(lambda seed: faults_of(commands_of(name, seed, 1, out / str(seed)), only), seeds)
+        return {seed: faults for seed, faults in zip(seeds, runs) if faults}
+
+
+def expect_to_miss(commands, bug, figure, ceiling):
+    """By the limit on `figure`, by no more than its known issue admits, and by no other check."""
+    faults = faults_of(commands, only=figure)
+    assert worst(figure, faults) <= ceiling, faults
     with bug():
         assert not faults
 
 
 def expect_to_hold(name, seed, threads, out):
-    file = FOLDER / f"{name}.yaml"
-    simulate = [TALLY, "sim", "run", file, "--seed", str(seed), "--threads", str(threads), "--out", out]
-    commands = simulate, [ROOT / "scripts" / "check-run", file, out]
+    commands = commands_of(name, seed, threads, out)
     if (name, seed) in MISSES:
         return expect_to_miss(commands, *MISSES[name, seed])
     for command in commands:
         result = subprocess.run(command, capture_output=True, text=True)
         if result.returncode != 0:
             pytest.fail(f"{' '.join(map(str, command))}\n{result.stdout}{result.stderr[-1000:]}", pytrace=False)
+
+
+def test_edge_of_life_fails_no_more_often_than_recorded(tmp_path):
+    without_blame = "honest_lossy|honest_unstable|(lossy|unstable):.* holds neither|traffic keeps flowing|kept losing"
+    failed = faults_by_seed("edge-of-life", without_blame, tmp_path)
+    assert len(failed) <= allowance(failures=6, seeds=200), failed
 
 
 RUNS = [(name, seed) for name in sorted(SMALL) for seed in [own_seed(name), *FURTHER_SEEDS]]
@@ -68,5 +104,5 @@ def test_a_scenario_holds(name, seed, tmp_path):
 @pytest.mark.large
 @pytest.mark.parametrize("name", sorted(LARGE))
 def test_a_large_scenario_holds(name, tmp_path):
-    cores = int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))
-    expect_to_hold(name, own_seed(name), max(1, cores // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))), tmp_path)
+    threads = max(1, cores() // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)))
+    expect_to_hold(name, own_seed(name), threads, tmp_path)
