@@ -66,7 +66,7 @@ So the marginal scenarios' old tests went red for the last two, and their counts
   More runs find more of them, but never all. One allowance for all of them together would end it, but would excuse one real regression at a time, so it was not given.
 - **Other simulated tests flip too.** The split flipped four of some 1,400 C++ tests, which are mended below. Only that one redraw was run, so more remain.
 - **`calm-after-storm` is still pinned, and fails.** At d0ea2076 it misses its 2% on 6 of 21 seeds, and its ceiling of 6% on two, the worst with 7.7%. [A counted form](seeds-calm-after-storm.patch) costs 750 CPU s more.
-  From so short a record it would allow 17 and 13 of 20, which is less strict, so it is not applied. At 074dc49d it passed, though seed 12 lost 11.6% and another 17.3%. Whether that is chance or a regression is not known.
+  From so short a record it would allow 17 and 13 of 20, which is less strict, so it is not applied. At 074dc49d it passed, though seed 12 lost 11.6% and another 17.3%. With the split alone, its three seeds lose under 0.5%. Whether that is chance or a regression is not known.
 - **`cascade` and `excuses`** are expected to miss on one seed each, and cost ten minutes a run. They and the other acceptance scenarios were not run again, so any of them may flip.
 - **The search for a rare bug** takes 10 to 20 CPU seconds on average, and now and then over a minute.
 - **The sums could be tighter.** Their seeds are fixed, so redraws scatter less than the bound assumes. A record of the very same runs over ten redraws (`sim::Options::redraw`) might allow about 150 for 167.
