@@ -20,7 +20,10 @@ The cure is for the router to start afresh, as when its kernel reports the resto
 Starting afresh blames nobody. But it forgets the router's debits, so "all its neighbours" will not do where those are `f` or fewer: a dropper that is its only neighbour could clear them at will.
 In a triangle with `f` = 1, rollbacks of the ingress by 0.4, 1 and 5 s each gave `lossy` and `unstable` without this, and give no verdict with it. No real router was rolled back.
 
-**What is left.** Neighbours notice only while their sessions last, and a router with `f` or fewer has too few. It may also seal before their word has come.
+`tallyd` also starts afresh if its mark names a later commit than the process remembers. It looks before it replaces the mark, and after each stall, so a turn pays only for reading the clock. That finds a process that was rolled back across a commit while its machine ran on.
+`AStore.ShowsARollbackOnceIfItsMarkIsAheadOfTheProcess` tests the finding, with a mark that the test advances. A real router whose mark was advanced during a pause started afresh once, and a plain pause did not make it.
+
+**What is left.** A snapshot of the whole machine holds the mark too. Neighbours notice only while their sessions last, and a router with `f` or fewer has too few. It may also seal before their word has come.
 
 **The epoch.** A router that is rolled back across a seal has forgotten it, and reaches the next seal before any neighbour need have told it. In the one case that was looked at, both seals had the same set. No fix was tried: it would have to read its disk before each seal, which a snapshot of the whole machine rolls back too.
 

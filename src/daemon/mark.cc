@@ -38,6 +38,7 @@ bool Mark::proves(Progress store, Duration clock_offset) {
   const bool is_read = is_own_file(file_) && (std::ifstream(file_) >> marked.run >> marked.commits >> offset_ms);
   const bool is_whole = is_read && store.run != 0 && store.run == marked.run && !store.is_behind(marked.commits) &&
                         Boot::is_mark_valid(offset_ms * 1ms, clock_offset);
+  remembered_ = marked;
   is_whole ? vouch(offset_ms * 1ms) : erase();
   return is_whole;
 }
@@ -50,8 +51,26 @@ void Mark::vouch(Duration clock_offset) {
 // With no mark the next start only has to catch up, so a full /run fails no commit.
 void Mark::on_commit(Progress store) {
   const std::lock_guard lock(mutex_);
+  look_for_rollback();
+  remembered_ = store;
   if (clock_offset_ && try_write(store, *clock_offset_)) return;
   if (!try_remove()) throw std::system_error(errno, std::generic_category(), "cannot remove " + file_.string());
+}
+
+bool Mark::take_rollback(bool looks_now) {
+  if (looks_now) {
+    const std::lock_guard lock(mutex_);
+    look_for_rollback();
+  }
+  return was_rolled_back_ && was_rolled_back_.exchange(false);
+}
+
+void Mark::look_for_rollback() {
+  Progress marked;
+  const bool is_read = is_own_file(file_) && (std::ifstream(file_) >> marked.run >> marked.commits);
+  if (!is_read || marked.run != remembered_.run || marked.commits <= remembered_.commits) return;
+  remembered_ = marked;
+  was_rolled_back_ = true;
 }
 
 void Mark::erase() {

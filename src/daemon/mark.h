@@ -2,6 +2,7 @@
 // memory does: it outlives the process, but no reboot, and is in no backup. It names the store's last commit.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <mutex>
 #include <optional>
@@ -33,16 +34,22 @@ class Mark {
   void vouch(Duration clock_offset);
   // Before each commit is confirmed. Throws if a mark of an earlier commit may be left.
   void on_commit(Progress store);
+  // Whether the mark has been found to name a later commit than this process remembers: its memory was rolled back, and
+  // the mark was not. Each commit looks, and so does this call if asked to. True once for each time.
+  bool take_rollback(bool looks_now);
   // Until the next vouch().
   void erase();
 
  private:
+  void look_for_rollback();
   bool try_write(Progress store, Duration clock_offset) const;
   bool try_remove() const;
 
   std::filesystem::path file_;  // empty if it would be on a disk
   std::mutex mutex_;
   std::optional<Duration> clock_offset_;  // empty while there is nothing to vouch for
+  Progress remembered_;
+  std::atomic<bool> was_rolled_back_ = false;
 };
 
 }  // namespace tallymesh

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <future>
 
 #include "daemon/store.h"
@@ -66,6 +67,22 @@ TEST_F(AStore, IsWholeAfterAnyNumberOfRestartsButNoReboot) {
   EXPECT_TRUE(is_whole());
   std::filesystem::remove(mark_file);
   EXPECT_FALSE(is_whole());
+}
+
+// The file stands for what the process wrote in the time that it has forgotten.
+TEST_F(AStore, ShowsARollbackOnceIfItsMarkIsAheadOfTheProcess) {
+  for (const bool is_found_by_a_commit : {false, true}) {
+    Start run = start();
+    run.mark.vouch(0s);
+    for (int commit = 0; commit < 3; ++commit) run.commit();
+    EXPECT_FALSE(run.mark.take_rollback(true));
+    Progress later;
+    std::ifstream(mark_file) >> later.run >> later.commits;
+    std::ofstream(mark_file) << later.run << " " << later.commits + 1 << " 0\n";
+    if (is_found_by_a_commit) run.commit();
+    EXPECT_TRUE(run.mark.take_rollback(!is_found_by_a_commit));
+    EXPECT_FALSE(run.mark.take_rollback(true));
+  }
 }
 
 TEST_F(AStore, IsNotWholeBeforeItHasAHistory) {
