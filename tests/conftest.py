@@ -6,7 +6,8 @@ LONGEST = [
     "[one-customer-", "[long-flows-", "[honest-storm-", "[colluding-rewrite-", "[calm-after-storm-", "[rolling-",
     "[healing-", "[split-", "[only-way-", "[room-to-spare-",
     "seal_different_sets", "in_a_slow_mesh", "test_no_more_arrives",
-    "test_dissector.py", "test_liars_that_come_first", "test_lab_hosts.py", "test_guide.py", "test_lab.py",
+    "test_too_many_prefixes", "test_dissector.py",
+    "test_liars_that_come_first", "test_lab_hosts.py", "test_guide.py", "test_lab.py",
     "test_640_routers", "test_commands.py", "test_stale_routes.py", "test_congested.py", "test_pardons.py",
 ]
 

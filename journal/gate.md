@@ -1,0 +1,76 @@
+# The test gate
+
+## The problem
+
+`scripts/test` took 47 minutes on 32 cores, with its stages in a row and no record of where the time went. The aim is 15
+minutes with a cold compiler cache, and 5 for `scripts/test quick`.
+
+## Where it stands: both aims are narrowly missed
+
+One run of each at 516b3c0b, on a quiet machine with 32 virtual EPYC cores, a cold cache and the packages installed. `quick` took
+**314 s**. The whole gate was **stopped at 895 s**, when only `asan` was still running, so its time is an estimate: 16 to 17 minutes.
+The `asan` job had not been seen to finish with Clang when this was written.
+
+| job | start, s | wall, s | CPU, s |
+|---|---|---|---|
+| build | 0 | 69 | 1,671 |
+| asan-build, tsan-build, fuzz-build | 70, 254, 317 | 184, 63, 70 | 2,108, 732, 677 |
+| unit; its tests with threads | 387; 70 | 208; 37 | 3,411; 88 |
+| tidy | 596 | 95 | 1,086 |
+| asan; its tests with threads | 691; 254 | over 204; 44 | over 6,000; 239 |
+| scenarios; the two large ones | 70; 70 | 592; 803 | 3,643; 4,380 |
+| python; `alone`; model | 70; 236; 70 | 166; 86; 66 | 884; 58; 155 |
+| tsan; fuzz; the two labs | 317; 411; 323 | 93; 21; 52 | 534; 228; 26 |
+
+About a tenth of the cores' time was idle, most of it at the ends of the jobs in the lane `bulk`. Three changes followed, and
+**are not yet timed**: `tidy` left that lane, the large scenarios run side by side, and the longest Python case starts first.
+
+## What each change gains by itself
+
+CPU seconds, single runs on a busy machine, good to about a fifth.
+
+| change | measured on | before | after |
+|---|---|---|---|
+| Unity build | `core/audit`; `testbed/attack`; `daemon`; `tests/attack` | 46; 89; 129; 66 | 19; 26; 60; 31 |
+| clang-tidy on units | `core/audit`; `testbed/attack` | 112; 224 | 21; 44 |
+| ASan with Clang `-O2`, not GCC `-O1` | 13 attack tests; building `test_attack` | 164; 586 | 105; 511 |
+| TSan only where threads start | build and run | about 6,200 (an estimate) | 1,270 |
+| The demo builds three programs, as units | cold build | 2,990 | 600 |
+| pytest by case, on 16 workers | wall seconds | about 500 (an estimate) | 122 to 170 |
+| No more processes than cores | the small scenarios in the whole gate | 4,306 | 3,643 |
+
+Units cost `tallyd` no speed that can be measured. A relay at 100,000 packets/s was busy 0.38 to 0.47 of the time before, and 0.39
+to 0.47 after (five runs each, in turn). One TCP flow cost 6.4, 6.5 and 7.6 ns a byte before, and 6.0, 6.3 and 8.5 after.
+
+## Decisions
+
+- **Units are concatenated, with `#line`.** CMake's own unity files hold absolute paths, which miss the cache in another checkout,
+  and `#include` hides files from some checks of clang-tidy. Large folders are cut alphabetically, so a new file moves no other.
+  The price: private names must differ, and a `using namespace` reaches the following files.
+- **CTest runs the graph**, with fixtures for builds and resource locks for lanes. Compilers and simulations run at idle priority,
+  threads and fuzzers at nice 10, and real routers at normal priority. No core is reserved. The `alone` cases now run beside the
+  idle jobs. They passed in both runs above, and on six cores of a machine with a load of over 150.
+- **A guard in `pthread_create`** fails a test that starts a thread and is not listed for ThreadSanitizer.
+- **The linters exempt a list of old files**, which a test keeps from growing.
+
+## What failed
+
+- *Letting the kernel share the cores between all jobs at full width.* Over 100 processes were runnable, and it took 774 s without
+  the ASan tests. Four copies of one simulation on one core took 11.7 s each, against about 9.3 s on cores shared by fewer.
+- *Generating units inside each library's target.* CMake then waited for all the libraries that it links, and compiled them in a row.
+- *Tuning ASan's runtime* (`malloc_context_size=4`, huge pages for the shadow): no gain. A quarantine of 16 MB was slower.
+  A higher inlining threshold with no use-after-return code ran 6% faster and compiled 10% slower. Huge pages for `malloc`: no gain.
+
+## What is left
+
+Simulations are about 20,000 of the 28,000 CPU seconds. In samples, libsodium took a third of the C++ suite and 43 to 72% of the first
+seconds of the large scenarios, where every router verifies the same signatures. Remembering them would help, but some tests measure
+a router's CPU, and must not see it.
+
+## Edited tests
+
+| test | before | now | why it is as strict |
+|---|---|---|---|
+| `ALinkThatKeepsOrder.TakesEachPacketInOrderOrGivesItUpWhateverTheWireDoes` | a lambda captured `from` by reference | it copies that pointer, for Clang 14 | the same value and checks |
+| C++ tests that start no thread | ran under ThreadSanitizer too, but for `attack` and `hostile` | do not | it finds nothing on one thread, and the guard holds |
+| the `alone` cases | ran on an empty machine | run beside jobs of lower priority | the same limits |
