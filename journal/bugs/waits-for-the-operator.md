@@ -11,4 +11,7 @@ The user's rule decides: a fault may cost time, but never a right answer.
 
 **What limits it.** A restart of `tallyd` is no reboot, and one router that has stayed up is enough for all that reach it. An alarm names the missing routers after 20 s. New blame is still exported, and verdicts given since the start still end.
 
+**In random runs.** 2 of 500 meet it, from seed 93000000: in 93000046 and 93000265 every disk is torn, and an attacker keeps its links from staying up. The simulator has no operator, so their check that routers go on sealing fails, where release 0.1.0 passes it.
+In the first, each return of the attacker also put off the alarm. `AMeshThatRebootsWhileOneRouterKeepsRestarting` guards that mend.
+
 **Test.** `AMeshThatRebootsWithoutOneRouter.GoesOnSealing` is expected to fail. `AMeshOfWhichOneRouterStaysOff` has what does hold.

@@ -111,6 +111,15 @@ TEST(AMeshThatRebootsWithoutOneRouter, GoesOnSealing) {
   known_bug("waits-for-the-operator", [&] { EXPECT_EQ(sealing, "abcd"); });
 }
 
+TEST(AMeshThatRebootsWhileOneRouterKeepsRestarting, StillRaisesTheAlarm) {
+  std::string events = "{at_s: 3, crash: [a, b, c, d, e], for_s: 1, reboot: true}";
+  for (int at_s = 6; at_s < 30; at_s += 3) events += fmt::format(", {{at_s: {}, crash: [e], for_s: 2}}", at_s);
+  IdleLine line(29, events);
+  line.run.run_until(29s);
+  ASSERT_EQ(line.sealing("abcd"), "");
+  EXPECT_THAT(line.alarms_at_the_end("a"), ElementsAre(HasSubstr("it cannot reach e,")));
+}
+
 TEST(AnEmptyDiskThatHearsOnlyALiar, SealsNothingWithoutThePardonThatTheLiarWithholds) {
   Arena arena{.f = 1, .duration_s = 22, .background_pps = 0};
   arena.events = {"{at_s: 2, pardon: [m2]}", "{at_s: 9, cut: [[s3, s2], [s3, s4], [s3, m4]]}",

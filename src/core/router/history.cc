@@ -15,11 +15,6 @@ constexpr Duration kPatienceWhenClosed = 2 * limits::kDelta * 1s;
 constexpr size_t kMostNamedInAlarm = 10;
 constexpr size_t kMostNamedInStatus = 64;
 
-// True once, when its time has come.
-bool rings(std::optional<Instant>& alarm_at, Instant now) {
-  return alarm_at && now >= *alarm_at && std::exchange(alarm_at, std::nullopt);
-}
-
 }  // namespace
 
 void History::load() { set_f_in_doubt(ledger_.f() > self_.certificate.max_compromised); }
@@ -29,12 +24,14 @@ void History::on_restore() {
   is_resumed_ = has_run_ = false;
   surveyed_.reset();
   level_at_.reset();
-  obstacle_ = Obstacle::kNone;
+  waiting_since_.reset();
+  alarmed_.clear();
 }
 
 void History::poll() {
   has_run_ |= is_known();
-  if (rings(f_alarm_at_, clock_.now())) {
+  if (f_alarm_at_ && clock_.now() >= *f_alarm_at_) {
+    f_alarm_at_.reset();
     journal_.note("alarm", fmt::format("it keeps max_compromised at {}{}, as it has no certificate of {}: start those "
                                        "routers, or take them out of the mesh file",
                                        ledger_.f(), is_known() ? "" : " and seals nothing", in_words(uncertified_)));
@@ -43,10 +40,17 @@ void History::poll() {
   if (is_resumed_) return ledger_sync_.gain_history();
   if (!surveys_.due(clock_.now())) return;
   if (surveyed_ != revision()) survey();
-  if (const Obstacle found = find_obstacle(); std::exchange(obstacle_, found) != found)
-    alarm_at_ = level_at_ ? *level_at_ + kPatienceWhenClosed : clock_.now() + kPatienceWithRouters;
-  if (obstacle_ == Obstacle::kNone && clock_.now() >= level_at_) return ledger_sync_.gain_history();
-  if (obstacle_ != Obstacle::kNone && rings(alarm_at_, clock_.now())) journal_.note("alarm", alarm_for(obstacle_));
+  if (!waiting_since_) waiting_since_ = clock_.now();
+  obstacle_ = find_obstacle();
+  if (obstacle_ != Obstacle::kNone) return alarm_if_overdue();
+  if (clock_.now() >= level_at_) ledger_sync_.gain_history();
+}
+
+// A router that keeps coming and going keeps the island from closing, and must not put off the alarm too.
+void History::alarm_if_overdue() {
+  const Instant due =
+      level_at_ ? *level_at_ + kPatienceWhenClosed : waiting_since_.value_or(clock_.now()) + kPatienceWithRouters;
+  if (clock_.now() >= due && alarmed_.insert(obstacle_).second) journal_.note("alarm", alarm_for(obstacle_));
 }
 
 // The news of a link can overtake the records that crossed it, so the island must stay closed until those are here.

@@ -4,6 +4,8 @@
 // is left to ask, or on the operator's word. model/history.pml checks this rule.
 #pragma once
 
+#include <set>
+
 #include "base/pacing.h"
 #include "router/journal.h"
 #include "verdict/ledger_sync.h"
@@ -53,6 +55,7 @@ class History {
   void survey();
   std::vector<RouterId> awaited(const std::function<bool(RouterId)>& is_here) const;
   Obstacle find_obstacle() const;
+  void alarm_if_overdue();
   std::string alarm_for(Obstacle obstacle) const;
   std::string in_words(std::span<const RouterId> routers) const;
   void set_f_in_doubt(bool is_in_doubt);
@@ -73,7 +76,8 @@ class History {
   std::vector<RouterId> away_;                           // certified links lead to them, but none that is up
   std::optional<Instant> level_at_;  // while the island is closed: when all its records will have crossed it
   Obstacle obstacle_ = Obstacle::kNone;
-  std::optional<Instant> alarm_at_;
+  std::optional<Instant> waiting_since_;
+  std::set<Obstacle> alarmed_;
 
   bool is_f_in_doubt_ = false;  // no certificate in the map bears out the ledger's
   std::vector<RouterId> uncertified_;
