@@ -42,6 +42,30 @@ So a convict's pardon upholds the convict itself. That needs no new field and no
 Gone: the numbers in `.pardons`, `during_life_of`, and the sorting of pardons by date in two places.
 Old files verify as they did, but for that one case. There they were valid or invalid by the order, and are now "cannot tell", with exit status 3.
 
+## The wait
+
+A router that is not whole holds back new findings until enough neighbours have sent their ledgers, or others vouch for the finding: [the protocol](../docs/protocol.md) has the rule.
+Waiting for neighbours alone would keep every conviction from a router with two links, of which one is down for good. With vouchers it convicts within 2 s (`ConvictsWithinSeconds…`).
+
+- A waiting router would also have held the finding back from the routers beyond it, which would then seal without it. So it stores and passes on the accusations, from which they draw it themselves.
+- One neighbour's ledger gives a store a history, and then a restart finds it whole. So the wait has a note of its own on the disk.
+  At first every router wrote that note at its first neighbour's ledger. No finding waited for it, but the extra write sent each simulated run down another path:
+  `named_s` of colluding-rewrite went from 5.45, 3.14 and 2.31 s to 2.12, 7.04 and 8.14 s. The note is now written only once there is a history.
+
+In a healthy mesh whose routers all began with empty disks, the wait now costs nothing. `named_s` in the simulator, without it and with it:
+
+| scenario | seeds | without | with |
+|---|---|---|---|
+| first-drop | 1 | 0.085 | 0.085 |
+| colluding-rewrite | 2, 3 | 2.1, 7.12 | 2.1, 7.12 |
+| siege | 1, 2 | 0.52, 1.27 | 0.52, 1.27 |
+| picky | 1 | 0.63 | 0.63 |
+
+Only the wait differs between those two builds. The random streams changed after the three runs in the list above, so the two sets cannot be compared.
+
+The wait does cost a small mesh. Of seven routers with `f` = 2, one with an empty disk and three neighbours, of which the convict is off, finds two vouchers where it needs three, and waits for `tally resume` (`test_lapsed.py -k resumed`).
+Counting neighbours and vouchers together would end that wait, but then `f` + 2 keys would be enough to fool it. Not built.
+
 ## Edited tests
 
 | test | demanded before | demands now | why it is as strict |
@@ -51,4 +75,5 @@ Old files verify as they did, but for that one case. There they were valid or in
 | `test_segments.py -k pardoned_convict` | Valid if the witness's pardon was dated later, and invalid if earlier | Valid at either date if the convict's pardon names it | The unnamed cases are in `test_cannot_tell.py`, at both dates and in both orders |
 | `test_pardons.py -k f_is_raised`, `test_old_images.py` | | `tally keygen` is given `--no-convictions` | No assertion changed |
 | `test_pardon_reach.py -k brought_back` | The commands in the error bring the conviction back: a second new key for the witness, and its pardon | The same of the one command that the error now gives, and a warning of the lapse | The same end state, and one more assertion |
+| `…ByOneThatIsCutOffFromThePardon` | An expected failure | It passes | Only the mark is gone. The remainder has a new expected failure |
 | `record_test.cc`, `blame_once_s3_returns_with` | | It builds the same finding with `frame_up.h` | No assertion, time or seed changed |

@@ -1,7 +1,7 @@
 # dead-keys-convict: a router with an empty disk convicted correct routers, on the word of pardoned keys
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives. That router is then `lapsed` there until the operator lifts it. If the keys of a convict and of its witness are both dead, and no pardon names the conviction, `tally-verify` cannot tell whether the file is sound, and says so.
+**Known issue:** A router that a pardon has not reached still takes the dead key for a witness, so it can convict a correct router until the pardon arrives; the correct one is then `lapsed` there until the operator lifts that. A router that may have lost the pardon waits instead, unless all its neighbours, or more than `f`, have sent ledgers without it. That wait can keep a small group that is cut off from convicting and sealing. If the keys of a convict and of its witness are both dead, and no pardon names the conviction, `tally-verify` cannot tell whether the file is sound, and says so.
 
 **How it showed.** With f = 1, two routers were convicted and pardoned in turn. A third came back with an empty disk, and stored, announced and obeyed convictions of two
 correct routers for a moment. Their evidence files stayed. An attacker that holds one dead key could do it on any link.
@@ -50,3 +50,6 @@ After the mend for earlier folders, a tester had a real router miss both pardons
 
 **Fourth fix, which replaces the third.** The order of arrival was a guess, and a liar could choose it. Now a convict's pardon names the conviction that it ends, and `tally-verify` says "cannot tell" where both keys are dead and no pardon does: see [lapsed](../lapsed.md).
 The numbers in `.pardons` and the order of sending are gone. `test_cannot_tell.py` tests it.
+
+**Fifth fix.** A router whose store is not whole now [waits](../lapsed.md#the-wait) before it convicts by witnesses, so `...ByOneThatIsCutOffFromThePardon` passes.
+What is left is a router that has forgotten nothing, and that the pardon never reached. `ARouterThatThePardonHasNotReached.*` is expected to fail.

@@ -1,11 +1,13 @@
 """A conviction that loses a witness is lapsed: alarmed, shown and avoided until the operator names it."""
 import json
+import shutil
 import subprocess
 from pathlib import Path
 
 from labs import BIN, tally, wait_until
 from plain_mesh import ask
 from small_mesh import SmallMesh, mesh  # noqa: F401
+from test_proven_blame import view_of
 
 
 def convict_y(mesh: SmallMesh) -> None:
@@ -50,6 +52,7 @@ def test_a_conviction_that_a_pardon_lifts_unawares_is_shown_everywhere_until_it_
     assert "tally pardon --uphold y" in " ".join(tally("explain", *asked).stdout.split())
     assert json.loads(tally("explain", "y", "--json", *asked).stdout)["lapsed"][0]["holders"] == ["a", "b", "d"]
     assert "lapsed:y" in tally("show", "exclusions", *asked).stdout
+    assert any(notice.startswith("y is lapsed at a, b and d") for notice in view_of(asked)["notices"])
 
     assert tally("pardon", "--uphold", "c", *asked, check=False).returncode == 2, "c was never convicted"
     tally("pardon", "--uphold", "y", *asked)
@@ -98,3 +101,16 @@ def test_the_evidence_of_a_pardoned_convict_stays_valid_when_a_witness_gets_a_ne
     pardon_x_without_knowing_of_y(mesh)
     wait_until(lambda: len(list(mesh.folder.glob("d/evidence/.pardons/*.pardon"))) == 2)
     assert verify_y(mesh) == 0
+
+
+def test_a_router_with_an_empty_disk_and_too_few_neighbours_convicts_once_it_is_resumed(mesh: SmallMesh) -> None:
+    """b hears only a and c. Of those that could vouch, c and d are too few, and e is behind y."""
+    convict_y(mesh)
+    for name in "yb":
+        mesh.kill(name)
+    shutil.rmtree(mesh.folder / "b/state")
+    mesh.start("b")
+    wait_until(lambda: mesh.status("b")["waits_for"] == ["y"] and mesh.status("b")["reachable_routers"] == 5)
+    assert mesh.status("b")["state"] == "catching_up" and "convicted:y" not in mesh.blamed("b")
+    tally("resume", *mesh.sockets("b"))
+    mesh.await_blame("convicted:y")

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "attack/rogue.h"
+#include "operator/authority.h"
 
 namespace tallymesh::attack {
 
@@ -29,6 +30,18 @@ inline pb::Control frame_up(RouterId victim, const Route& rogues, const Arena& a
     for (const RouterId signer : {victim, rogue}) *accusation.add_certificates() = *scene.router.certificate_of(signer);
   }
   return message;
+}
+
+// To m1 alone, where a scenario's pardon goes to every router. With no `pardoned`, it kills no key.
+inline void hand_over_pardon(RogueRun& run, const Arena& arena, std::optional<RouterId> pardoned,
+                             const Generations& lifted = {}) {
+  pb::Certificate renewed;
+  renewed.set_id(number(pardoned.value_or(RouterId{})));
+  renewed.set_generation(pardoned ? 2 : 0);
+  Router& router = run.router("m1");
+  const MeshTime now(std::lround(router.status(Router::Detail::kBrief).mesh_time()) * 1s);
+  const scenario::Scenario scenario = arena.scenario();
+  EXPECT_EQ(router.submit_pardon(issue_pardon(renewed, now, scenario::Plan(scenario).operator_key(), {}, lifted)), "");
 }
 
 }  // namespace tallymesh::attack

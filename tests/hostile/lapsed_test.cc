@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "hostile/frame_up.h"
-#include "operator/authority.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -11,11 +10,6 @@ TEST(ARouterWhoseConvictionHasLapsed, CarriesNoTransitEvenAfterTheIngressRestart
   Arena arena{.f = 1, .duration_s = 40, .victim_pps = 50, .background_pps = 0};
   arena.events = {"{at_s: 14, crash: [m0], for_s: 1}"};
   RogueRun run({id("n3"), id("s3")}, arena.scenario());
-  const crypto::SecretKey signer = scenario::Plan(arena.scenario()).operator_key();
-  const auto hand_over = [&](const pb::Certificate& renewed, const Generations& lifted) {
-    const MeshTime now(std::lround(run.router("m1").status(Router::Detail::kBrief).mesh_time()) * 1s);
-    EXPECT_EQ(run.router("m1").submit_pardon(issue_pardon(renewed, now, signer, {}, lifted)), "");
-  };
   const auto lapsed_at_the_ingress = [&] { return run.router("m0").status(Router::Detail::kBrief).lapsed_size(); };
   run.wait(kAttackTime);
   ASSERT_TRUE(run.stream_passes("m3"));
@@ -23,10 +17,7 @@ TEST(ARouterWhoseConvictionHasLapsed, CarriesNoTransitEvenAfterTheIngressRestart
   run.wait(2s);
   ASSERT_FALSE(run.stream_passes("m3"));
 
-  pb::Certificate witness;
-  witness.set_id(number(id("n3")));
-  witness.set_generation(2);
-  hand_over(witness, {});
+  hand_over_pardon(run, arena, id("n3"));
   for (const Duration wait : {5s, 12s}) {
     run.wait(wait);
     EXPECT_EQ(lapsed_at_the_ingress(), 1);
@@ -34,7 +25,7 @@ TEST(ARouterWhoseConvictionHasLapsed, CarriesNoTransitEvenAfterTheIngressRestart
     EXPECT_TRUE(run.stream_passes("m6"));
   }
 
-  hand_over({}, {{number(id("m3")), 1}});
+  hand_over_pardon(run, arena, std::nullopt, {{number(id("m3")), 1}});
   run.wait(10s);
   EXPECT_EQ(lapsed_at_the_ingress(), 0);
   EXPECT_TRUE(run.stream_passes("m3"));

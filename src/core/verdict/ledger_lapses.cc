@@ -17,7 +17,7 @@ void Ledger::note_coming_convictions() {
   for (const Pending& one : pending_) {
     if (one.is_pardon() && !one.record.kills_keys()) continue;
     if (one.is_pardon()) return;  // what came after that one may be the work of a dead key
-    if (!is_withheld(one.record) && !excluded_.voids(one.record)) lapses_.note(one.record);
+    if (!one.is_withheld && !excluded_.voids(one.record)) lapses_.note(one.record);
   }
 }
 
