@@ -46,10 +46,19 @@ The figures of this table are from a prototype in the simulator.
 
 A waiting router walks its map twice, at most five times a second, and only when the map has changed. A router that has a history never does. One survey takes 0.12 ms at 640 routers and 0.73 ms at 3,200, with 28 links each, on one core of an EPYC.
 
+## What was run
+
+| run | result |
+|---|---|
+| `promise-check amnesia stale reboot faults split`, once, on four cores | 31 rows held, row 18 in 333 cases and row 19 in 567. Row 26 keeps its two known cases, of the link that comes up. None of these plays tries row 34, or reboots every host with one router away |
+| 500 random scenarios, from seed 93000000 | 2 fail, both by [waiting for the operator](bugs/waits-for-the-operator.md) |
+| A cold start of six processes in the lab | A router has the history 3.2 s after its links are up. It was not run with 640 |
+
 ## Wrong guesses
 
 - **One id for as long as the store stays whole.** That would have kept the proof when a process dies between its first commit and the mark. Spin found the hole in 15 steps: a commit that was never confirmed is copied, and lost;
   the next run makes another with the same count; the copy comes back, and fits. So each run draws its own id.
+- **An alarm 20 s after the island last opened.** A random run had an attacker that came and went, so the mesh waited for good and never said so. The 20 s now count from the start of the wait.
 - **A table for the count.** It moved the pages of the file, and a cut in the middle then gave a row of junk. The two words of SQLite's header that belong to the application need no change of schema, so old stores are simply at commit 0.
 - **Advertisements behind records,** so that no link is heard of before what crossed it. A liar's records could then delay the news of a failed link. The wait does the same for nothing.
 - **A store that is not whole forgets its `f`.** While `f` is being raised, a reboot behind a cut would return a router to the lower figure, and could blame a correct one.
