@@ -245,10 +245,11 @@ def test_a_reload_takes_a_link_with_addresses_of_its_own_in_either_family(tmp_pa
         a, b = mesh["a"], mesh["b"]
         a.start()
         b.start()
-        for entry, link in later:
+        # With the second the mesh has doubled, which renews every certificate. a goes on with its old one.
+        for (entry, link), changed in zip(later, ("b", "a b")):
             routers.append(entry)
             links.append(link)
-            assert "changed: b\n" in mesh.keygen() and b.ask("reload") == {}
+            assert f"changed: {changed}\n" in mesh.keygen() and b.ask("reload") == {}
             new = mesh[entry["name"]]
             new.start()
             a.host.run(f"ping -c 1 -i 0.1 -w 30 -I {a.address} {new.address}")
