@@ -29,3 +29,10 @@ A compromised router that never installs a higher figure keeps its link at the o
 ## Edited tests
 
 `ANewCapacity.GivesNoVerdictIfALinksEndsAreReloadedInTurn` shares its reload with the new tests. It demands the same.
+
+## A second reader
+
+The list is whole. The shared reload raises the serial by a count that only grows, where it added 1, and doubles the same links. The test is as strict.
+
+Eight cases on real routers, with 10 Mbit/s offered: a capacity lowered, added or removed by reloads 16 s apart, and one raised, lowered or added at one end only by a restart, also where that end has 12 links.
+None gave any verdict but `congested`, on a link that was overloaded, and the longest gap was 0.47 s.

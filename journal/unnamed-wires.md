@@ -26,3 +26,8 @@ So no guess was deleted: each one that is left guards a wire that the question w
 
 **Edited tests.** `test_the_operator_says_which_devices_are_wires_and_the_check_says_when_one_is_missing` demanded exit status 0 of the check in all four of its cases. With the key left out it now takes any, and demands the same words.
 The new tests demand status 2 there. The ring of `test_link_through_the_mesh.py` peers through gateways, so it now names its wires. Its assertions are unchanged.
+
+## A second reader
+
+The list is whole. The first test **had become weaker**: with the key left out it took any exit status, even a crash's. It now demands 2 there, and 0 in the other three cases as before.
+Naming the ring's wires changes nothing that its tests look at: the rules that keep a link out of the mesh do not depend on them.

@@ -13,3 +13,8 @@ Each page opens with its `State`. To list the pages of one class:
     grep -l 'State:.*not reached' journal/bugs/*.md
 
 [The known issues](../../docs/known-issues.md) lists those that are open.
+
+## A second reader
+
+When the known issues moved to their own page, `test_known_issues.py` lost two checks of the journal's table of bugs, which went with that table. It gained two: no issue is listed twice, and no open bug is called fixed.
+It had also stopped seeing a link to a bug that does not begin an entry. That check is back.

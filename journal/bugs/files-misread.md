@@ -16,3 +16,5 @@ Tabs, no-break spaces and Markdown fences are named, and any line end is read. T
 Of 121 resaved copies of five files, none was misread. A value of the wrong type in FRR's JSON is still refused without its line.
 
 **Cost.** An explicit `null` for a single value is refused too, as the library does not tell it from nothing.
+
+**A second reader.** The change only added tests. Of some 55 odd mesh files given to this release and the one before, none crashed either, and each that both took gave the same settings. Each new refusal named its line.

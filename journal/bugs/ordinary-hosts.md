@@ -13,4 +13,5 @@
 **Test.** tests/e2e/test_ordinary_hosts.py. The processor's has none in the suite, since it needs an emulator: it was tried by hand under QEMU.
 A first version added the routes after the router had started. With 50,000 of them that was a stall of 1.3 s, which `test_prefixes.py` caught.
 
-**Cost.** The case `last_address` of `test_the_routes_into_the_mesh_come_back_with_the_device` is unchanged, but the address that it deletes is no longer the last. The test of `rp_filter` flushes them all instead.
+**A second reader.** The case `last_address` of `test_the_routes_into_the_mesh_come_back_with_the_device` had become weaker without an edit: the address that it deleted was no longer the last, so the kernel removed no route.
+It now deletes the router's own address, which is the last. Its old commands stay as the case `other_address`.

@@ -16,8 +16,10 @@ def marked():
 
 
 def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
-    listed = re.findall(r"^- \*\*\[([\w-]+)\]\(\.\./journal/bugs/\1\.md\)", (ROOT / "docs/known-issues.md").read_text(), re.M)
+    text = (ROOT / "docs/known-issues.md").read_text()
+    listed = re.findall(r"^- \*\*\[([\w-]+)\]\(\.\./journal/bugs/\1\.md\)", text, re.M)
     assert sorted(listed) == sorted(marked())
+    assert set(re.findall(r"journal/bugs/([\w-]+)\.md", text)) - {"README"} == marked()
 
 
 def test_each_of_them_has_a_page_that_says_what_is_left():
