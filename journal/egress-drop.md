@@ -25,3 +25,21 @@ Four real routers on three shared cores, links certified for 10 Gbit/s, 30 s, wi
 | 155,000 of 18 bytes | links silent, and `unstable` | no failure, no verdict | gaps of over 1 s; none |
 
 **What is left.** The ingress is not told, so its tallies count these packets as arrived; only the egress's `egress_drop` shows them. A router that cannot even read and audit what arrives is still [short of CPU](bugs/collapse-at-640.md).
+
+## A second reader
+
+The change edited no test. Real routers on three cores showed two cases in which it dropped what the release before delivered. Each has its own rule now.
+
+| case | the release before | with the drop | now | rule |
+|---|---|---|---|---|
+| 40,000 packets/s, and five pauses of 0.1 to 0.2 s: packets lost | 0, 0 | 19,897 and 16,412 | 0 | The 40 ms begin again whenever the wait has shrunk by 5 ms with nothing dropped |
+| Transit overloads the router, and 50 packets/s are for its host: share of those lost | 14%, with its links failing | 70%, with a gap of 2.4 s | 0 and 3%, of which the egress dropped none | The host can always have a tenth of the time |
+
+The first guess, that what came during a pause is read within 40 ms, holds only for light traffic. For the second rule a write first counted at its full time, and 17 to 25% were still lost: one preemption in a write used up 120 ms. So a write counts for 1 ms at most.
+
+With the host's tenth, floods of 18 and 1,300 bytes still gave no verdict and failed no link, and a thin flow beside 200 heavy ones lost nothing. One of 200 packets/s beside 1,000 flows of 40 is a heavy one, and lost 84%.
+TCP is unharmed, with no packet dropped here. In two alternate runs one flow carried 2.3 and 2.3 Gbit/s before the drop, and 2.3 and 2.4 with it; 32 flows carried 2.6 and 2.7, and 2.6 and 2.8.
+
+## Edited tests
+
+For the host's tenth, the fixture of `AnEgressDrop` reports the time of each write. `BeginsWithinOneReadIfTheHostIsSlow` demanded that the next packet be dropped, and now demands 7 of the next 10, as the host has a burst of 2 ms.

@@ -3,6 +3,7 @@
 // To hand the kernel a packet costs several times what the mesh spent on it. Left alone, the socket becomes a queue
 // with no loss notes: receipts and probes wait in it, and sound links look lossy or dead. So the excess is dropped
 // here, after the audit has ticked it off, where it needs no excuse. Thin flows are spared, as they are not the cause.
+// Nor may the host be, as when transit fills the processor: so it can always have a tenth of the time.
 #pragma once
 
 #include <array>
@@ -19,6 +20,9 @@ class EgressDrop {
   void on_time(Instant now);
   // For each packet that is about to be given to the host.
   bool drops(uint32_t flow) { return is_counting_ && count_and_judge(flow); }
+  // While this holds, each packet that passes must be timed.
+  bool is_dropping() const { return dropping_ != Dropped::kNone; }
+  void on_written(Duration took);
   uint64_t dropped() const { return dropped_; }
 
  private:
@@ -28,8 +32,11 @@ class EgressDrop {
   void halve_counts();
 
   Dropped dropping_ = Dropped::kNone;
-  Instant came_{};  // to the socket: what was read last
-  Instant late_since_ = Instant::max();
+  Budget host_microseconds_{100'000, 2'000};
+  Instant now_{};
+  Instant came_{};                       // to the socket: what was read last
+  Instant late_since_ = Instant::max();  // without gaining
+  Duration wait_then_{};
   Instant last_late_ = Instant::min();
   bool is_counting_ = false;
   std::array<uint32_t, 4096> packets_{};  // of late, by the hash of their flow
