@@ -19,7 +19,7 @@ Only the last was built; the others were put aside by argument.
 Otherwise `TableChoice` asks `NextHopLog` for each candidate: a last rule in postrouting puts (source, destination, `rt nexthop`) into a set for a second.
 The kernel notes a packet before the device has it, so an answer that is asked for after the read covers that packet. For the same reason no answer is kept,
 but for the other segments of one large TCP packet. A next hop that all the noted tables share is right whichever was used. If there is none, the packet is dropped and counted, with an alarm each minute.
-The set is there only while another table has a route that may lead into the mesh. It is made before the loop hears of that route.
+The set is there only while a rule names another table, or another table has a route that may lead into the mesh.
 
 At the egress nothing was needed: its kernel routes the packet, by whatever rules it has.
 
@@ -40,3 +40,28 @@ With the main table alone a packet costs two tests of a flag, and the kernel not
 If `tallyd` reads a packet over a second late, and the same addresses have since gone by another table, it takes that one.
 
 **Tests.** [test_routing_tables.py](../tests/e2e/test_routing_tables.py), in both families. No existing test was edited.
+
+## While routes change
+
+A second reader found that "there is only one" was [not safe](bugs/first-policy-rule.md): the copy may lack the packet's own route. So a lone answer is checked against the kernel's notes too, in two cases.
+
+- The follower is behind: a notification waits in its socket, or has been read and not yet applied. Where the notes are kept, this costs one `poll` for each read of the device.
+- A change has been applied since the device was last empty, and fewer packets have been read since than its queue holds.
+
+A packet that fails is dropped and counted, with no alarm. The notes must be there before a table's first route is, so the follower now reads the rules, only to see whether any names another table.
+
+| put aside by argument | why |
+|---|---|
+| Check every packet on a host with such a rule | 11 µs a packet for 4, on any host with a VPN's rule |
+| Hold packets until the follower has caught up | It would stall forwarding while a full table loads, and not help packets that are older than a deletion |
+
+Under load, none strayed in either family with steady tables, multipath routes that overlap across tables, a route that is replaced, a rule that flaps, `nft flush ruleset`, or pauses of 0.5 s.
+
+## Edited tests
+
+`test_tables_that_do_not_lead_into_the_mesh_cost_its_packets_nothing` demanded that the kernel keep no notes though a rule named the other table. That is what let a first route's packets stray, so it cannot stand.
+As `test_tables_that_no_rule_names_and_…` it demands the same of a table that no rule names, beside a rule for the main one. A host with such a rule now pays for the notes.
+
+## A second reader
+
+The change that follows the host's table edited no test. It added one case to `alerts_test.yaml`.

@@ -1,6 +1,7 @@
 #include "daemon/netlink.h"
 
 #include <libmnl/libmnl.h>
+#include <linux/fib_rules.h>
 #include <linux/rtnetlink.h>
 
 #include "base/codec.h"
@@ -57,6 +58,17 @@ void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& vi
     overlook_interruption(bytes.data(), size);
     result = checked(visit_messages(Bytes(bytes).first(size), visit), what);
   }
+}
+
+bool has_rules_for_other_tables() {
+  bool has_any = false;
+  const auto visit = [&](const nlmsghdr& message) {
+    const auto rule = load<fib_rule_hdr>(static_cast<const uint8_t*>(mnl_nlmsg_get_payload(&message)));
+    const bool is_unicast = rule.family == AF_INET || rule.family == AF_INET6;
+    has_any |= is_unicast && rule.action == FR_ACT_TO_TBL && rule.table < RT_TABLE_DEFAULT;  // 252 for all over 255
+  };
+  dump_from_kernel(RTM_GETRULE, sizeof(fib_rule_hdr), visit, "read the kernel's policy rules");
+  return has_any;
 }
 
 void add_ipv4_address(unsigned device, const std::array<uint8_t, 4>& address, const std::string& what) {

@@ -21,6 +21,9 @@ bool overlook_interruption(void* messages, int size);
 // Visits all that a request of that type lists, for every family. Throws std::system_error, about `what`.
 void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& visit, const std::string& what);
 
+// Whether a policy rule leads to a table that a host has none for by default. Throws std::system_error.
+bool has_rules_for_other_tables();
+
 // Of the scope `host`. One that is there already stays. Throws std::system_error, about `what`.
 void add_ipv4_address(unsigned device, const std::array<uint8_t, 4>& address, const std::string& what);
 

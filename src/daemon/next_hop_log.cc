@@ -53,6 +53,7 @@ NextHopLog::NextHopLog(std::string tun)
 
 void NextHopLog::keep(bool is_wanted) {
   if (is_wanted == is_kept_) return;
+  is_kept_ = false;  // the kernel is long in answering a deletion
   nftables_.run(is_wanted ? fmt::format(kLogRules, fmt::arg("table", table_), fmt::arg("tun", tun_))
                           : "delete table inet " + table_,
                 "have the kernel note its next hops into " + tun_);

@@ -2,6 +2,8 @@
 // kernel itself in an nftables set. It notes a packet before the device has it, and after any translation.
 #pragma once
 
+#include <atomic>
+
 #include "daemon/nftables.h"
 #include "operator/files.h"
 #include "wire/ip.h"
@@ -15,6 +17,7 @@ class NextHopLog {
 
   // May wait for the kernel's locks, so another thread calls it than has(). Throws std::runtime_error.
   void keep(bool is_wanted);
+  bool is_kept() const { return is_kept_; }
 
   // One question to the kernel, which takes no lock. False as well if it cannot be asked.
   bool has(const wire::IpHeader& header, const wire::Address& next_hop) const;
@@ -23,7 +26,7 @@ class NextHopLog {
   std::string tun_;
   std::string table_;
   Nftables nftables_;
-  bool is_kept_ = false;
+  std::atomic<bool> is_kept_ = false;
   Descriptor socket_;
 };
 

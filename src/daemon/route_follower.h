@@ -21,6 +21,9 @@ class RouteFollower {
   // `routes` is touched only on the thread that runs `loop`, which must have stopped before this is destroyed.
   RouteFollower(asio::io_context& loop, KernelRoutes& routes, Tun& tun, NextHopLog& log);
 
+  // Whether the kernel may have made a change that `routes` still lacks. For the loop; it takes a system call.
+  bool is_behind() const;
+
  private:
   using Socket = std::unique_ptr<mnl_socket, int (*)(mnl_socket*)>;
   using Visit = std::function<void(const nlmsghdr&)>;
@@ -28,6 +31,7 @@ class RouteFollower {
   void follow();
   void resync();
   void restore_own_routes();
+  void follow_rules();
   void keep_log(bool is_wanted);
   Sweep::Gaps dump(uint16_t request, uint8_t family);
   // Until none is waiting.
@@ -45,7 +49,11 @@ class RouteFollower {
   Buffer received_;
   std::vector<KernelChange> batch_;
   std::future<void> applied_;  // the batch before
+  std::atomic<int> unapplied_batches_ = 0;
+  std::atomic<bool> is_reading_ = true;  // or must read all again
   size_t resyncs_ = 0;
+  bool must_read_rules_ = true;
+  bool has_policy_ = false;
   bool is_in_doubt_ = true;
   bool may_lack_own_routes_ = true;
   Instant next_expiry_ = Instant::max();  // of a route that may lead into the mesh

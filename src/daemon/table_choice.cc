@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "daemon/tun.h"
 #include "operator/endpoint.h"
 
 namespace tallymesh {
@@ -12,16 +13,31 @@ constexpr auto kRefusalAlarmSpacing = 60s;
 }  // namespace
 
 bool TableChoice::choose(Instant now, Bytes packet, uint64_t read) {
-  if (std::exchange(read_, read) == read && !chosen_.empty()) return true;  // the kernel routed them as one
+  if (read == admitted_read_ && seen_changes_ == routes_.changes()) return true;  // the kernel routed them as one
+  admitted_read_ = 0;
   chosen_.clear();
   const auto header = wire::IpHeader::parse(packet);
   if (!header) return true;  // the router counts it
-  const KernelRoutes::Answers answers = routes_.answers(*header);
-  if (answers.size() <= 1) return true;
-  admitted_ = *header;
-  chosen_ = common_to_those_taken(*header, answers);
-  if (chosen_.empty()) refuse(now, *header);
-  return !chosen_.empty();
+  KernelRoutes::Answers answers = routes_.answers(*header);
+  const bool is_changing = (may_be_older_than_a_change(read) || is_behind_()) && log_.is_kept();
+  if (answers.size() > 1 || is_changing) {
+    if (answers.empty()) answers.push_back({header->destination});
+    admitted_ = *header;
+    chosen_ = common_to_those_taken(*header, answers);
+    if (chosen_.empty()) {
+      ++refused_;
+      if (!is_changing) raise_alarm(now, *header);
+      return false;
+    }
+  }
+  admitted_read_ = read;
+  return true;
+}
+
+bool TableChoice::may_be_older_than_a_change(uint64_t read) {
+  if (std::exchange(seen_changes_, routes_.changes()) != routes_.changes())
+    last_read_in_doubt_ = read + Tun::kQueuePackets;
+  return read <= last_read_in_doubt_;
 }
 
 // The packet came by one of the tables whose next hops were taken, so a next hop that they all have is right for it.
@@ -29,7 +45,7 @@ wire::NextHops TableChoice::common_to_those_taken(const wire::IpHeader& header,
                                                   const KernelRoutes::Answers& answers) const {
   std::optional<wire::NextHops> common;
   for (const wire::NextHops& hops : answers) {
-    if (std::ranges::none_of(hops, [&](const wire::Address& hop) { return was_taken_(header, hop); })) continue;
+    if (std::ranges::none_of(hops, [&](const wire::Address& hop) { return log_.has(header, hop); })) continue;
     if (!common) common = hops;
     const auto is_missing = [&](const wire::Address& hop) { return std::ranges::count(hops, hop) == 0; };
     common->erase(std::remove_if(common->begin(), common->end(), is_missing), common->end());
@@ -37,8 +53,7 @@ wire::NextHops TableChoice::common_to_those_taken(const wire::IpHeader& header,
   return common.value_or(wire::NextHops());
 }
 
-void TableChoice::refuse(Instant now, const wire::IpHeader& header) {
-  ++refused_;
+void TableChoice::raise_alarm(Instant now, const wire::IpHeader& header) {
   if (now < next_alarm_) return;
   next_alarm_ = now + kRefusalAlarmSpacing;
   alarm_(fmt::format(

@@ -1,28 +1,32 @@
 // Which of the host's routing tables a packet has come by. Rules may choose by what no packet shows, as a mark or the
 // device that it came in by, and by a source that has been translated since. So they are not copied: where the tables
-// differ about a packet, the kernel is asked which next hop it took.
+// differ about a packet, the kernel is asked which next hop it took. So it is while routes change: the copy may then
+// lack the route that the packet came by, and have only another table's.
 #pragma once
 
 #include <functional>
 
 #include "daemon/kernel_routes.h"
+#include "daemon/next_hop_log.h"
 
 namespace tallymesh {
 
 class TableChoice {
  public:
-  // As NextHopLog::has.
-  using WasTaken = std::function<bool(const wire::IpHeader&, const wire::Address&)>;
+  // As RouteFollower::is_behind.
+  using IsBehind = std::function<bool()>;
   using Alarm = std::function<void(const std::string&)>;
 
-  TableChoice(KernelRoutes& routes, WasTaken was_taken, Alarm alarm)
-      : routes_(routes), was_taken_(std::move(was_taken)), alarm_(std::move(alarm)) {}
+  TableChoice(KernelRoutes& routes, const NextHopLog& log, IsBehind is_behind, Alarm alarm)
+      : routes_(routes), log_(log), is_behind_(std::move(is_behind)), alarm_(std::move(alarm)) {}
 
   // For each packet from the TUN device, before the router has it. False if its table cannot be told.
   // `read` is as Tun::reads.
   bool admits(Instant now, Bytes packet, uint64_t read) {
-    return !routes_.has_other_tables() || choose(now, packet, read);
+    return !(routes_.has_other_tables() || log_.is_kept()) || choose(now, packet, read);
   }
+  // No packet waits that was routed before the changes so far.
+  void on_tun_emptied() { std::tie(seen_changes_, last_read_in_doubt_) = std::pair(routes_.changes(), 0); }
   // As Host::next_hops. For any other packet than the last that was admitted, the main table goes first.
   wire::NextHops next_hops(const wire::IpHeader& header);
 
@@ -30,15 +34,19 @@ class TableChoice {
 
  private:
   bool choose(Instant now, Bytes packet, uint64_t read);
+  bool may_be_older_than_a_change(uint64_t read);
   wire::NextHops common_to_those_taken(const wire::IpHeader& header, const KernelRoutes::Answers& answers) const;
-  void refuse(Instant now, const wire::IpHeader& header);
+  void raise_alarm(Instant now, const wire::IpHeader& header);
 
   KernelRoutes& routes_;
-  WasTaken was_taken_;
+  const NextHopLog& log_;
+  IsBehind is_behind_;
   Alarm alarm_;
   wire::IpHeader admitted_;
   wire::NextHops chosen_;  // for it, if the tables differed
-  uint64_t read_ = 0;
+  uint64_t admitted_read_ = 0;
+  uint64_t seen_changes_ = 0;
+  uint64_t last_read_in_doubt_ = 0;
   uint64_t refused_ = 0;
   Instant next_alarm_{};
 };

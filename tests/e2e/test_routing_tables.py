@@ -7,6 +7,7 @@ import socket
 from collections.abc import Iterator
 
 import pytest
+from known_bug import known_bug
 from namespaces import Host, eventually, needs_root
 from plain_mesh import Anycast, Mesh
 
@@ -49,9 +50,12 @@ class Sites:
         self.ip("rule flush pref 100", "nexthop flush", "route flush root {P} table all")
         eventually(lambda: not self.is_noting_next_hops(), "the kernel to be spared its notes")
 
+    def change(self, *commands: str) -> None:
+        self.a.host.run("; ".join(f"ip -{self.version} {command.format(**self.words)}" for command in commands))
+
     def ip(self, *commands: str) -> None:
         """Returns once the router has heard of the changes, as it has of a later one."""
-        self.a.host.run("; ".join(f"ip -{self.version} {command.format(**self.words)}" for command in commands))
+        self.change(*commands)
         self.marker = "blue" if self.marker == "red" else "red"
         self.a.host.run(f"ip route replace 192.0.2.1 via {self.mesh[self.marker].address}")
         eventually(lambda: self.a.egress_for("192.0.2.1") == self.marker, "the router to follow")
@@ -79,6 +83,26 @@ class Sites:
             assert listener.recv(9000).startswith(name.encode())
             return str(self.anycast.sockets[listener])
         return None
+
+    def send_burst(self) -> None:
+        for name, host in self.senders.items():
+            with host.socket(self.family, socket.SOCK_DGRAM) as out:
+                for _ in range(PACKETS):
+                    out.sendto(name.encode(), (self.words["TO"], 9000))
+
+    def collect(self) -> set[tuple[str, str]]:
+        """Whose packets have come out where. They are all out once a later one from a's own host is, at each site."""
+        seen, ends = set(), 0
+        with self.a.host.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
+            out.bind((self.a.address, 0))
+            for name in self.senders:
+                out.sendto(b"end", (self.mesh[name].address, 9000))
+        while ends < len(self.senders):
+            for listener in eventually(self.waiting, "the last packet"):
+                sender = listener.recv(100).decode()
+                ends += sender == "end"
+                seen.add((sender, self.anycast.sockets[listener]))
+        return {(sender, site) for sender, site in seen if sender != "end"}
 
     def waiting(self) -> list[socket.socket]:
         return select.select(self.anycast.sockets, [], [], 0.01)[0]
@@ -156,8 +180,41 @@ def test_packets_that_look_alike_but_came_by_two_tables_are_dropped_with_an_alar
     assert any("from {NAT} to {TO}".format(**sites.words) in alarm["detail"] for alarm in sites.a.events("alarm"))
 
 
-def test_tables_that_do_not_lead_into_the_mesh_cost_its_packets_nothing(sites: Sites) -> None:
-    sites.ip("route add {P} dev from-red table 1020", "rule add pref 100 fwmark 9 table 1020")
+@pytest.mark.parametrize("route", ["{P} via {BLUE} table 1020", "{P} via {RED}"], ids=["blue", "red"])
+def test_while_one_sites_route_comes_and_goes_none_of_its_packets_takes_the_others(sites: Sites, route: str) -> None:
+    sites.ip("route add unreachable {P} metric 9999", "route add unreachable {P} metric 9999 table 1020")
+    sites.ip(TO_BLUE, "rule add pref 100 iif from-blue table 1020")
+    seen = set()
+    for verb in ["delete", "add"] * 6:
+        sites.a.pause()  # it then meets the change, and packets from before and after it, all at once
+        sites.send_burst()
+        sites.change(f"route {verb} {route}")
+        sites.send_burst()
+        sites.a.resume()
+        sites.ip("route list {P}")
+        seen |= sites.collect()
+    assert seen == {("red", "red"), ("blue", "blue")}
+
+
+def test_nor_do_any_if_the_hosts_first_rule_comes_with_its_route(sites: Sites) -> None:
+    seen = set()
+    sites.ip("rule add pref 100 iif from-blue prohibit")
+    for _ in range(20):
+        eventually(lambda: not sites.is_noting_next_hops(), "the kernel to be spared its notes")
+        sites.a.pause()
+        sites.change(TO_BLUE, "rule add pref 99 iif from-blue table 1020")
+        sites.send_burst()
+        sites.change("rule delete pref 99", "route delete {P} table 1020")
+        sites.a.resume()
+        sites.ip("route list {P}")
+        if ("blue", "red") in (seen := sites.collect()):
+            break
+    with known_bug("first-policy-rule"):
+        assert ("blue", "red") not in seen
+
+
+def test_tables_that_no_rule_names_and_that_do_not_lead_into_the_mesh_cost_its_packets_nothing(sites: Sites) -> None:
+    sites.ip("route add {P} dev from-red table 1020", "rule add pref 100 fwmark 9 table main")
     assert sites.send("blue") == "red" and not sites.is_noting_next_hops()
     sites.ip("route replace {P} via {BLUE} table 1020")
     assert sites.send("blue") == "red" and sites.is_noting_next_hops()
