@@ -51,7 +51,7 @@ size_t most_seals_when_no_disk_is_kept(bool requires_ntp) {
   scenario.protocol.requires_ntp = requires_ntp;
   std::map<Epoch, size_t> seals;
   for (const auto& [t, event] : play(scenario, kAgreement).events("epoch")) ++seals[event.epoch()];
-  return std::ranges::max(seals, {}, [](const auto& sealed) { return sealed.second; }).second;
+  return std::ranges::max_element(seals, {}, [](const auto& sealed) { return sealed.second; })->second;
 }
 
 TEST(AMeshThatGoesBackAndKeepsNoDisk, SealsNoEpochAgain) { EXPECT_LE(most_seals_when_no_disk_is_kept(true), 4); }
