@@ -93,3 +93,31 @@ So the marginal scenarios' old tests went red for the last two, and their counts
 | `edge-of-life` | three seeds hold | 20 seeds: a count, 6 of 200, of verdicts without blame and lasting loss | It allows 6 of 20, so it catches less until four runs in ten fail, and more from there |
 
 Under sanitizers a counted test runs its own seed only, where it can fail by any check but the counted one.
+
+## A second reader
+
+**What holds.** The replaced tests keep their scenarios, checks and limits, and their own seeds. Blame, durability and agreement fail at once on any seed. The beta-binomial bounds were worked out again and agree: 0.2% of false alarms for the 44 lines,
+and sums of 169, 49, 49 and 9. The records of `AnIngressThatIsWithinItsShare` were run again at d0ea2076, and came out the same. The other records and the planted bugs were not run again; the patches all apply, but there are 17, and not the 18 counted above.
+
+**Tightened.**
+
+| test | the gap | now |
+|---|---|---|
+| The 13 lines whose own seed `holds` | A regression file is kept for its own seed. The old bug could come back on that seed alone, as one failure among the 6 to 14 allowed | If the own seed fails, it is run with five redraws, and must hold in one. That costs nothing while it holds |
+| `edge-of-life` | It allowed 6 of 20 | 9 of 60, at a false alarm of 0.04%, for about 40 CPU s more. Today's router fails 2 of 100 |
+| `AnIngressThatIsWithinItsShare` | One count allowed 20 of 20, and no count bounded the size of a loss | That count is gone. The mean loss of 20 seeds must be under 1% and 7%, where 100 seeds of d0ea2076 give 0.13% and 4.3%. The first record is 3 of 100 |
+
+| share of seeds on which `edge-of-life` fails | 3%, as recorded | 10% | 15% | 20% | 30% |
+|---|---|---|---|---|---|
+| caught by three pinned seeds | 9% | 27% | 39% | 49% | 66% |
+| by 6 of 20 | 0% | 0% | 2% | 9% | 39% |
+| by 9 of 60 | 0% | 7% | 41% | 79% | 99% |
+
+**Still less strict than before.**
+
+- "At least as often as the old test" is not shown. Of three subtle planted bugs the counts caught none, and one passed the new form altogether. The old alarms were mostly noise, but they were alarms.
+- 26 scenarios that had to hold now have a line. Six lines allow 20 of 20, and are bounded only by their sums: among them `fuzz-53` and `seed-618561174`, which held on their own seeds. On a line whose own seed `fails`, an old bug that comes back on that seed alone goes unseen.
+- `edge-of-life` catches less while under 15% of seeds fail. `AHundredStreams` allows 16 of 20, which guards only against its wrong check. The second control of `AnIngressThatIsWithinItsShare` is held to about 1.6 times its mean loss.
+- **`LosesNothingToJunkThatIsCalledProtected` shows no bug.** At d0ea2076 the junk costs 3.7% on average over 100 seeds, and the control 4.3%. The old test held by the luck of seed 1, and the new expected failure would outlive any fix.
+  `false-victims` is shown by the other test of the two.
+- `APlot` may skip seeds without a bound below 20, and under sanitizers the median of `AFlowWhoseTransitRouterCrashes` cannot fail. `calm-after-storm`, `cascade`, `excuses` and `stored-beyond-the-horizon` are still pinned.

@@ -61,9 +61,9 @@ def worst(figure, faults):
     return max(figures, default=0)
 
 
-def faults_by_seed(name, only, out):
+def faults_by_seed(name, only, out, count=SEEDS_OF_A_MARGINAL_TEST):
     """Of the seeds that fail, among its own and those from 101 up."""
-    seeds = [own_seed(name), *range(101, 100 + SEEDS_OF_A_MARGINAL_TEST)]
+    seeds = [own_seed(name), *range(101, 100 + count)]
     with ThreadPoolExecutor(cores()) as pool:
         runs = pool.map(lambda seed: faults_of(commands_of(name, seed, 1, out / str(seed)), only), seeds)
         return {seed: faults for seed, faults in zip(seeds, runs) if faults}
@@ -89,8 +89,9 @@ def expect_to_hold(name, seed, threads, out):
 
 def test_edge_of_life_fails_no_more_often_than_recorded(tmp_path):
     without_blame = "honest_lossy|honest_unstable|(lossy|unstable):.* holds neither|traffic keeps flowing|kept losing"
-    failed = faults_by_seed("edge-of-life", without_blame, tmp_path)
-    assert len(failed) <= allowance(failures=6, seeds=200), failed
+    runs = 60  # they are cheap, and 20 would miss most routers that fail three in ten
+    failed = faults_by_seed("edge-of-life", without_blame, tmp_path, runs)
+    assert len(failed) <= allowance(failures=6, seeds=200, runs=runs, false_alarm=1e-3), failed
 
 
 RUNS = [(name, seed) for name in sorted(SMALL) for seed in [own_seed(name), *FURTHER_SEEDS]]

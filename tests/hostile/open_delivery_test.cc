@@ -185,19 +185,33 @@ events: [{}])";
   return 1 - delivered / sent;
 }
 
+// By seed, when no one is claimed.
+std::map<int, double> control_losses(int pps) {
+  std::map<int, double> losses;
+  for (int seed = 1; seed <= (has_sanitizers() ? 1 : kSeedsOfAMarginalTest); ++seed)
+    losses[seed] = loss_at_a_beside({"b", "c", "d", "x"}, 5, pps, {}, seed);
+  return losses;
+}
+
+// A count says nothing of how much is lost. Seeds that were not run count as no loss.
+double mean_of(const std::map<int, double>& losses) {
+  double sum = 0;
+  for (const auto& [seed, loss] : losses) sum += loss;
+  return sum / kSeedsOfAMarginalTest;
+}
+
 TEST(AnIngressThatIsWithinItsShare, LosesNothingToSurgesThatAreClaimed) {
-  const auto control_holds = [](int seed) { return loss_at_a_beside({"b", "c", "d", "x"}, 5, 300, {}, seed) < 0.02; };
-  ASSERT_TRUE(fails_no_more_often_than({.failures = 1, .seeds = 40}, control_holds));
+  std::map<int, double> control = control_losses(300);
+  ASSERT_TRUE(fails_no_more_often_than({.failures = 3, .seeds = 100}, [&](int seed) { return control[seed] < 0.02; }));
+  ASSERT_LT(mean_of(control), 0.01);  // recorded as 0.13%, with a standard deviation of 0.5% for one seed
   const double loss = loss_at_a_beside({"b", "c", "d", "x"}, 1, 300);
   known_bug("false-victims", [&] { EXPECT_LT(loss, 0.02); });
 }
 
 TEST(AnIngressThatIsWithinItsShare, LosesNothingToJunkThatIsCalledProtected) {
-  // The control itself loses 2% on most seeds, so that count alone would let any loss pass.
-  std::map<int, double> control;
-  for (int seed = 1; seed <= (has_sanitizers() ? 1 : kSeedsOfAMarginalTest); ++seed)
-    control[seed] = loss_at_a_beside({"b", "c", "d", "x"}, 5, 100, {}, seed);
-  ASSERT_TRUE(fails_no_more_often_than({.failures = 84, .seeds = 100}, [&](int seed) { return control[seed] < 0.02; }));
+  // The control itself loses 2% on 84 seeds of 100, so a count at that limit would let any loss pass.
+  std::map<int, double> control = control_losses(100);
+  ASSERT_LT(mean_of(control), 0.07);  // recorded as 4.3%, with a standard deviation of 2.5% for one seed
   ASSERT_TRUE(fails_no_more_often_than({.failures = 40, .seeds = 100}, [&](int seed) { return control[seed] < 0.04; }));
   constexpr auto kJunk = "{at_s: 5, attack: {routers: [x], action: none, also: [greed]}}";
   double loss = 0;

@@ -22,6 +22,7 @@ constexpr size_t kMostStrayFailures = 2;
 
 constexpr int kSeedsInACase = 5;
 constexpr int kMostRoundsToShowABug = 300;
+constexpr int kRedrawsOfAnOwnSeed = 5;
 
 std::vector<scenario::Scenario> runs_of(const std::string& name) {
   std::vector<scenario::Scenario> runs{scenario_named(name)};
@@ -102,8 +103,20 @@ void expect_few_stray_failures(const Outcomes& outcomes) {
       << fmt::format("FAIL by checks that are not listed:\n{}", fmt::join(failures, "\n"));
 }
 
-// Fails at once for what no count excuses: any run's blame, durability or agreement, and the own seed's unlisted
-// checks.
+// The bug that a scenario was kept for may show on its own seed alone, which no count would notice. So an own seed that
+// held in the record may break a check by chance, but not whatever the routers draw.
+bool has_ceased_to_hold(const std::string& name, const std::string& check) {
+  const auto held = [&](const ExpectedFailure& line) { return line.check == check && !line.rate.own_seed_fails; };
+  if (std::ranges::none_of(expected_failures_where(&ExpectedFailure::scenario, name), held)) return false;
+  for (int redraw = 1; redraw <= kRedrawsOfAnOwnSeed; ++redraw) {
+    if (std::ranges::count(try_scenario(scenario_named(name), false, redraw).violations, check, check_of) == 0)
+      return false;
+  }
+  return true;
+}
+
+// Fails at once for what no count excuses: any run's blame, durability or agreement, and the own seed's checks that are
+// not listed or have ceased to hold.
 std::set<std::string> checks_broken_by(const scenario::Scenario& run, const std::string& name) {
   const bool is_own_seed = run.seed == scenario_named(name).seed;
   std::set<std::string> checks;
@@ -111,8 +124,9 @@ std::set<std::string> checks_broken_by(const scenario::Scenario& run, const std:
     const std::string check = check_of(violation);
     const std::string text = fmt::format("{} --seed {}: {}", name, run.seed, violation);
     std::cout << text << '\n';
-    if (!may_be_broken(check) || (is_own_seed && !is_listed(name, check))) ADD_FAILURE() << "FAIL " << text;
-    checks.insert(check);
+    if (!checks.insert(check).second) continue;
+    if (!may_be_broken(check) || (is_own_seed && (!is_listed(name, check) || has_ceased_to_hold(name, check))))
+      ADD_FAILURE() << "FAIL " << text;
   }
   return checks;
 }
