@@ -53,7 +53,7 @@ On 14 real routers, the host that drops large datagrams cost iperf3 409 packets,
 
 - The egress traces a forgery by itself. On a congested route it may have no early report in hand, and the route is barred before the next is due. The ingress then has only unreported packets, and `explain` says "Not known".
   An earlier report would mend that, but would also change when traffic moves.
-- A contradiction places a loss only to within `k` - 1 routers. Two unrelated convicts side by side on a route both get its victim.
+- A contradiction places a loss only to within `k` - 1 routers. Two convicts at the two ends of its link both get its victim, and each story names the other.
 - A report that comes after the ingress has given up is ignored, so its packets stay unknown.
 
 ## Edited tests
@@ -63,3 +63,21 @@ On 14 real routers, the host that drops large datagrams cost iperf3 409 packets,
 | `Story.OfAConvictionListsOnlyTransitHarmWorstFirst`, `Story.OfALinkListsHarmInBothDirectionsAndNoOther` | these customers, in this order, for counts with no place | the same, for counts that are placed at every router of their route. So the route alone still decides |
 | `test_a_router_tells_of_harm_on_its_own_routes_only` | only the liar's own route | the same. Both of its made-up counts now claim a place |
 | the test in `test_weighed_words.py` of a liar that answers in another's name | no harm | no harm, tied or untied, although the count claims a place |
+
+## A second reader
+
+**The edited tests** are as strict as they were. Each made-up count now claims a place, which is the harder case for a test that demands that it be left out.
+
+**On 11 real routers**, against `harm.jsonl` and the streams' own counts: a dropper, an alterer, a duplicator and a replacer, with and without congestion, two attackers on one route, and an ingress that crashed at the first verdict or some seconds later.
+No bystander was called hurt. A few seconds after a verdict the bounds were exact where the attacker took all of a stream: "3 dropped, and up to 31 more" for 34, and "2 altered, and up to 17 more" for 19. Three answers were wrong, and are mended in `cli/incident/hurt`:
+
+| case | it said | it says |
+|---|---|---|
+| `chicago` is convicted 8 s after `kansas-city`, two hops away, for another customer's packet | that it had also hurt the other's victim. It would have for a day | Damage whose trace ended at another verdict's routers, and not at these, is `Not tied`. If it fits both, the other is named |
+| `explain` 0.1 to 2 s after a verdict | "acme: 3 packets dropped.", with no doubt, where 34 were | That ingresses are still counting, for 5 s after blame and 25 s after another verdict |
+| The only ingress crashes at the verdict, with its disk kept | that no ingress reports damage, where 23 packets were dropped | "Not known", and which routers restarted in the ten minutes after |
+
+The first mend has a price: of two that collude, the dropper's victim is `Not tied` if the contradiction lies beyond its blamed accomplice. If only the accomplice is blamed, it is said to have hurt that victim.
+A black hole's worst victims are still only under `Unknown`: of 1,709 packets, 9 were tied to it. Also found: [run-shows-no-full-link](bugs/run-shows-no-full-link.md).
+
+By reading, a packet that arrives costs nothing more. A lost one costs two look-ups in ordered maps, and a third if its count is new.

@@ -30,3 +30,7 @@ Even for `rate` the advice is now to find out the circuit's rate, since the figu
 | `TakesNoLongerWayForAQueueThoughTheLoadRisesWithIt` | no figure, as an expected failure | the same, and passes |
 | `NamesWhatALinkCarriesWhileItKeepsQueueingOrLosing` | "full at 50 Mbit/s" for a longer round trip alone (twice) and for loss alone. The first contradicts the test above | Replaced by three. The same three inputs must give the same 50 Mbit/s as `delay` or `loss`, and no "full". Both signs together, or a wait in the kernel, must give "full at 50 Mbit/s" |
 | `NamesAWireThatHasBecomeSlower`, first case | "full" for a round trip that swings, with no loss | `delay`, and no "full". Its other two cases are as they were |
+
+**A second reader.** The three replacements keep every input and figure of the old tests. They are less strict in one way, on purpose: loss alone and delay alone no longer have to be called "full", and now must not be.
+On two real routers with a capacity of 98 Mbit/s, a policer and 3% of random loss each gave `loss` and no advice on the capacity, and a clean link under TCP gave nothing. With TCP near the capacity, random loss gave no fault, but the link became `lossy`, as at d0ea2076.
+A longer way was not run again, as that kernel had no `netem`. New: [uncertified-loss-unnamed](uncertified-loss-unnamed.md).

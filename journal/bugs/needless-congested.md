@@ -24,3 +24,5 @@ A tester restarted overflowing routers, as processes, with kept, torn and empty 
 
 **In random runs.** In seeds 91002446 and 91000848 a router beside an attacker comes back with an empty disk, and says `congested` 25 to 28 s later. The first holds with the disk kept, or without the attacker.
 The second also fails with the disk kept. The check counts only the drops since the last boot, so that router may have had cause; this was not traced.
+
+**A second reader of the second fix**, by reading only. The edit of `verdicts_after_a_restart` changes no check. A dropper gains nothing by `cannot_tell` in routing, but it does get the milder words in `explain`, which say that a dropper can say the same.

@@ -30,3 +30,8 @@ In a triangle with `f` = 1, rollbacks of the ingress by 0.4, 1 and 5 s each gave
 **Test.** `ARouterThatIsResumedFromASnapshot.GetsNoSoundSegmentCalledLossy` is expected to fail: its ingress has one neighbour. `StartsAfreshOnTheWordOfMoreThanFNeighborsAndNothingIsCalledLossy` fails without the fix, and `ANeighborThatFeignsRollbacks` is its control. The epoch has no test.
 
 **Cost.** One short message after such a session. If more than `f` neighbours of a router are rolled back together, it starts afresh too.
+
+**A second reader.** In a full mesh of four real routers with `f` = 1, the memory and the mark of the ingress, and then of a transit router, were put back by 0.3 s. Each started afresh once on its neighbours' word, no other router did, and there was no verdict.
+A second rollback 10 s later made it `unstable`, never `lossy`. After the second or third it was `failed`, as its disk "does not answer". Neither the store nor the threads' registers had been put back, so that may be the method's doing; it was not traced.
+On 11 real routers, pauses, crashes with old and empty disks, steps of the clock, one-way cuts and wires that lose, repeat and corrupt datagrams made none start afresh.
+By reading, liars cannot: they are at most `f`, a word counts once for each neighbour and boot, and a session's key is needed to spoil it. But `f` lying neighbours can keep their words fresh, and then each true rollback of another neighbour clears this router's debits once.

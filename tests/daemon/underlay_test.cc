@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "known_bug.h"
+
 namespace tallymesh {
 namespace {
 
@@ -73,6 +75,11 @@ TEST(RateWatch, TellsOfLossAloneButCallsNoLinkFullForIt) {
     EXPECT_FALSE(watch.full_at_bps() || watch.delay());
     EXPECT_DOUBLE_EQ(watch.loss().value().carried_bps, sent * (1 - lost));
   }
+}
+
+TEST(RateWatch, TellsOfLossOnALinkWithoutACapacity) {
+  const RateWatch watch = watch_after(5, {.sent_bps = 4e6, .repaired_share = 0.03, .round_trip = 10ms});
+  known_bug("uncertified-loss-unnamed", [&] { EXPECT_TRUE(watch.loss()); });
 }
 
 TEST(RateWatch, ForgetsAfterTenMinutes) {

@@ -7,6 +7,7 @@ from typing import Any
 
 import pytest
 import yaml
+from known_bug import known_bug
 from labs import BIN, ROOT
 from namespaces import eventually, needs_root
 from plain_mesh import Mesh, Stream
@@ -67,6 +68,37 @@ def test_in_a_congested_mesh_only_the_victim_is_called_hurt(tmp_path: Path, atta
     assert all(sum(map(damage, harms)) <= harmed for harms in tied)
     told = [[harm for harm in story["harm"] + story["untied_harm"] if harm["customer"] == "acme"] for story in stories]
     assert max(sum(damage(harm) + harm["unreported"] for harm in harms) for harms in told) >= harmed
+
+
+def test_a_convict_is_not_said_to_have_hurt_the_victim_of_an_earlier_one_nearby(tmp_path: Path) -> None:
+    crimes = [(3, "kansas-city", "acme", "seattle"), (9, "chicago", "shop", "indianapolis")]
+    scenario = {
+        "duration_s": 20, "topology": str(ROOT / "examples/topologies/abilene.yaml"),
+        "protocol": {"k": 2, "max_compromised": 2},
+        "traffic": {"pps_per_router": 0, "streams": [{"name": victim, "from": ingress, "to": "new-york", "pps": 200}
+                                                     for _, _, victim, ingress in crimes]},
+        "events": [{"at_s": at, "attack": {"routers": [router], "customer": victim, "rate": 0.05} | ATTACKS["no excuse"]}
+                   for at, router, victim, _ in crimes],
+    }
+    (tmp_path / "scenario.yaml").write_text(yaml.safe_dump(scenario))
+    tally("sim", "run", tmp_path / "scenario.yaml", "--out", tmp_path / "run")
+    stories = json.loads(tally("explain", "--json", "--run", tmp_path / "run"))["verdicts"]
+    hurt = {story["id"]: {harm["customer"] for harm in story["harm"]} for story in stories}
+    assert hurt == {"convicted:kansas-city": {"acme"}, "convicted:chicago": {"shop"}}
+
+
+def test_a_run_that_ends_with_a_full_link_is_said_to_have_one(tmp_path: Path) -> None:
+    links = [{"ends": ["a", "b"], "cost": 1, "delay_ms": 1}, {"ends": ["b", "c"], "cost": 1, "delay_ms": 1, "capacity_mbps": 1}]
+    scenario = {
+        "duration_s": 20, "topology": {"routers": [{"name": name} for name in "abc"], "links": links},
+        "traffic": {"pps_per_router": 0, "streams": [{"name": "acme", "from": "a", "to": "c", "pps": 400}]},
+    }
+    (tmp_path / "scenario.yaml").write_text(yaml.safe_dump(scenario))
+    tally("sim", "run", tmp_path / "scenario.yaml", "--out", tmp_path / "run")
+    said = tally("explain", "--run", tmp_path / "run")
+    assert re.search(r"Customers now lose [1-9]\d", said)
+    with known_bug("run-shows-no-full-link"):
+        assert "No link is full" not in said
 
 
 class LargeStream(Stream):

@@ -14,15 +14,18 @@ using testing::IsEmpty;
 using testing::StartsWith;
 
 // Each count is on the route a, v, w, x, y, b, just before the verdict, unless it says otherwise.
-Hurt hurt_by(const std::string& verdict, const Names& routers, const std::vector<Json>& counts) {
+Hurt hurt_by(const std::string& verdict, const Names& routers, const std::vector<Json>& counts,
+             const std::vector<Names>& all_blamed = {}, Json status = Json::object()) {
   Json all = Json::array();
   for (const Json& count : counts) {
     all.push_back({{"routers", {"a", "v", "w", "x", "y", "b"}}, {"first_at", 4998}, {"last_at", 4999}});
     all.back().update(count);
   }
   Accounts accounts{.heard = {Account{"a"}}};
-  EXPECT_TRUE(from_json({{"harm", all}}, accounts.heard[0].status.emplace()));
-  return Hurt::by({.verdict = verdict, .routers = routers, .from = 5000}, accounts);
+  status["harm"] = all;
+  EXPECT_TRUE(from_json(status, accounts.heard[0].status.emplace()));
+  const auto blamed = std::make_shared<std::vector<Names>>(all_blamed);
+  return Hurt::by({.verdict = verdict, .routers = routers, .from = 5000, .all_blamed = blamed}, accounts);
 }
 
 Names whose(const Harms& harms) {
@@ -48,6 +51,40 @@ TEST(AConvict, DidNotHurtTheVictimOfAnotherOnTheSameRoute) {
   const Hurt hurt = hurt_by("convicted", {"v"}, {kProvenAtX, kInTheQueueOfX});
   EXPECT_THAT(hurt.tied_text(), StartsWith("Not known."));
   EXPECT_THAT(whose(hurt.untied), ElementsAre("acme"));
+}
+
+// With k = 2, as the place of a contradiction between w and x.
+const Json kProvenNearX = {
+    {"customer", "acme"}, {"dropped", 2}, {"found_at", Names{"w", "x"}}, {"proven_at", Names{"v", "w", "x", "y"}}};
+
+TEST(AConvict, DidNotHurtTheVictimOfAnotherThatIsNearIt) {
+  EXPECT_THAT(whose(hurt_by("convicted", {"y"}, {kProvenNearX}, {{"y"}}).tied), ElementsAre("acme"));
+  const std::vector<Names> both = {{"w"}, {"y"}};
+  const Hurt hurt = hurt_by("convicted", {"y"}, {kProvenNearX}, both);
+  EXPECT_THAT(hurt.tied, IsEmpty());
+  EXPECT_THAT(whose(hurt.untied), ElementsAre("acme"));
+  EXPECT_EQ(hurt_by("convicted", {"w"}, {kProvenNearX}, both).tied_text(), "acme: 2 packets dropped.");
+}
+
+TEST(AConvict, SharesTheDoubtWithAnotherAtTheSameContradiction) {
+  EXPECT_THAT(hurt_by("convicted", {"x"}, {kProvenNearX}, {{"w"}, {"x"}}).blamed_too, ElementsAre("w"));
+  EXPECT_EQ(hurt_by("convicted", {"x"}, {kProvenNearX}, {Names{"w", "x"}, {"x"}}).tied_text(),
+            "acme: 2 packets dropped.");
+}
+
+TEST(ANewVerdict, IsSaidToHaveCountsThatMayStillGrow) {
+  const auto at = [](double time) { return Json{{"mesh_time", time}, {"uptime_s", 900}}; };
+  EXPECT_THAT(hurt_by("convicted", {"x"}, {kProvenAtX}, {}, at(5001)).tied_text(), HasSubstr("there may be more"));
+  EXPECT_THAT(hurt_by("convicted", {"x"}, {}, {}, at(5001)).tied_text(), StartsWith("Not known."));
+  EXPECT_FALSE(hurt_by("convicted", {"x"}, {kProvenAtX}, {}, at(5010)).is_early);
+  EXPECT_TRUE(hurt_by("unstable", kAtX, {}, {}, at(5010)).is_early);
+}
+
+TEST(AnIngressThatRestartedJustAfterAVerdict, IsNotTakenToHaveSeenNoHarm) {
+  const auto up_for = [](double time) { return Json{{"mesh_time", 9000}, {"uptime_s", time}}; };
+  EXPECT_THAT(hurt_by("convicted", {"x"}, {}, {}, up_for(3998)).tied_text(), StartsWith("Not known. a restarted"));
+  EXPECT_THAT(hurt_by("convicted", {"x"}, {}, {}, up_for(4100)).restarted, IsEmpty());
+  EXPECT_THAT(hurt_by("convicted", {"x"}, {}, {}, up_for(10)).restarted, IsEmpty());
 }
 
 TEST(AVerdictWithoutBlame, HurtThoseWhoseLossWasFoundWithinIt) {

@@ -14,6 +14,9 @@ namespace {
 // In seconds. Slight loss takes minutes to earn a verdict, and an ingress waits a while for its reports.
 constexpr double kHarmBeforeVerdict = 600;
 constexpr double kHarmAfterVerdict = 30;
+// In seconds. An ingress counts what still waits on a barred route almost at once, and on another when its run closes.
+constexpr double kTimeToCount = 5;
+constexpr double kTimeToRestart = 600;  // one that started later had probably stopped long after it had counted
 constexpr size_t kMostVictimsNamed = 10;
 constexpr size_t kMostBystandersNamed = 3;
 
@@ -36,6 +39,8 @@ bool lies_in(const Names& place, const Names& part) {
   const size_t shared = std::ranges::count_if(place, [&](const auto& one) { return std::ranges::count(part, one); });
   return shared > 0 && shared >= std::min({size_t{2}, place.size(), part.size()});
 }
+
+bool overlap(const Names& one, const Names& other) { return std::ranges::find_first_of(one, other) != one.end(); }
 
 uint64_t known_damage(const pb::Harm& harm) {
   return harm.dropped() + harm.altered() + harm.invented() + harm.duplicated();
@@ -64,6 +69,27 @@ bool is_found_elsewhere(const pb::Harm& harm, const Story& story, const Names& p
   const Names near = story.blames() ? names_of(harm.proven_at()) : part;
   const auto is_far = [&](const std::string& router) { return std::ranges::count(near, router) == 0; };
   return harm.found_at_size() > 2 && std::ranges::any_of(harm.found_at(), is_far);
+}
+
+// A contradiction's place takes in the accomplices that it may have had, so it can hold the routers of several
+// verdicts.
+Names others_blamed_for(const pb::Harm& harm, const Story& story) {
+  Names others;
+  if (!story.blames() || !story.all_blamed) return others;
+  for (const Names& routers : *story.all_blamed) {
+    const Names part = part_under_verdict(names_of(harm.routers()), routers);
+    if (!lies_in(names_of(harm.proven_at()), part) || overlap(part, story.routers)) continue;
+    if (!harm.found_at().empty() && !overlap(part, names_of(harm.found_at()))) continue;
+    std::ranges::copy_if(part, std::back_inserter(others),
+                         [&](const auto& one) { return std::ranges::count(routers, one); });
+  }
+  return others;
+}
+
+// The trace ended at another who is blamed. Nothing but nearness then makes this verdict's routers its accomplices.
+bool is_anothers(const pb::Harm& harm, const Names& part, const Names& others) {
+  const Names found = names_of(harm.found_at());
+  return overlap(found, others) && !overlap(found, part);
 }
 
 uint64_t total(const Harms& harms, auto count_of) {
@@ -113,14 +139,25 @@ void add_unreported_to_victims(Hurt& hurt) {
   std::erase_if(hurt.untied, [](const pb::Harm& harm) { return known_damage(harm) + harm.unreported() == 0; });
 }
 
+void note_gaps(Hurt& hurt, const Story& story, const Account& account) {
+  const pb::Status& status = *account.status;
+  if (static_cast<size_t>(status.harm_size()) >= limits::kMostHarms) hurt.full_books.push_back(account.name);
+  if (!story.excludes()) return;
+  const double age = status.mesh_time() - story.from;
+  hurt.is_early |= std::abs(age) < kTimeToCount + (story.blames() ? 0 : seconds(limits::kRunIdle));
+  const double started_after = age - status.uptime_s();
+  if (started_after > 0 && started_after < kTimeToRestart) hurt.restarted.push_back(account.name);
+}
+
 void add_account(Hurt& hurt, const Story& story, const Account& account) {
-  if (static_cast<size_t>(account.status->harm_size()) >= limits::kMostHarms) hurt.full_books.push_back(account.name);
+  note_gaps(hurt, story, account);
   for (const pb::Harm& harm : account.status->harm()) {
     // Only the ingress of a route knows of harm on it.
     if (harm.routers().empty() || harm.routers(0) != account.name) continue;
     const Names part = part_under_verdict(names_of(harm.routers()), story.routers);
     if (part.empty()) continue;
-    const bool is_tied = known_damage(harm) > 0 && is_placed(harm, story, part);
+    const Names others = others_blamed_for(harm, story);
+    const bool is_tied = known_damage(harm) > 0 && is_placed(harm, story, part) && !is_anothers(harm, part, others);
     if (!is_timely(harm, story, is_tied && story.blames())) continue;
     // Another router's queue has owned up to these. And `congested` is no reason to list all that passed.
     if (!is_tied && (!story.excludes() || (is_overflow(harm) && !lies_in(names_of(harm.found_at()), part)))) continue;
@@ -128,7 +165,21 @@ void add_account(Hurt& hurt, const Story& story, const Account& account) {
     if (!is_tied && harm.cause() == pb::Harm::LINK_FAILURE && is_placed(harm, story, part))
       hurt.cut_off.push_back(harm);
     hurt.is_also_elsewhere |= is_tied && is_found_elsewhere(harm, story, part);
+    if (is_tied) std::ranges::copy(others, std::back_inserter(hurt.blamed_too));
   }
+}
+
+std::string finding_of(const Hurt& hurt) {
+  if (!hurt.tied.empty()) return damage_text(hurt.tied) + ".";
+  if (!hurt.cut_off.empty()) {
+    return fmt::format("{}: up to {} lost. They were on their way when it failed, and no report on them came.",
+                       in_words(customers_with(hurt.cut_off, &pb::Harm::unreported), kMostVictimsNamed),
+                       packets_text(total(hurt.cut_off, &pb::Harm::unreported)));
+  }
+  if (!hurt.untied.empty()) return "Not known. No trace ties damage to it, but it may have hurt those named below.";
+  if (hurt.is_early || !hurt.restarted.empty()) return "Not known.";
+  return "No ingress that was heard reports damage on a route through it. One forgets after a day, or if it loses its "
+         "disk, and a restart costs it its last few seconds.";
 }
 
 }  // namespace
@@ -140,6 +191,8 @@ Hurt Hurt::by(const Story& story, const Accounts& accounts) {
   }
   std::ranges::stable_sort(hurt.tied, std::greater(), known_damage);
   add_unreported_to_victims(hurt);
+  const std::set<std::string> blamed_too(hurt.blamed_too.begin(), hurt.blamed_too.end());
+  hurt.blamed_too.assign(blamed_too.begin(), blamed_too.end());
   // No accident forges a packet.
   std::ranges::stable_sort(hurt.untied, std::greater(), [](const pb::Harm& harm) {
     return std::tuple(known_damage(harm) - harm.dropped(), harm.dropped(), harm.unreported());
@@ -155,16 +208,22 @@ std::string damage_text(const Harms& harms) {
 }
 
 std::string Hurt::tied_text() const {
-  if (!tied.empty())
-    return damage_text(tied) + (is_also_elsewhere ? ". Traces placed some of that at other routers." : ".");
-  if (!cut_off.empty()) {
-    return fmt::format("{}: up to {} lost. They were on their way when it failed, and no report on them came.",
-                       in_words(customers_with(cut_off, &pb::Harm::unreported), kMostVictimsNamed),
-                       packets_text(total(cut_off, &pb::Harm::unreported)));
+  std::string text = finding_of(*this);
+  for (const std::string& caveat : caveats()) text += " " + caveat;
+  return text;
+}
+
+Names Hurt::caveats() const {
+  Names sentences;
+  if (is_also_elsewhere) sentences.emplace_back("Traces placed some of that at other routers.");
+  if (!blamed_too.empty())
+    sentences.push_back(fmt::format("Another verdict blames {}, where that may have been done.", in_words(blamed_too)));
+  if (is_early) sentences.emplace_back("The verdict is new, and ingresses are still counting: there may be more.");
+  if (!restarted.empty()) {
+    sentences.push_back(fmt::format("{} restarted soon after, so harm to traffic that enters there may be missing.",
+                                    in_words(restarted, kMostBystandersNamed)));
   }
-  if (!untied.empty()) return "Not known. No trace ties damage to it, but it may have hurt those named below.";
-  return "No ingress that was heard reports damage on a route through it. One forgets after a day, or if it loses its "
-         "disk.";
+  return sentences;
 }
 
 std::string Hurt::untied_text() const {
@@ -193,7 +252,11 @@ Json Hurt::json() const {
   return {{"tied", tied_text()},
           {"untied", untied_text()},
           {"unknown", unknown_text()},
+          {"caveats", caveats()},
           {"also_elsewhere", is_also_elsewhere},
+          {"blamed_too", blamed_too},
+          {"early", is_early},
+          {"restarted", restarted},
           {"full_books", full_books}};
 }
 

@@ -15,12 +15,16 @@ struct Hurt {
   Harms tied;                      // placed at the verdict's routers. The worst first, in both
   Harms untied;                    // on routes through them at about that time
   bool is_also_elsewhere = false;  // traces placed some of `tied` at other routers
-  Harms cut_off;     // those of `untied` that were on their way, unreported, when a link of the verdict failed
-  Names full_books;  // ingresses that may have had more to tell
+  Harms cut_off;          // those of `untied` that were on their way, unreported, when a link of the verdict failed
+  Names full_books;       // ingresses that may have had more to tell
+  Names restarted;        // soon after the verdict, and so perhaps before they had counted and stored all
+  Names blamed_too;       // routers of other verdicts, to which some of `tied` can be laid just as well
+  bool is_early = false;  // the verdict is so new that ingresses are still waiting for reports
 
   static Hurt by(const Story& story, const Accounts& accounts);
 
-  std::string tied_text() const;
+  std::string tied_text() const;  // ends with the caveats
+  Names caveats() const;
   std::string untied_text() const;  // empty if no such packet is known to be missing or forged
   std::string unknown_text() const;
   Json json() const;  // of those three, and what they say that the counts do not

@@ -52,7 +52,7 @@ function HarmTable({name, harms, more, columns = HARM_COLUMNS, picked, onPick}) 
 function Harm({verdict, detour, onDetour}) {
   if (!verdict.harm.length) return html`<p class="soft">${verdict.hurt.tied}</p>`;
   return html`<${HarmTable} name="hurt" harms=${verdict.harm} more=${verdict.more_harm} picked=${detour} onPick=${onDetour} />
-    ${verdict.hurt.also_elsewhere && html`<p class="soft">Traces placed some of that at other routers.</p>`}`;
+    ${verdict.hurt.caveats.map(caveat => html`<p class="soft">${caveat}</p>`)}`;
 }
 
 function UntiedHarm({verdict}) {
