@@ -71,13 +71,14 @@ def test_in_a_congested_mesh_only_the_victim_is_called_hurt(tmp_path: Path, atta
 
 
 def test_a_convict_is_not_said_to_have_hurt_the_victim_of_an_earlier_one_nearby(tmp_path: Path) -> None:
+    drop = ATTACKS["no excuse"] | {"rate": 0.05}
     crimes = [(3, "kansas-city", "acme", "seattle"), (9, "chicago", "shop", "indianapolis")]
     scenario = {
         "duration_s": 20, "topology": str(ROOT / "examples/topologies/abilene.yaml"),
         "protocol": {"k": 2, "max_compromised": 2},
         "traffic": {"pps_per_router": 0, "streams": [{"name": victim, "from": ingress, "to": "new-york", "pps": 200}
                                                      for _, _, victim, ingress in crimes]},
-        "events": [{"at_s": at, "attack": {"routers": [router], "customer": victim, "rate": 0.05} | ATTACKS["no excuse"]}
+        "events": [{"at_s": at, "attack": drop | {"routers": [router], "customer": victim}}
                    for at, router, victim, _ in crimes],
     }
     (tmp_path / "scenario.yaml").write_text(yaml.safe_dump(scenario))
@@ -88,7 +89,8 @@ def test_a_convict_is_not_said_to_have_hurt_the_victim_of_an_earlier_one_nearby(
 
 
 def test_a_run_that_ends_with_a_full_link_is_said_to_have_one(tmp_path: Path) -> None:
-    links = [{"ends": ["a", "b"], "cost": 1, "delay_ms": 1}, {"ends": ["b", "c"], "cost": 1, "delay_ms": 1, "capacity_mbps": 1}]
+    links = [{"ends": ["a", "b"], "cost": 1, "delay_ms": 1},
+             {"ends": ["b", "c"], "cost": 1, "delay_ms": 1, "capacity_mbps": 1}]
     scenario = {
         "duration_s": 20, "topology": {"routers": [{"name": name} for name in "abc"], "links": links},
         "traffic": {"pps_per_router": 0, "streams": [{"name": "acme", "from": "a", "to": "c", "pps": 400}]},
