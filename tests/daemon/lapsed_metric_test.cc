@@ -13,5 +13,9 @@ TEST(TheMetrics, NameALapsedRouterEvenWhileThisOneIsCatchingUp) {
   EXPECT_THAT(metrics_text(snapshot), testing::HasSubstr("tallymesh_lapsed{suspect=\"y\"} 1"));
 }
 
+TEST(TheMetrics, SayThatNothingHasLapsed) {
+  EXPECT_THAT(metrics_text(Snapshot()), testing::HasSubstr("\ntallymesh_lapsed 0\n"));
+}
+
 }  // namespace
 }  // namespace tallymesh
