@@ -38,8 +38,6 @@ def listed(request):
 
 def loaded(r, request):
     """What a router that is cut off has read from its disk. Promise 27 lets it refuse to say, and then this life's events tell."""
-    if answer(request, "may_be_behind"):
-        return {row["id"] for row in answer(request, "exclusions")}
     shown = listed(request)
     return r.held(request["routers"][0], request["t"]) if shown is None and "caught up" in request["err"] else shown
 
