@@ -86,3 +86,19 @@ With that second source silent, the flood lasts to the end in every slot. The co
 Three pinned scenarios flipped, as records are longer. Runs that failed, before and after: `fuzz-53` 19 and 17 of 20 seeds, `restarts-in-turn` 1 and 2 of 80, `seed-9001373` 2 and 0 of 20.
 
 The fuzzer's hostile neighbour now draws a branch and a version too.
+
+## A second reader
+
+The list matches the commits, but for one edit. `Routers.SealWhatAllVersionsOfASlotComeTo…` came with this change, and later came to count only the author's records, which is what its bound is about.
+
+- **The flooder's test had lost its first workload.** Its limit is for one source of records, so it was wrong once the accomplice's router became a second. But to deafen that router left its liftings untested.
+  That scenario also failed a check that is not named above: at second 60, s4 held 45 records and m0 43. The last lifting comes at second 61, and from 69 on both hold 43.
+  `.IsCutSoTooWhileTheAccomplicesRouterLiftsThatPast` plays the first workload again, for 90 s. It keeps the limit of 127 for all but that router's liftings (115 of 138), and allows two of those for each slot (23 in all).
+- **`AnOldDiskBehindACut`** is as strict: a reboot is now what makes a kept disk unproven.
+- The tests of dates demand more than they did, and the halves that are gone pinned the bug. The deleted test's three demands are in the one that replaces it.
+- The tests of `ARestoredRouter` now compare the whole set of verdicts, where they looked for one.
+
+The code meets the conditions that were set for it on rank, on eviction by epoch and on the lowest free slot. It needs none on dates that a holder changes, as no holder can.
+A liar that fills all 32 slots with versions dated far ahead adds about 2 ms to each pruning (measured with 77 in a slot).
+
+On seven real routers an author lost an `unstable` verdict, once to a backup and once to an empty disk. Behind a cut it then gave and lifted another. When the cut healed the forgotten verdict stood at every router, and its author lifted it 30 s later.

@@ -142,13 +142,21 @@ size_t stored_at(const Outcome& outcome, std::string_view router) {
 
 // Every half minute since long ago has a version for each slot, so each record outranks the last, and none is provably
 // too many. It signs them with an accomplice's key, so that its neighbours cannot tell it from a correct relay.
-TEST(AFlooderThatHandsOnAnAccomplicesPast, IsCutToOneRecordASecondAndSplitsNoEpoch) {
-  RogueRun run({id("m1"), id("m5")}, Arena{.duration_s = 60, .background_pps = 10}.scenario());
+// The accomplice's own router lifts the verdicts among them if it hears them, and is then a second source of records.
+void expect_a_flooder_to_be_cut(bool does_accomplice_hear) {
+  const int duration_s = does_accomplice_hear ? 90 : 60;  // its last lifting comes after a minute
+  RogueRun run({id("m1"), id("m5")}, Arena{.duration_s = duration_s, .background_pps = 10}.scenario());
   run.wait(kAttackTime);
-  // Or the accomplice's own router would lift those verdicts, and so be a second source of records.
-  run.on_control_in = [](const pb::Control& message) {
+  run.on_control_in = [&](const pb::Control& message) {
     const auto says = wire::peek<pb::Declaration>(message.record().declared().declaration());
-    return !says || says->segment().empty() || says->segment(0) != number(id("m5"));
+    return does_accomplice_hear || !says || says->segment().empty() || says->segment(0) != number(id("m5"));
+  };
+  std::set<std::string> liftings;  // of the made-up versions, which have no number
+  run.on_control_out = [&](pb::Control& message) {
+    const pb::Signed& envelope = message.record().declared().declaration();
+    const auto says = wire::peek<pb::Declaration>(envelope);
+    if (says && says->version() > 0 && says->segment_size() == 1 && says->segment(0) == number(id("m5")))
+      liftings.insert(envelope.body());
   };
   run.on_poll = [&, turn = 0U, pace = Ticker(10ms)](Scene& scene) mutable {
     if (scene.gang.self() != id("m1") || !pace.due(scene.now)) return;
@@ -182,9 +190,19 @@ TEST(AFlooderThatHandsOnAnAccomplicesPast, IsCutToOneRecordASecondAndSplitsNoEpo
   EXPECT_EQ(statuses.at("s4").exclusions_size(), statuses.at("m0").exclusions_size());
   EXPECT_EQ(statuses.at("s4").ledger_records(), statuses.at("m0").ledger_records()) << "what was held back has come";
   EXPECT_GE(stored_at(outcome, "m0"), 1000);
-  EXPECT_LE(stored_at(outcome, "s4"), 2 * limits::kSlots + 54 * limits::kSlots / limits::kSlotRest + 6)
+  EXPECT_LE(liftings.size(), does_accomplice_hear ? 2 * limits::kSlots : 0) << "each slot rests between them";
+  EXPECT_LE(stored_at(outcome, "s4") - liftings.size(),
+            2 * limits::kSlots + 54 * limits::kSlots / limits::kSlotRest + 6)
       << "a burst, one a second, and six complaints";
-  EXPECT_GE(outcome.epochs_sealed_since(18), 40);
+  EXPECT_GE(outcome.epochs_sealed_since(18), duration_s - 20);
+}
+
+TEST(AFlooderThatHandsOnAnAccomplicesPast, IsCutToOneRecordASecondAndSplitsNoEpoch) {
+  expect_a_flooder_to_be_cut(/*does_accomplice_hear=*/false);
+}
+
+TEST(AFlooderThatHandsOnAnAccomplicesPast, IsCutSoTooWhileTheAccomplicesRouterLiftsThatPast) {
+  expect_a_flooder_to_be_cut(/*does_accomplice_hear=*/true);
 }
 
 TEST(ABeggarThatAsksForEverythingAgainAndAgain, IsAnsweredOnce) {
