@@ -25,7 +25,7 @@ Their pages argued that nothing signed says that it is the latest. A signature o
 - **Items go by name, links too.** The ids in a liar's map are its own word, so by id it could have had one link's failure signed for another's.
 - **The budget is for a route, not an asker.** Queries are unsigned, so anyone can write another's name on one. But a router cannot leave itself out of the route.
 - **The tool tries again.** It waits 1 s for an item that too few hold, or 3 s if that is new, and only for what was there at the first try. What comes later is left for the next answer.
-- **A small mesh is one whose signers' certificates lead only to signers and convicts.** `mesh_size` may be out of date.
+- **A small mesh is one whose signers' certificates lead only to signers and convicts.** `mesh_size` may be out of date, so it only has to be less than twice their number.
 
 ## What failed
 
@@ -70,4 +70,26 @@ The three bugs stay listed for that. `tally show status`, `routes`, `path` and t
 | `test_namesakes.py -k reaches_nobody` | Its last check was expected to fail | The same check must hold | Only the mark is gone |
 | `test_proven_blame.py -k folder_or_any_router` | Its last check was expected to fail | The same check must hold, and the JSON must say `unproven` | The narrower failure is `test_signed_answers.py -k f_liars` |
 | `test_proven_blame.py -k without_the_operators_key`, and its helper `blame_shown` | `explain` through a liar exits with 0 | With 3 | That liar hides a conviction, which is now noticed. Every other caller still demands 0 |
-| `loaded` in `testbed/promises/promises/checks.py`, for rows 12 and 28 | A router that is cut off answers with 0, or refuses as it has not caught up | It may also list its verdicts and say that they may be behind | The list is checked as before |
+| `loaded` in `testbed/promises/promises/checks.py`, for rows 12 and 28 | A router that is cut off answers with 0, or refuses as it has not caught up | It may also list its verdicts and say that they may be behind | Undone: see below |
+
+## A second reader
+
+A tester who wrote none of this found four kinds of wrong answer on real routers, each with exit status 0. Each has a test in `test_thinned_answers.py` that failed before its fix.
+
+| what was done | what the tool said | the rule now |
+|---|---|---|
+| One liar hid a conviction, and passed on only f other answers beside its own | "No verdict is in force", held by three, of which two had signed the conviction | That no conviction is left out takes more than f signers too. With all 2f + 1 answers, that is the old rule |
+| A correct router lost its last link by a reload, and the mesh then convicted another | "No verdict is in force. Held by e" | A small mesh must be over half of the size in its certificates |
+| Two liars showed certificates from when they were the whole mesh | The same, even with the operator's folder or a correct router at hand | The folder's certificates count, and every router heard must be in that mesh |
+| A verdict or a link's state gave way to another while the tool waited | Neither verdict; a link that was down throughout was `up` | What may have replaced an earlier claim is waited for, and not left for the next answer |
+
+[silent-relay](bugs/silent-relay.md) and two more cases of [map-from-the-boaster](bugs/map-from-the-boaster.md) stay open.
+
+False alarms were looked for on 112 processes with f = 2, with only `operator.pub`. Six loops asked for 65 s, while a dropper was convicted, a router crashed four times and four became `congested`.
+None of 732 answers had an `unproven` or exit status 3, and the slowest took 0.71 s. No `congested` verdict ended in that time.
+
+The list of edited tests matches the commits.
+
+- **The edit of `loaded` is undone.** Those checks are frozen, and the old one is not wrong. Each of its cases is a router that starts with no neighbour, which refuses to answer as it always has.
+  In two runs of the plays `liars` and `split`, all 28 such requests were refused, and rows 12 and 28 held with the old check. The edit was also weaker: it took the list at any exit status, and `--doctor` could not have falsified that case.
+- The other three are as strict. The test of the namesake is unedited but for its mark. That of the pardon demands `unproven` in JSON, and that of the hidden conviction demands exit status 3.

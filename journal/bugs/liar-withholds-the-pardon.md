@@ -1,7 +1,7 @@
 # liar-withholds-the-pardon: evidence that a pardon has voided still convicts, if only liars are asked
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** If the operator's folder is not at hand, f compromised routers can show a pardoned router as still convicted, with the signature of one correct router from which they keep the pardon, or of one dead key. The answer names its signers. Certificates from before `max_compromised` was raised serve them likewise.
+**Known issue:** If the operator's folder is not at hand, f compromised routers can show a pardoned router as still convicted, with the signature of one correct router from which they keep the pardon, or of one dead key. The answer names its signers. Certificates from before `max_compromised` was raised, or from when they were the whole mesh, serve them likewise.
 
 **How it showed.** x was convicted and pardoned. A liar kept the evidence, and was the only socket asked, on a machine that had
 only `operator.pub`. `tally explain` said "x is convicted".

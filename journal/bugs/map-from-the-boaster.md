@@ -1,7 +1,7 @@
 # map-from-the-boaster: a liar drew the operator's map, or set the date of a verdict
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** If every router that `tally` asks is compromised, they can have sound links shown as `unproven`, show a link as up that is not, or hide any verdict but a conviction; and the state `full`, and the date of a verdict, go by most of those asked. Ask 2f + 1 routers.
+**Known issue:** If every router that `tally` asks is compromised, they can have sound links shown as `unproven`, show a link as up that is not, hide any verdict but a conviction, have a conviction shown as `unproven`, or have `watch` report a verdict that nobody signs for; and the state `full`, and the date of a verdict, go by most of those asked. Ask 2f + 1 routers.
 
 **How it showed.** A router that claimed to reach most others had healthy links shown as accused or down, blanked the page's map,
 or froze it with 30,000 routers. One liar could set the date in "Since".
@@ -46,3 +46,6 @@ A third cut one of two correct routers off before a real `unstable` verdict: the
 
 **Narrowed.** A link is now shown as down, `lossy` or `unstable` only if more than f routers [sign that they hold that now](../signed-answers.md), and otherwise as `unproven`. So correct routers that were cut off are no longer simply believed: their answer may be behind.
 The expected failure demands `up`, and gets `unproven`. Signers are asked only about what is to be shown, so liars can still leave things out. `test_signed_answers.py -k only_f_routers` fails without this.
+
+A second reader found two more things that lone liars can do. One gave a true convict a namesake that does not exist: the conviction is then `unproven`, and the exit status 0, although the signers hold it.
+A correct router that lacks a certificate of the operator's folder looks much the same. Another logged a verdict that its status lacked, and `watch` printed it without signers, as it does one that has been replaced. Both are expected failures in `test_thinned_answers.py`.

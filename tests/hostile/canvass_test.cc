@@ -1,6 +1,7 @@
 // The query behind an operator's answer: who signs it, what they sign, and what a liar can make of it.
 #include "hostile/row.h"
 #include "hostile/sketch.h"
+#include "known_bug.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -138,6 +139,19 @@ TEST_F(ACanvass, IsNotCrowdedOutByALiarThatMakesUpAskers) {
   EXPECT_LE(answers, 64 * (10 + 5));
   EXPECT_GT(run_->rejects("c", "over_budget"), 0);
   EXPECT_THAT(signers(ask("z")), testing::IsSupersetOf({"z", "c", "d"}));
+}
+
+// p, and q behind it, can be reached through d too.
+TEST_F(ACanvass, GetsMoreThanFSignersPastANeighborThatPassesOnNothing) {
+  map_.line({"a", "b", "p", "q"}).line({"a", "d", "p"});
+  run_.emplace(map_.route({"b"}),
+               map_.scenario(1, "duration_s: 60\nprotocol: {max_compromised: 2}\ntraffic: {pps_per_router: 1}"));
+  run_->wait(6s);
+  ASSERT_EQ(signers(ask("a")).size(), 5);
+  run_->on_control_in = [](const pb::Control& message) { return !message.has_canvass(); };
+  ask("a");
+  const size_t at_the_second_try = signers(ask("a")).size();
+  known_bug("silent-relay", [&] { EXPECT_GT(at_the_second_try, 2); });
 }
 
 TEST(JunkQueries, LeaveAStreamItsHalfOfAThinLink) {

@@ -1,5 +1,7 @@
 #include "cli/incident/briefing.h"
 
+#include <absl/strings/str_split.h>
+
 #include <thread>
 
 #include "cli/incident/map.h"
@@ -49,6 +51,12 @@ Items items_on(const std::optional<pb::Status>& map) {
   return items;
 }
 
+// None for `congested`, which neither replaces nor is replaced.
+Names routers_in(const std::string& item) {
+  const Names words = absl::StrSplit(item, ':');
+  return words[0] == "congested" ? Names() : Names(words.begin() + 1, words.end());
+}
+
 }  // namespace
 
 Accounts& Briefing::read() {
@@ -93,6 +101,21 @@ const Accounts& Briefing::gather() {
   return accounts;
 }
 
+// Those that came since the first try. Not one that may have replaced an earlier claim, as a conviction does an
+// accusation: to show neither would be true of no moment.
+Items Briefing::newcomers(const Claims& first, const Claims& claims) {
+  std::set<std::string> vacated;
+  for (const auto& [item, time] : first) {
+    if (!claims.contains(item)) std::ranges::move(routers_in(item), std::inserter(vacated, vacated.end()));
+  }
+  const auto is_vacated = [&](const std::string& router) { return vacated.contains(router); };
+  Items items;
+  for (const auto& [item, time] : claims) {
+    if (!first.contains(item) && std::ranges::none_of(routers_in(item), is_vacated)) items.insert(item);
+  }
+  return items;
+}
+
 // It waits only for what was there from the start, as in a busy mesh something is always spreading. False if anything
 // is left in doubt. Each try reads `accounts` anew.
 bool Briefing::find_support(Accounts& accounts) {
@@ -110,11 +133,14 @@ bool Briefing::find_support(Accounts& accounts) {
         signatures.collect(askers_for(open, items_on(map_), accounts, tries == 1 ? 1 : support.f + 1), accounts,
                            tries == 1 ? Signatures::Wait::kForMost : Signatures::Wait::kForAll);
     accounts.support = support = signatures.weigh(accounts);
-    Duration patience = !support.missed.empty() ? kTimeToSpread : support.has_enough_signers() ? 0s : kTimeToSettle;
+    Duration patience = support.may_lack_a_conviction() ? kTimeToSpread
+                        : support.has_enough_signers()  ? 0s
+                                                        : kTimeToSettle;
+    const Items later = newcomers(first, claims);
     for (const auto& [item, time] : claims) {
       if (!accounts.lacks_signers(item)) continue;
-      if (first.contains(item)) patience = std::max(patience, time);
-      if (!first.contains(item) && !support.may_be_behind()) accounts.support->too_new.insert(item);
+      if (!later.contains(item)) patience = std::max(patience, time);
+      if (later.contains(item) && !support.may_be_behind()) accounts.support->too_new.insert(item);
     }
     if (patience == 0s) return accounts.support->too_new.empty();
     const bool is_cut_off = have_all_answered && !support.has_enough_signers();

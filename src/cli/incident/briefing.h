@@ -28,6 +28,7 @@ class Briefing {
     std::chrono::steady_clock::time_point until;
   };
 
+  static Items newcomers(const Claims& first, const Claims& claims);
   Accounts& read();
   Claims claims_in(const Accounts& accounts) const;
   Names situation_in(const Accounts& accounts) const;

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "cli/incident/signed_map.h"
+#include "operator/bad_input.h"
 #include "operator/key_files.h"
 #include "wire/query.h"
 
@@ -82,6 +83,15 @@ std::optional<wire::Certificate> certificate_of_convict(RouterId router, const M
     if (one && one->id == router && (!latest || latest->serial < one->serial)) latest = one;
   }
   return latest && conviction_of(router, latest->generation, accounts) ? latest : std::nullopt;
+}
+
+// The operator's folder may have a later one than a router shows.
+wire::Certificate latest_for(const wire::Certificate& shown, const Mesh& mesh, const Accounts& accounts) try {
+  const auto file = mesh.operator_key().parent_path() / "routers" / shown.name / "router.cert";
+  const auto filed = accounts.scrutiny->key ? certified(read_signed(file), accounts.scrutiny->key) : std::nullopt;
+  return filed && filed->id == shown.id && filed->serial > shown.serial ? *filed : shown;
+} catch (const BadInput&) {
+  return shown;
 }
 
 }  // namespace
@@ -171,10 +181,13 @@ void Signatures::weigh_keys(const Accounts& accounts, Support& support) {
   std::erase_if(signers_, [&](const auto& one) { return pardons.is_dead_key(one.first.first, one.first.second); });
 }
 
-// Whether their certificates lead to no other router, but through convicts to convicts.
+// Whether their certificates lead to no other router, but through convicts to convicts. Those may be old, or of a site
+// that has no link to the rest. So they must also take in every router heard, and most of the size that they give.
 bool Signatures::are_all_but_convicts(const Accounts& accounts) const {
   std::vector<wire::Certificate> members;
-  for (const auto& [key, signer] : signers_) members.push_back(signer.certificate);
+  for (const auto& [key, signer] : signers_) members.push_back(latest_for(signer.certificate, mesh_, accounts));
+  if (members.empty()) return false;
+  const size_t mesh_size = std::ranges::max(members, {}, &wire::Certificate::mesh_size).mesh_size;
   for (size_t next = 0; next < members.size(); ++next) {
     for (const wire::Certificate::Link link : std::vector(members[next].links)) {
       if (std::ranges::count(members, link.neighbor, &wire::Certificate::id) > 0) continue;
@@ -183,7 +196,10 @@ bool Signatures::are_all_but_convicts(const Accounts& accounts) const {
       members.push_back(*convict);
     }
   }
-  return !members.empty();
+  const auto is_member = [&](const Account& account) {
+    return std::ranges::count(members, account.name, &wire::Certificate::name) > 0;
+  };
+  return 2 * members.size() > mesh_size && std::ranges::all_of(accounts.heard, is_member);
 }
 
 std::string Signatures::name_of(RouterId router) const {
@@ -201,21 +217,24 @@ Support Signatures::weigh(const Accounts& accounts) {
   support.has_folder = support.is_checked && is_directory(mesh_.operator_key().parent_path() / "routers", denied);
   weigh_keys(accounts, support);
   std::erase_if(signers_, [&](const auto& one) { return conviction_of(one.first.first, one.first.second, accounts); });
-  std::map<uint32_t, size_t> convicted;
+  const auto shown = convictions_shown(accounts);
+  std::map<RouterId, size_t> not_shown;  // convictions, with the number of their signers
   for (auto one = signers_.begin(); one != signers_.end(); ++one) {
     const auto& [certificate, latest, holds] = one->second;
     if (const auto next = std::next(one); next != signers_.end() && next->first.first == certificate.id) continue;
     const double as_of = static_cast<double>(std::min<uint64_t>(latest.time_ms(), uint64_t{UINT32_MAX} * 1000)) / 1000;
     support.signers.push_back({certificate.name, number(certificate.id), as_of, holds});
-    for (const uint32_t router : std::set(latest.convicted().begin(), latest.convicted().end())) ++convicted[router];
+    for (const uint32_t router : std::set(latest.convicted().begin(), latest.convicted().end())) {
+      if (!wire::is_router_id(router) || shown.contains(wire::router_id(router))) continue;
+      ++not_shown[wire::router_id(router)];
+      support.signers.back().holds_more = true;
+    }
   }
   std::ranges::sort(support.signers, {}, &Support::Signer::name);
   const bool is_small = support.signers.size() <= support.f && are_all_but_convicts(accounts);
   support.needed = is_small ? support.signers.size() : support.f + 1;
-  const auto shown = convictions_shown(accounts);
-  for (const auto& [router, signers] : convicted) {
-    if (signers >= support.needed && wire::is_router_id(router) && !shown.contains(wire::router_id(router)))
-      support.missed.push_back(name_of(wire::router_id(router)));
+  for (const auto& [router, signers] : not_shown) {
+    if (signers >= support.needed) support.missed.push_back(name_of(router));
   }
   return support;
 }

@@ -33,6 +33,11 @@ std::string signers_text(const Support& support) {
 
 }  // namespace
 
+bool Support::may_lack_a_conviction() const {
+  const size_t dissenters = std::ranges::count_if(signers, &Signer::holds_more);
+  return !missed.empty() || (dissenters > 0 && signers.size() - dissenters < needed);
+}
+
 Names Support::holders_of(const std::string& item) const {
   Names names;
   for (const Signer& signer : signers) {
@@ -57,6 +62,10 @@ std::string Support::text() const {
   if (!missed.empty()) {
     return fmt::format("This answer may be behind: it lacks the conviction of {}, which is held by {} or more of {}.",
                        in_words(missed), needed, signers_text(*this));
+  }
+  if (may_lack_a_conviction()) {  // no convict is named, as that may be one liar's word
+    return fmt::format("This answer may be behind: of {}, fewer than {} sign that it lacks no conviction.",
+                       signers_text(*this), needed);
   }
   return fmt::format("Held by {}, with f = {}.{}", signers_text(*this), f,
                      is_checked ? "" : " Their keys are not checked, as operator.pub is not at hand.");

@@ -17,6 +17,7 @@ struct Support {
     uint32_t id = 0;
     double as_of = 0;  // by its own clock, in Unix seconds
     Items holds;
+    bool holds_more = false;  // a conviction that no router asked shows
   };
 
   std::vector<Signer> signers;  // by name. No convict or dead key is among them
@@ -28,7 +29,10 @@ struct Support {
   Items too_new;            // these came while the tool waited for others, and are left for the next answer
 
   bool has_enough_signers() const { return signers.size() >= needed; }
-  bool may_be_behind() const { return !has_enough_signers() || !missed.empty(); }
+  // The router that is asked chooses which answers to pass on. So that no conviction is left out takes as many signers
+  // as that one is held.
+  bool may_lack_a_conviction() const;
+  bool may_be_behind() const { return !has_enough_signers() || may_lack_a_conviction(); }
   Names holders_of(const std::string& item) const;
   bool bears_out(const std::string& item) const { return holders_of(item).size() >= needed; }
   // The middle one of the signers' times. There must be a signer.
