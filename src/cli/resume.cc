@@ -34,6 +34,13 @@ pb::Status await_status(const incident::Contact& router, const std::function<boo
 
 bool is_running(const pb::Status& status) { return status.state() == "running"; }
 
+// A router that is running waits only for certificates, which might bear out its f. Until then it vouches for nobody.
+std::string_view whom_it_tells(const pb::Status& running) {
+  if (running.waits_for().empty()) return "and tells the routers that it reaches";
+  return "but cannot vouch for others, as a missing router may have a higher max_compromised than any certificate "
+         "here: until that one is back, each router that waits needs its own `tally resume`";
+}
+
 void resume(const ResumeRequest& request, const Target& target) {
   const incident::Mesh mesh = target.whole_mesh();
   if (request.router.empty() && mesh.contacts().size() != 1) throw BadInput("name one router: tally resume ROUTER");
@@ -56,10 +63,11 @@ void resume(const ResumeRequest& request, const Target& target) {
   } catch (const ControlError& refusal) {
     throw BadInput(fmt::format("{} is not resumed: {}", router.name, refusal.what()));
   }
-  if (!is_running(await_status(router, is_running)))
+  const pb::Status after = await_status(router, is_running);
+  if (!is_running(after))
     throw ControlError(router.name + " has taken the order, but is not running yet; see `tally show neighbors`");
   print_line(fmt::format(
-      "{} seals and answers again, and tells the routers that it reaches.{}", router.name,
+      "{} seals and answers again, {}.{}", router.name, whom_it_tells(after),
       before.waits_for().empty() ? "" : " Verdicts that only the others hold are missing until they are back."));
 }
 
