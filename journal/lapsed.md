@@ -77,3 +77,13 @@ Counting neighbours and vouchers together would end that wait, but then `f` + 2 
 | `test_pardon_reach.py -k brought_back` | The commands in the error bring the conviction back: a second new key for the witness, and its pardon | The same of the one command that the error now gives, and a warning of the lapse | The same end state, and one more assertion |
 | `…ByOneThatIsCutOffFromThePardon` | An expected failure | It passes | Only the mark is gone. The remainder has a new expected failure |
 | `record_test.cc`, `blame_once_s3_returns_with` | | It builds the same finding with `frame_up.h` | No assertion, time or seed changed |
+
+## A second reader
+
+Compared the table with the diffs. It lacks only `lapsed_test.cc`, a new test whose helper moved to `frame_up.h`, and one assertion that was added to `test_lapsed.py`. Every row is as strict as it says:
+the one refusal that left `test_segments.py` is in `test_cannot_tell.py`, no case that failed before now gives status 0 without a pardon that names the convict, and stale-pardon and raised-f-lifts are still expected failures.
+
+On seven real processes, a lapse was shown after a witness's pardon and after a higher `f`, at a router that was down meanwhile too. It outlasted a reboot of all hosts, and ended when a lower `f` brought the conviction back.
+A router with an empty disk and too few vouchers waited, through a `kill -9` too, and went on when the convict was pardoned. No fault was found.
+
+By reading, and not run: the note of the wait is queued just after the write that gives a store its history, and so can be one commit behind the mark. A process that is killed between those two commits starts as whole, and does not wait.

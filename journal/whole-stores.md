@@ -44,7 +44,7 @@ The figures of this table are from a prototype in the simulator.
 | `f` falls only on a full map | Routers that restart behind a cut convict by the lower figure, and take that back |
 | A probation that grows is signed anew | An author with an empty disk lifts a verdict of 10 minutes after 30 s |
 
-A waiting router walks its map twice, at most five times a second, and only when the map has changed. A router that has a history never does. One survey takes 0.12 ms at 640 routers and 0.73 ms at 3,200, with 28 links each, on one core of an EPYC.
+A waiting router walks its map twice, at most five times a second, and only when the map has changed. A router that has a history does so only after a long stop, until it has rejoined the mesh. One survey takes 0.12 ms at 640 routers and 0.73 ms at 3,200, with 28 links each, on one core of an EPYC.
 
 ## What was run
 
@@ -88,3 +88,28 @@ A waiting router walks its map twice, at most five times a second, and only when
 | `KeygenTest.GivesANewKeyThePresentSize…`, `.GivesANewKeyNoSizeOfAPlan…` | a new key got the exact size, which all routers then took | `.LeavesEveryRouterASizeOfWhichTheWholeMeshIsOverHalf` | No router reads another's size any more |
 | `Ledger.HasNoHistoryFromAnOldDisk…`, `…FromATornDisk…`, `.GainsNoHistoryFromHearing…`, `.HasAHistoryIfItsDiskShows…` (now `…AfterARestartIfItHasSealed`), `ADiskThatOnceSealed…`, `ADiskThatBootsWithItsClockBehind` | a history by the 10 s rule | every case, the refusing ones too, starts with the earlier run's mark | The same outcomes at the same clocks |
 | The rigs: `Row`, `small_mesh.py`, `plain_mesh.py`, `test_upgrades.py`, and `promises/mesh.py` | | `require_ntp: false`. The two Python meshes keep their marks on tmpfs, and `SmallMesh` waits until all are `running`. The promises' rig deletes the mark when it cuts a router's power | Their clocks are not synchronised. No check changed |
+
+## A second reader
+
+Read the code against the design, compared the table above with the diffs, and ran meshes of three to seven real processes.
+
+**Mended.**
+
+| what was wrong | now | test |
+|---|---|---|
+| One router was stopped, and the mesh convicted another. Then two of its neighbours lost their disks, and the three met behind a cut. All were `running`, and `tally explain` said "No verdict is in force", with status 0. Release 0.1.0 refused if the stop had lasted 14 s, and gave the same wrong answer after 2 s | A whole router that has sealed nothing for 10 s still seals, but vouches for nobody until it meets one that does, or over half of the mesh. So the clock and the head count are back, but only to withhold. To wait for a closed island in place of half would let one router that is never installed make that last, and cost a `tally resume` at some later reboot. [A part remains](bugs/empty-pair-votes.md), as it did in 0.1.0 | `ARouterThatWasStoppedForLong`, `AMeshThatWasStoppedForLong` |
+| A waiting router took blame for new by its epoch, which nobody signs. So a liar could date a conviction back, and no alert fired; and old blame that was dated ahead was exported as new. New blame also vanished from the metrics whenever the island was closed | New is what was not on the disk at the start, as the design has it | `test_waiting_mesh.py -k no_date` |
+| While `f` was in doubt, `tally resume` said that the router "tells the routers that it reaches", and they all went on waiting | It says that each needs the word | `test_waiting_mesh.py -k higher_f` |
+
+**Held.** 25 rounds of `kill -9` to all routers within 2 s of their start, with one away: no mark was lost. A reboot of all with a convict, and with an accused leaf. Backups from before a pardon, behind a cut. A full tmpfs, which only costs the mark.
+An upgrade from 0.1.0 without NTP or tmpfs, and the way back. `f` lowered, raised and lowered again. Two droppers in a mesh that waited: each was excluded, and its victim lost nothing more.
+
+**Seen, and left.** A mark that can be neither written nor removed, as on a tmpfs that is made read-only, takes the router's links down until it can, with an alarm that names the file.
+
+**The edited tests** are all in the table, but for one change of a rig: the simulator resumes its first router, so only the tests that reboot a mesh try a closed island. Each row meets the design's condition, but for the sizes.
+The three expected failures of `KeygenTest` had become runs that never tried to resume the minority, and that gave the majority `--despite-partition`. Tried plainly, two of five are resumed and three of four are refused. Both are [expected failures](bugs/stale-mesh-size.md) again.
+One later edit belongs here: `test_underlay.py -k a_reload_takes_a_link` grows a mesh from two routers to four, which now renews every certificate. It demands that exact list, and still that the far router needs no reload.
+
+**The frozen checks.** `testbed/audit` is unchanged, and `testbed/checks` has one constant renamed. In `testbed/promises`, the rig's deletion of the mark makes a power cut no easier, and `require_ntp: false` leaves the rule for clocks to other tests.
+Its checks are as they were.
+This reading added a parameter to `SmallMesh.plant`, with the old figure as its default.

@@ -1,9 +1,11 @@
 # empty-pair-votes: two routers with empty disks called themselves caught up, and sealed the empty set
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts, though they seal nothing and raise an alarm; if they reach only a compromised router that withholds its ledger and says that it has a history, they seal and answer without them too.
+**Known issue:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts, though they seal nothing and raise an alarm; they seal and answer without them too if they reach a router that says that it has a history, and lacks those verdicts: a compromised one, one that has run on behind a cut, or one that was stopped and is now joined to over half of the mesh.
 
 **Now.** Most of a mesh no longer begins a history: all of it must be joined, or the operator must say so. `EmptyDisksThatAreMostOfAMeshInItsFirstWeek` passes. Two things are left. The pair still forwards, for the reason below, and now says so in an alarm. And one liar's word gives a history to a router that reaches nobody else (`AnEmptyDiskThatHearsOnlyALiar`): it has the inputs of `AnEmptyDiskBesideOneThatWasKept`, which must seal. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
+
+**A correct router that has missed a verdict.** Its store is whole, so it vouches for a neighbour that had the verdict and has lost it. That neighbour has the inputs of `AnEmptyDiskBesideOneThatWasKept` again, and `ARouterThatHasRunOnBehindACut` is expected to fail. For a router that was stopped, see [the second reading](../whole-stores.md#a-second-reader).
 
 **How it showed.** `promise-check amnesia`: two neighbours come back with empty disks behind a cut, and each seals nine epochs without a conviction that all others seal.
 

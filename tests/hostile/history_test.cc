@@ -63,6 +63,49 @@ TEST(ASiteWhoseDaemonsRestartBehindACut, SealsHoweverLongTheyWereDown) {
   EXPECT_EQ(line.sealing("ab"), "ab");
 }
 
+// b has sealed for a while without a, and may have lost verdicts that a never had.
+TEST(ARouterThatWasStoppedForLong, GivesEmptyDisksNoHistoryBehindACut) {
+  IdleLine line(45, R"({at_s: 8, crash: [a], for_s: 20}, {at_s: 25, partition: [a, b], for_s: 12},
+                       {at_s: 26, crash: [b], for_s: 1, disk: empty})");
+  line.run.run_until(36s);
+  EXPECT_EQ(line.sealing("ab"), "a");
+  line.run.run_until(45s);
+  EXPECT_EQ(line.sealing("ab"), "ab");
+}
+
+TEST(ARouterThatWasStoppedForLong, PassesOnTheWordOfOneThatHasStayedUp) {
+  sim::Simulation run(Sketch().line({"a", "b", "c", "d", "e", "f"}).scenario(1, R"(
+duration_s: 36
+traffic: {pps_per_router: 0}
+events:
+  - {at_s: 8, crash: [b], for_s: 20}
+  - {at_s: 25, partition: [a, b, c]}
+  - {at_s: 26, crash: [a], for_s: 1, reboot: true})"));
+  run.run_until(36s);
+  EXPECT_GT(run.router("a")->status(Router::Detail::kBrief).sealed_epoch(), 0);
+}
+
+TEST(AMeshThatWasStoppedForLong, NeedsNoOperatorForALaterRebootThoughOneRouterStaysOff) {
+  IdleLine line(45, R"({at_s: 8, crash: [e]}, {at_s: 8, crash: [a, b, c, d], for_s: 20},
+                       {at_s: 35, crash: [a], for_s: 1, reboot: true})");
+  line.run.run_until(45s);
+  EXPECT_EQ(line.sealing("abcd"), "abcd");
+}
+
+// b has the inputs of AnEmptyDiskBesideOneThatWasKept.
+TEST(ARouterThatHasRunOnBehindACut, GivesNoHistoryToAnEmptyDiskThatHasLostAVerdictOfThatTime) {
+  IdleLine line(32, R"({at_s: 3, cut: [[a, b]], for_s: 18}, {at_s: 19, cut: [[b, c]]},
+                       {at_s: 4, cut: [[d, e]], for_s: 2.5}, {at_s: 9, cut: [[d, e]], for_s: 2.5},
+                       {at_s: 14, cut: [[d, e]], for_s: 2.5},
+                       {at_s: 20, crash: [b], for_s: 1, disk: empty})");
+  line.run.run_until(18s);
+  ASSERT_THAT(line.status("b").exclusions(), testing::Not(IsEmpty()));
+  line.run.run_until(32s);
+  ASSERT_THAT(line.status("b").exclusions(), IsEmpty());
+  const std::string sealing = line.sealing("b");
+  known_bug("empty-pair-votes", [&] { EXPECT_EQ(sealing, ""); });
+}
+
 TEST(ASiteWhoseHostsRebootBehindACut, IsResumedOnlyAtTheOperatorsRisk) {
   IdleLine line(30, "{at_s: 3, partition: [a, b]}, {at_s: 4, crash: [a, b], for_s: 1, reboot: true}");
   line.run.run_until(12s);

@@ -12,15 +12,28 @@ namespace {
 constexpr Duration kPatienceWithRouters = 20s;
 constexpr Duration kPatienceWhenClosed = 2 * limits::kDelta * 1s;
 
+constexpr Epoch kLongestRestart = 10;
+
 constexpr size_t kMostNamedInAlarm = 10;
 constexpr size_t kMostNamedInStatus = 64;
 
+bool has_long_sealed_nothing(const verdict::SpentEpochs& spent, Epoch now) {
+  const auto is_recent = [&](const auto& range) {
+    return std::abs(static_cast<int64_t>(range.to) - 1 - now) <= kLongestRestart;
+  };
+  return !spent.empty() && std::ranges::none_of(spent.own(), is_recent);
+}
+
 }  // namespace
 
-void History::load() { set_f_in_doubt(ledger_.f() > self_.certificate.max_compromised); }
+void History::load(const std::map<std::string, std::string>& stored) {
+  set_f_in_doubt(ledger_.f() > self_.certificate.max_compromised);
+  set_was_absent(ledger_.is_whole() && has_long_sealed_nothing(verdict::Ledger::spent_in(stored), clock_.epoch()));
+}
 
 void History::on_restore() {
   ledger_.on_restore();
+  set_was_absent(false);
   is_resumed_ = has_run_ = false;
   surveyed_.reset();
   level_at_.reset();
@@ -36,7 +49,7 @@ void History::poll() {
                                        "routers, or take them out of the mesh file",
                                        ledger_.f(), is_known() ? "" : " and seals nothing", in_words(uncertified_)));
   }
-  if (ledger_.has_history()) return;
+  if (ledger_.has_history()) return weigh_absence();
   if (is_resumed_) return ledger_sync_.gain_history();
   if (!surveys_.due(clock_.now())) return;
   if (surveyed_ != revision()) survey();
@@ -44,6 +57,19 @@ void History::poll() {
   obstacle_ = find_obstacle();
   if (obstacle_ != Obstacle::kNone) return alarm_if_overdue();
   if (clock_.now() >= level_at_) ledger_sync_.gain_history();
+}
+
+// It has forgotten nothing, and so seals. But its neighbours may have sealed verdicts while it was away, and lost them
+// since. The head count proves nothing, but without it one router that is never installed would make this last.
+void History::weigh_absence() {
+  if (!was_absent_) return;
+  if (surveys_.due(clock_.now()) && surveyed_ != revision()) survey();
+  if (ledger_sync_.has_met_history() || 2 * joined_ > self_.certificate.mesh_size) set_was_absent(false);
+}
+
+void History::set_was_absent(bool was_absent) {
+  was_absent_ = was_absent;
+  ledger_sync_.withhold_history(was_absent_ || is_f_in_doubt_);
 }
 
 // A router that keeps coming and going keeps the island from closing, and must not put off the alarm too.
@@ -156,7 +182,7 @@ bool History::weigh_f(size_t f) {
 // A neighbour with an empty disk would take the history, and seal by the lower f.
 void History::set_f_in_doubt(bool is_in_doubt) {
   if (std::exchange(is_f_in_doubt_, is_in_doubt) == is_in_doubt) return;
-  ledger_sync_.withhold_history(is_in_doubt);
+  ledger_sync_.withhold_history(was_absent_ || is_f_in_doubt_);
   f_alarm_at_ = is_in_doubt ? std::optional(clock_.now() + kPatienceWithRouters) : std::nullopt;
 }
 

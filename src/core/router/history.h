@@ -25,7 +25,7 @@ class History {
 
   void set_requires_ntp(bool requires_ntp) { requires_ntp_ = requires_ntp; }
   // After the ledger's.
-  void load();
+  void load(const std::map<std::string, std::string>& stored);
   // From when it has caught up with its neighbours.
   void poll();
   // Its memory may have been rolled back.
@@ -59,6 +59,8 @@ class History {
   std::string alarm_for(Obstacle obstacle) const;
   std::string in_words(std::span<const RouterId> routers) const;
   void set_f_in_doubt(bool is_in_doubt);
+  void weigh_absence();
+  void set_was_absent(bool was_absent);
 
   const wire::Self& self_;
   const Clock& clock_;
@@ -68,7 +70,8 @@ class History {
   Journal& journal_;
   bool requires_ntp_ = true;
   bool is_resumed_ = false;
-  bool has_run_ = false;  // with its history known, since the start or a restore
+  bool has_run_ = false;     // with its history known, since the start or a restore
+  bool was_absent_ = false;  // its store is whole, but it has been stopped for long and has yet to rejoin the mesh
 
   Ticker surveys_{200ms};
   std::optional<std::pair<uint64_t, size_t>> surveyed_;  // the map's revision, and the records, for their pardons
