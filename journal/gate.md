@@ -74,3 +74,14 @@ a router's CPU, and must not see it.
 | `ALinkThatKeepsOrder.TakesEachPacketInOrderOrGivesItUpWhateverTheWireDoes` | a lambda captured `from` by reference | it copies that pointer, for Clang 14 | the same value and checks |
 | C++ tests that start no thread | ran under ThreadSanitizer too, but for `attack` and `hostile` | do not | it finds nothing on one thread, and the guard holds |
 | the `alone` cases | ran on an empty machine | run beside jobs of lower priority | the same limits |
+
+## A second reader
+
+Compared the three rows with the diffs, and the jobs with the stages of the old `scripts/test`. No sanitizer was run for this. Every old stage has a job, and no limit or assertion changed.
+
+- **The lambda** is the same test.
+- **ThreadSanitizer** runs all of `daemon`, `incident` and `lab`, and three patterns of `sim`. The guard is linked into every test program of the plain build, so an unlisted thread fails `unit`. It does not see a thread in a program that a test starts.
+  Less strict only in this: the tests of one thread no longer get that sanitizer's check of the order of locks.
+- **The `alone` cases** are the same four, with the same limits, and still run one at a time with no other real routers. Other load can turn them red more often, and hides nothing that was found.
+- **Missing from the table:** `asan` is built by Clang at `-O2`, and was built by GCC at `-O1`. That is a little less strict. The optimiser may remove a faulty access before it is checked, and no address or undefined-behaviour sanitizer now sees the code of the compiler that builds the release.
+  No planted fault was tried on both.

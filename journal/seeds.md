@@ -121,3 +121,9 @@ and sums of 169, 49, 49 and 9. The records of `AnIngressThatIsWithinItsShare` we
 - **`LosesNothingToJunkThatIsCalledProtected` shows no bug.** At d0ea2076 the junk costs 3.7% on average over 100 seeds, and the control 4.3%. The old test held by the luck of seed 1, and the new expected failure would outlive any fix.
   `false-victims` is shown by the other test of the two.
 - `APlot` may skip seeds without a bound below 20, and under sanitizers the median of `AFlowWhoseTransitRouterCrashes` cannot fail. `calm-after-storm`, `cascade`, `excuses` and `stored-beyond-the-horizon` are still pinned.
+
+**The three tightenings, read by a third** (8b8154ec). None is less strict than the form just before it. The allowances and the table of `edge-of-life` were worked out again, and agree. The records were not run again.
+
+- The redraws of an own seed only add a way to fail. They are searched for the one check, so wrong blame in one of those five runs would go unseen.
+- The first count of `AnIngressThatIsWithinItsShare` allows 6 of 20, where it allowed 8. The count that was deleted allowed all 20. Under sanitizers the two means divide one seed's loss by 20, so they demand next to nothing there.
+- Against d0ea2076, both controls are still less strict on seed 1, and `edge-of-life` is where few seeds fail, as the list above says.
