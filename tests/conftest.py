@@ -3,7 +3,7 @@ import pytest
 
 # Parts of the names of the longest cases, longest first. They start first, so that no worker ends long after the rest.
 LONGEST = [
-    "[one-customer-", "[long-flows-", "[honest-storm-", "[colluding-rewrite-", "[calm-after-storm-", "[rolling-",
+    "test_long_flows", "test_calm_after_storm", "[one-customer-", "[honest-storm-", "[colluding-rewrite-", "[rolling-",
     "[healing-", "[split-", "[only-way-", "[room-to-spare-",
     "seal_different_sets", "in_a_slow_mesh", "test_no_more_arrives",
     "test_too_many_prefixes", "test_dissector.py",

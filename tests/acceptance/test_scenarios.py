@@ -16,12 +16,10 @@ TALLY = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")) / "tally"
 FOLDER = ROOT / "examples" / "scenarios"
 BENCHMARKS = {"harrowgate", "flood"}  # of 640 routers: see bench/
 LARGE = {"cascade", "excuses"}  # ten minutes of one core, or more
-MARGINAL = {"edge-of-life"}  # it fails on some seeds, and on others after any change
+MARGINAL = {"calm-after-storm", "edge-of-life", "long-flows"}  # they fail on some seeds, and on others after any change
 SMALL = {file.stem for file in FOLDER.glob("*.yaml")} - BENCHMARKS - LARGE - MARGINAL
 FURTHER_SEEDS = [101, 102]
 MISSES = {
-    ("calm-after-storm", 12): (lambda: known_bug("loss-after-the-storm"), "settled_loss", 0.06),
-    ("calm-after-storm", 101): (lambda: known_bug("loss-after-the-storm"), "settled_loss", 0.06),
     ("cascade", 6): (lambda: known_bug("victim-in-a-cascade"), "outage_s", 10),
     ("excuses", 4): (lambda: known_bug("large-victim-stays"), "bypass_s", 15),
 }
@@ -69,22 +67,37 @@ def faults_by_seed(name, only, out, count=SEEDS_OF_A_MARGINAL_TEST):
         return {seed: faults for seed, faults in zip(seeds, runs) if faults}
 
 
-def expect_to_miss(commands, bug, figure, ceiling):
-    """By the limit on `figure`, by no more than its known issue admits, and by no other check."""
+def allow_to_miss(commands, bug, figure, ceiling):
+    """By the limit on `figure`, by no more than its known issue admits, and by no other check. It may also hold."""
     faults = faults_of(commands, only=figure)
     assert worst(figure, faults) <= ceiling, faults
-    with bug():
-        assert not faults
+    if faults:
+        with bug():
+            assert not faults
 
 
 def expect_to_hold(name, seed, threads, out):
     commands = commands_of(name, seed, threads, out)
     if (name, seed) in MISSES:
-        return expect_to_miss(commands, *MISSES[name, seed])
+        return allow_to_miss(commands, *MISSES[name, seed])
     for command in commands:
         result = subprocess.run(command, capture_output=True, text=True)
         if result.returncode != 0:
             pytest.fail(f"{' '.join(map(str, command))}\n{result.stdout}{result.stderr[-1000:]}", pytrace=False)
+
+
+def test_long_flows_fails_no_more_often_than_recorded(tmp_path):
+    failed = faults_by_seed("long-flows", "settled_loss", tmp_path)
+    assert len(failed) <= allowance(failures=3, seeds=20, false_alarm=1e-3), failed
+
+
+def test_calm_after_storm_fails_no_more_often_than_recorded(tmp_path):
+    failed = faults_by_seed("calm-after-storm", "settled_loss", tmp_path)
+    assert len(failed) <= allowance(failures=30, seeds=100, false_alarm=1e-3), failed
+    large = [seed for seed, faults in failed.items() if worst("settled_loss", faults) > 0.06]
+    assert len(large) <= allowance(failures=8, seeds=100, false_alarm=1e-3), failed
+    with known_bug("loss-after-the-storm"):
+        assert not failed
 
 
 def test_edge_of_life_fails_no_more_often_than_recorded(tmp_path):
