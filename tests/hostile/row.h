@@ -115,6 +115,7 @@ class Row {
         node.give([=](Router& router) { router.poll(now); });
         for (; !wire_.empty(); wire_.pop_front()) {
           const Buffer bytes = wire_.front().second;
+          if (number(wire_.front().first) >= nodes.size()) continue;  // certified, but not installed
           if (is_lost && is_lost(wire_.front().first, bytes)) continue;
           Node& to = nodes[number(wire_.front().first)];
           if (!to.is_paused)
