@@ -60,14 +60,25 @@ Each was planted in d0ea2076, and both forms of the pinned tests were judged on 
 
 So the marginal scenarios' old tests went red for the last two, and their counts did not. But the old tests went red for all ten redraws as well, so their alarm said nothing. The sum catches about a quarter more failures, and not less.
 
+## The acceptance scenarios
+
+Four flipped when the streams were split and the wire changed. Each was then run at d0ea2076 on other seeds, to tell luck from a regression.
+
+| scenario | figure | d0ea2076 | today's code | the test now |
+|---|---|---|---|---|
+| `calm-after-storm` | `settled_loss` over 2%; over 6% | 30 and 8 of 100 seeds, at worst 12.5% | 6 and 2 of 21 | 20 seeds: at most 13 and 7. Every other check holds on all |
+| `long-flows` | `settled_loss` over 1% | 3 of 20, at worst 8.5% | seed 101 of three, with 2.7% | 20 seeds: at most 12. Every other check and limit holds on all |
+| `cascade` | `outage_s`, limit 2 | 8 on its own seed | 2 | One run, with the same ceiling. It no longer has to miss |
+| `excuses` | `bypass_s`, limit 10 | EXCUSES |
+
+The first two now catch less of a small rise in `settled_loss` than three pinned seeds did, whose alarm came four times in ten with no rise at all. `long-flows` costs the gate 2,600 CPU seconds more.
+
 ## What is left
 
 - **Scenarios without a line still flip.** Some 255 have no allowance, and each fails perhaps one redraw in 500. That made one of the three changes above red, even with today's lines.
   More runs find more of them, but never all. One allowance for all of them together would end it, but would excuse one real regression at a time, so it was not given.
 - **Other simulated tests flip too.** The split flipped four of some 1,400 C++ tests, which are mended below. Only that one redraw was run, so more remain.
-- **`calm-after-storm` is still pinned, and fails.** At d0ea2076 it misses its 2% on 6 of 21 seeds, and its ceiling of 6% on two, the worst with 7.7%. [A counted form](seeds-calm-after-storm.patch) costs 750 CPU s more.
-  From so short a record it would allow 17 and 13 of 20, which is less strict, so it is not applied. At 074dc49d it passed, though seed 12 lost 11.6% and another 17.3%. With the split alone, its three seeds lose under 0.5%. Whether that is chance or a regression is not known.
-- **`cascade` and `excuses`** are expected to miss on one seed each, and cost ten minutes a run. They and the other acceptance scenarios were not run again, so any of them may flip.
+- **`cascade` and `excuses` run on one seed each**, as 20 would take longer than the whole gate. See [the acceptance scenarios](#the-acceptance-scenarios).
 - **The search for a rare bug** takes 10 to 20 CPU seconds on average, and now and then over a minute.
 - **The sums could be tighter.** Their seeds are fixed, so redraws scatter less than the bound assumes. A record of the very same runs over ten redraws (`sim::Options::redraw`) might allow about 150 for 167.
 

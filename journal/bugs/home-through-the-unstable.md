@@ -24,4 +24,5 @@ A tester read the second mend and found no fault, but did not run it on real pro
 
 A tester found the longer search as strict about this bug. But seeds 1 to 50 are no longer run, so nothing notices if they fail again. Of seeds 1 to 700, six fail (55, 92, 110, 238, 279 and 674), and a few commits earlier none of the 200 did: any change can leave the search empty.
 
-The search is now [a count over seeds](../seeds.md). The bug must show in `tests/sim/open/home-through-lossy-wires.yaml`, a variant with less traffic and lossier wires, which breaks the same check in the same words far more often. Its runs were not traced.
+The search is now [a count over seeds](../seeds.md). A variant with less traffic and lossier wires showed the bug on 7 of 60 seeds at d0ea2076, and on none of 260 since. The likely cause, not isolated: an egress now [reports the altered first packet of a run](../egress-boot.md), and this attacker alters every packet.
+That variant is now a regression that must hold. The original still fails on 4 of 700 seeds, so the bug must show in `tests/sim/open/home-on-another-seed.yaml`, which begins with one of them.

@@ -1,7 +1,7 @@
 # loss-after-the-storm: a stream goes on losing a few percent after every fault is over
 
 **State:** tried and failed.
-**Known issue:** On links that are sized to their load, a stream can still lose up to 8% a minute after an overload has ended, where it used to lose nothing.
+**Known issue:** On links that are sized to their load, a stream can still lose up to 13% a minute after an overload has ended, where it used to lose nothing.
 
 **How it showed.** The acceptance scenario `calm-after-storm` misses its limit of 2% on `settled_loss`, on its own seed, and with 5.3% on seed 101. Fixes caused this.
 
@@ -15,4 +15,4 @@
 
 **Tried.** [To suspect fewer queues](doubts-an-honest-queue.md) took seed 12 from 5.8% to 3.3%. The new sharing is kept, since before it one surge left other ingresses' customers a fifth of their packets, and a rescued victim could lose a fifth.
 
-**Test.** Those two runs are among the `MISSES` of `tests/acceptance/test_scenarios.py`: they are expected to fail by that limit, and by no other check. At d0ea2076, [6 of 21 seeds](../seeds.md) miss it, the worst with 7.7%.
+**Test.** `tests/acceptance/test_scenarios.py` counts the misses of that limit on 20 seeds, and allows no other. At d0ea2076, [30 of 100 seeds](../seeds.md#the-acceptance-scenarios) miss it, the worst with 12.5%.

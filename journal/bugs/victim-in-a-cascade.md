@@ -11,7 +11,7 @@
 With four fifths for all victims, as before, `outage_s` was 4.
 That is the worse bug, so the third stays. A lead: give the larger part only for a while after a verdict, and only on the word of an ingress whose route that verdict has barred.
 
-**Test.** `cascade` is among the `MISSES` of `tests/acceptance/test_scenarios.py`: it is expected to fail by that limit, and by no other check.
+**Test.** `cascade` is among the `MISSES` of `tests/acceptance/test_scenarios.py`: it may fail by that limit, and by no other check. Whether its one run does is a matter of chance.
 A tester found with faked outputs that a run which holds, another check or another limit each fail such a test. The miss has a ceiling of 10 s.
 
 **Second reader.** With faked outputs, a figure over the ceiling, or one that is no number, fails the test. The ceiling binds only the simulator's figure, and not the one that `scripts/check-run` works out.

@@ -1,4 +1,4 @@
-# regressions/home-through-the-unstable.yaml with less traffic and lossier wires, which show its bug on more seeds.
+# home-through-the-unstable.yaml with less traffic and lossier wires, which showed its bug on one seed in ten.
 name: home-through-lossy-wires
 seed: 22
 duration_s: 80
