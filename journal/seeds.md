@@ -69,7 +69,7 @@ Four flipped when the streams were split and the wire changed. Each was then run
 | `calm-after-storm` | `settled_loss` over 2%; over 6% | 30 and 8 of 100 seeds, at worst 12.5% | 6 and 2 of 21 | 20 seeds: at most 13 and 7. Every other check holds on all |
 | `long-flows` | `settled_loss` over 1% | 3 of 20, at worst 8.5% | seed 101 of three, with 2.7% | 20 seeds: at most 12. Every other check and limit holds on all |
 | `cascade` | `outage_s`, limit 2 | 8 on its own seed | 2 | One run, with the same ceiling. It no longer has to miss |
-| `excuses` | `bypass_s`, limit 10 | EXCUSES |
+| `excuses` | `bypass_s`, limit 10 | 12.5 on its own seed | 21.75 | being measured |
 
 The first two now catch less of a small rise in `settled_loss` than three pinned seeds did, whose alarm came four times in ten with no rise at all. `long-flows` costs the gate 2,600 CPU seconds more.
 
