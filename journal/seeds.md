@@ -138,3 +138,15 @@ and sums of 169, 49, 49 and 9. The records of `AnIngressThatIsWithinItsShare` we
 - The redraws of an own seed only add a way to fail. They are searched for the one check, so wrong blame in one of those five runs would go unseen.
 - The first count of `AnIngressThatIsWithinItsShare` allows 6 of 20, where it allowed 8. The count that was deleted allowed all 20. Under sanitizers the two means divide one seed's loss by 20, so they demand next to nothing there.
 - Against d0ea2076, both controls are still less strict on seed 1, and `edge-of-life` is where few seeds fail, as the list above says.
+
+**The acceptance scenarios, by the same reader** (6c9c6c72, 82ee9568). Read, and the allowances worked out again; no scenario was run. Scenarios, limits and own seeds are unchanged, and every other check must now hold on 20 seeds where it held on three.
+
+| test | less strict than at d0ea2076 |
+|---|---|
+| `long-flows` | **Yes, the most.** It had to hold. Now 12 of 20 may miss, by any amount, and the test then passes with no known bug named. If 30%, 50% or 70% of seeds miss, it notices in 0%, 13% and 77% of cases, and three pinned seeds did in 66%, 88% and 97%. Its own seed was the acceptance test of [protection-wears-out](bugs/protection-wears-out.md), which could come back there unseen. A longer record, a ceiling and a known issue would narrow this |
+| `calm-after-storm` | Yes. One of three seeds had to hold, and none could pass 6%. Now 13 may miss, and 7 may pass 6% with no ceiling, though the known issue says 13%. The record shows that the old ceiling held by luck |
+| `cascade`, `excuses` | In one way: they no longer have to miss, so a fix goes unnoticed. Nothing worse passes than before |
+| `home-through-lossy-wires` | No: it had a line, and now must hold |
+| `open/home-on-another-seed` | No: its line replaces that one, and allows fewer. Its 6/700 is the original's old record, and today's is 4. Seed 251 was picked to fail, so after a redraw the search may need 600 runs, and find nothing 3% to 18% of the time |
+
+The two edits for Clang's sanitizers (7d976a90) lose nothing: `lure_test.cc` leaves out its memory limit where it always did, and `Row` drops what is sent to a router that it does not have, where it read past the end.
