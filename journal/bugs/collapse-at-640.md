@@ -80,3 +80,19 @@ In one real run with the stalls next to the judge, the stalling router also beca
 
 **On twelve routers, in the outside check.** Six runs at a load of up to 394 on 32 cores broke row 22 twice and row 4 three times; [three at a load of 18 to 57](../../testbed/promises/RESULTS.md#the-control-at-66cc49b) broke neither. The shortage explains row 22: while a customer of 100 packets a second got under half, for up to 12 s, its ingress lagged under another's surge and shed some 27,000 to 30,000 packets. So an ingress that lags does not shield a small customer.
 It also explains two sound links that became `unstable` in row 4: one end lagged, and twice fell silent. It is not shown to explain that row's five `lossy` verdicts, whose judges logged no lag at the time.
+
+**What 0.2.0 costs at 640.** On a slow machine, three runs of `bench/crowded` left 0, 0 and 161 routers not sealing at d0ea2076, and 112, 388 and 12 at 11cc248c, which also lost more CPU to its host. So the same seeds were run again, in turn, on 32 quiet cores. All six runs are `BROKEN`: in each, some stream is out for 10 s or more.
+In none was a correct router blamed, an epoch disputed, anything sound `lossy` or `unstable`, or a router not sealing.
+
+| | seed | packets/s a router | lost, % | outage, s | bypassed, excluded, named (s) | seals | control, % | user + system CPU, s | real time, s |
+|---|---|---|---|---|---|---|---|---|---|
+| d0ea2076 | 2647 | 10,251 | 36.8 | 12 | 40, 42, 46 | 19,050 | 1.53 | 2,005 + 614 | 130 |
+| d8c9efc6 | 2647 | 9,747 | 38.0 | 11 | 31, 36, 45 | 20,066 | 1.54 | 2,069 + 603 | 139 |
+| d0ea2076 | 61 | 10,976 | 35.4 | 10 | 39, 40, 43 | 25,087 | 1.22 | 2,023 + 601 | 128 |
+| d8c9efc6 | 61 | 10,532 | 36.9 | 21 | 18, never, never | 30,440 | 1.32 | 2,064 + 596 | 137 |
+| d0ea2076 | 7 | 10,769 | 36.0 | 11 | 9.1, 11, 13 | 30,156 | 1.36 | 2,008 + 602 | 126 |
+| d8c9efc6 | 7 | 10,999 | 34.9 | 11 | 14, 17, 22 | 30,540 | 1.34 | 2,038 + 619 | 138 |
+
+Both versions skip 43 to 64% of their epochs, so a slightly slower machine is the likely reason for routers that seal nothing for 20 s. In seed 61 an attacker's harm ended, but not every router came to exclude it. That run's records were not kept, and the cause is not known.
+On 96 routers at 1,000 packets/s, in six pairs of runs, the routers took 117.7 s of CPU before and 121.7 s after (means; more in every pair). The profile has no new hot spot: `notice_restore` and `Canvass::poll` take 0.2% and 0.1%. One pair under `strace` made 10,603 and 10,306 syncs.
+A cold start of those 96 takes 5.6 s where it took 2.5 s, as a router waits for delta before it takes a closed island's history as whole. The 9 to 12 s more of real time at 640 lie outside the scenario's 75 s, and were not split between start and end.
