@@ -86,9 +86,11 @@ def expect_to_hold(name, seed, threads, out):
             pytest.fail(f"{' '.join(map(str, command))}\n{result.stdout}{result.stderr[-1000:]}", pytrace=False)
 
 
+# The misses are those of victim-in-a-cascade. Here and below, the ceiling is twice the worst that was recorded.
 def test_long_flows_fails_no_more_often_than_recorded(tmp_path):
     failed = faults_by_seed("long-flows", "settled_loss", tmp_path)
-    assert len(failed) <= allowance(failures=3, seeds=20, false_alarm=1e-3), failed
+    assert len(failed) <= allowance(failures=3, seeds=20, false_alarm=1e-2), failed
+    assert all(worst("settled_loss", faults) <= 0.17 for faults in failed.values()), failed
 
 
 def test_calm_after_storm_fails_no_more_often_than_recorded(tmp_path):
@@ -96,6 +98,7 @@ def test_calm_after_storm_fails_no_more_often_than_recorded(tmp_path):
     assert len(failed) <= allowance(failures=30, seeds=100, false_alarm=1e-3), failed
     large = [seed for seed, faults in failed.items() if worst("settled_loss", faults) > 0.06]
     assert len(large) <= allowance(failures=8, seeds=100, false_alarm=1e-3), failed
+    assert all(worst("settled_loss", faults) <= 0.25 for faults in failed.values()), failed
     with known_bug("loss-after-the-storm"):
         assert not failed
 
