@@ -1,7 +1,7 @@
 # large-victim-stays: in a full mesh, a victim is slow to leave a dropper that pleads congestion, and may meet it again
 
 **State:** tried and failed.
-**Known issue:** In a mesh where most links are full, a victim that takes over a third of a link can need 12 s to leave a dropper that pleads congestion, and a part of it can wander back to that dropper a minute later.
+**Known issue:** In a mesh where most links are full, a victim that takes over a third of a link can need 22 s to leave a dropper that pleads congestion, and a part of it can wander back to that dropper a minute later.
 
 **How it showed.** The acceptance scenario `excuses` misses its limit of 10 on `bypass_s`: it is 12.5. It held at `077908e`. In two runs of nearby code it was 66.
 
