@@ -102,3 +102,7 @@ The code meets the conditions that were set for it on rank, on eviction by epoch
 A liar that fills all 32 slots with versions dated far ahead adds about 2 ms to each pruning (measured with 77 in a slot).
 
 On seven real routers an author lost an `unstable` verdict, once to a backup and once to an empty disk. Behind a cut it then gave and lifted another. When the cut healed the forgotten verdict stood at every router, and its author lifted it 30 s later.
+
+**The flooder's two tests,** by another reader, by reading only. The one with a deaf accomplice keeps every limit of 0.1.0, and also demands that there is no lifting.
+The restored one has the old workload, and may still skip only two epochs. It is **less strict** than the old test in two ways. It allows 191 records in all, where that allowed 127: it takes off up to 64 liftings, counted as sent and not as stored.
+And it compares the two ledgers at second 90, where that did at 60. Both follow from the new rule that a lifting ends one version. The flooder's own share has the old limit.

@@ -87,3 +87,5 @@ On seven real processes, a lapse was shown after a witness's pardon and after a 
 A router with an empty disk and too few vouchers waited, through a `kill -9` too, and went on when the convict was pardoned. No fault was found.
 
 By reading, and not run: the note of the wait is queued just after the write that gives a store its history, and so can be one commit behind the mark. A process that is killed between those two commits starts as whole, and does not wait.
+
+A later edit, read by another reader: `alerts_test.yaml` gained a router that exports `tallymesh_lapsed` as 0. No expectation changed, and the case is stricter, as the alert must now stay silent for that series and leave it out of its count.

@@ -65,3 +65,6 @@ As `test_tables_that_no_rule_names_and_…` it demands the same of a table that 
 ## A second reader
 
 The change that follows the host's table edited no test. It added one case to `alerts_test.yaml`.
+
+Another reader read the later edit of `test_tables_that_do_not_lead…`. Its assertions are unchanged, but it is **less strict**, by design: a host with a rule for a table that does not lead into the mesh may now pay for the notes.
+The old demand cannot hold together with the fix, and `test_while_one_sites_route_comes_and_goes…` demands what was gained for it. No test bounds that new cost.

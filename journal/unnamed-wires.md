@@ -31,3 +31,5 @@ The new tests demand status 2 there. The ring of `test_link_through_the_mesh.py`
 
 The list is whole. The first test **had become weaker**: with the key left out it took any exit status, even a crash's. It now demands 2 there, and 0 in the other three cases as before.
 Naming the ring's wires changes nothing that its tests look at: the rules that keep a link out of the mesh do not depend on them.
+
+Another reader read that repair. Each of the four cases now demands one exact status, with the same words, so the test is as strict as in 0.1.0.

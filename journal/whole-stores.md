@@ -130,3 +130,8 @@ Its author found the bluffer `lossy` in 6 of 20 runs of 0.1.0 once the attack be
 
 No other verdict than `congested` fell in these runs. Every assertion is kept, and the victim must now be protected after a fifteenth of the harm.
 **Less strict:** these tests no longer show what the operator is told of a bluffer that drops much, and none demands the `lossy` verdict that it earns at some moments.
+
+**The restored expected failures of the size,** by another reader, by reading only. The two in `test_waiting_mesh.py` have the sizes of the two in `KeygenTest`, and try them on real routers.
+Each is looser in one way: any other exit status, a crash's too, passes for the known bug. The default of `SmallMesh.plant` is unchanged.
+**The third was not restored.** `GivesANewKeyNoSizeThatIsOnlyPlanned` expected to fail because four routers, with four more planned, did not pass for most of the mesh. `test_four_routers_with_four_more_planned…` now demands that refusal, with no known bug named.
+`test_three_routers_…_seal_once_they_are_resumed` likewise demands the refusal that `test_waiting_mesh.py` calls a bug, so a fix must edit it.

@@ -18,3 +18,5 @@ Each page opens with its `State`. To list the pages of one class:
 
 When the known issues moved to their own page, `test_known_issues.py` lost two checks of the journal's table of bugs, which went with that table. It gained two: no issue is listed twice, and no open bug is called fixed.
 It had also stopped seeing a link to a bug that does not begin an entry. That check is back.
+
+Another reader read that repair. Every link to a bug's page must again be to an open bug, so the test is as strict as in 0.1.0 about all that is left to check.

@@ -15,3 +15,5 @@ A first version added the routes after the router had started. With 50,000 of th
 
 **A second reader.** The case `last_address` of `test_the_routes_into_the_mesh_come_back_with_the_device` had become weaker without an edit: the address that it deleted was no longer the last, so the kernel removed no route.
 It now deletes the router's own address, which is the last. Its old commands stay as the case `other_address`.
+
+Another reader read that repair. It is as strict as in 0.1.0: the deletion fails the test if the address is missing, and the assertions are unchanged.
