@@ -24,6 +24,8 @@ Four real routers on three shared cores, links certified for 10 Gbit/s, 30 s, wi
 | 120,000 packets/s of 1,300 bytes | both ways `lossy` within 20 s | no failure, no verdict | 14 to 27%; 0.4% |
 | 155,000 of 18 bytes | links silent, and `unstable` | no failure, no verdict | gaps of over 1 s; none |
 
+One TCP flow over four routers, `scripts/bench tcp` on eight cores, in turn with d0ea2076: 3,824, 3,715 and 3,675 Mbit/s, against 3,682, 3,745 and 3,749.
+
 **What is left.** The ingress is not told, so its tallies count these packets as arrived; only the egress's `egress_drop` shows them. A router that cannot even read and audit what arrives is still [short of CPU](bugs/collapse-at-640.md).
 
 ## A second reader
