@@ -25,6 +25,9 @@ The `asan` job had not been seen to finish with Clang when this was written.
 About a tenth of the cores' time was idle, most of it at the ends of the jobs in the lane `bulk`. Three changes followed, and
 **are not yet timed**: `tidy` left that lane, the large scenarios run side by side, and the longest Python case starts first.
 
+A first whole run, at b78faa9c with a cold cache, passed in **1,013 s**, with 24,600 CPU seconds, while five to seven of the 32 cores did other work. `asan` took 204 s and 4,650 CPU seconds.
+The small scenarios had grown to 6,800 CPU seconds, as two now run on 20 seeds, and were the longest job at 950 s. So they now get three eighths of the cores, and not a quarter.
+
 ## What each change gains by itself
 
 CPU seconds, single runs on a busy machine, good to about a fifth.
