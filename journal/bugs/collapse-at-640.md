@@ -96,3 +96,6 @@ In none was a correct router blamed, an epoch disputed, anything sound `lossy` o
 Both versions skip 43 to 64% of their epochs, so a slightly slower machine is the likely reason for routers that seal nothing for 20 s. In seed 61 an attacker's harm ended, but not every router came to exclude it. That run's records were not kept, and the cause is not known.
 On 96 routers at 1,000 packets/s, in six pairs of runs, the routers took 117.7 s of CPU before and 121.7 s after (means; more in every pair). The profile has no new hot spot: `notice_restore` and `Canvass::poll` take 0.2% and 0.1%. One pair under `strace` made 10,603 and 10,306 syncs.
 A cold start of those 96 takes 5.6 s where it took 2.5 s, as a router waits for delta before it takes a closed island's history as whole. The 9 to 12 s more of real time at 640 lie outside the scenario's 75 s, and were not split between start and end.
+
+**More runs.** Three earlier pairs at 11cc248c, on a machine of family 25 whose host took more CPU from today's runs, had 112, 388 and 12 routers not sealing against 0, 0 and 161, and lost 40 to 47% against 39 to 42%. One of today's called five sound links `unstable`.
+One run of `bench/crowded` at b78faa9c, on 32 quiet cores of family 26 and seed 22770, kept every promise and missed the limits: bypassed in 11.1 s, excluded in 11.6, named in 16.0, 23.3% lost, 13,951 packets/s a router, 1.06% control.
