@@ -69,12 +69,12 @@ Four flipped when the streams were split and the wire changed. Each was then run
 | `calm-after-storm` | `settled_loss` over 2%; over 6% | 30 and 8 of 100 seeds, at worst 12.5% | 6 and 2 of 21 | 20 seeds: at most 13 and 7, and none over 25%. Every other check holds on all |
 | `long-flows` | `settled_loss` over 1% | 3 of 20, at worst 8.5% | seed 101 of three, with 2.7% | 20 seeds: at most 10, and none over 17%. Every other check and limit holds on all |
 | `cascade` | `outage_s`, limit 2 | 8 on its own seed | 2 | One run, with the same ceiling. It no longer has to miss |
-| `excuses` | `bypass_s`, limit 10 | 12.5 on its own seed; 6.2, 14.3, 7.4 and 22.2 on seeds 1, 2, 6 and 7 | 21.75 on its own seed | One run. It no longer has to miss, and **its ceiling is 23, where it was 15** |
+| `excuses` | `bypass_s`, limit 10 | 12.5 on its own seed; 6.2, 14.3, 7.4 and 22.2 on seeds 1, 2, 6 and 7 | 21.75 on its own seed | One run. It no longer has to miss, and keeps its ceiling of 15, **which it fails** |
 
 The first two now catch less of a small rise in `settled_loss` than three pinned seeds did, whose alarm came four times in ten with no rise at all. `long-flows` costs the gate 2,600 CPU seconds more.
 
-**The ceiling of `excuses` is a loosening, and a second reader did not pass it.** One run costs 2,500 CPU seconds, so 20 seeds do not fit the gate, and one run cannot tell a regression from a redraw.
-The new ceiling is the worst that the release gave. The reader's objections stand: that run would itself fail this test, and today's code has not been run on those seeds.
+**The ceiling of `excuses` was raised to 23, and put back: that was a loosening, and a second reader did not pass it.** One run costs 2,500 CPU seconds, so 20 seeds do not fit the gate, and one run cannot tell a regression from a redraw.
+The 23 was the worst that the release gave. The reader's objections stand: that run would itself fail this test, and today's code has not been run on those seeds.
 
 - At d0ea2076, seed 7 also calls **164 sound segments `lossy`**. So did the own seed at 516b3c0b, with some segments, in one draw of three that today's commits gave. The test still allows none, so it will flip.
 - Seeds 3 and 5 at d0ea2076, and seeds 1, 2 and 3 at ffdf4c53, were stopped after 50 minutes of one core, at 11 to 14 GB. The others had ended within 42 minutes. They were probably in the same storm of verdicts, which was not checked.
@@ -152,7 +152,7 @@ and sums of 169, 49, 49 and 9. The records of `AnIngressThatIsWithinItsShare` we
 |---|---|
 | `long-flows` | **Yes, the most.** It had to hold. Now 12 of 20 may miss, by any amount, and the test then passes with no known bug named. If 30%, 50% or 70% of seeds miss, it notices in 0%, 13% and 77% of cases, and three pinned seeds did in 66%, 88% and 97%. Its own seed was the acceptance test of [protection-wears-out](bugs/protection-wears-out.md), which could come back there unseen. A longer record, a ceiling and a known issue would narrow this |
 | `calm-after-storm` | Yes. One of three seeds had to hold, and none could pass 6%. Now 13 may miss, and 7 may pass 6% with no ceiling, though the known issue says 13%. The record shows that the old ceiling held by luck |
-| `cascade`, `excuses` | In one way: they no longer have to miss, so a fix goes unnoticed. Nothing worse passed than before, until the ceiling of `excuses` [was raised](#the-acceptance-scenarios) |
+| `cascade`, `excuses` | In one way: they no longer have to miss, so a fix goes unnoticed. Nothing worse passes than before |
 | `home-through-lossy-wires` | No: it had a line, and now must hold |
 | `open/home-on-another-seed` | No: its line replaces that one, and allows fewer. Its 6/700 is the original's old record, and today's is 4. Seed 251 was picked to fail, so after a redraw the search may need 600 runs, and find nothing 3% to 18% of the time |
 
