@@ -14,7 +14,7 @@ from recorded_rate import SEEDS_OF_A_MARGINAL_TEST, allowance
 ROOT = Path(__file__).resolve().parents[2]
 TALLY = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")) / "tally"
 FOLDER = ROOT / "examples" / "scenarios"
-BENCHMARKS = {"harrowgate", "flood"}  # of 640 routers: see bench/
+BENCHMARKS = {"harrowgate", "flood", "site-lost"}  # of 640 routers: see bench/
 LARGE = {"cascade", "excuses"}  # ten minutes of one core, or more
 MARGINAL = {"calm-after-storm", "edge-of-life", "long-flows"}  # they fail on some seeds, and on others after any change
 SMALL = {file.stem for file in FOLDER.glob("*.yaml")} - BENCHMARKS - LARGE - MARGINAL
