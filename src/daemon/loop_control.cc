@@ -1,0 +1,99 @@
+#include <asio/packaged_task.hpp>
+#include <asio/post.hpp>
+#include <future>
+
+#include "daemon/log.h"
+#include "daemon/loop.h"
+
+namespace tallymesh {
+namespace {
+
+constexpr auto kScrapePatience = 2s;
+
+}  // namespace
+
+void Daemon::Loop::on_command(const Json& request, const ControlServer::Reply& reply) {
+  notice_pause();
+  if (const auto taken = wrapper_.on_command(daemon_, request)) return reply(*taken);
+  if (request.at("command") == "reload") return reload(reply);
+  const Json answer = run_command({*router_, *events_, [this] { return process(); }}, request);
+  request.at("command") == "pardon" ? reply_when_stored(reply) : reply(answer);
+}
+
+void Daemon::Loop::reload(const ControlServer::Reply& reply) {
+  events_->reopen();
+  reloader_.reload([this, reply](const std::string& refusal) {
+    reload_failed_ = !refusal.empty();
+    pb::Event done;
+    done.set_event("reloaded");
+    log(reload_failed_ ? alarm("the reload failed: " + refusal) : done);
+    reply(reload_failed_ ? Json{{"error", refusal}} : Json::object());
+  });
+}
+
+std::string Daemon::Loop::refusal_of(const DaemonConfig& next) const {
+  if (std::string refusal = needs_restart(config_, next); !refusal.empty()) return refusal;
+  try {
+    if (next.listen != config_.listen) socket_.try_address(next.listen);
+  } catch (const std::system_error& error) {
+    return error.what();
+  }
+  return router_->refusal_of(next.router);
+}
+
+void Daemon::Loop::apply(const DaemonConfig& next) {
+  router_->reconfigure(for_router(next));
+  DaemonConfig old = std::exchange(config_, next);
+  config_.tun = std::move(old.tun);  // one that is no longer wanted has lost its routes, and goes with the process
+  config_.listen = old.listen;
+  if (next.listen != old.listen) listen_on(next.listen);
+  if (next.neighbors != old.neighbors) socket_.close_senders();
+  if (departures_) departures_.emplace();
+  neighbors_ = Neighbors(config_);
+  if (guard_) guard_->reconfigure(config_);
+  events_->send_unsaved_evidence_to(config_.evidence_dir);
+  set_log_level(config_.log_level);
+}
+
+void Daemon::Loop::listen_on(const Endpoint& listen) {
+  const int old = socket_.descriptor();
+  try {
+    socket_.move_to(listen);
+    config_.listen = listen;
+    turns_.forget(old);
+    turns_.wake_on(socket_.descriptor());
+  } catch (const std::system_error& error) {  // the address has gone since it was tried
+    log(alarm(error.what()));
+  }
+}
+
+ProcessStatus Daemon::Loop::process() const {
+  ProcessStatus process = measure_process();
+  socket_.count_drops(process.kernel_drops);
+  if (tun_) tun_->count_drops(process.kernel_drops);
+  if (tun_) process.kernel_drops["early_drop"] = early_drop_.dropped();
+  if (tun_) process.kernel_drops["egress_drop"] = egress_drop_.dropped();
+  if (tun_) process.kernel_drops["unfit_for_host"] = unfit_for_host_;
+  if (tun_) process.kernel_drops["routes_unread"] = before_routes_;
+  if (tun_) process.kernel_drops["table_unknown"] = tables_->refused();
+  if (underlay_) process.underlay = underlay_->faults();
+  if (guard_) guard_->add_faults(process.underlay);
+  process.kernel_routes = kernel_routes_.prefixes();
+  process.route_resyncs = kernel_routes_.resyncs();
+  process.alarms = events_->alarms();
+  process.disk_failing = store_failing_ || events_->failing();
+  process.reload_failed = reload_failed_;
+  return process;
+}
+
+std::optional<Snapshot> Daemon::Loop::snapshot_from_another_thread() {
+  std::packaged_task task([this] {
+    notice_pause();
+    return Snapshot{router_->status(Router::Detail::kBrief), process()};
+  });
+  auto snapshot = asio::post(io_, std::move(task));
+  if (snapshot.wait_for(kScrapePatience) != std::future_status::ready) return std::nullopt;
+  return snapshot.get();
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,49 @@
+#include "daemon/loop.h"
+
+namespace tallymesh {
+
+void Daemon::Loop::store(uint64_t ticket, const std::string& key, const std::string& value) {
+  store_->write(last_ticket_ = ticket, key, value);
+}
+
+void Daemon::Loop::on_stored(uint64_t ticket) {
+  store_failing_ = false;
+  router_->on_stored(now_, stored_ticket_ = ticket);
+  for (; !awaiting_disk_.empty() && awaiting_disk_.front().first <= ticket; awaiting_disk_.pop_front()) {
+    awaiting_disk_.front().second(Json::object());
+  }
+  turns_.wake_soon();
+}
+
+void Daemon::Loop::on_store_failed(const std::string& why) {
+  if (std::exchange(store_failing_, true)) return;
+  router_->on_store_failed(now_, config_.state_dir.string() + ": " + why);
+  for (const auto& [ticket, reply] : std::exchange(awaiting_disk_, {})) reply_when_stored(reply);
+  turns_.wake_soon();
+}
+
+void Daemon::Loop::reply_when_stored(const ControlServer::Reply& reply) {
+  if (store_failing_)
+    return reply({{"error", "this router cannot write its ledger; it may yet store the pardon, or lose it"}});
+  stored_ticket_ == last_ticket_ ? reply(Json::object()) : void(awaiting_disk_.emplace_back(last_ticket_, reply));
+}
+
+void Daemon::Loop::log(const pb::Event& event) {
+  events_->record(event);
+  if (event.event() == "stored") unsaved_evidence_.push_back(event.id());
+  wrapper_.on_event(event);
+}
+
+void Daemon::Loop::save_new_evidence() {
+  for (const std::string& id : std::exchange(unsaved_evidence_, {})) {
+    if (const auto evidence = router_->evidence(id)) events_->record_evidence(config_.evidence_dir, id, *evidence);
+    if (id.starts_with("pardon:")) save_pardons();
+  }
+}
+
+// Before a pardon came, its dead key may have had a correct router convicted here. That file must not pass for valid.
+void Daemon::Loop::save_pardons() {
+  for (const pb::Signed& pardon : router_->pardons()) events_->record_pardon(config_.evidence_dir, pardon);
+}
+
+}  // namespace tallymesh
