@@ -120,7 +120,10 @@ scenario::Totals totals_of_all_lives(const fs::path& samples) {
   std::map<double, scenario::Totals> lives;
   for (const Json& row : read_json_lines(samples)) lives[row["born"]] = row.get<Sample>().totals;
   scenario::Totals sum;
-  for (const auto& [born, totals] : lives) sum += totals;
+  for (const auto& [born, totals] : lives) {
+    sum.segments = 0;
+    sum += totals;
+  }
   return sum;
 }
 

@@ -61,6 +61,7 @@ void Machine::step(Duration now) {
 
 void Machine::run() {
   work_before_ = work_done() - std::max(free_at_ - now_, Duration{});
+  const crypto::Work before = crypto::work();
   if (!router_) boot();
   const Instant now = monotonic_time(now_);
   disk_.report_to(*router_, now_);
@@ -73,6 +74,8 @@ void Machine::run() {
   router_->poll(now);
   free_at_ = time_in_tick();
   work_before_.reset();
+  earlier_.signatures += crypto::work().signatures - before.signatures;
+  earlier_.signature_checks += crypto::work().verifications - before.verifications;
 }
 
 void Machine::boot() {
@@ -105,6 +108,7 @@ Duration Machine::work_done() const {
 void Machine::crash(scenario::Disk aftermath) {
   ++crashes_;
   if (router_) earlier_ += scenario::Totals::of(router_->counters());
+  earlier_.segments = 0;
   router_.reset();
   disk_.lose_power(aftermath);
   if (aftermath != scenario::Disk::kKept) mark_.reset();  // it no longer matches

@@ -8,6 +8,7 @@
 #include "checks/checks.h"
 #include "sim/clock.h"
 #include "sim/director.h"
+#include "sim/shared_checks.h"
 #include "sim/workers.h"
 
 namespace tallymesh::sim {
@@ -40,6 +41,7 @@ class Simulation::World {
         workers_(std::clamp<size_t>(options_.threads, 1, plan_.topology().size())) {
     for (const RouterId id : plan_.topology().ids())
       busiest_first_.push_back(&machines_.emplace_back(surroundings_, id));
+    share_signature_checks();
     converge();
   }
 

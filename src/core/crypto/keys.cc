@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include <atomic>
 #include <cstdlib>
 
 #include "base/codec.h"
@@ -10,6 +11,12 @@ namespace tallymesh::crypto {
 namespace {
 
 thread_local Work work_done;
+std::atomic<CachedCheck> cached_check = nullptr;
+
+bool check_signature(const PublicKey& key, Bytes message, Bytes signature) {
+  return signature.size() == crypto_sign_BYTES &&
+         crypto_sign_verify_detached(signature.data(), message.data(), message.size(), key.data()) == 0;
+}
 
 // Selects the fastest implementations for this processor, before main.
 [[maybe_unused]] const bool kInitialised = sodium_init() >= 0 || (std::abort(), false);
@@ -65,9 +72,11 @@ std::optional<Secret> SecretKey::shared_with(const ExchangeKey& peer) const {
 
 bool verify(const PublicKey& key, Bytes message, Bytes signature) {
   ++work_done.verifications;
-  return signature.size() == crypto_sign_BYTES &&
-         crypto_sign_verify_detached(signature.data(), message.data(), message.size(), key.data()) == 0;
+  const CachedCheck cached = cached_check;
+  return cached ? cached(key, message, signature, check_signature) : check_signature(key, message, signature);
 }
+
+void set_cached_check(CachedCheck cached) { cached_check = cached; }
 
 Secret Random::secret() {
   std::array<Secret, 2> drawn;

@@ -58,6 +58,11 @@ class SecretKey {
 
 bool verify(const PublicKey& key, Bytes message, Bytes signature);
 
+// A process with many routers may put a cache before the real check. Each call of verify() still counts as work.
+using Check = bool (*)(const PublicKey& key, Bytes message, Bytes signature);
+using CachedCheck = bool (*)(const PublicKey& key, Bytes message, Bytes signature, Check check);
+void set_cached_check(CachedCheck cached);
+
 // Public-key operations made by this thread so far. The simulator charges time for them.
 struct Work {
   uint64_t signatures = 0;

@@ -197,6 +197,7 @@ void Handshake::greet(Cookies cookies, Bytes noise) {
   append(datagram, as_bytes(greeting.SerializeAsString()));
   append(datagram, peer_ ? greeting_tag(peer_->shared, datagram) : Buffer(wire::kGreetingTagSize));
   context_.counters.bytes.control += datagram.size();
+  context_.counters.control.greetings.add(datagram.size());
   context_.listener.transmit(neighbor_, datagram);
 }
 

@@ -9,6 +9,8 @@ constexpr double kMegabyte = 1 << 20;
 
 scenario::Totals totals_of(const Router& router, const ProcessStatus& process) {
   scenario::Totals totals = scenario::Totals::of(router.counters());
+  totals.signatures = crypto::work().signatures;
+  totals.signature_checks = crypto::work().verifications;
   totals.cpu_s = process.cpu_s;
   return totals;
 }
