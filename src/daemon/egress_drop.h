@@ -16,7 +16,7 @@ class EgressDrop {
  public:
   // After each read of the socket: for how long the last datagram had waited there, or 0 if it was emptied.
   void on_read(Instant now, Duration wait);
-  // Every few packets, since the host may take long over those of one read.
+  // After each write, since the host may take long over the packets of one read.
   void on_time(Instant now);
   // For each packet that is about to be given to the host.
   bool drops(uint32_t flow) { return is_counting_ && count_and_judge(flow); }

@@ -48,6 +48,7 @@ class Daemon::Loop final : private Host {
   Instant turn();
   bool read_socket();
   bool read_tun();
+  void on_written(Instant began, Instant ended);
   void flush();
   void save_new_evidence();
   void save_pardons();
@@ -109,7 +110,7 @@ class Daemon::Loop final : private Host {
   std::deque<std::pair<uint64_t, ControlServer::Reply>> awaiting_disk_;  // by ticket
   uint64_t unfit_for_host_ = 0;
   uint64_t before_routes_ = 0;
-  uint64_t delivered_in_turn_ = 0;
+  Duration hosts_time_in_turn_{};
   bool store_failing_ = false;
   bool reload_failed_ = false;
   Turns turns_;

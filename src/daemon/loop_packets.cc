@@ -36,8 +36,8 @@ Instant Daemon::Loop::turn() {
 // The clock is read before the socket, so the router has seen all that arrived before now_, however long the
 // process is kept off its core.
 bool Daemon::Loop::read_socket() {
-  const Instant began = read_clock();
-  delivered_in_turn_ = 0;
+  Instant flushed = read_clock();
+  hosts_time_in_turn_ = 0s;
   for (size_t bytes = 0; bytes < kBytesPerTurn;) {
     now_ = read_clock();
     const auto batch = socket_.receive();
@@ -50,7 +50,10 @@ bool Daemon::Loop::read_socket() {
     }
     if (socket_.was_emptied()) return true;
     // The host can take long over each packet, and receipts leave only between turns.
-    if (delivered_in_turn_ > kPacketsPerTurn && now_ - began > kPollPeriod) break;
+    if (hosts_time_in_turn_ > kPollPeriod) break;
+    if (now_ - flushed < kPollPeriod) continue;
+    socket_.flush();  // answers to probes
+    flushed = now_;
   }
   return false;
 }
@@ -103,11 +106,14 @@ void Daemon::Loop::deliver(Bytes packet) {
   if (!wrapper_.on_deliver(packet) || !tun_) return;
   const auto header = wire::IpHeader::parse(packet);
   if (!header || is_link_local(header->source) || neighbors_.has(header->destination)) return void(++unfit_for_host_);
-  if (egress_drop_.drops(header->flow)) return;
-  const auto began = egress_drop_.is_dropping() ? std::optional(read_clock()) : std::nullopt;
-  tun_->write(packet);
-  if (began) egress_drop_.on_written(read_clock() - *began);
-  if (++delivered_in_turn_ % 32 == 0) egress_drop_.on_time(read_clock());
+  if (!egress_drop_.drops(header->flow)) tun_->write(packet);
+}
+
+// The host's whole forwarding path runs within each write, and one datagram may bring a thousand packets.
+void Daemon::Loop::on_written(Instant began, Instant ended) {
+  hosts_time_in_turn_ += ended - began;
+  if (egress_drop_.is_dropping()) egress_drop_.on_written(ended - began);
+  egress_drop_.on_time(ended);
 }
 
 wire::NextHops Daemon::Loop::next_hops(const wire::IpHeader& header) {
