@@ -16,6 +16,11 @@ neighbors:
   bergen: 192.0.2.2:7475
   tromso: 192.0.2.3:7475
 
+# The address from which to send to a neighbour, if `listen` is every address. Left out, or while the host lacks that
+# address, the kernel chooses.
+sources:
+  bergen: 192.0.2.1
+
 # The device for customers' packets. Leave it out on a router that only carries transit: it then needs no privilege.
 tun: tally0                  # restart
 

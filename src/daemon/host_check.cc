@@ -64,13 +64,14 @@ void check_routes(const DaemonConfig& config, std::vector<std::string>& warnings
   }
 }
 
+std::string lacks_address(std::string_view key, const Endpoint& endpoint, std::string_view effect) {
+  return fmt::format("'{}' is {}, but this host has no such address: {}", key, endpoint.text(), effect);
+}
+
 void check_addresses(const DaemonConfig& config, std::vector<std::string>& warnings) {
-  const auto check = [&](std::string_view key, const Endpoint& endpoint, std::string_view effect) {
-    if (!is_foreign_address(endpoint.address)) return;
-    warnings.push_back(fmt::format("'{}' is {}, but this host has no such address: {}", key, endpoint.text(), effect));
-  };
-  check("listen", config.listen, "tallyd will not start here without it");
-  if (config.metrics) check("metrics", *config.metrics, "none can be scraped without it");
+  if (const std::string fault = check_listen(config); !fault.empty()) warnings.push_back(fault);
+  if (config.metrics && is_foreign_address(config.metrics->address))
+    warnings.push_back(lacks_address("metrics", *config.metrics, "none can be scraped without it"));
 }
 
 void check_underlay_device(const std::string& device, std::vector<std::string>& warnings) {
@@ -95,6 +96,12 @@ void check_firewall(const DaemonConfig& config, std::vector<std::string>& warnin
 }
 
 }  // namespace
+
+std::string check_listen(const DaemonConfig& config) {
+  if (!is_foreign_address(config.listen.address)) return "";
+  return lacks_address("listen", config.listen,
+                       "no link comes up without it. Behind NAT, give the router a 'listen' in the mesh file");
+}
 
 std::string check_loop(const DaemonConfig& config, const std::string& neighbor) {
   const wire::Address& address = config.neighbors.at(neighbor).address;

@@ -8,6 +8,9 @@ namespace tallymesh {
 // Empty unless this host now routes that neighbour's address into the mesh itself.
 std::string check_loop(const DaemonConfig& config, const std::string& neighbor);
 
+// Empty if this host has the address.
+std::string check_listen(const DaemonConfig& config);
+
 // Throws BadInput if `underlay_devices` is left out, and a neighbour's wire cannot be told without it.
 void require_known_wires(const std::filesystem::path& file, const DaemonConfig& config);
 

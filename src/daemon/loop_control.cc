@@ -2,6 +2,7 @@
 #include <asio/post.hpp>
 #include <future>
 
+#include "daemon/host_check.h"
 #include "daemon/log.h"
 #include "daemon/loop.h"
 
@@ -33,6 +34,8 @@ void Daemon::Loop::reload(const ControlServer::Reply& reply) {
 
 std::string Daemon::Loop::refusal_of(const DaemonConfig& next) const {
   if (std::string refusal = needs_restart(config_, next); !refusal.empty()) return refusal;
+  // The address in use may work, and so is not given up for one that cannot.
+  if (next.listen != config_.listen && is_foreign_address(next.listen.address)) return check_listen(next);
   try {
     if (next.listen != config_.listen) socket_.try_address(next.listen);
   } catch (const std::system_error& error) {

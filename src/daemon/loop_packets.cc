@@ -10,8 +10,6 @@ constexpr size_t kBytesPerTurn = UdpSocket::kBufferBytes;
 constexpr size_t kDatagramOverhead = 512;
 constexpr size_t kPacketsPerTurn = 256;
 
-bool is_link_local(const wire::Address& address) { return address[0] == 0xfe && (address[1] & 0xc0) == 0x80; }
-
 }  // namespace
 
 Instant Daemon::Loop::turn() {
@@ -45,7 +43,10 @@ bool Daemon::Loop::read_socket() {
     for (const auto& [datagram, from] : batch) {
       bytes += datagram.size() + kDatagramOverhead;
       const auto neighbor = neighbors_.at(from);
-      if (neighbor && underlay_ && !underlay_->on_receive(from, datagram)) continue;
+      if (underlay_) {
+        const Endpoint* link = neighbor ? &from : neighbors_.find(sender_named_in(datagram));  // as behind NAT
+        if (link && !underlay_->on_receive(*link, datagram)) continue;
+      }
       if (wrapper_.on_receive(neighbor, datagram)) router_->on_datagram(now_, datagram);
     }
     if (socket_.was_emptied()) return true;

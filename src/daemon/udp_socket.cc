@@ -60,6 +60,14 @@ size_t train_step_of(msghdr message) {
   return 0;
 }
 
+template <typename Value>
+void add_control(msghdr& message, int level, int type, const Value& value) {
+  auto* control = reinterpret_cast<cmsghdr*>(static_cast<uint8_t*>(message.msg_control) + message.msg_controllen);
+  *control = {CMSG_LEN(sizeof value), level, type};
+  store(CMSG_DATA(control), value);
+  message.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
 }  // namespace
 
 std::optional<size_t> known_path_mtu(const Endpoint& to) {
@@ -98,6 +106,7 @@ Descriptor UdpSocket::open(const Endpoint& listen) const {
   Descriptor socket(::socket(ipv4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket.get() < 0) return socket;
   if (!ipv4) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  set_option(socket, IPPROTO_IP, IP_FREEBIND, 1);
   enlarge_buffer(socket, SO_SNDBUFFORCE, SO_SNDBUF);
   mark(socket, dscp_);
   return socket;
@@ -131,6 +140,22 @@ int UdpSocket::sender_to(const Endpoint& to) {
     }
   }
   return entry->second.get() < 0 ? socket_.get() : entry->second.get();
+}
+
+void UdpSocket::set_source(const Endpoint& to, const std::optional<wire::Address>& source) {
+  source ? void(sources_[to] = *source) : void(sources_.erase(to));
+}
+
+// A sender that was bound to it would draw all that comes to that address.
+void UdpSocket::name_source(msghdr& message, const Endpoint& to) const {
+  const auto found = sources_.find(to);
+  if (found == sources_.end()) return;
+  const wire::Address& source = found->second;
+  if (wire::is_ipv4(source)) {
+    add_control(message, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = load<in_addr>(&source[kIpv4Offset])});
+  } else {
+    add_control(message, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = load<in6_addr>(source.data())});
+  }
 }
 
 void UdpSocket::close_senders() {
@@ -203,14 +228,14 @@ bool UdpSocket::join_train(const Endpoint& to, size_t size) {
   if (length % train_step_ != 0 || length + size > std::min(kTrainBytes, kTrainDatagrams * train_step_)) return false;
   length += size;
   msghdr& message = out_.headers[queued_ - 1].msg_hdr;
-  message.msg_controllen = CMSG_SPACE(sizeof(uint16_t));
-  cmsghdr* control = CMSG_FIRSTHDR(&message);
-  *control = {CMSG_LEN(sizeof(uint16_t)), SOL_UDP, UDP_SEGMENT};
-  store(CMSG_DATA(control), static_cast<uint16_t>(train_step_));
+  message.msg_controllen = 0;
+  add_control(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(train_step_));
   return true;
 }
 
 void UdpSocket::flush(Departures* departures) {
+  for (size_t i = 0; i < queued_ && !sources_.empty(); ++i)
+    name_source(out_.headers[i].msg_hdr, endpoint_of(out_.addresses[i]));
   const bool is_sampled = departures && queued_ > 0 && departures->wants_sample();
   if (is_sampled) {
     const size_t chosen = ++samples_ % queued_;
@@ -235,9 +260,12 @@ void UdpSocket::flush(Departures* departures) {
 void UdpSocket::send_one_by_one(int sender, msghdr train) {
   const size_t step = train_step_of(train);
   const Bytes all(static_cast<const uint8_t*>(train.msg_iov->iov_base), train.msg_iov->iov_len);
-  const auto* to = static_cast<const sockaddr*>(train.msg_name);
+  const Endpoint to = endpoint_of(*static_cast<const SocketAddress*>(train.msg_name));
+  train.msg_controllen = 0;
+  name_source(train, to);
   for (size_t at = 0; at < all.size(); at += step) {
-    if (::sendto(sender, &all[at], std::min(step, all.size() - at), 0, to, train.msg_namelen) < 0) count_refusal();
+    *train.msg_iov = {const_cast<uint8_t*>(&all[at]), std::min(step, all.size() - at)};
+    if (::sendmsg(sender, &train, 0) < 0) count_refusal();
   }
 }
 

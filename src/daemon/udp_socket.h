@@ -34,12 +34,15 @@ class UdpSocket {
     Endpoint from;
   };
 
+  // The host need not have that address yet.
   UdpSocket(const Endpoint& listen, size_t datagram_bytes, bool offloads);
 
   void set_dscp(int dscp);
   // Both throw if that address of the same port cannot be had. After a move, descriptor() is another.
   void try_address(const Endpoint& listen) const { open_receiver(listen, /*beside_own=*/true); }
   void move_to(const Endpoint& listen);
+  // Datagrams for that neighbour leave from this address, which the host must have. Without one the kernel chooses.
+  void set_source(const Endpoint& to, const std::optional<wire::Address>& source);
   // Of neighbours that may have gone. The others' are opened again.
   void close_senders();
 
@@ -63,7 +66,7 @@ class UdpSocket {
     sockaddr_in v4;
   };
 
-  // Room for the size of a train's datagrams, of which only the last may be shorter, and for a timestamp.
+  // Room for the size of a train's datagrams, of which only the last may be shorter, a source and a timestamp.
   struct alignas(cmsghdr) Control {
     std::array<uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(3 * sizeof(timespec))> bytes;
   };
@@ -84,6 +87,7 @@ class UdpSocket {
   Descriptor open(const Endpoint& listen) const;
   Descriptor open_receiver(const Endpoint& listen, bool beside_own) const;
   int sender_to(const Endpoint& to);
+  void name_source(msghdr& message, const Endpoint& to) const;
   bool join_train(const Endpoint& to, size_t size);
   void send_one_by_one(int sender, msghdr train);
   void count_refusal();
@@ -96,6 +100,7 @@ class UdpSocket {
   size_t slot_bytes_;
   Descriptor socket_;
   absl::flat_hash_map<Endpoint, Descriptor> senders_;
+  absl::flat_hash_map<Endpoint, wire::Address> sources_;
   bool sends_trains_;
   bool receives_trains_;
   size_t received_at_once_;

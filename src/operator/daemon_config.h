@@ -17,6 +17,8 @@ struct DaemonConfig {
   RouterConfig router;
   Endpoint listen;
   std::map<std::string, Endpoint> neighbors;  // by name: one for each link of the certificate
+  // By neighbour: the address to send from while the host has it, if `listen` is every address.
+  std::map<std::string, wire::Address> sources;
 
   std::string tun;                   // the device's name; empty for a router without customers of its own
   std::vector<wire::Prefix> routes;  // what the kernel is told to send into that device
@@ -61,6 +63,7 @@ std::string daemon_config_text(const DaemonConfig& config);
 
 // Pieces that the mesh file shares with this one.
 Endpoint read_endpoint(const Yaml& value);
+void refuse_link_local(const Yaml& value);
 void require_reachable(const Endpoint& neighbor, const Yaml& source);
 std::vector<wire::Prefix> read_prefixes(const Yaml& list);
 void read_settings(const Yaml& mapping, DaemonConfig& config);

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kIpv6Datagram = 1452;  // fills 1,500 bytes
 
 Endpoint read_address(const Yaml& value) {
+  refuse_link_local(value);
   const auto bare = value.is_list() ? std::nullopt : parse_address(value.text());
   return bare ? Endpoint{*bare, kDefaultPort} : read_endpoint(value);
 }
@@ -73,7 +74,7 @@ class MeshReader {
 
  private:
   void add_router(const Yaml& entry) {
-    entry.allow_keys({"name", "address", "prefixes", "site", "lat", "lon", "customers", "settings"});
+    entry.allow_keys({"name", "address", "listen", "prefixes", "site", "lat", "lon", "customers", "settings"});
     MeshRouter router = shared_;
     router.line = entry.line();
     router.terms.name = read_name(entry["name"]);
@@ -89,8 +90,20 @@ class MeshReader {
       entry["customers"].fail(
           "this router would draw traffic for its 'prefixes' and discard it: remove one of the two");
     for (const MeshRouter& other : routers_) check_distinct(entry, router, other);
+    if (entry["listen"]) add_inner_address(entry["listen"], router);
     addresses_.emplace(router.terms.name, entry["address"]);
     routers_.push_back(std::move(router));
+  }
+
+  void add_inner_address(const Yaml& value, const MeshRouter& router) {
+    const wire::Address& inner = inner_[router.terms.name] = read_link_address(value);
+    if (wire::is_ipv4(inner) != wire::is_ipv4(router.config.listen.address))
+      value.fail("this is of another family than the router's 'address'");
+    if (!is_unicast(inner) && !is_unspecified(inner)) value.fail("write an address of the router's host");
+  }
+
+  wire::Address own_address_of(const MeshRouter& router) const {
+    return inner_.contains(router.terms.name) ? inner_.at(router.terms.name) : router.config.listen.address;
   }
 
   static void check_distinct(const Yaml& entry, const MeshRouter& router, const MeshRouter& other) {
@@ -139,11 +152,15 @@ class MeshReader {
           {.name = neighbor.terms.name,
            .cost = static_cast<uint32_t>(entry["cost"].integer_or(1, 1, UINT16_MAX)),
            .capacity_bps = static_cast<uint64_t>(std::llround(entry["capacity_mbps"].number_or(0, 0.01, 1e6) * 1e6))});
+      const wire::Address near = addresses.empty() ? own_address_of(router) : read_link_address(addresses[1 - far]);
+      if (is_unicast(near) && wire::is_ipv4(near) == wire::is_ipv4(address.address))
+        router.config.sources[neighbor.terms.name] = near;
       if (!addresses.empty()) multihomed_.insert(router.terms.name);
     }
   }
 
   static wire::Address read_link_address(const Yaml& value) {
+    refuse_link_local(value);
     if (const auto address = parse_address(value.text())) return *address;
     value.fail("write an IP address without a port: the port is that of the router's 'address'");
   }
@@ -151,7 +168,9 @@ class MeshReader {
   void finish(MeshRouter& router) const {
     DaemonConfig& config = router.config;
     std::ranges::sort(router.terms.links, {}, &CertificateTerms::Link::name);
+    config.listen.address = own_address_of(router);
     listen_for_all_neighbors(config, multihomed_.contains(router.terms.name));
+    if (!is_unspecified(config.listen.address)) config.sources.clear();
     if (config.tun.empty() || router.names_routes) return;
     std::vector<wire::Prefix> own;
     own.reserve(router.terms.prefixes.size());
@@ -174,7 +193,8 @@ class MeshReader {
 
   MeshRouter shared_;
   std::vector<MeshRouter> routers_;
-  std::map<std::string, Yaml> addresses_;  // by router, to point at
+  std::map<std::string, Yaml> addresses_;       // by router, to point at
+  std::map<std::string, wire::Address> inner_;  // by router: what its host has, if its address is a translated one
   std::set<std::string> multihomed_;
 };
 
