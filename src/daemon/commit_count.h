@@ -1,11 +1,17 @@
 // How many commits the store has confirmed, in a file beside it. SQLite takes a log that has lost its end for a commit
 // that a crash cut short, and says nothing. A store that is behind this count has lost what it confirmed.
+//
+// The file also has a spare copy of the blame that is still only in that log, so that such a loss takes none of it.
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
+#include <string>
 
 namespace tallymesh {
+
+using Entries = std::map<std::string, std::string>;
 
 // Nothing here throws. The count only serves an alarm, and one that is missing or behind raises none.
 class CommitCount {
@@ -13,8 +19,10 @@ class CommitCount {
   explicit CommitCount(const std::filesystem::path& folder) : file_(folder / "commits") {}
 
   std::optional<uint32_t> read() const;
-  // Once the commit is durable, so that the count is never ahead of a sound store.
-  void write(uint32_t commits) const;
+  // As many as can be read. What they hold is for the router to check.
+  Entries read_spares() const;
+  // Once the commit is durable, so that the count is never ahead of a sound store. False if that failed.
+  bool write(uint32_t commits, const Entries& spares) const;
   void sync() const;
 
  private:

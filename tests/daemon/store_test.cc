@@ -243,6 +243,26 @@ TEST_F(DatabaseTest, KeepsBlameAndPardonsWhateverBecomesOfItsLog) {
   }
 }
 
+TEST_F(DatabaseTest, KeepsBlameThatIsStillInItsLogWhateverBecomesOfThat) {
+  Database database(folder.path());
+  database.write({{"pardon/1.1", "1"}});
+  database.write({{"accusation/1.1/2.1", std::string("1 2\n\0 3", 7)}});
+  database.write({{"finding/1.1/x", std::string(9000, '7')}});
+  ASSERT_GT(fs::file_size(folder / "store.db-wal"), 0);
+  for (size_t size = 0; size < fs::file_size(folder / "store.db-wal"); size += 2039) {
+    const TempFolder after_crash;
+    fs::copy(folder.path(), after_crash.path());
+    fs::resize_file(after_crash / "store.db-wal", size);
+    EXPECT_TRUE(Database(after_crash.path()).entries() == database.entries()) << size;
+  }
+}
+
+TEST_F(DatabaseTest, MovesBlameOutOfItsLogWithTheNextOtherWrite) {
+  Database database(folder.path());
+  for (const auto* key : {"a", "accusation/1.1/2.1", "b"}) database.write({{key, "1"}});
+  EXPECT_EQ(fs::file_size(folder / "store.db-wal"), 0);
+}
+
 TEST_F(DatabaseTest, NoticesThatTheEndOfItsLogIsLost) {
   Database database(folder.path());
   database.write({{"a", "1"}});
