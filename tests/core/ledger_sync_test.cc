@@ -64,6 +64,21 @@ TEST_F(ASession, CarriesNoNewAccusationAheadOfAnOldPardon) {
   EXPECT_THAT(sent(), ElementsAre("pardon/2.2", key));
 }
 
+TEST_F(ASession, CarriesNoBlameThatTheNeighbourHasJustSentUnlessOursCountsSooner) {
+  sync.on_inventory(kNeighbor, {});
+  const auto hear = [&](const std::string& key, const pb::Record& record) {
+    pb::Control message;
+    *message.mutable_record() = record;
+    message.set_abridged(key);
+    sync.on_record(kNeighbor, message);
+  };
+  hear(announce(accusation(4, 3, kNow + 3)), accusation(4, 3, kNow + 3));
+  EXPECT_THAT(sent(), IsEmpty());
+  const std::string key = announce(accusation(2, 3, kNow + 3));
+  hear(key, accusation(2, 3, kNow + 4));
+  EXPECT_THAT(sent(), ElementsAre("abridged " + key));
+}
+
 // The neighbour cannot complete it, and refuses it for a finding that the pardon then voids.
 TEST_F(ASession, LetsARecordBeFetchedAgainWhenItIsOfferedAgain) {
   sync.on_inventory(kNeighbor, {});

@@ -23,6 +23,7 @@ const wire::Certificate* proof_of_namesake(const verdict::Exclusion& exclusion, 
   };
   if (const auto kept = std::ranges::find_if(topology.kept(), shows_namesake); kept != topology.kept().end())
     return &*kept;
+  if (topology.has_every_certificate()) return nullptr;
   for (size_t id = 0; id < topology.size(); ++id) {
     const wire::Certificate* other = topology.certificate(wire::router_id(id));
     if (other && shows_namesake(*other)) return other;

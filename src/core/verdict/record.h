@@ -63,7 +63,10 @@ struct Record {
   static std::optional<Record> read(const pb::Record& message);
   // Checks every signature but those of certificates that are `known`, and that a finding follows if at most `f`
   // routers are faulty.
-  bool is_true(const crypto::PublicKey& operator_key, size_t f, const CertificateOf& known) const;
+  // It takes for true each ground that `is_checked`.
+  using IsChecked = std::function<bool(const Record& ground)>;
+  bool is_true(const crypto::PublicKey& operator_key, size_t f, const CertificateOf& known,
+               const IsChecked& is_checked = {}) const;
 
   bool blames() const { return verdict && is_blame(*verdict); }
   bool convicts_by_witnesses() const { return kind == Kind::kFinding && parties.size() == 1; }
