@@ -32,6 +32,26 @@ traffic:
                                               length - 1));
 }
 
+// Its round trip is over a second. So every report is overdue, and draws a trace that finds nothing.
+TEST(ADropperOnALongRoute, IsTracedThoughEveryReportIsOverdue) {
+  std::vector<std::string> routers{"{name: r0}"};
+  std::vector<std::string> links;
+  for (size_t at = 1; at < 32; ++at) {
+    routers.push_back(fmt::format("{{name: r{}}}", at));
+    links.push_back(fmt::format("{{ends: [r{}, r{}], cost: 1, delay_ms: 2}}", at - 1, at));
+  }
+  const auto scenario = scenario::parse_scenario(fmt::format(R"(
+duration_s: 26
+topology: {{routers: [{}], links: [{}]}}
+protocol: {{k: 2, max_compromised: 2}}
+network: {{batch_ms: 20, datagram_bytes: 9000}}
+traffic: {{pps_per_router: 0, streams: [{{name: s, customer: s, from: r0, to: r31, pps: 500}}]}}
+events: [{{at_s: 20, attack: {{routers: [r2], action: drop, rate: 0.02, customer: s, cover: lie}}}}]
+)",
+                                                             fmt::join(routers, ", "), fmt::join(links, ", ")));
+  EXPECT_LT(Simulation(scenario).finish().report.figures.at("excluded_s"), 4);
+}
+
 class PacketsOf1400Bytes : public testing::TestWithParam<size_t> {};
 
 TEST_P(PacketsOf1400Bytes, Cross1500ByteLinksAndAreSplitOnlyOnLongRoutes) {

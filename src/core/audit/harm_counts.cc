@@ -132,15 +132,25 @@ void HarmCounts::on_excluded(const verdict::Exclusion& exclusion) {
   heed_verdicts();  // at once, as it matters which blame came first
 }
 
-// A liar can withhold the answer to our trace, but not the accusation that the trace drew.
-void HarmCounts::heed_accusation(const verdict::Exclusion& exclusion) {
+// The first statement of its accusation, if that answers a recent question of ours.
+std::optional<pb::Statement> HarmCounts::answer_in(const verdict::Exclusion& exclusion) const {
   const auto record = context_.ledger.records().find(exclusion.key);
-  if (record == context_.ledger.records().end()) return;
+  if (record == context_.ledger.records().end()) return std::nullopt;
   const auto& statements = record->second.message.accusation().statements();
   const auto first = statements.empty() ? std::nullopt : verdict::Statement::read(statements[0]);
-  const auto asked = first ? questions_.find(first->says.subject()) : questions_.end();
-  if (asked == questions_.end()) return;
-  if (const auto hop = position_either_way(asked->second.route, exclusion)) on_loss_found(first->says, *hop, true);
+  return first && questions_.contains(first->says.subject()) ? std::optional(first->says) : std::nullopt;
+}
+
+const Route* HarmCounts::route_traced_for(const verdict::Exclusion& exclusion) const {
+  const auto answer = answer_in(exclusion);
+  return answer ? &questions_.at(answer->subject()).route : nullptr;
+}
+
+// A liar can withhold the answer to our trace, but not the accusation that the trace drew.
+void HarmCounts::heed_accusation(const verdict::Exclusion& exclusion) {
+  const auto answer = answer_in(exclusion);
+  const auto hop = answer ? position_either_way(questions_.at(answer->subject()).route, exclusion) : std::nullopt;
+  if (answer && hop) on_loss_found(*answer, *hop, true);
 }
 
 void HarmCounts::heed_verdicts() {

@@ -44,6 +44,8 @@ class HarmCounts {
   // The packet that this statement is about was lost on the link from route[hop], or at one of its ends.
   void on_loss_found(const pb::Statement& statement, size_t hop, bool is_contradiction);
   void on_excluded(const verdict::Exclusion& exclusion);
+  // Null unless a trace of ours drew that verdict.
+  const Route* route_traced_for(const verdict::Exclusion& exclusion) const;
   void poll();
 
   // On routes that have had a verdict or a forgery, or where a trace found loss. So many of the gravest, most packets
@@ -71,6 +73,7 @@ class HarmCounts {
   Harm* count_on(const Route& route, Key key, tally::BucketId bucket, bool is_reported);
   Places accomplices(const Route& route, size_t first, size_t last) const;
   void place_forgery(const Route& route, Harm& harm) const;
+  std::optional<pb::Statement> answer_in(const verdict::Exclusion& exclusion) const;
   void heed_accusation(const verdict::Exclusion& exclusion);
   void heed_verdicts();
   void end_quiet_counts();

@@ -55,6 +55,13 @@ void Journal::moved(const Route& from, const Route& to, std::string_view why, bo
   host_.log(event);
 }
 
+void Journal::traced(const Route& route, std::string_view why, std::optional<Duration> waited) {
+  pb::Event event = make("traced", why);
+  for (const RouterId router : route) event.add_route(topology_.name_of(router));
+  if (waited) event.set_waited_ms(static_cast<uint32_t>(*waited / 1ms));
+  host_.log(event);
+}
+
 void Journal::exclusion(std::string_view name, const verdict::Exclusion& exclusion, bool is_old) {
   const auto [id, shown] = as_shown(exclusion, topology_);
   pb::Event event = make(name, exclusion.detail);

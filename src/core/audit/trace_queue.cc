@@ -1,0 +1,91 @@
+#include "audit/trace_queue.h"
+
+namespace tallymesh::audit {
+namespace {
+
+// Each lone loss puts its route this far ahead in the queue. A dropper causes many, and a stall at most one.
+constexpr Duration kHeadStart = 1s;
+constexpr int kMostHeadStarts = 16;
+
+// Between traces while CPU is short: each costs every router on its route some signatures.
+constexpr Duration kLoneRation = 500ms;
+constexpr Duration kOtherRation = 2s;
+
+bool is_gap(const tally::Damage& damage) { return damage.is_reported && damage.count > 0; }
+
+// How likely a trace of it is to find a liar.
+auto promise_of(const tally::Damage& damage) { return std::tuple(!damage.is_owned, damage.is_lone, is_gap(damage)); }
+
+}  // namespace
+
+void TraceQueue::add(const Route& route, const tally::Damage& damage) {
+  Entry& entry = routes_[route];
+  if (!entry.damage) entry.since = context_.clock.now();
+  if (!entry.damage || promise_of(damage) > promise_of(*entry.damage) || is_stale(*entry.damage)) entry.damage = damage;
+  if (!entry.reported && is_gap(damage)) entry.reported = context_.clock.now();
+  entry.lone_losses = std::min(entry.lone_losses + damage.is_lone, kMostHeadStarts);
+  if (budget_.has_room(context_.clock.now()) && is_due(route, entry)) serve();
+}
+
+void TraceQueue::poll() {
+  serve();
+  // One with a stale packet keeps its place for a while, in case it loses another.
+  std::erase_if(routes_, [&](const auto& one) {
+    const Entry& entry = one.second;
+    return context_.clock.now() >= (entry.damage ? stamped(*entry.damage) + limits::kRunIdle : entry.next_trace);
+  });
+}
+
+Instant TraceQueue::stamped(const tally::Damage& damage) const {
+  return context_.clock.instant_of(wire::nearest(damage.time, context_.clock.mesh()));
+}
+
+bool TraceQueue::is_stale(const tally::Damage& damage) const {
+  return context_.clock.now() - stamped(damage) > context_.trace_age();
+}
+
+// Those that are to name a liar must not wait among all the others that a shortage brings.
+bool TraceQueue::is_rationed(const Route& route, const tally::Damage& damage) const {
+  const link::Strain& strain = context_.links.strain();
+  return (strain.is_lagging() || (!damage.is_lone && strain.is_amid_stalls())) &&
+         !(damage.count > 0 && examiner_.is_testing_a_suspect(route));
+}
+
+bool TraceQueue::is_due(const Route& route, const Entry& entry) const {
+  const Instant now = context_.clock.now();
+  if (!entry.damage || now < entry.next_trace || is_stale(*entry.damage)) return false;
+  const tally::Damage& damage = *entry.damage;
+  // A drop that a queue owns up to waits until the next router can have seen the link full.
+  if (damage.is_owned && now < stamped(damage) + limits::kReportSlack) return false;
+  if (now < next_rationed_[damage.is_lone] && is_rationed(route, damage)) return false;
+  return now >= tracer_.next_question(route.back(), damage.is_lone);
+}
+
+void TraceQueue::serve() {
+  const auto place_of = [&](const auto& one) {
+    return is_due(one.first, one.second) ? one.second.since - kHeadStart * one.second.lone_losses : Instant::max();
+  };
+  while (!routes_.empty() && budget_.has_room(context_.clock.now())) {
+    const auto first = std::ranges::min_element(routes_, {}, place_of);
+    if (!is_due(first->first, first->second)) return;
+    trace(first->first, first->second);
+  }
+}
+
+void TraceQueue::trace(const Route& route, Entry& entry) {
+  const Instant now = context_.clock.now();
+  const tally::Damage damage = *std::exchange(entry.damage, std::nullopt);
+  const auto reported = std::exchange(entry.reported, std::nullopt);
+  entry.lone_losses = 0;
+  // A route is never used again once it is barred. A lossy one may be, and may still hide a liar.
+  if (context_.ledger.excluded().bars(route)) return;
+  entry.next_trace = now + limits::kTraceSpacing;
+  if (is_rationed(route, damage)) next_rationed_[damage.is_lone] = now + (damage.is_lone ? kLoneRation : kOtherRation);
+  budget_.spend(limits::traces_worth(route.size()));
+  Buffer stamp;
+  wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ecn_capable);
+  on_question_({route, damage, stamp, reported ? std::optional(now - *reported) : std::nullopt});
+  tracer_.ask(pb::MISSING, stamp, damage.is_lone);
+}
+
+}  // namespace tallymesh::audit
