@@ -136,4 +136,7 @@ Each is looser in one way: any other exit status, a crash's too, passes for the 
 **The third was not restored.** `GivesANewKeyNoSizeThatIsOnlyPlanned` expected to fail because four routers, with four more planned, did not pass for most of the mesh. `test_four_routers_with_four_more_planned…` now demands that refusal, with no known bug named.
 `test_three_routers_…_seal_once_they_are_resumed` likewise demands the refusal that `test_waiting_mesh.py` calls a bug, so a fix must edit it.
 
-**The bluffer of `test_congested.py` drops 30% again.** At 2% the test was less strict, so that edit is undone. It now fails whenever the attack begins in an interval that is counted, and needs a replacement that is as strict.
+**The bluffer of `test_congested.py` drops 30% again.** At 2% the test was less strict, so that edit is undone. It then failed whenever the attack began in an interval that is counted.
+
+**Its replacement has two labs, and both attackers drop 30%.** The first is the old one, with every old check but that nothing is excluded: there the bluffer's own segment may be `lossy`, and nothing else.
+In the second the bluffer does not attack, and the commands, Prometheus and the page must show that nothing at all is excluded.

@@ -2,6 +2,7 @@
 import json
 import re
 import subprocess
+from contextlib import contextmanager
 
 import pytest
 from congestion import BLUFFER, STUFFER, crowded_lab
@@ -13,16 +14,45 @@ from test_prometheus import alerts_at, fetch, prometheus_of
 from test_proven_blame import answer, on_status, verdict as made_up
 
 CONGESTED = ["bluffer", "busy", "stuffer"]
+WITH_FULL_LINKS = ["busy", "stuffer"]
+# No full link excuses what the bluffer drops until its victim is protected. That is about a segment's whole allowance.
+BLUFFERS_LOSS = "lossy:b:bluffer:f"
+
+
+@contextmanager
+def operator_of(folder, *attacks):
+    with crowded_lab(folder, "--metrics") as lab:
+        for attack in attacks:
+            lab.do(attack)
+        operator = Operator(lab)
+        wait_until(lambda: [row["held_by"] for row in operator.ask("show", "congested")["congested"]] == ["8 of 8"] * (len(attacks) + 1))
+        yield operator
 
 
 @pytest.fixture(scope="module")
 def operator(tmp_path_factory):
-    with crowded_lab(tmp_path_factory.mktemp("crowded"), "--metrics") as lab:
-        lab.do(STUFFER)
-        lab.do(BLUFFER)
-        operator = Operator(lab)
-        wait_until(lambda: [row["held_by"] for row in operator.ask("show", "congested")["congested"]] == ["8 of 8"] * 3)
+    with operator_of(tmp_path_factory.mktemp("crowded"), STUFFER, BLUFFER) as operator:
         yield operator
+
+
+@pytest.fixture(scope="module")
+def without_bluff(tmp_path_factory):
+    with operator_of(tmp_path_factory.mktemp("stuffed"), STUFFER) as operator:
+        yield operator
+
+
+@contextmanager
+def on_page(operator, page):
+    with subprocess.Popen([BIN / "tally", "web", "--port", "0", "--lab", operator.lab.folder], stdout=subprocess.PIPE, text=True) as server:
+        try:
+            page.open(re.search(r"http://\S+", server.stdout.readline())[0])
+            yield
+        finally:
+            server.terminate()
+
+
+def notices(routers):
+    return [{"alertname": "TallymeshRouterCongested", "router": name, "severity": "info"} for name in routers]
 
 
 def congestion_of(operator, router):
@@ -58,12 +88,22 @@ def test_a_neighbour_that_is_not_heard_leaves_it_open(operator):
     assert (verdict["congestion"]["reading"], verdict["congestion"]["not_heard"]) == ("unclear", ["b", "d"])
 
 
-def test_no_command_shows_it_as_an_exclusion(operator):
+def test_no_command_shows_it_as_an_exclusion(without_bluff):
+    assert [row["routers"] for row in without_bluff.ask("show", "congested")["congested"]] == [[name] for name in WITH_FULL_LINKS]
+    assert told(without_bluff, "show", "exclusions") == "Nothing is excluded."
+    assert {(row["excluded"], row["congested"]) for row in without_bluff.ask("show", "status")["status"]} == {(0, 2)}
+    assert [(camp["excluded"], camp["congested"]) for camp in without_bluff.ask("agree")["sets"]] == [([], WITH_FULL_LINKS)]
+    assert "exclu" not in told(without_bluff, "explain")
+    assert without_bluff.run("pardon", "stuffer", check=False).returncode == 2
+
+
+def test_a_bluff_is_no_exclusion_either_and_only_the_segment_that_lost_the_packets_can_be_one(operator):
     assert [row["routers"] for row in operator.ask("show", "congested")["congested"]] == [[name] for name in CONGESTED]
-    assert told(operator, "show", "exclusions") == "Nothing is excluded."
-    assert {(row["excluded"], row["congested"]) for row in operator.ask("show", "status")["status"]} == {(0, 3)}
-    assert [(camp["excluded"], camp["congested"]) for camp in operator.ask("agree")["sets"]] == [([], CONGESTED)]
-    assert "exclu" not in told(operator, "explain")
+    statuses, camps = operator.ask("show", "status")["status"], operator.ask("agree")["sets"]
+    excluded = [row["id"] for row in operator.ask("show", "exclusions")["exclusions"]]
+    assert excluded in ([], [BLUFFERS_LOSS])
+    assert all(row["excluded"] <= len(excluded) and row["congested"] == 3 for row in statuses)
+    assert camps and all(camp["excluded"] in ([], excluded) and camp["congested"] == CONGESTED for camp in camps)
     assert operator.run("pardon", "stuffer", check=False).returncode == 2
 
 
@@ -85,26 +125,34 @@ def test_an_ingress_shows_whom_it_protects(operator):
     assert "bank from a to e" in told(operator, "explain")
 
 
-def test_prometheus_has_one_notice_for_each_and_no_other_alert(operator, tmp_path):
-    text = fetch(rows(operator.lab.folder / "targets.json", whole=True)[0]["targets"][0], "/metrics").decode()
+def test_prometheus_has_one_notice_for_each_and_no_other_alert(without_bluff, tmp_path):
+    text = fetch(rows(without_bluff.lab.folder / "targets.json", whole=True)[0]["targets"][0], "/metrics").decode()
     assert {line.split()[1] for line in text.splitlines() if line.startswith("tallymesh_exclusions")} == {"0"}
-    notices = [{"alertname": "TallymeshRouterCongested", "router": name, "severity": "info"} for name in CONGESTED]
+    with prometheus_of(without_bluff.lab.folder, tmp_path) as address:
+        wait_until(lambda: sorted((alert["labels"] for alert in alerts_at(address)), key=str) == notices(WITH_FULL_LINKS))
+
+
+def test_prometheus_has_the_same_notice_for_a_bluff(operator, tmp_path):
     with prometheus_of(operator.lab.folder, tmp_path) as address:
-        wait_until(lambda: sorted((alert["labels"] for alert in alerts_at(address)), key=str) == notices)
+        wait_until(lambda: sorted((alert["labels"] for alert in alerts_at(address)
+                                   if alert["labels"]["alertname"] != "TallymeshLinkLossy"), key=str) == notices(CONGESTED))
 
 
-def test_the_page_marks_them_and_excludes_nothing(operator, page):
-    with subprocess.Popen([BIN / "tally", "web", "--port", "0", "--lab", operator.lab.folder], stdout=subprocess.PIPE, text=True) as server:
-        try:
-            page.open(re.search(r"http://\S+", server.stdout.readline())[0])
-            page.keep("congested")
-            assert page.text("h1").startswith("Nothing is excluded; ") and page.text("h1").endswith(" are congested")
-            assert sorted(page.names(".node.congested")) == CONGESTED and page.each(".map > svg .mark.full", "1")
-            assert "do not bear it out" in page.text(".reading") and "exclude" not in page.text("aside")
-            page.click(".node[data-name=busy]")
-            wait_until(lambda: "They bear it out" in page.text(".reading") and "busy to d" in page.text(".load"))
-        finally:
-            server.terminate()
+def test_the_page_marks_them_and_excludes_nothing(without_bluff, page):
+    with on_page(without_bluff, page):
+        page.keep("congested")
+        assert page.text("h1").startswith("Nothing is excluded; ") and page.text("h1").endswith(" are congested")
+        assert sorted(page.names(".node.congested")) == WITH_FULL_LINKS and page.each(".map > svg .mark.full", "1")
+        assert page.text(".reading").startswith("They ") and "exclude" not in page.text("aside")
+
+
+def test_the_page_tells_a_bluff_from_a_busy_router(operator, page):
+    with on_page(operator, page):
+        assert page.text("h1").endswith(" are congested") and sorted(page.names(".node.congested")) == CONGESTED
+        page.click(".node[data-name=busy]")
+        wait_until(lambda: "They bear it out" in page.text(".reading") and "busy to d" in page.text(".load"))
+        page.click(".node[data-name=bluffer]")
+        wait_until(lambda: "do not bear it out" in page.text(".reading"))
 
 
 @pytest.mark.parametrize("started_after, not_heard", [(0.9, []), (1.1, ["b"])])
