@@ -51,7 +51,7 @@ def rates_in(run: Path, window: Window) -> Counter[str]:
     for file in run.glob("routers/*/samples.jsonl"):
         rows = [row for row in map(json.loads, file.read_text().splitlines()) if start <= row["t"] <= end]
         rows = [row for row in rows if row["born"] == rows[-1]["born"]]
-        for name in rows[-1]["totals"] if len(rows) > 1 else []:
+        for name in ("cpu_s", "packets_forwarded") if len(rows) > 1 else ():
             rates[name] += (rows[-1]["totals"][name] - rows[0]["totals"][name]) / (rows[-1]["t"] - rows[0]["t"])
     return rates
 
@@ -75,6 +75,7 @@ def measure(folder: Path, options: argparse.Namespace, lab_options: list[str]) -
         cut(scenario, options.sites)
     duration = scenario["duration_s"] = options.seconds or scenario["duration_s"]
     scenario["events"] = [event for event in scenario["events"] if event["at_s"] < duration]
+    scenario.pop("expect", None)  # nothing is judged here, and the first version does not know every limit
     (folder / "scenario.yaml").write_text(json.dumps(scenario))
     windows = [AT_REST, (duration - 11, duration - 1)] if duration > AT_REST[1] + 12 else [AT_REST]
     with (folder / "log").open("w") as log:
