@@ -90,7 +90,9 @@ void Machine::boot() {
   has_custom_stage_ |= custom_stage_ != nullptr;
   Stage* stage = custom_stage_ || !intruder_ ? custom_stage_.get() : &intruder_->attacker();
   Host& host = *this;
-  router_ = std::make_unique<Router>(plan.config(id_, world_.generations[number(id_)]), boot, host, stage);
+  RouterConfig config = plan.config(id_, world_.generations[number(id_)]);
+  config.batch = world_.tick;
+  router_ = std::make_unique<Router>(config, boot, host, stage);
   if (drains_ > 0) router_->set_drained(true);
 }
 

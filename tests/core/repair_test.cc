@@ -6,8 +6,15 @@
 #include <random>
 #include <set>
 
+#include "link/tags.h"
+
 namespace tallymesh::link {
 namespace {
+
+Parcel sealed(Parcel parcel, const crypto::Secret& key = {}) {
+  SessionTags({.keys = {key, key}}).seal(parcel);
+  return parcel;
+}
 
 // One direction of a link, over a wire that loses, reorders and duplicates both datagrams and receipts.
 class BadWire {
@@ -36,11 +43,12 @@ class BadWire {
   Parcel parcel_named(uint64_t name) {
     Parcel parcel{pool_.take()};
     put(parcel.bytes, name);
+    tags_.seal(parcel);
     return parcel;
   }
   void send(uint64_t /*number*/, const Parcel& parcel) {
     carry([this, number = load<uint64_t>(parcel.body().data()), floor = outbox_.floor(), covered = outbox_.covered(),
-           checksum = Checksum()(parcel.content, parcel.body())] {
+           checksum = parcel.checksum] {
       EXPECT_LE(covered, inbox_.first_missing());
       if (!inbox_.take(now_, number, floor, checksum)) taken.insert(number);
     });
@@ -54,6 +62,7 @@ class BadWire {
   std::bernoulli_distribution lose_;
   std::mt19937 random_;
   Instant now_{1h};
+  SessionTags tags_{SessionKeys()};
   BufferPool pool_;
   Outbox outbox_{pool_};
   Inbox inbox_;
@@ -122,13 +131,13 @@ TEST(Repair, AReceiptForAnotherParcelUnderTheSameNumberIsRefused) {
   const auto parcel_of = [&](uint8_t filler) {
     Parcel parcel{pool.take()};
     wire::put_frame(parcel.bytes, Buffer(40, filler));
-    return parcel;
+    return sealed(parcel);
   };
   for (const uint8_t taken : {1, 2}) {
     Outbox outbox(pool);
     Inbox inbox;
     outbox.add({}, parcel_of(1));
-    inbox.take({}, 0, 0, Checksum()(wire::Content::kFrames, parcel_of(taken).body()));
+    inbox.take({}, 0, 0, parcel_of(taken).checksum);
     EXPECT_EQ(outbox.on_receipt({}, inbox.receipt({}, 4)).has_value(), taken == 1);
     EXPECT_EQ(outbox.parcels(), taken == 1 ? 0 : 1);
   }
@@ -139,21 +148,23 @@ TEST(Repair, AReceiptForAParcelThatWasMadeToLookAlikeIsRefused) {
   Parcel parcel{pool.take()};
   wire::put_frame(parcel.bytes, Buffer(40, 1));
   Outbox outbox(pool);
-  outbox.add({}, parcel);
+  outbox.add({}, sealed(parcel));
   parcel.bytes[wire::kHeaderSize + 20] = 2;
   Inbox inbox;
-  inbox.take({}, 0, 0, Checksum()(parcel.content, parcel.body()));
+  inbox.take({}, 0, 0, sealed(parcel).checksum);
   EXPECT_FALSE(outbox.on_receipt({}, inbox.receipt({}, 4)));
 }
 
 TEST(Repair, AChecksumDependsOnEveryByteOnTheLengthAndOnTheKey) {
-  const Checksum checksum(crypto::Secret{1});
-  const auto kind = wire::Content::kFrames;
-  std::set<uint32_t> all{Checksum(crypto::Secret{2})(kind, Buffer(100))};
+  const auto checksum = [](Buffer body, const crypto::Secret& key = {1}) {
+    body.insert(body.begin(), wire::kHeaderSize, 0);
+    return sealed({body}, key).checksum;
+  };
+  std::set<uint32_t> all{checksum(Buffer(100), {2})};
   for (size_t at = 0; at < 100; ++at) {
     Buffer body(100);
     body[at] = 1;
-    all.insert({checksum(kind, body), checksum(kind, Buffer(at + 1))});
+    all.insert({checksum(body), checksum(Buffer(at + 1))});
   }
   EXPECT_EQ(all.size(), 201);
 }

@@ -23,6 +23,11 @@ topology:
 network: {wire_loss: 0.02}
 traffic: {pps_per_router: 0, streams: [{name: acme, from: a, to: d, pps: 200, size: 400}]}
 """
+TRAINS = """
+topology: {routers: [{name: a}, {name: b}], links: [{ends: [a, b], cost: 1, delay_ms: 1, capacity_mbps: 100}]}
+network: {datagram_bytes: 1472, batch_ms: 10}
+traffic: {pps_per_router: 0, streams: [{name: acme, from: a, to: b, pps: 1000, size: 700}]}
+"""
 # In a network namespace of its own, the capture holds this lab and nothing else.
 CAPTURE = """
 ip link set lo up
@@ -60,10 +65,10 @@ def numbers_in(rows):
     return {number for span in spans for number in range(int(span[0]), int(span[-1]) + 1)}
 
 
-def capture_for(seconds, folder):
+def capture_for(seconds, folder, scenario=SCENARIO):
     if os.geteuid() != 0:
         pytest.skip("capturing needs root")
-    (folder / "scenario.yaml").write_text(f"duration_s: {seconds}{SCENARIO}")
+    (folder / "scenario.yaml").write_text(f"duration_s: {seconds}{scenario}")
     subprocess.run(["unshare", "--net", "sh", "-ec", CAPTURE, BIN / "tally"], cwd=folder, check=True)
     return (folder / "lab.pcapng").read_bytes()
 
@@ -148,6 +153,13 @@ def test_a_train_of_datagrams_that_an_offload_has_joined_is_read_as_several(capt
     train = next(run for run in runs if len(run[0][0]) == len(run[1][0]) >= len(run[2][0]))
     joined = as_capture([b"".join(payload for payload, _ in train)])
     assert dissect(joined, "!tallymesh.malformed", "tallymesh.counter") == [[[counter for _, counter in train]]]
+
+
+def test_the_packets_of_a_train_are_read_from_its_joined_pieces(tmp_path):
+    trains = capture_for(2, tmp_path, TRAINS)
+    assert dissect(trains, "tallymesh.piece && tallymesh.malformed") == []
+    rows = dissect(trains, "tallymesh.sender == 0 && tallymesh.digest", "tallymesh.sequence")
+    assert len({sequence for (sequences,) in rows for sequence in sequences}) > 1500
 
 
 def test_damaged_datagrams_are_marked_and_never_break_the_script(capture):

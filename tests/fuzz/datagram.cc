@@ -1,9 +1,14 @@
-// A sealed datagram, from its outline to its footer and frames.
+// A piece of a train, or a sealed datagram from its outline to its footer and frames.
 #include "wire/datagram.h"
 
 #include "fuzz.h"
+#include "wire/train.h"
 
 void tallymesh::fuzz(Bytes input) {
+  if (const auto piece = wire::Piece::parse(input, 0)) {
+    touch(piece->bytes);
+    require((piece->index + 1U) * piece->bytes.size() < wire::kTrainBytes, "a piece lies within a train");
+  }
   const auto sealed = wire::SealedDatagram::parse(input);
   if (!sealed) return;
   for (const Bytes part : {sealed->content, sealed->footer, sealed->covered, sealed->tag}) touch(part);
@@ -22,6 +27,7 @@ void tallymesh::fuzz(Bytes input) {
   const auto reread = wire::parse_footer(wire::SealedDatagram::parse(again).value().footer, expected).value();
   const wire::Receipt again_receipt = reread.receipt.value_or(wire::Receipt());
   require(reread.number == footer->number && reread.floor == footer->floor && reread.time == footer->time &&
-              again_receipt.next == receipt.next && again_receipt.gaps.size() == receipt.gaps.size(),
+              reread.train.bytes() == footer->train.bytes() && again_receipt.next == receipt.next &&
+              again_receipt.gaps.size() == receipt.gaps.size(),
           "a footer survives being written and read");
 }

@@ -13,12 +13,13 @@ constexpr size_t kDatagramBytes = 600;
 
 class Victim final : link::Listener {
  public:
-  explicit Victim(Bytes script) : script_(script.data(), script.size()) {}
+  explicit Victim(Bytes script) : script_(script.data(), script.size()) { context_.batch = 20ms; }
 
   void play() {
     while (script_.remaining_bytes() > 0) {
       const auto moves = script_.ConsumeIntegral<uint8_t>();
       if (moves & 1) session_.on_datagram(forge());
+      if (moves % 16 == 8) forge_train();
       if (moves & 2) session_.push({static_cast<RouterId>(moves % 3), script_.ConsumeBool()}, filler(), 100);
       if (moves & 4) session_.stream().write(filler());
       clock_.advance(clock_.now() + (moves >> 3) * 1ms);
@@ -58,8 +59,40 @@ class Victim final : link::Listener {
     Buffer datagram(wire::kHeaderSize);
     append(datagram, script_.ConsumeBytes<uint8_t>(script_.ConsumeIntegralInRange(0, 40)));
     const uint64_t counter = number();
-    wire::finish_datagram(datagram, RouterId{1}, counter, footer());
-    append(datagram, key_(counter, datagram));
+    return seal(std::move(datagram), counter, footer());
+  }
+
+  Buffer seal(Buffer datagram, uint64_t counter, const wire::Footer& footer) const {
+    const link::ContentHash hash = key_.hash(Bytes(datagram).subspan(wire::kHeaderSize));
+    wire::finish_datagram(datagram, RouterId{1}, counter, footer);
+    append(datagram, key_.tag(datagram, hash));
+    return datagram;
+  }
+
+  // Any of its pieces and tails, in any order.
+  void forge_train() {
+    wire::Footer tail{.content = wire::Content::kFrames, .number = script_.ConsumeIntegral<uint16_t>()};
+    tail.train = {script_.ConsumeIntegralInRange<uint8_t>(0, 65), script_.ConsumeIntegralInRange<uint16_t>(0, 600)};
+    Buffer content = script_.ConsumeBytes<uint8_t>(8);
+    content.resize(tail.train.bytes());
+    tail.train.digest = key_.digest(content);
+    for (int left = script_.ConsumeIntegralInRange(0, 6); left > 0; --left) {
+      const auto index = script_.ConsumeIntegralInRange<uint8_t>(0, tail.train.pieces);
+      session_.on_datagram(index < tail.train.pieces
+                               ? piece_of(tail, content, index)
+                               : seal(Buffer(wire::kHeaderSize + filler().size()), ++counter_, tail));
+    }
+  }
+
+  Buffer piece_of(const wire::Footer& tail, Bytes content, uint8_t index) {
+    const size_t step = tail.train.piece_bytes;
+    wire::Piece piece{tail.number, tail.train.pieces, index, script_.ConsumeIntegral<uint8_t>(),
+                      content.subspan(index * step, step)};
+    piece.ticket = tags_.ticket(piece);
+    Buffer datagram(wire::kHeaderSize);
+    append(datagram, piece.bytes);
+    datagram.resize(step + wire::kPieceOverhead);
+    wire::finish_piece(datagram, RouterId{1}, piece);
     return datagram;
   }
 
@@ -80,7 +113,9 @@ class Victim final : link::Listener {
   FuzzedDataProvider script_;
   Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
   crypto::Random random_{crypto::Secret{}};
-  crypto::Gmac key_{crypto::Secret{}};
+  link::TagKeys key_{crypto::Secret{}};
+  link::SessionTags tags_{link::SessionKeys{}};
+  uint64_t counter_ = 0;  // of tails
   Counters counters_;
   link::Context context_{self_, clock_, random_, counters_, *this, 250ms, kDatagramBytes, true};
   link::Health health_{kLink.capacity_bps};

@@ -1,13 +1,14 @@
--- Wireshark dissector for the datagrams between Tallymesh routers: see src/core/wire/{datagram,packet,report}.h.
+-- Wireshark dissector for the datagrams between Tallymesh routers: see src/core/wire/{datagram,train,packet,report}.h.
 -- Datagrams are authenticated but not encrypted, so no key is needed, and no tag is checked.
 --
 --   wireshark -X lua_script:tools/wireshark/tallymesh.lua       or copy it to ~/.local/lib/wireshark/plugins
 --   tallymesh.route == 7 && tallymesh.missing             reports of loss on routes through router 7
 local tallymesh = Proto("tallymesh", "Tallymesh")
 
-local PORT, GREETING, SEALED = 7475, 0x71, 0x72
+local PORT, GREETING, SEALED, PIECE = 7475, 0x71, 0x72, 0x73
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
-local NOTHING, FRAMES, CHUNK = 0, 1, 2
+local TICKET_SIZE = 6
+local NOTHING, FRAMES, CHUNK, TAIL = 0, 1, 2, 3
 local HAS_TIME, HAS_LAG, HAS_STRAY, HAS_DELAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 3, 4, 1, 2, 4 -- bit numbers
 local HAS_COVERED = 4
 local MOST_SKIPPED = 64 -- counters, between two datagrams of a train
@@ -20,16 +21,23 @@ local fields = {}
 local function field(name, kind, label, ...)
   fields[name] = ProtoField[kind]("tallymesh." .. name, label, ...)
 end
-field("type", "uint8", "Type", base.HEX, {[GREETING] = "greeting", [SEALED] = "sealed"})
+field("type", "uint8", "Type", base.HEX, {[GREETING] = "greeting", [SEALED] = "sealed", [PIECE] = "piece"})
 field("sender", "uint16", "Sender")
 field("greeting", "bytes", "Greeting")
 field("counter", "uint64", "Counter")
 field("tag", "bytes", "Tag")
-field("content", "uint8", "Content", base.DEC, {[NOTHING] = "nothing", [FRAMES] = "frames", [CHUNK] = "control"}, 3)
+field("content", "uint8", "Content", base.DEC,
+      {[NOTHING] = "nothing", [FRAMES] = "frames", [CHUNK] = "control", [TAIL] = "tail of a train"}, 3)
 field("probe", "bool", "Probe", 8, nil, 4)
 field("caught_up", "bool", "Sender has caught up", 8, nil, 0x80)
 field("number", "uint32", "Number")
 field("floor", "uint16", "Floor, below the number by")
+field("pieces", "uint8", "Pieces in the train")
+field("piece", "uint8", "Piece")
+field("piece_bytes", "uint16", "Bytes in each piece")
+field("attempt", "uint8", "Attempt")
+field("ticket", "bytes", "Ticket")
+field("digest", "bytes", "Digest of the pieces")
 field("covered", "uint32", "Has a receipt for all before")
 field("time", "absolute_time", "Mesh time", base.UTC)
 field("lag", "int64", "Lag of the last time heard (µs)")
@@ -236,15 +244,21 @@ local function show_time(footer, tree)
   tree:add(fields.time, range, time)
 end
 
-local function show_footer(footer, tree)
+-- Fills in `train` if it is a tail's.
+local function show_footer(footer, tree, train)
   local flags = footer:take(1)
   local content = flags:uint() % 4
   tree:add(fields.content, flags)
   tree:add(fields.probe, flags)
   tree:add(fields.caught_up, flags)
   if content ~= NOTHING then
-    footer:show(tree, "number", 4)
+    train.number = footer:show(tree, "number", 4)
     footer:show(tree, "floor", 2)
+  end
+  if content == TAIL then
+    train.pieces = footer:show(tree, "pieces", 1)
+    footer:show(tree, "piece_bytes", 2)
+    footer:show(tree, "digest", TAG_SIZE)
   end
   if has(flags:uint(), HAS_COVERED) then footer:show(tree, "covered", 4) end
   if has(flags:uint(), HAS_TIME) then show_time(footer, tree) end
@@ -370,15 +384,51 @@ end
 
 local function footer_size(tvb) return tvb(tvb:len() - TAG_SIZE - 2, 2):le_uint() end
 
-local function show_sealed(datagram, tree)
+-- Pieces by direction and number, until their tail comes; then their bytes, by that tail's place in the capture.
+local waiting, joined = {}, {}
+function tallymesh.init() waiting, joined = {}, {} end
+
+local function train_name(pinfo, number)
+  return table.concat({tostring(pinfo.src), pinfo.src_port, tostring(pinfo.dst), pinfo.dst_port, number}, " ")
+end
+
+local function show_piece(datagram, tree, pinfo)
+  local name = train_name(pinfo, (datagram:show(tree, "number", 4)))
+  local pieces = datagram:show(tree, "pieces", 1)
+  local index = datagram:show(tree, "piece", 1)
+  local bytes = datagram:take(datagram:left() - 1 - TICKET_SIZE):bytes():raw()
+  datagram:show(tree, "attempt", 1)
+  datagram:show(tree, "ticket", TICKET_SIZE)
+  assert(index < pieces)
+  if not pinfo.visited then
+    waiting[name] = waiting[name] or {}
+    waiting[name][index + 1] = bytes
+  end
+  return "piece " .. index + 1 .. " of " .. pieces
+end
+
+local function show_tail(content, tree, pinfo, train)
+  local name, place = train_name(pinfo, train.number), pinfo.number .. " " .. train.number
+  if not pinfo.visited then
+    local is_whole, bytes = pcall(table.concat, waiting[name], "", 1, train.pieces)
+    if is_whole then joined[place], waiting[name] = bytes, nil end
+  end
+  if not joined[place] then return "tail without all its pieces" end
+  local whole = ByteArray.new(joined[place] .. content.tvb:raw(content.at, content:left()), true):tvb("Train")
+  return show_frames(Reader.new(whole, 0, whole:len()), tree)
+end
+
+local function show_sealed(datagram, tree, pinfo)
   datagram:show(tree, "counter", 6)
   local size = footer_size(datagram.tvb)
   local content = datagram:part(datagram:left() - size - 2 - TAG_SIZE)
-  local kind = show_footer(datagram:part(size), tree)
+  local train = {}
+  local kind = show_footer(datagram:part(size), tree, train)
   datagram:take(2)
   datagram:show(tree, "tag", TAG_SIZE)
   if kind == NOTHING then return "receipt" end
   if kind == FRAMES then return show_frames(content, tree) end
+  if kind == TAIL then return show_tail(content, tree, pinfo, train) end
   assert(kind == CHUNK)
   local index = content:show(tree, "chunk", 4)
   local messages = Reader.new(content.tvb, content.at, content.to)
@@ -386,14 +436,15 @@ local function show_sealed(datagram, tree)
   return "control chunk " .. index .. show_messages(messages, tree)
 end
 
-local function show_datagram(tvb, tree)
+local function show_datagram(tvb, tree, pinfo)
   if tvb:len() >= 8 and tvb:raw(0, 5) == "\0size" then
     return (tvb(5, 1):uint() == 0 and "Size probe of " or "Answer to a size probe of ") .. tvb(6, 2):le_uint()
   end
   local datagram = Reader.new(tvb, 0, tvb:len())
   local kind = datagram:show(tree, "type", 1)
   local from = "From " .. datagram:show(tree, "sender", 2) .. ": "
-  if kind == SEALED then return from .. show_sealed(datagram, tree) end
+  if kind == SEALED then return from .. show_sealed(datagram, tree, pinfo) end
+  if kind == PIECE then return from .. show_piece(datagram, tree, pinfo) end
   assert(kind == GREETING)
   datagram:show(tree, "greeting", datagram:left() - GREETING_TAG_SIZE)
   datagram:show(tree, "tag", GREETING_TAG_SIZE)
@@ -401,18 +452,28 @@ local function show_datagram(tvb, tree)
 end
 
 -- With offloads, a router's own capture shows a train of datagrams as one. All but the last have one size, so the
--- second's header tells it: the same sender, and a counter just after the first's.
-local function datagram_size(tvb)
-  if tvb:len() < HEADER_SIZE or tvb(0, 1):uint() ~= SEALED then return tvb:len() end
-  local function counter(at) return tvb(at + 3, 6):le_uint64():tonumber() end
-  local bytes, start, size = tvb:raw(), tvb:raw(0, 3), HEADER_SIZE
-  while true do
-    size = bytes:find(start, size + 2, true)
-    if not size or size - 1 + HEADER_SIZE > #bytes then return tvb:len() end
-    size = size - 1
-    local ahead = counter(size) - counter(0)
-    if ahead > 0 and ahead <= MOST_SKIPPED then return size end
+-- second's header tells it. It has the same sender, and is the next piece, or has a counter just after the first's.
+local function may_follow(tvb, at)
+  local function counter(from) return tvb(from + 3, 6):le_uint64():tonumber() end
+  local kind, index = tvb(at, 1):uint(), tvb(at + 8, 1):uint()
+  if tvb(0, 1):uint() == PIECE then
+    local next_index = tvb(8, 1):uint() + 1
+    if next_index < tvb(7, 1):uint() then return tvb:raw(at, 8) == tvb:raw(0, 8) and index == next_index end
+    return kind == SEALED and counter(at) < 2 ^ 40 and 2 * at >= tvb:len()
   end
+  if kind == PIECE then return index == 0 and tvb(at + 7, 1):uint() < 64 and footer_size(tvb(0, at):tvb()) < 256 end
+  return kind == SEALED and counter(at) > counter(0) and counter(at) - counter(0) <= MOST_SKIPPED
+end
+
+local function datagram_size(tvb)
+  if tvb:len() < HEADER_SIZE or (tvb(0, 1):uint() ~= SEALED and tvb(0, 1):uint() ~= PIECE) then return tvb:len() end
+  local bytes, sender, size = tvb:raw(), tvb:raw(1, 2), HEADER_SIZE + TAG_SIZE
+  repeat
+    size = bytes:find(sender, size + 3, true)
+    if not size or size - 2 + HEADER_SIZE > #bytes then return tvb:len() end
+    size = size - 2
+  until may_follow(tvb, size)
+  return size
 end
 
 function tallymesh.dissector(tvb, pinfo, root)
@@ -420,7 +481,7 @@ function tallymesh.dissector(tvb, pinfo, root)
   for at = 0, math.max(tvb:len() - 1, 0), math.max(size, 1) do
     local range = tvb(at, math.min(size, tvb:len() - at))
     local tree = root:add(tallymesh, range)
-    local whole, summary = pcall(show_datagram, range:tvb(), tree)
+    local whole, summary = pcall(show_datagram, range:tvb(), tree, pinfo)
     if not whole then tree:add_proto_expert_info(malformed) end
     summaries[#summaries + 1] = whole and summary or "Malformed"
   end

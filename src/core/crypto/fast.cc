@@ -45,6 +45,12 @@ uint64_t ShortMac::operator()(Bytes bytes) const {
   return load<uint64_t>(tag.data());
 }
 
+WideMac::Value WideMac::operator()(Bytes bytes) const {
+  Value tag;
+  crypto_shorthash_siphashx24(tag.data(), bytes.data(), bytes.size(), key_.data());
+  return tag;
+}
+
 Gmac::Gmac(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {
   IMB_AES128_GCM_PRE(library(), key.data(), key_.get());
 }

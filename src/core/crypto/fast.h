@@ -36,6 +36,17 @@ class ShortMac {
   Secret key_;
 };
 
+// SipHash-2-4 with 128 bits of output.
+class WideMac {
+ public:
+  using Value = std::array<uint8_t, 16>;
+  explicit WideMac(const Secret& key) : key_(key) {}
+  Value operator()(Bytes bytes) const;
+
+ private:
+  Secret key_;
+};
+
 // AES-128-GMAC. A nonce must never be used twice under one key.
 class Gmac {
  public:

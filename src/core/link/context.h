@@ -64,7 +64,8 @@ struct Context {
   std::map<RouterId, Incarnation> last_met{};  // outlives a link that is taken out of the certificate and put back
   Budget strangers{1000, 200};  // identities not seen before, which anyone can send and each cost a verification
   FooterEdit edit_footer{};     // only a Stage sets it
-  size_t largest_datagram = datagram_bytes;  // as RouterConfig's
+  size_t largest_datagram = datagram_bytes;  // both as RouterConfig's
+  Duration batch{};
 
   size_t content_bytes() const { return datagram_bytes - wire::kDatagramOverhead; }
   size_t largest_content() const { return largest_datagram - wire::kDatagramOverhead; }

@@ -10,19 +10,6 @@ Buffer greeting_tag(const crypto::Secret& shared, Bytes covered) {
 
 }  // namespace
 
-void SessionTags::renew(const SessionKeys& keys) {
-  other_.emplace(keys.keys);
-  other_is_next_ = !keys.peer_has_them;
-  if (keys.peer_has_them) std::swap(current_, *other_);
-}
-
-bool SessionTags::check(uint64_t counter, Bytes bytes, Bytes tag) {
-  if (current_.incoming.check(counter, bytes, tag)) return true;
-  if (!other_ || !other_->incoming.check(counter, bytes, tag)) return false;
-  if (std::exchange(other_is_next_, false)) std::swap(current_, *other_);
-  return true;
-}
-
 std::string_view describe(Obstacle obstacle) {
   switch (obstacle) {
     case Obstacle::kSilence:

@@ -5,7 +5,6 @@
 // A replay can draw a cheap answer, but no key exchange, and it never disturbs a session.
 #pragma once
 
-#include "crypto/fast.h"
 #include "crypto/noise.h"
 #include "link/context.h"
 
@@ -17,27 +16,6 @@ struct SessionKeys {
   bool is_renewal = false;     // of the session that both ends have; else they open a new one
   bool peer_has_them = false;  // if not, it gets them with our answer, which may be lost
   size_t peer_accepts = 0;     // the largest datagram
-};
-
-// A session's keys. Through a renewal two sets are valid, so that no datagram is lost to it.
-class SessionTags {
- public:
-  explicit SessionTags(const SessionKeys& keys) : current_(keys.keys) {}
-
-  void renew(const SessionKeys& keys);
-  crypto::Gmac::Tag make(uint64_t counter, Bytes bytes) const { return current_.outgoing(counter, bytes); }
-  bool check(uint64_t counter, Bytes bytes, Bytes tag);
-
- private:
-  struct Pair {
-    explicit Pair(const crypto::NoiseKK::Keys& keys) : outgoing(keys.outgoing), incoming(keys.incoming) {}
-    crypto::Gmac outgoing;
-    crypto::Gmac incoming;
-  };
-
-  Pair current_;
-  std::optional<Pair> other_;
-  bool other_is_next_ = false;  // else it is the previous one
 };
 
 // Why there is no session, going by what last came in the neighbour's name. Anyone can send that, so it is only a hint.

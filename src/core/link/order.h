@@ -16,7 +16,7 @@ namespace tallymesh::link {
 class Order {
  public:
   // A correct sender keeps all that waits here, and keeps no more than this.
-  bool has_room() const { return bytes_ < limits::kWindowBytes; }
+  bool has_room(size_t window_bytes = limits::kWindowBytes) const { return bytes_ < window_bytes; }
 
   // Reports say nothing that depends on order, so they go to `pass_on` at once. False if the content is malformed.
   template <typename PassOn>

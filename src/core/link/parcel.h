@@ -3,9 +3,15 @@
 
 #include "base/codec.h"
 #include "crypto/fast.h"
-#include "wire/datagram.h"
+#include "wire/train.h"
 
 namespace tallymesh::link {
+
+// Secret: see crypto::UniversalHash.
+struct ContentHash {
+  crypto::UniversalHash::Value value{};
+  size_t bytes = 0;
+};
 
 struct Parcel {
   Buffer bytes;  // room for the header, then the content
@@ -14,50 +20,39 @@ struct Parcel {
   uint32_t data_bytes = 0;  // customers'
   uint32_t control_bytes = 0;
 
+  // From when it is first sent: see SessionTags::seal.
+  wire::Train train{};
+  uint32_t checksum = 0;
+  uint32_t renewal = 0;  // whose keys it goes under
+  ContentHash tail{};    // of what no piece holds
+
   Bytes body() const { return Bytes(bytes).subspan(wire::kHeaderSize); }
-};
-
-// Tells a parcel from another that a router sends under the same number, after it is resumed from a snapshot. Any
-// ingress chooses the bytes, so it reads them all, under a key that only the session's two ends have.
-class Checksum {
- public:
-  explicit Checksum(const crypto::Secret& key = {})
-      : hash_(crypto::derive(key, "checksum")), veil_(crypto::derive(key, "checksum veil")) {}
-
-  uint32_t operator()(wire::Content content, Bytes body) const {
-    if (body.empty()) return 0;
-    const auto [low, high] = hash_(body);
-    const std::array<uint64_t, 3> all{low, high, body.size() << 8 | static_cast<uint8_t>(content)};
-    return static_cast<uint32_t>(veil_(Bytes(reinterpret_cast<const uint8_t*>(all.data()), sizeof all)));
+  // With the shortest footer.
+  size_t wire_bytes() const {
+    return body().size() + wire::kDatagramOverhead + wire::kUnderlayOverhead +
+           train.pieces * (wire::kPieceOverhead + wire::kUnderlayOverhead);
   }
-
- private:
-  crypto::UniversalHash hash_;
-  crypto::ShortMac veil_;  // receipts are not encrypted
 };
 
-// Reuses parcels' memory, most recent first: that is the memory still in the cache.
+// Reuses parcels' memory, most recent first: that is the memory still in the cache. It is kept by powers of two, or
+// every buffer would grow to the size of the longest train.
 class BufferPool {
  public:
-  Buffer take() {
-    if (free_.empty()) return Buffer(wire::kHeaderSize);
-    Buffer buffer = std::move(free_.back());
-    free_.pop_back();
-    held_ -= buffer.capacity();
-    buffer.resize(wire::kHeaderSize);
-    return buffer;
+  // With room for the header filled, and capacity for that much content.
+  Buffer take(size_t content_bytes = 0);
+  // Gives it capacity for that much content in all.
+  void grow(Buffer& buffer, size_t content_bytes) {
+    if (content_bytes + kUsualOverhead > buffer.capacity()) move_to_larger(buffer, content_bytes);
   }
-
-  void give(Buffer buffer) {
-    if (held_ > kMostHeld) return;
-    held_ += buffer.capacity();
-    free_.push_back(std::move(buffer));
-  }
+  void give(Buffer buffer);
 
  private:
-  static constexpr size_t kMostHeld = 4 << 20;
-  std::vector<Buffer> free_;
-  size_t held_ = 0;
+  static constexpr size_t kUsualOverhead = 128;
+  static constexpr size_t kSmallest = 512;
+
+  void move_to_larger(Buffer& buffer, size_t content_bytes);
+
+  std::array<std::vector<Buffer>, 8> free_;  // up to 64 KiB
 };
 
 }  // namespace tallymesh::link

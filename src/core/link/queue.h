@@ -28,6 +28,9 @@ class Queue {
   void set_rate(double bytes_per_second);
   // What waits was taken at the old capacity, and might expire at the new one. So it leaves at once.
   void recertify(Instant now, uint64_t capacity_bps);
+  // Of a train. A parcel has at least the content of one datagram.
+  void set_parcel_bytes(size_t bytes) { parcel_bytes_ = bytes; }
+  double bytes_per_second() const { return bytes_per_second_; }
   void set_lagging(bool is_lagging) { is_lagging_ = is_lagging; }
   // What may be sent out of turn now, before any frame, without a burst that the wire would drop.
   double spare_bytes(Instant now);
@@ -69,6 +72,8 @@ class Queue {
 
   double bytes_per_second_;  // 0: no limit
   size_t content_bytes_;
+  size_t parcel_bytes_ = content_bytes_;
+  size_t last_parcel_bytes_ = 0;  // a guess at the next's
   BufferPool* pool_;
   std::function<void(const FairLines::Waiting&)> on_overflow_;
   Budget urgent_;

@@ -7,7 +7,7 @@ namespace tallymesh::link {
 Parcel& Outbox::add(Instant now, Parcel parcel) {
   assert(has_window());
   bytes_ += parcel.bytes.size();
-  const uint32_t before = std::exchange(sum_, sum_ + checksum_(parcel.content, parcel.body()));
+  const uint32_t before = std::exchange(sum_, sum_ + parcel.checksum);
   return flights_.emplace_back(Flight{std::move(parcel), now, now, before}).parcel;
 }
 
@@ -26,9 +26,7 @@ std::optional<Progress> Outbox::on_receipt(Instant now, const wire::Receipt& rec
     progress.lost += !has_arrived && number >= first_new;
     progress.lost -= has_arrived && number < first_new && flight(number).tries == 1;
     progress.arrived += has_arrived;
-    if (has_arrived)
-      progress.arrived_bytes +=
-          flight(number).parcel.bytes.size() - wire::kHeaderSize + wire::kDatagramOverhead + wire::kUnderlayOverhead;
+    if (has_arrived) progress.arrived_bytes += flight(number).parcel.wire_bytes();
     return has_arrived;
   });
   for (uint64_t number = floor_; number < covered; ++number) settle(number);
@@ -64,7 +62,8 @@ void Outbox::repair(Instant now, const Transmit& transmit, int most) {
   int repairs = 0;
   const auto tend = [&](uint64_t number) {
     Flight& lost = flight(number);
-    if (now - lost.last_sent <= patience(lost, number < receipted_) || ++repairs > most) return;
+    if (now - lost.last_sent <= patience(lost, is_reported_missing(number)) || repairs >= most) return;
+    repairs += 1 + (is_reported_missing(number) ? lost.parcel.train.pieces : 0);
     lost.last_sent = now;
     ++lost.tries;
     transmit(number, lost.parcel);
@@ -111,9 +110,13 @@ void Outbox::measure(Duration sample) {
   round_trip_ += (sample - round_trip_) / 8;
 }
 
-std::optional<Reject> Inbox::take(Instant now, uint64_t number, uint64_t floor, uint32_t checksum) {
+std::optional<Reject> Inbox::take(Instant now, uint64_t number, uint64_t floor, std::optional<uint32_t> checksum) {
   const auto refusal = tick_off(now, number, floor);
-  if (!refusal) (number < first_missing() ? sum_ : beyond_[number]) += checksum;
+  if (!refusal && checksum) (number < first_missing() ? sum_ : beyond_[number]) += *checksum;
+  if (!refusal && !checksum) {
+    gaps_.add(number);
+    receipt_due_ = {};
+  }
   while (!beyond_.empty() && beyond_.begin()->first < first_missing())
     sum_ += beyond_.extract(beyond_.begin()).mapped();
   return refusal;
@@ -125,7 +128,7 @@ std::optional<Reject> Inbox::tick_off(Instant now, uint64_t number, uint64_t flo
     return Reject::kOutOfWindow;
   }
   gaps_.remove_below(floor);
-  if (number != next_ || number - receipted_ >= limits::kReceiptDatagrams) receipt_due_ = {};
+  if (number != next_ || number - receipted_ + pieces_ >= limits::kReceiptDatagrams) receipt_due_ = {};
   if (number < next_) return gaps_.remove(number) ? std::nullopt : std::optional(Reject::kRepeated);
   if (number > next_ && gaps_.size() >= limits::kMostGaps) return Reject::kOutOfWindow;
   gaps_.add(std::max(next_, floor), number);
@@ -137,6 +140,7 @@ std::optional<Reject> Inbox::tick_off(Instant now, uint64_t number, uint64_t flo
 
 wire::Receipt Inbox::receipt(Instant now, size_t most_gaps) {
   receipted_ = next_;
+  pieces_ = 0;
   if (gaps_.size() <= most_gaps) {
     receipt_due_ = Instant::max();
     return {next_, now - last_taken_, gaps_, sum_};

@@ -21,7 +21,7 @@ class Outbox {
   using Transmit = std::function<void(uint64_t number, Parcel&)>;
   using GiveUp = std::function<void(const Parcel&)>;
 
-  explicit Outbox(BufferPool& pool, Checksum checksum = Checksum()) : pool_(&pool), checksum_(std::move(checksum)) {}
+  explicit Outbox(BufferPool& pool) : pool_(&pool) {}
 
   bool has_window() const { return parcels() < limits::kWindowDatagrams; }
   // Gives the parcel the number next(), and keeps it. There must be a window.
@@ -30,8 +30,12 @@ class Outbox {
   std::optional<Progress> on_receipt(Instant now, const wire::Receipt& receipt);
   // Chunks of the control stream are never given up. True if anything was: the neighbour must then learn the floor.
   bool expire(Instant now, Duration repair_time, const GiveUp& give_up);
+  // Stops once it has sent `most` datagrams. Of a train that no receipt has reported missing, only the tail counts.
   void repair(Instant now, const Transmit& transmit, int most = limits::kMostRepairsAtOnce);
 
+  // Of a number that is being repaired.
+  bool is_reported_missing(uint64_t number) const { return number < receipted_; }
+  uint8_t attempts(uint64_t number) { return static_cast<uint8_t>(std::min(flight(number).tries, UINT8_MAX)); }
   uint64_t floor() const { return floor_; }
   // By receipts. It is below the floor from when a parcel is given up, until a receipt has passed that.
   uint64_t covered() const { return covered_; }
@@ -68,7 +72,6 @@ class Outbox {
   Duration patience(const Flight& flight, bool reported_missing) const;
 
   BufferPool* pool_;
-  Checksum checksum_;
   std::deque<Flight> flights_;
   uint64_t floor_ = 0;
   uint64_t covered_ = 0;
@@ -87,7 +90,12 @@ class Outbox {
 class Inbox {
  public:
   // Empty if the parcel is new, and now taken; else why not.
-  std::optional<Reject> take(Instant now, uint64_t number, uint64_t floor, uint32_t checksum);
+  // Without a checksum it is a train of which only the tail has come, and the next receipt reports it missing.
+  std::optional<Reject> take(Instant now, uint64_t number, uint64_t floor, std::optional<uint32_t> checksum);
+  // Pieces count toward the next receipt as other datagrams do.
+  void weigh(size_t pieces) { pieces_ += pieces; }
+  // It was taken, or given up.
+  bool is_done(uint64_t number) const { return number < next_ && !gaps_.contains(number); }
 
   // The caller is about to send it.
   wire::Receipt receipt(Instant now, size_t most_gaps);
@@ -103,6 +111,7 @@ class Inbox {
   std::map<uint64_t, uint32_t> beyond_;  // the others, by number
   uint64_t next_ = 0;
   uint64_t receipted_ = 0;  // next_, when the last receipt left
+  size_t pieces_ = 0;       // since then
   Ranges gaps_;
   Instant last_taken_{};
   Instant receipt_due_ = Instant::max();

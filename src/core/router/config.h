@@ -33,6 +33,8 @@ struct RouterConfig {
   // While routers differ in that, the largest of theirs: such datagrams are taken, and their packets passed on. Not
   // more, or a neighbour could have this router send what its other wires lose.
   size_t accept_datagram_bytes = 0;
+  // How long the host gathers input before each poll, if it does. What gathers for a neighbour goes as one train.
+  Duration batch{};
   // Record verdicts and raise alerts, but move no traffic. It lets an operator see what the routers would do, at no
   // risk; that gain was not measured. Off, because it protects nobody, and even with no attacker more is lost (GEANT at
   // 300 packets/s: 2.3 to 2.4% against 1.7 to 1.9%). Turn it on for a first deployment, or as a baseline.

@@ -2,10 +2,13 @@
 
 #include <cassert>
 
+#include "wire/train.h"
+
 namespace tallymesh::wire {
 namespace {
 
 constexpr uint8_t kContentMask = 3;
+constexpr uint8_t kTail = 3;  // in place of Content::kFrames
 constexpr uint8_t kProbe = 4;
 constexpr uint8_t kTime = 8;
 constexpr uint8_t kCovered = 16;
@@ -15,9 +18,6 @@ constexpr uint8_t kCaughtUp = 128;
 constexpr size_t kCounterSize = kHeaderSize - kAddressSize;
 constexpr uint64_t kLatestTime = uint64_t{UINT32_MAX} * 1'000'000;  // the last epoch
 constexpr int64_t kLargestLag = kLatestTime;
-
-// A value that would fall below zero wraps to one far outside every window.
-uint64_t widen(uint32_t low, uint64_t near) { return near + static_cast<int32_t>(low - static_cast<uint32_t>(near)); }
 
 std::optional<Receipt> read_receipt(Reader& reader, uint64_t expected) {
   Receipt receipt{widen(reader.get<uint32_t>(), expected), reader.get<uint8_t>() * 1ms};
@@ -63,10 +63,14 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
   Reader reader(bytes);
   const auto flags = reader.get<uint8_t>();
   Footer footer{static_cast<Content>(flags & kContentMask), (flags & kProbe) != 0};
-  if (footer.content > Content::kChunk) return std::nullopt;
   if (footer.content != Content::kNothing) {
     footer.number = widen(reader.get<uint32_t>(), expected.number);
     footer.floor = footer.number - std::min<uint64_t>(footer.number, reader.get<uint16_t>());
+  }
+  if ((flags & kContentMask) == kTail) {
+    footer.content = Content::kFrames;
+    footer.train = {reader.get<uint8_t>(), reader.get<uint16_t>(), reader.get<Tag>()};
+    if (!is_possible(footer.train)) return std::nullopt;
   }
   if (flags & kCovered) footer.covered = widen(reader.get<uint32_t>(), expected.number);
   if (flags & kTime) footer.time = MeshTime(Duration(std::min(reader.get<uint64_t>(), kLatestTime)));
@@ -78,18 +82,24 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
   return footer.receipt ? std::optional(std::move(footer)) : std::nullopt;
 }
 
-void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const Footer& footer) {
-  store(datagram.data(), DatagramType::kSealed);
-  store(&datagram[1], sender);
-  std::memcpy(&datagram[kAddressSize], &counter, kCounterSize);
+void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const Footer& footer, size_t header_at) {
+  store(&datagram[header_at], DatagramType::kSealed);
+  store(&datagram[header_at + 1], sender);
+  std::memcpy(&datagram[header_at + kAddressSize], &counter, kCounterSize);
+  const uint8_t content = footer.train.pieces > 0 ? kTail : static_cast<uint8_t>(footer.content);
   const size_t start = datagram.size();
-  datagram.push_back(static_cast<uint8_t>(footer.content) | (footer.probe ? kProbe : 0) | (footer.time ? kTime : 0) |
-                     (footer.lag ? kLag : 0) | (footer.covered ? kCovered : 0) | (footer.is_caught_up ? kCaughtUp : 0) |
+  datagram.push_back(content | (footer.probe ? kProbe : 0) | (footer.time ? kTime : 0) | (footer.lag ? kLag : 0) |
+                     (footer.covered ? kCovered : 0) | (footer.is_caught_up ? kCaughtUp : 0) |
                      (footer.is_lagging ? kLagging : 0));
   if (footer.content != Content::kNothing) {
     assert(footer.number - footer.floor <= UINT16_MAX);  // cut short, it would have receipts given for lost datagrams
     put(datagram, static_cast<uint32_t>(footer.number));
     put(datagram, static_cast<uint16_t>(footer.number - footer.floor));
+  }
+  if (content == kTail) {
+    put(datagram, footer.train.pieces);
+    put(datagram, footer.train.piece_bytes);
+    put(datagram, footer.train.digest);
   }
   if (footer.covered) put(datagram, static_cast<uint32_t>(*footer.covered));
   if (footer.time) put(datagram, footer.time->time_since_epoch().count());

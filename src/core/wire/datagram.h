@@ -7,9 +7,10 @@
 // length (2) and a packet or report), or an index (4) and a chunk of the control stream. The footer comes last so
 // that a datagram can be sent again, with a fresh receipt, without moving its content:
 //
-//   flags (1) | number (4), number - floor (2) | covered (4) | mesh time (8) | lag (8) | receipt
-//               <------- with content ------->   <--------- each if flagged --------->   if it fits
+//   flags (1) | number (4), number - floor (2) | train     | covered (4) | mesh time (8) | lag (8) | receipt
+//               <------- with content ------->   in a tail   <--------- each if flagged --------->   if it fits
 //
+//   train:     pieces (1) | bytes in each (2) | their digest (12)        See train.h.
 //   receipt:   next (4) | held ms (1) | sum (4) | gaps
 //
 // Times are in microseconds. The lag is how old the last mesh time that came the other way seemed on arrival.
@@ -25,7 +26,11 @@
 namespace tallymesh::wire {
 
 inline constexpr uint8_t kVersion = 7;  // versions count packets differently, so a mixed segment would be accused
-enum class DatagramType : uint8_t { kGreeting = kVersion << 4 | 1, kSealed = kVersion << 4 | 2 };
+enum class DatagramType : uint8_t {
+  kGreeting = kVersion << 4 | 1,
+  kSealed = kVersion << 4 | 2,
+  kPiece = kVersion << 4 | 3
+};
 
 inline constexpr size_t kAddressSize = 3;  // the type and the sender
 inline constexpr size_t kGreetingTagSize = 16;
@@ -33,6 +38,7 @@ inline constexpr size_t kHeaderSize = 9;
 inline constexpr size_t kTagSize = 12;
 inline constexpr size_t kGapSize = 4;
 inline constexpr size_t kTimesSize = 16;
+inline constexpr size_t kTrainSize = 3 + kTagSize;
 inline constexpr size_t kCoveredSize = 4;
 inline constexpr size_t kReceiptSize = 9;  // without its gaps
 // Of a datagram that is so full that it carries neither.
@@ -43,6 +49,16 @@ inline constexpr size_t kLargestFrame = 0x7fff;
 inline constexpr size_t kUnderlayOverhead = 66;
 
 enum class Content : uint8_t { kNothing, kFrames, kChunk };
+using Tag = std::array<uint8_t, kTagSize>;
+
+// The pieces that hold the first part of a datagram's frames, if any do.
+struct Train {
+  uint8_t pieces = 0;
+  uint16_t piece_bytes = 0;
+  Tag digest{};
+
+  constexpr size_t bytes() const { return size_t{pieces} * piece_bytes; }
+};
 
 // Every datagram numbered below `next` has arrived, or is below the sender's floor, except those in `gaps`. Only the
 // packets below the first gap have been taken: the others wait for it.
@@ -65,6 +81,7 @@ struct Footer {
   bool is_lagging = false;    // so its receipts say nothing of the wire
   // The sender has a receipt that covers all numbers below. Absent if that is the floor: it has given nothing up since.
   std::optional<uint64_t> covered;
+  Train train{};
 };
 
 struct SealedDatagram {
@@ -82,10 +99,14 @@ struct Expected {
   uint64_t number;
   uint64_t receipt;
 };
+// A value that would fall below zero wraps to one far outside every window.
+inline uint64_t widen(uint32_t low, uint64_t near) {
+  return near + static_cast<int32_t>(low - static_cast<uint32_t>(near));
+}
 std::optional<Footer> parse_footer(Bytes bytes, Expected expected);
 
-// Fills in the first kHeaderSize bytes of `datagram`, and appends the footer and its size.
-void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const Footer& footer);
+// Fills in the kHeaderSize bytes of `datagram` at `header_at`, and appends the footer and its size.
+void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const Footer& footer, size_t header_at = 0);
 
 inline void put_frame(Buffer& content, Bytes frame, bool is_marked = false) {
   content.push_back(static_cast<uint8_t>(frame.size()));

@@ -1,0 +1,173 @@
+// How a session's parcels and bare footers reach the wire.
+#include <cmath>
+
+#include "link/session.h"
+
+namespace tallymesh::link {
+namespace {
+
+// A piece's header and trailer are written over its neighbours' bytes while it is sent, so no content has to move.
+template <size_t kSize>
+class Borrowed {
+ public:
+  Borrowed(Buffer& bytes, size_t at) : bytes_(bytes), at_(at), saved_(load<std::array<uint8_t, kSize>>(&bytes[at])) {}
+  Borrowed(const Borrowed&) = delete;
+  ~Borrowed() { store(&bytes_[at_], saved_); }
+
+ private:
+  Buffer& bytes_;
+  size_t at_;
+  std::array<uint8_t, kSize> saved_;
+};
+
+// For more than the shortest footer.
+size_t room_beside(const Parcel& parcel, size_t content_bytes) {
+  if (parcel.train.pieces > 0)
+    content_bytes = parcel.train.piece_bytes + wire::kPieceOverhead - wire::kDatagramOverhead - wire::kTrainSize;
+  return std::max(content_bytes, parcel.tail.bytes) - parcel.tail.bytes;
+}
+
+}  // namespace
+
+void Session::repair() {
+  const Instant now = context_.clock.now();
+  if (now - last_given_up_ > limits::kRepairTime) largest_given_up_ = 0;
+  const bool has_given_up =
+      outbox_.expire(now, limits::repair_time(liveness_.dead_time(now)), [&](const Parcel& parcel) {
+        ++health_.datagrams_abandoned;
+        largest_given_up_ = std::max(largest_given_up_, parcel.body().size());
+        give_up(parcel);
+      });
+  // A measured wire has shown that it is full, so there repairs would feed the loss that they mend.
+  const double spare = health_.pace.figure_bps() > 0
+                           ? std::ceil(queue_.spare_bytes(now) / static_cast<double>(context_.datagram_bytes))
+                           : INFINITY;
+  const auto send_again = [&](uint64_t number, Parcel& parcel) {
+    ++health_.datagrams_repaired;
+    // For so long that the strike which one more try may cost has faded before the next.
+    if (context_.strain.is_lagging()) health_.no_bursts_until = now + 4 * limits::kPenaltyHalfLife;
+    // The neighbour may only be late. If not, a train's tail makes it say so.
+    const bool is_lost = outbox_.is_reported_missing(number);
+    if (is_lost) health_.train_length.on_lost(parcel.train.pieces + 1);
+    context_.counters.bytes.repair += transmit(number, parcel, /*with_pieces=*/is_lost);
+  };
+  outbox_.repair(now, send_again, static_cast<int>(std::min<double>(spare, limits::kMostRepairsAtOnce)));
+  if (!has_given_up) return;
+  const bool is_anew = now - std::exchange(last_given_up_, now) > limits::kRepairTime;
+  if (is_anew || context_.strain.is_lagging()) giving_up_since_ = now;
+  // Only a numbered datagram carries the floor, which releases what the neighbour holds.
+  if (outbox_.has_window()) send_new({context_.pool.take()});
+}
+
+void Session::send_frames() {
+  const uint64_t first = outbox_.next();
+  while (outbox_.has_window()) {
+    auto parcel = queue_.pop(context_.clock.now());
+    if (!parcel) break;
+    parcel->train = wire::train_for(parcel->body().size(), context_.datagram_bytes);
+    send_new(std::move(*parcel));
+  }
+  if (outbox_.next() == first) return;
+  const size_t datagrams =
+      health_.train_length.datagrams(queue_.bytes_per_second(), context_.batch, context_.datagram_bytes);
+  queue_.set_parcel_bytes(wire::content_of(datagrams, context_.datagram_bytes));
+}
+
+void Session::send_new(Parcel parcel) {
+  const uint64_t number = outbox_.next();
+  tags_.seal(parcel);
+  health_.train_length.on_sent();
+  Parcel& kept = outbox_.add(context_.clock.now(), std::move(parcel));
+  const size_t charged = kept.content == wire::Content::kFrames ? kept.body().size() : 0;
+  const size_t size = transmit(number, kept, /*with_pieces=*/true, charged);
+  const size_t control = kept.data_bytes == 0 ? size : kept.control_bytes;
+  ByteCounters& bytes = context_.counters.bytes;
+  bytes.data += kept.data_bytes;
+  bytes.control += control;
+  if (kept.content == wire::Content::kChunk) {
+    context_.counters.control.chunks.add(size);
+  } else if (kept.data_bytes == 0) {
+    context_.counters.control.bare_frames.add(size - kept.control_bytes);
+  }
+  bytes.header += size - control - kept.data_bytes;
+  context_.counters.packets_forwarded += kept.packets;
+  health_.packets_sent += kept.packets;
+  health_.data_bytes += kept.data_bytes;
+  health_.control_bytes += control;
+}
+
+void Session::send_empty(bool probe, size_t padding) {
+  Parcel parcel{context_.pool.take(padding), wire::Content::kNothing};
+  parcel.bytes.resize(wire::kHeaderSize + padding);
+  tags_.seal(parcel);
+  const size_t size = transmit(parcel, {.probe = probe});
+  queue_.charge(size + wire::kUnderlayOverhead);
+  context_.counters.bytes.control += size;
+  (probe ? context_.counters.control.link_probes : context_.counters.control.hellos).add(size);
+  health_.control_bytes += size;
+  context_.pool.give(std::move(parcel.bytes));
+}
+
+// Returns the bytes that it sent. The queue has `charged` for part of them.
+size_t Session::transmit(uint64_t number, Parcel& parcel, bool with_pieces, size_t charged) {
+  liveness_.expect_answer(context_.clock.now());
+  wire::Footer footer{.content = parcel.content, .number = number, .floor = outbox_.floor(), .train = parcel.train};
+  if (outbox_.covered() < footer.floor && room_beside(parcel, context_.content_bytes()) >= wire::kCoveredSize) {
+    footer.covered = outbox_.covered();
+  } else {  // if receipts are further behind than a floor can be, the neighbour ends the session
+    footer.floor = number - std::min(number - outbox_.covered(), 2 * limits::kWindowDatagrams - 1);
+  }
+  size_t size = with_pieces ? send_pieces(number, parcel) : 0;
+  size += transmit(parcel, std::move(footer));
+  queue_.charge(size + (with_pieces ? parcel.train.pieces + 1 : 1) * wire::kUnderlayOverhead - charged);
+  return size;
+}
+
+size_t Session::send_pieces(uint64_t number, Parcel& parcel) {
+  const size_t step = parcel.train.piece_bytes;
+  for (uint8_t index = 0; index < parcel.train.pieces; ++index) {
+    wire::Piece piece{number, parcel.train.pieces, index, outbox_.attempts(number),
+                      parcel.body().subspan(index * step, step)};
+    piece.ticket = tags_.ticket(piece);
+    const Borrowed<wire::kHeaderSize> header(parcel.bytes, index * step);
+    const Borrowed<wire::kPieceTrailerSize> trailer(parcel.bytes, wire::kHeaderSize + index * step + step);
+    const auto datagram = std::span(parcel.bytes).subspan(index * step, step + wire::kPieceOverhead);
+    wire::finish_piece(datagram, context_.self.id(), piece);
+    context_.listener.transmit(neighbor_, datagram);
+  }
+  return parcel.train.pieces * (step + wire::kPieceOverhead);
+}
+
+// Sends what no piece holds, and returns the size of that datagram.
+size_t Session::transmit(Parcel& parcel, wire::Footer footer) {
+  const Instant now = context_.clock.now();
+  footer.is_caught_up = has_told_caught_up_ = context_.caught_up;
+  footer.is_lagging = context_.strain.is_behind();
+  size_t room = room_beside(parcel, context_.content_bytes()) - (footer.covered ? wire::kCoveredSize : 0);
+  if (room >= wire::kTimesSize) tell_time(footer);
+  if (footer.time) room -= wire::kTimesSize;
+  if (context_.edit_footer) context_.edit_footer(neighbor_, footer);
+  if (room >= wire::kReceiptSize + wire::kGapSize) {
+    footer.receipt = inbox_.receipt(now, (room - wire::kReceiptSize) / wire::kGapSize);
+  }
+  const size_t before = parcel.bytes.size();
+  const size_t start = parcel.train.bytes();
+  const Borrowed<wire::kHeaderSize> header(parcel.bytes, start);
+  wire::finish_datagram(parcel.bytes, context_.self.id(), ++counter_, footer, start);
+  append(parcel.bytes, tags_.tag(Bytes(parcel.bytes).subspan(start), parcel));
+  context_.listener.transmit(neighbor_, Bytes(parcel.bytes).subspan(start));
+  last_sent_ = now;
+  const size_t size = parcel.bytes.size() - start;
+  parcel.bytes.resize(before);
+  return size;
+}
+
+void Session::tell_time(wire::Footer& footer) {
+  const Instant now = context_.clock.now();
+  if (now < told_time_ + 1s && now - opened_ >= 1s && lag_out_) return;
+  told_time_ = now;
+  footer.time = context_.clock.mesh();
+  footer.lag = lag_in_;
+}
+
+}  // namespace tallymesh::link

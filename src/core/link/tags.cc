@@ -1,0 +1,90 @@
+#include "link/tags.h"
+
+namespace tallymesh::link {
+namespace {
+
+template <size_t kSize>
+Bytes bytes_of(const std::array<uint64_t, kSize>& words) {
+  return {reinterpret_cast<const uint8_t*>(words.data()), sizeof words};
+}
+
+}  // namespace
+
+TagKeys::TagKeys(const crypto::Secret& secret)
+    : hash_(crypto::derive(secret, "link hash")), mac_(crypto::derive(secret, "link tag")) {}
+
+wire::Tag TagKeys::tag(Bytes covered, const ContentHash& content) const {
+  const Bytes footer = covered.subspan(wire::kHeaderSize + content.bytes);
+  return mac({hash_(footer, content.value), content.bytes}, covered.first(wire::kHeaderSize), covered.size());
+}
+
+wire::Tag TagKeys::digest(Bytes pieces) const { return mac(hash(pieces), std::array<uint8_t, wire::kHeaderSize>(), 0); }
+
+wire::Tag TagKeys::mac(const ContentHash& hash, Bytes header, size_t covered_bytes) const {
+  std::array<uint8_t, 20 + wire::kHeaderSize> input;
+  store(input.data(), hash.value);
+  store(&input[16], static_cast<uint16_t>(hash.bytes));
+  store(&input[18], static_cast<uint16_t>(covered_bytes));
+  std::memcpy(&input[20], header.data(), wire::kHeaderSize);
+  return load<wire::Tag>(mac_(input).data());
+}
+
+SessionTags::SessionTags(const SessionKeys& keys)
+    : current_(keys.keys, 0),
+      checksums_(crypto::derive(std::min(keys.keys.outgoing, keys.keys.incoming), "checksum")),
+      outgoing_tickets_(crypto::derive(keys.keys.outgoing, "ticket")),
+      incoming_tickets_(crypto::derive(keys.keys.incoming, "ticket")) {}
+
+void SessionTags::renew(const SessionKeys& keys) {
+  other_.emplace(keys.keys, ++renewals_);
+  other_is_next_ = !keys.peer_has_them;
+  if (keys.peer_has_them) std::swap(current_, *other_);
+}
+
+void SessionTags::seal(Parcel& parcel) const {
+  if (parcel.train.pieces > 0)
+    parcel.train.digest = current_.outgoing.digest(parcel.body().first(parcel.train.bytes()));
+  parcel.renewal = current_.renewal;
+  parcel.tail = current_.outgoing.hash(parcel.body().subspan(parcel.train.bytes()));
+  parcel.checksum = checksum(parcel.content, parcel.tail, parcel.train);
+}
+
+// A parcel lives for seconds, and a correct neighbour renews after minutes.
+wire::Tag SessionTags::tag(Bytes covered, const Parcel& parcel) const {
+  const bool is_older = parcel.renewal != current_.renewal && other_;
+  return (is_older ? *other_ : current_).outgoing.tag(covered, parcel.tail);
+}
+
+std::optional<ContentHash> SessionTags::check(const wire::SealedDatagram& sealed) {
+  const auto check_under = [&](const TagKeys& keys) {
+    const ContentHash hash = keys.hash(sealed.content);
+    return crypto::same(keys.tag(sealed.covered, hash), sealed.tag) ? std::optional(hash) : std::nullopt;
+  };
+  auto hash = check_under(current_.incoming);
+  if (hash || !other_) return hash;
+  hash = check_under(other_->incoming);
+  if (hash && std::exchange(other_is_next_, false)) std::swap(current_, *other_);
+  return hash;
+}
+
+bool SessionTags::has_digest(Bytes content, const wire::Train& train) const {
+  const auto fits = [&](const Pair& keys) {
+    return crypto::same(keys.incoming.digest(content.first(train.bytes())), train.digest);
+  };
+  return fits(current_) || (other_ && fits(*other_));
+}
+
+uint32_t SessionTags::checksum(wire::Content kind, const ContentHash& tail, const wire::Train& train) const {
+  if (tail.bytes + train.bytes() == 0) return 0;
+  const std::array<uint64_t, 4> all{tail.value[0], tail.value[1], tail.bytes << 8 | static_cast<uint8_t>(kind),
+                                    load<uint64_t>(train.digest.data())};
+  return static_cast<uint32_t>(checksums_(bytes_of(all)));
+}
+
+uint64_t SessionTags::ticket(const crypto::ShortMac& key, const wire::Piece& piece) {
+  const std::array<uint64_t, 2> all{piece.number,
+                                    piece.bytes.size() << 24 | piece.attempt << 16 | piece.index << 8 | piece.pieces};
+  return key(bytes_of(all).first(13)) & ((uint64_t{1} << 8 * wire::kTicketSize) - 1);
+}
+
+}  // namespace tallymesh::link

@@ -1,0 +1,72 @@
+// A session's keys at work. Content is read once, by GHASH. Its tag, its checksum and a train's digest are all SipHash
+// of that hash, so the hash itself is never revealed, even if a router that was resumed from a snapshot uses a counter
+// twice. The argument is in docs/protocol.md, under "Tags".
+#pragma once
+
+#include "crypto/fast.h"
+#include "link/handshake.h"
+#include "wire/train.h"
+
+namespace tallymesh::link {
+
+// One direction's keys from one handshake.
+class TagKeys {
+ public:
+  explicit TagKeys(const crypto::Secret& secret);
+
+  ContentHash hash(Bytes content) const { return {hash_(content), content.size()}; }
+  // `covered` is the datagram up to its tag.
+  wire::Tag tag(Bytes covered, const ContentHash& content) const;
+  wire::Tag digest(Bytes pieces) const;
+
+ private:
+  wire::Tag mac(const ContentHash& hash, Bytes header, size_t covered_bytes) const;
+
+  crypto::UniversalHash hash_;
+  crypto::WideMac mac_;
+};
+
+// Through a renewal two sets of keys are valid, so that no datagram is lost to it. A parcel keeps the set that it was
+// first sent under, so both ends arrive at the same checksum whichever of its transmissions gets through.
+class SessionTags {
+ public:
+  explicit SessionTags(const SessionKeys& keys);
+
+  void renew(const SessionKeys& keys);
+
+  // Reads the parcel's content, whose train must be laid out, and fills in all that follows from it.
+  void seal(Parcel& parcel) const;
+  wire::Tag tag(Bytes covered, const Parcel& parcel) const;
+  uint64_t ticket(const wire::Piece& piece) const { return ticket(outgoing_tickets_, piece); }
+
+  // Empty if the tag is wrong.
+  std::optional<ContentHash> check(const wire::SealedDatagram& sealed);
+  bool has_ticket(const wire::Piece& piece) const { return ticket(incoming_tickets_, piece) == piece.ticket; }
+  bool has_digest(Bytes content, const wire::Train& train) const;
+
+  // Tells a parcel from another that a router sends under the same number, after it is resumed from a snapshot. Any
+  // ingress chooses the bytes, so it depends on them all, under keys that only the session's two ends have.
+  uint32_t checksum(wire::Content kind, const ContentHash& tail, const wire::Train& train) const;
+
+ private:
+  struct Pair {
+    Pair(const crypto::NoiseKK::Keys& keys, uint32_t renewal)
+        : outgoing(keys.outgoing), incoming(keys.incoming), renewal(renewal) {}
+    TagKeys outgoing;
+    TagKeys incoming;
+    uint32_t renewal;
+  };
+
+  static uint64_t ticket(const crypto::ShortMac& key, const wire::Piece& piece);
+
+  Pair current_;
+  // From the first handshake. Nothing is taken on their word.
+  crypto::ShortMac checksums_;
+  crypto::ShortMac outgoing_tickets_;
+  crypto::ShortMac incoming_tickets_;
+  std::optional<Pair> other_;
+  bool other_is_next_ = false;  // else it is the previous one
+  uint32_t renewals_ = 0;
+};
+
+}  // namespace tallymesh::link

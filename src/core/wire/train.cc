@@ -1,0 +1,26 @@
+#include "wire/train.h"
+
+namespace tallymesh::wire {
+
+std::optional<Piece> Piece::parse(Bytes datagram, uint64_t expected) {
+  if (datagram.size() < kPieceOverhead || datagram.size() > kTrainBytes) return std::nullopt;
+  Reader reader(datagram.subspan(kAddressSize));
+  Piece piece{widen(reader.get<uint32_t>(), expected), reader.get<uint8_t>(), reader.get<uint8_t>()};
+  piece.bytes = reader.take(datagram.size() - kPieceOverhead);
+  piece.attempt = reader.get<uint8_t>();
+  std::memcpy(&piece.ticket, reader.rest().data(), kTicketSize);
+  if (!is_possible(piece.train()) || piece.index >= piece.pieces || piece.attempt == 0) return std::nullopt;
+  return piece;
+}
+
+void finish_piece(std::span<uint8_t> datagram, RouterId sender, const Piece& piece) {
+  store(datagram.data(), DatagramType::kPiece);
+  store(&datagram[1], sender);
+  store(&datagram[kAddressSize], static_cast<uint32_t>(piece.number));
+  datagram[kHeaderSize - 2] = piece.pieces;
+  datagram[kHeaderSize - 1] = piece.index;
+  datagram.last(kPieceTrailerSize)[0] = piece.attempt;
+  std::memcpy(datagram.last(kTicketSize).data(), &piece.ticket, kTicketSize);
+}
+
+}  // namespace tallymesh::wire

@@ -1,0 +1,236 @@
+#include <numeric>
+#include <random>
+
+#include "hostile/two_ends.h"
+
+namespace tallymesh {
+namespace {
+
+using Datagrams = std::vector<Buffer>;
+
+bool is_piece(Bytes datagram) { return datagram[0] == static_cast<uint8_t>(wire::DatagramType::kPiece); }
+
+// Two ends of a link of 1,400-byte datagrams. Frames are named 0, 1, 2 and so on.
+class Railway {
+ public:
+  explicit Railway(uint64_t capacity_bps = 10'000'000'000)
+      : from(clock_, {.id = kUpstream, .capacity_bps = capacity_bps}),
+        to(clock_, {.id = kDownstream, .capacity_bps = capacity_bps}) {
+    run(400ms);
+    for (End* end : {&from, &to}) end->link().on_synced();
+    run(400ms);
+    deliver(send(1));
+    run(100ms);
+  }
+
+  Datagrams send(size_t frames, size_t frame_bytes = 500) {
+    clock_.advance(clock_.now() + 1ms);
+    for (size_t i = 0; i < frames; ++i) {
+      Buffer frame = frame_named(sent_++);
+      frame.resize(frame_bytes, static_cast<uint8_t>(sent_));
+      EXPECT_EQ(from.link().send_frame({}, frame, frame_bytes), std::nullopt);
+    }
+    from.link().poll();
+    return std::exchange(from.sent, {});
+  }
+
+  void deliver(const Datagrams& datagrams) {
+    for (const Buffer& datagram : datagrams) {
+      if (!is_lost || !is_lost(datagram)) to.links.on_datagram(datagram);
+    }
+  }
+
+  void run(Duration time) {
+    for (const Instant end = clock_.now() + time; clock_.now() < end;) {
+      deliver(send(0));
+      to.link().poll();
+      to.deliver_to(from);
+    }
+  }
+
+  bool has_taken_all_in_order() const {
+    std::vector<uint16_t> all(sent_);
+    std::iota(all.begin(), all.end(), 0);
+    return to.taken == all && from.given_up.empty() && from.link().failures() == 0;
+  }
+
+ private:
+  Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
+  uint16_t sent_ = 0;
+
+ public:
+  End from;
+  End to;
+  std::function<bool(const Buffer&)> is_lost;
+};
+
+TEST(ATrain, OfAnySizeHasEqualPiecesThatFitTheWireAndATailNoLarger) {
+  Railway link;
+  for (size_t frame_bytes = 3; frame_bytes < 1300; ++frame_bytes) {
+    for (const size_t frames : {2, 45}) {
+      const Datagrams train = link.send(frames, frame_bytes);
+      ASSERT_LE(train[0].size(), 1400);
+      ASSERT_TRUE(!is_piece(train.back()) && train.back().size() <= train[0].size());
+      for (const Buffer& piece : std::span(train).first(train.size() - 1))
+        ASSERT_TRUE(is_piece(piece) && piece.size() == train[0].size());
+      link.deliver(train);
+      link.run(60ms);
+    }
+    if (frame_bytes > 100) frame_bytes += 6;
+  }
+  EXPECT_TRUE(link.has_taken_all_in_order());
+}
+
+TEST(ATrain, IsTakenOnceInWhateverOrderAndHoweverOftenItsPiecesCome) {
+  Railway link;
+  std::mt19937 random(1);
+  for (int round = 0; round < 50; ++round) {
+    const Datagrams train = link.send(20);
+    Datagrams twice = train;
+    twice.insert(twice.end(), train.begin(), train.end());
+    std::shuffle(twice.begin(), twice.end(), random);
+    link.deliver(twice);
+    ASSERT_TRUE(link.has_taken_all_in_order());
+    link.run(10ms);
+  }
+}
+
+TEST(ATrain, GetsNoReceiptWhileAPieceIsMissingAndIsThenGivenUpWhole) {
+  Railway link;
+  link.is_lost = [](Bytes datagram) { return is_piece(datagram) && wire::Piece::parse(datagram, 0)->index == 3; };
+  link.deliver(link.send(20));
+  link.run(1s);
+  EXPECT_EQ(link.to.taken.size(), 1);
+  EXPECT_EQ(link.from.given_up.size(), 20);
+}
+
+TEST(ATrain, WithAnyByteChangedIsNotTakenUntilItIsRepaired) {
+  Railway link;
+  const Datagrams train = link.send(6);
+  ASSERT_EQ(train.size(), 3);
+  for (size_t at = 0; at < train[0].size(); at += at < 16 || at + 16 > train[0].size() ? 1 : 8) {
+    Railway again;
+    Datagrams damaged = again.send(6);
+    damaged[at % 2][at] ^= 1;
+    again.deliver(damaged);
+    ASSERT_EQ(again.to.taken.size(), 1) << at;
+    again.run(200ms);
+    ASSERT_TRUE(again.has_taken_all_in_order()) << at;
+  }
+}
+
+TEST(ATrain, CrossesAWireThatHasJustBegunToLoseHalf) {
+  Railway link;
+  std::mt19937 random(1);
+  link.is_lost = [&](Bytes) { return random() % 2 == 0; };
+  const Datagrams trains = link.send(1000);
+  ASSERT_GT(std::ranges::count_if(trains, is_piece), 340);
+  link.deliver(trains);
+  link.run(1s);
+  EXPECT_TRUE(link.has_taken_all_in_order());
+}
+
+TEST(ATrain, WhoseReceiptIsOnlyLateHasJustItsTailSentAgain) {
+  Railway link;
+  link.deliver(link.send(100));
+  for (int ms = 0; ms < 150; ++ms) EXPECT_TRUE(std::ranges::none_of(link.send(0), is_piece));
+  EXPECT_GT(link.from.link().health().datagrams_repaired, 0);
+}
+
+TEST(ATrain, ThatIsRepairedAcrossARenewalOfTheKeysEndsNoSession) {
+  Railway link;
+  link.run(limits::kRekeyAfter - 2s);
+  int greetings = 0;
+  for (int round = 0; round < 8; ++round) {
+    link.is_lost = [&](Bytes datagram) {
+      greetings += datagram[0] == static_cast<uint8_t>(wire::DatagramType::kGreeting);
+      return datagram.size() > 500;
+    };
+    link.send(6);
+    link.run(330ms);
+    link.is_lost = nullptr;
+    link.run(20ms);
+  }
+  link.run(100ms);
+  EXPECT_GT(greetings, 0);
+  EXPECT_TRUE(link.has_taken_all_in_order());
+}
+
+TEST(Trains, ShortenOnALossyWireAndGrowAgainOnceItHasHealed) {
+  Railway link;
+  std::mt19937 random(1);
+  const auto share_of_pieces = [&](int rounds) {
+    double pieces = 0;
+    double all = 0;
+    for (int round = 0; round < rounds; ++round) {
+      const Datagrams sent = link.send(40, 1300);
+      pieces += static_cast<double>(std::ranges::count_if(sent, is_piece));
+      all += static_cast<double>(sent.size());
+      link.deliver(sent);
+      link.run(3ms);
+    }
+    return pieces / all;
+  };
+  link.is_lost = [&](Bytes) { return random() % 50 == 0; };
+  share_of_pieces(100);
+  EXPECT_LT(share_of_pieces(100), 0.2);
+  link.is_lost = nullptr;
+  share_of_pieces(500);
+  EXPECT_GT(share_of_pieces(10), 0.9);
+}
+
+TEST(Trains, AreNotSentOnASlowLink) {
+  Railway link(10'000'000);
+  const Datagrams sent = link.send(10);
+  EXPECT_GT(sent.size(), 3);
+  EXPECT_TRUE(std::ranges::none_of(sent, is_piece));
+}
+
+// It sees every piece, even one that is then lost, and sends it again with other bytes, and under other numbers.
+TEST(AnOutsiderThatForgesPieces, StopsNoTrain) {
+  Railway link;
+  std::mt19937 random(1);
+  link.is_lost = [&](const Buffer& datagram) {
+    if (!is_piece(datagram)) return false;
+    if (wire::Piece::parse(datagram, 0)->attempt > 1 || random() % 100 > 0) link.to.links.on_datagram(datagram);
+    Buffer forged = datagram;
+    forged[100] ^= 1;
+    for (size_t other = 0; other <= link::Joiner::kMostTrains; ++other) {
+      link.to.links.on_datagram(forged);
+      store<uint32_t>(&forged[wire::kAddressSize], load<uint32_t>(&forged[wire::kAddressSize]) + 1);
+    }
+    return true;
+  };
+  link.deliver(link.send(1000));
+  link.run(300ms);
+  EXPECT_GT(link.from.link().health().datagrams_repaired, 0);
+  EXPECT_TRUE(link.has_taken_all_in_order());
+}
+
+TEST(AJoiner, KeepsOnlySoManyTrainsAndTheLowestOfThem) {
+  link::BufferPool pool;
+  link::Joiner joiner(pool);
+  const Buffer bytes(100);
+  for (uint64_t number = 0; number < 1000; ++number) joiner.add({number, 1, 0, 1, bytes});
+  for (uint64_t number = 0; number < 999; ++number) {
+    joiner.add({.number = number, .train = {1, 100}}, {});
+    EXPECT_EQ(joiner.take(number).has_value(), number < link::Joiner::kMostTrains - 1);
+  }
+}
+
+TEST(ALinksTag, DependsOnEveryByteAndOnWhereTheContentEnds) {
+  const link::TagKeys keys(crypto::Secret{1});
+  const auto tag_of = [&](Bytes covered, size_t content_bytes) {
+    return keys.tag(covered, keys.hash(covered.subspan(wire::kHeaderSize, content_bytes)));
+  };
+  std::set<wire::Tag> all;
+  for (size_t at = 0; at < 100; ++at) {
+    Buffer covered(100);
+    covered[at] = 1;
+    all.insert({tag_of(covered, 50), tag_of(Buffer(200), at), tag_of(Buffer(20 + at), 0), keys.digest(Buffer(at))});
+  }
+  EXPECT_EQ(all.size(), 400);
+}
+
+}  // namespace
+}  // namespace tallymesh
