@@ -2,28 +2,24 @@
 
 #include <linux/filter.h>
 #include <linux/sock_diag.h>
-#include <linux/sockios.h>
 #include <netinet/udp.h>
-#include <sys/ioctl.h>
 #include <unistd.h>
 
-#include "base/codec.h"
+#include "wire/train.h"
 
 namespace tallymesh {
 namespace {
 
 constexpr size_t kIpv4Offset = sizeof(wire::Address) - sizeof(in_addr);
 
-// Both keep the buffers small enough to stay in the cache. To copy a larger datagram costs more than its system call.
-constexpr size_t kLargestCopied = 1500;
-constexpr size_t kReceivedBytes = 48 << 10;
+constexpr size_t kEthernetBytes = 1500;
+constexpr size_t kLargestPayload = 65507;
+constexpr size_t kReceivedTrainBytes = (64 << 10) + kEthernetBytes;  // more, so that slots do not share cache sets
 
-// The kernel's bounds on one train.
-constexpr size_t kTrainDatagrams = 64;
-constexpr size_t kTrainBytes = 65507;
-constexpr size_t kReceivedTrainBytes = (64 << 10) + kLargestCopied;  // more, so that slots do not share cache sets
+// These keep the buffers small enough to stay in the cache.
+constexpr size_t kReceivedBytes = 48 << 10;
 constexpr size_t kTrainsAtOnce = 8;
-constexpr size_t kQueuedBytes = 2 * kTrainBytes;
+constexpr size_t kQueuedBytes = kLargestPayload + (32 << 10);
 
 // For the ledger, the operator and the metrics.
 constexpr int kSpareDescriptors = 256;
@@ -52,12 +48,12 @@ void mark(const Descriptor& socket, int dscp) {
   set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, dscp << 2);
 }
 
-// 0 if it is a single datagram.
-size_t train_step_of(msghdr message) {
+template <typename Value>
+std::optional<Value> find_control(msghdr message, int level, int type) {
   for (cmsghdr* control = CMSG_FIRSTHDR(&message); control; control = CMSG_NXTHDR(&message, control)) {
-    if (control->cmsg_level == SOL_UDP) return load<uint16_t>(CMSG_DATA(control));
+    if (control->cmsg_level == level && control->cmsg_type == type) return load<Value>(CMSG_DATA(control));
   }
-  return 0;
+  return std::nullopt;
 }
 
 template <typename Value>
@@ -96,7 +92,7 @@ UdpSocket::UdpSocket(const Endpoint& listen, size_t datagram_bytes, bool offload
       slot_bytes_(datagram_bytes + 1),
       socket_(open_receiver(listen, /*beside_own=*/false)),
       sends_trains_(offloads && set_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
-      receives_trains_(offloads && datagram_bytes <= kLargestCopied && set_option(socket_, SOL_UDP, UDP_GRO, 1)),
+      receives_trains_(offloads && set_option(socket_, SOL_UDP, UDP_GRO, 1)),
       received_at_once_(receives_trains_ ? kTrainsAtOnce : std::clamp<size_t>(kReceivedBytes / slot_bytes_, 2, kBatch)),
       in_(receives_trains_ ? kReceivedTrainBytes : slot_bytes_),
       out_(kQueuedBytes / kBatch + 1) {}
@@ -117,6 +113,8 @@ Descriptor UdpSocket::open_receiver(const Endpoint& listen, bool beside_own) con
   Descriptor socket = open(listen);
   checked(socket.get(), "open a UDP socket");
   enlarge_buffer(socket, SO_RCVBUFFORCE, SO_RCVBUF);
+  // What may be fragmented needs an IP id, from counters that all cores share.
+  set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   set_option(socket, SOL_SOCKET, SO_REUSEPORT, beside_own);
   const SocketAddress address = address_of(listen, wire::is_ipv4(listen.address));
   const std::string what = "listen on " + listen.text();
@@ -125,21 +123,28 @@ Descriptor UdpSocket::open_receiver(const Endpoint& listen, bool beside_own) con
   return socket;
 }
 
-// Not connected, which would fix its source address. If none can be spared, the receiver sends too.
-int UdpSocket::sender_to(const Endpoint& to) {
+int UdpSocket::sender_of(size_t message) const {
+  const auto own = senders_.empty() ? senders_.end() : senders_.find(endpoint_of(out_.addresses[message]));
+  return own == senders_.end() || own->second.get() < 0 ? socket_.get() : own->second.get();
+}
+
+// False if that has been tried before. The socket is not connected, which would fix its source address. If none can be
+// spared, the receiver goes on sending, and must then fragment.
+bool UdpSocket::open_sender(const Endpoint& to) {
   const auto [entry, is_new] = senders_.try_emplace(to);
-  if (is_new) {
-    Descriptor sender = open(listen_);
-    if (sender.get() >= ::sysconf(_SC_OPEN_MAX) - kSpareDescriptors) return socket_.get();  // the lowest that was free
-    const SocketAddress address = address_of(listen_, ipv4_);
-    set_option(sender, SOL_UDP, UDP_GRO, receives_trains_);  // the kernel asks any of the port's sockets
-    if (set_option(sender, SOL_SOCKET, SO_REUSEPORT, 1) && attach_zero(sender, SO_ATTACH_FILTER) &&
-        ::bind(sender.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
-        attach_zero(sender, SO_ATTACH_REUSEPORT_CBPF)) {
-      entry->second = std::move(sender);
-    }
+  if (!is_new) return false;
+  Descriptor sender = open(listen_);
+  const SocketAddress address = address_of(listen_, ipv4_);
+  set_option(sender, SOL_UDP, UDP_GRO, receives_trains_);            // the kernel asks any of the port's sockets
+  if (sender.get() < ::sysconf(_SC_OPEN_MAX) - kSpareDescriptors &&  // the lowest that was free
+      set_option(sender, SOL_SOCKET, SO_REUSEPORT, 1) && attach_zero(sender, SO_ATTACH_FILTER) &&
+      ::bind(sender.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
+      attach_zero(sender, SO_ATTACH_REUSEPORT_CBPF)) {
+    entry->second = std::move(sender);
+  } else {
+    set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
   }
-  return entry->second.get() < 0 ? socket_.get() : entry->second.get();
+  return true;
 }
 
 void UdpSocket::set_source(const Endpoint& to, const std::optional<wire::Address>& source) {
@@ -170,6 +175,7 @@ void UdpSocket::move_to(const Endpoint& listen) {
   close_senders();
   earlier_overflows_ = receive_overflows();
   socket_ = std::move(next);
+  is_timed_ = false;
   listen_ = listen;
   ipv4_ = wire::is_ipv4(listen.address);
   for (mmsghdr& header : in_.headers) header.msg_hdr.msg_namelen = sizeof(SocketAddress);
@@ -181,14 +187,13 @@ void UdpSocket::set_dscp(int dscp) {
 }
 
 std::span<const UdpSocket::Datagram> UdpSocket::receive() {
-  for (size_t i = 0; i < received_at_once_ && receives_trains_; ++i)
-    in_.headers[i].msg_hdr.msg_controllen = sizeof(Control);
+  for (size_t i = 0; i < received_at_once_; ++i) in_.headers[i].msg_hdr.msg_controllen = sizeof(Control);
   const size_t count = std::max(0, ::recvmmsg(socket_.get(), in_.headers.data(), received_at_once_, 0, nullptr));
-  was_emptied_ = count < received_at_once_;
+  last_read_ = count;
   received_.clear();
   for (size_t i = 0; i < count; ++i) {
     const Endpoint from = endpoint_of(in_.addresses[i]);
-    const size_t train_step = train_step_of(in_.headers[i].msg_hdr);
+    const size_t train_step = find_control<int>(in_.headers[i].msg_hdr, SOL_UDP, UDP_GRO).value_or(0);
     Bytes rest(in_.slot(i), in_.headers[i].msg_len);
     const size_t step = train_step > 0 ? train_step : rest.size();
     do {
@@ -204,19 +209,19 @@ void UdpSocket::send(const Endpoint& to, Bytes datagram) {
     ++send_errors_;
     return;
   }
-  const bool at_once = datagram.size() > kLargestCopied;
-  if (at_once || !join_train(to, datagram.size())) {
+  if (!join_train(to, datagram.size())) {
     // Early enough that the next train has room to grow.
-    if (queued_ == kBatch || queued_bytes_ + kTrainBytes > kQueuedBytes) flush();
-    out_.vectors[queued_] = {at_once ? const_cast<uint8_t*>(datagram.data()) : &out_.memory[queued_bytes_],
-                             datagram.size()};
+    if (queued_ == kBatch || queued_bytes_ + kLargestPayload > kQueuedBytes) flush();
+    out_.vectors[queued_] = {&out_.memory[queued_bytes_], datagram.size()};
     out_.addresses[queued_] = address_of(to, ipv4_);
-    out_senders_[queued_] = sender_to(to);
-    out_.headers[queued_++].msg_hdr.msg_controllen = 0;
+    msghdr& message = out_.headers[queued_++].msg_hdr;
+    message.msg_controllen = 0;
+    // The kernel packs a train into shared pages, where a large datagram would get 16 kB that must first be cleared.
+    if (sends_trains_ && datagram.size() > kEthernetBytes)
+      add_control(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(datagram.size()));
     train_to_ = to;
     train_step_ = datagram.size();
   }
-  if (at_once) return flush();
   std::copy_n(datagram.data(), datagram.size(),
               &out_.memory[queued_bytes_]);  // GCC 12's ranges::copy goes byte by byte
   queued_bytes_ += datagram.size();
@@ -225,7 +230,8 @@ void UdpSocket::send(const Endpoint& to, Bytes datagram) {
 bool UdpSocket::join_train(const Endpoint& to, size_t size) {
   if (!sends_trains_ || queued_ == 0 || to != train_to_ || size == 0 || size > train_step_) return false;
   size_t& length = out_.vectors[queued_ - 1].iov_len;
-  if (length % train_step_ != 0 || length + size > std::min(kTrainBytes, kTrainDatagrams * train_step_)) return false;
+  if (length % train_step_ != 0 || length + size > std::min(wire::kTrainBytes, wire::kTrainDatagrams * train_step_))
+    return false;
   length += size;
   msghdr& message = out_.headers[queued_ - 1].msg_hdr;
   message.msg_controllen = 0;
@@ -239,17 +245,18 @@ void UdpSocket::flush(Departures* departures) {
   const bool is_sampled = departures && queued_ > 0 && departures->wants_sample();
   if (is_sampled) {
     const size_t chosen = ++samples_ % queued_;
-    departures->ask(out_senders_[chosen], out_.headers[chosen].msg_hdr, endpoint_of(out_.addresses[chosen]));
+    departures->ask(sender_of(chosen), out_.headers[chosen].msg_hdr, endpoint_of(out_.addresses[chosen]));
   }
   for (size_t next = 0; next < queued_;) {
-    const int sender = out_senders_[next];
+    const int sender = sender_of(next);
     size_t count = 1;
-    while (next + count < queued_ && out_senders_[next + count] == sender) ++count;
+    while (next + count < queued_ && sender_of(next + count) == sender) ++count;
     const int sent = ::sendmmsg(sender, &out_.headers[next], count, 0);
+    if (sent <= 0 && open_sender(endpoint_of(out_.addresses[next]))) continue;
     const msghdr& first = out_.headers[next].msg_hdr;
     // The way to this neighbour takes no trains: its device makes no checksums, or its MTU is too small.
-    const bool is_unfit =
-        sent <= 0 && train_step_of(first) > 0 && (errno == EIO || errno == EINVAL || errno == EMSGSIZE);
+    const bool is_unfit = sent <= 0 && find_control<uint16_t>(first, SOL_UDP, UDP_SEGMENT) &&
+                          (errno == EIO || errno == EINVAL || errno == EMSGSIZE);
     if (sent <= 0) is_unfit ? send_one_by_one(sender, first) : count_refusal();
     next += std::max(sent, 1);  // one unreachable neighbour must not hold up the others
   }
@@ -258,7 +265,7 @@ void UdpSocket::flush(Departures* departures) {
 }
 
 void UdpSocket::send_one_by_one(int sender, msghdr train) {
-  const size_t step = train_step_of(train);
+  const size_t step = find_control<uint16_t>(train, SOL_UDP, UDP_SEGMENT).value();
   const Bytes all(static_cast<const uint8_t*>(train.msg_iov->iov_base), train.msg_iov->iov_len);
   const Endpoint to = endpoint_of(*static_cast<const SocketAddress*>(train.msg_name));
   train.msg_controllen = 0;
@@ -271,11 +278,13 @@ void UdpSocket::send_one_by_one(int sender, msghdr train) {
 
 void UdpSocket::count_refusal() { ++(errno == EAGAIN || errno == ENOBUFS ? send_overflows_ : send_errors_); }
 
-Duration UdpSocket::last_wait() const {
-  timespec came{};
-  if (::ioctl(socket_.get(), SIOCGSTAMPNS, &came) < 0) return 0s;
+Duration UdpSocket::last_wait() {
+  if (!std::exchange(is_timed_, true)) set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  if (last_read_ == 0) return 0s;
+  const auto came = find_control<timespec>(in_.headers[last_read_ - 1].msg_hdr, SOL_SOCKET, SCM_TIMESTAMPNS);
+  if (!came) return 0s;
   const auto now = std::chrono::system_clock::now().time_since_epoch();
-  return std::chrono::duration_cast<Duration>(now - came.tv_sec * 1s - came.tv_nsec * 1ns);
+  return std::chrono::duration_cast<Duration>(now - came->tv_sec * 1s - came->tv_nsec * 1ns);
 }
 
 uint64_t UdpSocket::receive_overflows() const {

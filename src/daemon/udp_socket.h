@@ -1,8 +1,9 @@
 // The one port that all links share. System calls cost more than auditing does, so both ways go in batches,
 // and where the kernel can (UDP GSO and GRO), a train of equal datagrams for one neighbour crosses its stack as one.
 //
-// One socket receives. Each neighbour has another for sending, since what waits for a device stays charged to its
-// socket: a wire that has stalled would use up a buffer that all shared.
+// One socket receives, and sends for as long as it takes everything. But what waits for a device stays charged to its
+// socket, so a wire that has stalled uses up that buffer; and it does not fragment. So a neighbour whose datagram it
+// refuses gets a socket of its own, which sends that datagram and all later ones.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -43,16 +44,16 @@ class UdpSocket {
   void move_to(const Endpoint& listen);
   // Datagrams for that neighbour leave from this address, which the host must have. Without one the kernel chooses.
   void set_source(const Endpoint& to, const std::optional<wire::Address>& source);
-  // Of neighbours that may have gone. The others' are opened again.
+  // Of neighbours that may have gone. The others' are opened again when needed.
   void close_senders();
 
   // Never waits. Valid until the next call. An oversize datagram is cut to one byte more than the limit.
   std::span<const Datagram> receive();
-  bool was_emptied() const { return was_emptied_; }  // by that call
-  // For how long the last datagram that it read had been in the socket. It takes a system call.
-  Duration last_wait() const;
+  bool was_emptied() const { return last_read_ < received_at_once_; }  // by that call
+  // For how long the last datagram that it read had been in the socket. The kernel tells from the first call on.
+  Duration last_wait();
 
-  // Sends the datagram now, or a copy by the next flush. What the kernel refuses is counted, and left to link repair.
+  // Sends a copy, by the next flush at the latest. What the kernel refuses is counted, and left to link repair.
   void send(const Endpoint& to, Bytes datagram);
   void flush(Departures* departures = nullptr);
 
@@ -68,7 +69,8 @@ class UdpSocket {
 
   // Room for the size of a train's datagrams, of which only the last may be shorter, a source and a timestamp.
   struct alignas(cmsghdr) Control {
-    std::array<uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(3 * sizeof(timespec))> bytes;
+    std::array<uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(3 * sizeof(timespec))>
+        bytes;
   };
 
   // Its headers point into itself, so it stays where it is made.
@@ -86,7 +88,8 @@ class UdpSocket {
 
   Descriptor open(const Endpoint& listen) const;
   Descriptor open_receiver(const Endpoint& listen, bool beside_own) const;
-  int sender_to(const Endpoint& to);
+  int sender_of(size_t message) const;
+  bool open_sender(const Endpoint& to);
   void name_source(msghdr& message, const Endpoint& to) const;
   bool join_train(const Endpoint& to, size_t size);
   void send_one_by_one(int sender, msghdr train);
@@ -104,10 +107,10 @@ class UdpSocket {
   bool sends_trains_;
   bool receives_trains_;
   size_t received_at_once_;
-  bool was_emptied_ = true;
+  size_t last_read_ = 0;  // messages
+  bool is_timed_ = false;
   Batch in_;
   Batch out_;
-  std::array<int, kBatch> out_senders_{};
   size_t queued_ = 0;
   size_t queued_bytes_ = 0;
   Endpoint train_to_;  // these two are of the last message queued

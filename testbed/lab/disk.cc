@@ -64,7 +64,6 @@ void Disk::install(uint32_t generation, const Pace& pace) const {
   config.evidence_dir = evidence_;
   config.metrics = setup_.metrics_port(router_);
   config.batch = pace.batch;
-  config.offloads = false;  // a capture on loopback would show trains of datagrams as one
   config.router.dead_time = pace.dead_time;
   config.router.observe_only = setup_.observe_only();
   write_daemon_config(folder_, config);
