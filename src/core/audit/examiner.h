@@ -44,6 +44,8 @@ class Examiner {
     size_t turn = 0;
     int64_t copies_left = limits::kCopies;
     Budget rate{limits::kCopiesPerSecond, limits::kCopiesPerSecond / 20};
+    int64_t quick_left = limits::kQuickCopies;
+    bool is_accused = false;
     Instant next_search{};
   };
   struct Examination {
@@ -60,6 +62,7 @@ class Examiner {
 
   bool make_room(int weight);
   bool is_idle(const Examination& examination) const;
+  bool is_accused(RouterId suspect) const;
   bool is_unfinished(const Examination& examination) const;
   void dismiss_bystanders(Examination& examination) const;
   routing::Penalty limit_for(const Examination& examination, RouterId suspect) const;
@@ -68,6 +71,7 @@ class Examiner {
   void add_routes(RouterId egress, const Examination& examination, RouterId router, Suspect& suspect);
   void copy_through(Suspect& suspect, size_t bytes);
   bool take_room(const Route& route, size_t bytes);
+  void spare_thin_links(const Examination& examination, routing::Avoid& avoid) const;
   Route join(RouterId from, RouterId through, RouterId to, routing::Avoid avoid) const;
 
   tally::Context& context_;
