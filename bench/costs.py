@@ -6,6 +6,7 @@ linux-perf). TALLYMESH_BIN names another build's programs. Options that are not 
 """
 import argparse
 import json
+import math
 import os
 import shutil
 import subprocess
@@ -66,7 +67,7 @@ def report(folder: Path, windows: list[Window]) -> None:
     print(f"{'all cores':44}", *(f"{rate['cpu_s']:6.2f}" for rate in rates))
     print(f"{'ns for a packet and hop':44}", *(f"{1e9 * r['cpu_s'] / r['packets_forwarded']:6.0f}" for r in rates))
     figures = json.loads((folder / "run" / "report.json").read_text())["figures"]
-    print(*(f"{name}={'never' if figures.get(name) is None else format(figures[name], '.5g')}" for name in FIGURES))
+    print(*(f"{name}={math.inf if value is None else value:.5g}" for name, value in figures.items() if name in FIGURES))
 
 
 def measure(folder: Path, options: argparse.Namespace, lab_options: list[str]) -> None:
