@@ -214,11 +214,7 @@ void UdpSocket::send(const Endpoint& to, Bytes datagram) {
     if (queued_ == kBatch || queued_bytes_ + kLargestPayload > kQueuedBytes) flush();
     out_.vectors[queued_] = {&out_.memory[queued_bytes_], datagram.size()};
     out_.addresses[queued_] = address_of(to, ipv4_);
-    msghdr& message = out_.headers[queued_++].msg_hdr;
-    message.msg_controllen = 0;
-    // The kernel packs a train into shared pages, where a large datagram would get 16 kB that must first be cleared.
-    if (sends_trains_ && datagram.size() > kEthernetBytes)
-      add_control(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(datagram.size()));
+    out_.headers[queued_++].msg_hdr.msg_controllen = 0;
     train_to_ = to;
     train_step_ = datagram.size();
   }

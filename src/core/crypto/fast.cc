@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "base/codec.h"
+#include "base/prefetch.h"
 
 namespace tallymesh::crypto {
 namespace {
@@ -21,6 +22,13 @@ IMB_MGR* library() {
   return manager.get();
 }
 
+// The powers of the hash key lie highest first, and a text needs one for each block.
+void prefetch_powers(const gcm_key_data& key, size_t bytes) {
+  const Bytes powers(key.ghash_keys.vaes_avx512.shifted_hkey);
+  const Bytes needed = powers.last(std::min(bytes + 16, powers.size()));
+  prefetch(needed.data(), needed.size());
+}
+
 }  // namespace
 
 void require_instructions() {
@@ -33,6 +41,8 @@ void require_instructions() {
 UniversalHash::UniversalHash(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {
   IMB_GHASH_PRE(library(), key.data(), key_.get());
 }
+
+void UniversalHash::expect(size_t bytes) const { prefetch_powers(*key_, bytes); }
 
 UniversalHash::Value UniversalHash::operator()(Bytes bytes, Value before) const {
   if (!bytes.empty()) IMB_GHASH(library(), key_.get(), bytes.data(), bytes.size(), before.data(), sizeof before);

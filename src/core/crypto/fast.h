@@ -21,6 +21,8 @@ class UniversalHash {
 
   // GHASH pads with zeros, so the caller must bind the lengths. `before` continues an earlier hash.
   Value operator()(Bytes bytes, Value before = {}) const;
+  // See base/prefetch.h.
+  void expect(size_t bytes) const;
 
  private:
   std::shared_ptr<gcm_key_data> key_;

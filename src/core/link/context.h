@@ -61,6 +61,7 @@ struct Context {
   bool caught_up = false;  // until then no link comes up, and running routers do not heed this one's clock
   Strain strain{clock};
   BufferPool pool{};
+  BufferPool joiners_pool{};                   // apart, as this memory comes back while it is still in the cache
   std::map<RouterId, Incarnation> last_met{};  // outlives a link that is taken out of the certificate and put back
   Budget strangers{1000, 200};  // identities not seen before, which anyone can send and each cost a verification
   FooterEdit edit_footer{};     // only a Stage sets it

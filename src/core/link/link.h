@@ -19,6 +19,8 @@ class Link {
  public:
   Link(Context& context, const wire::Certificate::Link& terms);
 
+  // See base/prefetch.h.
+  void expect() const { prefetch(*this); }
   void on_greeting(Bytes datagram);
   void on_sealed(Bytes datagram);
   void on_other_version() { handshake_.on_other_version(); }

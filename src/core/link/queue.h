@@ -2,10 +2,10 @@
 // Its counterpart at the far end, the FullnessMeter, is why "my queue overflowed" is not a free excuse.
 #pragma once
 
-#include <deque>
 #include <functional>
 
 #include "base/pacing.h"
+#include "base/ring.h"
 #include "link/fair_lines.h"
 #include "link/parcel.h"
 
@@ -35,6 +35,9 @@ class Queue {
   // What may be sent out of turn now, before any frame, without a burst that the wire would drop.
   double spare_bytes(Instant now);
 
+  // See base/prefetch.h.
+  void expect() const { lines_.expect(); }
+
   // Nothing waits, and nothing is owed.
   bool is_idle(Instant now);
   // From the budget of frames that go first, if they leave it unused.
@@ -53,7 +56,7 @@ class Queue {
 
   template <typename Visit>
   void for_each_frame(Visit visit) const {
-    for (const Parcel& parcel : ready_) wire::for_each_frame(parcel.body(), visit);
+    for (size_t i = 0; i < ready_.size(); ++i) wire::for_each_frame(ready_[i].body(), visit);
     lines_.for_each(visit);
   }
 
@@ -80,7 +83,7 @@ class Queue {
   bool is_lagging_ = false;
   double credit_ = 0;  // a token bucket, in bytes on the wire
   Instant credited_{};
-  std::deque<Parcel> ready_;
+  Ring<Parcel> ready_;
   FairLines lines_;
   size_t bytes_ = 0;
   uint64_t sent_ = 0;     // bytes on the wire

@@ -2,13 +2,20 @@
 
 #include <cassert>
 
+#include "base/prefetch.h"
+
 namespace tallymesh::link {
+
+void Outbox::expect() const {
+  for (size_t i = 0; i < std::min<size_t>(flights_.size(), 4); ++i) prefetch(flights_[i]);
+  prefetch(missing_.data(), 1);
+}
 
 Parcel& Outbox::add(Instant now, Parcel parcel) {
   assert(has_window());
   bytes_ += parcel.bytes.size();
   const uint32_t before = std::exchange(sum_, sum_ + parcel.checksum);
-  return flights_.emplace_back(Flight{std::move(parcel), now, now, before}).parcel;
+  return flights_.push_back(Flight{std::move(parcel), now, now, before}).parcel;
 }
 
 std::optional<Progress> Outbox::on_receipt(Instant now, const wire::Receipt& receipt) {

@@ -5,12 +5,12 @@
 // A receipt also sums up what it covers. So it counts only if both ends remember the same parcels under those numbers.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 
 #include "base/counters.h"
 #include "base/limits.h"
+#include "base/ring.h"
 #include "link/pace.h"
 #include "link/parcel.h"
 
@@ -23,6 +23,8 @@ class Outbox {
 
   explicit Outbox(BufferPool& pool) : pool_(&pool) {}
 
+  // See base/prefetch.h.
+  void expect() const;
   bool has_window() const { return parcels() < limits::kWindowDatagrams; }
   // Gives the parcel the number next(), and keeps it. There must be a window.
   Parcel& add(Instant now, Parcel parcel);
@@ -49,8 +51,8 @@ class Outbox {
 
   template <typename Visit>
   void for_each(Visit visit) const {
-    for (const Flight& flight : flights_) {
-      if (!flight.settled) visit(flight.parcel);
+    for (size_t i = 0; i < flights_.size(); ++i) {
+      if (!flights_[i].settled) visit(flights_[i].parcel);
     }
   }
 
@@ -59,7 +61,7 @@ class Outbox {
     Parcel parcel;
     Instant first_sent;
     Instant last_sent;
-    uint32_t sum_before;
+    uint32_t sum_before = 0;
     int tries = 1;
     bool settled = false;
   };
@@ -72,7 +74,7 @@ class Outbox {
   Duration patience(const Flight& flight, bool reported_missing) const;
 
   BufferPool* pool_;
-  std::deque<Flight> flights_;
+  Ring<Flight> flights_;
   uint64_t floor_ = 0;
   uint64_t covered_ = 0;
   uint64_t given_up_ = 0;          // nothing from this number on has been

@@ -18,6 +18,7 @@ class TagKeys {
   // `covered` is the datagram up to its tag.
   wire::Tag tag(Bytes covered, const ContentHash& content) const;
   wire::Tag digest(Bytes pieces) const;
+  void expect(size_t bytes) const { hash_.expect(bytes); }
 
  private:
   wire::Tag mac(const ContentHash& hash, Bytes header, size_t covered_bytes) const;
@@ -33,6 +34,9 @@ class SessionTags {
   explicit SessionTags(const SessionKeys& keys);
 
   void renew(const SessionKeys& keys);
+  // See base/prefetch.h.
+  void expect_outgoing(size_t bytes) const { current_.outgoing.expect(bytes); }
+  void expect_incoming(size_t bytes) const { current_.incoming.expect(bytes); }
 
   // Reads the parcel's content, whose train must be laid out, and fills in all that follows from it.
   void seal(Parcel& parcel) const;
