@@ -67,7 +67,7 @@ TEST_F(AClaim, IsMadeForEvenLossOnlyIfAllFitsWithinItsFloor) {
 TEST_F(AClaim, NamesAQueueAtOnceThatDropsAVictimAndNothingBesideIt) {
   std::vector<tally::Outcome> outcomes(7, {customer_of(7), 0, Fate::kCongestion, 1, 7, {}, true});
   outcomes.resize(250, {customer_of(57), 0, Fate::kArrived, 0, 57});
-  EXPECT_EQ(claims_.on_outcomes(route_, outcomes), 1);
+  EXPECT_EQ(claims_.on_outcomes(route_, outcomes).value().position, 1);
 }
 
 // Customer 0 sends one packet in fifty, and customer 1 the rest. Both are rescued.
@@ -121,6 +121,17 @@ TEST_F(AClaim, ThatIsInUseIsNotPushedOutByNewerOnes) {
     ASSERT_TRUE(covers(0)) << flow;
   }
   EXPECT_FALSE(covers(10));
+}
+
+TEST_F(AClaim, ForOneFlowDoesNotMakeItsCustomersRescueLookIdle) {
+  send(5s, [&](uint32_t flow) { return flow == 7 || (flow >= 10 && chance(0.1)); });
+  ASSERT_TRUE(covers(7) && !covers(3));
+  for (uint32_t flow = 0; flow < 30 * limits::kMostClaims; flow += 10) {
+    clock_.advance(clock_.now() + 1s);
+    claims_.on_outcomes(route_, std::array{tally::Outcome{customer_of(flow), 0, Fate::kLost, 0, flow}});
+    claims_.on_suspicion(route_);
+    ASSERT_TRUE(covers(7) && claims_.has_rescued(route_.back(), customer_of(7))) << flow;
+  }
 }
 
 TEST_F(AClaim, IsMadeForOneThatLosesAllBesideOthersThatLoseHalf) {

@@ -105,6 +105,13 @@ TEST(Queue, SendsNoMoreThanTheCapacityAndTheFarEndSeesWhy) {
   EXPECT_NEAR(outcome.load, 1.5, 0.02);
 }
 
+TEST(Queue, DropsOnlyEligiblePacketsWhileThoseAreEnough) {
+  std::array sources{Source{from(1), 1200}, Source{{.router = RouterId{1}, .is_drop_eligible = true}, 1200}};
+  offer(sources);
+  EXPECT_EQ(sources[0].dropped, 0);
+  EXPECT_GT(sources[1].dropped, 1500);
+}
+
 TEST(Queue, AHalfEmptyLinkIsNeverSeenFull) {
   std::array sources{Source{from(1), 1000}};
   EXPECT_EQ(offer(sources).carried_while_full, 0);

@@ -17,11 +17,26 @@ class Claims {
  public:
   // Whether what goes to the route's egress has no way round the router at that position, and fits within its floor.
   using Fits = std::function<bool(const Route&, size_t position)>;
+  // One customer's packets, or one flow's.
+  struct Whose {
+    CustomerId customer;
+    std::optional<uint32_t> flow{};
+
+    bool operator==(const Whose&) const = default;
+    bool includes(CustomerId of, uint32_t in) const { return customer == of && flow.value_or(in) == in; }
+  };
+  // Of the router at that position, whose queue goes on dropping a victim's packets.
+  struct Doubt {
+    size_t position;
+    Whose victim;
+    double loss = 0;          // the share of the route's packets that it dropped meanwhile
+    bool is_glaring = false;  // it spared the packets beside the victim's
+  };
 
   Claims(const Clock& clock, Fits fits) : clock_(clock), fits_(std::move(fits)) {}
 
-  // Returns the position of a router whose queue goes on dropping a victim's protected packets.
-  std::optional<size_t> on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
+  // Returns a doubt if a queue goes on dropping a victim's protected packets.
+  std::optional<Doubt> on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
   void on_suspicion(const Route& route);
   void forget_old();
 
@@ -40,14 +55,6 @@ class Claims {
   }
 
  private:
-  // One customer's packets, or one flow's.
-  struct Whose {
-    CustomerId customer;
-    std::optional<uint32_t> flow{};
-
-    bool operator==(const Whose&) const = default;
-    bool includes(CustomerId of, uint32_t in) const { return customer == of && flow.value_or(in) == in; }
-  };
   struct Claim {
     Whose whose;
     Instant until;
@@ -81,7 +88,7 @@ class Claims {
   };
 
   static void watch(Losses& losses, Whose whose, const tally::Outcome& loss);
-  std::optional<size_t> judge(const Route& route, Losses& losses);
+  std::optional<Doubt> judge(const Route& route, Losses& losses);
   bool is_shared_without_need(const Route& route, const Losses& losses, const Watch& watch) const;
   static bool waits_behind_a_surge(const Watch& watch);
   void end(RouterId egress, CustomerId customer);

@@ -1,12 +1,61 @@
 // The part of Steering that finds the victims of a dropper which pleads congestion, and puts that router in doubt.
+#include "base/search.h"
 #include "steer/steering.h"
 #include "tally/floors.h"
 
 namespace tallymesh::steer {
 
 void Steering::watch_for_victims(const Route& route, std::span<const tally::Outcome> outcomes) {
-  const auto culprit = table_.observe_only() ? std::nullopt : claims_.on_outcomes(route, outcomes);
-  if (culprit) doubt_queue(route, *culprit);
+  if (table_.observe_only()) return;
+  if (const auto doubt = claims_.on_outcomes(route, outcomes); doubt && had_room_for(route, *doubt))
+    doubt_queue(route, *doubt, Suspects::Grounds::kOverflow);
+  const auto was_long = [&](const tally::Outcome& loss) { return was_in_a_long_line(route, loss); };
+  if (const auto doubt = drop_order_.on_outcomes(route, outcomes, was_long))
+    doubt_queue(route, *doubt, Suspects::Grounds::kDropsOutOfTurn);
+  if (trials_.has_any(route.back())) try_doubted_queues(route);
+}
+
+// A queue gives one ingress's victims a third of a link that is not overloaded, but less beside the victims of others,
+// and on a thin link much less in a burst.
+bool Steering::had_room_for(const Route& route, const Claims::Doubt& doubt) {
+  constexpr double kVictimsPart = limits::kOneClaimant / (1 + limits::kOneClaimant);
+  constexpr double kSurePart = 0.1;
+  const Route link{route[doubt.position], route[doubt.position + 1]};
+  const double passed = share_at(route, doubt.position) * (1 - doubt.loss);
+  return passed < (doubt.is_glaring ? kVictimsPart : kSurePart) &&
+         prices_.overflow(link, bps_by(route, doubt.position), route) <= limits::kHeavyLoss;
+}
+
+// A thin link queues only a few packets in all. A short line of victims is served first, and so is seldom the one to
+// lose.
+bool Steering::was_in_a_long_line(const Route& route, const tally::Outcome& loss) {
+  constexpr double kLongLineShare = 0.2;
+  const double bps = routing::narrowest(table_.topology(), {route[loss.dropped_at], route[loss.dropped_at + 1]});
+  return bps / 8 * seconds(limits::kQueueTime) > 2 * limits::kLeastStanding &&
+         (loss.is_protected || share_at(route, loss.dropped_at) > kLongLineShare);
+}
+
+// A victim does not return while its detour works.
+void Steering::try_doubted_queues(const Route& detour) {
+  const auto loses = [&](const Bucket& one) { return one.route == detour && one.pressure(clock_.now()) > 0; };
+  if (std::ranges::none_of(destination(detour.back()).buckets, loses)) return;
+  trials_.on_lossy_detour(detour, [&](const Route& route, RouterId router) {
+    const bool is_open = suspects_.is_only_doubted(route.back(), router) && routing::is_up(table_.topology(), route) &&
+                         planner_.public_risk(route) <= planner_.public_risk(detour);
+    if (!is_open || prices_.overflow(route, 0, detour) > limits::kFullLoss) return 0.0;
+    return limits::kCopiesShare * routing::narrowest(table_.topology(), route);
+  });
+}
+
+void Steering::on_copy(const Route& route, const tally::Outcome& outcome) {
+  const std::optional<RouterId> cleared = trials_.on_copy(route, outcome);
+  if (cleared && suspects_.clear(route.back(), *cleared)) check_all_routes();
+}
+
+void Steering::forget_old_victims() {
+  claims_.forget_old();
+  drop_order_.forget_old();
+  trials_.forget_old();
 }
 
 // All that goes to the route's egress over the link that leaves that position.
@@ -16,6 +65,11 @@ double Steering::bps_by(const Route& route, size_t position) {
   for (const Bucket& bucket : destination(route.back()).buckets)
     sum += position_in(bucket.route, link) ? bucket.bps : 0;
   return sum;
+}
+
+// The same, over that link's capacity.
+double Steering::share_at(const Route& route, size_t position) {
+  return bps_by(route, position) / routing::narrowest(table_.topology(), {route[position], route[position + 1]});
 }
 
 bool Steering::leaves_no_room_for_copies(const Route& route) {
@@ -33,17 +87,12 @@ bool Steering::needs_floor(const Route& route, size_t position) {
          bps_by(route, position) / 8 < tally::floor_of(table_.topology(), std::span(route).subspan(position - 1, 3));
 }
 
-// A queue need not drop a victim that fits its part of a link that is not overloaded, unless other victims fill it.
-// That may be so, and therefore nothing is moved at once: each bucket leaves when it has found a route that can carry
-// it.
-void Steering::doubt_queue(const Route& route, size_t position) {
+// The queue may be a correct one, and therefore nothing is moved at once: each bucket leaves when it has found a route
+// that can carry it.
+void Steering::doubt_queue(const Route& route, const Claims::Doubt& doubt, Suspects::Grounds grounds) {
   Destination& known = destination(route.back());
-  const Route link{route[position], route[position + 1]};
-  const double own_bps = bps_by(route, position);
-  constexpr double kVictimsPart = limits::kOneClaimant / (1 + limits::kOneClaimant);
-  if (own_bps > kVictimsPart * routing::narrowest(table_.topology(), link)) return;
-  if (prices_.overflow(link, own_bps, route) > limits::kHeavyLoss) return;
-  suspects_.doubt(clock_.now(), route, link[0], "a queue keeps dropping a victim's packets");
+  suspects_.doubt(clock_.now(), route, route[doubt.position], grounds);
+  trials_.on_doubt(route, doubt);
   for (Bucket& bucket : known.buckets) {
     if (bucket.pressure(clock_.now()) > 0) bucket.patience = 0;
     if (bucket.bps > 0 && !std::exchange(bucket.is_away, true)) bucket.verdicts = planner_.public_risk(bucket.route);

@@ -19,11 +19,14 @@ struct Outcome {
   uint32_t flow = 0;
   wire::StampTime time{};
   bool is_protected = false;
+  bool is_drop_eligible = true;
 };
 
 class Observer {
  public:
   virtual void on_outcomes(const Route& route, std::span<const Outcome> outcomes) = 0;
+  // The same for one copy of a customer's packet.
+  virtual void on_copy(const Route&, const Outcome&) {}
   // A new report has come back along this route, with these notes. It follows the outcomes that it settled.
   virtual void on_report(const Route& route, std::span<const wire::Note> notes) = 0;
 

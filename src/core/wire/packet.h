@@ -36,6 +36,13 @@ constexpr RunId protected_run_id(uint32_t serial, bool is_rescued) {
   return run_id(serial << 3 >> 3 | static_cast<uint32_t>(is_rescued) << 29, Class::kProtected);
 }
 
+// Of packets 2n and 2n + 1 of a run, a queue drops this one first. Which it is follows no period, or one of two flows
+// in step would bear all the loss.
+constexpr bool is_drop_eligible(uint32_t sequence) {
+  const uint32_t mixed = sequence / 2 * 0x9e3779b1U;
+  return ((mixed ^ mixed >> 15) * 0x85ebca6bU >> 31) == sequence % 2;
+}
+
 inline constexpr uint8_t kEcnCapable = 0x40;
 
 // A route, where it lies in a frame.

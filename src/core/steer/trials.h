@@ -1,0 +1,59 @@
+// How a router that is suspected only for what its queue dropped clears itself. When the traffic that left it loses
+// packets on its detour, copies of that traffic go the old way. A dropper cannot tell them from real packets, and a
+// queue whose overload has ended passes them all.
+#pragma once
+
+#include <map>
+
+#include "base/pacing.h"
+#include "steer/claims.h"
+
+namespace tallymesh::steer {
+
+class Trials {
+ public:
+  explicit Trials(const Clock& clock) : clock_(clock) {}
+
+  void on_doubt(const Route& route, const Claims::Doubt& doubt);
+  bool has_any(RouterId egress) const { return by_egress_.contains(egress); }
+  // Begins the trial that has waited longest, of a router that the detour avoids. `room` gives the bits a second that
+  // copies may take through a router on a route, or 0 if there is to be no trial.
+  void on_lossy_detour(const Route& detour, const std::function<double(const Route&, RouterId)>& room);
+
+  // Asked for each packet: the route for a copy of it, or null. Valid until the next call of anything here.
+  const Route* route_of_copy(RouterId egress, CustomerId customer, uint32_t flow, size_t bytes) {
+    return running_.empty() ? nullptr : take_room(egress, customer, flow, bytes);
+  }
+  // Returns the router that this copy has cleared for the route's egress.
+  std::optional<RouterId> on_copy(const Route& route, const tally::Outcome& outcome);
+  void forget_old();
+
+ private:
+  struct Doubted {
+    Route route;
+    size_t position = 0;
+    Claims::Whose victim{};
+    int times_cleared = 0;
+    Instant raised{};
+    Instant next_trial{};
+    Duration pause{};
+  };
+  struct Trial {
+    Doubted of;
+    Instant began;
+    std::array<Budget, 2> bytes;  // for the others, of whom one may be the real victim, and for the victim
+    double passed = 0;            // of the victim's copies
+    double excess_loss = 0;       // copies that other queues have dropped, beyond a twentieth
+
+    Duration longest() const;
+  };
+
+  const Route* take_room(RouterId egress, CustomerId customer, uint32_t flow, size_t bytes);
+  void end(RouterId egress, bool is_cleared);
+
+  const Clock& clock_;
+  std::map<RouterId, std::map<RouterId, Doubted>> by_egress_;  // and by router. None is empty
+  std::map<RouterId, Trial> running_;                          // by egress
+};
+
+}  // namespace tallymesh::steer
