@@ -169,6 +169,64 @@ TEST(AnAdmissionThatOutrunsItsAuthorsCertificate, CountsWhenThatComes) {
   EXPECT_THAT(chain[0].verdicts(), ElementsAre("congested:c"));
 }
 
+size_t bytes_of_admissions(const std::map<std::string, std::string>& disk) {
+  size_t bytes = 0;
+  for (const auto& [key, value] : disk) bytes += key.starts_with("admissions") ? value.size() : 0;
+  return bytes;
+}
+
+class ManyAdmissions : public testing::Test {
+ protected:
+  static constexpr uint32_t kAuthors = 24;
+
+  // The last author has yet to sign, and the first one's ends soon.
+  ManyAdmissions() {
+    for (uint32_t router = 0; router + 1 < kAuthors; ++router) hear(router, router == 0 ? 10s : 1min);
+    chain_.wait(2s);
+  }
+  void hear(uint32_t router, Duration lasts) {
+    at(chain_, 0).on_message(RouterId{1}, admission(chain_, router, lasts));
+  }
+  static Admissions::Held after_restart(const std::map<std::string, std::string>& disk) {
+    Chain restarted(2);
+    EXPECT_EQ(restarted[0].ledger.load(disk), 0);
+    at(restarted, 0).load(disk);
+    return at(restarted, 0).in_force();
+  }
+
+  Chain chain_{kAuthors};
+};
+
+TEST_F(ManyAdmissions, AreNotWrittenAgainWhenOneComesOrEnds) {
+  const std::string whole = chain_[0].disk.at("admissions");
+  hear(kAuthors - 1, 1min);
+  chain_.wait(2s);
+  EXPECT_EQ(after_restart(chain_[0].disk).size(), kAuthors);
+  chain_.wait(10s);
+  EXPECT_EQ(after_restart(chain_[0].disk).size(), kAuthors - 1);
+  EXPECT_EQ(chain_[0].disk.at("admissions"), whole);
+}
+
+TEST_F(ManyAdmissions, TakeNoMoreOfTheDiskHoweverOftenTheyAreRenewed) {
+  const size_t before = bytes_of_admissions(chain_[0].disk);
+  for (int renewal = 0; renewal < 40; ++renewal, chain_.wait(1100ms)) {
+    hear(1, 70s + renewal * limits::kSummaryInterval);
+    ASSERT_LT(bytes_of_admissions(chain_[0].disk), before * 3 / 2);
+  }
+}
+
+TEST_F(ManyAdmissions, AreNotSetBackByEntriesThatACrashKeptFromBeingDeleted) {
+  std::map<std::string, std::string> never_deleted;
+  for (int renewal = 0; renewal < 6; ++renewal) {
+    hear(1, 70s + renewal * limits::kSummaryInterval);
+    chain_.wait(1100ms);
+    for (const auto& [key, value] : chain_[0].disk) {
+      if (!value.empty()) never_deleted[key] = value;
+    }
+    EXPECT_EQ(after_restart(never_deleted).at(RouterId{1})->version, at(chain_, 0).in_force().at(RouterId{1})->version);
+  }
+}
+
 // c drops 5% in each of three intervals. b is its judge.
 void overflow_at_c(Chain& chain) {
   chain[3].auditor.exchange.set_edit([](pb::Summary& summary) { summary.set_saw_full(true); });

@@ -28,21 +28,24 @@ std::shared_ptr<const Admission> make(const pb::Signed& envelope, const pb::Admi
                                                says.cannot_tell()});
 }
 
+bool holds(const HashMap<RouterId, Admission::Version>& versions, const Admission& admission) {
+  const auto held = versions.find(admission.router());
+  return held != versions.end() && held->second >= admission.version;
+}
+
 }  // namespace
 
 std::string Admission::id() const { return verdict::exclusion_id(name_of(shown.verdict), shown.routers); }
 
-// The authors' certificates come later, so the entry has this router's signature instead.
 void Admissions::load(const std::map<std::string, std::string>& stored) {
-  const auto entry = stored.find(std::string(verdict::Ledger::kAdmissionsKey));
-  pb::Signed envelope;
-  if (entry == stored.end() || !wire::parse(envelope, as_bytes(entry->second))) return;
-  const auto kept = wire::open<pb::KeptAdmissions>(envelope, context_.self.key.public_key());
-  for (int index = 0; kept && index < std::min(kept->admissions_size(), kept->names_size()); ++index) {
-    const auto says = wire::peek<pb::Admission>(kept->admissions(index));
-    if (says) known_[wire::router_id(says->router())] = make(kept->admissions(index), *says, kept->names(index));
+  for (const pb::KeptAdmissions& kept : book_.load(stored)) {
+    for (int index = 0; index < std::min(kept.admissions_size(), kept.names_size()); ++index) {
+      const auto says = wire::peek<pb::Admission>(kept.admissions(index));
+      if (says) known_[wire::router_id(says->router())] = make(kept.admissions(index), *says, kept.names(index));
+    }
+    for (const uint32_t router : kept.ended()) known_.erase(wire::router_id(router));
+    has_overflowed_ = kept.has_overflowed();
   }
-  has_overflowed_ = kept && kept->has_overflowed();
   if (has_overflowed_) suppose_overflow();
   enforce(known_);
 }
@@ -80,8 +83,8 @@ void Admissions::renew() {
     if ((lasts && !knows_better) || own.version >= version_of(says)) return;
     says.set_since(own.shown.epoch);
   }
-  known_[context_.self.id()] = make(wire::sign(says, context_.self.key), says, context_.self.certificate.name);
-  is_written_ = false;
+  unwritten_[context_.self.id()] = known_[context_.self.id()] =
+      make(wire::sign(says, context_.self.key), says, context_.self.certificate.name);
 }
 
 bool Admissions::excuses(RouterId router) const {
@@ -103,8 +106,37 @@ void Admissions::back_plea(RouterId router, RouterId neighbor) {
 
 Admissions::Peer& Admissions::peer_on(const link::Link& link) {
   Peer& peer = peers_[link.neighbor()];
-  if (peer.opened != link.session()->opened()) peer = {.opened = link.session()->opened()};
+  if (peer.opened == link.session()->opened()) return peer;
+  peer = {.opened = link.session()->opened()};
+  offers_.open(link.neighbor());
+  const bool is_bulk = in_force_.size() > limits::kManyLinks;
+  for (const auto& [router, admission] : in_force_) tell(link.neighbor(), peer, *admission, is_bulk);
   return peer;
+}
+
+// A router's own admission always goes to all its neighbours, since none of them need have chosen it as a feeder.
+void Admissions::tell(RouterId neighbor, Peer& peer, const Admission& admission, bool is_bulk) {
+  const RouterId router = admission.router();
+  if (holds(peer.holds, admission)) return;
+  if (is_bulk && router != context_.self.id() && !context_.links.feeds().is_fed(neighbor)) {
+    offers_.offer(neighbor, router);
+  } else {
+    peer.owed.insert(router);
+  }
+}
+
+// Only what is on the disk is offered.
+link::Offers::Item Admissions::item_of(RouterId author) const {
+  const auto held = in_force_.find(author);
+  const bool is_pending = unwritten_.contains(author) || (writing_ && writing_->second.contains(author));
+  return {.version = held == in_force_.end() ? Admission::Version() : held->second->version, .is_pending = is_pending};
+}
+
+void Admissions::on_offers(RouterId from, const pb::Offers& offers) {
+  const link::Link* link = context_.links.find(from);
+  if (!link || !link->session()) return;
+  peer_on(*link);
+  offers_.on_message(from, offers);
 }
 
 bool Admissions::stands(RouterId router, Admission::Version version) const {
@@ -119,12 +151,12 @@ void Admissions::on_message(RouterId from, const pb::Admissions& bundle) {
   if (!link || !link->session()) return;
   Peer& peer = peer_on(*link);
   for (const pb::Signed& envelope : bundle.admissions()) {
-    if (const auto fault = take(peer, envelope)) return context_.counters.count(*fault);
+    if (const auto fault = take(from, peer, envelope)) return context_.counters.count(*fault);
   }
 }
 
 // Returns only what no correct neighbour does.
-std::optional<Reject> Admissions::take(Peer& peer, const pb::Signed& envelope) {
+std::optional<Reject> Admissions::take(RouterId from, Peer& peer, const pb::Signed& envelope) {
   const auto says = wire::peek<pb::Admission>(envelope);
   if (!says || !wire::is_router_id(says->router()) || envelope.ByteSizeLong() > limits::kLargestAdmission)
     return Reject::kMalformed;
@@ -140,10 +172,11 @@ std::optional<Reject> Admissions::take(Peer& peer, const pb::Signed& envelope) {
     }
     if (!author || author->generation != says->generation()) return std::nullopt;
     if (!wire::is_signed_by(envelope, *pb::Admission::descriptor(), author->key)) return Reject::kBadSignature;
-    known_[router] = make(envelope, *says, author->name);
-    is_written_ = false;
+    unwritten_[router] = known_[router] = make(envelope, *says, author->name);
+    offers_.on_item(from, router, true);
   }
   peer.holds[router] = version;
+  if (version == known_.at(router)->version) offers_.cancel(from, router);
   return std::nullopt;
 }
 
@@ -152,8 +185,9 @@ void Admissions::poll() {
   if (writing_ && context_.ledger.is_stored(writing_->first)) enforce(std::exchange(writing_, std::nullopt)->second);
   if (!context_.links.caught_up()) return;  // until then its clock may be wrong
   if (reviews_.due(now)) review();
-  if (std::exchange(has_overflowed_, may_have_overflowed()) != may_have_overflowed()) is_written_ = false;
-  if (!is_written_ && !writing_ && writes_.due(now)) write();
+  if (std::exchange(has_overflowed_, may_have_overflowed()) != may_have_overflowed()) is_overflow_written_ = false;
+  if ((!unwritten_.empty() || !is_overflow_written_) && !writing_ && writes_.due(now)) write();
+  offers_.poll();
   if (in_force_.empty()) return;
   for (const auto& link : context_.links.all()) {
     if (link->state() == link::State::kUp && link->has_room()) serve(*link, peer_on(*link));
@@ -164,52 +198,64 @@ void Admissions::review() {
   renew();
   for (auto& [neighbor, peer] : peers_) {
     for (const auto& [router, envelope] : std::exchange(peer.early, {})) {
-      if (!take(peer, envelope)) continue;
+      if (!take(neighbor, peer, envelope)) continue;
       if (link::Link* link = context_.links.find(neighbor)) link->on_waste();
       break;
     }
   }
-  const auto is_over = [&](const auto& held) { return !stands(held.first, held.second->version); };
-  if (std::erase_if(known_, is_over) > 0) is_written_ = false;
+  std::erase_if(known_, [&](const auto& held) {
+    const bool is_over = !stands(held.first, held.second->version);
+    if (is_over) unwritten_[held.first] = nullptr;
+    return is_over;
+  });
 }
 
 void Admissions::write() {
+  const bool appends = book_.is_worth_appending(unwritten_.size(), known_.size());
   pb::KeptAdmissions kept;
-  for (const auto& [router, admission] : known_) {
-    *kept.add_admissions() = admission->envelope;
-    kept.add_names(admission->shown.routers[0].name);
+  for (const auto& [router, admission] : appends ? unwritten_ : known_) {
+    if (admission) {
+      *kept.add_admissions() = admission->envelope;
+      kept.add_names(admission->shown.routers[0].name);
+    } else {
+      kept.add_ended(number(router));
+    }
   }
   kept.set_has_overflowed(has_overflowed_);
-  const std::string entry = kept.ByteSizeLong() == 0 ? "" : wire::sign(kept, context_.self.key).SerializeAsString();
-  context_.ledger.store_aside(verdict::Ledger::kAdmissionsKey, entry);
-  writing_ = {context_.ledger.last_ticket(), known_};
-  is_written_ = true;
+  appends ? book_.append(std::move(kept)) : book_.rewrite(std::move(kept));
+  writing_ = {context_.ledger.last_ticket(), std::exchange(unwritten_, {})};
+  is_overflow_written_ = true;
 }
 
-void Admissions::enforce(Held held) {
-  const Held before = std::exchange(in_force_, std::move(held));
-  for (const auto& [router, admission] : in_force_) {
-    if (!before.contains(router)) unannounced_.insert(router);
+void Admissions::enforce(const Held& changes) {
+  const bool has_other_routers = std::ranges::any_of(
+      changes, [this](const auto& change) { return in_force_.contains(change.first) == !change.second; });
+  const Held before = has_other_routers ? in_force_ : Held();
+  for (const auto& [router, admission] : changes) {
+    if (!admission) {
+      in_force_.erase(router);
+      continue;
+    }
+    if (in_force_.insert_or_assign(router, admission).second) unannounced_.insert(router);
+    const bool is_bulk = !few_.take(context_.clock.now());
+    for (auto& [neighbor, peer] : peers_) tell(neighbor, peer, *admission, is_bulk);
   }
-  for (auto& [neighbor, peer] : peers_) peer.is_level = false;
-  const auto router_of = [](const auto& one) { return one.first; };
-  if (listener_ && !std::ranges::equal(before, in_force_, {}, router_of, router_of))
-    listener_->on_congestion_changed(before);
+  if (listener_ && has_other_routers) listener_->on_congestion_changed(before);
 }
 
 void Admissions::serve(const link::Link& link, Peer& peer) {
-  if (peer.is_level || !peer.bundles.due(context_.clock.now())) return;
+  if (peer.owed.empty() || !peer.bundles.due(context_.clock.now())) return;
+  std::erase_if(peer.owed, [&](RouterId router) {
+    return !in_force_.contains(router) || holds(peer.holds, *in_force_.at(router));
+  });
   pb::Control message;
   std::vector<const Admission*> bundled;
-  peer.is_level = true;
-  auto at = in_force_.lower_bound(peer.next);
-  for (size_t seen = 0; seen < in_force_.size(); ++seen, ++at) {
-    if (at == in_force_.end()) at = in_force_.begin();
-    const Admission& admission = *at->second;
-    if (peer.holds[at->first] >= admission.version) continue;
-    peer.is_level = false;
+  auto at = peer.owed.lower_bound(peer.next);
+  for (size_t seen = 0; seen < peer.owed.size(); ++seen, ++at) {
+    if (at == peer.owed.end()) at = peer.owed.begin();
+    const Admission& admission = *in_force_.at(*at);
     if (admission.end() > context_.clock.mesh() + kRelayHorizon) continue;
-    peer.next = at->first;
+    peer.next = *at;
     if (bundled.size() == limits::kAdmissionsAtOnce) break;
     bundled.push_back(&admission);
     *message.mutable_admissions()->add_admissions() = admission.envelope;

@@ -3,17 +3,19 @@
 // Half of a large mesh may have to say so at once, just when CPU is short. So admissions are not records. They exclude
 // nothing and are not sealed, and they take a slow lane: however many there are, a router makes one write and sends one
 // bundle on each link in limits::kAdmissionSpacing. Only a plea takes its author's admission along at once.
+// When there are more than a few, bundles go only on feeds (link/feeds.h), and the other links get offers.
 //
 // An admission names its own end, and of one author's the latest end wins. So none can be taken back, and whichever a
 // judge has accepted, every router connected to that judge comes to hold.
 #pragma once
 
-#include "tally/context.h"
+#include "audit/admission_book.h"
+#include "link/offers.h"
 #include "tally/overflows.h"
 
 namespace tallymesh::audit {
 
-class Admissions {
+class Admissions final : link::Offers::Owner {
  public:
   struct Admission {
     using Version = std::pair<uint32_t, tally::Interval>;
@@ -64,6 +66,7 @@ class Admissions {
   const Held& in_force() const { return in_force_; }
 
   void on_message(RouterId from, const pb::Admissions& bundle);
+  void on_offers(RouterId from, const pb::Offers& offers);
   void poll();
 
  private:
@@ -73,18 +76,23 @@ class Admissions {
     HashMap<RouterId, Admission::Version> holds;
     HashMap<RouterId, Admission::Version> pleaded;  // sent with a plea
     std::map<RouterId, pb::Signed> early;           // they came before their authors' certificates
-    RouterId next{};                                // authors take turns
+    std::set<RouterId> owed;
+    RouterId next{};  // authors take turns
     Ticker bundles{limits::kAdmissionSpacing};
-    bool is_level = false;
   };
 
+  link::Offers::Item item_of(RouterId author) const override;
+  void on_requested(RouterId neighbor, RouterId author) override { peers_[neighbor].owed.insert(author); }
+  pb::Offers& offers_in(pb::Control& message) const override { return *message.mutable_admission_offers(); }
+
+  void tell(RouterId neighbor, Peer& peer, const Admission& admission, bool is_bulk);
   Peer& peer_on(const link::Link& link);
   bool stands(RouterId router, Admission::Version version) const;
-  std::optional<Reject> take(Peer& peer, const pb::Signed& envelope);
+  std::optional<Reject> take(RouterId from, Peer& peer, const pb::Signed& envelope);
   void renew();
   void review();
   void write();
-  void enforce(Held held);
+  void enforce(const Held& changes);
   void serve(const link::Link& link, Peer& peer);
 
   tally::Context& context_;
@@ -92,12 +100,16 @@ class Admissions {
   Instant supposed_until_{};
   bool has_overflowed_ = false;  // for the disk
   Listener* listener_ = nullptr;
-  Held known_;  // their signatures are good
-  bool is_written_ = true;
-  std::optional<std::pair<uint64_t, Held>> writing_;  // with its ticket
+  Held known_;      // their signatures are good
+  Held unwritten_;  // the changes to those. Null stands for one that has ended
+  bool is_overflow_written_ = true;
+  std::optional<std::pair<uint64_t, Held>> writing_;  // changes, with their ticket
+  AdmissionBook book_{context_};
   Held in_force_;
   std::set<RouterId> unannounced_;
   std::map<RouterId, Peer> peers_;
+  link::Offers offers_{context_.clock, context_.counters, context_.links, *this, limits::kAdmissionSpacing};
+  Budget few_{0.1, 4};  // that go in full to every neighbour
   Instant cause_lasts_until_{};
   Instant counted_cause_until_{};
   Ticker writes_{limits::kAdmissionSpacing};

@@ -1,6 +1,11 @@
 #include "verdict/spent_sync.h"
 
 namespace tallymesh::verdict {
+namespace {
+
+constexpr Duration kWaitForFeeders = 2s;  // from a round's start: the skew, and a few hops
+
+}  // namespace
 
 void SpentSync::load(const std::map<std::string, std::string>& stored) {
   round_ = round_in(0);
@@ -23,6 +28,7 @@ void SpentSync::on_return() {
 
 // Before any bare word of ours: that is believed for a little beyond what is proven.
 void SpentSync::open(RouterId neighbor) {
+  wanted_.erase(neighbor);
   if (!SpentEpochs::reaches_ahead(proof_.epochs(), clock_.epoch())) return;
   owed_.insert(neighbor);
   show_proof();
@@ -54,10 +60,34 @@ void SpentSync::gather(Attestation attestation, RouterId from) {
   *message.mutable_attestation() = attestation.envelope;
   for (const auto& link : links_.all()) {
     const RouterId to = link->neighbor();
+    if (!links_.feeds().is_fed(to) && wanted_[to] != attestation.round) continue;
     if (to != from && to != attestation.signer && link->has_room()) links_.send(to, message);
   }
   gathered_[attestation.round].push_back(std::move(attestation));
   has_news_ = true;
+}
+
+// Once in a round. From then on it gets all of that round, as if it were fed.
+void SpentSync::on_wanted(RouterId from, uint32_t round) {
+  if (round < round_in(0) || round > round_in(limits::kDelta) || round <= wanted_[from]) return;
+  wanted_[from] = round;
+  pb::Control message;
+  for (const Attestation& one : gathered_[round]) {
+    *message.mutable_attestation() = one.envelope;
+    if (one.signer != from && links_.find(from)->has_room()) links_.send(from, message);
+  }
+}
+
+// All routers that are short ask at about the same time, so the waits do not add up along a way.
+void SpentSync::ask_if_short() {
+  if (clock_.now() < ask_at_) return;
+  ask_at_ = Instant::max();
+  if (gathered_[round_].size() > 2 * ledger_.f()) return;
+  pb::Control message;
+  message.set_attestations_wanted(round_);
+  for (const auto& link : links_.all()) {
+    if (!links_.feeds().is_feeder(link->neighbor())) links_.send(link->neighbor(), message);
+  }
 }
 
 void SpentSync::on_proof(const pb::Proof& proof) {
@@ -102,6 +132,8 @@ pb::Proof SpentSync::proof_message() const {
 }
 
 void SpentSync::poll() {
+  if (round_ != round_in(0)) ask_at_ = clock_.now() + kWaitForFeeders;
+  ask_if_short();
   if (std::exchange(round_, round_in(0)) != round_ && !ledger_.spent().own().empty()) {
     Attestation own = Attestation::sign(self_, round_, ledger_.spent().own());
     if (has_place_for(own)) gather(std::move(own), self_.id());
