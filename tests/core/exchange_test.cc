@@ -56,6 +56,66 @@ TEST(AnExchange, OfAThinSegmentWaitsForFourIntervals) {
   EXPECT_EQ(chain[0].counters.summaries, 1);
 }
 
+// How often the account of the chain's segment is kept at its first router.
+int ticks_within(Chain& chain, Duration time) {
+  const tally::Segment& segment = *chain[0].auditor.census.find(chain.whole());
+  int ticks = 0;
+  for (; time > 0s; time -= limits::kAccountTick) {
+    const uint16_t age = segment.entries.back().ticks;
+    chain.wait(limits::kAccountTick);
+    ticks += segment.entries.back().ticks != age;
+  }
+  return ticks;
+}
+
+TEST(AnIdleSegment, IsHardlyLookedAtWhileItSavesUpAndNotAtAllOnceItIsSettled) {
+  Chain chain(3);
+  chain.send(1, 2);
+  chain.wait(3s);
+  EXPECT_LE(ticks_within(chain, 20s), 8);
+  chain.wait(7s);
+  EXPECT_EQ(ticks_within(chain, 25s), 0);
+  chain.wait(10s);
+  EXPECT_EQ(chain[0].auditor.census.size(), 0);
+}
+
+TEST(AnIdleSegment, WakesForAPacketAndIsNotCreditedForWhatFailedWhileItSlept) {
+  Chain chain(3);
+  chain.send(kThick, 2);
+  chain.wait(20s);
+  chain.advertise(1, false);
+  chain.advertise(1, true);
+  chain.wait(10s);
+  chain.send(kThick, 1);
+  chain.wait(kFirstOpening + 1s);
+  EXPECT_THAT(chain[0].verdicts(), ElementsAre("lossy:a:b:c"));
+}
+
+TEST(AnIdleSegment, IsCreditedForAFailureJustAfterThePacketsThatWakeIt) {
+  Chain chain(3);
+  chain.send(kThick, 2);
+  chain.wait(30s);
+  chain.send(kThick, 1);
+  chain.advertise(1, false);
+  chain.advertise(1, true);
+  chain.wait(30s);
+  EXPECT_EQ(chain[0].counters.strikes, 0);
+}
+
+// Its far end may not have had the answer, and can ask again only once the link is back.
+TEST(AnIdleSegment, IsNotForgottenForTimeInWhichALinkWasDown) {
+  Chain chain(3);
+  chain.send(kThick, 2);
+  chain.wait(20s);
+  chain.advertise(1, false);
+  chain.wait(3min);
+  chain.advertise(1, true);
+  chain.wait(35s);
+  EXPECT_EQ(chain[2].auditor.census.size(), 1);
+  chain.wait(1min);
+  EXPECT_EQ(chain[2].auditor.census.size(), 0);
+}
+
 TEST(AnExchange, AccusesASegmentThatAltersPackets) {
   Chain chain(3);
   alter(chain, kThick);
