@@ -6,7 +6,7 @@
 # Who this router is. The certificate holds its name, links, costs, capacities and prefixes.
 operator_key: operator.pub   # restart
 key: router.key              # restart; refused unless only its owner has access
-certificate: router.cert
+certificate: router.cert     # a mesh.roster beside it, if there is one, speeds up the start
 
 # The UDP socket for all links. "[::]:7475" takes both IPv4 and IPv6 on every address.
 listen: 192.0.2.1:7475       # restart, for another port

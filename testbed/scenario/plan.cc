@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "operator/authority.h"
 #include "scenario/load.h"
+#include "wire/roster.h"
 
 namespace tallymesh::scenario {
 namespace {
@@ -121,6 +122,13 @@ pb::Signed Plan::certificate(RouterId router, uint32_t generation) const {
   }
   if (node.customers) terms.prefixes.push_back(prefix_of(router));
   return issue_certificate(terms, operator_key_);
+}
+
+std::optional<pb::Signed> Plan::roster() const {
+  if (topology().size() < wire::Roster::kFewestRouters) return std::nullopt;
+  std::vector<pb::Signed> certificates;
+  for (const RouterId router : topology().ids()) certificates.push_back(certificate(router));
+  return wire::Roster::sign(certificates, operator_key_);
 }
 
 RouterConfig Plan::config(RouterId router, uint32_t generation) const {

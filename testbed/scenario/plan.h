@@ -29,6 +29,8 @@ class Plan {
   const crypto::SecretKey& operator_key() const { return operator_key_; }
   crypto::Secret key_seed(RouterId router, uint32_t generation = 1) const;
   pb::Signed certificate(RouterId router, uint32_t generation = 1) const;
+  // Of the first certificates, if `tally keygen` would write one for so many.
+  std::optional<pb::Signed> roster() const;
   RouterConfig config(RouterId router, uint32_t generation = 1) const;
   // Ends the router's keys before `generation`. `now` is true time. Like `tally pardon`, it upholds the convictions
   // that `asked` holds.

@@ -84,7 +84,8 @@ void Machine::boot() {
                   .now = monotonic_time(now_),
                   .wall_clock = true_time(now_) + clock_error_,
                   .stored = disk_.contents(),
-                  .is_whole = mark_ && Boot::is_mark_valid(*mark_, clock_error_)};
+                  .is_whole = mark_ && Boot::is_mark_valid(*mark_, clock_error_),
+                  .roster = world_.roster};
   if (!boot.is_whole) mark_.reset();
   if (world_.options.stages) custom_stage_ = world_.options.stages(plan, id_);
   has_custom_stage_ |= custom_stage_ != nullptr;

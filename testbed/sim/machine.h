@@ -18,6 +18,7 @@ struct Surroundings {
   Network network;
   std::vector<uint32_t> generations;  // of each router's key
   std::optional<Duration> start;      // the scenario's second 0, once routing has converged
+  std::shared_ptr<const wire::Roster> roster;
 };
 
 class Machine final : private Host {

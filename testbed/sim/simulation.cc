@@ -10,6 +10,7 @@
 #include "sim/director.h"
 #include "sim/shared_checks.h"
 #include "sim/workers.h"
+#include "wire/roster.h"
 
 namespace tallymesh::sim {
 namespace {
@@ -41,6 +42,8 @@ class Simulation::World {
         workers_(std::clamp<size_t>(options_.threads, 1, plan_.topology().size())) {
     for (const RouterId id : plan_.topology().ids())
       busiest_first_.push_back(&machines_.emplace_back(surroundings_, id));
+    if (const auto roster = plan_.roster())
+      surroundings_.roster = wire::Roster::open(*roster, plan_.operator_key().public_key());
     share_signature_checks();
     converge();
   }

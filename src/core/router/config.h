@@ -11,6 +11,10 @@
 
 namespace tallymesh {
 
+namespace wire {
+class Roster;
+}
+
 // Told apart by source address. Packets that match none belong to the customer "other".
 struct Customer {
   std::string name;
@@ -74,6 +78,7 @@ struct Boot {
   std::map<std::string, std::string> stored;  // what Host::store was given. Anything may be missing, old or damaged
   // The host's mark proves that `stored` has every write that was confirmed: see Host::mark_store.
   bool is_whole = false;
+  std::shared_ptr<const wire::Roster> roster;  // may be null
 };
 
 }  // namespace tallymesh

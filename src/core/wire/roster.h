@@ -1,0 +1,26 @@
+// All of a mesh's certificates under one signature of the operator's. A router that starts with it neither fetches nor
+// checks them one by one. It is only a cache: a certificate still enters the map with an advertisement that names its
+// serial, and any that the roster lacks is fetched. So an old roster does no harm.
+#pragma once
+
+#include "wire/certificate.h"
+
+namespace tallymesh::wire {
+
+class Roster {
+ public:
+  // A smaller mesh checks its certificates in a few milliseconds, and is spared the file.
+  static constexpr size_t kFewestRouters = 100;
+
+  static pb::Signed sign(const std::vector<pb::Signed>& certificates, const crypto::SecretKey& operator_key);
+  // Null unless the operator has signed it.
+  static std::shared_ptr<const Roster> open(const pb::Signed& envelope, const crypto::PublicKey& operator_key);
+
+  // May be null.
+  std::shared_ptr<const Certificate> find(RouterId router, uint32_t serial) const;
+
+ private:
+  std::vector<std::shared_ptr<const Certificate>> by_id_;
+};
+
+}  // namespace tallymesh::wire
