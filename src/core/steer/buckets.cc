@@ -27,6 +27,7 @@ Duration Buckets::measure(Instant now) {
   const Duration elapsed = std::max<Duration>(now - std::exchange(measured_, now), 1ms);
   const double rate = std::exchange(packets_, 0) / seconds(elapsed);
   rate_ += (rate - rate_) * seconds(elapsed) / seconds(elapsed + limits::kRecentTime);
+  bps_ = 0;
   for (Bucket& bucket : buckets_) {
     const double bps = 8 * static_cast<double>(std::exchange(bucket.bytes, 0)) / seconds(elapsed);
     if (bps > 0) bucket.last_used = now;
@@ -37,6 +38,7 @@ Duration Buckets::measure(Instant now) {
     }
     const double weight = std::max(1.0 / ++bucket.samples, seconds(elapsed) / seconds(elapsed + limits::kRecentTime));
     bucket.bps += weight * (bps - bucket.bps);
+    bps_ += bucket.bps;
   }
   return elapsed;
 }

@@ -64,6 +64,8 @@ class Buckets {
   bool has_news(Instant now) const { return packets_ >= limits::kFewPackets || now - measured_ > limits::kPriceLife; }
   // Returns the time since the last call.
   Duration measure(Instant now);
+  // Of all, when they were last measured.
+  double bps() const { return bps_; }
   bool is_thin() const { return rate_ < limits::kThinRate; }
   bool can_divide() const { return buckets_.size() < limits::kMostBuckets; }
   // No flow changes its route by this.
@@ -85,6 +87,7 @@ class Buckets {
   std::vector<Bucket> buckets_;
   uint32_t packets_ = 0;  // since they were last measured
   double rate_ = 0;       // packets a second
+  double bps_ = 0;
   uint8_t turn_ = 0;
   Instant measured_;
 };

@@ -41,6 +41,8 @@ class Planner {
   // Home, if that will do; else the cheapest route that is as safe; else, for one that starves, a riskier one. Nothing
   // if this round has no search left for it.
   std::optional<Route> candidate(const Bucket& bucket, const Route& home);
+  // A probe has taken up some of the room that this round's searches found.
+  void on_probe() { is_shared_taken_ = true; }
   bool is_better(const Route& route, const Bucket& bucket, const Route& home);
   // It must leave its route, but is too large for the best other one.
   bool fits_nowhere(const Bucket& bucket, const Route& best);
@@ -63,9 +65,12 @@ class Planner {
   routing::Avoid shunning(routing::Avoid avoid, double bps, const Route& current);
   bool is_way_out(const Route& route, const Bucket& bucket);
   std::optional<Route> safe_candidate(const Bucket& bucket);
+  bool needs_another_tree(const Bucket& bucket) const;
   bool may_risk(const Route& route, const Bucket& bucket);
   std::optional<Route> search(const Bucket& bucket, Standard standard);
   routing::Avoid priced(routing::Avoid avoid, double bps, const Route& current);
+  // What a search charges for a link beside its price.
+  double length(RouterId from, const routing::Edge& edge, uint64_t seed) const;
   // What a route costs beside its links' prices. It grows with both hops and certified cost.
   double distance(const Route& route) const;
   double distance(const routing::Edge& edge) const;
@@ -82,6 +87,8 @@ class Planner {
   double mean_cost_ = 1;
   double typical_bps_ = 0;
   size_t searches_left_ = 0;
+  size_t trees_left_ = 0;
+  bool is_shared_taken_ = false;
   std::optional<routing::Tree> shared_;                // for all of this round's small buckets
   std::map<std::pair<Route, Standard>, Route> found_;  // in this round
   std::optional<routing::Tree> unshunned_;             // for all that leave what is shunned in this second

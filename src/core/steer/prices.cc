@@ -10,6 +10,9 @@ using Fate = tally::Outcome::Fate;
 // Of a link that notes nothing.
 constexpr wire::OfferedLoad kQuiet{limits::kNotedLoad / 2, limits::kNotedLoad / 2};
 
+// Up to this load a link costs nothing, so a detour is filled before the next one is opened.
+constexpr double kPricedLoad = 0.85;
+
 double faded(Duration age, Duration half_life) { return std::exp2(-seconds(age) / seconds(half_life)); }
 
 bool crosses(const Route& route, RouterId from, RouterId to) {
@@ -40,22 +43,36 @@ double LossRate::sent(Instant now) const { return usual_.sent * faded(now - adde
 
 // Convex, so that several links with a little room are cheaper than one with none.
 double price_of(double load, double shortfall) {
-  if (load <= limits::kNotedLoad && shortfall == 0) return 0;
-  const double filled = std::max(0.0, load - limits::kNotedLoad) / (limits::kFullLoad - limits::kNotedLoad);
+  if (load <= kPricedLoad && shortfall == 0) return 0;
+  const double filled = std::max(0.0, load - kPricedLoad) / (limits::kFullLoad - kPricedLoad);
   const double delivered = (1 - shortfall) / std::max(1.0, load);
   return std::min(1.0, std::max(filled * filled, shortfall / limits::kFullLoss)) -
          limits::kFairness * std::log(delivered);
 }
 
 const Prices::Link* Prices::find(Hop hop) const {
-  const auto found = links_.find(hop);
-  return found != links_.end() && clock_.now() - found->second.heard < limits::kPriceLife ? &found->second : nullptr;
+  if (number(hop.first) >= links_.size()) return nullptr;
+  const std::vector<Link>& links = links_[number(hop.first)];
+  const auto found = std::ranges::find(links, hop.second, &Link::to);
+  return found != links.end() ? &*found : nullptr;
 }
 
-Prices::Link& Prices::enter(Hop hop) {
-  if (!find(hop)) links_[hop] = {.load = kQuiet};
-  Link& link = links_[hop];
-  link.heard = clock_.now();
+const Prices::Link* Prices::find_known(Hop hop) const {
+  const Link* link = find(hop);
+  return link && clock_.now() < link->known_until ? link : nullptr;
+}
+
+Prices::Link& Prices::entry(Hop hop) {
+  if (number(hop.first) >= links_.size()) links_.resize(number(hop.first) + 1);
+  std::vector<Link>& links = links_[number(hop.first)];
+  const auto found = std::ranges::find(links, hop.second, &Link::to);
+  return found != links.end() ? *found : links.emplace_back(Link{hop.second});
+}
+
+Prices::Link& Prices::learn(Hop hop) {
+  Link& link = entry(hop);
+  if (clock_.now() >= link.known_until) link = {.to = link.to, .used_until = link.used_until, .load = kQuiet};
+  link.known_until = clock_.now() + limits::kPriceLife;
   return link;
 }
 
@@ -63,11 +80,10 @@ void Prices::on_report(const Route& route, std::span<const wire::Note> notes) {
   for (size_t at = 0; at + 1 < route.size(); ++at) {
     const Hop hop{route[at], route[at + 1]};
     const auto note = std::ranges::find(notes, at, &wire::Note::position);
-    if (note != notes.end() && note->load.most() > 0) {
-      enter(hop).load = note->load;
-    } else if (const auto known = links_.find(hop); known != links_.end()) {
-      known->second.load = kQuiet;
-    }
+    const bool is_busy = note != notes.end() && note->load.most() > 0;
+    Link& link = is_busy ? learn(hop) : entry(hop);
+    link.load = is_busy ? note->load : kQuiet;
+    link.used_until = clock_.now() + limits::kRunIdle;
   }
 }
 
@@ -84,9 +100,9 @@ void Prices::on_outcomes(const Route& route, std::span<const tally::Outcome> out
   for (size_t at = 0; at + 1 < route.size(); ++at) {
     const Hop hop{route[at], route[at + 1]};
     const size_t lost = dropped[at] + anywhere;
-    if (lost > 0) enter(hop);
-    if (find(hop)) {
-      Link& link = links_[hop];
+    if (lost > 0) learn(hop);
+    if (find_known(hop)) {
+      Link& link = entry(hop);
       const double expected = static_cast<double>(offered) / std::max(1.0, link.load.most());
       link.shortfall.add(clock_.now(), expected, expected - static_cast<double>(offered) + static_cast<double>(lost));
     }
@@ -94,16 +110,18 @@ void Prices::on_outcomes(const Route& route, std::span<const tally::Outcome> out
   }
 }
 
+void Prices::on_probe(const Route& from, const Route& to, double bps) { add_load(to, from, bps); }
+
 void Prices::on_move(const Route& from, const Route& to, double bps) {
-  add_load(to, bps);
-  add_load(from, -bps);
+  add_load(to, from, bps);
+  add_load(from, to, -bps);
 }
 
-void Prices::add_load(const Route& route, double bps) {
+void Prices::add_load(const Route& route, const Route& except, double bps) {
   for (size_t at = 0; at + 1 < route.size(); ++at) {
     const routing::Edge* edge = topology_.edge(route[at], route[at + 1]);
-    if (!edge || edge->capacity_bps == 0) continue;
-    wire::OfferedLoad& load = enter({route[at], edge->to}).load;
+    if (!edge || edge->capacity_bps == 0 || crosses(except, route[at], edge->to)) continue;
+    wire::OfferedLoad& load = learn({route[at], edge->to}).load;
     load.recent += bps / edge->capacity_bps;
     load.usual += bps / edge->capacity_bps;
   }
@@ -112,12 +130,13 @@ void Prices::add_load(const Route& route, double bps) {
 void Prices::on_silence(const Route& probed, const Route& current) {
   for (size_t at = 0; at + 1 < probed.size(); ++at) {
     if (!crosses(current, probed[at], probed[at + 1]))
-      enter({probed[at], probed[at + 1]}).silent_until = clock_.now() + limits::kPriceLife;
+      learn({probed[at], probed[at + 1]}).silent_until = clock_.now() + limits::kPriceLife;
   }
 }
 
 void Prices::forget_stale() {
-  links_.erase_if([&](const auto& entry) { return clock_.now() - entry.second.heard >= limits::kPriceLife; });
+  for (std::vector<Link>& links : links_)
+    std::erase_if(links, [&](const Link& link) { return clock_.now() >= std::max(link.known_until, link.used_until); });
 }
 
 double Prices::load_with(const Link* link, const routing::Edge& edge, double bps, bool is_on_it) {
@@ -128,7 +147,7 @@ double Prices::load_with(const Link* link, const routing::Edge& edge, double bps
 }
 
 double Prices::of(RouterId from, const routing::Edge& edge, double bps, const Route& current) const {
-  const Link* link = find({from, edge.to});
+  const Link* link = find_known({from, edge.to});
   return price_of(load_with(link, edge, bps, crosses(current, from, edge.to)),
                   link ? link->shortfall.lasting(clock_.now()) : 0);
 }
@@ -147,14 +166,14 @@ double Prices::overflow(const Route& route, double bps, const Route& current) co
     const routing::Edge* edge = topology_.edge(route[at], route[at + 1]);
     if (!edge) continue;
     const bool is_on_it = crosses(current, route[at], edge->to);
-    left /= std::max(1.0, load_with(find({route[at], edge->to}), *edge, left * bps, is_on_it));
+    left /= std::max(1.0, load_with(find_known({route[at], edge->to}), *edge, left * bps, is_on_it));
   }
   return 1 - left;
 }
 
 bool Prices::has_room(RouterId from, const routing::Edge& edge, double bps, const Route& current) const {
   if (crosses(current, from, edge.to)) return true;
-  const Link* link = find({from, edge.to});
+  const Link* link = find_known({from, edge.to});
   const Instant now = clock_.now();
   if (link && (now < link->silent_until || link->shortfall.lasting(now) > limits::kToleratedLoss)) return false;
   return load_with(link, edge, bps, false) - kQuiet.usual <= 1 - limits::kNotedLoad;
@@ -167,11 +186,17 @@ bool Prices::has_room(const Route& route, double bps, const Route& current) cons
   });
 }
 
+bool Prices::is_in_use(RouterId from, RouterId to) const {
+  const Link* link = find({from, to});
+  return link && clock_.now() < link->used_until;
+}
+
 bool Prices::is_congested(LinkId link) const {
-  return std::ranges::any_of(std::array{find(link), find({link.second, link.first})}, [&](const Link* known) {
-    return known && known->load.recent > limits::kNotedLoad &&
-           (known->load.recent > 1 || known->shortfall.recent(clock_.now()) > 0);
-  });
+  return std::ranges::any_of(std::array{find_known(link), find_known({link.second, link.first})},
+                             [&](const Link* known) {
+                               return known && known->load.recent > limits::kNotedLoad &&
+                                      (known->load.recent > 1 || known->shortfall.recent(clock_.now()) > 0);
+                             });
 }
 
 }  // namespace tallymesh::steer

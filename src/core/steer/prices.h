@@ -6,7 +6,6 @@
 #pragma once
 
 #include "base/clock.h"
-#include "base/hash_map.h"
 #include "base/limits.h"
 #include "routing/topology.h"
 #include "tally/observer.h"
@@ -44,7 +43,8 @@ class Prices {
 
   void on_report(const Route& route, std::span<const wire::Note> notes);
   void on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
-  // Until the next reports show it, so that our next move counts this one.
+  // Both hold until the next reports, so that our next probes and moves do not count on the same room.
+  void on_probe(const Route& from, const Route& to, double bps);
   void on_move(const Route& from, const Route& to, double bps);
   // A probe has had no answer. Its links that `current` does not share then have no room, for as long as a note lasts.
   void on_silence(const Route& probed, const Route& current);
@@ -61,26 +61,32 @@ class Prices {
   bool has_room(RouterId from, const routing::Edge& edge, double bps, const Route& current) const;
   bool has_room(const Route& route, double bps, const Route& current) const;
 
+  // Whether a report has lately come back over it. Its routers then hold our segments already.
+  bool is_in_use(RouterId from, RouterId to) const;
   // Whether it has lately dropped our packets, or said that it is overloaded, in either direction.
   bool is_congested(LinkId link) const;
 
  private:
   using Hop = std::pair<RouterId, RouterId>;  // from, to
   struct Link {
+    RouterId to;
+    Instant used_until{};
+    Instant known_until{};  // the rest, which is kept only for links that are busy, or that we have just moved to
     wire::OfferedLoad load;
-    Instant heard{};
     LossRate shortfall;
     Instant silent_until{};
   };
 
   const Link* find(Hop hop) const;
-  Link& enter(Hop hop);
+  const Link* find_known(Hop hop) const;
+  Link& entry(Hop hop);
+  Link& learn(Hop hop);
   static double load_with(const Link* link, const routing::Edge& edge, double bps, bool is_on_it);
-  void add_load(const Route& route, double bps);
+  void add_load(const Route& route, const Route& except, double bps);
 
   const Clock& clock_;
   const routing::Topology& topology_;
-  HashMap<Hop, Link> links_;  // only those that are busy, or that we have just moved to
+  std::vector<std::vector<Link>> links_;  // by the router that they leave. A search asks for all, and few are here
 };
 
 }  // namespace tallymesh::steer

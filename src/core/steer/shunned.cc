@@ -3,6 +3,9 @@
 namespace tallymesh::steer {
 namespace {
 
+// Routers that are shunned, times routers in the mesh: all of 45, or 12 of 160. See journal/few-routes.md.
+constexpr size_t kMostShunnedWays = 2048;
+
 std::span<const RouterId> transit_of(const Route& route) {
   return route.size() > 2 ? std::span(route).subspan(1, route.size() - 2) : std::span<const RouterId>();
 }
@@ -22,11 +25,16 @@ void Shunned::forget_old(Instant now) {
   std::erase_if(doubts_, [&](const auto& entry) { return entry.second <= now; });
 }
 
-// Where very many say so, it is the mesh that is full. All its traffic would wander in search of room, and each new
-// route needs summaries, which full links cannot carry in time.
-bool Shunned::is_congested(RouterId router) const {
-  return table_.is_congested(router) && table_.congested().size() <= limits::kMostShunned;
+// Where many say so, it is the mesh that is full. All its traffic would wander in search of room, and each new route
+// needs summaries. The larger the mesh, the more routes cross each router, and so the fewer routers are shunned. But
+// the compromised ones alone can never be too many.
+bool Shunned::is_mesh_full() const {
+  const size_t congested = table_.congested().size();
+  return congested > limits::kMostShunned ||
+         (congested > certificate_.max_compromised && congested * table_.topology().size() > kMostShunnedWays);
 }
+
+bool Shunned::is_congested(RouterId router) const { return !is_mesh_full() && table_.is_congested(router); }
 
 size_t Shunned::congested_on(const Route& route) const {
   if (table_.observe_only()) return 0;

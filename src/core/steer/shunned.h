@@ -12,7 +12,7 @@ class Shunned {
  public:
   using Doubts = std::map<std::pair<RouterId, RouterId>, Instant>;  // by egress and router: until when
 
-  explicit Shunned(routing::RouteTable& table) : table_(table) {}
+  Shunned(const wire::Certificate& own, routing::RouteTable& table) : certificate_(own), table_(table) {}
 
   // For the traffic to this egress.
   void doubt(RouterId egress, RouterId router, Instant until);
@@ -32,10 +32,12 @@ class Shunned {
   void charge(routing::Avoid& avoid, const Route& present) const;
 
  private:
+  bool is_mesh_full() const;
   bool is_congested(RouterId router) const;
   bool is_in_doubt(RouterId egress, RouterId router) const;
   bool adds_doubt(const Route& route, const Route& present) const;
 
+  const wire::Certificate& certificate_;
   routing::RouteTable& table_;
   Doubts doubts_;
 };
