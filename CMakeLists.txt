@@ -26,7 +26,7 @@ tallymesh_library(src/operator tallymesh_router yaml-cpp nlohmann_json::nlohmann
 
 # One real router.
 tallymesh_library(src/daemon tallymesh_operator SQLite::SQLite3 spdlog::spdlog PkgConfig::prometheus PkgConfig::mnl
-                  PkgConfig::nftables Threads::Threads)
+                  PkgConfig::nftables PkgConfig::systemd Threads::Threads)
 target_compile_definitions(tallymesh_daemon PUBLIC TALLYMESH_VERSION="${PROJECT_VERSION}")
 # Asio picks its allocator by which headers came first, so one file would free() what another got from new.
 target_compile_definitions(tallymesh_daemon PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)

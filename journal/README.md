@@ -61,6 +61,7 @@ written, so they name mechanisms and files that are gone.
 | [line-rate.md](line-rate.md) | What 100 Gbit/s would need | Arithmetic, from the first version's costs |
 | [kernel-routes.md](kernel-routes.md) | Prefixes that fail over, and a full BGP table at the edge | Stands |
 | [routing-tables.md](routing-tables.md) | Following policy rules by asking the kernel, and not by copying them | Stands |
+| [ordinary-hosts.md](ordinary-hosts.md) | A firewall that is put back and not locked, source addresses, and slow and full disks | Stands |
 | [unnamed-wires.md](unnamed-wires.md) | Asking the operator where a wire cannot be told, and why the guessing stays elsewhere | Stands |
 | [offloads.md](offloads.md) | One TCP flow, and who may drop to keep its queue short | Stands |
 | [daemon.md](daemon.md) | When to wake, and what to believe of a disk | Stands |

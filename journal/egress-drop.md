@@ -42,6 +42,24 @@ The first guess, that what came during a pause is read within 40 ms, holds only 
 With the host's tenth, floods of 18 and 1,300 bytes still gave no verdict and failed no link, and a thin flow beside 200 heavy ones lost nothing. One of 200 packets/s beside 1,000 flows of 40 is a heavy one, and lost 84%.
 TCP is unharmed, with no packet dropped here. In two alternate runs one flow carried 2.3 and 2.3 Gbit/s before the drop, and 2.3 and 2.4 with it; 32 flows carried 2.6 and 2.7, and 2.6 and 2.8.
 
+## On a busy machine
+
+`test_flooded_egress.py` failed in about one run of four when the machine was busy: the egress's link "fell silent". Its events showed turns of one to three seconds. There were two causes.
+
+1. A turn ended, and answers to probes left, only after 256 deliveries, and the clock was read at every 32nd. An egress that drops nearly everything takes seconds to deliver so many.
+   Now each write to the device is timed. A turn ends once the host has had 20 ms of it, and a long read sends what waits every 20 ms. Neither depends on how many packets a datagram holds.
+   To end a turn by the clock alone was not built: a router that was only kept off its core would judge its neighbours with their answers unread.
+2. The host's tenth was of the clock's time. A router that gets a tenth of a core then gives the host all of it. It is now a tenth of the time that the thread runs, which is asked only while it drops.
+
+Runs that failed, all on the same two cores:
+
+| load | before | with 1 | with 1 and 2 |
+|---|---|---|---|
+| three such tests at once, and four busy loops | 9 of 9 | 0 of 9 | not run |
+| four tests, and eight busy loops | not run | 20 of 20 | 0 of 8 |
+
+The price is two readings of the clock for each system call that writes to the device. It was not measured.
+
 ## Edited tests
 
 For the host's tenth, the fixture of `AnEgressDrop` reports the time of each write. `BeginsWithinOneReadIfTheHostIsSlow` demanded that the next packet be dropped, and now demands 7 of the next 10, as the host has a burst of 2 ms.

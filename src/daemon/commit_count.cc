@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/limits.h"
+#include "daemon/sync_count.h"
 #include "operator/files.h"
 
 namespace tallymesh {
@@ -47,6 +48,7 @@ bool CommitCount::write(uint32_t commits, const Entries& spares) const {
 void CommitCount::sync() const {
   const Descriptor file(::open(file_.c_str(), O_RDONLY | O_CLOEXEC));
   if (file) ::fdatasync(file.get());
+  count_sync();
 }
 
 }  // namespace tallymesh

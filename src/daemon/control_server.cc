@@ -52,22 +52,23 @@ class Session : public std::enable_shared_from_this<Session> {
   std::string text_;
 };
 
-// A killed daemon leaves its socket behind, with no one listening.
-void remove_if_abandoned(asio::io_context& io, const std::string& path) {
-  if (!fs::is_socket(path)) return;
-  std::error_code error;
-  Local::socket(io).connect(path, error);
-  if (error == asio::error::connection_refused) fs::remove(path);
-}
-
 }  // namespace
+
+// A killed daemon leaves its socket behind, with no one listening.
+bool ControlServer::is_in_use(const fs::path& path) {
+  std::error_code error;
+  if (!fs::is_socket(path, error)) return false;
+  asio::io_context io;
+  Local::socket(io).connect(ShortPath(path).text(), error);
+  return error != asio::error::connection_refused;
+}
 
 ControlServer::ControlServer(asio::io_context& io, fs::path path, Handler handler)
     : path_(std::move(path)), handler_(std::move(handler)), acceptor_(io, Local()), pause_(io) {
   const std::string what = "make the control socket " + path_.string();
   fs::create_directories(path_.parent_path());
   const ShortPath name(path_);
-  remove_if_abandoned(io, name.text());
+  if (fs::is_socket(path_) && !is_in_use(path_)) fs::remove(path_);
   checked(::fchmod(acceptor_.native_handle(), 0600), what);  // before bind, so that it is never open to others
   const Local::endpoint endpoint(name.text());
   checked(::bind(acceptor_.native_handle(), endpoint.data(), endpoint.size()), what);

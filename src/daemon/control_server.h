@@ -20,6 +20,8 @@ class ControlServer {
   ControlServer(asio::io_context& io, std::filesystem::path path, Handler handler);
   ~ControlServer();
 
+  static bool is_in_use(const std::filesystem::path& path);
+
  private:
   void accept();
 

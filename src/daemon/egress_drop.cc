@@ -17,7 +17,6 @@ void EgressDrop::on_read(Instant now, Duration wait) {
 }
 
 void EgressDrop::on_time(Instant now) {
-  now_ = now;
   const Duration wait = now - came_;
   const bool is_late = wait > kLateInSocket;
   const bool has_gained = dropping_ == Dropped::kNone && wait <= wait_then_ - kLeastGain;
@@ -28,6 +27,8 @@ void EgressDrop::on_time(Instant now) {
   dropping_ = late_since_ < now - 3 * kLastingLateness ? Dropped::kAll
               : late_since_ < now - kLastingLateness   ? Dropped::kHeavyFlows
                                                        : Dropped::kNone;
+  // On a busy machine, a tenth of the clock's time may be all that the router gets.
+  if (is_dropping()) ran_ = processor_time_ ? Instant(processor_time_()) : now;
   is_counting_ = last_late_ > now - kFlowMemory;
   if (all_packets_ > 0 && halvings_.due(now)) halve_counts();
 }
@@ -39,7 +40,7 @@ bool EgressDrop::count_and_judge(uint32_t flow) {
   flows_ += packets++ == 0;
   const bool is_heavy = 2 * packets * flows_ > ++all_packets_;  // over half of the mean
   const bool is_spared = dropping_ == Dropped::kNone || (dropping_ == Dropped::kHeavyFlows && !is_heavy);
-  const bool drops = !is_spared && !host_microseconds_.has_room(now_);
+  const bool drops = !is_spared && !host_microseconds_.has_room(ran_);
   dropped_ += drops;
   return drops;
 }

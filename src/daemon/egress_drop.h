@@ -3,7 +3,7 @@
 // To hand the kernel a packet costs several times what the mesh spent on it. Left alone, the socket becomes a queue
 // with no loss notes: receipts and probes wait in it, and sound links look lossy or dead. So the excess is dropped
 // here, after the audit has ticked it off, where it needs no excuse. Thin flows are spared, as they are not the cause.
-// Nor may the host be, as when transit fills the processor: so it can always have a tenth of the time.
+// Nor may the host be, as when transit fills the processor: so it can always have a tenth of the router's time.
 #pragma once
 
 #include <array>
@@ -14,6 +14,9 @@ namespace tallymesh {
 
 class EgressDrop {
  public:
+  // `processor_time` is how long this thread has run. Without it, it is taken to run all the time.
+  explicit EgressDrop(Duration (*processor_time)() = nullptr) : processor_time_(processor_time) {}
+
   // After each read of the socket: for how long the last datagram had waited there, or 0 if it was emptied.
   void on_read(Instant now, Duration wait);
   // After each write, since the host may take long over the packets of one read.
@@ -31,9 +34,10 @@ class EgressDrop {
   bool count_and_judge(uint32_t flow);
   void halve_counts();
 
+  Duration (*processor_time_)();
   Dropped dropping_ = Dropped::kNone;
   Budget host_microseconds_{100'000, 2'000};
-  Instant now_{};
+  Instant ran_{};                        // a clock that stands while the thread is off its core
   Instant came_{};                       // to the socket: what was read last
   Instant late_since_ = Instant::max();  // without gaining
   Duration wait_then_{};

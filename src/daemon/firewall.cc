@@ -1,17 +1,26 @@
 #include "daemon/firewall.h"
 
 #include <fmt/format.h>
+#include <net/if.h>
+
+#include <fstream>
+
+#include "daemon/netlink.h"
+#include "operator/json.h"
 
 namespace tallymesh {
 namespace {
 
-// To add the table first lets it be deleted, so that one transaction either makes or replaces it.
 // Sources are checked before routing, where the kernel already answers some packets with errors. An error is itself
 // never answered, and may honestly come from any address. Only a bad hop-by-hop option is answered before every hook.
 //
 // A packet for a customer may have a source that this host would reach by a wire, as by its default route. It passes,
 // but that source is noted, and nothing from customers goes there: an answer may come from any of their addresses.
 // If there is no room to note it, the packet is dropped. What passes from one wire to another is no answer.
+//
+// For IPv4, `fib` finds a route even if the kernel passes it over because its port has no carrier. So while some
+// port has none, a source also counts as reached through the mesh if the host has just sent there that way, or
+// admit_detours() finds that it would.
 //
 // No link runs through the mesh: it would seem up without a wire, and carry its own datagrams. They are stopped both
 // where they would enter, and where they would arrive, since another router's host may have routed them in.
@@ -20,12 +29,17 @@ namespace {
 // that: not a customer whose source is translated, wrapped or forged, nor one whom the kernel answers. It would give
 // a SYN-ACK the listener's mark, and its answer to a stray segment that segment's.
 constexpr std::string_view kRules = R"(
-table inet {table} {{ flags owner; }}
-delete table inet {table}
 table inet {table} {{
-  flags owner
   set strangers4 {{ type ipv4_addr; {noted} }}
   set strangers6 {{ type ipv6_addr; {noted} }}
+  set unreached {{ type ipv4_addr . ipv4_addr; flags dynamic, timeout; timeout 2s; size 1024; }}
+  set detoured {{ type ipv4_addr . ipv4_addr; flags dynamic, timeout; timeout 3s; size 65536; }}
+  set may_be_a_detour {{ type ifname; }}
+  chain from_elsewhere {{
+    update @unreached {{ ip saddr . ip daddr }}
+    ip saddr . ip daddr @detoured accept
+    counter drop comment "its source is not reached through the mesh"
+  }}
   chain answered_by_a_wire {{
     fib daddr type unicast update @strangers4 {{ ip saddr }} accept
     fib daddr type unicast update @strangers6 {{ ip6 saddr }} accept
@@ -47,7 +61,7 @@ table inet {table} {{
     iifname != "{tun}" accept
     icmp type {{ destination-unreachable, time-exceeded, parameter-problem }} accept
     icmpv6 type {{ destination-unreachable, packet-too-big, time-exceeded, parameter-problem }} accept
-    fib daddr type local fib saddr . iif oif missing counter drop comment "its source is not reached through the mesh"
+    fib daddr type local fib saddr . iif oif missing jump from_elsewhere
   }}
   chain onward {{
     type filter hook forward priority filter - 1
@@ -67,20 +81,23 @@ table inet {table} {{
   }}
   chain from_this_host {{
     type filter hook output priority filter - 1
+    oifname @may_be_a_detour update @detoured {{ ip daddr . ip saddr }}
+  }}
+  chain clear_mark {{
+    {clearing}
   }}
   chain past_the_hosts_filters {{
     type filter hook input priority 1000
     meta l4proto != tcp accept
-    ip dscp cs6 ip dscp set cs0
-    ip6 dscp cs6 ip6 dscp set cs0
+    ip dscp cs6 jump clear_mark
+    ip6 dscp cs6 jump clear_mark
   }}
   chain in_this_hosts_name {{
     tcp flags & (syn | ack) != syn | ack meta skuid >= 0 accept
     meta l4proto udp meta skuid >= 0 accept
     meta l4proto != {{ tcp, udp }} accept
     fib saddr type != local accept
-    ip dscp set cs0
-    ip6 dscp set cs0
+    jump clear_mark
   }}
   chain into_the_mesh {{
     type filter hook postrouting priority 1000
@@ -117,22 +134,80 @@ std::string match_listener(const wire::Address& listen, std::string_view end) {
   return fmt::format("{} {} {}", wire::is_ipv4(listen) ? "ip" : "ip6", end, to_text(listen));
 }
 
-}  // namespace
-
-void Firewall::install(const FirewallPolicy& policy, const Wires::Names& wires) {
-  const std::string table = (is_trial_ ? "trial_" : "tallymesh_") + policy.tun;
+std::string firewall_rules(const std::string& table, const FirewallPolicy& policy, const Wires::Names& wires,
+                           bool clears_marks) {
   std::string onto_wires;
   for (const std::string& device : wires) onto_wires += fmt::format(kWireRules, table, device);
   std::string about_neighbors;
   for (const auto& [name, endpoint] : policy.neighbors) about_neighbors += rule_for_errors_about(endpoint.address);
-  const std::string rules = fmt::format(
-      kRules, fmt::arg("table", table), fmt::arg("tun", policy.tun), fmt::arg("onto_wires", onto_wires),
-      fmt::arg("about_neighbors", about_neighbors), fmt::arg("noted", kNoted), fmt::arg("port", policy.listen.port),
-      fmt::arg("to_listener", match_listener(policy.listen.address, "daddr")),
-      fmt::arg("from_listener", match_listener(policy.listen.address, "saddr")));
-  if (rules == installed_) return;
-  nftables_.run(rules, "install the firewall for " + policy.tun);
-  installed_ = rules;
+  return fmt::format(kRules, fmt::arg("clearing", clears_marks ? "ip dscp set cs0; ip6 dscp set cs0" : ""),
+                     fmt::arg("table", table), fmt::arg("tun", policy.tun), fmt::arg("onto_wires", onto_wires),
+                     fmt::arg("about_neighbors", about_neighbors), fmt::arg("noted", kNoted),
+                     fmt::arg("port", policy.listen.port),
+                     fmt::arg("to_listener", match_listener(policy.listen.address, "daddr")),
+                     fmt::arg("from_listener", match_listener(policy.listen.address, "saddr")));
+}
+
+bool is_in_user_namespace() {
+  uint32_t inside = 0;
+  uint32_t outside = 0;
+  uint32_t users = 0;
+  return (std::ifstream("/proc/self/uid_map") >> inside >> outside >> users) && users != UINT32_MAX;
+}
+
+// Recent kernels let no rule change a packet in a user namespace.
+bool may_clear_marks() try {
+  if (is_in_user_namespace()) Nftables(/*is_trial=*/true).run("table inet trial { chain c { ip dscp set cs0; }; }", "");
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+}  // namespace
+
+std::string Firewall::shortcoming() {
+  if (may_clear_marks()) return "";
+  return "in this container the firewall may not clear the mark CS6, so on a full link others can crowd out the host's "
+         "BGP";
+}
+
+Firewall::Firewall(const std::string& tun)
+    : table_("tallymesh_" + tun, "install the firewall for " + tun), clears_marks_(may_clear_marks()) {}
+
+void Firewall::install(const FirewallPolicy& policy, const Wires::Names& wires) {
+  table_.set(firewall_rules(table_.name(), policy, wires, clears_marks_));
+}
+
+void Firewall::try_out(const FirewallPolicy& policy, const Wires::Names& wires) {
+  Nftables(/*is_trial=*/true)
+      .run(firewall_rules("trial_" + policy.tun, policy, wires, may_clear_marks()),
+           "install the firewall for " + policy.tun);
+}
+
+void Firewall::admit_detours(const FirewallPolicy& policy, const std::vector<Interface>& interfaces) try {
+  Wires::Names without_carrier;
+  for (const Interface& one : interfaces) {
+    if (!one.is_running) without_carrier.insert(one.device);
+  }
+  if (std::exchange(without_carrier_, without_carrier) != without_carrier)
+    table_.run(fmt::format("flush set inet {0} may_be_a_detour; flush set inet {0} detoured", table_.name()));
+  if (without_carrier.empty()) return;
+  table_.run(fmt::format("add element inet {} may_be_a_detour {{ \"{}\" }}\n{}", table_.name(), policy.tun,
+                         detours_by(::if_nametoindex(policy.tun.c_str()))));
+} catch (const std::runtime_error&) {
+  return;  // the table has just been flushed, and its sets with it
+}
+
+// The commands that admit them.
+std::string Firewall::detours_by(unsigned device) {
+  const Json listed = Json::parse(table_.run(fmt::format("list set inet {} unreached", table_.name())));
+  std::string commands;
+  for (const Json& element : listed.at("nftables").back().at("set").value("elem", Json::array())) {
+    const std::array<std::string, 2> pair = element.at("elem").at("val").at("concat");
+    if (device_towards(parse_address(pair[0]).value(), parse_address(pair[1]).value()) != device) continue;
+    commands += fmt::format("add element inet {} detoured {{ {} . {} }}\n", table_.name(), pair[0], pair[1]);
+  }
+  return commands;
 }
 
 }  // namespace tallymesh

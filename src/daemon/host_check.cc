@@ -87,12 +87,8 @@ void check_underlay_device(const std::string& device, std::vector<std::string>& 
 void check_firewall(const DaemonConfig& config, std::vector<std::string>& warnings) {
   for (const std::string& device : config.underlay_devices.value_or(std::vector<std::string>()))
     check_underlay_device(device, warnings);
-  const FirewallPolicy policy(config);
-  try {
-    if (::geteuid() == 0) Firewall(/*is_trial=*/true).install(policy, Wires().look(policy, read_interfaces()).devices);
-  } catch (const std::runtime_error& error) {
-    warnings.push_back(std::string(error.what()) + ". tallyd will not start without it");
-  }
+  if (::geteuid() != 0) return;
+  if (const std::string lack = Firewall::shortcoming(); !lack.empty()) warnings.push_back(lack);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <asio/post.hpp>
 
+#include "daemon/source_addresses.h"
+
 namespace tallymesh {
 namespace {
 
@@ -13,6 +15,7 @@ bool is_dormant(const wire::Address& address) { return !wire::is_ipv4(address) &
 
 HostGuard::HostGuard(asio::io_context& loop, const DaemonConfig& config, Alarm alarm, Sessions sessions)
     : loop_(loop), alarm_(std::move(alarm)), sessions_(std::move(sessions)), policy_(config), own_(look().own) {
+  if (const std::string lack = Firewall::shortcoming(); !lack.empty()) asio::post(loop_, std::bind(alarm_, lack));
   keep_looking();
 }
 
@@ -25,9 +28,11 @@ HostGuard::Seen HostGuard::look() {
   const Wires::Found wires = wires_.look(policy_, interfaces, std::exchange(in_session_, {}));
   wires_.save(policy_);
   firewall_.install(policy_, wires.devices);
+  firewall_.admit_detours(policy_, interfaces);
+  lend_source_addresses(policy_.tun, policy_.prefixes, interfaces);
   Addresses own;
   for (const Interface& one : interfaces) {
-    if (is_dormant(one.address)) continue;
+    if (is_dormant(one.address) || is_lent_to(policy_.tun, one)) continue;
     const bool has_whole_subnet = one.is_loopback && wire::is_ipv4(one.address);
     own.insert(has_whole_subnet ? one.subnet : wire::Prefix{one.address, 128}, true);
   }

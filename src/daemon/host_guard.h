@@ -1,5 +1,5 @@
-// Keeps the firewall, and the list of this host's own addresses, in step with its devices. Both can wait for the
-// kernel's locks, so a thread of its own does it.
+// Keeps the firewall, the TUN device's addresses and the list of this host's own addresses, in step with its devices.
+// Both can wait for the kernel's locks, so a thread of its own does it.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -22,6 +22,7 @@ class HostGuard {
 
   void reconfigure(const DaemonConfig& config);
   bool is_own(const wire::Address& address) const { return own_.find(address).has_value(); }
+  bool is_firewall_in_force() const { return firewall_.is_in_force(); }
   // One for each neighbour whose wire the operator has yet to name.
   void add_faults(std::vector<UnderlayFault>& faults) const;
 
@@ -43,7 +44,7 @@ class HostGuard {
   FirewallPolicy policy_;  // these five are the thread's
   Wires::Names in_session_;
   Wires wires_;
-  Firewall firewall_;
+  Firewall firewall_{policy_.tun};
   bool is_failing_ = false;
   Addresses own_;
   Wires::Doubts doubts_;

@@ -39,7 +39,9 @@ std::vector<Interface> read_interfaces() {
                           .subnet = assigned->subnet,
                           .is_loopback = (device.flags & IFF_LOOPBACK) != 0,
                           .has_arp = (device.flags & IFF_NOARP) == 0,
-                          .is_running = (device.flags & IFF_RUNNING) != 0});
+                          .is_running = (device.flags & IFF_RUNNING) != 0,
+                          .is_tentative = assigned->is_tentative,
+                          .metric = assigned->metric});
   };
   dump_from_kernel(RTM_GETADDR, sizeof(ifaddrmsg), note, "read this host's addresses");
   return interfaces;

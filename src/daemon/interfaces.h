@@ -16,6 +16,8 @@ struct Interface {
   bool is_loopback = false;
   bool has_arp = false;  // or neighbour discovery
   bool is_running = false;
+  bool is_tentative = false;  // another host may have it
+  uint32_t metric = 0;
 
   bool adjoins(const wire::Address& other) const { return wire::Prefix::covering(other, subnet.length) == subnet; }
 };

@@ -13,6 +13,7 @@
 #include "daemon/daemon.h"
 #include "daemon/early_drop.h"
 #include "daemon/egress_drop.h"
+#include "daemon/firewall_gate.h"
 #include "daemon/host_guard.h"
 #include "daemon/metrics.h"
 #include "daemon/neighbors.h"
@@ -21,6 +22,7 @@
 #include "daemon/route_follower.h"
 #include "daemon/scrape_server.h"
 #include "daemon/store.h"
+#include "daemon/systemd.h"
 #include "daemon/table_choice.h"
 #include "daemon/tun.h"
 #include "daemon/turns.h"
@@ -48,6 +50,7 @@ class Daemon::Loop final : private Host {
   Instant turn();
   bool read_socket();
   bool read_tun();
+  void give_to_host(Bytes packet);
   void on_written(Instant began, Instant ended);
   void flush();
   void save_new_evidence();
@@ -92,9 +95,10 @@ class Daemon::Loop final : private Host {
   std::optional<UnderlayWatch> underlay_;
   std::optional<Tun> tun_;
   std::optional<HostGuard> guard_;
+  FirewallGate gate_{[this] { return guard_->is_firewall_in_force(); }, [this](Bytes packet) { give_to_host(packet); }};
   std::optional<Departures> departures_;
   EarlyDrop early_drop_;
-  EgressDrop egress_drop_;
+  EgressDrop egress_drop_{thread_time};
   KernelRoutes kernel_routes_;
   std::optional<NextHopLog> next_hop_log_;
   std::optional<TableChoice> tables_;
@@ -113,6 +117,7 @@ class Daemon::Loop final : private Host {
   Duration hosts_time_in_turn_{};
   bool store_failing_ = false;
   bool reload_failed_ = false;
+  Watchdog watchdog_;
   Turns turns_;
   Reloader reloader_;
   std::optional<ControlServer> control_;

@@ -76,6 +76,7 @@ ProcessStatus Daemon::Loop::process() const {
   if (tun_) tun_->count_drops(process.kernel_drops);
   if (tun_) process.kernel_drops["early_drop"] = early_drop_.dropped();
   if (tun_) process.kernel_drops["egress_drop"] = egress_drop_.dropped();
+  if (tun_) process.kernel_drops["firewall_missing"] = gate_.dropped();
   if (tun_) process.kernel_drops["unfit_for_host"] = unfit_for_host_;
   if (tun_) process.kernel_drops["routes_unread"] = before_routes_;
   if (tun_) process.kernel_drops["table_unknown"] = tables_->refused();

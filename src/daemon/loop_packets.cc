@@ -25,6 +25,7 @@ Instant Daemon::Loop::turn() {
   flush();
   if (underlay_) underlay_->poll(now_, [this] { return router_->status(Router::Detail::kBrief); });
   save_new_evidence();
+  watchdog_.on_turn(now_);
   if (!socket_empty || !tun_empty) return now_;
   // With a TCP flow's whole window in a queue, nothing else would wake us.
   const bool hurries = config_.batch == 0us && router_->has_backlog();
@@ -39,6 +40,7 @@ bool Daemon::Loop::read_socket() {
   for (size_t bytes = 0; bytes < kBytesPerTurn;) {
     now_ = read_clock();
     const auto batch = socket_.receive();
+    gate_.on_read();
     if (tun_) egress_drop_.on_read(now_, socket_.was_emptied() ? 0s : socket_.last_wait());
     for (const auto& [datagram, from] : batch) {
       bytes += datagram.size() + kDatagramOverhead;
@@ -81,6 +83,7 @@ bool Daemon::Loop::read_tun() {
 void Daemon::Loop::flush() {
   socket_.flush(departures_ ? &*departures_ : nullptr);
   if (!tun_) return;
+  gate_.release();
   tun_->flush();
   const auto sample = departures_->collect();
   const auto neighbor = sample ? neighbors_.at(sample->to) : std::nullopt;
@@ -100,11 +103,14 @@ void Daemon::Loop::transmit(RouterId neighbor, Bytes datagram) {
   if (underlay_) underlay_->on_send(*endpoint, datagram.size());
 }
 
+void Daemon::Loop::deliver(Bytes packet) {
+  if (wrapper_.on_deliver(packet) && tun_) gate_.pass(packet);
+}
+
 // Any router can send anything here. The kernel would take a link-local source for a neighbour, and obey its router
 // advertisements. And what it forwards to a neighbour's own address fills that link's wire, past its queue, even on a
 // device that the firewall must leave open for customers.
-void Daemon::Loop::deliver(Bytes packet) {
-  if (!wrapper_.on_deliver(packet) || !tun_) return;
+void Daemon::Loop::give_to_host(Bytes packet) {
   const auto header = wire::IpHeader::parse(packet);
   if (!header || is_link_local(header->source) || neighbors_.has(header->destination)) return void(++unfit_for_host_);
   if (!egress_drop_.drops(header->flow)) tun_->write(packet);
@@ -115,6 +121,7 @@ void Daemon::Loop::on_written(Instant began, Instant ended) {
   hosts_time_in_turn_ += ended - began;
   if (egress_drop_.is_dropping()) egress_drop_.on_written(ended - began);
   egress_drop_.on_time(ended);
+  gate_.on_time(ended);
 }
 
 wire::NextHops Daemon::Loop::next_hops(const wire::IpHeader& header) {

@@ -6,6 +6,7 @@
 #include "daemon/daemon.h"
 #include "daemon/host_check.h"
 #include "daemon/log.h"
+#include "daemon/start_check.h"
 
 namespace tallymesh {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 void check(const std::string& file) {
   const DaemonConfig config = read_daemon_config(file);
   require_known_wires(file, config);
+  require_startable(config);
   fmt::print("{} is valid: {} neighbours, packets of up to {} bytes{}\n", file, config.neighbors.size(),
              customer_mtu(config.router.datagram_bytes), config.router.observe_only ? ", observe only" : "");
   for (const std::string& warning : check_host(config)) fmt::print(stderr, "warning: {}\n", warning);

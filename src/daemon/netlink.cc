@@ -2,16 +2,19 @@
 
 #include <libmnl/libmnl.h>
 #include <linux/fib_rules.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
 #include <linux/rtnetlink.h>
 
 #include "base/codec.h"
 #include "daemon/rtnetlink.h"
+#include "operator/endpoint.h"
 #include "operator/files.h"
 
 namespace tallymesh {
 namespace {
 
-Descriptor open_rtnetlink() { return Descriptor(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE)); }
+Descriptor open_netlink(int protocol) { return Descriptor(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, protocol)); }
 
 nlmsghdr* begin_request(Buffer& bytes, uint16_t type, uint16_t flags) {
   nlmsghdr* request = mnl_nlmsg_put_header(bytes.data());
@@ -21,10 +24,27 @@ nlmsghdr* begin_request(Buffer& bytes, uint16_t type, uint16_t flags) {
 }
 
 // Sends the request that is in `bytes`, and reads the answer into them. Empty if that fails.
-Bytes exchange_with_kernel(Buffer& bytes) {
-  const Descriptor socket = open_rtnetlink();
+Bytes exchange_with_kernel(Buffer& bytes, int protocol = NETLINK_ROUTE) {
+  const Descriptor socket = open_netlink(protocol);
   if (::send(socket.get(), bytes.data(), load<nlmsghdr>(bytes.data()).nlmsg_len, 0) < 0) return {};
   return Bytes(bytes).first(std::max<ssize_t>(0, ::recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT)));
+}
+
+int change_address(uint16_t type, uint16_t flags, unsigned device, const wire::Address& address) {
+  const bool is_ipv4 = wire::is_ipv4(address);
+  const Bytes value = Bytes(address).last(is_ipv4 ? 4 : 16);
+  Buffer bytes(1024);
+  nlmsghdr* request = begin_request(bytes, type, flags | NLM_F_ACK);
+  auto& header = *static_cast<ifaddrmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(ifaddrmsg)));
+  header.ifa_family = is_ipv4 ? AF_INET : AF_INET6;
+  header.ifa_prefixlen = 8 * value.size();
+  header.ifa_scope = is_loopback(address) ? RT_SCOPE_HOST : RT_SCOPE_UNIVERSE;
+  header.ifa_index = device;
+  mnl_attr_put(request, IFA_LOCAL, value.size(), value.data());
+  mnl_attr_put_u32(request, IFA_FLAGS, IFA_F_NOPREFIXROUTE);
+  mnl_attr_put_u32(request, IFA_RT_PRIORITY, kAddressMetric);
+  const Bytes answer = exchange_with_kernel(bytes);
+  return answer.empty() ? -1 : visit_messages(answer, [](const nlmsghdr&) {});
 }
 
 }  // namespace
@@ -47,7 +67,7 @@ bool overlook_interruption(void* messages, int size) {
 }
 
 void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& visit, const std::string& what) {
-  const Descriptor socket = open_rtnetlink();
+  const Descriptor socket = open_netlink(NETLINK_ROUTE);
   checked(socket.get(), what);
   Buffer bytes(32 << 10);  // the most that the kernel puts into one read
   nlmsghdr* request = begin_request(bytes, type, NLM_F_DUMP);
@@ -71,15 +91,20 @@ bool has_rules_for_other_tables() {
   return has_any;
 }
 
-void add_ipv4_address(unsigned device, const std::array<uint8_t, 4>& address, const std::string& what) {
+void add_address(unsigned device, const wire::Address& address, const std::string& what) {
+  if (change_address(RTM_NEWADDR, NLM_F_CREATE | NLM_F_EXCL, device, address) < 0 && errno != EEXIST) checked(-1, what);
+}
+
+void remove_address(unsigned device, const wire::Address& address, const std::string& what) {
+  checked(change_address(RTM_DELADDR, 0, device, address), what);
+}
+
+uint16_t ruleset_generation() {
   Buffer bytes(1024);
-  nlmsghdr* request = begin_request(bytes, RTM_NEWADDR, NLM_F_CREATE | NLM_F_EXCL | NLM_F_ACK);
-  *static_cast<ifaddrmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(ifaddrmsg))) = {
-      .ifa_family = AF_INET, .ifa_prefixlen = 32, .ifa_scope = RT_SCOPE_HOST, .ifa_index = device};
-  mnl_attr_put(request, IFA_LOCAL, address.size(), address.data());
-  const Bytes answer = exchange_with_kernel(bytes);
-  const int result = answer.empty() ? -1 : visit_messages(answer, [](const nlmsghdr&) {});
-  if (result < 0 && errno != EEXIST) checked(result, what);
+  nlmsghdr* request = begin_request(bytes, NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETGEN, 0);
+  const auto* header = static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(nfgenmsg)));
+  exchange_with_kernel(bytes, NETLINK_NETFILTER);
+  return be16toh(header->res_id);
 }
 
 unsigned device_towards(const wire::Address& destination, const wire::Address& source) {

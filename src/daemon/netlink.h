@@ -24,8 +24,15 @@ void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& vi
 // Whether a policy rule leads to a table that a host has none for by default. Throws std::system_error.
 bool has_rules_for_other_tables();
 
-// Of the scope `host`. One that is there already stays. Throws std::system_error, about `what`.
-void add_ipv4_address(unsigned device, const std::array<uint8_t, 4>& address, const std::string& what);
+// Marks the addresses that tallyd has added.
+inline constexpr uint32_t kAddressMetric = 2048;
+
+// A single address, with no route. One that is there already stays. Both throw std::system_error, about `what`.
+void add_address(unsigned device, const wire::Address& address, const std::string& what);
+void remove_address(unsigned device, const wire::Address& address, const std::string& what);
+
+// It rises by one with each transaction that changes nftables' ruleset.
+uint16_t ruleset_generation();
 
 // The index of the device by which this host would now send there, or 0. A source of zeros is left to the kernel.
 // It takes no lock.

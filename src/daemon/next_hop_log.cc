@@ -13,7 +13,6 @@ namespace {
 // be noted must not pass, or it would be taken for another of the same addresses.
 constexpr std::string_view kLogRules = R"(
 table inet {table} {{
-  flags owner
   set taken4 {{ type ipv4_addr . ipv4_addr . ipv4_addr; flags dynamic, timeout; timeout 1s; size 1048576; }}
   set taken6 {{ type ipv6_addr . ipv6_addr . ipv6_addr; flags dynamic, timeout; timeout 1s; size 1048576; }}
   chain into_the_mesh {{
@@ -47,16 +46,14 @@ void put_key(nlmsghdr* message, const wire::IpHeader& header, const wire::Addres
 
 NextHopLog::NextHopLog(std::string tun)
     : tun_(std::move(tun)),
-      table_("next_hops_" + tun_),
+      table_("next_hops_" + tun_, "have the kernel note its next hops into " + tun_),
       socket_(
           checked(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_NETFILTER), "use nftables")) {}
 
 void NextHopLog::keep(bool is_wanted) {
-  if (is_wanted == is_kept_) return;
+  if (is_wanted && is_kept_) return;
   is_kept_ = false;  // the kernel is long in answering a deletion
-  nftables_.run(is_wanted ? fmt::format(kLogRules, fmt::arg("table", table_), fmt::arg("tun", tun_))
-                          : "delete table inet " + table_,
-                "have the kernel note its next hops into " + tun_);
+  table_.set(is_wanted ? fmt::format(kLogRules, fmt::arg("table", table_.name()), fmt::arg("tun", tun_)) : "");
   is_kept_ = is_wanted;
 }
 
@@ -67,7 +64,7 @@ bool NextHopLog::has(const wire::IpHeader& header, const wire::Address& next_hop
   message->nlmsg_type = nftables_message(NFT_MSG_GETSETELEM);
   message->nlmsg_flags = NLM_F_REQUEST;
   static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(message, sizeof(nfgenmsg)))->nfgen_family = NFPROTO_INET;
-  mnl_attr_put_strz(message, NFTA_SET_ELEM_LIST_TABLE, table_.c_str());
+  mnl_attr_put_strz(message, NFTA_SET_ELEM_LIST_TABLE, table_.name().c_str());
   mnl_attr_put_strz(message, NFTA_SET_ELEM_LIST_SET, wire::is_ipv4(header.destination) ? "taken4" : "taken6");
   put_key(message, header, next_hop);
   return ::send(socket_.get(), message, message->nlmsg_len, 0) > 0 &&

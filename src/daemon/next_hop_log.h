@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "daemon/nftables.h"
+#include "daemon/kept_table.h"
 #include "operator/files.h"
 #include "wire/ip.h"
 
@@ -24,8 +24,7 @@ class NextHopLog {
 
  private:
   std::string tun_;
-  std::string table_;
-  Nftables nftables_;
+  KeptTable table_;
   std::atomic<bool> is_kept_ = false;
   Descriptor socket_;
 };

@@ -30,12 +30,14 @@ void free_nft_context(nft_ctx* context) {
 
 Nftables::Nftables(bool is_trial) : context_(new_nft_context(), free_nft_context) {
   nft_ctx_set_dry_run(context_.get(), is_trial);
+  nft_ctx_output_set_flags(context_.get(), NFT_CTX_OUTPUT_JSON);
+  nft_ctx_buffer_output(context_.get());
   nft_ctx_buffer_error(context_.get());
 }
 
-void Nftables::run(const std::string& commands, const std::string& what) {
+std::string Nftables::run(const std::string& commands, const std::string& what) {
   const std::lock_guard lock(nftables_mutex);
-  if (nft_run_cmd_from_buffer(context_.get(), commands.c_str()) == 0) return;
+  if (nft_run_cmd_from_buffer(context_.get(), commands.c_str()) == 0) return nft_ctx_get_output_buffer(context_.get());
   const std::string_view why = nft_ctx_get_error_buffer(context_.get());
   throw std::runtime_error(
       fmt::format("cannot {}, which needs CAP_NET_ADMIN and nftables: {}", what, why.substr(0, why.find('\n'))));

@@ -1,4 +1,4 @@
-// Runs nftables commands. A table with `flags owner` belongs to the object that made it, and goes with it.
+// Runs nftables commands.
 #pragma once
 
 #include <memory>
@@ -14,7 +14,8 @@ class Nftables {
   explicit Nftables(bool is_trial = false);
 
   // All of them or none. Throws std::runtime_error, saying that `what` could not be done.
-  void run(const std::string& commands, const std::string& what);
+  // Returns what they list, as JSON.
+  std::string run(const std::string& commands, const std::string& what);
 
  private:
   std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> context_;

@@ -48,4 +48,10 @@ Json to_json(const ProcessStatus& process) {
           {"reload_failed", process.reload_failed}};
 }
 
+Duration thread_time() {
+  timespec ran{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &ran);
+  return std::chrono::duration_cast<Duration>(ran.tv_sec * 1s + ran.tv_nsec * 1ns);
+}
+
 }  // namespace tallymesh

@@ -33,4 +33,7 @@ bool is_kernel_clock_synchronised();
 
 Json to_json(const ProcessStatus& process);
 
+// For how long the calling thread has run. It takes a system call.
+Duration thread_time();
+
 }  // namespace tallymesh

@@ -9,10 +9,10 @@
 
 #include "daemon/kernel_routes.h"
 #include "daemon/next_hop_log.h"
+#include "daemon/rtnetlink.h"
 #include "daemon/tun.h"
 
 struct mnl_socket;
-struct nlmsghdr;
 
 namespace tallymesh {
 
@@ -51,6 +51,7 @@ class RouteFollower {
   std::future<void> applied_;  // the batch before
   std::atomic<int> unapplied_batches_ = 0;
   std::atomic<bool> is_reading_ = true;  // or must read all again
+  HiddenDeletions hidden_deletions_;
   size_t resyncs_ = 0;
   bool must_read_rules_ = true;
   bool has_policy_ = false;

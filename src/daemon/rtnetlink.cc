@@ -8,6 +8,7 @@
 #include <netinet/in.h>
 
 #include "base/codec.h"
+#include "operator/endpoint.h"
 
 namespace tallymesh {
 namespace {
@@ -59,7 +60,19 @@ uint32_t name_from(const Parts&... parts) {
   return absl::HashOf(parts...) & ~RouteChange::kJoins;
 }
 
-// There is always one, though the route may have none.
+// `visit` takes the device, the attributes and the weight. There is always one, though the route may have none.
+template <typename Visit>
+void for_each_hop(const Attributes& route, const Visit& visit) {
+  bool has_any = false;
+  for (Bytes rest = route[RTA_MULTIPATH]; rest.size() >= sizeof(rtnexthop); has_any = true) {
+    const auto hop = load<rtnexthop>(rest.data());
+    if (hop.rtnh_len < sizeof hop || hop.rtnh_len > rest.size()) break;
+    visit(hop.rtnh_ifindex, Attributes(rest.data() + sizeof hop, hop.rtnh_len - sizeof hop), hop.rtnh_hops + 1);
+    rest = rest.subspan(std::min<size_t>(MNL_ALIGN(hop.rtnh_len), rest.size()));
+  }
+  if (!has_any) visit(route.number(RTA_OIF), route, 1);
+}
+
 void read_hops(const rtmsg& header, const Attributes& route, unsigned device, RouteChange& change) {
   const bool is_ipv4 = header.rtm_family == AF_INET;
   uint32_t whole = name_from(change.object, header.rtm_protocol, as_text(route[RTA_PREFSRC]));
@@ -72,13 +85,7 @@ void read_hops(const rtmsg& header, const Attributes& route, unsigned device, Ro
                            name_from(by, gateway) | (joins ? RouteChange::kJoins : 0)});
     whole = name_from(whole, by, gateway, weight);
   };
-  for (Bytes rest = route[RTA_MULTIPATH]; rest.size() >= sizeof(rtnexthop);) {
-    const auto hop = load<rtnexthop>(rest.data());
-    if (hop.rtnh_len < sizeof hop || hop.rtnh_len > rest.size()) break;
-    add(hop.rtnh_ifindex, Attributes(rest.data() + sizeof hop, hop.rtnh_len - sizeof hop), hop.rtnh_hops + 1);
-    rest = rest.subspan(std::min<size_t>(MNL_ALIGN(hop.rtnh_len), rest.size()));
-  }
-  if (change.hops.empty()) add(route.number(RTA_OIF), route, 1);
+  for_each_hop(route, add);
   if (!is_ipv4) return;
   for (RouteChange::Hop& hop : change.hops) hop.route = whole;
 }
@@ -114,6 +121,9 @@ std::optional<KernelChange> read_route(const nlmsghdr& message, unsigned device)
                      .object = attributes.number(RTA_NH_ID),
                      .has_rivals = (message.nlmsg_flags & (NLM_F_CREATE | NLM_F_EXCL)) == NLM_F_CREATE};
   if (is_local) return LocalChange{change.prefix, change.kind == RouteChange::Kind::kDelete};
+  // Each device has one, all of one metric, so each change would be in doubt.
+  if (is_link_local(destination) && route.rtm_protocol == RTPROT_KERNEL && attributes.number(RTA_OIF) != device)
+    return std::nullopt;
   read_hops(route, attributes, device, change);
   return change;
 }
@@ -152,9 +162,19 @@ std::optional<Duration> life_left(const nlmsghdr& message) {
   return ticks == 0 ? std::nullopt : std::optional<Duration>(ticks * 10ms);
 }
 
-bool may_hide_deletions(const nlmsghdr& message) {
-  if (message.nlmsg_type == RTM_NEWLINK) return !(header_of<ifinfomsg>(message).ifi_flags & IFF_RUNNING);
-  return message.nlmsg_type == RTM_DELLINK || message.nlmsg_type == RTM_DELADDR;
+bool HiddenDeletions::may_follow(const nlmsghdr& message) {
+  if (message.nlmsg_type == RTM_NEWNEXTHOP) routed_devices_.insert(Attributes(message, sizeof(nhmsg)).number(NHA_OIF));
+  if (message.nlmsg_type == RTM_NEWROUTE) {
+    const Attributes route(message, sizeof(rtmsg));
+    const wire::Address destination = address_in(route[RTA_DST]);
+    const bool is_of_every_device = is_link_local(destination) || destination[0] == 0xff;
+    if (!is_of_every_device) for_each_hop(route, [&](unsigned by, const auto&...) { routed_devices_.insert(by); });
+  }
+  if (message.nlmsg_type != RTM_NEWLINK && message.nlmsg_type != RTM_DELLINK) return message.nlmsg_type == RTM_DELADDR;
+  const auto& link = header_of<ifinfomsg>(message);
+  if (message.nlmsg_type == RTM_NEWLINK)
+    return !(link.ifi_flags & IFF_RUNNING) && routed_devices_.contains(link.ifi_index);
+  return link.ifi_family != AF_BRIDGE && routed_devices_.erase(link.ifi_index) > 0;  // or it has only left a bridge
 }
 
 std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message) {
@@ -180,7 +200,8 @@ std::optional<AssignedAddress> assigned_address_in(const nlmsghdr& message) {
   const wire::Address on_link = address_in(attributes[IFA_ADDRESS]);
   const uint8_t length = entry.ifa_prefixlen + (entry.ifa_family == AF_INET ? kIpv4Bits : 0);
   return AssignedAddress{entry.ifa_index, attributes[IFA_LOCAL].empty() ? on_link : address_in(attributes[IFA_LOCAL]),
-                         wire::Prefix::covering(on_link, length)};
+                         wire::Prefix::covering(on_link, length), (entry.ifa_flags & IFA_F_TENTATIVE) != 0,
+                         attributes.number(IFA_RT_PRIORITY)};
 }
 
 std::optional<Resolution> resolution_in(const nlmsghdr& message) {

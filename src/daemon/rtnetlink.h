@@ -1,6 +1,7 @@
 // Reads the kernel's messages about routes and nexthop objects (rtnetlink(7)).
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <linux/netlink.h>
 
 #include "daemon/kernel_routes.h"
@@ -14,7 +15,14 @@ std::optional<KernelChange> read_change(const nlmsghdr& message, unsigned device
 std::optional<Duration> life_left(const nlmsghdr& message);
 
 // When a link goes down or loses an address, the kernel deletes the routes that needed it and does not say which.
-bool may_hide_deletions(const nlmsghdr& message);
+class HiddenDeletions {
+ public:
+  // Show it every message, since it learns from them which devices have had routes.
+  bool may_follow(const nlmsghdr& message);
+
+ private:
+  absl::flat_hash_set<unsigned> routed_devices_;
+};
 
 // As Sweep::Gaps counts. Empty unless it is a route of the main IPv6 table, into whichever device.
 std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message);
@@ -40,6 +48,8 @@ struct AssignedAddress {
   unsigned device;
   wire::Address address;
   wire::Prefix subnet;  // or the far end, on a point-to-point device
+  bool is_tentative;
+  uint32_t metric;
 };
 // Empty unless it is IPv4 or IPv6.
 std::optional<AssignedAddress> assigned_address_in(const nlmsghdr& message);

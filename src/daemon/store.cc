@@ -1,6 +1,7 @@
 #include "daemon/store.h"
 
 #include "base/limits.h"
+#include "daemon/sync_count.h"
 #include "verdict/ledger.h"
 
 namespace tallymesh {
@@ -28,15 +29,19 @@ void Store::write(uint64_t ticket, const std::string& key, const std::string& va
   const std::lock_guard lock(mutex_);
   waiting_[key] = value;
   last_ticket_ = ticket;
+  if (!value.empty() && !verdict::Ledger::holds_no_record(key)) last_record_ticket_ = ticket;
   wake_.notify_one();
 }
 
 bool Store::is_overdue(Instant now) {
   const uint64_t stored = stored_ticket_;
-  const bool stuck = std::exchange(stored_when_asked_, stored) == stored && stored < last_ticket_;
+  const uint64_t syncs = syncs_counted();
+  const bool has_committed = std::exchange(stored_when_asked_, stored) != stored;
+  const bool has_synced = std::exchange(syncs_when_asked_, syncs) != syncs;
   const Duration passed = std::min(now - std::exchange(asked_, now), kLongestTurn);
-  waited_ = stuck ? waited_ + passed : 0us;
-  return waited_ > kPatience;
+  silence_ = stored < last_ticket_ && !has_committed && !has_synced ? silence_ + passed : 0us;
+  records_wait_ = stored < last_record_ticket_ && !has_committed ? records_wait_ + passed : 0us;
+  return std::max(silence_, records_wait_) > kPatience;
 }
 
 void Store::fail_writes(bool failing) { failing_ = failing; }

@@ -25,7 +25,7 @@ class Store {
 
   void write(uint64_t ticket, const std::string& key, const std::string& value);
 
-  // Whether the disk has confirmed nothing for too long, though writes are waiting. Ask in every turn.
+  // Whether one sync is taking too long, or a whole commit while a record waits, which others need. Ask in every turn.
   bool is_overdue(Instant now);
 
   // As if the disk were full.
@@ -48,9 +48,12 @@ class Store {
   uint64_t last_ticket_ = 0;
 
   std::atomic<uint64_t> stored_ticket_ = 0;
+  uint64_t last_record_ticket_ = 0;
   uint64_t stored_when_asked_ = 0;
+  uint64_t syncs_when_asked_ = 0;
   Instant asked_;
-  Duration waited_{};
+  Duration silence_{};
+  Duration records_wait_{};
 
   std::jthread thread_;
 };

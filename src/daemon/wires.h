@@ -16,6 +16,7 @@ namespace tallymesh {
 struct FirewallPolicy {
   explicit FirewallPolicy(const DaemonConfig& config)
       : tun(config.tun),
+        prefixes(certified_prefixes(config)),
         listen(config.listen),
         neighbors(config.neighbors),
         underlay_devices(config.underlay_devices),
@@ -23,6 +24,7 @@ struct FirewallPolicy {
         longest_silence(limits::kMostDeadTimes * std::max(config.router.dead_time, limits::kIdleDeadTime)) {}
 
   std::string tun;
+  std::vector<wire::Prefix> prefixes;
   Endpoint listen;
   std::map<std::string, Endpoint> neighbors;
   std::optional<std::vector<std::string>> underlay_devices;

@@ -49,6 +49,8 @@ struct DaemonConfig {
   std::filesystem::path mark_file() const { return mark.empty() ? control_socket.string() + ".mark" : mark.string(); }
 };
 
+std::vector<wire::Prefix> certified_prefixes(const DaemonConfig& config);
+
 // Makes them absolute, as they are meant in a file in that folder.
 void resolve_paths(const std::filesystem::path& folder, DaemonConfig& config);
 

@@ -25,6 +25,10 @@ bool is_unspecified(const wire::Address& address) {
   return std::ranges::all_of(own, [](uint8_t byte) { return byte == 0; });
 }
 
+bool is_loopback(const wire::Address& address) {
+  return wire::is_ipv4(address) ? address[kMappedBytes] == 127 : address == parse_address("::1");
+}
+
 bool is_unicast(const wire::Address& address) {
   if (is_unspecified(address)) return false;
   if (!wire::is_ipv4(address)) return address[0] != 0xff;

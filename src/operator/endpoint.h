@@ -27,6 +27,7 @@ struct Endpoint {
 std::optional<wire::Address> parse_address(const std::string& text);
 bool is_unspecified(const wire::Address& address);  // 0.0.0.0 or ::
 inline bool is_link_local(const wire::Address& address) { return address[0] == 0xfe && (address[1] & 0xc0) == 0x80; }
+bool is_loopback(const wire::Address& address);
 bool is_unicast(const wire::Address& address);
 std::string to_text(const wire::Address& address);
 std::string to_text(const wire::Prefix& prefix);

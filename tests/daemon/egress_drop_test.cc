@@ -83,6 +83,15 @@ TEST_F(AnEgressDrop, BeginsWithinOneReadIfTheHostIsSlow) {
   EXPECT_GE(drop_.dropped(), 7);  // all but a burst of 2 ms
 }
 
+TEST_F(AnEgressDrop, GivesTheHostATenthOfTheTimeThatItRunsAndNotOfTheClocks) {
+  static Duration ran;
+  drop_ = EgressDrop([] { return ran; });
+  read_for(200ms, 30ms);
+  const uint64_t before = drop_.dropped();
+  for (ran = 10s; ran < 10s + 100ms; ran += 1ms) read_for(10ms, 30ms);
+  EXPECT_NEAR(101'000 - (drop_.dropped() - before), 12, 1);  // with a burst of 2 ms
+}
+
 TEST_F(AnEgressDrop, StopsAsSoonAsTheSocketIsReadInTime) {
   read_for(200ms, 30ms);
   const uint64_t dropped = drop_.dropped();

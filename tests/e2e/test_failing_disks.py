@@ -107,3 +107,17 @@ def test_a_router_that_dies_as_it_replaces_a_damaged_store_leaves_it_marked_as_t
         a.host.start(*dying.split(), BIN / "tallyd", "--config", a.config).wait(30)
     with contextlib.closing(sqlite3.connect(rebuilt)) as store:
         assert (b"torn",) in store.execute("SELECT key FROM entries")
+
+
+@needs_strace
+def test_a_disk_that_is_only_slow_takes_no_link_down(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1}) as pair:
+        a, b = pair
+        pair.start()
+        eventually((a.state / "commits").exists, "the first commit")
+        slowing = "strace -f -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=700ms"
+        tracer = a.host.start(*slowing.split(), "-p", str(a.process.pid), stderr=subprocess.PIPE)
+        assert b"attached" in tracer.stderr.readline()
+        (a.state / "store.db").unlink()  # so the next commit takes several syncs, as a checkpoint does
+        eventually((a.state / "store.db").exists, "a new file")
+        assert a.status()["state"] == "running" and a.events("link_down") == b.events("link_down") == []

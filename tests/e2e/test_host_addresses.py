@@ -17,7 +17,7 @@ def filter_input(router: Router, rule: str) -> None:
 
 @pytest.mark.parametrize("family, named", [("ip", "192.0.2.1"), ("ip6", "3fff::1")])
 @pytest.mark.parametrize("is_dual", [False, True], ids=["one_family", "both_families"])
-def test_each_link_leaves_from_its_address_in_the_mesh_file(tmp_path: Path, family: str, named: str, is_dual: bool) -> None:
+def test_each_link_leaves_from_its_own_address(tmp_path: Path, family: str, named: str, is_dual: bool) -> None:
     over_ipv6 = ["a-b"] * (family == "ip6") + ["a-c"] * ((family == "ip6") != is_dual)
     with Mesh(tmp_path, {"a-b": 1, "a-c": 1}, over_ipv6=over_ipv6) as mesh:
         a, b, c = mesh
@@ -62,7 +62,8 @@ def test_a_router_behind_one_to_one_nat_listens_on_its_inner_address(tmp_path: P
 def test_a_small_mtu_is_named_though_the_neighbours_port_is_translated(tmp_path: Path) -> None:
     with Mesh(tmp_path, {"a-b": 1}) as mesh:
         a, b = mesh
-        b.host.run("nft 'table ip box { chain o { type filter hook postrouting priority 0; udp sport 7475 udp sport set 999; }; }'")
+        outward = "chain o { type filter hook postrouting priority 0; udp sport 7475 udp sport set 999; }"
+        b.host.run(f"nft 'table ip box {{ {outward}; }}'")
         filter_input(b, "ip length > 1300 drop")
         mesh.start()
         said = eventually(lambda: fault(a, "mtu"), "the fault")

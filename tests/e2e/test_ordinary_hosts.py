@@ -3,10 +3,10 @@ import os
 import shutil
 import socket
 from collections.abc import Iterator
+from ipaddress import ip_interface
 from pathlib import Path
 
 import pytest
-from known_bug import known_bug
 from namespaces import Host, eventually, needs_root
 from plain_mesh import BIN, Mesh, Router
 from test_egress_host import customer_of, send_through, settle, tally, udp
@@ -101,6 +101,59 @@ def test_a_backup_route_through_the_mesh_serves_while_a_port_has_no_carrier(pair
     port.run("ip link set to-router down")
     eventually(lambda: "tally0" in a.host.run("ip route get 203.0.113.9"), "the kernel to take the backup")
     assert is_answered(customer, "10.1.7.2", "203.0.113.9")
-    is_host_answered = is_answered(a.host, a.address, "203.0.113.9", seconds=2)
-    with known_bug("linkdown-route"):
-        assert is_host_answered
+    assert is_answered(a.host, a.address, "203.0.113.9", seconds=2)
+
+
+@pytest.mark.parametrize("near, far, beside", [
+    ("203.0.113.1/24", "203.0.113.9", "203.0.113.8"),
+    ("3fff::1/64", "3fff::9", "3fff::8"),
+])
+def test_the_host_hears_just_what_a_backup_route_leads_to(pair: Mesh, near: str, far: str, beside: str) -> None:
+    a, b = pair
+    own, gateway = (router.address6 if ":" in far else router.address for router in pair)
+    a.host.run("sysctl -qw net.ipv{4,6}.conf.{all,default}.ignore_routes_with_linkdown=1")
+    a.host.run(f"ip link add port up type veth peer name plug; ip address add {near} dev port nodad")
+    b.host.run(f"ip address add {far} dev lo")
+    pair.start()
+    a.host.run(f"ip route add {ip_interface(near).network} via {gateway} metric 2000")
+    a.host.run(f"ip route add unreachable {beside}")
+    assert is_answered(b.host, far, own)
+
+    def is_heard(source: str) -> bool:
+        heard = tally(a.host, "input", "udp dport 4784")
+        send_through(a, b, udp(source, own))
+        return bool(heard())
+
+    assert not is_heard(beside)
+    a.host.run("ip link set plug up")
+    eventually(lambda: not is_heard(far), "the port's own addresses to be refused again")
+
+
+@pytest.mark.parametrize("device", ["port", "lo"])
+def test_the_host_sends_into_the_mesh_from_a_certified_address_while_it_has_one(pair: Mesh, device: str) -> None:
+    a, b = pair
+    a.host.run("ip address flush lo scope global; ip link add port up type veth peer name plug; ip link set plug up")
+    a.host.run("ip address add 192.0.2.1 dev lo; ip address add 2001:db8:3::1 dev to-b")  # certified to nobody
+    pair.start()
+    a.host.run(f"ip address add 10.1.7.1/24 dev {device}; ip address add 2001:db8:1:7::1/64 dev {device}")
+    for address in (b.address, b.address6):
+        eventually(lambda: " 1 received" in a.host.run(f"ping -c 1 -W 0.5 {address}", check=False), "an answer")
+    a.host.run(f"ip address flush {device} scope global")
+    eventually(lambda: not a.host.run("ip address show tally0 scope global"), "the addresses to go")
+    assert "10.0.0.0/8" in a.host.run("ip route show dev tally0")
+
+
+def test_devices_without_routes_come_and_go_with_no_reading_of_the_whole_table(pair: Mesh) -> None:
+    a, b = pair
+    pair.start()
+
+    def readings_after_route_to(address: str) -> int:
+        a.host.run(f"ip route add {address} via {b.address}")
+        eventually(lambda: a.egress_for(address) == "b", "the route")
+        return int(a.status()["process"]["route_resyncs"])
+
+    before = readings_after_route_to("203.0.113.1")
+    a.host.run("ip link add port up type veth peer name plug; ip link set plug up; ip link delete port")
+    seals = len(a.events("epoch"))
+    eventually(lambda: len(a.events("epoch")) >= seals + 3, "more than the second that lies between two readings")
+    assert readings_after_route_to("203.0.113.2") == before

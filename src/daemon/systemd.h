@@ -1,3 +1,5 @@
+// What tallyd tells systemd, and has from it. Without systemd none of this does anything.
+//
 // systemd can hold a descriptor for a service from one run to the next: see FileDescriptorStoreMax in
 // systemd.service(5). tallyd has it hold the TUN device, and so a restart keeps every route through that device. A
 // routing daemon needs up to a minute to install a full table again.
@@ -7,6 +9,7 @@
 
 #include <optional>
 
+#include "base/pacing.h"
 #include "operator/files.h"
 
 namespace tallymesh {
@@ -14,10 +17,23 @@ namespace tallymesh {
 // What the last run stored, if anything. Call it once.
 std::optional<Descriptor> take_stored_descriptor();
 
-// In place of any earlier one. Without systemd this does nothing.
+// In place of any earlier one.
 void store_descriptor(const Descriptor& descriptor);
 
 // For a run without a device: the last one's would keep its routes, and nobody would read it.
 void drop_stored_descriptor();
+
+// The device, its routes and the control socket are there, so a routing daemon may start. Links may still be down.
+void report_ready();
+
+// Lets systemd restart a router whose loop has hung: see WatchdogSec in systemd.service(5).
+class Watchdog {
+ public:
+  Watchdog();
+  void on_turn(Instant now);
+
+ private:
+  std::optional<Ticker> notices_;
+};
 
 }  // namespace tallymesh

@@ -1,0 +1,73 @@
+#include "daemon/start_check.h"
+
+#include <fcntl.h>
+#include <net/if.h>
+#include <net/if_arp.h>
+#include <sys/ioctl.h>
+
+#include "daemon/control_server.h"
+#include "daemon/firewall.h"
+#include "daemon/scrape_server.h"
+#include "daemon/udp_socket.h"
+
+namespace tallymesh {
+namespace {
+
+void require_folder(const std::string& key, std::filesystem::path folder) {
+  const std::string what = "use " + folder.string() + " for '" + key + "'";
+  std::error_code error;
+  bool is_there = true;
+  for (; folder.has_relative_path() && !std::filesystem::exists(folder, error); is_there = false)
+    folder = folder.parent_path();
+  const int access = ::faccessat(AT_FDCWD, (folder / ".").c_str(), W_OK | X_OK, AT_EACCESS);
+  if (is_there || ::geteuid() == 0 || errno == ENOTDIR) checked(access, what);
+}
+
+void require_writable(const std::string& key, const std::filesystem::path& file) {
+  std::error_code error;
+  if (!std::filesystem::exists(file, error)) return require_folder(key, file.parent_path());
+  const std::string what = "use " + file.string() + " for '" + key + "'";
+  if (std::filesystem::is_directory(file)) throw std::runtime_error("cannot " + what + ": it is a folder");
+  require_access(file);
+  checked(::faccessat(AT_FDCWD, file.c_str(), R_OK | W_OK, AT_EACCESS), what);
+}
+
+void require_files(const DaemonConfig& config) {
+  require_folder("state_dir", config.state_dir);
+  for (const char* name : {"store.db", "store.db-wal"}) require_writable("state_dir", config.state_dir / name);
+  require_writable("events", config.events);
+  require_folder("control_socket", config.control_socket.parent_path());
+  std::error_code error;
+  if (std::filesystem::exists(config.control_socket, error) && !std::filesystem::is_socket(config.control_socket))
+    throw std::runtime_error("cannot make the control socket " + config.control_socket.string() +
+                             ": a file has its name");
+}
+
+void require_ports(const DaemonConfig& config) {
+  if (ControlServer::is_in_use(config.control_socket)) return;  // this router has them
+  const UdpSocket links(config.listen, config.router.largest_datagram(), /*offloads=*/false);
+  if (config.metrics) const ScrapeServer metrics(*config.metrics, [] { return ""; });
+}
+
+void require_device(const DaemonConfig& config) {
+  ifreq request{};
+  config.tun.copy(request.ifr_name, IFNAMSIZ - 1);
+  const Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (::ioctl(socket.get(), SIOCGIFHWADDR, &request) == 0 && request.ifr_hwaddr.sa_family != ARPHRD_NONE)
+    throw std::runtime_error("cannot make the device " + config.tun + ": one of another kind has its name");
+  if (::geteuid() != 0) return;
+  const Descriptor driver(checked(::open("/dev/net/tun", O_RDWR | O_CLOEXEC), "open /dev/net/tun"));
+  const FirewallPolicy policy(config);
+  Firewall::try_out(policy, Wires().look(policy, read_interfaces()).devices);
+}
+
+}  // namespace
+
+void require_startable(const DaemonConfig& config) {
+  if (is_foreign_address(config.listen.address)) return;
+  require_files(config);
+  require_ports(config);
+  if (!config.tun.empty()) require_device(config);
+}
+
+}  // namespace tallymesh
