@@ -31,9 +31,24 @@ Link-local neighbours are refused. To support them, every table of neighbours an
 
 With syncs of 0.8 s a checkpoint passed the 2 s that a commit was given, and the router left the mesh. The 2 s are there so that a verdict crosses the mesh within Δ, so they now hold for a whole commit only while a record waits.
 Otherwise each sync gets them. SQLite says nothing between its syncs, so a thin VFS counts them. To move the checkpoint out of the commit would not do: the next commit starts the log afresh, with two syncs.
+With syncs of 0.5 to 1.2 s for three minutes, four meshes lost none of 18,800 packets each. The tester had seen outages of up to 6.4 s.
 
 A full disk at an edge still cuts off its customers. Row 37 of the promises says that a full disk takes the links down, and by promise 3 such a router can relay no verdict.
 It could stay until a verdict needs room, if the pulse reused the log's pages. That would pass the row's check, which has a verdict, but not its words. It was not built.
+
+## A way that loses large datagrams
+
+A link keeps order, so one large packet held up all behind it until it was given up. Trains can cut any content into smaller pieces, so the link now uses datagrams of 1,232 bytes until a probe of the full size is answered.
+There are only those two sizes: a forged probe can then cost a little overhead, and no more. One large ping every 2 s, and of 400 small ones, those lost or over 200 ms late:
+
+| small datagrams begin | result |
+|---|---|
+| never | 192 |
+| when a probe has gone unanswered for a second, at either end | 49 to 53 in five runs |
+| also at tallyd's next look after a datagram was given up | 16 to 22 in three runs, and 50 in three. What a stall releases travels together, and is lost in turn |
+| **as the link gives one up, each end by itself** | 13 or 14 in six runs |
+
+Only a host that probes turns this on, so the simulator and the lab do without it. A way under 1,280 is no better off than before.
 
 ## Readings of the whole table
 

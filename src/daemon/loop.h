@@ -41,6 +41,7 @@ class Daemon::Loop final : private Host {
   MeshTime wall_clock() const;
   Duration clock_offset() const { return wall_clock().time_since_epoch() - read_clock().time_since_epoch(); }
   void open_tun();
+  void watch_underlay();
   RouterConfig for_router(const DaemonConfig& config) const;
   void start_router();
   void await_signal();

@@ -3,6 +3,7 @@
 // verdict rests on this.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,7 +22,11 @@ class SizeSearch {
   void on_answer(size_t size);
   // Datagrams were lost, so the way may have changed.
   void doubt() { is_sure_ = false; }
+  // One was lost beyond repair, so the search begins without a round for the full size alone.
+  void hurry() { is_sure_ = false, rounds_ = std::max(rounds_, 1); }
 
+  // Long before the limit is known, and so for a moment on a lossy wire too.
+  bool may_be_limited() const { return rounds_ > 1; }
   // Empty unless larger ones keep getting lost.
   std::optional<size_t> limit() const;
 

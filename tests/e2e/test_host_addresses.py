@@ -1,4 +1,4 @@
-"""Hosts with several addresses, with one that comes late, or behind NAT."""
+"""Hosts with several addresses, with one that comes late, behind NAT, or behind a narrow way."""
 import subprocess
 from pathlib import Path
 
@@ -69,6 +69,17 @@ def test_a_small_mtu_is_named_though_the_neighbours_port_is_translated(tmp_path:
         said = eventually(lambda: fault(a, "mtu"), "the fault")
         assert "has an MTU of 1300" in said and "even the lowest datagram_bytes needs" in said
         assert not a.status()["counters"]["rejects"].get("wrong_version")
+
+
+@pytest.mark.parametrize("over_ipv6", [[], ["a-b"]], ids=["ipv4", "ipv6"])
+def test_full_packets_cross_a_way_that_loses_large_datagrams_in_silence(tmp_path: Path, over_ipv6: list[str]) -> None:
+    with Mesh(tmp_path, {"a-b": 1}, over_ipv6=over_ipv6, offloads=False) as mesh:  # or the filter sees pieces joined
+        a, b = mesh
+        mesh.start()
+        for router in mesh:
+            filter_input(router, "udp dport 7475 meta length > 1280 drop")
+        ping = f"ping -c 20 -i 0.01 -W 1 -M do -s 1340 -I {a.address} {b.address}"
+        eventually(lambda: " 20 received" in a.host.run(ping, check=False), "twenty answers in a row")
 
 
 @pytest.mark.parametrize("address", ["fe80::2", "fe80::2%to-a"])

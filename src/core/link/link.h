@@ -81,6 +81,7 @@ class Link {
     if (this->capacity_bps() == 0) health_.fullness.set_capacity(capacity_bps);
   }
   const Health& health() const { return health_; }
+  void use_small_datagrams(bool is_wanted) { health_.uses_small_datagrams = is_wanted; }
   WireLoss& wire_loss() { return health_.wire_loss; }
   // Null when down.
   Session* session() const { return session_.get(); }

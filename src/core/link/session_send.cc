@@ -20,14 +20,21 @@ class Borrowed {
   std::array<uint8_t, kSize> saved_;
 };
 
-// For more than the shortest footer.
-size_t room_beside(const Parcel& parcel, size_t content_bytes) {
+}  // namespace
+
+size_t Session::datagram_bytes() const {
+  constexpr size_t kSmall = 1232;  // fits an MTU of 1,280, over IPv6 too
+  return health_.uses_small_datagrams.value_or(false) ? kSmall : context_.datagram_bytes;
+}
+
+// For more than the shortest footer. A chunk must have its receipt, even if datagrams have since become smaller.
+size_t Session::room_beside(const Parcel& parcel) const {
+  size_t content_bytes =
+      parcel.content == wire::Content::kChunk ? context_.content_bytes() : wire::content_of(1, datagram_bytes());
   if (parcel.train.pieces > 0)
     content_bytes = parcel.train.piece_bytes + wire::kPieceOverhead - wire::kDatagramOverhead - wire::kTrainSize;
   return std::max(content_bytes, parcel.tail.bytes) - parcel.tail.bytes;
 }
-
-}  // namespace
 
 void Session::repair() {
   const Instant now = context_.clock.now();
@@ -53,6 +60,7 @@ void Session::repair() {
   };
   outbox_.repair(now, send_again, static_cast<int>(std::min<double>(spare, limits::kMostRepairsAtOnce)));
   if (!has_given_up) return;
+  if (health_.uses_small_datagrams.has_value()) health_.uses_small_datagrams = true;
   const bool is_anew = now - std::exchange(last_given_up_, now) > limits::kRepairTime;
   if (is_anew || context_.strain.is_lagging()) giving_up_since_ = now;
   // Only a numbered datagram carries the floor, which releases what the neighbour holds.
@@ -64,13 +72,12 @@ void Session::send_frames() {
   while (outbox_.has_window()) {
     auto parcel = queue_.pop(context_.clock.now());
     if (!parcel) break;
-    parcel->train = wire::train_for(parcel->body().size(), context_.datagram_bytes);
+    parcel->train = wire::train_for(parcel->body().size(), datagram_bytes());
     send_new(std::move(*parcel));
   }
   if (outbox_.next() == first) return;
-  const size_t datagrams =
-      health_.train_length.datagrams(queue_.bytes_per_second(), context_.batch, context_.datagram_bytes);
-  queue_.set_parcel_bytes(wire::content_of(datagrams, context_.datagram_bytes));
+  const size_t datagrams = health_.train_length.datagrams(queue_.bytes_per_second(), context_.batch, datagram_bytes());
+  queue_.set_parcel_bytes(wire::content_of(datagrams, datagram_bytes()));
 }
 
 void Session::send_new(Parcel parcel) {
@@ -112,7 +119,7 @@ void Session::send_empty(bool probe, size_t padding) {
 size_t Session::transmit(uint64_t number, Parcel& parcel, bool with_pieces, size_t charged) {
   liveness_.expect_answer(context_.clock.now());
   wire::Footer footer{.content = parcel.content, .number = number, .floor = outbox_.floor(), .train = parcel.train};
-  if (outbox_.covered() < footer.floor && room_beside(parcel, context_.content_bytes()) >= wire::kCoveredSize) {
+  if (outbox_.covered() < footer.floor && room_beside(parcel) >= wire::kCoveredSize) {
     footer.covered = outbox_.covered();
   } else {  // if receipts are further behind than a floor can be, the neighbour ends the session
     footer.floor = number - std::min(number - outbox_.covered(), 2 * limits::kWindowDatagrams - 1);
@@ -143,7 +150,7 @@ size_t Session::transmit(Parcel& parcel, wire::Footer footer) {
   const Instant now = context_.clock.now();
   footer.is_caught_up = has_told_caught_up_ = context_.caught_up;
   footer.is_lagging = context_.strain.is_behind();
-  size_t room = room_beside(parcel, context_.content_bytes()) - (footer.covered ? wire::kCoveredSize : 0);
+  size_t room = room_beside(parcel) - (footer.covered ? wire::kCoveredSize : 0);
   if (room >= wire::kTimesSize) tell_time(footer);
   if (footer.time) room -= wire::kTimesSize;
   if (context_.edit_footer) context_.edit_footer(neighbor_, footer);
