@@ -1,7 +1,7 @@
 # collapse-at-640: a full mesh of 640 routers drowns in its own records
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** Routers that stall for want of CPU get their sound links and segments excluded unless more than 2`f` neighbours of a nearby router lag too, and even then if the stalls last 45 s (as `unstable` where the router is next to its judge, and as `lossy` further on); amid routers that lag, a crash costs 0.9 s, a full link with no certified capacity can get a verdict, and an ingress sheds a small customer's packets with a surge's; and with 640 routers on 32 cores, streams may lose half of their packets or more, and a few routers may stop sealing.
+**Known issue:** Routers that stall for want of CPU get their sound links and segments excluded unless more than 2`f` neighbours of a nearby router lag too, and even then if the stalls last 45 s (as `unstable` where the router is next to its judge, and as `lossy` further on); amid routers that lag, a full link with no certified capacity can get a verdict, and an ingress sheds a small customer's packets with a surge's; and with 640 routers on 32 cores, streams may lose half of their packets or more, and a few routers may stop sealing.
 
 **How it showed.** The review at 3b1411c ran Harrowgate as 640 processes on 32 cores, as `bench/crowded` does. It needs no attacker. In eight runs the streams ended at 0 to 2%, 42 to 70% of all packets were lost, and over 200 sound segments became `lossy`. No correct router was blamed.
 
@@ -61,7 +61,7 @@ Another reader went through the audit's edits. `testbed/audit/check` and `rest.p
 
 A third tester tried the later rules on four to seven processes, with no attacker. A router that was paused for 1.5 s in every 2.5, amid a shortage that its judge saw and with a dead time of 800 ms, was `lossy` after 49 s, by the rule for lasting loss; 29 s of that gave no verdict.
 One that ran for 25 ms in every 205 overflowed its wire with its bursts, and that was `lossy` after 12 s, where the older code only called the router `congested`. And beside three laggards a transit router's crash cost 0.89 s, against 0.26 s without them and the 0.5 s that are promised.
-[The first is mended](lagging-bursts.md). `LosesAtMostHalfASecondToACrash` is expected to fail.
+[The first is mended](lagging-bursts.md). So is the second, as traffic [leaves a silent link](../fast-reroute.md) before it is down: `LosesAtMostHalfASecondToACrash`.
 
 **Stalls that last.** The paused router's segment loses 3 to 7% for a minute, so promise 2 demands its exclusion, and a dropper can pause just so. The tester's test, which wanted no verdict, is therefore replaced by `AvoidsStallsThatLastAMinuteOnlyUntilTheyEnd`.
 A judge amid stalls whose next hop stalls now says `unstable`, with a probation of 30 s that doubles at each relapse. A dropper can feign that (`IsExcludedWithinAMinuteThoughItLagsItself`): it then returns sooner, and gets its victims back. But it has no verdict at all there if it spares one interval in nine.

@@ -204,8 +204,8 @@ TEST(AHubWhoseLeavesKeepBeingCutOffForAMoment, IsNotCalledUnstableThoughTheyHave
   EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:hub")));
 }
 
-// These cuts fail the busy links, each time, and the idle ones outlast them.
-TEST(AHubWhoseLeavesAreTwiceCutOffForAThirdOfASecond, IsNotCalledUnstableThoughTheyHaveIdleLinks) {
+// These cuts fail the busy links, each time.
+std::set<std::string> verdicts_if_leaves_are_twice_cut_off(double for_s) {
   Sketch map = star();
   for (int index = 0; index < 3; ++index) map.line({nth("y", index), "spare"}, "cost: 1000, delay_ms: 5");
   map.line({"spare", "hub"});
@@ -214,7 +214,7 @@ TEST(AHubWhoseLeavesAreTwiceCutOffForAThirdOfASecond, IsNotCalledUnstableThoughT
   for (int index = 0; index < 3; ++index) {
     streams += fmt::format("{{name: s{0}, from: y{0}, to: a{0}, customer: acme, pps: 50}},", index);
     for (const int at_s : {5, 55})
-      events += fmt::format("{{at_s: {}, partition: [y{}], for_s: 0.35}},", at_s + 2 * index, index);
+      events += fmt::format("{{at_s: {}, partition: [y{}], for_s: {}}},", at_s + 2 * index, index, for_s);
   }
   const Outcome outcome = play(map.scenario(1, fmt::format(R"(
 duration_s: 70
@@ -222,8 +222,21 @@ protocol: {{k: 1, max_compromised: 2}}
 traffic: {{pps_per_router: 0, streams: [{}]}}
 events: [{}])",
                                                            streams, events)));
-  ASSERT_THAT(outcome.verdicts(), Contains("unstable:hub:y0"));
-  known_bug("hub-of-crashers", [&] { EXPECT_THAT(outcome.verdicts(), Not(Contains("unstable:hub"))); });
+  return outcome.verdicts();
+}
+
+// The traffic moves to the idle links in time to fail them too.
+TEST(AHubWhoseLeavesAreTwiceCutOffForAThirdOfASecond, IsNotCalledUnstableThoughTheyHaveIdleLinks) {
+  const auto verdicts = verdicts_if_leaves_are_twice_cut_off(0.35);
+  ASSERT_THAT(verdicts, Contains("unstable:hub:y0"));
+  EXPECT_THAT(verdicts, Not(Contains("unstable:hub")));
+}
+
+// The idle links outlast these.
+TEST(AHubWhoseLeavesAreTwiceCutOffForJustOverTheDeadTime, IsNotCalledUnstableThoughTheyHaveIdleLinks) {
+  const auto verdicts = verdicts_if_leaves_are_twice_cut_off(0.31);
+  ASSERT_THAT(verdicts, Contains("unstable:hub:y0"));
+  known_bug("hub-of-crashers", [&] { EXPECT_THAT(verdicts, Not(Contains("unstable:hub"))); });
 }
 
 }  // namespace

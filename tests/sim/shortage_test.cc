@@ -184,7 +184,7 @@ TEST(ARouterAmidAShortage, LosesAtMostHalfASecondToACrash) {
     return missing;
   };
   ASSERT_LE(lost(false), 250);
-  known_bug("collapse-at-640", [&] { EXPECT_LE(lost(true), 250); });
+  EXPECT_LE(lost(true), 250);
 }
 
 TEST(ADropperAmidBriefPauses, IsExcludedAsSoonAsEver) {

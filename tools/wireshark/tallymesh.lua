@@ -1,4 +1,4 @@
--- Wireshark dissector for the datagrams between Tallymesh routers: see src/core/wire/{datagram,train,packet,report}.h.
+-- Wireshark dissector for the datagrams between Tallymesh routers: see the headers in src/core/wire.
 -- Datagrams are authenticated but not encrypted, so no key is needed, and no tag is checked.
 --
 --   wireshark -X lua_script:tools/wireshark/tallymesh.lua       or copy it to ~/.local/lib/wireshark/plugins
@@ -64,7 +64,7 @@ field("long_routes", "uint32", "On a long route")
 field("by_interval", "string", "In each interval")
 field("protected", "string", "Protected, in each interval")
 field("overflows", "string", "Overflow at each inner router")
-field("frame", "uint8", "Frame", base.DEC, {[PACKET] = "packet", [REPORT] = "report"}, 0x80)
+field("frame", "uint8", "Frame", base.DEC, {[PACKET] = "packet", [REPORT] = "report or notice"}, 0x80)
 field("route", "uint16", "Router")
 field("run", "uint32", "Run", base.HEX)
 field("sequence", "uint32", "Sequence", base.DEC)
@@ -72,6 +72,8 @@ field("ecn_capable", "bool", "ECN-capable", 8, nil, 0x40)
 field("stamped", "uint32", "Stamped (ms)")
 field("packet_tag", "bytes", "Packet's tag")
 field("payload", "bytes", "Encrypted packet")
+field("teller", "uint8", "Position of the router that tells")
+field("silent", "uint8", "Its next link is silent")
 field("first", "uint32", "First sequence")
 field("count", "uint32", "Count")
 field("since", "uint32", "Since (ms)")
@@ -217,6 +219,12 @@ local function show_report(frame, tree)
   return string.format("%s report on %.0f", present == 0 and "clean" or "BLEMISHED", count)
 end
 
+local function show_notice(frame, tree)
+  local position = frame:show(tree, "teller", 1)
+  local state = frame:show(tree, "silent", 1) == 1 and "is SILENT" or "answers again"
+  return string.format("notice that the link after position %d %s", position, state)
+end
+
 local function show_frames(content, tree)
   local summaries = {}
   while content:left() > 0 do
@@ -230,7 +238,8 @@ local function show_frames(content, tree)
     local route = show_route(frame, branch, first % 64)
     frame:show(branch, "run", 4)
     branch:add_le(fields.class, frame:since(frame.at - 4))
-    local summary = route .. " " .. ({[PACKET] = show_packet, [REPORT] = show_report})[kind](frame, branch)
+    local show = kind == PACKET and show_packet or first >= 64 and show_notice or show_report
+    local summary = route .. " " .. show(frame, branch)
     branch:append_text(", " .. summary)
     summaries[#summaries + 1] = summary
   end

@@ -9,8 +9,10 @@
 #include "audit/auditor.h"
 #include "forward/customers.h"
 #include "forward/egresses.h"
+#include "forward/fast_reroute.h"
 #include "forward/halves.h"
 #include "forward/intake.h"
+#include "forward/notices.h"
 #include "forward/onward_loads.h"
 #include "forward/route_filter.h"
 #include "steer/steering.h"
@@ -32,12 +34,13 @@ class Forwarder {
     std::function<const Route&(const Route&)> on_route;
   };
 
-  Forwarder(audit::Auditor& auditor, steer::Steering& steering, const Customers& customers, Egresses egresses,
-            size_t mtu, std::function<void(Bytes)> deliver);
+  Forwarder(audit::Auditor& auditor, steer::Steering& steering, routing::RouteTable& table, const Customers& customers,
+            Egresses egresses, size_t mtu, std::function<void(Bytes)> deliver);
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
   RouteFilter& filter() { return filter_; }
+  Notices& notices() { return notices_; }
   const OnwardLoads& onward_loads() const { return onward_loads_; }
 
   void on_customer_packet(Bytes packet);
@@ -64,6 +67,7 @@ class Forwarder {
   void deliver_marked(Bytes packet);
   void drop(const wire::Packet& packet, Drop reason, tally::PacketLog::Fate fate);
   void on_report(std::optional<RouterId> from, Bytes frame);
+  void on_notice(const wire::Notice& notice);
 
   audit::Auditor& auditor_;
   tally::Context& context_;
@@ -77,6 +81,8 @@ class Forwarder {
   Hooks hooks_;
   RouteFilter filter_{context_};
   Intake intake_;
+  FastReroute reroute_;
+  Notices notices_{context_, [this](const wire::Notice& notice) { on_notice(notice); }};
   OnwardLoads onward_loads_{context_.clock, context_.topology};
   Budget icmp_{1000, 100};
   Halves halves_;

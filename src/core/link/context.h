@@ -32,6 +32,8 @@ class Listener {
   virtual void on_given_up(Bytes frame) = 0;
   // A frame that was queued, and has been dropped to make room.
   virtual void on_overflow(Bytes frame) = 0;
+  // A frame for a link that is silent or down. It may yet arrive.
+  virtual void on_stranded(Bytes /*frame*/) {}
   // Between two sessions a neighbour may have rebooted, or been resumed from a snapshot with its old boot id.
   virtual void on_session_opened(RouterId neighbor, bool may_have_forgotten) = 0;
   virtual void on_link_up(RouterId neighbor) = 0;

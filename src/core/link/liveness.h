@@ -9,7 +9,7 @@
 
 namespace tallymesh::link {
 
-// The longest that a neighbour has lately taken to answer a probe, beyond the round trip. It outlives sessions.
+// The longest of recent waits, such as for a neighbour to answer a probe.
 class Slowness {
  public:
   Duration at(Instant now) const;

@@ -5,6 +5,13 @@
 #include "base/prefetch.h"
 
 namespace tallymesh::link {
+namespace {
+
+// A busy link's receipts wait less, so that its silence shows sooner. They add a sixth to its datagrams at most.
+constexpr uint64_t kBusyDatagrams = 6;
+constexpr Duration kBusyReceiptDelay = 10ms;
+
+}  // namespace
 
 void Outbox::expect() const {
   for (size_t i = 0; i < std::min<size_t>(flights_.size(), 4); ++i) prefetch(flights_[i]);
@@ -16,6 +23,18 @@ Parcel& Outbox::add(Instant now, Parcel parcel) {
   bytes_ += parcel.bytes.size();
   const uint32_t before = std::exchange(sum_, sum_ + parcel.checksum);
   return flights_.push_back(Flight{std::move(parcel), now, now, before}).parcel;
+}
+
+// By the rule of Inbox::tick_off.
+Instant Outbox::receipt_due(uint64_t below) const {
+  below = std::min(below, next());
+  if (receipted_ >= below) return Instant::max();
+  const auto sent = [&](uint64_t number) {
+    return number < below ? flights_[number - floor_].first_sent : Instant::max();
+  };
+  const Instant first = sent(receipted_);
+  return round_trip_ +
+         std::clamp(sent(receipted_ + kBusyDatagrams - 1), first + kBusyReceiptDelay, first + limits::kReceiptDelay);
 }
 
 std::optional<Progress> Outbox::on_receipt(Instant now, const wire::Receipt& receipt) {
@@ -142,6 +161,7 @@ std::optional<Reject> Inbox::tick_off(Instant now, uint64_t number, uint64_t flo
   next_ = number + 1;
   last_taken_ = now;
   receipt_due_ = std::min(receipt_due_, now + limits::kReceiptDelay);
+  if (next_ - receipted_ == kBusyDatagrams) receipt_due_ -= limits::kReceiptDelay - kBusyReceiptDelay;
   return std::nullopt;
 }
 

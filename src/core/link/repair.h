@@ -47,6 +47,10 @@ class Outbox {
   size_t bytes() const { return bytes_; }
   size_t parcels() const { return flights_.size(); }
   Duration round_trip() const { return round_trip_; }
+  // Receipts have spoken of every number below.
+  uint64_t receipted() const { return receipted_; }
+  // When a receipt that speaks of new numbers `below` that should be here. Instant::max() if there are none.
+  Instant receipt_due(uint64_t below = UINT64_MAX) const;
   Duration oldest_wait(Instant now) const { return flights_.empty() ? 0s : now - flights_.front().first_sent; }
 
   template <typename Visit>

@@ -12,6 +12,7 @@ constexpr Duration kLongestAftermath = 2min;  // of a shortage that this router 
 void Strain::on_poll(uint64_t packets_offered) {
   if (is_input_stale()) paused_at_ = clock_.now();
   const Duration lag = std::min(clock_.now() - std::exchange(polled_, clock_.now()), limits::kLongestLag);
+  turns_.add(clock_.now(), lag);
   // Each settles where half of the time passes in waits that are longer than its limit.
   const auto follow = [&](double& level, Duration limit) {
     level =

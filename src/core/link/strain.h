@@ -15,6 +15,7 @@
 #include "base/clock.h"
 #include "base/limits.h"
 #include "base/pacing.h"
+#include "link/liveness.h"
 
 namespace tallymesh::link {
 
@@ -30,6 +31,8 @@ class Strain {
   // What is read now may have waited in the socket.
   Duration input_wait() const { return clock_.now() - polled_; }
   bool is_input_stale() const { return input_wait() > limits::kNoticeablePause; }
+  // From one poll to the next.
+  const Slowness& turns() const { return turns_; }
 
   bool has_lagged_since(Instant since) const { return lagged_at_ >= since; }
   // As of the last poll: a wait for the next, however long, is no sign that it keeps up again.
@@ -64,6 +67,7 @@ class Strain {
 
   const Clock& clock_;
   Instant polled_;
+  Slowness turns_;
   double ease_ = limits::kLagInHand;  // it lags while this is under 1
   uint64_t offered_ = 0;
   double share_ = limits::kLagInHand;

@@ -1,0 +1,77 @@
+// What an ingress does on a notice of silence: for a moment it sends that route's packets on a backup, round the router
+// that does not answer. By then the link is down, and steering has a new route; or it answers again. Steering is not
+// told, so a false notice leaves nothing behind.
+//
+// Any router on a route can make a notice up. So a notice moves only that route's packets, never to a riskier way, and
+// each route has a ration of them. It excuses no loss.
+#pragma once
+
+#include <bitset>
+
+#include "base/pacing.h"
+#include "routing/route_table.h"
+#include "steer/suspects.h"
+#include "tally/observer.h"
+#include "wire/notice.h"
+
+namespace tallymesh::forward {
+
+class FastReroute {
+ public:
+  // A notice is heeded for `hold` at most.
+  FastReroute(const Clock& clock, Counters& counters, routing::RouteTable& table, const steer::Suspects& suspects,
+              Duration hold)
+      : clock_(clock), counters_(counters), table_(table), suspects_(suspects), hold_(hold) {}
+
+  // Its route is one that this ingress uses.
+  void on_notice(const wire::Notice& notice);
+  // For each customer's packet: the route that steering chose, or its backup. Valid until the next call of anything.
+  const Route& route_for(const Route& chosen, tally::BucketId bucket) {
+    return clock_.now() < busy_until_ ? look_up(chosen, bucket) : chosen;
+  }
+
+ private:
+  using Hop = std::pair<RouterId, RouterId>;  // the router that tells, and the one that is silent
+
+  struct Reroute {
+    Route route;
+    Budget ration;
+    Hop hop{};
+    Instant until{};
+    std::bitset<UINT8_MAX + 1> buckets{};  // that have taken the backup
+    Route backup{};
+    int backups_lost = 0;
+    uint64_t revision = 0;  // of the route table, when the backup was last checked
+    Instant check_at{};
+
+    bool covers(const Route& chosen, tally::BucketId bucket) const;
+  };
+
+  void begin(Reroute& reroute, Hop hop);
+  void forget_old();
+  const Route& look_up(const Route& chosen, tally::BucketId bucket);
+  void check_backup(Reroute& reroute);
+  Route find_backup(const Reroute& reroute);
+  bool is_as_safe(const Route& backup, const Route& route);
+  routing::Avoid risks_for(RouterId egress);
+  routing::Avoid with_silences(routing::Avoid avoid);
+
+  const Clock& clock_;
+  Counters& counters_;
+  routing::RouteTable& table_;
+  const steer::Suspects& suspects_;
+  Duration hold_;
+
+  std::map<RouterId, std::vector<Reroute>> by_egress_;  // until their rations are whole again
+  Instant busy_until_{};
+  Ticker sweeps_{10s};
+
+  // Routers often fail together, so backups keep off all that any notice has named.
+  std::map<Hop, Instant> silent_until_;
+  routing::Tree tree_;
+  uint64_t tree_revision_ = 0;  // of the route table; 0 if there has been a new silence since
+  Budget trees_{10, 4};
+  Budget searches_{10, 8};  // for egresses that have suspects
+};
+
+}  // namespace tallymesh::forward

@@ -1,0 +1,44 @@
+// Tells the ingresses whose packets are stranded at a link of this router, and passes other routers' notices on. Only
+// routes that have packets there are told, so a silence costs in proportion to the traffic that it catches.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "tally/context.h"
+#include "wire/notice.h"
+
+namespace tallymesh::forward {
+
+class Notices {
+ public:
+  using OnArrival = std::function<void(const wire::Notice&)>;  // of one whose ingress this router is
+
+  Notices(const tally::Context& context, OnArrival on_arrival)
+      : context_(context), on_arrival_(std::move(on_arrival)) {}
+
+  // As link::Listener's.
+  void on_stranded(Bytes frame);
+  void on_frame(RouterId from, Bytes frame);
+  // After the links have been polled, as they find the silences.
+  void poll();
+
+ private:
+  struct Told {
+    wire::RunId run;
+    uint8_t position;
+    Instant when;
+  };
+
+  void take_back_ended();
+  // Returns the link on which it now waits, if any.
+  link::Link* pass_back(const wire::Notice& notice, size_t own_position);
+
+  const tally::Context& context_;
+  OnArrival on_arrival_;
+  std::map<RouterId, HashMap<Route, Told>> told_;  // by the silent neighbour
+  std::vector<wire::Notice> unsent_;
+  Ticker sweeps_{1s};
+};
+
+}  // namespace tallymesh::forward
