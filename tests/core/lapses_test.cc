@@ -67,6 +67,33 @@ TEST_P(AFallenConviction, IsLapsedAlsoAfterARestartAndSaysWhy) {
   }
 }
 
+TEST(ANoteOfAConviction, MakesNoRouterLapsedIfOneBitOfItIsTorn) {
+  Keeper keeper;
+  convict_by(keeper, {2, 3, 4});
+  const auto note = std::ranges::find_if(keeper.disk, [](const auto& entry) { return Lapses::is_note(entry.first); });
+  ASSERT_NE(note, keeper.disk.end());
+  for (size_t at = 0; at < note->second.size(); ++at) {
+    auto torn = keeper.disk;
+    torn[note->first][at] ^= 2;
+    Keeper restarted;
+    restart(restarted, torn);
+    EXPECT_THAT(lapsed_at(restarted), IsEmpty()) << torn[note->first];
+  }
+}
+
+TEST(ANoteOfAConviction, WhoseFindingIsLostCountsOnlyOnceTheNeighboursHaveSentTheirs) {
+  Keeper keeper;
+  convict_by(keeper, {2, 3, 4});
+  std::erase_if(keeper.disk, [](const auto& entry) { return !Lapses::is_note(entry.first); });
+  Keeper restarted;
+  restarted.ledger.set_starting(true);
+  restart(restarted, keeper.disk);
+  EXPECT_THAT(lapsed_at(restarted), IsEmpty());
+  restarted.ledger.set_starting(false);
+  restarted.ledger.on_stored(restarted.ledger.stored_ticket());
+  EXPECT_THAT(lapsed_at(restarted), ElementsAre("b"));
+}
+
 TEST_P(AFallenConviction, IsNeitherFloodedNorSealed) {
   Keeper late;
   if (!GetParam()) late.ledger.set_f(3);

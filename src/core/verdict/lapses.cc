@@ -5,6 +5,15 @@
 #include <sstream>
 
 namespace tallymesh::verdict {
+namespace {
+
+// Nobody signs a note, and one bit of a torn disk could make it name another router.
+std::string with_checksum(std::string_view fields) {
+  const crypto::Digest digest = crypto::sha256(as_bytes(fields));
+  return fmt::format("{} {:02x}", fields, fmt::join(std::span(digest).first(8), ""));
+}
+
+}  // namespace
 
 Lapses::Lapses(const crypto::PublicKey& operator_key, const ExcludedSet& excluded, Store& store)
     : prefix_(fmt::format("{}{:02x}/", kPrefix, fmt::join(std::span(operator_key).first(8), ""))),
@@ -13,6 +22,7 @@ Lapses::Lapses(const crypto::PublicKey& operator_key, const ExcludedSet& exclude
 
 void Lapses::load(const std::map<std::string, std::string>& stored) {
   for (auto at = stored.lower_bound(prefix_); at != stored.end() && at->first.starts_with(prefix_); ++at) {
+    if (at->second != with_checksum(at->second.substr(0, at->second.rfind(' ')))) continue;
     Note note;
     uint32_t id = 0;
     std::istringstream fields(at->second);
@@ -29,8 +39,9 @@ void Lapses::note(const Record& record) {
   const std::string key = fmt::format("{}{}.{}", prefix_, number(convict.id), convict.generation);
   if (notes_.contains(key)) return;
   Note& note = notes_[key] = {convict, record.epoch, excluded_.liftings_of(convict)};
-  note.ticket = store_.store_note(key, fmt::format("{} {} {} {} {}", number(convict.id), convict.generation, note.epoch,
-                                                   note.liftings, convict.name));
+  note.ticket =
+      store_.store_note(key, with_checksum(fmt::format("{} {} {} {} {}", number(convict.id), convict.generation,
+                                                       note.epoch, note.liftings, convict.name)));
 }
 
 // A pardon that upholds the conviction needs no rule here: it brings the conviction back.

@@ -22,6 +22,7 @@ void Ledger::note_coming_convictions() {
 }
 
 void Ledger::review_lapses() {
+  if (is_starting_ && !is_whole_) return;  // the disk may have lost a finding, which the neighbours are about to supply
   const Lapses::Lapsed before = lapsed();
   if (lapses_.review()) listener_.on_lapses_changed(before);
 }
