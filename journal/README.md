@@ -48,6 +48,7 @@ written, so they name mechanisms and files that are gone.
 | [thin-routes-and-control.md](thin-routes-and-control.md) | Congestion as an excuse on thin routes, and the cost of control on full links | Stands, but for its reservations: see [floors](floors.md) |
 | [starving-flows.md](starving-flows.md) | Seven mistakes that starved flows, which packet a queue drops, and trunk reservation | **Replaced** by [steering](steering.md), [queue](queue.md) and [suspects](suspects.md) |
 | [congestion.md](congestion.md) | Displaced traffic, fair queues, and control bytes under loss | **Replaced** by [steering](steering.md) and [queue](queue.md). Fair queueing between ingresses stays |
+| [fast-reroute.md](fast-reroute.md) | Leaving a silent link before it is down, and the loss of three sites | Stands |
 | [links.md](links.md) | Liveness and flooding on 9,000 links | Stands. The fixed dead time, and avoiding a router that was just lost, were replaced by [penalty](penalty.md) |
 | [handshake.md](handshake.md) | Noise with cookies in place of a home-made handshake, and renewing keys within a session | Stands |
 | [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns | Stands, amended by [split-clocks](split-clocks.md) |

@@ -26,7 +26,7 @@ With seven cuts of 0.18 s, 6 s apart, the hub was `unstable` on 2 seeds of 2 bef
 The cost: a router that really is cut off for such moments, or feigns that, can escape `unstable` as a whole. Each of those links is still excluded.
 
 **What is left.** Cuts that are far enough apart each fail the busy link, and the idle one outlasts them. With two cuts 50 s apart the hub was `unstable` in 4 runs of 4 at 0.35 s, in 2 at 0.5 s, and in none at 0.6 s.
-`AHubWhoseLeavesAreTwiceCutOffForAThirdOfASecond` is expected to fail.
+Since [fast reroute](../fast-reroute.md), a leaf that sends moves to its idle link in time to fail that too, at 0.35 s. At 0.31 s it does not: `AHubWhoseLeavesAreTwiceCutOffForJustOverTheDeadTime` is expected to fail.
 
 **Tried.** An idle link counted as cut too if it had lost a datagram at about that time. On wires that lose 1%, the hub was then `unstable` on no seed of 16, against all.
 But chance loses such datagrams too: a hub whose own links kept failing was found on only 4 seeds of 16, against all. It is not kept.

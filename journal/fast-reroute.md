@@ -1,0 +1,3 @@
+# Fast reroute
+
+Traffic leaves a silent link before the link is down: see [failover](../docs/failover.md).
