@@ -12,7 +12,6 @@ import contextlib
 import json
 import os
 import random
-import socket
 import statistics
 import subprocess
 import sys
@@ -130,7 +129,7 @@ def compare(options: argparse.Namespace) -> bool:
     print("| gap in ms, median / worst |", " | ".join(columns), "|\n" + "|---" * (1 + len(columns)) + "|")
     holds = True
     for fault in options.fault or FAULTS:
-        gaps = {}
+        gaps: dict[tuple[str, str], list[float]] = {}
         for system, make in systems.items():
             with ThreadPoolExecutor(options.jobs) as pool:
                 runs = list(pool.map(lambda _: trial(make, fault, options.bulk_mbps), range(options.repeats)))

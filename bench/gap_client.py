@@ -6,6 +6,7 @@ import json
 import socket
 import sys
 import time
+from collections.abc import Callable
 
 RATE, SIZE = 1000, 125
 PATIENCE_S = 10
@@ -29,7 +30,9 @@ def receive(wire: socket.socket, sink: tuple[str, int], count: int) -> None:
     if is_tcp:
         wire.listen()
     print("listening", flush=True)
-    read = wire.accept()[0].makefile("rb").read if is_tcp else wire.recv
+    read: Callable[[int], bytes] = wire.recv
+    if is_tcp:
+        read = wire.accept()[0].makefile("rb").read
     highest, arrived, reordered, gap, last = -1, 0, 0, 0.0, None
     try:
         while highest < count - 1 and (message := read(SIZE)):
