@@ -55,8 +55,9 @@ Runs that failed, all on the same two cores:
 
 | load | before | with 1 | with 1 and 2 |
 |---|---|---|---|
-| three such tests at once, and four busy loops | 9 of 9 | 0 of 9 | not run |
-| four tests, and eight busy loops | not run | 20 of 20 | 0 of 8 |
+| three such tests at once, and four busy loops | 9 of 9 | 0 of 9 | 0 of 9, with trains |
+| the same, with datagrams of 65,000 bytes and turns of 20 ms | not run | not run | 0 of 6 |
+| four tests, and eight busy loops | not run | 20 of 20 | 0 of 8; with trains 1 of 4, in which no link failed, but the thin flow lost over a tenth |
 
 The price is two readings of the clock for each system call that writes to the device. It was not measured.
 
