@@ -78,7 +78,7 @@ void TraceQueue::trace(const Route& route, Entry& entry) {
   const auto reported = std::exchange(entry.reported, std::nullopt);
   entry.lone_losses = 0;
   // A route is never used again once it is barred. A lossy one may be, and may still hide a liar.
-  if (context_.ledger.excluded().bars(route)) return;
+  if (context_.ledger.excluded().bars(route) || context_.ledger.has_gathered_on(route)) return;
   entry.next_trace = now + limits::kTraceSpacing;
   if (is_rationed(route, damage)) next_rationed_[damage.is_lone] = now + (damage.is_lone ? kLoneRation : kOtherRation);
   budget_.spend(limits::traces_worth(route.size()));
