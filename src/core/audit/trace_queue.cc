@@ -48,7 +48,7 @@ bool TraceQueue::is_stale(const tally::Damage& damage) const {
 bool TraceQueue::is_rationed(const Route& route, const tally::Damage& damage) const {
   const link::Strain& strain = context_.links.strain();
   return (strain.is_lagging() || (!damage.is_lone && strain.is_amid_stalls())) &&
-         !(damage.count > 0 && examiner_.is_testing_a_suspect(route));
+         !(is_gap(damage) && examiner_.is_testing_a_suspect(route));
 }
 
 bool TraceQueue::is_due(const Route& route, const Entry& entry) const {
