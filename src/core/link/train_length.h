@@ -29,10 +29,15 @@ class TrainLength {
   size_t datagrams(double shaped_bytes_per_second, Duration batch, size_t datagram_bytes) const {
     const double rate = shaped_bytes_per_second > 0 ? shaped_bytes_per_second : carried_;
     const double in_time = rate * seconds(500us + 2 * batch) / static_cast<double>(datagram_bytes);
-    return std::clamp<size_t>(static_cast<size_t>(std::min(most_, in_time)), 1, wire::longest_train(datagram_bytes));
+    const auto length = static_cast<size_t>(std::min(most_, in_time));
+    if (batch == 0s && length * datagram_bytes < kLeastBytes) return 1;
+    return std::clamp<size_t>(length, 1, wire::longest_train(datagram_bytes));
   }
 
  private:
+  // Less would be a loss in a burst of full packets: their datagrams are equal anyway, and each tail would end that run.
+  static constexpr size_t kLeastBytes = 16 << 10;
+
   double most_ = wire::kTrainDatagrams;
   double carried_ = 0;  // bytes a second
   size_t arrived_ = 0;
