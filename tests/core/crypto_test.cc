@@ -91,18 +91,5 @@ TEST(Gcm, GivesThePublishedAnswer) {
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(tag, "")), "ab6e47d42cec13bdf53a67b2");
 }
 
-TEST(Gmac, DependsOnTheNonceAndOnEveryByte) {
-  const crypto::Gmac mac({3});
-  Buffer bytes(2000, 7);
-  const auto tag = mac(1, bytes);
-  EXPECT_TRUE(mac.check(1, bytes, tag));
-  EXPECT_FALSE(mac.check(2, bytes, tag));
-  for (uint8_t& byte : bytes) {
-    byte ^= 1;
-    ASSERT_FALSE(mac.check(1, bytes, tag));
-    byte ^= 1;
-  }
-}
-
 }  // namespace
 }  // namespace tallymesh

@@ -61,23 +61,6 @@ WideMac::Value WideMac::operator()(Bytes bytes) const {
   return tag;
 }
 
-Gmac::Gmac(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {
-  IMB_AES128_GCM_PRE(library(), key.data(), key_.get());
-}
-
-Gmac::Tag Gmac::operator()(uint64_t nonce, Bytes bytes) const {
-  std::array<uint8_t, 12> iv{};
-  store(iv.data(), nonce);
-  gcm_context_data context;
-  Tag tag;
-  IMB_AES128_GMAC_INIT(library(), key_.get(), &context, iv.data(), iv.size());
-  IMB_AES128_GMAC_UPDATE(library(), key_.get(), &context, bytes.data(), bytes.size());
-  IMB_AES128_GMAC_FINALIZE(library(), key_.get(), &context, tag.data(), tag.size());
-  return tag;
-}
-
-bool Gmac::check(uint64_t nonce, Bytes bytes, Bytes tag) const { return same((*this)(nonce, bytes), tag); }
-
 Gcm::Gcm(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {
   IMB_AES128_GCM_PRE(library(), key.data(), key_.get());
 }

@@ -1,4 +1,4 @@
-// The symmetric primitives on a packet's path, from intel-ipsec-mb (GHASH, GMAC, GCM) and libsodium (SipHash).
+// The symmetric primitives on a packet's path, from intel-ipsec-mb (GHASH, GCM) and libsodium (SipHash).
 #pragma once
 
 #include <memory>
@@ -47,19 +47,6 @@ class WideMac {
 
  private:
   Secret key_;
-};
-
-// AES-128-GMAC. A nonce must never be used twice under one key.
-class Gmac {
- public:
-  using Tag = std::array<uint8_t, 12>;
-  explicit Gmac(const Secret& key);
-
-  Tag operator()(uint64_t nonce, Bytes bytes) const;
-  bool check(uint64_t nonce, Bytes bytes, Bytes tag) const;
-
- private:
-  std::shared_ptr<gcm_key_data> key_;
 };
 
 // AEAD_AES_128_GCM_12 of RFC 5282. A nonce must never be used twice under one key. `out` has room for the text.

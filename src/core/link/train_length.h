@@ -10,8 +10,8 @@ namespace tallymesh::link {
 
 class TrainLength {
  public:
-  // Halved for each loss, and one more for every hundred trains. So a wire that loses 0.1% has trains of four or five,
-  // of which 0.5% are sent again, and one that loses 1% has nearly none.
+  // Halved for each loss, and one more for every hundred trains. So a wire that loses 0.01% allows about 14
+  // datagrams, and one that loses 1% seldom more than one.
   void on_lost(size_t datagrams) {
     if (static_cast<double>(datagrams) <= most_) most_ = std::max(1.0, most_ / 2);  // else it left before the last cut
   }

@@ -3,7 +3,7 @@
 //   greeting:  0x71 | sender (2) | pb::Greeting | tag (16)
 //   sealed:    0x72 | sender (2) | counter (6) | content | footer | the footer's size (2) | tag (12)
 //
-// The counter is new for every transmission, and is the nonce of the tag. The content is nothing, or frames (each a
+// The counter is new for every transmission, so that replays show. The content is nothing, or frames (each a
 // length (2) and a packet or report), or an index (4) and a chunk of the control stream. The footer comes last so
 // that a datagram can be sent again, with a fresh receipt, without moving its content:
 //
