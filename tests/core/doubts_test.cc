@@ -56,10 +56,24 @@ TEST_F(ADoubtedQueue, IsOutOfTurnIfItDropsTwoPercentOfAllKinds) {
   EXPECT_TRUE(drops_out_of_turn([](uint32_t sequence) { return sequence % 50 == 0; }));
 }
 
+TEST_F(ADoubtedQueue, IsOutOfTurnThoughItReallyOverflowsBesides) {
+  EXPECT_TRUE(drops_out_of_turn(
+      [](uint32_t sequence) { return wire::is_drop_eligible(sequence) ? sequence % 4 < 2 : sequence % 50 == 0; }));
+}
+
 TEST_F(ADoubtedQueue, IsInTurnIfItDropsOnlyEligiblePacketsOrWholeBursts) {
   EXPECT_FALSE(
       drops_out_of_turn([](uint32_t sequence) { return sequence % 5 == 0 && wire::is_drop_eligible(sequence); }));
-  EXPECT_FALSE(drops_out_of_turn([](uint32_t sequence) { return sequence % 50 < 5; }));
+  EXPECT_FALSE(drops_out_of_turn([](uint32_t sequence) { return sequence % 50 < 8; }));
+}
+
+TEST_F(ADoubtedQueue, IsInTurnIfItSparesOnlyLowerRanks) {
+  std::vector<tally::Outcome> outcomes(1000);
+  for (tally::Outcome& outcome : outcomes) {
+    outcome = next(sequence_ % 25 == 0);
+    outcome.rank = outcome.fate == Fate::kArrived ? 3 : 9;
+  }
+  EXPECT_FALSE(DropOrder(clock_).on_outcomes(home_, outcomes, [](const tally::Outcome&) { return true; }));
 }
 
 TEST_F(ADoubtedQueue, MayDropAnyPacketOfALineThatIsShort) {

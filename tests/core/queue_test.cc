@@ -112,6 +112,21 @@ TEST(Queue, DropsOnlyEligiblePacketsWhileThoseAreEnough) {
   EXPECT_GT(sources[1].dropped, 1500);
 }
 
+Origin ranked(uint16_t router, uint8_t rank) { return {.router = RouterId{router}, .rank = rank}; }
+
+TEST(Queue, SparesALowRankAndSharesTheLossAmongLikeOnes) {
+  std::array sources{Source{ranked(1, 4), 100}, Source{ranked(1, 8), 3000}, Source{ranked(1, 9), 3000}};
+  offer(sources);
+  EXPECT_EQ(sources[0].dropped, 0);
+  EXPECT_GT(sources[2].passed, 0.75 * sources[1].passed);
+}
+
+TEST(Queue, GivesNothingToAnIngressThatUnderstatesItsRanks) {
+  std::array sources{Source{ranked(1, 0), 3000}, Source{ranked(2, 15), 900}};
+  offer(sources);
+  EXPECT_EQ(sources[1].dropped, 0);
+}
+
 TEST(Queue, AHalfEmptyLinkIsNeverSeenFull) {
   std::array sources{Source{from(1), 1000}};
   EXPECT_EQ(offer(sources).carried_while_full, 0);

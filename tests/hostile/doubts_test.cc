@@ -1,21 +1,63 @@
 // A router drops a victim's packets and pleads congestion, and the victim is too large for its floor.
+#include "attack/junk.h"
 #include "hostile/open_bugs.h"
 
 namespace tallymesh::attack {
 namespace {
 
 // The victim sends 0.7 Mbit/s.
-Outcome beside_other_ways(int ways, double mbps, int seed, std::string_view attack = {}, std::string_view stream = {}) {
+scenario::Scenario with_other_ways(int ways, double mbps, std::string_view event, std::string_view stream = {},
+                                   double home_mbps = 1.6) {
   Sketch map;
-  map.line({"a", "x", "z"}, "cost: 1, delay_ms: 2, capacity_mbps: 1.6");
+  map.line({"a", "x", "z"}, fmt::format("cost: 1, delay_ms: 2, capacity_mbps: {}", home_mbps));
   for (int way = 0; way < ways; ++way)
-    map.line({"a", fmt::format("w{}", way), "z"}, fmt::format("cost: 2, delay_ms: 2, capacity_mbps: {}", mbps));
+    map.line({"a", nth("w", way), "z"}, fmt::format("cost: 2, delay_ms: 2, capacity_mbps: {}", mbps));
   constexpr auto kScenario = R"(
 duration_s: 70
 protocol: {{k: 1, max_compromised: 1}}
 traffic: {{pps_per_router: 0, streams: [{{name: acme, customer: acme, from: a, to: z, pps: 200}}, {}]}}
-events: [{{at_s: 5, attack: {{routers: [x], action: drop, rate: 0.02, customer: acme, cover: congestion}}{}}}])";
-  return Outcome(sim::Simulation(map.scenario(seed, fmt::format(kScenario, stream, attack))).finish());
+events: [{}])";
+  return map.scenario(1, fmt::format(kScenario, stream, event));
+}
+
+Outcome beside_other_ways(int ways, double mbps, int seed, std::string_view lasts = {}, std::string_view stream = {}) {
+  const std::string attack = fmt::format(
+      "{{at_s: 5, attack: {{routers: [x], action: drop, rate: 0.02, customer: acme, cover: congestion}}{}}}", lasts);
+  scenario::Scenario scenario = with_other_ways(ways, mbps, attack, stream);
+  scenario.seed = seed;
+  return Outcome(sim::Simulation(scenario).finish());
+}
+
+// It picks by what the stamp shows, and only what a full queue would pick: eligible packets of the highest ranks.
+Duration harm_by_an_imitator(const scenario::Scenario& scenario) {
+  RogueRun run({*scenario.topology.find("x")}, scenario);
+  run.wait(5s);
+  Ballast ballast;
+  uint8_t highest = 0;
+  Duration last_drop = 5s;
+  run.on_summary = [](pb::Summary&) {};
+  run.on_poll = [&](Scene& scene) { ballast.on_poll(scene); };
+  run.on_transit = [&](Scene& scene, const wire::Packet& packet) {
+    highest = std::max(highest, packet.stamp.rank);
+    if (packet.stamp.rank + 1 < highest || !wire::is_drop_eligible(packet.stamp.sequence) || !scene.dice.chance(0.05))
+      return true;
+    scene.router.note_loss(packet, pb::Statement::OVERFLOW);
+    ballast.fill(scene, packet.stamp.route.egress());
+    last_drop = run.now();
+    return false;
+  };
+  run.wait(60s);
+  EXPECT_GT(last_drop, 5s);
+  return last_drop - 5s;
+}
+
+TEST(ADropperThatKeepsTheOrderOfAQueue, IsLeftByASmallVictim) {
+  EXPECT_LE(seconds(harm_by_an_imitator(with_other_ways(1, 10, "", "", 10))), 15);
+}
+
+TEST(ADropperThatKeepsTheOrderOfAQueue, IsLeftByAVictimThatFitsNoOtherWay) {
+  const double lasted_s = seconds(harm_by_an_imitator(with_other_ways(8, 0.33, "")));
+  known_bug("large-victim-stays", [&] { EXPECT_LE(lasted_s, 10); });
 }
 
 TEST(AVictimThatTakesHalfOfALink, LeavesADropperThatPleadsCongestionInSecondsThoughNoOneWayFitsIt) {

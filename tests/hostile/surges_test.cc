@@ -9,7 +9,7 @@ namespace tallymesh::attack {
 namespace {
 
 // Of `small`, from second 25 to the end.
-double loss_beside(std::string_view events, const std::string& egress = "e") {
+double loss_beside(std::string_view events, const std::string& egress = "e", int pps = 20) {
   Sketch map;
   map.line({"a", "t"}, "cost: 1, delay_ms: 2, capacity_mbps: 20").line({"c", "e"}, "cost: 1, delay_ms: 2");
   map.line({"t", "c"}, "cost: 1, delay_ms: 2, capacity_mbps: 2");
@@ -20,11 +20,11 @@ protocol: {{k: 1, max_compromised: 1}}
 traffic:
   pps_per_router: 0
   streams:
-    - {{name: small, customer: small, from: a, to: {}, pps: 20, size: 200}}
+    - {{name: small, customer: small, from: a, to: {}, pps: {}, size: 200}}
     - {{name: big, customer: big, from: a, to: e, pps: 20, size: 1200}}
     - {{name: bigger, customer: bigger, from: a, to: e, pps: 20, size: 1200}}
 events: [{}])";
-  const auto records = sim::Simulation(map.scenario(1, fmt::format(kScenario, egress, events))).finish();
+  const auto records = sim::Simulation(map.scenario(1, fmt::format(kScenario, egress, pps, events))).finish();
   double sent = 0;
   double delivered = 0;
   for (const auto& row : records.streams) {
@@ -46,11 +46,16 @@ TEST(ASmallCustomer, IsNotStarvedByTwoOthersThatSurgeAtOnce) {
   const double loss = loss_beside(
       "{at_s: 15, surge: {customer: big, factor: 15}, for_s: 30},"
       "{at_s: 15, surge: {customer: bigger, factor: 15}, for_s: 30}");
-  known_bug("two-surges", [&] { EXPECT_LT(loss, 0.02); });
+  EXPECT_LT(loss, 0.01);
 }
 
 TEST(ASmallCustomer, IsNotStarvedByOneSurgeToAnotherEgress) {
   const double loss = loss_beside("{at_s: 15, surge: {customer: big, factor: 30}, for_s: 30}", "f");
+  EXPECT_LT(loss, 0.01);
+}
+
+TEST(ACustomerThatNeedsAThirdOfALink, LosesNothingToASurge) {
+  const double loss = loss_beside("{at_s: 15, surge: {customer: big, factor: 30}, for_s: 30}", "e", 350);
   known_bug("two-surges", [&] { EXPECT_LT(loss, 0.02); });
 }
 

@@ -83,7 +83,8 @@ void TraceQueue::trace(const Route& route, Entry& entry) {
   if (is_rationed(route, damage)) next_rationed_[damage.is_lone] = now + (damage.is_lone ? kLoneRation : kOtherRation);
   budget_.spend(limits::traces_worth(route.size()));
   Buffer stamp;
-  wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ecn_capable);
+  wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ecn_capable,
+                   damage.sender.rank);
   on_question_({route, damage, stamp, reported ? std::optional(now - *reported) : std::nullopt});
   tracer_.ask(pb::MISSING, stamp, damage.is_lone);
 }

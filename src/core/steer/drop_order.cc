@@ -7,16 +7,19 @@ namespace {
 
 // A dropper of 2% of 200 packets a second completes a series in 1.5 s on average. See journal/doubts.md.
 constexpr int kDropsInASeries = 3;
-constexpr Duration kLongestGap = 3s;  // between two of them
+constexpr Duration kLongestGap = 4s;  // between two of them
 
-// Whether the eligible packets on either side of it arrived.
-bool is_out_of_turn(std::span<const tally::Outcome> outcomes, std::span<const tally::Outcome>::iterator loss) {
-  const auto is_eligible = [](const tally::Outcome& one) { return one.is_drop_eligible; };
-  const auto next = std::find_if(loss, outcomes.end(), is_eligible);
-  const auto previous = std::find_if(std::reverse_iterator(loss), outcomes.rend(), is_eligible);
-  constexpr auto kArrived = tally::Outcome::Fate::kArrived;
-  return next != outcomes.end() && next->fate == kArrived &&
-         (previous == outcomes.rend() || previous->fate == kArrived);
+// Whether the two nearest eligible packets on that side were lost too, as far as the report shows. One of a lower rank
+// that arrived does not count, as it may have been spared for that.
+bool is_beside_a_burst(auto loss, auto end) {
+  int lost = 0;
+  for (auto at = std::next(loss); at != end && lost < 2; ++at) {
+    if (!at->is_drop_eligible) continue;
+    const bool has_arrived = at->fate == tally::Outcome::Fate::kArrived;
+    if (has_arrived && at->rank >= loss->rank) return false;
+    lost += !has_arrived;
+  }
+  return lost > 0;
 }
 
 }  // namespace
@@ -26,7 +29,9 @@ std::optional<Claims::Doubt> DropOrder::on_outcomes(
     const std::function<bool(const tally::Outcome&)>& was_in_a_long_line) {
   std::optional<Claims::Doubt> doubt;
   for (auto loss = outcomes.begin(); loss != outcomes.end(); ++loss) {
-    if (loss->dropped_at == 0 || !is_out_of_turn(outcomes, loss)) continue;
+    if (loss->dropped_at == 0 || loss->is_drop_eligible) continue;
+    if (is_beside_a_burst(loss, outcomes.end()) || is_beside_a_burst(std::reverse_iterator(loss + 1), outcomes.rend()))
+      continue;
     if (was_in_a_long_line(*loss) && add(route, *loss)) doubt = {loss->dropped_at, {loss->customer}};
   }
   return doubt;

@@ -1,6 +1,6 @@
 // Finds a router that pleads overflow, but does not drop as a queue does. Every other packet is drop-eligible, and a
 // correct queue drops one of the rest only when its line holds none of those. So if it drops such a packet and passes
-// the eligible ones beside it, that drop was out of turn, or the line was very short.
+// eligible ones on both sides of it, that drop was out of turn, or the line was very short.
 #pragma once
 
 #include "steer/claims.h"

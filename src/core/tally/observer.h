@@ -20,6 +20,7 @@ struct Outcome {
   wire::StampTime time{};
   bool is_protected = false;
   bool is_drop_eligible = true;
+  uint8_t rank = 0;
 };
 
 class Observer {

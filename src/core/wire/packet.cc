@@ -19,7 +19,9 @@ bool read_stamp(Bytes bytes, Stamp& stamp) {
   stamp.sequence = reader.get<uint16_t>();
   stamp.sequence |= reader.get<uint8_t>() << 16;
   stamp.ecn_capable = !bytes.empty() && (bytes[0] & kEcnCapable);
-  stamp.time = reader.get<StampTime>();
+  const auto last = reader.get<uint32_t>();
+  stamp.time = StampTime{last << kRankBits >> kRankBits};
+  stamp.rank = last >> (32 - kRankBits);
   stamp.bytes = bytes.first(bytes.size() - reader.rest().size());
   return reader.ok() && stamp.route.size() > 0;
 }
@@ -49,7 +51,9 @@ void put_route(Buffer& frame, FrameKind kind, const Route& route) {
   append(frame, {reinterpret_cast<const uint8_t*>(route.data()), route.size() * sizeof(RouterId)});
 }
 
-StampTime stamp_time(MeshTime time) { return static_cast<StampTime>(time.time_since_epoch() / 1ms); }
+StampTime stamp_time(MeshTime time) {
+  return StampTime{static_cast<uint32_t>(time.time_since_epoch() / 1ms) << kRankBits >> kRankBits};
+}
 
 MeshTime nearest(StampTime time, MeshTime now) {
   return std::chrono::floor<std::chrono::milliseconds>(now) + between(stamp_time(now), time);
@@ -60,14 +64,16 @@ std::optional<Stamp> Stamp::parse(Bytes bytes) {
   return read_stamp(bytes, stamp) ? std::optional(stamp) : std::nullopt;
 }
 
-void Stamp::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time, bool ecn_capable) {
+void Stamp::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time, bool ecn_capable,
+                uint8_t rank) {
   const size_t start = frame.size();
   put_route(frame, FrameKind::kPacket, route);
   if (ecn_capable) frame[start] |= kEcnCapable;
   std::array<uint8_t, 11> rest;
   store(&rest[0], run);
   store(&rest[4], sequence);
-  store(&rest[7], time);  // over the sequence number's fourth byte
+  store(&rest[7],
+        static_cast<uint32_t>(time) | uint32_t{rank} << (32 - kRankBits));  // over the sequence number's fourth byte
   append(frame, rest);
 }
 

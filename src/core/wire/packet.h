@@ -1,7 +1,8 @@
 // A customer's packet as it crosses the mesh. No byte of it changes on the way.
 //
-//   kind and routers (1) | route (2 each) | run (4) | sequence (3) | time (4) | tag (12) | the IP packet, encrypted
-//   <------------------------------ the stamp -------------------------------->
+//   kind and routers (1) | route (2 each) | run (4) | sequence (3) | time and rank (4) | tag (12) | the IP packet,
+//   encrypted
+//   <---------------------------------- the stamp ----------------------------------->
 //
 // Of the first byte, the top bit is the kind, the next says that the IP packet is ECN-capable, and six count the
 // routers.
@@ -78,14 +79,17 @@ class RouteView {
 
 void put_route(Buffer& frame, FrameKind kind, const Route& route);
 
-// Mesh time in milliseconds, modulo 2^32.
+// Mesh time in milliseconds, modulo 2^28: three days.
 enum class StampTime : uint32_t {};
+inline constexpr int kRankBits = 4;  // above those
+inline constexpr uint8_t kHighestRank = (1 << kRankBits) - 1;
 StampTime stamp_time(MeshTime time);
 MeshTime nearest(StampTime time, MeshTime now);
 
 // Negative if `to` is the earlier one.
 inline Duration between(StampTime from, StampTime to) {
-  return static_cast<int32_t>(static_cast<uint32_t>(to) - static_cast<uint32_t>(from)) * 1ms;
+  return (static_cast<int32_t>((static_cast<uint32_t>(to) - static_cast<uint32_t>(from)) << kRankBits) >> kRankBits) *
+         1ms;
 }
 
 struct Stamp {
@@ -94,6 +98,7 @@ struct Stamp {
   uint32_t sequence = 0;
   StampTime time{};
   bool ecn_capable = false;
+  uint8_t rank = 0;  // see steer/ranks.h
   Bytes bytes;
 
   Class traffic_class() const { return class_of(run); }
@@ -101,7 +106,7 @@ struct Stamp {
   // Reads a stamp from the start of `bytes`.
   static std::optional<Stamp> parse(Bytes bytes);
   static void put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time,
-                  bool ecn_capable = false);
+                  bool ecn_capable = false, uint8_t rank = 0);
 };
 
 // Views into a frame, which must outlive it.
