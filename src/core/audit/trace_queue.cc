@@ -7,9 +7,11 @@ namespace {
 constexpr Duration kHeadStart = 1s;
 constexpr int kMostHeadStarts = 16;
 
-// Between traces while CPU is short: each costs every router on its route some signatures.
-constexpr Duration kLoneRation = 500ms;
-constexpr Duration kOtherRation = 2s;
+// Between traces while CPU is short, as each costs every router on its route some signatures. Routes without a lone
+// loss, with one, and with several have a ration each.
+constexpr std::array<Duration, 3> kRations = {2s, 500ms, 500ms};
+
+size_t ration_for(int lone_losses) { return std::min<size_t>(lone_losses, kRations.size() - 1); }
 
 bool is_gap(const tally::Damage& damage) { return damage.is_reported && damage.count > 0; }
 
@@ -57,7 +59,7 @@ bool TraceQueue::is_due(const Route& route, const Entry& entry) const {
   const tally::Damage& damage = *entry.damage;
   // A drop that a queue owns up to waits until the next router can have seen the link full.
   if (damage.is_owned && now < stamped(damage) + limits::kReportSlack) return false;
-  if (now < next_rationed_[damage.is_lone] && is_rationed(route, damage)) return false;
+  if (now < next_rationed_[ration_for(entry.lone_losses)] && is_rationed(route, damage)) return false;
   return now >= tracer_.next_question(route.back(), damage.is_lone);
 }
 
@@ -76,11 +78,11 @@ void TraceQueue::trace(const Route& route, Entry& entry) {
   const Instant now = context_.clock.now();
   const tally::Damage damage = *std::exchange(entry.damage, std::nullopt);
   const auto reported = std::exchange(entry.reported, std::nullopt);
-  entry.lone_losses = 0;
+  const size_t ration = ration_for(std::exchange(entry.lone_losses, 0));
   // A route is never used again once it is barred. A lossy one may be, and may still hide a liar.
   if (context_.ledger.excluded().bars(route) || context_.ledger.has_gathered_on(route)) return;
   entry.next_trace = now + limits::kTraceSpacing;
-  if (is_rationed(route, damage)) next_rationed_[damage.is_lone] = now + (damage.is_lone ? kLoneRation : kOtherRation);
+  if (is_rationed(route, damage)) next_rationed_[ration] = now + kRations[ration];
   budget_.spend(limits::traces_worth(route.size()));
   Buffer stamp;
   wire::Stamp::put(stamp, route, damage.run, damage.sequence, damage.time, damage.sender.ecn_capable,

@@ -52,7 +52,7 @@ class TraceQueue {
   const Examiner& examiner_;
   OnQuestion on_question_;
   std::map<Route, Entry> routes_;
-  std::array<Instant, 2> next_rationed_{};  // by Damage::is_lone
+  std::array<Instant, 3> next_rationed_{};  // by the number of lone losses
   Budget budget_{limits::kTracesPerSecond, 2 * limits::kTracesPerSecond};
 };
 
