@@ -24,15 +24,15 @@ class SegmentIndex {
   };
 
   void add(std::span<const RouterId> segment, Value value) {
-    by_end_.resize(std::max<size_t>(by_end_.size(), number(std::max(segment.front(), segment.back())) + 1));
-    by_end_[number(segment.front())].push_back({{segment.begin(), segment.end()}, value});
-    if (segment.size() > 1) by_end_[number(segment.back())].push_back({reversed(segment), value});
+    list_of(segment.front()).push_back({{segment.begin(), segment.end()}, value});
+    if (segment.size() > 1) list_of(segment.back()).push_back({reversed(segment), value});
   }
 
-  bool empty() const { return by_end_.empty(); }
+  bool empty() const { return lists_.empty(); }
   // Those with this router at one end, turned so that it comes first.
   std::span<const Entry> from(RouterId end) const {
-    return number(end) < by_end_.size() ? by_end_[number(end)] : std::span<const Entry>();
+    const size_t place = number(end) < places_.size() ? places_[number(end)] : 0;
+    return place > 0 ? lists_[place - 1] : std::span<const Entry>();
   }
 
   template <typename Visit>
@@ -45,7 +45,17 @@ class SegmentIndex {
   }
 
  private:
-  std::vector<std::vector<Entry>> by_end_;
+  std::vector<Entry>& list_of(RouterId end) {
+    places_.resize(std::max<size_t>(places_.size(), number(end) + 1));
+    uint16_t& place = places_[number(end)];
+    if (place > 0) return lists_[place - 1];
+    place = static_cast<uint16_t>(lists_.size() + 1);
+    return lists_.emplace_back();
+  }
+
+  // Few routers end a segment, and an index is often copied.
+  std::vector<uint16_t> places_;  // by router: its place in lists_, counting from 1
+  std::vector<std::vector<Entry>> lists_;
 };
 
 }  // namespace tallymesh
