@@ -52,6 +52,8 @@ bool Offers::is_lacking(RouterId author, const Lack& lack) const {
 
 void Offers::on_offer(Peer& peer, RouterId author, Lack offered) {
   if (!is_lacking(author, offered)) return;
+  if (peer.lacks.size() >= limits::kMostOffers && !peer.lacks.contains(author))
+    return counters_.count(Reject::kOverBudget);
   Lack& lack = peer.lacks[author];
   if (!lack.is_asked) offered.turns = lack.turns;  // or an author that keeps signing would never be asked for
   lack = offered;
