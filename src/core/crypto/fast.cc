@@ -81,6 +81,10 @@ bool Gcm::open(const Nonce& nonce, Bytes header, Bytes ciphertext, Bytes tag, ui
   return same(expected, tag);
 }
 
-bool same(Bytes a, Bytes b) { return a.size() == b.size() && sodium_memcmp(a.data(), b.data(), a.size()) == 0; }
+bool same(Bytes a, Bytes b) {
+  if (a.size() != b.size()) return false;
+  if (a.size() != sizeof(Gcm::Tag)) return sodium_memcmp(a.data(), b.data(), a.size()) == 0;  // goes byte by byte
+  return ((load<uint64_t>(a.data()) ^ load<uint64_t>(b.data())) | (load<uint32_t>(&a[8]) ^ load<uint32_t>(&b[8]))) == 0;
+}
 
 }  // namespace tallymesh::crypto
