@@ -42,7 +42,7 @@ class Planner {
   // if this round has no search left for it.
   std::optional<Route> candidate(const Bucket& bucket, const Route& home);
   // A probe has taken up some of the room that this round's searches found.
-  void on_probe() { is_shared_taken_ = true; }
+  void on_probe(const Bucket& bucket);
   bool is_better(const Route& route, const Bucket& bucket, const Route& home);
   // It must leave its route, but is too large for the best other one.
   bool fits_nowhere(const Bucket& bucket, const Route& best);

@@ -34,8 +34,8 @@ class LossRate {
   Instant added_{};
 };
 
-// `shortfall` is the share of our packets that a link drops of those that, by its load, it should deliver.
-double price_of(double load, double shortfall);
+// Then it has so many ways that the segments of those in use are a router's largest cost.
+inline bool is_large(const routing::Topology& mesh) { return mesh.size() > 64; }
 
 class Prices {
  public:
@@ -50,6 +50,8 @@ class Prices {
   void on_silence(const Route& probed, const Route& current);
   void forget_stale();
 
+  // `shortfall` is the share of our packets that a link drops of those that, by its load, it should deliver.
+  double price_of(double load, double shortfall) const;
   // For traffic of `bps` that now takes `current`, and so is already part of the load there. Bursts must
   // move nothing: so a link that it is on counts with the lower of its two averages, and any other with the higher.
   double of(RouterId from, const routing::Edge& edge, double bps, const Route& current) const;

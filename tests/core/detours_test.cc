@@ -1,0 +1,89 @@
+// Steering opens few routes, since each costs its routers segments and summaries.
+#include <gmock/gmock.h>
+
+#include "core/fluid_mesh.h"
+
+namespace tallymesh::steer {
+namespace {
+
+constexpr int kFirstEgress = 100;
+
+// From 0 to 99 by way of 1, or by any of twenty dearer ways. So many egresses lie beyond 99.
+FluidMesh many_ways(double home_mbps, double detour_mbps, int egresses) {
+  std::vector<FluidMesh::Link> links{{0, 1, 1000}, {1, 99, home_mbps}};
+  for (int way = 2; way < 22; ++way) links.insert(links.end(), {{0, way, 1000, 2}, {way, 99, detour_mbps, 2}});
+  for (int egress = 0; egress < egresses; ++egress) links.push_back({99, kFirstEgress + egress, 1000});
+  return FluidMesh(links);
+}
+
+std::set<Route> detours_in_use(FluidMesh& mesh) {
+  std::set<Route> routes;
+  for (const Steering::Entry& entry : mesh.steering(0).entries()) {
+    if (number(entry.egress) >= kFirstEgress && entry.route[1] != RouterId{1}) routes.insert(entry.route);
+  }
+  return routes;
+}
+
+TEST(ADetour, IsSharedByEgressesUntilItIsFull) {
+  FluidMesh mesh = many_ways(100, 100, 40);
+  for (int egress = 0; egress < 40; ++egress) mesh.offer(0, kFirstEgress + egress, 3);
+  mesh.run(20s);
+  EXPECT_EQ(mesh.run(5s), 0);
+  std::set<RouterId> ways;
+  for (const Route& route : detours_in_use(mesh)) ways.insert(route[1]);
+  EXPECT_LE(ways.size(), 2);
+}
+
+TEST(ADetour, IsTakenByLargeBucketsWhileSmallOnesStay) {
+  FluidMesh mesh = many_ways(100, 100, 41);
+  mesh.offer(0, kFirstEgress, 104);
+  for (int egress = 1; egress <= 40; ++egress) mesh.offer(0, kFirstEgress + egress, 0.02);
+  mesh.run(20s);
+  EXPECT_EQ(mesh.run(5s), 0);
+  for (const Route& route : detours_in_use(mesh)) EXPECT_EQ(number(route.back()), kFirstEgress);
+}
+
+TEST(ADetour, IsNotLeftAllAtOnceForAThinnerHomeThatHasComeBack) {
+  FluidMesh mesh = many_ways(10, 100, 1);
+  mesh.cut(1, 99);
+  mesh.offer(0, kFirstEgress, 50);
+  mesh.run(5s);
+  mesh.mend(1, 99);
+  EXPECT_LT(mesh.run(3s), 0.1);
+  mesh.run(10s);
+  EXPECT_GT(mesh.share_through(0, kFirstEgress, 1), 0);
+}
+
+TEST(AFlowThatFitsNoWay, IsSpreadWithinTwoSecondsOfLosingItsRoute) {
+  FluidMesh mesh = many_ways(100, 20, 1);
+  mesh.offer(0, kFirstEgress, 80, 1);
+  mesh.run(15s);
+  mesh.cut(1, 99);
+  mesh.run(2s);
+  EXPECT_LT(mesh.run(1s), 0.1);
+}
+
+TEST(ALargeMesh, ShunsFewerCongestedRouters) {
+  FluidMesh mesh = many_ways(100, 100, 156);  // 256 ids
+  mesh.offer(0, kFirstEgress, 10);
+  std::set<RouterId> congested;
+  for (int router = 1; router <= 9; ++router) congested.insert(wire::router_id(router));
+  mesh.call_congested(congested);
+  mesh.run(20s);
+  EXPECT_EQ(mesh.moves, 0);
+  congested.erase(RouterId{9});
+  mesh.call_congested(congested);
+  mesh.run(20s);
+  EXPECT_EQ(mesh.share_through(0, kFirstEgress, 1), 0);
+}
+
+TEST(ARouterWithoutCustomers, SearchesForNoRoute) {
+  FluidMesh mesh = many_ways(100, 100, 1);
+  mesh.steering(0);
+  mesh.cut(1, 99);
+  mesh.run(15s);
+  EXPECT_EQ(mesh.counters.path_searches, 0);
+}
+
+}  // namespace
+}  // namespace tallymesh::steer
