@@ -63,6 +63,23 @@ TEST(AFlowThatFitsNoWay, IsSpreadWithinTwoSecondsOfLosingItsRoute) {
   EXPECT_LT(mesh.run(1s), 0.1);
 }
 
+TEST(AnIngressThatLags, LeavesALinkThatIsOverloaded) {
+  FluidMesh mesh = many_ways(100, 100, 1);
+  mesh.lags = true;
+  mesh.offer(0, kFirstEgress, 200);
+  mesh.run(5s);
+  EXPECT_LT(mesh.run(5s), 0.06);
+}
+
+TEST(AnIngressThatLags, MovesNothingForLossThatNoLoadExplains) {
+  FluidMesh mesh = many_ways(100, 100, 1);
+  mesh.lags = true;
+  mesh.conduct[1].dropped = 0.3;
+  mesh.offer(0, kFirstEgress, 60);
+  mesh.run(10s);
+  EXPECT_EQ(mesh.probes, 0);
+}
+
 TEST(ALargeMesh, ShunsFewerCongestedRouters) {
   FluidMesh mesh = many_ways(100, 100, 156);  // 256 ids
   mesh.offer(0, kFirstEgress, 10);
