@@ -104,6 +104,33 @@ TEST(ATrain, GetsNoReceiptWhileAPieceIsMissingAndIsThenGivenUpWhole) {
   EXPECT_EQ(link.from.given_up.size(), 20);
 }
 
+// Until the link has failed of it, the wire loses datagrams that need an MTU of over 1,300.
+void fail_of_lost_trains(Railway& link) {
+  link.is_lost = [](Bytes datagram) { return datagram.size() > 1272; };
+  for (int round = 0; round < 100 && link.from.link().failures() == 0; ++round) {
+    link.deliver(link.send(100));
+    link.run(50ms);
+  }
+  link.run(20s);
+  ASSERT_GT(link.from.link().health().doubted_bytes, 0);
+}
+
+TEST(ALinkThatFailedOfLostTrains, IsNoLongerInDoubtOnceItsWireIsMended) {
+  Railway link;
+  fail_of_lost_trains(link);
+  link.is_lost = nullptr;
+  link.run(5s);
+  EXPECT_EQ(link.from.link().health().doubted_bytes, 0);
+}
+
+TEST(ALinkThatFailedOfLostTrains, IsNoLongerInDoubtOnceItUsesDatagramsThatCross) {
+  Railway link;
+  fail_of_lost_trains(link);
+  link.from.link().use_small_datagrams(true);
+  link.run(5s);
+  EXPECT_EQ(link.from.link().health().doubted_bytes, 0);
+}
+
 TEST(ATrain, WithAnyByteChangedIsNotTakenUntilItIsRepaired) {
   Railway link;
   const Datagrams train = link.send(6);

@@ -27,6 +27,10 @@ struct Parcel {
   ContentHash tail{};    // of what no piece holds
 
   Bytes body() const { return Bytes(bytes).subspan(wire::kHeaderSize); }
+  // The content of a plain datagram that is as large as this parcel's largest.
+  size_t widest_content() const {
+    return train.pieces > 0 ? train.piece_bytes + wire::kPieceOverhead - wire::kDatagramOverhead : body().size();
+  }
   // With the shortest footer.
   size_t wire_bytes() const {
     return body().size() + wire::kDatagramOverhead + wire::kUnderlayOverhead +

@@ -27,6 +27,9 @@ size_t Session::datagram_bytes() const {
   return health_.uses_small_datagrams.value_or(false) ? kSmall : context_.datagram_bytes;
 }
 
+// No more has to cross than the link would now send.
+size_t Session::doubted_bytes() const { return std::min(health_.doubted_bytes, wire::content_of(1, datagram_bytes())); }
+
 // For more than the shortest footer. A chunk must have its receipt, even if datagrams have since become smaller.
 size_t Session::room_beside(const Parcel& parcel) const {
   size_t content_bytes =
@@ -42,7 +45,7 @@ void Session::repair() {
   const bool has_given_up =
       outbox_.expire(now, limits::repair_time(liveness_.dead_time(now)), [&](const Parcel& parcel) {
         ++health_.datagrams_abandoned;
-        largest_given_up_ = std::max(largest_given_up_, parcel.body().size());
+        largest_given_up_ = std::max(largest_given_up_, parcel.widest_content());
         give_up(parcel);
       });
   // A measured wire has shown that it is full, so there repairs would feed the loss that they mend.
