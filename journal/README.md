@@ -65,6 +65,7 @@ written, so they name mechanisms and files that are gone.
 | [ordinary-hosts.md](ordinary-hosts.md) | A firewall that is put back and not locked, source addresses, and slow and full disks | Stands |
 | [unnamed-wires.md](unnamed-wires.md) | Asking the operator where a wire cannot be told, and why the guessing stays elsewhere | Stands |
 | [offloads.md](offloads.md) | One TCP flow, and who may drop to keep its queue short | Stands |
+| [trains.md](trains.md) | One number for up to 64 KB, one hash for tag and checksum, one socket, and link state fetched ahead | Stands. Adds to [offloads](offloads.md) |
 | [daemon.md](daemon.md) | When to wake, and what to believe of a disk | Stands |
 
 | finding out whether it works | | its decision |
