@@ -53,6 +53,7 @@ class Daemon::Loop final : private Host {
   bool read_tun();
   void give_to_host(Bytes packet);
   void on_written(Instant began, Instant ended);
+  void relay();
   void flush();
   void save_new_evidence();
   void save_pardons();

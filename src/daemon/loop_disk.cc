@@ -12,11 +12,7 @@ void Daemon::Loop::on_stored(uint64_t ticket) {
   for (; !awaiting_disk_.empty() && awaiting_disk_.front().first <= ticket; awaiting_disk_.pop_front()) {
     awaiting_disk_.front().second(Json::object());
   }
-  // Or each hop of its flood would take a whole batch. This ends the last turn anew, at that turn's time.
-  if (config_.batch > 0us && router_->has_new_blame()) {
-    router_->poll(now_);
-    flush();
-  }
+  if (config_.batch > 0us && router_->has_new_blame()) relay();  // or each hop of its flood would take a whole batch
   turns_.wake_soon();
 }
 

@@ -35,7 +35,8 @@ Instant Daemon::Loop::turn() {
 // The clock is read before the socket, so the router has seen all that arrived before now_, however long the
 // process is kept off its core.
 bool Daemon::Loop::read_socket() {
-  Instant flushed = read_clock();
+  const Instant began = read_clock();
+  Instant flushed = began;
   hosts_time_in_turn_ = 0s;
   for (size_t bytes = 0; bytes < kBytesPerTurn;) {
     now_ = read_clock();
@@ -55,10 +56,17 @@ bool Daemon::Loop::read_socket() {
     // The host can take long over each packet, and receipts leave only between turns.
     if (hosts_time_in_turn_ > kPollPeriod) break;
     if (now_ - flushed < kPollPeriod) continue;
-    socket_.flush();  // answers to probes
+    // A router that is short of CPU may read for seconds, as datagrams come about as fast as it takes them.
+    now_ - began < limits::kNoticeablePause ? socket_.flush() : relay();  // the first sends the answers to probes
     flushed = now_;
   }
   return false;
+}
+
+void Daemon::Loop::relay() {
+  if (const uint64_t ticket = store_->stored_ticket(); ticket > stored_ticket_) router_->on_stored(now_, ticket);
+  router_->relay(now_);
+  socket_.flush();
 }
 
 bool Daemon::Loop::read_tun() {

@@ -27,6 +27,8 @@ class Store {
 
   // Whether one sync is taking too long, or a whole commit while a record waits, which others need. Ask in every turn.
   bool is_overdue(Instant now);
+  // Durable, though the callback may not have run yet.
+  uint64_t stored_ticket() const { return stored_ticket_; }
 
   // As if the disk were full.
   void fail_writes(bool failing);

@@ -16,6 +16,20 @@ TEST_F(TwoEnds, AThiefOfTheOldKeyDoesNotPassForTheSameBootAsTheNewKey) {
   EXPECT_THAT(upstream_.rebooted, testing::ElementsAre(false, true));
 }
 
+// As when a starved router has not yet read the receipts that wait in its socket.
+TEST_F(TwoEnds, AFlushSendsWhatIsQueuedAndGivesNothingUpHoweverLongTheSilence) {
+  End downstream(clock_, {kDownstream});
+  exchange(downstream);
+  for (const uint16_t name : {1, 2}) {
+    ASSERT_TRUE(upstream_.link().session()->push({}, frame_named(name), 1));
+    upstream_.link().session()->flush();
+    clock_.advance(clock_.now() + 10s);
+  }
+  upstream_.deliver_to(downstream);
+  EXPECT_THAT(downstream.taken, testing::ElementsAre(1, 2));
+  EXPECT_THAT(upstream_.given_up, testing::IsEmpty());
+}
+
 TEST_F(TwoEnds, AThiefOfTheOldKeyCannotSaveItsSessionByShowingTheNewIdentity) {
   End thief(clock_, {kDownstream, 1});
   exchange(thief);
