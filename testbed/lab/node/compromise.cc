@@ -17,7 +17,7 @@ Compromise::Compromise(const scenario::Plan& plan, RouterId self, LabClock clock
       transit_(plan.topology()[self].name, [this](const std::string& line) { transit_file_.write(line + "\n"); }),
       attacker_({.self = self,
                  .seed = plan.secret("attacker", number(self)),
-                 .owner_of = [this](const wire::Packet& packet) { return oracle_.owner_of(packet); },
+                 .owner_of = [this](const wire::Packet& packet) { return owner_of(packet); },
                  .on_harm = [this](const wire::Packet& packet) { harm_.record(packet, clock_.now()); },
                  .on_crossing = [this](const attack::Crossing& crossing) { transit_.record(crossing, clock_.now()); },
                  .on_boot = [this](RouterId egress, BootId boot) { oracle_.on_boot(egress, boot); }}) {}
@@ -38,7 +38,21 @@ void Compromise::apply(const Cue& cue) {
   attack::Attack attack = cue.event.attack;
   attack.routers = cue.targets.routers;
   attack.victims = cue.targets.victims;
+  const auto customer = plan_.customer(attack.customer);
+  aims_at_background_ |= customer && static_cast<size_t>(*customer) < plan_.scenario().traffic.customers;
   attacker_.begin(cue.id, attack, clock_.instant_of(cue.t));
+}
+
+// The oracle pays a key exchange for each ingress and egress whose packets it opens. At a hub of a large mesh that
+// stalls the router for a second just as its attack begins, which is no part of the scenario.
+attack::Owner Compromise::owner_of(const wire::Packet& packet) {
+  const wire::RouteView& route = packet.stamp.route;
+  const auto has_its_ends = [&](const scenario::Stream& one) {
+    return one.from == route.ingress() && one.to == route.egress();
+  };
+  const bool may_matter = aims_at_background_ || packet.payload.empty() ||
+                          std::ranges::any_of(plan_.scenario().traffic.streams, has_its_ends);
+  return may_matter ? oracle_.owner_of(packet) : attack::Owner{"(background)"};
 }
 
 uint32_t Compromise::generation(RouterId router) const {

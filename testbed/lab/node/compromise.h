@@ -24,6 +24,7 @@ class Compromise {
   void flush() { harm_.flush(), transit_.flush(); }
 
  private:
+  attack::Owner owner_of(const wire::Packet& packet);
   void enlist_all();
 
   const scenario::Plan& plan_;
@@ -33,6 +34,7 @@ class Compromise {
   Log transit_file_;
   std::map<RouterId, uint32_t> pardons_;
   std::set<RouterId> compromised_;
+  bool aims_at_background_ = false;  // at one customer of it
   attack::Oracle oracle_;
   attack::HarmRecorder harm_;
   attack::TransitRecorder transit_;
