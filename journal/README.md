@@ -10,6 +10,7 @@ written, so they name mechanisms and files that are gone.
 | catching attackers | | its decision |
 |---|---|---|
 | [traces.md](traces.md) | Tally each route and trace one packet: the fast way to an attacker. **Start here** | Stands. What followed an excuse was replaced by [summaries](summaries.md) |
+| [detection.md](detection.md) | From the first harm to the last router, step by step: lone losses, one fsync, and gathered accusations | Stands |
 | [branches.md](branches.md) | A version of a slot replaces only what its author has seen, and needs no new date when clocks go back | Stands. Replaces doubted slots, eras and dormant declarations |
 | [summaries.md](summaries.md) | Signed counts at the ends of every segment, and what they cost | Stands. Its judging was **replaced** by [account](account.md) |
 | [account.md](account.md) | Whatever is not confirmed is a debit, and each allowance is rationed or public | Stands |

@@ -14,7 +14,7 @@ blame on pardoned keys.
 former fail without the fix, and the cases that first showed the bug pass. They now wait for the file, where they slept, and look at it
 after the loss of power before any start could make it again.
 
-**Cost.** Two fsyncs for each file, off the forwarding thread. A file that an operator has deleted comes back at the next start.
+**Cost.** The file of an accusation [waits 2 s](../detection.md). If the router crashes meanwhile, and a conviction has replaced the accusation, only the conviction gets a file. Two fsyncs for each file, off the forwarding thread. A file that an operator has deleted comes back at the next start.
 
 **Second reader.** Broke the first mend with a crash after the pardon, while the disk was still full: the file was never made. By reading,
 it also tried again only when an epoch was sealed, kept one piece of evidence for each id, and dropped evidence behind a long backlog. All
