@@ -56,8 +56,15 @@ made a key exchange for every pair of ends. It now opens only packets that can b
 
 ## Not done
 
-- **640 processes on 12 cores** were not run for this page. The cut on one shared core is harsher, and loses 64%: excluded in 6 s, one attacker named in 20 s and the pair not by the end, with no verdict on anything sound.
-  A starved ingress sends few copies, and they expire.
+- **640 processes on 12 cores** were not run for this page. That is 53 routers a core, and the limits there are 5 and 15 s. The cut gave these, one run each on shared cores, with nothing sound
+  called `lossy` or `unstable`. We suppose that a starved ingress sends few copies, and that they expire.
+
+  | routers a core | packets/s offered | lost | excluded, s | named, s |
+  |---|---|---|---|---|
+  | 36 | 20,000 | 26% | 1.0 | 4.6 |
+  | 72 | 10,000 | 54% | 3.1 | 10.1 |
+  | 72 | 15,000 | 64% | 6.0 | one in 20, the pair not by the end |
+
 - **[flood](bugs/flood-at-640.md)** was not run at 640. On the cut each router stores 170 records in 4 s, which fills the cores, and 2.5% is lost.
 - **A report is overdue after 0.5 s on any route.** Nine traces in ten are still of such packets. They no longer delay the others.
 - **The victim waits for its trace**, which takes about 0.1 s with CPU to spare. To leave at the first gap would let any egress move traffic at will.
