@@ -66,6 +66,7 @@ datagram_bytes: 1472         # restart
 accept_datagram_bytes: 1472  # restart
 
 # How often an egress reports on a route where nothing went wrong. The same at every router.
+# From 256 routers on, ordinary packets are reported on half as often.
 interval_s: 3                # restart
 
 # How long a neighbour may leave traffic unanswered, beyond the round trip, before its link is down.
