@@ -1,7 +1,7 @@
 # congestion-excuse: a dropper that says that it is `congested` is never excluded
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A dropper that fills its link, feigns a slow wire where no capacity is certified, or has an accomplice next to it, and calls itself `congested` is shunned but never excluded: it keeps the traffic that finds no room elsewhere, a single flow of over 30% of the other way that loses nothing, and all that loses nothing, even what had left it, while over 64 routers are `congested`; and on the only way it can drop all of a small customer's packets for about 4 s, at first and whenever the ingress restarts.
+**Known issue:** A dropper that fills its link, feigns a slow wire where no capacity is certified, or has an accomplice next to it, and calls itself `congested` is shunned but never excluded: it keeps the traffic that finds no room elsewhere, a single flow of over 30% of the other way that loses nothing, and all that loses nothing, even what had left it, while many routers are `congested` (over 12 of 160, or over `f` or 3 of 640); and on the only way it can drop all of a small customer's packets for about 4 s, at first and whenever the ingress restarts.
 
 **How it showed.** Row 7 of `testbed/promises/promise-check`: on the only way, a router dropped 5% of a heavy customer for 72 s, and was only `congested`.
 

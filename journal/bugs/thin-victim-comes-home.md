@@ -1,7 +1,7 @@
 # thin-victim-comes-home: a thin victim returned to its attacker
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A victim of a few packets a second goes back to a dropper that pleads congestion, and can be harmed for over a minute, if its ingress sends over 100 packets a second in all to that egress, or restarts.
+**Known issue:** A victim of a few packets a second goes back to a dropper that pleads congestion, and can be harmed for over a minute, if its ingress sends over 100 packets a second in all to that egress, has many other thin routes that lose packets, or restarts.
 
 **How it showed.** In the simulator, beside an empty and wider way: at 10 packets a second the harm lasted 76 to 122 s on 8 seeds of 8, and at 50 it lasted over a minute on one.
 
