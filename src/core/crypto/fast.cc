@@ -61,6 +61,14 @@ WideMac::Value WideMac::operator()(Bytes bytes) const {
   return tag;
 }
 
+uint64_t LongMac::operator()(Bytes bytes) const {
+  using Shortened = std::array<uint8_t, 24>;
+  // An input of that size is hashed too, so that none can pass for a shortened one.
+  if (bytes.size() <= kShort && bytes.size() != sizeof(Shortened)) return mac_(bytes);
+  const auto [low, high] = hash_(bytes);
+  return mac_(std::bit_cast<Shortened>(std::array<uint64_t, 3>{low, high, bytes.size()}));
+}
+
 Gcm::Gcm(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {
   IMB_AES128_GCM_PRE(library(), key.data(), key_.get());
 }
@@ -79,6 +87,12 @@ bool Gcm::open(const Nonce& nonce, Bytes header, Bytes ciphertext, Bytes tag, ui
   IMB_AES128_GCM_DEC(library(), key_.get(), &context, out, ciphertext.data(), ciphertext.size(), nonce.data(),
                      header.data(), header.size(), expected.data(), expected.size());
   return same(expected, tag);
+}
+
+void Gcm::expect(size_t bytes) const {
+  constexpr size_t kRoundKeys = 11 * 16;
+  prefetch(key_->expanded_keys, kRoundKeys);
+  prefetch_powers(*key_, bytes);
 }
 
 bool same(Bytes a, Bytes b) {

@@ -1,6 +1,7 @@
 // The symmetric primitives on a packet's path, from intel-ipsec-mb (GHASH, GCM) and libsodium (SipHash).
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "crypto/keys.h"
@@ -17,6 +18,7 @@ void require_instructions();
 class UniversalHash {
  public:
   using Value = std::array<uint64_t, 2>;
+  UniversalHash() = default;  // only to be assigned to
   explicit UniversalHash(const Secret& key);
 
   // GHASH pads with zeros, so the caller must bind the lengths. `before` continues an earlier hash.
@@ -31,11 +33,26 @@ class UniversalHash {
 // SipHash-2-4.
 class ShortMac {
  public:
-  explicit ShortMac(const Secret& key) : key_(key) {}
+  explicit ShortMac(const Secret& key) { std::copy_n(key.begin(), key_.size(), key_.begin()); }
   uint64_t operator()(Bytes bytes) const;
 
  private:
-  Secret key_;
+  std::array<uint8_t, 16> key_{};
+};
+
+// A pseudorandom function, like ShortMac, that is quick on long inputs: those are first shortened by a universal hash
+// under a second key, whose value is never shown. Whoever holds the key can make collisions, and nobody else.
+class LongMac {
+ public:
+  static constexpr size_t kShort = 128;  // bytes: SipHash reads as many while GHASH's large key is fetched
+
+  LongMac() = default;  // only to be assigned to
+  explicit LongMac(const Secret& key) : mac_(key), hash_(derive(key, "hash")) {}
+  uint64_t operator()(Bytes bytes) const;
+
+ private:
+  ShortMac mac_{Secret{}};
+  UniversalHash hash_;
 };
 
 // SipHash-2-4 with 128 bits of output.
@@ -59,6 +76,8 @@ class Gcm {
   Tag seal(const Nonce& nonce, Bytes header, Bytes plaintext, uint8_t* out) const;
   // If this fails, what it has written must not be used.
   bool open(const Nonce& nonce, Bytes header, Bytes ciphertext, Bytes tag, uint8_t* out) const;
+  // Fetches ahead as much of the key as a text of this length needs.
+  void expect(size_t bytes) const;
 
  private:
   std::shared_ptr<gcm_key_data> key_;

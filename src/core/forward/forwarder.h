@@ -43,8 +43,11 @@ class Forwarder {
   Notices& notices() { return notices_; }
   const OnwardLoads& onward_loads() const { return onward_loads_; }
 
+  // The packet may wait for others, until flush(). That must come before the time moves on, and any other input.
   void on_customer_packet(Bytes packet);
+  void flush();
   // As link::Listener's.
+  bool on_frames(RouterId from, Bytes content);
   void on_frame(RouterId from, Bytes frame, bool is_marked);
   void on_given_up(Bytes frame);
   void on_overflow(Bytes frame);
@@ -57,12 +60,44 @@ class Forwarder {
   void poll();
 
  private:
+  static constexpr size_t kBatch = 16;
+
+  // A customer's packet, on its way in.
+  struct Offer {
+    Buffer packet;
+    wire::IpHeader header;
+    RouterId egress{};
+    Route route;
+    tally::BucketId bucket{};
+  };
+  // How a packet stands at this router.
+  struct Place {
+    size_t position = 0;  // also if the router is not on its route
+    ClearedRoutes::Hash route{};
+    bool is_marked = false;
+  };
+  // From a neighbour.
+  struct Frame {
+    explicit Frame(Bytes frame) : bytes(frame), packet(wire::Packet::parse(frame)) {}
+
+    Bytes bytes;
+    std::optional<wire::Packet> packet;  // or else it may be a report
+    Place place;
+  };
+  using Frames = absl::InlinedVector<Frame, kBatch>;
+
+  void expect(std::span<const Offer> offers) const;
+  void expect(std::span<const Frame> frames) const;
+  void choose_route(Offer& offer);
+  void enter(const Offer& offer);
   void on_oversize(Bytes packet);
   void originate(const Route& chosen, Bytes payload, tally::Sender sender);
   void send(const Route& route, Bytes payload, tally::Sender sender);
-  void on_packet(RouterId from, const wire::Packet& packet, bool is_marked);
+  void add_to(Frames& frames, Bytes bytes, bool is_marked) const;
+  void take(RouterId from, Frames& frames);
+  void on_packet(RouterId from, const wire::Packet& packet, const Place& place);
   void on_off_route(RouterId from, const Route& route);
-  void pass_on(const wire::Packet& packet, size_t position, bool is_marked);
+  void pass_on(const wire::Packet& packet, const Place& place);
   void arrive(const wire::Packet& packet, Duration age, bool is_marked);
   void deliver_marked(Bytes packet);
   void drop(const wire::Packet& packet, Drop reason, tally::PacketLog::Fate fate);
@@ -86,6 +121,8 @@ class Forwarder {
   OnwardLoads onward_loads_{context_.clock, context_.topology};
   Budget icmp_{1000, 100};
   Halves halves_;
+  std::array<Offer, kBatch> offers_;
+  size_t offered_ = 0;
   Buffer frame_;
   Buffer copy_;
   Buffer opened_;

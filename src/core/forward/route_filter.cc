@@ -1,7 +1,5 @@
 #include "forward/route_filter.h"
 
-#include <bit>
-
 namespace tallymesh::forward {
 namespace {
 
@@ -14,8 +12,18 @@ Duration wait_at(size_t position, size_t routers) {
 
 RouteFilter::RouteFilter(tally::Context& context)
     : context_(context),
-      hash_(crypto::derive(context.secret, "routes")),
-      admitted_(std::bit_ceil(limits::kSegmentsPerLink * context.self.certificate.links.size())) {}
+      cleared_(crypto::derive(context.secret, "routes"),
+               limits::kSegmentsPerLink * context.self.certificate.links.size()) {}
+
+RouteFilter::Ruling RouteFilter::check(const wire::RouteView& view, ClearedRoutes::Hash hash, size_t position) {
+  const uint64_t certificates = context_.topology.certificates_seen();
+  if (cleared_.contains(view, hash, certificates)) return {};
+  const Route route = view.copy();
+  const auto refusal = context_.refusal_of(route);
+  const Ruling ruling = rule_on(route, position, refusal);
+  if (!refusal && !ruling.objection) cleared_.add(view, hash, certificates);
+  return ruling;
+}
 
 RouteFilter::Ruling RouteFilter::rule_on(const Route& route, size_t position, std::optional<Drop> refusal) const {
   if (!refusal) {

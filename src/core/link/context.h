@@ -28,6 +28,10 @@ class Listener {
   virtual void transmit(RouterId to, Bytes datagram) = 0;
   // The frame's receipt will leave after this returns.
   virtual void on_frame(RouterId from, Bytes frame, bool is_marked) = 0;
+  // The same for all of a datagram's frames. False if its content ends inside one.
+  virtual bool on_frames(RouterId from, Bytes content) {
+    return wire::for_each_frame(content, [&](Bytes frame, bool is_marked) { on_frame(from, frame, is_marked); });
+  }
   // A frame that was queued, and for which no receipt will ever count.
   virtual void on_given_up(Bytes frame) = 0;
   // A frame that was queued, and has been dropped to make room.

@@ -35,7 +35,7 @@ class TrainLength {
   }
 
  private:
-  // Less would be a loss in a burst of full packets: their datagrams are equal anyway, and each tail would end that run.
+  // Less would be a loss in a burst of full packets: their datagrams are equal anyway, and each tail ends that run.
   static constexpr size_t kLeastBytes = 16 << 10;
 
   double most_ = wire::kTrainDatagrams;

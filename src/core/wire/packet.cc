@@ -13,17 +13,20 @@ Bytes read_route(Reader& frame, FrameKind expected) {
 }
 
 bool read_stamp(Bytes bytes, Stamp& stamp) {
-  Reader reader(bytes);
-  stamp.route = RouteView(read_route(reader, FrameKind::kPacket));
-  stamp.run = reader.get<RunId>();
-  stamp.sequence = reader.get<uint16_t>();
-  stamp.sequence |= reader.get<uint8_t>() << 16;
-  stamp.ecn_capable = !bytes.empty() && (bytes[0] & kEcnCapable);
-  const auto last = reader.get<uint32_t>();
+  if (!is_packet(bytes)) return false;
+  const size_t routers = bytes[0] % kEcnCapable;
+  const size_t size = packet_overhead(routers) - kPacketTagSize;
+  if (routers < 2 || routers > kMaxRoute || bytes.size() < size) return false;
+  const uint8_t* rest = &bytes[1 + routers * sizeof(RouterId)];
+  stamp.route = RouteView(bytes.subspan(1, routers * sizeof(RouterId)));
+  stamp.run = load<RunId>(rest);
+  stamp.sequence = load<uint32_t>(rest + 4) % kSequences;
+  const auto last = load<uint32_t>(rest + 7);
   stamp.time = StampTime{last << kRankBits >> kRankBits};
   stamp.rank = last >> (32 - kRankBits);
-  stamp.bytes = bytes.first(bytes.size() - reader.rest().size());
-  return reader.ok() && stamp.route.size() > 0;
+  stamp.ecn_capable = bytes[0] & kEcnCapable;
+  stamp.bytes = bytes.first(size);
+  return true;
 }
 
 }  // namespace
@@ -48,15 +51,7 @@ Route RouteView::copy() const {
 
 void put_route(Buffer& frame, FrameKind kind, const Route& route) {
   frame.push_back(static_cast<uint8_t>(kind) | route.size());
-  append(frame, {reinterpret_cast<const uint8_t*>(route.data()), route.size() * sizeof(RouterId)});
-}
-
-StampTime stamp_time(MeshTime time) {
-  return StampTime{static_cast<uint32_t>(time.time_since_epoch() / 1ms) << kRankBits >> kRankBits};
-}
-
-MeshTime nearest(StampTime time, MeshTime now) {
-  return std::chrono::floor<std::chrono::milliseconds>(now) + between(stamp_time(now), time);
+  append(frame, RouteView(route).bytes());
 }
 
 std::optional<Stamp> Stamp::parse(Bytes bytes) {

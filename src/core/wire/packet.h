@@ -51,6 +51,8 @@ class RouteView {
  public:
   RouteView() = default;
   explicit RouteView(Bytes bytes) : bytes_(bytes) {}
+  explicit RouteView(const Route& route)
+      : bytes_(reinterpret_cast<const uint8_t*>(route.data()), route.size() * sizeof(RouterId)) {}
 
   // Reads a frame's kind and route. Empty unless the kind is `expected`, and the route has 2 to kMaxRoute routers.
   static std::optional<RouteView> read(Reader& frame, FrameKind expected);
@@ -83,13 +85,19 @@ void put_route(Buffer& frame, FrameKind kind, const Route& route);
 enum class StampTime : uint32_t {};
 inline constexpr int kRankBits = 4;  // above those
 inline constexpr uint8_t kHighestRank = (1 << kRankBits) - 1;
-StampTime stamp_time(MeshTime time);
-MeshTime nearest(StampTime time, MeshTime now);
+
+inline StampTime stamp_time(MeshTime time) {
+  return StampTime{static_cast<uint32_t>(time.time_since_epoch() / 1ms) << kRankBits >> kRankBits};
+}
 
 // Negative if `to` is the earlier one.
 inline Duration between(StampTime from, StampTime to) {
   return (static_cast<int32_t>((static_cast<uint32_t>(to) - static_cast<uint32_t>(from)) << kRankBits) >> kRankBits) *
          1ms;
+}
+
+inline MeshTime nearest(StampTime time, MeshTime now) {
+  return std::chrono::floor<std::chrono::milliseconds>(now) + between(stamp_time(now), time);
 }
 
 struct Stamp {
