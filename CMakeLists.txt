@@ -30,8 +30,12 @@ tallymesh_library(src/daemon tallymesh_operator SQLite::SQLite3 spdlog::spdlog P
 target_compile_definitions(tallymesh_daemon PUBLIC TALLYMESH_VERSION="${PROJECT_VERSION}")
 # Asio picks its allocator by which headers came first, so one file would free() what another got from new.
 target_compile_definitions(tallymesh_daemon PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
+if(NOT TALLYMESH_SANITIZE) # which brings an allocator of its own
+  add_library(tallymesh_allocator OBJECT src/daemon/allocator/options.cc)
+  target_link_libraries(tallymesh_allocator PUBLIC ${MIMALLOC})
+endif()
 add_executable(tallyd src/daemon/main.cc)
-target_link_libraries(tallyd PRIVATE tallymesh_daemon CLI11::CLI11)
+target_link_libraries(tallyd PRIVATE $<TARGET_NAME_IF_EXISTS:tallymesh_allocator> tallymesh_daemon CLI11::CLI11)
 
 # What the routers say of an incident, put together; and the page that shows it.
 tallymesh_library(src/cli/incident tallymesh_operator Threads::Threads)
@@ -53,7 +57,7 @@ tallymesh_library(testbed/lab tallymesh_checks tallymesh_attack tallymesh_daemon
 tallymesh_protobuf(lab testbed lab/lab.proto)
 tallymesh_library(testbed/lab/node tallymesh_lab)
 add_executable(tallyd-lab testbed/lab/node/main.cc)
-target_link_libraries(tallyd-lab PRIVATE tallymesh_node)
+target_link_libraries(tallyd-lab PRIVATE $<TARGET_NAME_IF_EXISTS:tallymesh_allocator> tallymesh_node)
 
 # Maps of real networks, in and out.
 tallymesh_library(src/cli/topology tallymesh_scenario pugixml::pugixml)

@@ -7,6 +7,7 @@ find_package(Protobuf REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
 find_package(CLI11 REQUIRED)
+find_library(MIMALLOC mimalloc REQUIRED)
 pkg_check_modules(mnl REQUIRED IMPORTED_TARGET libmnl)
 pkg_check_modules(nftables REQUIRED IMPORTED_TARGET libnftables)
 find_package(nlohmann_json REQUIRED)

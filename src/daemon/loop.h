@@ -27,6 +27,7 @@
 #include "daemon/tun.h"
 #include "daemon/turns.h"
 #include "daemon/underlay_watch.h"
+#include "daemon/working_memory.h"
 #include "operator/key_files.h"
 
 namespace tallymesh {
@@ -91,6 +92,8 @@ class Daemon::Loop final : private Host {
   asio::io_context io_{1};
   asio::signal_set signals_{io_, SIGTERM, SIGINT, SIGHUP};
   DaemonConfig config_;
+  WorkingMemory memory_{
+      WorkingMemory::bytes_for(wire::Certificate::read(config_.router.certificate).value_or(wire::Certificate()))};
   Neighbors neighbors_;
   Instant now_;
   UdpSocket socket_;
