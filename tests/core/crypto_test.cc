@@ -27,6 +27,22 @@ TEST(Signed, ASignatureOnOneKindOfMessageDoesNotPassForAnother) {
   EXPECT_FALSE(wire::open<pb::Advertisement>(envelope, kAlice.public_key()));
 }
 
+TEST(ALongMac, DependsOnTheKeyOnEveryByteAndOnTrailingZeros) {
+  const crypto::LongMac mac({1});
+  const crypto::LongMac other({2});
+  std::set<uint64_t> seen;
+  for (const size_t size : {23, 24, 25, 128, 129, 130, 1500}) {
+    Buffer bytes(size);
+    EXPECT_TRUE(seen.insert(mac(bytes)).second);
+    EXPECT_TRUE(seen.insert(other(bytes)).second);
+    for (uint8_t& byte : bytes) {
+      byte = 1;
+      EXPECT_TRUE(seen.insert(mac(bytes)).second);
+      byte = 0;
+    }
+  }
+}
+
 constexpr BootId kBoot{7};
 
 TEST(APacketsTag, CoversEveryBitAndTheLength) {
