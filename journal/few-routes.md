@@ -89,6 +89,8 @@ On GEANT at most 0.1% is reordered in eight seeds, with 2.1% lost against 2.5% (
 
 In `cascade` a flow drew a whole new patience after each probe that found no room, and its eight parts shared one search, and so one way.
 It now looks four times as often, and each part searches anew. Cut to 23 s, `outage_s` was at most 2 on six seeds, with a mean of 1.3; before, three had a mean of 2.7.
+**At full length it still misses on two seeds of six,** its own among them, with 3 s against a limit of 2 (8 before). The cut's surge is shorter, and other parts had changed in between.
+A flow that is too large for every link by less than a quarter stays whole, and loses that much: one stream of `site-lost` loses 10%, probably for this reason.
 
 ## An ingress that lags
 

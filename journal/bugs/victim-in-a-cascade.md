@@ -1,7 +1,7 @@
 # victim-in-a-cascade: a large victim loses half its packets on its way round a convicted hub
 
-**State:** tried and failed.
-**Known issue:** If a hub is convicted and its load overfills the links around it, a large victim can lose over half of its packets for some seconds, a large part for the next 40 s, and 7% after that.
+**State:** partly fixed; the rest was tried and failed.
+**Known issue:** If a hub is convicted and its load overfills the links around it, a large victim can lose over half of its packets for about 3 s, a large part for the next 40 s, and up to 12% after that.
 
 **How it showed.** The acceptance scenario `cascade` misses its limit of 2 on `outage_s`: it is 8. The attacker is still bypassed and named within half a second. It held before links were [shared among ingresses first](false-victims.md), so a fix caused this.
 
@@ -10,6 +10,8 @@
 **Tried.** With four fifths for rescued victims alone, `outage_s` was 3, still a miss, and the settled loss 2% in place of 18%. But any ingress can call its junk rescued. Small customers beside such a hog then lost 32 to 46%, and one was out for 6 s, which breaks promise 5 at one router's will.
 With four fifths for all victims, as before, `outage_s` was 4.
 That is the worse bug, so the third stays. A lead: give the larger part only for a while after a verdict, and only on the word of an ingress whose route that verdict has barred.
+
+**Fix.** A flow that fits no way is [split sooner](../few-routes.md#splitting). Of its own seed and seeds 1 to 5, four then held, and two had an `outage_s` of 3, its own among them. The settled loss was 4.7% on average, and 12% at worst.
 
 **Test.** `cascade` is among the `MISSES` of `tests/acceptance/test_scenarios.py`: it may fail by that limit, and by no other check. Whether its one run does is a matter of chance.
 A tester found with faked outputs that a run which holds, another check or another limit each fail such a test. The miss has a ceiling of 10 s.
