@@ -71,6 +71,8 @@ written, so they name mechanisms and files that are gone.
 | [unnamed-wires.md](unnamed-wires.md) | Asking the operator where a wire cannot be told, and why the guessing stays elsewhere | Stands |
 | [offloads.md](offloads.md) | One TCP flow, and who may drop to keep its queue short | Stands |
 | [trains.md](trains.md) | One number for up to 64 KB, one hash for tag and checksum, one socket, and link state fetched ahead | Stands. Adds to [offloads](offloads.md) |
+| [packet-path.md](packet-path.md) | Batches that fetch ahead, slates for the census, and how many passes a packet needs | Stands. The aim of 300 ns is missed |
+| [working-memory.md](working-memory.md) | Heap that is touched before the router starts, and mimalloc | Stands |
 | [daemon.md](daemon.md) | When to wake, and what to believe of a disk | Stands |
 
 | finding out whether it works | | its decision |
