@@ -1,0 +1,61 @@
+# Where Harrowgate's CPU goes
+
+**The problem.** The first version (bb59a2c) carried Harrowgate as 640 processes on 22 cores. Release 0.1.0 (d0ea2076) took all 32, lost a quarter of all packets, and needed ten seconds to bypass.
+Every version between them was sound on small maps, and no test counted work.
+
+**The method.** `bench/costs.py` profiles all routers for ten seconds at rest and ten at the end, and gives each symbol to a mechanism by its name (`bench/mechanisms.py`).
+So an inlined function counts for its caller, and a cache miss for whoever touches the line first. A core is a virtual one.
+
+## Beside the first version
+
+Seed 2647, 40 s, on 32 quiet cores of an EPYC without AVX-512 (family 25), in turn. The middle run of three each.
+The later code is 44137e83, which is 0.1.0 with [trains](trains.md), and it had only the cores to forward 82% at rest and 52% at the end. So compare the last row.
+
+| paid by | cores | first, at rest | at the end | 44137e83, at rest | at the end |
+|---|---|---|---|---|---|
+| byte | GHASH | 6.2 | 6.0 | 3.5 | 2.4 |
+| | copying | 0.7 | 0.7 | 1.4 | 1.1 |
+| packet | counting for segments, and SipHash | 0.2 | 0.3 | **6.2** | 5.1 |
+| | encryption | 0.2 | 0.2 | 1.4 | 1.0 |
+| | parsing, forwarding and the log | 2.4 | 2.4 | 3.5 | 2.6 |
+| | queues | 1.7 | 1.8 | 1.1 | 1.2 |
+| | the lab's customers and wires | 0.8 | 0.9 | 0.8 | 0.7 |
+| datagram | the kernel | 8.9 | 9.5 | 4.9 | 4.8 |
+| | links | 1.7 | 1.9 | 1.9 | 1.7 |
+| turn | waking | 0.8 | 0.9 | 0.5 | 0.8 |
+| route | steering, tallies, reports and traces | 1.8 | 2.6 | 2.2 | 2.6 |
+| segment | summaries, signatures and protobuf | 0.4 | 0.2 | 1.5 | **2.9** |
+| | the allocator and new pages | 1.4 | 1.8 | 1.5 | 2.5 |
+| | the rest | 0.9 | 0.9 | 1.1 | 2.0 |
+| | ns for a packet and hop | 2,210 | 2,402 | 3,026 | 4,714 |
+| | the other two runs | 2,110; 2,524 | 2,370; 2,538 | 2,869; 3,399 | 3,942; 5,747 |
+
+The cost came from three things that the first version did not do: it counted no ordinary packet for its segments, it did not encrypt, and it held few segments.
+
+**Much of it does not fall with the load.** Each ingress sends to all 320 egresses, so most routes see under one packet in a turn, and their state is never in a cache.
+At a fifth of the load, c3b16274 still took 15.8 cores, against 28.5 (family 26, one run each).
+
+## What gained too little
+
+Three runs each, in turn, at 14,000 packets/s on family 25, with the first of [the path's changes](packet-path.md). All were short of CPU.
+
+| | ns for a packet and hop | |
+|---|---|---|
+| as built | 3,499; 3,600; 3,601 | |
+| `SCHED_BATCH`, so that one router's waking does not interrupt another's turn | 3,516; 3,531; 3,605 | A third of all switches are such interruptions, so I expected more |
+| link-time optimisation, no PLT, no PIE, x86-64-v2 | 3,440; 3,465; 3,614 | 2%, for a slower link and no address randomisation |
+| both | 3,344; 3,409; 3,453 | |
+
+**A wrong measurement.** `nice` gives a lab no precedence over work in other login sessions, as Linux shares cores by session first. A run that was meant to have the machine got 18 cores, and lost 40%.
+
+## The check in the gate
+
+`tests/acceptance/test_work.py` counts instructions, those in the allocator, segments, control bytes and signatures in two simulated cuts.
+Virtual machines have no hardware counters, so Valgrind counts the instructions. It emulates carry-less multiplication slowly: 64 routers for 30 s took over eight minutes, so that cut has 32 routers and 3 s.
+It sees no cache misses and no kernel, so `bench/costs.py` is still needed before a release.
+Four seeds gave 12,885 to 13,081 instructions for a packet and hop, with the simulator's own and the cold start's; 300 to 390 segments; and 16.3 to 17.5 kB/s of control.
+
+## Edited tests
+
+`test_agree_fails_while_a_router_is_cut_off_from_the_news` waited for the cut-off router to answer with its old set. It does so only for the quarter second until it sees its links fail, and a busy machine missed that.
+Now it may also be listed as behind, it must never be among those that exclude something, and the others must have a verdict.
