@@ -197,7 +197,16 @@ def test_agree_fails_while_a_router_is_cut_off_from_the_news(operator):
     operator.run("agree")
     operator.lab.do({"partition": ["f"]})
     operator.lab.do(ATTACK)
-    wait_until(lambda: {"excluded": [], "routers": ["f"]} in operator.ask("agree")["sets"])
+
+    def singles_out_f():
+        """It answers with the old set until it sees its links fail, and from then on says that it may be behind."""
+        answer = operator.ask("agree")
+        informed = [camp["routers"] for camp in answer["sets"] if camp["excluded"]]
+        is_behind = "f may be behind" in json.dumps(answer["silent"])
+        assert not any("f" in routers for routers in informed)
+        return informed and ({"excluded": [], "routers": ["f"]} in answer["sets"] or is_behind)
+
+    wait_until(singles_out_f)
     assert operator.run("agree", check=False).returncode == 1
 
 
