@@ -140,3 +140,7 @@ Each is looser in one way: any other exit status, a crash's too, passes for the 
 
 **Its replacement has two labs, and both attackers drop 30%.** The first is the old one, with every old check but that nothing is excluded: there the bluffer's own segment may be `lossy`, and nothing else.
 In the second the bluffer does not attack, and the commands, Prometheus and the page must show that nothing at all is excluded.
+
+**A second reader** found the first lab's workload and limits unchanged. The one demand that is given up was wrong: that a router which drops 30% with no excuse is never excluded.
+But four more had gone with it, even in runs that exclude nothing: the words of `explain` and `show exclusions`, the metric of exclusions, no alert but the notices, and the page's title and panel.
+The first lab now demands each of those again, unless the bluffer's segment is in fact excluded.

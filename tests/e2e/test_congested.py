@@ -59,6 +59,13 @@ def congestion_of(operator, router):
     return operator.verdicts()[f"congested:{router}"]["congestion"]
 
 
+def exclusions_of(operator):
+    """Ask last: whatever was shown before can hold no more than these."""
+    excluded = [row["id"] for row in operator.ask("show", "exclusions")["exclusions"]]
+    assert excluded in ([], [BLUFFERS_LOSS])
+    return excluded
+
+
 def told(operator, *words):
     return " ".join(operator.run(*words).stdout.split())
 
@@ -100,8 +107,9 @@ def test_no_command_shows_it_as_an_exclusion(without_bluff):
 def test_a_bluff_is_no_exclusion_either_and_only_the_segment_that_lost_the_packets_can_be_one(operator):
     assert [row["routers"] for row in operator.ask("show", "congested")["congested"]] == [[name] for name in CONGESTED]
     statuses, camps = operator.ask("show", "status")["status"], operator.ask("agree")["sets"]
-    excluded = [row["id"] for row in operator.ask("show", "exclusions")["exclusions"]]
-    assert excluded in ([], [BLUFFERS_LOSS])
+    listed, story = told(operator, "show", "exclusions"), told(operator, "explain")
+    excluded = exclusions_of(operator)
+    assert excluded or (listed == "Nothing is excluded." and "exclu" not in story)
     assert all(row["excluded"] <= len(excluded) and row["congested"] == 3 for row in statuses)
     assert camps and all(camp["excluded"] in ([], excluded) and camp["congested"] == CONGESTED for camp in camps)
     assert operator.run("pardon", "stuffer", check=False).returncode == 2
@@ -133,9 +141,14 @@ def test_prometheus_has_one_notice_for_each_and_no_other_alert(without_bluff, tm
 
 
 def test_prometheus_has_the_same_notice_for_a_bluff(operator, tmp_path):
+    def is_for_the_loss(alert):
+        return alert["labels"]["alertname"] == "TallymeshLinkLossy" and exclusions_of(operator)
+
+    text = fetch(rows(operator.lab.folder / "targets.json", whole=True)[0]["targets"][0], "/metrics").decode()
+    counts = [int(line.split()[1]) for line in text.splitlines() if line.startswith("tallymesh_exclusions")]
+    assert counts and sum(counts) <= len(exclusions_of(operator))
     with prometheus_of(operator.lab.folder, tmp_path) as address:
-        wait_until(lambda: sorted((alert["labels"] for alert in alerts_at(address)
-                                   if alert["labels"]["alertname"] != "TallymeshLinkLossy"), key=str) == notices(CONGESTED))
+        wait_until(lambda: sorted((one["labels"] for one in alerts_at(address) if not is_for_the_loss(one)), key=str) == notices(CONGESTED))
 
 
 def test_the_page_marks_them_and_excludes_nothing(without_bluff, page):
@@ -149,6 +162,9 @@ def test_the_page_marks_them_and_excludes_nothing(without_bluff, page):
 def test_the_page_tells_a_bluff_from_a_busy_router(operator, page):
     with on_page(operator, page):
         assert page.text("h1").endswith(" are congested") and sorted(page.names(".node.congested")) == CONGESTED
+        title, aside = page.text("h1"), page.text("aside")
+        if not exclusions_of(operator):
+            assert title.startswith("Nothing is excluded; ") and "do not bear it out" in aside and "exclude" not in aside
         page.click(".node[data-name=busy]")
         wait_until(lambda: "They bear it out" in page.text(".reading") and "busy to d" in page.text(".load"))
         page.click(".node[data-name=bluffer]")
