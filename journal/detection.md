@@ -75,3 +75,8 @@ made a key exchange for every pair of ends. It now opens only packets that can b
 
 No assertion was changed. The lab's attackers (`testbed/lab/node/compromise.cc`) asked the oracle about every packet. Now they skip those whose two ends are no stream's, unless the attack
 names a customer of the background. No such packet could be the victim's, so the same packets are struck, at the same rate.
+
+**A second reader,** by reading only, agrees: a packet of any customer but the background's is a stream's, and has that stream's two ends. Harm is recorded as before.
+The edit does spare the attackers CPU, so times from the lab before and after it are not like for like.
+The same reader found no way for gathering, or for statements that a router passes on unchecked, to blame a correct router: a finding's grounds are checked again, and it is stored before it leaves.
+`tests/sim/planted/announce-before-fsync.patch` had drifted, and put its line outside any function. It and `seal-despite-late-record.patch` now apply exactly; `scripts/planted-bugs` was not run on them.

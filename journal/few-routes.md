@@ -105,3 +105,5 @@ In the model of ten sites of which three return, the streams' loss fell from 5.2
 ## Edited tests
 
 `FluidMesh` has a new field, `lags`, which no older test sets.
+
+**A second reader** agrees: it is false unless set, which is how the older tests ran.

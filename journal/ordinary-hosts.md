@@ -66,3 +66,6 @@ Every device has a route to fe80::/64 of one metric, so the deletion of each was
 |---|---|---|
 | `test_the_rules_outlast_a_flush_of_the_hosts_own_firewall`, moved to test_host_firewall.py | The table is listed at once after a flush | After a flush and three other changes, made while the router is paused, none of 100 forbidden packets that wait in its socket arrives, and the rules are as before. That asks more of the packets, but **no longer that the table never goes** |
 | `test_a_backup_route_through_the_mesh_serves_while_a_port_has_no_carrier` | Its last check was expected to fail | It must hold |
+
+**A second reader,** by reading only. The second is stricter. **The first is less strict, because the product now promises less.** 0.1.0 promised a table that no other program can flush, so no forbidden packet could pass.
+The new test pauses the router for the change, and so leaves out the one case in which packets do pass: a flush while it is delivering. No test shows that case, and none could pass. Only the lock would be as strict.

@@ -52,3 +52,5 @@ The sites were dark for 12 s.
 ## Edited tests
 
 `tests/sim/planted/free-outages.patch` has another line of context, and plants the same bug. No other test was edited.
+
+**A second reader** compared the two patches: the line that is planted is the same. The simulator's shared signature check compares key, message and signature in full, so it passes nothing that a router would refuse.
