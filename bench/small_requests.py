@@ -50,7 +50,8 @@ def measure(mesh: Mesh, control: str, flows: int, seconds: int) -> list[float]:
     eventually(lambda: mesh.left.run("ss -Hltn") and mesh.right.run("ss -Hltn"), "both servers to listen")
     with ThreadPoolExecutor() as pool:
         client = pool.submit(mesh.right.run, f"{sys.executable} {__file__} --role client --seconds {seconds}")
-        bulk = mesh.left.run(f"iperf3 --json -c {tcp.FAR_HOST} -C {control} -P {flows} -t {seconds + WARM_UP_SECONDS + 1}")
+        lasts = WARM_UP_SECONDS + seconds + 1
+        bulk = mesh.left.run(f"iperf3 --json -c {tcp.FAR_HOST} -C {control} -P {flows} -t {lasts}")
     times = json.loads(client.result())
     goodput = json.loads(bulk)["end"]["sum_received"]["bits_per_second"] / 1e6
     return [goodput, times[len(times) // 2], times[len(times) * 99 // 100]]

@@ -42,7 +42,9 @@ written, so they name mechanisms and files that are gone.
 |---|---|---|
 | [steering.md](steering.md) | One loop with buckets, prices and probes in place of three controllers, and the variants that lost | Stands, amended by [suspects](suspects.md), [few-routes](few-routes.md) |
 | [few-routes.md](few-routes.md) | Shared detours, large buckets first, what shunning costs, and quicker splitting | Stands |
-| [suspects.md](suspects.md) | Suspects one router at a time, moves only to where there is room, and a queue of two levels | Stands |
+| [suspects.md](suspects.md) | Suspects one router at a time, moves only to where there is room, and a queue of two levels | Stands, amended by [doubts](doubts.md) |
+| [doubts.md](doubts.md) | Telling a dropper from a full queue by the order of its drops, and clearing a queue by copies | Stands |
+| [ranks.md](ranks.md) | Four bits in the stamp that spare small customers and flows, and what they show a transit router | Stands |
 | [last-faults.md](last-faults.md) | The faults that kept the third design from landing, the defences that lost, and why streams still starve | Stands |
 | [full-links.md](full-links.md) | Who goes first on a full link, spreading a flow over several routes, and what a stream is owed | **Replaced** by [steering](steering.md), [queue](queue.md) and [floors](floors.md) |
 | [queue.md](queue.md) | What capacity counts, CoDel and ECN, and why ongoing flows lost their weight | Stands |

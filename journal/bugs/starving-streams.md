@@ -49,3 +49,5 @@ chance made up to three claims of the 32 that there is room for, where it made n
 
 The mends of [two-surges](two-surges.md) and [starved-summaries](starved-summaries.md) moved two pinned runs across the line, and changed no rate. Of 16 other seeds, before and after:
 618561174, which now holds, starves on 10 and 10; `inquiries-crowd-summaries-seed-3`, which now starves too, on 4 and 3.
+
+With [fewer honest suspects](../doubts.md) and shared detours, ten of these scenarios fail 34 runs of 120, where they failed 50. [Ranks](../ranks.md#options) and three other rules did no better.

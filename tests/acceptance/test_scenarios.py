@@ -21,7 +21,6 @@ SMALL = {file.stem for file in FOLDER.glob("*.yaml")} - BENCHMARKS - LARGE - MAR
 FURTHER_SEEDS = [101, 102]
 MISSES = {
     ("cascade", 6): (lambda: known_bug("victim-in-a-cascade"), "outage_s", 10),
-    ("excuses", 4): (lambda: known_bug("large-victim-stays"), "bypass_s", 15),
 }
 
 pytestmark = pytest.mark.scenario
