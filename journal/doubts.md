@@ -39,7 +39,7 @@ Simulated. *The cut* is `excuses` on 200 routers (three core and two edge router
 | that, and guesses that count every egress (with a stricter limit on the link's load, not kept) | 2 of 6 | 8, half of them guesses | 1.3% |
 | guesses that count every egress, and steering [returns to a thinner home by probes](few-routes.md) | 1 of 6 | | 1.3% |
 
-The last three rows were run mostly on seeds that had missed before. **Copies were the lead, and gained the least:** most false victims are thin, so a trial takes 20 s, and links that lose 1% by design seldom pass that.
+The last three rows were run mostly on seeds that had missed before. **Copies were the first idea, and gained the least:** most false victims are thin, so a trial takes 20 s, and links that lose 1% by design seldom pass that.
 The gain came from a plain mistake. A line holds an ingress's packets to every egress, and the rule counts one.
 
 ## Built, and not yet in the router
@@ -70,3 +70,5 @@ After a restart, a doubted queue is an ordinary suspect, which copies do not cle
 |---|---|---|
 | `AClaim.NamesAQueueAtOnceThatDropsAVictimAndNothingBesideIt` | the result is position 1 | the result's `position` is 1: only the type changed |
 | `test_a_large_scenario_holds[excuses]` | `bypass_s` might miss its limit of 10, up to 15 | every limit must hold |
+
+**A second reader,** by reading only: the first is the same, and the second stricter. No older test shows [what it costs](#what-it-costs): a victim that takes between a tenth and a third of the link is now less well protected than in 0.1.0.

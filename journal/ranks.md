@@ -57,3 +57,5 @@ The small customer now loses under 1% beside two surges, and beside one to anoth
 | test | before | now |
 |---|---|---|
 | `ASmallCustomer.IsNotStarvedByTwoOthersThatSurgeAtOnce`, `.IsNotStarvedByOneSurgeToAnotherEgress` | expected to miss a limit of 2% | must hold a limit of 1% |
+
+**A second reader,** by reading only: both are stricter, with the same workload and seed.

@@ -38,3 +38,5 @@ It is no limit, and a router that falls behind can still outgrow it. What it the
 
 `test_asking_does_no_harm.py` counts allocations with a preloaded `malloc`, which passed them on to glibc's. It now passes them to mimalloc's, and
 also counts `operator new`, which in mimalloc does not call `malloc`. The limits are the same, and each count must still be above zero.
+
+**A second reader,** by reading only: as strict. It counts what it counted before, since `operator new` used to call `malloc`.
