@@ -59,3 +59,6 @@ Four seeds gave 12,885 to 13,081 instructions for a packet and hop, with the sim
 
 `test_agree_fails_while_a_router_is_cut_off_from_the_news` waited for the cut-off router to answer with its old set. It does so only for the quarter second until it sees its links fail, and a busy machine missed that.
 Now it may also be listed as behind, it must never be among those that exclude something, and the others must have a verdict.
+
+**A second reader** agrees that the old test was wrong, and finds its fault and timing unchanged. But the new one can pass without ever seeing two different sets, and no other test demanded those.
+`test_agree_fails_and_names_a_router_that_answers_without_a_conviction` now does, with no race.

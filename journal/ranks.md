@@ -58,4 +58,4 @@ The small customer now loses under 1% beside two surges, and beside one to anoth
 |---|---|---|
 | `ASmallCustomer.IsNotStarvedByTwoOthersThatSurgeAtOnce`, `.IsNotStarvedByOneSurgeToAnotherEgress` | expected to miss a limit of 2% | must hold a limit of 1% |
 
-**A second reader,** by reading only: both are stricter, with the same workload and seed.
+**A second reader:** both are stricter, with the same workload and seed. The new expected failure, `ACustomerThatNeedsAThirdOfALink`, did not pass before: its scenario loses 55% at 49e6409a, and 53% now.

@@ -117,3 +117,9 @@ The window that follows a link's capacity and round trip has not been measured. 
 | `fuzz/session.cc`, `fuzz/datagram.cc` | forged and parsed sealed datagrams | also pieces and tails, and the router sends trains. No demand is gone |
 | `test_dissector.py` | captured a lab without offloads | the lab has them on; `capture_for` takes a scenario. No demand has changed |
 | `promises/shim.c` | dropped where GMAC had just covered 1,080 to 1,100 bytes | drops where the content is one frame of 1,055 to 1,075 bytes, which is how it already chose what to alter. In the play `stale` both attackers strike and are convicted |
+
+**A second reader** compared each with the test before it. No limit, timing or seed has changed, and no demand of `repair_test.cc` or the fuzzers. The shim strikes the same content, as a datagram had 25 bytes around it; that was read, and not run.
+The lab's offloads change what every lab test sends, to what a router sends by default. **One was less strict:** the new tag's test changed 100 bytes where GMAC's changed 2,000, and never asked the receiver.
+`ALinksTag.IsRefusedIfAnyByteOfALongDatagramIsChanged` now does both.
+
+That reader found no fault in the argument for [the tags](../docs/protocol.md#tags). It rests on the library's GHASH continuing from a given value, which agreed with a bitwise GHASH on all four instruction sets, for every length up to 1,700 bytes and some up to 65,000.

@@ -11,7 +11,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from labs import BIN, tally
+from labs import BIN, tally, wait_until
 from nacl.signing import SigningKey
 from plain_mesh import ask
 from small_mesh import Signer, forge, mesh, pb  # noqa: F401
@@ -300,3 +300,13 @@ def test_no_request_makes_the_page_take_much_memory(mesh, rest):
             rest(client)
             client.recv(1)
         assert peak_mb() - before < 100
+
+
+def test_agree_fails_and_names_a_router_that_answers_without_a_conviction(mesh):
+    mesh.plant("y")
+    mesh.await_blame("convicted:y")
+    sockets = mesh.sockets(*"abc", mesh.liar("d", on_status(lambda reply: reply.update(exclusions=[]))))
+    wait_until(lambda: answer("agree", *sockets)["sets"] == [{"excluded": [], "routers": ["d"]},
+                                                             {"excluded": ["convicted:y"], "routers": list("abc")}])
+    result = tally("agree", *sockets, check=False)
+    assert result.returncode == 1 and "The routers disagree." in result.stdout

@@ -259,5 +259,24 @@ TEST(ALinksTag, DependsOnEveryByteAndOnWhereTheContentEnds) {
   EXPECT_EQ(all.size(), 400);
 }
 
+TEST(ALinksTag, IsRefusedIfAnyByteOfALongDatagramIsChanged) {
+  link::SessionTags tags{link::SessionKeys{}};
+  link::Parcel parcel{Buffer(wire::kHeaderSize + 2000, 7)};
+  tags.seal(parcel);
+  Buffer datagram = parcel.bytes;
+  wire::finish_datagram(datagram, RouterId{1}, 1, {.content = wire::Content::kFrames});
+  append(datagram, tags.tag(datagram, parcel));
+  const auto passes = [&] {
+    const auto sealed = wire::SealedDatagram::parse(datagram);
+    return sealed && tags.check(*sealed);
+  };
+  ASSERT_TRUE(passes());
+  for (uint8_t& byte : datagram) {
+    byte ^= 1;
+    ASSERT_FALSE(passes()) << &byte - datagram.data();
+    byte ^= 1;
+  }
+}
+
 }  // namespace
 }  // namespace tallymesh
