@@ -31,9 +31,9 @@ struct Parcel {
   size_t widest_content() const {
     return train.pieces > 0 ? train.piece_bytes + wire::kPieceOverhead - wire::kDatagramOverhead : body().size();
   }
-  // With the shortest footer.
+  // With the shortest footer. A parcel that was given up has no bytes left, so no body() either.
   size_t wire_bytes() const {
-    return body().size() + wire::kDatagramOverhead + wire::kUnderlayOverhead +
+    return bytes.size() + (wire::kDatagramOverhead - wire::kHeaderSize) + wire::kUnderlayOverhead +
            train.pieces * (wire::kPieceOverhead + wire::kUnderlayOverhead);
   }
 };
