@@ -3,7 +3,7 @@
 ## The problem
 
 Harrowgate as 640 processes cost about 2,900 ns for a packet and hop, and 16 cores allow 1,250. The aim for all that lies between
-two links was 300 ns. **It is missed by far:** that part fell from about 1,100 ns to about 900.
+two links was 300 ns. **It is missed by far:** that part fell from about 1,100 ns to about 950.
 
 Twenty routers share a core, so each turn begins with cold caches. In the first profile SipHash took 5.6% of all CPU, the census
 and its keys about 8%, and the route filter 3%. Little of the last two was arithmetic. From a packet to its count lay a hash
@@ -42,11 +42,27 @@ The run without these changes had later work on the links, and the run with them
 | these together | 13.8 | 11.7 |
 | the whole router | 28.5 | 28.0 |
 
+The fetching ahead was also timed by itself, once, on a cut of 80 routers on four cores. Each turn left out one part, drawn at random, and its CPU was
+counted for that part. A control that left out nothing differed by 0.02%.
+
+| left out | CPU |
+|---|---|
+| all of it for customers' packets | +0.8% |
+| all of it for a datagram's frames, but for the cleared routes | -0.3% |
+| *not landed:* the end of a run's pending packets | +0.2% |
+| *not landed:* the onward loads | -0.4% |
+| *not landed:* the GHASH keys of sampled packets | -0.55% |
+
+So on that cut only the ingress gains, and the last three [stay a patch](packet-path-more-lookahead.patch). The cut has an eighth of the routers, and so
+warmer tables. Whether fetching ahead for frames pays at 640 is not known: time that, and delete it if it does not.
+
 ## Wrong guesses
 
 - **That GHASH would save most of SipHash's time.** With warm caches it takes 32 ns for 610 bytes, against 218. But each far end has 768 bytes of
   key, where SipHash has 16, and they are cold. At 640 it cost more than it saved.
 - **That a prefetch is nearly free.** The functions that only fetch ahead came to 4% of all CPU.
+- **That no slate can outlive its segment.** `Census::oldest` wraps for a clock in the first minute of 1970, and the segment of an open interval was then
+  erased. The test of a liar's far time found the crash.
 
 ## Why a packet needs more than one pass
 

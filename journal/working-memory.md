@@ -30,7 +30,7 @@ On a cut of 80 routers at rest, ten were sampled over 15 s. They grew by 1 to 32
 | the allocator | 1.05; 1.81 | 1.56; 2.03 |
 
 These are the two runs of [packet-path](packet-path.md#what-it-gains), which differ in more than the allocator: the one with glibc had later work on the queues.
-So mimalloc's own gain, 3% in an earlier experiment, is **not confirmed**. Huge pages were not timed by themselves.
+So mimalloc's own gain, 3% in an earlier experiment, is **not confirmed**. Huge pages held 63 to 85% of four routers' heaps, and were not timed by themselves.
 
 It is no limit, and a router that falls behind can still outgrow it. What it then takes comes in small pages, and is kept.
 
