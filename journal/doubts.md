@@ -46,6 +46,8 @@ The gain came from a plain mistake. A line holds an ingress's packets to every e
 
 [To count every egress](doubts-every-egress.patch), as in the table. With it, `open/two-attackers-that-reset` broke "no excuse is free" on 3 of 20 seeds, and without it on none. Whether that is chance is not known.
 
+`long-flows` still misses its limit on `settled_loss` on about one seed in four. Its own is among them, with 9%, and that was not traced.
+
 ## What failed
 
 - **To count only the next eligible packet** gave 65 false series in four runs of `calm-after-storm`. Both neighbours gave 6.

@@ -41,7 +41,15 @@ To shed at the ingress had been tried before: a dropper of 30% then caused 97%, 
 
 The small customer now loses under 1% beside two surges, and beside one to another egress. One that needs a third of the link still loses 53%, as the claimed surge has four fifths.
 
-`bench/small_requests.py` times small HTTP requests beside bulk TCP. It has not been run yet.
+`bench/small_requests.py`: 40 requests of 20 kB a second, over a full link of 100 Mbit/s. One run of 600 requests each, on two cores of a busy machine, and with no delay added to the cables, where the first finding had 20 ms.
+
+| 99th percentile, in ms | kernel, 50 ms buffer | before ranks (49e6409a) | now |
+|---|---|---|---|
+| beside 8 CUBIC flows | 379 | | 40 |
+| 64 CUBIC | 707 | 1,263 | 338 |
+| 8 BBR | 113 | 1,121 | 91 |
+
+The bulk flows get 81 Mbit/s before and after, and 91 from the kernel.
 
 ## What a transit router gains
 

@@ -16,3 +16,6 @@
 **Tried.** [To suspect fewer queues](doubts-an-honest-queue.md) took seed 12 from 5.8% to 3.3%. The new sharing is kept, since before it one surge left other ingresses' customers a fifth of their packets, and a rescued victim could lose a fifth.
 
 **Test.** `tests/acceptance/test_scenarios.py` counts the misses of that limit on 20 seeds, and allows no other. At d0ea2076, [30 of 100 seeds](../seeds.md#the-acceptance-scenarios) miss it, the worst with 12.5%.
+
+**A later cause.** Most of it is that honest queues become suspects, whose traffic then keeps its detour for ten minutes. [Copies that clear them](../doubts.md) did not end it: 8 of 14 runs still missed, and so does its own seed.
+The patch beside that page takes it to 1 of 6.
