@@ -17,6 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -148,7 +149,8 @@ def stay_calm(options: argparse.Namespace) -> bool:
     totals = {name: sum(status["counters"][name] for status in statuses)
               for name in ("packets_delivered", "silences", "reroutes", "link_failures")}
     verdicts = {exclusion["id"] for status in statuses for exclusion in status["exclusions"]}
-    print(totals, "verdicts:", sorted(verdicts))
+    drops = sum((Counter(status["counters"]["drops"]) for status in statuses), Counter[str]())
+    print(totals, "drops:", dict(drops), "verdicts:", sorted(verdicts))
     return totals["link_failures"] == 0 and not verdicts
 
 

@@ -20,7 +20,11 @@ def send(wire: socket.socket, source: str, sink: tuple[str, int], count: int) ->
     start = time.monotonic()
     for number in range(count):
         time.sleep(max(0, start + number / RATE - time.monotonic()))
-        wire.sendall(number.to_bytes(4, "big").ljust(SIZE))
+        try:
+            wire.sendall(number.to_bytes(4, "big").ljust(SIZE))
+        except OSError:
+            if wire.type == socket.SOCK_STREAM:  # a datagram is only lost, while its host has no route
+                raise
 
 
 def receive(wire: socket.socket, sink: tuple[str, int], count: int) -> None:
