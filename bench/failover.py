@@ -137,7 +137,8 @@ def compare(options: argparse.Namespace) -> bool:
             gaps |= {(system, flow): [1000 * run[flow] for run in runs] for flow in FLOWS}
         medians = {key: statistics.median(times) for key, times in gaps.items()}
         print(f"| {fault} |", " | ".join(f"{medians[key]:.0f} / {max(gaps[key]):.0f}" for key in gaps), "|", flush=True)
-        holds &= options.without_frr or all(medians["Tallymesh", flow] <= medians["FRR", flow] / 2 for flow in FLOWS)
+        hit = [flow for flow, (_, source, _) in FLOWS.items() if source == "a" or fault != "cut one way"]
+        holds &= options.without_frr or all(medians["Tallymesh", flow] <= medians["FRR", flow] / 2 for flow in hit)
     return holds
 
 

@@ -66,8 +66,8 @@ def costs(run):
     }
 
 
-def report(run):
-    missed = subprocess.run([ROOT / "scripts/check-run", SCENARIO, run.folder]).returncode != 0
+def report(run, scenario):
+    missed = subprocess.run([ROOT / "scripts/check-run", scenario, run.folder]).returncode != 0
     for name, value in costs(run).items():
         over = value > LIMITS.get(name, value)
         print(f"{'MISS' if over else 'ok':5}{name:40} {value:<10.5g}", f"limit {LIMITS[name]}" if name in LIMITS else "",
@@ -78,15 +78,17 @@ def report(run):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--scenario", type=Path, default=SCENARIO, help="such as examples/scenarios/site-lost.yaml")
     parser.add_argument("--seeds", nargs="+", default=["8", "9", "10"])
     parser.add_argument("--out", type=Path, help="keep each seed's run records under here")
     parser.add_argument("--read", type=Path, help="report on these records, such as merged ones, and run nothing")
     arguments, lab_options = parser.parse_known_args()
     if arguments.read:
-        return report(Run(arguments.read))
+        return report(Run(arguments.read), arguments.scenario)
     with tempfile.TemporaryDirectory() as scratch:
         folder = arguments.out or Path(scratch)
-        return any([report(run_lab(SCENARIO, folder / seed, "--seed", seed, *lab_options)) for seed in arguments.seeds])
+        runs = (run_lab(arguments.scenario, folder / seed, "--seed", seed, *lab_options) for seed in arguments.seeds)
+        return any([report(run, arguments.scenario) for run in runs])
 
 
 if __name__ == "__main__":

@@ -1,0 +1,13 @@
+# torn-lapse: a torn disk made a router lapsed that was never convicted
+
+**State:** fixed.
+
+**How it showed.** When the routers of `site-lost.yaml` started again from torn disks, they raised alarms such as "efw-c2 is lapsed" and "0 is lapsed". Others called a conviction lapsed that their neighbours supplied a moment later.
+
+**Cause.** The note of a conviction was plain text with no checksum. A flipped bit in its router's id would have had a sound router avoided until a pardon. And notes were compared with the ledger before the neighbours had filled its gaps.
+
+**Fix.** A note has a checksum, and a damaged one is ignored. A router whose store is not known to be whole compares its notes only once it has caught up. The full scenario now raises no such alarm.
+
+**Test.** `ANoteOfAConviction`, in tests/core/lapses_test.cc.
+
+**Cost.** A damaged note of a conviction that has really lapsed is forgotten, as a lost one always was.
