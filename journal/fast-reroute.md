@@ -41,6 +41,16 @@ Of Harrowgate's 915,000 datagrams a second, 12,000 were hellos and 24,000 bare r
 - **The last receipt before a cut seemed late**, since it covered too few datagrams for the quick rule. The margin then grew just when it was needed. The sender now reckons by the datagrams that the receipt covers.
 - **Eight datagrams for a quick receipt** gave 85 ms in the simulator, whose routers send every 5 ms. Six are enough for a third of the dead time.
 - **A dead egress was sought on six of its links.** Two silent links to it now end the search. We noticed because `AnEgressThatRestarts` refused 51 packets, where it allows 50; it now refuses 7. We did not find the whole cause of the 51, and two of its other cases stand at exactly 50.
+- **Backups overflowed thin links.** `rolling-upgrade.yaml` allows eight `congested` routers, and had nine: packets that used to die in the silence now filled queues. So a thinner backup waits 250 ms.
+  That gives up most of the gain where capacities are uneven, as on Harrowgate. The other figures of this page are from before this rule.
+
+  | `rolling-upgrade` | seeds over the limit | lost |
+  |---|---|---|
+  | before fast reroute, at `49e6409a` | 2 of 8 | 2.20% |
+  | no backups | 0 of 8 | 2.19% |
+  | no thinner backup that still needs the silent router | 7 of 10 | 2.09% |
+  | a backup of under half the capacity waits | 4 of 7 | 2.14% |
+  | **any thinner backup waits** | 0 of 7 | 2.17% |
 
 ## Three sites lost
 

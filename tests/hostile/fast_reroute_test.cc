@@ -52,6 +52,14 @@ TEST_F(FastReroute, CostsARouterThatWasOnlySlowNothingAndItsTrafficReturnsAtOnce
   EXPECT_THAT(outcome.verdicts(), testing::IsEmpty());
 }
 
+TEST_F(FastReroute, OverflowsNoThinLinkForAShortStall) {
+  map_.line({"a", "thin", "z"}, "cost: 20, delay_ms: 1, capacity_mbps: 0.5");
+  sim::Simulation run(with("{at_s: 6, pause: [p], for_s: 0.2}"));
+  run.run_until(7s);
+  EXPECT_EQ(run.router("a")->counters().silences(), 1);
+  EXPECT_EQ(run.router("thin")->counters().packets_received(), 0);
+}
+
 TEST_F(FastReroute, IsNotSetOffByLossOrJitter) {
   for (const std::string network : {"wire_loss: 0.01", "wire_loss: 0.01, wire_loss_burst: 5", "jitter_ms: 20"}) {
     sim::Simulation run(with("", network, 60));

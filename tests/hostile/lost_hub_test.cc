@@ -1,5 +1,6 @@
 // An ingress whose one wide link led to the attacker is left with thin links that are all overloaded.
 #include "hostile/sketch.h"
+#include "known_bug.h"
 
 namespace tallymesh::attack {
 namespace {

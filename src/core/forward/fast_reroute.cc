@@ -1,5 +1,7 @@
 #include "forward/fast_reroute.h"
 
+#include "base/search.h"
+
 namespace tallymesh::forward {
 namespace {
 
@@ -10,6 +12,7 @@ constexpr int kReroutesInHand = 3;
 constexpr int kMostBackups = 6;  // in one reroute: if the egress is cut off, every way to it falls silent
 constexpr Duration kBackupCheckPeriod = 100ms;
 constexpr Duration kBackupRetry = 20ms;
+constexpr Duration kThinBackupWait = 250ms;                  // most stalls are over by then
 constexpr routing::Penalty kSilent = routing::kShared / 16;  // more than any length, and less than any risk
 
 }  // namespace
@@ -72,7 +75,8 @@ const Route& FastReroute::look_up(const Route& chosen, tally::BucketId bucket) {
 
 void FastReroute::check_backup(Reroute& reroute) {
   const auto is_usable = [&](const Route& backup) {
-    return !backup.empty() && routing::is_up(table_.topology(), backup) && is_as_safe(backup, reroute.route);
+    return !backup.empty() && routing::is_up(table_.topology(), backup) && is_as_safe(backup, reroute.route) &&
+           !must_wait(backup, reroute);
   };
   if (!is_usable(reroute.backup)) {
     reroute.backup = reroute.backups_lost < kMostBackups ? find_backup(reroute) : Route();
@@ -97,6 +101,15 @@ Route FastReroute::find_backup(const Reroute& reroute) {
   const auto is_left = [&](const Reroute& one) { return clock_.now() < one.until && one.route == backup; };
   const bool is_silent = any_hop(backup, [&](RouterId a, RouterId b) { return Hop(a, b) == reroute.hop; });
   return is_silent || std::ranges::any_of(by_egress_.at(egress), is_left) ? Route() : backup;
+}
+
+// All that the silent link carried may come this way, and overflow other customers' packets. That is not worth a guess.
+bool FastReroute::must_wait(const Route& backup, const Reroute& reroute) const {
+  const auto width = [&](RouterId a, RouterId b) { return routing::narrowest(table_.topology(), {a, b}); };
+  const auto is_new_and_thinner = [&](RouterId a, RouterId b) {
+    return width(a, b) < width(reroute.hop.first, reroute.hop.second) && !position_in(reroute.route, Route{a, b});
+  };
+  return clock_.now() < reroute.until - hold_ + kThinBackupWait && any_hop(backup, is_new_and_thinner);
 }
 
 bool FastReroute::is_as_safe(const Route& backup, const Route& route) {

@@ -52,6 +52,7 @@ class FastReroute {
   const Route& look_up(const Route& chosen, tally::BucketId bucket);
   void check_backup(Reroute& reroute);
   Route find_backup(const Reroute& reroute);
+  bool must_wait(const Route& backup, const Reroute& reroute) const;
   bool is_as_safe(const Route& backup, const Route& route);
   routing::Avoid risks_for(RouterId egress);
   routing::Avoid with_silences(routing::Avoid avoid);
