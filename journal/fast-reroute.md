@@ -80,3 +80,5 @@ Each neighbour of a returning router sends it all the records that it lacks. All
 | `AHubWhoseLeavesAreTwiceCutOffForAThirdOfASecond.IsNotCalledUnstableThoughTheyHaveIdleLinks` | no `unstable:hub` after cuts of 0.35 s was expected to fail | it must hold | the scenario is the same, moved into a function. A new case with cuts of 0.31 s keeps the expected failure |
 | `tests/fuzz/frame.cc` | read packets and reports | reads notices too | a check is added |
 | `tests/acceptance/test_scenarios.py` | left out two scenarios of 640 routers | leaves out the new `site-lost` too | every file that it ran, it still runs |
+
+**A second reader** agrees with all four: no limit, timing, workload or seed has changed. The new case did not pass before: with cuts of 0.31 s, 49e6409a calls the hub `unstable` too.
