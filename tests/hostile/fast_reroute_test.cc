@@ -1,5 +1,6 @@
 // Traffic leaves a silent link long before the link is down, and a router that makes up notices gains nothing by it.
 #include "hostile/sketch.h"
+#include "known_bug.h"
 #include "wire/notice.h"
 
 namespace tallymesh::attack {
@@ -58,6 +59,14 @@ TEST_F(FastReroute, OverflowsNoThinLinkForAShortStall) {
   run.run_until(7s);
   EXPECT_EQ(run.router("a")->counters().silences(), 1);
   EXPECT_EQ(run.router("thin")->counters().packets_received(), 0);
+}
+
+TEST_F(FastReroute, KeepsAFlowInOrderThroughAShortStall) {
+  uint64_t reordered = 0;
+  const Outcome outcome(sim::Simulation(with("{at_s: 6, pause: [q], for_s: 0.12}")).finish());
+  for (const scenario::StreamRow& row : outcome.records().streams) reordered += row.reordered;
+  EXPECT_EQ(packets_lost(outcome), 0);
+  known_bug("stall-reorders", [&] { EXPECT_EQ(reordered, 0); });
 }
 
 TEST_F(FastReroute, IsNotSetOffByLossOrJitter) {
