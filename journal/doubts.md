@@ -46,7 +46,8 @@ The gain came from a plain mistake. A line holds an ingress's packets to every e
 
 [To count every egress](doubts-every-egress.patch), as in the table. With it, `open/two-attackers-that-reset` broke "no excuse is free" on 3 of 20 seeds, and without it on none. Whether that is chance is not known.
 
-`long-flows` still misses its limit on `settled_loss` on about one seed in four. Its own is among them, with 9%, and that was not traced.
+`long-flows` still misses its limit on `settled_loss` on about one seed in four. Its own is among them, with 9%, and seed 116 gave 27%, where the release's worst was 8.5%. The loss grows from about second 35 on, and its cause was not found.
+A wrong guess was ranks within the line of the rescued: without them, three of those four runs lost just the same.
 
 ## What failed
 
