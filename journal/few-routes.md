@@ -57,6 +57,7 @@ The model, on `harrowgate` with seed 2647 for 35 s. Each row adds to the last. D
 | as built, with all of them | 309; 634 | 433; 532 | 1.42 |
 
 The product allows one thin doubt in 5 s, so it should lie between the last two rows.
+One run of 640 processes ended with 421 segments a router, but ingresses that lagged did not steer in it. The run behind the 970 was not repeated in the simulator.
 
 **Wrong guesses.** Fewer probes are no way to fewer routes: once detours are shared, more probes cut loss and cost few segments.
 Patience that recovers gained 5% over 150 s, and was left out. So was a charge for each new segment of a candidate.
@@ -76,6 +77,8 @@ The model, on ten sites for 150 s, with the new rules and a fixed number of rout
 | 7 | 427 | 652 | 167 | 0.20 |
 | 30 | 420 | 587 | 221 | 0.18 |
 
+Shunning alone was not measured at 40, 315 or 640 routers; [its page](bugs/congestion-excuse.md) has older figures for the first two.
+
 So it gains next to nothing with no attacker, and never comes to rest. But its tests demand that traffic which loses nothing leaves such a router,
 and we found nothing simpler that does so. It stays, and stops sooner in a large mesh: above 2,048 divided by the number of routers, but never
 at `f` or fewer. **That is a loss:** among 640 routers a dropper that is only `congested` keeps its unharmed traffic once `f` others are so too, where it took 64.
@@ -86,6 +89,7 @@ The ration of thin doubts is one too, for [a thin victim](bugs/thin-victim-comes
 With no fault, an honest queue became a suspect, and a flow was split to leave it. A queue's overflow alone now splits no flow.
 On Sprint's map with the traffic of `stay-home`, that took `reordered` from 57% to 0.1%. Loss is 2.3% (two seeds), against 3.3% with `observe_only` (one).
 On GEANT at most 0.1% is reordered in eight seeds, with 2.1% lost against 2.5% (one).
+Harrowgate was not measured, and the commit that began it was not found. We suppose that it was the one that gave victims a third of a full link, and not four fifths.
 
 In `cascade` a flow drew a whole new patience after each probe that found no room, and its eight parts shared one search, and so one way.
 It now looks four times as often, and each part searches anew. Cut to 23 s, `outage_s` was at most 2 on six seeds, with a mean of 1.3; before, three had a mean of 2.7.
@@ -101,6 +105,14 @@ The first round after that mended it. Such an ingress now moves the buckets that
 
 Their links come up one by one, and all traffic rushed onto the first. In a large mesh a bucket now probes a thinner home first.
 In the model of ten sites of which three return, the streams' loss fell from 5.2 and 5.9% to 3.1 and 3.4%, and their moves by half. On GEANT it was no gain (17.6% against 17.4%).
+
+## A wider way, which is not in
+
+`honest-storm` missed on its own seed, with an `outage_s` of 4 against 2. While `at` was paused, the stream took 30% of a thin link and lost half of its packets for 8 s. Every search returned its own route.
+We guessed that the rule against ways that lose more held it there, and were wrong: by the prices, no other way was cheaper.
+A further search, for a flow of over a quarter of its link that loses a quarter, left out links that are thin and full. The stream then moved after 1.8 s and lost nothing, and seeds 5, 101 and 102 held.
+But the marginal scenarios then had three unlisted failures, where two are allowed: `two-attackers-that-reset` on two seeds, and `fuzz-62` on one. They were not traced.
+The scenario has since held on its own seed, just at its limit, after a change to fast reroute. The cause remains.
 
 ## Edited tests
 
