@@ -13,3 +13,5 @@ On six seeds of a small case the lasting loss of 60 to 61% became 0. The first h
 But with the patch the marginal scenarios had three failures of checks that are not listed, where two are allowed. An unrelated change brought much the same failures, but we have not shown that they are chance. `scripts/seeds` cannot, as `tally sim run` lacks the check that two of them broke.
 
 **Test.** `AVictimWhoseHubIsConvicted.SpreadsOverTheOverloadedLinksUntilItLosesNothing` is expected to fail. It passes with the patch.
+
+**Second reader.** This did not pass before: the same scenario loses 61% at 49e6409a, and in 0.1.0.

@@ -14,3 +14,5 @@
 - A setting for the least wait, so that an operator whose hosts stall can choose order over speed.
 
 **Test.** `FastReroute.KeepsAFlowInOrderThroughAShortStall` is expected to fail.
+
+**Second reader.** No older test was edited for this. But row 23 of the promise check passed before fast reroute, so here something that held has become an expected failure.
