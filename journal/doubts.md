@@ -46,8 +46,15 @@ The gain came from a plain mistake. A line holds an ingress's packets to every e
 
 [To count every egress](doubts-every-egress.patch), as in the table. With it, `open/two-attackers-that-reset` broke "no excuse is free" on 3 of 20 seeds, and without it on none. Whether that is chance is not known.
 
-`long-flows` still misses its limit on `settled_loss` on about one seed in four. Its own is among them, with 9%, and seed 116 gave 27%, where the release's worst was 8.5%. The loss grows from about second 35 on, and its cause was not found.
+## The rescued were short of their third
+
+`long-flows` missed its limit on `settled_loss` on about one seed in four. Its own was among them, with 9%, and seed 116 gave 27%, where the release's worst was 8.5%.
 A wrong guess was ranks within the line of the rescued: without them, three of those four runs lost just the same.
+Another was that too many customers are rescued: [ending those that were not aimed at](doubts-aimed-at.patch) left seed 116 exactly as it was.
+
+A print of the queue showed the cause. The victim needed a seventh of the link, and weighed 1: only three shares were waiting, and the weight is half of the others that wait. The rest of the link went to ingresses that were served at once.
+The rescued now weigh four times as much while their measured part is under a third. Seed 116 then loses 0.9%, and the own seed 0.3%.
+The rule holds only in queues of over 32 KB, which also leaves the runs of the scenarios with thin links as they were. It was not tried in shorter ones.
 
 ## What failed
 

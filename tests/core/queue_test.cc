@@ -210,6 +210,15 @@ TEST(Queue, ARescuedVictimIsNotCrowdedOutByThoseThatFullLinksHaveMade) {
   EXPECT_GT(sources.back().passed, 0);
 }
 
+TEST(Queue, TheRescuedGetAThirdOfALinkAndNoMoreBesideManyIngressesThatNeverWait) {
+  constexpr int kPerSecond = 20000;
+  std::vector sources{Source{rescued(0), kPerSecond}, Source{from(1), kPerSecond}};
+  for (uint16_t router = 2; router < 100; ++router) sources.push_back({from(router), 20 + router});
+  offer(sources, 10 * kCapacity);
+  EXPECT_GT(sources[0].passed, 0.3 * 5 * kPerSecond);
+  EXPECT_LT(sources[0].passed, 0.4 * 5 * kPerSecond);
+}
+
 TEST(Queue, FalseVictimsLeaveEachOtherIngressTwoThirdsOfItsShare) {
   for (const int others : {2, 3, 10}) {
     auto sources = beside(others, Class::kOrdinary, {from(0, Class::kProtected), 4000});
