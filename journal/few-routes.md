@@ -106,7 +106,7 @@ The first round after that mended it. Such an ingress now moves the buckets that
 Their links come up one by one, and all traffic rushed onto the first. In a large mesh a bucket now probes a thinner home first.
 In the model of ten sites of which three return, the streams' loss fell from 5.2 and 5.9% to 3.1 and 3.4%, and their moves by half. On GEANT it was no gain (17.6% against 17.4%).
 
-## A wider way, which is not in
+## [A wider way](few-routes-wider.patch), which is not in
 
 `honest-storm` missed on its own seed, with an `outage_s` of 4 against 2. While `at` was paused, the stream took 30% of a thin link and lost half of its packets for 8 s. Every search returned its own route.
 We guessed that the rule against ways that lose more held it there, and were wrong: by the prices, no other way was cheaper.

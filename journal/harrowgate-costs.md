@@ -35,6 +35,20 @@ The cost came from three things that the first version did not do: it counted no
 **Much of it does not fall with the load.** Each ingress sends to all 320 egresses, so most routes see under one packet in a turn, and their state is never in a cache.
 At a fifth of the load, c3b16274 still took 15.8 cores, against 28.5 (family 26, one run each).
 
+## After this round's first changes
+
+The same method and kind of machine, in two sittings, all runs. Every one was short of CPU. A bypass of "-" has no figure: an attacker never struck, or still did near the end of these short runs.
+The later labs use offloads, and their attackers [open fewer packets](detection.md), which favours them over 0.1.0.
+
+| | ns at rest | at the end | packets/s | bypassed, s | excluded, s | named, s | lost, % | control, % |
+|---|---|---|---|---|---|---|---|---|
+| bb59a2c | 2,284; 2,312; 2,285 | 2,452; 2,529; 2,577 | 18,900; 18,992; 18,414 | 1.0; -; - | 1.3; 1.4; 1.6 | 3.9; 4.7; 4.2 | | 0.36; 0.33; 0.33 |
+| 9de5b1e4, beside it | 2,722; 2,922; 3,093 | 3,202; 3,815; 3,884 | 15,122; 13,599; 12,269 | 0.6; -; 0.8 | 2.4; 4.9; 3.4 | 5.0; 7.3; 6.3 | 15; 21; 24 | 0.74; 0.83; 0.87 |
+| d0ea2076 | 4,536; 4,287; 4,359 | 7,345; 6,051; 7,177 | 8,419; 9,320; 8,699 | -; -; - | never | never | 43; 39; 40 | 2.4; 1.7; 1.9 |
+| 8ba7112c, beside it | 3,053; 3,139; 3,239 | 3,897; 4,824; 3,796 | 12,273; 12,130; 12,620 | -; -; - | 6.0; 5.4; 2.6 | 8.9; 7.0; 4.7 | 24; 27; 24 | 0.95; 1.03; 0.81 |
+
+So a packet and hop costs 0.72 of what it did in 0.1.0 at rest, and 0.54 after the attacks. It is still 1.28 and 1.51 times the first version's.
+
 ## What gained too little
 
 Three runs each, in turn, at 14,000 packets/s on family 25, with the first of [the path's changes](packet-path.md). All were short of CPU.
