@@ -54,6 +54,7 @@ Another was that too many customers are rescued: [ending those that were not aim
 
 A print of the queue showed the cause. The victim needed a seventh of the link, and weighed 1: only three shares were waiting, and the weight is half of the others that wait. The rest of the link went to ingresses that were served at once.
 The rescued now weigh four times as much while their measured part is under a third. Seed 116 then loses 0.9%, and the own seed 0.3%.
+That first form let a false claimant take a part for each of its lines, and failed a test. With all its ingress's traffic counted, all 20 seeds of the gate hold the limit of 1%; the worst loses 0.93%.
 The rule holds only in queues of over 32 KB, which also leaves the runs of the scenarios with thin links as they were. It was not tried in shorter ones.
 
 ## What failed
