@@ -49,6 +49,9 @@ The later labs use offloads, and their attackers [open fewer packets](detection.
 
 So a packet and hop costs 0.72 of what it did in 0.1.0 at rest, and 0.54 after the attacks. It is still 1.28 and 1.51 times the first version's.
 
+One whole `bench/crowded` of eb590e1d on family 26, seed 28909: every promise held, and the limits were missed. It took 27.3 cores at rest and 30.0 at the end, for 15,677 packets/s.
+The attackers were bypassed in 0.85 s, excluded in 2.4 and named in 5.1. It lost 12.9%, of which 2.6 in queues; control was 0.66%; and half of one stream came out of order.
+
 ## What gained too little
 
 Three runs each, in turn, at 14,000 packets/s on family 25, with the first of [the path's changes](packet-path.md). All were short of CPU.
