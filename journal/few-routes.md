@@ -114,7 +114,7 @@ A further search, for a flow of over a quarter of its link that loses a quarter,
 But the marginal scenarios then had three unlisted failures, where two are allowed: `two-attackers-that-reset` on two seeds, and `fuzz-62` on one. They were not traced.
 The scenario has since held on its own seed, just at its limit, after a change to fast reroute. The cause remains.
 
-**At eb590e1d it fails the gate on seed 101,** with an `outage_s` of 3. While `de` is down, the stream takes 28% of each way that is left, and 42, 35 and 43% of it arrive in seconds 35 to 37 (with the first trial below).
+**At eb590e1d it failed the gate on seed 101,** with an `outage_s` of 3. While `de` is down, the stream takes 28% of each way that is left, and 42, 35 and 43% of it arrive in seconds 35 to 37 (with the first trial below).
 Before thin backups had to wait 250 ms, one of the two further seeds gave 54, 38 and 40% there, which is just inside the limit.
 
 | trial, one run each | seed 5 | 101 | 102 |
@@ -122,8 +122,8 @@ Before thin backups had to wait 250 ms, one of the two further seeds gave 54, 38
 | the wider way, only from links of over 3.3 Mbit/s | 2 | 3 | 0 |
 | [that, and a flow that loses half and has no wider way is split](few-routes-wider-split.patch) | 2, and 20% reordered | 4 | 0 |
 
-Neither is kept. Not tried: victims are meant to get a third of a link, and this stream gets about a ninth. If it is claimed, the cause may be [the one that was mended for the rescued](doubts.md#the-rescued-were-short-of-their-third),
-and the mend would need a count for each ingress.
+Neither is kept. Victims are meant to get a third of a link, and this stream got about a ninth. So [the rule for the rescued](doubts.md#the-rescued-were-short-of-their-third) now holds for all victims together.
+The three seeds then give 2, 0 and 0, and seed 101 delivers 53% or more in those seconds. Seed 5 is hardly better, and still at its limit. These are three runs, so part of the gain may be the new draw.
 
 ## Edited tests
 
