@@ -34,7 +34,7 @@ CertificateTerms shared_terms(const Yaml& protocol) {
   protocol.allow_keys({"k", "max_compromised"});
   CertificateTerms terms;
   terms.max_adjacent = protocol["k"].integer_or(terms.max_adjacent, 1, 3);
-  terms.max_compromised = protocol["max_compromised"].integer_or(terms.max_adjacent, 1, 16);
+  terms.max_compromised = protocol["max_compromised"].integer_or(terms.max_adjacent, 1, limits::kHighestF);
   return terms;
 }
 

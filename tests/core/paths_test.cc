@@ -137,6 +137,18 @@ TEST(Paths, CrossNoBarredSegmentAndExistWhereverUnsuspectedRoutersLead) {
 
 TEST(Paths, ExistThroughTheGapsOfBarredSegments) { expect_routes_wherever_unsuspected_routers_lead(true); }
 
+// A line from kFarSource to router 0 uses up all of a route but room for so many routers of the map.
+constexpr size_t kRoom = 40;
+constexpr RouterId kFarSource{640};
+
+Topology beyond_a_long_line(Links links) {
+  uint16_t at = number(kFarSource);
+  for (size_t routers = 1; routers < wire::kMaxRoute - kRoom; ++routers, ++at)
+    links.push_back({at, static_cast<uint16_t>(at + 1), 1});
+  links.push_back({0, at, 1});
+  return mesh(links);
+}
+
 // Gives every route that fits to `visit`.
 void each_route(const Topology& topology, Route& route, const std::function<void(const Route&)>& visit) {
   visit(route);
@@ -183,25 +195,27 @@ void expect_routes_that_fit_as_by_brute_force(size_t longest_segment) {
   int shortened = 0;
   int too_far = 0;
   for (int round = 0; round < 400; ++round) {
-    const Topology topology = mesh(line_with_shortcuts(kSize, dice));
+    const Links links = line_with_shortcuts(kSize, dice);
+    const Topology topology = beyond_a_long_line(links);
     std::set<RouterId> suspected;
-    const Avoid avoid = random_verdicts(topology, longest_segment, suspected, dice);
+    const Avoid avoid = random_verdicts(mesh(links), longest_segment, suspected, dice);
     const auto price = [&](const Route& route) {
       return route.empty() ? kBarred : std::min(kBarred, cost_of(topology, route) + avoid.of(route));
     };
     std::vector<Penalty> best(kSize, kBarred);
     std::vector<bool> has_unsuspected_way(kSize);
     const auto is_suspected = [&](RouterId router) { return suspected.contains(router); };
-    Route start{RouterId{0}};
+    Route start{kFarSource};
     each_route(topology, start, [&](const Route& route) {
+      if (number(route.back()) >= kSize) return;
       best[number(route.back())] = std::min(best[number(route.back())], price(route));
       if (std::ranges::none_of(route, is_suspected)) has_unsuspected_way[number(route.back())] = true;
     });
     Counters counters;
-    const Tree found(topology, RouterId{0}, avoid, counters);
+    const Tree found(topology, kFarSource, avoid, counters);
     std::map<RouterId, Route> fitting;
     for (uint16_t egress = 1; egress < kSize; ++egress) fitting[RouterId{egress}] = {};
-    find_routes_that_fit(topology, RouterId{0}, avoid, fitting);
+    find_routes_that_fit(topology, kFarSource, avoid, fitting);
     for (const auto& [egress, route] : fitting) {
       ASSERT_EQ(price(route), best[number(egress)]) << round;
       const Route taken = found.route_to(egress);
@@ -213,7 +227,7 @@ void expect_routes_that_fit_as_by_brute_force(size_t longest_segment) {
       ASSERT_TRUE(!has_unsuspected_way[number(egress)] || price(taken) < kLossy) << round;
       ASSERT_TRUE(longest_segment > 2 || price(taken) == price(route)) << round;
       ASSERT_EQ(found.routes_to(egress, 1), taken.empty() ? std::vector<Route>() : std::vector{taken}) << round;
-      shortened += number(egress) >= wire::kMaxRoute && !taken.empty();
+      shortened += number(egress) >= kRoom && !taken.empty();
       too_far += found.is_too_far(egress);
     }
   }
@@ -230,7 +244,7 @@ TEST(PathsThatFit, CostOneSearchForAllEgressesAndNoneIfNoWayIsTooLong) {
     Links links{{0, 30, 1000}};
     for (uint16_t b = 1; b < size; ++b) links.push_back({static_cast<uint16_t>(b - 1), b, 1});
     Counters counters;
-    const Tree found(mesh(links), RouterId{0}, {}, counters, goal);
+    const Tree found(beyond_a_long_line(links), kFarSource, {}, counters, goal);
     return counters.path_searches;
   };
   EXPECT_EQ(searches(40, std::nullopt), 1);
@@ -258,7 +272,7 @@ TEST(PathsThatFit, TakeBoundedWorkAndLeadThroughUnsuspectedRoutersHoweverManySeg
   find_routes_that_fit(mesh(links), RouterId{0}, avoid, routes);
   EXPECT_EQ(routes.begin()->second.size(), 37);
   EXPECT_EQ(avoid.of(routes.begin()->second), 0);
-  EXPECT_LT(steps, 3 * wire::kMaxRoute * 2 * links.size());
+  EXPECT_LT(steps, 3 * kRoom * 2 * links.size());
 }
 
 // A grid of 16 by 40, whose far corner is too far, so the search cannot stop early. 16 rogues fill their slots.
@@ -270,13 +284,13 @@ TEST(PathsThatFit, TakeLittleMoreWorkOnALargeMapForAllThatRoguesCanDeclare) {
       if (next < 640) links.push_back({at, next, static_cast<uint16_t>(1 + dice() % 20)});
     }
   }
-  const Topology topology = mesh(links);
+  const Topology topology = beyond_a_long_line(links);
   Avoid avoid;
   size_t steps = 0;
   avoid.set_surcharge([&](RouterId, const Edge&) { return ++steps, 0; });
   const auto search = [&] {
     std::map<RouterId, Route> routes{{RouterId{639}, {}}, {RouterId{512}, {}}};
-    find_routes_that_fit(topology, RouterId{0}, avoid, routes);
+    find_routes_that_fit(topology, kFarSource, avoid, routes);
     EXPECT_FALSE(routes.begin()->second.empty());
     return std::exchange(steps, 0);
   };

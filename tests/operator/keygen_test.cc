@@ -115,11 +115,11 @@ TEST_F(KeygenTest, WritesConfigurationsThatTallydReads) {
 }
 
 TEST_F(KeygenTest, RefusesPrefixesThatAreFurtherApartThanARouteHolds) {
-  // A line of 42 routers, with prefixes at the first and at one other.
+  // A line of 130 routers, with prefixes at the first and at one other.
   const auto line = [](int other, const std::string& shortcut = "") {
     std::string routers = "routers:\n";
     std::string links = "links:\n" + shortcut;
-    for (int at = 1; at <= 42; ++at) {
+    for (int at = 1; at <= 130; ++at) {
       const std::string id = std::to_string(at);
       const std::string prefixes = at == 1 || at == other ? ", prefixes: [10." + id + ".0.0/16]" : "";
       routers += "  - {name: r" + id + ", address: 192.0.2." + id + prefixes + "}\n";
@@ -127,10 +127,10 @@ TEST_F(KeygenTest, RefusesPrefixesThatAreFurtherApartThanARouteHolds) {
     }
     return routers + links;
   };
-  EXPECT_THAT([&] { run(line(41)); }, ThrowsMessage<BadInput>(HasSubstr("from r1 to r41 has 41 routers")));
+  EXPECT_THAT([&] { run(line(129)); }, ThrowsMessage<BadInput>(HasSubstr("from r1 to r129 has 129 routers")));
   EXPECT_FALSE(fs::exists(home("r1")));
-  EXPECT_NO_THROW(run(line(40)));
-  EXPECT_NO_THROW(run(line(41, "  - {ends: [r1, r3], cost: 1000}\n")));
+  EXPECT_NO_THROW(run(line(128)));
+  EXPECT_NO_THROW(run(line(129, "  - {ends: [r1, r3], cost: 1000}\n")));
 }
 
 TEST_F(KeygenTest, ChangesNothingWhenRunAgain) { EXPECT_EQ(run(kMesh).unchanged, 3); }

@@ -13,6 +13,7 @@ local HAS_TIME, HAS_LAG, HAS_STRAY, HAS_DELAY, DROPPED_SOME, DROPPED_ALL, HAS_LO
 local HAS_COVERED = 4
 local MOST_SKIPPED = 64 -- counters, between two datagrams of a train
 local PACKET, REPORT = 1, 0
+local COUNT_FOLLOWS = 63 -- in place of the number of routers, which is then the next byte
 local HAS_CARRIED, HAS_MARKED, HAS_BOOT = 0, 5, 7
 
 local function has(flags, number) return bit.band(flags, bit.lshift(1, number)) ~= 0 end
@@ -173,6 +174,7 @@ end
 
 local function show_route(frame, tree, count)
   local routers = {}
+  if count == COUNT_FOLLOWS then count = frame:take(1):uint() end
   local route = frame:part(2 * count)
   local branch = tree:add(frame:since(route.at), "Route:")
   while route:left() > 0 do routers[#routers + 1] = route:show(branch, "route", 2) end

@@ -10,6 +10,7 @@ namespace {
 
 // In one search, beside the shortest ways. Rogues can declare segments at will, and a tree may be made every 20 ms.
 constexpr size_t kMostSpareWays = 2048;
+constexpr size_t kMostWaysToOneRouter = 40;
 
 // A segment that a way has entered, and how many of its routers it has followed.
 using Entered = std::pair<const SegmentIndex<Penalty>::Entry*, size_t>;
@@ -38,7 +39,7 @@ class Ways {
 
   bool has_use_for(const Way& way) const {
     const auto is_as_good = [&](const Way& other) { return leads_as_far(other, way); };
-    return kept_.size() < wire::kMaxRoute && std::ranges::none_of(kept_, is_as_good);
+    return kept_.size() < kMostWaysToOneRouter && std::ranges::none_of(kept_, is_as_good);
   }
 
   void keep(const Way& way) {

@@ -93,7 +93,7 @@ void Prices::on_report(const Route& route, std::span<const wire::Note> notes) {
 // count only for their bucket: the load notes say where they were made.
 void Prices::on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes) {
   size_t anywhere = 0;
-  std::array<size_t, wire::kMaxRoute> dropped{};
+  absl::InlinedVector<uint32_t, 32> dropped(route.size());
   for (const tally::Outcome& outcome : outcomes) {
     anywhere += outcome.fate == Fate::kLost;
     if (outcome.fate == Fate::kCongestion) ++dropped[outcome.dropped_at];

@@ -5,20 +5,20 @@ namespace {
 
 // Returns the route's bytes, or none. They come back in registers, which an optional would not.
 Bytes read_route(Reader& frame, FrameKind expected) {
-  const auto first = frame.get<uint8_t>();
-  const auto kind = static_cast<FrameKind>(first & static_cast<uint8_t>(FrameKind::kPacket));
-  const size_t routers = first % kEcnCapable;
+  const FrameKind kind = is_packet(frame.rest()) ? FrameKind::kPacket : FrameKind::kReport;
+  const size_t routers = routers_in(frame.rest());
+  frame.take(route_start(routers));
   const Bytes route = frame.take(routers * sizeof(RouterId));
   return frame.ok() && kind == expected && routers >= 2 && routers <= kMaxRoute ? route : Bytes();
 }
 
 bool read_stamp(Bytes bytes, Stamp& stamp) {
   if (!is_packet(bytes)) return false;
-  const size_t routers = bytes[0] % kEcnCapable;
+  const size_t routers = routers_in(bytes);
   const size_t size = packet_overhead(routers) - kPacketTagSize;
   if (routers < 2 || routers > kMaxRoute || bytes.size() < size) return false;
-  const uint8_t* rest = &bytes[1 + routers * sizeof(RouterId)];
-  stamp.route = RouteView(bytes.subspan(1, routers * sizeof(RouterId)));
+  const uint8_t* rest = &bytes[route_start(routers) + routers * sizeof(RouterId)];
+  stamp.route = RouteView(bytes.subspan(route_start(routers), routers * sizeof(RouterId)));
   stamp.run = load<RunId>(rest);
   stamp.sequence = load<uint32_t>(rest + 4) % kSequences;
   const auto last = load<uint32_t>(rest + 7);
@@ -50,7 +50,8 @@ Route RouteView::copy() const {
 }
 
 void put_route(Buffer& frame, FrameKind kind, const Route& route) {
-  frame.push_back(static_cast<uint8_t>(kind) | route.size());
+  frame.push_back(static_cast<uint8_t>(kind) | std::min(route.size(), kCountFollows));
+  if (route.size() >= kCountFollows) frame.push_back(route.size());
   append(frame, RouteView(route).bytes());
 }
 

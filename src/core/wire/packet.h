@@ -5,9 +5,10 @@
 //   <---------------------------------- the stamp ----------------------------------->
 //
 // Of the first byte, the top bit is the kind, the next says that the IP packet is ECN-capable, and six count the
-// routers.
+// routers. If those six are all set, one more byte follows with the count: only a route of 63 or more pays for it.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/codec.h"
@@ -19,7 +20,8 @@ enum class FrameKind : uint8_t { kReport = 0, kPacket = 0x80 };
 
 inline bool is_packet(Bytes frame) { return !frame.empty() && frame[0] >= static_cast<uint8_t>(FrameKind::kPacket); }
 
-inline constexpr size_t kMaxRoute = 40;
+inline constexpr size_t kMaxRoute = 128;
+inline constexpr size_t kCountFollows = 63;
 inline constexpr uint32_t kSequences = 1 << 24;
 inline constexpr size_t kPacketTagSize = 12;
 
@@ -45,6 +47,17 @@ constexpr bool is_drop_eligible(uint32_t sequence) {
 }
 
 inline constexpr uint8_t kEcnCapable = 0x40;
+
+// Where in its frame a route of so many routers begins.
+constexpr size_t route_start(size_t routers) { return routers < kCountFollows ? 1 : 2; }
+
+// How many routers a frame says that its route has. Each count has one form, and any other gives 0.
+inline size_t routers_in(Bytes frame) {
+  const size_t routers = frame.empty() ? 0 : frame[0] % kEcnCapable;
+  if (routers < kCountFollows) [[likely]]
+    return routers;
+  return frame.size() > 1 && frame[1] >= kCountFollows ? frame[1] : 0;
+}
 
 // A route, where it lies in a frame.
 class RouteView {
@@ -127,6 +140,12 @@ struct Packet {
   static std::optional<Packet> parse(Bytes frame);
 };
 
-constexpr size_t packet_overhead(size_t routers) { return 1 + 2 * routers + 11 + kPacketTagSize; }
+constexpr size_t packet_overhead(size_t routers) { return route_start(routers) + 2 * routers + 11 + kPacketTagSize; }
+
+// Enough of a frame to tell it from others: a packet's stamp and tag, and most of a report.
+inline Bytes telling_start(Bytes frame) {
+  constexpr size_t kLeast = 104;
+  return frame.first(std::min(frame.size(), std::max(kLeast, packet_overhead(routers_in(frame)))));
+}
 
 }  // namespace tallymesh::wire
