@@ -43,10 +43,10 @@ tallymesh_library(src/cli/web tallymesh_incident PkgConfig::httplib)
 tallymesh_embed_page()
 
 # The operator's tool.
-tallymesh_library(src/cli tallymesh_web tallymesh_lab tallymesh_sim CLI11::CLI11 nlohmann_json::nlohmann_json)
+tallymesh_library(src/cli tallymesh_web CLI11::CLI11 nlohmann_json::nlohmann_json)
 add_executable(tally src/cli/main.cc)
 target_link_libraries(tally PRIVATE tallymesh_cli)
-target_compile_definitions(tally PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(tallymesh_cli PRIVATE TALLYMESH_VERSION="${PROJECT_VERSION}")
 tallymesh_library(testbed/attack tallymesh_router nlohmann_json::nlohmann_json)
 tallymesh_library(testbed/scenario tallymesh_operator)
 tallymesh_library(testbed/checks tallymesh_scenario)
@@ -58,6 +58,12 @@ tallymesh_protobuf(lab testbed lab/lab.proto)
 tallymesh_library(testbed/lab/node tallymesh_lab)
 add_executable(tallyd-lab testbed/lab/node/main.cc)
 target_link_libraries(tallyd-lab PRIVATE $<TARGET_NAME_IF_EXISTS:tallymesh_allocator> tallymesh_node)
+
+# `tally lab` and `tally sim`, which `tally` hands over.
+tallymesh_library(testbed/commands tallymesh_cli tallymesh_lab tallymesh_sim)
+add_executable(tally-lab testbed/commands/main.cc)
+target_link_libraries(tally-lab PRIVATE tallymesh_commands)
+add_dependencies(tally tally-lab)
 
 # Maps of real networks, in and out.
 tallymesh_library(src/cli/topology tallymesh_scenario pugixml::pugixml)

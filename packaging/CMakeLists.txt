@@ -1,4 +1,5 @@
-# What `cmake --install` copies, and the Debian package that scripts/package makes of it.
+# What `cmake --install` copies, and the two Debian packages that scripts/package makes of it.
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME router)
 install(TARGETS tallyd tally DESTINATION bin)
 install(PROGRAMS ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/tally-verify DESTINATION bin)
 install(FILES tallyd.service DESTINATION lib/systemd/system)
@@ -28,18 +29,32 @@ install_compressed(man/tallyd.yaml.5 share/man/man5)
 install_compressed(man/tallyd.8 share/man/man8)
 install_compressed(debian/changelog ${docs})
 
+# What holds attackers.
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME lab)
+install(TARGETS tally-lab tallyd-lab DESTINATION bin)
+install(PROGRAMS tally-demo DESTINATION bin)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION share/tallymesh)
+install(FILES debian/copyright DESTINATION ${docs}-lab)
+install_compressed(debian/changelog ${docs}-lab)
+
 set(CPACK_GENERATOR DEB)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_ROUTER_PACKAGE_NAME tallymesh)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_PACKAGE_CONTACT "The Tallymesh authors <tallymesh@example.org>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "router that catches routers which drop, alter or misroute")
-set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "\
+set(CPACK_DEBIAN_ROUTER_DESCRIPTION "\
 Tallymesh routers account for every packet. When signed statements show that
 one of them is lying, the others store the evidence and route around it.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "netbase, procps, python3, python3-nacl, python3-protobuf, systemd | systemd-standalone-sysusers")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "logrotate, prometheus")
-file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/conffiles debian/postinst debian/prerm)
+set(CPACK_DEBIAN_ROUTER_PACKAGE_DEPENDS "netbase, procps, python3, python3-nacl, python3-protobuf, systemd | systemd-standalone-sysusers")
+set(CPACK_DEBIAN_ROUTER_PACKAGE_SUGGESTS "logrotate, prometheus")
+file(GLOB CPACK_DEBIAN_ROUTER_PACKAGE_CONTROL_EXTRA debian/conffiles debian/postinst debian/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_LAB_DESCRIPTION "\
+The demo, the lab, the simulator and their examples, to try Tallymesh and to
+rehearse incidents. They hold attackers, so do not install them on a router.")
+set(CPACK_DEBIAN_LAB_PACKAGE_DEPENDS "tallymesh (= ${PROJECT_VERSION})")
 include(CPack)

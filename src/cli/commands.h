@@ -20,6 +20,10 @@ inline CLI::App* add_command(CLI::App& parent, const std::string& name, const st
   return parent.add_subcommand(name, purpose)->footer("Example:\n  " + example);
 }
 
+// Parses the arguments, runs the command, and returns the exit status.
+using AddCommands = void (*)(CLI::App& app, int& status);
+int run_program(int argc, char** argv, AddCommands add_commands);
+
 void add_show_commands(CLI::App& app, int& status);
 void add_explain_commands(CLI::App& app, int& status);
 void add_inspect_commands(CLI::App& app, int& status);
@@ -27,9 +31,6 @@ void add_respond_commands(CLI::App& app, int& status);
 void add_pardon_commands(CLI::App& app, int& status);
 void add_resume_command(CLI::App& app, int& status);
 void add_web_commands(CLI::App& app, int& status);
-void add_lab_commands(CLI::App& app, int& status);
-void add_sim_commands(CLI::App& app, int& status);
-void add_sim_fuzz_command(CLI::App& group, int& status);
 void add_topology_commands(CLI::App& app, int& status);
 void add_completion_commands(CLI::App& app, int& status);
 void add_keygen_commands(CLI::App& app, int& status);

@@ -6,10 +6,10 @@
 #include "cli/incident/map.h"
 #include "cli/incident/reach.h"
 #include "cli/incident/signed_map.h"
+#include "cli/lab_program.h"
 #include "cli/output.h"
 #include "cli/respond.h"
 #include "cli/target.h"
-#include "lab/explore.h"
 #include "operator/bad_input.h"
 #include "operator/key_files.h"
 #include "operator/keygen.h"
@@ -321,7 +321,7 @@ void pardon(const PardonRequest& request, const Target& target) {
   if (!request.uphold.empty())
     throw BadInput("in a lab, give --uphold in a command of its own, with no router to pardon");
   require_proven(request.router, accounts);
-  lab::improvise(target.lab_folder(), Json{{"pardon", {request.router}}}.dump());
+  do_in_lab(target.lab_folder(), Json{{"pardon", {request.router}}}.dump());
   print_line(request.router + " is pardoned, and restarts with a new key.");
 }
 

@@ -5,7 +5,7 @@
 
 #include "cli/incident/story.h"
 #include "cli/output.h"
-#include "lab/explore.h"
+#include "lab/folders.h"
 #include "operator/yaml.h"
 
 namespace tallymesh::cli {

@@ -77,4 +77,6 @@ void sync_file(const std::filesystem::path& file) {
   checked(::fsync(handle.get()), what);
 }
 
+std::filesystem::path program_folder() { return std::filesystem::read_symlink("/proc/self/exe").parent_path(); }
+
 }  // namespace tallymesh

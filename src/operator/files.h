@@ -51,4 +51,7 @@ void sync_folder(const std::filesystem::path& folder);
 // The same for what a file holds, whoever wrote it.
 void sync_file(const std::filesystem::path& file);
 
+// The folder that holds the running program.
+std::filesystem::path program_folder();
+
 }  // namespace tallymesh

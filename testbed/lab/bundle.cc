@@ -41,7 +41,7 @@ std::vector<fs::path> libraries_of(const fs::path& program) {
 void add_programs(const fs::path& bundle) {
   fs::create_directories(bundle / "bin");
   fs::create_directories(bundle / "lib");
-  for (const char* name : {"tally", "tallyd-lab"}) {
+  for (const char* name : {"tally", "tally-lab", "tallyd-lab"}) {
     fs::copy_file(program_folder() / name, bundle / "bin" / name);
     for (const fs::path& library : libraries_of(program_folder() / name)) {
       fs::copy_file(library, bundle / "lib" / library.filename(), fs::copy_options::skip_existing);

@@ -2,7 +2,7 @@
 //
 //   start        sh start [--work DIR] [--out DIR]    plays this host's share; run it again to rejoin
 //   lab.setup    the scenario and every host's address. All keys follow from it, so they protect nothing real
-//   bin/, lib/   tally, tallyd-lab and the shared libraries that they need
+//   bin/, lib/   tally, tally-lab, tallyd-lab and the shared libraries that they need
 #pragma once
 
 #include "lab/setup.h"

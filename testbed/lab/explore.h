@@ -5,9 +5,6 @@
 
 namespace tallymesh::lab {
 
-// Where a lab is kept unless a folder is named.
-inline constexpr const char* kDefaultLabFolder = "lab";
-
 // The scenario of a file, or light traffic and one stream on a topology; either without an end. Throws BadInput.
 scenario::Scenario scenario_to_explore(const std::filesystem::path& file);
 

@@ -69,8 +69,6 @@ std::optional<std::string> Process::wait() {
   return fmt::format("exited with status {}", WEXITSTATUS(status));
 }
 
-std::filesystem::path program_folder() { return std::filesystem::read_symlink("/proc/self/exe").parent_path(); }
-
 void raise_descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

@@ -36,9 +36,6 @@ class Process {
   pid_t pid_ = 0;
 };
 
-// The folder that holds the running program.
-std::filesystem::path program_folder();
-
 // Lets this process hold as many descriptors as the system allows.
 void raise_descriptor_limit();
 

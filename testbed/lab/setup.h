@@ -2,6 +2,7 @@
 // A lab on one machine is simply a lab with one host.
 #pragma once
 
+#include "lab/folders.h"
 #include "lab/lab.pb.h"
 #include "lab/placement.h"
 #include "operator/endpoint.h"
@@ -66,26 +67,6 @@ class Setup {
   pb::Setup saved_;  // without its plan
   std::vector<Endpoint> first_ports_;
   std::vector<size_t> rank_;  // of each router among those of its host
-};
-
-// Where one host keeps things. Both folders may be the same.
-struct Folders {
-  std::filesystem::path work;     // the routers' disks: what a loss of power should hit
-  std::filesystem::path records;  // a scenario::RunFolder for this host's share, and the files below
-
-  std::filesystem::path setup() const { return work / "lab.setup"; }
-  std::filesystem::path memo() const { return work / "lab.memo"; }
-  std::filesystem::path desk() const { return work / "lab.sock"; }
-  std::filesystem::path router(const std::string& name) const { return work / "routers" / name; }
-  std::filesystem::path config(const std::string& name) const { return router(name) / "tallyd.yaml"; }
-
-  // So that a host whose work folder was emptied still knows its records to be of this run.
-  std::filesystem::path spare_memo() const { return records / "lab.memo"; }
-  std::filesystem::path beats() const { return records / "host.jsonl"; }
-  std::filesystem::path counts() const { return records / "endpoints.jsonl"; }
-  std::filesystem::path gaps() const { return records / "gaps.jsonl"; }
-  std::filesystem::path samples(const std::string& name) const { return records / "routers" / name / "samples.jsonl"; }
-  std::filesystem::path output(const std::string& name) const { return records / "routers" / name / "tallyd.log"; }
 };
 
 }  // namespace tallymesh::lab

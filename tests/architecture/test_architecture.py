@@ -48,9 +48,9 @@ def impure_symbols(folder):
     return sorted(filter(impure, symbols(BIN.parent / f"libtallymesh_{folder}.a", "--undefined-only")))
 
 
-def lab_code_in(program):
+def lab_code_in(program, folders=LAB_ONLY):
     """Whatever only the lab's libraries define, and the program holds."""
-    libraries = (BIN.parent / f"libtallymesh_{folder}.a" for folder in LAB_ONLY)
+    libraries = (BIN.parent / f"libtallymesh_{folder}.a" for folder in folders)
     listing = subprocess.run(["nm", "-C", *libraries], check=True, capture_output=True, text=True).stdout
     return set(re.findall(r"^\w+ T (.*)", listing, re.M)) & symbols(BIN / program, "--defined-only")
 
@@ -84,6 +84,12 @@ def test_nothing_that_the_simulator_runs_can_walk_a_hash_table_in_its_own_order(
 def test_tallyd_holds_no_code_of_the_lab_or_its_attackers():
     assert lab_code_in("tallyd") == set()
     assert lab_code_in("tallyd-lab") != set()
+
+
+def test_tally_holds_no_attacker_simulator_or_lab():
+    folders = [folder for folder in LAB_ONLY if folder != "scenario"]  # `tally topology` writes a scenario's map
+    assert lab_code_in("tally", folders) == set()
+    assert lab_code_in("tally-lab", folders) != set()
 
 
 def test_no_source_file_has_grown_past_500_lines():

@@ -85,7 +85,28 @@ def test_the_guide_takes_three_bare_hosts_to_a_mesh_that_carries_bgps_routes(hos
 def test_the_package_holds_the_manuals_and_no_attacker(package):
     contents = output("dpkg-deb", "--contents", package)
     assert all(f"/{page.name}.gz" in contents for page in (ROOT / "packaging" / "man").iterdir())
-    assert "tallyd-lab" not in contents
+    assert "tallyd-lab" not in contents and "tally-lab" not in contents
+
+
+@needs_root
+def test_the_packages_alone_give_an_ordinary_user_the_demo_and_the_drill(tmp_path, package):
+    (tmp_path / "scratch").mkdir()
+    host = BareHost("laptop", tmp_path / "scratch", tmp_path / "home")
+    user = "cd /tmp && setpriv --reuid nobody --regid nogroup --clear-groups"
+    try:
+        for file in package.parent.glob("*.deb"):
+            shutil.copy(file, tmp_path / "home")
+        host.run("apt-get install -y ./tallymesh_*.deb", timeout=300)
+        assert "install the package tallymesh-lab" in host.run("tally sim --help", check=False)
+        host.run("apt-get install -y ./tallymesh-lab_*.deb", timeout=300)
+        assert "kansas-city is convicted" in host.run(f"{user} tally-demo", timeout=300)
+        for command in re.search(r"```sh\n(.*?)```", (ROOT / "docs" / "incident.md").read_text(), re.S)[1].splitlines():
+            host.run(f"{user} {command}", timeout=120)
+        eventually(lambda: "kansas-city is convicted" in host.run(f"{user} tally explain", check=False), "a conviction")
+        assert "is pardoned" in host.run(f"{user} tally pardon kansas-city")
+        host.run(f"{user} tally lab down", timeout=120)
+    finally:
+        host.close()
 
 
 def test_the_package_brings_the_names_of_protocols_that_the_firewall_uses(package):

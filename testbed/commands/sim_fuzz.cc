@@ -6,7 +6,7 @@
 #include <random>
 #include <thread>
 
-#include "cli/commands.h"
+#include "commands/groups.h"
 #include "operator/files.h"
 #include "sim/fuzz.h"
 

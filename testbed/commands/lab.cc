@@ -4,8 +4,8 @@
 
 #include <iostream>
 
-#include "cli/commands.h"
 #include "cli/web/page.h"
+#include "commands/groups.h"
 #include "lab/bundle.h"
 #include "lab/clock.h"
 #include "lab/explore.h"
@@ -236,8 +236,7 @@ void add_merge(CLI::App& group, int& status) {
 }  // namespace
 
 void add_lab_commands(CLI::App& app, int& status) {
-  auto* group = add_command(app, "lab", "Run real routers through a scenario, here or on several machines",
-                            "tally lab run examples/scenarios/first-drop.yaml --out run");
+  auto* group = add_lab_group(app);
   group->require_subcommand(1);
   add_run(*group, status);
   add_up(*group, status);

@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "checks/checks.h"
-#include "cli/commands.h"
 #include "cli/web/page.h"
+#include "commands/groups.h"
 #include "sim/simulation.h"
 
 namespace tallymesh::cli {
@@ -53,7 +53,7 @@ int run(const RunArguments& arguments) {
   return all_held(records.report) ? kSuccess : kCheckFailed;
 }
 
-void add_run(CLI::App& group, int& status) {
+void add_sim_run(CLI::App& group, int& status) {
   const auto arguments = std::make_shared<RunArguments>();
   CLI::App* command = add_command(group, "run", "Run a scenario, write its records and judge them",
                                   "tally sim run examples/scenarios/first-drop.yaml --out run");
@@ -68,10 +68,9 @@ void add_run(CLI::App& group, int& status) {
 }  // namespace
 
 void add_sim_commands(CLI::App& app, int& status) {
-  CLI::App* group = add_command(app, "sim", "Run the real routers on a virtual clock, repeatably",
-                                "tally sim run examples/scenarios/first-drop.yaml --out run");
+  CLI::App* group = add_sim_group(app);
   group->require_subcommand(1);
-  add_run(*group, status);
+  add_sim_run(*group, status);
   add_sim_fuzz_command(*group, status);
 }
 
