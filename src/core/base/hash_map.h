@@ -27,6 +27,12 @@ class HashMap : private absl::flat_hash_map<Key, Value> {
   using Base::size;
   using Base::try_emplace;
 
+  // See base/prefetch.h.
+  [[gnu::flatten]] void expect(const Key& key) const {
+    Base::prefetch(key);
+    asm volatile("");  // as there
+  }
+
   // By key. The references last until the map changes.
   auto in_order() { return sorted<Value>(static_cast<Base&>(*this)); }
   auto in_order() const { return sorted<const Value>(static_cast<const Base&>(*this)); }

@@ -1,10 +1,12 @@
 // A router that shares its core begins each turn with cold caches, and then waits for memory for longer than it works.
-// So packets are taken in batches, and functions named expect() first ask for what all of a batch will need. Those
-// change nothing: see forward/lookahead.cc.
+// A load that misses takes some 200 ns, and a dozen at once hardly longer. So packets are taken in batches, and
+// functions named expect() ask for what the next few will need. Those change nothing: see forward/lookahead.cc.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 namespace tallymesh {
 
@@ -12,7 +14,8 @@ inline constexpr size_t kCacheLine = 64;
 
 inline void prefetch(const void* first, size_t bytes) {
   const auto* at = static_cast<const char*>(first);
-  for (size_t done = 0; done < bytes; done += kCacheLine - reinterpret_cast<uintptr_t>(at + done) % kCacheLine) {
+  const size_t skew = reinterpret_cast<uintptr_t>(at) % kCacheLine;
+  for (size_t done = 0; done < skew + bytes; done += kCacheLine) {
     __builtin_prefetch(at + done);
     asm volatile("");  // or GCC finds that a function which only prefetches does nothing, and drops the call
   }
@@ -25,6 +28,21 @@ inline size_t bytes_between(const void* first, const void* last) {
 template <typename T>
 void prefetch(const T& object) {
   prefetch(&object, sizeof object);
+}
+
+// Takes each item through the steps. Each step runs a few items ahead of the next, so what it has asked for comes while
+// the later steps work on earlier items.
+template <typename T, typename... Steps>
+void pipeline(std::span<T> items, const Steps&... steps) {
+  constexpr size_t kLead = 3;
+  for (size_t last = 0; last < items.size(); ++last) {
+    size_t ahead = last + kLead * sizeof...(steps);
+    const auto advance = [&](const auto& step) {
+      ahead -= kLead;
+      for (size_t at = last == 0 ? 0 : ahead; at < std::min(ahead + 1, items.size()); ++at) step(items[at]);
+    };
+    (advance(steps), ...);
+  }
 }
 
 }  // namespace tallymesh

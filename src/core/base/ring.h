@@ -6,6 +6,8 @@
 #include <cstddef>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace tallymesh {
 
 template <typename T>
@@ -26,6 +28,10 @@ class Ring {
   T& front() { return (*this)[0]; }
   const T& front() const { return (*this)[0]; }
   T& back() { return (*this)[size_ - 1]; }
+  // Fetches ahead for push_back.
+  void expect() const {
+    if (size_ < slots_.size()) prefetch((*this)[size_]);
+  }
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
 

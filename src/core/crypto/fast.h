@@ -49,6 +49,8 @@ class LongMac {
   LongMac() = default;  // only to be assigned to
   explicit LongMac(const Secret& key) : mac_(key), hash_(derive(key, "hash")) {}
   uint64_t operator()(Bytes bytes) const;
+  // For an input that is not short: see base/prefetch.h.
+  void expect(size_t bytes) const { hash_.expect(bytes); }
 
  private:
   ShortMac mac_{Secret{}};

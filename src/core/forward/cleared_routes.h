@@ -7,7 +7,7 @@
 #include <bit>
 
 #include "base/prefetch.h"
-#include "crypto/fast.h"
+#include "crypto/short_hash.h"
 #include "wire/packet.h"
 
 namespace tallymesh::forward {
@@ -16,7 +16,7 @@ class ClearedRoutes {
  public:
   enum class Hash : uint64_t {};
 
-  ClearedRoutes(const crypto::Secret& key, size_t routes) : hash_(key), sets_(std::bit_ceil(routes / kWays)) {}
+  ClearedRoutes(const crypto::Secret& key, size_t routes) : sets_(std::bit_ceil(routes / kWays)), hash_(key) {}
 
   // It also begins to fetch what the next two will read.
   Hash hash_of(const wire::RouteView& route) const {
@@ -62,8 +62,8 @@ class ClearedRoutes {
     return print;
   }
 
-  crypto::ShortMac hash_;
   std::vector<Set> sets_;
+  crypto::ShortHash<wire::kMaxRoute * sizeof(RouterId)> hash_;
   std::array<uint32_t, 1 << kSlotBits> blames_{};
 };
 

@@ -22,6 +22,7 @@ class Customers {
   }
 
   CustomerId of(const wire::Address& source) const { return by_prefix_.find(source).value_or(CustomerId{0}); }
+  void expect(const wire::Address& source) const { by_prefix_.expect(source); }
   std::string name_of(CustomerId customer) const {
     return customer == kAllCustomers ? "" : names_[static_cast<size_t>(customer)];
   }

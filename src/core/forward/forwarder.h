@@ -60,15 +60,22 @@ class Forwarder {
   void poll();
 
  private:
-  static constexpr size_t kBatch = 16;
+  static constexpr size_t kBatch = 32;
 
   // A customer's packet, on its way in.
   struct Offer {
-    Buffer packet;
+    Bytes packet;  // in offered_bytes_
     wire::IpHeader header;
-    RouterId egress{};
+    wire::NextHops next_hops;
+    std::optional<RouterId> egress;  // empty if it has been refused
+    CustomerId customer{};
     Route route;
     tally::BucketId bucket{};
+
+    // Only to fetch ahead.
+    bool is_cold = false;  // it is unlike the one before
+    tally::IngressTallies::Key run_key{};
+    size_t run = 0;
   };
   // How a packet stands at this router.
   struct Place {
@@ -83,18 +90,24 @@ class Forwarder {
     Bytes bytes;
     std::optional<wire::Packet> packet;  // or else it may be a report
     Place place;
+    bool is_cold = false;  // as of an Offer
+
+    bool ends_here() const { return packet && place.position + 1 == packet->stamp.route.size(); }
   };
   using Frames = absl::InlinedVector<Frame, kBatch>;
 
-  void expect(std::span<const Offer> offers) const;
-  void expect(std::span<const Frame> frames) const;
+  // In lookahead.cc.
+  void take(std::span<Offer> offers);
+  void take(RouterId from, Frames& frames);
+
+  std::optional<RouterId> egress_for(const wire::IpHeader& header, const wire::NextHops& next_hops);
+  void admit(Offer& offer);
   void choose_route(Offer& offer);
   void enter(const Offer& offer);
   void on_oversize(Bytes packet);
   void originate(const Route& chosen, Bytes payload, tally::Sender sender);
   void send(const Route& route, Bytes payload, tally::Sender sender);
   void add_to(Frames& frames, Bytes bytes, bool is_marked) const;
-  void take(RouterId from, Frames& frames);
   void on_packet(RouterId from, const wire::Packet& packet, const Place& place);
   void on_off_route(RouterId from, const Route& route);
   void pass_on(const wire::Packet& packet, const Place& place);
@@ -123,6 +136,7 @@ class Forwarder {
   Halves halves_;
   std::array<Offer, kBatch> offers_;
   size_t offered_ = 0;
+  Buffer offered_bytes_;
   Buffer frame_;
   Buffer copy_;
   Buffer opened_;

@@ -1,38 +1,75 @@
-// What the forwarder fetches ahead for a batch: see base/prefetch.h. Without this file it would only be slower.
-//
-// Where one load needs another's result, the step has a short loop of its own. The processor then runs several
-// packets' loads side by side.
+// Takes a batch of packets through the forwarder's steps, and fetches ahead of each: see base/prefetch.h. Where one
+// load needs another's result, they are a step apart. Without any of the calls named expect, it would only be slower.
 #include "forward/forwarder.h"
 
 namespace tallymesh::forward {
 
-void Forwarder::expect(std::span<const Offer> offers) const {
-  const auto for_each = [&](auto visit) {
-    for (const Offer* last = nullptr; const Offer& offer : offers) {
-      if (!offer.route.empty() && (!last || last->egress != offer.egress)) visit(offer);
-      last = &offer;
-    }
-  };
-  for_each([&](const Offer& offer) { auditor_.ingress.expect(offer.route); });
-  for_each([&](const Offer& offer) { context_.keys.expect(self_, offer.egress, offer.packet.size()); });
+void Forwarder::take(std::span<Offer> offers) {
   const wire::StampTime now = wire::stamp_time(context_.clock.mesh());
-  for_each([&](const Offer& offer) { auditor_.census.expect(wire::RouteView(offer.route), 0, now); });
+  const auto find_egress = [&](Offer& offer) {
+    admit(offer);
+    if (!offer.egress) return;
+    steering_.expect(*offer.egress);
+    context_.keys.expect_entry(*offer.egress);
+  };
+  const auto expect_bucket = [&](const Offer& offer) {
+    if (!offer.egress) return;
+    steering_.expect(*offer.egress, offer.customer, offer.header.flow);
+    context_.keys.expect_key(*offer.egress);
+  };
+  const auto find_route = [&](Offer& offer) {
+    choose_route(offer);
+    offer.is_cold = !offer.route.empty() && (&offer == offers.data() || (&offer)[-1].egress != offer.egress);
+    if (!offer.is_cold) return;
+    offer.run_key = auditor_.ingress.expect(offer.route);
+    filter_.hash_of(wire::RouteView(offer.route));
+    auditor_.census.expect(wire::RouteView(offer.route), 0, now);
+  };
+  const auto expect_run = [&](Offer& offer) {
+    if (!offer.is_cold) return;
+    offer.run = auditor_.ingress.expect_run(offer.run_key);
+    const size_t bytes = offer.packet.size() + wire::packet_overhead(offer.route.size());
+    auditor_.census.expect_keys(wire::RouteView(offer.route), 0, now, bytes);
+  };
+  const auto expect_cipher = [&](const Offer& offer) {
+    if (!offer.is_cold) return;
+    auditor_.ingress.expect_pending(offer.run);
+    context_.keys.expect_cipher(self_, offer.route.back(), offer.packet.size());
+  };
+  pipeline(offers, find_egress, expect_bucket, find_route, expect_run, expect_cipher, [&](const Offer& offer) {
+    if (!offer.route.empty()) enter(offer);
+  });
 }
 
-void Forwarder::expect(std::span<const Frame> frames) const {
-  const auto for_each_that_ends_here = [&](auto visit) {
-    for (std::optional<wire::RunId> last; const Frame& frame : frames) {
-      if (!frame.packet || frame.place.position + 1 != frame.packet->stamp.route.size()) continue;
-      if (std::exchange(last, frame.packet->stamp.run) != frame.packet->stamp.run) visit(*frame.packet);
-    }
+void Forwarder::take(RouterId from, Frames& frames) {
+  std::optional<wire::RunId> last_run;
+  const auto expect_slates = [&](Frame& frame) {
+    if (!frame.packet) return;
+    const wire::Stamp& stamp = frame.packet->stamp;
+    if (!frame.ends_here()) frame.place.route = filter_.hash_of(stamp.route);
+    frame.is_cold = std::exchange(last_run, stamp.run) != stamp.run;
+    if (!frame.is_cold) return;
+    auditor_.census.expect(stamp.route, frame.place.position, stamp.time);
+    if (!frame.ends_here()) return;
+    auditor_.egress.expect(stamp);
+    context_.keys.expect_entry(stamp.route.ingress());
   };
-  for (const auto& [bytes, packet, place] : frames) {
-    if (packet) auditor_.census.expect(packet->stamp.route, place.position, packet->stamp.time);
-  }
-  for_each_that_ends_here([&](const wire::Packet& packet) { auditor_.egress.expect(packet.stamp); });
-  for_each_that_ends_here([&](const wire::Packet& packet) {
-    context_.keys.expect(packet.stamp.route.ingress(), self_, packet.payload.size());
+  const auto expect_keys = [&](const Frame& frame) {
+    if (!frame.packet || !frame.is_cold) return;
+    const wire::Stamp& stamp = frame.packet->stamp;
+    auditor_.census.expect_keys(stamp.route, frame.place.position, stamp.time, frame.bytes.size());
+    if (!frame.ends_here()) return;
+    auditor_.egress.expect_run(stamp);
+    context_.keys.expect_key(stamp.route.ingress());
+  };
+  const auto expect_cipher = [&](const Frame& frame) {
+    if (frame.packet && frame.is_cold && frame.ends_here())
+      context_.keys.expect_cipher(frame.packet->stamp.route.ingress(), self_, frame.packet->payload.size());
+  };
+  pipeline(std::span(frames), expect_slates, expect_keys, expect_cipher, [&](const Frame& frame) {
+    frame.packet ? on_packet(from, *frame.packet, frame.place) : on_report(from, frame.bytes);
   });
+  frames.clear();
 }
 
 }  // namespace tallymesh::forward

@@ -35,11 +35,23 @@ class OnwardLoads {
     std::array<Second, 2> busiest;  // of an even and an odd period
   };
 
+  struct Passage {
+    RouterId neighbor;
+    RouterId beyond;
+    RouterId ingress;
+    uint16_t bytes;
+  };
+
+  void post() const;
+  void post(const Passage& passage) const;
   int64_t second() const { return clock_.now().time_since_epoch() / 1s; }
 
   const Clock& clock_;
   const routing::Topology& topology_;
-  HashMap<std::pair<RouterId, RouterId>, Load> loads_;  // certified links only, which bounds it
+  // Packets wait here in their thousands, so that a load is fetched into the cache once for all of them.
+  mutable std::vector<Passage> unposted_;
+  int64_t unposted_second_ = 0;
+  mutable HashMap<std::pair<RouterId, RouterId>, Load> loads_;  // certified links only, which bounds it
 };
 
 }  // namespace tallymesh::forward

@@ -46,7 +46,7 @@ class Link {
   void set_terms(const wire::Certificate::Link& terms);
 
   // Empty if the frame was queued; else why not. Arguments as for Queue::push.
-  std::optional<Drop> send_frame(Origin origin, Bytes frame, size_t data_bytes);
+  std::optional<Drop> send_frame(const Origin& origin, Bytes frame, size_t data_bytes);
   bool strands_frames() const { return state_ != State::kUp || session_->is_silent(); }
   bool send_message(Bytes message);
   bool has_room() const { return session_ && session_->stream().has_room(); }

@@ -19,7 +19,7 @@ class Queue {
 
   // `data_bytes` of the frame are a customer's. A frame with none goes first and is not dropped, within a budget;
   // beyond that it counts as data. Only the frames of one origin and class keep their order.
-  void push(Instant now, Origin origin, Bytes frame, size_t data_bytes);
+  void push(Instant now, const Origin& origin, Bytes frame, size_t data_bytes);
   // The next parcel that may leave by then. Call it until there is none.
   std::optional<Parcel> pop(Instant now);
   // Counts against the capacity what is on the wire besides new frames: headers, repairs and control messages.

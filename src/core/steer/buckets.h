@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/limits.h"
+#include "base/prefetch.h"
 #include "routing/paths.h"
 #include "steer/prices.h"
 
@@ -58,6 +59,11 @@ class Buckets {
     bucket.bytes += bytes + wire::packet_overhead(bucket.route.size());
     ++packets_;
     return id;
+  }
+  // Fetches ahead for that.
+  void expect(uint32_t flow) const {
+    const Bucket& bucket = buckets_[index_of(id_of(flow))];
+    prefetch(&bucket, bytes_between(&bucket, &bucket.is_away));
   }
 
   // Most egresses get so little that most rounds can pass them by.

@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "base/hash_map.h"
+#include "base/prefetch.h"
 #include "tally/observer.h"
 
 namespace tallymesh::steer {
@@ -42,6 +43,10 @@ class Claims {
 
   // Asked for each packet. When there is no room for another claim, the one that has been idle longest gives way.
   bool covers(RouterId egress, CustomerId customer, uint32_t flow);
+  void expect(RouterId egress) const {
+    if (const auto known = claims_.find(egress); known != claims_.end())
+      prefetch(known->second.data(), std::span(known->second).size_bytes());
+  }
   // Whether a trace has found that customer harmed. Full links make claims too, and in a long overload thousands.
   bool has_rescued(RouterId egress, CustomerId customer) const;
   // Whether the line of the rescued has lately overflowed, as it does when one of them surges. All egresses share it.

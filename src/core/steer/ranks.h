@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/limits.h"
+#include "base/prefetch.h"
 #include "wire/packet.h"
 
 namespace tallymesh::steer {
@@ -19,6 +20,12 @@ class Ranks {
     const uint64_t of_customer = customers_[static_cast<size_t>(customer) % kCells] += units;
     const uint32_t of_flow = std::min(flows_[0][flow % kCells] += units, flows_[1][flow / kCells % kCells] += units);
     return static_cast<uint8_t>(std::min<uint64_t>(std::bit_width(of_customer * of_flow) / 3, wire::kHighestRank));
+  }
+  // See base/prefetch.h.
+  void expect(CustomerId customer, uint32_t flow) const {
+    prefetch(customers_[static_cast<size_t>(customer) % kCells]);
+    prefetch(flows_[0][flow % kCells]);
+    prefetch(flows_[1][flow / kCells % kCells]);
   }
 
  private:

@@ -1,11 +1,9 @@
 // What this router did with each packet of the last few seconds: all that it needs to answer a trace truthfully.
 //
-// A packet costs one pass of a universal hash, and one append of 16 bytes. Its two fingerprints are outputs of a
-// pseudorandom function under a key that never leaves the router, so nobody can aim at a collision or learn from one.
-// Passing a packet on is not logged; everything else is.
+// A packet costs one pass of a universal hash, and one append of 16 bytes. Neither its two fingerprints nor their keys
+// ever leave the router, so nobody can aim at a collision. Passing a packet on is not logged; everything else is.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <numeric>
 
@@ -13,6 +11,7 @@
 #include "base/hash_map.h"
 #include "base/ranges.h"
 #include "crypto/fast.h"
+#include "crypto/short_hash.h"
 #include "wire/messages.pb.h"
 #include "wire/packet.h"
 
@@ -33,6 +32,24 @@ class PacketLog {
     uint32_t age_ms = 0;  // as in pb::Statement
 
     uint32_t others() const { return took - std::reduce(fates.begin(), fates.end()); }
+  };
+
+  struct Prints {
+    uint64_t stamp;
+    uint64_t rest;
+  };
+  // It never changes, so any thread may use it.
+  class Printer {
+   public:
+    explicit Printer(const crypto::Secret& key) : long_(key), short_(crypto::derive(key, "prints")) {}
+    uint64_t operator()(const wire::Stamp& stamp) const { return short_(stamp.bytes); }
+    Prints operator()(const wire::Packet& packet) const;
+
+   private:
+    static constexpr size_t kShort = 128;  // bytes: GHASH is quicker on more
+
+    crypto::UniversalHash long_;
+    crypto::ShortHash<std::max(kShort, wire::packet_overhead(wire::kMaxRoute))> short_;
   };
 
   PacketLog(const Clock& clock, const crypto::Secret& key, Duration memory);
@@ -67,44 +84,49 @@ class PacketLog {
 
     auto prints() const { return std::pair<uint64_t, uint64_t>(stamp, packet); }
   };
-  // Every full block is sorted, so that a search costs about one step for each thousand packets. Whoever fills the log
-  // pays for that as its packets come. Most pages never fill a block, and are simply read.
+  // Most are never searched, so it is the searches that sort them, a part at a time. Then one costs about a step for
+  // each thousand packets.
   class Entries {
    public:
     void add(Entry entry);
-    // How many lie from `first` to `last`, both included. If there is any, `age` becomes that of one.
+    // How many lie from `first` to `last`, which have one stamp. If there is any, `age` becomes that of one.
     uint32_t count(Entry first, Entry last, uint8_t& age) const;
-    size_t size() const { return entries_.size(); }
 
    private:
-    std::deque<Entry> entries_;  // in blocks of one size: vectors of every size fragmented a hub's heap
+    using Block = std::vector<Entry>;
+    static void sort(Block& block);
+
+    Block newest_;
+    mutable std::vector<Block> full_;
+    mutable size_t sorted_ = 0;  // of those
   };
-  // One neighbour's packets, stamped in one second.
+  // The packets that were stamped in one second. All neighbours share it, so its end is always in the cache.
   struct Page {
     Entries took;
+    HashMap<RouterId, uint32_t> taken_from;
     std::map<Fate, Entries> lost;
   };
-  using PageKey = std::pair<Second, RouterId>;
   struct Recent {
-    PageKey key;
+    Second second = 0;
+    RouterId from{};
     Page* page = nullptr;
+    uint32_t* taken = nullptr;  // in its taken_from
   };
 
   Second second_of(const wire::Stamp& stamp) const;
   Second oldest() const;
   Second newest() const;
   bool is_forgotten(Second second) const;
-  // Null for a second that is not logged.
-  Page* open_page(PageKey key);
-  Entry entry_for(const wire::Packet& packet, uint8_t age = 0) const;
+  // Without a page for a second that is not logged.
+  Recent open_page(Second second, RouterId from);
+  static Entry entry_for(RouterId from, Prints prints, uint8_t age = 0);
   Account count(RouterId from, const wire::Stamp& stamp, Entry first, Entry last) const;
 
   const Clock& clock_;
-  crypto::UniversalHash hash_;
-  crypto::ShortMac print_;
+  Recent recent_;
+  Printer printer_;
   Duration memory_;
-  std::map<PageKey, Page> pages_;
-  std::array<Recent, 128> recent_;  // a search of the map costs a cache miss at each of its levels
+  std::map<Second, Page> pages_;
   // Exact seconds, not "all before": a clock that was an hour ahead must not leave the log blind for that hour.
   Ranges forgotten_;
   HashMap<RouterId, Ranges> blind_;

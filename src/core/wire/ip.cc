@@ -34,8 +34,7 @@ size_t ipv4_header_size(Bytes packet) { return (packet[0] & 0xf) * 4; }
 
 Address mapped(const uint8_t* ipv4) {
   Address address{};
-  address[10] = address[11] = 0xff;
-  std::memcpy(&address[12], ipv4, 4);
+  store(&address[8], uint64_t{load<uint32_t>(ipv4)} << 32 | 0xffff'0000);
   return address;
 }
 
@@ -132,20 +131,6 @@ void blank_uncopied_options(Buffer& header) {
 }
 
 }  // namespace
-
-bool is_ipv4(const Address& address) {
-  return load<uint64_t>(address.data()) == 0 && load<uint32_t>(address.data() + 8) == 0xffff0000;
-}
-
-Prefix Prefix::covering(const Address& address, uint8_t length) {
-  const auto mask = [](int bits) {
-    return bits <= 0 ? 0 : __builtin_bswap64(~uint64_t{0} << (64 - std::min(bits, 64)));
-  };
-  Prefix prefix{{}, length};
-  store(prefix.address.data(), load<uint64_t>(address.data()) & mask(length));
-  store(prefix.address.data() + 8, load<uint64_t>(address.data() + 8) & mask(length - 64));
-  return prefix;
-}
 
 std::optional<Prefix> Prefix::parse(std::string_view text) {
   const size_t slash = text.find('/');

@@ -3,11 +3,10 @@
 
 #include <array>
 #include <optional>
-#include <set>
 #include <string>
 
+#include "base/codec.h"
 #include "base/hash_map.h"
-#include "base/types.h"
 
 namespace tallymesh::wire {
 
@@ -21,17 +20,30 @@ struct Prefix {
 
   // "192.0.2.0/24" or "2001:db8::/32". Empty if malformed, or if a bit beyond the length is set.
   static std::optional<Prefix> parse(std::string_view text);
-  static Prefix covering(const Address& address, uint8_t length);
+  static Prefix covering(const Address& address, uint8_t length) {
+    const auto mask = [](int bits) {
+      return bits <= 0 ? 0 : __builtin_bswap64(~uint64_t{0} << (64 - std::min(bits, 64)));
+    };
+    Prefix prefix{{}, length};
+    store(prefix.address.data(), load<uint64_t>(address.data()) & mask(length));
+    store(prefix.address.data() + 8, load<uint64_t>(address.data() + 8) & mask(length - 64));
+    return prefix;
+  }
 
-  bool operator==(const Prefix&) const = default;
+  // By words: memcmp must wait for bytes that were just written, and then takes longer than all the rest of a search.
+  std::tuple<uint64_t, uint64_t, uint8_t> words() const {
+    return {load<uint64_t>(address.data()), load<uint64_t>(address.data() + 8), length};
+  }
+  bool operator==(const Prefix& other) const { return words() == other.words(); }
   template <typename H>
   friend H AbslHashValue(H hash, const Prefix& prefix) {
-    return H::combine(H::combine_contiguous(std::move(hash), prefix.address.data(), prefix.address.size()),
-                      prefix.length);
+    return H::combine(std::move(hash), prefix.words());
   }
 };
 
-bool is_ipv4(const Address& address);
+inline bool is_ipv4(const Address& address) {
+  return load<uint64_t>(address.data()) == 0 && load<uint32_t>(&address[8]) == 0xffff'0000;
+}
 
 // Longest-prefix match: one hash lookup for each length in use.
 template <typename Value>
@@ -39,11 +51,11 @@ class PrefixTable {
  public:
   void insert(const Prefix& prefix, Value value) {
     entries_.try_emplace(prefix, value);
-    lengths_.insert(prefix.length);
+    add_length(prefix.length);
   }
 
   Value& operator[](const Prefix& prefix) {
-    lengths_.insert(prefix.length);
+    add_length(prefix.length);
     return entries_[prefix];
   }
   void erase(const Prefix& prefix) { entries_.erase(prefix); }
@@ -66,9 +78,20 @@ class PrefixTable {
     return found;
   }
 
+  // See base/prefetch.h. Only for the longest prefixes, as a search may end at any length.
+  void expect(const Address& address) const {
+    for (size_t at = 0; at < std::min<size_t>(lengths_.size(), 2); ++at)
+      entries_.expect(Prefix::covering(address, lengths_[at]));
+  }
+
  private:
+  void add_length(uint8_t length) {
+    const auto place = std::ranges::lower_bound(lengths_, length, std::greater());
+    if (place == lengths_.end() || *place != length) lengths_.insert(place, length);
+  }
+
   HashMap<Prefix, Value> entries_;
-  std::set<uint8_t, std::greater<>> lengths_;
+  absl::InlinedVector<uint8_t, 16> lengths_;  // the longest first
 };
 
 struct IpHeader {
