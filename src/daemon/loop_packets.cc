@@ -23,7 +23,7 @@ Instant Daemon::Loop::turn() {
   router_->poll(now_);
   const Instant wanted = wrapper_.after_poll(daemon_);
   flush();
-  if (underlay_) underlay_->poll(now_, [this] { return router_->status(Router::Detail::kBrief); });
+  if (underlay_) underlay_->poll(now_, [this] { return router_->status(Router::Detail::kNeighbors); });
   save_new_evidence();
   watchdog_.on_turn(now_);
   if (!socket_empty || !tun_empty) return now_;

@@ -3,8 +3,8 @@
 namespace tallymesh {
 
 const wire::Certificate* namesake_of(RouterId router, const std::string& name, const routing::Topology& topology) {
-  for (size_t id = number(router) + 1; id < topology.size(); ++id) {
-    const wire::Certificate* later = topology.certificate(wire::router_id(id));
+  for (const routing::Names::Entry& one : topology.perhaps_named(name)) {
+    const wire::Certificate* later = one.router > router ? topology.certificate(one.router) : nullptr;
     if (later && later->name == name) return later;
   }
   return nullptr;
@@ -13,7 +13,7 @@ const wire::Certificate* namesake_of(RouterId router, const std::string& name, c
 const wire::Certificate* proof_of_namesake(const verdict::Exclusion& exclusion, const verdict::Record::Party& router,
                                            const routing::Topology& topology) {
   const wire::Certificate* own = namesake_of(router.id, router.name, topology);
-  if (own || !is_blame(exclusion.verdict)) return own;  // a neighbour's name is slow to read, and blame is rare
+  if (own || !is_blame(exclusion.verdict)) return own;
   const auto shows_namesake = [&](const wire::Certificate& other) {
     const auto leads_to_namesake = [&](const wire::Certificate::Link& link) {
       return link.neighbor > router.id && !topology.certificate(link.neighbor) &&
@@ -23,10 +23,9 @@ const wire::Certificate* proof_of_namesake(const verdict::Exclusion& exclusion, 
   };
   if (const auto kept = std::ranges::find_if(topology.kept(), shows_namesake); kept != topology.kept().end())
     return &*kept;
-  if (topology.has_every_certificate()) return nullptr;
-  for (size_t id = 0; id < topology.size(); ++id) {
-    const wire::Certificate* other = topology.certificate(wire::router_id(id));
-    if (other && shows_namesake(*other)) return other;
+  for (const routing::Names::Entry& one : topology.perhaps_named(router.name)) {
+    const wire::Certificate* witness = topology.certificate(one.witness);
+    if (one.router > router.id && shows_namesake(*witness)) return witness;
   }
   return nullptr;
 }

@@ -9,7 +9,7 @@ namespace tallymesh {
 // router that keeps an old certificate cannot make conviction easier.
 void Router::Parts::follow_highest_f() {
   const wire::Certificate* highest = &self.certificate;
-  for (size_t id = 0; id < topology.size(); ++id) {
+  for (size_t id = 0; id < topology.size() && highest->max_compromised < topology.highest_f_seen(); ++id) {
     const wire::Certificate* other = topology.certificate(wire::router_id(id));
     if (other && other->max_compromised > highest->max_compromised && !is_dead_key(other->id, other->generation))
       highest = other;

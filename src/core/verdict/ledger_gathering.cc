@@ -14,7 +14,7 @@ constexpr Duration kGatheringTime = 1s;
 }  // namespace
 
 void Ledger::gather(const pb::Record& accusation) {
-  auto record = Record::read(accusation);
+  auto record = read(accusation);
   if (!record || !changes_anything(*record) || gathered_.contains(record->key)) return;
   const auto is_accused = [&](const Record::Party& one) { return excluded_.is_in_accusation(one.id); };
   if (record->parties.size() != 2 || std::ranges::none_of(record->parties, is_accused))

@@ -60,7 +60,8 @@ struct Record {
   pb::Record message;           // without any field that this version does not know
 
   // Empty unless it is well formed, and its accusations would prove what they claim, were their signatures good.
-  static std::optional<Record> read(const pb::Record& message);
+  // Certificates that are `known` need not be parsed again.
+  static std::optional<Record> read(pb::Record message, const CertificateOf& known = {});
   // Checks every signature but those of certificates that are `known`, and that a finding follows if at most `f`
   // routers are faulty.
   // It takes for true each ground that `is_checked`.

@@ -16,6 +16,8 @@ std::optional<crypto::PublicKey> public_key(std::string_view bytes) {
 
 crypto::ExchangeKey exchange_key(std::string_view bytes) { return {public_key(bytes).value_or(crypto::PublicKey())}; }
 
+uint16_t print_of_name(std::string_view name) { return static_cast<uint16_t>(std::hash<std::string_view>()(name)); }
+
 std::optional<Certificate> Certificate::read(const pb::Signed& envelope) {
   const auto message = peek<pb::Certificate>(envelope);
   if (!message || !is_router_id(message->id()) || message->name().empty()) return std::nullopt;
@@ -39,6 +41,7 @@ std::optional<Certificate> Certificate::read(const pb::Signed& envelope) {
     if (!is_router_id(link.neighbor()) || !seen.insert(link.neighbor()).second) return std::nullopt;
     if (link.cost() < 1 || link.cost() > UINT16_MAX) return std::nullopt;
     certificate.links.push_back({router_id(link.neighbor()), link.cost(), link.capacity_bps()});
+    certificate.name_prints.push_back(print_of_name(link.name()));
   }
   certificate.envelope.set_body(envelope.body());
   certificate.envelope.set_signature(envelope.signature());

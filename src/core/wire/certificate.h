@@ -21,6 +21,9 @@ constexpr Bps lower_capacity(Bps a, Bps b) {
   return a == 0 || b == 0 ? a + b : std::min(a, b);
 }
 
+// A short hash, which many names share.
+uint16_t print_of_name(std::string_view name);
+
 struct Certificate {
   struct Link {
     RouterId neighbor;
@@ -45,6 +48,7 @@ struct Certificate {
   Epoch founded = 0;
   uint32_t next_id = 0;
   pb::Signed envelope;
+  std::vector<uint16_t> name_prints;  // of the neighbours, in the order of `links`
 
   // Does not check the signature. Empty if a field is out of range.
   static std::optional<Certificate> read(const pb::Signed& envelope);
