@@ -75,6 +75,11 @@ dead_time_ms: 250            # restart
 # 0 forwards at once. N wakes only every N ms, up to 20: each hop adds up to that delay, and uses less CPU.
 batch_ms: 0                  # restart
 
+# The most threads that carry packets, up to 16. A router calls in as many as its load needs and it has cores for, and
+# with batch_ms none. min_threads are used whatever the load, which costs CPU.
+threads: 4
+min_threads: 1
+
 # The DSCP of every datagram to a neighbour, customers' packets and control alike: 0 to 63.
 dscp: 0                      # restart
 

@@ -1,4 +1,5 @@
 // A Router in the real world: one UDP socket, a TUN device, a disk, a clock and a control socket, on one loop thread.
+// Under load a crew of threads helps it with the packets.
 // Whatever may block has a thread of its own: the disk, netlink, a reload and metrics.
 #pragma once
 
@@ -23,10 +24,9 @@ class Daemon {
   void stop();
 
   // The rest is for a Wrapper, and bypasses its hooks.
-  void transmit(RouterId neighbor, Bytes datagram);  // copied; leaves by the end of this turn or the next
-  void receive(Bytes datagram);                      // as if from the socket
-  void offer(Bytes packet);                          // as if from the TUN device
-  void fail_writes(bool failing);                    // as if the disk were full
+  void receive(Bytes datagram);    // as if from the socket
+  void offer(Bytes packet);        // as if from the TUN device
+  void fail_writes(bool failing);  // as if the disk were full
   // Without batching, input on this descriptor starts a turn, in which before_poll must read it. With batching it
   // waits for the next turn, like all input. The descriptor must outlive the daemon.
   void wake_on(int descriptor);

@@ -14,7 +14,7 @@ namespace tallymesh {
 
 class EgressDrop {
  public:
-  // `processor_time` is how long this thread has run. Without it, it is taken to run all the time.
+  // `processor_time` is how long the router has run. Without it, it is taken to run all the time.
   explicit EgressDrop(Duration (*processor_time)() = nullptr) : processor_time_(processor_time) {}
 
   // After each read of the socket: for how long the last datagram had waited there, or 0 if it was emptied.
@@ -37,7 +37,7 @@ class EgressDrop {
   Duration (*processor_time_)();
   Dropped dropping_ = Dropped::kNone;
   Budget host_microseconds_{100'000, 2'000};
-  Instant ran_{};                        // a clock that stands while the thread is off its core
+  Instant ran_{};                        // a clock that stands while the router is off its cores
   Instant came_{};                       // to the socket: what was read last
   Instant late_since_ = Instant::max();  // without gaining
   Duration wait_then_{};

@@ -1,6 +1,7 @@
 // The inside of a Daemon. It has a file for each job:
 //   daemon.cc        starting and stopping, and the clocks
 //   loop_packets.cc  a turn: from the socket and the TUN device to the router, and back
+//   loop_crew.cc     the same on several threads
 //   loop_disk.cc     the store, events and evidence files
 //   loop_control.cc  commands, reloads and metrics
 #pragma once
@@ -8,8 +9,10 @@
 #include <asio/signal_set.hpp>
 #include <deque>
 
+#include "daemon/batch.h"
 #include "daemon/commands.h"
 #include "daemon/control_server.h"
+#include "daemon/crew.h"
 #include "daemon/daemon.h"
 #include "daemon/early_drop.h"
 #include "daemon/egress_drop.h"
@@ -51,16 +54,38 @@ class Daemon::Loop final : private Host {
   void notice_pause();
   Instant turn();
   bool read_socket();
-  bool read_tun();
+  bool has_read_enough() const;
+  void read_alone();
+  std::span<const UdpSocket::Datagram> receive(UdpSocket::Arrivals& into);
+  void take(std::span<const UdpSocket::Datagram> received, Prework* prework);
+  size_t sift(std::span<const UdpSocket::Datagram> received);
+  void read_tun();
+  void offer(Bytes packet, uint64_t read);
   void give_to_host(Bytes packet);
   void on_written(Instant began, Instant ended);
+  void forward();
   void relay();
+  void report_sealed();
   void flush();
   void save_new_evidence();
   void save_pardons();
-  void transmit(RouterId neighbor, Bytes datagram);
+
+  void size_crew();
+  void work_shift();
+  Crew::Outcome carry(Batch& batch);
+  Crew::Outcome read(Batch& batch);
+  void read_tun(Batch& batch);
+  static void segment(Batch& batch);
+  void enter_router(Turnstile& order, uint32_t ticket, Batch& batch, void (Loop::*step)(Batch&));
+  void stamp(Batch& batch);
+  void route(Batch& batch);
+  void seal(Batch& batch);
+  void send(const Batch& batch);
+  void write(const Batch& batch);
 
   void send(RouterId neighbor, Bytes datagram) override;
+  bool seals_trains() const override { return true; }
+  void send_unsealed(const link::UnsealedTrain& train) override;
   crypto::Secret fresh_seed() override { return fresh_secret(); }
   uint64_t socket_drops() const override { return socket_.receive_overflows(); }
   std::optional<MeshTime> synchronised_time() const override;
@@ -97,13 +122,18 @@ class Daemon::Loop final : private Host {
   Neighbors neighbors_;
   Instant now_;
   UdpSocket socket_;
+  UdpSocket::Arrivals arrivals_{socket_};
+  std::vector<Bytes> for_router_;
+  std::vector<link::SealedTrain> sealed_;  // and not yet reported to the router
   std::optional<UnderlayWatch> underlay_;
   std::optional<Tun> tun_;
+  Buffer tun_memory_;
+  Segmenter segmenter_;
   std::optional<HostGuard> guard_;
   FirewallGate gate_{[this] { return guard_->is_firewall_in_force(); }, [this](Bytes packet) { give_to_host(packet); }};
   std::optional<Departures> departures_;
   EarlyDrop early_drop_;
-  EgressDrop egress_drop_{thread_time};
+  EgressDrop egress_drop_{[] { return processor_time(); }};
   KernelRoutes kernel_routes_;
   std::optional<NextHopLog> next_hop_log_;
   std::optional<TableChoice> tables_;
@@ -119,6 +149,8 @@ class Daemon::Loop final : private Host {
   std::deque<std::pair<uint64_t, ControlServer::Reply>> awaiting_disk_;  // by ticket
   uint64_t unfit_for_host_ = 0;
   uint64_t before_routes_ = 0;
+  size_t bytes_in_turn_ = 0;
+  bool is_tun_empty_ = true;
   Duration hosts_time_in_turn_{};
   bool store_failing_ = false;
   bool reload_failed_ = false;
@@ -127,6 +159,25 @@ class Daemon::Loop final : private Host {
   Reloader reloader_;
   std::optional<ControlServer> control_;
   std::optional<ScrapeServer> metrics_;
+
+  // During a shift, each thing above that changes belongs to one of these.
+  struct Turnstiles {
+    Turnstile reading;   // the receiving half of the socket and the device, and what is noted of their reads
+    Turnstile stamping;  // these two only keep the order
+    Turnstile routing;
+    Turnstile router;   // also now_, the wrapper, underlay_, tables_, early_drop_ and all that a Host's calls use
+    Turnstile sealed;   // sealed_
+    Turnstile sending;  // the socket's other half, and departures_
+    Turnstile writing;  // the device's, gate_ and egress_drop_
+  } turnstiles_;
+  size_t threads_ = 1;
+  CrewSize crew_size_;
+  std::vector<std::unique_ptr<Batch>> batches_;  // one for each thread
+  Batch* in_router_ = nullptr;                   // null between shifts
+  bool is_shifts_first_ = false;                 // these three belong to the reading
+  Instant last_read_{};
+  std::exception_ptr tun_fault_;
+  Crew crew_{[this](size_t thread) { return carry(*batches_[thread]); }};
 };
 
 }  // namespace tallymesh

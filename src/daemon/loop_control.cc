@@ -72,6 +72,8 @@ void Daemon::Loop::listen_on(const Endpoint& listen) {
 
 ProcessStatus Daemon::Loop::process() const {
   ProcessStatus process = measure_process();
+  process.threads = threads_;
+  process.helped_batches = crew_.helped_batches();
   socket_.count_drops(process.kernel_drops);
   if (tun_) tun_->count_drops(process.kernel_drops);
   if (tun_) process.kernel_drops["early_drop"] = early_drop_.dropped();

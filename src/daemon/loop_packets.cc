@@ -14,78 +14,136 @@ constexpr size_t kPacketsPerTurn = 256;
 
 Instant Daemon::Loop::turn() {
   notice_restore();
+  size_crew();
   const bool socket_empty = read_socket();
-  const bool tun_empty = !tun_ || read_tun();
-  early_drop_.on_tun_read(now_, tun_empty);
-  if (tun_ && tun_empty) tables_->on_tun_emptied();
+  if (tun_ && threads_ == 1) read_tun();
+  early_drop_.on_tun_read(now_, is_tun_empty_);
+  if (tun_ && is_tun_empty_) tables_->on_tun_emptied();
   if (store_->is_overdue(now_)) on_store_failed("the disk does not answer");
   wrapper_.before_poll(daemon_);
   router_->poll(now_);
+  report_sealed();
   const Instant wanted = wrapper_.after_poll(daemon_);
   flush();
   if (underlay_) underlay_->poll(now_, [this] { return router_->status(Router::Detail::kNeighbors); });
   save_new_evidence();
   watchdog_.on_turn(now_);
-  if (!socket_empty || !tun_empty) return now_;
+  if (!socket_empty || !is_tun_empty_) return now_;
   // With a TCP flow's whole window in a queue, nothing else would wake us.
   const bool hurries = config_.batch == 0us && router_->has_backlog();
   return hurries ? std::min(wanted, now_ + 1ms) : wanted;
 }
 
-// The clock is read before the socket, so the router has seen all that arrived before now_, however long the
-// process is kept off its core.
+// True if it has emptied the socket. A crew reads the TUN device as well.
 bool Daemon::Loop::read_socket() {
   const Instant began = read_clock();
-  Instant flushed = began;
+  Instant relayed = began;
   hosts_time_in_turn_ = 0s;
-  for (size_t bytes = 0; bytes < kBytesPerTurn;) {
-    now_ = read_clock();
-    const auto batch = socket_.receive();
-    gate_.on_read();
-    if (tun_) egress_drop_.on_read(now_, socket_.was_emptied() ? 0s : socket_.last_wait());
-    for (const auto& [datagram, from] : batch) {
-      bytes += datagram.size() + kDatagramOverhead;
-      const auto neighbor = neighbors_.at(from);
-      if (underlay_) {
-        const Endpoint* link = neighbor ? &from : neighbors_.find(sender_named_in(datagram));  // as behind NAT
-        if (link && !underlay_->on_receive(*link, datagram)) continue;
-      }
-      if (wrapper_.on_receive(neighbor, datagram)) router_->on_datagram(now_, datagram);
-    }
+  for (bytes_in_turn_ = 0; !has_read_enough();) {
+    threads_ > 1 ? work_shift() : read_alone();
+    if (underlay_) underlay_->answer_probes();
     if (socket_.was_emptied()) return true;
-    // The host can take long over each packet, and receipts leave only between turns.
+    // The host can take long over each packet, and timers run only between turns.
     if (hosts_time_in_turn_ > kPollPeriod) break;
-    if (now_ - flushed < kPollPeriod) continue;
+    if (config_.batch == 0us) forward();  // while it is in the cache
+    if (now_ - relayed < kPollPeriod) continue;
     // A router that is short of CPU may read for seconds, as datagrams come about as fast as it takes them.
     now_ - began < limits::kNoticeablePause ? socket_.flush() : relay();  // the first sends the answers to probes
-    flushed = now_;
+    relayed = now_;
   }
   return false;
+}
+
+bool Daemon::Loop::has_read_enough() const { return bytes_in_turn_ >= kBytesPerTurn; }
+
+// The clock is read before the socket, so the router has seen all that arrived before now_, however long the
+// process is kept off its core.
+void Daemon::Loop::read_alone() {
+  now_ = read_clock();
+  const auto received = receive(arrivals_);
+  gate_.on_read();
+  if (tun_) egress_drop_.on_read(now_, socket_.was_emptied() ? 0s : socket_.last_wait(arrivals_));
+  take(received, nullptr);
+}
+
+std::span<const UdpSocket::Datagram> Daemon::Loop::receive(UdpSocket::Arrivals& into) {
+  const auto received = socket_.receive(into);
+  for (const UdpSocket::Datagram& datagram : received) bytes_in_turn_ += datagram.bytes.size() + kDatagramOverhead;
+  return received;
+}
+
+void Daemon::Loop::take(std::span<const UdpSocket::Datagram> received, Prework* prework) {
+  for_router_.clear();
+  while (!received.empty()) received = received.subspan(sift(received));
+  if (prework || !for_router_.empty()) router_->on_datagrams(now_, for_router_, prework);
+}
+
+// Picks what is for the router from as many of the first datagrams as came from one neighbour. Returns how many did.
+size_t Daemon::Loop::sift(std::span<const UdpSocket::Datagram> received) {
+  const auto& [first, from] = received.front();
+  const auto neighbor = neighbors_.at(from);
+  const Endpoint* link = !underlay_ ? nullptr
+                         : neighbor ? &from
+                                    : neighbors_.find(sender_named_in(first));  // as behind NAT
+  size_t count = 0;
+  size_t bytes = 0;
+  do {
+    const Bytes datagram = received[count].bytes;
+    bytes += datagram.size();
+    if (link && is_size_probe(datagram)) {
+      underlay_->on_probe(*link, datagram);
+    } else if (wrapper_.on_receive(neighbor, datagram)) {
+      for_router_.push_back(datagram);
+    }
+  } while (++count < received.size() && neighbor && received[count].from == from);
+  if (link) underlay_->on_receive(*link, bytes, count);
+  return count;
+}
+
+void Daemon::Loop::forward() {
+  router_->forward();
+  report_sealed();
+  socket_.flush(departures_ ? &*departures_ : nullptr);
 }
 
 void Daemon::Loop::relay() {
   if (const uint64_t ticket = store_->stored_ticket(); ticket > stored_ticket_) router_->on_stored(now_, ticket);
   router_->relay(now_);
+  report_sealed();
   socket_.flush();
 }
 
-bool Daemon::Loop::read_tun() {
+void Daemon::Loop::report_sealed() {
+  turnstiles_.sealed.pass([this] {
+    for (const link::SealedTrain& train : sealed_) router_->on_sealed(train);
+    sealed_.clear();
+  });
+}
+
+void Daemon::Loop::read_tun() {
+  tun_memory_.resize(kLargestOffloaded);
   for (size_t count = 0; count < kPacketsPerTurn; ++count) {
-    const Bytes packet = tun_->read();
-    if (packet.empty()) return true;
+    const auto read = tun_->read(tun_memory_);
+    is_tun_empty_ = read.empty();
+    if (is_tun_empty_) return;
     if (read_clock() - now_ > limits::kNoticeablePause) read_socket();  // or it would be stamped with the time before
-    if (!kernel_routes_.is_whole()) {                                   // it could be let out at the wrong router
-      ++before_routes_;
-      continue;
+    segmenter_.take(read);
+    for (size_t segments = 0;; count += segments++ > 0) {
+      const Bytes packet = segmenter_.next();
+      if (packet.empty()) break;
+      offer(packet, tun_->reads());
     }
-    if (!tables_->admits(now_, packet, tun_->reads())) continue;
-    const auto first_hop = [&] {
-      const Route route = router_->route_of(packet);
-      return route.size() > 1 ? std::optional(route[1]) : std::nullopt;
-    };
-    if (const Bytes kept = early_drop_.filter(now_, packet, first_hop); !kept.empty()) router_->on_packet(now_, kept);
   }
-  return false;
+}
+
+void Daemon::Loop::offer(Bytes packet, uint64_t read) {
+  if (!kernel_routes_.is_whole()) return void(++before_routes_);  // it could be let out at the wrong router
+  if (!tables_->admits(now_, packet, read)) return;
+  const auto first_hop = [&] {
+    const Route route = router_->route_of(packet);
+    return route.size() > 1 ? std::optional(route[1]) : std::nullopt;
+  };
+  if (const Bytes kept = early_drop_.filter(now_, packet, first_hop); !kept.empty()) router_->on_packet(now_, kept);
 }
 
 void Daemon::Loop::flush() {
@@ -101,18 +159,31 @@ void Daemon::Loop::flush() {
 }
 
 void Daemon::Loop::send(RouterId neighbor, Bytes datagram) {
-  if (wrapper_.on_send(neighbor, datagram)) transmit(neighbor, datagram);
+  const Endpoint* to = neighbors_.find(neighbor);
+  if (!to) return;
+  if (underlay_) underlay_->on_send(*to, datagram.size());
+  in_router_ ? in_router_->outgoing.push_back({*to, in_router_->pile.copy(datagram)}) : socket_.send(*to, datagram);
 }
 
-void Daemon::Loop::transmit(RouterId neighbor, Bytes datagram) {
-  const Endpoint* endpoint = neighbors_.find(neighbor);
-  if (!endpoint) return;
-  socket_.send(*endpoint, datagram);
-  if (underlay_) underlay_->on_send(*endpoint, datagram.size());
+void Daemon::Loop::send_unsealed(const link::UnsealedTrain& train) {
+  const Endpoint* to = neighbors_.find(train.neighbor);
+  if (!to) return;
+  if (underlay_) underlay_->on_send(*to, train.size(), train.train.pieces + 1);
+  if (in_router_) {
+    link::UnsealedTrain copy = train;
+    copy.content = in_router_->pile.copy(train.content);
+    copy.ends = in_router_->pile.copy(train.ends);
+    return in_router_->outgoing.push_back({*to, {}, std::move(copy)});
+  }
+  const auto room = socket_.room_for_train(train.size());
+  sealed_.push_back(train.write(room));
+  socket_.send_train(*to, room, train.piece_size());
 }
 
 void Daemon::Loop::deliver(Bytes packet) {
-  if (wrapper_.on_deliver(packet) && tun_) gate_.pass(packet);
+  if (!wrapper_.on_deliver(packet) || !tun_) return;
+  if (!in_router_) return gate_.pass(packet);
+  in_router_->delivered.push_back(in_router_->prework.holds(packet) ? packet : in_router_->pile.copy(packet));
 }
 
 // Any router can send anything here. The kernel would take a link-local source for a neighbour, and obey its router

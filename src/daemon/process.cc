@@ -8,9 +8,7 @@ namespace tallymesh {
 // getrusage's peak would include the memory of whichever program started this one.
 ProcessStatus measure_process() {
   ProcessStatus process;
-  timespec cpu{};
-  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu);
-  process.cpu_s = static_cast<double>(cpu.tv_sec) + static_cast<double>(cpu.tv_nsec) / 1e9;
+  process.cpu_s = seconds(processor_time());
   // Not getrusage(), whose peak includes the parent's memory from before the exec.
   std::ifstream status("/proc/self/status");
   for (std::string word; status >> word;) {
@@ -37,6 +35,8 @@ Json to_json(const ProcessStatus& process) {
   }
   return {{"pid", ::getpid()},
           {"cpu_s", process.cpu_s},
+          {"threads", process.threads},
+          {"helped_batches", process.helped_batches},
           {"rss_mb", megabytes(process.rss_bytes)},
           {"max_rss_mb", megabytes(process.max_rss_bytes)},
           {"kernel_drops", process.kernel_drops},
@@ -48,9 +48,9 @@ Json to_json(const ProcessStatus& process) {
           {"reload_failed", process.reload_failed}};
 }
 
-Duration thread_time() {
+Duration processor_time(clockid_t clock) {
   timespec ran{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &ran);
+  ::clock_gettime(clock, &ran);
   return std::chrono::duration_cast<Duration>(ran.tv_sec * 1s + ran.tv_nsec * 1ns);
 }
 

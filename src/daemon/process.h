@@ -14,6 +14,8 @@ struct UnderlayFault {
 
 struct ProcessStatus {
   double cpu_s = 0;
+  size_t threads = 1;           // that carry packets at present
+  uint64_t helped_batches = 0;  // that others than the first have carried
   uint64_t rss_bytes = 0;
   uint64_t max_rss_bytes = 0;
   KernelDrops kernel_drops;
@@ -33,7 +35,7 @@ bool is_kernel_clock_synchronised();
 
 Json to_json(const ProcessStatus& process);
 
-// For how long the calling thread has run. It takes a system call.
-Duration thread_time();
+// For how long the process's threads have run together, or the one with that clock. It takes a system call.
+Duration processor_time(clockid_t clock = CLOCK_PROCESS_CPUTIME_ID);
 
 }  // namespace tallymesh

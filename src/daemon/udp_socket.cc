@@ -19,6 +19,7 @@ constexpr size_t kReceivedTrainBytes = (64 << 10) + kEthernetBytes;  // more, so
 // These keep the buffers small enough to stay in the cache.
 constexpr size_t kReceivedBytes = 48 << 10;
 constexpr size_t kTrainsAtOnce = 8;
+constexpr size_t kTrainsBytesAtOnce = 192 << 10;
 constexpr size_t kQueuedBytes = kLargestPayload + (32 << 10);
 
 // For the ledger, the operator and the metrics.
@@ -94,7 +95,6 @@ UdpSocket::UdpSocket(const Endpoint& listen, size_t datagram_bytes, bool offload
       sends_trains_(offloads && set_option(socket_, SOL_UDP, UDP_SEGMENT, 0)),
       receives_trains_(offloads && set_option(socket_, SOL_UDP, UDP_GRO, 1)),
       received_at_once_(receives_trains_ ? kTrainsAtOnce : std::clamp<size_t>(kReceivedBytes / slot_bytes_, 2, kBatch)),
-      in_(receives_trains_ ? kReceivedTrainBytes : slot_bytes_),
       out_(kQueuedBytes / kBatch + 1) {}
 
 Descriptor UdpSocket::open(const Endpoint& listen) const {
@@ -178,7 +178,6 @@ void UdpSocket::move_to(const Endpoint& listen) {
   is_timed_ = false;
   listen_ = listen;
   ipv4_ = wire::is_ipv4(listen.address);
-  for (mmsghdr& header : in_.headers) header.msg_hdr.msg_namelen = sizeof(SocketAddress);
 }
 
 void UdpSocket::set_dscp(int dscp) {
@@ -186,22 +185,31 @@ void UdpSocket::set_dscp(int dscp) {
   close_senders();
 }
 
-std::span<const UdpSocket::Datagram> UdpSocket::receive() {
-  for (size_t i = 0; i < received_at_once_; ++i) in_.headers[i].msg_hdr.msg_controllen = sizeof(Control);
-  const size_t count = std::max(0, ::recvmmsg(socket_.get(), in_.headers.data(), received_at_once_, 0, nullptr));
-  last_read_ = count;
-  received_.clear();
-  for (size_t i = 0; i < count; ++i) {
-    const Endpoint from = endpoint_of(in_.addresses[i]);
-    const size_t train_step = find_control<int>(in_.headers[i].msg_hdr, SOL_UDP, UDP_GRO).value_or(0);
-    Bytes rest(in_.slot(i), in_.headers[i].msg_len);
+UdpSocket::Arrivals::Arrivals(const UdpSocket& socket)
+    : in_(socket.receives_trains_ ? kReceivedTrainBytes : socket.slot_bytes_) {}
+
+std::span<const UdpSocket::Datagram> UdpSocket::receive(Arrivals& into) {
+  Batch& in = into.in_;
+  const size_t wanted = std::min(received_at_once_, kTrainsBytesAtOnce / (usual_bytes_ + 1));
+  for (size_t i = 0; i < wanted; ++i) {
+    in.headers[i].msg_hdr.msg_namelen = sizeof(SocketAddress);
+    in.headers[i].msg_hdr.msg_controllen = sizeof(Control);
+  }
+  into.messages_ = std::max(0, ::recvmmsg(socket_.get(), in.headers.data(), wanted, 0, nullptr));
+  was_emptied_ = into.messages_ < wanted;
+  into.datagrams_.clear();
+  for (size_t i = 0, bytes = 0; i < into.messages_; ++i) {
+    const Endpoint from = endpoint_of(in.addresses[i]);
+    const size_t train_step = find_control<int>(in.headers[i].msg_hdr, SOL_UDP, UDP_GRO).value_or(0);
+    Bytes rest(in.slot(i), in.headers[i].msg_len);
+    usual_bytes_ = (bytes += rest.size()) / (i + 1);
     const size_t step = train_step > 0 ? train_step : rest.size();
     do {
-      received_.push_back({rest.first(std::min({step, rest.size(), slot_bytes_})), from});
+      into.datagrams_.push_back({rest.first(std::min({step, rest.size(), slot_bytes_})), from});
       rest = rest.subspan(std::min(step, rest.size()));
     } while (!rest.empty());
   }
-  return received_;
+  return into.datagrams_;
 }
 
 void UdpSocket::send(const Endpoint& to, Bytes datagram) {
@@ -209,18 +217,40 @@ void UdpSocket::send(const Endpoint& to, Bytes datagram) {
     ++send_errors_;
     return;
   }
-  if (!join_train(to, datagram.size())) {
-    // Early enough that the next train has room to grow.
-    if (queued_ == kBatch || queued_bytes_ + kLargestPayload > kQueuedBytes) flush();
-    out_.vectors[queued_] = {&out_.memory[queued_bytes_], datagram.size()};
-    out_.addresses[queued_] = address_of(to, ipv4_);
-    out_.headers[queued_++].msg_hdr.msg_controllen = 0;
-    train_to_ = to;
+  if (join_train(to, datagram.size())) {
+    queued_bytes_ += datagram.size();
+  } else {
+    queue(to, room_for_train(datagram.size()));
     train_step_ = datagram.size();
   }
-  std::copy_n(datagram.data(), datagram.size(),
-              &out_.memory[queued_bytes_]);  // GCC 12's ranges::copy goes byte by byte
-  queued_bytes_ += datagram.size();
+  // GCC 12's ranges::copy goes byte by byte.
+  std::copy_n(datagram.data(), datagram.size(), &out_.memory[queued_bytes_ - datagram.size()]);
+}
+
+std::span<uint8_t> UdpSocket::room_for_train(size_t size) {
+  // Early enough that it has room to grow.
+  if (queued_ == kBatch || queued_bytes_ + kLargestPayload > kQueuedBytes) flush();
+  return {&out_.memory[std::exchange(queued_bytes_, queued_bytes_ + size)], size};
+}
+
+void UdpSocket::send_train(const Endpoint& to, Bytes train, size_t step) {
+  const size_t kept_bytes = queued_bytes_;  // the train may lie there
+  for (const size_t each = sends_trains_ ? train.size() : step; !train.empty();) {
+    if (queued_ == kBatch) flush();
+    const Bytes message = train.first(std::min(each, train.size()));
+    queue(to, message);
+    train = train.subspan(message.size());
+  }
+  queued_bytes_ = kept_bytes;
+  if (sends_trains_) add_control(out_.headers[queued_ - 1].msg_hdr, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(step));
+}
+
+void UdpSocket::queue(const Endpoint& to, Bytes message) {
+  out_.vectors[queued_] = {const_cast<uint8_t*>(message.data()), message.size()};
+  out_.addresses[queued_] = address_of(to, ipv4_);
+  out_.headers[queued_++].msg_hdr.msg_controllen = 0;
+  train_to_ = to;
+  train_step_ = 0;
 }
 
 bool UdpSocket::join_train(const Endpoint& to, size_t size) {
@@ -274,10 +304,11 @@ void UdpSocket::send_one_by_one(int sender, msghdr train) {
 
 void UdpSocket::count_refusal() { ++(errno == EAGAIN || errno == ENOBUFS ? send_overflows_ : send_errors_); }
 
-Duration UdpSocket::last_wait() {
+Duration UdpSocket::last_wait(const Arrivals& arrivals) {
   if (!std::exchange(is_timed_, true)) set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  if (last_read_ == 0) return 0s;
-  const auto came = find_control<timespec>(in_.headers[last_read_ - 1].msg_hdr, SOL_SOCKET, SCM_TIMESTAMPNS);
+  if (arrivals.messages_ == 0) return 0s;
+  const msghdr& last = arrivals.in_.headers[arrivals.messages_ - 1].msg_hdr;
+  const auto came = find_control<timespec>(last, SOL_SOCKET, SCM_TIMESTAMPNS);
   if (!came) return 0s;
   const auto now = std::chrono::system_clock::now().time_since_epoch();
   return std::chrono::duration_cast<Duration>(now - came->tv_sec * 1s - came->tv_nsec * 1ns);

@@ -35,6 +35,8 @@ class UdpSocket {
     Endpoint from;
   };
 
+  class Arrivals;
+
   // The host need not have that address yet.
   UdpSocket(const Endpoint& listen, size_t datagram_bytes, bool offloads);
 
@@ -47,14 +49,20 @@ class UdpSocket {
   // Of neighbours that may have gone. The others' are opened again when needed.
   void close_senders();
 
-  // Never waits. Valid until the next call. An oversize datagram is cut to one byte more than the limit.
-  std::span<const Datagram> receive();
-  bool was_emptied() const { return last_read_ < received_at_once_; }  // by that call
-  // For how long the last datagram that it read had been in the socket. The kernel tells from the first call on.
-  Duration last_wait();
+  // One thread may be in these three while another is in the next four.
+  // Never waits. Valid until `into` is used again. An oversize datagram is cut to one byte more than the limit.
+  std::span<const Datagram> receive(Arrivals& into);
+  bool was_emptied() const { return was_emptied_; }  // by that call
+  // For how long the last of those had been in the socket. The kernel tells from the first call on.
+  Duration last_wait(const Arrivals& arrivals);
 
   // Sends a copy, by the next flush at the latest. What the kernel refuses is counted, and left to link repair.
   void send(const Endpoint& to, Bytes datagram);
+  // The same for datagrams end to end, of which all but the last have `step` bytes. They are not copied, and must stay
+  // until the next flush.
+  void send_train(const Endpoint& to, Bytes train, size_t step);
+  // Memory that does, for the train that is sent next.
+  std::span<uint8_t> room_for_train(size_t size);
   void flush(Departures* departures = nullptr);
 
   uint64_t receive_overflows() const;
@@ -91,6 +99,7 @@ class UdpSocket {
   int sender_of(size_t message) const;
   bool open_sender(const Endpoint& to);
   void name_source(msghdr& message, const Endpoint& to) const;
+  void queue(const Endpoint& to, Bytes message);
   bool join_train(const Endpoint& to, size_t size);
   void send_one_by_one(int sender, msghdr train);
   void count_refusal();
@@ -107,19 +116,31 @@ class UdpSocket {
   bool sends_trains_;
   bool receives_trains_;
   size_t received_at_once_;
-  size_t last_read_ = 0;  // messages
+  size_t usual_bytes_ = 0;  // of a message of the last read that had any
+  bool was_emptied_ = true;
   bool is_timed_ = false;
-  Batch in_;
   Batch out_;
   size_t queued_ = 0;
   size_t queued_bytes_ = 0;
   Endpoint train_to_;  // these two are of the last message queued
   size_t train_step_ = 0;
   size_t samples_ = 0;
-  std::vector<Datagram> received_;
   uint64_t earlier_overflows_ = 0;  // of receiving, at other addresses
   uint64_t send_overflows_ = 0;
   uint64_t send_errors_ = 0;
+};
+
+// The memory for one read.
+class UdpSocket::Arrivals {
+ public:
+  explicit Arrivals(const UdpSocket& socket);
+
+ private:
+  friend UdpSocket;
+
+  Batch in_;
+  size_t messages_ = 0;
+  std::vector<Datagram> datagrams_;
 };
 
 }  // namespace tallymesh

@@ -10,7 +10,8 @@ namespace tallymesh {
 
 class Daemon;
 
-// All hooks run on the daemon's one loop thread. Each that returns a bool lets the thing go on its way with true.
+// Hooks run one at a time, though not all on one thread. Each that returns a bool lets the thing go on its way with
+// true.
 class Wrapper {
  public:
   virtual ~Wrapper() = default;
@@ -21,11 +22,9 @@ class Wrapper {
   virtual Duration wall_clock_offset() const { return {}; }
   virtual bool is_wall_clock_synchronised(bool by_the_kernels_word) const { return by_the_kernels_word; }
 
-  // These three come from inside the router: of the Daemon, they may call only transmit() and now().
-  virtual bool on_send(RouterId /*neighbor*/, Bytes /*datagram*/) { return true; }
+  // Of the Daemon, these three may call only now() and config().
   virtual bool on_deliver(Bytes /*packet*/) { return true; }
   virtual void on_event(const pb::Event&) {}
-
   // `from` is the neighbour whose address sent it, if any.
   virtual bool on_receive(std::optional<RouterId> /*from*/, Bytes /*datagram*/) { return true; }
 

@@ -39,6 +39,11 @@ struct DaemonConfig {
   // transit packet took 5 to 6 µs in place of 12 to 15, and a ping over three routers 3 to 7 ms in place of under 1.
   // Off, because a real router has a core of its own. Turn it on where routers share one. See journal/daemon.md.
   Duration batch{};
+  // The most threads that carry packets. Beyond `min_threads`, as many do as the load needs and the host has cores for.
+  size_t threads = 4;
+  // More than 1 spares a surge the 50 ms that each further thread takes to be called in. Off, because every turn then
+  // wakes them all. Raise it on a host that does nothing else, or to test. See journal/threads.md.
+  size_t min_threads = 1;
   bool offloads = true;  // UDP's and the TUN device's, where the kernel has them
   // Of every datagram: a link keeps order, so one that overtook others would only wait for them. It gains the links a
   // class of service in the underlay; that was not measured, and the journal has no entry on it. Off, because only the

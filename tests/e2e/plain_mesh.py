@@ -13,6 +13,7 @@ from namespaces import Host, eventually
 
 ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")).resolve()
+THREADS = int(os.environ.get("TALLYMESH_THREADS", 0))  # if set, every router uses so many, whatever its load
 
 
 def ask(path, command, **arguments):
@@ -93,6 +94,7 @@ class Mesh:
         paths = {"state_dir": "state", "events": "events.jsonl", "control_socket": "control.sock"}
         defaults = {"evidence_dir": "evidence", "routes": ["10.0.0.0/8", "2001:db8::/32"], "log_level": "debug"}
         defaults |= {"mark": "/run/lock/tallyd.mark", "require_ntp": False}  # nothing says that this machine has NTP
+        defaults |= {"threads": THREADS, "min_threads": THREADS} if THREADS else {}
         self.description = {"settings": paths | defaults | settings, "routers": [], "links": []}
         for ends, cost in links.items():
             self.link(*ends.split("-"), cost, ends in over_ipv6)

@@ -1,4 +1,4 @@
-// One measurement of one relay on one core, over loopback. Prints a JSON object; bench/relay.py makes the tables.
+// One measurement of one relay, over loopback. Prints a JSON object; bench/relay.py makes the tables.
 #include <fmt/core.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -19,15 +19,14 @@ namespace {
 constexpr auto kWarmUp = 1s;
 constexpr auto kPatience = 20s;
 
-// The relay gets the last core that this process may use, and the ends share the others.
-void pin(bool is_relay) {
+// The relay gets the last cores that this process may use, one for each thread, and the ends share the others.
+void pin(bool is_relay, size_t threads) {
   cpu_set_t cores;
   sched_getaffinity(0, sizeof cores, &cores);
-  if (CPU_COUNT(&cores) < 2) return;
-  int last = CPU_SETSIZE - 1;
-  while (!CPU_ISSET(last, &cores)) --last;
-  if (is_relay) CPU_ZERO(&cores);
-  is_relay ? CPU_SET(last, &cores) : CPU_CLR(last, &cores);
+  if (std::cmp_less_equal(CPU_COUNT(&cores), threads)) return;
+  for (size_t core = CPU_SETSIZE, seen = 0; core-- > 0;) {
+    if (CPU_ISSET(core, &cores) && (seen++ < threads) != is_relay) CPU_CLR(core, &cores);
+  }
   sched_setaffinity(0, sizeof cores, &cores);
 }
 
@@ -37,13 +36,13 @@ class Star {
   explicit Star(const Options& options) {
     std::vector<Endpoint> endpoints;
     const std::string address = fmt::format("127.254.{}.{}", getpid() >> 8 & 255, getpid() & 255);  // ours alone
-    for (size_t node = 0; node <= 2 * options.pairs; ++node) {
+    for (size_t node = 0; node <= options.pairs + options.sinks(); ++node) {
       endpoints.push_back(Endpoint::parse(fmt::format("{}:{}", address, 7000 + node)).value());
     }
     if (!options.direct) start({options, 0, endpoints, nullptr});
-    for (size_t sink = 2; sink < endpoints.size(); sink += 2) {
-      Traffic traffic(options, sink, *arrivals_.emplace_back(&Arrivals::in_shared_memory()));
-      for (const size_t end : {sink - 1, sink}) start({options, end, endpoints, &traffic});
+    for (size_t end = 1; end < endpoints.size(); ++end) {
+      Traffic traffic(options, end, arrivals_);
+      start({options, end, endpoints, &traffic});
     }
   }
   Star(const Star&) = delete;
@@ -53,7 +52,7 @@ class Star {
 
   double received() const {
     double sum = 0;
-    for (const Arrivals* arrivals : arrivals_) sum += static_cast<double>(arrivals->packets);
+    for (size_t source = 0; source < kMostNodes; ++source) sum += static_cast<double>(arrivals_.from(source));
     return sum;
   }
 
@@ -65,10 +64,10 @@ class Star {
     return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
   }
 
-  void forget_delays() { std::ranges::fill(arrivals_.front()->by_delay_us, 0); }
+  void forget_delays() { std::ranges::fill(arrivals_.by_delay_us, 0); }
 
   size_t delay_us(double percentile) const {
-    const auto& counts = arrivals_.front()->by_delay_us;
+    const auto& counts = arrivals_.by_delay_us;
     std::vector<double> up_to(counts.begin(), counts.end());
     std::partial_sum(up_to.begin(), up_to.end(), up_to.begin());
     return std::ranges::lower_bound(up_to, up_to.back() * percentile / 100) - up_to.begin();
@@ -80,13 +79,13 @@ class Star {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     prctl(PR_SET_NAME, place.index == 0 ? "transit" : place.is_source() ? "ingress" : "egress");
     if (place.is_source()) prctl(PR_SET_TIMERSLACK, 1);
-    pin(place.index == 0);
+    pin(place.index == 0, place.options.threads);
     (place.options.relay == "bare" ? make_bare(place) : make_router(place, folder_.path()))->run();
     _exit(0);
   }
 
   TempFolder folder_;
-  std::vector<Arrivals*> arrivals_;
+  Arrivals& arrivals_ = Arrivals::in_shared_memory();
   std::vector<pid_t> children_;
 };
 
@@ -117,6 +116,10 @@ int main(int argc, char** argv) {
   app.add_option("--sizes", options.sizes)->check(CLI::Range(40, 9000));
   app.add_option("--pps", options.packets_per_second);
   app.add_option("--pairs", options.pairs)->check(CLI::Range(1, 16));
+  app.add_option("--egresses", options.egresses)->check(CLI::Range(0, 40))->excludes("--direct");
+  app.add_option("--customers", options.customers)->check(CLI::Range(1, 256));
+  app.add_option("--threads", options.threads)->check(CLI::Range(1, 16));
+  app.add_option("--window-bytes", options.window_bytes);
   app.add_option("--datagram-bytes", options.datagram_bytes);
   app.add_option("--batch-ms", options.batch_ms);
   app.add_option("--seconds", options.seconds);

@@ -17,6 +17,11 @@ DaemonConfig config_of(const Place& place) {
   DaemonConfig config{.listen = place.endpoints[place.index], .batch = place.batch(), .log_level = "error"};
   config.router = {operator_key.public_key(), {1, static_cast<uint8_t>(place.index)}};
   config.router.datagram_bytes = place.options.datagram_bytes;
+  config.threads = place.index == 0 ? place.options.threads : 1;
+  for (size_t n = 0; n < place.options.customers && place.options.customers > 1; ++n) {
+    const auto prefix = wire::Prefix::parse(fmt::format("100.64.{}.0/24", n)).value();
+    config.router.customers.push_back({fmt::format("c{}", n), {prefix}});
+  }
   CertificateTerms terms{static_cast<RouterId>(place.index), name_of(place.index),
                          crypto::SecretKey(config.router.key_seed).public_keys()};
   terms.prefixes = {fmt::format("10.0.{}.0/24", place.index)};
@@ -68,7 +73,7 @@ class BareNode final : public Node {
  private:
   Instant turn() {
     do {
-      const auto batch = socket_.receive();
+      const auto batch = socket_.receive(arrivals_);
       for (const auto& datagram : batch) {
         wire::for_each_frame(datagram.bytes, [&](Bytes packet) {
           place_.traffic ? place_.traffic->receive(packet) : queue(packet[kSinkByte], packet);
@@ -96,6 +101,7 @@ class BareNode final : public Node {
   size_t first_hop_;
   asio::io_context io_{1};
   UdpSocket socket_;
+  UdpSocket::Arrivals arrivals_{socket_};
   Turns turns_;
   std::vector<Buffer> filling_;  // a datagram for each node
 };
@@ -105,12 +111,12 @@ class BareNode final : public Node {
 // Waking a sleeping sink is charged to the relay, and a faster sink sleeps more. So at full rate the ends go by a
 // clock.
 Duration Place::batch() const {
-  if (traffic && options.packets_per_second == 0) return 100us;
+  if (traffic && options.packets_per_second == 0) return 100us * (is_source() ? 1 : (options.sinks() + 3) / 4);
   return Duration(static_cast<int64_t>(1000 * options.batch_ms));
 }
 
 std::vector<size_t> Place::neighbors() const {
-  if (index > 0) return {!options.direct ? 0 : is_source() ? index + 1 : index - 1};
+  if (index > 0) return {!options.direct ? 0 : is_source() ? index + options.pairs : index - options.pairs};
   std::vector<size_t> all;
   for (size_t node = 1; node < endpoints.size(); ++node) all.push_back(node);
   return all;

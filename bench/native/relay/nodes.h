@@ -1,4 +1,4 @@
-// A star: node 0 is the relay, and each pair of a source (odd) and a sink (the next) hangs from it.
+// A star: node 0 is the relay, and the sources and then the sinks hang from it.
 #pragma once
 
 #include <filesystem>
@@ -14,7 +14,7 @@ struct Place {
   std::vector<Endpoint> endpoints;  // of all nodes
   Traffic* traffic;                 // null at the relay
 
-  bool is_source() const { return index % 2 == 1; }
+  bool is_source() const { return index > 0 && index <= options.pairs; }
   Duration batch() const;
   std::vector<size_t> neighbors() const;
 };

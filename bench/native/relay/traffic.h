@@ -1,4 +1,4 @@
-// The packets of one source and sink, the same for both kinds of relay.
+// The packets of the sources and sinks, the same for both kinds of relay.
 #pragma once
 
 #include <atomic>
@@ -14,22 +14,32 @@ struct Options {
   std::vector<size_t> sizes = {64};
   double packets_per_second = 0;  // 0: as many as the relay takes
   size_t pairs = 1;
+  size_t egresses = 0;  // sinks, to all of which each source sends. 0: each has one of its own
+  size_t customers = 1;
+  size_t threads = 1;  // the relay's most, with a core for each
+  size_t window_bytes =
+      256 << 10;  // of each source: enough to keep the relay busy, and too little to overflow its socket
   size_t datagram_bytes = 1472;
   double batch_ms = 0;
   double seconds = 3;
+
+  size_t sinks() const { return egresses > 0 ? egresses : pairs; }
 };
 
-// What the sink's process shows to the source's and to the benchmark's.
-struct Arrivals {
-  std::atomic<uint64_t> packets = 0;
-  std::array<std::atomic<uint32_t>, 1 << 16> by_delay_us{};  // only at a fixed rate
+inline constexpr size_t kMostNodes = 64;
 
+// What the sinks' processes show to the sources' and to the benchmark's.
+struct Arrivals {
+  std::array<std::array<std::atomic<uint64_t>, kMostNodes>, kMostNodes> packets{};  // by sink and source
+  std::array<std::atomic<uint32_t>, 1 << 16> by_delay_us{};                         // only at a fixed rate
+
+  uint64_t from(size_t source) const;
   static Arrivals& in_shared_memory();
 };
 
 class Traffic {
  public:
-  Traffic(const Options& options, uint8_t sink, Arrivals& arrivals);
+  Traffic(const Options& options, uint8_t node, Arrivals& arrivals);
 
   // In the source's process: offers what is due, and says when to come again.
   Instant send(const std::function<void(Bytes)>& offer);
@@ -40,6 +50,8 @@ class Traffic {
   uint64_t due(Instant now);
 
   const Options& options_;
+  uint8_t node_;
+  std::vector<std::pair<uint8_t, uint8_t>> mix_;  // customers and sinks, in turn
   uint64_t window_;
   Buffer packet_;
   Instant began_ = read_clock();
@@ -50,7 +62,9 @@ class Traffic {
   Arrivals& arrivals_;
 };
 
-// Sink N owns 10.0.N.0/24.
+// Customer N owns 100.64.N.0/24, and sink N 10.0.N.0/24.
+inline constexpr size_t kCustomerByte = 14;
+inline constexpr size_t kSourceByte = 15;
 inline constexpr size_t kSinkByte = 18;
 
 }  // namespace tallymesh::bench

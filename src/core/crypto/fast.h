@@ -25,6 +25,7 @@ class UniversalHash {
   Value operator()(Bytes bytes, Value before = {}) const;
   // See base/prefetch.h.
   void expect(size_t bytes) const;
+  bool is_copy_of(const UniversalHash& other) const { return key_ == other.key_; }
 
  private:
   std::shared_ptr<gcm_key_data> key_;
@@ -80,6 +81,7 @@ class Gcm {
   bool open(const Nonce& nonce, Bytes header, Bytes ciphertext, Bytes tag, uint8_t* out) const;
   // Fetches ahead as much of the key as a text of this length needs.
   void expect(size_t bytes) const;
+  bool is_copy_of(const Gcm& other) const { return key_ == other.key_; }
 
  private:
   std::shared_ptr<gcm_key_data> key_;

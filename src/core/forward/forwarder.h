@@ -14,6 +14,7 @@
 #include "forward/intake.h"
 #include "forward/notices.h"
 #include "forward/onward_loads.h"
+#include "forward/packet_work.h"
 #include "forward/route_filter.h"
 #include "steer/steering.h"
 
@@ -46,6 +47,10 @@ class Forwarder {
   // The packet may wait for others, until flush(). That must come before the time moves on, and any other input.
   void on_customer_packet(Bytes packet);
   void flush();
+  // See router/prework.h. begin() sends on what has been encrypted, and the other results count until end().
+  void stamp_into(PacketWork* work);
+  void begin(PacketWork& work);
+  void end() { work_ = nullptr; }
   // As link::Listener's.
   bool on_frames(RouterId from, Bytes content);
   void on_frame(RouterId from, Bytes frame, bool is_marked);
@@ -82,6 +87,7 @@ class Forwarder {
     size_t position = 0;  // also if the router is not on its route
     ClearedRoutes::Hash route{};
     bool is_marked = false;
+    const PacketWork::Arrival* known = nullptr;
   };
   // From a neighbour.
   struct Frame {
@@ -107,11 +113,13 @@ class Forwarder {
   void on_oversize(Bytes packet);
   void originate(const Route& chosen, Bytes payload, tally::Sender sender);
   void send(const Route& route, Bytes payload, tally::Sender sender);
+  void launch(const wire::Packet& packet, const Place& place, const tally::PacketLog::Prints* prints);
   void add_to(Frames& frames, Bytes bytes, bool is_marked) const;
   void on_packet(RouterId from, const wire::Packet& packet, const Place& place);
   void on_off_route(RouterId from, const Route& route);
   void pass_on(const wire::Packet& packet, const Place& place);
-  void arrive(const wire::Packet& packet, Duration age, bool is_marked);
+  void arrive(const wire::Packet& packet, Duration age, const Place& place);
+  std::pair<wire::Sealed, Bytes> open(const wire::PairKey& key, const wire::Packet& packet, const Place& place);
   void deliver_marked(Bytes packet);
   void drop(const wire::Packet& packet, Drop reason, tally::PacketLog::Fate fate);
   void on_report(std::optional<RouterId> from, Bytes frame);
@@ -137,6 +145,8 @@ class Forwarder {
   std::array<Offer, kBatch> offers_;
   size_t offered_ = 0;
   Buffer offered_bytes_;
+  PacketWork* stamping_into_ = nullptr;
+  PacketWork* work_ = nullptr;
   Buffer frame_;
   Buffer copy_;
   Buffer opened_;

@@ -23,9 +23,13 @@ struct Incarnation {
   bool operator==(const Incarnation&) const = default;
 };
 
+struct UnsealedTrain;
+
 class Listener {
  public:
   virtual void transmit(RouterId to, Bytes datagram) = 0;
+  // Only with Context::host_seals_trains.
+  virtual void transmit_unsealed(const UnsealedTrain& /*train*/) {}
   // The frame's receipt will leave after this returns.
   virtual void on_frame(RouterId from, Bytes frame, bool is_marked) = 0;
   // The same for all of a datagram's frames. False if its content ends inside one.
@@ -73,6 +77,7 @@ struct Context {
   FooterEdit edit_footer{};     // only a Stage sets it
   size_t largest_datagram = datagram_bytes;  // both as RouterConfig's
   Duration batch{};
+  bool host_seals_trains = false;
 
   size_t content_bytes() const { return datagram_bytes - wire::kDatagramOverhead; }
   size_t largest_content() const { return largest_datagram - wire::kDatagramOverhead; }

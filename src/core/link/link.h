@@ -24,6 +24,7 @@ class Link {
   void on_greeting(Bytes datagram);
   void on_sealed(Bytes datagram);
   void on_other_version() { handshake_.on_other_version(); }
+  void on_train(wire::Datagrams train, JoinedTrains* joined);
   void on_synced();
   void poll();
   // It waits only for its hold-down, and has done so for as long as the only way may be held.
@@ -94,6 +95,7 @@ class Link {
   bool is_held_down() const {
     return context_.clock.now() < held_until_ || (health_.doubted_bytes > 0 && !is_released_);
   }
+  void notice_rollback();
   void complain();
   void follow_capacity(uint64_t before_bps);
   void end_session(std::string_view why);

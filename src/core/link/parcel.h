@@ -13,6 +13,13 @@ struct ContentHash {
   size_t bytes = 0;
 };
 
+// All that follows from reading a parcel's content.
+struct Seal {
+  wire::Tag digest{};  // of its pieces
+  ContentHash tail;
+  uint32_t checksum = 0;
+};
+
 struct Parcel {
   Buffer bytes;  // room for the header, then the content
   wire::Content content = wire::Content::kFrames;
@@ -26,16 +33,14 @@ struct Parcel {
   uint32_t renewal = 0;  // whose keys it goes under
   ContentHash tail{};    // of what no piece holds
 
+  void take(const Seal& seal) { train.digest = seal.digest, tail = seal.tail, checksum = seal.checksum; }
   Bytes body() const { return Bytes(bytes).subspan(wire::kHeaderSize); }
   // The content of a plain datagram that is as large as this parcel's largest.
   size_t widest_content() const {
     return train.pieces > 0 ? train.piece_bytes + wire::kPieceOverhead - wire::kDatagramOverhead : body().size();
   }
-  // With the shortest footer. A parcel that was given up has no bytes left, so no body() either.
-  size_t wire_bytes() const {
-    return bytes.size() + (wire::kDatagramOverhead - wire::kHeaderSize) + wire::kUnderlayOverhead +
-           train.pieces * (wire::kPieceOverhead + wire::kUnderlayOverhead);
-  }
+  // A parcel that was given up has no bytes left, so no body() either.
+  size_t wire_bytes() const { return wire::bytes_on_wire(bytes.size(), train) - wire::kHeaderSize; }
 };
 
 // Reuses parcels' memory, most recent first: that is the memory still in the cache. It is kept by powers of two, or

@@ -21,8 +21,7 @@ void Outbox::expect() const {
 Parcel& Outbox::add(Instant now, Parcel parcel) {
   assert(has_window());
   bytes_ += parcel.bytes.size();
-  const uint32_t before = std::exchange(sum_, sum_ + parcel.checksum);
-  return flights_.push_back(Flight{std::move(parcel), now, now, before}).parcel;
+  return flights_.push_back(Flight{std::move(parcel), now, now}).parcel;
 }
 
 // By the rule of Inbox::tick_off.
@@ -63,7 +62,8 @@ std::optional<Progress> Outbox::on_receipt(Instant now, const wire::Receipt& rec
 // A receipt that has been overtaken, or stops short of the floor, settles nothing and so need not be checked.
 bool Outbox::cover(uint64_t below, uint32_t their_sum) {
   if (below < floor_) return true;
-  const uint32_t sum = below < next() ? flight(below).sum_before : sum_;
+  uint32_t sum = sum_;
+  for (uint64_t number = floor_; number < below; ++number) sum += flight(number).parcel.checksum;
   if (is_in_doubt()) skipped_ = sum - their_sum;
   if (sum - skipped_ != their_sum) return false;
   covered_ = below;
@@ -119,7 +119,7 @@ void Outbox::settle(uint64_t number) {
 
 void Outbox::raise_floor() {
   std::erase_if(missing_, [&](uint64_t number) { return flight(number).settled; });
-  for (; !flights_.empty() && flights_.front().settled; ++floor_) flights_.pop_front();
+  for (; !flights_.empty() && flights_.front().settled; ++floor_) sum_ += flights_.pop_front().parcel.checksum;
   receipted_ = std::max(receipted_, floor_);
   assert(receipted_ <= next() && (bytes_ == 0 || !flights_.empty()));
 }

@@ -28,6 +28,10 @@ class Outbox {
   bool has_window() const { return parcels() < limits::kWindowDatagrams; }
   // Gives the parcel the number next(), and keeps it. There must be a window.
   Parcel& add(Instant now, Parcel parcel);
+  // For a parcel that was added without one. It must come before the receipt, and before a repair.
+  void on_sealed(uint64_t number, const Seal& seal) {
+    if (number >= floor_ && number < next()) flight(number).parcel.take(seal);
+  }
   // Empty if it names a number that was never sent, or other parcels than were.
   std::optional<Progress> on_receipt(Instant now, const wire::Receipt& receipt);
   // Chunks of the control stream are never given up. True if anything was: the neighbour must then learn the floor.
@@ -65,7 +69,6 @@ class Outbox {
     Parcel parcel;
     Instant first_sent;
     Instant last_sent;
-    uint32_t sum_before = 0;
     int tries = 1;
     bool settled = false;
   };
@@ -82,7 +85,7 @@ class Outbox {
   uint64_t floor_ = 0;
   uint64_t covered_ = 0;
   uint64_t given_up_ = 0;          // nothing from this number on has been
-  uint32_t sum_ = 0;               // of the checksums of all parcels
+  uint32_t sum_ = 0;               // of the checksums of all parcels below the floor
   uint32_t skipped_ = 0;           // and of those that the neighbour never took
   uint64_t receipted_ = 0;         // receipts have spoken of every number below
   std::vector<uint64_t> missing_;  // those among them that have not arrived, and are not given up

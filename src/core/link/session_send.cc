@@ -83,9 +83,15 @@ void Session::send_frames() {
   queue_.set_parcel_bytes(wire::content_of(datagrams, datagram_bytes()));
 }
 
+void Session::forward() {
+  if (!broken_.empty()) return;
+  if (queue_.bytes() > 0) send_frames();
+  if (inbox_.receipt_is_due(context_.clock.now())) send_empty(false);
+}
+
 void Session::send_new(Parcel parcel) {
   const uint64_t number = outbox_.next();
-  tags_.seal(parcel);
+  is_left_to_host(parcel) ? tags_.choose_keys(parcel) : tags_.seal(parcel);
   health_.train_length.on_sent();
   Parcel& kept = outbox_.add(context_.clock.now(), std::move(parcel));
   const size_t charged = kept.content == wire::Content::kFrames ? kept.body().size() : 0;
@@ -127,8 +133,9 @@ size_t Session::transmit(uint64_t number, Parcel& parcel, bool with_pieces, size
   } else {  // if receipts are further behind than a floor can be, the neighbour ends the session
     footer.floor = number - std::min(number - outbox_.covered(), 2 * limits::kWindowDatagrams - 1);
   }
-  size_t size = with_pieces ? send_pieces(number, parcel) : 0;
-  size += transmit(parcel, std::move(footer));
+  const bool is_unsealed = is_left_to_host(parcel) && outbox_.attempts(number) == 1;
+  size_t size = with_pieces && !is_unsealed ? send_pieces(number, parcel) : 0;
+  size += is_unsealed ? hand_over(parcel, std::move(footer)) : transmit(parcel, std::move(footer));
   queue_.charge(size + (with_pieces ? parcel.train.pieces + 1 : 1) * wire::kUnderlayOverhead - charged);
   return size;
 }
@@ -148,9 +155,24 @@ size_t Session::send_pieces(uint64_t number, Parcel& parcel) {
   return parcel.train.pieces * (step + wire::kPieceOverhead);
 }
 
-// Sends what no piece holds, and returns the size of that datagram.
-size_t Session::transmit(Parcel& parcel, wire::Footer footer) {
-  const Instant now = context_.clock.now();
+// Returns the size of the train's datagrams.
+size_t Session::hand_over(const Parcel& parcel, wire::Footer footer) {
+  complete(footer, parcel);
+  Buffer ends = context_.joiners_pool.take();
+  wire::finish_datagram(ends, context_.self.id(), ++counter_, footer);
+  const UnsealedTrain train{neighbor_, footer.number, tags_.sending_keys(), parcel.train, parcel.body(), ends};
+  context_.listener.transmit_unsealed(train);
+  context_.joiners_pool.give(std::move(ends));
+  return train.size();
+}
+
+void Session::on_train_sealed(const SealedTrain& train) {
+  if (tags_.sends_under(train.keys)) outbox_.on_sealed(train.number, train.seal);  // else it was an earlier session's
+}
+
+// Adds what has nothing to do with the parcel, which is about to leave.
+void Session::complete(wire::Footer& footer, const Parcel& parcel) {
+  const Instant now = last_sent_ = context_.clock.now();
   footer.is_caught_up = has_told_caught_up_ = context_.caught_up;
   footer.is_lagging = context_.strain.is_behind();
   size_t room = room_beside(parcel) - (footer.covered ? wire::kCoveredSize : 0);
@@ -160,13 +182,17 @@ size_t Session::transmit(Parcel& parcel, wire::Footer footer) {
   if (room >= wire::kReceiptSize + wire::kGapSize) {
     footer.receipt = inbox_.receipt(now, (room - wire::kReceiptSize) / wire::kGapSize);
   }
+}
+
+// Sends what no piece holds, and returns the size of that datagram.
+size_t Session::transmit(Parcel& parcel, wire::Footer footer) {
+  complete(footer, parcel);
   const size_t before = parcel.bytes.size();
   const size_t start = parcel.train.bytes();
   const Borrowed<wire::kHeaderSize> header(parcel.bytes, start);
   wire::finish_datagram(parcel.bytes, context_.self.id(), ++counter_, footer, start);
   append(parcel.bytes, tags_.tag(Bytes(parcel.bytes).subspan(start), parcel));
   context_.listener.transmit(neighbor_, Bytes(parcel.bytes).subspan(start));
-  last_sent_ = now;
   const size_t size = parcel.bytes.size() - start;
   parcel.bytes.resize(before);
   return size;

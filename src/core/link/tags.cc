@@ -8,6 +8,27 @@ Bytes bytes_of(const std::array<uint64_t, kSize>& words) {
   return {reinterpret_cast<const uint8_t*>(words.data()), sizeof words};
 }
 
+uint32_t checksum_under(const crypto::ShortMac& key, wire::Content kind, const ContentHash& tail,
+                        const wire::Train& train) {
+  if (tail.bytes + train.bytes() == 0) return 0;
+  const std::array<uint64_t, 4> all{tail.value[0], tail.value[1], tail.bytes << 8 | static_cast<uint8_t>(kind),
+                                    load<uint64_t>(train.digest.data())};
+  return static_cast<uint32_t>(key(bytes_of(all)));
+}
+
+uint64_t ticket_under(const crypto::ShortMac& key, const wire::Piece& piece) {
+  const std::array<uint64_t, 2> all{piece.number,
+                                    piece.bytes.size() << 24 | piece.attempt << 16 | piece.index << 8 | piece.pieces};
+  return key(bytes_of(all).first(13)) & ((uint64_t{1} << 8 * wire::kTicketSize) - 1);
+}
+
+Seal seal_under(const TagKeys& tags, const crypto::ShortMac& checksums, wire::Content kind, Bytes content,
+                wire::Train train) {
+  if (train.pieces > 0) train.digest = tags.digest(content.first(train.bytes()));
+  const ContentHash tail = tags.hash(content.subspan(train.bytes()));
+  return {train.digest, tail, checksum_under(checksums, kind, tail, train)};
+}
+
 }  // namespace
 
 TagKeys::TagKeys(const crypto::Secret& secret)
@@ -29,6 +50,12 @@ wire::Tag TagKeys::mac(const ContentHash& hash, Bytes header, size_t covered_byt
   return load<wire::Tag>(mac_(input).data());
 }
 
+Seal SendingKeys::seal(Bytes frames, const wire::Train& train) const {
+  return seal_under(tags, checksums, wire::Content::kFrames, frames, train);
+}
+
+uint64_t SendingKeys::ticket(const wire::Piece& piece) const { return ticket_under(tickets, piece); }
+
 SessionTags::SessionTags(const SessionKeys& keys)
     : current_(keys.keys, 0),
       checksums_(crypto::derive(std::min(keys.keys.outgoing, keys.keys.incoming), "checksum")),
@@ -42,11 +69,12 @@ void SessionTags::renew(const SessionKeys& keys) {
 }
 
 void SessionTags::seal(Parcel& parcel) const {
-  if (parcel.train.pieces > 0)
-    parcel.train.digest = current_.outgoing.digest(parcel.body().first(parcel.train.bytes()));
-  parcel.renewal = current_.renewal;
-  parcel.tail = current_.outgoing.hash(parcel.body().subspan(parcel.train.bytes()));
-  parcel.checksum = checksum(parcel.content, parcel.tail, parcel.train);
+  choose_keys(parcel);
+  parcel.take(seal_under(current_.outgoing, checksums_, parcel.content, parcel.body(), parcel.train));
+}
+
+bool SessionTags::sends_under(const TagKeys& keys) const {
+  return keys.is_copy_of(current_.outgoing) || (other_ && keys.is_copy_of(other_->outgoing));
 }
 
 // A parcel lives for seconds, and a correct neighbour renews after minutes.
@@ -75,16 +103,13 @@ bool SessionTags::has_digest(Bytes content, const wire::Train& train) const {
 }
 
 uint32_t SessionTags::checksum(wire::Content kind, const ContentHash& tail, const wire::Train& train) const {
-  if (tail.bytes + train.bytes() == 0) return 0;
-  const std::array<uint64_t, 4> all{tail.value[0], tail.value[1], tail.bytes << 8 | static_cast<uint8_t>(kind),
-                                    load<uint64_t>(train.digest.data())};
-  return static_cast<uint32_t>(checksums_(bytes_of(all)));
+  return checksum_under(checksums_, kind, tail, train);
 }
 
-uint64_t SessionTags::ticket(const crypto::ShortMac& key, const wire::Piece& piece) {
-  const std::array<uint64_t, 2> all{piece.number,
-                                    piece.bytes.size() << 24 | piece.attempt << 16 | piece.index << 8 | piece.pieces};
-  return key(bytes_of(all).first(13)) & ((uint64_t{1} << 8 * wire::kTicketSize) - 1);
+uint64_t SessionTags::ticket(const wire::Piece& piece) const { return ticket_under(outgoing_tickets_, piece); }
+
+bool SessionTags::has_ticket(const wire::Piece& piece) const {
+  return ticket_under(incoming_tickets_, piece) == piece.ticket;
 }
 
 }  // namespace tallymesh::link

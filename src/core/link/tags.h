@@ -19,12 +19,23 @@ class TagKeys {
   wire::Tag tag(Bytes covered, const ContentHash& content) const;
   wire::Tag digest(Bytes pieces) const;
   void expect(size_t bytes) const { hash_.expect(bytes); }
+  bool is_copy_of(const TagKeys& other) const { return hash_.is_copy_of(other.hash_); }
 
  private:
   wire::Tag mac(const ContentHash& hash, Bytes header, size_t covered_bytes) const;
 
   crypto::UniversalHash hash_;
   crypto::WideMac mac_;
+};
+
+// A copy of all that it takes to send a new train.
+struct SendingKeys {
+  Seal seal(Bytes frames, const wire::Train& train) const;
+  uint64_t ticket(const wire::Piece& piece) const;
+
+  TagKeys tags;
+  crypto::ShortMac checksums;
+  crypto::ShortMac tickets;
 };
 
 // Through a renewal two sets of keys are valid, so that no datagram is lost to it. A parcel keeps the set that it was
@@ -41,11 +52,16 @@ class SessionTags {
   // Reads the parcel's content, whose train must be laid out, and fills in all that follows from it.
   void seal(Parcel& parcel) const;
   wire::Tag tag(Bytes covered, const Parcel& parcel) const;
-  uint64_t ticket(const wire::Piece& piece) const { return ticket(outgoing_tickets_, piece); }
+  uint64_t ticket(const wire::Piece& piece) const;
+  // In place of seal(), for a parcel that is sealed elsewhere.
+  void choose_keys(Parcel& parcel) const { parcel.renewal = current_.renewal; }
+  SendingKeys sending_keys() const { return {current_.outgoing, checksums_, outgoing_tickets_}; }
+  bool sends_under(const TagKeys& keys) const;
 
   // Empty if the tag is wrong.
   std::optional<ContentHash> check(const wire::SealedDatagram& sealed);
-  bool has_ticket(const wire::Piece& piece) const { return ticket(incoming_tickets_, piece) == piece.ticket; }
+  bool has_ticket(const wire::Piece& piece) const;
+  const TagKeys& incoming() const { return current_.incoming; }
   bool has_digest(Bytes content, const wire::Train& train) const;
 
   // Tells a parcel from another that a router sends under the same number, after it is resumed from a snapshot. Any
@@ -60,8 +76,6 @@ class SessionTags {
     TagKeys incoming;
     uint32_t renewal;
   };
-
-  static uint64_t ticket(const crypto::ShortMac& key, const wire::Piece& piece);
 
   Pair current_;
   // From the first handshake. Nothing is taken on their word.

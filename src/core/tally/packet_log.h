@@ -60,7 +60,9 @@ class PacketLog {
   };
 
   // `from` is the packet's predecessor on its route, or this router at the ingress.
-  Taken took(RouterId from, const wire::Packet& packet);
+  // `known` is what a copy of printer() has made of it, if anything.
+  Taken took(RouterId from, const wire::Packet& packet, const Prints* known = nullptr);
+  const Printer& printer() const { return printer_; }
   void lost(RouterId from, const wire::Packet& packet, Fate fate);
 
   // Of the packets with this stamp, or of those that equal this one.

@@ -33,6 +33,8 @@ std::optional<Receipt> read_receipt(Reader& reader, uint64_t expected) {
   return reader.ok() ? std::optional(std::move(receipt)) : std::nullopt;
 }
 
+Train read_train(Reader& reader) { return {reader.get<uint8_t>(), reader.get<uint16_t>(), reader.get<Tag>()}; }
+
 void put_receipt(Buffer& datagram, const Receipt& receipt) {
   put(datagram, static_cast<uint32_t>(receipt.next));
   datagram.push_back(static_cast<uint8_t>(std::min<int64_t>(receipt.held / 1ms, UINT8_MAX)));
@@ -69,7 +71,7 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
   }
   if ((flags & kContentMask) == kTail) {
     footer.content = Content::kFrames;
-    footer.train = {reader.get<uint8_t>(), reader.get<uint16_t>(), reader.get<Tag>()};
+    footer.train = read_train(reader);
     if (!is_possible(footer.train)) return std::nullopt;
   }
   if (flags & kCovered) footer.covered = widen(reader.get<uint32_t>(), expected.number);
@@ -80,6 +82,12 @@ std::optional<Footer> parse_footer(Bytes bytes, Expected expected) {
   if (reader.ok() && reader.rest().empty()) return footer;
   footer.receipt = read_receipt(reader, expected.receipt);
   return footer.receipt ? std::optional(std::move(footer)) : std::nullopt;
+}
+
+Train train_in(Bytes footer) {
+  if (footer.size() < kTrainInFooter + kTrainSize || (footer[0] & kContentMask) != kTail) return {};
+  Reader reader(footer.subspan(kTrainInFooter));
+  return read_train(reader);
 }
 
 void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const Footer& footer, size_t header_at) {

@@ -39,6 +39,7 @@ inline constexpr size_t kTagSize = 12;
 inline constexpr size_t kGapSize = 4;
 inline constexpr size_t kTimesSize = 16;
 inline constexpr size_t kTrainSize = 3 + kTagSize;
+inline constexpr size_t kTrainInFooter = 7;  // where it begins
 inline constexpr size_t kCoveredSize = 4;
 inline constexpr size_t kReceiptSize = 9;  // without its gaps
 // Of a datagram that is so full that it carries neither.
@@ -104,6 +105,8 @@ inline uint64_t widen(uint32_t low, uint64_t near) {
   return near + static_cast<int32_t>(low - static_cast<uint32_t>(near));
 }
 std::optional<Footer> parse_footer(Bytes bytes, Expected expected);
+// Only that part of it. No pieces unless it is a tail's.
+Train train_in(Bytes footer);
 
 // Fills in the kHeaderSize bytes of `datagram` at `header_at`, and appends the footer and its size.
 void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const Footer& footer, size_t header_at = 0);

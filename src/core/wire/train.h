@@ -41,6 +41,11 @@ constexpr Train train_for(size_t content_bytes, size_t datagram_bytes) {
   return {static_cast<uint8_t>(pieces), static_cast<uint16_t>((content_bytes + kTailExtra + pieces) / (pieces + 1))};
 }
 
+// With the shortest footer.
+constexpr size_t bytes_on_wire(size_t content_bytes, const Train& train) {
+  return content_bytes + kDatagramOverhead + kUnderlayOverhead + train.pieces * (kPieceOverhead + kUnderlayOverhead);
+}
+
 constexpr bool is_possible(const Train& train) {
   return train.bytes() > 0 && train.pieces < kTrainDatagrams && train.bytes() < kTrainBytes;
 }
@@ -57,6 +62,12 @@ struct Piece {
   // The number is widened to the value nearest to the expected one.
   static std::optional<Piece> parse(Bytes datagram, uint64_t expected);
 };
+
+using Datagrams = std::span<const Bytes>;
+
+// All pieces of one train in order and a sealed datagram of their sender, if that is how these begin. Else the first
+// datagram alone.
+Datagrams first_train(Datagrams datagrams);
 
 // Fills in both ends of `datagram`, which has the piece's bytes between them.
 void finish_piece(std::span<uint8_t> datagram, RouterId sender, const Piece& piece);

@@ -1,0 +1,34 @@
+// How the forwarder leaves work to a host's threads, and takes their results: see router/prework.h.
+#include "forward/forwarder.h"
+
+namespace tallymesh::forward {
+
+void Forwarder::stamp_into(PacketWork* work) {
+  flush();
+  stamping_into_ = work;
+  if (work) work->learn(self_, auditor_.log.printer());
+}
+
+void Forwarder::begin(PacketWork& work) {
+  work_ = &work;
+  work.learn(self_, auditor_.log.printer());
+  for (const PacketWork::Stamped& one : work.encrypted()) {
+    const wire::Packet packet = wire::Packet::parse(one.frame).value();
+    launch(packet, {.route = filter_.hash_of(packet.stamp.route)}, &one.prints);
+  }
+  work.forget_encrypted();
+}
+
+// The payload is valid until the next call at least, and means nothing if the packet is forged.
+std::pair<wire::Sealed, Bytes> Forwarder::open(const wire::PairKey& key, const wire::Packet& packet,
+                                               const Place& place) {
+  if (const PacketWork::Arrival* known = place.known) {
+    const crypto::Gcm& cipher = key.cipher_for(packet.stamp, context_.self.boot);
+    if (known->cipher && known->cipher->is_copy_of(cipher)) return {known->sealed, known->payload};
+    work_->learn(packet.stamp.route.ingress(), cipher);
+  }
+  const wire::Sealed sealed = key.open(packet, opened_, context_.self.boot);
+  return {sealed, opened_};
+}
+
+}  // namespace tallymesh::forward
