@@ -17,6 +17,9 @@ constexpr auto kSearchTimeForEachLink = 10ns;
 // A flooded router stops reading after this much work, so that it gets to poll.
 constexpr Duration kLongestRead = kPollPeriod / 2;
 
+// A node that is still changing would be copied again after each sharing.
+constexpr Duration kSharingPeriod = 200ms;
+
 Duration search_time(const scenario::Topology& topology) {
   return std::chrono::ceil<Duration>(kSearchTimeForEachRouter * topology.size() +
                                      kSearchTimeForEachLink * topology.links().size());
@@ -72,6 +75,8 @@ void Machine::run() {
   }
   serve_customers(router_.get());
   router_->poll(now);
+  if (world_.roster && (now_ + world_.tick * number(id_)) % kSharingPeriod < world_.tick)
+    router_->share_map(std::ref(world_.maps));
   free_at_ = time_in_tick();
   work_before_.reset();
   earlier_.signatures += crypto::work().signatures - before.signatures;

@@ -6,11 +6,13 @@
 #include "sim/disk.h"
 #include "sim/intruder.h"
 #include "sim/network.h"
+#include "sim/shared_maps.h"
 #include "sim/simulation.h"
 
 namespace tallymesh::sim {
 
-// What all machines share. They change only their own part of the network, and the rest changes only between ticks.
+// What all machines share. They change only their own part of the network, and `maps`. The rest changes only between
+// ticks.
 struct Surroundings {
   const scenario::Plan& plan;
   const Options& options;
@@ -19,6 +21,7 @@ struct Surroundings {
   std::vector<uint32_t> generations;  // of each router's key
   std::optional<Duration> start;      // the scenario's second 0, once routing has converged
   std::shared_ptr<const wire::Roster> roster;
+  SharedMaps maps{plan.topology().size()};
 };
 
 class Machine final : private Host {

@@ -96,6 +96,7 @@ class Simulation::World {
   void step() {
     workers_.for_each(machines_.size(), [&](size_t i) { busiest_first_[i]->step(now_); });
     now_ += tick_;
+    if (surroundings_.roster && now_ % 100ms < tick_) surroundings_.maps.sweep(workers_);
     if (now_ % 1s >= tick_) return;
     // The longest jobs are begun first, so that no thread is left working alone at the end of a tick.
     std::ranges::sort(busiest_first_, std::greater(), &Machine::time_spent);

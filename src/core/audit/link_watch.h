@@ -25,7 +25,7 @@ class LinkWatch {
   bool was_cut_off(const routing::Topology& topology) {
     if (lost_.empty() || clock_.now() < first_lost_ + limits::kDeathKnown) return false;
     const auto has_failed = [&](RouterId a, RouterId b) {
-      return topology.edge(a, b)->failed >= first_lost_ - limits::kDeathKnown;
+      return topology.failed_at(a, b) >= first_lost_ - limits::kDeathKnown;
     };
     return is_in_smaller_island(topology, std::exchange(lost_, {}), has_failed);
   }

@@ -48,8 +48,7 @@ std::vector<link::Island> islands_of(const Topology& topology, std::span<const R
 
 uint32_t bystanders_in(const Topology& topology, const Route& segment, Instant since) {
   const auto has_failed = [&](RouterId a, RouterId b) {
-    const Edge* link = topology.edge(a, b);
-    return !link || !link->up || link->failed >= since;
+    return !topology.is_up(a, b) || topology.failed_at(a, b) >= since;
   };
   const std::vector<link::Island> islands = islands_of(topology, segment, has_failed);
   uint32_t bystanders = (1U << segment.size()) - 1;
