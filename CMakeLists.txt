@@ -22,7 +22,7 @@ tallymesh_library(src/core/forward tallymesh_steer)
 tallymesh_library(src/core/router tallymesh_forward absl::strings)
 
 # Keys, certificates, configuration files and the control socket's client.
-tallymesh_library(src/operator tallymesh_router yaml-cpp nlohmann_json::nlohmann_json absl::strings)
+tallymesh_library(src/operator tallymesh_router yaml-cpp nlohmann_json::nlohmann_json absl::strings OpenSSL::SSL)
 
 # One real router.
 tallymesh_library(src/daemon tallymesh_operator SQLite::SQLite3 spdlog::spdlog PkgConfig::prometheus PkgConfig::mnl

@@ -7,7 +7,7 @@ install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME tallymesh.conf)
 install(FILES logrotate DESTINATION /etc/logrotate.d RENAME tallymesh)
 install(DIRECTORY DESTINATION /etc/tallymesh)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME tally)
-install(FILES alerts.yaml DESTINATION share/tallymesh)
+install(FILES alerts.yaml dashboard.json DESTINATION share/tallymesh)
 
 set(docs share/doc/tallymesh)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${docs} FILES_MATCHING PATTERN *.md)

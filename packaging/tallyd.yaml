@@ -27,6 +27,9 @@ tun: tally0                  # restart
 # Prefixes that tallyd routes into that device. Leave it out to manage the kernel's routes yourself.
 routes: [10.0.0.0/8, "2001:db8::/32"]
 
+# Also route the prefixes of every router that comes into reach. `tally keygen` sets it if the mesh file has no `routes`.
+learn_routes: false
+
 # The devices that carry links, and no customers: tallyd's firewall lets nothing from the mesh out by them. Left out,
 # they are those whose subnet holds a neighbour. It is needed if one is behind a gateway, or on a device without ARP.
 # Write [] if customers are reached by the same device as a neighbour.
@@ -41,6 +44,11 @@ observe_only: false
 
 # Serve Prometheus's /metrics here. Off if left out. There is no authentication, so choose a management address.
 metrics: 127.0.0.1:9475      # restart
+
+# Answer the questions of `tally` on other hosts here, over TLS, and take no orders. Off if left out.
+noc: 127.0.0.1:7477
+# Who may ask: for each such host a label, and what `tally key new` printed there.
+noc_keys: {}
 
 # The ledger. Its disk must honour fsync. Left out, these four lie beside this file.
 state_dir: /var/lib/tallymesh                 # restart

@@ -33,6 +33,7 @@ void add_resume_command(CLI::App& app, int& status);
 void add_web_commands(CLI::App& app, int& status);
 void add_topology_commands(CLI::App& app, int& status);
 void add_completion_commands(CLI::App& app, int& status);
+void add_key_commands(CLI::App& app, int& status);
 void add_keygen_commands(CLI::App& app, int& status);
 
 }  // namespace tallymesh::cli

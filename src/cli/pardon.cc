@@ -25,6 +25,7 @@ using incident::Story;
 struct PardonRequest {
   std::string router;
   std::string keys;
+  std::string new_key;
   std::string file;
   incident::Names uphold;
   incident::Names lift;
@@ -248,7 +249,7 @@ void pardon_deployed(const PardonRequest& request, incident::Mesh mesh, const in
     }
     ruling.upheld[name] = generation_blamed(story, name, mesh, accounts);
   }
-  const Replacement replacement = replace_key(request.keys, request.router, ruling);
+  const Replacement replacement = replace_key(request.keys, request.router, ruling, request.new_key);
   submit(replacement.pardon, replacement.pardon_file, request.lift, mesh, accounts, shown);
   if (!names.empty()) print_line("It upholds the conviction of " + incident::in_words(names) + ".");
   print_line(fmt::format("It rejoins with its new key: copy the files in {} to it, and restart tallyd there.",
@@ -337,6 +338,9 @@ void add_pardon_commands(CLI::App& app, int& /*status*/) {
   command->add_option("--keys", request->keys, "The folder that `tally keygen` wrote; a lab needs none")
       ->type_name("DIR")
       ->envname("TALLY_KEYS");
+  command->add_option("--new-key", request->new_key, "The public half of a key that the router has made itself")
+      ->type_name("KEY")
+      ->needs(router);
   command->add_option("--file", request->file, "Hand over a pardon that was signed elsewhere")
       ->type_name("FILE")
       ->excludes(router);

@@ -33,16 +33,30 @@ std::vector<fs::path> socket_paths(const std::vector<std::string>& given) {
   return {kInstalledSocket};
 }
 
+incident::Mesh as_noc(const fs::path& mesh_file, const std::string& given_key, const fs::path& keys) {
+  const fs::path key = given_key.empty() ? mesh_file.parent_path() / "noc.key" : fs::path(given_key);
+  if (fs::exists(mesh_file) && !fs::exists(key))
+    throw BadInput(key, "this host's key is missing; make one with `tally key new`, or say where it is with --noc-key");
+  return incident::Mesh::of_mesh_file(mesh_file, key, keys);
+}
+
 }  // namespace
+
+fs::path Target::noc_mesh_file() const {
+  if (!mesh_file.empty()) return mesh_file;
+  return lab.empty() && sockets.empty() && environment("TALLY_SOCKET").empty() ? environment("TALLY_MESH") : "";
+}
 
 // Options come before the environment, and a real router before a lab that someone left up.
 fs::path Target::lab_folder() const {
   if (!lab.empty() || !sockets.empty()) return lab;
-  if (!environment("TALLY_SOCKET").empty()) return {};
+  if (!environment("TALLY_SOCKET").empty() || !noc_mesh_file().empty()) return {};
   if (!environment("TALLY_LAB").empty()) return environment("TALLY_LAB");
   if (tallyd_is_installed()) return {};
   if (fs::exists(fs::path(lab::kDefaultLabFolder) / "routers")) return lab::kDefaultLabFolder;
-  throw BadInput("found no router to ask; start tallyd or `tally lab up`, or say where with --socket or --lab");
+  throw BadInput(
+      "found no router to ask; start tallyd or `tally lab up`, or say where with --socket or --lab, or from a NOC with "
+      "--mesh");
 }
 
 incident::Mesh Target::whole_mesh(const fs::path& keys) const {
@@ -51,10 +65,14 @@ incident::Mesh Target::whole_mesh(const fs::path& keys) const {
     throw Unreachable(
         fmt::format("the lab in {0} has ended; `tally explain --run {0}` reads its records", folder.string()));
   }
-  auto mesh = folder.empty() ? incident::Mesh::of_sockets(socket_paths(sockets), keys) : incident::Mesh::of_lab(folder);
+  auto mesh = !noc_mesh_file().empty() ? as_noc(noc_mesh_file(), noc_key, keys)
+              : folder.empty()         ? incident::Mesh::of_sockets(socket_paths(sockets), keys)
+                                       : incident::Mesh::of_lab(folder);
   for (const std::string& clash : mesh.clashes()) print_warning(clash);
   for (const std::string& impostor : mesh.impostors()) print_warning(impostor);
   if (!lab.empty()) mesh.options = " --lab " + lab;
+  if (!mesh_file.empty()) mesh.options = " --mesh " + mesh_file;
+  if (!noc_mesh_file().empty() && !noc_key.empty()) mesh.options += " --noc-key " + noc_key;
   for (const std::string& socket : sockets) mesh.options += " --socket " + socket;
   return mesh;
 }
@@ -71,6 +89,13 @@ std::shared_ptr<Target> add_target(CLI::App& command) {
       ->type_name("PATH")
       ->allow_extra_args(false)
       ->excludes(lab);
+  command.add_option("--mesh", target->mesh_file, "Ask the routers of this mesh file over the network [$TALLY_MESH]")
+      ->type_name("FILE")
+      ->excludes("--lab", "--socket");
+  command
+      .add_option("--noc-key", target->noc_key, "This host's private key, for --mesh [noc.key beside the mesh file]")
+      ->type_name("FILE")
+      ->envname("TALLY_NOC_KEY");
   return target;
 }
 

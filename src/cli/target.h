@@ -1,4 +1,4 @@
-// Which routers a command talks to: a lab, some sockets, or with nothing said, whatever is running on this machine.
+// Which routers a command talks to: a lab, some sockets, those of a mesh file, or whatever runs on this machine.
 #pragma once
 
 #include <CLI/CLI.hpp>
@@ -12,8 +12,12 @@ struct Target {
   std::string lab;
   std::string router;
   std::vector<std::string> sockets;
+  std::string mesh_file;
+  std::string noc_key;
   bool json = false;
 
+  // Empty unless the routers are asked as by a NOC.
+  std::filesystem::path noc_mesh_file() const;
   // Empty unless the routers are a lab's. Throws BadInput if there is nothing to talk to.
   std::filesystem::path lab_folder() const;
   // `keys` is a folder with the operator's key, if the command was given one.
@@ -22,7 +26,7 @@ struct Target {
   incident::Mesh mesh() const;
 };
 
-// Adds --lab and --socket.
+// Adds --lab, --socket, --mesh and --noc-key.
 std::shared_ptr<Target> add_target(CLI::App& command);
 // Adds --router and --json as well.
 std::shared_ptr<Target> add_question_target(CLI::App& command);

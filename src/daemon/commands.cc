@@ -41,12 +41,17 @@ Buffer empty_udp_packet(const wire::Address& source, const wire::Address& destin
   return packet;
 }
 
-Json status(const CommandTarget& target, const Json& request) {
-  const bool full = request.value("full", false);
-  Json reply = to_json(target.router.status(full ? Router::Detail::kFull : Router::Detail::kBrief));
-  reply["process"] = to_json(target.process());
-  return reply;
+// Turning a large status into JSON takes longer than gathering it, and needs nothing of the router.
+std::function<Json()> gather_status(const CommandTarget& target, const Json& request) {
+  const auto detail = request.value("full", false) ? Router::Detail::kFull : Router::Detail::kBrief;
+  return [status = target.router.status(detail), process = target.process()] {
+    Json reply = to_json(status);
+    reply["process"] = to_json(process);
+    return reply;
+  };
 }
+
+Json status(const CommandTarget& target, const Json& request) { return gather_status(target, request)(); }
 
 Json events(const CommandTarget& target, const Json& request) {
   return target.events.since(request.value("since", uint64_t{0}));
@@ -162,6 +167,10 @@ constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&
     {"certificates", certificates},
     {"declarations", declarations}};
 
+// All that a NOC may ask. A muster and a roll call change nothing either, but they make work for the whole mesh.
+constexpr std::string_view kQuestions[] = {"status",        "events",     "route_of", "evidence",     "credentials",
+                                           "advertisement", "prove_name", "canvass",  "certificates", "declarations"};
+
 }  // namespace
 
 Json run_command(const CommandTarget& target, const Json& request) {
@@ -172,6 +181,14 @@ Json run_command(const CommandTarget& target, const Json& request) {
     names.push_back(name);
   }
   throw BadInput("unknown command '" + wanted + "'; " + suggest(wanted, names));
+}
+
+std::function<Json()> answer_question(const CommandTarget& target, const Json& request) {
+  const std::string wanted = request.at("command");
+  if (std::ranges::count(kQuestions, wanted) == 0)
+    throw BadInput("the NOC's listener is read-only; '" + wanted + "' needs the router's own control socket");
+  if (wanted == "status") return gather_status(target, request);
+  return [answer = std::make_shared<Json>(run_command(target, request))] { return std::move(*answer); };
 }
 
 }  // namespace tallymesh

@@ -18,4 +18,7 @@ struct CommandTarget {
 // All but `reload`, whose answer must wait. A refusal is thrown.
 Json run_command(const CommandTarget& target, const Json& request);
 
+// The same for a NOC, which is refused all but questions. The function that is returned runs once, on any thread.
+std::function<Json()> answer_question(const CommandTarget& target, const Json& request);
+
 }  // namespace tallymesh

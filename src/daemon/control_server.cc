@@ -20,10 +20,8 @@ constexpr std::chrono::milliseconds kPauseAfterError{100};
 void answer(const ControlServer::Handler& handler, const std::string& text, const ControlServer::Reply& reply) {
   try {
     handler(Json::parse(text), reply);
-  } catch (const Json::exception& error) {
-    reply({{"error", std::string("the request is malformed: ") + error.what()}});
   } catch (const std::exception& error) {
-    reply({{"error", error.what()}});
+    reply(refusal_for(error));
   }
 }
 
@@ -53,6 +51,11 @@ class Session : public std::enable_shared_from_this<Session> {
 };
 
 }  // namespace
+
+Json refusal_for(const std::exception& error) {
+  const std::string lead = dynamic_cast<const Json::exception*>(&error) ? "the request is malformed: " : "";
+  return {{"error", lead + error.what()}};
+}
 
 // A killed daemon leaves its socket behind, with no one listening.
 bool ControlServer::is_in_use(const fs::path& path) {

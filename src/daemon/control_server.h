@@ -11,6 +11,9 @@
 
 namespace tallymesh {
 
+// The reply to a request whose handler has thrown this.
+Json refusal_for(const std::exception& error);
+
 class ControlServer {
  public:
   // The handler replies once, now or later, or throws: an exception's text becomes the refusal.

@@ -18,8 +18,10 @@
 #include "daemon/egress_drop.h"
 #include "daemon/firewall_gate.h"
 #include "daemon/host_guard.h"
+#include "daemon/learned_routes.h"
 #include "daemon/metrics.h"
 #include "daemon/neighbors.h"
+#include "daemon/noc_server.h"
 #include "daemon/reloader.h"
 #include "daemon/restore_watch.h"
 #include "daemon/route_follower.h"
@@ -109,6 +111,8 @@ class Daemon::Loop final : private Host {
   std::string refusal_of(const DaemonConfig& next) const;
   void apply(const DaemonConfig& next);
   void listen_on(const Endpoint& listen);
+  void serve_noc();
+  CommandTarget command_target();
   ProcessStatus process() const;
   std::optional<Snapshot> snapshot_from_another_thread();
 
@@ -129,6 +133,7 @@ class Daemon::Loop final : private Host {
   std::optional<Tun> tun_;
   Buffer tun_memory_;
   Segmenter segmenter_;
+  std::optional<LearnedRoutes> learned_;
   std::optional<HostGuard> guard_;
   FirewallGate gate_{[this] { return guard_->is_firewall_in_force(); }, [this](Bytes packet) { give_to_host(packet); }};
   std::optional<Departures> departures_;
@@ -178,6 +183,7 @@ class Daemon::Loop final : private Host {
   Instant last_read_{};
   std::exception_ptr tun_fault_;
   Crew crew_{[this](size_t thread) { return carry(*batches_[thread]); }};
+  std::optional<NocServer> noc_;
 };
 
 }  // namespace tallymesh

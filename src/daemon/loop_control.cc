@@ -17,8 +17,25 @@ void Daemon::Loop::on_command(const Json& request, const ControlServer::Reply& r
   notice_pause();
   if (const auto taken = wrapper_.on_command(daemon_, request)) return reply(*taken);
   if (request.at("command") == "reload") return reload(reply);
-  const Json answer = run_command({*router_, *events_, [this] { return process(); }}, request);
+  const Json answer = run_command(command_target(), request);
   request.at("command") == "pardon" ? reply_when_stored(reply) : reply(answer);
+}
+
+CommandTarget Daemon::Loop::command_target() {
+  return {*router_, *events_, [this] { return process(); }};
+}
+
+// A port that is taken must not keep the router from forwarding. Each reload tries it again.
+void Daemon::Loop::serve_noc() try {
+  NocServer::Terms terms{config_.router.certificate, config_.noc_keys};
+  if (noc_) return noc_->set_terms(std::move(terms));
+  if (!config_.noc) return;
+  noc_.emplace(io_, *config_.noc, config_.router.key_seed, std::move(terms), [this](const Json& request) {
+    notice_pause();
+    return answer_question(command_target(), request);
+  });
+} catch (const std::runtime_error& error) {
+  log(alarm(error.what()));
 }
 
 void Daemon::Loop::reload(const ControlServer::Reply& reply) {
@@ -52,10 +69,13 @@ void Daemon::Loop::apply(const DaemonConfig& next) {
   if (next.listen != old.listen) listen_on(next.listen);
   if (next.neighbors != old.neighbors) socket_.close_senders();
   if (departures_) departures_.emplace();
+  if (learned_) learned_->on_reload();
   neighbors_ = Neighbors(config_);
   if (guard_) guard_->reconfigure(config_);
   events_->send_unsaved_evidence_to(config_.evidence_dir);
   set_log_level(config_.log_level);
+  if (next.noc != old.noc) noc_.reset();
+  serve_noc();
 }
 
 void Daemon::Loop::listen_on(const Endpoint& listen) {

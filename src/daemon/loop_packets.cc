@@ -26,6 +26,7 @@ Instant Daemon::Loop::turn() {
   const Instant wanted = wrapper_.after_poll(daemon_);
   flush();
   if (underlay_) underlay_->poll(now_, [this] { return router_->status(Router::Detail::kNeighbors); });
+  if (learned_) learned_->poll(now_, config_, *router_);
   save_new_evidence();
   watchdog_.on_turn(now_);
   if (!socket_empty || !is_tun_empty_) return now_;

@@ -5,7 +5,6 @@
 #include <asio/post.hpp>
 #include <asio/read_until.hpp>
 #include <asio/write.hpp>
-#include <map>
 
 namespace tallymesh {
 namespace {
@@ -13,7 +12,6 @@ namespace {
 using Tcp = asio::ip::tcp;
 
 constexpr size_t kLongestHttpRequest = 8 << 10;
-constexpr auto kPauseAfterAcceptError = 100ms;  // out of descriptors
 
 }  // namespace
 
@@ -23,20 +21,9 @@ struct ScrapeServer::Connection {
   std::string text;  // the request, and then the answer
 };
 
-ScrapeServer::ScrapeServer(const Endpoint& listen, Source source) : source_(std::move(source)) {
-  try {
-    const Tcp::endpoint endpoint(asio::ip::make_address(to_text(listen.address)), listen.port);
-    acceptor_ = Tcp::acceptor(thread_, endpoint.protocol());
-    acceptor_.set_option(Tcp::acceptor::reuse_address(true));
-    const int on = 1;  // a management address that comes late must not keep the router from forwarding
-    ::setsockopt(acceptor_.native_handle(), IPPROTO_IP, IP_FREEBIND, &on, sizeof on);
-    acceptor_.bind(endpoint);
-    acceptor_.listen();
-    acceptor_.non_blocking(true);
-  } catch (const std::system_error& error) {
-    throw std::runtime_error(fmt::format("cannot serve metrics on {}: {}", listen.text(), error.code().message()));
-  }
-  asio::post(thread_, [this] { accept(); });
+ScrapeServer::ScrapeServer(const Endpoint& listen, Source source)
+    : source_(std::move(source)), listener_(thread_, listen, "metrics") {
+  listener_.start(std::bind_front(&ScrapeServer::admit, this));
 }
 
 ScrapeServer::~ScrapeServer() {
@@ -44,32 +31,9 @@ ScrapeServer::~ScrapeServer() {
   thread_.join();
 }
 
-// Takes those that came during the last look together, or each would have to wait for a look of its own.
-void ScrapeServer::accept() {
-  acceptor_.async_accept([this](std::error_code error, Tcp::socket socket) {
-    pause_.expires_after(error ? kPauseAfterAcceptError : 0ms);
-    pause_.async_wait([this](std::error_code) { accept(); });
-    if (!error) admit(std::move(socket));
-    for (size_t taken = 1; !error && taken < kMostConnections / 2; ++taken) {
-      Tcp::socket next = acceptor_.accept(error);
-      if (!error) admit(std::move(next));
-    }
-  });
-}
-
-void ScrapeServer::admit(Tcp::socket socket) {
-  std::error_code error;
-  const Tcp::endpoint peer = socket.remote_endpoint(error);
-  if (error) return;
-  if (open_.size() == kMostConnections) make_room();
-  read(open_.emplace_back(std::make_shared<Connection>(Connection{std::move(socket), peer.address()})));
-}
-
-void ScrapeServer::make_room() {
-  std::map<asio::ip::address, size_t> held;
-  for (const Shared& connection : open_) ++held[connection->peer];
-  const Shared oldest = std::ranges::max(open_, {}, [&](const Shared& connection) { return held[connection->peer]; });
-  close(oldest);
+void ScrapeServer::admit(Tcp::socket socket, const asio::ip::address& peer) {
+  if (open_.size() == kMostConnections) close(oldest_of_greediest(open_));
+  read(open_.emplace_back(std::make_shared<Connection>(Connection{std::move(socket), peer})));
 }
 
 void ScrapeServer::read(const Shared& connection) {

@@ -1,19 +1,15 @@
-// As much HTTP as Prometheus needs. Anyone who reaches the port may connect and say nothing, so no connection holds a
-// thread, and whoever has the most loses the oldest when there are too many.
+// As much HTTP as Prometheus needs.
 #pragma once
 
-#include <asio/ip/tcp.hpp>
-#include <asio/steady_timer.hpp>
-#include <asio/thread_pool.hpp>
 #include <list>
 
-#include "operator/endpoint.h"
+#include "daemon/tcp_listener.h"
 
 namespace tallymesh {
 
 class ScrapeServer {
  public:
-  static constexpr size_t kMostConnections = 128;
+  static constexpr size_t kMostConnections = TcpListener::kMostConnections;
 
   // Gives the text of /metrics, on the server's own thread. One call serves all requests that came before it.
   using Source = std::function<std::string()>;
@@ -21,15 +17,13 @@ class ScrapeServer {
   ScrapeServer(const Endpoint& listen, Source source);
   ~ScrapeServer();
 
-  uint16_t port() const { return acceptor_.local_endpoint().port(); }
+  uint16_t port() const { return listener_.port(); }
 
  private:
   struct Connection;
   using Shared = std::shared_ptr<Connection>;
 
-  void accept();
-  void admit(asio::ip::tcp::socket socket);
-  void make_room();
+  void admit(asio::ip::tcp::socket socket, const asio::ip::address& peer);
   void read(const Shared& connection);
   void answer_waiting();
   void reply(const Shared& connection, std::string_view status, std::string_view body);
@@ -37,8 +31,7 @@ class ScrapeServer {
 
   Source source_;
   asio::thread_pool thread_{1};
-  asio::ip::tcp::acceptor acceptor_{thread_};
-  asio::steady_timer pause_{thread_};
+  TcpListener listener_;
   std::list<Shared> open_;  // the oldest first
   std::vector<Shared> waiting_;
 };

@@ -47,6 +47,8 @@ void require_ports(const DaemonConfig& config) {
   if (ControlServer::is_in_use(config.control_socket)) return;  // this router has them
   const UdpSocket links(config.listen, config.router.largest_datagram(), /*offloads=*/false);
   if (config.metrics) const ScrapeServer metrics(*config.metrics, [] { return ""; });
+  asio::thread_pool idle(0);
+  if (config.noc) const TcpListener noc(idle, *config.noc, "the NOC");
 }
 
 void require_device(const DaemonConfig& config) {

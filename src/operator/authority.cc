@@ -20,7 +20,7 @@ void set_keys(pb::Certificate& certificate, const crypto::PublicKeys& keys) {
 
 }  // namespace
 
-pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::SecretKey& operator_key) {
+pb::Certificate certificate_of(const CertificateTerms& terms) {
   pb::Certificate certificate;
   certificate.set_id(number(terms.id));
   certificate.set_name(terms.name);
@@ -37,7 +37,11 @@ pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::Secret
   certificate.set_mesh_size(terms.mesh_size);
   certificate.set_founded(terms.founded);
   certificate.set_next_id(terms.next_id);
-  return wire::certify(certificate, operator_key);
+  return certificate;
+}
+
+pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::SecretKey& operator_key) {
+  return wire::certify(certificate_of(terms), operator_key);
 }
 
 pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKeys& keys,

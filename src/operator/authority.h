@@ -36,6 +36,8 @@ struct CertificateTerms {
   uint32_t next_id = 0;
 };
 
+// Without its identity, which is signed too.
+pb::Certificate certificate_of(const CertificateTerms& terms);
 pb::Signed issue_certificate(const CertificateTerms& terms, const crypto::SecretKey& operator_key);
 
 // The same certificate for a new key, with the next generation and serial.

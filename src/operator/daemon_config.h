@@ -22,6 +22,9 @@ struct DaemonConfig {
 
   std::string tun;                   // the device's name; empty for a router without customers of its own
   std::vector<wire::Prefix> routes;  // what the kernel is told to send into that device
+  // Also routes the prefixes of every router in reach, so that a new edge changes 3 hosts and not every other edge. Off
+  // where `routes` are the operator's own choice; else `tally keygen` turns it on. See journal/operator-keys.md.
+  bool learn_routes = false;
   // Where nothing that leaves the mesh may go. Left out: the devices whose subnet holds a neighbour.
   std::optional<std::vector<std::string>> underlay_devices;
 
@@ -35,6 +38,10 @@ struct DaemonConfig {
   // Serves Prometheus, which the packaged alerts need; neither gain nor cost was measured. Off, because it has no
   // authentication. Turn it on wherever there is a management address. See journal/bugs/metrics-blocked.md.
   std::optional<Endpoint> metrics;
+  // Lets `tally` and the page ask from other hosts, without ssh. Off, because it is one more port that strangers can
+  // reach. Turn it on where there is a NOC. See journal/noc.md.
+  std::optional<Endpoint> noc;
+  std::map<std::string, crypto::PublicKeys> noc_keys;  // who may ask there, by a name that is only a label
   // Zero: answer every batch of input at once. Else wake only this often, which costs delay and saves CPU: at 1 ms a
   // transit packet took 5 to 6 µs in place of 12 to 15, and a ping over three routers 3 to 7 ms in place of under 1.
   // Off, because a real router has a core of its own. Turn it on where routers share one. See journal/daemon.md.
@@ -63,17 +70,18 @@ void resolve_paths(const std::filesystem::path& folder, DaemonConfig& config);
 DaemonConfig read_daemon_config(const std::filesystem::path& file);
 
 // Writes tallyd.yaml, operator.pub, router.key and router.cert into `folder`, and returns the path of the first.
-std::filesystem::path write_daemon_config(const std::filesystem::path& folder, const DaemonConfig& config,
-                                          bool durable = false);
+std::filesystem::path write_daemon_config(const std::filesystem::path& folder, const DaemonConfig& config);
 
 // The text of tallyd.yaml alone.
 std::string daemon_config_text(const DaemonConfig& config);
+inline constexpr std::string_view kRoutesLead = "\nroutes: [";  // in that text
 
 // Pieces that the mesh file shares with this one.
 Endpoint read_endpoint(const Yaml& value);
 void refuse_link_local(const Yaml& value);
 void require_reachable(const Endpoint& neighbor, const Yaml& source);
 std::vector<wire::Prefix> read_prefixes(const Yaml& list);
+crypto::PublicKeys read_public_half(const Yaml& value);
 void read_settings(const Yaml& mapping, DaemonConfig& config);
 extern const std::vector<std::string_view> kSettingKeys;
 

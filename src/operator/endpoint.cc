@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <arpa/inet.h>
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -36,9 +37,10 @@ bool is_unicast(const wire::Address& address) {
 }
 
 std::string to_text(const wire::Address& address) {
+  if (wire::is_ipv4(address))  // several times as fast as inet_ntop
+    return fmt::format(FMT_COMPILE("{}.{}.{}.{}"), +address[12], +address[13], +address[14], +address[15]);
   std::array<char, INET6_ADDRSTRLEN> text;
-  return wire::is_ipv4(address) ? ::inet_ntop(AF_INET, &address[kMappedBytes], text.data(), text.size())
-                                : ::inet_ntop(AF_INET6, address.data(), text.data(), text.size());
+  return ::inet_ntop(AF_INET6, address.data(), text.data(), text.size());
 }
 
 std::string to_text(const wire::Prefix& prefix) {

@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <sodium.h>
 
 #include <algorithm>
@@ -14,10 +16,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-crypto::Secret read_key(const fs::path& file) {
-  const auto bytes = from_hex(read_file(file));
+crypto::Secret parse_key(std::string_view text, const fs::path& file, int line) {
+  const auto bytes = from_hex(text);
   if (!bytes || bytes->size() != sizeof(crypto::Secret)) {
-    throw BadInput(file, 1, "a key is 64 hex digits; copy the file again from where `tally keygen` wrote it");
+    throw BadInput(file, line, "a key is 64 hex digits; copy the file again from where `tally keygen` wrote it");
   }
   return load<crypto::Secret>(as_bytes(*bytes).data());
 }
@@ -30,22 +32,59 @@ crypto::Secret fresh_secret() {
   return secret;
 }
 
-crypto::PublicKey read_public_key(const fs::path& file) { return read_key(file); }
+wire::OperatorKey read_public_key(const fs::path& file) {
+  const std::string text = read_file(file);
+  const std::vector<absl::string_view> lines = absl::StrSplit(absl::StripAsciiWhitespace(text), '\n');
+  crypto::PublicKey current{};
+  std::vector<crypto::PublicKey> retired;
+  wire::SignatureIds kept;
+  for (int number = 0; absl::string_view line : lines) {
+    const auto rest = [&] { return parse_key({line.data(), line.size()}, file, number); };
+    if (++number == 1) {
+      current = rest();
+    } else if (absl::ConsumePrefix(&line, "retired ")) {
+      retired.push_back(rest());
+    } else if (absl::ConsumePrefix(&line, "kept ")) {
+      kept.insert(kept.end(), rest());
+    } else {
+      throw BadInput(file, number, "only 'retired' and 'kept' may follow the key; copy the file again");
+    }
+  }
+  return {current, std::move(retired), std::move(kept)};
+}
 
-void write_public_key(const fs::path& file, const crypto::PublicKey& key, bool durable) {
-  write_file(file, to_hex(key) + "\n", {.durable = durable});
+std::string public_key_text(const wire::OperatorKey& key) {
+  std::string text = to_hex(key.current()) + "\n";
+  for (const crypto::PublicKey& retired : key.retired()) text += "retired " + to_hex(retired) + "\n";
+  for (const crypto::Digest& id : key.kept()) text += "kept " + to_hex(id) + "\n";
+  return text;
+}
+
+void write_public_key(const fs::path& file, const wire::OperatorKey& key, bool durable) {
+  write_file(file, public_key_text(key), {.durable = durable});
+}
+
+std::string public_half_text(const crypto::PublicKeys& keys) { return to_hex(keys.signing) + to_hex(keys.exchange); }
+
+std::optional<crypto::PublicKeys> parse_public_half(std::string_view text) {
+  const auto bytes = from_hex(text);
+  if (!bytes || bytes->size() != sizeof(crypto::PublicKeys)) return std::nullopt;
+  const auto keys = load<crypto::PublicKeys>(as_bytes(*bytes).data());
+  return crypto_core_ed25519_is_valid_point(keys.signing.data()) == 1 ? std::optional(keys) : std::nullopt;
 }
 
 crypto::Secret read_private_key(const fs::path& file) {
-  const crypto::Secret seed = read_key(file);
+  const crypto::Secret seed = parse_key(read_file(file), file, 1);
   if ((fs::status(file).permissions() & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
     throw BadInput(file, "others have access to this private key; run: chmod 600 " + file.string());
   }
   return seed;
 }
 
+std::string private_key_text(const crypto::Secret& seed) { return to_hex(seed) + "\n"; }
+
 void write_private_key(const fs::path& file, const crypto::Secret& seed, bool durable) {
-  write_file(file, to_hex(seed) + "\n", {.owner_only = true, .durable = durable});
+  write_file(file, private_key_text(seed), {.owner_only = true, .durable = durable});
 }
 
 pb::Signed read_signed(const fs::path& file) {

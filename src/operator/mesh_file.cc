@@ -1,8 +1,12 @@
 #include "operator/mesh_file.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cmath>
 #include <set>
+
+#include "operator/mesh_routes.h"
 
 namespace tallymesh {
 namespace {
@@ -38,25 +42,6 @@ CertificateTerms shared_terms(const Yaml& protocol) {
   return terms;
 }
 
-// A router's own prefixes are reached by its host's routes, which a route into the mesh might outbid. But so might the
-// parts of a default route, of one that holds a neighbour's address, or those round a single address, which is as a
-// rule the host's own: these stay whole.
-void route_around(std::span<const wire::Prefix> own, DaemonConfig& config, const wire::Prefix& prefix) {
-  if (std::ranges::count(own, prefix) > 0) return;
-  const auto holds = [&](const wire::Address& address) {
-    return wire::is_ipv4(address) == wire::is_ipv4(prefix.address) &&
-           wire::Prefix::covering(address, prefix.length) == prefix;
-  };
-  const auto is_inside = [&](const wire::Prefix& one) {
-    return one.length > prefix.length && one.length < 128 && holds(one.address);
-  };
-  const auto is_reached_there = [&](const auto& neighbor) { return holds(neighbor.second.address); };
-  if (is_default_route(prefix) || std::ranges::none_of(own, is_inside) ||
-      std::ranges::any_of(config.neighbors, is_reached_there))
-    return config.routes.push_back(prefix);
-  for (const wire::Prefix& half : halves_of(prefix)) route_around(own, config, half);
-}
-
 class MeshReader {
  public:
   explicit MeshReader(const Yaml& root) : shared_{shared_terms(root["protocol"]), shared_config(root)} {
@@ -66,6 +51,8 @@ class MeshReader {
     for (size_t i = 0; const Yaml& entry : root["routers"].items()) {
       routers_[i].names_datagram_bytes = root["settings"]["datagram_bytes"] || entry["settings"]["datagram_bytes"];
       routers_[i].names_routes = root["settings"]["routes"] || entry["settings"]["routes"];
+      if (!root["settings"]["learn_routes"] && !entry["settings"]["learn_routes"])
+        routers_[i].config.learn_routes = !routers_[i].names_routes;
       finish(routers_[i++]);
     }
   }
@@ -74,14 +61,16 @@ class MeshReader {
 
  private:
   void add_router(const Yaml& entry) {
-    entry.allow_keys({"name", "address", "listen", "prefixes", "site", "lat", "lon", "customers", "settings"});
+    entry.allow_keys({"name", "key", "address", "listen", "prefixes", "site", "lat", "lon", "customers", "settings"});
     MeshRouter router = shared_;
     router.line = entry.line();
     router.terms.name = read_name(entry["name"]);
     router.terms.site = entry["site"].text_or("");
     if (entry["lat"]) router.terms.lat = entry["lat"].number(-90, 90);
     if (entry["lon"]) router.terms.lon = entry["lon"].number(-180, 180);
-    for (const auto& prefix : read_prefixes(entry["prefixes"])) router.terms.prefixes.push_back(to_text(prefix));
+    if (entry["key"]) router.own_key = read_public_half(entry["key"]);
+    for (const auto& prefix : read_prefixes(entry["prefixes"]))
+      router.terms.prefixes.push_back(to_text(certified_.emplace_back(prefix)));
     router.config.listen = read_address(entry["address"]);
     if (router.terms.prefixes.empty() || !entry["customers"].boolean_or(true)) router.config.tun.clear();
     entry["settings"].allow_keys(kSettingKeys);
@@ -89,7 +78,11 @@ class MeshReader {
     if (!router.terms.prefixes.empty() && !entry["customers"].boolean_or(true) && router.config.tun.empty())
       entry["customers"].fail(
           "this router would draw traffic for its 'prefixes' and discard it: remove one of the two");
-    for (const MeshRouter& other : routers_) check_distinct(entry, router, other);
+    const size_t place = routers_.size();
+    for (const size_t other : {size_t{0}, by_name_.try_emplace(router.terms.name, place).first->second,
+                               by_address_.try_emplace(router.config.listen, place).first->second}) {
+      if (other != place) check_distinct(entry, router, routers_[other]);
+    }
     if (entry["listen"]) add_inner_address(entry["listen"], router);
     addresses_.emplace(router.terms.name, entry["address"]);
     routers_.push_back(std::move(router));
@@ -121,11 +114,10 @@ class MeshReader {
 
   MeshRouter& find(const Yaml& value) {
     const std::string name = value.text();
+    if (const auto place = by_name_.find(name); place != by_name_.end()) return routers_[place->second];
     std::vector<std::string_view> names;
-    for (MeshRouter& router : routers_) {
-      if (router.terms.name == name) return router;
-      names.emplace_back(router.terms.name);
-    }
+    names.reserve(routers_.size());
+    for (const MeshRouter& router : routers_) names.emplace_back(router.terms.name);
     value.fail("unknown router '" + name + "'; " + suggest(name, names));
   }
 
@@ -172,12 +164,7 @@ class MeshReader {
     listen_for_all_neighbors(config, multihomed_.contains(router.terms.name));
     if (!is_unspecified(config.listen.address)) config.sources.clear();
     if (config.tun.empty() || router.names_routes) return;
-    std::vector<wire::Prefix> own;
-    own.reserve(router.terms.prefixes.size());
-    for (const std::string& prefix : router.terms.prefixes) own.push_back(*wire::Prefix::parse(prefix));
-    for (const MeshRouter& other : routers_) {
-      for (const std::string& prefix : other.terms.prefixes) route_around(own, config, *wire::Prefix::parse(prefix));
-    }
+    config.routes = routes_into_mesh(certified_, parse_prefixes(router.terms.prefixes), config.neighbors);
   }
 
   static void listen_for_all_neighbors(DaemonConfig& config, bool multihomed) {
@@ -193,6 +180,9 @@ class MeshReader {
 
   MeshRouter shared_;
   std::vector<MeshRouter> routers_;
+  absl::flat_hash_map<std::string, size_t> by_name_;  // places among those
+  absl::flat_hash_map<Endpoint, size_t> by_address_;
+  std::vector<wire::Prefix> certified_;         // all their prefixes
   std::map<std::string, Yaml> addresses_;       // by router, to point at
   std::map<std::string, wire::Address> inner_;  // by router: what its host has, if its address is a translated one
   std::set<std::string> multihomed_;
@@ -204,6 +194,19 @@ std::vector<MeshRouter> read_mesh_file(const std::filesystem::path& file) {
   const Yaml root = Yaml::load(file);
   root.allow_keys({"protocol", "settings", "routers", "links"});
   return MeshReader(root).routers();
+}
+
+std::map<std::string, Endpoint> read_noc_addresses(const std::filesystem::path& file) {
+  const Yaml root = Yaml::load(file);
+  std::map<std::string, Endpoint> addresses;
+  for (const Yaml& router : root["routers"].items()) {
+    const Yaml setting = router["settings"]["noc"] ? router["settings"]["noc"] : root["settings"]["noc"];
+    if (!setting) continue;
+    Endpoint& address = addresses[read_name(router["name"])] = read_endpoint(setting);
+    if (is_unspecified(address.address)) address.address = read_address(router["address"]).address;
+  }
+  if (addresses.empty()) root.fail("no router listens for a NOC; add 'noc' and 'noc_keys' to the settings");
+  return addresses;
 }
 
 }  // namespace tallymesh

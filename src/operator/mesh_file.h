@@ -12,11 +12,15 @@ struct MeshRouter {
   CertificateTerms terms;
   DaemonConfig config;
   int line = 0;
-  bool names_datagram_bytes = false;  // else it is a guess from the addresses
-  bool names_routes = false;          // else they are the other routers' prefixes
+  std::optional<crypto::PublicKeys> own_key;  // if the router has made one itself
+  bool names_datagram_bytes = false;          // else it is a guess from the addresses
+  bool names_routes = false;                  // else they are the other routers' prefixes
 };
 
 // Throws BadInput.
 std::vector<MeshRouter> read_mesh_file(const std::filesystem::path& file);
+
+// Where a NOC reaches each router that has a `noc` setting, by name. Throws BadInput, also if there is none.
+std::map<std::string, Endpoint> read_noc_addresses(const std::filesystem::path& file);
 
 }  // namespace tallymesh

@@ -19,7 +19,7 @@ void write_roster(const std::vector<std::filesystem::path>& folders, const pb::S
 }
 
 std::shared_ptr<const wire::Roster> read_roster(const std::filesystem::path& file,
-                                                const crypto::PublicKey& operator_key) {
+                                                const wire::OperatorKey& operator_key) {
   if (std::error_code ignored; !std::filesystem::exists(file, ignored)) return nullptr;
   pb::Signed envelope;
   auto roster = envelope.ParseFromString(read_file(file)) ? wire::Roster::open(envelope, operator_key) : nullptr;

@@ -14,6 +14,6 @@ void write_roster(const std::vector<std::filesystem::path>& folders, const pb::S
 
 // Null if there is no such file. Throws BadInput if there is one that cannot be used.
 std::shared_ptr<const wire::Roster> read_roster(const std::filesystem::path& file,
-                                                const crypto::PublicKey& operator_key);
+                                                const wire::OperatorKey& operator_key);
 
 }  // namespace tallymesh

@@ -2,16 +2,15 @@
 
 #include <fmt/format.h>
 
+#include "operator/mesh_routes.h"
+#include "wire/packet.h"
+
 namespace tallymesh {
 namespace {
 
 using Prefixes = std::vector<wire::Prefix>;
 
-Prefixes certified_to(const MeshRouter& router) {
-  Prefixes prefixes;
-  for (const std::string& text : router.terms.prefixes) prefixes.push_back(wire::Prefix::parse(text).value());
-  return prefixes;
-}
+Prefixes certified_to(const MeshRouter& router) { return parse_prefixes(router.terms.prefixes); }
 
 class RouteSet {
  public:
@@ -73,9 +72,14 @@ std::vector<std::string> find_swallowed(const std::vector<MeshRouter>& routers) 
   std::vector<std::string> swallowed;
   for (const MeshRouter& router : routers) {
     if (router.names_routes) continue;
+    const Prefixes certified = certified_to(router);
+    if (certified.empty()) continue;
+    const uint8_t longest = std::ranges::max(certified, {}, &wire::Prefix::length).length;
+    Prefixes wider = router.config.routes;
+    std::erase_if(wider, [&](const wire::Prefix& route) { return route.length >= longest; });
     RouteSet routes;
-    routes.add(router.config.routes);
-    for (const wire::Prefix& own : certified_to(router)) {
+    routes.add(wider);
+    for (const wire::Prefix& own : certified) {
       const auto route = routes.around(own);
       if (!route || is_default_route(*route)) continue;
       swallowed.push_back(fmt::format("{} in {} at {}", to_text(own), to_text(*route), router.terms.name));
@@ -84,7 +88,54 @@ std::vector<std::string> find_swallowed(const std::vector<MeshRouter>& routers) 
   return swallowed;
 }
 
+// By each router's place in the mesh file, those of its neighbours.
+using Adjacency = std::vector<std::vector<uint32_t>>;
+
+Adjacency adjacency_of(const std::vector<MeshRouter>& routers) {
+  std::map<std::string_view, uint32_t> places;
+  for (const MeshRouter& router : routers) places.emplace(router.terms.name, places.size());
+  Adjacency all(routers.size());
+  for (size_t place = 0; place < routers.size(); ++place) {
+    for (const auto& link : routers[place].terms.links) all[place].push_back(places.at(link.name));
+  }
+  return all;
+}
+
+// Each router that can be reached, with the hops to it. The nearest come first.
+std::vector<std::pair<uint32_t, size_t>> hops_from(uint32_t start, const Adjacency& neighbors) {
+  std::vector<std::pair<uint32_t, size_t>> reached{{start, 0}};
+  std::vector<uint8_t> is_seen(neighbors.size());
+  is_seen[start] = true;
+  for (size_t next = 0; next < reached.size(); ++next) {
+    const auto [place, hops] = reached[next];
+    for (const uint32_t neighbor : neighbors[place]) {
+      if (!std::exchange(is_seen[neighbor], true)) reached.emplace_back(neighbor, hops + 1);
+    }
+  }
+  return reached;
+}
+
 }  // namespace
+
+// One search also clears the routers that are near enough to its start, as they could go by way of that.
+void require_routes_that_fit(const std::filesystem::path& mesh_file, const std::vector<MeshRouter>& routers) {
+  const Adjacency neighbors = adjacency_of(routers);
+  std::vector<bool> is_cleared(routers.size());
+  for (uint32_t from = 0; from < routers.size(); ++from) {
+    if (routers[from].terms.prefixes.empty() || is_cleared[from]) continue;
+    auto reached = hops_from(from, neighbors);
+    std::erase_if(reached, [&](const auto& one) { return routers[one.first].terms.prefixes.empty(); });
+    for (const auto& [to, hops] : reached) {
+      if (hops + reached.back().second < wire::kMaxRoute) is_cleared[to] = true;
+      if (hops < wire::kMaxRoute) continue;
+      throw BadInput(
+          mesh_file, routers[from].line,
+          fmt::format(
+              "the shortest way from {} to {} has {} routers, and a route holds {}; add a link that shortens it",
+              routers[from].terms.name, routers[to].terms.name, hops + 1, wire::kMaxRoute));
+    }
+  }
+}
 
 RouteWarnings check_mesh_routes(const std::vector<MeshRouter>& routers) {
   return {find_uncovered(routers), find_swallowed(routers)};

@@ -14,4 +14,7 @@ struct RouteWarnings {
 
 RouteWarnings check_mesh_routes(const std::vector<MeshRouter>& routers);
 
+// This one is no warning, and throws BadInput. It passes over routers that no way joins.
+void require_routes_that_fit(const std::filesystem::path& mesh_file, const std::vector<MeshRouter>& routers);
+
 }  // namespace tallymesh

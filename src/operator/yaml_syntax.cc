@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <yaml-cpp/eventhandler.h>
 
+#include <algorithm>
+#include <array>
 #include <optional>
 #include <sstream>
 
@@ -47,6 +49,13 @@ std::optional<YAML::Mark> start_of_unread(const std::string& text) {
   return std::nullopt;
 }
 
+// It spares a large file a second pass. Only a marker or a directive ends a mapping that begins at the margin.
+bool runs_to_the_end(const YAML::Node& document, const std::string& text) {
+  const auto is_there = [&](const char* marker) { return absl::StrContains(text, marker); };
+  return document.IsMap() && document.Style() == YAML::EmitterStyle::Block && document.Mark().column == 0 &&
+         std::ranges::none_of(std::array{"\n---", "\n...", "\n%"}, is_there);
+}
+
 // The parser stumbles over these some lines later, and says something else.
 void name_usual_cause(const std::string& text, const std::filesystem::path& file, int last_line) {
   int number = 0;
@@ -69,12 +78,13 @@ void name_usual_cause(const std::string& text, const std::filesystem::path& file
 YAML::Node parse_one_document(const std::string& text, const std::filesystem::path& file) {
   const std::string plain = with_plain_lines(text);
   try {
-    if (const auto unread = start_of_unread(plain)) {
+    const YAML::Node first = YAML::Load(plain);
+    if (const auto unread = runs_to_the_end(first, plain) ? std::nullopt : start_of_unread(plain)) {
       throw BadInput(file, unread->line + 1,
                      "a second YAML document begins here, and would not be read; remove the '---' or '...' before it, "
                      "or indent it as the first line is");
     }
-    return YAML::Load(plain);
+    return first;
   } catch (const YAML::Exception& error) {
     name_usual_cause(plain, file, error.mark.line + 1);
     throw BadInput(file, error.mark.line + 1, "this is not valid YAML: " + error.msg);

@@ -120,6 +120,23 @@ def test_640_routers_collapse_into_sites_and_the_culprit_stands_out(page, tmp_pa
     wait_until(lambda: len(page.names(".node")) == drawn + 16)
 
 
+def test_the_search_finds_a_router_and_lists_its_links_with_their_load(page, tmp_path):
+    tally("sim", "run", scenario_file(tmp_path), "--out", tmp_path / "run", check=False)
+    status = json.loads((tmp_path / "run/routers/f/status.json").read_text())
+    next(link for link in status["neighbors"] if link["name"] == "d")["load"] = 0.875
+    (tmp_path / "run/routers/f/status.json").write_text(json.dumps(status))
+    tally("report", tmp_path / "run")
+    page.open((tmp_path / "run/report.html").as_uri())
+    assert page.each("#loads tr", "e.textContent")[0] == "f → d87.5%" and "87.5% loaded" in page.text(".map > svg .loaded")
+    search = page.driver.find_element("id", "search")
+    search.send_keys("F")
+    wait_until(lambda: page.each(".found", "e.parentNode.dataset.name") == ["f"])
+    page.keep("search")
+    assert sorted(page.each("#loads td:first-child", "e.textContent")) == ["a → f", "d → f", "f → a", "f → d"]
+    search.send_keys("x")
+    wait_until(lambda: page.text("#loads h2") == "Links of 0 routers" and not page.each(".found", "1"))
+
+
 def test_routers_without_coordinates_are_spread_out_within_the_map(page, tmp_path):
     tally("sim", "run", scenario_file(tmp_path), "--out", tmp_path / "run", check=False)
     page.open((tmp_path / "run/report.html").as_uri())

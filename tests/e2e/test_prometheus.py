@@ -4,6 +4,7 @@ import json
 import re
 import socket
 import subprocess
+import urllib.parse
 import urllib.request
 
 import pytest
@@ -76,3 +77,18 @@ def test_prometheus_scrapes_a_lab_and_the_alert_names_the_attacker(lab, promethe
     attack = {"routers": ["b"], "action": "drop", "rate": 0.05, "customer": "acme", "cover": "none"}
     tally("lab", "do", "--dir", lab, json.dumps({"attack": attack}))
     wait_until(lambda: {"alertname": "TallymeshRouterConvicted", "culprit": "b", "severity": "critical"} in firing())
+
+
+def test_the_dashboard_uses_only_metrics_that_exist_and_shows_that_conviction(lab, prometheus):
+    def values(query):
+        query = query.replace("$instance", ".+").replace("$__rate_interval", "1m")
+        return json.loads(fetch(prometheus, "/api/v1/query?query=" + urllib.parse.quote(query)))["data"]["result"]
+
+    text = (ROOT / "packaging" / "dashboard.json").read_text()
+    for metric in set(re.findall(r"(?:tallymesh[_:]|process_)\w+", text)):
+        wait_until(lambda: values(metric))
+    panels = {panel["title"]: panel["targets"][0]["expr"] for panel in json.loads(text)["panels"]}
+    for query in panels.values():
+        wait_until(lambda: values(query) or query.endswith("> 0"))
+    shown = [one["metric"] for one in values(panels["Verdicts that most routers hold"])]
+    assert {"verdict": "convicted", "link": "b"} in shown

@@ -83,7 +83,7 @@ struct Scrutiny {
   };
   std::map<std::string, Case> cases;       // by id
   std::optional<size_t> most_compromised;  // f, by the operator's certificates
-  std::optional<crypto::PublicKey> key;    // the operator's
+  std::optional<wire::OperatorKey> key;    // the operator's
   std::string key_file;                    // empty if no key is at hand
   // By id, what is signed of the verdicts without blame. Absent if a vote will do: see declarations.h.
   std::optional<std::map<std::string, verdict::Exclusion>> declared;

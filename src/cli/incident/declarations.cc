@@ -12,7 +12,7 @@ constexpr std::chrono::seconds kMostTime{5};  // for each router, in each of two
 // Safe from several threads.
 class Declarations {
  public:
-  explicit Declarations(const crypto::PublicKey& key) : key_(key) {}
+  explicit Declarations(const wire::OperatorKey& key) : key_(key) {}
 
   // Throws ControlError at the first that does not verify.
   void fetch(const ControlClient& client, const std::set<std::string>& authors) {
@@ -46,7 +46,7 @@ class Declarations {
     records_.try_emplace(record->key, *record);
   }
 
-  crypto::PublicKey key_;
+  wire::OperatorKey key_;
   mutable std::mutex mutex_;
   verdict::Records records_;
 };

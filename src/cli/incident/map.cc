@@ -217,7 +217,7 @@ std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts) {
   Lists<pb::KnownLink> on_links = ballots(links);
   const Scrutiny& scrutiny = *accounts.scrutiny;
   if (scrutiny.key && links.size() <= 2 * accounts.most_liars()) settle_verdicts(on_links, mesh, authors, scrutiny);
-  SignedMap proven(scrutiny.key.value_or(crypto::PublicKey()));
+  SignedMap proven(scrutiny.key.value_or(wire::OperatorKey()));
   if (scrutiny.key) settle(proven, in_dispute(on_routers, on_links, links.size()), mesh.only(asked), maps);
   if (proven.empty()) {
     keep_what_half_have(on_routers, routers);

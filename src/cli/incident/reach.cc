@@ -169,7 +169,7 @@ class Roll {
   }
 
   const uint64_t call_ = load<uint64_t>(fresh_secret().data()) | 1;
-  std::optional<crypto::PublicKey> key_;
+  std::optional<wire::OperatorKey> key_;
   Routers suspects_;
   Certificates issued_;
   bool may_all_lie_;
@@ -207,7 +207,7 @@ Names take_all_from(const std::string& start, const Links& links, Routers& taken
   return found;
 }
 
-verdict::Records pardons_shown_by(const Mesh& mesh, const std::optional<crypto::PublicKey>& key) {
+verdict::Records pardons_shown_by(const Mesh& mesh, const std::optional<wire::OperatorKey>& key) {
   const Answers all = mesh.ask([](const Contact& router) {
     return Json(router.client.credentials().at("pardons").get<std::vector<std::string>>());
   });

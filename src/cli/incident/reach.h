@@ -14,7 +14,7 @@ using Links = std::multimap<std::string, std::string>;
 Names take_all_from(const std::string& start, const Links& links, std::set<std::string>& taken);
 
 // One router may show them, as the others may be the liars. Without the operator's key, each is taken on trust.
-verdict::Records pardons_shown_by(const Mesh& mesh, const std::optional<crypto::PublicKey>& key);
+verdict::Records pardons_shown_by(const Mesh& mesh, const std::optional<wire::OperatorKey>& key);
 
 // The routers that were not heard, and have not signed that they hold no conviction but of the `suspects`. Any answer
 // will do from those. A router or two that are down do not count: they must be linked, and three without the convicts

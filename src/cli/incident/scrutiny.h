@@ -14,7 +14,7 @@ namespace tallymesh::incident {
 class Credentials {
  public:
   // `folder` holds the key: a router's own, or the one that `tally keygen` wrote. What it has counts too.
-  Credentials(const crypto::PublicKey& key, std::filesystem::path folder);
+  Credentials(const wire::OperatorKey& key, std::filesystem::path folder);
 
   // A router's answer to the command of that name. Safe from several threads.
   void add(const Json& reply);
@@ -36,7 +36,7 @@ class Credentials {
   const verdict::Record* add_pardon(const pb::Signed& envelope);  // null unless it is the operator's
   std::string add_certificate(const pb::Signed& envelope);        // the name in it, if it is the operator's
 
-  crypto::PublicKey key_;
+  wire::OperatorKey key_;
   std::filesystem::path folder_;
   std::mutex mutex_;
   verdict::Records pardons_;
@@ -48,7 +48,7 @@ class Credentials {
 // Fetches from each router the evidence for the blame that it holds or remembers, and keeps it for the next time.
 class Docket {
  public:
-  Docket(const Names& routers, std::optional<crypto::PublicKey> key);
+  Docket(const Names& routers, std::optional<wire::OperatorKey> key);
 
   // Safe from several threads, for different routers. One that makes up verdicts is soon asked no more. Throws
   // Unreachable if it fell silent: that is no sign that it has no evidence.
@@ -63,7 +63,7 @@ class Docket {
   };
   std::shared_ptr<const Proof> read(std::string bytes, const std::string& id);
 
-  std::optional<crypto::PublicKey> key_;
+  std::optional<wire::OperatorKey> key_;
   std::map<std::string, std::map<std::string, Offer>> offers_;  // by router, then by id
   std::mutex mutex_;
   std::map<std::pair<std::string, crypto::Digest>, std::weak_ptr<const Proof>> known_;  // most hand over the same

@@ -37,7 +37,7 @@ std::vector<Names> in_queries(const Names& items) {
   return queries;
 }
 
-std::optional<wire::Certificate> certified(const pb::Signed& envelope, const std::optional<crypto::PublicKey>& key) {
+std::optional<wire::Certificate> certified(const pb::Signed& envelope, const std::optional<wire::OperatorKey>& key) {
   auto certificate = wire::Certificate::read(envelope);
   return certificate && (!key || certificate->is_signed_by(*key)) ? certificate : std::nullopt;
 }
@@ -118,7 +118,7 @@ bool Signatures::collect(const std::map<std::string, Names>& items_by_asker, con
   return std::ranges::all_of(all.answers, [](const Answers::Answer& one) { return one.reply == true; });
 }
 
-bool Signatures::ask(const ControlClient& client, const Names& items, const std::optional<crypto::PublicKey>& key,
+bool Signatures::ask(const ControlClient& client, const Names& items, const std::optional<wire::OperatorKey>& key,
                      Wait wait) {
   std::vector<Question> open;
   for (const Names& part : in_queries(items)) {
@@ -141,7 +141,7 @@ bool Signatures::ask(const ControlClient& client, const Names& items, const std:
 }
 
 // Throws ControlError at the first thing that a correct router would not have sent.
-void Signatures::read_on(const ControlClient& client, Question& question, const std::optional<crypto::PublicKey>& key) {
+void Signatures::read_on(const ControlClient& client, Question& question, const std::optional<wire::OperatorKey>& key) {
   const Json reply =
       client.call({{"command", "canvass"}, {"challenge", question.challenge}, {"since", question.answers}});
   if (!reply.contains("query")) return;

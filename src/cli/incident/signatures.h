@@ -24,8 +24,8 @@ class Signatures {
   };
   struct Question;
 
-  bool ask(const ControlClient& client, const Names& items, const std::optional<crypto::PublicKey>& key, Wait wait);
-  void read_on(const ControlClient& client, Question& question, const std::optional<crypto::PublicKey>& key);
+  bool ask(const ControlClient& client, const Names& items, const std::optional<wire::OperatorKey>& key, Wait wait);
+  void read_on(const ControlClient& client, Question& question, const std::optional<wire::OperatorKey>& key);
   void weigh_keys(const Accounts& accounts, Support& support);
   bool are_all_but_convicts(const Accounts& accounts) const;
   std::string name_of(RouterId router) const;

@@ -28,7 +28,7 @@ class SignedMap {
     std::map<std::string, bool> is_up;  // for each certified neighbour
   };
 
-  explicit SignedMap(const crypto::PublicKey& key) : key_(key) {}
+  explicit SignedMap(const wire::OperatorKey& key) : key_(key) {}
 
   // A router's answer to the command `advertisement`. False unless it verifies. Safe from several threads.
   bool add(const Json& reply);
@@ -41,7 +41,7 @@ class SignedMap {
   std::optional<bool> is_up(const std::string& a, const std::string& b) const;
 
  private:
-  crypto::PublicKey key_;
+  wire::OperatorKey key_;
   std::mutex mutex_;
   std::map<std::string, Node> nodes_;
 };

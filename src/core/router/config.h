@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "crypto/keys.h"
+#include "wire/certificate.h"
 #include "wire/ip.h"
-#include "wire/messages.pb.h"
 
 namespace tallymesh {
 
@@ -22,7 +22,7 @@ struct Customer {
 };
 
 struct RouterConfig {
-  crypto::PublicKey operator_key{};
+  wire::OperatorKey operator_key;
   crypto::Secret key_seed{};
   pb::Signed certificate;  // names this router, its links and its prefixes
   std::vector<Customer> customers;
@@ -64,6 +64,8 @@ size_t customer_mtu(size_t datagram_bytes);
 
 // Empty if a router can start from this; else one sentence on what is wrong.
 std::string check_config(const RouterConfig& config);
+// The same, but for its keys and signatures.
+std::string check_terms(const RouterConfig& config);
 
 struct Boot {
   // A snapshot of memory holds the mark. So it is void if the wall clock, less the monotonic clock, has moved by over

@@ -43,7 +43,7 @@ std::pair<std::string, verdict::Exclusion> as_shown(verdict::Exclusion exclusion
 }
 
 // The entry has the form of an accusation, as that is a list of certificates.
-void NamesakeBook::load(const std::map<std::string, std::string>& stored, const crypto::PublicKey& operator_key) {
+void NamesakeBook::load(const std::map<std::string, std::string>& stored, const wire::OperatorKey& operator_key) {
   const auto entry = stored.find(std::string(verdict::Ledger::kNamesakesKey));
   pb::Accusation list;
   if (entry == stored.end() || !wire::parse(list, as_bytes(entry_ = entry->second))) return;

@@ -26,7 +26,7 @@ class NamesakeBook {
  public:
   NamesakeBook(routing::Topology& topology, verdict::Ledger& ledger) : topology_(topology), ledger_(ledger) {}
 
-  void load(const std::map<std::string, std::string>& stored, const crypto::PublicKey& operator_key);
+  void load(const std::map<std::string, std::string>& stored, const wire::OperatorKey& operator_key);
   void on_blame_changed() { certificates_seen_.reset(); }
   void poll(Instant now);
 

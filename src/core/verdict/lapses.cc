@@ -15,8 +15,8 @@ std::string with_checksum(std::string_view fields) {
 
 }  // namespace
 
-Lapses::Lapses(const crypto::PublicKey& operator_key, const ExcludedSet& excluded, Store& store)
-    : prefix_(fmt::format("{}{:02x}/", kPrefix, fmt::join(std::span(operator_key).first(8), ""))),
+Lapses::Lapses(const wire::OperatorKey& operator_key, const ExcludedSet& excluded, Store& store)
+    : prefix_(fmt::format("{}{:02x}/", kPrefix, fmt::join(std::span(operator_key.first()).first(8), ""))),
       excluded_(excluded),
       store_(store) {}
 

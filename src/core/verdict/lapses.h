@@ -27,7 +27,7 @@ class Lapses {
     ~Store() = default;
   };
 
-  Lapses(const crypto::PublicKey& operator_key, const ExcludedSet& excluded, Store& store);
+  Lapses(const wire::OperatorKey& operator_key, const ExcludedSet& excluded, Store& store);
 
   static bool is_note(std::string_view key) { return key.starts_with(kPrefix); }
   void load(const std::map<std::string, std::string>& stored);

@@ -66,7 +66,7 @@ struct Record {
   // routers are faulty.
   // It takes for true each ground that `is_checked`.
   using IsChecked = std::function<bool(const Record& ground)>;
-  bool is_true(const crypto::PublicKey& operator_key, size_t f, const CertificateOf& known,
+  bool is_true(const wire::OperatorKey& operator_key, size_t f, const CertificateOf& known,
                const IsChecked& is_checked = {}) const;
 
   bool blames() const { return verdict && is_blame(*verdict); }

@@ -76,7 +76,7 @@ std::optional<Attestation> Attestation::read(const pb::Signed& envelope) {
   return read;
 }
 
-bool Attestation::is_true(const crypto::PublicKey& operator_key) const {
+bool Attestation::is_true(const wire::OperatorKey& operator_key) const {
   const auto says = wire::peek<pb::Attestation>(envelope);
   const auto identity = says ? wire::open<pb::Identity>(says->identity(), operator_key) : std::nullopt;
   const auto key = identity ? wire::public_key(identity->key()) : std::nullopt;

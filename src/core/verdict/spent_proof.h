@@ -20,7 +20,7 @@ struct Attestation {
   static Attestation sign(const wire::Self& self, uint32_t round, const Ranges& epochs);
   // Checks no signature.
   static std::optional<Attestation> read(const pb::Signed& envelope);
-  bool is_true(const crypto::PublicKey& operator_key) const;
+  bool is_true(const wire::OperatorKey& operator_key) const;
 };
 
 class SpentProof {

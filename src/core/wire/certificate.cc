@@ -48,8 +48,8 @@ std::optional<Certificate> Certificate::read(const pb::Signed& envelope) {
   return certificate;
 }
 
-bool Certificate::is_signed_by(const crypto::PublicKey& operator_key) const {
-  return wire::is_signed_by(envelope, *pb::Certificate::descriptor(), operator_key);
+bool Certificate::is_signed_by(const OperatorKey& operator_key) const {
+  return operator_key.has_signed(envelope, *pb::Certificate::descriptor());
 }
 
 pb::Certificate Certificate::message() const { return peek<pb::Certificate>(envelope).value_or(pb::Certificate()); }

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "wire/signed.h"
+#include "wire/operator_key.h"
 
 namespace tallymesh::wire {
 
@@ -52,7 +52,7 @@ struct Certificate {
 
   // Does not check the signature. Empty if a field is out of range.
   static std::optional<Certificate> read(const pb::Signed& envelope);
-  bool is_signed_by(const crypto::PublicKey& operator_key) const;
+  bool is_signed_by(const OperatorKey& operator_key) const;
 
   // For the fields that are seldom needed.
   pb::Certificate message() const;
@@ -65,7 +65,7 @@ pb::Signed certify(pb::Certificate certificate, const crypto::SecretKey& operato
 
 // Who a router is, and what it signs with.
 struct Self {
-  crypto::PublicKey operator_key;
+  OperatorKey operator_key;
   crypto::SecretKey key;
   Certificate certificate;
   BootId boot{};

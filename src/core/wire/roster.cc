@@ -8,7 +8,7 @@ pb::Signed Roster::sign(const std::vector<pb::Signed>& certificates, const crypt
   return wire::sign(says, operator_key);
 }
 
-std::shared_ptr<const Roster> Roster::open(const pb::Signed& envelope, const crypto::PublicKey& operator_key) {
+std::shared_ptr<const Roster> Roster::open(const pb::Signed& envelope, const OperatorKey& operator_key) {
   const auto says = wire::open<pb::Roster>(envelope, operator_key);
   if (!says) return nullptr;
   auto roster = std::make_shared<Roster>();

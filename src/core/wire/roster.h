@@ -14,7 +14,7 @@ class Roster {
 
   static pb::Signed sign(const std::vector<pb::Signed>& certificates, const crypto::SecretKey& operator_key);
   // Null unless the operator has signed it.
-  static std::shared_ptr<const Roster> open(const pb::Signed& envelope, const crypto::PublicKey& operator_key);
+  static std::shared_ptr<const Roster> open(const pb::Signed& envelope, const OperatorKey& operator_key);
 
   // May be null.
   std::shared_ptr<const Certificate> find(RouterId router, uint32_t serial) const;

@@ -1,4 +1,9 @@
 """Reading bytes that nobody vouches for, and opening signed messages."""
+import contextlib
+import dataclasses
+import hashlib
+from typing import Any
+
 from google.protobuf.message import DecodeError
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
@@ -34,5 +39,28 @@ def open_signed(kind, envelope, key, what, signer):
     return parse(kind, envelope.body, what)
 
 
+@dataclasses.dataclass(frozen=True)
+class RotatedKey:
+    """An operator's key that has replaced others. Those count only for the signatures that are kept."""
+    current: bytes
+    retired: tuple[bytes, ...]
+    kept: frozenset[bytes]
+
+    def keys_for(self, envelope: pb.Signed) -> tuple[bytes, ...]:
+        is_kept = hashlib.sha256(envelope.signature + envelope.body).digest() in self.kept
+        return (*self.retired, self.current) if is_kept else (self.current,)
+
+
+OperatorKey = bytes | RotatedKey
+
+
+def open_operators(kind: Any, envelope: pb.Signed, operator_key: OperatorKey, what: str) -> Any:
+    *retired, current = (operator_key,) if isinstance(operator_key, bytes) else operator_key.keys_for(envelope)
+    for key in retired:
+        with contextlib.suppress(Invalid):
+            return open_signed(kind, envelope, key, what, "this operator")
+    return open_signed(kind, envelope, current, what, "this operator")
+
+
 def open_certificate(envelope, operator_key):
-    return open_signed(pb.Certificate, envelope, operator_key, "a certificate", "this operator")
+    return open_operators(pb.Certificate, envelope, operator_key, "a certificate")

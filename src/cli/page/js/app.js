@@ -54,13 +54,15 @@ function figuresOf({totals, strikes, mode, answering, silent}) {
   ].filter(Boolean);
 }
 
-function Header({view, stale}) {
+function Header({view, stale, query, onQuery}) {
   const [state, headline] = headlineOf(view);
   useEffect(() => void (document.title = `${headline} · Tallymesh`), [headline]);
   const about = ['Tallymesh', view.title, MODES[view.mode], plural(view.routers.length, 'router'), plural(view.links.length, 'link')];
   return html`<header>
       <div><h1 class=${state}>${headline}</h1><p class="soft">${about.join(' · ')}</p></div>
       ${figuresOf(view).map(([value, name]) => html`<div class="figure"><b>${value}</b>${name}</div>`)}
+      <input id="search" type="search" placeholder="Router, site or prefix" aria-label="Search" autocomplete="off"
+             value=${query} onInput=${event => onQuery(event.target.value)} />
     </header>
     ${stale && html`<p class="warning">tally web has stopped answering. This is the mesh as it was at ${timeLabel(view, view.end)}.</p>`}
     ${view.support && html`<p id="support" class=${view.may_be_behind ? 'warning' : 'soft'}>${view.support}</p>`}
@@ -72,15 +74,21 @@ function App() {
   // Until the operator chooses, the gravest verdict is open.
   const [choice, setChoice] = useState({detour: 0});
   const [moment, onMoment] = useState(null);
-  const selected = choice.id === undefined ? view.verdicts.find(inForce) : view.verdicts.find(verdict => verdict.id === choice.id);
+  const [query, onQuery] = useState('');
+  const found = useMemo(() => routersFor(view, query), [view, query]);
+  const listed = found ? view.verdicts.filter(verdict => verdict.routers.some(name => found.has(name))) : view.verdicts;
+  const selected = choice.id === undefined ? listed.find(inForce) : listed.find(verdict => verdict.id === choice.id);
   const detours = selected ? detoursOf(view, selected) : [];
   const detour = detours[choice.detour] ?? detours[0];
-  const onSelect = id => setChoice({id, detour: 0});
+  const onSelect = id => {
+    if (id && !listed.some(verdict => verdict.id === id)) onQuery('');
+    setChoice({id, detour: 0});
+  };
   const onDetour = index => setChoice({id: selected.id, detour: index});
-  return html`<${Header} ...${{view, stale}} />
+  return html`<${Header} ...${{view, stale, query, onQuery}} />
     <main>
-      <${NetworkMap} ...${{view, moment, selected, detour, onSelect}} />
-      <${Verdicts} ...${{view, selected, detour, onSelect, onDetour}} />
+      <${NetworkMap} ...${{view, moment, selected, detour, found, onSelect}} />
+      <${Verdicts} ...${{view, listed, found, selected, detour, onSelect, onDetour}} />
       <${Timeline} ...${{view, moment, selected, onMoment, onSelect}} />
     </main>`;
 }

@@ -1,5 +1,7 @@
 // The network at one moment: what is wrong where, and the old and new path of the selected verdict.
 const MOST_ROUTERS_FOR_DOWN_LINKS = 24;
+const LEAST_LOAD_DRAWN = 10;  // percent
+const MOST_FOUND = 32;  // beyond that, only their sites are ringed
 const MOST_CONGESTED = 24;  // beyond that, only those that their neighbours do not bear out are drawn
 
 // Everything that is wrong at time t, mildest first, so that the worst is drawn on top.
@@ -26,11 +28,12 @@ function bundle(links, nodeOf) {
 }
 const bundleKey = ([a, b]) => Math.min(a.index, b.index) * 65536 + Math.max(a.index, b.index);
 
-function sceneOf(view, layout, opened, troubles, routes) {
-  const notable = notableRouters(troubles, routes);
+function sceneOf(view, layout, opened, troubles, routes, found) {
+  const notable = d3.union(notableRouters(troubles, routes), found.length <= MOST_FOUND ? found : []);
   const {nodes, nodeOf} = nodesOf(layout, opened, notable);
   for (const node of nodes) node.importance = !node.isSite && notable.has(node.name) ? 1 : 0;
   for (const name of routes.flat()) if (nodeOf.has(name)) nodeOf.get(name).importance ||= 0.5;
+  for (const name of found) if (nodeOf.has(name)) nodeOf.get(name).isFound = true;
   for (const spell of troubles) {
     const blamed = spell.routers.length === 1 || spell.state === 'accused' ? spell.routers : [];
     for (const node of blamed.map(name => nodeOf.get(name)).filter(Boolean)) {
@@ -52,6 +55,10 @@ function sceneOf(view, layout, opened, troubles, routes) {
   const marks = d3.groups(troubles.filter(spell => spell.routers.length > 1), spell => spell.state).flatMap(
       ([state, spells]) => Array.from(bundle(spells.flatMap(spell => d3.pairs(spell.routers)), state === 'full' ? homeOf : nodeOf),
           ([key, line]) => ({...line, state, of: lines.get(key)?.links ?? line.links})));
+  for (const [from, to, percent] of view.loads) {
+    const line = homeOf.has(from) && homeOf.has(to) && lines.get(bundleKey([homeOf.get(from), homeOf.get(to)]));
+    if (line) line.load = Math.max(line.load ?? 0, percent);
+  }
   return {nodes, nodeOf, lines: [...lines.values()], marks};
 }
 
@@ -71,6 +78,7 @@ function Legend({hasSites, hasRoutes}) {
   const link = state => entry(state, line(`mark ${state}`));
   return html`<div class="legend">
     ${hasSites && entry('site (click to open)', html`<${Glyph} isSite />`)}
+    ${entry('load', html`<path class="loaded" d="M-13 0H13" stroke-width="5" />`)}
     ${['down', 'full'].map(link)}
     ${entry('congested', html`<${Glyph} state="congested" />`)}
     ${['unstable', 'lossy', 'accused'].map(link)}
@@ -105,7 +113,7 @@ function arcs(points, bend) {
 // A line between two sites stands for many links, and is marked only as strongly as the share of them that is full.
 const strengthOf = mark => mark.state === 'full' ? 0.15 + 0.7 * Math.sqrt(Math.min(1, mark.links / mark.of)) : 1;
 
-function Drawing({scene, land, zoom, routes, width, height, onNode}) {
+function Drawing({scene, land, showsLoad, zoom, routes, width, height, onNode}) {
   const pointOf = node => [zoom.applyX(node.place.x) + node.dx, zoom.applyY(node.place.y) + node.dy];
   const through = nodes => d3.line()(nodes.map(pointOf));
   const route = (names = [], age, bend) => html`<path class="route ${age}" marker-end="url(#arrow)"
@@ -118,6 +126,10 @@ function Drawing({scene, land, zoom, routes, width, height, onNode}) {
     ${land && html`<path class="land" d=${land} transform=${zoom.toString()} />`}
     <path class="links" d=${scene.lines.map(line => through(line.ends)).join('')}
           stroke-width=${crowded ? 0.8 : 1.5} opacity=${crowded ? 0.6 : 1} />
+    ${showsLoad && scene.lines.filter(line => line.load >= LEAST_LOAD_DRAWN).map(line => html`
+      <path class="loaded" d=${through(line.ends)} stroke-width=${1 + Math.min(line.load, 100) / 20}>
+        <title>${nameOf(line.ends.map(node => node.name))}: ${line.links > 1 ? 'up to ' : ''}${line.load}% loaded</title>
+      </path>`)}
     ${scene.marks.map(mark => html`<path class="mark ${mark.state}" d=${through(mark.ends)} opacity=${strengthOf(mark)}>
       <title>${nameOf(mark.ends.map(node => node.name))}: ${mark.of > 1 ? `${mark.links} of ${mark.of} links ` : ''}${mark.state}</title>
     </path>`)}
@@ -127,32 +139,33 @@ function Drawing({scene, land, zoom, routes, width, height, onNode}) {
          data-name=${node.name} transform="translate(${pointOf(node)})" onClick=${() => onNode(node)}>
         <title>${node.name}${node.isSite ? `: ${node.place.routers.length} routers` : node.state ? `: ${node.state}` : ''}</title>
         ${node.state === 'convicted' && html`<circle class="halo" r="19" />`}
+        ${node.isFound && html`<circle class="found" r="11" />`}
         <${Glyph} state=${node.state} isSite=${node.isSite} small=${scene.nodes.length > MOST_LABELS && !node.importance} />
       </g>`)}
     ${placeLabels(scene.nodes, pointOf, width, height).map(({node, x, y}) => html`
       <text class="label ${node.importance ? 'notable' : ''} ${node.state ?? ''}" x=${x} y=${y} text-anchor="middle">${node.name}</text>`)}`;
 }
 
-function NetworkMap({view, moment, selected, detour, onSelect}) {
+function NetworkMap({view, moment, selected, detour, found, onSelect}) {
   const [box, width, height] = useSize();
   const [svg, zoom, zoomTo] = useZoom();
   const [opened, setOpened] = useState(new Set());
   const routes = detour ? [detour.routers, detour.new_route] : [];
   // A live view is new every second, and the map must not move unless the network has changed.
   const layout = useMemo(() => layOut(view, width || 900, height || 500), [width, height, view.routers.length, view.links.length]);
-  const scene = useMemo(() => sceneOf(view, layout, opened, troublesAt(view, moment ?? view.end), routes),
-                        [view, layout, opened, moment, detour]);
+  const scene = useMemo(() => sceneOf(view, layout, opened, troublesAt(view, moment ?? view.end), routes, [...found ?? []]),
+                        [view, layout, opened, moment, detour, found]);
   const onNode = node => {
     if (node.verdict) onSelect(node.verdict);
     if (node.isSite) setOpened(d3.difference(d3.union(opened, [node.place.id]), d3.intersection(opened, [node.place.id])));
   };
-  const involved = [...selected?.routers ?? [], ...routes.flat()].map(name => layout.placeOf.get(name)).filter(Boolean);
+  const involved = (found ? [...found] : [...selected?.routers ?? [], ...routes.flat()]).map(name => layout.placeOf.get(name)).filter(Boolean);
   const zoomButton = zoom !== d3.zoomIdentity ? ['Show all', d3.zoomIdentity]
-                   : involved.length > 0 && [`Zoom to ${nameOf(selected.routers)}`, zoomAround(involved, width, height)];
+                   : involved.length > 0 && [`Zoom to ${found ? 'what was found' : nameOf(selected.routers)}`, zoomAround(involved, width, height)];
   const when = moment != null ? `At ${timeLabel(view, moment)}` : view.mode === 'live' ? 'Now' : 'At the end of the run';
   return html`<section class="card map" ref=${box}>
     <svg ref=${svg} width=${width} height=${height} role="img" aria-label="Map of the network">
-      ${width > 0 && html`<${Drawing} ...${{scene, zoom, routes, width, height, onNode}} land=${layout.land} />`}
+      ${width > 0 && html`<${Drawing} ...${{scene, zoom, routes, width, height, onNode}} land=${layout.land} showsLoad=${moment == null} />`}
     </svg>
     <div class="moment">
       ${when}${zoomButton && html`<button class="action" onClick=${() => zoomTo(zoomButton[1])}>${zoomButton[0]}</button>`}

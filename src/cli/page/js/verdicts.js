@@ -97,11 +97,12 @@ function Story({view, verdict, detour, onDetour}) {
   </div>`;
 }
 
-function Verdicts({view, selected, onSelect, ...story}) {
+function Verdicts({view, listed, found, selected, onSelect, ...story}) {
   return html`<aside class="card">
     <h2>Verdicts</h2>
     ${view.verdicts.length === 0 && html`<p class="soft">None. No router, link or segment is excluded.</p>`}
-    ${view.verdicts.map(verdict => html`
+    ${view.verdicts.length > 0 && listed.length === 0 && html`<p class="soft">None for this search.</p>`}
+    ${listed.map(verdict => html`
       <div key=${verdict.id} class="verdict ${verdict.verdict} ${inForce(verdict) ? '' : 'ended'}" data-id=${verdict.id}>
         <button aria-expanded=${verdict === selected} onClick=${() => onSelect(verdict === selected ? null : verdict.id)}>
           <span class="badge">${verdict.verdict}${verdict.doubtful && '?'}</span><b>${nameOf(verdict.routers)}</b>
@@ -110,5 +111,6 @@ function Verdicts({view, selected, onSelect, ...story}) {
         </button>
         ${verdict === selected && html`<${Story} ...${{view, verdict, ...story}} />`}
       </div>`)}
+    <${Links} ...${{view, found}} />
   </aside>`;
 }

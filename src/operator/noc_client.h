@@ -1,0 +1,38 @@
+// Asks routers from another host, through their NOC listeners. Once TLS has admitted the client (see tls.h), the router
+// sends one line, {"certificate": its own, in hex}, which must certify the key that it has just shown. Then come lines
+// as on the control socket, any number of them, of which only questions are answered.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "operator/control_client.h"
+#include "operator/endpoint.h"
+#include "operator/tls.h"
+#include "wire/operator_key.h"
+
+namespace tallymesh {
+
+class Noc : public std::enable_shared_from_this<Noc> {
+ public:
+  Noc(const crypto::Secret& own_seed, wire::OperatorKey operator_key);
+
+  // Its copies share one connection, which is made when it is needed.
+  ControlClient client_of(const std::string& router, const Endpoint& address, std::chrono::milliseconds patience);
+
+  // From now on, no key that this pardon has killed is taken for its router. Throws ControlError at a forgery.
+  void heed(const pb::Signed& pardon);
+
+ private:
+  class Channel;
+
+  bool is_dead(uint32_t router, uint32_t generation);
+
+  wire::OperatorKey operator_key_;
+  tls::KeyTest any_key_ = [](const crypto::PublicKey&) { return true; };  // until its certificate has come
+  tls::Context context_;
+  std::mutex mutex_;
+  std::map<uint32_t, uint32_t> first_living_;  // generations, by router
+};
+
+}  // namespace tallymesh
