@@ -15,7 +15,7 @@ MECHANISMS = [
     ("byte", "GHASH: tags and fingerprints", r"IPSec_MB|crypto::"),
     ("segment", "signatures and SHA", r"sodium"),
     ("byte", "copying", r"memmove|memcpy|memset"),
-    ("packet", "queues", r"Queue|FairLines|Codel|_List_node|Floors"),
+    ("packet", "queues", r"Queue|FairLines|Waiting|Codel|_List_node|Floors"),
     ("datagram", "links: sessions, receipts, repair", r"link::|Daemon|Neighbors|for_each_frame"),
     ("packet", "the packet log", r"PacketLog"),
     ("packet", "counting for segments", r"Census|Keyring|keep_print|Sample|Slate"),

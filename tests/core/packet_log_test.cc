@@ -59,6 +59,33 @@ TEST_F(APacketLog, CountsTwinsAndTellsAnAlteredPacketFromItsOriginal) {
   EXPECT_FALSE(log_.account(kUpstream, packet(2).stamp).blind);
 }
 
+TEST_F(APacketLog, KeepsApartWhatEachNeighbourSent) {
+  constexpr RouterId kOther{2};
+  for (const RouterId from : {kUpstream, kOther, kOther}) log_.took(from, packet(1));
+  log_.lost(kOther, packet(1), PacketLog::Fate::kOverflow);
+  EXPECT_EQ(log_.account(kUpstream, packet(1)).took, 1);
+  EXPECT_EQ(log_.account(kUpstream, packet(1)).others(), 1);
+  EXPECT_EQ(log_.account(kOther, packet(1).stamp).took, 2);
+  EXPECT_EQ(log_.account(kOther, packet(1).stamp).others(), 1);
+  EXPECT_EQ(log_.account(RouterId{3}, packet(1).stamp).took, 0);
+}
+
+TEST_F(APacketLog, NoticesAnyChangedByteAndAddedZeroInALongPacket) {
+  const Bytes start = packet(1).bytes;
+  Buffer frame(start.begin(), start.end());
+  frame.resize(1001);
+  const auto took = [&] { return log_.account(kUpstream, wire::Packet::parse(frame).value()).took; };
+  log_.took(kUpstream, wire::Packet::parse(frame).value());
+  for (uint8_t& byte : std::span(frame).subspan(packet(1).stamp.bytes.size())) {
+    ++byte;
+    ASSERT_EQ(took(), 0);
+    --byte;
+  }
+  EXPECT_EQ(took(), 1);
+  frame.push_back(0);
+  EXPECT_EQ(took(), 0);
+}
+
 TEST_F(APacketLog, CountsAlikeInBlocksThatAreSortedAndInTheOneThatIsNot) {
   constexpr uint32_t kPackets = 3 * limits::kLogBlock + 100;
   for (uint32_t sequence = 0; sequence < kPackets; ++sequence) {

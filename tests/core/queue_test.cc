@@ -219,6 +219,25 @@ TEST(Queue, TheRescuedGetAThirdOfALinkAndNoMoreBesideManyIngressesThatNeverWait)
   EXPECT_LT(sources[0].passed, 0.4 * 5 * kPerSecond);
 }
 
+TEST(Queue, TheClaimedGetAThirdOfALinkAndNoMoreBesideManyIngressesThatNeverWait) {
+  constexpr int kPerSecond = 20000;
+  std::vector sources{Source{from(0, Class::kProtected), kPerSecond}, Source{from(1), kPerSecond}};
+  for (uint16_t router = 2; router < 100; ++router) sources.push_back({from(router), 20 + router});
+  offer(sources, 10 * kCapacity);
+  EXPECT_NEAR(sources[0].passed, 0.35 * 5 * kPerSecond, 0.05 * 5 * kPerSecond);
+}
+
+TEST(Queue, KeepsAFrameWholeWhileThousandsOfAnySizeComeAndGoAroundIt) {
+  WaitingRoom room;
+  std::vector<const Waiting*> kept;
+  const auto frame = [](size_t number) { return Buffer(number * 37 % 20000, static_cast<uint8_t>(number)); };
+  for (size_t number = 0; number < 3000; ++number) {
+    const Waiting& added = room.add(from(1), frame(number));
+    number % 100 == 0 ? kept.push_back(&added) : room.remove(added);
+  }
+  for (size_t at = 0; at < kept.size(); ++at) EXPECT_TRUE(std::ranges::equal(kept[at]->frame, frame(100 * at))) << at;
+}
+
 TEST(Queue, FalseVictimsLeaveEachOtherIngressTwoThirdsOfItsShare) {
   for (const int others : {2, 3, 10}) {
     auto sources = beside(others, Class::kOrdinary, {from(0, Class::kProtected), 4000});

@@ -10,7 +10,7 @@ TEST(Slates, GrowEachTimeTheyWereFullButOnlyUpToABound) {
   Segment segment{.outages{1, 1}};
   size_t held = 0;
   for (int round = 0; round < 20; ++round) {
-    for (held = 0; !slates.is_full(); ++held) slates.add({.key = held, .interval = 7, .segment = &segment});
+    for (held = 0; !slates.is_full(); ++held) slates.add({.key = held, .heading = 7, .segment = &segment});
     for (SegmentKey key = 0; key < held; ++key) {
       ASSERT_TRUE(slates.find(key, 7).segment && slates.find(key, 7).key == key);
       ASSERT_FALSE(slates.find(key, 8).segment);

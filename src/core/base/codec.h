@@ -22,7 +22,8 @@ void store(uint8_t* at, T value) {
   std::memcpy(at, &value, sizeof value);
 }
 
-inline void append(Buffer& out, Bytes bytes) { out.insert(out.end(), bytes.begin(), bytes.end()); }
+// Flattened, as the library's insert is written for any place in a vector, and takes longer than a short copy.
+[[gnu::flatten]] inline void append(Buffer& out, Bytes bytes) { out.insert(out.end(), bytes.begin(), bytes.end()); }
 
 template <typename T>
 void put(Buffer& out, T value) {

@@ -23,10 +23,18 @@ class HashMap : private absl::flat_hash_map<Key, Value> {
   using Base::empty;
   using Base::end;
   using Base::erase;
-  using Base::find;
   using Base::size;
   using Base::try_emplace;
 
+  // Flattened, as the compiler would leave three calls in each.
+  template <typename Like = Key>
+  [[gnu::flatten]] auto find(const Like& key) {
+    return Base::find(key);
+  }
+  template <typename Like = Key>
+  [[gnu::flatten]] auto find(const Like& key) const {
+    return Base::find(key);
+  }
   // See base/prefetch.h.
   [[gnu::flatten]] void expect(const Key& key) const {
     Base::prefetch(key);

@@ -32,6 +32,11 @@ class Ring {
   void expect() const {
     if (size_ < slots_.size()) prefetch((*this)[size_]);
   }
+  // And for reading so many from the front.
+  void expect_front(size_t count) const {
+    for (size_t at = 0; at < std::min(count, size_); at += std::max<size_t>(1, kCacheLine / sizeof(T)))
+      prefetch((*this)[at]);
+  }
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
 

@@ -97,6 +97,7 @@ class Forwarder {
     std::optional<wire::Packet> packet;  // or else it may be a report
     Place place;
     bool is_cold = false;  // as of an Offer
+    tally::Heading heading;
 
     bool ends_here() const { return packet && place.position + 1 == packet->stamp.route.size(); }
   };

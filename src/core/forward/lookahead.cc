@@ -5,7 +5,9 @@
 namespace tallymesh::forward {
 
 void Forwarder::take(std::span<Offer> offers) {
-  const wire::StampTime now = wire::stamp_time(context_.clock.mesh());
+  const tally::Heading now =
+      auditor_.census.heading_of(wire::stamp_time(context_.clock.mesh()), wire::Class::kOrdinary);
+  for (Offer& offer : offers) offer.customer = customers_.of(offer.header.source);  // side by side, as half still miss
   const auto find_egress = [&](Offer& offer) {
     admit(offer);
     if (!offer.egress) return;
@@ -49,7 +51,8 @@ void Forwarder::take(RouterId from, Frames& frames) {
     if (!frame.ends_here()) frame.place.route = filter_.hash_of(stamp.route);
     frame.is_cold = std::exchange(last_run, stamp.run) != stamp.run;
     if (!frame.is_cold) return;
-    auditor_.census.expect(stamp.route, frame.place.position, stamp.time);
+    frame.heading = auditor_.census.heading_of(stamp.time, stamp.traffic_class());
+    auditor_.census.expect(stamp.route, frame.place.position, frame.heading);
     if (!frame.ends_here()) return;
     auditor_.egress.expect(stamp);
     context_.keys.expect_entry(stamp.route.ingress());
@@ -57,7 +60,7 @@ void Forwarder::take(RouterId from, Frames& frames) {
   const auto expect_keys = [&](const Frame& frame) {
     if (!frame.packet || !frame.is_cold) return;
     const wire::Stamp& stamp = frame.packet->stamp;
-    auditor_.census.expect_keys(stamp.route, frame.place.position, stamp.time, frame.bytes.size());
+    auditor_.census.expect_keys(stamp.route, frame.place.position, frame.heading, frame.bytes.size());
     if (!frame.ends_here()) return;
     auditor_.egress.expect_run(stamp);
     context_.keys.expect_key(stamp.route.ingress());

@@ -65,6 +65,9 @@ class Buckets {
     const Bucket& bucket = buckets_[index_of(id_of(flow))];
     prefetch(&bucket, bytes_between(&bucket, &bucket.is_away));
   }
+  void expect_candidates() const {
+    for (const Bucket& bucket : buckets_) prefetch(&bucket, bytes_between(&bucket, &bucket.probed));
+  }
 
   // Most egresses get so little that most rounds can pass them by.
   bool has_news(Instant now) const { return packets_ >= limits::kFewPackets || now - measured_ > limits::kPriceLife; }

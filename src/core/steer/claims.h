@@ -38,6 +38,7 @@ class Claims {
 
   // Returns a doubt if a queue goes on dropping a victim's protected packets.
   std::optional<Doubt> on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
+  void expect_outcomes(const Route& route) const { losses_.expect(route); }
   void on_suspicion(const Route& route);
   void forget_old();
 

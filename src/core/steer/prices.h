@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/limits.h"
+#include "base/prefetch.h"
 #include "routing/topology.h"
 #include "tally/observer.h"
 
@@ -43,6 +44,12 @@ class Prices {
 
   void on_report(const Route& route, std::span<const wire::Note> notes);
   void on_outcomes(const Route& route, std::span<const tally::Outcome> outcomes);
+  // Fetches ahead for both.
+  void expect(const Route& route) const {
+    for (const RouterId router : route) {
+      if (number(router) < links_.size()) prefetch(links_[number(router)].data(), 2 * sizeof(Link));
+    }
+  }
   // Both hold until the next reports, so that our next probes and moves do not count on the same room.
   void on_probe(const Route& from, const Route& to, double bps);
   void on_move(const Route& from, const Route& to, double bps);

@@ -23,8 +23,7 @@ bool Floors::add(const wire::Packet& packet, size_t position) {
   bool is_kept = false;
   // While k is being changed, the upstream end may take a longer segment for promised than this router watches.
   const auto is_watched = [&](size_t inner) {
-    const wire::Certificate* upstream = topology_.certificate(route[position - inner]);
-    return inner <= own_.max_adjacent || (upstream && inner <= upstream->max_adjacent);
+    return inner <= own_.max_adjacent || inner <= max_adjacent_of(route[position - inner]);
   };
   for (size_t inner = 1; inner + 2 <= limits::kLongestSegment; ++inner) {
     if (inner <= own_.max_adjacent && position + inner + 1 < route.size())
@@ -35,14 +34,32 @@ bool Floors::add(const wire::Packet& packet, size_t position) {
   return is_kept;
 }
 
+uint32_t Floors::max_adjacent_of(RouterId router) {
+  if (std::exchange(certificates_, topology_.certificates_seen()) != topology_.certificates_seen())
+    max_adjacent_.clear();
+  if (const auto known = max_adjacent_.find(router); known != max_adjacent_.end()) return known->second;
+  const wire::Certificate* certificate = topology_.certificate(router);
+  return max_adjacent_[router] = certificate ? certificate->max_adjacent : 0;
+}
+
+Floors::Key::Key(std::span<const RouterId> segment) {
+  static_assert(limits::kLongestSegment - 1 <= sizeof(uint64_t) / sizeof(RouterId));
+  for (const RouterId router : segment.subspan(1)) first = first << 16 | number(router);
+  second = segment.size() << 16 | number(segment[0]);
+}
+
 // Returns how far the segment now is ahead of its floor. A flood is forgotten soon after it ends.
-Duration Floors::meter(const Route& segment, size_t bytes) {
+Duration Floors::meter(std::span<const RouterId> segment, size_t bytes) {
   constexpr Duration kDepth = 2 * limits::kKeptBurst;
-  const double floor = floor_of(topology_, segment);
-  if (std::isinf(floor)) return 0s;
-  const Instant now = clock_.now();
-  const auto cost = std::chrono::duration_cast<Duration>(static_cast<double>(bytes) / std::max(floor, 1.0) * 1s);
   Meter& meter = meters_[segment];
+  if (meter.certificates != topology_.certificates_seen()) {
+    meter.floor = floor_of(topology_, segment);
+    const routing::Edge* last = topology_.edge(segment.end()[-2], segment.back());
+    if (last && last->certified_bps > 0) meter.certificates = topology_.certificates_seen();
+  }
+  if (std::isinf(meter.floor)) return 0s;
+  const Instant now = clock_.now();
+  const auto cost = std::chrono::duration_cast<Duration>(static_cast<double>(bytes) / std::max(meter.floor, 1.0) * 1s);
   meter.empty_at = std::min(std::max(meter.empty_at, now) + cost, now + kDepth);
   if (meter.empty_at - now > limits::kPromisedBurst) meter.exceeded = now;
   return meter.empty_at - now;

@@ -31,14 +31,24 @@ class Floors {
   struct Meter {
     Instant empty_at{};
     Instant exceeded = Instant::min();
+    double floor = 0;
+    std::optional<uint64_t> certificates;  // seen when that was worked out, if it follows from them alone
+  };
+  // A segment in two words, which are quicker to hash and compare.
+  struct Key : std::pair<uint64_t, uint32_t> {
+    Key(std::span<const RouterId> segment);
+    Key(const Route& segment) : Key(std::span(segment)) {}
   };
 
-  Duration meter(const Route& segment, size_t bytes);
+  Duration meter(std::span<const RouterId> segment, size_t bytes);
+  uint32_t max_adjacent_of(RouterId router);
 
   const Clock& clock_;
   const routing::Topology& topology_;
   const wire::Certificate& own_;
-  HashMap<Route, Meter> meters_;
+  HashMap<Key, Meter> meters_;
+  HashMap<RouterId, uint8_t> max_adjacent_;  // as in the map, which is never in a cache
+  uint64_t certificates_ = 0;                // seen by then
 };
 
 }  // namespace tallymesh::tally

@@ -30,6 +30,8 @@ class Observer {
   virtual void on_copy(const Route&, const Outcome&) {}
   // A new report has come back along this route, with these notes. It follows the outcomes that it settled.
   virtual void on_report(const Route& route, std::span<const wire::Note> notes) = 0;
+  // Fetches ahead for those: see base/prefetch.h.
+  virtual void expect_report(const Route& /*route*/) const {}
 
  protected:
   ~Observer() = default;

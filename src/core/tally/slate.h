@@ -1,4 +1,5 @@
-// Where the census counts one way of one segment for one interval, until that is posted to the segment's entry.
+// Where the census counts one way of one segment, for one interval and class, until that is posted to the segment's
+// entry.
 //
 // A router that shares its core begins each turn with cold caches, and the way from a packet to its entry has five
 // loads, each waiting for the last. A slate's place follows from the packet's stamp, so it can be fetched ahead.
@@ -7,11 +8,29 @@
 #include "base/prefetch.h"
 #include "crypto/fast.h"
 #include "tally/segment.h"
+#include "wire/packet.h"
 
 namespace tallymesh::tally {
 
 // A segment's other routers, nearest first, 16 bits each. This router's id fills the rest.
 using SegmentKey = uint64_t;
+
+// Of which interval and class a slate's packets are.
+class Heading {
+ public:
+  Heading() = default;
+  Heading(Interval interval, wire::Class of = wire::Class::kOrdinary)
+      : bits_(interval << 2 | static_cast<uint32_t>(of)) {}
+
+  bool operator==(const Heading&) const = default;
+  Interval interval() const { return bits_ >> 2; }
+  wire::Class traffic_class() const { return static_cast<wire::Class>(bits_ % 4); }
+  uint32_t bits() const { return bits_; }
+
+ private:
+  static_assert(interval_of(limits::kLatestMeshTime) < 1 << 30);
+  uint32_t bits_ = 0;
+};
 
 struct alignas(2 * kCacheLine) Slate {
   struct Share {
@@ -20,12 +39,12 @@ struct alignas(2 * kCacheLine) Slate {
   };
 
   SegmentKey key = 0;
-  Interval interval = 0;
+  Heading heading;
   uint16_t packets = 0;  // like the other counts, since it was last posted
   uint16_t on_long_routes = 0;
   Segment* segment = nullptr;  // null while the slate is free
   Entry::ShareKey share_key{};
-  std::array<Share, limits::kShares> shares{};
+  std::array<Share, limits::kShares> shares{};  // of its class
   crypto::LongMac fingerprint;
 };
 
@@ -37,20 +56,20 @@ class Slates {
   // An ingress chooses the keys, so it must not know the seed.
   explicit Slates(uint64_t seed) : multiplier_(seed | 1) {}
 
-  void expect(SegmentKey key, Interval interval) const { prefetch(slates_[home_of(key, interval)]); }
+  void expect(SegmentKey key, Heading heading) const { prefetch(slates_[home_of(key, heading)]); }
 
   // A free one if there is none yet.
-  Slate& find(SegmentKey key, Interval interval) {
-    for (size_t at = home_of(key, interval);; at = (at + 1) & (slates_.size() - 1)) {
+  Slate& find(SegmentKey key, Heading heading) {
+    for (size_t at = home_of(key, heading);; at = (at + 1) & (slates_.size() - 1)) {
       Slate& slate = slates_[at];
-      if (!slate.segment || (slate.key == key && slate.interval == interval)) return slate;
+      if (!slate.segment || (slate.key == key && slate.heading == heading)) return slate;
     }
   }
 
   bool is_full() const { return used_.size() == slates_.size() / 2; }
   // It must be new, and the table not full.
   Slate& add(Slate slate) {
-    Slate& place = find(slate.key, slate.interval);
+    Slate& place = find(slate.key, slate.heading);
     used_.push_back(&place);
     return place = std::move(slate);
   }
@@ -64,8 +83,8 @@ class Slates {
   }
 
  private:
-  size_t home_of(SegmentKey key, Interval interval) const {
-    const uint64_t mixed = key * multiplier_ + interval;
+  size_t home_of(SegmentKey key, Heading heading) const {
+    const uint64_t mixed = key * multiplier_ + heading.bits();
     return (mixed ^ mixed >> 32) * 0x9e37'79b9'7f4a'7c15 >> (64 - bits_);
   }
 
