@@ -65,6 +65,7 @@ written, so they name mechanisms and files that are gone.
 | [harrowgate-costs.md](harrowgate-costs.md) | Where the CPU of 640 processes goes, beside the first version, and a check of work in the gate | Stands |
 | [storms.md](storms.md) | A burst of flooded news that 640 processes did not get over, and what still fails there | Stands |
 | [scale.md](scale.md) | 640 routers on one machine and on sixteen, bottleneck by bottleneck | A record of the first version |
+| [continent-hosts.md](continent-hosts.md) | 3,200 real routers on many machines | Current |
 | [growth.md](growth.md) | 2,560 routers, spreading displaced traffic, and a machine lost | A record of the first version. Its spreading of traffic was **replaced** by [steering](steering.md) |
 | [line-rate.md](line-rate.md) | What 100 Gbit/s would need | Arithmetic, from the first version's costs |
 | [kernel-routes.md](kernel-routes.md) | Prefixes that fail over, and a full BGP table at the edge | Stands |

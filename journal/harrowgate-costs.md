@@ -63,6 +63,16 @@ Three runs each, in turn, at 14,000 packets/s on family 25, with the first of [t
 | link-time optimisation, no PLT, no PIE, x86-64-v2 | 3,440; 3,465; 3,614 | 2%, for a slower link and no address randomisation |
 | both | 3,344; 3,409; 3,453 | |
 
+**Shorter time slices lost.** The last routers to obey a verdict are small ones, to which the lab gives a low weight, and Linux lets those wait longest.
+So I [asked for shorter slices](harrowgate-slices.patch). Two runs each of d2ce00cf, in turn, on a family 25 whose host took up to a quarter of the cores. All were far short of CPU.
+
+| | packets/s | lost, % | a verdict reaches all, median s |
+|---|---|---|---|
+| as built | 8,901; 7,940 | 37; 41 | 4.9; 6.9 |
+| slices in proportion to the weight | 7,653; 9,218 | 44; 37 | 7.4; 4.9 |
+| slices of 0.2 ms | 6,939; 9,016 | 47; 35 | 5.6; 4.1 |
+| in proportion, with half the differences of niceness | 6,542; 6,709 | 54; 54 | 9.3; 8.3 |
+
 **A wrong measurement.** `nice` gives a lab no precedence over work in other login sessions, as Linux shares cores by session first. A run that was meant to have the machine got 18 cores, and lost 40%.
 
 ## The check in the gate
