@@ -71,6 +71,7 @@ class Planner {
   routing::Avoid priced(routing::Avoid avoid, double bps, const Route& current);
   // What a search charges for a link beside its price.
   double length(RouterId from, const routing::Edge& edge, uint64_t seed) const;
+  routing::Avoid::Least least_length() const;
   // What a route costs beside its links' prices. It grows with both hops and certified cost.
   double distance(const Route& route) const;
   double distance(const routing::Edge& edge) const;

@@ -2,6 +2,7 @@
 
 #include <cassert>
 
+#include "base/prefetch.h"
 #include "tally/segment.h"
 
 namespace tallymesh::tally {
@@ -9,40 +10,54 @@ namespace {
 
 int64_t tick_of(Instant time) { return time.time_since_epoch() / limits::kAccountTick; }
 
-}  // namespace
-
-Agenda::Place::~Place() {
-  if (queue_) queue_->erase(at_);
+void expect_segment(const Segment* segment) {
+  if (segment) prefetch(*segment);
 }
 
-void Agenda::move(Place& place, Queue& to, bool is_asleep) {
-  to.splice(to.end(), *place.queue_, place.at_);
+}  // namespace
+
+void Agenda::Place::leave() {
+  if (!queue_) return;
+  queue_->places[at_] = nullptr;
+  --queue_->waiting;
+}
+
+void Agenda::move(Segment& segment, Queue& to, bool is_asleep) {
+  Place& place = segment.place;
+  place.leave();
   place.queue_ = &to;
+  place.at_ = to.places.size();
   place.is_asleep_ = is_asleep;
+  to.places.push_back(&segment);
+  ++to.waiting;
 }
 
 void Agenda::add(Segment& segment) {
-  Place& place = segment.place;
-  place.agenda_ = this;
-  place.queue_ = &next();
-  place.at_ = next().insert(next().end(), &segment);
+  segment.place.agenda_ = this;
+  move(segment, next(), false);
 }
 
-void Agenda::sleep(Segment& segment, Instant until) { move(segment.place, asleep_[tick_of(until)], true); }
+void Agenda::sleep(Segment& segment, Instant until) { move(segment, asleep_[tick_of(until)], true); }
 
 void Agenda::begin_tick(Instant now) {
   assert(waiting() == 0);
   for (; !asleep_.empty() && asleep_.begin()->first <= tick_of(now); asleep_.erase(asleep_.begin())) {
-    const Queue& due = asleep_.begin()->second;
-    while (!due.empty()) due.front()->place.wake();
+    pipeline(std::span(asleep_.begin()->second.places), expect_segment, [](Segment* segment) {
+      if (segment) segment->place.wake();
+    });
   }
+  queues_[turn_].places.clear();
   turn_ = 1 - turn_;
+  taken_ = 0;
 }
 
-Segment& Agenda::take_turn() {
-  Segment& segment = *queues_[turn_].front();
-  move(segment.place, next(), false);
-  return segment;
+std::vector<Segment*> Agenda::take_turns(size_t most) {
+  std::vector<Segment*> taken(std::min(most, waiting()));
+  for (Segment*& segment : taken) {
+    while (!segment) segment = queues_[turn_].places[taken_++];
+  }
+  pipeline(std::span(taken), expect_segment, [&](Segment* segment) { move(*segment, next(), false); });
+  return taken;
 }
 
 }  // namespace tallymesh::tally

@@ -1,7 +1,6 @@
 // When each segment's account is next kept. Most segments are idle, and those wait here without being looked at.
 #pragma once
 
-#include <list>
 #include <map>
 
 #include "base/limits.h"
@@ -11,7 +10,11 @@ namespace tallymesh::tally {
 struct Segment;
 
 class Agenda {
-  using Queue = std::list<Segment*>;
+  // One that has left leaves a null. Unlike a list, this shows which segments come next, so they can be fetched ahead.
+  struct Queue {
+    std::vector<Segment*> places;
+    size_t waiting = 0;
+  };
 
  public:
   // A segment's place, from its admission until it is destroyed. The agenda must outlive it.
@@ -20,18 +23,20 @@ class Agenda {
     Place() = default;
     Place(const Place&) = delete;
     Place& operator=(const Place&) = delete;
-    ~Place();
+    ~Place() { leave(); }
 
     // For the next tick.
     void wake() {
-      if (is_asleep_) agenda_->move(*this, agenda_->next(), false);
+      if (is_asleep_) move(*queue_->places[at_], agenda_->next(), false);
     }
 
    private:
     friend Agenda;
+    void leave();
+
     Agenda* agenda_ = nullptr;
     Queue* queue_ = nullptr;
-    Queue::iterator at_;
+    uint32_t at_ = 0;
     bool is_asleep_ = false;
   };
 
@@ -41,16 +46,17 @@ class Agenda {
 
   void begin_tick(Instant now);
   // The segments that have yet to have their turn in this tick.
-  size_t waiting() const { return queues_[turn_].size(); }
-  // One of those. Unless it is put to sleep, it has a turn in the next tick too.
-  Segment& take_turn();
+  size_t waiting() const { return queues_[turn_].waiting; }
+  // The first of those. Unless one is put to sleep, it has a turn in the next tick too.
+  std::vector<Segment*> take_turns(size_t most);
 
  private:
   Queue& next() { return queues_[1 - turn_]; }
-  static void move(Place& place, Queue& to, bool is_asleep);
+  static void move(Segment& segment, Queue& to, bool is_asleep);
 
   std::array<Queue, 2> queues_;  // of this tick and the next
   size_t turn_ = 0;
+  size_t taken_ = 0;                 // of this tick's places
   std::map<int64_t, Queue> asleep_;  // by their time, in ticks
 };
 
