@@ -62,7 +62,7 @@ target_link_libraries(tallyd-lab PRIVATE $<TARGET_NAME_IF_EXISTS:tallymesh_alloc
 # `tally lab` and `tally sim`, which `tally` hands over.
 tallymesh_library(testbed/commands tallymesh_cli tallymesh_lab tallymesh_sim)
 add_executable(tally-lab testbed/commands/main.cc)
-target_link_libraries(tally-lab PRIVATE tallymesh_commands)
+target_link_libraries(tally-lab PRIVATE $<$<TARGET_EXISTS:tallymesh_allocator>:${MIMALLOC}> tallymesh_commands)
 add_dependencies(tally tally-lab)
 
 # Maps of real networks, in and out.

@@ -60,7 +60,7 @@ std::set<std::string> forerunners_of(const pb::Pardon& terms, const verdict::Rec
   std::set<std::string> bodies;
   for (const auto& [key, held] : shown) {
     if (number(held.parties[0].id) == terms.router() && held.parties[0].generation >= terms.generation())
-      bodies.insert(held.message.pardon().body());
+      bodies.insert(held.message->pardon().body());
   }
   return bodies;
 }

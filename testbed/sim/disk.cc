@@ -1,6 +1,7 @@
 #include "sim/disk.h"
 
 #include "sim/clock.h"
+#include "sim/shared_work.h"
 
 namespace tallymesh::sim {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration kRetryPeriod = 500ms;
 }  // namespace
 
 void Disk::write(Duration now, uint64_t ticket, const std::string& key, const std::string& value) {
-  unsynced_.push_back({ticket, key, value});
+  unsynced_.push_back({ticket, key, share(value)});
   if (syncing_ == 0) begin_sync(now);
 }
 
@@ -33,11 +34,13 @@ void Disk::report_to(Router& router, Duration now) {
   for (; syncing_ > 0; --syncing_, unsynced_.pop_front()) {
     const Write& write = unsynced_.front();
     durable_[write.key] = write.value;
-    if (write.value.empty()) durable_.erase(write.key);
+    if (write.value->empty()) durable_.erase(write.key);
   }
   if (!unsynced_.empty()) begin_sync(now);
   router.on_stored(monotonic_time(now), ticket);
 }
+
+Disk::Contents Disk::contents() const { return {durable_.begin(), durable_.end()}; }
 
 void Disk::lose_power(scenario::Disk aftermath) {
   unsynced_.clear();
@@ -49,7 +52,8 @@ void Disk::lose_power(scenario::Disk aftermath) {
 
 // Each entry is as likely to be lost, cut short, changed in one bit or spared.
 void Disk::tear() {
-  for (auto& [key, value] : durable_) {
+  for (auto& [key, stored] : durable_) {
+    std::string value = stored;
     const uint64_t fate = dice_.below(4);
     if (fate == 0) value.clear();
     if (fate == 1) value.resize(dice_.below(value.size()));
@@ -57,8 +61,9 @@ void Disk::tear() {
       const uint64_t bit = dice_.below(8 * value.size());
       value[bit / 8] ^= static_cast<char>(1 << bit % 8);
     }
+    stored = Shared(std::move(value));
   }
-  std::erase_if(durable_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(durable_, [](const auto& entry) { return entry.second->empty(); });
 }
 
 }  // namespace tallymesh::sim

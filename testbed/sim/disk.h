@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/shared.h"
 #include "router/router.h"
 #include "scenario/dice.h"
 #include "scenario/scenario.h"
@@ -19,7 +20,7 @@ class Disk {
   // Tells the router of the fsync that has returned by now, if any.
   void report_to(Router& router, Duration now);
 
-  const Contents& contents() const { return durable_; }
+  Contents contents() const;
   // What `disk: old` goes back to.
   void take_backup() { backup_ = durable_; }
   void lose_power(scenario::Disk aftermath);
@@ -33,15 +34,15 @@ class Disk {
   struct Write {
     uint64_t ticket = 0;
     std::string key;
-    std::string value;
+    Shared<std::string> value;
   };
 
   void begin_sync(Duration now);
   void tear();
 
   scenario::Dice dice_;
-  Contents durable_;
-  Contents backup_;
+  std::map<std::string, Shared<std::string>> durable_;
+  std::map<std::string, Shared<std::string>> backup_;
   std::deque<Write> unsynced_;
   size_t syncing_ = 0;  // how many of those the fsync under way covers
   Duration sync_ends_{};

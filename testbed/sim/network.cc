@@ -7,6 +7,14 @@ namespace {
 
 // What the kernel keeps for a router that does not read.
 constexpr size_t kSocketBytes = 8 << 20;
+constexpr size_t kKeptByLane = 512;
+constexpr size_t kKeptBySocket = 8192;
+
+// A mesh has too many trays for each to keep the memory of its largest burst.
+void empty(Buffer& tray, size_t most_kept) {
+  if (tray.capacity() > most_kept) tray = Buffer();
+  tray.clear();
+}
 
 }  // namespace
 
@@ -31,6 +39,7 @@ void Network::send(RouterId from, RouterId to, Duration now, Duration leaves, By
   Lane* lane = find(from, to);
   if (!lane || datagram.empty()) return;
   Tray& tray = lane->trays[tick_of(now) % 2];
+  tray.reserve(std::max(kKeptByLane, sizeof(Label) + datagram.size()));
   for (const scenario::Arrival& arrival : lane->wire.carry(leaves, datagram.size())) {
     put(tray, Label{static_cast<uint32_t>(datagram.size()), tick_of(leaves + arrival.delay)});
     append(tray, datagram);
@@ -49,7 +58,7 @@ void Network::collect(RouterId router, Duration now) {
       append(tray_for(socket, std::max(label.tick, tick)), rest.first(sizeof label + label.size));
       rest = rest.subspan(sizeof label + label.size);
     }
-    tray.clear();
+    empty(tray, kKeptByLane);
   }
   overflow(socket, tick);
 }
@@ -64,7 +73,7 @@ Bytes Network::receive(RouterId router, Duration now) {
       return datagram;
     }
     socket.unread -= std::exchange(socket.read, 0);
-    tray.clear();
+    empty(tray, kKeptBySocket);
     socket.spare.push_back(std::move(tray));
     socket.by_tick.pop_front();
     ++socket.first_tick;

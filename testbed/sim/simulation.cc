@@ -8,7 +8,7 @@
 #include "checks/checks.h"
 #include "sim/clock.h"
 #include "sim/director.h"
-#include "sim/shared_checks.h"
+#include "sim/shared_work.h"
 #include "sim/workers.h"
 #include "wire/roster.h"
 
@@ -44,7 +44,7 @@ class Simulation::World {
       busiest_first_.push_back(&machines_.emplace_back(surroundings_, id));
     if (const auto roster = plan_.roster())
       surroundings_.roster = wire::Roster::open(*roster, plan_.operator_key().public_key());
-    share_signature_checks();
+    share_work();
     converge();
   }
 

@@ -111,7 +111,7 @@ TEST_F(ASession, LetsARecordBeFetchedOnceForEachTimeOfDistrust) {
 TEST_F(ASession, OpensWithAnInventoryThatFitsAMessageHoweverMuchIsReplaced) {
   for (const uint8_t accuser : {2, 3, 4}) keeper.keep(accusation(1, accuser));
   Record replaced = Record::read(accusation(1, 5)).value();
-  replaced.message.Clear();
+  replaced.message = {};
   auto& records = const_cast<Records&>(keeper.ledger.records());  // to sign and check so many would take a minute
   for (size_t count = 0; count < limits::kLargestMessage / sizeof(uint64_t); ++count) {
     replaced.key = fmt::format("accusation/many/{}", count);

@@ -70,7 +70,7 @@ std::optional<wire::Certificate> certificate_of_convict(RouterId router, const M
   const Proof* proof = conviction_of(router, 0, accounts);
   if (!proof) return std::nullopt;
   std::vector<pb::Signed> envelopes;
-  for (const pb::Accusation& accusation : proof->record.message.finding().accusations())
+  for (const pb::Accusation& accusation : proof->record.message->finding().accusations())
     envelopes.insert(envelopes.end(), accusation.certificates().begin(), accusation.certificates().end());
   const Answers all = mesh.ask([&](const Contact& contact) { return contact.client.advertisement(number(router)); });
   for (const auto& [name, reply] : all.answers) {

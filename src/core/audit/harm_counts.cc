@@ -136,7 +136,7 @@ void HarmCounts::on_excluded(const verdict::Exclusion& exclusion) {
 std::optional<pb::Statement> HarmCounts::answer_in(const verdict::Exclusion& exclusion) const {
   const auto record = context_.ledger.records().find(exclusion.key);
   if (record == context_.ledger.records().end()) return std::nullopt;
-  const auto& statements = record->second.message.accusation().statements();
+  const auto& statements = record->second.message->accusation().statements();
   const auto first = statements.empty() ? std::nullopt : verdict::Statement::read(statements[0]);
   return first && questions_.contains(first->says.subject()) ? std::optional(first->says) : std::nullopt;
 }

@@ -11,14 +11,17 @@ namespace tallymesh::forward {
 
 class Customers {
  public:
-  // Ids outlive this, so that what is known of a customer survives a reload.
-  void clear_prefixes() { by_prefix_ = {}; }
-
-  void add(const std::string& name, std::span<const wire::Prefix> prefixes) {
-    if (static_cast<CustomerId>(names_.size()) == kAllCustomers) return;
-    const auto [entry, is_new] = by_name_.try_emplace(name, static_cast<CustomerId>(names_.size()));
-    if (is_new) names_.push_back(name);
-    for (const wire::Prefix& prefix : prefixes) by_prefix_.insert(prefix, entry->second);
+  // Each has a name and prefixes. Ids outlive this, so that what is known of a customer survives a reload.
+  void configure(const auto& customers) {
+    HashMap<std::string, CustomerId> by_name;
+    for (const std::string& name : names_) by_name.try_emplace(name, static_cast<CustomerId>(by_name.size()));
+    by_prefix_ = {};
+    for (const auto& customer : customers) {
+      if (static_cast<CustomerId>(names_.size()) == kAllCustomers) return;
+      const auto [entry, is_new] = by_name.try_emplace(customer.name, static_cast<CustomerId>(names_.size()));
+      if (is_new) names_.push_back(customer.name);
+      for (const wire::Prefix& prefix : customer.prefixes) by_prefix_.insert(prefix, entry->second);
+    }
   }
 
   CustomerId of(const wire::Address& source) const { return by_prefix_.find(source).value_or(CustomerId{0}); }
@@ -29,7 +32,6 @@ class Customers {
 
  private:
   std::vector<std::string> names_{"other"};
-  HashMap<std::string, CustomerId> by_name_{{"other", CustomerId{0}}};
   wire::PrefixTable<CustomerId> by_prefix_;
 };
 

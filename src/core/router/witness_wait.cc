@@ -13,7 +13,7 @@ constexpr Duration kVouchingTime = 5s;  // before the operator is told
 std::set<RouterId> parties_and_signers_of(const verdict::Record& finding) {
   const Route named = verdict::route_of(finding.parties);
   std::set<RouterId> routers(named.begin(), named.end());
-  for (const verdict::Record& ground : finding.grounds)
+  for (const verdict::Record& ground : *finding.grounds)
     routers.insert({ground.parties.front().id, ground.parties.back().id});
   return routers;
 }

@@ -47,6 +47,15 @@ struct Bucket {
 class Buckets {
  public:
   explicit Buckets(Instant now) : buckets_(1), measured_(now) {}
+  // Without any bucket until open(), for the many routers to which no packet ever goes.
+  static Buckets unused(Instant now) {
+    Buckets none(now);
+    none.buckets_ = std::vector<Bucket>();
+    return none;
+  }
+  void open(double patience) {
+    if (buckets_.empty()) buckets_.emplace_back().patience = patience;
+  }
 
   // The id does not change when the buckets are divided.
   static tally::BucketId id_of(uint32_t flow) { return flow % limits::kMostBuckets; }

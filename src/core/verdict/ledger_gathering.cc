@@ -42,7 +42,7 @@ void Ledger::release_gathered() {
   const auto is_due = [&](const auto& one) { return one.second.until <= clock_.now(); };
   for (auto due = std::ranges::find_if(gathered_, is_due); due != gathered_.end();
        due = std::ranges::find_if(gathered_, is_due)) {
-    pb::Record accusation = std::move(gathered_.extract(due).mapped().record.message);
+    pb::Record accusation = gathered_.extract(due).mapped().record.message;
     accusation.set_epoch(next_epoch());
     submit(accusation, self_.id());
   }

@@ -43,7 +43,7 @@ std::string Ledger::why_not_convicted(const Record::Party& convict) const {
   std::set<std::string> pardoned;
   for (const auto& [key, record] : records_) {
     if (!record.convicts_by_witnesses() || record.parties[0] != convict) continue;
-    for (const Record& ground : record.grounds) {
+    for (const Record& ground : *record.grounds) {
       for (const Record::Party& one : ground.parties) {
         if (excluded_.is_dead_key(one.id, one.generation)) pardoned.insert(one.name);
       }

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/limits.h"
+#include "base/shared.h"
 #include "wire/certificate.h"
 
 namespace tallymesh::verdict {
@@ -48,20 +49,24 @@ struct Record {
   std::optional<Verdict> verdict;  // none for a pardon or a free slot
   Epoch epoch = 0;
   std::string detail;
-  bool was_cut_off = false;     // as in pb::Declaration
-  uint32_t spared = 0;          // likewise
-  Duration probation{};         // likewise
-  std::string key;              // records with one key say the same, so the ledger keeps one of them
-  std::string slot;             // a declaration's key begins with this, and goes on with its rank
-  Rank rank;                    // a declaration's
-  Source complains_of;          // empty unless it is a complaint, which is a declaration without a verdict
-  size_t certified_f = 0;       // the highest in its certificates, by which an outsider judges it
-  std::vector<Record> grounds;  // a finding's accusations
-  pb::Record message;           // without any field that this version does not know
+  bool was_cut_off = false;             // as in pb::Declaration
+  uint32_t spared = 0;                  // likewise
+  Duration probation{};                 // likewise
+  std::string key;                      // records with one key say the same, so the ledger keeps one of them
+  std::string slot;                     // a declaration's key begins with this, and goes on with its rank
+  Rank rank;                            // a declaration's
+  Source complains_of;                  // empty unless it is a complaint, which is a declaration without a verdict
+  size_t certified_f = 0;               // the highest in its certificates, by which an outsider judges it
+  Shared<std::vector<Record>> grounds;  // a finding's accusations
+  Shared<pb::Record> message;           // without any field that this version does not know
 
   // Empty unless it is well formed, and its accusations would prove what they claim, were their signatures good.
   // Certificates that are `known` need not be parsed again.
   static std::optional<Record> read(pb::Record message, const CertificateOf& known = {});
+  // A process with many routers may put a cache before that. Its routers then share their records' memory.
+  using Read = std::function<std::optional<Record>()>;
+  using CachedRead = std::optional<Record> (*)(const pb::Record& message, const Read& read);
+  static void set_cached_read(CachedRead cached);
   // Checks every signature but those of certificates that are `known`, and that a finding follows if at most `f`
   // routers are faulty.
   // It takes for true each ground that `is_checked`.

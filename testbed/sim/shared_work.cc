@@ -1,0 +1,64 @@
+#include "sim/shared_work.h"
+
+#include <mutex>
+
+#include "crypto/keys.h"
+#include "verdict/record.h"
+
+namespace tallymesh::sim {
+namespace {
+
+constexpr size_t kLargestCachedMessage = 4096;
+constexpr size_t kSmallestSharedValue = 256;
+
+// The latest results of a pure function. Threads that ask the same at once wait for the first.
+template <typename Result>
+class Results {
+ public:
+  explicit Results(size_t most) : slots_(most) {}
+
+  Result of(const std::string& input, const auto& work_out) {
+    Slot& slot = slots_[std::hash<std::string>()(input) % slots_.size()];
+    const std::scoped_lock lock(slot.mutex);
+    if (slot.input != input) {
+      slot.result = work_out();
+      slot.input = input;
+    }
+    return slot.result;
+  }
+
+ private:
+  struct Slot {
+    std::mutex mutex;
+    std::optional<std::string> input;
+    Result result{};
+  };
+  std::vector<Slot> slots_;
+};
+
+bool check_once(const crypto::PublicKey& key, Bytes message, Bytes signature, crypto::Check check) {
+  static Results<bool> checks(1 << 16);
+  if (signature.size() > UINT8_MAX || message.size() > kLargestCachedMessage) return check(key, message, signature);
+  std::string input(1, static_cast<char>(signature.size()));
+  for (const Bytes part : {Bytes(key), signature, message}) input += as_text(part);
+  return checks.of(input, [&] { return check(key, message, signature); });
+}
+
+std::optional<verdict::Record> read_once(const pb::Record& message, const verdict::Record::Read& read) {
+  static Results<std::optional<verdict::Record>> records(1 << 12);
+  return records.of(message.SerializeAsString(), read);
+}
+
+}  // namespace
+
+void share_work() {
+  crypto::set_cached_check(check_once);
+  verdict::Record::set_cached_read(read_once);
+}
+
+Shared<std::string> share(const std::string& value) {
+  static Results<Shared<std::string>> values(1 << 12);
+  return value.size() < kSmallestSharedValue ? Shared(value) : values.of(value, [&] { return Shared(value); });
+}
+
+}  // namespace tallymesh::sim
