@@ -95,7 +95,7 @@ void Daemon::Loop::segment(Batch& batch) {
     ++number;
     batch.segmenter.take(read);
     for (Bytes packet; !(packet = batch.segmenter.next()).empty();)
-      batch.offered.push_back({batch.pile.copy(packet), number});
+      batch.offered.push_back({batch.prework.keep(packet), number});
   }
 }
 

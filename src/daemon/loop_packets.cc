@@ -172,7 +172,6 @@ void Daemon::Loop::send_unsealed(const link::UnsealedTrain& train) {
   if (underlay_) underlay_->on_send(*to, train.size(), train.train.pieces + 1);
   if (in_router_) {
     link::UnsealedTrain copy = train;
-    copy.content = in_router_->pile.copy(train.content);
     copy.ends = in_router_->pile.copy(train.ends);
     return in_router_->outgoing.push_back({*to, {}, std::move(copy)});
   }

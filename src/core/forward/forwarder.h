@@ -111,6 +111,7 @@ class Forwarder {
   void admit(Offer& offer);
   void choose_route(Offer& offer);
   void enter(const Offer& offer);
+  Bytes keep_until_flush(Bytes packet);
   void on_oversize(Bytes packet);
   void originate(const Route& chosen, Bytes payload, tally::Sender sender);
   void send(const Route& route, Bytes payload, tally::Sender sender);

@@ -13,14 +13,13 @@ void PacketWork::add(Bytes stamp, Bytes payload, const crypto::Gcm& cipher, wire
   if (stamped_ciphers_.empty() || !stamped_ciphers_.back().is_copy_of(cipher)) stamped_ciphers_.push_back(cipher);
   const auto frame = frames_.take(stamp.size() + wire::kPacketTagSize + payload.size());
   std::copy_n(stamp.data(), stamp.size(), frame.data());
-  std::copy_n(payload.data(), payload.size(), frame.last(payload.size()).data());
-  stamped_.push_back({frame, stamped_ciphers_.size() - 1, as});
+  stamped_.push_back({frame, keeps(payload) ? payload : keep(payload), stamped_ciphers_.size() - 1, as});
 }
 
 void PacketWork::encrypt() {
   for (Stamped& one : stamped_) {
     const wire::Packet packet = wire::Packet::parse(one.frame).value();
-    wire::encrypt(stamped_ciphers_[one.cipher], packet.stamp, packet.payload, one.as,
+    wire::encrypt(stamped_ciphers_[one.cipher], packet.stamp, one.payload, one.as,
                   &one.frame[packet.stamp.bytes.size()]);
     one.prints = printer_.value()(packet);
   }

@@ -20,12 +20,14 @@ class PacketWork {
   // A packet from a customer.
   struct Stamped {
     std::span<uint8_t> frame;
+    Bytes payload;
     size_t cipher = 0;
     wire::Sealed as{};
     tally::PacketLog::Prints prints{};
   };
 
   // Outside the router.
+  Bytes keep(Bytes packet) { return frames_.copy(packet); }  // until it is encrypted
   void encrypt();
   void forget_arrivals();
   void examine(Bytes frames);
@@ -39,6 +41,7 @@ class PacketWork {
   // One for each frame, or null if these very bytes were not examined.
   const Arrival* arrivals_in(Bytes frames) const;
 
+  bool keeps(Bytes packet) const { return frames_.holds(packet); }
   bool holds(Bytes payload) const { return payloads_.holds(payload); }
 
  private:

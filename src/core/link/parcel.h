@@ -30,10 +30,13 @@ struct Parcel {
   // From when it is first sent: see SessionTags::seal.
   wire::Train train{};
   uint32_t checksum = 0;
+  bool is_lent = false;  // the host is reading its content, and has yet to give its seal
   uint32_t renewal = 0;  // whose keys it goes under
   ContentHash tail{};    // of what no piece holds
 
-  void take(const Seal& seal) { train.digest = seal.digest, tail = seal.tail, checksum = seal.checksum; }
+  void take(const Seal& seal) {
+    train.digest = seal.digest, tail = seal.tail, checksum = seal.checksum, is_lent = false;
+  }
   Bytes body() const { return Bytes(bytes).subspan(wire::kHeaderSize); }
   // The content of a plain datagram that is as large as this parcel's largest.
   size_t widest_content() const {
@@ -54,6 +57,11 @@ class BufferPool {
     if (content_bytes + kUsualOverhead > buffer.capacity()) move_to_larger(buffer, content_bytes);
   }
   void give(Buffer buffer);
+  // That of a parcel which is lent is set aside, and stays as it is until all loans have ended.
+  void give(Parcel& parcel) {
+    parcel.is_lent ? lent_.push_back(std::move(parcel.bytes)) : give(std::move(parcel.bytes));
+  }
+  void on_loans_ended() { lent_.clear(); }
 
  private:
   static constexpr size_t kUsualOverhead = 128;
@@ -62,6 +70,7 @@ class BufferPool {
   void move_to_larger(Buffer& buffer, size_t content_bytes);
 
   std::array<std::vector<Buffer>, 8> free_;  // up to 64 KiB
+  std::vector<Buffer> lent_;
 };
 
 }  // namespace tallymesh::link

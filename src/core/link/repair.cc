@@ -13,6 +13,12 @@ constexpr Duration kBusyReceiptDelay = 10ms;
 
 }  // namespace
 
+Outbox::~Outbox() {
+  for (uint64_t number = floor_; number < next(); ++number) {
+    if (flight(number).parcel.is_lent) settle(number);
+  }
+}
+
 void Outbox::expect() const {
   for (size_t i = 0; i < std::min<size_t>(flights_.size(), 4); ++i) prefetch(flights_[i]);
   prefetch(missing_.data(), 1);
@@ -114,7 +120,7 @@ void Outbox::settle(uint64_t number) {
   Flight& done = flight(number);
   if (std::exchange(done.settled, true)) return;
   bytes_ -= done.parcel.bytes.size();
-  pool_->give(std::move(done.parcel.bytes));
+  pool_->give(done.parcel);
 }
 
 void Outbox::raise_floor() {

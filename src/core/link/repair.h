@@ -22,6 +22,8 @@ class Outbox {
   using GiveUp = std::function<void(const Parcel&)>;
 
   explicit Outbox(BufferPool& pool) : pool_(&pool) {}
+  Outbox(const Outbox&) = delete;
+  ~Outbox();
 
   // See base/prefetch.h.
   void expect() const;

@@ -91,7 +91,7 @@ void Session::forward() {
 
 void Session::send_new(Parcel parcel) {
   const uint64_t number = outbox_.next();
-  is_left_to_host(parcel) ? tags_.choose_keys(parcel) : tags_.seal(parcel);
+  is_left_to_host(parcel) ? tags_.lend(parcel) : tags_.seal(parcel);
   health_.train_length.on_sent();
   Parcel& kept = outbox_.add(context_.clock.now(), std::move(parcel));
   const size_t charged = kept.content == wire::Content::kFrames ? kept.body().size() : 0;

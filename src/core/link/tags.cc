@@ -69,7 +69,7 @@ void SessionTags::renew(const SessionKeys& keys) {
 }
 
 void SessionTags::seal(Parcel& parcel) const {
-  choose_keys(parcel);
+  parcel.renewal = current_.renewal;
   parcel.take(seal_under(current_.outgoing, checksums_, parcel.content, parcel.body(), parcel.train));
 }
 

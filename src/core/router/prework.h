@@ -18,6 +18,8 @@ namespace tallymesh {
 
 class Prework {
  public:
+  // A copy of a customer's packet, which the router then need not copy.
+  Bytes keep(Bytes packet) { return packets_.keep(packet); }
   // The datagrams must stay until the router has had them.
   void work_on(wire::Datagrams datagrams) {
     packets_.encrypt();

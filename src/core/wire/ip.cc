@@ -130,6 +130,23 @@ void blank_uncopied_options(Buffer& header) {
   }
 }
 
+using Lanes [[gnu::vector_size(16)]] = uint32_t;
+constexpr size_t kSummedAtOnce = 4 * sizeof(Lanes);
+
+// Of 16 bits each, in under 64 KiB. Lanes of two words are added as they are. Their high words are also added apart,
+// and the sum of the low ones follows from the two.
+uint64_t sum_of_words(Bytes bytes) {
+  Lanes both{};
+  Lanes high{};
+  for (size_t at = 0; at < bytes.size(); at += kSummedAtOnce) {
+    const auto lanes = [&](size_t nth) { return load<Lanes>(&bytes[at + nth * sizeof(Lanes)]); };
+    both += (lanes(0) + lanes(1)) + (lanes(2) + lanes(3));
+    high += ((lanes(0) >> 16) + (lanes(1) >> 16)) + ((lanes(2) >> 16) + (lanes(3) >> 16));
+  }
+  const Lanes sums = both - (high << 16) + high;
+  return uint64_t{sums[0]} + sums[1] + sums[2] + sums[3];
+}
+
 }  // namespace
 
 std::optional<Prefix> Prefix::parse(std::string_view text) {
@@ -192,9 +209,8 @@ std::vector<Buffer> fragment(Bytes packet, uint16_t mtu) {
 }
 
 uint16_t internet_checksum(Bytes bytes) {
-  __uint128_t wide = 0;
-  size_t at = 0;
-#pragma GCC unroll 4
+  size_t at = std::min<size_t>(bytes.size(), UINT16_MAX) / kSummedAtOnce * kSummedAtOnce;
+  __uint128_t wide = at > 0 ? sum_of_words(bytes.first(at)) : 0;
   for (; at + sizeof(uint64_t) <= bytes.size(); at += sizeof(uint64_t)) wide += load<uint64_t>(&bytes[at]);
   for (; at < bytes.size(); ++at) wide += bytes[at] << at % 2 * 8;
   uint64_t sum = 0;
