@@ -6,6 +6,7 @@ links do. Prints the tables of docs/results/tcp.md.
 """
 import argparse
 import contextlib
+import itertools
 import json
 import re
 import statistics
@@ -21,12 +22,11 @@ from plain_mesh import Mesh
 
 NAMES, FAR_HOST = "abcd", "10.4.1.2"
 QUIET = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-HOPS = list(enumerate(zip(NAMES, NAMES[1:]), 1))
 
 
 def each_end(mesh):
     """For both ends of every cable: its host, the other's name, the cable's number, and the two ends' numbers."""
-    for n, (near, far) in HOPS:
+    for n, (near, far) in enumerate(itertools.pairwise(mesh.routers), 1):
         yield mesh[near].host, far, n, 1, 2
         yield mesh[far].host, near, n, 2, 1
 
@@ -47,7 +47,7 @@ def route_through(host, device, far):
 
 def fastd(mesh):
     output = lambda: subprocess.check_output(["fastd", "--generate-key"], text=True, stderr=subprocess.DEVNULL)
-    keys = {(n, end): re.findall(r": (\w+)", output()) for n, _ in HOPS for end in (1, 2)}
+    keys = {(n, end): re.findall(r": (\w+)", output()) for _, _, n, end, _ in each_end(mesh)}
     for host, _, n, own, far in each_end(mesh):
         file = mesh.folder / f"fastd-{n}-{own}.conf"
         file.write_text(f"""mode tun; interface "fastd{n}"; mtu 1448; method "salsa2012+umac";
@@ -57,12 +57,12 @@ def fastd(mesh):
         route_through(host, f"fastd{n}", far)
 
 
-def wireguard_go(mesh):
-    keys = {(n, end): subprocess.check_output(["wg", "genkey"], text=True) for n, _ in HOPS for end in (1, 2)}
+def wireguard_go(mesh, program="wireguard-go"):
+    keys = {(n, end): subprocess.check_output(["wg", "genkey"], text=True) for _, _, n, end, _ in each_end(mesh)}
     for router in mesh:
         router.host.run("mount -t tmpfs tmpfs /run")  # for its control sockets
     for host, _, n, own, far in each_end(mesh):
-        host.start("wireguard-go", "--foreground", f"wg{n}", **QUIET)
+        host.start(program, "--foreground", f"wg{n}", **QUIET)
         public = subprocess.check_output(["wg", "pubkey"], input=keys[n, far], text=True).strip()
         setup = f"""wg set wg{n} listen-port {10000 + n} private-key <(echo {keys[n, own].strip()}) \
             peer {public} endpoint 198.18.{n}.{far}:{10000 + n} allowed-ips 0.0.0.0/0 && echo done"""
@@ -98,11 +98,12 @@ def attach_host(mesh, name, n):
 
 
 @contextlib.contextmanager
-def network(system, links):
-    (set_up, offloads, settings), (slow, capacity) = SYSTEMS[system], LINKS[links]
-    cables = {f"{near}-{far}": 1 for _, (near, far) in HOPS}
+def network(system, links, names=NAMES, systems=SYSTEMS):
+    (set_up, offloads, settings), (slow, capacity) = systems[system], LINKS[links]
+    cables = {f"{near}-{far}": 1 for near, far in itertools.pairwise(names)}
     with tempfile.TemporaryDirectory() as folder, Mesh(Path(folder), cables, log_level="info", **settings) as mesh:
-        mesh.left, mesh.right = attach_host(mesh, "a", 1), attach_host(mesh, "d", 4)
+        mesh.left, mesh.right = attach_host(mesh, "a", 1), attach_host(mesh, names[-1], 4)
+        mesh.entry(names[-1])["prefixes"][0] = beyond(2)
         for host in mesh.other_hosts + [router.host for router in mesh]:
             host.run("sysctl -qw net.ipv4.ip_forward=1 net.ipv4.conf.{all,default}.rp_filter=0")
             for device in [] if offloads else json.loads(host.run("ip -j link show type veth")):

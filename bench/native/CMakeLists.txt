@@ -17,3 +17,4 @@ tallymesh_benchmark(digest tallymesh_tally benchmark::benchmark_main OpenSSL::Cr
 tallymesh_benchmark(relay tallymesh_daemon CLI11::CLI11)
 tallymesh_benchmark(summaries tallymesh_sim CLI11::CLI11)
 tallymesh_benchmark(tallies tallymesh_operator OpenSSL::Crypto)
+tallymesh_benchmark(tunnel tallymesh_daemon)

@@ -22,7 +22,7 @@ struct Batch {
     std::optional<link::UnsealedTrain> train{};
   };
 
-  explicit Batch(const UdpSocket& socket) : arrivals(socket) {}
+  explicit Batch(const UdpSocket& socket) : arrivals(socket, /*has_own_core=*/true) {}
 
   void clear() {
     reads.clear();

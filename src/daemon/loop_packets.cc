@@ -8,6 +8,7 @@ namespace {
 // flood meets this bound: it is all that the socket holds, where the kernel charges each datagram some overhead.
 constexpr size_t kBytesPerTurn = UdpSocket::kBufferBytes;
 constexpr size_t kDatagramOverhead = 512;
+constexpr size_t kCachedBytes = 256 << 10;  // are sent on before more is read
 constexpr size_t kPacketsPerTurn = 256;
 
 }  // namespace
@@ -17,6 +18,7 @@ Instant Daemon::Loop::turn() {
   size_crew();
   const bool socket_empty = read_socket();
   if (tun_ && threads_ == 1) read_tun();
+  if (config_.batch == 0us) forward();  // packets need not wait for the timers
   early_drop_.on_tun_read(now_, is_tun_empty_);
   if (tun_ && is_tun_empty_) tables_->on_tun_emptied();
   if (store_->is_overdue(now_)) on_store_failed("the disk does not answer");
@@ -39,6 +41,7 @@ Instant Daemon::Loop::turn() {
 bool Daemon::Loop::read_socket() {
   const Instant began = read_clock();
   Instant relayed = began;
+  size_t forwarded = 0;
   hosts_time_in_turn_ = 0s;
   for (bytes_in_turn_ = 0; !has_read_enough();) {
     threads_ > 1 ? work_shift() : read_alone();
@@ -46,7 +49,7 @@ bool Daemon::Loop::read_socket() {
     if (socket_.was_emptied()) return true;
     // The host can take long over each packet, and timers run only between turns.
     if (hosts_time_in_turn_ > kPollPeriod) break;
-    if (config_.batch == 0us) forward();  // while it is in the cache
+    if (config_.batch == 0us && bytes_in_turn_ >= forwarded + kCachedBytes) forward(), forwarded = bytes_in_turn_;
     if (now_ - relayed < kPollPeriod) continue;
     // A router that is short of CPU may read for seconds, as datagrams come about as fast as it takes them.
     now_ - began < limits::kNoticeablePause ? socket_.flush() : relay();  // the first sends the answers to probes
@@ -105,6 +108,7 @@ void Daemon::Loop::forward() {
   router_->forward();
   report_sealed();
   socket_.flush(departures_ ? &*departures_ : nullptr);
+  if (tun_ && socket_.was_emptied()) tun_->flush();
 }
 
 void Daemon::Loop::relay() {

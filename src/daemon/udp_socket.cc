@@ -185,12 +185,13 @@ void UdpSocket::set_dscp(int dscp) {
   close_senders();
 }
 
-UdpSocket::Arrivals::Arrivals(const UdpSocket& socket)
-    : in_(socket.receives_trains_ ? kReceivedTrainBytes : socket.slot_bytes_) {}
+UdpSocket::Arrivals::Arrivals(const UdpSocket& socket, bool has_own_core)
+    : in_(socket.receives_trains_ ? kReceivedTrainBytes : socket.slot_bytes_),
+      most_(has_own_core ? kBatch : socket.received_at_once_) {}
 
 std::span<const UdpSocket::Datagram> UdpSocket::receive(Arrivals& into) {
   Batch& in = into.in_;
-  const size_t wanted = std::min(received_at_once_, kTrainsBytesAtOnce / (usual_bytes_ + 1));
+  const size_t wanted = std::min(into.most_, kTrainsBytesAtOnce / (usual_bytes_ + 1));
   for (size_t i = 0; i < wanted; ++i) {
     in.headers[i].msg_hdr.msg_namelen = sizeof(SocketAddress);
     in.headers[i].msg_hdr.msg_controllen = sizeof(Control);
@@ -198,11 +199,11 @@ std::span<const UdpSocket::Datagram> UdpSocket::receive(Arrivals& into) {
   into.messages_ = std::max(0, ::recvmmsg(socket_.get(), in.headers.data(), wanted, 0, nullptr));
   was_emptied_ = into.messages_ < wanted;
   into.datagrams_.clear();
-  for (size_t i = 0, bytes = 0; i < into.messages_; ++i) {
+  for (size_t i = 0; i < into.messages_; ++i) {
     const Endpoint from = endpoint_of(in.addresses[i]);
     const size_t train_step = find_control<int>(in.headers[i].msg_hdr, SOL_UDP, UDP_GRO).value_or(0);
     Bytes rest(in.slot(i), in.headers[i].msg_len);
-    usual_bytes_ = (bytes += rest.size()) / (i + 1);
+    usual_bytes_ = (7 * usual_bytes_ + rest.size()) / 8;
     const size_t step = train_step > 0 ? train_step : rest.size();
     do {
       into.datagrams_.push_back({rest.first(std::min({step, rest.size(), slot_bytes_})), from});

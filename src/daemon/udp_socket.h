@@ -116,7 +116,7 @@ class UdpSocket {
   bool sends_trains_;
   bool receives_trains_;
   size_t received_at_once_;
-  size_t usual_bytes_ = 0;  // of a message of the last read that had any
+  size_t usual_bytes_ = 0;  // of the last few messages
   bool was_emptied_ = true;
   bool is_timed_ = false;
   Batch out_;
@@ -133,12 +133,14 @@ class UdpSocket {
 // The memory for one read.
 class UdpSocket::Arrivals {
  public:
-  explicit Arrivals(const UdpSocket& socket);
+  // With a core's cache to itself it takes more at once.
+  explicit Arrivals(const UdpSocket& socket, bool has_own_core = false);
 
  private:
   friend UdpSocket;
 
   Batch in_;
+  size_t most_;
   size_t messages_ = 0;
   std::vector<Datagram> datagrams_;
 };

@@ -33,6 +33,7 @@ struct Choices {
     command.add_option("--pps", pps, "In place of traffic.pps_per_router")->check(CLI::Range(0.0, 1e7));
     command.add_option("--batch-ms", setup.batch_ms, "How often routers wake (0: at every input); chosen by the cores")
         ->check(CLI::Range(0.0, 20.0));
+    command.add_option("--threads", setup.threads, "How many each router uses at least")->check(CLI::Range(1, 16));
     command.add_option("--datagram-bytes", datagram_bytes, "The largest UDP payload")->check(CLI::Range(1200, 65000));
     command.add_option("--dead-time-ms", dead_time_ms, "In place of the routers' default")
         ->check(CLI::Range(50, 10000));

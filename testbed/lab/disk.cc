@@ -64,6 +64,8 @@ void Disk::install(uint32_t generation, const Pace& pace) const {
   config.evidence_dir = evidence_;
   config.metrics = setup_.metrics_port(router_);
   config.batch = pace.batch;
+  config.min_threads = setup_.threads();
+  config.threads = std::max(config.threads, config.min_threads);
   config.router.dead_time = pace.dead_time;
   config.router.observe_only = setup_.observe_only();
   write_daemon_config(folder_, config);

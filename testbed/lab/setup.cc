@@ -20,6 +20,7 @@ Endpoint private_loopback() {
 Setup::Setup(scenario::Scenario scenario, const SetupOptions& options) : plan_(std::move(scenario)) {
   saved_.set_secret(std::string(as_text(fresh_secret())));
   saved_.set_batch_ms(options.batch_ms.value_or(-1));
+  saved_.set_threads(options.threads);
   saved_.set_metrics(options.metrics);
   saved_.set_observe_only(options.observe_only);
   first_ports_ = options.hosts.empty() ? std::vector{private_loopback()} : options.hosts;

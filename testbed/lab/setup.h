@@ -22,6 +22,7 @@ struct SetupOptions {
   // is the limit. See journal/growth.md.
   bool by_load = false;
   std::optional<double> batch_ms;
+  size_t threads = 1;         // see DaemonConfig::min_threads
   bool metrics = false;       // for a drill with Prometheus; gain, reason and journal as at DaemonConfig::metrics
   bool observe_only = false;  // see RouterConfig::observe_only
 };
@@ -40,6 +41,7 @@ class Setup {
   const std::string& name_of(RouterId router) const { return topology()[router].name; }
   const std::string& secret() const { return saved_.secret(); }
   std::optional<Duration> batch() const;
+  size_t threads() const { return std::max<size_t>(saved_.threads(), 1); }
   bool observe_only() const { return saved_.observe_only(); }
 
   HostIndex hosts() const { return saved_.hosts_size(); }

@@ -39,10 +39,10 @@ class Star {
     for (size_t node = 0; node <= options.pairs + options.sinks(); ++node) {
       endpoints.push_back(Endpoint::parse(fmt::format("{}:{}", address, 7000 + node)).value());
     }
-    if (!options.direct) start({options, 0, endpoints, nullptr});
+    if (!options.direct) start({options, 0, endpoints, nullptr, findings()});
     for (size_t end = 1; end < endpoints.size(); ++end) {
       Traffic traffic(options, end, arrivals_);
-      start({options, end, endpoints, &traffic});
+      start({options, end, endpoints, &traffic, findings()});
     }
   }
   Star(const Star&) = delete;
@@ -63,6 +63,8 @@ class Star {
     clock_gettime(clock, &time);
     return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
   }
+
+  Findings& findings() const { return arrivals_.findings; }
 
   void forget_delays() { std::ranges::fill(arrivals_.by_delay_us, 0); }
 
@@ -89,11 +91,25 @@ class Star {
   std::vector<pid_t> children_;
 };
 
-Json measure(const Options& options) {
-  Star star(options);
-  for (const Instant until = read_clock() + kPatience; star.received() == 0; std::this_thread::sleep_for(10ms)) {
-    if (read_clock() > until) throw std::runtime_error("no packet came through");
+bool comes_true(auto condition) {
+  for (const Instant until = read_clock() + kPatience; !condition(); std::this_thread::sleep_for(10ms)) {
+    if (read_clock() > until) return false;
   }
+  return true;
+}
+
+// The seconds from the first harm until another router has each verdict, or null.
+Json attack(Findings& findings) {
+  findings.may_attack = true;
+  comes_true([&] { return findings.first_convicted.load() != Instant(); });
+  const auto after_harm = [&](Instant time) {
+    return time == Instant() ? Json() : Json(seconds(time - findings.first_harm.load()));
+  };
+  return {{"accused_s", after_harm(findings.first_accused)}, {"convicted_s", after_harm(findings.first_convicted)}};
+}
+
+Json measure_rate(Star& star, const Options& options) {
+  if (!comes_true([&] { return star.received() > 0; })) throw std::runtime_error("no packet came through");
   std::this_thread::sleep_for(kWarmUp);
   star.forget_delays();
   const auto [began, received, cpu_s] = std::tuple(read_clock(), star.received(), star.relay_cpu_s());
@@ -103,6 +119,17 @@ Json measure(const Options& options) {
           {"busy", (star.relay_cpu_s() - cpu_s) / elapsed},
           {"p50_us", star.delay_us(50)},
           {"p99_us", star.delay_us(99)}};
+}
+
+Json measure(const Options& options) {
+  Star star(options);
+  Json figures = measure_rate(star, options);
+  Findings& findings = star.findings();
+  if (options.harm != Harm::kNone) figures.update(attack(findings));
+  figures["verdicts"] = findings.verdicts.load();
+  figures["wrongly_blamed"] = findings.wrongly_blamed.load();
+  figures["link_failures"] = findings.link_failures.load();
+  return figures;
 }
 
 }  // namespace
@@ -120,6 +147,10 @@ int main(int argc, char** argv) {
   app.add_option("--customers", options.customers)->check(CLI::Range(1, 256));
   app.add_option("--threads", options.threads)->check(CLI::Range(1, 16));
   app.add_option("--window-bytes", options.window_bytes);
+  app.add_option("--capacity-mbps", options.capacity_mbps);
+  app.add_flag("--flood", options.flood);
+  app.add_flag_callback("--drop", [&] { options.harm = tallymesh::bench::Harm::kDrop; });
+  app.add_flag_callback("--alter", [&] { options.harm = tallymesh::bench::Harm::kAlter; });
   app.add_option("--datagram-bytes", options.datagram_bytes);
   app.add_option("--batch-ms", options.batch_ms);
   app.add_option("--seconds", options.seconds);

@@ -5,6 +5,7 @@
 #include "daemon/daemon.h"
 #include "daemon/udp_socket.h"
 #include "operator/authority.h"
+#include "relay/attack.h"
 #include "wire/datagram.h"
 
 namespace tallymesh::bench {
@@ -17,7 +18,8 @@ DaemonConfig config_of(const Place& place) {
   DaemonConfig config{.listen = place.endpoints[place.index], .batch = place.batch(), .log_level = "error"};
   config.router = {operator_key.public_key(), {1, static_cast<uint8_t>(place.index)}};
   config.router.datagram_bytes = place.options.datagram_bytes;
-  config.threads = place.index == 0 ? place.options.threads : 1;
+  config.router.requires_ntp = false;
+  config.threads = config.min_threads = place.index == 0 ? place.options.threads : 1;
   for (size_t n = 0; n < place.options.customers && place.options.customers > 1; ++n) {
     const auto prefix = wire::Prefix::parse(fmt::format("100.64.{}.0/24", n)).value();
     config.router.customers.push_back({fmt::format("c{}", n), {prefix}});
@@ -26,7 +28,8 @@ DaemonConfig config_of(const Place& place) {
                          crypto::SecretKey(config.router.key_seed).public_keys()};
   terms.prefixes = {fmt::format("10.0.{}.0/24", place.index)};
   for (const size_t neighbor : place.neighbors()) {
-    terms.links.push_back({static_cast<RouterId>(neighbor), name_of(neighbor)});
+    terms.links.push_back(
+        {static_cast<RouterId>(neighbor), name_of(neighbor), 1, place.options.capacity_mbps * 1000000});
     config.neighbors[name_of(neighbor)] = place.endpoints[neighbor];
   }
   config.router.certificate = issue_certificate(terms, operator_key);
@@ -38,11 +41,15 @@ class RouterNode final : public Node, Wrapper {
   RouterNode(const Place& place, const std::filesystem::path& folder)
       : place_(place),
         daemon_(write_daemon_config(folder / name_of(place.index), config_of(place)),
-                place.traffic ? static_cast<Wrapper*>(this) : nullptr) {}
+                place.traffic || place.options.harm != Harm::kNone ? static_cast<Wrapper*>(this) : nullptr) {}
 
   void run() override { daemon_.run(); }
 
  private:
+  Stage* stage() override { return place_.traffic ? nullptr : &attack_; }
+  void on_event(const pb::Event& event) override {
+    if (place_.traffic) note(place_.findings, event);
+  }
   void before_poll(Daemon& daemon) override {
     if (place_.is_source()) wanted_ = place_.traffic->send([&](Bytes packet) { daemon.offer(packet); });
   }
@@ -53,6 +60,7 @@ class RouterNode final : public Node, Wrapper {
   }
 
   Place place_;
+  Attack attack_{place_.options, place_.findings};
   Instant wanted_ = Instant::max();
   Daemon daemon_;
 };

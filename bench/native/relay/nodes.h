@@ -13,6 +13,7 @@ struct Place {
   size_t index;
   std::vector<Endpoint> endpoints;  // of all nodes
   Traffic* traffic;                 // null at the relay
+  Findings& findings;
 
   bool is_source() const { return index > 0 && index <= options.pairs; }
   Duration batch() const;
@@ -25,7 +26,7 @@ class Node {
   virtual void run() = 0;
 };
 
-// tallyd's own Daemon. At the relay nothing wraps it.
+// tallyd's own Daemon. At the relay nothing wraps it, unless it is to attack.
 std::unique_ptr<Node> make_router(const Place& place, const std::filesystem::path& folder);
 
 // The same socket, turns and shared datagrams, and nothing else: no stamp, tag, receipt, queue or log.

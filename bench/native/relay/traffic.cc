@@ -58,6 +58,7 @@ Traffic::Traffic(const Options& options, uint8_t node, Arrivals& arrivals)
 uint64_t Traffic::due(Instant now) {
   if (options_.packets_per_second > 0)
     return static_cast<uint64_t>(options_.packets_per_second * seconds(now - began_));
+  if (options_.flood) return sent_ + window_;
   const uint64_t received = arrivals_.from(node_);
   if (std::exchange(last_received_, received) != received) progressed_ = now;
   if (now - progressed_ > 100ms) written_off_ = sent_ - received, progressed_ = now;  // such as before routes exist
@@ -68,9 +69,10 @@ Instant Traffic::send(const std::function<void(Bytes)>& offer) {
   const Instant now = read_clock();
   store(&packet_[kTimeAt], nanoseconds());
   for (const uint64_t until = due(now); sent_ < until; ++sent_) {
-    const size_t size = options_.sizes[sent_ % options_.sizes.size()];
-    store(&packet_[2], htons(size));
     std::tie(packet_[kCustomerByte], packet_[kSinkByte]) = mix_[sent_ % kMixLength];
+    const bool is_victims = options_.harm != Harm::kNone && packet_[kCustomerByte] == 0;
+    const size_t size = is_victims ? options_.victims_size() : options_.sizes[sent_ % options_.sizes.size()];
+    store(&packet_[2], htons(size));
     store<uint32_t>(&packet_[20], sent_);  // each packet is a new flow
     offer(Bytes(packet_).first(size));
   }
