@@ -28,6 +28,8 @@ void add_show_commands(CLI::App& app, int& status);
 void add_explain_commands(CLI::App& app, int& status);
 void add_inspect_commands(CLI::App& app, int& status);
 void add_respond_commands(CLI::App& app, int& status);
+void add_drain_command(CLI::App& app, int& status);
+void add_order_commands(CLI::App& app, int& status);
 void add_pardon_commands(CLI::App& app, int& status);
 void add_resume_command(CLI::App& app, int& status);
 void add_web_commands(CLI::App& app, int& status);

@@ -110,15 +110,26 @@ Json prove_name(const CommandTarget& target, const Json& request) {
   return {{"certificate", hex(target.router.certificate())}, {"proof", hex(proof)}};
 }
 
-Json pardon(const CommandTarget& target, const Json& request) {
-  const auto bytes = from_hex(request.at("pardon").get<std::string>());
+pb::Signed envelope_in(const Json& text, const std::string& what) {
+  const auto bytes = from_hex(text.get<std::string>());
   pb::Signed envelope;
-  if (!bytes || !envelope.ParseFromString(*bytes)) throw BadInput("this is not a pardon file in hex");
-  return done_unless(target.router.submit_pardon(envelope));
+  if (!bytes || !envelope.ParseFromString(*bytes)) throw BadInput("this is not " + what + " file in hex");
+  return envelope;
+}
+
+Json pardon(const CommandTarget& target, const Json& request) {
+  return done_unless(target.router.submit_pardon(envelope_in(request.at("pardon"), "a pardon")));
+}
+
+Json order(const CommandTarget& target, const Json& request) {
+  return done_unless(target.router.submit_order(envelope_in(request.at("order"), "an order")));
 }
 
 Json drain(const CommandTarget& target, const Json& request) {
-  target.router.set_drained(request.value("drained", true));
+  const bool drained = request.value("drained", true);
+  if (const std::string neighbor = request.value("neighbor", ""); !neighbor.empty())
+    return done_unless(target.router.set_link_drained(neighbor, drained));
+  target.router.set_drained(drained, request.value("keep", false));
   return Json::object();
 }
 
@@ -156,6 +167,7 @@ constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&
     {"route_of", route_of},
     {"evidence", evidence},
     {"pardon", pardon},
+    {"order", order},
     {"drain", drain},
     {"resume", resume},
     {"credentials", credentials},
@@ -175,7 +187,7 @@ constexpr std::string_view kQuestions[] = {"status",        "events",     "route
 
 Json run_command(const CommandTarget& target, const Json& request) {
   const std::string wanted = request.at("command");
-  std::vector<std::string_view> names{"reload"};
+  std::vector<std::string_view> names{"reload", "customer"};
   for (const auto& [name, command] : kCommands) {
     if (name == wanted) return command(target, request);
     names.push_back(name);

@@ -15,7 +15,7 @@ struct CommandTarget {
   std::function<ProcessStatus()> process;
 };
 
-// All but `reload`, whose answer must wait. A refusal is thrown.
+// All but `reload` and `customer`, whose answers must wait. A refusal is thrown.
 Json run_command(const CommandTarget& target, const Json& request);
 
 // The same for a NOC, which is refused all but questions. The function that is returned runs once, on any thread.

@@ -13,6 +13,7 @@
 #include "daemon/commands.h"
 #include "daemon/control_server.h"
 #include "daemon/crew.h"
+#include "daemon/customer_book.h"
 #include "daemon/daemon.h"
 #include "daemon/early_drop.h"
 #include "daemon/egress_drop.h"
@@ -148,6 +149,7 @@ class Daemon::Loop final : private Host {
   std::optional<Store> store_;
   RestoreWatch restores_;
   std::optional<Router> router_;
+  CustomerBook customers_{io_, config_.state_dir, [this] { return router_->take_customer_counts(); }};
   std::vector<std::string> unsaved_evidence_;
   uint64_t last_ticket_ = 0;
   uint64_t stored_ticket_ = 0;

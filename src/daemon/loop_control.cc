@@ -17,8 +17,13 @@ void Daemon::Loop::on_command(const Json& request, const ControlServer::Reply& r
   notice_pause();
   if (const auto taken = wrapper_.on_command(daemon_, request)) return reply(*taken);
   if (request.at("command") == "reload") return reload(reply);
+  if (request.at("command") == "customer") return customers_.answer(request, reply);
+  const uint64_t ticket = last_ticket_;
   const Json answer = run_command(command_target(), request);
-  request.at("command") == "pardon" ? reply_when_stored(reply) : reply(answer);
+  // One that is handed over again may still be on its way to the disk.
+  const bool must_last =
+      request.at("command") == "pardon" || request.at("command") == "order" || request.value("keep", false);
+  must_last || (request.at("command") == "drain" && last_ticket_ != ticket) ? reply_when_stored(reply) : reply(answer);
 }
 
 CommandTarget Daemon::Loop::command_target() {
@@ -32,7 +37,8 @@ void Daemon::Loop::serve_noc() try {
   if (!config_.noc) return;
   noc_.emplace(io_, *config_.noc, config_.router.key_seed, std::move(terms), [this](const Json& request) {
     notice_pause();
-    return answer_question(command_target(), request);
+    return request.at("command") == "customer" ? customers_.answer(request)
+                                               : answer_question(command_target(), request);
   });
 } catch (const std::runtime_error& error) {
   log(alarm(error.what()));
@@ -115,7 +121,7 @@ ProcessStatus Daemon::Loop::process() const {
 std::optional<Snapshot> Daemon::Loop::snapshot_from_another_thread() {
   std::packaged_task task([this] {
     notice_pause();
-    return Snapshot{router_->status(Router::Detail::kBrief), process()};
+    return Snapshot{router_->status(Router::Detail::kBrief), process(), customers_.totals()};
   });
   auto snapshot = asio::post(io_, std::move(task));
   if (snapshot.wait_for(kScrapePatience) != std::future_status::ready) return std::nullopt;

@@ -25,7 +25,7 @@ void Daemon::Loop::on_store_failed(const std::string& why) {
 
 void Daemon::Loop::reply_when_stored(const ControlServer::Reply& reply) {
   if (store_failing_)
-    return reply({{"error", "this router cannot write its ledger; it may yet store the pardon, or lose it"}});
+    return reply({{"error", "this router cannot write its ledger; it may yet store this, or lose it"}});
   stored_ticket_ == last_ticket_ ? reply(Json::object()) : void(awaiting_disk_.emplace_back(last_ticket_, reply));
 }
 

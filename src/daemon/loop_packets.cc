@@ -148,7 +148,8 @@ void Daemon::Loop::offer(Bytes packet, uint64_t read) {
     const Route route = router_->route_of(packet);
     return route.size() > 1 ? std::optional(route[1]) : std::nullopt;
   };
-  if (const Bytes kept = early_drop_.filter(now_, packet, first_hop); !kept.empty()) router_->on_packet(now_, kept);
+  const Bytes kept = early_drop_.filter(now_, packet, first_hop);
+  kept.empty() ? router_->on_packet_shed(packet) : router_->on_packet(now_, kept);
 }
 
 void Daemon::Loop::flush() {

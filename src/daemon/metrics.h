@@ -1,9 +1,10 @@
-// /metrics for Prometheus, from the same values as `tally show`. Labels name neighbours and verdicts, never routes
-// or flows, so the number of series does not grow with traffic.
+// /metrics for Prometheus, from the same values as `tally show`. Labels name neighbours, verdicts and a bounded number
+// of customers and egresses, never routes or flows.
 #pragma once
 
 #include <optional>
 
+#include "daemon/customer_sums.h"
 #include "daemon/process.h"
 
 namespace tallymesh {
@@ -11,6 +12,7 @@ namespace tallymesh {
 struct Snapshot {
   pb::Status router;
   ProcessStatus process;
+  CustomerTotals customers;
 };
 
 // The snapshot is empty if the router does not answer.

@@ -89,8 +89,9 @@ void settle_declarations(const Mesh& mesh, Accounts& accounts) {
   for (const Account& account : accounts.heard) {
     std::set<std::string>& ends = authors[account.name];
     std::set<std::string> version;
-    for (const pb::Exclusion& one : account.status->exclusions()) {
+    for (pb::Exclusion one : account.status->exclusions()) {
       if (!is_declared(one.verdict())) continue;
+      one.clear_remaining_s();
       version.insert(one.SerializeAsString());
       ends.insert({*one.routers().begin(), *one.routers().rbegin()});
     }

@@ -65,7 +65,7 @@ class Examiner {
   bool is_accused(RouterId suspect) const;
   bool is_unfinished(const Examination& examination) const;
   void dismiss_bystanders(Examination& examination) const;
-  routing::Penalty limit_for(const Examination& examination, RouterId suspect) const;
+  routing::Penalty limit_for(RouterId egress, const Examination& examination, RouterId suspect) const;
   bool may_use(const Route& route, const Examination& examination, RouterId suspect) const;
   void plan(RouterId egress, Examination& examination);
   void add_routes(RouterId egress, const Examination& examination, RouterId router, Suspect& suspect);

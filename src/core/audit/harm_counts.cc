@@ -162,6 +162,13 @@ void HarmCounts::heed_verdicts() {
   }
 }
 
+Places HarmCounts::places_of(const Route& route, CustomerId customer, Cause cause) const {
+  const auto counts = routes_.find(route);
+  if (counts == routes_.end() || !counts->second.by_key.contains({customer, cause})) return {};
+  const Harm& harm = counts->second.by_key.at({customer, cause});
+  return harm.found_at.any() ? harm.found_at : harm.proven_at;
+}
+
 void HarmCounts::poll() {
   const Instant now = context_.clock.now();
   if (has_new_verdict_ && verdict_reviews_.due(now)) heed_verdicts();

@@ -46,6 +46,8 @@ class HarmCounts {
   void on_excluded(const verdict::Exclusion& exclusion);
   // Null unless a trace of ours drew that verdict.
   const Route* route_traced_for(const verdict::Exclusion& exclusion) const;
+  // Where on the route that harm has been shown to lie, if it is recent.
+  Places places_of(const Route& route, CustomerId customer, tally::Cause cause) const;
   void poll();
 
   // On routes that have had a verdict or a forgery, or where a trace found loss. So many of the gravest, most packets

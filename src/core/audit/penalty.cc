@@ -3,6 +3,8 @@
 #include <cassert>
 #include <cmath>
 
+#include "verdict/naming.h"
+
 namespace tallymesh::audit {
 
 using verdict::Verdict;
@@ -80,6 +82,7 @@ void Penalty::overdrawn(const Route& segment) {
   if (!is_fit_to_judge(now)) return;
   Account& account = account_of(segment);
   if (now >= account.probation.until) account.only_overdrawn_since = now;
+  account.last_verdict = now;
   begin(account.probation, limits::kLongProbation, now);
   declare_(segment, Verdict::kUnstable, "its links keep failing");
 }
@@ -87,6 +90,7 @@ void Penalty::overdrawn(const Route& segment) {
 void Penalty::give_verdict(const Route& subject, Verdict verdict, Duration probation, std::string_view reason) {
   Account& account = account_of(subject);
   account.only_overdrawn_since.reset();
+  account.last_verdict = clock_.now();
   begin(account.probation, probation, clock_.now());
   if (verdict == Verdict::kLossy) account.probation.lossy_until = account.probation.until;
   declare_(subject, verdict, reason);
@@ -173,9 +177,10 @@ void Penalty::resume(const Route& subject, const Probation& probation) {
   if (probation.until >= present.until) present = probation;
 }
 
-void Penalty::forgive(RouterId router) {
+void Penalty::forgive(const Route& part, Instant until) {
   for (auto& [subject, account] : accounts_) {
-    if (std::ranges::count(subject, router) > 0)
+    const Instant offended = std::max({account.strikes.updated, account.failures.updated, account.last_verdict});
+    if (offended <= until && verdict::holds_part(subject, part))
       account = {.probation = {.until = clock_.now(), .declared = account.probation.declared}};
   }
 }

@@ -59,8 +59,9 @@ class Penalty {
   Probation probation_of(const Route& subject) const;
   // One from before a restart.
   void resume(const Route& subject, const Probation& probation);
-  // Ends the probation of all that holds the router, and forgets its offences.
-  void forgive(RouterId router);
+  // Ends the probation of all that holds this router or link, and forgets its offences, unless one came after `until`.
+  void forgive(const Route& part, Instant until);
+  void forgive(RouterId router) { forgive({router}, Instant::max()); }
   // As a restart would: only the probations of declared verdicts are left.
   void clear();
 
@@ -79,6 +80,7 @@ class Penalty {
     Figure cuts;      // their part of the failures
     int episode = 0;  // failures, each soon after the one before
     Probation probation;
+    Instant last_verdict{};
     std::optional<Instant> only_overdrawn_since;
 
     // False if it is too close to the last one to count.

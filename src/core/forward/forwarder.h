@@ -35,7 +35,7 @@ class Forwarder {
     std::function<const Route&(const Route&)> on_route;
   };
 
-  Forwarder(audit::Auditor& auditor, steer::Steering& steering, routing::RouteTable& table, const Customers& customers,
+  Forwarder(audit::Auditor& auditor, steer::Steering& steering, routing::RouteTable& table, Customers& customers,
             Egresses egresses, size_t mtu, std::function<void(Bytes)> deliver);
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
@@ -62,6 +62,7 @@ class Forwarder {
 
   Route route_of(Bytes packet);
   // Sends the tallies' reports and markers, and the steering loop's probes.
+  void on_shed_by_host(Bytes packet);
   void poll();
 
  private:
@@ -112,12 +113,14 @@ class Forwarder {
   void choose_route(Offer& offer);
   void enter(const Offer& offer);
   Bytes keep_until_flush(Bytes packet);
-  void on_oversize(Bytes packet);
+  void on_oversize(Bytes packet, const wire::IpHeader& header);
+  void refuse(CustomerId customer, Drop reason, pb::Loss::Cause cause);
   void originate(const Route& chosen, Bytes payload, tally::Sender sender);
   void send(const Route& route, Bytes payload, tally::Sender sender);
   void launch(const wire::Packet& packet, const Place& place, const tally::PacketLog::Prints* prints);
   void add_to(Frames& frames, Bytes bytes, bool is_marked) const;
   void on_packet(RouterId from, const wire::Packet& packet, const Place& place);
+  void show_to_drains(std::span<const Frame> frames);
   void on_off_route(RouterId from, const Route& route);
   void pass_on(const wire::Packet& packet, const Place& place);
   void arrive(const wire::Packet& packet, Duration age, const Place& place);
@@ -132,7 +135,7 @@ class Forwarder {
   Counters& counters_;
   RouterId self_;
   steer::Steering& steering_;
-  const Customers& customers_;
+  Customers& customers_;
   Egresses egresses_;
   size_t mtu_;
   std::function<void(Bytes)> deliver_;

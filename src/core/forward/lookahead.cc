@@ -7,7 +7,8 @@ namespace tallymesh::forward {
 void Forwarder::take(std::span<Offer> offers) {
   const tally::Heading now =
       auditor_.census.heading_of(wire::stamp_time(context_.clock.mesh()), wire::Class::kOrdinary);
-  for (Offer& offer : offers) offer.customer = customers_.of(offer.header.source);  // side by side, as half still miss
+  for (Offer& offer : offers)
+    offer.customer = customers_.count(offer.header.source);  // side by side, as half still miss
   const auto find_egress = [&](Offer& offer) {
     admit(offer);
     if (!offer.egress) return;
@@ -41,6 +42,8 @@ void Forwarder::take(std::span<Offer> offers) {
   pipeline(offers, find_egress, expect_bucket, find_route, expect_run, expect_cipher, [&](const Offer& offer) {
     if (!offer.route.empty()) enter(offer);
   });
+  if (!auditor_.drains.is_watching()) return;
+  for (const Offer& offer : offers) auditor_.drains.on_packet(offer.route, 0);
 }
 
 void Forwarder::take(RouterId from, Frames& frames) {
@@ -72,6 +75,7 @@ void Forwarder::take(RouterId from, Frames& frames) {
   pipeline(std::span(frames), expect_slates, expect_keys, expect_cipher, [&](const Frame& frame) {
     frame.packet ? on_packet(from, *frame.packet, frame.place) : on_report(from, frame.bytes);
   });
+  if (auditor_.drains.is_watching()) show_to_drains(frames);
   frames.clear();
 }
 

@@ -62,6 +62,15 @@ void Journal::traced(const Route& route, std::string_view why, std::optional<Dur
   host_.log(event);
 }
 
+void Journal::order(const pb::Order& order) {
+  const std::string what = order.kind() == pb::Order::CLEAR ? "clear it"
+                           : order.lasts_s() == 0           ? "avoid it no longer"
+                                                            : fmt::format("avoid it for {} s", order.lasts_s());
+  pb::Event event = make("ordered", order.reason().empty() ? what : what + ": " + order.reason());
+  *event.mutable_routers() = order.names();
+  host_.log(event);
+}
+
 void Journal::exclusion(std::string_view name, const verdict::Exclusion& exclusion, bool is_old) {
   const auto [id, shown] = as_shown(exclusion, topology_);
   pb::Event event = make(name, exclusion.detail);

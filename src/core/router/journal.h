@@ -19,6 +19,7 @@ class Journal {
   void superseded(Epoch first, Epoch last, const std::set<std::string>& ids);
   void moved(const Route& from, const Route& to, std::string_view why, bool is_for_load);
   void traced(const Route& route, std::string_view why, std::optional<Duration> waited);
+  void order(const pb::Order& order);
   void exclusion(std::string_view event, const verdict::Exclusion& exclusion, bool is_old = false);
 
  private:

@@ -50,6 +50,7 @@ void Router::Parts::on_session_opened(RouterId neighbor, bool may_have_forgotten
   rollbacks.open(neighbor);
   roll_call.open(neighbor);
   muster.open(neighbor);
+  orders.open(neighbor);
 }
 
 void Router::Parts::on_link_up(RouterId neighbor) {
@@ -60,6 +61,7 @@ void Router::Parts::on_link_up(RouterId neighbor) {
 void Router::Parts::on_link_down(RouterId neighbor, std::string_view why) {
   flooding.readvertise(routing::Flooding::News::kBad);
   journal.link("link_down", neighbor, why);
+  if (auditor.drains.excuses_failure(neighbor)) return;
   // What it closes for its own clock, disk or certificate is no fault of the link. Nor is the step of a neighbour
   // that was outvoted together with it, and is a moment quicker.
   if (!readiness_.is_stepping() && !timekeeper.is_outvoted() && !leave_at_ && !is_reloading_)

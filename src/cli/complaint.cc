@@ -1,0 +1,191 @@
+#include "cli/complaint.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "cli/durations.h"
+#include "cli/incident/story.h"
+#include "cli/output.h"
+#include "operator/bad_input.h"
+
+namespace tallymesh::cli {
+namespace {
+
+constexpr size_t kMostLossesPrinted = 10;
+
+struct Figures {
+  uint64_t sent = 0;
+  uint64_t lost = 0;
+  uint64_t unreported = 0;
+
+  void add(const pb::CustomerCounts& counts) {
+    for (const auto& one : counts.sent()) sent += one.packets();
+    for (const pb::Loss& loss : counts.losses()) lost += loss.lost(), unreported += loss.unreported();
+  }
+  Json json() const { return {{"sent", sent}, {"lost", lost}, {"unreported", unreported}}; }
+};
+
+struct IngressAnswer {
+  std::string router;
+  pb::CustomerCounts counts;
+  Figures figures;
+  double kept_from = 0;
+  bool has_gaps = false;
+};
+
+struct CustomerReport {
+  double since = 0;
+  double until = 0;
+  std::vector<IngressAnswer> ingresses;  // those that have something to say
+  Figures total;
+  size_t heard = 0;
+  std::vector<incident::Silence> silent;
+};
+
+IngressAnswer answer_in(const std::string& router, const Json& reply) {
+  IngressAnswer answer{.router = router, .kept_from = reply.at("kept_from"), .has_gaps = reply.at("has_gaps")};
+  const auto is_known = [](const pb::Loss& loss) { return pb::Loss::Cause_IsValid(loss.cause()); };
+  if (!from_json(reply, answer.counts) || !std::ranges::all_of(answer.counts.losses(), is_known))
+    throw ControlError("its answer is malformed");
+  answer.figures.add(answer.counts);
+  return answer;
+}
+
+CustomerReport ask_ingresses(const Complaint& complaint, const incident::Mesh& mesh) {
+  const double now = std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+  CustomerReport report{now - complaint.since_s, now - complaint.until_s};
+  Json request{{"command", "customer"}, {"name", complaint.customer}, {"since", report.since}};
+  if (complaint.until_s > 0) request["until"] = report.until;
+  incident::Answers all = mesh.ask([&](const incident::Contact& router) {
+    Json reply = router.client.call(request);
+    answer_in(router.name, reply);  // so that nonsense costs only this answer
+    return reply;
+  });
+  report_silence(all.silent, all.answers.size());
+  for (const auto& [router, reply] : all.answers) {
+    IngressAnswer answer = answer_in(router, reply);
+    report.total.add(answer.counts);
+    if (answer.figures.sent > 0 || !answer.counts.losses().empty() || answer.has_gaps)
+      report.ingresses.push_back(std::move(answer));
+  }
+  std::ranges::stable_sort(report.ingresses, std::greater(), [](const IngressAnswer& one) { return one.figures.sent; });
+  report.heard = all.answers.size();
+  report.silent = std::move(all.silent);
+  return report;
+}
+
+// A router may give any number.
+std::string date_text(double unix_seconds) {
+  const auto time = static_cast<std::time_t>(std::fmin(std::fmax(unix_seconds, 0), UINT32_MAX));
+  return fmt::format("{:%F %T}", fmt::localtime(time));
+}
+
+std::string place_text(const std::string& ingress, const pb::Loss& loss) {
+  const std::string place = loss.place().empty() ? "beyond " + ingress : fmt::to_string(fmt::join(loss.place(), " > "));
+  const std::string traced =
+      loss.traced_to().empty() ? "" : fmt::format(", traced to {}", fmt::join(loss.traced_to(), " - "));
+  switch (loss.cause()) {
+    case pb::Loss::CONGESTION:
+      return "on a full link, " + place;
+    case pb::Loss::LINK_FAILURE:
+      return "as a link failed, " + place;
+    case pb::Loss::NO_ROUTE:
+      return fmt::format("as {} had no route", ingress);
+    case pb::Loss::OVERLOAD:
+      return fmt::format("as {} could not keep up", ingress);
+    case pb::Loss::TOO_BIG:
+      return fmt::format("at {}, as too big for the mesh", ingress);
+    case pb::Loss::ALTERED:
+      return "as they were altered on the way " + place + traced;
+    default:
+      return "with no explanation on the way " + place + traced;
+  }
+}
+
+std::string loss_text(const std::string& ingress, const pb::Loss& loss) {
+  incident::Names amounts;
+  if (loss.lost() > 0) amounts.push_back(fmt::format("{} lost", loss.lost()));
+  if (loss.unreported() > 0) amounts.push_back(fmt::format("{} unreported", loss.unreported()));
+  return fmt::format("{} {}. Counted from {} to {}.", incident::in_words(amounts), place_text(ingress, loss),
+                     date_text(loss.first_at()), date_text(std::ceil(loss.last_at())));
+}
+
+// Each with its ingress, the largest first.
+std::vector<std::pair<std::string, const pb::Loss*>> losses_in(const CustomerReport& report) {
+  std::vector<std::pair<std::string, const pb::Loss*>> all;
+  for (const IngressAnswer& ingress : report.ingresses) {
+    for (const pb::Loss& loss : ingress.counts.losses()) all.emplace_back(ingress.router, &loss);
+  }
+  std::ranges::stable_sort(all, std::greater(),
+                           [](const auto& one) { return std::pair(one.second->lost(), one.second->unreported()); });
+  return all;
+}
+
+void print_caveats(const CustomerReport& report) {
+  incident::Names sources;
+  incident::Names late;
+  incident::Names with_gaps;
+  for (const IngressAnswer& one : report.ingresses) {
+    sources.push_back(one.router);
+    if (one.kept_from > report.since) late.push_back(fmt::format("{} before {}", one.router, date_text(one.kept_from)));
+    if (one.has_gaps) with_gaps.push_back(one.router);
+  }
+  print_paragraph("Source", fmt::format("The word of its ingresses: {1}. Routers heard: {0}. Traffic that enters at "
+                                        "any other is missing here.",
+                                        report.heard, incident::in_words(sources)));
+  if (!late.empty()) print_paragraph("No counts", "At " + incident::in_words(late) + ".");
+  if (!with_gaps.empty())
+    print_paragraph("Careful", "Some counts could not be written or read at " + incident::in_words(with_gaps) + ".");
+}
+
+void print_report(const std::string& customer, const CustomerReport& report) {
+  const auto [sent, lost, unreported] = report.total;
+  const std::string span = fmt::format("from {} to {}", date_text(report.since), date_text(report.until));
+  const double percent = 100 * static_cast<double>(lost) / static_cast<double>(std::max({sent, lost, uint64_t{1}}));
+  print_line(sent + lost + unreported == 0
+                 ? fmt::format("No packet of a customer '{}' was counted {}. Check its name, and ask its ingress.",
+                               customer, span)
+                 : fmt::format("{} sent {} packets {}, and lost {} ({:.2f}%).", customer, sent, span, lost, percent));
+  if (unreported > 0)
+    print_line(fmt::format("No report came on {} more, so any of those may be lost too.", unreported));
+  print_line("");
+  const auto losses = losses_in(report);
+  for (size_t i = 0; i < std::min(losses.size(), kMostLossesPrinted); ++i)
+    print_paragraph(i == 0 ? "Where" : "", loss_text(losses[i].first, *losses[i].second));
+  if (losses.size() > kMostLossesPrinted)
+    print_paragraph("", fmt::format("--json has {} more places, which lost less.", losses.size() - kMostLossesPrinted));
+  print_caveats(report);
+}
+
+Json report_json(const std::string& customer, const CustomerReport& report) {
+  Json json = report.total.json();
+  json.update({{"customer", customer},
+               {"since", report.since},
+               {"until", report.until},
+               {"losses", Json::array()},
+               {"ingresses", Json::array()},
+               {"silent", report.silent}});
+  for (const auto& [ingress, loss] : losses_in(report)) {
+    json["losses"]
+        .emplace_back(to_json(*loss))
+        .update({{"ingress", ingress}, {"cause", absl::AsciiStrToLower(pb::Loss::Cause_Name(loss->cause()))}});
+  }
+  for (const IngressAnswer& one : report.ingresses) {
+    json["ingresses"]
+        .emplace_back(one.figures.json())
+        .update({{"router", one.router}, {"kept_from", one.kept_from}, {"has_gaps", one.has_gaps}});
+  }
+  return json;
+}
+
+}  // namespace
+
+void answer_complaint(const Complaint& complaint, const Target& target) {
+  if (complaint.customer.empty()) throw BadInput("--customer takes a name from `customers`, or `other` for the rest");
+  if (complaint.until_s >= complaint.since_s) throw BadInput("--since must lie further back than --until");
+  const CustomerReport report = ask_ingresses(complaint, target.mesh());
+  target.json ? print_json(report_json(complaint.customer, report)) : print_report(complaint.customer, report);
+}
+
+}  // namespace tallymesh::cli

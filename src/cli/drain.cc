@@ -1,0 +1,100 @@
+// `tally drain`: moves traffic off a router or a link before planned work, and waits until it has left.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/limits.h"
+#include "cli/commands.h"
+#include "cli/durations.h"
+#include "cli/output.h"
+#include "cli/target.h"
+#include "operator/bad_input.h"
+
+namespace tallymesh::cli {
+namespace {
+
+// By then the neighbours have had their notice, and no account holds a packet that a failure would have to explain.
+constexpr Duration kQuietTime = limits::kDrainNotice + 500ms;
+constexpr Duration kBetweenLooks = 100ms;
+
+struct DrainRequest {
+  std::string router;
+  std::string neighbor;
+  bool undo = false;
+  bool keep = false;
+  bool wait = false;
+  uint32_t timeout_s = 30;
+};
+
+double idle_seconds(const incident::Contact& router, const std::string& neighbor) {
+  const pb::Status status = incident::status_in(router.client.status());
+  if (neighbor.empty() && status.drained()) return status.drained_idle_s();
+  const auto link = std::ranges::find(status.neighbors(), neighbor, &pb::Neighbor::name);
+  if (link == status.neighbors().end())
+    throw ControlError("the drain has ended meanwhile, by a restart or by another command");
+  return link->drained_idle_s();
+}
+
+bool traffic_leaves(const incident::Contact& router, const DrainRequest& request) {
+  const auto deadline = std::chrono::steady_clock::now() + request.timeout_s * 1s + kQuietTime;
+  while (idle_seconds(router, request.neighbor) < seconds(kQuietTime)) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(kBetweenLooks);
+  }
+  return true;
+}
+
+void give_drain(const incident::Contact& router, const DrainRequest& request) {
+  const Json status =
+      router.client.status();  // a router that is paused would obey when it resumes, so it is told nothing
+  if ((request.keep || request.wait || !request.neighbor.empty()) && !status.contains("drain_lasts"))
+    throw ControlError(router.name +
+                       " runs a tallyd that is too old for --link, --keep and --wait; use `tally drain && sleep 3`");
+  try {
+    router.client.call(
+        {{"command", "drain"}, {"drained", !request.undo}, {"neighbor", request.neighbor}, {"keep", request.keep}});
+  } catch (const Unreachable& error) {
+    throw Unreachable(fmt::format("{} has not confirmed the order, but may yet obey it; see `tally show status` ({})",
+                                  router.name, error.what()));
+  }
+}
+
+ExitStatus drain(const DrainRequest& request, const Target& target) {
+  const incident::Mesh mesh = target.whole_mesh();
+  if (request.router.empty() && mesh.contacts().size() != 1) throw BadInput("name the router: tally drain ROUTER");
+  const incident::Contact& router = request.router.empty() ? mesh.contacts()[0] : mesh.contact(request.router);
+  give_drain(router, request);
+  const bool is_link = !request.neighbor.empty();
+  const std::string subject = is_link ? fmt::format("The link {} - {}", router.name, request.neighbor) : router.name;
+  if (request.undo) {
+    print_line(subject + (is_link ? " is no longer drained at this end." : " carries transit traffic again."));
+    return kSuccess;
+  }
+  print_line(fmt::format("{} is drained: {}traffic is leaving it. To undo: tally drain {}{} --undo", subject,
+                         is_link ? "" : "transit ", router.name, is_link ? " --link " + request.neighbor : ""));
+  if (!request.wait) return kSuccess;
+  std::fflush(stdout);
+  if (traffic_leaves(router, request)) return print_line("The traffic has left."), kSuccess;
+  print_warning(fmt::format("traffic still crosses it after {}, and may have no other way; it stays drained",
+                            duration_text(request.timeout_s)));
+  return kCheckFailed;
+}
+
+}  // namespace
+
+void add_drain_command(CLI::App& app, int& status) {
+  CLI::App* command = add_command(app, "drain", "Move transit traffic off a router or a link, as before maintenance",
+                                  "tally drain denver --wait");
+  auto request = std::make_shared<DrainRequest>();
+  command->add_option("ROUTER", request->router, "Needed only where several are within reach");
+  command->add_option("--link", request->neighbor, "Only its link to this neighbour, until --undo")
+      ->type_name("NEIGHBOUR")
+      ->check([](const std::string& name) { return name.empty() ? "name the neighbour" : ""; });
+  auto* undo = command->add_flag("--undo", request->undo, "Let traffic come back");
+  command->add_flag("--keep", request->keep, "Stay drained through restarts, until --undo")->excludes(undo);
+  auto* wait = command->add_flag("--wait", request->wait, "Return once the traffic has left; status 1 if it does not");
+  add_duration(*command, "--timeout", request->timeout_s, "For --wait [30s]")->needs(wait->excludes(undo));
+  command->callback([request, &status, target = add_target(*command)] { status = drain(*request, *target); });
+}
+
+}  // namespace tallymesh::cli

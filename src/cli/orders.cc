@@ -1,0 +1,146 @@
+// `tally avoid`, `tally clear` and `tally order`: the operator's signed orders, which any router passes on to all.
+#include "router/orders.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/durations.h"
+#include "cli/incident/story.h"
+#include "cli/output.h"
+#include "cli/target.h"
+#include "operator/bad_input.h"
+#include "operator/key_files.h"
+#include "operator/key_folder.h"
+
+namespace tallymesh::cli {
+namespace {
+
+struct OrderRequest {
+  pb::Order::Kind kind{};
+  uint32_t lasts_s = 0;
+  incident::Names routers;
+  std::string reason;
+  std::string keys;
+  std::string out;
+  bool undo = false;
+};
+
+std::string effect_of(const pb::Order& order) {
+  const std::string subject = incident::Story{.routers = incident::names_of(order.names())}.subject();
+  if (order.kind() == pb::Order::CLEAR) {
+    return fmt::format(
+        "Routers lift the `lossy` and `unstable` verdicts that hold {}, each once it is {} s old. An order to avoid it "
+        "ends too.",
+        subject, limits::kSlotRest);
+  }
+  if (order.lasts_s() == 0) return fmt::format("No order keeps traffic off {} any longer.", subject);
+  return fmt::format("For {}, traffic crosses {} only where there is no other way. To undo: tally avoid {} --undo",
+                     duration_text(order.lasts_s()), subject, fmt::join(order.names(), " "));
+}
+
+// By the routers' own word: it is only a reminder.
+void warn_of_blame(const pb::Order& order, const incident::Mesh& mesh) {
+  const incident::Answers all = mesh.ask([&](const incident::Contact& router) {
+    const pb::Status status = incident::status_in(router.client.status());
+    const auto is_meant = [&](const pb::Exclusion& one) {
+      return incident::is_blame(one.verdict()) &&
+             std::ranges::find_first_of(one.routers(), order.names()) != one.routers().end();
+    };
+    return Json(std::ranges::any_of(status.exclusions(), is_meant));
+  });
+  if (std::ranges::count(all.answers, Json(true), &incident::Answers::Answer::reply) > 0)
+    print_warning(
+        "an accusation or a conviction is said to stand there, and only a pardon lifts that; see `tally explain`");
+}
+
+// One correct router would do. Handing it to all of them also reaches across a split.
+void hand_order_over(const pb::Signed& envelope, const pb::Order& order, const incident::Mesh& mesh) {
+  const Json request{{"command", "order"}, {"order", to_hex(as_bytes(envelope.SerializeAsString()))}};
+  const incident::Answers all = mesh.ask([&](const incident::Contact& router) {
+    router.client.status();  // a router that is paused would obey when it resumes, so it is told nothing
+    return router.client.call(request);
+  });
+  if (all.answers.empty()) throw ControlError("no router confirmed the order: " + all.silent.at(0).why);
+  print_line(
+      fmt::format("{} of {} routers took the order, and pass it on.", all.answers.size(), mesh.contacts().size()));
+  print_line(effect_of(order));
+  std::fflush(stdout);
+  report_silence(all.silent, all.answers.size());
+  if (order.kind() == pb::Order::CLEAR) warn_of_blame(order, mesh.only({all.answers[0].router}));
+}
+
+// Adds the ids of the routers that it names, and the time.
+pb::Signed sign_order(KeyFolder keys, pb::Order& order) {
+  auto& names = *order.mutable_names();
+  std::ranges::sort(names, {}, [&](const std::string& name) { return keys.issued_to(name).id(); });
+  for (const std::string& name : names) order.add_routers(keys.issued_to(name).id());
+  if (names.size() == 2 &&
+      std::ranges::count(keys.issued_to(names[0]).links(), names[1], &pb::Certificate::Link::name) == 0)
+    throw BadInput(fmt::format("{} has no link to {}; give each router an order of its own", names[0], names[1]));
+  keys.signer();  // a passphrase takes time to type
+  order.set_issued_ms(MeshTime::clock::now().time_since_epoch() / 1ms);
+  return keys.sign(order);
+}
+
+void give_order(const OrderRequest& request, const Target& target) {
+  const std::string keys =
+      request.out.empty() && !target.lab_folder().empty() ? target.lab_folder().string() : request.keys;
+  if (keys.empty())
+    throw BadInput("an order is signed with the operator's key; add --keys DIR, the folder that `tally keygen` wrote");
+  if (request.lasts_s == 0 || request.lasts_s * 1s > Orders::kLongestLife)
+    throw BadInput("an order lasts from 1s to 30d; for longer, change the mesh file");
+  if (request.reason.size() > limits::kLongestReason || !std::ranges::all_of(request.reason, absl::ascii_isprint))
+    throw BadInput(fmt::format("--reason takes up to {} ASCII characters", limits::kLongestReason));
+  pb::Order order;
+  order.set_kind(request.kind);
+  order.mutable_names()->Assign(request.routers.begin(), request.routers.end());
+  order.set_lasts_s(request.undo ? 0 : request.lasts_s);
+  order.set_reason(request.reason);
+  const pb::Signed envelope = sign_order(KeyFolder(keys), order);
+  if (request.out.empty()) return hand_order_over(envelope, order, target.whole_mesh(keys));
+  write_signed(std::filesystem::absolute(request.out), envelope, /*durable=*/true);
+  print_line(fmt::format("Wrote {0}. Hand it to any router with: tally order {0}", request.out));
+}
+
+void hand_file_over(const std::string& file, const Target& target) {
+  const pb::Signed envelope = read_signed(file);
+  const auto order = wire::peek<pb::Order>(envelope);
+  if (!order || order->names().empty()) throw BadInput(file, "this is not an order; `tally avoid --out` writes one");
+  hand_order_over(envelope, *order, target.whole_mesh());
+}
+
+std::shared_ptr<OrderRequest> add_order_options(CLI::App& command, OrderRequest defaults) {
+  auto request = std::make_shared<OrderRequest>(std::move(defaults));
+  command.add_option("ROUTER", request->routers, "A router, or the two ends of a link")->required()->expected(1, 2);
+  command.add_option("--reason", request->reason, "For the logs and `tally show orders`")->type_name("TEXT");
+  command.add_option("--keys", request->keys, "The folder that `tally keygen` wrote; a lab needs none")
+      ->type_name("DIR")
+      ->envname("TALLY_KEYS");
+  command.add_option("-o,--out", request->out, "Only sign it, for `tally order`")->type_name("FILE");
+  command.callback([request, target = add_target(command)] { give_order(*request, *target); });
+  return request;
+}
+
+}  // namespace
+
+void add_order_commands(CLI::App& app, int& /*status*/) {
+  CLI::App* avoid = add_command(app, "avoid", "Order all routers to keep traffic off a router or a link, for a time",
+                                "tally avoid kansas-city --for 2h --keys /root/mesh");
+  const auto to_avoid = add_order_options(*avoid, {pb::Order::AVOID, 24h / 1s});
+  auto* lasts = add_duration(*avoid, "--for", to_avoid->lasts_s, "How long [24h]");
+  avoid->add_flag("--undo", to_avoid->undo, "End the order now")->excludes(lasts);
+
+  CLI::App* clear = add_command(app, "clear", "After a repair, end the verdicts without blame on a router or a link",
+                                "tally clear denver kansas-city --keys /root/mesh");
+  const auto to_clear = add_order_options(*clear, {pb::Order::CLEAR, 10min / 1s});
+  add_duration(*clear, "--for", to_clear->lasts_s, "How long it may take to reach a router [10m]");
+
+  CLI::App* order =
+      add_command(app, "order", "Hand over an order that was signed elsewhere", "tally order denver.order");
+  auto file = std::make_shared<std::string>();
+  order->add_option("FILE", *file, "From `tally avoid --out` or `tally clear --out`")->required();
+  order->callback([file, target = add_target(*order)] { hand_file_over(*file, *target); });
+}
+
+}  // namespace tallymesh::cli

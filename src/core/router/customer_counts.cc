@@ -1,0 +1,51 @@
+// Reads what customers have sent and lost out into status.proto.
+#include "router/parts.h"
+
+namespace tallymesh {
+namespace {
+
+// Only a loss that could be anywhere on its route is traced.
+audit::Places traced_places(const audit::Inquest& inquest, const tally::LossCounts::Key& key) {
+  const auto& [customer, cause, route] = key;
+  if (cause == pb::Loss::UNEXPLAINED) return inquest.harm().places_of(route, customer, tally::Cause::kUnexplained);
+  if (cause == pb::Loss::ALTERED) return inquest.harm().places_of(route, customer, tally::Cause::kForgery);
+  return {};
+}
+
+}  // namespace
+
+void Router::on_packet_shed(Bytes packet) { parts_->forwarder.on_shed_by_host(packet); }
+
+pb::CustomerCounts Router::take_customer_counts() {
+  const routing::Topology& topology = parts_->topology;
+  const forward::Customers::Sent sent = parts_->customers.take_sent();
+  const tally::LossCounts taken = std::exchange(parts_->auditor.ingress.losses(), {});
+  pb::CustomerCounts counts;
+  for (const auto& [customer, packets] : sent.in_order()) {
+    pb::CustomerCounts::Sent& out = *counts.add_sent();
+    out.set_customer(parts_->customers.name_of(customer));
+    out.set_packets(packets);
+  }
+  for (const auto& [key, packets] : taken.losses.in_order()) {
+    const auto& [customer, cause, place] = key;
+    pb::Loss& out = *counts.add_losses();
+    out.set_customer(parts_->customers.name_of(customer));
+    out.set_cause(cause);
+    out.set_lost(packets.lost);
+    out.set_unreported(packets.unreported);
+    const audit::Places traced = traced_places(parts_->auditor.inquest, key);
+    for (size_t position = 0; position < place.size(); ++position) {
+      out.add_place(topology.name_of(place[position]));
+      if (traced[position]) out.add_traced_to(*out.place().rbegin());
+    }
+  }
+  for (const auto& [egress, round_trips] : taken.round_trips.in_order()) {
+    pb::CustomerCounts::RoundTrips& out = *counts.add_round_trips();
+    out.set_egress(topology.name_of(egress));
+    out.set_sum_s(seconds(round_trips.sum));
+    out.set_count(round_trips.count);
+  }
+  return counts;
+}
+
+}  // namespace tallymesh

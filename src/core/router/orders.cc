@@ -1,0 +1,137 @@
+#include "router/orders.h"
+
+#include <fmt/format.h>
+
+namespace tallymesh {
+namespace {
+
+const std::string kOrderKeys = std::string(verdict::Ledger::kAsideKeys) + "order/";
+
+std::string key_of(const Orders::Order& order) {
+  return fmt::format("{}{}", kOrderKeys, fmt::join(order.says.routers(), "-"));
+}
+
+auto rank_of(const Orders::Order& order) { return std::pair(order.issued(), std::string_view(order.envelope.body())); }
+
+}  // namespace
+
+std::optional<Orders::Order> Orders::read(const pb::Signed& envelope) {
+  const auto says = envelope.body().size() <= limits::kLargestBody ? wire::peek<pb::Order>(envelope) : std::nullopt;
+  if (!says || says->routers().empty() || says->routers_size() > 2 || says->names_size() != says->routers_size() ||
+      !std::ranges::all_of(says->routers(), wire::is_router_id) ||
+      (says->routers_size() == 2 && says->routers(0) >= says->routers(1)) || says->lasts_s() * 1s > kLongestLife ||
+      says->issued_ms() > static_cast<uint64_t>(limits::kLatestMeshTime.time_since_epoch() / 1ms))
+    return std::nullopt;
+  Order order{.says = *says};
+  for (const uint32_t id : says->routers()) order.subject.push_back(wire::router_id(id));
+  // Without whatever a liar has added to the envelope.
+  order.envelope.set_body(envelope.body());
+  order.envelope.set_signature(envelope.signature());
+  return order;
+}
+
+bool Orders::is_signed(const Order& order) const {
+  return wire::open<pb::Order>(order.envelope, self_.operator_key).has_value();
+}
+
+// Neighbours supply again what is damaged.
+void Orders::load(const std::map<std::string, std::string>& stored) {
+  for (auto at = stored.lower_bound(kOrderKeys); at != stored.end() && at->first.starts_with(kOrderKeys); ++at) {
+    pb::Signed envelope;
+    const auto order = wire::parse(envelope, as_bytes(at->second)) ? read(envelope) : std::nullopt;
+    if (order && key_of(*order) == at->first && is_signed(*order)) latest_[order->subject] = *order;
+  }
+  tell_avoided();
+}
+
+std::optional<Orders::Refusal> Orders::submit(const pb::Signed& envelope) {
+  auto order = read(envelope);
+  if (!order) return Refusal::kMalformed;
+  if (!is_signed(*order)) return Refusal::kBadSignature;
+  if (order->says.lasts_s() > 0 && order->end() <= clock_.mesh()) return Refusal::kEnded;
+  return take(std::move(*order), self_.id());
+}
+
+void Orders::on_message(RouterId from, const pb::Signed& envelope) {
+  auto order = read(envelope);
+  if (!order) return counters_.count(Reject::kMalformed);
+  const auto refusal = take(std::move(*order), from);
+  if (refusal) counters_.count(refusal == Refusal::kBadSignature ? Reject::kBadSignature : Reject::kOutOfWindow);
+}
+
+// One that is dated ahead would outrank all that the operator signs until then. A router that is starting cannot tell.
+std::optional<Orders::Refusal> Orders::take(Order order, RouterId from) {
+  if (const auto held = latest_.find(order.subject); held != latest_.end() && rank_of(order) <= rank_of(held->second))
+    return rank_of(order) < rank_of(held->second) ? std::optional(Refusal::kReplaced) : std::nullopt;
+  if (order.issued() > clock_.mesh() + kLargestLead && (links_.caught_up() || from == self_.id()))
+    return Refusal::kDatedAhead;
+  if (!is_signed(order)) return Refusal::kBadSignature;
+  ledger_.store_aside(key_of(order), order.envelope.SerializeAsString());
+  const Route subject = order.subject;
+  if (!is_long_over(order)) {
+    untold_.insert(subject);
+    for (const auto& link : links_.all()) {
+      if (link->neighbor() != from) owed_[link->neighbor()].insert(subject);
+    }
+  }
+  latest_[subject] = std::move(order);
+  tell_avoided();
+  return std::nullopt;
+}
+
+void Orders::check_again() {
+  std::erase_if(latest_, [&](const auto& one) {
+    if (is_signed(one.second)) return false;
+    untold_.erase(one.first);
+    for (auto& [neighbor, subjects] : owed_) subjects.erase(one.first);
+    return true;
+  });
+  tell_avoided();
+}
+
+// Those that have ended too, for as long as one that they replaced could still be in force.
+void Orders::open(RouterId neighbor) {
+  for (const auto& [subject, order] : latest_) {
+    if (!is_long_over(order)) owed_[neighbor].insert(subject);
+  }
+}
+
+void Orders::poll() {
+  for (auto& [neighbor, subjects] : owed_) {
+    const link::Link* link = links_.find(neighbor);
+    if (!link || !link->session()) {
+      subjects.clear();
+      continue;
+    }
+    pb::Control message;
+    for (; !subjects.empty() && link->has_room(); subjects.erase(subjects.begin())) {
+      *message.mutable_order() = latest_.at(*subjects.begin()).envelope;
+      links_.send(neighbor, message);
+    }
+  }
+  std::erase_if(owed_, [](const auto& one) { return one.second.empty(); });
+}
+
+void Orders::review() {
+  if (latest_.empty() || !links_.caught_up()) return;
+  for (const Route& subject : std::exchange(untold_, {})) listener_.on_order(latest_.at(subject));
+  tell_avoided();
+}
+
+void Orders::tell_avoided() {
+  std::vector<Route> subjects;
+  for (const Order* order : in_force()) {
+    if (order->says.kind() == pb::Order::AVOID) subjects.push_back(order->subject);
+  }
+  listener_.on_avoided(std::move(subjects));
+}
+
+std::vector<const Orders::Order*> Orders::in_force() const {
+  std::vector<const Order*> all;
+  for (const auto& [subject, order] : latest_) {
+    if (clock_.mesh() < order.end()) all.push_back(&order);
+  }
+  return all;
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,76 @@
+// The operator's signed orders, `avoid` and `clear`: see pb::Order. Any router takes one, and floods it.
+//
+// They are no verdicts, and no epoch holds them. An `avoid` only makes routes dear. A `clear` has each author lift its
+// own verdicts without blame in the usual way, so it cannot touch blame, which has no author.
+//
+// Of the orders about one router or link only the latest counts. It stays on the disk after its end, so that no older
+// one can be played again.
+#pragma once
+
+#include "link/links.h"
+#include "verdict/ledger.h"
+
+namespace tallymesh {
+
+class Orders {
+ public:
+  struct Order {
+    Route subject;  // a router, or the ends of a link with the lower id first
+    pb::Order says;
+    pb::Signed envelope;
+
+    MeshTime issued() const { return MeshTime(says.issued_ms() * 1ms); }
+    MeshTime end() const { return issued() + says.lasts_s() * 1s; }
+  };
+  enum class Refusal { kMalformed, kBadSignature, kDatedAhead, kReplaced, kEnded };
+
+  class Listener {
+   public:
+    // Once for each order that is new here, unless it is long over.
+    virtual void on_order(const Order& order) = 0;
+    virtual void on_avoided(std::vector<Route> subjects) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  Orders(const wire::Self& self, const Clock& clock, Counters& counters, link::Links& links, verdict::Ledger& ledger,
+         Listener& listener)
+      : self_(self), clock_(clock), counters_(counters), links_(links), ledger_(ledger), listener_(listener) {}
+
+  void load(const std::map<std::string, std::string>& stored);
+  // From the operator. The same order may be handed over twice.
+  std::optional<Refusal> submit(const pb::Signed& envelope);
+  // After the operator's key has been replaced: what a thief signed with the old one ends.
+  void check_again();
+  void open(RouterId neighbor);
+  void on_message(RouterId from, const pb::Signed& envelope);
+  // Sends what is owed.
+  void poll();
+  // Once a second, after the penalty's review. Tells the listener what has begun and ended.
+  void review();
+
+  std::vector<const Order*> in_force() const;
+
+  static constexpr Duration kLongestLife = 30 * 24h;
+  static constexpr Duration kLargestLead = 1min;  // of the operator's clock over the mesh's
+
+ private:
+  static std::optional<Order> read(const pb::Signed& envelope);
+  bool is_signed(const Order& order) const;
+  bool is_long_over(const Order& order) const { return clock_.mesh() >= order.issued() + kLongestLife; }
+  std::optional<Refusal> take(Order order, RouterId from);
+  void tell_avoided();
+
+  const wire::Self& self_;
+  const Clock& clock_;
+  Counters& counters_;
+  link::Links& links_;
+  verdict::Ledger& ledger_;
+  Listener& listener_;
+  std::map<Route, Order> latest_;
+  std::set<Route> untold_;
+  std::map<RouterId, std::set<Route>> owed_;  // by neighbour; none is empty
+};
+
+}  // namespace tallymesh

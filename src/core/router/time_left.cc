@@ -1,0 +1,44 @@
+#include "router/time_left.h"
+
+#include "verdict/branches.h"
+
+namespace tallymesh {
+namespace {
+
+Route from_lower_end(std::span<const verdict::Record::Party> parties) {
+  const Route routers = verdict::route_of(parties);
+  return std::min(routers, reversed(routers));
+}
+
+}  // namespace
+
+TimeLeft::TimeLeft(RouterId self, const Clock& clock, const verdict::Ledger& ledger, const audit::Penalty& penalty) {
+  std::vector<const verdict::Record*> standing;
+  for (const auto& [key, record] : ledger.records()) {
+    if (!record.slot.empty() && !ledger.excluded().voids(record)) verdict::add_standing(standing, record);
+  }
+  for (const verdict::Record* record : standing) {
+    if (!record->verdict) continue;
+    const Instant signing = clock.instant_of(MeshTime(record->epoch * 1s)) - (limits::kDelta + 1) * 1s;
+    const audit::Probation own =
+        record->author() == self ? penalty.probation_of(verdict::route_of(record->parties)) : audit::Probation();
+    Duration& left = left_[{*record->verdict, from_lower_end(record->parties)}];
+    left = std::max(left, (own.declared > 0 ? own.until : signing + record->probation) - clock.now());
+  }
+  // A verdict on a router follows from those on its links and segments, and may fall with the first of them.
+  for (const auto& [id, exclusion] : ledger.excluded().all()) {
+    const auto left = exclusion.routers.size() > 1 ? of(exclusion) : std::nullopt;
+    if (!left) continue;
+    for (const verdict::Record::Party& router : exclusion.routers) {
+      Duration& least = left_.try_emplace({exclusion.verdict, {router.id}}, *left).first->second;
+      least = std::min(least, *left);
+    }
+  }
+}
+
+std::optional<Duration> TimeLeft::of(const verdict::Exclusion& exclusion) const {
+  const auto found = left_.find({exclusion.verdict, from_lower_end(exclusion.routers)});
+  return found == left_.end() ? std::nullopt : std::optional(found->second);
+}
+
+}  // namespace tallymesh

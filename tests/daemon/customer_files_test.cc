@@ -1,0 +1,82 @@
+#include "daemon/customer_files.h"
+
+#include <gmock/gmock.h>
+
+#include "daemon/customer_sums.h"
+#include "operator/files.h"
+#include "temp_folder.h"
+
+namespace tallymesh {
+namespace {
+
+// In ten seconds the customer sends 100 packets, and loses 7.
+pb::CustomerCounts counts_from(double from, const std::string& customer = "acme") {
+  pb::CustomerCounts counts;
+  counts.set_from(from);
+  counts.set_until(from + 10);
+  pb::CustomerCounts::Sent& sent = *counts.add_sent();
+  sent.set_customer(customer);
+  sent.set_packets(100);
+  pb::Loss& loss = *counts.add_losses();
+  loss.set_customer(customer);
+  loss.set_lost(7);
+  return counts;
+}
+
+TEST(CustomerFiles, AddUpOneCustomersCountsOfTheTimeAskedFor) {
+  const TempFolder folder;
+  CustomerFiles files(folder / "customers");
+  for (const double from : {1000, 1010, 9000, 9010}) ASSERT_TRUE(files.append(counts_from(from)));
+  ASSERT_TRUE(files.append(counts_from(9020, "bank")));
+  const auto answer = CustomerFiles(folder / "customers").read("acme", 1015, 9005);
+  EXPECT_EQ(answer.sum.sent(0).packets(), 200);
+  EXPECT_EQ(answer.sum.losses(0).lost(), 14);
+  EXPECT_EQ(std::pair(answer.sum.losses(0).first_at(), answer.sum.losses(0).last_at()), std::pair(1010.0, 9010.0));
+  EXPECT_EQ(answer.kept_from, 1000);
+  EXPECT_EQ(answer.damaged_files, 0);
+  EXPECT_EQ(files.read("acme", 0, 10'000).sum.sent(0).packets(), 400);
+}
+
+TEST(CustomerFiles, LoseOnlyTheTornEndOfOneAndSaySo) {
+  const TempFolder folder;
+  CustomerFiles before(folder / "customers");
+  for (const double from : {1000, 1010}) ASSERT_TRUE(before.append(counts_from(from)));
+  const std::filesystem::path file = *std::filesystem::directory_iterator(folder / "customers");
+  std::filesystem::resize_file(file, std::filesystem::file_size(file) - 3);
+  CustomerFiles after(folder / "customers");
+  ASSERT_TRUE(after.append(counts_from(1030)));
+  const auto answer = after.read("acme", 0, 2000);
+  EXPECT_EQ(answer.sum.sent(0).packets(), 200);
+  EXPECT_EQ(answer.damaged_files, 1);
+}
+
+TEST(CustomerFiles, StayWithinTheirRoomByForgettingTheOldest) {
+  const TempFolder folder;
+  constexpr uintmax_t kRoom = 16 << 10;
+  CustomerFiles files(folder / "customers", kRoom);
+  for (int span = 1; span <= 1000; ++span) ASSERT_TRUE(files.append(counts_from(10 * span)));
+  uintmax_t bytes = 0;
+  for (const auto& file : std::filesystem::directory_iterator(folder / "customers")) bytes += file.file_size();
+  EXPECT_THAT(bytes, testing::AllOf(testing::Gt(kRoom * 9 / 10), testing::Le(kRoom + 64)));
+  EXPECT_GT(files.read("acme", 0, 20'000).kept_from, 5000);
+}
+
+TEST(CustomerFiles, SayThatTheyCannotBeWritten) {
+  const TempFolder folder;
+  write_file(folder / "customers", "in the way");
+  CustomerFiles files(folder / "customers");
+  EXPECT_FALSE(files.append(counts_from(1000)));
+  EXPECT_EQ(files.read("acme", 0, 2000).kept_from, 0);
+}
+
+TEST(CustomerTotals, NameABoundedNumberAndStillAddUp) {
+  CustomerTotals totals;
+  for (int customer = 0; customer < 1000; ++customer) totals.add(counts_from(0, std::to_string(customer)));
+  totals.add(counts_from(10, "0"));
+  EXPECT_EQ(totals.customers.size(), CustomerTotals::kMostNames + 1);
+  EXPECT_EQ(totals.customers.at("0").sent, 200);
+  EXPECT_EQ(totals.customers.at(CustomerTotals::kTheRest).sent, 100 * (1000 - CustomerTotals::kMostNames));
+}
+
+}  // namespace
+}  // namespace tallymesh

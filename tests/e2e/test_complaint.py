@@ -1,0 +1,84 @@
+"""A customer's complaint, as docs/customers.md answers it: the ingress's figures against iperf3's."""
+import json
+import shutil
+import subprocess
+
+import pytest
+from labs import tally
+from namespaces import eventually, needs_root
+from plain_mesh import Mesh, Router, Stream
+
+pytestmark = needs_root
+
+
+def explain(router: Router, customer: str, *words: str) -> str:
+    return tally("explain", "--customer", customer, *words, f"--socket={router.folder / 'control.sock'}").stdout
+
+
+def figures(router: Router, customer: str, *words: str) -> dict:
+    return json.loads(explain(router, customer, "--json", *words))
+
+
+def metrics(router: Router) -> dict[str, float]:
+    lines = router.host.run("curl -s --noproxy '*' 127.0.0.1:9475/metrics").splitlines()
+    return {line.rpartition(" ")[0]: float(line.split()[-1]) for line in lines if not line.startswith("#")}
+
+
+@pytest.fixture
+def row(tmp_path):
+    with Mesh(tmp_path, {"a-b": 1, "b-c": 1, "c-z": 1}, metrics="127.0.0.1:9475") as mesh:
+        mesh.description["links"][1]["capacity_mbps"] = 8
+        mesh.entry("a")["settings"] = {"customers": {"acme": ["10.1.7.0/24"]}}
+        mesh["a"].host.run("ip address add 10.1.7.2 dev lo")
+        mesh.start()
+        yield mesh
+
+
+def test_after_a_restart_the_ingress_gives_the_loss_that_iperf3_saw_and_the_link(row):
+    a, z = row["a"], row["z"]
+    z.host.start("iperf3", "-s", "-1", "-B", z.address, stdout=subprocess.DEVNULL)
+    eventually(lambda: z.host.run("ss -Hltn sport = 5201"), "iperf3 to listen")
+    end = json.loads(a.host.run(f"iperf3 -J -c {z.address} -B 10.1.7.2 -u -b 11M -l 1300 -w 200K -t 8"))["end"]
+    sent = end["sum_sent"]["bytes"] // 1300
+    lost = sent - end["sum_received"]["bytes"] // 1300
+    assert lost > sent / 5
+    eventually(lambda: all(one["pending"] == 0 for one in a.status(full=True)["tallies"]), "the last reports")
+    series = metrics(a)
+    a.process.terminate()
+    assert a.process.wait(10) == 0
+    a.start()
+
+    answer = figures(a, "acme", "--since", "1h")
+    print(end["sum_received"], sent, lost, explain(a, "acme"))
+    assert answer["lost"] / answer["sent"] == pytest.approx(end["sum_received"]["lost_percent"] / 100, abs=0.01)
+    assert answer["sent"] == pytest.approx(sent, rel=0.01)
+    assert (answer["losses"][0]["cause"], answer["losses"][0]["place"]) == ("congestion", ["b", "c"])
+    assert "on a full link, b > c" in explain(a, "acme")
+    assert series['tallymesh_customer_lost_packets_total{customer="acme",cause="congestion"}'] == answer["losses"][0]["lost"]
+    assert series['tallymesh_customer_sent_packets_total{customer="acme"}'] == pytest.approx(sent, rel=0.01)
+    round_trips = [series[f'tallymesh_egress_round_trip_seconds_{part}{{egress="z"}}'] for part in ("sum", "count")]
+    assert 0.002 < round_trips[0] / round_trips[1] < 1
+    assert figures(a, "acme", "--since", "2h", "--until", "1h")["sent"] == 0
+    assert "No packet of a customer 'acne'" in explain(a, "acne")
+
+
+def test_counts_reach_the_disk_by_themselves_and_outlast_a_kill(row):
+    a = row["a"]
+    a.host.run(f"ping -c 5 -i 0.01 -I 10.1.7.2 {row['z'].address}")
+    eventually(lambda: any(b"acme" in file.read_bytes() for file in a.state.glob("customers/*")), "the counts to be written")
+    a.kill()
+    a.start()
+    assert 0 < figures(a, "acme")["sent"] <= 5
+
+
+def test_counts_that_cannot_be_written_cost_no_traffic_and_the_answer_says_so(row):
+    a = row["a"]
+    a.kill()
+    shutil.rmtree(a.state / "customers", ignore_errors=True)
+    (a.state / "customers").write_text("in the way")
+    a.start()
+    row.converge()
+    with Stream(a, row["z"]) as stream:
+        assert "could not be written" in explain(a, "other")
+        stream.flows()
+    stream.assert_nothing_lost()

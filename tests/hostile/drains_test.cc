@@ -1,0 +1,106 @@
+// Planned work earns no penalty, and a drain excuses no loss.
+#include "hostile/open_bugs.h"
+
+namespace tallymesh::attack {
+namespace {
+
+// The stream's way is a - b - x - c - z.
+scenario::Scenario past_x(bool has_way_round, int duration_s, const std::string& events) {
+  Sketch map;
+  map.line({"a", "b", "x", "c", "z"});
+  if (has_way_round) map.line({"b", "y", "c"}, "cost: 50, delay_ms: 5");
+  return map.scenario(1, fmt::format(R"(
+duration_s: {}
+protocol: {{k: 1, max_compromised: 1}}
+network: {{batch_ms: 10}}
+traffic: {{pps_per_router: 0, streams: [{{name: acme, from: a, to: z, pps: 100}}]}}
+events: [{}])",
+                                     duration_s, events));
+}
+
+std::string three_restarts(double notice_s) {
+  std::string events;
+  for (const int second : {10, 30, 50}) {
+    events += fmt::format("{{at_s: {}, drain: [x], for_s: {}}}, {{at_s: {}, crash: [x], for_s: 1}},", second - notice_s,
+                          notice_s + 0.5, second);
+  }
+  return events;
+}
+
+TEST(ARouterThatIsDrainedFirst, RestartsAgainAndAgainWithNoVerdictAndNoLoss) {
+  const Outcome outcome = play(past_x(true, 90, three_restarts(3)));
+  EXPECT_THAT(outcome.verdicts(), testing::IsEmpty());
+  EXPECT_EQ(outcome.loss_since(0), 0);
+}
+
+TEST(ADrainAtTheLastMoment, ExcusesNoFailure) {
+  EXPECT_THAT(play(past_x(true, 60, three_restarts(0.25))).verdicts(), testing::Contains("unstable:b:x"));
+}
+
+TEST(ADrainThatHasEnded, ExcusesNoFailure) {
+  const Outcome outcome = play(past_x(true, 45, R"(
+      {at_s: 5, drain: [x], for_s: 4.5}, {at_s: 10, crash: [x], for_s: 1},
+      {at_s: 25, drain: [x], for_s: 4.5}, {at_s: 30, crash: [x], for_s: 1})"));
+  EXPECT_THAT(outcome.verdicts(), testing::Contains("unstable:b:x"));
+}
+
+TEST(ADrainedRouter, StillHoldsItsNeighboursFailuresAgainstThem) {
+  const Outcome outcome = play(
+      past_x(true, 45, "{at_s: 1, drain: [b, c]}, {at_s: 10, crash: [x], for_s: 1}, {at_s: 30, crash: [x], for_s: 1}"));
+  EXPECT_THAT(outcome.verdicts(), testing::Contains("unstable:b:x"));
+}
+
+// It is the only way, so it keeps its victims.
+class AnAttackerThatPleadsADrain : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(WhateverItsCover, AnAttackerThatPleadsADrain,
+                         testing::Values("rate: 0.02, cover: lie", "rate: 0.02, cover: wire",
+                                         "rate: 0.02, cover: silence", "rate: 0.02, cover: restart",
+                                         "rate: 1, cover: restart, on_s: 1, off_s: 10"));
+
+TEST_P(AnAttackerThatPleadsADrain, GetsItsVerdictAsSoonAsOneThatDoesNot) {
+  const auto time_to_verdict = [](const std::string& plea) {
+    const std::string attack = "{at_s: 8, attack: {routers: [x], action: drop, " + GetParam() + "}}";
+    return time_to_a_verdict_at(play(past_x(false, 80, plea + attack)), "a");
+  };
+  EXPECT_LE(time_to_verdict("{at_s: 1, drain: [x]},"), std::min(time_to_verdict("") + 1, kMinute));
+}
+
+TEST(ADrainedRouterOrLinkThatIsStillInUse, FailsAtTheUsualPrice) {
+  for (const bool is_link : {false, true}) {
+    sim::Simulation run(past_x(false, 40, "{at_s: 10, cut: [[x, c]], for_s: 3}, {at_s: 30, cut: [[x, c]], for_s: 3}"));
+    run.run_until(1s);
+    is_link ? void(run.router("x")->set_link_drained("c", true)) : run.router("x")->set_drained(true);
+    run.run_until(39s);
+    EXPECT_FALSE(run.router("z")->declarations_of("c").empty()) << "c only receives packets by it";
+  }
+}
+
+TEST(AnEgressThatIsDrainedFirst, IsUpgradedAndRolledBackWithNoVerdict) {
+  const Outcome outcome = play(past_x(true, 70, R"(
+      {at_s: 7, drain: [z], for_s: 3.5}, {at_s: 10, crash: [z], for_s: 1},
+      {at_s: 27, drain: [z], for_s: 3.5}, {at_s: 30, crash: [z], for_s: 1})"));
+  EXPECT_THAT(outcome.verdicts(), testing::IsEmpty());
+}
+
+TEST(ADrainedLink, IsLeftAloneThroughCutsAndARestartUntilThatIsUndone) {
+  sim::Simulation run(past_x(true, 60, R"(
+      {at_s: 6, cut: [[x, c]], for_s: 3}, {at_s: 20, cut: [[x, c]], for_s: 3}, {at_s: 34, cut: [[x, c]], for_s: 3},
+      {at_s: 42, crash: [x], for_s: 1})"));
+  const Route home = run.route_of_stream("acme");
+  run.run_until(2s);
+  EXPECT_THAT(run.router("x")->set_link_drained("z", true), testing::HasSubstr("no link"));
+  ASSERT_EQ(run.router("x")->set_link_drained("c", true), "");
+  for (const Duration time : {3s, 55s}) {
+    run.run_until(time);
+    EXPECT_NE(run.route_of_stream("acme"), home);
+  }
+  ASSERT_EQ(run.router("x")->set_link_drained("c", false), "");
+  run.run_until(56s);
+  EXPECT_EQ(run.route_of_stream("acme"), home);
+  const Outcome outcome(run.finish());
+  EXPECT_THAT(outcome.verdicts(), testing::IsEmpty());
+  EXPECT_EQ(outcome.loss_since(0), 0);
+}
+
+}  // namespace
+}  // namespace tallymesh::attack

@@ -1,0 +1,190 @@
+// The operator's orders reach every router, end when they say, and cannot be forged or played again.
+#include "hostile/open_bugs.h"
+
+namespace tallymesh::attack {
+namespace {
+
+// The stream's way is a - b - x - c - z, and y leads round x.
+class OrderedMesh {
+ public:
+  explicit OrderedMesh(const std::string& events = "")
+      : run(map.line({"a", "b", "x", "c", "z"}).line({"b", "y", "c"}, "cost: 50, delay_ms: 5").scenario(1, R"(
+duration_s: 150
+protocol: {k: 1, max_compromised: 1}
+network: {batch_ms: 10}
+traffic: {pps_per_router: 0, streams: [{name: acme, from: a, to: z, pps: 100}]}
+events: [)" + events + "]")) {
+    wait(2s);
+  }
+
+  pb::Order order(pb::Order::Kind kind, const std::vector<std::string>& names, Duration lasts, Duration ahead = 0s) {
+    pb::Order order;
+    order.set_kind(kind);
+    for (const std::string& name : names) order.add_names(name), order.add_routers(number(map[name]));
+    order.set_issued_ms(static_cast<uint64_t>(1000 * (status("a").mesh_time() + seconds(ahead))));
+    order.set_lasts_s(lasts / 1s);
+    return order;
+  }
+  pb::Signed sign(const pb::Order& order) const { return wire::sign(order, run.plan().operator_key()); }
+  pb::Signed avoid(const std::vector<std::string>& names, Duration lasts) {
+    return sign(order(pb::Order::AVOID, names, lasts));
+  }
+  pb::Signed clear(const std::vector<std::string>& names) { return sign(order(pb::Order::CLEAR, names, 10min)); }
+
+  // Returns the refusal, a second later.
+  std::string hand(const std::string& router, const pb::Signed& order) {
+    std::string refusal = run.router(router)->submit_order(order);
+    wait(1s);
+    return refusal;
+  }
+  void wait(Duration time) { run.run_until(run.now() + time); }
+  pb::Status status(const std::string& router) { return run.router(router)->status(Router::Detail::kBrief); }
+  bool uses_x() { return std::ranges::count(run.route_of_stream("acme"), map["x"]) > 0; }
+
+  Sketch map;
+  sim::Simulation run;
+};
+
+// They give the link ten minutes.
+constexpr const char* kThreeQuickCuts =
+    "{at_s: 3, cut: [[x, c]], for_s: 2.5}, {at_s: 11, cut: [[x, c]], for_s: 2.5}, {at_s: 19, cut: [[x, c]], for_s: "
+    "2.5}";
+
+TEST(AnOrderToAvoid, MovesTrafficFromWhereverItIsHandedOverUntilItsEnd) {
+  for (const std::vector<std::string>& subject : {std::vector<std::string>{"x"}, {"x", "c"}}) {
+    OrderedMesh mesh;
+    ASSERT_EQ(mesh.hand("z", mesh.avoid(subject, 10s)), "");
+    EXPECT_FALSE(mesh.uses_x());
+    EXPECT_NEAR(mesh.status("a").orders(0).remaining_s(), 9, 1);
+    mesh.wait(11s);
+    EXPECT_TRUE(mesh.uses_x());
+    EXPECT_THAT(mesh.status("a").orders(), testing::IsEmpty());
+  }
+}
+
+TEST(AnOrderToAvoid, LeavesTheOnlyWayInUse) {
+  OrderedMesh mesh;
+  ASSERT_EQ(mesh.hand("z", mesh.avoid({"b"}, 1h)), "");
+  EXPECT_EQ(mesh.run.route_of_stream("acme"), mesh.map.route({"a", "b", "x", "c", "z"}));
+}
+
+TEST(AnOrderToAvoid, OutlastsALostDiskAndARestartOfTheWholeMesh) {
+  OrderedMesh mesh("{at_s: 5, crash: [a], for_s: 1, disk: empty}, {at_s: 15, crash: [a, b, x, y, c, z], for_s: 1}");
+  ASSERT_EQ(mesh.hand("a", mesh.avoid({"x"}, 1h)), "");
+  for (const Duration time : {14s, 30s}) {
+    mesh.run.run_until(time);
+    EXPECT_EQ(mesh.run.route_of_stream("acme"), mesh.map.route({"a", "b", "y", "c", "z"}));
+  }
+}
+
+TEST(AnOrderThatWasReplaced, IsRefusedEvenAfterALostDisk) {
+  OrderedMesh mesh("{at_s: 6, crash: [a], for_s: 1, disk: empty}");
+  const pb::Signed old = mesh.avoid({"x"}, 1h);
+  ASSERT_EQ(mesh.hand("z", old), "");
+  ASSERT_EQ(mesh.hand("z", old), "") << "a second try is no replay";
+  ASSERT_EQ(mesh.hand("z", mesh.avoid({"x"}, 0s)), "");
+  mesh.wait(10s);
+  EXPECT_THAT(mesh.hand("a", old), testing::HasSubstr("replaced"));
+  EXPECT_TRUE(mesh.uses_x());
+}
+
+TEST(AnOrderThatWasReplaced, GivesWayWhenAPartitionHeals) {
+  OrderedMesh mesh("{at_s: 3, partition: [a], for_s: 6}");
+  const pb::Signed old = mesh.avoid({"x"}, 1h);
+  mesh.wait(3s);
+  ASSERT_EQ(mesh.hand("z", mesh.avoid({"x"}, 0s)), "");
+  ASSERT_EQ(mesh.hand("a", old), "");
+  mesh.wait(10s);
+  EXPECT_TRUE(mesh.uses_x());
+  for (const char* router : {"a", "z"}) EXPECT_THAT(mesh.status(router).orders(), testing::IsEmpty());
+}
+
+TEST(AnOrder, IsRefusedIfItIsForgedMisdatedOrEndless) {
+  OrderedMesh mesh;
+  const auto refusal = [&](Duration lasts, Duration ahead) {
+    return mesh.hand("a", mesh.sign(mesh.order(pb::Order::AVOID, {"x"}, lasts, ahead)));
+  };
+  EXPECT_THAT(refusal(1h, 1h), testing::HasSubstr("ahead"));
+  EXPECT_THAT(refusal(1h, -2h), testing::HasSubstr("ended"));
+  EXPECT_THAT(refusal(31 * 24h, 0s), testing::HasSubstr("damaged"));
+  EXPECT_THAT(mesh.hand("a", wire::sign(mesh.order(pb::Order::AVOID, {"x"}, 1h), crypto::SecretKey(crypto::Secret{7}))),
+              testing::HasSubstr("not signed"));
+  EXPECT_TRUE(mesh.uses_x());
+}
+
+TEST(AnOrderThatARouterHasSignedItself, IsRejectedByItsNeighbours) {
+  RogueRun run("m2", Arena());
+  run.act([](Scene& scene) {
+    pb::Order order;
+    order.add_routers(number(id("m4")));
+    order.add_names("m4");
+    order.set_issued_ms(scene.router.mesh_time().time_since_epoch() / 1ms);
+    order.set_lasts_s(3600);
+    pb::Control message;
+    *message.mutable_order() = scene.gang.sign(order);
+    scene.broadcast(message);
+  });
+  run.wait(1s);
+  EXPECT_EQ(run.rejects("m1", "bad_signature"), 1);
+  EXPECT_THAT(run.router("m1").status(Router::Detail::kBrief).orders(), testing::IsEmpty());
+}
+
+TEST(AVerdictWithoutBlame, ShowsItsTimeLeftAndNoRouterShowsMoreThanItsAuthor) {
+  OrderedMesh mesh(kThreeQuickCuts);
+  mesh.run.run_until(100s);
+  const auto left_at = [&](const std::string& router) {
+    const pb::Status status = mesh.status(router);
+    const auto link = std::ranges::find(status.exclusions(), "unstable:x:c", &pb::Exclusion::id);
+    return link == status.exclusions().end() ? 0 : link->remaining_s();
+  };
+  EXPECT_NEAR(left_at("x"), 600 - 80, 3);
+  EXPECT_THAT(left_at("a"), testing::AllOf(testing::Gt(500), testing::Le(left_at("x") + 1)));
+}
+
+TEST(AnOrderToClear, LiftsVerdictsWithoutBlameAndBringsTrafficHomeInFiveSeconds) {
+  OrderedMesh mesh(kThreeQuickCuts);
+  mesh.run.run_until(60s);
+  ASSERT_EQ(mesh.hand("z", mesh.clear({"b", "y"})), "");
+  mesh.wait(4s);
+  ASSERT_FALSE(mesh.uses_x()) << "that was another link";
+  ASSERT_EQ(mesh.hand("z", mesh.clear({"x", "c"})), "");
+  mesh.wait(4s);
+  EXPECT_THAT(mesh.status("a").exclusions(), testing::IsEmpty());
+  EXPECT_TRUE(mesh.uses_x());
+  EXPECT_TRUE(Outcome(mesh.run.finish()).passes_every_check_but({}));
+}
+
+TEST(AnOrderToClear, ForgivesNothingThatCameAfterItWasSigned) {
+  OrderedMesh mesh(kThreeQuickCuts);
+  const pb::Signed held_back = mesh.clear({"x"});
+  mesh.run.run_until(60s);
+  ASSERT_EQ(mesh.hand("x", held_back), "");
+  mesh.wait(10s);
+  EXPECT_FALSE(mesh.status("a").exclusions().empty());
+  EXPECT_FALSE(mesh.uses_x());
+}
+
+TEST(AnOrderToClear, LetsNoDropperStay) {
+  OrderedMesh mesh("{at_s: 6, attack: {routers: [x], action: drop, rate: 0.1, cover: wire}}");
+  mesh.run.run_until(80s);
+  ASSERT_EQ(mesh.hand("z", mesh.clear({"x"})), "");
+  mesh.wait(2s);
+  ASSERT_THAT(mesh.status("a").exclusions(), testing::IsEmpty());
+  mesh.wait(60s);
+  EXPECT_FALSE(mesh.status("a").exclusions().empty());
+  EXPECT_FALSE(mesh.uses_x());
+}
+
+TEST(AnOrderToClear, NeverLiftsBlame) {
+  OrderedMesh mesh("{at_s: 6, attack: {routers: [x], action: drop, rate: 0.1, cover: lie}, for_s: 10}");
+  mesh.run.run_until(50s);
+  const pb::Status before = mesh.status("a");
+  ASSERT_THAT(before.exclusions(0).verdict(), testing::AnyOf("accused", "convicted"));
+  ASSERT_EQ(mesh.hand("z", mesh.clear({"x"})), "");
+  mesh.wait(35s);
+  EXPECT_EQ(mesh.status("a").current_set(), before.current_set());
+  EXPECT_FALSE(mesh.uses_x());
+}
+
+}  // namespace
+}  // namespace tallymesh::attack
