@@ -79,6 +79,7 @@ class Examiner {
   std::map<RouterId, Examination> examinations_;  // by egress
   std::map<LinkId, Budget> room_;                 // in bytes
   std::vector<const Route*> copies_;
+  size_t search_work_ = 0;  // in this poll
 };
 
 }  // namespace tallymesh::audit

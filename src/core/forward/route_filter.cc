@@ -1,5 +1,7 @@
 #include "forward/route_filter.h"
 
+#include "routing/long_routes.h"
+
 namespace tallymesh::forward {
 namespace {
 
@@ -34,7 +36,11 @@ RouteFilter::Ruling RouteFilter::rule_on(const Route& route, size_t position, st
   // All the segments that would miss the packet hold the link by which it came. If that is blamed, they are not sound.
   const bool is_at_the_blame = position > 0 && context_.ledger.excluded().worst_in(std::span(route).subspan(
                                                    position - 1, 2)) >= verdict::Verdict::kAccused;
-  const Duration wait = wait_at(is_at_the_blame ? 0 : position, route.size());
+  // Even there the news must reach a far ingress, which takes twice as long as its last packets do to come back.
+  const Duration wait =
+      is_at_the_blame
+          ? limits::kBarringGrace + 3 * routing::extra_time(context_.topology, std::span(route).first(position + 1))
+          : wait_at(position, route.size());
   const bool is_enforced = !observe_only_ && was_barred(route, wait) == Barred::kThroughout;
   // The router before this one gives no credit until it too has heard that a link was taken out.
   if (refusal == Drop::kBadRoute) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <queue>
 
+#include "routing/long_routes.h"
+
 namespace tallymesh::routing {
 namespace {
 
@@ -61,19 +63,20 @@ uint32_t bystanders_in(const Topology& topology, const Route& segment, Instant s
 }
 
 Duration crossing_time(const Topology& topology, RouterId router) {
-  using Arrival = std::pair<Duration, RouterId>;
+  using Arrival = std::tuple<Duration, uint32_t, RouterId>;  // with the routers on its way
   std::priority_queue<Arrival, std::vector<Arrival>, std::greater<>> arrivals;
   std::vector<Duration> earliest(topology.size(), Duration::max());
   Duration last{};
-  if (number(router) < earliest.size()) arrivals.emplace(earliest[number(router)] = 0s, router);
+  if (number(router) < earliest.size()) arrivals.emplace(earliest[number(router)] = 0s, 1, router);
   while (!arrivals.empty()) {
-    const auto [after, at] = arrivals.top();
+    const auto [after, routers, at] = arrivals.top();
     arrivals.pop();
     if (after > earliest[number(at)]) continue;
     last = after;
     for (const Edge& edge : topology.node(at).edges) {
-      const Duration next = after + std::min(topology.node(at).slowest, topology.node(edge.to).slowest);
-      if (edge.up && next < earliest[number(edge.to)]) arrivals.emplace(earliest[number(edge.to)] = next, edge.to);
+      const Duration next = after + wire_time(topology, at, edge.to) + (routers < kShortRoute ? 0s : kRelayTime);
+      if (edge.up && next < earliest[number(edge.to)])
+        arrivals.emplace(earliest[number(edge.to)] = next, routers + 1, edge.to);
     }
   }
   return last;

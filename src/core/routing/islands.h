@@ -25,8 +25,8 @@ std::vector<link::Island> islands_of(const Topology& topology, std::span<const R
 // segment has failed, but toward a router that was left in a smaller island, as one that crashes is.
 uint32_t bystanders_in(const Topology& topology, const Route& segment, Instant since);
 
-// How long the wires delay a flood from `router` to the last one of its island. A link is no slower than either end
-// says, so a liar cannot slow one that it is not an end of.
+// How long a record takes from `router` to the last one of its island: on the wires, and in the routers beyond those of
+// a short route. See long_routes.h.
 Duration crossing_time(const Topology& topology, RouterId router);
 
 }  // namespace tallymesh::routing
