@@ -46,3 +46,33 @@ def test_a_damaged_map_gets_one_line_and_status_2(tmp_path):
     (tmp_path / "cut.graphml").write_bytes((ORIGINALS / "Abilene.graphml").read_bytes()[:5000])
     result = tally("topology", "import", tmp_path / "cut.graphml")
     assert result.returncode == 2 and result.stderr.count("\n") == 1 and "cut.graphml:" in result.stderr
+
+
+def wheel_with_a_leaf(file, as_mesh):
+    """The hub has four neighbours in a ring, and a fifth that leads nowhere."""
+    routers = [{"name": name} for name in ["hub", *"abcd", "leaf"]]
+    ends = [["hub", router["name"]] for router in routers[1:]] + [list(pair) for pair in ["ab", "bc", "cd", "da"]]
+    content = {"routers": routers, "links": [{"ends": pair, "cost": 1, "delay_ms": 1} for pair in ends]}
+    if as_mesh:
+        content["protocol"] = {"max_compromised": 2}
+        for number, router in enumerate(routers, 1):
+            router["address"] = f"192.0.2.{number}"
+    file.write_text(json.dumps(content))
+    return file
+
+
+@pytest.mark.parametrize("as_mesh", [False, True])
+@pytest.mark.parametrize("f, nameable", [("1", ["hub", *"abcd"]), ("2", ["hub"]), ("3", []), ("32", [])])
+def test_a_router_can_be_named_if_two_more_neighbours_than_f_lead_on(tmp_path, as_mesh, f, nameable):
+    file = wheel_with_a_leaf(tmp_path / "map.yaml", as_mesh)
+    rows = json.loads(tally("topology", "check", file, "--max-compromised", f, "--json").stdout)["routers"]
+    assert [row["router"] for row in rows if row["nameable"]] == nameable
+    assert (len(rows), rows[0]["links"], rows[0]["witnesses"]) == (6, 5, 4)
+
+
+def test_the_check_takes_f_from_a_mesh_file_and_asks_for_it_otherwise(tmp_path):
+    said = tally("topology", "check", wheel_with_a_leaf(tmp_path / "mesh.yaml", True)).stdout
+    assert "1 of 6 routers can be named: with max_compromised 2 that takes 4 neighbours" in said
+    for words in [[], ["--max-compromised", "33"]]:
+        refused = tally("topology", "check", wheel_with_a_leaf(tmp_path / "map.yaml", False), *words)
+        assert refused.returncode == 2 and "--max-compromised" in refused.stderr
