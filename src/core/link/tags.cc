@@ -73,6 +73,12 @@ void SessionTags::seal(Parcel& parcel) const {
   parcel.take(seal_under(current_.outgoing, checksums_, parcel.content, parcel.body(), parcel.train));
 }
 
+void SessionTags::lend(Parcel& parcel) const {
+  parcel.renewal = current_.renewal;
+  parcel.tail.bytes = parcel.body().size() - parcel.train.bytes();  // the footer has what that leaves
+  parcel.is_lent = true;
+}
+
 bool SessionTags::sends_under(const TagKeys& keys) const {
   return keys.is_copy_of(current_.outgoing) || (other_ && keys.is_copy_of(other_->outgoing));
 }

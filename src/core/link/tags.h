@@ -54,7 +54,7 @@ class SessionTags {
   wire::Tag tag(Bytes covered, const Parcel& parcel) const;
   uint64_t ticket(const wire::Piece& piece) const;
   // In place of seal(), for a parcel that is sealed elsewhere.
-  void lend(Parcel& parcel) const { parcel.renewal = current_.renewal, parcel.is_lent = true; }
+  void lend(Parcel& parcel) const;
   SendingKeys sending_keys() const { return {current_.outgoing, checksums_, outgoing_tickets_}; }
   bool sends_under(const TagKeys& keys) const;
 
