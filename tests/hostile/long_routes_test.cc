@@ -112,7 +112,7 @@ Duration extra_time_along(const std::vector<uint32_t>& slowest_ms) {
 
 TEST(TheExtraTimeOfARoute, IsNoneIfItIsShortAndBoundedIfItIsSlow) {
   EXPECT_EQ(extra_time_along(std::vector<uint32_t>(16, 700)), 0ms);
-  EXPECT_EQ(extra_time_along(std::vector<uint32_t>(17, 700)), 30ms);
+  EXPECT_EQ(extra_time_along(std::vector<uint32_t>(17, 700)), 16 * 30ms - 150ms);
   EXPECT_EQ(extra_time_along(std::vector<uint32_t>(128, 0)), 1120ms);
   EXPECT_EQ(extra_time_along(std::vector<uint32_t>(128, 700)), 1250ms);
 }

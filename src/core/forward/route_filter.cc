@@ -10,6 +10,13 @@ Duration wait_at(size_t position, size_t routers) {
   return limits::kBarringGrace + step * static_cast<int64_t>(position);
 }
 
+// The news must reach a far ingress, which takes twice as long as its last packets do to come back. But no router
+// waits longer than the next.
+Duration wait_at_the_blame(const routing::Topology& topology, std::span<const RouterId> route, size_t position) {
+  const Duration extra = routing::extra_time(topology, route.first(position + 1));
+  return std::min(limits::kBarringGrace + 3 * extra, wait_at(position, route.size()));
+}
+
 }  // namespace
 
 RouteFilter::RouteFilter(tally::Context& context)
@@ -36,11 +43,8 @@ RouteFilter::Ruling RouteFilter::rule_on(const Route& route, size_t position, st
   // All the segments that would miss the packet hold the link by which it came. If that is blamed, they are not sound.
   const bool is_at_the_blame = position > 0 && context_.ledger.excluded().worst_in(std::span(route).subspan(
                                                    position - 1, 2)) >= verdict::Verdict::kAccused;
-  // Even there the news must reach a far ingress, which takes twice as long as its last packets do to come back.
   const Duration wait =
-      is_at_the_blame
-          ? limits::kBarringGrace + 3 * routing::extra_time(context_.topology, std::span(route).first(position + 1))
-          : wait_at(position, route.size());
+      is_at_the_blame ? wait_at_the_blame(context_.topology, route, position) : wait_at(position, route.size());
   const bool is_enforced = !observe_only_ && was_barred(route, wait) == Barred::kThroughout;
   // The router before this one gives no credit until it too has heard that a link was taken out.
   if (refusal == Drop::kBadRoute) {
