@@ -92,6 +92,8 @@ written, so they name mechanisms and files that are gone.
 | [simulator.md](simulator.md) | A scenario in virtual time | Stands. Links are now sized as in [queue](queue.md) |
 | [lab.md](lab.md) | A scenario as real processes | Stands |
 | [operator-view.md](operator-view.md) | What the operator sees | Stands |
+| [noc.md](noc.md) | Asking routers over TLS, and asking 3,200 of them | Stands |
+| [operator-keys.md](operator-keys.md) | Keys made on routers, replacing the operator's key, and a faster `keygen` | Stands |
 | [signed-answers.md](signed-answers.md) | An answer says who holds it and as of when, for 2f + 1 signatures | Stands |
 | [who-was-hurt.md](who-was-hurt.md) | Which customers an incident is said to have hurt | Stands |
 | [busy-or-not.md](busy-or-not.md) | Telling a busy router from one that only says so, and a restart that keeps its routes | Stands |

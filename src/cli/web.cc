@@ -9,7 +9,7 @@ namespace {
 
 void serve(web::ServerOptions options, const Target& target) {
   const incident::Mesh mesh = target.whole_mesh();
-  incident::Inquiry inquiry(mesh);
+  incident::Inquiry inquiry(mesh.sample());
   gather(inquiry);
   options.title = target.lab_folder().empty() ? "mesh" : "lab";
   web::serve(mesh, options, [](const std::string& address) {

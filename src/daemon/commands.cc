@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "operator/key_files.h"
+#include "operator/status_parts.h"
 #include "operator/yaml.h"
 #include "wire/certificate.h"
 
@@ -44,8 +45,14 @@ Buffer empty_udp_packet(const wire::Address& source, const wire::Address& destin
 // Turning a large status into JSON takes longer than gathering it, and needs nothing of the router.
 std::function<Json()> gather_status(const CommandTarget& target, const Json& request) {
   const auto detail = request.value("full", false) ? Router::Detail::kFull : Router::Detail::kBrief;
-  return [status = target.router.status(detail), process = target.process()] {
-    Json reply = to_json(status);
+  std::optional<std::set<std::string>> known;
+  if (request.contains("known")) request.at("known").get_to(known.emplace());
+  pb::Status status = target.router.status(detail);
+  const bool has_map = request.value("map", true);
+  return [status = std::move(status), has_map, process = target.process(), known = std::move(known)]() mutable {
+    if (!has_map) status.clear_routers();
+    if (!has_map) status.clear_links();
+    Json reply = known ? status_in_parts(std::move(status), *known) : to_json(status);
     reply["process"] = to_json(process);
     return reply;
   };

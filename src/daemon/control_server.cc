@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <asio/dispatch.hpp>
 #include <asio/read_until.hpp>
 #include <asio/write.hpp>
 
@@ -40,9 +41,11 @@ class Session : public std::enable_shared_from_this<Session> {
 
  private:
   void reply(const Json& json) {
-    text_ = json_line(json);
-    asio::async_write(socket_, asio::buffer(text_),
-                      [self = shared_from_this()](std::error_code, size_t) { self->deadline_.cancel(); });
+    asio::dispatch(socket_.get_executor(), [self = shared_from_this(), text = json_line(json)]() mutable {
+      self->text_ = std::move(text);
+      asio::async_write(self->socket_, asio::buffer(self->text_),
+                        [self](std::error_code, size_t) { self->deadline_.cancel(); });
+    });
   }
 
   Local::socket socket_;

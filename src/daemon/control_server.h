@@ -16,7 +16,7 @@ Json refusal_for(const std::exception& error);
 
 class ControlServer {
  public:
-  // The handler replies once, now or later, or throws: an exception's text becomes the refusal.
+  // The handler replies once, now or later and on any thread, or throws: an exception's text becomes the refusal.
   using Reply = std::function<void(const Json&)>;
   using Handler = std::function<void(const Json& request, const Reply& reply)>;
 

@@ -112,6 +112,7 @@ class Daemon::Loop final : private Host {
   std::string refusal_of(const DaemonConfig& next) const;
   void apply(const DaemonConfig& next);
   void listen_on(const Endpoint& listen);
+  void reply_with_map(const Json& request, const ControlServer::Reply& reply);
   void serve_noc();
   CommandTarget command_target();
   ProcessStatus process() const;
@@ -186,6 +187,7 @@ class Daemon::Loop final : private Host {
   std::exception_ptr tun_fault_;
   Crew crew_{[this](size_t thread) { return carry(*batches_[thread]); }};
   std::optional<NocServer> noc_;
+  std::optional<asio::thread_pool> map_writer_;  // made when it is first needed
 };
 
 }  // namespace tallymesh

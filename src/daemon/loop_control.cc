@@ -18,12 +18,19 @@ void Daemon::Loop::on_command(const Json& request, const ControlServer::Reply& r
   if (const auto taken = wrapper_.on_command(daemon_, request)) return reply(*taken);
   if (request.at("command") == "reload") return reload(reply);
   if (request.at("command") == "customer") return customers_.answer(request, reply);
+  if (request.at("command") == "status" && request.value("full", false)) return reply_with_map(request, reply);
   const uint64_t ticket = last_ticket_;
   const Json answer = run_command(command_target(), request);
   // One that is handed over again may still be on its way to the disk.
   const bool must_last =
       request.at("command") == "pardon" || request.at("command") == "order" || request.value("keep", false);
   must_last || (request.at("command") == "drain" && last_ticket_ != ticket) ? reply_when_stored(reply) : reply(answer);
+}
+
+// To write a large map as JSON takes a tenth of a second, for which forwarding must not wait.
+void Daemon::Loop::reply_with_map(const Json& request, const ControlServer::Reply& reply) {
+  if (!map_writer_) map_writer_.emplace(1);
+  asio::post(*map_writer_, [reply, answer = answer_question(command_target(), request)] { reply(answer()); });
 }
 
 CommandTarget Daemon::Loop::command_target() {

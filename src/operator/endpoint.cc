@@ -45,7 +45,7 @@ std::string to_text(const wire::Address& address) {
 
 std::string to_text(const wire::Prefix& prefix) {
   const size_t hidden_bits = wire::is_ipv4(prefix.address) ? kMappedBytes * 8 : 0;
-  return fmt::format("{}/{}", to_text(prefix.address), prefix.length - hidden_bits);
+  return fmt::format(FMT_COMPILE("{}/{}"), to_text(prefix.address), prefix.length - hidden_bits);
 }
 
 bool is_default_route(const wire::Prefix& prefix) {

@@ -1,8 +1,8 @@
 #include "operator/json.h"
 
-#include <google/protobuf/util/json_util.h>
-
+#include <cmath>
 #include <fstream>
+#include <utility>
 
 namespace tallymesh {
 namespace {
@@ -55,6 +55,69 @@ Json value(const Message& message, const FieldDescriptor* field) {
   return all;
 }
 
+template <typename Value>
+std::optional<Value> scalar_in(const Json& json) {
+  bool fits = false;
+  if constexpr (std::is_same_v<Value, std::string>) {
+    fits = json.is_string();
+  } else if constexpr (std::is_same_v<Value, bool>) {
+    fits = json.is_boolean();
+  } else if constexpr (std::is_floating_point_v<Value>) {
+    fits = json.is_number() && std::abs(json.get<double>()) <= std::numeric_limits<Value>::max();
+  } else if (json.is_number_integer()) {
+    fits = json.is_number_unsigned() ? std::in_range<Value>(json.get<uint64_t>())
+                                     : std::in_range<Value>(json.get<int64_t>());
+  }
+  return fits ? std::optional(json.get<Value>()) : std::nullopt;
+}
+
+// Sets the field, or adds to it if it is repeated.
+bool read_element(const Json& json, Message& message, const FieldDescriptor* field) {
+  const auto& fields = *message.GetReflection();
+  const auto put = [&](auto value, auto set, auto add) {
+    if (value) std::invoke(field->is_repeated() ? add : set, fields, &message, field, std::move(*value));
+    return value.has_value();
+  };
+  using Fields = google::protobuf::Reflection;
+  switch (field->cpp_type()) {
+    case FieldDescriptor::CPPTYPE_INT32:
+      return put(scalar_in<int32_t>(json), &Fields::SetInt32, &Fields::AddInt32);
+    case FieldDescriptor::CPPTYPE_INT64:
+      return put(scalar_in<int64_t>(json), &Fields::SetInt64, &Fields::AddInt64);
+    case FieldDescriptor::CPPTYPE_UINT32:
+      return put(scalar_in<uint32_t>(json), &Fields::SetUInt32, &Fields::AddUInt32);
+    case FieldDescriptor::CPPTYPE_UINT64:
+      return put(scalar_in<uint64_t>(json), &Fields::SetUInt64, &Fields::AddUInt64);
+    case FieldDescriptor::CPPTYPE_DOUBLE:
+      return put(scalar_in<double>(json), &Fields::SetDouble, &Fields::AddDouble);
+    case FieldDescriptor::CPPTYPE_FLOAT:
+      return put(scalar_in<float>(json), &Fields::SetFloat, &Fields::AddFloat);
+    case FieldDescriptor::CPPTYPE_BOOL:
+      return put(scalar_in<bool>(json), &Fields::SetBool, &Fields::AddBool);
+    case FieldDescriptor::CPPTYPE_STRING:
+      return put(scalar_in<std::string>(json), &Fields::SetString, &Fields::AddString);
+    case FieldDescriptor::CPPTYPE_ENUM: {
+      const auto* named = field->enum_type()->FindValueByName(scalar_in<std::string>(json).value_or(""));
+      return named ? put(std::optional(named), &Fields::SetEnum, &Fields::AddEnum) : json.is_string();
+    }
+    case FieldDescriptor::CPPTYPE_MESSAGE:
+      return from_json(
+          json, *(field->is_repeated() ? fields.AddMessage(&message, field) : fields.MutableMessage(&message, field)));
+  }
+  return false;
+}
+
+bool read_value(const Json& json, Message& message, const FieldDescriptor* field) {
+  if (!field->is_repeated()) return read_element(json, message, field);
+  if (field->is_map() ? !json.is_object() : !json.is_array()) return false;
+  for (auto item = json.begin(); item != json.end(); ++item) {
+    const bool is_read = field->is_map() ? read_element({{"key", item.key()}, {"value", *item}}, message, field)
+                                         : read_element(*item, message, field);
+    if (!is_read) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Json to_json(const Message& message) {
@@ -67,10 +130,15 @@ Json to_json(const Message& message) {
   return json;
 }
 
+// The library's own reader works from text, and takes several times as long.
 bool from_json(const Json& json, Message& message) {
-  google::protobuf::util::JsonParseOptions options;
-  options.ignore_unknown_fields = true;
-  return google::protobuf::util::JsonStringToMessage(json_line(json), &message, options).ok();
+  message.Clear();
+  if (!json.is_object()) return false;
+  for (auto item = json.begin(); item != json.end(); ++item) {
+    const FieldDescriptor* field = message.GetDescriptor()->FindFieldByName(item.key());
+    if (field && !item->is_null() && !read_value(*item, message, field)) return false;
+  }
+  return true;
 }
 
 Json event_json(const pb::Event& event, double t) {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "base/limits.h"
 #include "operator/mesh_routes.h"
 
 namespace tallymesh {

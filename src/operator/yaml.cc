@@ -41,7 +41,7 @@ std::string read_name(const Yaml& yaml) {
 }
 
 std::string suggest(std::string_view word, const std::vector<std::string_view>& choices) {
-  constexpr size_t kMostListed = 32;
+  constexpr size_t kMostListed = 48;
   if (choices.empty()) return "there are none";
   const auto closest = std::ranges::min(choices, {}, [&](auto choice) { return edit_distance(word, choice); });
   if (edit_distance(word, closest) <= word.size() / 3 || choices.size() > kMostListed) {

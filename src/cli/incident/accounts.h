@@ -45,6 +45,7 @@ struct Account {
   std::string name;
   std::optional<pb::Status> status;  // absent for a router that was dead when its run ended
   std::vector<TimedEvent> events;    // oldest first, without the routine ones
+  bool is_on_panel = true;           // else it was asked for its status only: see panel.h
 
   void add_event(const Json& event);
   bool holds(const std::string& id) const;

@@ -1,5 +1,6 @@
 #include "cli/incident/map.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include "cli/incident/declarations.h"
@@ -41,36 +42,41 @@ std::string key_of(const pb::KnownLink& link) {
 
 // For each router or link, the entries of the maps that have it. In the order in which they first come.
 template <typename Entry>
-Lists<Entry> ballots(const Lists<Entry>& maps) {
+Lists<Entry> ballots(Lists<Entry> maps) {
+  struct Place {
+    size_t index;
+    const std::vector<Entry>* last_voter = nullptr;
+  };
   Lists<Entry> all;
-  std::map<std::string, size_t> places;
-  for (const std::vector<Entry>& map : maps) {
-    std::set<std::string> seen;
-    for (const Entry& entry : map) {
-      const std::string key = key_of(entry);
-      if (!seen.insert(key).second) continue;
-      const auto [place, is_new] = places.try_emplace(key, all.size());
-      (is_new ? all.emplace_back() : all[place->second]).push_back(entry);
+  absl::flat_hash_map<std::string, Place> places;
+  for (std::vector<Entry>& map : maps) {
+    for (Entry& entry : std::exchange(map, {})) {
+      Place& place = places.try_emplace(key_of(entry), Place{all.size()}).first->second;
+      if (place.index == all.size()) all.emplace_back();
+      if (std::exchange(place.last_voter, &map) != &map) all[place.index].push_back(std::move(entry));
     }
   }
   return all;
 }
 
+template <typename Entry>
+Names keys_of_smallest(const Lists<Entry>& maps) {
+  const auto size_unless_empty = [](const std::vector<Entry>& map) { return map.empty() ? SIZE_MAX : map.size(); };
+  Names keys;
+  for (const Entry& entry : *std::ranges::min_element(maps, {}, size_unless_empty)) keys.push_back(key_of(entry));
+  return keys;
+}
+
 // For want of anything signed.
 template <typename Entry>
-void keep_what_half_have(Lists<Entry>& all, const Lists<Entry>& maps) {
+void keep_what_half_have(Lists<Entry>& all, size_t maps, const Names& of_smallest) {
   // If there are too many, those of the smaller map stay.
-  const auto is_tied = [&](const std::vector<Entry>& votes) { return 2 * votes.size() == maps.size(); };
+  const auto is_tied = [&](const std::vector<Entry>& votes) { return 2 * votes.size() == maps; };
   std::set<std::string> kept;
-  if (std::ranges::count_if(all, is_tied) > std::ptrdiff_t{kMostInDispute}) {
-    const std::vector<Entry>* smallest = nullptr;
-    for (const std::vector<Entry>& map : maps) {
-      if (!map.empty() && (!smallest || map.size() < smallest->size())) smallest = &map;
-    }
-    for (const Entry& entry : *smallest) kept.insert(key_of(entry));
-  }
+  if (std::ranges::count_if(all, is_tied) > std::ptrdiff_t{kMostInDispute})
+    kept.insert(of_smallest.begin(), of_smallest.end());
   std::erase_if(all, [&](const std::vector<Entry>& votes) {
-    return 2 * votes.size() < maps.size() || (is_tied(votes) && !kept.empty() && !kept.contains(key_of(votes[0])));
+    return 2 * votes.size() < maps || (is_tied(votes) && !kept.empty() && !kept.contains(key_of(votes[0])));
   });
 }
 
@@ -196,8 +202,9 @@ std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts) {
   const Names asked = mapmakers(accounts);
   std::map<std::string, pb::Status> maps;
   for (const std::string& name : asked) maps[name] = {};
+  Statuses statuses(mesh);
   const Answers all = mesh.only(asked).ask([&](const Contact& router) {
-    maps.at(router.name) = status_in(router.client.status(true));
+    maps.at(router.name) = statuses.of(router, Statuses::With::kRoutesAndMap).status;
     return Json();
   });
   if (all.answers.empty()) return std::nullopt;
@@ -205,25 +212,30 @@ std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts) {
   Lists<pb::KnownLink> links;
   Authors authors;
   for (const Answers::Answer& answer : all.answers) {
-    const pb::Status& one = maps.at(answer.router);
+    pb::Status& one = maps.at(answer.router);
     routers.emplace_back(one.routers().begin(), one.routers().end());
-    std::ranges::copy_if(one.links(), std::back_inserter(links.emplace_back()), is_sound);
+    auto said = std::move(*one.mutable_links());
+    links.emplace_back(std::move_iterator(said.begin()), std::move_iterator(said.end()));
+    std::erase_if(links.back(), [](const pb::KnownLink& link) { return !is_sound(link); });
     std::set<std::string>& ends = authors[answer.router];
     for (const pb::KnownLink& link : links.back()) {
       if (is_declared(link.state())) ends.insert(link.ends().begin(), link.ends().end());
     }
   }
-  Lists<pb::KnownRouter> on_routers = ballots(routers);
-  Lists<pb::KnownLink> on_links = ballots(links);
+  const size_t voters = all.answers.size();
+  const Names fewest_routers = keys_of_smallest(routers);
+  const Names fewest_links = keys_of_smallest(links);
+  Lists<pb::KnownRouter> on_routers = ballots(std::move(routers));
+  Lists<pb::KnownLink> on_links = ballots(std::move(links));
   const Scrutiny& scrutiny = *accounts.scrutiny;
-  if (scrutiny.key && links.size() <= 2 * accounts.most_liars()) settle_verdicts(on_links, mesh, authors, scrutiny);
+  if (scrutiny.key && voters <= 2 * accounts.most_liars()) settle_verdicts(on_links, mesh, authors, scrutiny);
   SignedMap proven(scrutiny.key.value_or(wire::OperatorKey()));
-  if (scrutiny.key) settle(proven, in_dispute(on_routers, on_links, links.size()), mesh.only(asked), maps);
+  if (scrutiny.key) settle(proven, in_dispute(on_routers, on_links, voters), mesh.only(asked), maps);
   if (proven.empty()) {
-    keep_what_half_have(on_routers, routers);
-    keep_what_half_have(on_links, links);
+    keep_what_half_have(on_routers, voters, fewest_routers);
+    keep_what_half_have(on_links, voters, fewest_links);
   } else {
-    const size_t enough = std::min(links.size(), accounts.most_liars() + 1);
+    const size_t enough = std::min(voters, accounts.most_liars() + 1);
     std::erase_if(on_routers,
                   [&](const auto& votes) { return votes.size() < enough && !proven.find(votes[0].name()); });
     std::erase_if(on_links, [&](const auto& votes) {
@@ -232,7 +244,7 @@ std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts) {
   }
   pb::Status map;
   for (const auto& votes : on_routers) *map.add_routers() = router_from(votes, proven);
-  for (const auto& votes : on_links) *map.add_links() = link_from(votes, links.size(), proven, scrutiny);
+  for (auto& votes : on_links) *map.add_links() = link_from(std::move(votes), voters, proven, scrutiny);
   return map;
 }
 

@@ -14,6 +14,7 @@ namespace {
 
 // However many browsers look on, the routers are asked at most this often.
 constexpr std::chrono::milliseconds kFreshFor{500};
+constexpr std::chrono::milliseconds kTimeForEachRouter{3};  // so 3,200 are asked about every ten seconds
 
 constexpr size_t kLongestRequest = 16384;
 constexpr std::chrono::milliseconds kPatience{5000};  // for all of a request, and for each part of the answer
@@ -69,8 +70,10 @@ class LiveView {
   Json get() {
     const std::scoped_lock lock(mutex_);
     if (std::chrono::steady_clock::now() >= stale_at_) {
+      const auto began = std::chrono::steady_clock::now();
       view_ = view_of_mesh(briefing_, title_);
-      stale_at_ = std::chrono::steady_clock::now() + kFreshFor;
+      stale_at_ = std::max(std::chrono::steady_clock::now() + kFreshFor,
+                           began + std::ssize(briefing_.mesh().contacts()) * kTimeForEachRouter);
     }
     return view_;
   }

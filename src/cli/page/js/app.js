@@ -13,7 +13,7 @@ function useView() {
       } catch {
         setStale(true);
       }
-      setTimeout(refresh, REFRESH_MS);
+      setTimeout(refresh, REFRESH_MS * Math.ceil(view.routers.length / 1000 || 1));  // a large view is megabytes
     };
     if (view.mode === 'live') setTimeout(refresh, REFRESH_MS);
   }, []);

@@ -106,7 +106,7 @@ function placeLabels(nodes, pointOf, width, height) {
   const free = ([l, t, r, b]) => l > 0 && r < width && !taken.some(box => l < box[2] && box[0] < r && t < box[3] && box[1] < b);
   return candidates.flatMap(node => {
     const boxes = labelBoxes(node, pointOf);
-    const box = boxes.find(free) ?? (node.state && boxes[0]);
+    const box = boxes.find(free) ?? ((crowded ? node.state === 'convicted' : node.state) && boxes[0]);
     if (!box) return [];
     taken.push(box);
     return [{node, x: (box[0] + box[2]) / 2, y: box[1] + 11}];
