@@ -65,17 +65,20 @@ bool had_a_refuge(FairShares& shares, const Run& run, const Stream& stream, doub
 void check_lasting_loss(FairShares& shares, const Run& run, const Stream& stream, Check& check) {
   StreamRow spell;
   size_t seconds = 0;
-  size_t lossy_spells = 0;
+  std::vector<double> lossy_ends;  // of the spells in a row
   for (const StreamRow& row : run.records().streams) {
     if (row.stream != stream.name) continue;
     spell += row;
     if (++seconds % kSpellSeconds != 0) continue;
     const bool lossy = spell.delivered <= (1 - kIntolerableLoss) * spell.sent;
-    lossy_spells = lossy && had_a_refuge(shares, run, stream, row.t + 1) ? lossy_spells + 1 : 0;
+    lossy ? lossy_ends.push_back(row.t + 1) : lossy_ends.clear();
     spell = {};
-    if (lossy_spells < kMostLossySpells) continue;
+    const auto had_one = [&](double end) { return had_a_refuge(shares, run, stream, end); };
+    if (lossy_ends.size() < kMostLossySpells ||
+        !std::ranges::all_of(std::span(lossy_ends).last(kMostLossySpells), had_one))
+      continue;
     check.violations.push_back(fmt::format("{} had a sound path, yet kept losing 2% for {} s up to {}", stream.name,
-                                           lossy_spells * kSpellSeconds, run.when(row.t)));
+                                           kMostLossySpells * kSpellSeconds, run.when(row.t)));
     return;
   }
 }

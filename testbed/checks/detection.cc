@@ -105,13 +105,6 @@ Names with_accomplices(const Run& run, const Names& attackers) {
   return row;
 }
 
-// The correct routers, disturbed or not, in groups that reach each other without crossing an attacker.
-std::set<Names> groups_between_attackers(const Run& run) {
-  std::set<Names> groups;
-  for (const std::string& router : run.correct()) groups.insert(run.reachable(router, run.compromised()));
-  return groups;
-}
-
 bool is_known_in_time(const Run& run, const Verdicts& verdicts, const Names& segment, double began) {
   const double deadline = began + kDeadlineSeconds;
   const auto knows = [&](const std::string& router) {
@@ -123,7 +116,7 @@ bool is_known_in_time(const Run& run, const Verdicts& verdicts, const Names& seg
   const auto islands = run.sound_islands(began + kLastingSeconds, deadline);
   // Faults may have touched all the witnesses. They count all the same, but then none of them is excused.
   return islands.empty() || std::ranges::any_of(islands, all_know) ||
-         std::ranges::any_of(groups_between_attackers(run), all_know);
+         std::ranges::any_of(run.groups_between_attackers(), all_know);
 }
 
 // A sound path. Where the harm passes for congestion, not one so full that it would lose far more than the attacker.

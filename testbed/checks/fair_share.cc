@@ -16,6 +16,8 @@ constexpr double kQueueSeconds = 0.08;
 constexpr double kLargePacketBits = 8 * 900;  // the size of the packet that the usual mix's average byte is in
 // A shortfall that chance alone would make more often than this shows nothing.
 constexpr double kUnlikely = 1e-3;
+// Of routers, in all the states that are kept. Each takes up to 32 bytes.
+constexpr size_t kMostPairsKept = 50'000'000;
 
 using Demands = std::map<RouterId, double>;  // on one link in one direction, in bits a second, by ingress
 
@@ -135,13 +137,15 @@ class FairShares::Fluid {
     const std::vector<bool> reached = within_reach(ingress);
     std::vector<double> beyond = demands_of(ingress);
     for (const RouterId egress : topology_.ids()) {
-      if (!reached[number(egress)]) stray_[ingress] += std::exchange(beyond[number(egress)], 0);
+      if (!reached[number(egress)] && beyond[number(egress)] > 0)
+        stray_[ingress] += std::exchange(beyond[number(egress)], 0);
     }
     for (size_t i = tree.nearest_first.size() - 1; i > 0; --i) {
       const RouterId router = tree.nearest_first[i];
       const size_t link = tree.last_link[number(router)];
       const RouterId before = topology_.links()[link].far_end(router);
-      beyond[number(before)] += links_[way(link, before)][ingress] = beyond[number(router)];
+      beyond[number(before)] += beyond[number(router)];
+      if (beyond[number(router)] > 0) links_[way(link, before)].emplace_back(ingress, beyond[number(router)]);
     }
   }
 
@@ -158,7 +162,7 @@ class FairShares::Fluid {
     const auto value_on = [&](size_t link, RouterId from) -> double {
       const auto capacity = static_cast<double>(plan_.capacity_bps(link));
       if (capacity == 0) return 1;
-      Demands demands = links_[way(link, from)];
+      Demands demands(links_[way(link, from)].begin(), links_[way(link, from)].end());
       for (const auto& [ingress, bps] : stray_) demands[ingress] += bps;
       demands[stream.from] += usual.contains(way(link, from)) ? 0 : own_bps;
       return value(stream.from, demands, capacity - std::min(kUpkeepBps, capacity / 5));
@@ -184,8 +188,8 @@ class FairShares::Fluid {
   const Plan& plan_;
   const Topology& topology_ = plan_.topology();
   State state_;
-  std::vector<Demands> links_;  // by way()
-  Demands stray_;               // what has no sound path, and so may turn up on any link
+  std::vector<std::vector<std::pair<RouterId, double>>> links_;  // by way()
+  Demands stray_;  // what has no sound path, and so may turn up on any link
   std::map<std::array<RouterId, 2>, double> shares_;
 };
 
@@ -223,6 +227,8 @@ bool FairShares::has_room_without(const Stream& stream, double t, const Names& r
 FairShares::Fluid& FairShares::fluid_for(const Stream& stream, double t, const Names& avoided) {
   State state = state_at(plan_.topology()[stream.from].name, t);
   for (const std::string& router : avoided) state.excluded[number(plan_.topology().find(router).value())] = true;
+  const size_t pairs = plan_.topology().size() * plan_.topology().size();
+  if (fluids_.size() * pairs > kMostPairsKept && !fluids_.contains(state)) fluids_.clear();
   std::unique_ptr<Fluid>& fluid = fluids_[state];
   if (!fluid) fluid = std::make_unique<Fluid>(plan_, std::move(state));
   return *fluid;

@@ -18,22 +18,15 @@ const Verdicts kBlameless{"unstable", "lossy"};
 
 // Correct routers that attackers cut off from the rest are a partition of their own.
 Names mainland(const Run& run) {
-  Names largest;
-  Names seen;
-  for (const std::string& router : run.correct()) {
-    if (seen.contains(router)) continue;
-    const Names group = run.reachable(router, run.compromised());
-    seen.insert(group.begin(), group.end());
-    if (group.size() > largest.size()) largest = group;
-  }
-  return largest;
+  const std::vector<Names> groups = run.groups_between_attackers();
+  return groups.empty() ? Names() : *std::ranges::max_element(groups, {}, &Names::size);
 }
 
-// From `since` until the last undisturbed correct router had reached one of these verdicts on one of the suspects.
-double reaction(const Run& run, const Names& suspects, double since, const Verdicts& verdicts) {
+// From `since` until the last undisturbed one of `routers` had reached one of these verdicts on one of the suspects.
+double reaction(const Run& run, const Names& routers, const Names& suspects, double since, const Verdicts& verdicts) {
   const Names disturbed = run.touched(kDisturbances, since, since + 60);
   double slowest = -kNever;
-  for (const std::string& router : mainland(run)) {
+  for (const std::string& router : routers) {
     if (!disturbed.contains(router))
       slowest = std::max(slowest, run.held_since(router, verdicts, suspects, since) - since);
   }
@@ -45,21 +38,23 @@ void raise(Figures& figures, const char* name, double value) { figures[name] = s
 // To be called congested exposes an attacker only if no correct router ever is.
 void add_attack_figures(const Run& run, Figures& figures) {
   const Verdicts& exposing = figures.at("honest_congested") > 0 ? kExclusions : kEveryVerdict;
+  const Names routers = mainland(run);
   for (const Strike& strike : run.strikes()) {
     const double bypass = strike.last < run.end() - kQuietSeconds ? strike.last - strike.first : kNever;
-    const double excluded = reaction(run, strike.routers, strike.first, kExclusions);
+    const double excluded = reaction(run, routers, strike.routers, strike.first, kExclusions);
     raise(figures, "bypass_s", bypass);
     raise(figures, "excluded_s", excluded);
     raise(figures, "unpunished_s", std::min(bypass, excluded));
-    raise(figures, "exposed_s", std::min(bypass, reaction(run, strike.routers, strike.first, exposing)));
-    raise(figures, "named_s", reaction(run, strike.routers, strike.first, {"convicted"}));
+    raise(figures, "exposed_s", std::min(bypass, reaction(run, routers, strike.routers, strike.first, exposing)));
+    raise(figures, "named_s", reaction(run, routers, strike.routers, strike.first, {"convicted"}));
   }
 }
 
 void add_wire_figures(const Run& run, Figures& figures) {
   if (!run.scenario().expect.contains("bad_wire_s")) return;
   for (const FaultRow* fault : run.faults({"impair"})) {
-    raise(figures, "bad_wire_s", reaction(run, {fault->routers.begin(), fault->routers.end()}, fault->t, kBlameless));
+    raise(figures, "bad_wire_s",
+          reaction(run, mainland(run), {fault->routers.begin(), fault->routers.end()}, fault->t, kBlameless));
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "attack/harm_recorder.h"
 
 namespace tallymesh::scenario::checks {
@@ -9,6 +11,14 @@ namespace {
 
 constexpr double kStandingSeconds = 10;
 constexpr double kSuccessionSeconds = 0.01;  // one verdict may be lifted just before its successor is logged
+
+uint64_t bits_of(const auto& routers) {
+  const auto mix = [](unsigned hash, unsigned char letter) { return 11 * hash + letter; };
+  uint64_t bits = 0;
+  for (const std::string& router : routers)
+    bits |= uint64_t{1} << std::accumulate(router.begin(), router.end(), 0U, mix) % 64;
+  return bits;
+}
 
 }  // namespace
 
@@ -54,11 +64,23 @@ std::map<std::string, const EventRow*> Run::in_force(const std::string& router, 
   return exclusions;
 }
 
+const std::vector<Run::Change>& Run::changes_at(const std::string& router) const {
+  const auto [changes, is_new] = changes_.try_emplace(router);
+  if (!is_new) return changes->second;
+  for (const EventRow& row : events(router)) {
+    if (row.event.event() == "excluded") changes->second.push_back({bits_of(row.event.routers()), &row});
+    if (row.event.event() == "readmitted") changes->second.push_back({UINT64_MAX, &row});
+  }
+  return changes->second;
+}
+
 double Run::held_since(const std::string& router, const Verdicts& verdicts, const Names& suspects, double start) const {
   Names held;
   double since = kNever;
   double lifted = -kNever;
-  for (const auto& [t, event] : events(router)) {
+  for (const uint64_t sought = bits_of(suspects); const Change& change : changes_at(router)) {
+    if ((change.routers & sought) == 0) continue;
+    const auto& [t, event] = *change.row;
     if (event.event() == "excluded" && verdicts.contains(event.verdict()) && meets(suspects, event.routers())) {
       if (held.empty() && t > lifted + kSuccessionSeconds) since = t;
       held.insert(event.id());
@@ -102,6 +124,17 @@ Names Run::reachable(const std::string& from, const Names& barred) const {
     std::ranges::copy(topology.neighbors(router), std::back_inserter(frontier));
   }
   return reached;
+}
+
+std::vector<Names> Run::groups_between_attackers() const {
+  std::vector<Names> groups;
+  Names seen;
+  for (const std::string& router : correct_) {
+    if (seen.contains(router)) continue;
+    groups.push_back(reachable(router, compromised_));
+    seen.insert(groups.back().begin(), groups.back().end());
+  }
+  return groups;
 }
 
 std::vector<Names> Run::sound_islands(double from, double to) const {

@@ -74,6 +74,8 @@ class Run {
 
   // The routers that `from` can reach without meeting any of `barred`.
   Names reachable(const std::string& from, const Names& barred) const;
+  // The correct routers, disturbed or not, in groups that reach each other without crossing an attacker.
+  std::vector<Names> groups_between_attackers() const;
   // The correct routers that nothing disturbed or impaired from `from` to `to`, in groups that reach each other.
   std::vector<Names> sound_islands(double from, double to) const;
 
@@ -86,10 +88,19 @@ class Run {
   bool is_harmed(const std::string& customer, double t, double within) const;
 
  private:
+  // A verdict that a router came to hold, or lifted. `routers` has a bit for each that it may concern.
+  struct Change {
+    uint64_t routers;
+    const EventRow* row;
+  };
+
+  const std::vector<Change>& changes_at(const std::string& router) const;
+
   const Scenario& scenario_;
   const Records& records_;
   Names compromised_;
   Names correct_;
+  mutable std::map<std::string, std::vector<Change>> changes_;
 };
 
 inline bool meets(const Names& names, const auto& others) {

@@ -42,14 +42,15 @@ int run(const RunArguments& arguments) {
   if (arguments.seed) scenario.seed = *arguments.seed;
   const size_t threads = std::min(cores(), scenario.topology.size() / kRoutersForEachThread);
   sim::Options options{.threads = arguments.threads > 0 ? arguments.threads : threads,
-                       .on_progress = [duration = scenario.duration](Duration now) { show_progress(now, duration); }};
+                       .on_progress = [duration = scenario.duration](Duration now) { show_progress(now, duration); },
+                       .keeps_routers = false};
   const scenario::RunFolder folder(arguments.out);
   sim::Simulation simulation(std::move(scenario), std::move(options));
   folder.prepare(simulation.plan());
   const scenario::Records records = simulation.finish();
   folder.write(records);
-  web::write_report(arguments.out);
   scenario::print_verdict(std::cout, simulation.plan(), records);
+  web::write_report(arguments.out);
   return all_held(records.report) ? kSuccess : kCheckFailed;
 }
 

@@ -31,6 +31,9 @@ struct Network {
   double corrupt = 0;
   size_t datagram_bytes = 9000;
   std::optional<Duration> batch;  // how long a router gathers packets for one datagram; the simulator's tick
+  // Makes the simulator charge all work, to that part of a core: it gains tests of overload that repeat exactly. Off,
+  // as most scenarios are about something else. Turn it on to test a shortage. See journal/simulator-at-scale.md.
+  std::optional<double> cores_per_router;
 };
 
 struct Stream {

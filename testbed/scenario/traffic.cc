@@ -74,6 +74,11 @@ void Background::skip_to(Duration now) {
   due_us_ = std::max(due_us_, static_cast<double>(now.count()) + mean_gap_us_ * dice_.exponential());
 }
 
+void Background::limit_backlog(Duration now) {
+  constexpr Duration kLongestBacklog = 100ms;
+  if (now - std::exchange(last_turn_, now) > kLongestBacklog) skip_to(now - kLongestBacklog);
+}
+
 void Background::surge(CustomerId customer, double factor) {
   if (static_cast<size_t>(customer) >= shares_.size()) return;
   shares_[static_cast<size_t>(customer)] *= factor;

@@ -20,6 +20,9 @@ class Background {
 
   // The next IP packet that is due by `now`, valid until the next call. Empty if there is none.
   Bytes next(Duration now);
+  // In each turn. Of what fell due while the router was dead, paused or starved, about as much is still offered as a
+  // device's queue would have held.
+  void limit_backlog(Duration now);
   // Makes the calls of next(now) quicker, and changes nothing.
   void expect(Duration now) const;
 
@@ -44,6 +47,7 @@ class Background {
   double mean_gap_us_ = 0;  // between candidates, of which those of bursting customers are sent
   double due_us_ = 0;
   Buffer packet_;
+  Duration last_turn_{};
 };
 
 }  // namespace tallymesh::scenario

@@ -3,7 +3,9 @@
 namespace tallymesh::sim {
 
 Customers::Customers(const scenario::Plan& plan, RouterId router)
-    : duration_(plan.scenario().duration), background_(plan, router) {
+    : duration_(plan.scenario().duration),
+      has_short_queue_(plan.scenario().network.cores_per_router.has_value()),
+      background_(plan, router) {
   const auto& streams = plan.scenario().traffic.streams;
   for (size_t stream = 0; stream < streams.size(); ++stream) {
     if (streams[stream].from == router) senders_.try_emplace(stream, plan, stream);
@@ -18,6 +20,7 @@ void Customers::send(Duration since_start, Router* router, Instant now) {
     }
   };
   if (!router) background_.skip_to(since_start);
+  if (has_short_queue_) background_.limit_backlog(since_start);
   // Streams go first in every other tick, so that a full queue treats them no better or worse than the rest.
   streams_first_ = !streams_first_;
   if (!streams_first_) drain(background_);

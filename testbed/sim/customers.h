@@ -25,6 +25,7 @@ class Customers {
 
  private:
   Duration duration_;
+  bool has_short_queue_;  // in front of a router that is short of CPU
   scenario::Background background_;
   std::map<size_t, scenario::StreamSender> senders_;
   std::map<size_t, scenario::StreamChecker> checkers_;

@@ -7,23 +7,10 @@
 namespace tallymesh::sim {
 namespace {
 
-// On one core of a current server. A key exchange includes turning the signing key into one for Diffie-Hellman.
-constexpr Duration kSigningTime = 20us;
-constexpr Duration kVerifyingTime = 57us;
-constexpr Duration kKeyExchangeTime = 110us;
-constexpr auto kSearchTimeForEachRouter = 60ns;
-constexpr auto kSearchTimeForEachLink = 10ns;
-
 // A flooded router stops reading after this much work, so that it gets to poll.
 constexpr Duration kLongestRead = kPollPeriod / 2;
 
-// A node that is still changing would be copied again after each sharing.
-constexpr Duration kSharingPeriod = 200ms;
-
-Duration search_time(const scenario::Topology& topology) {
-  return std::chrono::ceil<Duration>(kSearchTimeForEachRouter * topology.size() +
-                                     kSearchTimeForEachLink * topology.links().size());
-}
+constexpr size_t kKernelOverhead = 512;  // of a datagram in a socket
 
 bool may_be_attacked(const scenario::Scenario& scenario, RouterId router) {
   const auto may_select = [&](const scenario::Selector& which) { return which.stream || which.router == router; };
@@ -37,7 +24,6 @@ bool may_be_attacked(const scenario::Scenario& scenario, RouterId router) {
 Machine::Machine(Surroundings& surroundings, RouterId id)
     : world_(surroundings),
       id_(id),
-      search_time_(search_time(world_.plan.topology())),
       clock_error_(world_.plan.clock_skew(id)),
       disk_(world_.plan.dice("disk", number(id))),
       customers_(world_.plan, id) {
@@ -56,31 +42,50 @@ void Machine::step(Duration now) {
   }
   if (crashes_ > 0 || pauses_ > 0) {
     serve_customers(nullptr);
-  } else if (free_at_ < now + world_.tick) {
+  } else if (processor_.free_at() < now + world_.tick) {
     run();
   }
   time_spent_ += std::chrono::steady_clock::now() - began;
 }
 
 void Machine::run() {
-  work_before_ = work_done() - std::max(free_at_ - now_, Duration{});
+  processor_.begin(now_, world_.scheduler.speed());
   const crypto::Work before = crypto::work();
   if (!router_) boot();
-  const Instant now = monotonic_time(now_);
   disk_.report_to(*router_, now_);
-  for (const Duration deadline = time_in_tick() + kLongestRead; time_in_tick() < deadline;) {
-    const Bytes datagram = world_.network.receive(id_, now_);
-    if (datagram.empty()) break;
-    router_->on_datagram(now, datagram);
+  if (read_socket()) {
+    serve_customers(router_.get());
+    processor_.on_turn();
+    router_->poll(monotonic_time(now_));
   }
-  serve_customers(router_.get());
-  router_->poll(now);
-  if (world_.roster && (now_ + world_.tick * number(id_)) % kSharingPeriod < world_.tick)
-    router_->share_map(std::ref(world_.maps));
-  free_at_ = time_in_tick();
-  work_before_.reset();
+  if (world_.roster && sharings_.due(monotonic_time(now_))) router_->share_map(std::ref(world_.maps));
+  processor_.end();
   earlier_.signatures += crypto::work().signatures - before.signatures;
   earlier_.signature_checks += crypto::work().verifications - before.verifications;
+}
+
+// True if it is time to poll. Where everything is charged, a turn lasts as in the daemon: until the socket is empty, or
+// as much has been read as it holds.
+bool Machine::read_socket() {
+  const Instant now = monotonic_time(now_);
+  if (!turn_) turn_ = Turn{.relay_at = now_ + limits::kNoticeablePause};
+  const Duration deadline = processor_.charges_everything() ? now_ + world_.tick : time_in_tick() + kLongestRead;
+  bool is_over = !processor_.charges_everything();
+  while (time_in_tick() < deadline) {
+    const Bytes datagram = turn_->bytes < Network::kSocketBytes ? world_.network.receive(id_, now_) : Bytes();
+    is_over |= datagram.empty();
+    if (datagram.empty()) break;
+    if (processor_.charges_everything()) turn_->bytes += datagram.size() + kKernelOverhead;
+    processor_.on_datagram();
+    router_->on_datagram(now, datagram);
+  }
+  if (is_over) {
+    turn_.reset();
+  } else if (now_ >= turn_->relay_at) {
+    turn_->relay_at = now_ + kPollPeriod;
+    router_->relay(now);
+  }
+  return is_over;
 }
 
 void Machine::boot() {
@@ -106,13 +111,6 @@ void Machine::serve_customers(Router* router) {
   if (world_.start) customers_.send(now_ - *world_.start, router, monotonic_time(now_));
 }
 
-// The counts of public-key operations are this thread's, so only a difference within one tick means anything.
-Duration Machine::work_done() const {
-  const crypto::Work& work = crypto::work();
-  return kSigningTime * work.signatures + kVerifyingTime * work.verifications + kKeyExchangeTime * work.key_exchanges +
-         search_time_ * (router_ ? router_->path_searches() : 0);
-}
-
 void Machine::crash(scenario::Disk aftermath) {
   ++crashes_;
   if (router_) earlier_ += scenario::Totals::of(router_->counters());
@@ -120,7 +118,8 @@ void Machine::crash(scenario::Disk aftermath) {
   router_.reset();
   disk_.lose_power(aftermath);
   if (aftermath != scenario::Disk::kKept) mark_.reset();  // it no longer matches
-  free_at_ = {};
+  processor_.lose_power();
+  turn_.reset();
 }
 
 void Machine::drain(bool drained) {
@@ -136,12 +135,14 @@ void Machine::begin_counting() {
 scenario::Totals Machine::totals() const {
   scenario::Totals totals = earlier_;
   if (router_) totals += scenario::Totals::of(router_->counters());
-  totals.cpu_s += std::chrono::duration<double>(time_spent_).count();
+  totals.cpu_s +=
+      std::chrono::duration<double>(processor_.charges_everything() ? processor_.charged() : time_spent_).count();
   return totals;
 }
 
 void Machine::send(RouterId neighbor, Bytes datagram) {
   if (world_.options.on_datagram && !world_.options.on_datagram(id_, neighbor, datagram)) return;
+  processor_.on_datagram();
   world_.network.send(id_, neighbor, now_, time_in_tick(), datagram);
 }
 
@@ -161,7 +162,7 @@ void Machine::store(uint64_t ticket, const std::string& key, const std::string& 
 
 void Machine::log(const pb::Event& event) {
   has_stored_a_verdict_ |= event.event() == "stored";
-  events_.push_back({unix_seconds(now_), event});
+  events_.add(unix_seconds(now_), event);
 }
 
 }  // namespace tallymesh::sim

@@ -1,11 +1,13 @@
-// The computer under one simulated router: its Host, with a disk, a wall clock, a power switch, and a processor that
-// is busy for as long as signatures and path searches would take.
+// The computer under one simulated router: its Host, with a disk, a wall clock, a power switch and a processor.
 #pragma once
 
+#include "base/pacing.h"
 #include "sim/customers.h"
 #include "sim/disk.h"
+#include "sim/event_log.h"
 #include "sim/intruder.h"
 #include "sim/network.h"
+#include "sim/processor.h"
 #include "sim/shared_maps.h"
 #include "sim/simulation.h"
 
@@ -22,6 +24,7 @@ struct Surroundings {
   std::optional<Duration> start;      // the scenario's second 0, once routing has converged
   std::shared_ptr<const wire::Roster> roster;
   SharedMaps maps{plan.topology().size()};
+  Scheduler scheduler{plan.scenario(), tick};
 };
 
 class Machine final : private Host {
@@ -44,6 +47,7 @@ class Machine final : private Host {
   // At the scenario's second 0.
   void begin_counting();
   scenario::Totals totals() const;
+  Work charged() const { return processor_.charged(); }
   // Of the real thread that ran it.
   std::chrono::nanoseconds time_spent() const { return time_spent_; }
 
@@ -55,9 +59,15 @@ class Machine final : private Host {
   Customers& customers() { return customers_; }
   // Null if no attack of the scenario can strike here.
   Intruder* intruder() { return intruder_.get(); }
-  std::vector<scenario::EventRow> take_events() { return std::exchange(events_, {}); }
+  EventLog& events() { return events_; }
 
  private:
+  // One that is still reading.
+  struct Turn {
+    Duration relay_at{};
+    size_t bytes = 0;
+  };
+
   void send(RouterId neighbor, Bytes datagram) override;
   uint64_t socket_drops() const override { return world_.network.overflowed(id_); }
   std::optional<MeshTime> synchronised_time() const override;
@@ -69,14 +79,13 @@ class Machine final : private Host {
 
   void boot();
   void run();
+  bool read_socket();
   void serve_customers(Router* router);
-  Duration work_done() const;
   // The tick's time, and the work that the router has done in it so far.
-  Duration time_in_tick() const { return work_before_ ? now_ + work_done() - *work_before_ : now_; }
+  Duration time_in_tick() const { return processor_.is_at_work() ? processor_.free_at() : now_; }
 
   Surroundings& world_;
   RouterId id_;
-  Duration search_time_;
   Duration clock_error_;
   Disk disk_;
   std::optional<Duration> mark_;  // clock_error_ when it was last set
@@ -84,10 +93,11 @@ class Machine final : private Host {
   std::unique_ptr<Intruder> intruder_;
   std::unique_ptr<Stage> custom_stage_;
   std::unique_ptr<Router> router_;
+  Processor processor_{world_.plan.scenario(), id_, router_};
+  Ticker sharings_{200ms};  // of its map. A node that is still changing is copied again after each
 
   Duration now_{};
-  std::optional<Duration> work_before_;  // work_done() when this tick began; empty between ticks
-  Duration free_at_{};
+  std::optional<Turn> turn_;
   uint64_t boots_ = 0;
   int crashes_ = 0;
   int pauses_ = 0;
@@ -95,7 +105,7 @@ class Machine final : private Host {
   bool has_custom_stage_ = false;
   bool has_stored_a_verdict_ = false;
 
-  std::vector<scenario::EventRow> events_;
+  EventLog events_;
   scenario::Totals earlier_;  // of earlier boots, less what came before second 0
   std::chrono::nanoseconds time_spent_{};
 };

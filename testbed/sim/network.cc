@@ -5,8 +5,6 @@
 namespace tallymesh::sim {
 namespace {
 
-// What the kernel keeps for a router that does not read.
-constexpr size_t kSocketBytes = 8 << 20;
 constexpr size_t kKeptByLane = 512;
 constexpr size_t kKeptBySocket = 8192;
 

@@ -14,6 +14,9 @@ namespace tallymesh::sim {
 
 class Network {
  public:
+  // What the kernel keeps for a router that does not read.
+  static constexpr size_t kSocketBytes = 8 << 20;
+
   Network(const scenario::Plan& plan, Duration tick);
 
   // These four are for the one thread that runs that router in this tick.

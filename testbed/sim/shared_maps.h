@@ -2,11 +2,11 @@
 // equal nodes once. A router gets back only what equals its own, so no news can travel this way.
 #pragma once
 
+#include <map>
 #include <mutex>
-#include <unordered_map>
 
+#include "operator/workers.h"
 #include "routing/topology.h"
-#include "sim/workers.h"
 
 namespace tallymesh::sim {
 
@@ -23,7 +23,7 @@ class SharedMaps {
   // The differing nodes of one router, by their hash.
   struct Shelf {
     std::mutex mutex;
-    std::unordered_multimap<size_t, std::shared_ptr<routing::Node>> nodes;
+    std::multimap<size_t, std::shared_ptr<routing::Node>> nodes;
   };
 
   std::vector<Shelf> shelves_;

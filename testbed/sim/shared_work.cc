@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "crypto/keys.h"
+#include "crypto/fast.h"
 #include "verdict/record.h"
 
 namespace tallymesh::sim {
@@ -18,7 +18,7 @@ class Results {
   explicit Results(size_t most) : slots_(most) {}
 
   Result of(const std::string& input, const auto& work_out) {
-    Slot& slot = slots_[std::hash<std::string>()(input) % slots_.size()];
+    Slot& slot = slots_[hash_(as_bytes(input)) % slots_.size()];
     const std::scoped_lock lock(slot.mutex);
     if (slot.input != input) {
       slot.result = work_out();
@@ -33,6 +33,7 @@ class Results {
     std::optional<std::string> input;
     Result result{};
   };
+  crypto::LongMac hash_{crypto::Secret{}};
   std::vector<Slot> slots_;
 };
 
@@ -59,6 +60,11 @@ void share_work() {
 Shared<std::string> share(const std::string& value) {
   static Results<Shared<std::string>> values(1 << 12);
   return value.size() < kSmallestSharedValue ? Shared(value) : values.of(value, [&] { return Shared(value); });
+}
+
+Shared<pb::Event> share(const pb::Event& event) {
+  static Results<Shared<pb::Event>> events(1 << 12);
+  return events.of(event.SerializeAsString(), [&] { return Shared(event); });
 }
 
 }  // namespace tallymesh::sim

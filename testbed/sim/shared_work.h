@@ -6,13 +6,15 @@
 #include <string>
 
 #include "base/shared.h"
+#include "wire/status.pb.h"
 
 namespace tallymesh::sim {
 
 // Signature checks and the reading of records: for the whole process, from now on.
 void share_work();
 
-// For a disk.
+// For a disk, and for a log.
 Shared<std::string> share(const std::string& value);
+Shared<pb::Event> share(const pb::Event& event);
 
 }  // namespace tallymesh::sim

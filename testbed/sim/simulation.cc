@@ -4,12 +4,13 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "checks/checks.h"
+#include "operator/workers.h"
 #include "sim/clock.h"
 #include "sim/director.h"
 #include "sim/shared_work.h"
-#include "sim/workers.h"
 #include "wire/roster.h"
 
 namespace tallymesh::sim {
@@ -75,7 +76,7 @@ class Simulation::World {
     Records records{.run = run_info(), .faults = director_.faults()};
     for (const RouterId id : plan_.topology().ids()) records.report.routers[name(id)] = machine(id).totals();
     run_until(plan_.scenario().duration + kAftermath);
-    for (const RouterId id : plan_.topology().ids()) gather_router(id, records);
+    gather_routers(records);
     std::ranges::stable_sort(records.harm, {}, &scenario::HarmRow::t);
     gather_streams(records);
     records.report.figures["converged_s"] = seconds(now_ - since_start());
@@ -96,6 +97,10 @@ class Simulation::World {
   void step() {
     workers_.for_each(machines_.size(), [&](size_t i) { busiest_first_[i]->step(now_); });
     now_ += tick_;
+    if (plan_.scenario().network.cores_per_router) {
+      surroundings_.scheduler.on_tick(std::transform_reduce(machines_.begin(), machines_.end(), Work{}, std::plus(),
+                                                            std::mem_fn(&Machine::charged)));
+    }
     if (surroundings_.roster && now_ % 100ms < tick_) surroundings_.maps.sweep(workers_);
     if (now_ % 1s >= tick_) return;
     // The longest jobs are begun first, so that no thread is left working alone at the end of a tick.
@@ -103,11 +108,27 @@ class Simulation::World {
     if (options_.on_progress) options_.on_progress(surroundings_.start ? since_start() : -now_);
   }
 
+  // A status may cost a path search, which a router then keeps. So who is asked must not depend on the threads.
+  size_t at_once() const { return machines_.size() > 1000 ? 64 : 1; }
+  void for_some(size_t first, const std::function<void(size_t)>& job) {
+    if (at_once() == 1) return job(first);
+    workers_.for_each(std::min(at_once(), machines_.size() - first), [&](size_t i) { job(first + i); });
+  }
+
   void converge() {
     const auto has_converged = [&](Machine& machine) {
       const pb::Status status = machine.router()->status(Router::Detail::kBrief);
       return status.state() == "running" && status.reachable_routers() == machines_.size() &&
              status.links_up() == plan_.topology().links().size();
+    };
+    const auto all_have_converged = [&] {
+      std::atomic<bool> all = true;
+      for (size_t first = 0; all && first < machines_.size(); first += at_once()) {
+        for_some(first, [&](size_t i) {
+          if (!has_converged(machines_[i])) all = false;
+        });
+      }
+      return all.load();
     };
     bool is_resumed = false;
     do {
@@ -119,7 +140,7 @@ class Simulation::World {
         // The last step of an installation. It spares every run the seconds in which a closed island only waits.
         is_resumed = is_resumed || machines_.front().router()->resume(/*despite_partition=*/false).empty();
       }
-    } while (!std::ranges::all_of(machines_, has_converged));
+    } while (!all_have_converged());
     surroundings_.start = now_;
     for (Machine& machine : machines_) machine.begin_counting();
   }
@@ -135,17 +156,30 @@ class Simulation::World {
     return info;
   }
 
-  void gather_router(RouterId id, Records& records) {
+  void gather_routers(Records& records) {
     // The routers share one process, so each is given an equal part of its memory.
-    records.report.routers[name(id)].max_rss_mb = peak_memory_mb() / machines_.size();
-    records.events[name(id)] = machine(id).take_events();
-    if (Intruder* intruder = machine(id).intruder()) intruder->add_to(records);
-    const Router* router = machine(id).router();
-    if (!router) return;
-    records.statuses[name(id)] = router->status(Router::Detail::kBrief);
-    for (const auto& [t, event] : records.events[name(id)]) {
-      if (is_compromised(id) || event.event() != "stored" || records.evidence.contains(event.id())) continue;
-      if (auto evidence = router->evidence(event.id())) records.evidence[event.id()] = std::move(*evidence);
+    const double memory_mb = peak_memory_mb() / static_cast<double>(machines_.size());
+    std::vector<std::optional<pb::Status>> statuses(machines_.size());
+    for (const RouterId id : plan_.topology().ids()) {
+      records.report.routers[name(id)].max_rss_mb = memory_mb;
+      records.events.try_emplace(name(id));
+      if (Intruder* intruder = machine(id).intruder()) intruder->add_to(records);
+      if (machine(id).router() && !is_compromised(id)) gather_evidence(machine(id), records);
+    }
+    workers_.for_each(machines_.size(), [&](size_t i) {
+      if (const Router* router = machines_[i].router()) statuses[i] = router->status(Router::Detail::kBrief);
+      if (!options_.keeps_routers) machines_[i].crash(scenario::Disk::kEmpty);
+      records.events.at(name(wire::router_id(i))) = machines_[i].events().take();
+    });
+    for (const RouterId id : plan_.topology().ids()) {
+      if (auto& status = statuses[number(id)]) records.statuses[name(id)] = std::move(*status);
+    }
+  }
+
+  static void gather_evidence(Machine& machine, Records& records) {
+    for (const std::string& id : machine.events().stored()) {
+      if (records.evidence.contains(id)) continue;
+      if (auto evidence = machine.router()->evidence(id)) records.evidence[id] = std::move(*evidence);
     }
   }
 

@@ -29,6 +29,8 @@ struct Options {
   std::function<void(Duration now)> on_progress;
   // Each value gives the routers other random streams, and leaves the traffic, clocks and faults as the seed has them.
   uint16_t redraw = 0;
+  // For a look at them after finish(). Without it, their memory serves for the records and the checks.
+  bool keeps_routers = true;
 };
 
 class Simulation {

@@ -7,6 +7,7 @@
 
 #include "operator/bad_input.h"
 #include "operator/files.h"
+#include "operator/workers.h"
 
 namespace tallymesh::incident {
 namespace {
@@ -110,8 +111,12 @@ Accounts read_accounts(const fs::path& run_folder) {
   const auto compromised = run.value("compromised", std::set<std::string>{});
   Accounts accounts{.set_aside = {compromised.begin(), compromised.end()}};
   for (const std::string& name : run.value("routers", Names{})) {
-    if (!compromised.contains(name)) accounts.heard.push_back(read_account(run_folder / "routers" / name, name));
+    if (!compromised.contains(name)) accounts.heard.push_back({name});
   }
+  share_out(accounts.heard.size(), [&](size_t index) {
+    Account& account = accounts.heard[index];
+    account = read_account(run_folder / "routers" / account.name, account.name);
+  });
   accounts.exhibit = [run_folder](const std::string& id) { return read_exhibit(run_folder, id); };
   return accounts;
 }

@@ -67,6 +67,7 @@ class Forwarder {
 
  private:
   static constexpr size_t kBatch = 32;
+  static constexpr size_t kBatchBytes = kBatch * 1500;  // of customers' packets
 
   // A customer's packet, on its way in.
   struct Offer {

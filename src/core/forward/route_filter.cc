@@ -54,15 +54,6 @@ RouteFilter::Ruling RouteFilter::rule_on(const Route& route, size_t position, st
   return {observe_only_ || may_be_behind(route, position, wait) ? refusal : std::nullopt};
 }
 
-RouteFilter::Barred RouteFilter::was_barred(const Route& route, Duration lately) const {
-  const auto is_old = [&](const Snapshot& snapshot) { return snapshot.since <= context_.clock.now() - lately; };
-  const auto end = std::ranges::find_if(history_, is_old) + 1;
-  const auto times =
-      std::count_if(history_.begin(), end, [&](const Snapshot& then) { return then.excluded.bars(route); });
-  if (times == 0) return Barred::kNever;
-  return times == end - history_.begin() ? Barred::kThroughout : Barred::kAtTimes;
-}
-
 // The inner routers of our segments cannot have heard long before us, unless a link to them was down.
 bool RouteFilter::may_be_behind(const Route& route, size_t position, Duration wait) const {
   const size_t end = std::min<size_t>(position + context_.self.certificate.max_adjacent + 1, route.size() - 1);
@@ -75,12 +66,11 @@ bool RouteFilter::may_be_behind(const Route& route, size_t position, Duration wa
 // What a router learns before it has caught up, the others have long been enforcing.
 void RouteFilter::poll() {
   const Instant now = context_.clock.now();
-  if (history_.front().changes != changes_ && history_.front().since <= now - limits::kBarringTick) {
-    history_.push_front({context_.ledger.excluded(), context_.links.caught_up() ? now : Instant::min(), changes_});
-  }
-  while (history_.size() > 1 && history_.end()[-2].since <= now - limits::kBarringGrace - limits::kLongestBarring) {
-    history_.pop_back();
-  }
+  if (!has_blame_changed_ || barred_at_ > now - limits::kBarringTick) return;
+  has_blame_changed_ = false;
+  barred_at_ = context_.links.caught_up() ? now : Instant::min();
+  barrings_.forget_before(now - limits::kBarringGrace - limits::kLongestBarring);
+  barrings_.set(context_.ledger.excluded(), barred_at_);
 }
 
 }  // namespace tallymesh::forward

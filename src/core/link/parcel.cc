@@ -10,6 +10,7 @@ Buffer BufferPool::take(size_t content_bytes) {
   if (doublings < free_.size() && !free_[doublings].empty()) {
     buffer = std::move(free_[doublings].back());
     free_[doublings].pop_back();
+    unneeded_[doublings] = std::min<uint32_t>(unneeded_[doublings], free_[doublings].size());
   }
   buffer.reserve(kSmallest << doublings);
   buffer.resize(wire::kHeaderSize);
@@ -31,6 +32,14 @@ void BufferPool::give(Buffer buffer) {
   if (doublings >= free_.size()) return;
   std::vector<Buffer>& alike = free_[doublings];
   if (alike.size() < kMostBuffers || alike.size() * buffer.capacity() < kMostBytes) alike.push_back(std::move(buffer));
+}
+
+void BufferPool::trim() {
+  for (size_t doublings = 0; doublings < free_.size(); ++doublings) {
+    std::vector<Buffer>& alike = free_[doublings];
+    alike.erase(alike.begin(), alike.begin() + unneeded_[doublings]);
+    unneeded_[doublings] = alike.size();
+  }
 }
 
 }  // namespace tallymesh::link

@@ -62,6 +62,8 @@ class BufferPool {
     parcel.is_lent ? lent_.push_back(std::move(parcel.bytes)) : give(std::move(parcel.bytes));
   }
   void on_loans_ended() { lent_.clear(); }
+  // Frees what has not been needed since the last call, so that a burst does not cost memory for good.
+  void trim();
 
  private:
   static constexpr size_t kUsualOverhead = 128;
@@ -71,6 +73,7 @@ class BufferPool {
 
   std::array<std::vector<Buffer>, 8> free_;  // up to 64 KiB
   std::vector<Buffer> lent_;
+  std::array<uint32_t, 8> unneeded_{};       // of each size, since trim()
 };
 
 }  // namespace tallymesh::link

@@ -16,7 +16,11 @@ std::optional<crypto::PublicKey> public_key(std::string_view bytes) {
 
 crypto::ExchangeKey exchange_key(std::string_view bytes) { return {public_key(bytes).value_or(crypto::PublicKey())}; }
 
-uint16_t print_of_name(std::string_view name) { return static_cast<uint16_t>(std::hash<std::string_view>()(name)); }
+uint16_t print_of_name(std::string_view name) {
+  uint32_t print = 0;
+  for (const uint8_t letter : as_bytes(name)) print = (print + letter) * 0x9e37'79b9U;
+  return print >> 16;
+}
 
 std::optional<Certificate> Certificate::read(const pb::Signed& envelope) {
   const auto message = peek<pb::Certificate>(envelope);

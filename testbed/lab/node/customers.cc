@@ -3,13 +3,6 @@
 #include "scenario/stream.h"
 
 namespace tallymesh::lab {
-namespace {
-
-// Of background traffic that fell due while the router was dead, paused or starved, about as much is still offered
-// as a device's queue would have held.
-constexpr Duration kLongestBacklog = 100ms;
-
-}  // namespace
 
 Customers::Customers(const Setup& setup, RouterId self)
     : plan_(setup.plan()),
@@ -30,8 +23,7 @@ void Customers::apply(const Cue& cue) {
 
 void Customers::offer_background(Daemon& daemon, Duration elapsed) {
   if (!has_background_) return;
-  if (elapsed - std::exchange(offered_until_, elapsed) > kLongestBacklog)
-    background_.skip_to(elapsed - kLongestBacklog);
+  background_.limit_backlog(elapsed);
   background_.expect(elapsed);
   for (Bytes packet; !(packet = background_.next(elapsed)).empty();) daemon.offer(packet);
 }

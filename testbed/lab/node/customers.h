@@ -35,7 +35,6 @@ class Customers {
   const scenario::Plan& plan_;
   scenario::Background background_;
   bool has_background_;
-  Duration offered_until_{};
   std::vector<Stream> streams_;
   UdpPort port_;
   Endpoint endpoints_;

@@ -1,4 +1,4 @@
-// Threads that share out the routers of one tick.
+// Threads that share out many jobs of one kind, such as the routers of a simulation's tick.
 #pragma once
 
 #include <atomic>
@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-namespace tallymesh::sim {
+namespace tallymesh {
 
 class Workers {
  public:
@@ -32,4 +32,7 @@ class Workers {
   std::vector<std::jthread> threads_;
 };
 
-}  // namespace tallymesh::sim
+// As Workers::for_each, on as many threads as are worth starting for jobs of about a millisecond.
+void share_out(size_t count, const std::function<void(size_t)>& job);
+
+}  // namespace tallymesh

@@ -1,8 +1,9 @@
-#include "sim/workers.h"
+#include "operator/workers.h"
 
+#include <algorithm>
 #include <utility>
 
-namespace tallymesh::sim {
+namespace tallymesh {
 
 Workers::Workers(size_t threads) : barrier_(static_cast<ptrdiff_t>(threads)) {
   for (size_t i = 1; i < threads; ++i) threads_.emplace_back([this] { serve(); });
@@ -43,4 +44,10 @@ void Workers::take_jobs() {
   }
 }
 
-}  // namespace tallymesh::sim
+void share_out(size_t count, const std::function<void(size_t)>& job) {
+  constexpr size_t kJobsForEachThread = 128;
+  Workers(std::max<size_t>(1, std::min<size_t>(count / kJobsForEachThread, std::thread::hardware_concurrency())))
+      .for_each(count, job);
+}
+
+}  // namespace tallymesh

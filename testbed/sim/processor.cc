@@ -1,0 +1,65 @@
+#include "sim/processor.h"
+
+namespace tallymesh::sim {
+namespace {
+
+// On one core of a current server. A key exchange includes turning the signing key into one for Diffie-Hellman.
+constexpr Work kSigning = 20us;
+constexpr Work kVerifying = 57us;
+constexpr Work kKeyExchange = 110us;
+constexpr Work kSearchForEachRouter = 60ns;
+constexpr Work kSearchForEachLink = 10ns;
+// With cold caches, as where many routers share a core.
+constexpr Work kPacket = 1600ns;
+constexpr Work kDatagram = 3300ns;  // at each end, with the kernel's part
+constexpr Work kTurn = 15us;
+constexpr Work kTurnForEachLink = 300ns;
+
+}  // namespace
+
+Scheduler::Scheduler(const scenario::Scenario& scenario, Duration tick)
+    : part_(scenario.network.cores_per_router.value_or(1)),
+      capacity_(std::chrono::round<Work>(tick * scenario.topology.size() * part_)) {}
+
+// Routers run in parallel, so it can only go by the last tick. What they take beyond the capacity is paid back soon.
+void Scheduler::on_tick(Work charged) {
+  constexpr int kTicksToPay = 4;
+  constexpr double kFastestRise = 1.25;
+  const Work used = std::max(charged - std::exchange(charged_, charged), Work(1));
+  overdrawn_ = std::max(overdrawn_ + used - capacity_, Work{});
+  const double factor = (capacity_ - overdrawn_ / kTicksToPay) * 1.0 / used;
+  speed_ = std::clamp(speed_ * std::min(factor, kFastestRise), part_, 1.0);
+}
+
+Processor::Processor(const scenario::Scenario& scenario, RouterId id, const std::unique_ptr<Router>& router)
+    : router_(router),
+      charges_everything_(scenario.network.cores_per_router.has_value()),
+      search_(std::chrono::ceil<Duration>(kSearchForEachRouter * scenario.topology.size() +
+                                          kSearchForEachLink * scenario.topology.links().size())),
+      turn_(kTurn + kTurnForEachLink * scenario.topology.links_of(id).size()) {}
+
+void Processor::begin(Duration now, double speed) {
+  speed_ = speed;
+  free_at_ = std::max(free_at_, now);
+  before_ = work_done();
+}
+
+void Processor::end() {
+  free_at_ = free_at();
+  charged_ += work_done() - std::exchange(before_, {}).value_or(Work{});
+}
+
+Duration Processor::free_at() const {
+  return before_ ? free_at_ + std::chrono::round<Duration>((work_done() - *before_) / speed_) : free_at_;
+}
+
+// The counts of public-key operations are this thread's, so only a difference within one tick means anything.
+Work Processor::work_done() const {
+  const crypto::Work& keys = crypto::work();
+  Work work = kSigning * keys.signatures + kVerifying * keys.verifications + kKeyExchange * keys.key_exchanges;
+  if (router_) work += search_ * router_->path_searches();
+  if (!charges_everything_) return work;
+  return work + kPacket * (router_ ? router_->packets_handled() : 0) + kDatagram * datagrams_ + turn_ * turns_;
+}
+
+}  // namespace tallymesh::sim
