@@ -9,6 +9,7 @@
 #include <asio/signal_set.hpp>
 #include <deque>
 
+#include "daemon/backpressure.h"
 #include "daemon/batch.h"
 #include "daemon/commands.h"
 #include "daemon/control_server.h"
@@ -59,6 +60,7 @@ class Daemon::Loop final : private Host {
   bool read_socket();
   bool has_read_enough() const;
   void read_alone();
+  void press_back();
   std::span<const UdpSocket::Datagram> receive(UdpSocket::Arrivals& into);
   void take(std::span<const UdpSocket::Datagram> received, Prework* prework);
   size_t sift(std::span<const UdpSocket::Datagram> received);
@@ -140,6 +142,7 @@ class Daemon::Loop final : private Host {
   FirewallGate gate_{[this] { return guard_->is_firewall_in_force(); }, [this](Bytes packet) { give_to_host(packet); }};
   std::optional<Departures> departures_;
   EarlyDrop early_drop_;
+  Backpressure backpressure_;
   EgressDrop egress_drop_{[] { return processor_time(); }};
   KernelRoutes kernel_routes_;
   std::optional<NextHopLog> next_hop_log_;
@@ -158,6 +161,7 @@ class Daemon::Loop final : private Host {
   uint64_t unfit_for_host_ = 0;
   uint64_t before_routes_ = 0;
   size_t bytes_in_turn_ = 0;
+  Duration socket_wait_{};  // of the last datagram read, or 0 if no more waited
   bool is_tun_empty_ = true;
   Duration hosts_time_in_turn_{};
   bool store_failing_ = false;

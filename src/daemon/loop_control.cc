@@ -107,6 +107,7 @@ ProcessStatus Daemon::Loop::process() const {
   ProcessStatus process = measure_process();
   process.threads = threads_;
   process.helped_batches = crew_.helped_batches();
+  process.input_limit_bps = backpressure_.limit_bps();
   socket_.count_drops(process.kernel_drops);
   if (tun_) tun_->count_drops(process.kernel_drops);
   if (tun_) process.kernel_drops["early_drop"] = early_drop_.dropped();

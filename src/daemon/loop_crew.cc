@@ -71,7 +71,7 @@ Crew::Outcome Daemon::Loop::read(Batch& batch) {
   if (tun_ && (std::exchange(is_shifts_first_, false) || socket_.was_emptied())) read_tun(batch);
   batch.now = last_read_ = read_clock();
   batch.received = receive(batch.arrivals);
-  batch.came = tun_ && !socket_.was_emptied() ? batch.now - socket_.last_wait(batch.arrivals) : batch.now;
+  batch.came = batch.now - socket_wait_;
   if (batch.reads.empty() && batch.received.empty()) return Crew::Outcome::kIdle;
   if (!batch.reads.empty()) batch.stamping_ticket = turnstiles_.stamping.draw();
   batch.routing_ticket = turnstiles_.routing.draw();

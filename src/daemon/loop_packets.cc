@@ -46,6 +46,7 @@ bool Daemon::Loop::read_socket() {
   for (bytes_in_turn_ = 0; !has_read_enough();) {
     threads_ > 1 ? work_shift() : read_alone();
     if (underlay_) underlay_->answer_probes();
+    if (config_.batch == 0us) press_back();  // one that batches shares its core, and so has no steady rate
     if (socket_.was_emptied()) return true;
     // The host can take long over each packet, and timers run only between turns.
     if (hosts_time_in_turn_ > kPollPeriod) break;
@@ -58,6 +59,15 @@ bool Daemon::Loop::read_socket() {
   return false;
 }
 
+void Daemon::Loop::press_back() {
+  const uint64_t before_bps = backpressure_.limit_bps();
+  const auto is_too_long = [this] { return socket_wait_ > Backpressure::kLongestWait || socket_.is_half_full(); };
+  socket_.was_emptied() ? backpressure_.on_emptied(now_) : backpressure_.on_backlog(read_clock(), is_too_long);
+  if (backpressure_.limit_bps() == before_bps) return;
+  router_->ask_to_slow_down(backpressure_.limit_bps());
+  relay();
+}
+
 bool Daemon::Loop::has_read_enough() const { return bytes_in_turn_ >= kBytesPerTurn; }
 
 // The clock is read before the socket, so the router has seen all that arrived before now_, however long the
@@ -66,13 +76,15 @@ void Daemon::Loop::read_alone() {
   now_ = read_clock();
   const auto received = receive(arrivals_);
   gate_.on_read();
-  if (tun_) egress_drop_.on_read(now_, socket_.was_emptied() ? 0s : socket_.last_wait(arrivals_));
+  if (tun_) egress_drop_.on_read(now_, socket_wait_);
   take(received, nullptr);
 }
 
 std::span<const UdpSocket::Datagram> Daemon::Loop::receive(UdpSocket::Arrivals& into) {
   const auto received = socket_.receive(into);
   for (const UdpSocket::Datagram& datagram : received) bytes_in_turn_ += datagram.bytes.size() + kDatagramOverhead;
+  const bool is_timed = !socket_.was_emptied() && (tun_ || config_.batch == 0us);
+  socket_wait_ = is_timed ? socket_.last_wait(into) : 0s;
   return received;
 }
 
@@ -101,6 +113,7 @@ size_t Daemon::Loop::sift(std::span<const UdpSocket::Datagram> received) {
     }
   } while (++count < received.size() && neighbor && received[count].from == from);
   if (link) underlay_->on_receive(*link, bytes, count);
+  backpressure_.on_read(neighbor, bytes + count * wire::kUnderlayOverhead);
   return count;
 }
 

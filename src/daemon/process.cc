@@ -37,6 +37,7 @@ Json to_json(const ProcessStatus& process) {
           {"cpu_s", process.cpu_s},
           {"threads", process.threads},
           {"helped_batches", process.helped_batches},
+          {"input_limit_bps", process.input_limit_bps},
           {"rss_mb", megabytes(process.rss_bytes)},
           {"max_rss_mb", megabytes(process.max_rss_bytes)},
           {"kernel_drops", process.kernel_drops},

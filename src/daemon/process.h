@@ -14,8 +14,9 @@ struct UnderlayFault {
 
 struct ProcessStatus {
   double cpu_s = 0;
-  size_t threads = 1;           // that carry packets at present
-  uint64_t helped_batches = 0;  // that others than the first have carried
+  size_t threads = 1;            // that carry packets at present
+  uint64_t helped_batches = 0;   // that others than the first have carried
+  uint64_t input_limit_bps = 0;  // as Backpressure::limit_bps
   uint64_t rss_bytes = 0;
   uint64_t max_rss_bytes = 0;
   KernelDrops kernel_drops;

@@ -43,6 +43,13 @@ bool attach_zero(const Descriptor& socket, int option) {
   return ::setsockopt(socket.get(), SOL_SOCKET, option, &program, sizeof program) == 0;
 }
 
+std::array<uint32_t, SK_MEMINFO_VARS> memory_of(const Descriptor& socket) {
+  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return memory;
+}
+
 // An IPv6 socket may have IPv4 neighbours too.
 void mark(const Descriptor& socket, int dscp) {
   set_option(socket, IPPROTO_IP, IP_TOS, dscp << 2);
@@ -315,11 +322,11 @@ Duration UdpSocket::last_wait(const Arrivals& arrivals) {
   return std::chrono::duration_cast<Duration>(now - came->tv_sec * 1s - came->tv_nsec * 1ns);
 }
 
-uint64_t UdpSocket::receive_overflows() const {
-  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t size = sizeof memory;
-  ::getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
-  return earlier_overflows_ + memory[SK_MEMINFO_DROPS];
+uint64_t UdpSocket::receive_overflows() const { return earlier_overflows_ + memory_of(socket_)[SK_MEMINFO_DROPS]; }
+
+bool UdpSocket::is_half_full() const {
+  const auto memory = memory_of(socket_);
+  return memory[SK_MEMINFO_RMEM_ALLOC] > memory[SK_MEMINFO_RCVBUF] / 2;
 }
 
 void UdpSocket::count_drops(KernelDrops& drops) const {

@@ -66,6 +66,7 @@ class UdpSocket {
   void flush(Departures* departures = nullptr);
 
   uint64_t receive_overflows() const;
+  bool is_half_full() const;
   void count_drops(KernelDrops& drops) const;
   int descriptor() const { return socket_.get(); }
 

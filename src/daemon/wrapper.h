@@ -18,6 +18,8 @@ class Wrapper {
 
   // Asked once, while the Daemon is being constructed.
   virtual Stage* stage() { return nullptr; }
+  // Else the daemon does not probe them, nor answer its neighbours' probes.
+  virtual bool uses_the_kernels_wires() const { return false; }
   // Event times stay true whatever the offset.
   virtual Duration wall_clock_offset() const { return {}; }
   virtual bool is_wall_clock_synchronised(bool by_the_kernels_word) const { return by_the_kernels_word; }

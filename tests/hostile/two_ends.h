@@ -17,6 +17,7 @@ struct Who {
   BootId boot{1};
   uint64_t capacity_bps = 0;
   crypto::Secret operator_seed{};
+  bool host_seals_trains = false;
 };
 
 inline wire::Certificate certificate(Who who, const crypto::SecretKey& key, const crypto::SecretKey& operator_key) {
@@ -48,7 +49,7 @@ class End final : link::Listener {
       : self(self_of(who)),
         random_(crypto::Secret{2, static_cast<uint8_t>(who.id), static_cast<uint8_t>(who.generation),
                                static_cast<uint8_t>(who.boot)}),
-        links({self, clock, random_, counters, *this, 250ms, 1400, true}) {}
+        links(context_for(clock, who)) {}
 
   link::Link& link() const { return *links.all().front(); }
   void deliver_to(End& other) {
@@ -58,13 +59,27 @@ class End final : link::Listener {
   wire::Self self;
   Counters counters;
   std::vector<Buffer> sent;
-  std::vector<bool> rebooted;  // for each session
+  Bytes lent;                             // the content of the last train that was left to the host
+  std::vector<link::SealedTrain> sealed;  // and not yet reported
+  std::vector<bool> rebooted;             // for each session
   size_t bytes_taken = 0;
   std::vector<uint16_t> taken;  // the names of frames
   std::vector<uint16_t> given_up;
 
  private:
   void transmit(RouterId, Bytes datagram) override { sent.emplace_back(datagram.begin(), datagram.end()); }
+  link::Context context_for(const Clock& clock, const Who& who) {
+    link::Context context{self, clock, random_, counters, *this, 250ms, 1400, true};
+    context.host_seals_trains = who.host_seals_trains;
+    return context;
+  }
+  void transmit_unsealed(const link::UnsealedTrain& train) override {
+    Buffer all(train.size());
+    sealed.push_back(train.write(all));
+    lent = train.content;
+    for (Reader reader(all); !reader.rest().empty();)
+      append(sent.emplace_back(), reader.take(std::min(train.piece_size(), reader.rest().size())));
+  }
   void on_frame(RouterId, Bytes frame, bool) override {
     bytes_taken += frame.size();
     taken.push_back(name_of(frame));

@@ -146,6 +146,7 @@ int main(int argc, char** argv) {
   app.add_option("--egresses", options.egresses)->check(CLI::Range(0, 40))->excludes("--direct");
   app.add_option("--customers", options.customers)->check(CLI::Range(1, 256));
   app.add_option("--threads", options.threads)->check(CLI::Range(1, 16));
+  app.add_option("--sink-threads", options.sink_threads)->check(CLI::Range(1, 16));
   app.add_option("--window-bytes", options.window_bytes);
   app.add_option("--capacity-mbps", options.capacity_mbps);
   app.add_flag("--flood", options.flood);

@@ -19,7 +19,9 @@ DaemonConfig config_of(const Place& place) {
   config.router = {operator_key.public_key(), {1, static_cast<uint8_t>(place.index)}};
   config.router.datagram_bytes = place.options.datagram_bytes;
   config.router.requires_ntp = false;
-  config.threads = config.min_threads = place.index == 0 ? place.options.threads : 1;
+  config.threads = config.min_threads = place.index == 0    ? place.options.threads
+                                        : place.is_source() ? 1
+                                                            : place.options.sink_threads;
   for (size_t n = 0; n < place.options.customers && place.options.customers > 1; ++n) {
     const auto prefix = wire::Prefix::parse(fmt::format("100.64.{}.0/24", n)).value();
     config.router.customers.push_back({fmt::format("c{}", n), {prefix}});
@@ -46,6 +48,7 @@ class RouterNode final : public Node, Wrapper {
   void run() override { daemon_.run(); }
 
  private:
+  bool uses_the_kernels_wires() const override { return true; }
   Stage* stage() override { return place_.traffic ? nullptr : &attack_; }
   void on_event(const pb::Event& event) override {
     if (place_.traffic) note(place_.findings, event);

@@ -19,6 +19,7 @@ struct Options {
   size_t egresses = 0;  // sinks, to all of which each source sends. 0: each has one of its own
   size_t customers = 1;
   size_t threads = 1;  // the relay's, with a core for each
+  size_t sink_threads = 1;
   size_t window_bytes =
       256 << 10;  // of each source: enough to keep the relay busy, and too little to overflow its socket
   size_t datagram_bytes = 1472;

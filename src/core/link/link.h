@@ -82,6 +82,10 @@ class Link {
   void on_measured_by_peer(uint64_t capacity_bps) {
     if (this->capacity_bps() == 0) health_.fullness.set_capacity(capacity_bps);
   }
+  // The neighbour has been asked to keep to that, or with 0 no longer. Then the link is full at that rate.
+  void expect_at_most(uint64_t bps) {
+    if (capacity_bps() > 0) health_.fullness.recertify(wire::lower_capacity(capacity_bps(), bps));
+  }
   const Health& health() const { return health_; }
   void use_small_datagrams(bool is_wanted) { health_.uses_small_datagrams = is_wanted; }
   WireLoss& wire_loss() { return health_.wire_loss; }

@@ -29,6 +29,13 @@ void Pace::on_receipt(Instant now, const Progress& progress) {
   skip_round(now);
 }
 
+void Pace::on_told(Instant now, double bytes_per_second) {
+  rate_ = carried_ = bytes_per_second;
+  last_full_ = now;
+  if (figure_bps_ == 0 || 8 * rate_ < static_cast<double>(figure_bps_)) set_figure(now, rate_);
+  skip_round(now);
+}
+
 void Pace::skip_round(Instant now) {
   round_began_ = now;
   round_ = {};

@@ -25,6 +25,8 @@ class Pace {
   void on_receipt(Instant now, const Progress& progress);
   // A router that is short of CPU looks like a full wire, so nothing is learned meanwhile.
   void skip_round(Instant now);
+  // The neighbour can take no more than that.
+  void on_told(Instant now, double bytes_per_second);
   // `is_held_back`: frames wait for the pace. The limit is lifted once none has for long.
   void poll(Instant now, bool is_held_back);
 

@@ -1,0 +1,58 @@
+#include "daemon/backpressure.h"
+
+#include <gtest/gtest.h>
+
+namespace tallymesh {
+namespace {
+
+class ABacklog : public testing::Test {
+ protected:
+  // Each neighbour's datagrams are read at so many Mbit/s.
+  void read(Duration time, const std::vector<size_t>& mbps, bool is_too_long = true) {
+    for (const Instant end = now_ + time; now_ < end;) {
+      for (uint16_t n = 0; const size_t rate : mbps) pressure_.on_read(RouterId{n++}, rate * 125);
+      pressure_.on_backlog(now_ += 1ms, [&] { return is_too_long; });
+    }
+  }
+  void keep_up(Duration time) {
+    for (const Instant end = now_ + time; now_ < end;) pressure_.on_emptied(now_ += 1ms);
+  }
+  double limit_mbps() const { return static_cast<double>(pressure_.limit_bps()) / 1e6; }
+
+  Backpressure pressure_;
+  Instant now_{1h};
+};
+
+TEST_F(ABacklog, ThatStaysShortSetsNoLimit) {
+  read(1s, {1000, 1000}, /*is_too_long=*/false);
+  EXPECT_EQ(limit_mbps(), 0);
+}
+
+TEST_F(ABacklog, ThatIsTooLongLimitsTheHeavyLinksToLessThanIsRead) {
+  read(20ms, {1000, 1000, 10, 1});
+  EXPECT_NEAR(limit_mbps(), 800, 1);
+}
+
+TEST_F(ABacklog, FromANeighbourThatIgnoresTheLimitDoesNotLowerItForTheOthers) {
+  read(20ms, {1000, 1000});
+  read(5s, {1200, 800});
+  EXPECT_NEAR(limit_mbps(), 800, 1);
+}
+
+TEST_F(ABacklog, IsNotMisjudgedForAPauseOfTheProcess) {
+  read(20ms, {1000});
+  now_ += 200ms;
+  read(20ms, {1000});
+  EXPECT_NEAR(limit_mbps(), 800, 1);
+}
+
+TEST_F(ABacklog, LeavesNoLimitTwoSecondsAfterItsEnd) {
+  read(20ms, {1000});
+  keep_up(300ms);
+  EXPECT_NEAR(limit_mbps(), 1050, 50);
+  keep_up(1700ms);
+  EXPECT_EQ(limit_mbps(), 0);
+}
+
+}  // namespace
+}  // namespace tallymesh
