@@ -46,7 +46,7 @@ class PacketLog {
     Prints operator()(const wire::Packet& packet) const;
 
    private:
-    static constexpr size_t kShort = 128;  // bytes: GHASH is quicker on more
+    static constexpr size_t kShort = 768;  // bytes: GHASH is quicker on more
 
     crypto::UniversalHash long_;
     crypto::ShortHash<std::max(kShort, wire::packet_overhead(wire::kMaxRoute))> short_;
