@@ -73,6 +73,15 @@ So I [asked for shorter slices](harrowgate-slices.patch). Two runs each of d2ce0
 | slices of 0.2 ms | 6,939; 9,016 | 47; 35 | 5.6; 4.1 |
 | in proportion, with half the differences of niceness | 6,542; 6,709 | 54; 54 | 9.3; 8.3 |
 
+**Other weights only trade.** The lab favours routers that have no load to shed, and the largest. [Three other rules](harrowgate-weights.patch), two runs each on a quiet family 25, left it as it is.
+
+| favoured | lost, % | a verdict reaches all, median s | excluded, s |
+|---|---|---|---|
+| as built | 21; 14 | 1.8; 2.1 | 2.7; 2.9 |
+| small ingresses too | 27; 17 | 1.8; 1.6 | 2.9; 2.5 |
+| all but large ingresses | 21; 24 | 1.1; 1.4 | 2.1; 4.1 |
+| none | 32; 27 | 1.6; 1.4 | 4.8; 7.0 |
+
 **A wrong measurement.** `nice` gives a lab no precedence over work in other login sessions, as Linux shares cores by session first. A run that was meant to have the machine got 18 cores, and lost 40%.
 
 ## The check in the gate
