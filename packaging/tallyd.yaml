@@ -80,6 +80,10 @@ interval_s: 3                # restart
 # How long a neighbour may leave traffic unanswered, beyond the round trip, before its link is down.
 dead_time_ms: 250            # restart
 
+# The most that is kept of customers' latest packets, to repeat them on a backup route. Fast reroute needs about
+# 10 MiB for each Gbit/s that enters the mesh here. With less, traffic leaves a dead link only after the dead time.
+reroute_buffer_mib: 16       # restart
+
 # 0 forwards at once. N wakes only every N ms, up to 20: each hop adds up to that delay, and uses less CPU.
 batch_ms: 0                  # restart
 

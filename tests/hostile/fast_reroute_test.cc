@@ -1,6 +1,5 @@
 // Traffic leaves a silent link long before the link is down, and a router that makes up notices gains nothing by it.
 #include "hostile/sketch.h"
-#include "known_bug.h"
 #include "wire/notice.h"
 
 namespace tallymesh::attack {
@@ -36,10 +35,22 @@ class FastReroute : public testing::Test {
 TEST_F(FastReroute, LeavesADeadRouterOrLinkInAThirdOfTheDeadTimeAndGivesNoVerdict) {
   for (const std::string fault : {"crash: [p]", "crash: [q]", "pause: [q], for_s: 3", "cut: [[p, q]]", "cut: [[q, z]]",
                                   "cut: [[p, q]], one_way: true"}) {
-    const Outcome outcome(sim::Simulation(with("{at_s: 6, " + fault + "}")).finish());
-    EXPECT_THAT(packets_lost(outcome), testing::AllOf(testing::Gt(0), testing::Lt(83))) << fault;
+    sim::Simulation run(with("{at_s: 6, " + fault + "}"));
+    run.run_until(6s);
+    EXPECT_EQ(run.router("a")->counters().reroutes(), 0) << fault;
+    run.run_until(6080ms);
+    EXPECT_GT(run.router("a")->counters().reroutes(), 0) << fault;
+    const Outcome outcome(run.finish());
+    EXPECT_EQ(packets_lost(outcome), 0) << fault;
     EXPECT_THAT(outcome.verdicts(), testing::IsEmpty()) << fault;
   }
+}
+
+TEST_F(FastReroute, KeepsItsBackupWhenTheIngressHasForgottenTheStrandedPackets) {
+  scenario::Scenario heavy = with("{at_s: 6, crash: [q]}");
+  heavy.traffic.streams[0].size = 1400;
+  heavy.traffic.streams[0].pps = 5000;
+  EXPECT_EQ(packets_lost(Outcome(sim::Simulation(heavy).finish())), 0);
 }
 
 TEST_F(FastReroute, CostsARouterThatWasOnlySlowNothingAndItsTrafficReturnsAtOnce) {
@@ -66,7 +77,23 @@ TEST_F(FastReroute, KeepsAFlowInOrderThroughAShortStall) {
   const Outcome outcome(sim::Simulation(with("{at_s: 6, pause: [q], for_s: 0.12}")).finish());
   for (const scenario::StreamRow& row : outcome.records().streams) reordered += row.reordered;
   EXPECT_EQ(packets_lost(outcome), 0);
-  known_bug("stall-reorders", [&] { EXPECT_EQ(reordered, 0); });
+  EXPECT_EQ(reordered, 0);
+}
+
+TEST_F(FastReroute, DeliversEachPacketOnceAndInOrderWhoeverStallsAndHoweverSlowTheBackup) {
+  map_.line({"a", "far", "z"}, "cost: 20, delay_ms: 20");
+  for (const std::string router : {"p", "q", "z"}) {
+    for (const double stall_s : {0.09, 0.12, 0.2}) {
+      sim::Simulation run(with(fmt::format("{{at_s: 6, pause: [{}], for_s: {}}}", router, stall_s)));
+      run.run_until(7s);
+      EXPECT_GT(run.router("a")->counters().reroutes(), 0) << router << stall_s;
+      const Outcome outcome(run.finish());
+      scenario::StreamRow all;
+      for (const scenario::StreamRow& row : outcome.records().streams) all += row;
+      EXPECT_EQ(all.reordered, 0) << router << stall_s;
+      EXPECT_EQ(packets_lost(outcome), 0) << router << stall_s;
+    }
+  }
 }
 
 TEST_F(FastReroute, IsNotSetOffByLossOrJitter) {

@@ -75,6 +75,7 @@ field("rank", "uint8", "Rank", base.DEC, nil, 0xf0)
 field("packet_tag", "bytes", "Packet's tag")
 field("payload", "bytes", "Encrypted packet")
 field("teller", "uint8", "Position of the router that tells")
+field("stranded", "uint32", "Time of the first stranded packet (ms)")
 field("silent", "uint8", "Its next link is silent")
 field("first", "uint32", "First sequence")
 field("count", "uint32", "Count")
@@ -226,6 +227,7 @@ end
 local function show_notice(frame, tree)
   local position = frame:show(tree, "teller", 1)
   local state = frame:show(tree, "silent", 1) == 1 and "is SILENT" or "answers again"
+  frame:show(tree, "stranded", 4)
   return string.format("notice that the link after position %d %s", position, state)
 end
 

@@ -5,14 +5,16 @@
 namespace tallymesh::forward {
 namespace {
 
-// A backup is not probed for room, and each move may reorder. So a route spends at most this share of its time on one,
-// beyond the few reroutes that it has in hand.
+// A backup is not probed for room, and each move costs repeats. So a route spends at most this share of its time on
+// one, beyond the few reroutes that it has in hand.
 constexpr double kReroutedShare = 0.01;
 constexpr int kReroutesInHand = 3;
 constexpr int kMostBackups = 6;  // in one reroute: if the egress is cut off, every way to it falls silent
 constexpr Duration kBackupCheckPeriod = 100ms;
 constexpr Duration kBackupRetry = 20ms;
-constexpr Duration kThinBackupWait = 250ms;                  // most stalls are over by then
+constexpr Duration kThinBackupWait = 250ms;  // most stalls are over by then
+constexpr Duration kReceiptedTail = 20ms;    // a turn: the silent router may not have sent on all that it receipted
+constexpr Duration kBackupTail = 100ms;      // by which a backup may be slower than its route
 constexpr routing::Penalty kSilent = routing::kShared / 16;  // more than any length, and less than any risk
 
 }  // namespace
@@ -32,12 +34,15 @@ void FastReroute::on_notice(const wire::Notice& notice) {
   auto own = std::ranges::find(all, route, &Reroute::route);
   if (!notice.is_silent) {
     silent_until_.erase(hop);
-    if (own != all.end() && own->hop == hop) own->until = std::min(own->until, now);
+    if (own != all.end() && own->hop == hop && now < own->until) end(*own);
     return;
   }
   if (own == all.end()) own = all.insert(own, {route, Budget(kReroutedShare / seconds(hold_), kReroutesInHand)});
   if (now < own->until || !own->ration.take(now)) return;
   begin(*own, hop);
+  const Duration waited = wire::between(notice.stranded, wire::stamp_time(clock_.mesh()));
+  own->stranded_since = now - std::max<Duration>(waited, 0s) - kReceiptedTail;
+  own->has_stranded = recent_.has_all_since(own->stranded_since);
   for (Reroute& other : all) {
     if (other.backup != route) continue;
     other.backup.clear();
@@ -45,6 +50,13 @@ void FastReroute::on_notice(const wire::Notice& notice) {
     other.backups_lost += is_egress_dead ? kMostBackups : 1;
     other.check_at = now;
   }
+  // The next packet may never come: TCP waits for those that are stranded.
+  if (recent_.has_any(route.back(), own->stranded_since)) check_backup(*own);
+}
+
+void FastReroute::end(Reroute& reroute) {
+  reroute.until = clock_.now();
+  if (routing::is_up(table_.topology(), reroute.route)) repeat_on(reroute.route, reroute, clock_.now() - kBackupTail);
 }
 
 void FastReroute::begin(Reroute& reroute, Hop hop) {
@@ -80,10 +92,26 @@ void FastReroute::check_backup(Reroute& reroute) {
   };
   if (!is_usable(reroute.backup)) {
     reroute.backup = reroute.backups_lost < kMostBackups ? find_backup(reroute) : Route();
-    is_usable(reroute.backup) ? void(++counters_.reroutes) : reroute.backup.clear();
+    if (!is_usable(reroute.backup)) reroute.backup.clear();
+    counters_.reroutes += !reroute.backup.empty();
+    if (!reroute.backup.empty()) repeat_on(reroute.backup, reroute, reroute.stranded_since);
   }
   reroute.revision = table_.revision();
   reroute.check_at = clock_.now() + (reroute.backup.empty() ? kBackupRetry : kBackupCheckPeriod);
+}
+
+// All that this reroute's flows have sent by other ways.
+void FastReroute::repeat_on(const Route& way, const Reroute& reroute, Instant since) {
+  if (!recent_.has_all_since(since)) return;
+  const auto own = filter_.hash_of(wire::RouteView(reroute.route));
+  const auto next = filter_.hash_of(wire::RouteView(way));
+  const auto is_wanted = [&](const RecentPackets::Sent& sent) {
+    return sent.route != next && (sent.route == own || reroute.buckets[sent.sender.bucket]);
+  };
+  for (auto& [payload, first] : recent_.repeat(way.back(), since, mtu_, is_wanted)) {
+    first.sender.ecn_capable = false;
+    send_(way, payload, first.sender);
+  }
 }
 
 // Empty if there is no other way, or no search to spare.
@@ -104,12 +132,14 @@ Route FastReroute::find_backup(const Reroute& reroute) {
 }
 
 // All that the silent link carried may come this way, and overflow other customers' packets. That is not worth a guess.
+// Nor is it to reorder flows, if the stranded packets are no longer here.
 bool FastReroute::must_wait(const Route& backup, const Reroute& reroute) const {
   const auto width = [&](RouterId a, RouterId b) { return routing::narrowest(table_.topology(), {a, b}); };
   const auto is_new_and_thinner = [&](RouterId a, RouterId b) {
     return width(a, b) < width(reroute.hop.first, reroute.hop.second) && !position_in(reroute.route, Route{a, b});
   };
-  return clock_.now() < reroute.until - hold_ + kThinBackupWait && any_hop(backup, is_new_and_thinner);
+  return clock_.now() < reroute.until - hold_ + kThinBackupWait &&
+         (!reroute.has_stranded || any_hop(backup, is_new_and_thinner));
 }
 
 bool FastReroute::is_as_safe(const Route& backup, const Route& route) {

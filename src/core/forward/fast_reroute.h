@@ -1,6 +1,6 @@
 // What an ingress does on a notice of silence: for a moment it sends that route's packets on a backup, round the router
 // that does not answer. By then the link is down, and steering has a new route; or it answers again. Steering is not
-// told, so a false notice leaves nothing behind.
+// told, so a false notice leaves nothing behind. Each change of way begins with repeats: see repeats.h.
 //
 // Any router on a route can make a notice up. So a notice moves only that route's packets, never to a riskier way, and
 // each route has a ration of them. It excuses no loss.
@@ -9,6 +9,8 @@
 #include <bitset>
 
 #include "base/pacing.h"
+#include "forward/repeats.h"
+#include "forward/route_filter.h"
 #include "routing/route_table.h"
 #include "steer/suspects.h"
 #include "tally/observer.h"
@@ -18,10 +20,19 @@ namespace tallymesh::forward {
 
 class FastReroute {
  public:
-  // A notice is heeded for `hold` at most.
-  FastReroute(const Clock& clock, Counters& counters, routing::RouteTable& table, const steer::Suspects& suspects,
-              Duration hold)
-      : clock_(clock), counters_(counters), table_(table), suspects_(suspects), hold_(hold) {}
+  using Send = std::function<void(const Route& route, Bytes payload, tally::Sender sender)>;
+
+  FastReroute(const tally::Context& context, routing::RouteTable& table, const steer::Suspects& suspects,
+              const RouteFilter& filter, const RecentPackets& recent, size_t mtu, Send send)
+      : clock_(context.clock),
+        counters_(context.counters),
+        table_(table),
+        suspects_(suspects),
+        filter_(filter),
+        recent_(recent),
+        mtu_(mtu),
+        send_(std::move(send)),
+        hold_(context.links.longest_dead_time()) {}
 
   // Its route is one that this ingress uses.
   void on_notice(const wire::Notice& notice);
@@ -38,6 +49,8 @@ class FastReroute {
     Budget ration;
     Hop hop{};
     Instant until{};
+    Instant stranded_since{};              // what was sent from then on may not have passed the silent router
+    bool has_stranded = false;             // all those were still kept when the notice came
     std::bitset<UINT8_MAX + 1> buckets{};  // that have taken the backup
     Route backup{};
     int backups_lost = 0;
@@ -48,9 +61,11 @@ class FastReroute {
   };
 
   void begin(Reroute& reroute, Hop hop);
+  void end(Reroute& reroute);
   void forget_old();
   const Route& look_up(const Route& chosen, tally::BucketId bucket);
   void check_backup(Reroute& reroute);
+  void repeat_on(const Route& way, const Reroute& reroute, Instant since);
   Route find_backup(const Reroute& reroute);
   bool must_wait(const Route& backup, const Reroute& reroute) const;
   bool is_as_safe(const Route& backup, const Route& route);
@@ -61,7 +76,11 @@ class FastReroute {
   Counters& counters_;
   routing::RouteTable& table_;
   const steer::Suspects& suspects_;
-  Duration hold_;
+  const RouteFilter& filter_;
+  const RecentPackets& recent_;
+  size_t mtu_;
+  Send send_;
+  Duration hold_;  // for which a notice is heeded at most
 
   std::map<RouterId, std::vector<Reroute>> by_egress_;  // until their rations are whole again
   Instant busy_until_{};

@@ -36,7 +36,7 @@ class Forwarder {
   };
 
   Forwarder(audit::Auditor& auditor, steer::Steering& steering, routing::RouteTable& table, Customers& customers,
-            Egresses egresses, size_t mtu, std::function<void(Bytes)> deliver);
+            Egresses egresses, size_t mtu, size_t reroute_buffer_bytes, std::function<void(Bytes)> deliver);
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
@@ -116,8 +116,8 @@ class Forwarder {
   Bytes keep_until_flush(Bytes packet);
   void on_oversize(Bytes packet, const wire::IpHeader& header);
   void refuse(CustomerId customer, Drop reason, pb::Loss::Cause cause);
-  void originate(const Route& chosen, Bytes payload, tally::Sender sender);
-  void send(const Route& route, Bytes payload, tally::Sender sender);
+  std::optional<RecentPackets::Sent> originate(const Route& chosen, Bytes payload, tally::Sender sender);
+  std::optional<RecentPackets::Sent> send(const Route& route, Bytes payload, tally::Sender sender);
   void launch(const wire::Packet& packet, const Place& place, const tally::PacketLog::Prints* prints);
   void add_to(Frames& frames, Bytes bytes, bool is_marked) const;
   void on_packet(RouterId from, const wire::Packet& packet, const Place& place);
@@ -126,6 +126,8 @@ class Forwarder {
   void pass_on(const wire::Packet& packet, const Place& place);
   void arrive(const wire::Packet& packet, Duration age, const Place& place);
   std::pair<wire::Sealed, Bytes> open(const wire::PairKey& key, const wire::Packet& packet, const Place& place);
+  void on_whole(const wire::Stamp& stamp, bool is_first_half, Bytes whole, bool is_marked);
+  void deliver(RouterId ingress, Bytes packet, bool is_marked);
   void deliver_marked(Bytes packet);
   void drop(const wire::Packet& packet, Drop reason, tally::PacketLog::Fate fate);
   void on_report(std::optional<RouterId> from, Bytes frame);
@@ -143,6 +145,8 @@ class Forwarder {
   Hooks hooks_;
   RouteFilter filter_{context_};
   Intake intake_;
+  RecentPackets recent_;
+  Repeated repeated_{context_, auditor_.egress};
   FastReroute reroute_;
   Notices notices_{context_, [this](const wire::Notice& notice) { on_notice(notice); }};
   OnwardLoads onward_loads_{context_.clock, context_.topology};

@@ -14,7 +14,7 @@ void Notices::on_stranded(Bytes frame) {
   const auto stamp = wire::Stamp::parse(frame);
   const auto position = stamp ? stamp->route.position_of(context_.self.id()) : std::nullopt;
   if (!stamp || !position || *position + 1 == stamp->route.size()) return;
-  wire::Notice notice{stamp->route.copy(), stamp->run, static_cast<uint8_t>(*position)};
+  wire::Notice notice{stamp->route.copy(), stamp->run, static_cast<uint8_t>(*position), true, stamp->time};
   auto& routes = told_[stamp->route[*position + 1]];
   const auto last = routes.find(notice.route);
   if (last != routes.end() && context_.clock.now() < last->second.when + kNoticeSpacing) return;
@@ -35,7 +35,7 @@ void Notices::on_frame(RouterId from, Bytes frame) {
 
 link::Link* Notices::pass_back(const wire::Notice& notice, size_t own_position) {
   if (own_position == 0) {
-    on_arrival_(notice);
+    arrived_.push_back(notice);
     return nullptr;
   }
   const Route& route = notice.route;
@@ -59,7 +59,18 @@ void Notices::take_back_ended() {
 }
 
 void Notices::poll() {
-  if (told_.empty()) return;
+  if (!told_.empty()) send_unsent();
+  if (!arrived_.empty()) heed_arrived();
+}
+
+void Notices::heed_arrived() {
+  for (const wire::Notice& notice : std::exchange(arrived_, {})) on_arrival_(notice);
+  for (const auto& link : context_.links.all()) {
+    if (link->session()) link->session()->flush();  // the repeats
+  }
+}
+
+void Notices::send_unsent() {
   take_back_ended();
   std::set<RouterId> neighbors;
   for (const wire::Notice& notice : std::exchange(unsent_, {})) {

@@ -31,6 +31,8 @@ class Notices {
   };
 
   void take_back_ended();
+  void send_unsent();
+  void heed_arrived();
   // Returns the link on which it now waits, if any.
   link::Link* pass_back(const wire::Notice& notice, size_t own_position);
 
@@ -38,6 +40,7 @@ class Notices {
   OnArrival on_arrival_;
   std::map<RouterId, HashMap<Route, Told>> told_;  // by the silent neighbour
   std::vector<wire::Notice> unsent_;
+  std::vector<wire::Notice> arrived_;  // until poll(), when no packet is still being sealed that a repeat could pass
   Ticker sweeps_{1s};
 };
 

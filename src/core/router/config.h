@@ -39,6 +39,8 @@ struct RouterConfig {
   size_t accept_datagram_bytes = 0;
   // How long the host gathers input before each poll, if it does. What gathers for a neighbour goes as one train.
   Duration batch{};
+  // The most that an ingress keeps of its latest packets. Fast reroute needs about 80 ms of them.
+  size_t reroute_buffer_bytes = 16 << 20;
   // Record verdicts and raise alerts, but move no traffic. It lets an operator see what the routers would do, at no
   // risk; that gain was not measured. Off, because it protects nobody, and even with no attacker more is lost (GEANT at
   // 300 packets/s: 2.3 to 2.4% against 1.7 to 1.9%). Turn it on for a first deployment, or as a baseline.

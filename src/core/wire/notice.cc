@@ -13,9 +13,10 @@ std::optional<Notice> Notice::parse(Bytes frame) {
   const auto run = reader.get<RunId>();
   const auto position = reader.get<uint8_t>();
   const auto state = reader.get<uint8_t>();
+  const auto stranded = reader.get<StampTime>();
   if (!is_one(frame) || !route || !reader.ok() || !reader.rest().empty()) return std::nullopt;
   if (position + 1U >= route->size() || state > 1) return std::nullopt;
-  return Notice{route->copy(), run, position, state == 1};
+  return Notice{route->copy(), run, position, state == 1, stranded};
 }
 
 Buffer Notice::write() const {
@@ -25,6 +26,7 @@ Buffer Notice::write() const {
   put(frame, run);
   frame.push_back(position);
   frame.push_back(is_silent);
+  put(frame, stranded);
   return frame;
 }
 

@@ -1,0 +1,104 @@
+// A router that seems dead may only have stalled, and then forwards its packets after later ones have arrived by a
+// backup. So an ingress keeps its latest packets, and sends those that may be stranded again, ahead of the new ones.
+// The egress delivers whichever comes first, a packet or its repeat. Flows stay in order, and lose nothing to a death.
+//
+// Repeats are the payload of ordinary packets, so the routers between audit them as any other:
+//
+//   2 (1) | the egress's boot (8) | the first packets' run (4) | for each: its sequence (4) | length (2) | IP packet
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "base/ring.h"
+#include "forward/cleared_routes.h"
+#include "tally/egress_tallies.h"
+#include "tally/ingress_tallies.h"
+
+namespace tallymesh::forward {
+
+// The ingress's half.
+class RecentPackets {
+ public:
+  // How a packet was first sent. One that was split has the number of its second half.
+  struct Sent {
+    ClearedRoutes::Hash route{};
+    BootId egress_boot{};
+    wire::RunId run{};
+    uint32_t sequence = 0;
+    tally::Sender sender;
+  };
+  struct Repeats {
+    Buffer payload;
+    Sent first;
+  };
+
+  RecentPackets(const Clock& clock, size_t most_bytes) : clock_(clock), most_bytes_(most_bytes) {}
+
+  void keep(RouterId egress, const Sent& sent, Bytes packet);
+  bool has_all_since(Instant since) const { return since > forgotten_; }
+  bool has_any(RouterId egress, Instant since) const { return is_kept(latest_for(egress), since); }
+  // In their order. A payload exceeds `mtu` only if it holds a single packet.
+  std::vector<Repeats> repeat(RouterId egress, Instant since, size_t mtu,
+                              const std::function<bool(const Sent&)>& is_wanted) const;
+
+ private:
+  struct Kept {
+    Sent sent;
+    Instant when;
+    Bytes packet;
+    uint64_t previous = 0;  // the number of the one before it for the same egress
+  };
+  struct Block {
+    Buffer bytes;
+    size_t packets = 0;
+    Instant latest{};
+  };
+
+  uint64_t latest_for(RouterId egress) const { return number(egress) < latest_.size() ? latest_[number(egress)] : 0; }
+  bool is_kept(uint64_t at, Instant since) const { return at >= first_ && kept_[at - first_].when >= since; }
+  void add_block();
+  Buffer forget_block();
+
+  const Clock& clock_;
+  size_t most_bytes_;
+  std::deque<Block> blocks_;
+  Ring<Kept> kept_;
+  uint64_t first_ = 1;            // the number of kept_[0]
+  std::vector<uint64_t> latest_;  // numbers, by egress
+  Instant forgotten_ = Instant::min();
+  Instant resting_until_{};
+};
+
+// The egress's half.
+class Repeated {
+ public:
+  explicit Repeated(const tally::Context& context, const tally::EgressTallies& tallies)
+      : context_(context), tallies_(tallies) {}
+
+  static bool holds_repeats(Bytes payload);
+  // The IP packets in it that are still to be delivered.
+  std::vector<Bytes> take(RouterId ingress, Bytes payload);
+  // Whether this packet's repeat has been delivered.
+  bool has(RouterId ingress, wire::RunId run, uint32_t sequence) const {
+    return !by_ingress_.empty() && look_up(ingress, run, sequence);
+  }
+  void poll();
+
+ private:
+  struct Run {
+    Ranges delivered;
+    Instant latest{};
+  };
+
+  bool look_up(RouterId ingress, wire::RunId run, uint32_t sequence) const;
+  bool add(RouterId ingress, wire::RunId run, uint32_t sequence);
+
+  const tally::Context& context_;
+  const tally::EgressTallies& tallies_;
+  std::map<RouterId, std::map<wire::RunId, Run>> by_ingress_;
+  Ticker sweeps_{limits::kLifetime};
+};
+
+}  // namespace tallymesh::forward
