@@ -16,6 +16,7 @@ import sys
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
+import parallel
 import programs
 import runs
 import tcp
@@ -48,6 +49,8 @@ ROWS = [
     Row("IMIX of 200 customers to 20 egresses, against the same", "IMIX transit", "bare transit", 0.35),
     Row("transit, three threads against one", "transit on 3 threads", "transit", 2.3),
     Row("idle round trip against the bare relay", "3 routers, idle ms", "3 bare, idle ms", 1.3, is_most=True),
+    Row("two circuits against one", "two circuits", "one circuit", 1.8),
+    Row("verdicts and link failures when one of them is cut", "harm by a cut", None, 0, is_most=True),
     Row("seconds to convict a full router that drops 0.1% of one customer's", "drop, s", None, 2, is_most=True),
     Row("the same if it alters them", "alter, s", None, 2, is_most=True),
     Row("verdicts on sound routers, floods of each size included", "wrong verdicts", None, 0, is_most=True),
@@ -117,8 +120,15 @@ def floods(options: argparse.Namespace) -> Iterator[Figures]:
             yield {"wrong verdicts": result["verdicts"], "link failures in floods": result["link_failures"]}
 
 
+def circuits(_: argparse.Namespace) -> Iterator[Figures]:
+    options = argparse.Namespace(mbps=1000, seconds=4)
+    yield {"one circuit": parallel.measure(options, 1)[0], "two circuits": parallel.measure(options, 2)[0]}
+    failures, verdicts = parallel.measure(options, 2, is_cut=True)[1:]
+    yield {"harm by a cut": failures + len(verdicts)}
+
+
 PARTS: dict[str, Callable[[argparse.Namespace], Iterator[Figures]]] = {
-    part.__name__: part for part in (flows, transit, attacks, floods)}
+    part.__name__: part for part in (flows, transit, circuits, attacks, floods)}
 
 
 def one_round(options: argparse.Namespace, parts: list[str]) -> Figures:

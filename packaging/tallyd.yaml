@@ -11,7 +11,7 @@ certificate: router.cert     # a mesh.roster beside it, if there is one, speeds 
 # The UDP socket for all links. "[::]:7475" takes both IPv4 and IPv6 on every address.
 listen: 192.0.2.1:7475       # restart, for another port
 
-# Where to send: one address for each link in the certificate.
+# Where to send: one address for each link in the certificate. Further parallel circuits are bergen/2, bergen/3, ...
 neighbors:
   bergen: 192.0.2.2:7475
   tromso: 192.0.2.3:7475

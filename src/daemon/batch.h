@@ -17,7 +17,7 @@ struct Batch {
     uint64_t read = 0;  // as Tun::reads
   };
   struct Outgoing {
-    Endpoint to;
+    Destination to;
     Bytes bytes;  // a datagram, or the train once it is sealed
     std::optional<link::UnsealedTrain> train{};
   };

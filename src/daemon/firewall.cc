@@ -103,6 +103,7 @@ table inet {table} {{
     type filter hook postrouting priority 1000
     oifname != "{tun}" accept
     udp sport {port} {from_listener} counter drop comment "a link's datagram that would enter the mesh"
+    {from_other_ports}
     ip dscp cs6 jump in_this_hosts_name
     ip6 dscp cs6 jump in_this_hosts_name
   }}
@@ -140,7 +141,14 @@ std::string firewall_rules(const std::string& table, const FirewallPolicy& polic
   for (const std::string& device : wires) onto_wires += fmt::format(kWireRules, table, device);
   std::string about_neighbors;
   for (const auto& [name, endpoint] : policy.neighbors) about_neighbors += rule_for_errors_about(endpoint.address);
-  return fmt::format(kRules, fmt::arg("clearing", clears_marks ? "ip dscp set cs0; ip6 dscp set cs0" : ""),
+  std::string from_other_ports;
+  for (const Endpoint& far_end : policy.bundles) {
+    from_other_ports += fmt::format("{} udp dport {} {} counter drop comment \"the same, of a bundle\"\n",
+                                    match_listener(far_end.address, "daddr"), far_end.port,
+                                    match_listener(policy.listen.address, "saddr"));
+  }
+  return fmt::format(kRules, fmt::arg("from_other_ports", from_other_ports),
+                     fmt::arg("clearing", clears_marks ? "ip dscp set cs0; ip6 dscp set cs0" : ""),
                      fmt::arg("table", table), fmt::arg("tun", policy.tun), fmt::arg("onto_wires", onto_wires),
                      fmt::arg("about_neighbors", about_neighbors), fmt::arg("noted", kNoted),
                      fmt::arg("port", policy.listen.port),

@@ -74,6 +74,7 @@ class Daemon::Loop final : private Host {
   void flush();
   void save_new_evidence();
   void save_pardons();
+  std::optional<Destination> destination_of(RouterId neighbor, wire::Lane lane) const;
 
   void size_crew();
   void work_shift();
@@ -88,7 +89,8 @@ class Daemon::Loop final : private Host {
   void send(const Batch& batch);
   void write(const Batch& batch);
 
-  void send(RouterId neighbor, Bytes datagram) override;
+  void send(RouterId neighbor, Bytes datagram) override { send_by(neighbor, {}, datagram); }
+  void send_by(RouterId neighbor, wire::Lane lane, Bytes datagram) override;
   bool seals_trains() const override { return true; }
   void send_unsealed(const link::UnsealedTrain& train) override;
   crypto::Secret fresh_seed() override { return fresh_secret(); }

@@ -100,7 +100,7 @@ size_t Daemon::Loop::sift(std::span<const UdpSocket::Datagram> received) {
   const auto neighbor = neighbors_.at(from);
   const Endpoint* link = !underlay_ ? nullptr
                          : neighbor ? &from
-                                    : neighbors_.find(sender_named_in(first));  // as behind NAT
+                                    : neighbors_.find(sender_named_in(first));  // as behind NAT, or over a bundle
   size_t count = 0;
   size_t bytes = 0;
   do {
@@ -177,15 +177,20 @@ void Daemon::Loop::flush() {
   if (underlay_) underlay_->on_departure(sample->to, sample->wait);
 }
 
-void Daemon::Loop::send(RouterId neighbor, Bytes datagram) {
-  const Endpoint* to = neighbors_.find(neighbor);
+std::optional<Destination> Daemon::Loop::destination_of(RouterId neighbor, wire::Lane lane) const {
+  const Endpoint* to = neighbors_.find(neighbor, lane.circuit);
+  return to ? std::optional(Destination(*to, lane.source_port)) : std::nullopt;
+}
+
+void Daemon::Loop::send_by(RouterId neighbor, wire::Lane lane, Bytes datagram) {
+  const auto to = destination_of(neighbor, lane);
   if (!to) return;
   if (underlay_) underlay_->on_send(*to, datagram.size());
   in_router_ ? in_router_->outgoing.push_back({*to, in_router_->pile.copy(datagram)}) : socket_.send(*to, datagram);
 }
 
 void Daemon::Loop::send_unsealed(const link::UnsealedTrain& train) {
-  const Endpoint* to = neighbors_.find(train.neighbor);
+  const auto to = destination_of(train.neighbor, train.lane);
   if (!to) return;
   if (underlay_) underlay_->on_send(*to, train.size(), train.train.pieces + 1);
   if (in_router_) {

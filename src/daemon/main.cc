@@ -15,7 +15,8 @@ void check(const std::string& file) {
   const DaemonConfig config = read_daemon_config(file);
   require_known_wires(file, config);
   require_startable(config);
-  fmt::print("{} is valid: {} neighbours, packets of up to {} bytes{}\n", file, config.neighbors.size(),
+  fmt::print("{} is valid: {} neighbours, packets of up to {} bytes{}\n", file,
+             wire::Certificate::read(config.router.certificate).value().links.size(),
              customer_mtu(config.router.datagram_bytes), config.router.observe_only ? ", observe only" : "");
   for (const std::string& warning : check_host(config)) fmt::print(stderr, "warning: {}\n", warning);
 }

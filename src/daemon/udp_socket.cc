@@ -25,6 +25,9 @@ constexpr size_t kQueuedBytes = kLargestPayload + (32 << 10);
 // For the ledger, the operator and the metrics.
 constexpr int kSpareDescriptors = 256;
 
+// A new descriptor is the lowest that was free.
+bool can_be_spared(const Descriptor& socket) { return socket.get() < ::sysconf(_SC_OPEN_MAX) - kSpareDescriptors; }
+
 bool set_option(const Descriptor& socket, int level, int option, int value) {
   return ::setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
 }
@@ -131,6 +134,8 @@ Descriptor UdpSocket::open_receiver(const Endpoint& listen, bool beside_own) con
 }
 
 int UdpSocket::sender_of(size_t message) const {
+  if (const size_t port = source_ports_[message]; port > 0 && port_senders_[port]->get() >= 0)
+    return port_senders_[port]->get();
   const auto own = senders_.empty() ? senders_.end() : senders_.find(endpoint_of(out_.addresses[message]));
   return own == senders_.end() || own->second.get() < 0 ? socket_.get() : own->second.get();
 }
@@ -142,9 +147,9 @@ bool UdpSocket::open_sender(const Endpoint& to) {
   if (!is_new) return false;
   Descriptor sender = open(listen_);
   const SocketAddress address = address_of(listen_, ipv4_);
-  set_option(sender, SOL_UDP, UDP_GRO, receives_trains_);            // the kernel asks any of the port's sockets
-  if (sender.get() < ::sysconf(_SC_OPEN_MAX) - kSpareDescriptors &&  // the lowest that was free
-      set_option(sender, SOL_SOCKET, SO_REUSEPORT, 1) && attach_zero(sender, SO_ATTACH_FILTER) &&
+  set_option(sender, SOL_UDP, UDP_GRO, receives_trains_);  // the kernel asks any of the port's sockets
+  if (can_be_spared(sender) && set_option(sender, SOL_SOCKET, SO_REUSEPORT, 1) &&
+      attach_zero(sender, SO_ATTACH_FILTER) &&
       ::bind(sender.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
       attach_zero(sender, SO_ATTACH_REUSEPORT_CBPF)) {
     entry->second = std::move(sender);
@@ -152,6 +157,17 @@ bool UdpSocket::open_sender(const Endpoint& to) {
     set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
   }
   return true;
+}
+
+// If there is none to be had, its datagrams leave from the port that the router listens on.
+void UdpSocket::open_port(uint8_t source_port) {
+  port_senders_.resize(std::max<size_t>(port_senders_.size(), source_port + 1));
+  if (port_senders_[source_port]) return;
+  Descriptor sender = open(listen_);
+  const SocketAddress address = address_of({listen_.address, 0}, ipv4_);
+  const bool is_open = can_be_spared(sender) && attach_zero(sender, SO_ATTACH_FILTER) &&
+                       ::bind(sender.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+  port_senders_[source_port] = is_open ? std::move(sender) : Descriptor();
 }
 
 void UdpSocket::set_source(const Endpoint& to, const std::optional<wire::Address>& source) {
@@ -173,6 +189,7 @@ void UdpSocket::name_source(msghdr& message, const Endpoint& to) const {
 void UdpSocket::close_senders() {
   flush();
   senders_.clear();
+  port_senders_.clear();
 }
 
 // What the old socket still holds is left to link repair.
@@ -220,7 +237,7 @@ std::span<const UdpSocket::Datagram> UdpSocket::receive(Arrivals& into) {
   return into.datagrams_;
 }
 
-void UdpSocket::send(const Endpoint& to, Bytes datagram) {
+void UdpSocket::send(const Destination& to, Bytes datagram) {
   if (datagram.size() > slot_bytes_) {
     ++send_errors_;
     return;
@@ -241,7 +258,7 @@ std::span<uint8_t> UdpSocket::room_for_train(size_t size) {
   return {&out_.memory[std::exchange(queued_bytes_, queued_bytes_ + size)], size};
 }
 
-void UdpSocket::send_train(const Endpoint& to, Bytes train, size_t step) {
+void UdpSocket::send_train(const Destination& to, Bytes train, size_t step) {
   const size_t kept_bytes = queued_bytes_;  // the train may lie there
   for (const size_t each = sends_trains_ ? train.size() : step; !train.empty();) {
     if (queued_ == kBatch) flush();
@@ -253,7 +270,9 @@ void UdpSocket::send_train(const Endpoint& to, Bytes train, size_t step) {
   if (sends_trains_) add_control(out_.headers[queued_ - 1].msg_hdr, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(step));
 }
 
-void UdpSocket::queue(const Endpoint& to, Bytes message) {
+void UdpSocket::queue(const Destination& to, Bytes message) {
+  if (to.source_port > 0) open_port(to.source_port);
+  source_ports_[queued_] = to.source_port;
   out_.vectors[queued_] = {const_cast<uint8_t*>(message.data()), message.size()};
   out_.addresses[queued_] = address_of(to, ipv4_);
   out_.headers[queued_++].msg_hdr.msg_controllen = 0;
@@ -261,7 +280,7 @@ void UdpSocket::queue(const Endpoint& to, Bytes message) {
   train_step_ = 0;
 }
 
-bool UdpSocket::join_train(const Endpoint& to, size_t size) {
+bool UdpSocket::join_train(const Destination& to, size_t size) {
   if (!sends_trains_ || queued_ == 0 || to != train_to_ || size == 0 || size > train_step_) return false;
   size_t& length = out_.vectors[queued_ - 1].iov_len;
   if (length % train_step_ != 0 || length + size > std::min(wire::kTrainBytes, wire::kTrainDatagrams * train_step_))

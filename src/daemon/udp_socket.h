@@ -24,6 +24,14 @@ using KernelDrops = std::map<std::string, uint64_t>;
 // Of the kernel's route to there, less whatever ICMP has taught it. Empty if it has none.
 std::optional<size_t> known_path_mtu(const Endpoint& to);
 
+// Any source port but 0 is a number for one that the kernel has picked, the same for all neighbours.
+struct Destination : Endpoint {
+  Destination(const Endpoint& to = {}, uint8_t from_port = 0) : Endpoint(to), source_port(from_port) {}
+  bool operator==(const Destination&) const = default;
+
+  uint8_t source_port;
+};
+
 class UdpSocket {
  public:
   static constexpr size_t kBatch = 32;
@@ -57,10 +65,10 @@ class UdpSocket {
   Duration last_wait(const Arrivals& arrivals);
 
   // Sends a copy, by the next flush at the latest. What the kernel refuses is counted, and left to link repair.
-  void send(const Endpoint& to, Bytes datagram);
+  void send(const Destination& to, Bytes datagram);
   // The same for datagrams end to end, of which all but the last have `step` bytes. They are not copied, and must stay
   // until the next flush.
-  void send_train(const Endpoint& to, Bytes train, size_t step);
+  void send_train(const Destination& to, Bytes train, size_t step);
   // Memory that does, for the train that is sent next.
   std::span<uint8_t> room_for_train(size_t size);
   void flush(Departures* departures = nullptr);
@@ -99,9 +107,10 @@ class UdpSocket {
   Descriptor open_receiver(const Endpoint& listen, bool beside_own) const;
   int sender_of(size_t message) const;
   bool open_sender(const Endpoint& to);
+  void open_port(uint8_t source_port);
   void name_source(msghdr& message, const Endpoint& to) const;
-  void queue(const Endpoint& to, Bytes message);
-  bool join_train(const Endpoint& to, size_t size);
+  void queue(const Destination& to, Bytes message);
+  bool join_train(const Destination& to, size_t size);
   void send_one_by_one(int sender, msghdr train);
   void count_refusal();
   static SocketAddress address_of(const Endpoint& endpoint, bool ipv4);
@@ -123,7 +132,9 @@ class UdpSocket {
   Batch out_;
   size_t queued_ = 0;
   size_t queued_bytes_ = 0;
-  Endpoint train_to_;  // these two are of the last message queued
+  std::array<uint8_t, kBatch> source_ports_{};           // of the messages
+  std::vector<std::optional<Descriptor>> port_senders_;  // by source port; empty until one is tried
+  Destination train_to_;                                 // these two are of the last message queued
   size_t train_step_ = 0;
   size_t samples_ = 0;
   uint64_t earlier_overflows_ = 0;  // of receiving, at other addresses

@@ -7,6 +7,8 @@
 #include <sstream>
 
 #include "daemon/netlink.h"
+#include "operator/circuits.h"
+#include "wire/signed.h"
 
 namespace tallymesh {
 namespace {
@@ -14,6 +16,18 @@ namespace {
 bool fits_a_rule(unsigned char c) { return std::isgraph(c) && c != '"' && c != '\\' && c != '*'; }
 
 }  // namespace
+
+std::vector<Endpoint> far_ends_of_bundles(const DaemonConfig& config) {
+  const auto certificate = wire::peek<pb::Certificate>(config.router.certificate).value_or(pb::Certificate());
+  std::vector<Endpoint> ends;
+  for (const auto& link : certificate.links()) {
+    for (int circuit = 0; circuit < link.circuits_size(); ++circuit) {
+      if (link.circuits(circuit).source_ports() > 1)
+        ends.push_back(config.neighbors.at(circuit_name(link.name(), circuit)));
+    }
+  }
+  return ends;
+}
 
 Wires::Way Wires::way_to(const wire::Address& neighbor, const Way& known, const std::vector<Interface>& interfaces,
                          const Resolutions& resolutions) {

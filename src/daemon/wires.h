@@ -12,6 +12,9 @@
 
 namespace tallymesh {
 
+// Of the circuits that have several source ports.
+std::vector<Endpoint> far_ends_of_bundles(const DaemonConfig& config);
+
 // The part of the configuration from which the wires and the firewall's rules follow.
 struct FirewallPolicy {
   explicit FirewallPolicy(const DaemonConfig& config)
@@ -19,6 +22,7 @@ struct FirewallPolicy {
         prefixes(certified_prefixes(config)),
         listen(config.listen),
         neighbors(config.neighbors),
+        bundles(far_ends_of_bundles(config)),
         underlay_devices(config.underlay_devices),
         ways_file(config.state_dir / "wires"),
         longest_silence(limits::kMostDeadTimes * std::max(config.router.dead_time, limits::kIdleDeadTime)) {}
@@ -27,6 +31,7 @@ struct FirewallPolicy {
   std::vector<wire::Prefix> prefixes;
   Endpoint listen;
   std::map<std::string, Endpoint> neighbors;
+  std::vector<Endpoint> bundles;
   std::optional<std::vector<std::string>> underlay_devices;
   std::filesystem::path ways_file;  // so that a restart while a wire is down does not forget it
   Duration longest_silence;         // that a session outlives

@@ -11,6 +11,11 @@ void add_link(pb::Certificate& certificate, const CertificateTerms::Link& terms)
   link.set_name(terms.name);
   link.set_cost(terms.cost);
   link.set_capacity_bps(terms.capacity_bps);
+  for (const wire::Circuit& one : terms.circuits) {
+    pb::Certificate::Circuit& circuit = *link.add_circuits();
+    circuit.set_capacity_bps(one.capacity_bps);
+    circuit.set_source_ports(one.source_ports);
+  }
 }
 
 void set_keys(pb::Certificate& certificate, const crypto::PublicKeys& keys) {

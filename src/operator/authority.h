@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "crypto/keys.h"
+#include "wire/circuit.h"
 #include "wire/messages.pb.h"
 
 namespace tallymesh {
@@ -18,6 +19,7 @@ struct CertificateTerms {
     std::string name;
     uint32_t cost = 1;
     uint64_t capacity_bps = 0;
+    std::vector<wire::Circuit> circuits{};
   };
   RouterId id{};
   std::string name;

@@ -16,8 +16,8 @@ inline constexpr uint16_t kDefaultPort = 7475;
 struct DaemonConfig {
   RouterConfig router;
   Endpoint listen;
-  std::map<std::string, Endpoint> neighbors;  // by name: one for each link of the certificate
-  // By neighbour: the address to send from while the host has it, if `listen` is every address.
+  std::map<std::string, Endpoint> neighbors;  // one for each circuit of the certificate, by circuit_name()
+  // By the same names: the address to send from while the host has it, if `listen` is every address.
   std::map<std::string, wire::Address> sources;
 
   std::string tun;                   // the device's name; empty for a router without customers of its own

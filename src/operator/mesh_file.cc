@@ -9,6 +9,8 @@
 #include "base/limits.h"
 #include "operator/mesh_routes.h"
 
+#include "operator/circuits.h"
+
 namespace tallymesh {
 namespace {
 
@@ -124,10 +126,24 @@ class MeshReader {
 
   // `delay_ms` is for rehearsals: a real link is measured.
   void add_link(const Yaml& entry) {
-    entry.allow_keys({"ends", "addresses", "cost", "capacity_mbps", "delay_ms"});
+    entry.allow_keys({"ends", "addresses", "cost", "capacity_mbps", "delay_ms", "circuits", "source_ports"});
     const auto ends = entry["ends"].items();
-    const auto addresses = entry["addresses"].items();
     if (ends.size() != 2 || ends[0].text() == ends[1].text()) entry["ends"].fail("'ends' must name two routers");
+    const std::vector<wire::Circuit> circuits = read_circuits(entry);
+    const auto plain_bps = static_cast<uint64_t>(std::llround(entry["capacity_mbps"].number_or(0, 0.01, 1e6) * 1e6));
+    for (const size_t far : {0, 1}) {
+      find(ends[1 - far])
+          .terms.links.push_back({.name = find(ends[far]).terms.name,
+                                  .cost = static_cast<uint32_t>(entry["cost"].integer_or(1, 1, UINT16_MAX)),
+                                  .capacity_bps = circuits.empty() ? plain_bps : wire::capacity_of(circuits),
+                                  .circuits = circuits});
+    }
+    if (!entry["circuits"]) add_circuit(ends, entry, 0);
+    for (size_t index = 0; const Yaml& circuit : entry["circuits"].items()) add_circuit(ends, circuit, index++);
+  }
+
+  void add_circuit(const std::vector<Yaml>& ends, const Yaml& entry, size_t index) {
+    const auto addresses = entry["addresses"].items();
     if (!addresses.empty() && addresses.size() != 2) entry["addresses"].fail("give one address for each end");
     for (const size_t far : {0, 1}) {
       MeshRouter& router = find(ends[1 - far]);
@@ -136,18 +152,16 @@ class MeshReader {
       if (!addresses.empty()) address.address = read_link_address(addresses[far]);
       require_reachable(address,
                         addresses.empty() || address.port == 0 ? addresses_.at(neighbor.terms.name) : addresses[far]);
-      if (!router.config.neighbors.emplace(neighbor.terms.name, address).second) {
-        entry.fail(
-            "these two routers already have a link; keep one entry, with the capacity of one circuit. A link is a "
-            "single UDP flow, so a bundle carries it on one member only");
+      for (size_t other = 0; other < index; ++other) {
+        if (router.config.neighbors.at(circuit_name(neighbor.terms.name, other)) == address)
+          entry.fail("an earlier circuit of this link ends at " + to_text(address.address) +
+                     " too; give each its own 'addresses'");
       }
-      router.terms.links.push_back(
-          {.name = neighbor.terms.name,
-           .cost = static_cast<uint32_t>(entry["cost"].integer_or(1, 1, UINT16_MAX)),
-           .capacity_bps = static_cast<uint64_t>(std::llround(entry["capacity_mbps"].number_or(0, 0.01, 1e6) * 1e6))});
+      const std::string name = circuit_name(neighbor.terms.name, index);
+      if (!router.config.neighbors.emplace(name, address).second)
+        entry.fail("these two routers already have a link; keep one entry, and list its parallel 'circuits' there");
       const wire::Address near = addresses.empty() ? own_address_of(router) : read_link_address(addresses[1 - far]);
-      if (is_unicast(near) && wire::is_ipv4(near) == wire::is_ipv4(address.address))
-        router.config.sources[neighbor.terms.name] = near;
+      if (is_unicast(near) && wire::is_ipv4(near) == wire::is_ipv4(address.address)) router.config.sources[name] = near;
       if (!addresses.empty()) multihomed_.insert(router.terms.name);
     }
   }

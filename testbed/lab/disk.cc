@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "operator/circuits.h"
 #include "operator/daemon_config.h"
 #include "operator/files.h"
 #include "operator/key_files.h"
@@ -56,7 +57,9 @@ void Disk::install(uint32_t generation, const Pace& pace) const {
   config.router = setup_.plan().config(router_, generation);
   config.listen = setup_.link_port(router_);
   for (const RouterId neighbor : setup_.topology().neighbors(router_)) {
-    config.neighbors[setup_.name_of(neighbor)] = setup_.link_port(neighbor);
+    const scenario::Link& link = setup_.topology().links()[setup_.topology().link_between(router_, neighbor).value()];
+    for (size_t circuit = 0; circuit < link.wires(); ++circuit)
+      config.neighbors[circuit_name(setup_.name_of(neighbor), circuit)] = setup_.link_port(neighbor);
   }
   config.state_dir = kState;
   config.mark = mark_;

@@ -18,6 +18,8 @@ Endpoint private_loopback() {
 }  // namespace
 
 Setup::Setup(scenario::Scenario scenario, const SetupOptions& options) : plan_(std::move(scenario)) {
+  if (std::ranges::any_of(plan_.scenario().events, [](const auto& event) { return event.circuit.has_value(); }))
+    throw BadInput("the lab has one wire for each link; play an event with 'circuit' in `tally sim`");
   saved_.set_secret(std::string(as_text(fresh_secret())));
   saved_.set_batch_ms(options.batch_ms.value_or(-1));
   saved_.set_threads(options.threads);

@@ -40,7 +40,10 @@ json pack(const Topology& topology) {
     packed["routers"].push_back({node.name, node.site, to_json(node.lat), to_json(node.lon), node.customers});
   }
   for (const Link& link : topology.links()) {
-    packed["links"].push_back({link.ends[0], link.ends[1], link.cost, link.delay.count(), link.capacity_bps});
+    packed["links"].push_back(
+        {link.ends[0], link.ends[1], link.cost, link.delay.count(), link.capacity_bps, json::array()});
+    for (const wire::Circuit& one : link.circuits)
+      packed["links"].back().back().push_back({one.capacity_bps, one.source_ports});
   }
   return packed;
 }
@@ -51,7 +54,10 @@ Topology unpack(const json& packed) {
     topology.add_router({node.at(0), node.at(1), optional_real(node.at(2)), optional_real(node.at(3)), node.at(4)});
   }
   for (const json& link : packed.at("links")) {
-    topology.add_link({{link.at(0), link.at(1)}, link.at(2), Duration(link.at(3).get<int64_t>()), link.at(4)});
+    std::vector<wire::Circuit> circuits;
+    for (const json& one : link.at(5)) circuits.push_back({one.at(0), one.at(1)});
+    topology.add_link(
+        {{link.at(0), link.at(1)}, link.at(2), Duration(link.at(3).get<int64_t>()), link.at(4), circuits});
   }
   return topology;
 }
@@ -118,7 +124,8 @@ pb::Signed Plan::certificate(RouterId router, uint32_t generation) const {
                          .mesh_size = static_cast<uint32_t>(topology().size())};
   for (const size_t link : topology().links_of(router)) {
     const RouterId neighbor = topology().links()[link].far_end(router);
-    terms.links.push_back({neighbor, topology()[neighbor].name, topology().links()[link].cost, capacity_bps(link)});
+    terms.links.push_back({neighbor, topology()[neighbor].name, topology().links()[link].cost, capacity_bps(link),
+                           topology().links()[link].circuits});
   }
   if (node.customers) terms.prefixes.push_back(prefix_of(router));
   return issue_certificate(terms, operator_key_);

@@ -19,6 +19,7 @@ class EventReader {
     read_time(yaml, needs_time);
     read_details(yaml[std::string(name_of(event_.kind))]);
     if (const auto value = yaml["one_way"]) event_.one_way = value.boolean();
+    if (const auto value = yaml["circuit"]) event_.circuit = value.integer(1, wire::kMostCircuits) - 1;
     if (const auto value = yaml["reboot"]) event_.reboot = value.boolean();
     if (const auto value = yaml["disk"]) event_.disk = read_choice<Disk>(value, kDiskNames);
     return event_;
@@ -26,7 +27,7 @@ class EventReader {
 
  private:
   static Kind read_kind(const Yaml& yaml) {
-    std::vector<std::string_view> keys{"at_s", "when", "for_s", "one_way", "disk", "reboot"};
+    std::vector<std::string_view> keys{"at_s", "when", "for_s", "one_way", "disk", "reboot", "circuit"};
     keys.insert(keys.end(), kEventNames.begin(), kEventNames.end());
     yaml.allow_keys(keys);
     const auto present = [&](std::string_view name) { return static_cast<bool>(yaml[std::string(name)]); };
@@ -40,6 +41,7 @@ class EventReader {
     if (kind != Kind::kCrash) forbid("disk");
     if (kind != Kind::kCrash) forbid("reboot");
     if (kind != Kind::kCut && kind != Kind::kPartition) forbid("one_way");
+    if (kind != Kind::kCut && kind != Kind::kImpair) forbid("circuit");
     if (kind == Kind::kPardon) forbid("for_s");
     return kind;
   }

@@ -100,14 +100,15 @@ struct Event {
   std::vector<Selector> routers;
   std::vector<std::array<Selector, 2>> links;  // cut, impair
 
-  bool one_way = false;     // cut, partition
-  Disk disk = Disk::kKept;  // crash
-  bool reboot = false;      // crash: of the whole host, and not only of the router's process
-  Impairment impairment;    // impair
-  Duration step{};          // clock_step
-  std::string customer;     // surge
-  double factor = 1;        // surge
-  attack::Attack attack;    // but for its victims, which are resolved when it begins
+  std::optional<size_t> circuit{};  // cut, impair: only this one of each link, from 0
+  bool one_way = false;             // cut, partition
+  Disk disk = Disk::kKept;          // crash
+  bool reboot = false;              // crash: of the whole host, and not only of the router's process
+  Impairment impairment;            // impair
+  Duration step{};                  // clock_step
+  std::string customer;             // surge
+  double factor = 1;                // surge
+  attack::Attack attack;            // but for its victims, which are resolved when it begins
   std::vector<Selector> victims;
 };
 

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "operator/circuits.h"
 #include "scenario/scenario.h"
 
 namespace tallymesh::scenario {
@@ -153,7 +154,8 @@ std::string topology_text(const Topology& topology) {
   for (const Link& link : topology.links()) {
     Fields fields;
     fields.raw("ends", list(topology.names(link.ends), quote)).real("cost", link.cost).ms("delay_ms", link.delay);
-    text += "    - " + fields.mbps(link.capacity_bps).text() + "\n";
+    link.circuits.empty() ? fields.mbps(link.capacity_bps) : fields.raw("circuits", circuits_text(link.circuits));
+    text += "    - " + fields.text() + "\n";
   }
   return text;
 }
@@ -165,6 +167,7 @@ std::string to_yaml(const Event& event, const Scenario& scenario) {
   if (!event.at) fields.raw("when", "first_verdict");
   fields.s("at_s", event.at).raw(name_of(event.kind), details_text(event, scenario)).s("for_s", event.lasts);
   if (event.disk != Disk::kKept) fields.raw("disk", kDiskNames[static_cast<size_t>(event.disk)]);
+  if (event.circuit) fields.real("circuit", *event.circuit + 1);
   return fields.flag("one_way", event.one_way).flag("reboot", event.reboot).text();
 }
 

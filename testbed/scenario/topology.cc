@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "operator/circuits.h"
 #include "scenario/reading.h"
 
 namespace tallymesh::scenario {
@@ -20,7 +21,7 @@ Node read_node(const Yaml& yaml) {
 }
 
 Link read_link(const Yaml& yaml, const Topology& topology) {
-  yaml.allow_keys({"ends", "cost", "delay_ms", "capacity_mbps"});
+  yaml.allow_keys({"ends", "cost", "delay_ms", "capacity_mbps", "circuits", "source_ports"});
   const auto ends = yaml["ends"].items();
   if (ends.size() != 2) yaml.fail("a link has two ends; write ends: [a, b]");
   Link link{.ends = {read_router(ends[0], topology), read_router(ends[1], topology)}};
@@ -29,6 +30,8 @@ Link read_link(const Yaml& yaml, const Topology& topology) {
   link.cost = yaml["cost"].integer(1, UINT16_MAX);
   link.delay = read_milliseconds(yaml["delay_ms"]);
   if (const auto capacity = yaml["capacity_mbps"]) link.capacity_bps = read_capacity(capacity);
+  link.circuits = read_circuits(yaml);
+  if (!link.circuits.empty()) link.capacity_bps = wire::capacity_of(link.circuits);
   return link;
 }
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "base/types.h"
+#include "wire/circuit.h"
 
 namespace tallymesh::scenario {
 
@@ -24,9 +24,11 @@ struct Link {
   std::array<RouterId, 2> ends{};
   uint32_t cost = 1;
   Duration delay{};
-  uint64_t capacity_bps = 0;  // 0 if it never congests
+  uint64_t capacity_bps = 0;              // 0 if it never congests
+  std::vector<wire::Circuit> circuits{};  // which add up to that; none for a plain link
 
   RouterId far_end(RouterId near) const { return ends[0] == near ? ends[1] : ends[0]; }
+  size_t wires() const { return std::max<size_t>(circuits.size(), 1); }  // each way
 };
 
 class Topology {

@@ -21,10 +21,10 @@ void Arrival::damage(std::span<uint8_t> datagram) const {
   if (flipped_bit) datagram[*flipped_bit / 8] ^= 1 << *flipped_bit % 8;
 }
 
-Wire::Wire(const Plan& plan, RouterId from, RouterId to)
+Wire::Wire(const Plan& plan, RouterId from, RouterId to, size_t circuit)
     : network_(plan.scenario().network),
       sound_delay_(delay_between(plan.topology(), from, to)),
-      dice_(plan.dice("wire", uint64_t{number(from)} << 16 | number(to))) {
+      dice_(plan.dice("wire", circuit << 32 | uint64_t{number(from)} << 16 | number(to))) {
   apply_faults();
 }
 

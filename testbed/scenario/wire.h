@@ -1,5 +1,5 @@
-// One direction of one link, as bad as the scenario makes it. It decides fates and holds no bytes, so the lab and
-// the simulator can each keep datagrams in their own way.
+// One direction of one link, or of one of its circuits, as bad as the scenario makes it. It decides fates and holds no
+// bytes, so the lab and the simulator can each keep datagrams in their own way.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -18,7 +18,7 @@ struct Arrival {
 
 class Wire {
  public:
-  Wire(const Plan& plan, RouterId from, RouterId to);
+  Wire(const Plan& plan, RouterId from, RouterId to, size_t circuit = 0);
 
   // No arrival if the datagram is lost, and two if it is duplicated. `now` is by any clock that never goes back.
   absl::InlinedVector<Arrival, 2> carry(Duration now, size_t bytes);

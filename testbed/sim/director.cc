@@ -33,7 +33,12 @@ void Director::begin(size_t index, Duration now) {
                      .kind = std::string(name_of(event.kind)),
                      .routers = scenario_.topology.names(targets.routers),
                      .event = index});
-  for (const auto [from, to] : targets.wires) world_.network.wire(from, to).begin(index, event);
+  for (const auto [from, to] : targets.wires) {
+    const std::span wires = world_.network.wires(from, to);
+    for (size_t circuit = 0; circuit < wires.size(); ++circuit) {
+      if (event.circuit.value_or(circuit) == circuit) wires[circuit].begin(index, event);
+    }
+  }
   for (const RouterId router : targets.routers) begin_at(router, event, now);
   if (event.kind == Kind::kSurge) surge(event, event.factor);
   if (event.kind == Kind::kAttack) begin_attack(index, now);
@@ -41,7 +46,9 @@ void Director::begin(size_t index, Duration now) {
 
 void Director::end(size_t index) {
   const Event& event = scenario_.events[index];
-  for (const auto [from, to] : targets_[index].wires) world_.network.wire(from, to).end(index);
+  for (const auto [from, to] : targets_[index].wires) {
+    for (scenario::Wire& wire : world_.network.wires(from, to)) wire.end(index);
+  }
   for (const RouterId router : targets_[index].routers) end_at(router, index);
   if (event.kind == Kind::kSurge) surge(event, 1 / event.factor);
 }

@@ -140,10 +140,10 @@ scenario::Totals Machine::totals() const {
   return totals;
 }
 
-void Machine::send(RouterId neighbor, Bytes datagram) {
+void Machine::send_by(RouterId neighbor, wire::Lane lane, Bytes datagram) {
   if (world_.options.on_datagram && !world_.options.on_datagram(id_, neighbor, datagram)) return;
   processor_.on_datagram();
-  world_.network.send(id_, neighbor, now_, time_in_tick(), datagram);
+  world_.network.send(id_, neighbor, now_, time_in_tick(), datagram, lane.circuit);
 }
 
 // The scenario's skew is what synchronisation leaves. A clock that has been stepped is not synchronised.

@@ -68,7 +68,8 @@ class Machine final : private Host {
     size_t bytes = 0;
   };
 
-  void send(RouterId neighbor, Bytes datagram) override;
+  void send(RouterId neighbor, Bytes datagram) override { send_by(neighbor, {}, datagram); }
+  void send_by(RouterId neighbor, wire::Lane lane, Bytes datagram) override;
   uint64_t socket_drops() const override { return world_.network.overflowed(id_); }
   std::optional<MeshTime> synchronised_time() const override;
   void deliver(Bytes packet) override;

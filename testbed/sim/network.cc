@@ -22,7 +22,12 @@ Network::Network(const scenario::Plan& plan, Duration tick)
     neighbors_.push_back(plan.topology().neighbors(from));
     std::ranges::sort(neighbors_.back());
     std::vector<Lane>& lanes = lanes_[number(from)];
-    for (const RouterId to : neighbors_.back()) lanes.push_back({to, scenario::Wire(plan, from, to)});
+    for (const RouterId to : neighbors_.back()) {
+      const scenario::Link& link = plan.topology().links()[plan.topology().link_between(from, to).value()];
+      lanes.push_back({to});
+      for (size_t circuit = 0; circuit < link.wires(); ++circuit)
+        lanes.back().wires.emplace_back(plan, from, to, circuit);
+    }
     for (Lane& lane : lanes) sockets_[number(lane.to)].incoming.push_back(&lane);
   }
 }
@@ -33,12 +38,12 @@ Network::Lane* Network::find(RouterId from, RouterId to) {
   return found != neighbors.end() && *found == to ? &lanes_[number(from)][found - neighbors.begin()] : nullptr;
 }
 
-void Network::send(RouterId from, RouterId to, Duration now, Duration leaves, Bytes datagram) {
+void Network::send(RouterId from, RouterId to, Duration now, Duration leaves, Bytes datagram, size_t circuit) {
   Lane* lane = find(from, to);
   if (!lane || datagram.empty()) return;
   Tray& tray = lane->trays[tick_of(now) % 2];
   tray.reserve(std::max(kKeptByLane, sizeof(Label) + datagram.size()));
-  for (const scenario::Arrival& arrival : lane->wire.carry(leaves, datagram.size())) {
+  for (const scenario::Arrival& arrival : lane->wires.at(circuit).carry(leaves, datagram.size())) {
     put(tray, Label{static_cast<uint32_t>(datagram.size()), tick_of(leaves + arrival.delay)});
     append(tray, datagram);
     arrival.damage(std::span(tray).last(datagram.size()));

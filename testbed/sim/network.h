@@ -22,7 +22,7 @@ class Network {
   // These four are for the one thread that runs that router in this tick.
 
   // `leaves` is `now`, or later if the router is busy.
-  void send(RouterId from, RouterId to, Duration now, Duration leaves, Bytes datagram);
+  void send(RouterId from, RouterId to, Duration now, Duration leaves, Bytes datagram, size_t circuit = 0);
   // Takes in what the neighbours sent in the last tick. Call it in every tick, even for a dead router.
   void collect(RouterId router, Duration now);
   // The oldest datagram that has arrived, valid until the next call. Empty if there is none.
@@ -33,7 +33,8 @@ class Network {
   // Bytes that its socket had no room for.
   uint64_t overflowed(RouterId router) const { return sockets_[number(router)].overflowed; }
 
-  scenario::Wire& wire(RouterId from, RouterId to) { return find(from, to)->wire; }
+  // One for each circuit.
+  std::span<scenario::Wire> wires(RouterId from, RouterId to) { return find(from, to)->wires; }
 
  private:
   // Datagrams end to end, each after a Label.
@@ -45,7 +46,7 @@ class Network {
 
   struct alignas(64) Lane {
     RouterId to{};
-    scenario::Wire wire;
+    absl::InlinedVector<scenario::Wire, 1> wires;
     std::array<Tray, 2> trays;
   };
 

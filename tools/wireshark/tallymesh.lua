@@ -442,6 +442,10 @@ local function show_sealed(datagram, tree, pinfo)
   local kind = show_footer(datagram:part(size), tree, train)
   datagram:take(2)
   datagram:show(tree, "tag", TAG_SIZE)
+  if kind == NOTHING and content:left() >= 12 and content.tvb(content.at, 1):uint() == 1 then
+    return string.format("check of circuit %d, heard 0x%x", content.tvb(content.at + 1, 1):uint() + 1,
+                         content.tvb(content.at + 7, 2):le_uint())
+  end
   if kind == NOTHING then return "receipt" end
   if kind == FRAMES then return show_frames(content, tree) end
   if kind == TAIL then return show_tail(content, tree, pinfo, train) end

@@ -61,10 +61,14 @@ void merge_parallel_links(Draft& draft) {
   size_t parallel = 0;
   for (Link link : draft.links) {
     if (!draft.directed && link.from > link.to) std::swap(link.from, link.to);
+    link.circuits = {{static_cast<uint64_t>(std::min(link.capacity_bps, kHighestCapacityBps))}};
     auto [kept, is_first] = merged.try_emplace({link.from, link.to}, link);
     if (is_first) continue;
     parallel += link.from < link.to;
-    if (link.cost == kept->second.cost) kept->second.capacity_bps += link.capacity_bps;
+    if (link.cost == kept->second.cost) {
+      kept->second.capacity_bps += link.capacity_bps;
+      kept->second.circuits.push_back(link.circuits[0]);
+    }
     if (link.cost < kept->second.cost) kept->second = link;
   }
   draft.note(parallel, "parallel link", "merged into the cheapest");
@@ -148,6 +152,14 @@ void note_left_out(Draft& draft, const std::vector<bool>& kept) {
              fmt::format("left out, not being joined to the largest part: {}", fmt::join(names, ", ")));
 }
 
+// Otherwise they stay one link, with the sum of what is known.
+bool can_be_circuits(std::span<const wire::Circuit> circuits) {
+  const auto fits = [](const wire::Circuit& one) {
+    return one.capacity_bps >= wire::kThinnestCircuitBps && one.capacity_bps <= wire::kWidestCircuitBps;
+  };
+  return circuits.size() > 1 && circuits.size() <= wire::kMostCircuits && std::ranges::all_of(circuits, fits);
+}
+
 scenario::Topology build(const Draft& draft, const std::vector<bool>& kept, double scale) {
   scenario::Topology topology;
   std::vector<RouterId> ids(kept.size());
@@ -159,7 +171,8 @@ scenario::Topology build(const Draft& draft, const std::vector<bool>& kept, doub
     topology.add_link({.ends = {ids[link.from], ids[link.to]},
                        .cost = static_cast<uint32_t>(std::max(1L, std::lround(*link.cost * scale))),
                        .delay = Duration(std::lround(*link.delay_ms * 1000)),
-                       .capacity_bps = static_cast<uint64_t>(std::min(link.capacity_bps, kHighestCapacityBps))});
+                       .capacity_bps = static_cast<uint64_t>(std::min(link.capacity_bps, kHighestCapacityBps)),
+                       .circuits = can_be_circuits(link.circuits) ? link.circuits : std::vector<wire::Circuit>()});
   }
   return topology;
 }

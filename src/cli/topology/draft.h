@@ -15,6 +15,7 @@ struct Draft {
     std::optional<double> cost;
     std::optional<double> delay_ms;
     double capacity_bps = 0;
+    std::vector<wire::Circuit> circuits{};  // of the parallel links that it stands for
   };
 
   // The position of the router that the source calls `key`, which is added if it is new.

@@ -5,6 +5,8 @@
 
 #include <map>
 
+#include "operator/circuits.h"
+
 namespace tallymesh::topology {
 namespace {
 
@@ -29,6 +31,7 @@ std::string yaml_line(const Node& router) {
 std::string yaml_line(const scenario::Link& link, const Topology& topology) {
   std::string fields = fmt::format("ends: [{}, {}], cost: {}, delay_ms: {}", in_quotes(topology[link.ends[0]].name),
                                    in_quotes(topology[link.ends[1]].name), link.cost, delay_ms(link));
+  if (!link.circuits.empty()) return fmt::format("  - {{{}, circuits: {}}}\n", fields, circuits_text(link.circuits));
   if (link.capacity_bps > 0) fields += fmt::format(", capacity_mbps: {}", static_cast<double>(link.capacity_bps) / 1e6);
   return fmt::format("  - {{{}}}\n", fields);
 }

@@ -28,6 +28,7 @@ struct UnsealedTrain;
 class Listener {
  public:
   virtual void transmit(RouterId to, Bytes datagram) = 0;
+  virtual void transmit_by(RouterId to, wire::Lane /*lane*/, Bytes datagram) { transmit(to, datagram); }
   // Only with Context::host_seals_trains.
   virtual void transmit_unsealed(const UnsealedTrain& /*train*/) {}
   // The frame's receipt will leave after this returns.
@@ -48,8 +49,10 @@ class Listener {
   virtual void on_link_down(RouterId neighbor, std::string_view why) = 0;
   // The session with that boot of the neighbour is about to end, as one end has forgotten part of it.
   virtual void on_rollback(RouterId /*neighbor*/, BootId /*its_boot*/) {}
-  // The figure of a link's Pace has changed.
+  // The figure of a link's Pace has changed, or the capacity of its circuits that are up.
   virtual void on_measured() {}
+  // `why` is empty if the circuit has come up.
+  virtual void on_circuit(RouterId /*neighbor*/, size_t /*circuit*/, std::string_view /*why*/) {}
   virtual void on_link_blocked(RouterId /*neighbor*/, std::string_view /*why*/) {}
   virtual bool is_dead_key(RouterId router, uint32_t generation) const = 0;
 

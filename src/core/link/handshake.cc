@@ -183,9 +183,12 @@ void Handshake::greet(Cookies cookies, Bytes noise) {
   put(datagram, context_.self.id());
   append(datagram, as_bytes(greeting.SerializeAsString()));
   append(datagram, peer_ ? greeting_tag(peer_->shared, datagram) : Buffer(wire::kGreetingTagSize));
-  context_.counters.bytes.control += datagram.size();
-  context_.counters.control.greetings.add(datagram.size());
-  context_.listener.transmit(neighbor_, datagram);
+  const size_t circuits = context_.self.certificate.circuits_to(neighbor_).size();
+  for (wire::Lane lane; lane.circuit < std::max<size_t>(circuits, 1); ++lane.circuit) {
+    context_.counters.bytes.control += datagram.size();
+    context_.counters.control.greetings.add(datagram.size());
+    context_.listener.transmit_by(neighbor_, lane, datagram);
+  }
 }
 
 }  // namespace tallymesh::link

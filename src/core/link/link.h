@@ -54,8 +54,9 @@ class Link {
 
   RouterId neighbor() const { return terms_.neighbor; }
   const wire::Certificate::Link& terms() const { return terms_; }
-  // The lower of the two certificates'. Both ends shape to it and vouch by it.
-  uint64_t capacity_bps() const { return wire::lower_capacity(terms_.capacity_bps, peers_capacity_bps_); }
+  // The lower of the two certificates', or that of the circuits that are up. Both ends shape to it and vouch by it.
+  uint64_t capacity_bps() const { return wire::lower_capacity(working_bps_, peers_capacity_bps_); }
+  bool has_circuit_down() const { return working_bps_ < terms_.capacity_bps; }
   State state() const { return state_; }
   // In words for the operator. Empty if it is up.
   std::string_view why_not_up() const;
@@ -102,6 +103,8 @@ class Link {
   void notice_rollback();
   void complain();
   void follow_capacity(uint64_t before_bps);
+  uint64_t find_working_bps() const;
+  void follow_circuits();
   void end_session(std::string_view why);
 
   Context& context_;
@@ -109,6 +112,7 @@ class Link {
   std::unique_ptr<Session> session_;
   wire::Certificate::Link terms_;
   uint64_t peers_capacity_bps_ = 0;
+  uint64_t working_bps_;
   Health health_;
   Budget work_{limits::kPublicKeyWorkPerLink, 8 * limits::kPublicKeyWorkPerLink};
   Budget waste_{limits::kWastePerSecond, 10 * limits::kWastePerSecond};
@@ -126,6 +130,9 @@ class Link {
   MeshTime came_up_{};
   Instant next_complaint_;
   std::optional<Obstacle> complained_of_;
+  wire::CircuitSet told_down_ = 0;
+  Buffer last_greeting_;  // only over several circuits, each of which brings a copy
+  Instant last_greeted_{};
 };
 
 }  // namespace tallymesh::link

@@ -38,7 +38,7 @@ Instant Outbox::receipt_due(uint64_t below) const {
     return number < below ? flights_[number - floor_].first_sent : Instant::max();
   };
   const Instant first = sent(receipted_);
-  return round_trip_ +
+  return round_trip_ + spread_ +
          std::clamp(sent(receipted_ + kBusyDatagrams - 1), first + kBusyReceiptDelay, first + limits::kReceiptDelay);
 }
 
@@ -112,7 +112,7 @@ void Outbox::repair(Instant now, const Transmit& transmit, int most) {
 // while the last try may still wait in a queue on the way: that queue's overflow may be the loss.
 Duration Outbox::patience(const Flight& flight, bool reported_missing) const {
   if (flight.tries > 2) return std::max<Duration>({round_trip_ / 8, 5ms, round_trip_ - least_round_trip_});
-  const Duration usual = round_trip_ + 3 * variation_ + 5ms;
+  const Duration usual = round_trip_ + 3 * variation_ + spread_ + 5ms;
   return flight.tries == 1 && !reported_missing ? usual + limits::kReceiptDelay + 20ms : usual;
 }
 

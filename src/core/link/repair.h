@@ -52,6 +52,8 @@ class Outbox {
   uint64_t next() const { return floor_ + flights_.size(); }
   size_t bytes() const { return bytes_; }
   size_t parcels() const { return flights_.size(); }
+  // As Circuits::spread().
+  void set_spread(Duration spread) { spread_ = spread; }
   Duration round_trip() const { return round_trip_; }
   // Receipts have spoken of every number below.
   uint64_t receipted() const { return receipted_; }
@@ -96,6 +98,7 @@ class Outbox {
   Duration round_trip_ = 100ms;
   Duration least_round_trip_ = limits::kLate;
   Duration variation_ = 25ms;
+  Duration spread_{};
 };
 
 class Inbox {

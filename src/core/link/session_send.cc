@@ -48,8 +48,9 @@ void Session::repair() {
         largest_given_up_ = std::max(largest_given_up_, parcel.widest_content());
         give_up(parcel);
       });
-  // A measured wire has shown that it is full, so there repairs would feed the loss that they mend.
-  const double spare = health_.pace.figure_bps() > 0
+  // A measured wire has shown that it is full, so there repairs would feed the loss that they mend. So would
+  // those of all that a failed circuit has lost.
+  const double spare = health_.pace.figure_bps() > 0 || !health_.circuits.terms().empty()
                            ? std::ceil(queue_.spare_bytes(now) / static_cast<double>(context_.datagram_bytes))
                            : INFINITY;
   const auto send_again = [&](uint64_t number, Parcel& parcel) {
@@ -115,8 +116,26 @@ void Session::send_new(Parcel parcel) {
 void Session::send_empty(bool probe, size_t padding) {
   Parcel parcel{context_.pool.take(padding), wire::Content::kNothing};
   parcel.bytes.resize(wire::kHeaderSize + padding);
+  send_unnumbered(std::move(parcel), probe, health_.circuits.next_in_turn());
+}
+
+// A check stands for no hello, and nothing but its receipt is heeded of its footer.
+void Session::tend_circuits() {
+  const Instant now = context_.clock.now();
+  if (counter_ticks_.due(now)) earlier_counters_ = {earlier_counters_[1], peer_counters_.highest()};
+  const auto before = std::tuple(last_sent_, told_time_, has_told_caught_up_);
+  for (const wire::CircuitCheck& check : health_.circuits.poll(now)) {
+    Parcel parcel{context_.pool.take(), wire::Content::kNothing};
+    check.put(parcel.bytes);
+    send_unnumbered(std::move(parcel), /*probe=*/false, {check.circuit});
+  }
+  std::tie(last_sent_, told_time_, has_told_caught_up_) = before;
+  outbox_.set_spread(health_.circuits.spread());
+}
+
+void Session::send_unnumbered(Parcel parcel, bool probe, wire::Lane lane) {
   tags_.seal(parcel);
-  const size_t size = transmit(parcel, {.probe = probe});
+  const size_t size = transmit(parcel, {.probe = probe}, lane);
   queue_.charge(size + wire::kUnderlayOverhead);
   context_.counters.bytes.control += size;
   (probe ? context_.counters.control.link_probes : context_.counters.control.hellos).add(size);
@@ -134,13 +153,14 @@ size_t Session::transmit(uint64_t number, Parcel& parcel, bool with_pieces, size
     footer.floor = number - std::min(number - outbox_.covered(), 2 * limits::kWindowDatagrams - 1);
   }
   const bool is_unsealed = is_left_to_host(parcel) && outbox_.attempts(number) == 1;
-  size_t size = with_pieces && !is_unsealed ? send_pieces(number, parcel) : 0;
-  size += is_unsealed ? hand_over(parcel, std::move(footer)) : transmit(parcel, std::move(footer));
+  const wire::Lane lane = health_.circuits.lane_for(with_pieces ? parcel.wire_bytes() : parcel.tail.bytes);
+  size_t size = with_pieces && !is_unsealed ? send_pieces(number, parcel, lane) : 0;
+  size += is_unsealed ? hand_over(parcel, std::move(footer), lane) : transmit(parcel, std::move(footer), lane);
   queue_.charge(size + (with_pieces ? parcel.train.pieces + 1 : 1) * wire::kUnderlayOverhead - charged);
   return size;
 }
 
-size_t Session::send_pieces(uint64_t number, Parcel& parcel) {
+size_t Session::send_pieces(uint64_t number, Parcel& parcel, wire::Lane lane) {
   const size_t step = parcel.train.piece_bytes;
   for (uint8_t index = 0; index < parcel.train.pieces; ++index) {
     wire::Piece piece{number, parcel.train.pieces, index, outbox_.attempts(number),
@@ -150,17 +170,17 @@ size_t Session::send_pieces(uint64_t number, Parcel& parcel) {
     const Borrowed<wire::kPieceTrailerSize> trailer(parcel.bytes, wire::kHeaderSize + index * step + step);
     const auto datagram = std::span(parcel.bytes).subspan(index * step, step + wire::kPieceOverhead);
     wire::finish_piece(datagram, context_.self.id(), piece);
-    context_.listener.transmit(neighbor_, datagram);
+    context_.listener.transmit_by(neighbor_, lane, datagram);
   }
   return parcel.train.pieces * (step + wire::kPieceOverhead);
 }
 
 // Returns the size of the train's datagrams.
-size_t Session::hand_over(const Parcel& parcel, wire::Footer footer) {
+size_t Session::hand_over(const Parcel& parcel, wire::Footer footer, wire::Lane lane) {
   complete(footer, parcel);
   Buffer ends = context_.joiners_pool.take();
   wire::finish_datagram(ends, context_.self.id(), ++counter_, footer);
-  const UnsealedTrain train{neighbor_, footer.number, tags_.sending_keys(), parcel.train, parcel.body(), ends};
+  const UnsealedTrain train{neighbor_, footer.number, tags_.sending_keys(), parcel.train, parcel.body(), ends, lane};
   context_.listener.transmit_unsealed(train);
   context_.joiners_pool.give(std::move(ends));
   return train.size();
@@ -185,14 +205,14 @@ void Session::complete(wire::Footer& footer, const Parcel& parcel) {
 }
 
 // Sends what no piece holds, and returns the size of that datagram.
-size_t Session::transmit(Parcel& parcel, wire::Footer footer) {
+size_t Session::transmit(Parcel& parcel, wire::Footer footer, wire::Lane lane) {
   complete(footer, parcel);
   const size_t before = parcel.bytes.size();
   const size_t start = parcel.train.bytes();
   const Borrowed<wire::kHeaderSize> header(parcel.bytes, start);
   wire::finish_datagram(parcel.bytes, context_.self.id(), ++counter_, footer, start);
   append(parcel.bytes, tags_.tag(Bytes(parcel.bytes).subspan(start), parcel));
-  context_.listener.transmit(neighbor_, Bytes(parcel.bytes).subspan(start));
+  context_.listener.transmit_by(neighbor_, lane, Bytes(parcel.bytes).subspan(start));
   const size_t size = parcel.bytes.size() - start;
   parcel.bytes.resize(before);
   return size;

@@ -5,6 +5,7 @@
 #include "base/hash_map.h"
 #include "link/parcel.h"
 #include "link/tags.h"
+#include "wire/circuit.h"
 
 namespace tallymesh::link {
 
@@ -55,6 +56,7 @@ struct UnsealedTrain {
   wire::Train train;
   Bytes content;
   Bytes ends;  // of the tail: its header and footer, with no digest yet
+  wire::Lane lane{};
 };
 
 }  // namespace tallymesh::link

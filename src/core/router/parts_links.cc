@@ -68,6 +68,12 @@ void Router::Parts::on_link_down(RouterId neighbor, std::string_view why) {
     auditor.link_watch.on_link_down(neighbor);
 }
 
+void Router::Parts::on_circuit(RouterId neighbor, size_t circuit, std::string_view why) {
+  const std::string which = "circuit " + std::to_string(circuit + 1);
+  journal.link(why.empty() ? "circuit_up" : "circuit_down", neighbor,
+               why.empty() ? which : which + ": " + std::string(why));
+}
+
 bool Router::Parts::is_dead_key(RouterId router, uint32_t generation) const {
   return ledger.excluded().is_dead_key(router, generation);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "wire/abridged.h"
 
@@ -45,6 +46,12 @@ std::optional<Certificate> Certificate::read(const pb::Signed& envelope) {
     if (!is_router_id(link.neighbor()) || !seen.insert(link.neighbor()).second) return std::nullopt;
     if (link.cost() < 1 || link.cost() > UINT16_MAX) return std::nullopt;
     certificate.links.push_back({router_id(link.neighbor()), link.cost(), link.capacity_bps()});
+    if (std::cmp_greater(link.circuits_size(), kMostCircuits)) return std::nullopt;
+    for (const auto& one : link.circuits()) {
+      if (one.capacity_bps() == 0 || one.source_ports() == 0 || one.source_ports() > kMostSourcePorts)
+        return std::nullopt;
+      certificate.circuits.push_back({router_id(link.neighbor()), {one.capacity_bps(), one.source_ports()}});
+    }
     certificate.name_prints.push_back(print_of_name(link.name()));
   }
   certificate.envelope.set_body(envelope.body());
@@ -61,6 +68,14 @@ pb::Certificate Certificate::message() const { return peek<pb::Certificate>(enve
 uint64_t Certificate::capacity_to(RouterId neighbor) const {
   const auto link = std::ranges::find(links, neighbor, &Link::neighbor);
   return link == links.end() ? 0 : link->capacity_bps;
+}
+
+std::vector<Circuit> Certificate::circuits_to(RouterId neighbor) const {
+  std::vector<Circuit> found;
+  for (const auto& [to, circuit] : circuits) {
+    if (to == neighbor) found.push_back(circuit);
+  }
+  return found;
 }
 
 std::string Certificate::name_of(RouterId neighbor) const {

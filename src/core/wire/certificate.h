@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "wire/circuit.h"
 #include "wire/operator_key.h"
 
 namespace tallymesh::wire {
@@ -48,7 +49,8 @@ struct Certificate {
   Epoch founded = 0;
   uint32_t next_id = 0;
   pb::Signed envelope;
-  std::vector<uint16_t> name_prints;  // of the neighbours, in the order of `links`
+  std::vector<std::pair<RouterId, Circuit>> circuits;  // apart from the links, of which few have any
+  std::vector<uint16_t> name_prints;                   // of the neighbours, in the order of `links`
 
   // Does not check the signature. Empty if a field is out of range.
   static std::optional<Certificate> read(const pb::Signed& envelope);
@@ -58,6 +60,8 @@ struct Certificate {
   pb::Certificate message() const;
   // Empty unless it is a certified neighbour.
   std::string name_of(RouterId neighbor) const;
+  // Empty for a plain link.
+  std::vector<Circuit> circuits_to(RouterId neighbor) const;
 };
 
 // Fills in the identity, and signs both.
