@@ -59,6 +59,10 @@ tallymesh_library(testbed/lab/node tallymesh_lab)
 add_executable(tallyd-lab testbed/lab/node/main.cc)
 target_link_libraries(tallyd-lab PRIVATE $<TARGET_NAME_IF_EXISTS:tallymesh_allocator> tallymesh_node)
 
+# A stand-in for a later release.
+add_executable(tallyd-next testbed/next/main.cc)
+target_link_libraries(tallyd-next PRIVATE $<TARGET_NAME_IF_EXISTS:tallymesh_allocator> tallymesh_daemon)
+
 # `tally lab` and `tally sim`, which `tally` hands over.
 tallymesh_library(testbed/commands tallymesh_cli tallymesh_lab tallymesh_sim)
 add_executable(tally-lab testbed/commands/main.cc)

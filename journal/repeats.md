@@ -36,6 +36,15 @@ The backup was checked every 100 ms for whether the stranded packets were still 
 `AnEgressThatRestarts` then counted 51 refusals in two cases, where it allows 50 and had 7. The 7 were luck: a marker happened to fetch the new boot just before the traffic returned. Without that a round trip of 50 packets is refused, as in its other two cases,
 and the 51st was a probe of steering's. An empty packet is no loss, so it no longer counts as `maybe_replayed`.
 
+## `honest-storm`
+
+Every simulation with a fault is redrawn. This scenario's limit on the outage was marginal before, as the stream's ways are full while `de` is down. Its first 44 s, `outage_s` against a limit of 2:
+
+| seed | 5 | 101 | 102 | 103 | 104 | 105 | 106 | 107 |
+|---|---|---|---|---|---|---|---|---|
+| bf9ca69b | 2 | 0 | 0 | 1 | 1 | **3** | **8** | 1 |
+| with repeats | **8** | 1 | 0 | 1 | 1 | 2 | **4** | 1 |
+
 ## Edited tests
 
 | test | before | now | why it is as strict |

@@ -25,7 +25,7 @@ int run(int argc, char** argv) {
   std::string file = "/etc/tallymesh/tallyd.yaml";
   bool only_check = false;
   CLI::App app("One router of a Tallymesh network. SIGHUP reloads its configuration.", "tallyd");
-  app.set_version_flag("--version", "tallyd " TALLYMESH_VERSION);
+  app.set_version_flag("--version", "tallyd " TALLYMESH_VERSION "\n" + wire::protocol_text(wire::kFeatures));
   app.add_option("-c,--config", file, "The configuration file")->capture_default_str();
   app.add_flag("--check", only_check, "Check the configuration, keys, certificate and this host, and exit");
   app.footer("Example:\n  tallyd --check --config mesh/routers/oslo/tallyd.yaml");

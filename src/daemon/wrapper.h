@@ -5,6 +5,7 @@
 
 #include "operator/json.h"
 #include "router/stage.h"
+#include "wire/features.h"
 
 namespace tallymesh {
 
@@ -20,6 +21,8 @@ class Wrapper {
   virtual Stage* stage() { return nullptr; }
   // Else the daemon does not probe them, nor answer its neighbours' probes.
   virtual bool uses_the_kernels_wires() const { return false; }
+  // Those of the release, and any that the stage adds.
+  virtual std::span<const wire::Feature> features() const { return wire::kFeatures; }
   // Event times stay true whatever the offset.
   virtual Duration wall_clock_offset() const { return {}; }
   virtual bool is_wall_clock_synchronised(bool by_the_kernels_word) const { return by_the_kernels_word; }

@@ -151,7 +151,8 @@ std::optional<SessionKeys> Handshake::complete(const Peer& peer, const pb::Greet
   last_ = {{cookie_, greeting.cookie()}, *response, session, context_.clock.now()};
   if (!is_initiator()) greet(last_->cookies, *response);
   begin_afresh();
-  return SessionKeys{noise.split(), {said.boot, peer.generation}, is_renewal, is_initiator(), greeting.accepts()};
+  return SessionKeys{noise.split(),  {said.boot, peer.generation}, is_renewal,
+                     is_initiator(), greeting.accepts(),           greeting.features()};
 }
 
 crypto::NoiseKK Handshake::begin_noise(const Peer& peer) const {
@@ -176,6 +177,7 @@ void Handshake::greet(Cookies cookies, Bytes noise) {
     greeting.set_echo(cookies.theirs);
     greeting.set_sends(context_.datagram_bytes);
     greeting.set_accepts(context_.largest_datagram);
+    greeting.set_features(context_.self.features);
     greeting.set_noise(std::string(as_text(noise)));
   }
   Buffer datagram;

@@ -73,6 +73,7 @@ class Link {
   bool is_in_doubt(MeshTime since) const { return session_ && !session_->is_checked_since(since); }
   BootId peer_boot() const { return peer_.boot; }
   uint32_t peer_generation() const { return peer_.generation; }
+  wire::FeatureSet peer_features() const { return peer_features_; }
   uint32_t failures() const { return failures_; }
   // As Queue::load.
   double load() const { return session_ ? session_->load() : 0; }
@@ -121,6 +122,7 @@ class Link {
   Handshake handshake_;
   Incarnation peer_;  // of the last session
   size_t peer_accepts_ = 0;
+  wire::FeatureSet peer_features_ = 0;
   uint32_t failures_ = 0;
   bool was_interrupted_ = false;
   bool is_released_ = false;

@@ -14,6 +14,7 @@ class Router::Parts::Seam final : Insider {
     parts.auditor.tracer.set_edit(
         [this](Bytes subject, pb::Statement& says) { stage_.on_statement(*this, subject, says); });
     parts.auditor.exchange.set_edit([this](pb::Summary& says) { stage_.on_summary(*this, says); });
+    parts.flooding.set_edit([this](pb::Advertisement& says) { stage_.on_advertisement(says); });
     parts.links.set_filter(
         [this](RouterId to, pb::Control& message) { return stage_.on_control_out(*this, to, message); });
     parts.links.set_footer_edit([this](RouterId to, wire::Footer& footer) { stage_.on_footer(to, footer); });
@@ -67,6 +68,7 @@ class Router::Parts::Seam final : Insider {
     return link ? link->peer_boot() : BootId{};
   }
   BootId advertised_boot(RouterId router) const override { return parts_.topology.node(router).boot; }
+  const Features* features() const override { return &parts_.features; }
   MeshTime mesh_time() const override { return parts_.clock.mesh(); }
   const pb::Signed* certificate_of(RouterId router) const override {
     const wire::Certificate* certificate = parts_.topology.certificate(router);

@@ -7,6 +7,8 @@
 
 namespace tallymesh {
 
+class Features;
+
 // What a stage can make its router do, beyond signing with the router's key.
 class Insider {
  public:
@@ -29,6 +31,7 @@ class Insider {
   virtual BootId boot_of(RouterId neighbor) const = 0;
   virtual BootId advertised_boot(RouterId router) const = 0;
   virtual MeshTime mesh_time() const = 0;
+  virtual const Features* features() const { return nullptr; }
   // Null if the router is unknown.
   virtual const pb::Signed* certificate_of(RouterId router) const = 0;
 
@@ -51,6 +54,8 @@ class Stage {
   virtual void on_statement(Insider&, Bytes /*subject*/, pb::Statement&) {}
   // This router's summary, before it is signed.
   virtual void on_summary(Insider&, pb::Summary&) {}
+  // And its advertisement.
+  virtual void on_advertisement(pb::Advertisement&) {}
   virtual bool on_control_in(Insider&, RouterId /*from*/, pb::Control&) { return true; }
   virtual bool on_control_out(Insider&, RouterId /*to*/, pb::Control&) { return true; }
   // What a datagram will say of this router's clock and load.

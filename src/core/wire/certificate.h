@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "wire/circuit.h"
+#include "wire/features.h"
 #include "wire/operator_key.h"
 
 namespace tallymesh::wire {
@@ -73,6 +74,7 @@ struct Self {
   crypto::SecretKey key;
   Certificate certificate;
   BootId boot{};
+  FeatureSet features = 0;
 
   RouterId id() const { return certificate.id; }
 };

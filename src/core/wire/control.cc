@@ -50,6 +50,12 @@ ControlKind kind_of(Bytes start) {
   return field && field->containing_oneof() ? static_cast<ControlKind>(field->number()) : pb::Control::KIND_NOT_SET;
 }
 
+bool is_of_a_later_release(const pb::Control& message) {
+  constexpr int kFirstFeatureKind = 100;
+  const auto& fields = pb::Control::GetReflection()->GetUnknownFields(message);
+  return fields.field_count() == 1 && fields.field(0).number() >= kFirstFeatureKind;
+}
+
 size_t largest_size(ControlKind kind) {
   switch (kind) {
     case pb::Control::kInventory:

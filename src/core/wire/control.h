@@ -12,6 +12,9 @@ using ControlKind = pb::Control::KindCase;
 // By its first field, from no more than two bytes.
 ControlKind kind_of(Bytes start);
 
+// It has no kind that this release knows, but one of the numbers that are kept for features.
+bool is_of_a_later_release(const pb::Control& message);
+
 // Of any message of that kind that a correct router sends or relays.
 size_t largest_size(ControlKind kind);
 

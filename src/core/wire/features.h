@@ -1,0 +1,33 @@
+// What a release can do beyond version 7 of the protocol. A change that older routers would not understand is a
+// feature, which routers advertise, and use only with those that have it: see router/features.h. So the version stays.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string>
+
+namespace tallymesh::wire {
+
+struct Feature {
+  uint8_t number = 0;  // below 64, and never given out twice. 63 is for trials
+  std::string_view name;
+};
+
+// Of this release.
+inline constexpr std::array<Feature, 0> kFeatures{};
+
+using FeatureSet = uint64_t;  // bit N stands for feature N
+
+constexpr bool has(FeatureSet set, uint8_t number) { return (set >> number & 1) != 0; }
+
+constexpr FeatureSet set_of(std::span<const Feature> features) {
+  FeatureSet set = 0;
+  for (const Feature& feature : features) set |= FeatureSet{1} << feature.number;
+  return set;
+}
+
+// As in "protocol 7, features: none".
+std::string protocol_text(std::span<const Feature> features);
+
+}  // namespace tallymesh::wire

@@ -1,0 +1,80 @@
+"""A release with one more feature is rolled into a mesh of real routers, and out again, under traffic."""
+import subprocess
+
+from namespaces import eventually, needs_root
+from plain_mesh import BIN, Mesh, Stream
+
+# Every way from a to z has a spare, and m has three neighbours to accuse it.
+LINKS = {"a-p": 1, "a-r": 2, "p-m": 1, "r-m": 1, "m-q": 1, "m-s": 1, "q-z": 1, "s-z": 2, "p-s": 5, "r-q": 5}
+
+
+def test_the_version_names_the_protocol_and_the_features():
+    for program, features in (("tallyd", "none"), ("tallyd-next", "trial")):
+        assert subprocess.check_output([BIN / program, "--version"], text=True).endswith(f"\nprotocol 7, features: {features}\n")
+
+
+def replace(mesh, name, program):
+    router = mesh[name]
+    subprocess.run([BIN / "tally", "drain", "--wait", "--socket", "control.sock"], cwd=router.folder, check=True)
+    router.process.terminate()
+    assert router.process.wait(10) == 0
+    with open(router.folder / "log", "a") as log:
+        router.process = router.host.start(BIN / program, "--config", router.config, stderr=log)
+    mesh.converge()
+
+
+def count_at(router):
+    return [(one["name"], one["having"], one["lacking"]) for one in router.status()["features"]]
+
+
+def assert_all_was_understood(mesh):
+    for router in mesh:
+        rejects = router.status()["counters"]["rejects"]
+        assert [rejects[reason] for reason in ("malformed", "wrong_version", "bad_signature")] == [0, 0, 0], router.name
+
+
+@needs_root
+def test_a_feature_is_used_once_all_have_it_and_is_rolled_in_and_out_with_no_loss_and_no_verdict(tmp_path):
+    with Mesh(tmp_path, LINKS, metrics="127.0.0.1:9475") as mesh:
+        mesh.start()
+        for edge in "az":  # whose own customers no drain can spare
+            replace(mesh, edge, "tallyd-next")
+        eventually(lambda: mesh["a"].ask("trial")["advertisers"] > 0, "old routers to pass on z's new field")
+        assert mesh["a"].ask("trial") | {"advertisers": 1} == {"advertisers": 1, "messages": 0, "summaries": 0, "is_everywhere": False}
+        assert count_at(mesh["m"]) == [("", 2, 5)]
+        assert 'tallymesh_feature_lacking_routers{feature="63"} 5' in mesh["m"].host.run("curl -s 127.0.0.1:9475/metrics")
+        assert 'tallymesh_feature_info{feature="63",name="trial"} 1' in mesh["a"].host.run("curl -s 127.0.0.1:9475/metrics")
+        with Stream(mesh["a"], mesh["z"]) as stream:
+            for name in "pmqrs":
+                assert not mesh["a"].ask("trial")["is_everywhere"]
+                assert_all_was_understood(mesh)
+                replace(mesh, name, "tallyd-next")
+            eventually(lambda: all(mesh["a"].ask("trial").values()), "every use of the feature", 60)
+            assert count_at(mesh["a"]) == [("trial", 7, 0)]
+            for name in "srqmp":
+                replace(mesh, name, "tallyd")
+                eventually(lambda: not mesh["a"].ask("trial")["is_everywhere"], "the feature to go out of use")
+            stream.flows()
+        stream.assert_nothing_lost()
+        assert_all_was_understood(mesh)
+        assert [event for router in mesh for event in router.events("excluded")] == []
+
+
+@needs_root
+def test_a_dropper_is_convicted_halfway_on_statements_that_old_routers_do_not_wholly_understand(tmp_path):
+    with Mesh(tmp_path, LINKS) as mesh:
+        mesh.description["protocol"] = {"k": 1}
+        mesh.start()
+        for name in "mq":
+            replace(mesh, name, "tallyd-next")
+        eventually(lambda: "m" in mesh["a"].route_to(mesh["z"]), "traffic to use m")
+        with Stream(mesh["a"], mesh["z"]):
+            mesh["m"].ask("trial", drop_every=20)
+            for router in mesh:
+                eventually(lambda: "convicted:m" in router.excluded(), f"{router.name} to convict m", 60)
+        assert all("m" in verdict.split(":") for router in mesh for verdict in router.excluded())
+        assert_all_was_understood(mesh)
+        subprocess.run([BIN / "tally", "evidence", "export", "--out", tmp_path, "--socket", "control.sock"], cwd=mesh["a"].folder, check=True)
+        evidence = tmp_path / "convicted_m.evidence"
+        assert b"from the next release" in evidence.read_bytes()
+        subprocess.run([BIN / "tally-verify", "--key", tmp_path / "operator.pub", evidence], check=True)
