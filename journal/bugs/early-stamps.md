@@ -22,3 +22,5 @@ and in a count one that arrives is as good as the victim's. A count of early arr
 
 A tester read that mend, and found no false debit in it: what the judge's own queue dropped is taken off what is owed too, so a sound segment's shortfall is still allowed for. It was not played on real routers.
 A prototype that infers the least loss from [the filters](alter-unsummed.md) passed that test, but not with junk that also overflows the judge's queue. It rests on a sample, was not tried for false debits, and was not kept.
+
+**Tried again.** [A deadline that is spread over the whole route](../long-routes.md#the-known-issues-of-routes-over-eight-routers-stay) brought a verdict, but let one faulty ingress frame sound segments of a route of 32. It was not kept.

@@ -4,7 +4,7 @@
 
 **How it showed.** With no attacker and no fault, on a chain of 42 routers.
 
-**Cause.** A route holds 40 routers at most. That size is documented, but nothing checked a map against it.
+**Cause.** A route held 40 routers at most, and [now holds 128](../long-routes.md). That size is documented, but nothing checked a map against it.
 
 **Fix.** `tally keygen` refuses, before it writes anything, a map in which the shortest way between two routers with prefixes has over 40 routers.
 Failures and verdicts can still leave only longer ways, and that traffic is still lost. Then the ingress raises an alarm that names the egress: at the first packet,

@@ -19,3 +19,5 @@ It would also need a new field in summaries, and is not kept.
 
 **Second reader.** The cap gives no false debit: a doomed packet is always on a long route, so one that expires is missing there. A victim that is itself on a long route lifts the cap:
 `IsNotCoveredByJunkThatIsOverdueAtOneEnd` is expected to fail. Counts cannot mend that, for the reason given under early-stamps.
+
+**Tried again.** [A deadline that is spread over the whole route](../long-routes.md#the-known-issues-of-routes-over-eight-routers-stay) brought a verdict, but let one faulty ingress frame sound segments of a route of 32. It was not kept.

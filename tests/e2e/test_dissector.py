@@ -134,6 +134,16 @@ def test_a_stamp_shows_its_route_and_number(capture):
     assert len({stamp for _, runs, sequences in rows for stamp in zip(runs, sequences)}) > 900
 
 
+@pytest.mark.parametrize("routers, start", [(62, [0xBE]), (63, [0xBF, 63]), (128, [0xBF, 128])])
+def test_a_long_route_is_read_in_either_form(capture, routers, start):
+    carriers = dissect(capture, "tallymesh.content == 1", "udp.payload")
+    datagram = min((bytes.fromhex(row[0][0]) for row in carriers), key=len)
+    marker = bytes(start) + struct.pack(f"<{routers}H", *range(routers)) + bytes(23)
+    spliced = as_capture([datagram[:9] + struct.pack("<H", len(marker)) + marker + datagram[9:]])
+    [[route, numbers]] = dissect(spliced, "tallymesh", "tallymesh.route", "tallymesh.sequence")
+    assert (route[:routers], numbers[0]) == ([str(router) for router in range(routers)], "0")
+
+
 def test_loss_notes_name_packets_that_never_left_the_full_router(capture):
     # Once the stream is protected, a second run uses the same numbers.
     second_run = min((int(number) for ((number,),) in dissect(capture, "tallymesh.run >= 0x40000000")), default=10**9)
