@@ -44,7 +44,9 @@ Buffer empty_udp_packet(const wire::Address& source, const wire::Address& destin
 
 // Turning a large status into JSON takes longer than gathering it, and needs nothing of the router.
 std::function<Json()> gather_status(const CommandTarget& target, const Json& request) {
-  const auto detail = request.value("full", false) ? Router::Detail::kFull : Router::Detail::kBrief;
+  const auto detail = request.value("only_routers", false) ? Router::Detail::kWithRouters
+                      : request.value("full", false)       ? Router::Detail::kFull
+                                                           : Router::Detail::kBrief;
   std::optional<std::set<std::string>> known;
   if (request.contains("known")) request.at("known").get_to(known.emplace());
   pb::Status status = target.router.status(detail);

@@ -100,6 +100,12 @@ def test_it_gets_the_whole_explanation_and_evidence_that_verifies(noc):
     assert len(json.loads(noc.tally("show", "links", "--json").stdout)["links"]) == 5
 
 
+def test_it_can_ask_every_ingress_about_a_customer(noc):
+    noc.mesh["a"].host.run(f"ping -c 3 -i 0.01 -I {noc.mesh['a'].address} {noc.mesh['d'].address}")
+    answer = json.loads(noc.tally("explain", "--customer", "other", "--json").stdout)
+    assert {one["router"]: one["sent"] for one in answer["ingresses"]}["a"] >= 3
+
+
 def test_its_page_hears_every_router(noc):
     server = noc.host.start(BIN / "tally", "web", "--mesh", noc.folder / "mesh.yaml", stdout=subprocess.PIPE)
     server.stdout.readline()

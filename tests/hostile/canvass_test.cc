@@ -62,6 +62,23 @@ TEST_F(ACanvass, IsSignedByTheAskerAndTheTwoFNearest) {
   EXPECT_THAT(signers(ask("c")), UnorderedElementsAre("c", "b", "d", "z", "a"));
 }
 
+TEST_F(ACanvass, HoldsARunOfVerdictsOnlyIfItHoldsEveryOne) {
+  for (int leaf = 0; leaf < 34; ++leaf) map_.line({"hub", nth("leaf", leaf)});
+  map_.line({"hub", "g"});
+  start("{at_s: 3, crash: [hub], for_s: 2}, {at_s: 20, crash: [hub], for_s: 2}");
+  run_->wait(24s);
+  const pb::Status status = run_->router("g").status(Router::Detail::kBrief);
+  ASSERT_GE(status.exclusions_size(), wire::kIdsInARun);
+  std::vector<std::string_view> ids(wire::kIdsInARun);
+  for (size_t place = 0; place < ids.size(); ++place) ids[place] = status.exclusions(static_cast<int>(place)).id();
+  const std::string held = wire::run_item(ids);
+  ids[20] = "unstable:c:d";
+  const wire::Canvassed result = ask("g", {held, wire::run_item(ids), "run:"});
+  EXPECT_EQ(signers(result, held).size(), 5);
+  EXPECT_THAT(signers(result, wire::run_item(ids)), IsEmpty());
+  EXPECT_THAT(signers(result, "run:"), IsEmpty());
+}
+
 TEST_F(ACanvass, SaysWhichLinksAreDown) {
   start("{at_s: 3, crash: [g]}");
   const wire::Canvassed result = ask("c", {"down:e:g", "down:c:d", "down:a:g", "down:e:nobody", "lossy:c:d", ""});

@@ -154,6 +154,7 @@ void add_account(Hurt& hurt, const Story& story, const Account& account) {
   for (const pb::Harm& harm : account.status->harm()) {
     // Only the ingress of a route knows of harm on it.
     if (harm.routers().empty() || harm.routers(0) != account.name) continue;
+    if (std::ranges::find(harm.routers(), story.routers[0]) == harm.routers().end()) continue;  // as nearly all are
     const Names part = part_under_verdict(names_of(harm.routers()), story.routers);
     if (part.empty()) continue;
     const Names others = others_blamed_for(harm, story);

@@ -198,13 +198,13 @@ bool is_sound(const pb::KnownLink& link) {
 
 }  // namespace
 
-std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts) {
+std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts, Statuses::With parts) {
   const Names asked = mapmakers(accounts);
   std::map<std::string, pb::Status> maps;
   for (const std::string& name : asked) maps[name] = {};
   Statuses statuses(mesh);
   const Answers all = mesh.only(asked).ask([&](const Contact& router) {
-    maps.at(router.name) = statuses.of(router, Statuses::With::kRoutesAndMap).status;
+    maps.at(router.name) = statuses.of(router, parts).status;
     return Json();
   });
   if (all.answers.empty()) return std::nullopt;

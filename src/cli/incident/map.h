@@ -8,7 +8,8 @@ namespace tallymesh::incident {
 
 // Only `routers` and `links` are set. A link is "disputed" if no state has most of the votes, and "unproven" if they
 // call it accused without proof. Empty if no router gave its map.
-std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts);
+std::optional<pb::Status> map_of(const Mesh& mesh, const Accounts& accounts,
+                                 Statuses::With parts = Statuses::With::kRoutesAndMap);
 
 // What signers must hold for this link's state to be shown. Empty if nothing.
 std::string item_of(const pb::KnownLink& link);

@@ -18,7 +18,8 @@ constexpr Duration kWaitForTheLast = 200ms;  // then most of them will do, at th
 constexpr Duration kQuerySpacing = 500ms;    // at a router that is asked all the time
 constexpr size_t kMostQueries = 8;           // that a router sends at once
 constexpr size_t kRoomForOtherTools = 512;   // bytes of a query, for the challenges of those that ask the same
-constexpr size_t kMostAnswers = 2 * 16 + 1;  // at the largest f
+constexpr size_t kFewItems = 128;            // that fit one query as they are
+constexpr size_t kMostAnswers = 2 * limits::kHighestF + 1;
 
 // Always one, even without items. What does not fit stays unproven.
 std::vector<Names> in_queries(const Names& items) {
@@ -109,11 +110,33 @@ struct Signatures::Question {
   }
 };
 
+// The items of a run that too few hold are asked about one by one, at the next try.
+Names Signatures::in_runs(const Names& items) {
+  Names fewer;
+  std::vector<std::string_view> run;
+  for (const std::string& item : items) {
+    if (item.starts_with("congested:") || item.starts_with(wire::kDownItem)) {
+      fewer.push_back(item);
+      continue;
+    }
+    run.push_back(item);
+    if (run.size() < wire::kIdsInARun) continue;
+    runs_[fewer.emplace_back(wire::run_item(run))].assign(run.begin(), run.end());
+    run.clear();
+  }
+  fewer.insert(fewer.end(), run.begin(), run.end());
+  return fewer;
+}
+
 bool Signatures::collect(const std::map<std::string, Names>& items_by_asker, const Accounts& accounts, Wait wait) {
   Names askers;
-  for (const auto& [asker, items] : items_by_asker) askers.push_back(asker);
+  std::map<std::string, Names> asked;
+  for (const auto& [asker, items] : items_by_asker) {
+    askers.push_back(asker);
+    asked[asker] = wait == Wait::kForMost && items.size() > kFewItems ? in_runs(items) : items;
+  }
   const Answers all = mesh_.only(askers).ask([&](const Contact& asker) {
-    return Json(ask(asker.client, items_by_asker.at(asker.name), accounts.scrutiny->key, wait));
+    return Json(ask(asker.client, asked.at(asker.name), accounts.scrutiny->key, wait));
   });
   return std::ranges::all_of(all.answers, [](const Answers::Answer& one) { return one.reply == true; });
 }
@@ -161,7 +184,10 @@ void Signatures::read_on(const ControlClient& client, Question& question, const 
     if (signer.certificate.serial <= certificate->serial) signer.certificate = *certificate;
     if (signer.latest.time_ms() <= says->time_ms()) signer.latest = *says;
     for (int item = 0; item < query->items_size(); ++item) {
-      if (wire::holds(*says, item)) signer.holds.insert(query->items(item));
+      if (!wire::holds(*says, item)) continue;
+      const auto run = runs_.find(query->items(item));
+      run == runs_.end() ? void(signer.holds.insert(query->items(item)))
+                         : signer.holds.insert(run->second.begin(), run->second.end());
     }
   }
 }

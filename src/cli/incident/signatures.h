@@ -24,6 +24,7 @@ class Signatures {
   };
   struct Question;
 
+  Names in_runs(const Names& items);
   bool ask(const ControlClient& client, const Names& items, const std::optional<wire::OperatorKey>& key, Wait wait);
   void read_on(const ControlClient& client, Question& question, const std::optional<wire::OperatorKey>& key);
   void weigh_keys(const Accounts& accounts, Support& support);
@@ -31,6 +32,7 @@ class Signatures {
   std::string name_of(RouterId router) const;
 
   Mesh mesh_;
+  std::map<std::string, Names> runs_;  // the ids for which each item stands
   std::mutex mutex_;
   std::map<std::pair<RouterId, uint32_t>, Signer> signers_;  // by id and key generation
 };

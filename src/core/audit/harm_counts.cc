@@ -40,8 +40,13 @@ auto gravity_of(const Harm& harm) {
 }
 
 void keep_worst(std::vector<HarmCounts::Row>& rows, size_t most) {
-  std::ranges::stable_sort(rows, std::greater(), [](const auto& row) { return gravity_of(std::get<Harm>(row)); });
-  rows.resize(std::min(rows.size(), most));
+  std::vector<std::pair<decltype(gravity_of({})), HarmCounts::Row*>> ranked;  // rows are large, and dear to sort
+  ranked.reserve(rows.size());
+  for (HarmCounts::Row& row : rows) ranked.emplace_back(gravity_of(std::get<Harm>(row)), &row);
+  std::ranges::stable_sort(ranked, std::greater(), [](const auto& one) { return one.first; });
+  std::vector<HarmCounts::Row> kept(std::min(rows.size(), most));
+  for (size_t place = 0; place < kept.size(); ++place) kept[place] = std::move(*ranked[place].second);
+  rows = std::move(kept);
 }
 
 }  // namespace
@@ -56,6 +61,7 @@ Harm* HarmCounts::count_on(const Route& route, Key key, tally::BucketId bucket, 
   open_counts_ += is_new;
   if (is_new && (key.cause == Cause::kForgery || context_.ledger.excluded().worst_in(route)))
     counts.is_of_interest = true;
+  revision_ += counts.is_of_interest;
   entry->second.last = now;
   entry->second.bucket = bucket;
   return &entry->second;
@@ -104,6 +110,7 @@ void HarmCounts::on_loss_found(const pb::Statement& statement, size_t hop, bool 
   harm.found_at |= places_between(hop, hop + 1);
   if (is_contradiction) harm.proven_at |= accomplices(question.route, hop, hop + 1);
   counts->second.is_of_interest = true;
+  ++revision_;
 }
 
 // Up to k routers in a row can agree on where the contradiction shall lie.
@@ -114,9 +121,10 @@ Places HarmCounts::accomplices(const Route& route, size_t first, size_t last) co
 
 // The egress traces forged packets, and we see only the blame that follows. No accident forges a packet, and a route
 // is not used once it is barred, so the first blame on the route is taken for the forger's.
-void HarmCounts::place_forgery(const Route& route, Harm& harm) const {
+void HarmCounts::place_forgery(const Route& route, Harm& harm) {
   const verdict::ExcludedSet& excluded = context_.ledger.excluded();
   if (harm.cause != Cause::kForgery || harm.proven_at.any() || !excluded.bars(route)) return;
+  ++revision_;
   for (const auto& [id, blamed] : excluded.all()) {
     const auto first = verdict::is_blame(blamed.verdict) ? position_either_way(route, blamed) : std::nullopt;
     if (!first) continue;
@@ -157,7 +165,7 @@ void HarmCounts::heed_verdicts() {
   has_new_verdict_ = false;
   for (auto& [route, counts] : routes_) {
     if (!counts.is_of_interest && !context_.ledger.excluded().worst_in(route)) continue;
-    counts.is_of_interest = true;
+    revision_ += !std::exchange(counts.is_of_interest, true);
     for (auto& [key, harm] : counts.by_key) place_forgery(route, harm);
   }
 }
@@ -174,7 +182,8 @@ void HarmCounts::poll() {
   if (has_new_verdict_ && verdict_reviews_.due(now)) heed_verdicts();
   if (!sweeps_.due(now)) return;
   std::erase_if(questions_, [&](const auto& entry) { return now - entry.second.asked > limits::kRunIdle; });
-  std::erase_if(ended_, [&](const Row& row) { return now - std::get<Harm>(row).last > limits::kCaseMemory; });
+  revision_ +=
+      std::erase_if(ended_, [&](const Row& row) { return now - std::get<Harm>(row).last > limits::kCaseMemory; });
   end_quiet_counts();
 }
 
@@ -182,7 +191,9 @@ void HarmCounts::end_quiet_counts() {
   const auto is_quiet = [&](const auto& entry) { return context_.clock.now() - entry.second.last > kIncidentGap; };
   for (auto& [route, counts] : routes_) {
     for (const auto& entry : counts.by_key) {
-      if (counts.is_of_interest && is_quiet(entry)) ended_.emplace_back(route, entry.first.customer, entry.second);
+      if (!counts.is_of_interest || !is_quiet(entry)) continue;
+      ended_.emplace_back(route, entry.first.customer, entry.second);
+      ++revision_;
     }
     open_counts_ -= std::erase_if(counts.by_key, is_quiet);
   }

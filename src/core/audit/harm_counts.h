@@ -53,6 +53,8 @@ class HarmCounts {
   // On routes that have had a verdict or a forgery, or where a trace found loss. So many of the gravest, most packets
   // first.
   std::vector<Row> worst(size_t most) const;
+  // Grows whenever worst() may have changed.
+  uint64_t revision() const { return revision_; }
 
  private:
   struct Key {
@@ -74,7 +76,7 @@ class HarmCounts {
 
   Harm* count_on(const Route& route, Key key, tally::BucketId bucket, bool is_reported);
   Places accomplices(const Route& route, size_t first, size_t last) const;
-  void place_forgery(const Route& route, Harm& harm) const;
+  void place_forgery(const Route& route, Harm& harm);
   std::optional<pb::Statement> answer_in(const verdict::Exclusion& exclusion) const;
   void heed_accusation(const verdict::Exclusion& exclusion);
   void heed_verdicts();
@@ -83,6 +85,7 @@ class HarmCounts {
   const tally::Context& context_;
   std::map<Route, Counts> routes_;
   size_t open_counts_ = 0;
+  uint64_t revision_ = 0;
   std::vector<Row> ended_;
   std::map<std::string, Question> questions_;  // by the digest of the stamp
   bool has_new_verdict_ = false;

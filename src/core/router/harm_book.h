@@ -37,6 +37,8 @@ class HarmBook {
   const forward::Customers& customers_;
   steer::Steering& steering_;
   pb::Book earlier_;
+  // What the book was last made from: the revision of the counts, the hour, and its suspicions and doubts.
+  std::tuple<uint64_t, int64_t, std::string> made_from_;
   std::string saved_;  // without its times
 };
 

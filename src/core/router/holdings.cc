@@ -30,7 +30,20 @@ std::optional<pb::Signed> Holdings::answer(Bytes query) {
   return wire::sign(says, context_.self.key);
 }
 
+bool Holdings::holds_run(std::string_view item, std::string_view first_id) const {
+  const auto& verdicts = context_.ledger.excluded().all();
+  std::array<std::string_view, wire::kIdsInARun> ids;
+  auto next = verdicts.find(std::string(first_id));
+  for (std::string_view& id : ids) {
+    if (next == verdicts.end()) return false;
+    id = (next++)->first;
+  }
+  return wire::run_item(ids) == item;
+}
+
 bool Holdings::holds(std::string_view item) {
+  if (const std::string_view first_id = wire::first_id_of_run(item); !first_id.empty())
+    return holds_run(item, first_id);
   std::vector<std::string> words = absl::StrSplit(std::string(item), absl::MaxSplits(':', limits::kLongestSegment));
   // Routers differ in whether they know that a name was given out again: see router/namesakes.h.
   for (std::string& word : words) word.resize(std::min(word.size(), word.find('#')));

@@ -16,6 +16,7 @@ class Holdings {
 
  private:
   bool holds(std::string_view item);
+  bool holds_run(std::string_view item, std::string_view first_id) const;
   bool is_down(const std::string& a, const std::string& b);
   std::vector<RouterId> routers_called(const std::string& name);
   void index_names();

@@ -1,10 +1,28 @@
 #include "wire/query.h"
 
+#include <fmt/format.h>
+
 namespace tallymesh::wire {
+namespace {
+
+constexpr std::string_view kRunItem = "run:";
+constexpr size_t kRunDigestBytes = 20;
+
+}  // namespace
 
 std::string down_item(std::string_view a, std::string_view b) {
   const auto [first, second] = std::minmax(a, b);
   return std::string(kDownItem).append(":").append(first).append(":").append(second);
+}
+
+std::string run_item(std::span<const std::string_view> ids) {
+  const crypto::Digest digest = crypto::sha256(as_bytes(fmt::format("{}\n", fmt::join(ids, "\n"))));
+  return fmt::format("{}{:02x}:{}", kRunItem, fmt::join(std::span(digest).first(kRunDigestBytes), ""), ids.front());
+}
+
+std::string_view first_id_of_run(std::string_view item) {
+  constexpr size_t kHeading = kRunItem.size() + 2 * kRunDigestBytes + 1;
+  return item.starts_with(kRunItem) && item.size() > kHeading ? item.substr(kHeading) : std::string_view();
 }
 
 bool fits(const pb::Query& query) {

@@ -15,6 +15,12 @@ inline constexpr std::string_view kDownItem = "down";
 // The item that says that this link is down.
 std::string down_item(std::string_view a, std::string_view b);
 
+// One item can stand for so many exclusions whose ids follow each other in sorted order, so that thousands fit a query.
+inline constexpr size_t kIdsInARun = 32;
+std::string run_item(std::span<const std::string_view> ids);
+// Empty unless it is such an item.
+std::string_view first_id_of_run(std::string_view item);
+
 bool fits(const pb::Query& query);
 // Empty if it is malformed or too long.
 std::optional<pb::Query> read_query(Bytes bytes);
