@@ -89,7 +89,7 @@ class WaitingRoom {
     uint8_t* place = &block.bytes[std::exchange(block.used, block.used + bytes)];
     ++block.frames;
     prefetch(place + bytes, 4 * kCacheLine);
-    std::ranges::copy(frame, place + sizeof(Waiting));
+    std::copy_n(frame.data(), frame.size(), place + sizeof(Waiting));  // GCC 12's ranges::copy goes byte by byte
     return *new (place)
         Waiting{.block = blocks_.begin(), .frame = {place + sizeof(Waiting), frame.size()}, .origin = origin};
   }
