@@ -9,7 +9,7 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   # GCC 12 sees faults inside std::string (bug 105329) and absl::InlinedVector that cannot happen.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
   if(TALLYMESH_SANITIZE)
-    add_compile_options(-Wno-array-bounds -Wno-stringop-overflow) # And with a sanitizer, inside std::vector.
+    add_compile_options(-Wno-array-bounds -Wno-stringop-overflow -Wno-stringop-overread) # And with a sanitizer, inside std::vector.
   endif()
   add_compile_options(-Wno-subobject-linkage) # It takes the files of a unit (see units.cmake) for headers.
 endif()
