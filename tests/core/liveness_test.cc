@@ -74,7 +74,7 @@ TEST_F(ANeighbour, ThatSlowsDownGetsLongerButNoMoreThanFourDeadTimes) {
 }
 
 TEST_F(ANeighbour, ThatIsKnownToBeBusyGetsFourDeadTimesAtOnce) {
-  liveness_.set_patient(true);
+  liveness_.set_patience(10s);
   liveness_.expect_answer(now_);
   EXPECT_THAT(stay_silent(), is_about(4 * kDeadTime + kRoundTrip));
 }

@@ -111,5 +111,57 @@ TEST_F(AnOffer, OfEveryPossibleRouterIsKeptOnlyInPartAndNotAwaitedForLong) {
   EXPECT_FALSE(offers.awaits_listed(kFirst));
 }
 
+class AWholeMap : public AnOffer {
+ protected:
+  static constexpr uint16_t kAuthors = 3200;
+
+  AWholeMap() {
+    for (uint16_t id = 0; id < kAuthors; ++id) {
+      for (Holder& holder : holders_) holder.items[RouterId{id}] = {{1, 5}, as_bytes(std::string_view("body"))};
+      holders_[0].offers.offer(kMiddle, RouterId{id});
+    }
+  }
+};
+
+TEST_F(AWholeMap, IsOfferedInUnderAByteForEachRouter) {
+  size_t bytes = 0;
+  chain_.on_control = [&, pass_on = chain_.on_control](RouterId from, RouterId to, pb::Control& message) {
+    bytes += message.ByteSizeLong();
+    return pass_on(from, to, message);
+  };
+  take_turns(10);
+  EXPECT_THAT(bytes, testing::AllOf(testing::Gt(0), testing::Lt(kAuthors)));
+  EXPECT_THAT(holders_[0].requested, IsEmpty());
+}
+
+TEST_F(AWholeMap, YieldsEachItemThatIsMissingOlderOrARival) {
+  holders_[1].items.erase(RouterId{0});
+  holders_[1].items[kAuthor].version = {1, 4};
+  holders_[1].items[RouterId{kAuthors - 1}].body = as_bytes(std::string_view("mine"));
+  take_turns(10);
+  EXPECT_THAT(holders_[0].requested, testing::UnorderedElementsAre(RouterId{0}, kAuthor, RouterId{kAuthors - 1}));
+}
+
+TEST_F(AWholeMap, IsAskedForOnlyWhenNewsHasCeasedToPourIn) {
+  holders_[1].items.clear();
+  for (uint16_t id = 0; id < 1000; ++id) {
+    holders_[1].items[RouterId{id}] = holders_[0].items[RouterId{id}];
+    holders_[1].offers.on_item(RouterId{2}, RouterId{id}, true);
+    if (id % 100 == 99) take_turns(1);
+  }
+  EXPECT_THAT(holders_[0].requested, IsEmpty());
+  take_turns(10);
+  EXPECT_EQ(holders_[0].requested.size(), kAuthors - 1000);
+}
+
+TEST_F(AnOffer, OfAGroupThatIsCutShortOrOutOfRangeIsRejected) {
+  for (const std::string& groups : {std::string(17, '\0'), std::string(18, '\xff')}) {
+    pb::Offers bad;
+    bad.set_groups(groups);
+    holders_[1].offers.on_message(kFirst, bad);
+  }
+  EXPECT_EQ(rejects(Reject::kMalformed), 2);
+}
+
 }  // namespace
 }  // namespace tallymesh::link

@@ -75,6 +75,26 @@ TEST_F(AStrain, SeesAStormInOneAuthorsSlotsOnlyIfTheMeshIsLargeAndNotForLong) {
   EXPECT_FALSE(strain_.is_in_storm());
 }
 
+TEST_F(AStrain, SeesNoStormInTheSameNewsHoweverLargeTheMesh) {
+  for (int item = 0; item < 300; ++item) {
+    poll_after(100ms);
+    strain_.on_news(10'000);
+    ASSERT_FALSE(strain_.is_in_storm());
+  }
+}
+
+TEST_F(AStrain, IsOnlyAsPatientAsItsTurnsAndItsNeighborsHaveLatelyBeenSlow) {
+  poll_after(5ms);
+  EXPECT_EQ(strain_.patience(), 20ms);
+  poll_after(50ms);
+  EXPECT_EQ(strain_.patience(), 200ms);
+  strain_.on_late_answer(200ms);
+  poll_after(5ms);
+  EXPECT_GT(strain_.patience(), 750ms);
+  for (int poll = 0; poll < 12'000; ++poll) poll_after(5ms);
+  EXPECT_EQ(strain_.patience(), 20ms);
+}
+
 // Three authors can make a storm in a large mesh every few seconds, for ever.
 TEST_F(AStrain, IsAmidStallsThroughAStormThatFollowsALagButNotForEver) {
   const auto storm_for = [&](Duration time) {

@@ -13,7 +13,7 @@ constexpr int kDenseRouters = 24;
 constexpr int kWithholders = 7;
 
 // r0 has eight neighbours, r1 to r8. The others are all linked to each other.
-scenario::Scenario dense_mesh(int seed, int duration_s, std::string_view events = "") {
+scenario::Scenario dense_mesh(int seed, int duration_s, std::string_view events = "", int f = 7) {
   std::string routers;
   std::string links;
   for (int a = 0; a < kDenseRouters; ++a) {
@@ -25,10 +25,10 @@ scenario::Scenario dense_mesh(int seed, int duration_s, std::string_view events 
 seed: {}
 duration_s: {}
 topology: {{routers: [{}], links: [{}]}}
-protocol: {{k: 2, max_compromised: 7}}
+protocol: {{k: 2, max_compromised: {}}}
 traffic: {{pps_per_router: 0, streams: [{{name: s, from: r0, to: r20, pps: 10}}]}}
 events: [{}])";
-  return scenario::parse_scenario(fmt::format(kText, seed, duration_s, routers, links, events));
+  return scenario::parse_scenario(fmt::format(kText, seed, duration_s, routers, links, f, events));
 }
 
 // Passes on no bulk news but its own advertisement. It still offers it all.
@@ -150,6 +150,85 @@ TEST(ARouterThatRestartsInADenseMesh, IsSentTheMapByFewOfItsNeighbors) {
   run.run_until(4080ms);  // its neighbours have not yet advertised their links to it
   EXPECT_EQ(run.router("r12")->certificates().size(), kDenseRouters);
   EXPECT_LE(advertisements() - before, 5 * kDenseRouters);
+}
+
+// With f = 9, its conviction holds ten accusations.
+scenario::Scenario with_a_dropper(int seed) {
+  return dense_mesh(seed, 14,
+                    "{at_s: 1, attack: {routers: [{stream: s, hop: 1}], action: drop, rate: 0.5, cover: lie}}", 9);
+}
+
+size_t routers_that_convict(const scenario::Records& records) {
+  return std::ranges::count_if(records.events, [](const auto& router) {
+    return std::ranges::any_of(router.second, [](const auto& row) { return row.event.verdict() == "convicted"; });
+  });
+}
+
+// Counts the messages of one kind that come in, and may take them from one neighbour only.
+class Gate final : public Stage {
+ public:
+  using IsOfKind = bool (*)(const pb::Control&);
+
+  Gate(IsOfKind is_of_kind, size_t& count, std::optional<RouterId> only = {})
+      : is_of_kind_(is_of_kind), count_(count), only_(only) {}
+
+  bool on_control_in(Insider&, RouterId from, pb::Control& message) override {
+    count_ += is_of_kind_(message);
+    return !is_of_kind_(message) || from == only_.value_or(from);
+  }
+
+ private:
+  IsOfKind is_of_kind_;
+  size_t& count_;
+  std::optional<RouterId> only_;
+};
+
+bool is_finding(const pb::Control& message) { return message.record().has_finding(); }
+bool is_muster_answer(const pb::Control& message) { return message.has_muster_answer(); }
+
+TEST(ALargeFinding, ComesOverFewOfARoutersLinks) {
+  constexpr int kWatched = 10;
+  size_t findings = 0;
+  const auto stages = [&](const scenario::Plan&, RouterId id) {
+    return number(id) >= kDenseRouters - kWatched ? std::make_unique<Gate>(is_finding, findings) : nullptr;
+  };
+  EXPECT_GE(routers_that_convict(Simulation(with_a_dropper(1), {.stages = stages}).finish()), kDenseRouters - 1);
+  EXPECT_LE(findings, 6 * kWatched);
+}
+
+TEST(ALargeFinding, ReachesARouterFromWhichAllNeighborsButOneWithholdIt) {
+  size_t findings = 0;
+  const auto stages = [&](const scenario::Plan&, RouterId id) {
+    return number(id) == 23 ? std::make_unique<Gate>(is_finding, findings, RouterId{22}) : nullptr;
+  };
+  for (int seed = 1; seed <= 2; ++seed) {
+    EXPECT_EQ(routers_that_convict(Simulation(with_a_dropper(seed), {.stages = stages}).finish()), kDenseRouters)
+        << seed;
+  }
+}
+
+// Returns how many answers r0 has after that time.
+size_t muster_of_r0(size_t& messages, Duration time, std::optional<RouterId> only_honest_neighbor = {}) {
+  const auto stages = [&](const scenario::Plan&, RouterId id) {
+    return std::make_unique<Gate>(is_muster_answer, messages, number(id) == 0 ? only_honest_neighbor : std::nullopt);
+  };
+  Simulation run(dense_mesh(1, 6), {.stages = stages});
+  run.run_until(2s);
+  run.router("r0")->call_muster(7);
+  run.run_until(2s + time);
+  return run.router("r0")->muster_answers().size();
+}
+
+// Each goes twice over its author's links, and then up one tree. A flood takes about five times as many.
+TEST(AMustersAnswers, GoOnlyTowardItsCaller) {
+  size_t messages = 0;
+  EXPECT_EQ(muster_of_r0(messages, 3s), kDenseRouters);
+  EXPECT_LE(messages, 3 * kDenseRouters * kDenseRouters);
+}
+
+TEST(AMustersAnswers, AllReachACallerWithOneHonestNeighborInEightWithinTwoSeconds) {
+  size_t messages = 0;
+  EXPECT_EQ(muster_of_r0(messages, 2s, RouterId{8}), kDenseRouters);
 }
 
 }  // namespace

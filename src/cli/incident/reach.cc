@@ -224,10 +224,11 @@ verdict::Records pardons_shown_by(const Mesh& mesh, const std::optional<wire::Op
   return pardons;
 }
 
-// Each muster floods the mesh. So f + 1 routers call one, of which one is correct, and then only those that are cut off
-// from them.
+// Each muster is work for the whole mesh. So f + 1 routers call one, of which one is correct, and then only those that
+// are cut off from them. In a large mesh one of them tries alone first.
 Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const verdict::Records& pardons,
                    const Routers& suspects) {
+  constexpr size_t kFewAnswers = 1000;  // that one link may bring in a second
   Roll roll(accounts, pardons, suspects);
   Routers callers;
   for (const Account& account : accounts.heard) callers.insert(account.name);
@@ -240,10 +241,12 @@ Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const verdict::Re
       return Json();
     });
     if (roll.missing().empty()) break;
-    mesh.only(few).ask([&](const Contact& router) {
+    const auto call = [&](const Contact& router) {
       muster(router, roll);
       return Json();
-    });
+    };
+    if (few.size() * roll.missing().size() > kFewAnswers) mesh.only({few.front()}).ask(call);
+    if (!roll.missing().empty()) mesh.only(few).ask(call);
     if (roll.missing().empty()) break;
     for (const std::string& name : roll.answered()) callers.erase(name);
   }

@@ -17,6 +17,7 @@ class Budget {
     filled_ = now;
     return tokens_ >= 1;
   }
+  bool is_full(Instant now) const { return tokens_ + per_second_ * seconds(now - filled_) >= burst_; }
   bool is_half_full(Instant now) { return has_room(now) && tokens_ >= burst_ / 2; }
   // May run into debt, for work whose size is known only afterwards.
   void spend(double tokens) { tokens_ -= tokens; }

@@ -33,8 +33,7 @@ void Liveness::on_pause(Duration pause) {
 }
 
 Duration Liveness::dead_time(Instant now) const {
-  const Duration longest = limits::kMostDeadTimes * configured_;
-  return is_patient_ ? longest : std::min(configured_ + 2 * slowness_.at(now), longest);
+  return std::min(configured_ + std::max(2 * slowness_.at(now), patience_), limits::kMostDeadTimes * configured_);
 }
 
 // However late this router was in asking, the neighbour has half of the dead time to answer.

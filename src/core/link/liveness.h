@@ -29,8 +29,8 @@ class Liveness {
   // Returns how late the answer was, if one was demanded.
   Duration on_heard(Instant now, Duration round_trip);
   void on_pause(Duration pause);
-  // The neighbour is known to be busy, and gets the longest dead time before it has shown itself slow.
-  void set_patient(bool is_patient) { is_patient_ = is_patient; }
+  // The neighbour is known to be busy, and gets that much longer before it has shown itself slow.
+  void set_patience(Duration patience) { patience_ = patience; }
 
   // How many probes to send now. They go ever more thickly toward the deadline, to outlast a burst of loss.
   int probes_due(Instant now, Duration round_trip);
@@ -46,7 +46,7 @@ class Liveness {
 
   Duration configured_;
   Slowness& slowness_;
-  bool is_patient_ = false;
+  Duration patience_{};
   Instant heard_;
   Instant grace_until_ = heard_ + limits::kOpeningGrace;
   Instant silent_until_ = Instant::min();

@@ -5,6 +5,8 @@ namespace {
 
 // For an item that waits for its author's certificate, and for one that was asked for.
 constexpr uint8_t kPatientTurns = 5;
+// Authors with news in one turn. That is more than can be faulty, so liars put a turn off only by bringing true news.
+constexpr size_t kPouringIn = 2 * limits::kHighestF;
 
 uint32_t print_of(const Offers::Item& item, uint64_t salt) {
   crypto::Secret key{};
@@ -61,6 +63,7 @@ void Offers::on_offer(Peer& peer, RouterId author, Lack offered) {
 
 void Offers::on_message(RouterId from, const pb::Offers& offers) {
   Peer& peer = peers_[from];
+  if (!on_groups(peer, offers)) return counters_.count(Reject::kMalformed);
   for (Reader reader(as_bytes(offers.entries())); !reader.rest().empty();) {
     const auto author = reader.get<RouterId>();
     const uint32_t major = reader.varint();
@@ -85,24 +88,33 @@ void Offers::on_message(RouterId from, const pb::Offers& offers) {
 // If the neighbour has offered another version since it was asked, that is still to be asked for.
 void Offers::on_item(RouterId from, RouterId author, bool was_news) {
   auto& lacks = peers_[from].lacks;
-  const auto lack = lacks.find(author);
-  if (lack == lacks.end() || !lack->second.is_asked) return;
-  lacks.erase(lack);
-  if (was_news) links_.feeds().on_fetched(from);
+  if (const auto lack = lacks.find(author); lack != lacks.end() && lack->second.is_asked) {
+    lacks.erase(lack);
+    if (was_news) links_.feeds().on_fetched(from);
+  }
+  if (!was_news) return;
+  if (renewed_.size() < kPouringIn) renewed_.insert(author);
+  for (auto& [neighbor, peer] : peers_) {  // or one turn would have to forget a whole map for each link
+    const auto lack = peer.lacks.find(author);
+    if (lack != peer.lacks.end() && !is_lacking(author, lack->second)) peer.lacks.erase(lack);
+  }
 }
 
 void Offers::poll() {
-  if (!turns_.due(clock_.now())) return;
+  if (!turns_.due(clock_.now()) || std::exchange(renewed_, {}).size() == kPouringIn) return;
   std::erase_if(peers_, [this](const auto& peer) {
     const Link* link = links_.find(peer.first);
     return !link || !link->session();
   });
   std::set<RouterId> asked;
   for (auto& [neighbor, peer] : peers_) take_turn(neighbor, peer, asked);
+  digests_.clear();
 }
 
 void Offers::take_turn(RouterId neighbor, Peer& peer, std::set<RouterId>& asked) {
   const Link& link = *links_.find(neighbor);
+  if (link.has_room()) compare_groups(neighbor, peer);
+  if (link.has_room()) offer_groups(neighbor, peer);
   std::vector<RouterId> wanted = link.has_room() ? choose_requests(peer, asked) : std::vector<RouterId>();
   while (link.has_room() && (!peer.ripe.empty() || !wanted.empty())) {
     pb::Control message;
@@ -118,6 +130,7 @@ void Offers::take_turn(RouterId neighbor, Peer& peer, std::set<RouterId>& asked)
     out.set_requests(std::string(as_text(requests)));
     if (!out.entries().empty() || !requests.empty()) links_.send(neighbor, message);
   }
+  peer.is_spelling &= !peer.ripe.empty();
   std::ranges::copy(std::exchange(peer.unripe, {}), std::back_inserter(peer.ripe));
 }
 

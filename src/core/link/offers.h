@@ -3,6 +3,7 @@
 //
 // An offer waits for one or two turns, in which the feeds nearly always make it needless. What is still lacking then is
 // asked of one neighbour, and a turn later of all that have offered it. So a false offer costs one turn.
+// A turn is left out while news still pours in: what is lacking then mostly waits in this router's own inbox.
 #pragma once
 
 #include <compare>
@@ -58,10 +59,12 @@ class Offers {
    public:
     // Returns what it was.
     bool exchange(RouterId router, bool value);
+    bool has(RouterId router) const { return number(router) < bits_.size() && bits_[number(router)]; }
 
    private:
     std::vector<bool> bits_;
   };
+  using Digest = std::array<uint8_t, 16>;
   struct Lack {
     Version version;
     bool is_rival = false;
@@ -71,11 +74,14 @@ class Offers {
   };
   struct Peer {
     Bits to_offer;
-    Bits queued;                     // in one of the next two, though it may have been cancelled
-    std::deque<RouterId> ripe;       // to be offered at the next turn,
-    std::vector<RouterId> unripe;    // and at the one after
-    Bits may_request;                // once for each offer
-    std::map<RouterId, Lack> lacks;  // what it has offered, and this router did not have
+    Bits queued;                        // in one of the next two, though it may have been cancelled
+    std::deque<RouterId> ripe;          // to be offered at the next turn,
+    std::vector<RouterId> unripe;       // and at the one after
+    Bits may_request;                   // once for each offer
+    std::map<RouterId, Lack> lacks;     // what it has offered, and this router did not have
+    Bits grouped;                       // a digest has stood for their offers
+    bool is_spelling = false;           // some of those are in `ripe` again
+    std::map<uint16_t, Digest> groups;  // that it has offered since the last turn
   };
 
   void on_offer(Peer& peer, RouterId author, Lack offered);
@@ -84,12 +90,20 @@ class Offers {
   void put_offers(Peer& peer, pb::Offers& out);
   std::vector<RouterId> choose_requests(Peer& peer, std::set<RouterId>& asked) const;
 
+  const Digest& digest_of(uint16_t group);
+  void offer_groups(RouterId neighbor, Peer& peer);
+  void compare_groups(RouterId neighbor, Peer& peer);
+  // False if they are malformed.
+  static bool on_groups(Peer& peer, const pb::Offers& offers);
+
   const Clock& clock_;
   Counters& counters_;
   Links& links_;
   Owner& owner_;
   Ticker turns_;
   std::map<RouterId, Peer> peers_;
+  std::map<uint16_t, Digest> digests_;  // within one turn
+  std::set<RouterId> renewed_;          // authors, since the last turn, until they are many
 };
 
 }  // namespace tallymesh::link

@@ -6,6 +6,7 @@ namespace tallymesh::link {
 namespace {
 
 constexpr Duration kLongestAftermath = 2min;  // of a shortage that this router has seen for itself
+constexpr int kPatienceFactor = 4;            // the next wait may be so much longer than any before it
 
 }  // namespace
 
@@ -13,6 +14,7 @@ void Strain::on_poll(uint64_t packets_offered) {
   if (is_input_stale()) paused_at_ = clock_.now();
   const Duration lag = std::min(clock_.now() - std::exchange(polled_, clock_.now()), limits::kLongestLag);
   turns_.add(clock_.now(), lag);
+  patience_ = kPatienceFactor * std::max(turns_.at(clock_.now()), answers_.at(clock_.now()));
   // Each settles where half of the time passes in waits that are longer than its limit.
   const auto follow = [&](double& level, Duration limit) {
     level =
@@ -54,7 +56,7 @@ void Strain::on_witness(RouterId neighbor, size_t f) {
 }
 
 void Strain::on_news(size_t routers) {
-  if (!news_.take(clock_.now(), static_cast<double>(routers))) stormed_at_ = clock_.now();
+  if (!news_.take(clock_.now(), limits::weight_of_news(routers))) stormed_at_ = clock_.now();
 }
 
 }  // namespace tallymesh::link

@@ -55,6 +55,11 @@ class Strain {
   bool is_amid_stalls() const { return was_amid_stalls_since(polled_ - limits::kSlownessHalfLife); }
   // Then a link that fails is more likely slow than dead, and its advertisements are work for all who are short of CPU.
   bool is_shortage_shared() const { return is_in_storm() || is_amid_stalls(); }
+  // A neighbour has answered a probe so late.
+  void on_late_answer(Duration wait) { answers_.add(clock_.now(), wait); }
+  // How much longer things may take: without limit if it lags or is amid stalls, and else by the longest of its own
+  // recent turns and of its neighbours' answers. So much news slows nothing where there is CPU to spare.
+  Duration patience() const { return is_lagging() || is_amid_stalls() ? 1h : patience_; }
 
   // A new record or advertisement, which all those routers must check.
   void on_news(size_t routers);
@@ -68,6 +73,8 @@ class Strain {
   const Clock& clock_;
   Instant polled_;
   Slowness turns_;
+  Slowness answers_;
+  Duration patience_{};
   double ease_ = limits::kLagInHand;  // it lags while this is under 1
   uint64_t offered_ = 0;
   double share_ = limits::kLagInHand;

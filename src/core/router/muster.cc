@@ -6,12 +6,20 @@ namespace tallymesh {
 namespace {
 
 constexpr int kMostConvicted = limits::kLargestBody / 4;  // that fit into an answer: far more than any f
+constexpr Duration kWaitForAnswers = 1s;                  // since the last. The tool waits for limits::kRollCallTime
+constexpr size_t kMostMissingBytes = 128;                 // a quarter of an advertisement
+
+bool has_bit_of(RouterId router, const std::string& bits) {
+  return bits[number(router) / 8 % bits.size()] >> number(router) % 8 & 1;
+}
 
 }  // namespace
 
 std::vector<pb::Signed> Muster::answers() const {
-  const auto round = rounds_.find(self_.id());
-  return round == rounds_.end() ? std::vector<pb::Signed>() : round->second.answers;
+  std::vector<pb::Signed> all;
+  if (const auto round = rounds_.find(self_.id()); round != rounds_.end())
+    std::ranges::transform(round->second.answers, std::back_inserter(all), &Answer::envelope);
+  return all;
 }
 
 void Muster::open(RouterId neighbor) {
@@ -32,21 +40,25 @@ void Muster::on_answer(RouterId from, const pb::Signed& envelope) {
   if (!signer || signer->serial != says->serial() || round.answered.contains(signer->id)) return;
   if (!wire::open<pb::MusterAnswer>(envelope, signer->key)) return counters_.count(Reject::kBadSignature);
   round.answered.insert(signer->id);
+  round.last_answer = clock_.now();
   // Without whatever a liar has added to the envelope, which could make it too large to pass on.
-  pb::Signed& kept = round.answers.emplace_back();
+  pb::Signed& kept = round.answers.emplace_back(Answer{signer->id}).envelope;
   kept.set_body(envelope.body());
   kept.set_signature(envelope.signature());
 }
 
 void Muster::poll() {
   for (const auto& [caller, call] : flooding_.musters()) {
-    if (rounds_[caller].number != call && links_.caught_up()) join(caller, call);
+    Round& round = rounds_[caller];
+    if (round.number != call.number && links_.caught_up()) join(caller, call.number);
+    if (round.number == call.number && round.missing.empty()) round.missing = call.missing;
   }
   for (auto& [caller, round] : rounds_) {
     if (round.answers.empty()) continue;
+    if (caller == self_.id()) call_for_missing(round);
     for (const auto& link : links_.all()) serve(round, *link);
     if (clock_.now() < round.end) continue;
-    if (caller == self_.id()) flooding_.call_muster(0);
+    if (caller == self_.id()) flooding_.call_muster({});
     round = {round.number};
   }
 }
@@ -63,24 +75,50 @@ void Muster::join(RouterId caller, uint64_t call) {
   says.set_serial(self_.certificate.serial);
   says.set_caller(number(caller));
   says.set_muster(call);
-  for (const auto& [id, exclusion] : excluded_.all()) {
+  for (const auto& [id, exclusion] : table_.excluded().all()) {
     if (exclusion.verdict == verdict::Verdict::kConvicted && says.convicted_size() < kMostConvicted)
       says.add_convicted(number(exclusion.routers[0].id));
   }
-  rounds_[caller] = {call, clock_.now() + limits::kLongestMuster, {wire::sign(says, self_.key)}, {self_.id()}};
+  const Route way = table_.shortest().route_to(caller);
+  rounds_[caller] = {.number = call,
+                     .end = clock_.now() + limits::kLongestMuster,
+                     .answers = {{self_.id(), wire::sign(says, self_.key)}},
+                     .answered = {self_.id()},
+                     .next_hop = way.size() > 1 ? way[1] : kAnyRouter,
+                     .last_answer = clock_.now()};
+}
+
+void Muster::call_for_missing(Round& round) {
+  const auto call = flooding_.musters().find(self_.id());
+  if (call == flooding_.musters().end() || call->second.number != round.number) return;
+  if (!round.missing.empty() || round.answered.size() >= topology_.size() ||
+      clock_.now() < round.last_answer + kWaitForAnswers)
+    return;
+  round.missing.resize(std::min((topology_.size() + 7) / 8, kMostMissingBytes));
+  for (size_t id = 0; id < std::max(topology_.size(), 8 * round.missing.size()); ++id) {
+    if (!round.answered.contains(wire::router_id(id)))
+      round.missing[id / 8 % round.missing.size()] |= static_cast<char>(1 << id % 8);
+  }
+  flooding_.call_muster({round.number, round.missing});
 }
 
 void Muster::serve(Round& round, const link::Link& link) {
   if (link.state() < link::State::kHeld) return;
   const auto send = [&](size_t index) {
     pb::Control message;
-    *message.mutable_muster_answer() = round.answers[index];
+    *message.mutable_muster_answer() = round.answers[index].envelope;
     return link.has_room() && links_.send(link.neighbor(), message);
   };
   Peer& peer = round.peers[link.neighbor()];
   // Without their certificates we could not check the answers that this asks for.
   if (!peer.is_greeted) peer.is_greeted = !flooding_.has_offers_from(link.neighbor()) && send(0);
-  while (peer.is_greeted && peer.has_joined && peer.sent < round.answers.size() && send(peer.sent)) ++peer.sent;
+  if (!peer.is_greeted || !peer.has_joined) return;
+  if (peer.served == 0 && send(0)) peer.served = 1;  // the first may have come before it joined
+  const bool takes_all = link.neighbor() == round.next_hop;
+  if (peer.served == 0 || (!takes_all && round.missing.empty())) return;
+  for (; peer.served < round.answers.size(); ++peer.served) {
+    if ((takes_all || has_bit_of(round.answers[peer.served].router, round.missing)) && !send(peer.served)) return;
+  }
 }
 
 }  // namespace tallymesh

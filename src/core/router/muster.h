@@ -1,23 +1,27 @@
 // Before a pardon, the operator's tool must know that no conviction is out of its sight. No map shows that: links look
 // up for a while after a pause, and a relay may hold a record back. So a router advertises the tool's fresh number, and
-// every router that sees it floods a signed answer with the convictions that it holds. No clock is involved.
+// every router that sees it signs an answer with the convictions that it holds. No clock is involved.
+//
+// Answers go along shortest paths to the caller. It then advertises whose are missing, and only those are flooded. So a
+// liar on the way can only delay them.
 #pragma once
 
 #include "routing/flooding.h"
+#include "routing/route_table.h"
 
 namespace tallymesh {
 
 class Muster {
  public:
   Muster(const wire::Self& self, const Clock& clock, Counters& counters, link::Links& links,
-         const routing::Topology& topology, routing::Flooding& flooding, const verdict::ExcludedSet& excluded)
+         routing::Flooding& flooding, routing::RouteTable& table)
       : self_(self),
         clock_(clock),
         counters_(counters),
         links_(links),
-        topology_(topology),
+        topology_(table.topology()),
         flooding_(flooding),
-        excluded_(excluded) {}
+        table_(table) {}
 
   // Those that have come so far, to this router's latest muster.
   std::vector<pb::Signed> answers() const;
@@ -31,17 +35,25 @@ class Muster {
   struct Peer {
     bool is_greeted = false;
     bool has_joined = false;
-    size_t sent = 0;
+    size_t served = 0;  // answers that were sent, or were not for it
+  };
+  struct Answer {
+    RouterId router;
+    pb::Signed envelope;
   };
   struct Round {
     uint64_t number = 0;
     Instant end;
-    std::vector<pb::Signed> answers;  // our own first; none after the end
+    std::vector<Answer> answers;  // our own first; none after the end
     std::set<RouterId> answered;
+    RouterId next_hop = kAnyRouter;  // toward the caller
+    Instant last_answer;
+    std::string missing;  // the first that the caller has advertised
     std::map<RouterId, Peer> peers;
   };
 
   void join(RouterId caller, uint64_t call);
+  void call_for_missing(Round& round);
   void serve(Round& round, const link::Link& link);
 
   const wire::Self& self_;
@@ -50,7 +62,7 @@ class Muster {
   link::Links& links_;
   const routing::Topology& topology_;
   routing::Flooding& flooding_;
-  const verdict::ExcludedSet& excluded_;
+  routing::RouteTable& table_;
   std::map<RouterId, Round> rounds_;  // by caller
   std::map<RouterId, Budget> allowances_;
 };

@@ -1,6 +1,6 @@
 // Accusations that wait a moment for their conviction.
 //
-// An examination draws f more accusations of its suspect within a second. Each would cost every router of the mesh a
+// An examination draws f more accusations of its suspect within seconds. Each would cost every router of the mesh a
 // write, two signature checks and a path search, just when the conviction that replaces them needs that time. So they
 // are kept in memory, where nothing heeds them but the search for a culprit, and mostly leave only inside the finding.
 #include "base/search.h"
@@ -9,7 +9,8 @@
 namespace tallymesh::verdict {
 namespace {
 
-constexpr Duration kGatheringTime = 1s;
+// An ingress that is short of CPU traces about four routes a second.
+Duration gathering_time(size_t f) { return std::max<Duration>(1s, 250ms * (static_cast<int64_t>(f) - 1)); }
 
 }  // namespace
 
@@ -20,7 +21,7 @@ void Ledger::gather(const pb::Record& accusation) {
   if (record->parties.size() != 2 || std::ranges::none_of(record->parties, is_accused))
     return void(submit(std::move(*record), self_.id()));
   const std::string key = record->key;
-  gathered_.emplace(key, Gathered{std::move(*record), clock_.now() + kGatheringTime});
+  gathered_.emplace(key, Gathered{std::move(*record), clock_.now() + gathering_time(f())});
   draw_conclusions();
 }
 

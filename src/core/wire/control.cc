@@ -15,6 +15,7 @@ using google::protobuf::Descriptor;
 constexpr size_t kEnvelope = limits::kLargestBody + 128;         // its signature, and the few fields around it
 constexpr size_t kSample = 2 * limits::kLargestFilter / 8 + 64;  // two filters, and their few other fields
 constexpr size_t kOfferAndRequest = 22;
+constexpr size_t kGroupOffer = 18;
 // Whatever is repeated in a control message is signed, and three fields have a signature's 64 bytes between them.
 constexpr size_t kBytesPerField = 16;
 
@@ -73,7 +74,7 @@ size_t largest_size(ControlKind kind) {
       return limits::kAdmissionsAtOnce * (limits::kLargestAdmission + 3);
     case pb::Control::kAdvertisementOffers:
     case pb::Control::kAdmissionOffers:
-      return kEnvelope + limits::kOffersAtOnce * kOfferAndRequest;
+      return kEnvelope + std::max(limits::kOffersAtOnce * kOfferAndRequest, limits::kOfferGroups * kGroupOffer);
     case pb::Control::kExchange:
       return kEnvelope + kSample;
     case pb::Control::kCanvass:

@@ -1,0 +1,52 @@
+// How large findings travel. With f = 20 one has 8 kB, and a router would get it once over each of its links. So it is
+// sent on feeds (link/feeds.h), and on other links only its key and epoch. Unlike an advertisement it is asked for at
+// once, as epochs agree only if it crosses the mesh in time.
+#include "verdict/ledger_sync.h"
+
+namespace tallymesh::verdict {
+namespace {
+
+constexpr size_t kMostGroundsForAll = 8;  // 3 kB: less would save few datagrams
+constexpr size_t kMostOffersKept = 64;    // of one neighbour. Any more are asked for at once
+
+}  // namespace
+
+LedgerSync::Form LedgerSync::form_for(RouterId neighbor, const Record& record) const {
+  return record.grounds.size() > kMostGroundsForAll && !links_.feeds().is_fed(neighbor) ? Form::kOffer
+                                                                                        : Form::kAbridged;
+}
+
+void LedgerSync::send_offer(RouterId neighbor, const Record& record) {
+  pb::Control message;
+  message.mutable_record()->set_epoch(record.epoch);
+  message.set_abridged(record.key);
+  links_.send(neighbor, message);
+  peers_[neighbor].offered.insert(record.key);
+}
+
+void LedgerSync::owe_what_was_offered(RouterId neighbor) {
+  Peer& peer = peers_[neighbor];
+  for (const std::string& key : std::exchange(peer.offered, {})) peer.owed.try_emplace(key, Form::kOffer);
+  for (auto& [key, form] : peer.owed) form = std::max(form, Form::kAbridged);
+  any_owed_ |= !peer.owed.empty();
+}
+
+void LedgerSync::on_offer(RouterId from, const std::string& key, Epoch epoch) {
+  if (key.size() > kLongestKey) return counters_.count(Reject::kMalformed);
+  std::map<std::string, Epoch>& offers = peers_[from].offers;
+  const bool is_first = asked_.try_emplace(key, clock_.now()).second;
+  is_first || offers.size() >= kMostOffersKept ? request(from, key) : void(offers.insert_or_assign(key, epoch));
+}
+
+// One more neighbour after each wait. Findings are never held back, so they have the time that other records may be.
+void LedgerSync::take_up_offers() {
+  const auto is_over = [&](const auto& one) { return one.second + ledger_.wait_for_complaints() <= clock_.now(); };
+  if (std::erase_if(asked_, is_over) == 0) return;
+  for (auto& [neighbor, peer] : peers_) {
+    for (const auto& [key, epoch] : std::exchange(peer.offers, {})) {
+      if (!ledger_.holds(key, epoch)) on_offer(neighbor, key, epoch);
+    }
+  }
+}
+
+}  // namespace tallymesh::verdict
