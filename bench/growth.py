@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""What each router pays as the network grows: carriers built like Harrowgate, of 160, 640 and 2,560 routers, in the
+"""What each router pays as the network grows: carriers built like Harrowgate, of 160 to 3,200 routers, in the
 simulator. One router drops 2% of one customer's stream across the continent, and denies it.
 
 Writes docs/results/growth.{md,png}.
@@ -10,6 +10,7 @@ import json
 import math
 import os
 import random
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -26,6 +27,9 @@ NEAREST_SITES = 3
 CORE_PAIRS_LINKED = 0.95
 MS_PER_DEGREE = 0.65
 DURATION_S = 30
+CONTROL = {"summaries": ["message.exchange"], "reports": ["reports"],
+           "admissions": ["message.admissions", "message.admission_offers"],
+           "traces": ["message.trace", "message.testimony"]}
 
 
 def neighbouring_sites(places):
@@ -87,13 +91,19 @@ def measure(size, options):
             sys.exit(f"{plan['name']}: exit status {status}")
         report = json.loads((out / "report.json").read_text())
     totals, router_seconds = report["totals"], size * DURATION_S
+    steps = [router["longest_step_ms"] for router in report["routers"].values()]
     figures = {name: math.inf if value is None else value for name, value in report["figures"].items()}
     return {"routers": size, "links": len(plan["topology"]["links"]), "checks": "FAILED" if status else "held",
             "converged, s": figures["converged_s"], "bypass, s": figures["bypass_s"],
             "excluded, s": figures["excluded_s"], "named, s": figures["named_s"],
             "sound links called lossy": round(figures["honest_lossy"]), "lost in queues, %": 100 * figures["queue_loss"],
             "packets/s": figures["pps_per_router"], "control, kB/s": totals["control_bytes"] / router_seconds / 1e3,
+            **{f"of which {name}": sum(totals["control"].get(f"{kind}.bytes", 0) for kind in kinds) / router_seconds / 1e3
+               for name, kinds in CONTROL.items()},
             "control, % of data": 100 * figures["control_share"],
+            "signature checks/s": totals["signature_checks"] / router_seconds,
+            "cold start of all routers, GB": totals["start_bytes"] / 1e9,
+            "longest step, median router, ms": statistics.median(steps), "longest step of any, ms": max(steps),
             "CPU, % of a core": 100 * totals["cpu_s"] / router_seconds, "memory, MB": totals["max_rss_mb"],
             "real time, s": time.monotonic() - began}
 
@@ -122,7 +132,7 @@ def plot(rows, file):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--sizes", type=int, nargs="+", default=[160, 640, 2560], help="routers, in multiples of 16")
+    parser.add_argument("--sizes", type=int, nargs="+", default=[160, 640, 2560, 3200], help="routers, in multiples of 16")
     parser.add_argument("--pps", type=int, default=2000, help="packets/s a router (Harrowgate has 20,000)")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--threads", type=int, default=os.cpu_count())

@@ -10,7 +10,14 @@ namespace {
 // A flooded router stops reading after this much work, so that it gets to poll.
 constexpr Duration kLongestRead = kPollPeriod / 2;
 
-constexpr size_t kKernelOverhead = 512;  // of a datagram in a socket
+constexpr size_t kKernelOverhead = 512;      // of a datagram in a socket
+constexpr Duration kSharedCheckTime = 57us;  // of a signature
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::floor<Duration>(time.tv_sec * 1s + time.tv_nsec * 1ns);
+}
 
 bool may_be_attacked(const scenario::Scenario& scenario, RouterId router) {
   const auto may_select = [&](const scenario::Selector& which) { return which.stream || which.router == router; };
@@ -52,12 +59,17 @@ void Machine::run() {
   processor_.begin(now_, world_.scheduler.speed());
   const crypto::Work before = crypto::work();
   if (!router_) boot();
+  const uint64_t checked = crypto::work().verifications;
+  const Duration began = thread_cpu_time();
   disk_.report_to(*router_, now_);
   if (read_socket()) {
     serve_customers(router_.get());
     processor_.on_turn();
     router_->poll(monotonic_time(now_));
   }
+  // Routers share nearly all their signature checks here, so those are added.
+  const Duration step = thread_cpu_time() - began + kSharedCheckTime * (crypto::work().verifications - checked);
+  earlier_.longest_step_ms = std::max(earlier_.longest_step_ms, 1000 * seconds(step));
   if (world_.roster && sharings_.due(monotonic_time(now_))) router_->share_map(std::ref(world_.maps));
   processor_.end();
   earlier_.signatures += crypto::work().signatures - before.signatures;
@@ -128,6 +140,8 @@ void Machine::drain(bool drained) {
 }
 
 void Machine::begin_counting() {
+  earlier_.start_bytes = totals().control_bytes;
+  earlier_.longest_step_ms = 0;
   earlier_ -= totals();
   disk_.take_backup();
 }

@@ -12,8 +12,8 @@ constexpr size_t kMostOffersKept = 64;    // of one neighbour. Any more are aske
 }  // namespace
 
 LedgerSync::Form LedgerSync::form_for(RouterId neighbor, const Record& record) const {
-  return record.grounds.size() > kMostGroundsForAll && !links_.feeds().is_fed(neighbor) ? Form::kOffer
-                                                                                        : Form::kAbridged;
+  return record.grounds->size() > kMostGroundsForAll && !links_.feeds().is_fed(neighbor) ? Form::kOffer
+                                                                                         : Form::kAbridged;
 }
 
 void LedgerSync::send_offer(RouterId neighbor, const Record& record) {
