@@ -15,7 +15,8 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests" / "e2e"))
 from circuits import Pair  # noqa: E402
 
 
-def measure(options: argparse.Namespace, cables: int, source_ports: int = 0, is_cut: bool = False) -> tuple[float, int, list[str]]:
+def measure(options: argparse.Namespace, cables: int, source_ports: int = 0,
+            is_cut: bool = False) -> tuple[float, int, list[str]]:
     """Mbit/s, link failures and verdicts."""
     with tempfile.TemporaryDirectory() as folder, Pair(Path(folder), cables, options.mbps, source_ports) as mesh:
         mesh.start()

@@ -18,9 +18,10 @@ class Pair(Mesh):
             a.cable(f"to-b{n}", [f"{near}/24"], b, f"to-a{n}", [f"{far}/24"])
             self.devices["a"].append(f"to-b{n}")
             self.devices["b"].append(f"to-a{n}")
+        shaper = f"tbf rate {mbps}mbit burst {max(mbps // 2, 80)}k latency 50ms"
         for name, devices in self.devices.items():
             for device in devices:
-                self[name].host.run(f"tc qdisc add dev {device} root tbf rate {mbps}mbit burst {max(mbps // 2, 80)}k latency 50ms")
+                self[name].host.run(f"tc qdisc add dev {device} root {shaper}")
         self.wires = self.description["links"][0]
         self.circuits = [{"addresses": pair, "capacity_mbps": mbps} for pair in addresses]
         if source_ports:
@@ -54,7 +55,8 @@ class Pair(Mesh):
 
     def await_circuits(self, *states):
         for name in "ab":
-            eventually(lambda: tuple(one["state"] for one in self.link_at(name)["circuits"]) == states, f"{name} to see {states}")
+            eventually(lambda: tuple(one["state"] for one in self.link_at(name)["circuits"]) == states,
+                       f"{name} to see {states}")
 
     def bytes_by_cable(self):
         return [json.loads(self["a"].host.run(f"ip -s -j link show {device}"))[0]["stats64"]["tx"]["bytes"]

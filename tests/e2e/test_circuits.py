@@ -30,8 +30,10 @@ def test_either_circuit_is_cut_and_mended_under_traffic_and_only_the_operator_no
         assert_unharmed(mesh, stream)
         assert mesh.link_at("a")["capacity_bps"] == 20e6
         assert mesh["a"].events("circuit_down")[-1]["detail"] == "circuit 2: our datagrams do not arrive by it"
-        assert 'tallymesh_circuit_up{neighbor="b",circuit="2"} 0' in mesh["a"].host.run("curl -s 127.0.0.1:9475/metrics")
-        shown = subprocess.check_output([BIN / "tally", "show", "neighbors", "--socket", "control.sock"], cwd=mesh["b"].folder)
+        metrics = mesh["a"].host.run("curl -s 127.0.0.1:9475/metrics")
+        assert 'tallymesh_circuit_up{neighbor="b",circuit="2"} 0' in metrics
+        shown = subprocess.check_output([BIN / "tally", "show", "neighbors", "--socket", "control.sock"],
+                                        cwd=mesh["b"].folder)
         assert b"nothing comes by it" in shown
 
 

@@ -10,7 +10,8 @@ LINKS = {"a-p": 1, "a-r": 2, "p-m": 1, "r-m": 1, "m-q": 1, "m-s": 1, "q-z": 1, "
 
 def test_the_version_names_the_protocol_and_the_features():
     for program, features in (("tallyd", "none"), ("tallyd-next", "trial")):
-        assert subprocess.check_output([BIN / program, "--version"], text=True).endswith(f"\nprotocol 7, features: {features}\n")
+        said = subprocess.check_output([BIN / program, "--version"], text=True)
+        assert said.endswith(f"\nprotocol 7, features: {features}\n")
 
 
 def replace(mesh, name, program):
@@ -21,6 +22,10 @@ def replace(mesh, name, program):
     with open(router.folder / "log", "a") as log:
         router.process = router.host.start(BIN / program, "--config", router.config, stderr=log)
     mesh.converge()
+
+
+def metrics_of(router):
+    return router.host.run("curl -s 127.0.0.1:9475/metrics")
 
 
 def count_at(router):
@@ -40,10 +45,10 @@ def test_a_feature_is_used_once_all_have_it_and_is_rolled_in_and_out_with_no_los
         for edge in "az":  # whose own customers no drain can spare
             replace(mesh, edge, "tallyd-next")
         eventually(lambda: mesh["a"].ask("trial")["advertisers"] > 0, "old routers to pass on z's new field")
-        assert mesh["a"].ask("trial") | {"advertisers": 1} == {"advertisers": 1, "messages": 0, "summaries": 0, "is_everywhere": False}
+        assert [use for use, count in mesh["a"].ask("trial").items() if count] == ["advertisers"]
         assert count_at(mesh["m"]) == [("", 2, 5)]
-        assert 'tallymesh_feature_lacking_routers{feature="63"} 5' in mesh["m"].host.run("curl -s 127.0.0.1:9475/metrics")
-        assert 'tallymesh_feature_info{feature="63",name="trial"} 1' in mesh["a"].host.run("curl -s 127.0.0.1:9475/metrics")
+        assert 'tallymesh_feature_lacking_routers{feature="63"} 5' in metrics_of(mesh["m"])
+        assert 'tallymesh_feature_info{feature="63",name="trial"} 1' in metrics_of(mesh["a"])
         with Stream(mesh["a"], mesh["z"]) as stream:
             for name in "pmqrs":
                 assert not mesh["a"].ask("trial")["is_everywhere"]
@@ -74,7 +79,8 @@ def test_a_dropper_is_convicted_halfway_on_statements_that_old_routers_do_not_wh
                 eventually(lambda: "convicted:m" in router.excluded(), f"{router.name} to convict m", 60)
         assert all("m" in verdict.split(":") for router in mesh for verdict in router.excluded())
         assert_all_was_understood(mesh)
-        subprocess.run([BIN / "tally", "evidence", "export", "--out", tmp_path, "--socket", "control.sock"], cwd=mesh["a"].folder, check=True)
+        subprocess.run([BIN / "tally", "evidence", "export", "--out", tmp_path, "--socket", "control.sock"],
+                       cwd=mesh["a"].folder, check=True)
         evidence = tmp_path / "convicted_m.evidence"
         assert b"from the next release" in evidence.read_bytes()
         subprocess.run([BIN / "tally-verify", "--key", tmp_path / "operator.pub", evidence], check=True)

@@ -1,5 +1,6 @@
 // The kinds of frame: stamped packets, reports with their loss notes, and notices of silence.
 #include "fuzz.h"
+#include "wire/circuit.h"
 #include "wire/notice.h"
 #include "wire/report.h"
 
@@ -45,6 +46,11 @@ void fuzz(Bytes input) {
   if (const auto packet = wire::Packet::parse(input)) read_packet(*packet);
   if (const auto report = wire::Report::skim(input)) report->trailing_vouch(1);
   if (const auto report = wire::Report::parse(input)) read_report(*report);
+  if (const auto check = wire::CircuitCheck::parse(input)) {
+    Buffer written;
+    check->put(written);
+    require(std::ranges::equal(written, input.first(written.size())), "a circuit's check has one form");
+  }
   if (const auto notice = wire::Notice::parse(input))
     require(std::ranges::equal(notice->write(), input), "a notice has one form");
 }

@@ -86,6 +86,7 @@ class Link {
   }
   // The neighbour has been asked to keep to that, or with 0 no longer. Then the link is full at that rate.
   void expect_at_most(uint64_t bps) {
+    wished_bps_ = bps;
     if (capacity_bps() > 0) health_.fullness.recertify(wire::lower_capacity(capacity_bps(), bps));
   }
   const Health& health() const { return health_; }
@@ -132,6 +133,7 @@ class Link {
   MeshTime came_up_{};
   Instant next_complaint_;
   std::optional<Obstacle> complained_of_;
+  uint64_t wished_bps_ = 0;  // as in expect_at_most()
   wire::CircuitSet told_down_ = 0;
   Buffer last_greeting_;  // only over several circuits, each of which brings a copy
   Instant last_greeted_{};
