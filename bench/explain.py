@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Times `tally explain` against a made-up router of a large mesh. All its signatures are real.
 
-The router's own time to write a status is left out: its answers are prepared. Its time to sign for 2f + 1 routers is counted.
+The router's own time to write a status is left out: its answers are prepared.
+Its time to sign for 2f + 1 routers is counted.
 """
 import argparse
 import bisect
@@ -57,14 +58,16 @@ class MadeUpRouter:
             self.convict(at)
         self.add_verdicts(self.routers[100 + 30 * F:], accused, blameless, congested)
         self.ids = sorted(one for one in self.exclusions if not one.startswith("congested"))
-        brief, routers = self.status(), {"routers": [{"name": one.name, "id": one.id, "generation": 1} for one in self.routers]}
+        brief = self.status()
+        routers = {"routers": [{"name": one.name, "id": one.id, "generation": 1} for one in self.routers]}
         self.prepared = {name: json.dumps(reply) for name, reply in {
             "brief": brief, "routers": brief | routers, "full": brief | routers | self.links_and_routes(),
             "events": {"events": self.events[-2048:], "next": 2048, "boot": "1", "now": self.now}}.items()}
 
     def exclude(self, verdict: str, routers: list[Any], *accusations: Any) -> str:
         names = [one.name for one in routers]
-        row = {"id": ":".join([verdict, *names]), "verdict": verdict, "routers": names, "ids": [one.id for one in routers], "detail": "made up"}
+        row = {"id": ":".join([verdict, *names]), "verdict": verdict, "routers": names,
+               "ids": [one.id for one in routers], "detail": "made up"}
         name = str(row["id"])
         self.exclusions[name] = row | {"epoch": int(self.now) - 100}
         self.events.append(row | {"event": "excluded", "t": self.now - 100})
@@ -73,7 +76,8 @@ class MadeUpRouter:
         return name
 
     def convict(self, at: int) -> None:
-        links = [[self.routers[end] for end in sorted((at, other))] for other in range(at - F // 2, at + F // 2 + 2) if other != at]
+        others = [other for other in range(at - F // 2, at + F // 2 + 2) if other != at]
+        links = [[self.routers[end] for end in sorted((at, other))] for other in others]
         accusations = [forge.missing(*ends) for ends in links]
         for ends, accusation in zip(links, accusations):
             del self.exclusions[self.exclude("accused", ends, accusation)]
@@ -91,16 +95,18 @@ class MadeUpRouter:
 
     def status(self) -> Json:
         own = self.routers[0].name
-        harm = [{"customer": f"c{number}", "routers": [own, *(one.name for one in self.routers[95 + 10 * number:105 + 10 * number])],
-                 "dropped": 5, "first_at": self.now - 101, "last_at": self.now - 100} for number in range(256)]
-        return {"name": own, "state": "running", "max_compromised": F, "reachable_routers": len(self.routers), "mesh_time": self.now,
+        harm = [{"customer": f"c{at}", "routers": [own, *map(name_of, range(at, at + 10))],
+                 "dropped": 5, "first_at": self.now - 101, "last_at": self.now - 100} for at in range(95, 2655, 10)]
+        return {"name": own, "state": "running", "max_compromised": F, "reachable_routers": len(self.routers),
+                "mesh_time": self.now,
                 "uptime_s": 9000, "harm": harm, "exclusions": [self.exclusions[one] for one in sorted(self.exclusions)]}
 
     def links_and_routes(self) -> Json:
         names = [one.name for one in self.routers]
         return {"links": [{"ends": [names[at - step], name], "cost": 1, "state": "up", "is_up": True}
                           for at, name in enumerate(names) for step in range(1, REACH + 1)],
-                "routes": [{"egress": name, "routers": names[:11] + [name], "cost": 11, "percent": 100} for name in names]}
+                "routes": [{"egress": name, "routers": names[:11] + [name], "cost": 11, "percent": 100}
+                           for name in names]}
 
     def holds(self, item: str) -> bool:
         if not item.startswith("run:"):
@@ -111,12 +117,17 @@ class MadeUpRouter:
 
     def begin_canvass(self, challenge: int, items: list[str]) -> None:
         query = forge.pb.Query(challenges=[challenge], items=items).SerializeToString()
-        held = sum(self.holds(item) << place for place, item in enumerate(items)).to_bytes((len(items) + 7) // 8, "little")
-        says = {"serial": 1, "query": sha256(query).digest(), "time_ms": int(1000 * time.time()), "held": held, "convicted": self.convicts}
-        answers = [{"holding": hex_of(forge.sign(forge.pb.Holding(router=one.id, **says), one.key)), "certificate": hex_of(one.certificate)}
+        bits = sum(self.holds(item) << place for place, item in enumerate(items))
+        held = bits.to_bytes((len(items) + 7) // 8, "little")
+        says = {"serial": 1, "query": sha256(query).digest(), "time_ms": int(1000 * time.time()), "held": held,
+                "convicted": self.convicts}
+        answers = [{"holding": hex_of(forge.sign(forge.pb.Holding(router=one.id, **says), one.key)),
+                    "certificate": hex_of(one.certificate)}
                    for one in self.routers[:2 * F + 1]]
-        self.budget_spent_until = max(self.budget_spent_until, time.time() - QUERY_BURST / QUERIES_PER_SECOND) + 1 / QUERIES_PER_SECOND
-        self.queries[challenge] = self.budget_spent_until, {"query": query.hex(), "asked": len(answers), "answers": answers}
+        full_since = time.time() - QUERY_BURST / QUERIES_PER_SECOND
+        self.budget_spent_until = max(self.budget_spent_until, full_since) + 1 / QUERIES_PER_SECOND
+        self.queries[challenge] = self.budget_spent_until, {"query": query.hex(), "asked": len(answers),
+                                                            "answers": answers}
 
     def canvass(self, request: Json) -> Json:
         if "items" in request:
@@ -128,9 +139,11 @@ class MadeUpRouter:
     def answer(self, request: Json) -> str:
         own, command = self.routers[0], request["command"]
         if command == "status":
-            return self.prepared["routers" if request.get("only_routers") else "full" if request.get("full") else "brief"]
+            detail = "routers" if request.get("only_routers") else "full" if request.get("full") else "brief"
+            return self.prepared[detail]
         if command == "events":
-            return self.prepared["events"] if request["since"] == 0 else json.dumps({"events": [], "next": 2048, "boot": "1"})
+            return self.prepared["events"] if request["since"] == 0 else json.dumps({"events": [], "next": 2048,
+                                                                                     "boot": "1"})
         if command == "evidence":
             return '{"evidence": "%s"}' % self.evidence[request["id"]]
         if command == "canvass":
@@ -149,9 +162,11 @@ def serve(router: MadeUpRouter, path: str) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in {"routers": 3200, "accused": 500, "blameless": 3000, "congested": 500, "repeats": 3}.items():
+    defaults = {"routers": 3200, "accused": 500, "blameless": 3000, "congested": 500, "repeats": 3}
+    for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("programs", nargs="*", default=[str(forge.BIN / "tally")], help="each `tally` to time, in turns")
+    parser.add_argument("programs", nargs="*", default=[str(forge.BIN / "tally")],
+                        help="each `tally` to time, in turns")
     options = parser.parse_args()
     router = MadeUpRouter(options.routers, options.accused, options.blameless, options.congested)
     with tempfile.TemporaryDirectory() as folder:
@@ -159,11 +174,13 @@ def main() -> None:
         serve(router, f"{folder}/socket")
         for program in options.programs * options.repeats:
             router.budget_spent_until, began = 0, time.monotonic()
-            result = subprocess.run([*program.split(), "explain", "--json", "--socket", f"{folder}/socket"], stdout=subprocess.PIPE,
+            result = subprocess.run([*program.split(), "explain", "--json", "--socket", f"{folder}/socket"],
+                                    stdout=subprocess.PIPE,
                                     env=os.environ | {"TALLY_KEYS": folder})
             took, verdicts = time.monotonic() - began, json.loads(result.stdout)["verdicts"]
             proven = sum(one["until"] is None and not one["doubtful"] for one in verdicts)
-            print(f"{program}: {took:.2f} s, status {result.returncode}, {proven} of {len(router.exclusions)} verdicts borne out")
+            print(f"{program}: {took:.2f} s, status {result.returncode},",
+                  f"{proven} of {len(router.exclusions)} verdicts borne out")
 
 
 if __name__ == "__main__":

@@ -148,7 +148,7 @@ void print_report(const std::string& customer, const CustomerReport& report) {
                                customer, span)
                  : fmt::format("{} sent {} packets {}, and lost {} ({:.2f}%).", customer, sent, span, lost, percent));
   if (unreported > 0)
-    print_line(fmt::format("No report came on {} more, so any of those may be lost too.", unreported));
+    print_line(fmt::format("The fate of {} more is not known, so any of those may be lost too.", unreported));
   print_line("");
   const auto losses = losses_in(report);
   for (size_t i = 0; i < std::min(losses.size(), kMostLossesPrinted); ++i)

@@ -54,7 +54,8 @@ def test_after_a_restart_the_ingress_gives_the_loss_that_iperf3_saw_and_the_link
     assert answer["sent"] == pytest.approx(sent, rel=0.01)
     assert (answer["losses"][0]["cause"], answer["losses"][0]["place"]) == ("congestion", ["b", "c"])
     assert "on a full link, b > c" in explain(a, "acme")
-    assert series['tallymesh_customer_lost_packets_total{customer="acme",cause="congestion"}'] == answer["losses"][0]["lost"]
+    congestion = series['tallymesh_customer_lost_packets_total{customer="acme",cause="congestion"}']
+    assert congestion == answer["losses"][0]["lost"]
     assert series['tallymesh_customer_sent_packets_total{customer="acme"}'] == pytest.approx(sent, rel=0.01)
     round_trips = [series[f'tallymesh_egress_round_trip_seconds_{part}{{egress="z"}}'] for part in ("sum", "count")]
     assert 0.002 < round_trips[0] / round_trips[1] < 1
@@ -65,7 +66,8 @@ def test_after_a_restart_the_ingress_gives_the_loss_that_iperf3_saw_and_the_link
 def test_counts_reach_the_disk_by_themselves_and_outlast_a_kill(row):
     a = row["a"]
     a.host.run(f"ping -c 5 -i 0.01 -I 10.1.7.2 {row['z'].address}")
-    eventually(lambda: any(b"acme" in file.read_bytes() for file in a.state.glob("customers/*")), "the counts to be written")
+    eventually(lambda: any(b"acme" in file.read_bytes() for file in a.state.glob("customers/*")),
+               "the counts to be written")
     a.kill()
     a.start()
     assert 0 < figures(a, "acme")["sent"] <= 5

@@ -34,7 +34,8 @@ def await_way(routers: Mesh, way: str) -> None:
 def cut_and_mend(routers: Mesh) -> None:
     routers["b"].host.run("ip link set to-c down")
     for end in "bc":
-        eventually(lambda: any(one["state"] == "down" for one in routers[end].status()["neighbors"]), "the link to fail")
+        eventually(lambda: any(one["state"] == "down" for one in routers[end].status()["neighbors"]),
+                   "the link to fail")
     routers["b"].host.run("ip link set to-c up")
     routers.converge()
 
@@ -134,7 +135,8 @@ def test_a_mended_link_shows_its_time_left_and_is_cleared_long_before(ways):
         cut_and_mend(ways)
 
     def time_left() -> int:
-        return max([0, *(row["remaining_s"] for row in json.loads(tally("show", "exclusions", "--json", at(ways["b"])).stdout)["exclusions"])])
+        shown = json.loads(tally("show", "exclusions", "--json", at(ways["b"])).stdout)
+        return max((row["remaining_s"] for row in shown["exclusions"]), default=0)
 
     eventually(lambda: time_left() > 300 or cut_and_mend(ways), "a long probation", 90)
     assert "Time left" in tally("explain", at(ways["a"])).stdout
@@ -171,8 +173,10 @@ def test_a_new_operators_key_keeps_its_owners_orders_and_ends_a_thiefs(mesh: Sma
 
 
 def test_a_wrong_order_or_drain_is_refused_with_the_reason(mesh: SmallMesh):  # noqa: F811
-    for line, why in {"avoid zz": "no router", "avoid a c": "no link", "avoid a --for 31d": "30d", "avoid a --for 5": "unit",
-                      "avoid a --for 0s": "1s", "clear a b c": "ROUTER", f"order {mesh.keys}/routers/a/router.cert": "order",
+    for line, why in {"avoid zz": "no router", "avoid a c": "no link", "avoid a --for 31d": "30d",
+                      "avoid a --for 5": "unit",
+                      "avoid a --for 0s": "1s", "clear a b c": "ROUTER",
+                      f"order {mesh.keys}/routers/a/router.cert": "order",
                       "drain --link zz": "no link", "drain --undo --keep": "excludes"}.items():
         refused = tally(*line.split(), *mesh.sockets("a"), check=False)
         assert refused.returncode >= 2 and why in refused.stderr, line

@@ -15,11 +15,12 @@ struct Complained {
 };
 
 // acme's stream crosses a row of routers from r0 on, in which only r1 - r2 has a capacity. It ends after 15 s.
-Complained complain_after(int routers, const std::string& stream, const std::string& events) {
+Complained complain_after(int routers, const std::string& stream, const std::string& events, bool has_backup = false) {
   Sketch map;
   for (int at = 1; at < routers; ++at)
     map.line({nth("r", at - 1), nth("r", at)},
              at == 2 ? "cost: 1, delay_ms: 5, capacity_mbps: 2" : "cost: 1, delay_ms: 5");
+  if (has_backup) map.line({"r0", "spare", nth("r", routers - 1)}, "cost: 50, delay_ms: 5");
   sim::Simulation run(map.scenario(1, fmt::format(R"(
 duration_s: 40
 protocol: {{k: 1, max_compromised: 1}}
@@ -65,6 +66,14 @@ TEST(ACustomersCounts, BoundWhatAnOutageLost) {
     const uint64_t lost = seen.truth.sent - seen.truth.delivered;
     EXPECT_THAT(lost, testing::AllOf(testing::Ge(seen.lost), testing::Le(seen.lost + seen.unreported))) << router;
     EXPECT_EQ(seen.worst.cause(), pb::Loss::NO_ROUTE);
+  }
+}
+
+TEST(ACustomersCounts, CallNoPacketLostWhoseRepeatHasArrived) {
+  for (const char* fault : {"crash: [r2], for_s: 3", "cut: [[r2, r3]], for_s: 0.4", "pause: [r2], for_s: 0.6"}) {
+    const Complained seen = complain_after(5, "pps: 200", fmt::format("{{at_s: 6, {}}}", fault), /*has_backup=*/true);
+    const uint64_t lost = seen.truth.sent - seen.truth.delivered;
+    EXPECT_THAT(lost, testing::AllOf(testing::Ge(seen.lost), testing::Le(seen.lost + seen.unreported))) << fault;
   }
 }
 

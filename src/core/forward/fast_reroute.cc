@@ -108,9 +108,10 @@ void FastReroute::repeat_on(const Route& way, const Reroute& reroute, Instant si
   const auto is_wanted = [&](const RecentPackets::Sent& sent) {
     return sent.route != next && (sent.route == own || reroute.buckets[sent.sender.bucket]);
   };
-  for (auto& [payload, first] : recent_.repeat(way.back(), since, mtu_, is_wanted)) {
-    first.sender.ecn_capable = false;
-    send_(way, payload, first.sender);
+  for (RecentPackets::Repeats& repeats : recent_.repeat(way.back(), since, mtu_, is_wanted)) {
+    repeats.first.sender.ecn_capable = false;
+    repeats.first.sender.holds_repeats = true;
+    send_(way, repeats);
   }
 }
 

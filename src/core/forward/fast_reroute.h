@@ -20,7 +20,7 @@ namespace tallymesh::forward {
 
 class FastReroute {
  public:
-  using Send = std::function<void(const Route& route, Bytes payload, tally::Sender sender)>;
+  using Send = std::function<void(const Route& route, const RecentPackets::Repeats& repeats)>;
 
   FastReroute(const tally::Context& context, routing::RouteTable& table, const steer::Suspects& suspects,
               const RouteFilter& filter, const RecentPackets& recent, size_t mtu, Send send)

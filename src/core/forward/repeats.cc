@@ -70,6 +70,7 @@ std::vector<RecentPackets::Repeats> RecentPackets::repeat(RouterId egress, Insta
     put(all.back().payload, one->sent.sequence);
     put(all.back().payload, static_cast<uint16_t>(one->packet.size()));
     append(all.back().payload, one->packet);
+    all.back().last_sequence = one->sent.sequence;
   }
   return all;
 }

@@ -32,6 +32,7 @@ class RecentPackets {
   struct Repeats {
     Buffer payload;
     Sent first;
+    uint32_t last_sequence = 0;
   };
 
   RecentPackets(const Clock& clock, size_t most_bytes) : clock_(clock), most_bytes_(most_bytes) {}

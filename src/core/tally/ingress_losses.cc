@@ -1,0 +1,41 @@
+// The part of IngressTallies that counts each customer's losses for the operator.
+#include "tally/ingress_tallies.h"
+
+namespace tallymesh::tally {
+
+void IngressTallies::on_repeated(wire::RunId run, uint32_t first, uint32_t last) {
+  constexpr size_t kMostRanges = 16;
+  Ranges& repeated = repeated_[run];
+  repeated.add(first - (first > 0), uint64_t{last} + 1);  // the first may have had two halves
+  repeated.close_narrowest_gaps(kMostRanges);
+}
+
+// A packet that has lost both its halves is one loss. One that was repeated may have arrived by the other way.
+void IngressTallies::count_loss(Run& run, uint32_t sequence, pb::Loss::Cause cause, std::optional<size_t> hop,
+                                bool is_reported) {
+  const Sent& sent = run[sequence];
+  const bool follows_loss = std::exchange(last_loss_, {run.id, sequence}) == std::pair(run.id, sequence - 1);
+  if (sent.is_copy || sent.holds_repeats || (sent.is_second_half && follows_loss)) return;
+  if (const auto repeated = repeated_.find(run.id); repeated != repeated_.end())
+    is_reported &= !repeated->second.contains(sequence);
+  const std::span<const RouterId> route = run.route;
+  losses_.add(sent.customer, cause, hop ? route.subspan(*hop, 2) : route, is_reported);
+}
+
+void IngressTallies::count_loss_with_route(Run& run, uint32_t sequence, bool is_reported) {
+  const auto hop = broken_hop(run.route, run[sequence]);
+  count_loss(run, sequence, hop ? pb::Loss::LINK_FAILURE : pb::Loss::UNEXPLAINED, hop, is_reported);
+}
+
+// A thin run is owed no report, so its end means nothing unless something has befallen its route or its egress.
+void IngressTallies::count_abandoned(Run& run) {
+  if (run.pending.empty()) return;
+  if (run.egress_boot == boot_of(run.route.back()) && !was_broken(run.route, run.pending.front()) &&
+      !context_.ledger.excluded().worst_in(run.route))
+    return;
+  for (uint32_t sequence = run.first; sequence < run.next(); ++sequence) {
+    if (!run[sequence].settled) count_loss_with_route(run, sequence, /*is_reported=*/false);
+  }
+}
+
+}  // namespace tallymesh::tally
