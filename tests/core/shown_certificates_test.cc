@@ -36,6 +36,21 @@ class CertificatesInASession : public testing::Test {
   ShownCertificates receiver;
 };
 
+TEST(SessionsThatPoolTheirCertificates, EachRestoreWhatTheyWereShownUnderOneSignature) {
+  ShownCertificates::Pool pool;
+  for (std::vector<ShownCertificates> sessions; const size_t body_bytes : {300, 301, 300}) {
+    const pb::Record whole = record_with("a", body_bytes);
+    pb::Record record = whole;
+    sessions.emplace_back(&pool).note(whole);
+    sessions.back().shorten(record);
+    EXPECT_LT(record.ByteSizeLong(), body_bytes);
+    EXPECT_TRUE(sessions.back().restore(record));
+    EXPECT_EQ(record.SerializeAsString(), whole.SerializeAsString());
+  }
+  ShownCertificates::trim(pool);
+  EXPECT_TRUE(pool.empty());
+}
+
 TEST_F(CertificatesInASession, CrossItOnce) {
   EXPECT_EQ(carry(record_with("abc")), record_with("abc").ByteSizeLong());
   EXPECT_LT(carry(record_with("cab")), 300U);

@@ -9,6 +9,7 @@
 #include "base/counters.h"
 #include "base/pacing.h"
 #include "link/parcel.h"
+#include "link/shown_certificates.h"
 #include "link/strain.h"
 #include "wire/certificate.h"
 #include "wire/datagram.h"
@@ -73,6 +74,7 @@ struct Context {
 
   bool caught_up = false;  // until then no link comes up, and running routers do not heed this one's clock
   Strain strain{clock};
+  ShownCertificates::Pool shown_certificates{};
   BufferPool pool{};
   BufferPool joiners_pool{};                   // apart, as this memory comes back while it is still in the cache
   std::map<RouterId, Incarnation> last_met{};  // outlives a link that is taken out of the certificate and put back

@@ -20,22 +20,39 @@ std::vector<pb::Signed*> certificates_in(pb::Record& record) {
 
 }  // namespace
 
+void ShownCertificates::trim(Pool& pool) {
+  std::erase_if(pool, [](const auto& one) { return one.second.use_count() == 1; });
+}
+
 void ShownCertificates::note(const pb::Record& record) {
-  const auto keep = [&](const auto& holder) {
-    for (const pb::Signed& one : holder.certificates()) {
-      const size_t size = kEntryBytes + one.signature().size() + one.body().size();
-      if (bytes_ + size <= kMostBytes && bodies_.try_emplace(one.signature(), one.body()).second) bytes_ += size;
-    }
+  const auto keep_all = [&](const auto& holder) {
+    for (const pb::Signed& one : holder.certificates()) keep(one);
   };
-  keep(record.accusation());
-  std::ranges::for_each(record.finding().accusations(), keep);
-  keep(record.declared());
+  keep_all(record.accusation());
+  std::ranges::for_each(record.finding().accusations(), keep_all);
+  keep_all(record.declared());
+}
+
+// None has been checked, so another session may have been shown another body under this signature.
+void ShownCertificates::keep(const pb::Signed& certificate) {
+  const size_t size = kEntryBytes + certificate.signature().size() + certificate.body().size();
+  if (bytes_ + size > kMostBytes || shown_.contains(certificate.signature())) return;
+  bytes_ += size;
+  auto kept = pool_ && pool_->contains(certificate.signature()) ? pool_->at(certificate.signature()) : nullptr;
+  if (!kept || kept->body() != certificate.body()) {
+    auto copy = std::make_shared<pb::Signed>();  // without any unknown fields, which `size` does not count
+    copy->set_body(certificate.body());
+    copy->set_signature(certificate.signature());
+    kept = std::move(copy);
+  }
+  shown_.try_emplace(kept->signature(), kept);
+  if (pool_) pool_->try_emplace(kept->signature(), kept);
 }
 
 void ShownCertificates::shorten(pb::Record& record) const {
   for (pb::Signed* certificate : certificates_in(record)) {
-    const auto shown = bodies_.find(certificate->signature());
-    if (shown != bodies_.end() && shown->second == certificate->body()) certificate->clear_body();
+    const auto shown = shown_.find(certificate->signature());
+    if (shown != shown_.end() && shown->second->body() == certificate->body()) certificate->clear_body();
   }
 }
 
@@ -43,11 +60,11 @@ bool ShownCertificates::restore(pb::Record& record) const {
   size_t restored = 0;
   for (pb::Signed* certificate : certificates_in(record)) {
     if (!certificate->body().empty()) continue;
-    const auto shown = bodies_.find(certificate->signature());
-    if (shown == bodies_.end()) return false;
-    restored += shown->second.size();
+    const auto shown = shown_.find(certificate->signature());
+    if (shown == shown_.end()) return false;
+    restored += shown->second->body().size();
     if (restored > limits::kLargestMessage) return false;
-    certificate->set_body(shown->second);
+    certificate->set_body(shown->second->body());
   }
   return true;
 }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "wire/signed.h"
 
@@ -13,6 +14,11 @@ class ShownCertificates {
  public:
   static constexpr size_t kMostBytes = 128 << 10;  // those that find no room go whole each time
 
+  // By signature. Most of a router's sessions are shown the same ones, and keep each only once.
+  using Pool = std::map<std::string_view, std::shared_ptr<const pb::Signed>>;
+  static void trim(Pool& pool);
+  explicit ShownCertificates(Pool* pool = nullptr) : pool_(pool) {}
+
   // With each whole record that has crossed.
   void note(const pb::Record& record);
 
@@ -21,7 +27,10 @@ class ShownCertificates {
   bool restore(pb::Record& record) const;
 
  private:
-  std::map<std::string, std::string> bodies_;  // by signature
+  void keep(const pb::Signed& certificate);
+
+  Pool* pool_;
+  Pool shown_;
   size_t bytes_ = 0;
 };
 
