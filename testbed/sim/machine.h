@@ -95,7 +95,7 @@ class Machine final : private Host {
   std::unique_ptr<Stage> custom_stage_;
   std::unique_ptr<Router> router_;
   Processor processor_{world_.plan.scenario(), id_, router_};
-  Ticker sharings_{200ms};  // of its map. A node that is still changing is copied again after each
+  Ticker sharings_{SharedMaps::kPeriod};
 
   Duration now_{};
   std::optional<Turn> turn_;

@@ -5,13 +5,15 @@ namespace {
 
 size_t hash_of(const routing::Node& node) {
   size_t hash = node.version.sequence;
-  for (const routing::Edge& edge : node.edges) hash = 3 * hash + edge.up + (edge.cost > 0);
+  for (const routing::Edge& edge : node.edges) hash = 3 * hash + edge.up;
   return hash;
 }
 
 }  // namespace
 
 std::shared_ptr<routing::Node> SharedMaps::operator()(std::shared_ptr<routing::Node> node) {
+  // In a cold start, a node changes again with each of its neighbours that becomes known.
+  if (std::ranges::count(node->edges, 0, &routing::Edge::cost) > 0) return node;
   const size_t hash = hash_of(*node);
   Shelf& shelf = shelves_[number(node->certificate->id) % shelves_.size()];
   const std::scoped_lock lock(shelf.mutex);

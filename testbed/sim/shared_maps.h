@@ -12,6 +12,9 @@ namespace tallymesh::sim {
 
 class SharedMaps {
  public:
+  // How often maps should be shared, and then swept.
+  static constexpr Duration kPeriod = 20ms;
+
   explicit SharedMaps(size_t routers) : shelves_(routers) {}
 
   // As routing::NodePool, from any thread.

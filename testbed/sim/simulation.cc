@@ -101,7 +101,7 @@ class Simulation::World {
       surroundings_.scheduler.on_tick(std::transform_reduce(machines_.begin(), machines_.end(), Work{}, std::plus(),
                                                             std::mem_fn(&Machine::charged)));
     }
-    if (surroundings_.roster && now_ % 100ms < tick_) surroundings_.maps.sweep(workers_);
+    if (surroundings_.roster && now_ % SharedMaps::kPeriod < tick_) surroundings_.maps.sweep(workers_);
     if (now_ % 1s >= tick_) return;
     // The longest jobs are begun first, so that no thread is left working alone at the end of a tick.
     std::ranges::sort(busiest_first_, std::greater(), &Machine::time_spent);
