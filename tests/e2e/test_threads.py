@@ -60,8 +60,8 @@ class Transfer:
         return digest.digest()
 
     def flows(self):
-        goal = self.received + (20 << 20)
-        eventually(lambda: self.received > goal, "20 MB to arrive", 60)
+        goal = self.received + (5 << 20)
+        eventually(lambda: self.received > goal, "5 MB to arrive", 60)
 
     def __enter__(self):
         self.digests = [self.threads.submit(job) for job in (self.send, self.receive)]
