@@ -18,7 +18,6 @@ Instant Daemon::Loop::turn() {
   size_crew();
   const bool socket_empty = read_socket();
   if (tun_ && threads_ == 1) read_tun();
-  if (config_.batch == 0us) forward();  // packets need not wait for the timers
   early_drop_.on_tun_read(now_, is_tun_empty_);
   if (tun_ && is_tun_empty_) tables_->on_tun_emptied();
   if (store_->is_overdue(now_)) on_store_failed("the disk does not answer");
@@ -121,7 +120,6 @@ void Daemon::Loop::forward() {
   router_->forward();
   report_sealed();
   socket_.flush(departures_ ? &*departures_ : nullptr);
-  if (tun_ && socket_.was_emptied()) tun_->flush();
 }
 
 void Daemon::Loop::relay() {
