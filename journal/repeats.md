@@ -29,6 +29,9 @@ Six plain routers in namespaces, as in `bench/failover.py`, 1,000 UDP packets a 
 
 Beside a TCP flow of 300 Mbit/s on links of 1 Gbit/s the gap is 50 to 60 ms, as the repeats take their time on the link.
 
+The plays `surge`, `faults`, `pauses` and `upkeep` of the promise check, run once by the author, broke no row. Row 23 held in all 2,659 cases.
+The copy's price at 640 processes and at line rate was not measured.
+
 ## What we got wrong
 
 The backup was checked every 100 ms for whether the stranded packets were still kept. Under load they were forgotten just before the link went down, and the traffic returned to the dead router for 10 ms. Only real routers showed it, as the simulated stream was too thin to fill a block.

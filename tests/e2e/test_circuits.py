@@ -1,6 +1,7 @@
 """Parallel circuits and bundles between real routers."""
 import subprocess
 
+import pytest
 from circuits import Pair
 from namespaces import needs_root
 from plain_mesh import BIN, Stream
@@ -60,3 +61,25 @@ def test_one_flow_crosses_both_members_of_a_bundle_in_order(tmp_path):
             stream.flows(2000)
         assert_unharmed(mesh, stream)
         assert min(mesh.bytes_by_cable()) > sum(mesh.bytes_by_cable()) / 4
+
+
+@pytest.mark.parametrize("terms, complaint", [
+    ("circuits: [{capacity_mbps: 10}, {capacity_mbps: 10}]", "give each its own 'addresses'"),
+    ("circuits: [{addresses: [192.0.2.5, 192.0.2.6]}]", "give this circuit its 'capacity_mbps'"),
+    ("capacity_mbps: 20, circuits: [{capacity_mbps: 10}]", "give each of them its own 'capacity_mbps'"),
+    ("circuits: []", "list from 1 to 16 circuits"),
+    ("capacity_mbps: 20, source_ports: 257", "256"),
+])
+def test_circuits_that_cannot_work_are_refused_with_their_line(tmp_path, terms, complaint):
+    routers = "routers: [{name: a, address: 192.0.2.1}, {name: b, address: 192.0.2.2}]"
+    (tmp_path / "mesh.yaml").write_text(f"{routers}\nlinks: [{{ends: [a, b], {terms}}}]\n")
+    result = subprocess.run([BIN / "tally", "keygen", "mesh.yaml"], cwd=tmp_path, capture_output=True, text=True)
+    assert result.returncode == 2 and "mesh.yaml:2" in result.stderr and complaint in result.stderr
+
+
+def test_parallel_links_of_an_imported_map_become_circuits(tmp_path):
+    edges = "".join(f'<edge source="a" target="b"><data key="s">{bps}</data></edge>' for bps in (1e9, 1e10))
+    (tmp_path / "map.graphml").write_text('<graphml><key id="s" for="edge" attr.name="LinkSpeedRaw"/>'
+                                          f'<graph><node id="a"/><node id="b"/>{edges}</graph></graphml>')
+    topology = subprocess.check_output([BIN / "tally", "topology", "import", tmp_path / "map.graphml"], text=True)
+    assert "circuits: [{capacity_mbps: 1000}, {capacity_mbps: 10000}]" in topology

@@ -114,9 +114,9 @@ bool Repeated::look_up(RouterId ingress, wire::RunId run, uint32_t sequence) con
 void Repeated::poll() {
   if (by_ingress_.empty() || !sweeps_.due(context_.clock.now())) return;
   const Instant long_ago = context_.clock.now() - limits::kRunIdle;
-  for (auto& [ingress, runs] : by_ingress_)
+  for (const auto& [ingress, runs] : by_ingress_.in_order())
     std::erase_if(runs, [&](const auto& one) { return one.second.latest < long_ago; });
-  std::erase_if(by_ingress_, [](const auto& one) { return one.second.empty(); });
+  by_ingress_.erase_if([](const auto& one) { return one.second.empty(); });
 }
 
 }  // namespace tallymesh::forward

@@ -98,7 +98,7 @@ class Repeated {
 
   const tally::Context& context_;
   const tally::EgressTallies& tallies_;
-  std::map<RouterId, std::map<wire::RunId, Run>> by_ingress_;
+  HashMap<RouterId, std::map<wire::RunId, Run>> by_ingress_;
   Ticker sweeps_{limits::kLifetime};
 };
 
