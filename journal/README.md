@@ -101,6 +101,8 @@ written, so they name mechanisms and files that are gone.
 | [operator-keys.md](operator-keys.md) | Keys made on routers, replacing the operator's key, and a faster `keygen` | Stands |
 | [signed-answers.md](signed-answers.md) | An answer says who holds it and as of when, for 2f + 1 signatures | Stands |
 | [who-was-hurt.md](who-was-hurt.md) | Which customers an incident is said to have hurt | Stands |
+| [planned-work.md](planned-work.md) | When a drained failure is free, and signed orders outside the ledger | Stands |
+| [customer-counts.md](customer-counts.md) | Each customer's loss, and `tally explain` with thousands of verdicts | Stands |
 | [busy-or-not.md](busy-or-not.md) | Telling a busy router from one that only says so, and a restart that keeps its routes | Stands |
 | [incident-drill.md](incident-drill.md) | A newcomer's drill | A record of the first version |
 

@@ -50,7 +50,7 @@ void merge_small_losses(pb::CustomerCounts& counts) {
 }  // namespace
 
 CustomerBook::CustomerBook(asio::io_context& io, const std::filesystem::path& state_dir, Take take)
-    : io_(io), take_(std::move(take)), taken_at_(unix_seconds_now()), files_(state_dir / "customers") {
+    : io_(io), take_(std::move(take)), taken_at_(unix_seconds_now()), files_(state_dir) {
   save_after(kShortestSpan);
 }
 

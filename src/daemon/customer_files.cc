@@ -42,7 +42,8 @@ std::vector<fs::path> CustomerFiles::oldest_first() const {
   std::vector<fs::path> files;
   std::error_code error;
   for (fs::directory_iterator at(folder_, error), end; at != end; at.increment(error)) {
-    if (at->path().extension() == ".counts") files.push_back(at->path());
+    if (at->path().stem().string().starts_with("customers-") && at->path().extension() == ".counts")
+      files.push_back(at->path());
   }
   std::ranges::sort(files);
   return files;
@@ -62,7 +63,7 @@ bool CustomerFiles::append(const pb::CustomerCounts& counts) try {
   if (file_.empty() || file_bytes_ >= most_bytes_ / kLeastFiles || counts.until() > file_began_ + kSecondsInAFile) {
     fs::create_directories(folder_);
     prune();
-    file_ = folder_ / fmt::format("{:013.0f}.counts", 1000 * counts.until());
+    file_ = folder_ / fmt::format("customers-{:013.0f}.counts", 1000 * counts.until());
     file_began_ = counts.until();
     file_bytes_ = 0;
   }

@@ -1,6 +1,5 @@
 """A customer's complaint, as docs/customers.md answers it: the ingress's figures against iperf3's."""
 import json
-import shutil
 import subprocess
 
 import pytest
@@ -66,7 +65,7 @@ def test_after_a_restart_the_ingress_gives_the_loss_that_iperf3_saw_and_the_link
 def test_counts_reach_the_disk_by_themselves_and_outlast_a_kill(row):
     a = row["a"]
     a.host.run(f"ping -c 5 -i 0.01 -I 10.1.7.2 {row['z'].address}")
-    eventually(lambda: any(b"acme" in file.read_bytes() for file in a.state.glob("customers/*")),
+    eventually(lambda: any(b"acme" in file.read_bytes() for file in a.state.glob("*.counts")),
                "the counts to be written")
     a.kill()
     a.start()
@@ -76,8 +75,7 @@ def test_counts_reach_the_disk_by_themselves_and_outlast_a_kill(row):
 def test_counts_that_cannot_be_written_cost_no_traffic_and_the_answer_says_so(row):
     a = row["a"]
     a.kill()
-    shutil.rmtree(a.state / "customers", ignore_errors=True)
-    (a.state / "customers").write_text("in the way")
+    a.host.run(f"mount -t tmpfs -o size=8m tmpfs {a.state}")  # the ledger needs that room
     a.start()
     row.converge()
     with Stream(a, row["z"]) as stream:

@@ -1,0 +1,53 @@
+# A customer's complaint has an answer
+
+**The problem.** `acme` lost 27% for 8 s on a full link, and 45 s later nothing could say so. The harm book leaves out ordinary overflow, and has no count of what was sent.
+
+## Counting
+
+| where to count what is sent | verdict |
+|---|---|
+| in a table by customer, as reports settle packets | a line of memory that nothing else touches, and it misses what never leaves. Not built |
+| **16 bits in the prefix table's entry, which the lookup has just read** | a list of the entries in use makes taking the counts as cheap as there are active customers |
+
+A loss costs one hash lookup, and a round trip one for each report. On Harrowgate's two-site cut, as 32 processes on two cores of a busy machine, `perf` gave `Customers::count`
+0.15% of all CPU, and no other new function over 0.03%. That was one run, with none of the commit before beside it.
+
+The loss of a failure cannot be exact, as the reports on packets that arrived are lost with the route. Of 3,000 or 3,750 packets, in the simulator:
+
+| fault | really lost | `lost` | `unreported` |
+|---|---|---|---|
+| a full link | 1,154 | 1,154 | 0 |
+| the same, with each packet in halves | 1,182 | 1,182 | 0 |
+| a dropper | 87 | 87 | 0 |
+| the only way is down for 3 s | 641 | 583 | 151 |
+| a router dies, and its packets are repeated on a backup | 0 | 0 | 106 |
+
+On real routers, after a restart of the ingress: iperf3 sent 8,461 datagrams and 5,501 arrived; `tally explain` gave 2,960 lost, and the link.
+
+## Keeping
+
+Not in the ledger's store: each write there is synced, is read whole at every start, and takes the router's links down if it fails. Not as rows in another database
+either: 320 ingresses with up to 2,000 customers each would have made that dear. Each write appends one message to a file, on a thread that only an ingress starts.
+An ingress of that cut wrote 88 to 182 kB in the run, which I put at a day or so in 64 MB.
+
+## `tally explain` at 3,200 routers
+
+`bench/explain.py` makes up one router's answers, with real signatures: f = 20, 20 convictions, 500 accusations, 3,000 verdicts without blame and 500 `congested`. Two cores of a busy machine:
+
+| | seconds | verdicts borne out, of 4,020 |
+|---|---|---|
+| before | 7.1, 6.5, 6.2 | 973 |
+| with 2 × 32 + 1 signatures taken, and not 33 | 6.5 | 3,619 |
+| and 32 verdicts in one item of a query, and a map without its links | 2.0, 2.5, 1.8, 2.6 | 4,020 |
+| and no copy of each harm's route for each verdict, and the faster JSON reader of the NOC's work; at raised priority, as was the first row | 1.5, 1.3, 1.4 | 4,020 |
+
+So the slow answer was also wrong. A router sends two queries a second, and the tool gave up before it had named every verdict. Seven real routers with 2,000 planted
+accusations answer in 1.5 to 1.6 s. Runs do not cover `congested`, so with over about 2,000 of those the ration of queries binds again. Nor do they help while most runs differ between routers.
+
+Planting those accusations in one store only, with f = 2, stalled the routers that received them for up to 1.5 s at a time, seven on two busy cores. I did not look into that.
+
+`HarmBook::save` rebuilt 256 messages each second, which was 1.3% of Harrowgate's CPU after the attacks. It now does so only when a count that it shows has changed. The gain was not measured.
+
+## Edited tests
+
+None.

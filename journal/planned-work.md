@@ -1,0 +1,44 @@
+# Planned work is no fault
+
+**The problem.** An operator tried an upgrade and its rollback, with drains, on 15 routers. No ping was lost, but two routers and eight links became `unstable`.
+A link could not be drained, a drain did not last, a suspect could be drained only through its own socket, and a mended link sat out its ten minutes.
+The fourth complaint, a detour of 640 s after a new capacity, was already mended; it now has a test on real routers.
+
+## When a failure is free
+
+| rule | three drained restarts | a drained attacker on the only way, which drops for 1 s in 11 and resets its link |
+|---|---|---|
+| before: never | `unstable` | verdict at second 20 |
+| the drain was advertised 2 s before | no verdict | verdict at second 42 |
+| **and the judge saw no packet cross it for 2 s** | no verdict | as soon as without the drain |
+
+I built the second first, guessing that the segments' ration of outages would cover whatever still crossed. It does, but it allows three outages where
+the link's penalty allows one, so the drain bought two more. The third rule needs a look at each packet, but only at routers beside a drain: the others test one flag for each batch.
+It also gave `tally drain --wait` an exact signal. The first version read counters, which markers keep moving after the traffic has left.
+
+The test that compares an attacker with and without the plea found an older gain too. Copies never crossed a drained router, so a dropper
+that blamed the wire got its verdict after 15.2 s, and not 10.0 s. Copies now cross as many drains as the traffic itself must.
+
+Segments excuse nothing, not even when their far end is a drained edge: the router before it could then reset that link for free.
+A router's own drain excuses no neighbour, for the same reason. A plain drain still ends with a restart, as row 44 of the promises says.
+
+## Orders
+
+| option | why it lost or won |
+|---|---|
+| orders as ledger records, with `clear` voiding declarations | the excluded set would depend on a laptop's clock and on an order's end, and a late order would spoil epochs. Not built |
+| **the latest order for each router or link, flooded beside the ledger** | the excluded set stays a function of the records. A `clear` only has authors lift their own verdicts, so no bug in it can lift blame |
+
+The price: a `clear` waits for its slot's rest of 30 s, and cannot lift the verdict of an author that is dead or lies. Orders are never forgotten, so refusing a replay needs no clock.
+Their number is bounded by the routers and links, and sessions open with only those of 30 days.
+A pardon's forgiveness also settles open accounts. A `clear` does not, and spares whatever has offended since it was signed, or a suspect could hold one back and spend it on a later attack.
+
+Non-authors show a verdict's time left from the probation that was signed. Signing it anew at each offence would make that exact, at a record for each; I kept the lower bound.
+
+**Not done:** a drained restart of a whole large mesh was not run, and `tally show links` and the page do not mark drained or avoided links.
+
+Records of `pulse` are identical to those of bf9ca69b. Only runs in which something is drained can differ.
+
+## Edited tests
+
+None. The guide's restart, which `test_guide.py` runs, now says `tally drain --wait` in place of `tally drain && sleep 3`; `promise-check` still runs the old form.
