@@ -3,6 +3,7 @@
 #include "mesh.h"
 #include "operator/key_files.h"
 #include "operator/mesh_file.h"
+#include "operator/operator_secret.h"
 
 namespace tallymesh {
 namespace {
@@ -35,6 +36,7 @@ void fuzz(Bytes input) {
   read_or_refuse(read_mesh_file, file);
   read_or_refuse(read_public_key, file);
   read_or_refuse(read_private_key, file);
+  read_or_refuse(public_key_of_operator_secret, file);
   read_or_refuse(read_signed, file);
 }
 
