@@ -301,6 +301,8 @@ void hand_over(const PardonRequest& request, const Target& target) {
 }
 
 void pardon(const PardonRequest& request, const Target& target) {
+  if (!target.noc_mesh_file().empty())  // the routers would refuse it too, but only once it was signed
+    throw BadInput("the NOC's listener is read-only; a pardon needs a router's own control socket, with --socket");
   if (!request.file.empty()) return hand_over(request, target);
   if (request.router.empty() && !(request.uphold.empty() && request.lift.empty()))
     return rule_on_convictions(request, target);

@@ -124,6 +124,11 @@ def test_it_is_refused_a_drain_and_every_other_order(noc):
     assert not noc.mesh["b"].status()["drained"]
 
 
+def test_a_pardon_is_refused_before_anything_is_signed(noc):
+    refused = noc.tally("pardon", "x", "--despite-partition")
+    assert refused.returncode == 2 and "read-only" in refused.stderr
+
+
 def test_a_malformed_question_is_refused_and_the_next_is_answered(noc):
     with noc.tls("b", "noc") as connection:
         answer_to(connection, b"")
