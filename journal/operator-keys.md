@@ -42,6 +42,7 @@ signed every certificate again to see if it had changed, and synced each of 13,0
 | a new folder, with those mended | 6.7 s | 5.0 s |
 | and configurations written on several threads: three runs | 6.6, 3.5, 3.5 s | 4.9, 3.5, 3.5 s |
 | the same again, with nothing to change | 3.2 s | 3.6 s |
+| a new folder, three runs later that day | 4.7, 5.0, 3.9 s | 4.8, 5.0, 4.0 s |
 
 Over 200 files are synced with two calls of `syncfs`, which also wait for whatever else has been written to that file system.
 
