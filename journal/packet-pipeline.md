@@ -94,13 +94,16 @@ So on that seed the limit of 0.4% lost in queues is missed for want of capacity,
 - **[Steps in groups of six](packet-pipeline-groups.patch).** A prefetch that misses the TLB still stalls, so we expected several in a row to overlap better. Two pairs of runs gave 0 and 1%.
 - **One buffer for a link's waiting frames,** copied when it is full. By calculation that would stall a full link of 10 Gbit/s for 20 ms and more, so it was never run.
 - **Room to spare in a segment's entries** took a segment to 3,200 bytes, where a test allows 3,000.
-- **`std::ranges::copy` goes byte by byte in GCC 12** when its source is const. In the new blocks it took 2.5% of 640 processes, and the 2.6% of step 2 was measured with it.
+- **`std::ranges::copy` goes byte by byte in GCC 12.** In the new blocks it took 2.5% of 640 processes, and the 2.6% of step 2 was measured with it.
 
 ## What is left
 
-On the cut, at rest: the kernel 24%, the lab's own customers and wires 5%, GHASH and encryption 8%, and no function of ours over 2%.
+On the cut, at rest: the kernel 23%, the lab's own customers and wires 5%, GHASH and encryption 8%, and no function of ours over 2%.
 A hop takes some 3,500 instructions outside the kernel and cryptography. Every link is polled in every turn, and a report costs several allocations.
 
 ## Edited tests
 
 `slates_test.cc` names a slate's field `heading`, which was `interval`. It demands what it did.
+
+`test_work.py` allows 12,300 instructions for a packet and hop, where it allowed 13,000, and 55 of them in the allocator, where it allowed 272. Over a third of the first lie in libraries without symbols, such as the ciphers,
+and much of the second fell because the simulator now uses mimalloc. Valgrind now follows `tally` into `tally-lab`, without which it counted nothing.

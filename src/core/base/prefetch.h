@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -12,11 +13,11 @@ namespace tallymesh {
 
 inline constexpr size_t kCacheLine = 64;
 
+// Any address will do, even that of an empty vector. So this counts in numbers, where a pointer could not go.
 inline void prefetch(const void* first, size_t bytes) {
-  const auto* at = static_cast<const char*>(first);
-  const size_t skew = reinterpret_cast<uintptr_t>(at) % kCacheLine;
-  for (size_t done = 0; done < skew + bytes; done += kCacheLine) {
-    __builtin_prefetch(at + done);
+  const auto start = reinterpret_cast<uintptr_t>(first);
+  for (uintptr_t line = start - start % kCacheLine; line < start + bytes; line += kCacheLine) {
+    __builtin_prefetch(std::bit_cast<const void*>(line));
     asm volatile("");  // or GCC finds that a function which only prefetches does nothing, and drops the call
   }
 }

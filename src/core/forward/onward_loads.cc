@@ -1,6 +1,7 @@
 #include "forward/onward_loads.h"
 
 #include "base/limits.h"
+#include "base/prefetch.h"
 
 namespace tallymesh::forward {
 namespace {
