@@ -23,6 +23,9 @@ With only the limit raised, `long-haul` (64 routers end to end) named both links
 We had expected overdue reports to be the trouble. They were the smaller part. **The outage came from the grace after new blame.** The router behind an accused link refused packets after 0.25 s,
 while the record needed 0.57 s to reach the ingress, and its last packets 0.26 s to come back.
 
+That was not all. Four seeds held, and then seeds 8105 and 8106 missed, with 6.1 and 6.2% of control. Packets now had a longer grace, but reports on them were still refused after 0.25 s.
+So an ingress that the liar had left alone found its report overdue, took itself for a victim, and sent 3,000 copies over 66 hops. With a grace for reports too, both seeds have under 1%.
+
 ## One rule
 
 A route of over 16 routers has an *extra time*, and each wait for something to cross it adds a multiple of that: [the protocol](../docs/protocol.md#long-routes) has the table.
@@ -62,7 +65,7 @@ We first did so on all trails. That changed `first-drop`, since the inbox counts
 
 | | bypass, s | excluded everywhere, s | control |
 |---|---|---|---|
-| `long-haul`, seeds 15 and 8101 to 8103 | 1.09 to 1.18 | 0.94 to 0.96 | 2.2 to 2.3% |
+| `long-haul`, seeds 15 and 8105 to 8111 | 0.80 to 1.19 | 0.94 to 0.97 | 0.8 to 1.0% |
 | as 128 processes, seeds 15, 15 and 8104 | 0.60, 0.73, 0.55 | 0.58, 0.57, 0.55 | 1.0, 0.8, 0.8% |
 | a ladder 100 hops across, 200 packets/s, a liar at hop 85 | 1.8 | 1.5 | |
 | the same at 10 ms a hop | 3.5 | 3.0 | |
@@ -71,7 +74,7 @@ We first did so on all trails. That changed `first-drop`, since the inbox counts
 | it blames its wire; it is silent | 1.5; 5.7 | 18; 24 | |
 | a ring of 125, with a detour of 122 routers; as processes | 0; 0.1 | 0.9; 1.0 | |
 
-Every promise held in each. With `f` = 32 the hub of a wheel of 34 spokes was convicted in 6.5 s, and `tally-verify` accepted the 46 kB of evidence.
+Every promise held in each. Only the first row has the grace for reports. A crash at hop 85 costs the stream 1 s of its packets, as only the ingress can reroute. With `f` = 32 the hub of a wheel of 34 spokes was convicted in 6.5 s, and `tally-verify` accepted the 46 kB of evidence.
 
 ## The known issues of routes over eight routers stay
 
@@ -115,3 +118,4 @@ An author still has 16 slots for complaints. More than 16 sources of late record
 | `paths_test.cc`, four of `PathsThatFit` | maps that exceed 40 | the same maps and dice, behind a line of 88 | 40 routers of room remain, and the counts of shortened and too long ways are still demanded |
 | `PathsThatFit.TakeBoundedWork…` | a bound from `kMaxRoute` | the same number | it would have tripled |
 | `test_scenarios.py` | | `long-haul` is among the large ones | an addition |
+| `MakesNoVictimOfAStreamThatItLeavesAlone`, which is new | its first draft failed: `bank` had a detour of 1.7 s, and its last packets were still on their way when the run ended | `bank` has a short detour | it asks about `acme`, and all checks of the run still apply |

@@ -60,6 +60,18 @@ TEST(ALiarFarAlongARoute, CostsOnlyThePacketsThatItDropsAndAFewSignatureChecksAt
   EXPECT_LE(checks_at("r2"), checks_at("r60") + 6 * traces);
 }
 
+TEST(ALiarFarAlongARoute, MakesNoVictimOfAStreamThatItLeavesAlone) {
+  const Outcome outcome = play(long_ring(90).line({"r39", "r42"}, "cost: 35, delay_ms: 5").scenario(1, R"(
+duration_s: 13
+network: {batch_ms: 20}
+traffic:
+  pps_per_router: 0
+  streams: [{name: acme, from: r0, to: r44, pps: 500, size: 64}, {name: bank, from: r39, to: r42, pps: 200}]
+events: [{at_s: 6, attack: {routers: [r40], action: drop, rate: 0.02, customer: bank, cover: lie}}])"));
+  EXPECT_THAT(outcome.blame(), ElementsAre("accused:r40:r41"));
+  for (const auto& row : outcome.records().events.at("r0")) EXPECT_NE(row.event.detail(), "a link on it was accused");
+}
+
 TEST(ADropperFarAlongARoute, IsNotExcusedByTheAgeThatAllPacketsHaveThere) {
   scenario::Scenario thin =
       slow_stream(long_line(45), 55, "{at_s: 6, attack: {routers: [r40], action: drop, rate: 0.003, cover: wire}}");

@@ -34,6 +34,16 @@ RouteFilter::Ruling RouteFilter::check(const wire::RouteView& view, ClearedRoute
   return ruling;
 }
 
+// No account counts reports, so every router may refuse them as early as an ingress. But those on the last packets of a
+// far ingress must get through, or it would take its customers for victims.
+bool RouteFilter::refuses_report(const wire::RouteView& view) {
+  const Ruling ruling = check(view, hash_of(view), 0);
+  if (!ruling.is_enforced || ruling.objection != Drop::kBarred) return ruling.is_enforced;
+  const Route route = view.copy();
+  const Duration wait = limits::kBarringGrace + 4 * routing::extra_time(context_.topology, route);
+  return was_barred(route, wait) == Barred::kThroughout;
+}
+
 RouteFilter::Ruling RouteFilter::rule_on(const Route& route, size_t position, std::optional<Drop> refusal) const {
   if (!refusal) {
     if (context_.is_newly_certified(route)) return {Drop::kBadRoute};
