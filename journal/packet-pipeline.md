@@ -43,7 +43,9 @@ Each sample was laid to the instruction before it, which shows the load that wai
 | 5 | GHASH on 256-bit registers, where there is no AVX-512. The log uses NH up to 768 bytes | 13 to 14% of 640 processes on family 25 | none on family 26 |
 
 All together, with other work of the same hour: 13.1%. Steps 1 to 3 left the records of eight simulations identical: a cut of Harrowgate with its attacks, first-drop,
-colluding-rewrite, expire, hog, erase-alter, impostor and many-routes. (For step 3, six were compared with step 4 in force for all meshes, and two without.)
+colluding-rewrite, expire, hog, erase-alter, impostor and many-routes. (For step 3, six were compared with step 4 in force for all meshes, and two without.) Step 5 was not compared.
+
+After step 2, 640 processes on family 25 took 1.21 times the first version's CPU for a packet and hop at rest, and 1.30 after the attacks. Before, it was 1.28 and 1.51.
 
 **One entry for each route was again not built.** By the instructions that Valgrind counts, it would save about 4%, and put one more load before all the others.
 Nor were exchanges merged, or reports made fewer.
@@ -73,8 +75,8 @@ it signs and accuses. If not, the end that opened finds no contradiction either,
 
 Two things are left as they are only because the simulator charges time for a signature and for each byte, so that a change redraws the scenarios that are near their limits:
 small meshes still sign all, and the 64 bytes are sent as zeros. Leaving them out would save about 5% of Harrowgate's control traffic.
-With the rule in force for all meshes, the 32 hostile tests of summaries passed, and `honest-storm` and `rolling-upgrade` held on three seeds each. One acceptance test of that run failed, probably that of `long-flows`.
-The checkout was changed under it at about that time, and the run was stopped before it gave its reasons, so the cause is not known.
+With the rule in force for all meshes, the 32 hostile tests of summaries passed, and `honest-storm` and `rolling-upgrade` held on three seeds each.
+But `long-flows` failed: seed 112 had 0.52% of control traffic, against a limit of 0.5, and 0.35 with all signed. We did not trace why. Later changes, without the rule, moved that seed to 0.40, so it is sensitive to the draw.
 
 ## What grows after the attacks
 
