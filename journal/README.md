@@ -95,6 +95,7 @@ written, so they name mechanisms and files that are gone.
 | [fuzzing.md](fuzzing.md) | Hostile bytes from a peer that holds a real key | Stands |
 | [gate.md](gate.md) | Making `scripts/test` fast: unity builds, one graph of jobs, linters | Stands. The aim of 15 minutes is narrowly missed |
 | [simulator.md](simulator.md) | A scenario in virtual time | Stands. Links are now sized as in [queue](queue.md) |
+| [simulator-at-scale.md](simulator-at-scale.md) | 10,000 routers in one process, and a price for their CPU | Stands |
 | [lab.md](lab.md) | A scenario as real processes | Stands |
 | [operator-view.md](operator-view.md) | What the operator sees | Stands |
 | [noc.md](noc.md) | Asking routers over TLS, and asking 3,200 of them | Stands |

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "known_bug.h"
 #include "sim/fuzz.h"
 #include "sim/simulation.h"
 
@@ -52,6 +53,17 @@ TEST(AnOverloadedMesh, ShedsPacketsNamesItsAttackerAndGivesNothingSoundAVerdict)
   EXPECT_LT(figures.at("named_s"), 10);
   EXPECT_EQ(figures.at("honest_lossy") + figures.at("honest_unstable") + figures.at("honest_congested"), 0);
   EXPECT_THAT(records.report.checks.front().violations, testing::IsEmpty()) << records.report.checks.front().name;
+}
+
+TEST(AnOverloadedMesh, GivesNothingSoundAVerdictAtTwiceWhatItCanCarry) {
+  scenario::Scenario ring = ring_on_few_cores(40000, 30);
+  double verdicts = 0;
+  for (ring.seed = 1; ring.seed <= 4 && verdicts == 0; ++ring.seed) {
+    const scenario::Report report = Simulation(ring).finish().report;
+    EXPECT_THAT(report.checks.front().violations, testing::IsEmpty()) << report.checks.front().name;
+    verdicts = report.figures.at("honest_lossy") + report.figures.at("honest_unstable");
+  }
+  known_bug("collapse-at-640", [&] { EXPECT_EQ(verdicts, 0); });
 }
 
 TEST(AnOverloadedMesh, LeavesTheSameRecordsWithAnyThreads) {
