@@ -207,6 +207,35 @@ TEST(ALargeFinding, ReachesARouterFromWhichAllNeighborsButOneWithholdIt) {
   }
 }
 
+// Offers a finding to one neighbour again and again.
+class Teaser final : public Stage {
+ public:
+  explicit Teaser(RouterId victim) : victim_(victim) {}
+
+  bool on_control_in(Insider&, RouterId, pb::Control& message) override {
+    if (!is_finding(message) || message.abridged().empty()) return true;
+    offer_.set_abridged(message.abridged());
+    offer_.mutable_record()->set_epoch(message.record().epoch());
+    return true;
+  }
+  void on_poll(Insider& router, Instant) override {
+    if (offer_.has_record()) router.send_control(victim_, as_bytes(offer_.SerializeAsString()));
+  }
+
+ private:
+  RouterId victim_;
+  pb::Control offer_;
+};
+
+TEST(ALargeFinding, IsAskedOfAnHonestNeighborHoweverOftenALiarOffersIt) {
+  size_t findings = 0;
+  const auto stages = [&](const scenario::Plan&, RouterId id) -> std::unique_ptr<Stage> {
+    if (number(id) == 2) return std::make_unique<Teaser>(RouterId{23});
+    return number(id) == 23 ? std::make_unique<Gate>(is_finding, findings, RouterId{22}) : nullptr;
+  };
+  EXPECT_EQ(routers_that_convict(Simulation(with_a_dropper(1), {.stages = stages}).finish()), kDenseRouters);
+}
+
 // Returns how many answers r0 has after that time.
 size_t muster_of_r0(size_t& messages, Duration time, std::optional<RouterId> only_honest_neighbor = {}) {
   const auto stages = [&](const scenario::Plan&, RouterId id) {

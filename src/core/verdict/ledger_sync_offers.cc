@@ -31,22 +31,25 @@ void LedgerSync::owe_what_was_offered(RouterId neighbor) {
   any_owed_ |= !peer.owed.empty();
 }
 
-void LedgerSync::on_offer(RouterId from, const std::string& key, Epoch epoch) {
+void LedgerSync::on_offer(RouterId from, const std::string& key, Offer offer) {
   if (key.size() > kLongestKey) return counters_.count(Reject::kMalformed);
-  std::map<std::string, Epoch>& offers = peers_[from].offers;
+  std::map<std::string, Offer>& offers = peers_[from].offers;
   const bool is_first = asked_.try_emplace(key, clock_.now()).second;
-  is_first || offers.size() >= kMostOffersKept ? request(from, key) : void(offers.insert_or_assign(key, epoch));
+  is_first || offers.size() >= kMostOffersKept ? request(from, key) : void(offers.insert_or_assign(key, offer));
 }
 
 // One more neighbour after each wait. Findings are never held back, so they have the time that other records may be.
+// The oldest offer goes first, or a liar that kept repeating its own could take every turn.
 void LedgerSync::take_up_offers() {
   const auto is_over = [&](const auto& one) { return one.second + ledger_.wait_for_complaints() <= clock_.now(); };
   if (std::erase_if(asked_, is_over) == 0) return;
+  std::set<std::tuple<Instant, RouterId, std::string, Epoch>> waiting;
   for (auto& [neighbor, peer] : peers_) {
-    for (const auto& [key, epoch] : std::exchange(peer.offers, {})) {
-      if (!ledger_.holds(key, epoch)) on_offer(neighbor, key, epoch);
+    for (const auto& [key, offer] : std::exchange(peer.offers, {})) {
+      if (!ledger_.holds(key, offer.epoch)) waiting.emplace(offer.came, neighbor, key, offer.epoch);
     }
   }
+  for (const auto& [came, neighbor, key, epoch] : waiting) on_offer(neighbor, key, {came, epoch});
 }
 
 }  // namespace tallymesh::verdict
