@@ -23,7 +23,7 @@ jemalloc's sampling profiler, by the line that allocates. heaptrack was too slow
 | events | 110 MB at 1,280 | simulator: equal ones once, until the routers are freed | not measured apart |
 
 Only the choice among equal routes changes what routers do. For the rest we compared records: `continent 352` after the maps, and after records, keys and buckets;
-and four or five small scenarios after the maps and after the route filter. The pool of certificates and the last change to the sharing of nodes were not compared.
+four or five small scenarios after the maps and after the route filter; and a cut of 112 routers after the pool of certificates and the last change to the sharing of nodes.
 
 **No news travels by sharing.** A router hands in what it has worked out itself, and gets back something equal. One map for all, with a difference for each
 router, would have been smaller, but a mistake in it would tell routers what they had not heard.
