@@ -5,6 +5,10 @@
 Harrowgate as 640 processes took 27 cores at rest and 30 after the attacks, and shed a fifth of its load. The aim is 16 and 20, so a packet and hop had to cost
 35 to 50% less. **That is missed:** on a cut of 64 processes these changes save 13% at rest, and what they save after the attacks has not been timed by itself.
 
+**Steps 4 and 5, and the log's part of step 1, were then taken out,** which gives back one or two of those points (not timed).
+Tags and the log, on which blame rests, [use only libraries' primitives](packet-pipeline-hashes.patch); our short hash stays in the two tables of routes.
+And [every summary is signed](packet-pipeline-signatures.patch): that is the method, and a rule for large meshes alone is one that few tests reach.
+
 ## What memory costs
 
 One core of an EPYC (family 26) in a busy virtual machine, on 1 GB at random. One run each.
@@ -61,8 +65,8 @@ Nanoseconds with warm caches, on family 26 in one sitting. The library was told 
 | the library's, AVX-512 | 23 | 47 | 101 | 467 |
 | [NH and multiply-shift](../src/core/crypto/short_hash.h), no vectors | 10 | 53 | 144 | 749 |
 
-Both are our own code for published functions, where we would rather call a library, and **both want a second reader**.
-The GHASH has the standard's values, and a test compares it with the standard's algorithm, bit by bit. It is in use only on processors such as family 25, where this page timed nothing.
+Both are our own code for published functions.
+The GHASH has the standard's values, and a test compares it with the standard's algorithm, bit by bit. It was in use only on processors such as family 25, where this page timed nothing.
 
 The log needs no pseudorandom function. Its fingerprints are only compared, so all that an attacker can learn is that two have collided.
 Two stamps do with a chance of about 2^-63, and two packets of one stamp with 2^-56, as before. The cleared routes and the runs have keys of their own, since timing may show a little of where a table puts a route.

@@ -123,24 +123,6 @@ TEST(AnExchange, AccusesASegmentThatAltersPackets) {
   EXPECT_THAT(chain[0].verdicts(), ElementsAre("accused:a:b:c"));
 }
 
-TEST(AnExchange, InALargeMeshHasItsAnswerSignedJustIfThatIsEvidence) {
-  for (const bool alters : {false, true}) {
-    Chain chain(3);
-    for (const size_t end : {0, 2}) chain[end].self.certificate.mesh_size = wire::kLargeMesh;
-    std::vector<bool> are_signed;
-    chain.on_control = [&](RouterId from, RouterId to, pb::Control& message) {
-      if (const auto summary = verdict::Summary::read(message.exchange().summary()); summary && to == RouterId{1})
-        are_signed.push_back(summary->is_signed_by(chain[number(from)].self.certificate));
-      return true;
-    };
-    alters ? alter(chain, kThick) : chain.send(kThick, 2);
-    chain.wait(kFirstOpening + 1s);
-    EXPECT_THAT(are_signed, ElementsAre(true, alters));
-    for (const size_t end : {0, 2})
-      EXPECT_EQ(chain[end].verdicts(), std::vector<std::string>(alters ? 1 : 0, "accused:a:b:c"));
-  }
-}
-
 TEST(AnExchange, IsRepeatedEveryThreeSecondsAsNoEvidenceAndThenAllIsADebit) {
   Chain chain(3);
   std::vector<bool> blind;

@@ -7,7 +7,6 @@
 
 #include "base/codec.h"
 #include "base/prefetch.h"
-#include "crypto/ghash.h"
 
 namespace tallymesh::crypto {
 namespace {
@@ -23,12 +22,8 @@ IMB_MGR* library() {
   return manager.get();
 }
 
-bool is_library_wide() { return __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("vpclmulqdq"); }
-bool is_own_ghash_quicker() { return !is_library_wide() && Ghash::is_supported(); }
-
 // The powers of the hash key lie highest first, and a text needs one for each block.
 void prefetch_powers(const gcm_key_data& key, size_t bytes) {
-  if (!is_library_wide()) return prefetch(key.ghash_keys.avx2_avx512);
   const Bytes powers(key.ghash_keys.vaes_avx512.shifted_hkey);
   const Bytes needed = powers.last(std::min(bytes + 16, powers.size()));
   prefetch(needed.data(), needed.size());
@@ -43,25 +38,14 @@ void require_instructions() {
       "QEMU's -cpu host");
 }
 
-UniversalHash::UniversalHash(const Secret& key) {
-  if (is_own_ghash_quicker()) {
-    key_ = std::make_shared<Ghash>(key);
-    return;
-  }
-  key_ = std::make_shared<gcm_key_data>();
-  IMB_GHASH_PRE(library(), key.data(), static_cast<gcm_key_data*>(key_.get()));
+UniversalHash::UniversalHash(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {
+  IMB_GHASH_PRE(library(), key.data(), key_.get());
 }
 
-void UniversalHash::expect(size_t bytes) const {
-  if (is_own_ghash_quicker()) return static_cast<const Ghash*>(key_.get())->expect(bytes);
-  prefetch_powers(*static_cast<const gcm_key_data*>(key_.get()), bytes);
-}
+void UniversalHash::expect(size_t bytes) const { prefetch_powers(*key_, bytes); }
 
 UniversalHash::Value UniversalHash::operator()(Bytes bytes, Value before) const {
-  if (bytes.empty()) return before;
-  if (is_own_ghash_quicker()) return (*static_cast<const Ghash*>(key_.get()))(bytes, before);
-  IMB_GHASH(library(), static_cast<gcm_key_data*>(key_.get()), bytes.data(), bytes.size(), before.data(),
-            sizeof before);
+  if (!bytes.empty()) IMB_GHASH(library(), key_.get(), bytes.data(), bytes.size(), before.data(), sizeof before);
   return before;
 }
 

@@ -28,7 +28,7 @@ class UniversalHash {
   bool is_copy_of(const UniversalHash& other) const { return key_ == other.key_; }
 
  private:
-  std::shared_ptr<void> key_;  // a Ghash or the library's, whichever is quicker on this processor
+  std::shared_ptr<gcm_key_data> key_;
 };
 
 // SipHash-2-4.

@@ -1,6 +1,6 @@
 // What this router did with each packet of the last few seconds: all that it needs to answer a trace truthfully.
 //
-// A packet costs one pass of a universal hash, and one append of 16 bytes. Neither its two fingerprints nor their keys
+// A packet costs one pass of a keyed hash, and one append of 16 bytes. Neither its two fingerprints nor their keys
 // ever leave the router, so nobody can aim at a collision. Passing a packet on is not logged; everything else is.
 #pragma once
 
@@ -11,7 +11,6 @@
 #include "base/hash_map.h"
 #include "base/ranges.h"
 #include "crypto/fast.h"
-#include "crypto/short_hash.h"
 #include "wire/messages.pb.h"
 #include "wire/packet.h"
 
@@ -41,15 +40,12 @@ class PacketLog {
   // It never changes, so any thread may use it.
   class Printer {
    public:
-    explicit Printer(const crypto::Secret& key) : long_(key), short_(crypto::derive(key, "prints")) {}
-    uint64_t operator()(const wire::Stamp& stamp) const { return short_(stamp.bytes); }
+    explicit Printer(const crypto::Secret& key) : print_(key) {}
+    uint64_t operator()(const wire::Stamp& stamp) const { return print_(stamp.bytes); }
     Prints operator()(const wire::Packet& packet) const;
 
    private:
-    static constexpr size_t kShort = 768;  // bytes: GHASH is quicker on more
-
-    crypto::UniversalHash long_;
-    crypto::ShortHash<std::max(kShort, wire::packet_overhead(wire::kMaxRoute))> short_;
+    crypto::LongMac print_;
   };
 
   PacketLog(const Clock& clock, const crypto::Secret& key, Duration memory);
