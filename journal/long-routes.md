@@ -76,6 +76,11 @@ We first did so on all trails. That changed `first-drop`, since the inbox counts
 
 Every promise held in each. Only the first row has the grace for reports. A crash at hop 85 costs the stream 1 s of its packets, as only the ingress can reroute. With `f` = 32 the hub of a wheel of 34 spokes was convicted in 6.5 s, and `tally-verify` accepted the 46 kB of evidence.
 
+**As processes, `long-haul` then missed its limits in five of nine further runs**, with the grace for reports; one more before that had held. Each miss had an outage of 1 or 2 s, four lost 4 to 21% of a stream at the end, and one had a sound `unstable`.
+In the four whose records we kept, routers had stalled for longer than the dead time, and lost their links. On a ladder two such stalls cut the mesh, and one costs a far ingress its round trip.
+Beside the last four runs a process on each core only slept and watched the clock. In both that missed, those processes stalled too, for up to 0.96 s, when the links failed. They also stalled early in one that held.
+So we lay the misses to the machine's other work, but the final code has not been run on a quiet machine.
+
 ## The known issues of routes over eight routers stay
 
 They come from a deadline that stops growing at the eighth router. The extra time cannot mend that: it says what a link usually takes, and the deadline's step must cover the worst, with the clocks' difference.
