@@ -71,6 +71,15 @@ TEST_F(ParallelCircuits, AreOnlyAFullLinkIfWhatIsLeftIsTooLittle) {
   EXPECT_THAT(sound_exclusions(outcome), testing::IsEmpty());
 }
 
+// The surge makes acme a victim. It is then within the floor of both circuits, and more than the first can carry.
+TEST_F(ParallelCircuits, HaveOnlyTheFloorsOfThoseThatAreUp) {
+  const std::string events =
+      "{at_s: 3, for_s: 4, surge: {customer: acme, factor: 3}}, {at_s: 10, cut: [[p, q]], circuit: 2}";
+  const Outcome outcome(sim::Simulation(with(1150, events, 40)).finish());
+  EXPECT_LT(loss_between(outcome, 10, 38), 0.25) << "10 Mbit/s carry 900 packets a second";
+  EXPECT_THAT(sound_exclusions(outcome), testing::IsEmpty());
+}
+
 TEST_F(ParallelCircuits, BringTheLinkUpWithoutTheFirst) {
   const Outcome outcome(
       sim::Simulation(with(600, "{at_s: 3, cut: [[p, q]], circuit: 1}, {at_s: 5, crash: [q], for_s: 1}")).finish());

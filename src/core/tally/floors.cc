@@ -5,6 +5,14 @@
 #include "routing/paths.h"
 
 namespace tallymesh::tally {
+namespace {
+
+bool has_fixed_capacity(const routing::Topology& topology, RouterId from, RouterId to) {
+  const routing::Edge* link = topology.edge(from, to);
+  return link && link->certified_bps > 0 && topology.certificate(from)->circuits_to(to).empty();
+}
+
+}  // namespace
 
 // Reports and summaries go first, and may fill a thin link.
 double floor_of(const routing::Topology& topology, std::span<const RouterId> segment) {
@@ -54,8 +62,8 @@ Duration Floors::meter(std::span<const RouterId> segment, size_t bytes) {
   Meter& meter = meters_[segment];
   if (meter.certificates != topology_.certificates_seen()) {
     meter.floor = floor_of(topology_, segment);
-    const routing::Edge* last = topology_.edge(segment.end()[-2], segment.back());
-    if (last && last->certified_bps > 0) meter.certificates = topology_.certificates_seen();
+    if (has_fixed_capacity(topology_, segment.end()[-2], segment.back()))
+      meter.certificates = topology_.certificates_seen();
   }
   if (std::isinf(meter.floor)) return 0s;
   const Instant now = clock_.now();
