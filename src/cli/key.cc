@@ -1,6 +1,8 @@
 // `tally key`: a host's own key, and the care of the operator's.
 #include <fmt/format.h>
 
+#include <set>
+
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "operator/bad_input.h"
@@ -57,14 +59,25 @@ void print_hand_out(const KeyOptions& options) {
                   options.folder));
 }
 
+std::set<fs::path> retired_keys_in(const fs::path& folder) {
+  std::set<fs::path> files;
+  std::error_code absent;
+  for (const fs::path& file : fs::directory_iterator(folder, absent)) {
+    if (file.filename().string().starts_with("operator.key.retired-")) files.insert(file);
+  }
+  return files;
+}
+
+// A rotation that was cut short has moved the old key aside already.
 void rotate_key(const KeyOptions& options) {
   const fs::path file = fs::path(options.folder) / "operator.key";
-  const bool was_locked = fs::exists(file) && is_locked(file);
-  const auto old = rotate_operator_key(options.folder, new_passphrase_if(options.has_passphrase || was_locked));
+  const bool was_locked =
+      fs::exists(file) ? is_locked(file) : std::ranges::any_of(retired_keys_in(options.folder), is_locked);
+  rotate_operator_key(options.folder, new_passphrase_if(options.has_passphrase || was_locked));
   print_line("The operator has a new key.");
   print_hand_out(options);
   print_line("Hand out no new certificate or pardon until all have it.");
-  if (old) print_line(fmt::format("Then delete {}.", old->string()));
+  for (const fs::path& old : retired_keys_in(options.folder)) print_line(fmt::format("Then delete {}.", old.string()));
 }
 
 void keep_old_signatures(const KeyOptions& options) {

@@ -3,13 +3,15 @@ import json
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 import yaml
 from conviction import VERDICT, await_verdict, convict_x, pb, sign
+from known_bug import known_bug
 from labs import tally
 from nacl.signing import SigningKey
-from namespaces import eventually, needs_root
+from namespaces import eventually, needs_root, needs_strace
 from plain_mesh import BIN, Mesh, Stream
 
 pytestmark = needs_root
@@ -166,6 +168,62 @@ def test_a_conviction_outlives_a_rotation_from_a_folder_that_has_forgotten_its_c
     assert not laptop.verifies(evidence)
     assert "kept: the certificate of x" in tally("key", "keep", evidence, "--keys", laptop.keys).stdout
     assert laptop.verifies(evidence)
+
+
+def wipe_a_after_a_rotation_with_a_gap(laptop: Laptop) -> None:
+    convict_x_and_renew_its_certificate(laptop)
+    (laptop.keys / "signed").unlink()
+    tally("key", "rotate", "--keys", laptop.keys)
+    for router in laptop.mesh:
+        laptop.hand_out_public_key(router)
+    restart(laptop.mesh["a"], wiped=True)
+
+
+def test_a_wiped_router_does_not_run_without_a_conviction_that_the_rotation_has_left_out(laptop: Laptop) -> None:
+    wipe_a_after_a_rotation_with_a_gap(laptop)
+    with known_bug("rotation-leaves-a-gap"):
+        assert laptop.mesh["a"].excluded() == VERDICT
+
+
+def test_such_a_router_raises_an_alarm_and_gets_the_conviction_once_the_list_is_mended(laptop: Laptop) -> None:
+    wipe_a_after_a_rotation_with_a_gap(laptop)
+    wiped = laptop.mesh["a"]
+    eventually(lambda: any("refuses a signature" in text for text in alarms_of(wiped)), "an alarm")
+    tally("key", "keep", laptop.evidence_from("b"), "--keys", laptop.keys)
+    laptop.hand_out_public_key(wiped)
+    await_verdict(wiped)
+
+
+def test_a_router_that_gets_the_new_key_late_then_gets_the_pardon_and_the_order_that_it_refused(laptop: Laptop) -> None:
+    mesh, late = laptop.mesh, laptop.mesh["d"]
+    convict_x(mesh)
+    await_verdict(*mesh)
+    tally("key", "rotate", "--keys", laptop.keys)
+    for name in "abc":
+        laptop.hand_out_public_key(mesh[name])
+    tally("keygen", "--retire", "x", "--out", laptop.keys)
+    assert mesh["a"].ask("pardon", pardon=(laptop.keys / "pardons/x-2.pardon").read_bytes().hex()) == {}
+    tally("avoid", "b", "--keys", laptop.keys, laptop.sockets()[0])
+    eventually(lambda: late.status()["counters"]["rejects"].get("bad_signature", 0) >= 2, "d to refuse both")
+    laptop.hand_out_public_key(late)
+    eventually(lambda: late.excluded() == [] and late.events("ordered"), "d to take both")
+
+
+@needs_strace
+@pytest.mark.parametrize("step", [1, 2, 3, 4])
+def test_a_rotation_that_is_killed_and_run_again_keeps_a_passphrase_and_names_the_old_key(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, step: int) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("words").write_text("open sesame\n")
+    monkeypatch.setenv("TALLY_NEW_PASSPHRASE_FILE", "words")
+    routers = "routers: [{name: a, address: 192.0.2.1}, {name: b, address: 192.0.2.2}]"
+    Path("mesh.yaml").write_text(routers + "\nlinks: [{ends: [a, b]}]\n")
+    tally("keygen", "mesh.yaml", "--out", "mesh")
+    tally("key", "passphrase")
+    killer = ["strace", "-f", "-o", "trace", "-e", f"inject=rename,renameat,renameat2:signal=KILL:when={step}"]
+    assert subprocess.run([*killer, BIN / "tally", "key", "rotate"]).returncode == -9
+    assert "delete mesh/operator.key.retired-1" in tally("key", "rotate").stdout
+    assert Path("mesh/operator.key").read_text().startswith("locked-1")
 
 
 def test_a_new_edge_changes_only_its_neighbour_and_the_others_learn_its_prefixes(laptop):

@@ -41,6 +41,7 @@ void Router::Parts::hold_doubted_links() {
 
 void Router::Parts::on_session_opened(RouterId neighbor, bool may_have_forgotten) {
   if (may_have_forgotten) auditor.log.on_reboot(neighbor);
+  disbelieved_.erase(neighbor);
   links.feeds().open(neighbor);
   pb::Control message;
   ledger_sync.open(neighbor, *message.mutable_inventory());
