@@ -22,6 +22,21 @@ that blamed the wire got its verdict after 15.2 s, and not 10.0 s. Copies now cr
 Segments excuse nothing, not even when their far end is a drained edge: the router before it could then reset that link for free.
 A router's own drain excuses no neighbour, for the same reason. A plain drain still ends with a restart, as row 44 of the promises says.
 
+## How long to wait
+
+Harrowgate's two-site cut as 32 processes on one busy core, with `dead_time_ms: 1000`. Four core routers and four edges were each restarted twice. One run each, but for the second row:
+
+| | `unstable` routers | links | segments |
+|---|---|---|---|
+| bf9ca69b, 3 s after each drain | 4 | 65 | 3 |
+| the new rule, 3 s after each drain | 0 | 0 | 19, 9; and 1 on three cores |
+| and [ingresses send their last markers at once](planned-work-markers.patch) | 0 | 0 | 11 |
+| **the new rule, after `tally drain --wait`**, which took 7 to 23 s | 0 | 0 | 0 |
+
+I guessed that late markers made outages of those restarts. Mostly it was the traffic from before the drain: an account credits, and so counts, the last 1.5 s for each 250 ms of dead time.
+So the router now tells `--wait` how long that is, and waits for its last markers too. The last row's restarts were about 100 s apart and not 40, which helps it too.
+A router that is the only way for some traffic still spends its segments' ration: twelve of GEANT's, restarted twice in the simulator, left one segment `unstable`.
+
 ## Orders
 
 | option | why it lost or won |

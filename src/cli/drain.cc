@@ -13,8 +13,8 @@
 namespace tallymesh::cli {
 namespace {
 
-// By then the neighbours have had their notice, and no account holds a packet that a failure would have to explain.
-constexpr Duration kQuietTime = limits::kDrainNotice + 500ms;
+constexpr Duration kLeastQuiet = limits::kDrainNotice + 500ms;
+constexpr Duration kMostQuiet = 2min;  // whatever the router says
 constexpr Duration kBetweenLooks = 100ms;
 
 struct DrainRequest {
@@ -26,8 +26,7 @@ struct DrainRequest {
   uint32_t timeout_s = 30;
 };
 
-double idle_seconds(const incident::Contact& router, const std::string& neighbor) {
-  const pb::Status status = incident::status_in(router.client.status());
+double idle_seconds(const pb::Status& status, const std::string& neighbor) {
   if (neighbor.empty() && status.drained()) return status.drained_idle_s();
   const auto link = std::ranges::find(status.neighbors(), neighbor, &pb::Neighbor::name);
   if (link == status.neighbors().end())
@@ -36,8 +35,10 @@ double idle_seconds(const incident::Contact& router, const std::string& neighbor
 }
 
 bool traffic_leaves(const incident::Contact& router, const DrainRequest& request) {
-  const auto deadline = std::chrono::steady_clock::now() + request.timeout_s * 1s + kQuietTime;
-  while (idle_seconds(router, request.neighbor) < seconds(kQuietTime)) {
+  pb::Status status = incident::status_in(router.client.status());
+  const double quiet_s = std::fmin(std::fmax(status.drain_settles_s(), seconds(kLeastQuiet)), seconds(kMostQuiet));
+  const auto deadline = std::chrono::steady_clock::now() + (request.timeout_s + quiet_s) * 1s;
+  for (; idle_seconds(status, request.neighbor) < quiet_s; status = incident::status_in(router.client.status())) {
     if (std::chrono::steady_clock::now() > deadline) return false;
     std::this_thread::sleep_for(kBetweenLooks);
   }

@@ -12,10 +12,11 @@ void DrainWatch::poll() {
   }
 }
 
+void DrainWatch::use(RouterId by, RouterId far_end) {
+  if (const auto drain = last_used_.find({by, far_end}); drain != last_used_.end()) drain->second = clock_.now();
+}
+
 void DrainWatch::on_packet(const Route& route, size_t position) {
-  const auto use = [&](RouterId by, RouterId far_end) {
-    if (const auto drain = last_used_.find({by, far_end}); drain != last_used_.end()) drain->second = clock_.now();
-  };
   for (size_t at = std::max<size_t>(position, 1) - 1; at < std::min(position + 2, route.size()); ++at) {
     if (at > 0 && at + 1 < route.size()) use(route[at], route[at]);
     if (at == position) continue;

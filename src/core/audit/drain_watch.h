@@ -16,6 +16,8 @@ class DrainWatch {
   // Only then need it be shown packets. `position` is this router's.
   bool is_watching() const { return !last_used_.empty(); }
   void on_packet(const Route& route, size_t position);
+  // In transit here. It is no customer's, but segments count it, so a restart had better wait for the last.
+  void on_marker() { use(self_, self_); }
 
   // For how long it has been drained, and has carried no transit packet.
   Duration idle_time_of_router(RouterId router) const { return idle_time({router, router}); }
@@ -31,6 +33,7 @@ class DrainWatch {
  private:
   using Drains = routing::Topology::Drains;
 
+  void use(RouterId by, RouterId far_end);
   Duration idle_time(Drains::key_type drain) const;
 
   const Clock& clock_;
