@@ -86,9 +86,9 @@ TEST_F(AStrain, SeesNoStormInTheSameNewsHoweverLargeTheMesh) {
 TEST_F(AStrain, IsOnlyAsPatientAsItsTurnsAndItsNeighborsHaveLatelyBeenSlow) {
   poll_after(5ms);
   EXPECT_EQ(strain_.patience(), 20ms);
-  poll_after(50ms);
-  EXPECT_EQ(strain_.patience(), 200ms);
-  strain_.on_late_answer(200ms);
+  poll_after(40ms);
+  EXPECT_EQ(strain_.patience(), 160ms);
+  strain_.on_late_answer(50ms);
   poll_after(5ms);
   EXPECT_GT(strain_.patience(), 750ms);
   for (int poll = 0; poll < 12'000; ++poll) poll_after(5ms);

@@ -14,7 +14,8 @@ void Strain::on_poll(uint64_t packets_offered) {
   if (is_input_stale()) paused_at_ = clock_.now();
   const Duration lag = std::min(clock_.now() - std::exchange(polled_, clock_.now()), limits::kLongestLag);
   turns_.add(clock_.now(), lag);
-  patience_ = kPatienceFactor * std::max(turns_.at(clock_.now()), answers_.at(clock_.now()));
+  const Duration longest_wait = std::max(turns_.at(clock_.now()), answers_.at(clock_.now()));
+  patience_ = longest_wait > limits::kBearableLag ? kEndless : kPatienceFactor * longest_wait;
   // Each settles where half of the time passes in waits that are longer than its limit.
   const auto follow = [&](double& level, Duration limit) {
     level =

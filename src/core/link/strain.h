@@ -57,15 +57,18 @@ class Strain {
   bool is_shortage_shared() const { return is_in_storm() || is_amid_stalls(); }
   // A neighbour has answered a probe so late.
   void on_late_answer(Duration wait) { answers_.add(clock_.now(), wait); }
-  // How much longer things may take: without limit if it lags or is amid stalls, and else by the longest of its own
-  // recent turns and of its neighbours' answers. So much news slows nothing where there is CPU to spare.
-  Duration patience() const { return is_lagging() || is_amid_stalls() ? 1h : patience_; }
+  // How much longer things may take, by the longest of its own recent turns and of its neighbours' answers. So much
+  // news slows nothing where there is CPU to spare. At any sign of a shortage there is no limit, as waits then grow by
+  // leaps.
+  Duration patience() const { return is_lagging() || is_amid_stalls() ? kEndless : patience_; }
 
   // A new record or advertisement, which all those routers must check.
   void on_news(size_t routers);
   bool is_in_storm() const { return stormed_at_ >= clock_.now() - limits::kLagMemory; }
 
  private:
+  static constexpr Duration kEndless = 1h;
+
   using Neighbors = std::map<RouterId, Instant>;
 
   size_t count_in(Neighbors& recent, RouterId neighbor) const;

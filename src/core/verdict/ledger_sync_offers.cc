@@ -6,14 +6,12 @@
 namespace tallymesh::verdict {
 namespace {
 
-constexpr size_t kMostGroundsForAll = 8;  // 3 kB: less would save few datagrams
-constexpr size_t kMostOffersKept = 64;    // of one neighbour. Any more are asked for at once
+constexpr size_t kMostOffersKept = 64;  // of one neighbour. Any more are asked for at once
 
 }  // namespace
 
 LedgerSync::Form LedgerSync::form_for(RouterId neighbor, const Record& record) const {
-  return record.grounds->size() > kMostGroundsForAll && !links_.feeds().is_fed(neighbor) ? Form::kOffer
-                                                                                         : Form::kAbridged;
+  return record.is_large() && !links_.feeds().is_fed(neighbor) ? Form::kOffer : Form::kAbridged;
 }
 
 void LedgerSync::send_offer(RouterId neighbor, const Record& record) {

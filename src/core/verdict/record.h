@@ -75,6 +75,8 @@ struct Record {
                const IsChecked& is_checked = {}) const;
 
   bool blames() const { return verdict && is_blame(*verdict); }
+  // Over 3 kB, and a millisecond to check.
+  bool is_large() const { return grounds->size() > 8; }
   bool convicts_by_witnesses() const { return kind == Kind::kFinding && parties.size() == 1; }
   // Some pardons only uphold or lift convictions.
   bool kills_keys() const { return kind == Kind::kPardon && parties[0].generation > 0; }
