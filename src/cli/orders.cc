@@ -83,6 +83,15 @@ pb::Signed sign_order(KeyFolder keys, pb::Order& order) {
   return keys.sign(order);
 }
 
+// The command is run beside keys that cannot be made again.
+void require_no_other_file(const std::filesystem::path& file) {
+  if (!std::filesystem::is_regular_file(file) || std::filesystem::is_empty(file)) return;
+  pb::Signed envelope;
+  const auto order = envelope.ParseFromString(read_file(file)) ? wire::peek<pb::Order>(envelope) : std::nullopt;
+  if (!order || order->names().empty() || order->names_size() != order->routers_size())
+    throw BadInput(file, "this file is there already, and is no order; give --out another name");
+}
+
 void give_order(const OrderRequest& request, const Target& target) {
   const std::string keys =
       request.out.empty() && !target.lab_folder().empty() ? target.lab_folder().string() : request.keys;
@@ -92,6 +101,7 @@ void give_order(const OrderRequest& request, const Target& target) {
     throw BadInput("an order lasts from 1s to 30d; for longer, change the mesh file");
   if (request.reason.size() > limits::kLongestReason || !std::ranges::all_of(request.reason, absl::ascii_isprint))
     throw BadInput(fmt::format("--reason takes up to {} ASCII characters", limits::kLongestReason));
+  require_no_other_file(request.out);
   pb::Order order;
   order.set_kind(request.kind);
   order.mutable_names()->Assign(request.routers.begin(), request.routers.end());

@@ -2,6 +2,7 @@
 import json
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 from labs import tally
@@ -181,3 +182,16 @@ def test_a_wrong_order_or_drain_is_refused_with_the_reason(mesh: SmallMesh):  # 
         refused = tally(*line.split(), *mesh.sockets("a"), check=False)
         assert refused.returncode >= 2 and why in refused.stderr, line
     assert mesh.status("a")["orders"] == [] and not mesh.status("a")["drained"]
+
+
+def test_an_order_is_written_over_an_earlier_one_but_over_no_key(tmp_path: Path) -> None:
+    routers = "routers: [{name: a, address: 192.0.2.1}, {name: b, address: 192.0.2.2}]"
+    (tmp_path / "mesh.yaml").write_text(routers + "\nlinks: [{ends: [a, b]}]\n")
+    tally("keygen", tmp_path / "mesh.yaml", "--out", tmp_path)
+    tally("keygen", "--replace", "a", "--out", tmp_path)
+    for name in ("operator.key", "routers/a/router.key", "routers/a/router.cert", "pardons/a-2.pardon"):
+        before = (tmp_path / name).read_bytes()
+        assert "is no order" in tally("avoid", "a", "--keys", tmp_path, "--out", tmp_path / name, check=False).stderr
+        assert (tmp_path / name).read_bytes() == before
+    for command in ("avoid", "clear"):
+        tally(command, "a", "--keys", tmp_path, "--out", tmp_path / "a.order")
