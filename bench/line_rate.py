@@ -122,7 +122,7 @@ def floods(options: argparse.Namespace) -> Iterator[Figures]:
 
 def circuits(_: argparse.Namespace) -> Iterator[Figures]:
     options = argparse.Namespace(mbps=1000, seconds=4)
-    yield {"one circuit": parallel.measure(options, 1)[0], "two circuits": parallel.measure(options, 2)[0]}
+    yield {name: parallel.measure(options, n)[0] / 1000 for n, name in enumerate(["one circuit", "two circuits"], 1)}
     failures, verdicts = parallel.measure(options, 2, is_cut=True)[1:]
     yield {"harm by a cut": failures + len(verdicts)}
 

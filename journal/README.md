@@ -82,6 +82,8 @@ written, so they name mechanisms and files that are gone.
 | [packet-path.md](packet-path.md) | Batches that fetch ahead, slates for the census, and how many passes a packet needs | Stands. The aim of 300 ns is missed |
 | [packet-pipeline.md](packet-pipeline.md) | Fetching ahead in steps, cheaper hashes and signatures, and what grows after an attack | Stands. Replaces the batches and the log of packet-path.md. The aim of 16 cores is missed |
 | [working-memory.md](working-memory.md) | Heap that is touched before the router starts, and mimalloc | Stands |
+| [threads.md](threads.md) | Several threads round one router, whole trains, the roofline, and a trial of bundles | Stands. Its targets are missed |
+| [backpressure.md](backpressure.md) | A transit router that is sent more than its processor can carry | Stands |
 | [daemon.md](daemon.md) | When to wake, and what to believe of a disk | Stands |
 
 | finding out whether it works | | its decision |

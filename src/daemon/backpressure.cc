@@ -7,6 +7,8 @@ namespace tallymesh {
 namespace {
 
 constexpr double kCut = 0.8;  // of what the router can take, so that the backlog drains
+constexpr Duration kDeepWait = 75ms;
+constexpr double kDeepest = 4;
 constexpr double kRise = 1.05;
 constexpr Duration kRiseSpacing = 50ms;
 constexpr int kGentleRises = 10;  // that is well past the rate that was too much, so each further one is by a quarter
@@ -36,14 +38,16 @@ void Backpressure::on_emptied(Instant now) {
 }
 
 // During a backlog the router reads all that it can. So the limit never follows from the last one, and a source that
-// ignores it cannot drive it below an equal share.
-void Backpressure::end_sample(Instant now, Duration length, bool is_too_long) {
+// ignores it cannot drive it ever lower.
+void Backpressure::end_sample(Instant now, Duration length, Duration wait, bool is_too_long) {
   const double bps = 8 * mean_of_heavy(bytes_) / seconds(length);
   const double before_bps = std::exchange(last_sample_bps_, bps);
   sample_began_ = now;
   bytes_.clear();
   if (!is_too_long || before_bps == 0) return;
-  const double wanted_bps = kCut * std::max(bps, before_bps);
+  // A deep backlog must be gone before its senders give their datagrams up.
+  const double depth = std::clamp(seconds(wait) / seconds(kDeepWait), 1.0, kDeepest);
+  const double wanted_bps = kCut / depth * std::max(bps, before_bps);
   if (limit_bps_ == 0 || wanted_bps < limit_bps_) limit_bps_ = wanted_bps;
   changed_ = now;
   rises_ = 0;

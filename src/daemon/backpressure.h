@@ -24,17 +24,18 @@ class Backpressure {
     if (sample_began_) bytes_[from] += bytes;
   }
   // One of these two follows each read. `is_too_long` is asked about the backlog once in a sample.
+  // `wait` is how long the last datagram had been in the socket.
   void on_emptied(Instant now);
-  void on_backlog(Instant now, auto is_too_long) {
+  void on_backlog(Instant now, Duration wait, auto is_too_long) {
     if (!sample_began_) sample_began_ = now;
-    if (now - *sample_began_ >= kSample) end_sample(now, now - *sample_began_, is_too_long());
+    if (now - *sample_began_ >= kSample) end_sample(now, now - *sample_began_, wait, is_too_long());
   }
 
   // For each link, or 0.
   uint64_t limit_bps() const { return static_cast<uint64_t>(limit_bps_); }
 
  private:
-  void end_sample(Instant now, Duration length, bool is_too_long);
+  void end_sample(Instant now, Duration length, Duration wait, bool is_too_long);
 
   std::optional<Instant> sample_began_;
   std::map<std::optional<RouterId>, size_t> bytes_;

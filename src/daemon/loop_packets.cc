@@ -61,7 +61,8 @@ bool Daemon::Loop::read_socket() {
 void Daemon::Loop::press_back() {
   const uint64_t before_bps = backpressure_.limit_bps();
   const auto is_too_long = [this] { return socket_wait_ > Backpressure::kLongestWait || socket_.is_half_full(); };
-  socket_.was_emptied() ? backpressure_.on_emptied(now_) : backpressure_.on_backlog(read_clock(), is_too_long);
+  socket_.was_emptied() ? backpressure_.on_emptied(now_)
+                        : backpressure_.on_backlog(read_clock(), socket_wait_, is_too_long);
   if (backpressure_.limit_bps() == before_bps) return;
   router_->ask_to_slow_down(backpressure_.limit_bps());
   relay();
@@ -112,7 +113,7 @@ size_t Daemon::Loop::sift(std::span<const UdpSocket::Datagram> received) {
     }
   } while (++count < received.size() && neighbor && received[count].from == from);
   if (link) underlay_->on_receive(*link, bytes, count);
-  backpressure_.on_read(neighbor, bytes + count * wire::kUnderlayOverhead);
+  backpressure_.on_read(link && !neighbor ? sender_named_in(first) : neighbor, bytes + count * wire::kUnderlayOverhead);
   return count;
 }
 

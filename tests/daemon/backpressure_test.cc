@@ -11,7 +11,7 @@ class ABacklog : public testing::Test {
   void read(Duration time, const std::vector<size_t>& mbps, bool is_too_long = true) {
     for (const Instant end = now_ + time; now_ < end;) {
       for (uint16_t n = 0; const size_t rate : mbps) pressure_.on_read(RouterId{n++}, rate * 125);
-      pressure_.on_backlog(now_ += 1ms, [&] { return is_too_long; });
+      pressure_.on_backlog(now_ += 1ms, wait_, [&] { return is_too_long; });
     }
   }
   void keep_up(Duration time) {
@@ -21,6 +21,7 @@ class ABacklog : public testing::Test {
 
   Backpressure pressure_;
   Instant now_{1h};
+  Duration wait_{};
 };
 
 TEST_F(ABacklog, ThatStaysShortSetsNoLimit) {
@@ -31,6 +32,15 @@ TEST_F(ABacklog, ThatStaysShortSetsNoLimit) {
 TEST_F(ABacklog, ThatIsTooLongLimitsTheHeavyLinksToLessThanIsRead) {
   read(20ms, {1000, 1000, 10, 1});
   EXPECT_NEAR(limit_mbps(), 800, 1);
+}
+
+TEST_F(ABacklog, ThatIsDeepGetsADeeperCutButNeverOneToNothing) {
+  wait_ = 150ms;
+  read(20ms, {1000});
+  EXPECT_NEAR(limit_mbps(), 400, 1);
+  wait_ = 10s;
+  read(1s, {1000});
+  EXPECT_NEAR(limit_mbps(), 200, 1);
 }
 
 TEST_F(ABacklog, FromANeighbourThatIgnoresTheLimitDoesNotLowerItForTheOthers) {

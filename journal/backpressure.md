@@ -1,0 +1,43 @@
+# Back-pressure
+
+"A flood of any packet size gives no verdict on a sound router" held for an egress, which drops for its host. We had guessed that it held in transit too, since
+no test had an ingress that was faster than a transit router. Three sources round one relay are: its socket overflowed, and
+[its sound links became `unstable` or `lossy`](bugs/sudden-flood.md). The programs from before the threads fail in the same way.
+
+## The options
+
+| option | result |
+|---|---|
+| let the pace learn from a neighbour that lags, if it also loses datagrams | Built, in ten lines. Three of five floods still gave a verdict, and one link sank to 7,000 packets/s, as a pace goes by what arrived in its worst round. It does nothing for a certified link. These runs also had a bug in long receipts: see [threads](threads.md#what-we-got-wrong) |
+| drop at the full router, with loss notes | Argued. A packet must be authenticated and logged before it can be noted, which is half of its cost |
+| a window of bytes without a receipt | Argued. One that fits the neighbour's socket is too small for a long link. If it grows with the rate, traffic that is rerouted to an idle link is dropped meanwhile, and no full link excuses that |
+| **the full router names a rate** | Kept |
+
+The last needs no new rule of the audit. The link is simply slower for a while: fair queues, floors, loss notes and `congested` work as on any full link, and the asker's meter
+vouches for the overflow at the rate that it named. A liar gains nothing, as it could refuse the datagrams. All policy is in the daemon, so no simulation changes, and a router that batches never asks.
+
+One rate serves for all links, so it is max-min fair, and a quiet link feels nothing. The rate follows from what the router reads while it is flat out, and not from the last rate.
+So a neighbour that ignores it cannot talk it down for the others.
+
+## Measured
+
+One run each, on seven cores of a machine that others kept full.
+
+| | without | with |
+|---|---|---|
+| a row of four, whose third router is slowed by 500 or 300 firewall rules, for 25 or 28 s | its link failed 6 times; both links `unstable` | no failure and no repair; its neighbour is `congested`. The same on measured links |
+| three sources flood a relay with 64 bytes, certified links: million packets/s | 1.5, with 14 link failures in 18 s | 2.2, with none in 8 s |
+| the same with 1,400 bytes | 0.29, with 3 | 0.44, with none |
+
+The relay was only 57% busy in those last runs, in part because it shared its core. How near to its best rate a quiet router stays was not measured.
+
+## What is left
+
+- [sudden-flood](bugs/sudden-flood.md).
+- Floors follow the certified capacity. Protected traffic within them is not slowed down, and can still be more than the router carries. That was not tried.
+- `tally explain` compares what a `congested` router was handed with its links' capacities. So it may say that the neighbours do not bear out one that was asked to slow down.
+
+## Edited tests
+
+The first test written for this slowed its router to 1,000 packets/s, and offered 40,000 at once. It failed with the fix, and stays as it was, as the known bug's test.
+The one that passes has a router 30 times as fast, and fails without the fix.
