@@ -42,6 +42,7 @@ The relay was only 57% busy in those last runs, in part because it shared its co
 
 The first test written for this slowed its router to 1,000 packets/s, and offered 40,000 at once. It failed with the fix, and stays as it was, as the test of sudden-flood.
 
-`test_a_transit_router_that_is_sent_more_than_it_can_carry_slows_its_neighbour_down` has a router some 30 times as fast. It had a case with certified links and one with measured ones.
-The certified case failed in nearly every run, and is now the expected failure of floors-beyond-the-processor, with 3,000 rules in place of 500, so that it fails on any processor.
-The measured case demands what it did, but now runs alone. It may have been one of two failures at a load of 100 whose records were lost, and it passed in all eight runs after that.
+`test_a_transit_router_that_is_sent_more_than_it_can_carry_slows_its_neighbour_down` has a router some 30 times as fast. It has a case with certified links and one with measured ones.
+Both demand what they first did, but now run alone. The certified case failed in nearly every run until the slowed queue had a bound for protected packets, and has passed six of six since.
+Meanwhile it was an expected failure for a few minutes, with 3,000 rules. With the bound, that had no verdict in three runs of 125 s.
+The measured case may have been one of two failures at a load of 100 whose records were lost, and it passed in all eight runs after that.

@@ -119,6 +119,9 @@ def test_a_flood_of_any_size_gets_no_verdict_for_routers_on_several_threads(tmp_
         assert_no_harm(mesh)
 
 
+either_kind_of_link = pytest.mark.parametrize("capacity", [{"capacity_mbps": 1000}, {}], ids=["certified", "measured"])
+
+
 @contextlib.contextmanager
 def row_with_a_slow_router(folder, capacity, rules):
     """Each full datagram that it sends passes a firewall of so many rules."""
@@ -135,8 +138,9 @@ def row_with_a_slow_router(folder, capacity, rules):
 
 @needs_root
 @pytest.mark.alone  # routers that get a sixth of a core stall, and lose their links
-def test_a_transit_router_that_is_sent_more_than_it_can_carry_slows_its_neighbour_down(tmp_path):
-    with row_with_a_slow_router(tmp_path, {}, rules=500) as mesh:
+@either_kind_of_link
+def test_a_transit_router_that_is_sent_more_than_it_can_carry_slows_its_neighbour_down(tmp_path, capacity):
+    with row_with_a_slow_router(tmp_path, capacity, rules=500) as mesh:
         a, b, slow, z = mesh
         with ThreadPoolExecutor(1) as thread:
             sent = thread.submit(flood, a, z, 1300, seconds=25)
@@ -148,15 +152,7 @@ def test_a_transit_router_that_is_sent_more_than_it_can_carry_slows_its_neighbou
 
 
 @needs_root
-def test_it_gets_no_verdict_even_if_its_links_floors_are_more_than_it_can_carry(tmp_path):
-    with row_with_a_slow_router(tmp_path, {"capacity_mbps": 1000}, rules=3000) as mesh:  # too slow on any processor
-        flood(mesh["a"], mesh["z"], 1300, seconds=25)
-        with known_bug("floors-beyond-the-processor"):
-            assert_no_harm(mesh)
-
-
-@needs_root
-@pytest.mark.parametrize("capacity", [{"capacity_mbps": 1000}, {}], ids=["certified", "measured"])
+@either_kind_of_link
 def test_it_does_so_in_time_even_if_its_socket_holds_seconds_of_its_work(tmp_path, capacity):
     with row_with_a_slow_router(tmp_path, capacity, rules=20000) as mesh:
         flood(mesh["a"], mesh["z"], 1300, seconds=25, pause=0.001)
