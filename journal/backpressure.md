@@ -14,7 +14,7 @@ no test had an ingress that was faster than a transit router. Three sources roun
 | **the full router names a rate** | Kept |
 
 The last needs no new rule of the audit. The link is simply slower for a while: fair queues, floors, loss notes and `congested` work as on any full link, and the asker's meter
-vouches for the overflow at the rate that it named. A liar gains nothing, as it could refuse the datagrams. All policy is in the daemon, so no simulation changes, and a router that batches never asks.
+vouches for the overflow at the rate that it named. We guessed that a liar gains nothing, as it could refuse the datagrams, but [that would get it a verdict, and this does not](bugs/false-slow-down.md). All policy is in the daemon, so no simulation changes, and a router that batches never asks.
 
 One rate serves for all links, so it is max-min fair, and a quiet link feels nothing. The rate follows from what the router reads while it is flat out, and not from the last rate.
 So a neighbour that ignores it cannot talk it down for the others, beyond the deeper cut for a deep backlog. That cut was added on a wrong guess at a failing test, and its gain was not measured.
@@ -46,3 +46,5 @@ The first test written for this slowed its router to 1,000 packets/s, and offere
 Both demand what they first did, but now run alone. The certified case failed in nearly every run until the slowed queue had a bound for protected packets, and has passed six of six since.
 Meanwhile it was an expected failure for a few minutes, with 3,000 rules. With the bound, that had no verdict in three runs of 125 s.
 The measured case may have been one of two failures at a load of 100 whose records were lost, and it passed in all eight runs after that.
+
+**A second reader** found that the expected failure had been no strict replacement, and that both cases now have their first workload and demands. Since they run alone, no test shows back-pressure on a crowded machine.

@@ -25,3 +25,8 @@ A plain link pays one branch for each datagram.
 
 `tests/fuzz/frame.cc` and `alerts_test.yaml` each gain a check, and lose none. One new test was edited, after it first failed: `ParallelCircuits.HoldOneThatFlapsDownUnlessItIsTheLast` demanded no loss when the only circuit in use is cut and a thinner one takes over.
 Two of 16,800 packets overflowed behind the repairs, as on any full link. It now demands that the loss is exactly that queue's drops, and under six packets.
+
+**A second reader** agrees: the older tests only gain, and the new one excuses no loss but that queue's.
+
+The reader also found that a floor was remembered until the next certificate, and so outlived a circuit. A victim within the old floor then filled the queue until every packet expired, and two sound segments were `lossy`.
+The floors of parallel circuits are no longer remembered: see `HaveOnlyTheFloorsOfThoseThatAreUp`.

@@ -124,3 +124,5 @@ An author still has 16 slots for complaints. More than 16 sources of late record
 | `PathsThatFit.TakeBoundedWork…` | a bound from `kMaxRoute` | the same number | it would have tripled |
 | `test_scenarios.py` | | `long-haul` is among the large ones | an addition |
 | `MakesNoVictimOfAStreamThatItLeavesAlone`, which is new | its first draft failed: `bank` had a detour of 1.7 s, and its last packets were still on their way when the run ended | `bank` has a short detour | it asks about `acme`, and all checks of the run still apply |
+
+**A second reader** finds the older tests as strict as they were: their lengths moved with the limit, and their seeds, times and bounds did not.

@@ -113,3 +113,5 @@ A hop takes some 3,500 instructions outside the kernel and cryptography. Every l
 
 `test_work.py` allows 12,300 instructions for a packet and hop, where it allowed 13,000, and 55 of them in the allocator, where it allowed 272. Over a third of the first lie in libraries without symbols, such as the ciphers,
 and much of the second fell because the simulator now uses mimalloc. Valgrind now follows `tally` into `tally-lab`, without which it counted nothing.
+
+**A second reader** finds the first unchanged in what it demands, and both limits of the second lower.

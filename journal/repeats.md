@@ -54,3 +54,6 @@ Every simulation with a fault is redrawn. This scenario's limit on the outage wa
 |---|---|---|---|
 | `FastReroute.KeepsAFlowInOrderThroughAShortStall` | no reordering was expected to fail | it must hold | only the mark is gone |
 | `FastReroute.LeavesADeadRouterOrLinkInAThirdOfTheDeadTimeAndGivesNoVerdict` | 1 to 82 packets lost, at one a millisecond | none lost; no backup before the fault, and one within 80 ms of it | Loss stood for the time, and for the fault having struck. Both are now read directly. The faults and the seed are the same |
+
+**A second reader** finds both as strict. `AnEgressThatRestarts` is unedited, but passes because its counter now leaves out empty packets.
+The new `DeliversEachPacketOnce…` could not see a double, as a stream's rows count that once, so it now reads the egress's counter too. With the rows made to count doubles, 300 runs of six random stalls and crashes each showed none in over 600 reroutes.

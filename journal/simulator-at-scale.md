@@ -75,3 +75,5 @@ No correct router was blamed. That is [collapse-at-640](bugs/collapse-at-640.md)
 |---|---|---|---|
 | `ASession.OpensWithAnInventoryThatFitsAMessageHoweverMuchIsReplaced` | `replaced.message.Clear()` | `replaced.message = {}` | the same empty message |
 | one expression in `tests/hostile/ledger_cost_test.cc` | `message.ByteSizeLong()` | `message->ByteSizeLong()` | the same figure |
+
+**A second reader** agrees, and read the changes to `testbed/checks` too. They skip work and keep results, and give the same verdicts.

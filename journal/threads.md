@@ -94,3 +94,6 @@ The test bed's attackers cannot strike inside one. And copies would have to be b
 | `plain_mesh.py`, `promises/mesh.py` | | can force threads on. Nothing changes unless that is asked for |
 | `promises/shim.c` | knew the last read's memory | knows each thread's. Both attackers of `stale` strike and are convicted with three threads |
 | the sanitizers' lab in `scripts/gate/job` | ran without `tsan-suppressions.txt` | runs with it, as the C++ tests do. Its one line is for yaml-cpp. Any other report still fails the job |
+
+**A second reader** finds these as strict, but that the sanitizers' lab now overlooks a race in that one function of yaml-cpp.
+The reader also followed a batch through the threads. A link's tags, digests, tickets and checksums are the same functions of the same bytes and keys as before. Counters and nonces are drawn inside the router, and a result from outside it is taken only for the same bytes and key.

@@ -91,6 +91,8 @@ TEST_F(FastReroute, DeliversEachPacketOnceAndInOrderWhoeverStallsAndHoweverSlowT
       scenario::StreamRow all;
       for (const scenario::StreamRow& row : outcome.records().streams) all += row;
       EXPECT_EQ(all.reordered, 0) << router << stall_s;
+      // A stream's rows count a double once.
+      EXPECT_EQ(outcome.records().statuses.at("z").counters().packets_delivered(), all.delivered) << router << stall_s;
       EXPECT_EQ(packets_lost(outcome), 0) << router << stall_s;
     }
   }
