@@ -1,7 +1,7 @@
 # collapse-at-640: a full mesh of 640 routers drowns in its own records
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** Routers that stall for want of CPU get their sound links and segments excluded unless more than 2`f` neighbours of a nearby router lag too, and even then if the stalls last 45 s (as `unstable` where the router is next to its judge, and as `lossy` further on); amid routers that lag, a full link with no certified capacity can get a verdict, and an ingress sheds a small customer's packets with a surge's; and with 640 routers on 32 cores, streams may lose half of their packets or more, and a few routers may stop sealing.
+**Known issue:** Routers that stall for want of CPU get their sound links and segments excluded unless more than 2`f` neighbours of a nearby router lag too, and even then if the stalls last 45 s (as `unstable` where the router is next to its judge, and as `lossy` further on); amid routers that lag, a full link with no certified capacity can get a verdict, and an ingress sheds a small customer's packets with a surge's; and with 640 routers on 32 cores, streams may lose half of their packets or more, and a few routers may stop sealing. A cold start of 3,200 routers with ten on a core may never end.
 
 **How it showed.** The review at 3b1411c ran Harrowgate as 640 processes on 32 cores, as `bench/crowded` does. It needs no attacker. In eight runs the streams ended at 0 to 2%, 42 to 70% of all packets were lost, and over 200 sound segments became `lossy`. No correct router was blamed.
 
@@ -99,3 +99,6 @@ A cold start of those 96 takes 5.6 s where it took 2.5 s, as a router waits for 
 
 **More runs.** Three earlier pairs at 11cc248c, on a machine of family 25 whose host took more CPU from today's runs, had 112, 388 and 12 routers not sealing against 0, 0 and 161, and lost 40 to 47% against 39 to 42%. One of today's called five sound links `unstable`.
 One run of `bench/crowded` at b78faa9c, on 32 quiet cores of family 26 and seed 22770, kept every promise and missed the limits: bypassed in 11.1 s, excluded in 11.6, named in 16.0, 23.3% lost, 13,951 packets/s a router, 1.06% control.
+
+**A cold start of 3,200 real routers** took 15 s with five on a core. With ten on a core of some hosts it did not end, with no traffic: links failed, 1,000 were called `unstable`, and that news kept every router busy.
+No test has that case. The simulator shows its beginning: [352 routers with 0.012 cores each](../flat-cost.md) log up to 211 link failures in their start, but do converge.

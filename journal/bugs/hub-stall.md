@@ -21,6 +21,9 @@ With a budget of 16, and one ingress that used 576 routes through one link, 199 
 To forget settled intervals early would let a dropper void the far end's account, by withholding one answer. A true bound needs a limit on routes that every router can check, which is a change of protocol.
 No thriftier form of the counts gives one. The far end may ask about any segment, and the answer must tell one packet from none, so a router must remember which of them were used. A segment with one packet takes 352 bytes, and the test allows 89.
 
+A ration of routes for each ingress was weighed, and not built. A transit router cannot authenticate the ingress, so the ration must go by the whole way so far, and be enforced first by the first correct router.
+An honest ingress of 3,200 routers needs some 10,000 routes, and a faulty one gets that on each of its 45 links. That is more than the segments that a hub has at `k` = 2.
+
 Against a crowd as thin as the victim, two more kinds of queue were tried. One for repeated openings changed nothing: there was no verdict within 60 s. With queues by how many segments the next router has, the test's verdict came after 43 s.
 But 300 more packets, on segments through the dropper itself, put it off beyond 60 s again. Neither is kept.
 Read, not shown: a full status still reads every segment at once.

@@ -1,0 +1,61 @@
+# What news costs a router on a large map
+
+## The problem
+
+We profiled `continent 640` in the simulator, by second and by step. We expected advertisements and path searches. Searches were 2% of the CPU.
+With `f` = 20 the cost was the ledger's: a conviction holds 21 accusations, has 8 kB, crossed every link, and took each router several searches for culprits.
+And at 3,200 routers three items a second made a storm, in which failover took 1.7 s with CPU to spare.
+
+All figures are single runs on a busy machine. Times vary by half, and counts do not.
+
+## What each change gains
+
+The changes were measured together. Each row gives the figure that belongs to its own mechanism.
+
+| `continent 640`, for each router | before | after | by |
+|---|---|---|---|
+| control, kB/s | 88 | 42 | |
+| records, kB/s | 60 | 17 | large findings go on feeds, and the next row |
+| records stored | about 100 | 52 | accusations are gathered for (`f` − 1)/4 s |
+| offers of advertisements, kB/s | 3.1 | 0.6 | digests of groups; no turn while news pours in |
+| CPU in the two worst seconds, ms, without signature checks | 156 | 80 | those, a search for culprits that copies no segments, and certificates that are parsed once |
+| longest step of any router, ms | 190 | 27 | an index of names: a restarted router parsed certificates for each blamed one |
+| steps over 20 ms, in the whole mesh | 90 | 2 | |
+| **the longest that a conviction took to cross the mesh, s** | 0.21 | **0.30** | the price of feeds |
+
+- **Storms.** The tick of 0.1 s is gone, and dead times and searches follow measured waits. Failover at 3,200 routers fell from 1.7 to 0.75 s.
+- **Musters** go up a tree, and only the missing answers are flooded. Among 24 routers that takes under 1,728 messages, where a flood took 8,112. It was not run larger.
+- **Not measured by themselves:** bad news beyond 64 items goes on feeds; `tallyd`'s status each second walks no map; prefixes are read ahead of the first packet; full budgets are forgotten.
+- **A cold start of 2,560 routers** sends 2.1 GB, and 0.1 more in the next 2 s. Before feeds and the roster it was 18.8 GB.
+
+## What failed
+
+- **Measured patience amid stalls.** `ARouterAmidAShortage.FailsNoLinkForAFirstStall` failed, so patience has no limit there, as before.
+- **Four times the longest wait, however long.** That was on `main` for half an hour, and was worse in an overload. Waits do not grow smoothly, but leap when a socket backs up.
+  And fewer records probably meant fewer storms, for as many signature checks. So any wait over 45 ms now lifts the limit, and a large finding counts as its accusations. The two were tried only together.
+
+  | `continent 352` for 29 s, 0.012 cores a router, 20 ms batches; seeds 2 to 5 | false link failures | `outage_s` | `excluded_s` |
+  |---|---|---|---|
+  | before all this | 50, 60, 70, 10 | 0, 0, 1, 0 | 1.4, 1.3, 2.0, 1.0 |
+  | four times the wait | 108, 216, 104 | 1, 4, 5 | 2.3, 2.4, 3.7 |
+  | **as chosen** | 20, 30, 10, 64 | 0, 1, 1, 1 | 1.3, 2.9, 1.5, 4.5 |
+  | and gathering for 1 s | 0, 116, 0, 58 | 0, 2, 0, 2 | 1.7, 2.0, 1.6, 2.2 |
+
+  **In that overload exclusion is still slower than before.** We have not found why. The simulator charges nothing for a record but its signatures and datagrams, so it hides most of the gain.
+- **Full patience while the map grows.** An overloaded cold start failed as many links with it (18 to 76) as before all this (26 to 65).
+- **Not built:** relays for findings chosen from common neighbours, which should cost no extra hop; findings that refer to accusations by key, which saves little once those are gathered.
+
+## What is left
+
+- At 1,280 routers the longest step was 49 ms, and 33 steps were over 20 ms. The examiner's searches, the first packet and the choice of a finding's grounds have been cut since, and not measured again. Steps were not measured at 3,200 or 10,000.
+- Control at 3,200 against 640 was not measured. Admissions still grow with the mesh, so we expect `scripts/bench growth` to show more than 1.3 times.
+- A router whose turns exceed 45 ms fails over in a storm as slowly as before.
+- A link that fails falsely in a cold start, and again when its far end goes dark, is called `unstable`.
+- Liars among a router's feeders can each delay a large finding by 1/`f` s and a round trip.
+- [hub-stall](bugs/hub-stall.md) has no bound.
+- In one run of `excuses` after these changes, the attacker of the thin stream never struck. We did not find which change redrew it.
+
+## Edited tests
+
+- `ANeighbour.ThatIsKnownToBeBusyGetsFourDeadTimesAtOnce` called `set_patient(true)`, and calls `set_patience(10s)`. It demands the same four dead times, and now also their cap.
+- `dense_mesh` in `feeds_test.cc` takes `f` as a parameter. The older tests get the same 7.
