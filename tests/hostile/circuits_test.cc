@@ -71,6 +71,19 @@ TEST_F(ParallelCircuits, AreOnlyAFullLinkIfWhatIsLeftIsTooLittle) {
   EXPECT_THAT(sound_exclusions(outcome), testing::IsEmpty());
 }
 
+TEST(ParallelCircuitsOfARouterThatIsShortOfCpu, StayUp) {
+  Sketch map;
+  map.line({"a", "p", "q", "z"}, "cost: 1, delay_ms: 1, circuits: [{capacity_mbps: 100}, {capacity_mbps: 100}]");
+  const std::string overload =
+      "duration_s: 10\nnetwork: {cores_per_router: 0.02}\ntraffic: {pps_per_router: 0, streams: ["
+      "{name: acme, customer: acme, from: a, to: z, pps: 9000, size: 900}, "
+      "{name: back, customer: back, from: z, to: a, pps: 2250, size: 900}]}";
+  const Outcome outcome(sim::Simulation(map.scenario(1, overload)).finish());
+  EXPECT_THAT(outcome.events("lagging"), testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(outcome.events("circuit_down").size(), 0);
+  EXPECT_THAT(sound_exclusions(outcome), testing::IsEmpty());
+}
+
 // The surge makes acme a victim. It is then within the floor of both circuits, and more than the first can carry.
 TEST_F(ParallelCircuits, HaveOnlyTheFloorsOfThoseThatAreUp) {
   const std::string events =

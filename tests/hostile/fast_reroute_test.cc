@@ -1,5 +1,6 @@
 // Traffic leaves a silent link long before the link is down, and a router that makes up notices gains nothing by it.
 #include "hostile/sketch.h"
+#include "known_bug.h"
 #include "wire/notice.h"
 
 namespace tallymesh::attack {
@@ -96,6 +97,15 @@ TEST_F(FastReroute, DeliversEachPacketOnceAndInOrderWhoeverStallsAndHoweverSlowT
       EXPECT_EQ(packets_lost(outcome), 0) << router << stall_s;
     }
   }
+}
+
+TEST_F(FastReroute, KeepsAFlowInOrderIfTheBackupIsMuchQuickerThanTheRoute) {
+  map_.line({"a", "near", "far"}, "cost: 1, delay_ms: 1").line({"far", "z"}, "cost: 1, delay_ms: 150");
+  const Outcome outcome(sim::Simulation(with("{at_s: 6, pause: [near], for_s: 0.12}")).finish());
+  scenario::StreamRow all;
+  for (const scenario::StreamRow& row : outcome.records().streams) all += row;
+  EXPECT_EQ(packets_lost(outcome), 0);
+  known_bug("backup-overtakes", [&] { EXPECT_EQ(all.reordered, 0); });
 }
 
 TEST_F(FastReroute, IsNotSetOffByLossOrJitter) {

@@ -12,6 +12,7 @@ constexpr Duration kCircuitTurn = 100us;
 constexpr Duration kFirstCircuitHoldDown = 1s;  // from when it works again. It doubles with each failure
 constexpr Duration kLongestCircuitHoldDown = 64s;
 constexpr Duration kBundleSpread = 10ms;  // a bundle's members get no checks of their own, and their queues differ
+constexpr Duration kLaggingCheckPatience = 30s;  // under overload, seconds can pass without a check
 
 }  // namespace
 
@@ -57,8 +58,9 @@ wire::Lane Circuits::next_in_turn() {
   return {in_turn_};
 }
 
-std::vector<wire::CircuitCheck> Circuits::poll(Instant now) {
-  if (theirs_.round > 0 && now > last_check_ + limits::kIdleDeadTime) restart();  // it now has a plain link
+std::vector<wire::CircuitCheck> Circuits::poll(Instant now, bool is_lagging) {
+  const Duration patience = is_lagging ? kLaggingCheckPatience : limits::kIdleDeadTime;
+  if (theirs_.round > 0 && now > last_check_ + patience) restart();  // it now has a plain link
   std::vector<wire::CircuitCheck> checks;
   if (!rounds_.due(now)) return checks;
   const wire::CircuitCheck check{0,         static_cast<uint8_t>(terms_.size()),     ++round_, heard_,

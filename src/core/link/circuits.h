@@ -33,8 +33,8 @@ class Circuits {
   // For a probe or its answer, of which not all may be lost with one circuit.
   wire::Lane next_in_turn();
 
-  // Its checks are to be sent now, each on its own circuit.
-  std::vector<wire::CircuitCheck> poll(Instant now);
+  // Its checks are to be sent now, each on its own circuit. `is_lagging` is of either end.
+  std::vector<wire::CircuitCheck> poll(Instant now, bool is_lagging);
   // Returns how many of the neighbour's checks were lost on circuits that are down, since the last call.
   size_t on_check(Instant now, const wire::CircuitCheck& check);
 

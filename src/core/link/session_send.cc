@@ -141,7 +141,7 @@ void Session::tend_circuits() {
   const Instant now = context_.clock.now();
   if (counter_ticks_.due(now)) earlier_counters_ = {earlier_counters_[1], peer_counters_.highest()};
   const auto before = std::tuple(last_sent_, told_time_, has_told_caught_up_);
-  for (const wire::CircuitCheck& check : health_.circuits.poll(now)) {
+  for (const wire::CircuitCheck& check : health_.circuits.poll(now, is_peer_lagging_ || context_.strain.is_lagging())) {
     Parcel parcel{context_.pool.take(), wire::Content::kNothing};
     check.put(parcel.bytes);
     send_unnumbered(std::move(parcel), /*probe=*/false, {check.circuit});
