@@ -22,6 +22,7 @@ struct KeyOptions {
   std::vector<std::string> kept;
   bool has_no_passphrase = false;
   bool has_passphrase = false;
+  bool has_no_convictions = false;
 };
 
 void show_key(const KeyOptions& options) {
@@ -68,12 +69,27 @@ std::set<fs::path> retired_keys_in(const fs::path& folder) {
   return files;
 }
 
+void print_kept(const std::string& what) { print_line("kept: " + what); }
+
+// Or a router that loses its disk would refuse a conviction whose certificates this folder has forgotten.
+void require_word_on_convictions(const KeyOptions& options) {
+  if (KeyFolder::is_new(options.folder) || KeyFolder::has_whole_notes(options.folder) || options.has_no_convictions ||
+      !options.kept.empty())
+    return;
+  throw BadInput(options.folder,
+                 "this folder has not noted all that its key has signed, so a rotation could end a conviction; "
+                 "give --keep with the file of `tally evidence export` for each conviction and accusation in force, or "
+                 "--no-convictions if there is none");
+}
+
 // A rotation that was cut short has moved the old key aside already.
 void rotate_key(const KeyOptions& options) {
+  require_word_on_convictions(options);
   const fs::path file = fs::path(options.folder) / "operator.key";
   const bool was_locked =
       fs::exists(file) ? is_locked(file) : std::ranges::any_of(retired_keys_in(options.folder), is_locked);
-  rotate_operator_key(options.folder, new_passphrase_if(options.has_passphrase || was_locked));
+  rotate_operator_key(options.folder, new_passphrase_if(options.has_passphrase || was_locked),
+                      {options.kept.begin(), options.kept.end()}, print_kept);
   print_line("The operator has a new key.");
   print_hand_out(options);
   print_line("Hand out no new certificate or pardon until all have it.");
@@ -82,7 +98,7 @@ void rotate_key(const KeyOptions& options) {
 
 void keep_old_signatures(const KeyOptions& options) {
   const auto added = keep_signatures(options.folder, {options.kept.begin(), options.kept.end()});
-  for (const std::string& what : added) print_line("kept: " + what);
+  std::ranges::for_each(added, print_kept);
   added.empty() ? print_line("All of that counts already.") : print_hand_out(options);
 }
 
@@ -113,9 +129,18 @@ void add_key_commands(CLI::App& app, int& /*status*/) {
   with_folder(add("passphrase", "Set or change the passphrase of the operator's key; in a new folder, make that key",
                   " --keys mesh", set_passphrase))
       ->add_flag("--remove", options->has_no_passphrase, "Leave the key without one");
-  with_folder(add("rotate", "Replace the operator's key, even if it is lost. The old one can then sign nothing new",
-                  " --keys mesh", rotate_key))
-      ->add_flag("--passphrase", options->has_passphrase, "Give the new key one, though the old had none");
+  CLI::App* rotate =
+      with_folder(add("rotate", "Replace the operator's key, even if it is lost. The old one can then sign nothing new",
+                      " --keys mesh", rotate_key));
+  rotate->add_flag("--passphrase", options->has_passphrase, "Give the new key one, though the old had none");
+  rotate
+      ->add_option("--keep", options->kept,
+                   "For a folder of 0.1.0 or from a backup: the evidence of all blame in force")
+      ->type_name("FILE");
+  rotate
+      ->add_flag("--no-convictions", options->has_no_convictions,
+                 "For such a folder: no router is convicted or accused")
+      ->excludes("--keep");
   with_folder(add("keep", "After a rotation, let something count that the old key signed and this folder lacks",
                   " convicted_oslo.evidence", keep_old_signatures))
       ->add_option("FILE", options->kept, "Evidence, pardons or certificates that you know to be true")

@@ -65,6 +65,16 @@ bool KeyFolder::is_new(const fs::path& path) {
 void KeyFolder::create(const fs::path& path, const std::optional<std::string>& passphrase) {
   write_file(path / "operator.key", operator_secret_text(fresh_secret(), passphrase),
              {.owner_only = true, .durable = true});
+  begin_notes(path);
+}
+
+void KeyFolder::begin_notes(const fs::path& path) {
+  if (!fs::exists(path / "signed")) write_file(path / "signed", "", {.durable = true});
+  write_file(path / "signed.whole", "The file `signed` is as old as operator.key.\n", {.durable = true});
+}
+
+bool KeyFolder::has_whole_notes(const fs::path& path) {
+  return fs::exists(path / "signed") && fs::exists(path / "signed.whole");
 }
 
 wire::OperatorKey KeyFolder::public_key_of(const fs::path& path) {

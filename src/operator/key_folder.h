@@ -26,6 +26,9 @@ class KeyFolder {
   // It has no operator's key, and shows no sign of ever having had one.
   static bool is_new(const std::filesystem::path& path);
   static void create(const std::filesystem::path& path, const std::optional<std::string>& passphrase = std::nullopt);
+  // For a key that is new. One of release 0.1.0 has signed things before any was noted.
+  static void begin_notes(const std::filesystem::path& path);
+  static bool has_whole_notes(const std::filesystem::path& path);
   // By its operator.key, or if that is kept elsewhere, its operator.pub.
   static wire::OperatorKey public_key_of(const std::filesystem::path& path);
 

@@ -108,7 +108,9 @@ class Keeper {
 
 // If it is cut short, the folder lacks operator.key, and another rotation mends that. No router's folder has the new
 // public key before the private one is safe.
-std::optional<fs::path> rotate_operator_key(const fs::path& path, const std::optional<std::string>& passphrase) {
+std::optional<fs::path> rotate_operator_key(const fs::path& path, const std::optional<std::string>& passphrase,
+                                            const std::vector<fs::path>& to_keep,
+                                            const std::function<void(const std::string&)>& on_kept) {
   const fs::path secret = path / "operator.key";
   const KeyFolder folder(path, read_public_key(path / "operator.pub"));
   require_matching_secret(secret, folder.key());
@@ -116,13 +118,17 @@ std::optional<fs::path> rotate_operator_key(const fs::path& path, const std::opt
   retired.push_back(folder.key().current());
   const crypto::Secret seed = fresh_secret();
   const std::string text = operator_secret_text(seed, passphrase);
-  const wire::OperatorKey next = wire::OperatorKey(crypto::SecretKey(seed).public_key(), retired, signatures_in(folder))
-                                     .keeping(folder.key().kept());
+  Keeper keeper(wire::OperatorKey(crypto::SecretKey(seed).public_key(), retired, signatures_in(folder))
+                    .keeping(folder.key().kept()));
+  for (const fs::path& file : to_keep) keeper.add(file);
+  std::ranges::for_each(keeper.added(), on_kept);
+  const wire::OperatorKey& next = keeper.key();
   std::optional<fs::path> old;
   if (fs::exists(secret))
     fs::rename(secret, old.emplace(fmt::format("{}.retired-{}", secret.string(), retired.size())));
   write_public_key(path / "operator.pub", next, true);
   write_file(secret, text, {.owner_only = true, .durable = true});
+  KeyFolder::begin_notes(path);
   give_to_routers(folder, next);
   return old;
 }

@@ -3,15 +3,18 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 namespace tallymesh {
 
-// Returns where the old private key now lies, if it was there. Throws BadInput.
+// Returns where the old private key now lies, if it was there. `to_keep` is as for keep_signatures(). Throws BadInput.
 std::optional<std::filesystem::path> rotate_operator_key(const std::filesystem::path& path,
-                                                         const std::optional<std::string>& passphrase);
+                                                         const std::optional<std::string>& passphrase,
+                                                         const std::vector<std::filesystem::path>& to_keep = {},
+                                                         const std::function<void(const std::string&)>& on_kept = {});
 
 // Adds to that list what retired keys have signed in these files: evidence, pardons or certificates. Returns each
 // addition in words. Throws BadInput.

@@ -157,7 +157,7 @@ def test_a_conviction_outlives_a_rotation_from_a_folder_that_has_forgotten_its_c
     mesh = laptop.mesh
     convict_x_and_renew_its_certificate(laptop)
     (laptop.keys / "signed").unlink()  # as in a folder of release 0.1.0
-    tally("key", "rotate", "--keys", laptop.keys)
+    tally("key", "rotate", "--no-convictions", "--keys", laptop.keys)
     for router in mesh:
         laptop.hand_out_public_key(router)
         router.kill()
@@ -170,10 +170,29 @@ def test_a_conviction_outlives_a_rotation_from_a_folder_that_has_forgotten_its_c
     assert laptop.verifies(evidence)
 
 
+def test_such_a_folder_is_rotated_only_with_the_evidence_and_a_wiped_router_then_gets_it(laptop: Laptop) -> None:
+    convict_x_and_renew_its_certificate(laptop)
+    for note in laptop.keys.glob("signed*"):
+        note.unlink()
+    laptop.mesh.description["links"][4]["cost"] = 7
+    laptop.keygen()  # so it has some notes again
+    before = (laptop.keys / "operator.key").read_bytes()
+    rotate = ["key", "rotate", "--keys", laptop.keys]
+    assert "--no-convictions" in tally(*rotate, check=False).stderr
+    assert "is no evidence" in tally(*rotate, "--keep", laptop.folder / "mesh.yaml", check=False).stderr
+    assert (laptop.keys / "operator.key").read_bytes() == before
+    assert "kept: the certificate of x" in tally(*rotate, "--keep", laptop.evidence_from("b")).stdout
+    for router in laptop.mesh:
+        laptop.hand_out_public_key(router)
+    restart(laptop.mesh["a"], wiped=True)
+    assert laptop.mesh["a"].excluded() == VERDICT
+    tally(*rotate)
+
+
 def wipe_a_after_a_rotation_with_a_gap(laptop: Laptop) -> None:
     convict_x_and_renew_its_certificate(laptop)
     (laptop.keys / "signed").unlink()
-    tally("key", "rotate", "--keys", laptop.keys)
+    tally("key", "rotate", "--no-convictions", "--keys", laptop.keys)
     for router in laptop.mesh:
         laptop.hand_out_public_key(router)
     restart(laptop.mesh["a"], wiped=True)
