@@ -48,6 +48,8 @@ Every simulation with a fault is redrawn. This scenario's limit on the outage wa
 | bf9ca69b | 2 | 0 | 0 | 1 | 1 | **3** | **8** | 1 |
 | with repeats | **8** | 1 | 0 | 1 | 1 | 2 | **4** | 1 |
 
+The cause was in the queues, and is [mended there](claimants.md).
+
 ## Edited tests
 
 | test | before | now | why it is as strict |

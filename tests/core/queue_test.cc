@@ -227,6 +227,25 @@ TEST(Queue, TheClaimedGetAThirdOfALinkAndNoMoreBesideManyIngressesThatNeverWait)
   EXPECT_NEAR(sources[0].passed, 0.35 * 5 * kPerSecond, 0.05 * 5 * kPerSecond);
 }
 
+// Each weighs half as much as all the unclaimed together.
+TEST(Queue, EachOfThreeClaimantsGetsAFifthOfALinkBesideManyIngressesThatNeverWait) {
+  constexpr int kPerSecond = 20000;
+  std::vector sources{Source{from(0), kPerSecond}};
+  for (uint16_t router = 1; router < 4; ++router) sources.push_back({from(router, Class::kProtected), kPerSecond});
+  for (uint16_t router = 4; router < 100; ++router) sources.push_back({from(router), 20 + router});
+  offer(sources, 10 * kCapacity);
+  for (size_t at = 1; at < 4; ++at) EXPECT_NEAR(sources[at].passed, 0.2 * 5 * kPerSecond, 0.005 * 5 * kPerSecond);
+}
+
+TEST(Queue, AClaimantGetsNoMoreThanAThirdForTheSmallClaimsBesideIt) {
+  constexpr int kPerSecond = 20000;
+  std::vector sources{Source{from(0, Class::kProtected), kPerSecond}, Source{from(1), kPerSecond}};
+  for (uint16_t router = 2; router < 100; ++router)
+    sources.push_back({from(router, router < 10 ? Class::kProtected : Class::kOrdinary), 20 + router});
+  offer(sources, 10 * kCapacity);
+  EXPECT_NEAR(sources[0].passed, 0.35 * 5 * kPerSecond, 0.05 * 5 * kPerSecond);
+}
+
 TEST(Queue, KeepsAFrameWholeWhileThousandsOfAnySizeComeAndGoAroundIt) {
   WaitingRoom room;
   std::vector<const Waiting*> kept;
