@@ -73,7 +73,7 @@ class BufferPool {
 
   std::array<std::vector<Buffer>, 8> free_;  // up to 64 KiB
   std::vector<Buffer> lent_;
-  std::array<uint32_t, 8> unneeded_{};       // of each size, since trim()
+  std::array<uint32_t, 8> unneeded_{};  // of each size, since trim()
 };
 
 }  // namespace tallymesh::link

@@ -71,6 +71,7 @@ class Buckets {
   }
   // Fetches ahead for that.
   void expect(uint32_t flow) const {
+    if (buckets_.empty()) return;
     const Bucket& bucket = buckets_[index_of(id_of(flow))];
     prefetch(&bucket, bytes_between(&bucket, &bucket.is_away));
   }
