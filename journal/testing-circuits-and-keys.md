@@ -39,3 +39,5 @@ A client checked each UDP packet's flow, number, addresses and bytes. No packet 
 | test | before | now | why it is as strict |
 |---|---|---|---|
 | `test_a_conviction_outlives_a_rotation_from_a_folder_that_has_forgotten_its_certificates` | ran `key rotate` | adds `--no-convictions`, without which that is now refused | the gap and all its checks are the same |
+
+**A second reader** agrees. The two tests of a wiped router pass the same flag, and also keep their gap and their checks.
