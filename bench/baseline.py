@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """This version beside the yardstick: the commit that has Fatih's judge, full sets and a loss threshold, in place of ours.
 
-  bench/baseline.py           what each gets right and wrong, in the simulator. Writes docs/results/baseline.md
-  bench/baseline.py --cost    CPU and bytes as real processes, alternately. Writes docs/results/baseline-cost.md
+  bench/baseline.py           what each gets right and wrong, in the simulator
+  bench/baseline.py --cost    CPU and bytes as real processes, alternately
   bench/baseline.py --build   only builds the yardstick, and prints where its `tally` is
 """
 import shutil
@@ -74,11 +74,11 @@ def compare_judges(jobs, seeds):
     }
     rows = [[*key, *(each([run.result() for run in results], figure) for figure in figures.values())]
             for key, results in pending.items()]
-    runs.publish("baseline.md", (
+    print(
         "# Beside a loss threshold\n\n"
         f"From `bench/baseline.py`, in the simulator; one figure for each of {seeds} seeds. The last three cases have "
         "`one-customer.yaml`'s network and traffic, and the attacker does not cover up.\n\n"
-        + runs.table(["case", "judge", *figures], rows)))
+        + runs.table(["case", "judge", *figures], rows))
 
 
 def compare_costs(repeats):
@@ -94,11 +94,11 @@ def compare_costs(repeats):
         "largest router, MB": lambda _, totals: f"{totals['max_rss_mb']:.0f}",
     }
     rows = [[judge, *(each(results[judge], figure) for figure in figures.values())] for judge in judges]
-    runs.publish("baseline-cost.md", (
+    print(
         "# The cost beside a loss threshold\n\n"
         f"From `bench/baseline.py --cost`: `first-drop.yaml` as real processes, {repeats} times each, alternately. "
         "CPU is the whole routers', with the lab's traffic and wires, for each packet on each link.\n\n"
-        + runs.table(["judge", *figures], rows)))
+        + runs.table(["judge", *figures], rows))
 
 
 def main():

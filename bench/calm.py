@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Verdicts in 1,000 router-hours of crashes, drains and congestion, with no attacker. Writes docs/results/calm.md."""
+"""Verdicts in 1,000 router-hours of crashes, drains and congestion, with no attacker."""
 import json
 import random
 import subprocess
@@ -81,7 +81,7 @@ def main():
     found = sum(counts, Counter())
     rows = [[f"`{verdict}`", *(found[verdict, most] for most in range(4))] for verdict in runs.VERDICTS[2:]]
     text = PREAMBLE.format(hours=RUNS * DURATION_S * len(routers) / 3600, gap=MEAN_GAP_S, crashes=sum(crashes))
-    runs.publish("calm.md", text + runs.table(["verdict", "no crash", "one", "two", "three or more"], rows))
+    print(text + runs.table(["verdict", "no crash", "one", "two", "three or more"], rows))
 
 
 if __name__ == "__main__":

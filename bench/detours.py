@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Loss 30 s after a hub is convicted, beside the best that any routing can do. Writes docs/results/detours.md."""
+"""Loss 30 s after a hub is convicted, beside the best that any routing can do."""
 import dataclasses
 import itertools
 import json
@@ -108,7 +108,7 @@ def final_loss_of(tally, scenario, folder):
 
 def main():
     parser = runs.arguments(__doc__)
-    parser.add_argument("maps", nargs="*", default=list(MAPS), help=f"of {', '.join(MAPS)}; only all of them are published")
+    parser.add_argument("maps", nargs="*", default=list(MAPS), help=f"of {', '.join(MAPS)}")
     parser.add_argument("--seeds", type=int, default=2)
     parser.add_argument("--beside", action="append", default=[], metavar="LABEL=TALLY", help="another build to measure")
     args = parser.parse_args()
@@ -117,7 +117,7 @@ def main():
         plans = pool.map(plan, *zip(*itertools.product(args.maps, range(1, args.seeds + 1))))
         rows = list(pool.map(measure, *zip(*itertools.chain(*plans)), itertools.repeat(list(others.values()))))
     table = runs.table(["map", "seed", "hub", "room", "shortest paths", "bound", "Tallymesh", *others], rows)
-    runs.publish("detours.md", PREAMBLE + table) if args.maps == list(MAPS) else print(table)
+    print(PREAMBLE + table)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""What each way of fingerprinting a packet costs. Writes docs/results/digest.md."""
+"""What each way of fingerprinting a packet costs."""
 import argparse
 import json
 from collections import defaultdict
@@ -20,12 +20,12 @@ def main():
             name, size = result["run_name"].split("/")
             times[name.replace("_", " ")][int(size)] = result["cpu_time"]
     sizes = sorted(next(iter(times.values())))
-    runs.publish("digest.md", (
+    print(
         "# Fingerprinting a packet\n\n"
         f"From `bench/digest.py`, on one core of an {programs.processor()}: nanoseconds for a packet in the cache "
         f"and its 36-byte header, the median of {REPEATS}.\n\n"
         + runs.table(["hash", *(f"{size} bytes" for size in sizes)],
-                     [[name, *(f"{row[size]:.0f}" for size in sizes)] for name, row in sorted(times.items())])))
+                     [[name, *(f"{row[size]:.0f}" for size in sizes)] for name, row in sorted(times.items())]))
 
 
 if __name__ == "__main__":

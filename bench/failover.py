@@ -2,8 +2,8 @@
 """The longest gap that customers see when a transit router or its link dies, beside FRR's OSPF with BFD at 3 x 50 ms.
 
 Plain tallyd with its defaults, and FRR, each on a fresh mesh of network namespaces for every trial. 1,000 UDP packets a
-second go each way, and a TCP flow writes as often, over a - p - q - z, beside a dearer way by r and s. Prints the table
-of docs/results/failover.md, and exits 1 if a median gap is over half of FRR's. Needs root.
+second go each way, and a TCP flow writes as often, over a - p - q - z, beside a dearer way by r and s. Exits 1 if
+a median gap is over half of FRR's. Needs root.
 
 With --calm there is no fault, and it counts what went wrong all the same. It then exits 1 if a link failed.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Puts FRR's OSPF with BFD beside Tallymesh. Prints the table of docs/results/frr.md, and needs root.
+"""Puts FRR's OSPF with BFD beside Tallymesh. Needs root.
 
 One stream crosses west - near - east, with a dearer way round by far. Then `near` crashes, drops 2% of what it
 forwards, or drops all of it while it keeps its hellos. The figure is the number of the stream's packets lost.

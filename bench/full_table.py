@@ -1,8 +1,7 @@
 #!/usr/bin/python3
 """How an ingress follows a full table of 1,000,000 IPv4 and 200,000 IPv6 routes, while it forwards. Needs root.
 
-A ping crosses the mesh every 2 ms, and its slowest answer bounds the longest pause. Prints the table of
-docs/results/full-table.md.
+A ping crosses the mesh every 2 ms, and its slowest answer bounds the longest pause.
 """
 import argparse
 import ipaddress

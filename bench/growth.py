@@ -1,8 +1,6 @@
 #!/usr/bin/python3
 """What each router pays as the network grows: carriers built like Harrowgate, of 160 to 3,200 routers, in the
 simulator. One router drops 2% of one customer's stream across the continent, and denies it.
-
-Writes docs/results/growth.{md,png}.
 """
 import argparse
 import itertools
@@ -18,7 +16,6 @@ import time
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-RESULTS = ROOT / "docs" / "results"
 TALLY = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")) / "tally"
 
 # Harrowgate's recipe: 8 core and 8 edge routers a site, and nearly all core pairs linked between neighbouring sites.
@@ -136,8 +133,9 @@ def main():
     parser.add_argument("--pps", type=int, default=2000, help="packets/s a router (Harrowgate has 20,000)")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--threads", type=int, default=os.cpu_count())
-    parser.add_argument("--save", type=Path, help="only measure, and keep the figures in this file")
-    parser.add_argument("--read", type=Path, nargs="+", help="only write the page, from such files")
+    parser.add_argument("--save", type=Path, help="keep the figures in this file")
+    parser.add_argument("--read", type=Path, nargs="+", help="report on such files, and run nothing")
+    parser.add_argument("--plot", type=Path, metavar="FILE.png", help="draw the figures there too")
     options = parser.parse_args()
     if options.read:
         rows = [row for file in options.read for row in json.loads(file.read_text())]
@@ -145,15 +143,9 @@ def main():
         rows = [measure(size, options) for size in options.sizes]
     if options.save:
         options.save.write_text(json.dumps(rows))
-        return any(row["checks"] != "held" for row in rows)
-    RESULTS.mkdir(parents=True, exist_ok=True)
-    plot(rows, RESULTS / "growth.png")
-    text = (f"# Growth\n\n`bench/growth.py --pps {options.pps} --threads {options.threads}`, seed {options.seed}. "
-            f"Harrowgate's own rate is 20,000 packets/s a router.\nRates, CPU and memory are means for one router, "
-            f"and the last two include the simulator's own.\n"
-            f"[Why control grows](../../journal/growth.md#control-bytes).\n\n{table(rows)}\n![](growth.png)\n")
-    (RESULTS / "growth.md").write_text(text)
-    print(text)
+    if options.plot:
+        plot(rows, options.plot)
+    print(f"Rates, CPU and memory are means for one router. The last two include the simulator's own.\n\n{table(rows)}")
     return any(row["checks"] != "held" for row in rows)
 
 

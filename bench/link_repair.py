@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Link repair beside the commit that has a statistical allowance for wire loss instead. Writes docs/results/link-repair.md."""
+"""Link repair beside the commit that has a statistical allowance for wire loss instead."""
 import itertools
 import statistics
 from concurrent.futures import ThreadPoolExecutor
@@ -63,13 +63,13 @@ def main():
         wires = {(f"{loss:.1%}", burst, design): measure(design, loss=loss, burst=burst)
                  for (loss, burst), design in itertools.product(WIRES, designs)}
         attacks = {(f"{rate:.1%}", design): measure(design, rate=rate) for rate, design in itertools.product(RATES, designs)}
-    runs.publish("link-repair.md", (
+    print(
         PREAMBLE.format(duration=DURATION_S, seeds=args.seeds)
         + runs.table(["wire loss", "burst", "design", "delivered", "false verdicts", "repair bytes", "control bytes"],
                      [[*key, *wire_row(list(results))] for key, results in wires.items()])
         + f"\nA router drops from one customer's {VICTIM_PPS} packets/s and blames the wire, which loses 0.2%.\n\n"
         + runs.table(["drop rate", "design", "bypass, s", "verdict", f"loss kept up in the last {LAST_S} s"],
-                     [[*key, *attack_row(list(results))] for key, results in attacks.items()])))
+                     [[*key, *attack_row(list(results))] for key, results in attacks.items()]))
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Every action under every cover, by one router and by two colluding neighbours. Writes docs/results/matrix.md."""
+"""Every action under every cover, by one router and by two colluding neighbours."""
 import itertools
 import sys
 
@@ -52,7 +52,7 @@ def main():
     for gang in GANGS:
         rows = [[a, *(cell([outcomes[gang, a, c, seed] for seed in seeds]) for c in COVERS)] for a in ACTIONS]
         text += f"\n## {gang}\n\n" + runs.table(["", *COVERS], rows)
-    runs.publish("matrix.md", text)
+    print(text)
     for key, misses in broken.items():
         print("broken:", *key, *misses, file=sys.stderr)
     return bool(broken)

@@ -2,7 +2,7 @@
 """Real TCP over a wire that loses: order kept on the link, restored at the egress, or neither. Needs root.
 
 Four plain routers in a row, a - b - c - d, with 100 Mbit/s links. A relay on b - c delays and drops datagrams, and one
-on c - d only delays them. One CUBIC flow goes from a to d, while b pings c. Writes docs/results/order.md.
+on c - d only delays them. One CUBIC flow goes from a to d, while b pings c.
 """
 import collections
 import contextlib
@@ -99,10 +99,10 @@ def main():
         for _, (path, loss), folder in itertools.product(range(args.repeats), cases, folders):
             begun[path, loss, folder].append(pool.submit(measure, folder, PATHS[path], loss, args.seconds))
     rows = [[path, f"{loss:.1%}", *(cell(begun[path, loss, folder]) for folder in folders)] for path, loss in cases]
-    runs.publish("order.md", (
+    print(
         f"# Where order is restored\n\nFrom `bench/order.py`. Each cell is of {args.repeats} runs of {args.seconds} s: Mbit/s as median and "
         "range; segments that TCP sent again; and\nthe 99th percentile, in ms, of another flow's round trip over the link that loses.\n\n"
-        + runs.table(["path", "wire loss", *DESIGNS], rows)))
+        + runs.table(["path", "wire loss", *DESIGNS], rows))
 
 
 if __name__ == "__main__":

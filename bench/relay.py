@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""One router on one core beside a bare UDP relay, and auditing's share of its CPU. Writes docs/results/relay.md.
+"""One router on one core beside a bare UDP relay, and auditing's share of its CPU.
 
 Needs 8 cores, and for the share root and perf. On a busy machine, run it under `chrt -f 1`.
 Exits with 1 if a target is missed.
@@ -104,7 +104,7 @@ def main():
     rates = [rate_row(sizes, datagram, args.repeats) for datagram in DATAGRAMS for sizes in SIZES]
     delays = [delay_row(sizes, relay, args.repeats) for sizes in SIZES for relay in ("bare", "router")]
     shares = [row for batch_ms in (0, 5) for row in share_rows(batch_ms)]
-    runs.publish("relay.md", (
+    print(
         PREAMBLE.format(processor=programs.processor(), repeats=args.repeats, least=LEAST_RATE,
                         load=os.getloadavg()[0], cores=os.cpu_count())
         + runs.table(["packets", "datagrams", "bare, thousands", "router, thousands", "router / bare", "busy", "target"], rates)
@@ -114,7 +114,7 @@ def main():
         + f"\n## Auditing's share of CPU\n\nAt {PPS:,} IMIX packets/s, by `perf record -e cpu-clock`, kernel included: "
         "the samples with the packet log, a tally, a report, a seal or the steering loop on the stack. The ends have no "
         f"TUN device here, which makes their share look larger. The target is {MOST_SHARE:.0%}.\n\n"
-        + runs.table(["batch_ms", "role", "samples", "auditing", "target"], shares)))
+        + runs.table(["batch_ms", "role", "samples", "auditing", "target"], shares))
     return any(row[-1] != "met" for row in rates + shares)
 
 

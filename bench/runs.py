@@ -14,7 +14,6 @@ from pathlib import Path
 import yaml
 
 ROOT = Path(__file__).resolve().parent.parent
-RESULTS = ROOT / "docs" / "results"
 TALLY = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin")) / "tally"
 VERDICTS = ["none", "congested", "unstable", "lossy", "accused", "convicted"]  # weakest first
 
@@ -125,9 +124,3 @@ def seconds(value):
 
 def table(header, rows):
     return "".join("| " + " | ".join(map(str, row)) + " |\n" for row in [header, ["---"] * len(header), *rows])
-
-
-def publish(name, text):
-    RESULTS.mkdir(parents=True, exist_ok=True)
-    (RESULTS / name).write_text(text)
-    print(text)

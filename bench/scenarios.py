@@ -36,7 +36,6 @@ def main():
     parser.add_argument("--seeds", type=int, default=10, help="how many beside the file's own (default: 10)")
     parser.add_argument("--first-seed", type=int, default=101, help="where those begin (default: 101)")
     parser.add_argument("--lab", action="store_true", help="run real processes, one scenario at a time")
-    parser.add_argument("--publish", action="store_true", help="write the table to docs/results")
     args = parser.parse_args()
 
     scenarios = {}
@@ -54,10 +53,7 @@ def main():
         "Each figure is the worst of all seeds.\n\n"
         + runs.table(["scenario", "hold", *FIGURES, "control bytes", "misses"], rows)
     )
-    if args.publish:
-        runs.publish(f"scenarios-{mode}.md", text)
-    else:
-        print(text)
+    print(text)
     return any(map(faults_of, outcomes.values()))
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Time to bypass against the victim's rate and the drop rate, beside the threshold judge of the first version.
 
-Writes docs/results/sensitivity.md and sensitivity.svg. The first version is built from git into build/baseline.
+The first version is built from git into build/baseline.
 """
 import math
 
@@ -30,8 +30,6 @@ the worst of {{seeds}} seed(s). Where only the harm ended, that time is in brack
 The lines for `none` and `lie` nearly coincide. Under `congestion` the far end of the busy link bears the excuse out, so
 a victim that no detour fits stays with the attacker. The threshold judge also excludes correct segments here, and some
 of its times are luck.
-
-![Time to bypass](sensitivity.svg)
 
 """
 
@@ -65,7 +63,7 @@ def label(judge, cover):
     return f"{judge}, cover: {cover}"
 
 
-def plot(points):
+def plot(points, file):
     plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "tallymesh"})
     figure, panels = plt.subplots(1, 2, figsize=(10, 4.2), sharey=True, layout="constrained")
     never = 2 * ATTACK_S
@@ -81,12 +79,13 @@ def plot(points):
         panel.grid(alpha=0.3)
     panels[0].set_ylabel("seconds until bypassed and excluded")
     figure.legend(*panels[0].get_legend_handles_labels(), loc="upper center", ncol=3, bbox_to_anchor=(0.5, 0))
-    figure.savefig(runs.RESULTS / "sensitivity.svg", bbox_inches="tight", metadata={"Date": None})
+    figure.savefig(file, bbox_inches="tight", metadata={"Date": None})
 
 
 def main():
     parser = runs.arguments(__doc__)
     parser.add_argument("--seeds", type=int, default=2)
+    parser.add_argument("--plot", metavar="FILE.svg", help="draw the tables there too")
     args = parser.parse_args()
     points = measure(args.seeds, args.jobs)
 
@@ -98,8 +97,9 @@ def main():
         outcomes = [outcome for key, found in points.items() if key[0] == judge for outcome in found]
         blamed = sum(outcome["wrongly_blamed"] > 0 for outcome in outcomes)
         text += f"- {judge}: correct routers were blamed in {blamed} of {len(outcomes)} runs.\n"
-    runs.publish("sensitivity.md", text)
-    plot(points)
+    print(text)
+    if args.plot:
+        plot(points, args.plot)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""What steering does to a mesh with no attacker, beside `observe_only`. Writes docs/results/steering.md."""
+"""What steering does to a mesh with no attacker, beside `observe_only`."""
 import subprocess
 import sys
 import tempfile
@@ -89,14 +89,14 @@ all packets, or {STREAM_NOISE:.1%} of a stream's. *Reordered* is of the stream t
 
 def main():
     parser = runs.arguments(__doc__)
-    parser.add_argument("maps", nargs="*", help="only these, and then nothing is published")
+    parser.add_argument("maps", nargs="*", help="only these")
     args = parser.parse_args()
     cases = [(load, seed) for load in LOADS if load.map in (args.maps or [load.map]) for seed in range(1, load.seeds + 1)]
     with ThreadPoolExecutor(args.jobs) as pool:  # the longest runs begin first
         pairs = {case: [pool.submit(measure, *case, observe_only) for observe_only in (False, True)] for case in reversed(cases)}
     rows = [row(*case, *(run.result() for run in pairs[case])) for case in cases]
     table = runs.table(["map", "load", "seed", "total loss", "each stream's loss", "reordered", "`congested`", "`unstable`", "`lossy`"], rows)
-    print(table) if args.maps else runs.publish("steering.md", PREAMBLE + table)
+    print(PREAMBLE + table)
 
 
 if __name__ == "__main__":

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""Segment summaries by themselves, beside the whole router and the threshold baseline. Writes docs/results/summaries.md.
+"""Segment summaries by themselves, beside the whole router and the threshold baseline.
 
   bench/summaries.py          how soon each excludes a router that drops or alters 2% of one customer's packets
-  bench/summaries.py --cost   what summaries cost on Harrowgate (three core-hours). Writes docs/results/summaries-cost.md
+  bench/summaries.py --cost   what summaries cost on Harrowgate (three core-hours)
 """
 import itertools
 import json
@@ -40,12 +40,12 @@ def compare(jobs, seeds, yardstick):
     columns = [worst(cases, summaries_only=True), worst(cases),
                worst([case for case in cases if case[1] == "none"], yardstick) if yardstick else {}]
     rows = [[*case, *(column.get(case, "-") for column in columns)] for case in cases]
-    runs.publish("summaries.md", (
+    print(
         "# Segment summaries by themselves\n\n"
         f"From `bench/summaries.py`, in the simulator, on `one-customer.yaml`'s network: the worst of {seeds} seeds. Seconds from the "
         "first harmful packet until every correct router has excluded something that holds an attacker. The baseline's "
         "attackers know no cover.\n\n"
-        + runs.table(["action", "cover", "in a row", "summaries alone", "with tallies and traces", "threshold 2%"], rows)))
+        + runs.table(["action", "cover", "in a row", "summaries alone", "with tallies and traces", "threshold 2%"], rows))
 
 
 def measure_cost():
@@ -59,7 +59,7 @@ def measure_cost():
             window = [str(scenario["duration_s"] - 20), str(scenario["duration_s"])]
             printed = programs.output("summaries", file.name, *window)
         rows.append(cost_row(name, json.loads(printed)))
-    publish_cost(rows)
+    print_cost(rows)
 
 
 def cost_row(name, figures):
@@ -69,13 +69,13 @@ def cost_row(name, figures):
             f"{most['link_segments']:.0f}"]
 
 
-def publish_cost(rows):
+def print_cost(rows):
     header = ["Harrowgate with", "bytes, of the data", "segments", "most at one router", "its signatures/s", "its kB/s",
               "most on one link"]
-    runs.publish("summaries-cost.md", (
+    print(
         "# What segment summaries cost\n\n"
         "From `bench/summaries.py --cost`: the last 20 s of `harrowgate.yaml` in the simulator. Bytes count once for each "
-        "link, without the datagrams' overhead. A segment and its reverse are one.\n\n" + runs.table(header, rows)))
+        "link, without the datagrams' overhead. A segment and its reverse are one.\n\n" + runs.table(header, rows))
 
 
 if __name__ == "__main__":

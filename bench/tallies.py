@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Route tallies beside keyed sums, full sets and sketches. Writes docs/results/tallies.md."""
+"""Route tallies beside keyed sums, full sets and sketches."""
 import argparse
 
 import programs
@@ -16,4 +16,4 @@ accounted for every lost packet and no other.
 
 if __name__ == "__main__":
     argparse.ArgumentParser(description=__doc__).parse_args()
-    runs.publish("tallies.md", PREAMBLE.format(processor=programs.processor()) + programs.output("tallies"))
+    print(PREAMBLE.format(processor=programs.processor()) + programs.output("tallies"))

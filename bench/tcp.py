@@ -2,7 +2,7 @@
 """One TCP flow, and a ping beside it: the kernel, fastd, wireguard-go and Tallymesh in turn. Needs root.
 
 Two hosts talk across four routers in a row, on 1,500-byte cables. Each tunnel ends at every router, as Tallymesh's
-links do. Prints the tables of docs/results/tcp.md.
+links do.
 """
 import argparse
 import contextlib

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The most that attackers take with no exclusion, by using every allowance in turn. Writes docs/results/unpunished.md."""
+"""The most that attackers take with no exclusion, by using every allowance in turn."""
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -172,7 +172,7 @@ def main():
     rows = [[row, *(shown(by_row[row][0]) for by_row in found)] for row in found[0]]
     plans = "".join(f"- {goal.title}: {describe(by_row['**all in turn**'][1])}.\n" for goal, by_row in zip(GOALS, found))
     table = runs.table(["allowance", *(goal.title for goal in GOALS)], rows)
-    runs.publish("unpunished.md", f"{PREAMBLE}{table}\nThe best plans:\n\n{plans}")
+    print(f"{PREAMBLE}{table}\nThe best plans:\n\n{plans}")
 
 
 if __name__ == "__main__":

@@ -1,7 +1,7 @@
 # The journal
 
 One page for each decision: the problem, what was tried, the numbers, and what we got wrong. A page's figures are from
-the time of its decision; [the README](../README.md#figures) has the latest. The protocol has
+the time of its decision; [the results](../docs/results.md) have the latest, and [earlier-results/](earlier-results) has whole tables of earlier commits. The protocol has
 [a glossary](../docs/protocol.md#glossary).
 
 The router was rewritten after its *first version*, `bb59a2c`, and again after its *second*, `27361cb`. Pages whose decisions were replaced are kept as they were

@@ -27,7 +27,7 @@ or convicted. These got away with something else.
 
 - **`congestion` below the route watch's limit.** If the far end of the link is an accomplice, or the link really runs
   near its capacity, the loss notes are borne out and no trace is made. Up to 1.25% of a customer's packets can be
-  dropped for good; [1.0% was measured](../docs/results/unpunished.md). Above that the customer is moved, but there is
+  dropped for good; [1.0% was measured](earlier-results/unpunished.md). Above that the customer is moved, but there is
   no verdict.
 - **A dropper under `restart`** is left, but never excluded. Two strikes a minute on a link stay under both memories.
 - **"Busy" to at most `f` ingresses.** They move their traffic, and there is no verdict.

@@ -21,7 +21,7 @@ a false alarm about once in 10^9 intervals. One altered or invented packet is al
 ## Beside the exact judge (`686bc9a`)
 
 `first-drop.yaml` as real processes, three times each, alternately, on a busy machine
-([table](../docs/results/baseline-cost.md)). CPU includes the lab's own traffic and wires.
+([table](earlier-results/baseline-cost.md)). CPU includes the lab's own traffic and wires.
 
 | | exact | threshold |
 |---|---|---|
@@ -29,7 +29,7 @@ a false alarm about once in 10^9 intervals. One altered or invented packet is al
 | CPU for a packet on a link | 4.0 to 4.2 µs | 4.8 to 5.3 µs |
 | control bytes for each data byte | 0.15 to 0.60% | 9.5 to 10.2% |
 
-In the simulator, two seeds each ([table](../docs/results/baseline.md)). All but the first row have
+In the simulator, two seeds each ([table](earlier-results/baseline.md)). All but the first row have
 `one-customer.yaml`'s traffic, and no attacker covers up.
 
 | | exact | threshold 2% | 5% | 10% |

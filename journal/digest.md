@@ -2,7 +2,7 @@
 
 Every router fingerprints every packet, so this is the one cost of auditing that grows with the bytes. The first plan
 was SHA-256, as routers were to compare digests with each other. Nanoseconds for a packet, from `scripts/bench digest`
-([table](../docs/results/digest.md)), on a Xeon with SHA and carry-less multiply instructions:
+([table](earlier-results/digest.md)), on a Xeon with SHA and carry-less multiply instructions:
 
 | | 64 bytes | 400 | 1,400 |
 |---|---|---|---|

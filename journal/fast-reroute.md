@@ -18,7 +18,7 @@ The target was half of FRR's gap, with no false failure in ten minutes of load.
 
 ## Figures
 
-[Beside FRR](../docs/results/failover.md): 43 ms against 129 for UDP, and 45 against 269 for TCP. FRR's TCP figure is worse than the tester's, and its UDP figure a little better.
+[Beside FRR](earlier-results/failover.md): 43 ms against 129 for UDP, and 45 against 269 for TCP. FRR's TCP figure is worse than the tester's, and its UDP figure a little better.
 Our TCP flow seems to fill its window within a gap of some 70 ms, and then waits for its timer. One of our own 36 trials did so too, and took 271 ms.
 
 | run | silences | of them, links that then failed | backups taken | moves by steering |

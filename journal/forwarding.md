@@ -1,7 +1,7 @@
 # One router on one core
 
 The target is half the packets a second of a bare UDP relay with the same socket and batching, and a quarter of the CPU
-at most for auditing. `scripts/bench relay` measures both ([tables](../docs/results/relay.md)).
+at most for auditing. `scripts/bench relay` measures both ([tables](earlier-results/relay.md)).
 
 | router / bare relay | 64 bytes | IMIX | 1,400 bytes |
 |---|---|---|---|

@@ -76,7 +76,7 @@ It moves only new flows. Where most packets are of ongoing flows it does little.
 
 ## A machine lost during an attack
 
-[The figures](../docs/results/harrowgate-hosts.md). The network between the machines carried 190 MB/s from each. In the
+[The figures](earlier-results/harrowgate-hosts.md). The network between the machines carried 190 MB/s from each. In the
 topology's order the busiest of 16 hosts would send 530; `--place-by-load` anneals that to 165, so the full rate now fits.
 Its first version kept every host under its share of the work at every step, and got stuck on six routers.
 

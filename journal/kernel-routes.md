@@ -30,7 +30,7 @@ never reaches us. The core gained one call, `Host::next_hops`: it resolves a nex
 
 The copy is a hash table in 256 shards, looked up once for each prefix length in use. One table would stop the loop
 while it doubled. A thread reads netlink and hands over 512 changes at a time, so the table has no lock.
-[The figures](../docs/results/full-table.md): 140 MB, and a whole table read in about two seconds.
+[The figures](earlier-results/full-table.md): 140 MB, and a whole table read in about two seconds.
 
 ## Traps
 

@@ -28,7 +28,7 @@ Later runs and [the audit](promise-audit.md) found five more.
 | `routes-of-a-pardoned-router` | All routers refuse the same routes. One that restarted after a pardon lacked the old certificate, and dropped what its neighbour passed on | It takes the links into its map, as down. Our first mend did not pass that on, and a reviewer beat it twice |
 | the audit | Each crash lengthened the next one's dead time | A neighbour that has restarted was not slow |
 | the audit | A router whose neighbours crashed was `unstable` as a whole, by its own declarations | Those do not count against it. Neighbours that are cut off still have that effect |
-| [the matrix](../docs/results/matrix.md) | A starving victim went back every 12 s to an attacker that resets its link | A failure just as traffic returns lengthens the pause: 20 runs broke, and now none. To count *any* failure starved `seed-1884852101` |
+| [the matrix](earlier-results/matrix.md) | A starving victim went back every 12 s to an attacker that resets its link | A failure just as traffic returns lengthens the pause: 20 runs broke, and now none. To count *any* failure starved `seed-1884852101` |
 
 ## What lost
 

@@ -6,7 +6,7 @@ that a sound link loses nothing, or allow each link some loss and ask only about
 Commit `10ae053`, which the next reverts, is the second. Frames are never sent again, and an ingress traces a route's
 losses only beyond 0.2% a link and six standard deviations, which independent losses would pass once in 10^9 windows.
 The route watch stays. `scripts/bench link-repair` runs both on GEANT in the simulator, with three seeds
-([whole table](../docs/results/link-repair.md)).
+([whole table](earlier-results/link-repair.md)).
 
 | wire loss | delivered: repair | allowance | false `lossy` verdicts: repair | allowance |
 |---|---|---|---|---|

@@ -4,7 +4,7 @@
 
 Across four routers, one TCP flow got 0.43 of what the kernel forwards with its offloads off, and a ping beside it took 30 ms.
 Every packet crossed the kernel's stack by itself, twice at each router. `scripts/bench tcp` measures it;
-[the latest figures](../docs/results/tcp.md) are beside the kernel, fastd and wireguard-go.
+[the latest figures](earlier-results/tcp.md) are beside the kernel, fastd and wireguard-go.
 
 ## Speed
 

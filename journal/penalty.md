@@ -51,7 +51,7 @@ for 30 s instead of 5.
 
 It now adapts to each neighbour, and is never over before a probe has had its chance. That also made short settings usable:
 at 100 ms no probe used to be sent at all. A killed transit router costs a stream 100 ms at `dead_time_ms: 100`, against 127
-for FRR with BFD at 3 x 50 ms ([table](../docs/results/frr.md)). With that setting, GEANT as 40 processes at 20,000
+for FRR with BFD at 3 x 50 ms ([table](earlier-results/frr.md)). With that setting, GEANT as 40 processes at 20,000
 packets/s a router on 8 cores had no link failure in ten minutes.
 
 ## A shortage of CPU

@@ -3,7 +3,7 @@
 640 processes on 32 cores. `scripts/bench harrowgate [--pps 10000]` repeats it, in about 105 s a seed.
 
 One machine carries the full 20,000 packets/s a router with about a tenth to spare. Two seeds of three meet every limit,
-and the third misses the rate: [the figures](../docs/results/harrowgate-lab.md).
+and the third misses the rate: [the figures](earlier-results/harrowgate-lab.md).
 
 ## The bottlenecks, as they were found
 
@@ -57,7 +57,7 @@ where it took 9 to 21. Small edge routers get the least, as only ingresses can s
 Over 11 minutes Harrowgate's busiest router grew from 178 to 228 MB. In a lab of 64 routers at 40,000 packets/s, a hub's
 heap grew from 98 to 125 MB in 200 s while 79 to 86 were in use. The log's pages were vectors, each reserved to a size
 of its own. In blocks of one size, the same hub's heap went from 85 to 94 MB, with 76 to 83 in use. Harrowgate
-then [stayed flat for 30 minutes](../docs/results/memory.md).
+then [stayed flat for 30 minutes](earlier-results/memory.md).
 
 ## What control is made of
 

@@ -2,7 +2,7 @@
 
 The simulator took 30 GB and 20 CPU minutes for 2,560 idle routers, and could not judge that run. The aim was `bench/continent.py 3200` in 12 GB and
 five minutes on 32 cores, and 10,000 routers in 100 GB. They now take 11.5 to 11.9 GB and under two minutes, and 57 GB and seven minutes:
-[the table](../docs/scenarios.md#large-meshes), measured at 619c20f0. One seed of three [misses the scenario's limits](bugs/harm-before-a-failure.md).
+[the table](earlier-results/continent.md), measured at 619c20f0. One seed of three [misses the scenario's limits](bugs/harm-before-a-failure.md).
 
 ## Memory
 

@@ -72,7 +72,7 @@ larger of the two, left too few tight links. That floor made the scenarios easie
 ## Speed
 
 `harrowgate.yaml` at its full rate took 636 s on 14 threads of a shared machine: 4,193 core-seconds and 7.8 GB (commit
-ffb85a5). It was not timed on 32 idle cores. [Growth](../docs/results/growth.md) has 160, 640 and 2,560 routers at a
+ffb85a5). It was not timed on 32 idle cores. [Growth](earlier-results/growth.md) has 160, 640 and 2,560 routers at a
 tenth of that rate.
 
 The first run of 2,560 routers called 20 sound links `lossy`: [growth.md](growth.md) has the cause.

@@ -25,7 +25,7 @@ reshuffling mends some. The fresh campaigns in [random-simulation.md](random-sim
 The fifth was ours from the round before, and showed only after the others had changed the timing.
 
 One mend was wrong. We held a failure only against the two ends of the failed link (8c03320). The fuzzer liked that, but in
-[the matrix](../docs/results/matrix.md) an attacker that resets its links then harmed for up to 43 s, and once for good. With all
+[the matrix](earlier-results/matrix.md) an attacker that resets its links then harmed for up to 43 s, and once for good. With all
 the way's suspects waiting again it is 19 s, and one of the 63 runs below fails again.
 
 Forgetting every other link's room whenever a search found nothing did not mend `cascade` (seeds 6 and 22 missed), and was dropped.

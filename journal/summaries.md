@@ -39,7 +39,7 @@ would make every segment that crosses both `unstable`.
 
 ## What it costs
 
-[The figures](../docs/results/summaries-cost.md). The aim was 0.1% of the data, 0.2% after five convictions, and 5% of the CPU.
+[The figures](earlier-results/summaries-cost.md). The aim was 0.1% of the data, 0.2% after five convictions, and 5% of the CPU.
 Only the first is met, and only without congestion. A segment costs about 900 bytes in 20 s however thin it is, and the aim assumed the 40,000
 segments of the shortest routes. With 1% congestion, steering moves thin buckets onto routes of their own and makes five times as many.
 I first blamed steering's probes, and left markers out of the count: 280,000 segments became 263,000.
@@ -53,7 +53,7 @@ their part of the hashes and signatures, which is an estimate, summaries take ab
 
 ## What deleting the guess gave away
 
-[Summaries alone](../docs/results/summaries.md) take three strikes, so an attacker that makes excuses is excluded after 17 to 28 s, or up to 35 s if
+[Summaries alone](earlier-results/summaries.md) take three strikes, so an attacker that makes excuses is excluded after 17 to 28 s, or up to 35 s if
 it is silent. The first version took under 15 s. Its victims still leave as fast as before. Two things got worse than that, and were mended in part:
 
 - Two routers that drop 2% of *all* transit with the excuse `wire` lost one segment at a time, and harmed thin flows for 60 s. Now an ingress

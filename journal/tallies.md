@@ -6,7 +6,7 @@ designs, and checks each one's answer against what was done to them. Ours is the
 The others are built for the benchmark, the sketch as a real rateless IBLT, and get the benefit of every doubt: their
 summaries go one way, their intervals close at once, and their signatures are counted but not timed.
 
-Sums over the six routers, for 400-byte packets ([whole table](../docs/results/tallies.md)):
+Sums over the six routers, for 400-byte packets ([whole table](earlier-results/tallies.md)):
 
 | design | CPU a packet, 1% loss | signatures and checks a second | bytes at 32 packets/s: 0, 1, 5% loss | at 5,000 packets/s | memory at 5,000 |
 |---|---|---|---|---|---|

@@ -101,5 +101,5 @@ One was loosened by argument: a victim need not leave its attacker for a sound p
 [A review](check-review.md) narrowed that to harm that passes for congestion.
 
 **Not mended.** An attacker that calls its drops congestion, and spreads them over all the thin routes of a link that is really
-full, could stay unexcluded for more than 60 s (`seed-16000701`, `seed-5000426`); that is [now rare](thin-routes-and-control.md). And [a search](../docs/results/unpunished.md) finds that rare
+full, could stay unexcluded for more than 60 s (`seed-16000701`, `seed-5000426`); that is [now rare](thin-routes-and-control.md). And [a search](earlier-results/unpunished.md) finds that rare
 blackouts take up to 5% of a customer that has no other way, and 1.6% of one that has, with no verdict.

@@ -1,7 +1,7 @@
 # Threads
 
 A router was one thread, and carried 3 to 5 Gbit/s of TCP on any machine. The aims were 30 Gbit/s in transit, and twice wireguard-go's rate for one flow.
-**Every target for speed [is missed](../docs/results/line-rate.md):** three threads carry 19.5 Gbit/s, which is 2.0 times one.
+**Every target for speed [is missed](earlier-results/line-rate.md):** three threads carry 19.5 Gbit/s, which is 2.0 times one.
 
 All timings here are from virtual cores of a machine that others kept full, at a load of 40 to 110 on 32. Most pairs of those cores were 220 ns apart, and some 55.
 

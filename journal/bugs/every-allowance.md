@@ -3,12 +3,12 @@
 **State:** partly fixed; the rest was tried and failed.
 **Known issue:** A dropper that resets a link after each second of total loss gets no verdict for three or four such outages, so two routers in a row can drop 18% of a segment's packets for 30 s.
 
-**How it showed.** `bench/unpunished.py` [searched for the best plan](../../docs/results/unpunished.md).
+**How it showed.** `bench/unpunished.py` [searched for the best plan](../earlier-results/unpunished.md).
 
 **Cause.** `Accounts::compare` and `credit_outage` take off each allowance before the test for 1%, and nothing bounds their sum.
 
 **Fix.** A [backstop](../../src/core/audit/backstop.h) is above the allowances: debits and undeclared overflow may not add up to 1.7% of 35 s. A burst of overflow beyond that is no longer excused, so its router must say that it is `congested`, or the segment is `lossy`.
-One missing protected packet used to make any plea of overflow good for that interval, and no longer does. [A new search](../../docs/results/unpunished.md) finds 18.3%, where it found 28.5%, and 11.8% of that by outages alone. The figures for one small customer are unchanged, as its loss is hardly 2% of the segment.
+One missing protected packet used to make any plea of overflow good for that interval, and no longer does. [A new search](../earlier-results/unpunished.md) finds 18.3%, where it found 28.5%, and 11.8% of that by outages alone. The figures for one small customer are unchanged, as its loss is hardly 2% of the segment.
 
 **Tried.** With no burst at all, `rolling-upgrade` has 13 routers `congested`, and allows 8. With the bounded one it has 5, and before it had 4. So a segment that has carried packets for under 30 s, such as a detour, keeps its burst.
 A first backstop counted late packets too. In `edge-of-life` one faulty ingress then had a sound segment called `lossy`, so they are left to the overdraft of 1% in a minute.

@@ -10,7 +10,7 @@
 
 **Test.** `test_a_convicted_router_cannot_send_in_the_name_of_another` in tests/e2e/test_egress_host.py: all packets were sent on, and now none. The first case, a flood beside a stream, now loses 0.0%. Its test depended on speed, and was replaced by this count.
 
-**Cost.** `tallyd` needs libnftables, and Linux 5.12 or later with nftables. [One TCP flow](../../docs/results/tcp.md#after-the-bug-fixes) is no slower than can be measured. One egress can no longer pass packets on to another by its own routes. What is left is [forged-sources](forged-sources.md).
+**Cost.** `tallyd` needs libnftables, and Linux 5.12 or later with nftables. [One TCP flow](../earlier-results/tcp.md#after-the-bug-fixes) is no slower than can be measured. One egress can no longer pass packets on to another by its own routes. What is left is [forged-sources](forged-sources.md).
 
 **Second reader.** Tried it over IPv6, where it holds. By the kernel's history, the rules looked up sources in hooks where Linux allowed that only well after 5.12, so `tallyd` would not have started there; they now do it before routing. No old kernel was run.
 The counts that replaced the floods fail on the old router, and passed three runs in which routers were paused at random. They had lost the check that no correct router is blamed, which is back.

@@ -31,11 +31,11 @@ Such a machine's host sometimes takes its cores away, so the time lost that way 
 | core-seconds lost to the host | 5.8 | 1.1 | 0.6 | |
 
 With seed 8 the convicted routers carried a fifth of the traffic. Their detours lose a tenth of all packets, and the
-machine has no core to spare: [the reasons](../../journal/scale.md#why-seed-8-loses-a-tenth). In that run one attack also
+machine has no core to spare: [the reasons](../scale.md#why-seed-8-loses-a-tenth). In that run one attack also
 harmed no packet, so its times are of the others. The records were not kept, and we do not know why; no run below showed it.
 
-In such a crowded lab routers wake every 20 ms and their dead time is 800 ms ([why](../../journal/scale.md)). For some
-seconds around the verdicts they count as [overloaded](../../journal/overload.md). The lab also nices routers by their
+In such a crowded lab routers wake every 20 ms and their dead time is 800 ms ([why](../scale.md)). For some
+seconds around the verdicts they count as [overloaded](../overload.md). The lab also nices routers by their
 expected load, with weights that were fitted on Harrowgate.
 
 ## The last code
@@ -72,8 +72,8 @@ Each cell has seeds 8, 9 and 10. No run missed a limit that is not shown.
 | `f41c3d0`, before a rebase | 10,000 | 9,621, 9,852, 9,854 | **0.611**, 0.496, 0.483 | 0.96, 0.99, 0.72 | 0.98, 1.13, 0.99 | 3.5, 3.8, 3.5 |
 
 Seed 8 was run twice more at the full rate with that last build: **18,496**, and **17,404** under a profiler.
-Control is nearly the same number of bytes at either rate ([what they are](../../journal/scale.md#what-control-is-made-of)).
-At `f496ff0`, seeds 8 and 9 [collapsed](../../journal/overload.md).
+Control is nearly the same number of bytes at either rate ([what they are](../scale.md#what-control-is-made-of)).
+At `f496ff0`, seeds 8 and 9 [collapsed](../overload.md).
 
 ## With too few cores
 

@@ -15,7 +15,7 @@ These are classed by the check, and were not traced. In as many runs from seed 1
 
 | cause | seeds |
 |---|---|
-| A route that is slow from its first packet is [not left](../../journal/gaps.md#what-remains) under 0.75 s. `27361cb` fails these too | 1001287 1002424 1003075 1011074 1011921 |
+| A route that is slow from its first packet is [not left](../gaps.md#what-remains) under 0.75 s. `27361cb` fails these too | 1001287 1002424 1003075 1011074 1011921 |
 | A victim that starves on every detour goes back to its suspect, and stays while that loses less | 1004953 1008286 1010837 1014339 |
 | An attacker loses a segment's packets, and a correct router in it has restarted. That one cannot say that its queues did not, so it says `congested` | 1001436 1003388 1009711 1009793 1011150 1014330 |
 | One attacker that is accused but not convicted hands in accusations of itself late, and epochs go unsealed for 20 s | 1014718 |
@@ -28,7 +28,7 @@ Each was then run on its own seed and on nine others.
 
 | seed | check | fails, of 10 | at `3b1411c` |
 |---|---|---|---|
-| 8100094 | sound segments are `lossy`: [inquiries-crowd-summaries](../../journal/bugs/inquiries-crowd-summaries.md) | 9 | 0 |
+| 8100094 | sound segments are `lossy`: [inquiries-crowd-summaries](../bugs/inquiries-crowd-summaries.md) | 9 | 0 |
 | 8100573, 8100577 | traffic keeps flowing. Not traced | 1, 2 | 0, 1 |
 | 8100595, 8100603, 8101054 | lasting harm is excluded. Not traced | 1, 5, 10 | 1, 5, 10 |
 
@@ -39,20 +39,20 @@ Of the first 22, 21 fail at `3cf7df2` too, and so does 92000075. They were trace
 
 | seeds | what fails | cause | traced |
 |---|---|---|---|
-| 92000075° | epochs are sealed twice | every disk is restored after the clocks went back: [empty-disk-seals-twice](../../journal/bugs/empty-disk-seals-twice.md) | yes |
-| 91001261 | two routers seal nothing | they have lost their disks, and reach only an attacker: [empty-pair-votes](../../journal/bugs/empty-pair-votes.md) | yes |
-| 91003046 | no exclusion in 60 s | a dropper on a full link takes what is not yet protected, twice for 4 s: [congestion-excuse](../../journal/bugs/congestion-excuse.md) | yes |
-| 91002808 | the same | a dropper pleads overflow for a few packets: [late-verdicts](../../journal/bugs/late-verdicts.md) | from its counts alone |
-| 91003216 | the same | a pardon before the verdict, which then takes 58 s more: [late-verdicts](../../journal/bugs/late-verdicts.md) | in part |
+| 92000075° | epochs are sealed twice | every disk is restored after the clocks went back: [empty-disk-seals-twice](../bugs/empty-disk-seals-twice.md) | yes |
+| 91001261 | two routers seal nothing | they have lost their disks, and reach only an attacker: [empty-pair-votes](../bugs/empty-pair-votes.md) | yes |
+| 91003046 | no exclusion in 60 s | a dropper on a full link takes what is not yet protected, twice for 4 s: [congestion-excuse](../bugs/congestion-excuse.md) | yes |
+| 91002808 | the same | a dropper pleads overflow for a few packets: [late-verdicts](../bugs/late-verdicts.md) | from its counts alone |
+| 91003216 | the same | a pardon before the verdict, which then takes 58 s more: [late-verdicts](../bugs/late-verdicts.md) | in part |
 | 91003402 | the same | the check is wrong, and is not mended: of the 58 altered packets that it counts, 57 came from one of the two attackers as their ingress, and one went to the other | yes |
-| 91001543 | a victim stays | a delay begins as all routers restart: [slow-from-the-first-packet](../../journal/bugs/slow-from-the-first-packet.md) | yes |
+| 91001543 | a victim stays | a delay begins as all routers restart: [slow-from-the-first-packet](../bugs/slow-from-the-first-packet.md) | yes |
 | 91001389 | the same | routes are first used after a delay has begun: the same bug | 3 of its 20 victims |
-| 91003314 | the same | [driven-back-to-a-delayer](../../journal/bugs/driven-back-to-a-delayer.md) | in part |
-| 91002807 | the same | [silent-dropper-keeps-a-trickle](../../journal/bugs/silent-dropper-keeps-a-trickle.md) | in part |
-| 91001657, 91002772 | sound segments are `lossy`, and in the second a stream starves | [thin-links-are-lossy](../../journal/bugs/thin-links-are-lossy.md) | in part |
-| 91002446 | a needless `congested` | an empty disk beside an attacker: [needless-congested](../../journal/bugs/needless-congested.md) | yes |
+| 91003314 | the same | [driven-back-to-a-delayer](../bugs/driven-back-to-a-delayer.md) | in part |
+| 91002807 | the same | [silent-dropper-keeps-a-trickle](../bugs/silent-dropper-keeps-a-trickle.md) | in part |
+| 91001657, 91002772 | sound segments are `lossy`, and in the second a stream starves | [thin-links-are-lossy](../bugs/thin-links-are-lossy.md) | in part |
+| 91002446 | a needless `congested` | an empty disk beside an attacker: [needless-congested](../bugs/needless-congested.md) | yes |
 | 91000848 | the same | an empty disk beside an attacker too, but it also fails with the disk kept | in part |
-| 91000914, 91000948, 91001124, 91001162, 91001443, 91001835, 91002010, 91002242, 91003008, 92000711°, 92000912° | a stream is out for 6 s | presumably [starving-streams](../../journal/bugs/starving-streams.md): links carry 0.06 to 0.6 Mbit/s, queues drop 10 to 75% as many packets as are offered, and each holds with links four times as wide | no |
+| 91000914, 91000948, 91001124, 91001162, 91001443, 91001835, 91002010, 91002242, 91003008, 92000711°, 92000912° | a stream is out for 6 s | presumably [starving-streams](../bugs/starving-streams.md): links carry 0.06 to 0.6 Mbit/s, queues drop 10 to 75% as many packets as are offered, and each holds with links four times as wide | no |
 
 ## 5,000 fresh ones on the last core
 

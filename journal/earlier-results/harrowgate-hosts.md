@@ -3,7 +3,7 @@
 *Measured on the first version (`bb59a2c` or earlier), and not repeated since the router was rewritten.*
 
 `tally lab bundle examples/scenarios/harrowgate.yaml --place-by-load --mtu 60000 --datagram-bytes 32000 [--pps N]`, as
-in [lab.md](../lab.md#several-machines), on virtual machines of 8 cores joined by tunnels, whose speed varies. One machine
+in [lab.md](../../docs/lab.md#several-machines), on virtual machines of 8 cores joined by tunnels, whose speed varies. One machine
 loses power 18 s in, as the third of five attackers begins. It holds routers in the middle of the continent, and no end of a
 stream. Every run is listed, in seconds; the scenario's limits, which allow for no lost machine, are in the last row.
 
@@ -26,7 +26,7 @@ stream. Every run is listed, in seconds; the scenario's limits, which allow for 
 | limit | | | | 5 | 5 | 30 | | 1 | 0 | 0.5% | 19,000 |
 
 The checks of all five promises held in every run, and no correct router was accused or convicted. The earlier runs led to
-[four mends](../../journal/growth.md#a-machine-lost-during-an-attack). Hundreds of links fail falsely for a second or two after
+[four mends](../growth.md#a-machine-lost-during-an-attack). Hundreds of links fail falsely for a second or two after
 the loss, while the remaining machines are short of CPU.
 
 **Two of the five latest runs called sound links `lossy`.** Both had machines that were short of CPU.
@@ -37,7 +37,7 @@ the loss, while the remaining machines are short of CPU.
   attack: routers logged a thousand link failures 5 to 10 s in, and a packet cost twice the CPU that it did in the next run. What the host took was
   not recorded, so the cause is not proven.
 
-[The guard against overload](../../journal/overload.md) did not prevent them. In the first case, routers that knew the mesh to be
+[The guard against overload](../overload.md) did not prevent them. In the first case, routers that knew the mesh to be
 overloaded still called links `lossy`.
 
 To judge a run, `tally lab merge` the machines' records, and give the result to `scripts/bench harrowgate --read`.

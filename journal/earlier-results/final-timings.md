@@ -5,7 +5,7 @@
 One dropper (`first-drop.yaml`), as real processes on an otherwise idle virtual 32-core AMD EPYC. Three runs of each
 commit, alternately, with no warm-up; every run is here. `scripts/check-run` passed all six.
 
-| | [threshold judge](../../journal/baseline.md), `17c73d6` | exact judge, `9b1f4a6` | ratio of medians |
+| | [threshold judge](../baseline.md), `17c73d6` | exact judge, `9b1f4a6` | ratio of medians |
 |---|---|---|---|
 | bypass, s | 5.93, 4.62, 8.23 | 0.501, 0.502, 0.502 | 0.085 |
 | excluded everywhere, s | 5.78, 4.42, 3.12 | 0.403, 0.416, 0.407 | 0.092 |

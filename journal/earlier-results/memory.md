@@ -21,7 +21,7 @@ scenario's own limits, which are meant for 75 s on a sound network, were missed:
   also lost a sixth of its CPU to its host. Three of the bursts left **56 `lossy` verdicts** on correct routers' links,
   each lifted after its probation. A stream got under half for 3 s, and control came to 0.56% of the data.
 - **Queues lost 11 to 15% of all packets throughout, once the five attackers were excluded.** Routing
-  [does not find the room that there is](../../journal/scale.md#why-seed-8-loses-a-tenth).
+  [does not find the room that there is](../scale.md#why-seed-8-loses-a-tenth).
 
 To repeat on one machine with 32 cores: `scripts/bench memory`. On several, as here:
 

@@ -1,7 +1,7 @@
 # A full table
 
 `scripts/bench full-table` at 0a15481, on eight quiet cores of an AMD EPYC: 1,000,000 IPv4 and 200,000 IPv6 routes at one ingress, while a
-ping crosses the mesh every 2 ms. [The journal](../../journal/kernel-routes.md) has the design.
+ping crosses the mesh every 2 ms. [The journal](../kernel-routes.md) has the design.
 
 | step | its command, s | followed after, s | peak memory, MB | slowest ping, ms | answered | link failures |
 |---|---|---|---|---|---|---|

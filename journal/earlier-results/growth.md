@@ -4,7 +4,7 @@
 
 `scripts/bench growth --pps 2000 --threads 8`, seed 1. Harrowgate's own rate is 20,000 packets/s a router.
 Rates, CPU and memory are means for one router, and the last two include the simulator's own.
-[Why control grows](../../journal/growth.md#control-bytes).
+[Why control grows](../growth.md#control-bytes).
 
 | routers | 160 | 640 | 2560 |
 | --- | --- | --- | --- |

@@ -23,7 +23,7 @@ left idle, as on a busy machine. The load average was 1, on 32 cores.
 | 1,400 | 8972 | 577 (538 to 611) | 418 (397 to 420) | 72% | 95%, 100% | met |
 
 At `f01195a` the two rows of 64 bytes were 51% and 31%. With no fingerprints at all, the second
-[would reach 37%](../../journal/forwarding.md#why-half-is-out-of-reach-for-small-packets-in-large-datagrams).
+[would reach 37%](../forwarding.md#why-half-is-out-of-reach-for-small-packets-in-large-datagrams).
 
 ## Delay added
 

@@ -2,7 +2,7 @@
 
 `scripts/bench tcp` at 0a15481, on eight quiet cores of an AMD EPYC. Two hosts talk across four routers in a row, on virtual
 1,500-byte cables. Each figure is the median and range of three rounds of 8 s, with the systems taking turns. Tallymesh
-audits and encrypts. The two tunnels end at every router, as its links do. [The journal](../../journal/offloads.md) says how it got here.
+audits and encrypts. The two tunnels end at every router, as its links do. [The journal](../offloads.md) says how it got here.
 
 | fast cables | Mbit/s | routers' CPU, ns a byte | median ping, ms | 95th percentile |
 |---|---|---|---|---|
@@ -35,7 +35,7 @@ Below, cables are slowed to 100 Mbit/s, with a queue of 100 ms. With an MTU of 1
 | | tallyd at bb59a2c, no capacity (on that machine) | 88 | 77.0 | 100 |
 
 **The middle link without a capacity is a miss.** A transit router may drop nothing that its neighbour cannot vouch for, so the
-queue fills. It raises an alarm with the rate to certify, and if the overflow goes on, the link is excluded without blame. These runs were made before such a link [was measured](../../journal/bugs/uncertified-link.md).
+queue fills. It raises an alarm with the rate to certify, and if the overflow goes on, the link is excluded without blame. These runs were made before such a link [was measured](../bugs/uncertified-link.md).
 
 One round of 5 s at f254423, on another machine, agrees: 2,966 Mbit/s, beside 1,561 for the kernel with offloads off, 550 for fastd and 590 for
 wireguard-go. On certified links it gave 86 Mbit/s, and a median ping of 6.6 ms.
@@ -68,4 +68,4 @@ And for all the fixes together, with the hash of each datagram that protocol 6 a
 
 So they cost this flow about an eighth of its rate. Which fix costs how much was not measured.
 
-One flow's segments are busy, and so only sampled. A mesh of many thin segments [pays more](../../journal/bugs/collapse-at-640.md).
+One flow's segments are busy, and so only sampled. A mesh of many thin segments [pays more](../bugs/collapse-at-640.md).
