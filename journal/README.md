@@ -1,8 +1,8 @@
 # The journal
 
 One page for each decision: the problem, what was tried, the numbers, and what we got wrong. A page's figures are from
-the time of its decision; [the results](../docs/results.md) have the latest, and [earlier-results/](earlier-results) has whole tables of earlier commits. The protocol has
-[a glossary](../docs/protocol.md#glossary).
+the time of its decision; [the README](../README.md#figures) has the latest. The manual has
+[a glossary](../docs/design.md#glossary). These pages use [the code's names](../ARCHITECTURE.md#names-in-the-code).
 
 The router was rewritten after its *first version*, `bb59a2c`, and again after its *second*, `27361cb`. Pages whose decisions were replaced are kept as they were
 written, so they name mechanisms and files that are gone.
@@ -111,6 +111,7 @@ written, so they name mechanisms and files that are gone.
 | [planned-work.md](planned-work.md) | When a drained failure is free, and signed orders outside the ledger | Stands |
 | [customer-counts.md](customer-counts.md) | Each customer's loss, and `tally explain` with thousands of verdicts | Stands |
 | [busy-or-not.md](busy-or-not.md) | Telling a busy router from one that only says so, and a restart that keeps its routes | Stands |
+| [manual.md](manual.md) | One page of 118 KB becomes a design, a protocol and a policy | Stands |
 | [incident-drill.md](incident-drill.md) | A newcomer's drill | A record of the first version |
 
 ## Bugs

@@ -12,7 +12,7 @@ At 27361cb every guard against a false verdict had become an allowance without a
 | one lifetime for all routers | hold packets until they expire beyond the segment | `expire` |
 | a full link excused all that was not reserved | plead congestion on more routes than an ingress has slots | `many-routes`, `bulk-drop` |
 
-So the question was turned round: [all that is not confirmed is a debit](../docs/protocol.md#the-account), and each allowance is rationed or public. This page has
+So the question was turned round: [all that is not confirmed is a debit](../docs/policy.md#the-account), and each allowance is rationed or public. This page has
 the choices that were made after the first version of that, cb62847, which still broke promise 2 in two ways.
 
 ## Silence
@@ -125,3 +125,33 @@ Both plans have a verdict since [the backstop](bugs/every-allowance.md), which a
 A record costs 120 bytes, and about 280 for each interval that had packets. To keep a thin one's shares inline would save two fifths, and cost every packet of a busy one another cache miss, so it was not done. Harrowgate's largest router
 ends 244,000 segments, or 11 million if `k` is 3. But a packet makes at most 2`k` records at a router, for a minute: an ingress that sends 1,000 packets/s through it, each on a new route, holds 90 MB there, or 140 MB if `k` is 3.
 On Sprint, 200 such packets a second double the mesh's control traffic.
+
+## Corner cases
+
+Details that [the manual](../docs/policy.md#the-account) leaves out, as they stood at `010bce74`.
+
+- A sum says nothing once one of its packets is lost. So for the shares that lost some, an answer carries a `Sample`: a Bloom filter of one hash and up to 1,024 bits, of the fingerprints in each direction.
+  It covers the intervals in which the sender had at most 256 packets in that share. Loss only clears bits. A bit that only the receiver has set shows an altered packet: that is a debit of the whole summary, and no evidence.
+- `on_long_routes` counts the packets whose route has over eight routers.
+
+A summary that lacks `on_long_routes` draws no debit for that.
+
+just stalled allows one step more. On a route of over eight routers a packet is *overdue* after 2 s. It is still forwarded, but is a debit of the segment that made it so, unless it entered that with less than a step left for each link.
+
+**Bounds.** Every certified segment that carries a packet gets a record, so no table can be crowded. A router with over 2,048 spreads each half second's work on them over up to ten polls.
+An idle segment sleeps until its next interval can be opened, or, once all is settled without a debit, until it can be forgotten. A packet, report or summary wakes it.
+From 32,768 on, an idle one that waits for its turn or for a link is looked at less often, but every 4 s at the least. Openings wait in queues by their number of packets, in steps of eight times, and the queues take turns.
+
+| not a debit | as far as |
+|---|---|
+| what the end's own queue dropped, or it sent on a route that a router further on may be refusing | it counted them |
+| what it sent while a link of the segment was down, or in the 1 to 1.5 s before it knew (as much again for each further 250 ms of its dead time) | the *ration*: one such outage for each of the segment's routers, and another every 2 minutes. Failures that overlap are one outage. One more makes the segment `unstable`. Protected packets are credited apart |
+| overflow that an inner router notes | 1% of the segment's last 30 s, and 4 packets |
+| a *burst* of overflow, as when traffic moves | what is missing of one interval, once in 10 minutes, if that is over 4 packets. On a segment that has carried packets for six intervals, only within the backstop's 1.7% |
+| more overflow | that router is `congested` |
+| on a route of over eight routers, packets that left with less than a step for each link until they were 3 s old | so many overdue ones are missing, and so many on long routes |
+| on such a route, packets that left with less than a step for each link until they were 3 s ahead | so many on long routes are missing, beyond those that its own queue dropped |
+
+No overflow explains a protected packet that kept within its floor. For intervals over 30 s old a router notes all that its queues dropped in them, and for those before a restart "any number".
+
+If the answer to the fourth brings no admission, the excess is a debit, and for a minute the segment gets no such wait again. A plea of over 4 packets for each inner router then makes it `lossy` at once.

@@ -30,3 +30,12 @@ Two of 16,800 packets overflowed behind the repairs, as on any full link. It now
 
 The reader also found that a floor was remembered until the next certificate, and so outlived a circuit. A victim within the old floor then filled the queue until every packet expired, and two sound segments were `lossy`.
 The floors of parallel circuits are no longer remembered: see `HaveOnlyTheFloorsOfThoseThatAreUp`.
+
+## Corner cases
+
+Details that [the manual](../docs/protocol.md#circuits) leaves out, as they stood at `010bce74`.
+
+Each numbered datagram or train goes to the circuit that has been given least for its capacity, in turns of 0.1 ms, and each turn takes that circuit's next source port. Hellos and probes take the circuits in turn, and greetings go on all.
+
+It is up if both ends accept it, or, if none is, if both hear it. Until checks come, only the first circuit is up. A check carries a receipt, but does not show its sender alive.
+The spread is how far the slowest circuit lags. Repair waits for both ends' spreads, and 10 ms more over a bundle. What a circuit loses as it fails does not count against the wire.

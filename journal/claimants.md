@@ -30,3 +30,10 @@ A bound that merely grew with the number of claimants was not built: a false cla
 
 Seeds 5 and 106 are at the limit, and a redraw can still take them over it. On 106 the thin links carry 4.8 Mbit/s, and up to five ingresses claim large victims there. Two thirds of that link, among four, is under half of the stream.
 No rule of the queue mends that without taking more from the unclaimed, who [pay for claims already](bugs/false-victims.md). Steering could: it prices a link by its load, though a fair queue would give a part of the flow its share of even the fullest.
+
+## Corner cases
+
+Details that [the manual](../docs/policy.md#queues) leaves out, as they stood at `010bce74`.
+
+- Ingresses that never wait have no weight there, and can be most of the traffic. So in a queue of over 32 KB the rescued weigh four times as much again, while together they have had under a third of the last 128 to 256 KB.
+  So do an ingress's other victims, while they and the rescued have had under half as much as the ingresses without victims, and all victims together under twice as much.

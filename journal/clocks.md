@@ -14,7 +14,7 @@ off for 8 s when it booted 30 s ahead, and two random simulations had outages af
 ## What replaced it
 
 Each end tells the lag that it sees, so a reading is an interval that holds the truth. And the vote is weighed by
-islands, which the link-state database shows for free. [The protocol](../docs/protocol.md#clocks) has the rule.
+islands, which the link-state database shows for free. [The protocol](../docs/policy.md#clocks) has the rule.
 
 Seconds of traffic that the worst stream lost, median and worst of 40 runs. There are six sites of four routers, whose
 clocks are off by up to 200 ms; a wrong one is off by 1 s to an hour. "Never" is to the end of the run, 32 s on.
@@ -69,3 +69,21 @@ and ten from the router's own last epoch. A liar can stop sealing for that long 
 - Each ring of a losing island waits for the last one's advertisements, so a deep island takes longer.
 - A faulty router that is the only way to a larger island can make those behind it step. Each time takes twice as long.
 - A router whose correct neighbours are all away follows a liar, and may then stay with it in a tie.
+
+## Corner cases
+
+Details that [the manual](../docs/policy.md#clocks) leaves out, as they stood at `010bce74`.
+
+A router takes its time from its wall clock at boot. If that is not synchronised, and is over a minute before the end of a range of epochs that the router's disk shows as spent, it adds the difference, in whole minutes. Once in a boot it steps likewise past epochs that have been proven spent for 3 s.
+
+- It also steps if the other side would be the larger island once the excluded links, and the first link of each declared
+  segment, are left out. So are all links of a neighbour that has denied a packet's time in the last 30 s, in the
+  session that is still open, and of one that agrees with it but whose link has stayed out of the map for 8 s. This frees routers that a liar has lured to a false time.
+  No more neighbours are left out than the other side has, unless the step leads back toward the router's own wall clock.
+
+Its wall clock is here the host's as it was when last synchronised, or else at boot.
+
+While a running neighbour agrees with it, a router waits 0.2 s before any step, or `f` + 1 seconds if it still lacks certificates for that neighbour's advertisements.
+It steps to no time after second 4,000,000,000 (in 2096), since epochs wrap in 2106.
+Routers that are still starting have a vote only among themselves. A step begins every session anew, under a new boot
+id, and doubles the wait before that router's next step.

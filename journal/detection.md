@@ -80,3 +80,22 @@ names a customer of the background. No such packet could be the victim's, so the
 The edit does spare the attackers CPU, so times from the lab before and after it are not like for like.
 The same reader found no way for gathering, or for statements that a router passes on unchecked, to blame a correct router: a finding's grounds are checked again, and it is stored before it leaves.
 `tests/sim/planted/announce-before-fsync.patch` had drifted, and put its line outside any function. It and `seal-despite-late-record.patch` now apply exactly; `scripts/planted-bugs` was not run on them.
+
+## Corner cases
+
+Details that [the manual](../docs/policy.md#test-copies) leaves out, as they stood at `010bce74`.
+
+Once a suspect is convicted, copies go only through those that still stand in an accusation. Only for such a suspect do they cross what is `lossy` or `unstable`.
+
+Each accusation is work for every router, so those that follow the first are *gathered*. An asker whose trace came back with a contradiction sets `follows_up` on those to the same far end for 3 s.
+If such a trace accuses a link of a router that is already in an accusation, each router that draws it keeps it in memory for (`f` − 1)/4 s, but at least 1 s, and only then dates, stores and floods it. Meanwhile it counts toward a finding, and the asker
+neither traces nor copies over that link. So most routers store only the first accusation and the conviction.
+
+A suspect gets 1,500 after each trouble, at most 250 a second. Once it is in an accusation it first gets 750 more, at 1,000 a second. Copies take at most 30% of a link, so their routes share no thin link if they can help it. Where the ingress's traffic to that egress fills more than the rest of one, a packet stands for a copy of the same length on its own route.
+
+An ingress does this for at most four egresses at once, and 3 minutes for each. One where its own trace found a contradiction goes before one
+where it found only an excuse. A router that only observes, or is convicted, sends no copies.
+One that has had no route for 6 s gives way to any other. It ends then, unless a suspect that has copies left is in an accusation; and its 3 minutes begin again while the egress is out of reach.
+
+A restart forgets all this. So for each accusation that it finds as it starts, and that is under 10 minutes old, an ingress takes for harmed the routes that were its
+shortest before it, or shortest round those of its suspects that are in no accusation, and that cross it. It suspects the same routers, and copies all its customers' packets to those egresses.

@@ -14,7 +14,7 @@ How much is lost cannot settle it. In `stay-home` an honest queue drops 2 to 3% 
 ## What was chosen
 
 1. **Queues drop in an order that the ingress knows.** Every other packet of a run is drop-eligible, by a hash of its sequence number, so nothing is added to the stamp. A dropper that picks by customer hits both kinds.
-   Three drops [out of turn](../docs/protocol.md#moving-traffic) make a sure suspect, at any size.
+   Three drops [out of turn](../docs/policy.md#suspected-queues) make a sure suspect, at any size.
 2. **Overflow alone makes only a guess**, for which no flow is split. It needs what that link passes to the victim's egress to be under a tenth of it.
 3. **Copies clear either kind of suspect**, but only while its detour loses packets. So a victim still does not return while another way works.
 
@@ -84,3 +84,18 @@ After a restart, a doubted queue is an ordinary suspect, which copies do not cle
 | `test_a_large_scenario_holds[excuses]` | `bypass_s` might miss its limit of 10, up to 15 | every limit must hold |
 
 **A second reader,** by reading only: the first is the same, and the second stricter. No older test shows [what it costs](#what-it-costs): a victim that takes between a tenth and a third of the link is now less well protected than in 0.1.0.
+
+## Corner cases
+
+Details that [the manual](../docs/policy.md#suspected-queues) leaves out, as they stood at `010bce74`.
+
+- It drops *out of turn*: a packet that is not drop-eligible, while on each side one of the two nearest eligible ones, of no lower rank, arrives. It takes three such drops, 80 ms to 4 s apart, of protected packets or of traffic that takes a fifth of the link, which must carry over 0.6 Mbit/s.
+- It goes on dropping protected packets, although its link's load explains no loss of a quarter, and what it passes to that egress is under a tenth of the link: under a third, if the victim loses nine times as much as the rest.
+  A correct queue may do that too, so no flow is split for it.
+
+Such a suspect can clear itself. While a detour round it loses packets, the ingress sends copies of that traffic along the old route, at up to 30% of its narrowest link. The router is cleared when it has dropped none for 4 s
+and 640 of the victim's have arrived, or none for 20 s. All three figures double each time that it is doubted again. A copy that it drops ends the trial, as does a loss of 5% elsewhere, and each pause before the next is 2 s longer. An ingress runs four trials at most.
+
+A router that is *in doubt* is shunned in the same way, and no bucket goes to one in order to shun another. Under 100 packets a second to an egress, a loss of 2% moves the traffic before it can show a victim.
+So a router whose queue has worn out the patience of such a bucket is in doubt for that egress, for 10 minutes. An ingress forms one such doubt in 5 s, with a burst of eight.
+The routers inside a `lossy` segment, and its author, are in doubt for every ingress and egress. So a liar draws no traffic onto itself by declaring one. A suspect that is `lossy`, or inside such a segment, stays in doubt for that egress until a day later, or its pardon.

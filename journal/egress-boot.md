@@ -50,3 +50,12 @@ The list is whole, and each test is as strict as before. The two of `ATapedPacke
 but `IsDeliveredOnceThoughItsIngressHasMoreRunsThanAreReportedOn` takes it from the same place, and demands that all arrive.
 
 On real routers, an egress with 12 links and one with 28 were killed for 1 s under UDP and TCP. The gaps towards it were 1.31 and 1.35 s. There was no verdict, nothing came twice or was called forged, and 3 and 9 packets were refused.
+
+## Corner cases
+
+Details that [the manual](../docs/protocol.md#reports) leaves out, as they stood at `010bce74`.
+
+- **An ingress learns the boot id** from the egress's advertisement, or sooner from a report. A packet that does not open, of a run of which none has,
+  draws a report that names it as forged and carries the boot id; one ingress gets at most one in 50 ms. The ingress heeds that only for a run that it has open.
+  If it sealed for that boot, the packet was altered. Otherwise it ends all its runs to that egress, suspects nobody, and seals for the new boot.
+  For 3 s after the first packet of an ingress in a boot, the egress counts such a packet as `maybe_replayed`, and not as `forged`. It traces either.

@@ -59,3 +59,20 @@ case it was only slow.
 An attacker that has an accomplice hand its verdicts on is not stopped by this, as a correct router would relay them
 too. It can still spoil up to four epochs with each of a register's 31 versions. We found no rule that ends that without
 letting a liar freeze a correct router's verdicts: a signed epoch can always be backdated.
+
+## Corner cases
+
+Details that [the manual](../docs/protocol.md#epochs) leaves out, as they stood at `010bce74`.
+
+Routers complain once more than a fifth of the epochs are being skipped, and within 60`f` s a source has spoilt more than one late record can. It is forgiven one more for each discredited source that it complains of, since such a complaint may be dated back. The first 2`f` + 1 by id begin, and twice as many join in every 2 s. Agreement does not depend on who complains, or when.
+
+A router advertises anew when that delay has been 0.1 s longer for 3 s, unless it is short of CPU or in a storm.
+
+A verdict without blame, or a lifting, counts for its own epoch and all later ones. It also counts for those that lie over 24 before it, so after a step back it stays in the seals, and nobody need give it a new date.
+One that arrives from over 20 s ahead is therefore late. Routing obeys it at once, whatever its date. A complaint from so far ahead is refused.
+Blame or a pardon that arrives from over 20 s ahead is dated now, and what a router already holds from so far ahead is given the oldest open epoch before it seals again. Both are flooded. A pardon counts from the epoch that the operator signed, or from its record's if that is earlier.
+
+What follows from a ledger depends on `f`. A router takes the highest in any certificate in its map, pardoned keys left out. When that changes it skips the open epochs, and judges its findings again; a conviction that a pardon upholds need only follow by the `f` of its own certificates. A finding that follows only by that is shelved, and judged again at each change of `f` and each pardon.
+The disk keeps the `f` that a router follows, and it is lowered only on a map with the certificate of every router that certified links lead to. Until then, a router whose `f` no certificate in its map bears out gives nobody a history.
+If it was running it goes on sealing by that `f`; if it has just started it is `catching_up`. One that starts with a new finding catches up only when it holds the certificate of every router that its map names, or has waited Δ for them.
+A finding must also follow by the highest `f` in its own certificates, as `tally-verify` asks. If it does not, it is given the present ones. Accusations that cannot take those are passed over.

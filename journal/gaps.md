@@ -58,3 +58,22 @@ verdicts from another fault set them off everywhere, and copies came to 54 to 98
 - Delay is noticed only from 150 ms, and from 310 ms on a link that says it is busy. A route that is slow from its first packet has nothing to be compared
   with, and is left only at 0.75 s. So is one whose delay grows by under 10 ms a second.
 - A packet that is held back is counted as dropped in `tally explain`, even if it arrives later.
+
+## Corner cases
+
+Details that [the manual](../docs/policy.md#delay) leaves out, as they stood at `010bce74`.
+
+A marker is numbered, traced and counted in summaries like any packet. A run with fewer than 32 packets waiting is owed no report, as summaries cover it. Twice a second the ingress sends a marker
+on the one such run that has most packets waiting, and a new run of protected packets gets one after a second. A packet counts as arrived only when a report says so.
+If a marker draws no report in 1.5 s, or a report is skipped, the packets count as missing.
+The ingress refuses a run's reports while they have covered its waiting packets more than four times over.
+
+Two kinds of harm lose nothing, and the report names both. A packet that fills a gap is delivered, and is *reordered*. A packet is
+*slow* if its age is over 0.75 s, or 150 ms over that of the run's quickest packet. That quickest age is taken to grow by 10 ms a second,
+since clocks are slewed. A new run starts from the quickest age of its ingress's other runs, unless one of its links has come up since that was seen. It is
+allowed 150 ms more for a longer route, except just after one of those runs was held up. The egress adds up the time for which a run is slow, and takes off a twentieth of the time for which it is not. When the sum
+reaches 1 s it reports the delay. The ingress allows 160 ms more for each link that notes a load or a drop. Either kind of harm moves the
+traffic, and gives no verdict.
+
+A forgery is reported at once, by its number, even if the run has not reached that. The ingress then counts its packet as altered, or as invented if the real one comes after all. One whose number is none of a pending packet's is a `stray`.
+The ingress charges that to a customer only if the run has had no other. Else it copies all customers' packets, each at its own length.

@@ -44,7 +44,7 @@ Old files verify as they did, but for that one case. There they were valid or in
 
 ## The wait
 
-A router that is not whole holds back new findings until enough neighbours have sent their ledgers, or others vouch for the finding: [the protocol](../docs/protocol.md) has the rule.
+A router that is not whole holds back new findings until enough neighbours have sent their ledgers, or others vouch for the finding: [the manual](../docs/policy.md#other-waits) has the rule.
 Waiting for neighbours alone would keep every conviction from a router with two links, of which one is down for good. With vouchers it convicts within 2 s (`ConvictsWithinSeconds…`).
 
 - A waiting router would also have held the finding back from the routers beyond it, which would then seal without it. So it stores and passes on the accusations, from which they draw it themselves.

@@ -91,3 +91,38 @@ through each of the author's neighbours, until its sound links are all lossy. So
 `verdict` was to stay at 1,230 lines. It has 1,800, of which 100 are summaries. Antedating and the registers went. Spent epochs
 stayed, as they guard against clocks that step back, which slots do not change. So did distrust: without it a late author with one
 accomplice among few neighbours stops all sealing.
+
+## Corner cases
+
+Details that [the manual](../docs/protocol.md#verdicts) leaves out, as they stood at `010bce74`.
+
+A router that is starting may lack pardons, so new findings wait on its disk until it has caught up, through restarts too. Those that turn out to be void are dropped.
+While one waits, a router that has heard at most `f` neighbours gives the others Δ to answer.
+
+Blame replaces whatever is held against the links and segments that hold it, and further accusations of those are refused.
+One that names an earlier epoch than that blame is kept, but only 256 times after a boot. From then on the router gives the blame that earlier epoch, and floods it instead.
+
+A router that first hears of the old certificate afterwards still takes its links into the map, as down, and passes it on once, so that all refuse the same routes.
+
+A router notes on its disk each conviction by witnesses that it holds, with a checksum. If one falls, to another router's pardon or to a higher `f`, it is *lapsed* there:
+the router raises an alarm, and routes its own traffic as if the convict were drained. That is neither flooded nor sealed, and is not obeyed in observe-only mode.
+It ends when the conviction is back, when the convict's own key is killed, or when a pardon comes that lists it as `lifted`. A pardon that the router had
+before the conviction lifts nothing. A pardon of generation 0 kills no key, and only upholds or lifts.
+
+**`lossy`** and **`unstable`**: a link or segment, on the word of one of its ends, whose penalty for it has grown too high. It blames no one, and routes still cross it as a last
+resort. A router is `lossy` as a whole if no `f` others touch all its lossy and accused links and segments, and `unstable` if
+that is so once the unstable ones that other routers declare count too. Its own may only show that its neighbours crash. Nor do those count that say `was_cut_off`: their author was itself
+cut off within the last 2 minutes, that is, links that failed together, or whose short cuts it counted in the same second, left it in a smaller island than a neighbour's.
+A verdict that is only for an overdrawn ration does not count against the routers that it marks as `spared`. Those are the ones with no link in the segment that has failed since 2 minutes before the overdraft, but toward a router that those failures left in a smaller island.
+A link's verdict spares the neighbour if the link has had short cuts lately, and its other offences alone would give it no verdict: such cuts show only on a busy link, so the author cannot tell whether it was itself cut off.
+
+An author has 32 slots for its *declarations* of `lossy` and `unstable`, and takes the lowest that is free. It leaves 30 s between a slot's versions, and declares no
+segment of which a part is blamed, or has a verdict as grave by this same author. When all slots are full, it merges those that share a router at the same
+distance: `a * * x` stands for every way from `a` to `x` in three hops, and counts toward naming nobody. It merges onto a
+neighbour only if no `f` other routers touch those segments. If over 16 verdicts wait for slots, they are merged likewise before they take any.
+
+A correct neighbour's declarations come at least a second before their epoch, except in the first Δ of a session. One lapse in 8 s is forgiven, with two in hand. If a neighbour is late more often,
+its first 2`f` + 1 neighbours, by id, complain of it. That is judged as the record arrives, and excludes nothing: a slow disk is enough to cause it. If the lapse is that its declarations are beyond the budget, they also call their links to it `lossy`, as they do for one that floods.
+
+They call them `lossy` too if it has signed a version of a slot within 30 s of two others, in any branches and by their epochs, which no delay can bring about. For a minute each neighbour then puts off the declarations that this author
+hands in itself, and then asks for them again. It takes them from any other router. An author that keeps to the rate can fill all its slots.

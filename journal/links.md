@@ -28,3 +28,18 @@ Anything flooded on Harrowgate is sent about 18,000 times, so its size matters m
 
 The last row we had missed. We had thought of verdicts as rare, and so as free, until we multiplied it out: the thirty
 or so accusations of `harrowgate.yaml` would alone have spent the whole run's budget, which is about 1.6 GB.
+
+## Corner cases
+
+Details that [the manual](../docs/policy.md#link-failure) leaves out, as they stood at `010bce74`.
+
+If the round trip has grown beyond the session's shortest, the last try may still be in a queue. So a sender waits at least that
+difference before it sends a datagram again.
+
+A link is `down` when traffic goes unanswered for the *dead time* (250 ms unless configured), or when an idle link is
+silent for 0.9 s. Before that the neighbour is probed, and has a round trip and half of the dead time to answer. The dead time
+grows by twice the longest that this neighbour has lately taken to answer a probe (which halves in 10 s, and is forgotten if it turns out to have restarted), to at most four
+times the setting. A probe is no answer, so a link that is cut one way fails within 1 s. Time in which a router did not run itself does not count. But where the dead time is set above 250 ms, a router that wakes after over 1 s resets each link whose packets have expired. So does one, with any dead time, that hears a neighbour again after over 0.5 s of silence that was no pause, and it does so too if datagrams were given up meanwhile. Neither does while it lags, sees a storm or is amid stalls. A link also fails if its sender keeps giving datagrams up for over
+0.6 s, as a choked wire still lets probes through. A link comes up only when both ends have exchanged ledgers, their clocks agree, and a hold-down
+has passed. The hold-down grows with each failure, from 0.2 s to 6 s, but ends after 1 s if no other way that is free of blame joins the two.
+After a failure for giving datagrams up, it also lasts until the largest of those would cross, or the largest that the link now sends if that is smaller: a probe without content is padded to that size, and so is its answer. If such a link came up as the only way, it is closed and held again once there is another.

@@ -126,3 +126,26 @@ An author still has 16 slots for complaints. More than 16 sources of late record
 | `MakesNoVictimOfAStreamThatItLeavesAlone`, which is new | its first draft failed: `bank` had a detour of 1.7 s, and its last packets were still on their way when the run ended | `bank` has a short detour | it asks about `acme`, and all checks of the run still apply |
 
 **A second reader** finds the older tests as strict as they were: their lengths moved with the limit, and their seeds, times and bounds did not.
+
+## Corner cases
+
+Details that [the manual](../docs/protocol.md#long-routes) leaves out, as they stood at `010bce74`.
+
+| what | on a route of over 16 routers |
+|---|---|
+| the wait for a report, also for that on a marker or a probe | twice the extra time more |
+| the age at which a packet is slow | the extra time more. A new run is allowed what its route has beyond that of the quickest run |
+| the grace at a router that a packet reached over a blamed link | three times the extra time of the route so far: for the record to reach the ingress, and its last packets to arrive |
+| the grace for reports after new blame | four times the extra time, so that those on the last packets get back |
+| the age at which a lost packet is no strike | from the 17th router on, 2 s less a step for each link of the longest segment: 1 s if `k` is 2 |
+| a marker on a thin run | uses up a turn for each 16 routers |
+| the wait for a trace's answer | 0.5 s for each of the last 15 links, and 80 ms and the round trip for each earlier one |
+| a trace's signature checks | the asker checks each statement. A router on the way checks two for the question, and then only those that contradict each other, unless one of them is forged |
+| a record's crossing | 20 ms at each router beyond the 16th, for its disk. Δ itself never changes: see Epochs |
+
+**Routing around segments.** The path search charges the extra cost of an excluded segment on the step that completes it. That can cut off a
+router which another way would reach, as a tree has one way to each. Then the search is made again without one link of each such segment,
+and without the far end of each that is barred, as one with gaps has many ways from there.
+
+If the best way has over 128 routers, or crosses a `lossy` segment, one more search, which also counts hops, gives the best route that fits, for all such egresses at once. It keeps fewer
+than 120 ways to each router, and 2,048 in all beside the shortest. If no route fits, the ingress raises an alarm at the first packet that it loses, and again only after a minute without one.

@@ -42,3 +42,12 @@ Run on to 760 s, the small mesh stored 50 more, the liftings included. Of 1,500 
 
 **Not mended: records still go before data, without a cap.** Five routers that each fill their slots at once (350 records in all) stopped the data on a link of 80 kbit/s for 4 s, and on one of 0.33 Mbit/s for 1 s.
 A router behind that link which then restarted with an empty disk fetched the ledger with its certificates: its customers were out for 7 s at 0.33 Mbit/s, and still 15 s after the restart at 80 kbit/s.
+
+## Corner cases
+
+Details that [the manual](../docs/policy.md#declaring) leaves out, as they stood at `010bce74`.
+
+**Hold-off.** One silent hub spoils hundreds of segments at once, and a few dozen declarations are enough to name it. So a verdict on a segment of three or more routers
+first waits a random time. If the segment's busiest router has `d` links, one verdict in `d`²/16 does not wait, and that share doubles every 0.4 s. It is never less than one in 64, so the longest wait is 2.4 s.
+The wait stands still while a router, link or shorter segment in it has a verdict as grave, on anyone's word. That word may be a liar's, so the verdict is kept for its whole probation,
+and its wait goes on as soon as the other is lifted. Verdicts that find no free slot are kept likewise, and the one that has waited longest gets the next. One that the ledger refuses for another reason is tried again after 3 s.

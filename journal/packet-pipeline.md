@@ -61,7 +61,7 @@ Nanoseconds with warm caches, on family 26 in one sitting. The library was told 
 | bytes | 76 | 588 | 1,512 | 8,000 |
 |---|---|---|---|---|
 | intel-ipsec-mb 1.3's GHASH, AVX2 | 41 | 200 | 490 | 2,492 |
-| [ours](../src/core/crypto/ghash.cc), AVX2 and VPCLMULQDQ | 30 | 101 | 241 | 1,255 |
+| ours, AVX2 and VPCLMULQDQ | 30 | 101 | 241 | 1,255 |
 | the library's, AVX-512 | 23 | 47 | 101 | 467 |
 | [NH and multiply-shift](../src/core/crypto/short_hash.h), no vectors | 10 | 53 | 144 | 749 |
 

@@ -2,7 +2,7 @@
 
 The first version had five ways to remember trouble that proves nothing: occasions on a wire, flaps by link and by router,
 doubt, and votes on overload. None saw a wire that lost 20% and was repaired, or a blackout every 64 s. They are now one
-decaying figure for each link and segment ([the rules](../docs/protocol.md#the-penalty)).
+decaying figure for each link and segment ([the rules](../docs/policy.md#the-penalty)).
 
 ## A bad wire
 
@@ -78,3 +78,17 @@ that are under way keep 2,000 packets/s.
 *Since amended.* That favoured the measured streams, which are one flow each, over a background of new flows. The 2,000 packets/s are now spared whoever sends them. With one of two
 ingresses scheduled badly for 20 s, at a light load, the share of all offered packets that was lost was 9% with nothing spared; 3% with old flows spared, or 7% if all
 flows were new; and is now 0%.
+
+## Corner cases
+
+Details that [the manual](../docs/policy.md#the-penalty) leaves out, as they stood at `010bce74`.
+
+While its state is `catching_up` an author lifts only the verdicts of its present branches.
+A declaration says what was left of its probation at the signing (`probation_s`), and the author keeps the probations of its verdicts in force on its disk. So they outlast a restart or a step of the clock. If its store is not whole, it begins each of them again at its start; if it has lost them, the one that was signed. So a verdict is signed anew once its probation has over one and a half times as long to run as it said.
+A pardon ends the probation of every link and segment that holds the pardoned router, and cancels their penalties and debits. An author that has lost its disk gives no probation to a declaration that is no later than a pardon and carries the dead key's certificate.
+
+**A bad wire.** Once a second the receiver adds to a sum the counters that it missed, less 1.5% of those sent. The sum never
+falls below zero. At 200 it is a strike, and is set to 100. A second sum leaves out the *cuts*: gaps of over 8 datagrams after 40 ms of silence. If that is under 100 then, the offence is no strike, and can lead only to `unstable`. While it is above 50 the receiver probes the link, with up to 333
+datagrams a second and 2% of its capacity, so a wire is judged, and cleared, even after its traffic has left. Losses do not count
+in a second in which the receiver's own socket overflowed, nor in the next. Only the link's two ends and its wire can
+move the sum. But a link that is certified for more than its wire carries does lose datagrams, and becomes `lossy`.

@@ -78,3 +78,21 @@ It was one bit, which a burst of 10 ms set. Now it is the bytes carried while th
 capacity, and a loss note needs that for each separate moment that it names. This raises the price of the excuse, and no more:
 a correct queue can drop any number of packets in one burst, so no amount bounds the count. Statements and summaries
 therefore still carry a bit, set by the same threshold.
+
+## Corner cases
+
+Details that [the manual](../docs/policy.md#queues) leaves out, as they stood at `010bce74`.
+
+Summaries and traces together get a quarter of a link while packets wait for it, and for 30 s after one has overflowed. Summaries may also use what reports leave of their budget, but never get more than 32 KiB/s and 5%.
+They wait in a line for each segment or asker, and the lines take turns: first by the way that a summary came, nearest router first. A repeat that is no objection does not join a line that is not empty. Each kind holds at most 8 MiB for a link, and no line more than is left for the others.
+The whole control stream, flooded messages included, gets 60% of a link that is busy. A chunk is at most 40 ms of the link, or 600 bytes.
+
+**A link without a certified capacity** has no limit until its wire shows that it is full. In two rounds of receipts running it must carry 1 Mbit/s, and either lose a tenth while its round trip is 15 ms longer than jitter explains,
+or have a queue of 250 ms that keeps growing, and did not come in one step. A round does not count if either end is short of CPU, which a flag in the footer tells. Then the link, repairs included, is shaped to a *pace*: a little under what the wire
+carries while it has a queue, and rising while it has none, by only 2% a round until it is a fifth above what the wire carried at the last cut. The router advertises a figure of at least 1 Mbit/s that is below the pace. For floors, prices and pleas of overflow that stands for the capacity of this
+direction, and what the sender gives up there is pleaded too. Both end two minutes after a packet last waited.
+
+- When the lines hold 80 ms in all, a packet is dropped from the ingress, and then the line, that is furthest beyond its part. Anyone can send in an
+  ingress's name, so the line's 32 oldest packets are compared (16 of each, if both lines of victims hold some), and the drop falls on those that came by the busiest way,
+  unless the line holds at most four packets and 1,500 bytes. If those hold over 3,000 bytes, each is spared whose rank is more than 1 below their mean by bytes.
+  Of the rest, the *drop-eligible* go first: one of packets 2n and 2n + 1 of each run, chosen by a public hash of n. Among the first eight a secret lottery decides.

@@ -7,7 +7,7 @@ And beside 64 CUBIC or 8 BBR flows, over 1% of small HTTP requests lost a SYN, a
 
 ## What was chosen
 
-The ingress writes [a rank](../docs/protocol.md#packets-tallies-and-reports) of four bits into each stamp: the logarithm of what the customer has lately sent, times what the flow has. A full line spares the packets that are well below its mean rank.
+The ingress writes [a rank](../docs/protocol.md#packets) of four bits into each stamp: the logarithm of what the customer has lately sent, times what the flow has. A full line spares the packets that are well below its mean rank.
 The product keeps a surge of many tiny flows from looking small. It costs the ingress three counters for each packet, in 6 kB, and a queue nothing until it drops.
 
 | where the bits come from | |

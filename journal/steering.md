@@ -4,7 +4,7 @@
 
 Three controllers moved the same traffic: a route watch, a balancer, and spillways, with nine private memories of failure
 between them and no unit test. After honest faults a mesh could stay congested for good, and two equal paths were never shared.
-They are replaced by [one loop](../docs/protocol.md#moving-traffic) (be83f5c).
+They are replaced by [one loop](../docs/policy.md#choosing-routes) (be83f5c).
 
 Figures are from the simulator unless they say otherwise. The first version (bb59a2c) counted only customers' bytes against a
 link's capacity, so in its runs every link has a tenth or more of extra room.
@@ -119,3 +119,28 @@ where the first version's 16-to-1 weight favoured it.
   of twelve). In seed 4 a stream loses 23%, and we have not found why.
 - **Deep overload.** Where the bound is 29% or more, the loop stays 3 to 11 points above it.
 - **Control bytes** on Harrowgate are 0.8 to 0.9% of data, against a limit of 0.5%. Each route in use costs reports and summaries.
+
+## Corner cases
+
+Details that [the manual](../docs/policy.md#congested-links) leaves out, as they stood at `010bce74`.
+
+**Moves.** A bucket's *pressure* is the fraction of its packets that it loses beyond 0.2%, or that cannot fit its route's narrowest link. A full link alone moves no one until its router is `congested`, or a hog could draw traffic onto itself. A bucket looks for another
+route after a random time, from a quarter of 1/√pressure seconds to all of it. Large buckets go first. A bucket is *large* at a twentieth of the link, or at 1/64 of the ingress's traffic if that is less.
+One of half that size waits four times as long, and so on, but a pressure of a quarter makes any bucket large. Those of at most twice that size wait only a third as long.
+It *probes* the cheapest by sending a marker along it, and moves if the notes on
+the report that comes back make that cheaper by 0.2. It never moves to a route where, by those notes, it would lose more than it does now. Only to leave a suspect or a verdict
+is worth more: twice the loss. The buckets that lose most go first, those on one route share a search, each probe books the room that it hopes for, and probes are limited to two a second, plus one
+for every 200 packets. A bucket that is away probes its home within 20 s, and returns unless that is dearer. If it must soon
+leave again, it waits twice as long. When a shorter home comes back, all its buckets go there at once. But the links of a returning router come up one by one.
+So in a mesh of over 64 routers a bucket first probes, within 5 s, a home that is thinner than its route, or no wider than its detour.
+
+The links of a probe that has no answer have no room for 10 s. An ingress spends at most 12 probes and three searches a second on this, and the buckets that have waited longest go first.
+
+A bucket goes back to what it shuns only if its route fails, has a verdict or a suspect, or loses packets. After the last it stays for 30 s.
+
+**Starving.** A bucket that has lost 40% for some seconds, and finds no better clean route, may cross what is `lossy` or `unstable`, and suspects whose *pause* is over. But it goes back to a suspect that is `lossy`, inside such a segment, or `unstable` as a whole, only if it loses 90%. The pause
+lasts 12 s from the last harm. If the bucket is harmed there again, the next pauses are 48 s, 192 s and 10 minutes. A link that merely fails lengthens them only if it does so within 4 s of the pause's end,
+and is taken back if within 1.15 s a router beside the suspect cannot be reached.
+A probe that has no answer after 1.5 s begins a pause of 12 s for the suspects on its way.
+
+While a flow or a part of over a tenth of a link loses a quarter, it looks four times as often, and each part searches anew once another has probed.

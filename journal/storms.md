@@ -9,7 +9,7 @@ is a signature, a path search and an emptied route cache at all 640 routers, and
 full, and so more links failed. Control was 17 GB in a minute.
 
 The broken rule was that a neighbour gets longer only after it has shown itself slow. But flooded work comes to everyone at once, so a router
-can know beforehand. We call that a [storm](../docs/protocol.md#a-shortage-of-cpu). It is weighed by the size of the mesh, so small ones never see it.
+can know beforehand. We call that a [storm](../docs/policy.md#overload). It is weighed by the size of the mesh, so small ones never see it.
 
 **The disputed epochs** were sealed by a few routers while records took over 3 s to cross the mesh. The first design's guard, to seal nothing soon after a
 record while overloaded, had gone with its votes. It is back. It would not have been enough: several of those routers did not lag themselves. So a slow neighbour
@@ -50,3 +50,37 @@ million segments. We have not separated what the tunnels cost from what the seco
 - **A record costs each router about 50 kB of fresh memory**, 1.3 GB in the flood's first second. We suspect the copies of its certificates.
 - **The flooder's 75 neighbours each advertise shutting it out.** a1bb066, which spreads that out, has still not been run as processes.
 - **A hub that keeps up a storm** slows everyone's failover to about 1.5 s. No test plays that.
+
+## Corner cases
+
+Details that [the manual](../docs/policy.md#overload) leaves out, as they stood at `010bce74`.
+
+`tallyd` runs its timers only when its socket is empty. If emptying that takes over 0.1 s, it meanwhile answers traces, obeys and passes on blame, and sends what is queued, every 20 ms.
+
+A router that lags says so in its datagrams, but one router's word about CPU excuses nothing. It only distrusts its own judgement: it counts no strike or failure
+from a time when it lagged. A loss that the far end has counted is the exception, and so are summaries that go unanswered, if meanwhile the router has not paused for 0.1 s, shed packets or seen a storm.
+Meanwhile it traces two routes a second that have had several lone losses, two that have had one, and one other in 2 s, beside the copies that a suspect loses. It cross-examines only for forgeries, for a contradiction in its own trace, or for an accusation on a route that has just had a lone loss.
+It searches for paths as in a storm, looks for better routes only for buckets that lose over 5% where the load notes explain as much, shuns nothing, and closes no link for what its clock readings say. In one turn it may send 200 ms of a link's capacity, where others may send 40; but unless it is in a storm or amid stalls, not for 8 minutes after that link needed repair while it lagged. Its timeouts stop while it does not run, and its neighbours' dead times grow as they see it slow
+down.
+
+A router that keeps up counts none either while it is *amid stalls*: more than 2`f` of its neighbours, and at least three, have within 10 s answered a probe over 0.25 s late, or said for 3 s on end that they lag or have just paused.
+More than `f` of those are correct, so the shortage is real, and verdicts would only condemn all ways alike. It then sends each neighbour `shortage` every 3.3 s. A router that has that word from more than `f` neighbours, and at least two, within 10 s is amid stalls too, but does not pass it on.
+It remains so, as does one that lagged, through a storm that follows within 10 s, but for at most 2 minutes after it last saw either. Contradictions count as ever.
+
+Amid stalls it traces and heeds accusations as if it lagged, except that lone losses have no ration. What a segment loses then is no debit, then or later. And until 10 s afterwards the router gives every neighbour four dead times, and resets no link for being slow or for packets that expired in a pause.
+
+**Storms.** Every router must check each new record and advertisement. Each multiplies those that it takes in by the number of
+routers, up to 640, and beyond 10,000 a second, with as many in hand, it is in a *storm* for the next 2 s. That is 16 items in a
+large mesh, and 250 in one of 40. A finding of over 8 accusations counts as that many. All routers see the same news, so each knows without their word that its neighbours have work too.
+How much that slows them, it measures: its *patience* is four times the longest of its own recent turns and of its neighbours' late answers to probes, with a half-life of 10 s. It has no limit while that is over 45 ms, or the router lags or is amid stalls. In a storm:
+
+| a router | because |
+|---|---|
+| adds its patience to every neighbour's dead time, up to four dead times in all | each link that fails is four more advertisements for everyone |
+| advertises its own bad news at most every 0.1 s, and passes others' on by feeds | each advertisement is a signature check at every router |
+| lets its patience pass between path searches, up to 0.5 s, but searches at once for blame | one search serves many items |
+| seals nothing if it lags, or a neighbour has lately taken 0.1 s to answer | records may be taking longer than Δ |
+
+One author's rate cannot keep up a storm. Nor can the links of `f` routers: an advertisement is charged to its author and to the far ends of the links that it changes,
+and beyond one part in `f` + 1 of that limit for each, it counts only at a router that lags or has just paused. With CPU to spare, a storm slows failover by under 0.2 s. Where routers lag, or answers are late, traffic
+takes up to 1.5 s to leave a dead link. Strikes, failures and contradictions count as ever.

@@ -60,3 +60,23 @@ splitting a bucket before it looks, and blaming only the old suspect when troubl
 - That a far end's word was worth something on a thin link. One datagram of 314 bytes made a link of 250 kbit/s read as full.
 
 What still failed after this, and its mends, are in [last-faults.md](last-faults.md).
+
+## Corner cases
+
+Details that [the manual](../docs/policy.md#suspects) leaves out, as they stood at `010bce74`.
+
+A level falls to 1 after 20 quiet seconds, and is forgotten 10 minutes later. A conviction clears those that are too far from the culprit to be its accomplices. Suspects are kept on disk, and are of level 0 or 1 after a restart.
+A suspect that also lies inside a `lossy` segment is avoided for every egress. For that, an egress counts as a suspect if the trouble on the way to it was as near as level 1 asks.
+Among ways with as many suspects, one that avoids the links by which they did harm goes first. For an egress that has suspects, what is `unstable` weighs as much as eight routers of level 0.
+
+**Victims.** The ingress protects a customer's packets to one egress for 10 minutes, once one of them is lost unexplained on a suspected route. That customer is *rescued*.
+So is TCP or UDP marked CS6 from one of the host's own addresses: its routing daemon. That is only protected for 10 s after a rescued customer has lost a quarter to overflow. The firewall leaves that mark only on what a program there has sent.
+It also protects a customer or a flow that is *singled out*: it loses over 1.25%, on six occasions 250 ms apart, and three times as many for each that arrives as the rest of its route.
+At nine times, three occasions will do. A customer need not lose more than the rest if it is most of the route, or the rest loses under 1.25%, or all that goes that way to the egress would fit within its floor.
+A claim ends early if its customer loses a quarter to overflow, no worse than the rest, and would fit with the route's ordinary packets into a fifth of what gets through.
+There are at most 32 victims for an egress, of which the idlest gives way, and expedited packets stay expedited.
+
+**Links that keep failing.** A link that is down needs no excuse, so the penalty counts its failures. An
+ingress does not wait for that: it leaves a router once two of its links, or one twice, have failed under the packets for one
+egress, further apart than one crash explains. A failure does not count if one end lost all its links at once, or can no longer be reached. A router that cannot write its ledger advertises all its
+links as down, and closes them 0.3 s later, when the traffic has left.

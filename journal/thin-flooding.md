@@ -54,3 +54,29 @@ The sites were dark for 12 s.
 `tests/sim/planted/free-outages.patch` has another line of context, and plants the same bug. No other test was edited.
 
 **A second reader** compared the two patches: the line that is planted is the same. The simulator's shared signature check compares key, message and signature in full, so it passes nothing that a router would refuse.
+
+## Corner cases
+
+Details that [the manual](../docs/protocol.md#flooding) leaves out, as they stood at `010bce74`.
+
+A session opens with an *inventory* from each end, of its records and advertisements, and each sends what the other lacks: pardons first,
+no record before the inventory has come, and none that is void or replaced. An inventory lists at most 120,000 records; a larger ledger leaves out the void and the replaced. After
+that, whatever is new is checked, stored if it is a record, and passed to every neighbour that has not sent it. Records travel
+without their certificates, and advertisements always do: a router that lacks one takes it from its `Roster`, a file of certificates under one signature of the operator's, or else asks the sender. An answer for which the stream has no room waits.
+A router that is sent an advertisement of its own key under a later certificate fetches that too, and follows it, but for `k`. If its own files have no prefixes it advertises `cannot_deliver`, and is no egress for those of the later one. So does any router that has prefixes and no device.
+
+An offer names the author and the version, and has a salted print of an advertisement's body. It waits for one or two turns, and is dropped if the neighbour turns out to have the item.
+What a router lacks, it asks of one neighbour that offered it, and a turn later of all. One offer allows one request.
+A router leaves out a turn in which it has taken news of 64 authors, since its feeds are still delivering.
+Where over 256 offers wait for one link, a digest stands for those in each group of 32 ids. A neighbour whose own digest differs has them spelt out.
+A finding is asked for at once, and of one more neighbour every 1/`f` s, in the order of their offers. Those that were only offered are sent before a roll call is answered, or a history is given.
+A neighbour that is no feeder sends no advertisements for an inventory: its own inventory is its offer, and the link waits until they have come, or have been asked for in vain.
+
+A router that has used up a source's budget complains of it, dated back to the oldest open epoch. If the source is not deferred within 1/`f` s, the router passes on all that it holds, and the routers beyond then complain too.
+So nothing stays behind that a seal depends on. An author's own link to a router that holds its records back counts them as unasked-for.
+
+| | |
+|---|---|
+| with a plea | A router that passes on a note of overflow first sends that inner router's admission, once in a session. So the judge waits for no flood and no disk. It takes the plea as declared if the admission has 90 s still to run |
+| to the disk | Each router, the judge too, checks every new admission, and appends what has changed as one entry, at most once a second. It writes all anew when the appended entries would cost as much to read. Only then does it show them, heed them and flood them |
+| to all | On each link that is up, at most one bundle a second, of at most 64 that the neighbour is not known to hold, and is fed or has asked for. Authors take turns. One that ends over 318.5 s ahead waits, so that a neighbour whose clock is behind does not refuse it |

@@ -57,3 +57,16 @@ In the first simulation of `one-customer.yaml` the harm ended after 0.53 s, ever
   in the regressions). It now lets the packet settle first.
 - The log kept one watermark for "I have forgotten everything before". A router that booted an hour ahead was then blind
   for an hour. It now remembers exactly which seconds it lacks.
+
+## Corner cases
+
+Details that [the manual](../docs/protocol.md#traces) leaves out, as they stood at `010bce74`.
+
+An ingress begins eight traces a second, and four on one route. A *lone* loss is one whose neighbours in the run have arrived, and that no queue owns up to. A dropper
+causes many, and a stall or a late report hardly any. So the route that has waited longest goes first, but each lone loss counts as a second of waiting, up to 16.
+
+A router does a bounded amount of work for each asker, and beyond that answers `busy`. The work is not also counted
+against the link that the question comes by, which may be relaying for any number of correct askers. The bound has
+room for all of a correct asker's recent questions at once, since a router on the way can save them up.
+`SURPLUS` questions toward one neighbour also share one such bound, whoever asks: one ingress can make every egress ask.
+An egress can likewise call packets missing to every ingress. So each trace which finds that its packet was sent on the last link doubles the asker's pause between `MISSING` questions for that egress, from 0.25 s to 4 s. Lone losses have a pause of their own. A contradiction ends the pause, and so do 30 s without a question.

@@ -38,7 +38,7 @@ loss, the replay window and liveness needed no change.
 
 One hash serves tag and checksum. The prototype kept its key for the whole session, because both ends must get the same checksum
 when a datagram is repaired across a renewal. Now a parcel keeps the keys that it was first sent with, which the receiver accepts anyway.
-SipHash replaces AES on top of the hash, so a counter that is used twice reveals nothing. [The argument](../docs/protocol.md#tags) needs a second reader.
+SipHash replaces AES on top of the hash, so a counter that is used twice reveals nothing. [The argument](#why-the-tags-are-sound) needs a second reader.
 With AVX2 the library takes 1,850 ns for GHASH of 9,000 bytes and 1,965 for GMAC; with AVX-512, 398 and 415. So one pass halves the cost on both,
 but the older code stays over four times slower.
 
@@ -122,4 +122,18 @@ The window that follows a link's capacity and round trip has not been measured. 
 The lab's offloads change what every lab test sends, to what a router sends by default. **One was less strict:** the new tag's test changed 100 bytes where GMAC's changed 2,000, and never asked the receiver.
 `ALinksTag.IsRefusedIfAnyByteOfALongDatagramIsChanged` now does both.
 
-That reader found no fault in the argument for [the tags](../docs/protocol.md#tags). It rests on the library's GHASH continuing from a given value, which agreed with a bitwise GHASH on all four instruction sets, for every length up to 1,700 bytes and some up to 65,000.
+That reader found no fault in the argument for [the tags](#why-the-tags-are-sound). It rests on the library's GHASH continuing from a given value, which agreed with a bitwise GHASH on all four instruction sets, for every length up to 1,700 bytes and some up to 65,000.
+
+## Why the tags are sound
+
+[The protocol](../docs/protocol.md#tags) says how they are made.
+
+- It is a universal hash followed by a pseudorandom function, under keys that are derived apart. GHASH pads content and footer to whole blocks, and
+  the lengths fix where they end. So two different datagrams have the same input to SipHash only if GHASH collides, which for at most 4,097 blocks
+  has a chance of about 2^-116. A tag's header is never zero, so no digest can pass for a tag, nor a tag for a digest.
+- No output of GHASH is revealed, so nobody learns of its key but by a collision. Among the 2^32 datagrams that a key sees at most in its 3 minutes, that
+  has a chance below 2^-52. Otherwise a forgery is a guess at 96 bits.
+- It needs no nonce. A router that is resumed from a snapshot uses counters again, which would give away a GMAC key.
+- A datagram is repaired under the keys that it was first sent with. So both ends compute the same checksum even across a renewal.
+- Two keys last for the session, and no content is taken on their word. Whoever stole the checksums' would still need GHASH's to choose a collision.
+  Whoever stole the tickets' could spoil trains, as a lossy wire does.

@@ -2,7 +2,7 @@
 
 from epochs import DATING_ERROR_S
 
-AGREEMENT_S = 0.4  # docs/protocol.md, "Links"
+AGREEMENT_S = 0.4  # docs/protocol.md, "Clocks"
 WINDOW_S = 10  # long enough for several seals, of which the promptest is taken
 
 

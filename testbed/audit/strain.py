@@ -6,7 +6,7 @@ from epochs import DATING_ERROR_S
 from record import DELTA_S, covers, is_blame, is_congestion
 from verdicts import first_seen
 
-QUIET_S = 10  # docs/protocol.md, "A shortage of CPU"
+QUIET_S = 10  # docs/policy.md, "Overload"
 
 
 def lags(life):
