@@ -12,7 +12,8 @@ wire rules from local choices, that the glossary had over 60 rows, and that `flo
 - Words that the tools print stay: `debit`, `copies`, `probation`, `seal`. So do `run` and `train`, for which the field has no word. The glossary has 25 rows.
 - Byte layouts that a header already draws are linked, and not repeated.
 - Corner cases went, unchanged, to the end of the journal page of their decision. Nobody keeps those up to date.
-- The old [limits](earlier-results/limits.md) are kept for their figures.
+- The old [limits](earlier-results/limits.md) are kept for their figures, and so is [the changelog of 0.1.0](release-0.1.0.txt).
+- The install guide (31 KB) and the drill (16 KB) had become the place for every reference. They are now nine pages, each for one job.
 
 **What the old page had wrong,** by the code: a testimony may have 80 KiB and not 25, and a proof 64 KiB and not 32. Offers and canvasses were missing from the table of sizes, which so held them to 640 bytes.
 

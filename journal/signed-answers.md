@@ -16,7 +16,7 @@ Their pages argued that nothing signed says that it is the latest. A signature o
 | The 2f + 1 nearest sign digests of all their verdicts and links | 2f + 1 signatures | Not built. In a large mesh something is always changing, so digests would seldom match |
 | **The 2f + 1 nearest sign one bit for each item that is about to be shown** | 2f + 1 signatures for each 400 items or so | Chosen |
 
-[The protocol](../docs/protocol.md#signed-answers) has the messages and limits, and [the guide](../docs/incident.md#who-holds-an-answer) the rules for counting.
+[The protocol](../docs/protocol.md#signed-answers) has the messages and limits, and [the guide](../docs/answers.md#who-holds-an-answer) the rules for counting.
 
 ## What the design had to gain
 

@@ -1,7 +1,7 @@
 # A router proves that its store is whole, or it catches up
 
 **Decision.** A mark on tmpfs proves after a restart that the store is no backup. A router without that proof takes a neighbour's word. If no router has it, the mesh
-waits until nobody is left to ask, or for `tally resume`. [The manual](../docs/policy.md#history) has the rule, and [the guide](../docs/operating.md#when-the-whole-mesh-has-been-down) what to do.
+waits until nobody is left to ask, or for `tally resume`. [The manual](../docs/policy.md#history) has the rule, and [the guide](../docs/recovery.md#when-the-whole-mesh-has-been-down) what to do.
 
 ## The problem
 

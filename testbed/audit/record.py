@@ -1,4 +1,4 @@
-"""A run's raw records and the faults inflicted on it, read as docs/scenarios.md and docs/lab.md describe them.
+"""A run's raw records and the faults inflicted on it, read as docs/run-records.md describes them.
 
 The run's own checks and figures are never read: the audit recomputes what it needs.
 """

@@ -1,4 +1,4 @@
-"""What docs/operating.md promises of the operator's work: draining a router, and pardoning one."""
+"""What the guides promise of the operator's work: draining a router, and pardoning one."""
 
 from record import DELTA_S, is_blame, named_in
 from traffic import RECOVERY_S, counts
