@@ -85,6 +85,7 @@ int fuzz(FuzzArguments arguments) {
   Score score;
   sim::fuzz(campaign, [&](const sim::Trial& trial) {
     score.add(trial);
+    if (campaign.digests) fmt::print("{} {}\n", trial.scenario.name, trial.digest);
     if (!trial.violations.empty()) report_failure(trial, arguments.out);
     if (score.runs % kRunsBetweenProgress == 0) fmt::print(stderr, "{}\n", score.text());
     return arguments.keep_going || score.failed == 0;
@@ -107,6 +108,7 @@ void add_sim_fuzz_command(CLI::App& group, int& status) {
   command->add_option("--out", arguments->out, "Write failing scenarios into this folder instead of printing them");
   command->add_flag("--no-attack", arguments->no_attack, "Longer runs with faults only, in which all blame is wrong");
   command->add_flag("--twice", campaign.twice, "Run each scenario again, and fail if its records differ");
+  command->add_flag("--digests", campaign.digests, "Print a digest of each run's records, to compare two programs");
   command->add_flag("--keep-going", arguments->keep_going, "Do not stop at the first failure");
   command->add_flag("--print", arguments->print, "Print the seed's scenario and run nothing");
   command->callback([arguments, &status] { status = fuzz(*arguments); });

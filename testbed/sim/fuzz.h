@@ -13,10 +13,11 @@ struct Trial {
   std::vector<std::string> violations;  // each after its check's name
   bool struck = false;                  // an attacker did harm
   bool blamed = false;                  // some router was accused or convicted
+  std::string digest;                   // of its transcript, if that was asked for
 };
 
 // Runs the scenario as read back from its own text, so that the text replays it exactly. `redraw` is as in Options.
-Trial try_scenario(const scenario::Scenario& scenario, bool twice = false, uint16_t redraw = 0);
+Trial try_scenario(const scenario::Scenario& scenario, bool twice = false, uint16_t redraw = 0, bool digest = false);
 
 // All of the records that must repeat: everything but the measured processor time and memory.
 std::string transcript_of(const scenario::Records& records);
@@ -30,6 +31,9 @@ struct Campaign {
   // Off, because it runs everything twice. Turn it on after a change to the simulator, or to an order or a source of
   // chance in the core. See journal/simulator.md.
   bool twice = false;
+  // Gives each trial a digest of its records, by which two programs can be compared. Off, because it writes every
+  // record out as text. Turn it on to show that a refactoring changes nothing. See journal/one-judge.md.
+  bool digests = false;
 };
 
 // `on_trial` is called by one thread at a time, and ends the campaign by returning false.
