@@ -60,7 +60,7 @@ The changes were measured together. Each row gives the figure that belongs to it
 - `ANeighbour.ThatIsKnownToBeBusyGetsFourDeadTimesAtOnce` called `set_patient(true)`, and calls `set_patience(10s)`. It demands the same four dead times, and now also their cap.
 - `dense_mesh` in `feeds_test.cc` takes `f` as a parameter. The older tests get the same 7.
 
-**A second reader** finds both as strict. The new `AStrain.IsOnlyAsPatient…` had its waits shortened with the later rule, and now demands full patience sooner.
+**A second reader** finds both as strict. The new `AnOverloadState.IsOnlyAsPatient…` had its waits shortened with the later rule, and now demands full patience sooner.
 
 The reader also found that a finding was always asked for next of the neighbour with the lowest id. So one liar that kept repeating its offer could keep a conviction from a router whose feeders withheld it.
 The oldest offer now goes first: see `IsAskedOfAnHonestNeighborHoweverOftenALiarOffersIt`. Each liar can still cost 1/`f` s at each router that it is linked to, and how far that can add up along a way was not tried.

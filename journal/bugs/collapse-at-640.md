@@ -50,13 +50,13 @@ All shared the machine with other work of low priority. No run blamed a correct 
 To shed the largest customer first made that far worse, since the streams are the largest. And where at most 2`f` routers stall, `f` of them could be pretending, so they are judged as any others.
 
 **Test.** The simulator has no CPU to run short of, so `AMeshWhoseRoutersAllOverflowAtOnce` counts the cause: in a ring of 32, at most 10 writes in 5 s, and as many messages on a link. Before, a router stored 36 to 40 records in that time. `tests/core/admissions_test.cc` has the rules. `AJudgeAmidRoutersThatStall` gets three sound segments `lossy` without its rule, and `AJudgeThatSeesFewRoutersStall` is expected to fail.
-The later faults have `tests/sim/shortage_test.cc`, `AnInquestThatLags` and `AStrain.StillLagsWhileItWaitsLongForItsNextPoll`.
+The later faults have `tests/sim/shortage_test.cc`, `AnInquestThatLags` and `AnOverloadState.StillLagsWhileItWaitsLongForItsNextPoll`.
 
 **Cost.** A new message. `congested` is no longer sealed, so routers may differ on it for some seconds, and in a busy mesh it takes up to a second for each hop. Old records of it are dropped at the first start. A second new message, `shortage`.
 A router is now amid stalls for as long as enough of its neighbours lag at all, which is the whole of a run here. Meanwhile a dead link takes four dead times to notice, and a dropper that contradicts nobody earns a verdict only for lasting loss. A router that lags sends bursts of up to 200 ms, which a wire with small buffers must repair.
 
 **Second reader.** A tester ran meshes of 5 to 32 processes, and not the 640. All 32 routers of the ring came to hold all 32 admissions; admissions outlived crashes with kept, torn and empty disks; and three stalling routers got no verdict, where the old code gave five. With background traffic, one stalling router still called a sound segment `lossy`.
-By reading, three faulty routers of 640 could keep up a storm, and with it a judge that had lagged once out of office for ever. That now ends after two minutes: `AStrain.IsAmidStallsThroughAStormThatFollowsALagButNotForEver`. And since no seal holds `congested`, the audit had stopped checking that all routers learn of it; it has a check for that again.
+By reading, three faulty routers of 640 could keep up a storm, and with it a judge that had lagged once out of office for ever. That now ends after two minutes: `AnOverloadState.IsAmidStallsThroughAStormThatFollowsALagButNotForEver`. And since no seal holds `congested`, the audit had stopped checking that all routers learn of it; it has a check for that again.
 Another reader went through the audit's edits. `testbed/audit/check` and `rest.py` only add that check, `congested_reaches_every_router`. `epochs.py` and `strain.py` pass over nothing but `congested`, which is no longer a record or sealed; their limits are unchanged.
 
 A third tester tried the later rules on four to seven processes, with no attacker. A router that was paused for 1.5 s in every 2.5, amid a shortage that its judge saw and with a dead time of 800 ms, was `lossy` after 49 s, by the rule for lasting loss; 29 s of that gave no verdict.

@@ -52,7 +52,7 @@ std::vector<std::string> Chain::Node::verdicts() const {
 }
 
 void Chain::Node::poll() {
-  links.weigh_strain();
+  links.measure_load();
   if (!is_disk_slow) ledger.on_stored(ledger.last_ticket());
   auditor.poll();
   for (const auto& link : links.all()) {

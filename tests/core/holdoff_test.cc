@@ -58,13 +58,13 @@ class AHoldoff : public testing::Test {
   std::vector<verdict::Declaration> declared() const { return keeper_.ledger.declared(); }
 
   Clock clock_{Instant(1h), MeshTime(kNow * 1s)};
-  link::Strain strain_{clock_};
+  link::Overload overload_{clock_};
   crypto::Random random_{{}};
   routing::Topology topology_;
   verdict::Keeper keeper_;
   Epoch epoch_ = kNow - 1000;
   Holdoff holdoff_{clock_, random_, topology_, keeper_.ledger};
-  Penalty penalty_{clock_, strain_, RouterId{0}, [this](auto&&... verdict) { holdoff_.declare(verdict...); }};
+  Penalty penalty_{clock_, overload_, RouterId{0}, [this](auto&&... verdict) { holdoff_.declare(verdict...); }};
 };
 
 TEST_F(AHoldoff, KeepsAVerdictWhileAPartHasOneAndSignsItWhenThatIsTakenBack) {

@@ -39,9 +39,9 @@ class APenalty : public testing::Test {
   }
 
   Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
-  link::Strain strain_{clock_};
+  link::Overload overload_{clock_};
   std::vector<verdict::Declaration> declared_;
-  Penalty penalty_{clock_, strain_, kSelf, [this](const Route& subject, Verdict verdict, std::string_view) {
+  Penalty penalty_{clock_, overload_, kSelf, [this](const Route& subject, Verdict verdict, std::string_view) {
                      if (this->verdict() != verdict) declared_.push_back({subject, verdict, clock_.epoch()});
                    }};
 };
@@ -150,7 +150,7 @@ TEST_F(APenalty, ForgetsRelapsesAfterALongCalm) {
 TEST_F(APenalty, CountsNothingFromATimeWhenItsJudgeLagged) {
   for (int interval = 0; interval < 20; ++interval) {
     const Instant began = now();
-    for (int poll = 0; poll < 5; ++poll, wait(1s)) strain_.on_poll(0);
+    for (int poll = 0; poll < 5; ++poll, wait(1s)) overload_.on_poll(0);
     penalty_.strike(kSegment, began);
     penalty_.failure(kLink, now());
   }
@@ -163,7 +163,8 @@ TEST_F(APenalty, CountsNothingFromATimeWhenItsJudgeLagged) {
 TEST_F(APenalty, CountsBesideTwiceAsManyStallingNeighboursAsMayBeFaultyButNotBesideMore) {
   for (const uint16_t neighbors : {5, 4}) {
     for (int interval = 0; interval < 3; ++interval, wait(5s)) {
-      for (uint16_t neighbor = 0; neighbor < neighbors; ++neighbor) strain_.on_stalled_neighbor(RouterId{neighbor}, 2);
+      for (uint16_t neighbor = 0; neighbor < neighbors; ++neighbor)
+        overload_.on_stalled_neighbor(RouterId{neighbor}, 2);
       penalty_.strike(kSegment, now());
     }
     EXPECT_EQ(declared_.empty(), neighbors == 5);

@@ -95,11 +95,11 @@ TEST(AProbationThatHasBegunAgain, OutlastsTheReturnOfAnOldDisk) {
   const wire::Self self{verdict::kOperator.public_key(), verdict::key_of(0),
                         wire::Certificate::read(verdict::certificate_of(0)).value()};
   Clock clock(Instant(1h), MeshTime(verdict::kNow * 1s));
-  const link::Strain strain(clock);
+  const link::Overload overload(clock);
   const Route link = verdict::route({0, 1});
   verdict::Keeper keeper;
   keeper.keep(verdict::declaration({0, 1}));
-  audit::Penalty before(clock, strain, self.id(), [](auto&&...) {});
+  audit::Penalty before(clock, overload, self.id(), [](auto&&...) {});
   const auto offend = [&] { before.condemn(link, clock.now(), verdict::Verdict::kLossy, 30s, ""); };
   offend();
   audit::ProbationBook(self, clock, keeper.ledger, before).review();
@@ -109,7 +109,7 @@ TEST(AProbationThatHasBegunAgain, OutlastsTheReturnOfAnOldDisk) {
   clock.advance(clock.now() + 10s);
   ASSERT_TRUE(before.is_on_probation(link));
 
-  audit::Penalty after(clock, strain, self.id(), [](auto&&...) {});
+  audit::Penalty after(clock, overload, self.id(), [](auto&&...) {});
   audit::ProbationBook book(self, clock, keeper.ledger, after);
   book.load(backup);
   book.review();

@@ -14,7 +14,7 @@ class LinkWatch {
       : clock_(clock), links_(links), self_(self), penalty_(penalty) {}
 
   void on_link_down(RouterId neighbor) {
-    if (links_.strain().has_just_paused()) return;
+    if (links_.overload().has(link::kPaused)) return;
     penalty_.failure({self_, neighbor}, clock_.now());
     if (lost_.empty()) first_lost_ = clock_.now();
     lost_.push_back(neighbor);

@@ -47,8 +47,8 @@ Penalty::Account& Penalty::account_of(Route subject) {
 bool Penalty::is_fit_to_judge(Instant when, Shown shown) const {
   if (shown == Shown::kByLasting) return true;
   const Instant since = when - limits::kLagMemory;
-  if (strain_.was_amid_stalls_since(since)) return false;
-  return !strain_.has_lagged_since(since) || (shown == Shown::kByCounts && !strain_.has_struggled_since(since));
+  if (overload_.had(link::kShortage, since)) return false;
+  return !overload_.had(link::kLagging, since) || (shown == Shown::kByCounts && !overload_.had(link::kSevere, since));
 }
 
 void Penalty::strike(const Route& subject, Instant when, Shown shown) {

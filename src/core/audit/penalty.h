@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "link/strain.h"
+#include "link/overload.h"
 #include "verdict/ledger.h"
 
 namespace tallymesh::audit {
@@ -27,8 +27,8 @@ class Penalty {
   // It may come to nothing, if the ledger has no free slot. The next offence then tries again.
   using Declare = std::function<void(const Route& subject, verdict::Verdict verdict, std::string_view reason)>;
 
-  Penalty(const Clock& clock, const link::Strain& strain, RouterId self, Declare declare)
-      : clock_(clock), strain_(strain), self_(self), declare_(std::move(declare)) {}
+  Penalty(const Clock& clock, const link::Overload& overload, RouterId self, Declare declare)
+      : clock_(clock), overload_(overload), self_(self), declare_(std::move(declare)) {}
 
   // A subject is a link or segment with this router at either end, and `when` is when it went wrong. An offence may be
   // reported more than once.
@@ -96,7 +96,7 @@ class Penalty {
   void allow_for(const verdict::Declaration& declaration, Probation& probation) const;
 
   const Clock& clock_;
-  const link::Strain& strain_;
+  const link::Overload& overload_;
   RouterId self_;
   Declare declare_;
   Instant booted_ = clock_.now();

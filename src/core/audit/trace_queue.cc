@@ -48,8 +48,8 @@ bool TraceQueue::is_stale(const tally::Damage& damage) const {
 
 // Those that are to name a liar must not wait among all the others that a shortage brings.
 bool TraceQueue::is_rationed(const Route& route, const tally::Damage& damage) const {
-  const link::Strain& strain = context_.links.strain();
-  return (strain.is_lagging() || (!damage.is_lone && strain.is_amid_stalls())) &&
+  const link::Overload& overload = context_.links.overload();
+  return (overload.has(link::kLagging) || (!damage.is_lone && overload.has(link::kShortage))) &&
          !(is_gap(damage) && examiner_.is_testing_a_suspect(route));
 }
 

@@ -8,9 +8,9 @@
 #include "base/clock.h"
 #include "base/counters.h"
 #include "base/pacing.h"
+#include "link/overload.h"
 #include "link/parcel.h"
 #include "link/shown_certificates.h"
-#include "link/strain.h"
 #include "wire/certificate.h"
 #include "wire/datagram.h"
 
@@ -73,7 +73,7 @@ struct Context {
   size_t datagram_bytes;
 
   bool caught_up = false;  // until then no link comes up, and running routers do not heed this one's clock
-  Strain strain{clock};
+  Overload overload{clock};
   ShownCertificates::Pool shown_certificates{};
   BufferPool pool{};
   BufferPool joiners_pool{};                   // apart, as this memory comes back while it is still in the cache

@@ -56,7 +56,7 @@ void Session::repair() {
   const auto send_again = [&](uint64_t number, Parcel& parcel) {
     ++health_.datagrams_repaired;
     // For so long that the strike which one more try may cost has faded before the next.
-    if (context_.strain.is_lagging()) health_.no_bursts_until = now + 4 * limits::kPenaltyHalfLife;
+    if (context_.overload.has(kLagging)) health_.no_bursts_until = now + 4 * limits::kPenaltyHalfLife;
     // The neighbour may only be late. If not, a train's tail makes it say so.
     const bool is_lost = outbox_.is_reported_missing(number);
     if (is_lost) health_.train_length.on_lost(parcel.train.pieces + 1);
@@ -66,7 +66,7 @@ void Session::repair() {
   if (!has_given_up) return;
   if (health_.uses_small_datagrams.has_value()) health_.uses_small_datagrams = true;
   const bool is_anew = now - std::exchange(last_given_up_, now) > limits::kRepairTime;
-  if (is_anew || context_.strain.is_lagging()) giving_up_since_ = now;
+  if (is_anew || context_.overload.has(kLagging)) giving_up_since_ = now;
   // Only a numbered datagram carries the floor, which releases what the neighbour holds.
   if (outbox_.has_window()) send_new({context_.pool.take()});
 }
@@ -141,7 +141,8 @@ void Session::tend_circuits() {
   const Instant now = context_.clock.now();
   if (counter_ticks_.due(now)) earlier_counters_ = {earlier_counters_[1], peer_counters_.highest()};
   const auto before = std::tuple(last_sent_, told_time_, has_told_caught_up_);
-  for (const wire::CircuitCheck& check : health_.circuits.poll(now, is_peer_lagging_ || context_.strain.is_lagging())) {
+  for (const wire::CircuitCheck& check :
+       health_.circuits.poll(now, is_peer_lagging_ || context_.overload.has(kLagging))) {
     Parcel parcel{context_.pool.take(), wire::Content::kNothing};
     check.put(parcel.bytes);
     send_unnumbered(std::move(parcel), /*probe=*/false, {check.circuit});
@@ -211,7 +212,7 @@ void Session::on_train_sealed(const SealedTrain& train) {
 void Session::complete(wire::Footer& footer, const Parcel& parcel) {
   const Instant now = last_sent_ = context_.clock.now();
   footer.is_caught_up = has_told_caught_up_ = context_.caught_up;
-  footer.is_lagging = context_.strain.is_behind();
+  footer.is_lagging = context_.overload.has(kBehind);
   size_t room = room_beside(parcel) - (footer.covered ? wire::kCoveredSize : 0);
   if (room >= wire::kTimesSize) tell_time(footer);
   if (footer.time) room -= wire::kTimesSize;

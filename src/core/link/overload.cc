@@ -1,4 +1,4 @@
-#include "link/strain.h"
+#include "link/overload.h"
 
 #include <utility>
 
@@ -10,7 +10,7 @@ constexpr int kPatienceFactor = 4;            // the next wait may be so much lo
 
 }  // namespace
 
-void Strain::on_poll(uint64_t packets_offered) {
+void Overload::on_poll(uint64_t packets_offered) {
   if (is_input_stale()) paused_at_ = clock_.now();
   const Duration lag = std::min(clock_.now() - std::exchange(polled_, clock_.now()), limits::kLongestLag);
   turns_.add(clock_.now(), lag);
@@ -25,39 +25,40 @@ void Strain::on_poll(uint64_t packets_offered) {
   if (ease_ < 1) lagged_at_ = clock_.now();
   // Links go on failing and returning for as long as a shortage lasts anywhere. But faulty routers can keep up a
   // storm too, so that alone does not prolong it for ever.
-  if (is_in_storm() && std::max(amid_stalls_at_, lagged_at_) >= clock_.now() - limits::kSlownessHalfLife &&
+  if (has(kStorm) && std::max(shortage_at_, lagged_at_) >= clock_.now() - limits::kSlownessHalfLife &&
       std::max(saw_stalls_at_, lagged_at_) >= clock_.now() - kLongestAftermath) {
-    amid_stalls_at_ = clock_.now();
+    shortage_at_ = clock_.now();
   }
   // A lag while no customer sent anything, as in a cold start, is no reason to turn their first packets away.
-  follow(share_, std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag);
-  if (share_ < 1) shed_at_ = clock_.now();
+  follow(admitted_,
+         std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag);
+  if (admitted_ < 1) shed_at_ = clock_.now();
 }
 
-size_t Strain::count_in(Neighbors& recent, RouterId neighbor) const {
+size_t Overload::count_in(Neighbors& recent, RouterId neighbor) const {
   recent[neighbor] = clock_.now();
   std::erase_if(recent, [&](const auto& one) { return one.second < clock_.now() - limits::kSlownessHalfLife; });
   return recent.size();
 }
 
 // More than f of them are correct, so the faulty ones gain nothing from a mishap or two nearby.
-void Strain::on_stalled_neighbor(RouterId neighbor, size_t f) {
+void Overload::on_stalled_neighbor(RouterId neighbor, size_t f) {
   if (count_in(stalled_, neighbor) > 2 * std::max<size_t>(f, 1))
-    amid_stalls_at_ = saw_stalls_at_ = witnessed_at_ = clock_.now();
+    shortage_at_ = saw_stalls_at_ = witnessed_at_ = clock_.now();
 }
 
-bool Strain::stalls(RouterId neighbor) const {
+bool Overload::has_stalled(RouterId neighbor) const {
   const auto last = stalled_.find(neighbor);
   return last != stalled_.end() && last->second >= clock_.now() - limits::kSlownessHalfLife;
 }
 
 // One of them is correct. It is not passed on, so the word goes no further than one link, and cannot keep itself up.
-void Strain::on_witness(RouterId neighbor, size_t f) {
-  if (count_in(witnesses_, neighbor) > std::max<size_t>(f, 1)) amid_stalls_at_ = saw_stalls_at_ = clock_.now();
+void Overload::on_witness(RouterId neighbor, size_t f) {
+  if (count_in(witnesses_, neighbor) > std::max<size_t>(f, 1)) shortage_at_ = saw_stalls_at_ = clock_.now();
 }
 
-void Strain::on_news(size_t routers) {
-  if (!news_.take(clock_.now(), limits::weight_of_news(routers))) stormed_at_ = clock_.now();
+void Overload::on_news(size_t routers) {
+  if (!news_.take(clock_.now(), limits::weight_of_news(routers))) storm_at_ = clock_.now();
 }
 
 }  // namespace tallymesh::link
