@@ -20,9 +20,7 @@ constexpr Duration kLongestHoldoff = limits::kHoldoffDoublings * limits::kHoldof
 
 class AHoldoff : public testing::Test {
  protected:
-  void condemn(const Route& subject = route({0, 1, 2})) {
-    penalty_.condemn(subject, clock_.now(), Verdict::kLossy, limits::kLongProbation, "because");
-  }
+  void condemn(const Route& subject = route({0, 1, 2})) { penalty_.report(subject, Offence::kHeavyLoss, clock_.now()); }
   void wait(Duration time) {
     for (const Instant end = clock_.now() + time; clock_.now() < end;) {
       clock_.advance(clock_.now() + limits::kHoldoffTick);

@@ -25,7 +25,7 @@ class APenalty : public testing::Test {
   void strike_each_interval(int times) {
     for (int strike = 0; strike < times; ++strike) {
       if (strike > 0) wait(5s);
-      penalty_.strike(kSegment, now());
+      penalty_.report(kSegment, Offence::kSomeLoss, now());
     }
   }
   Duration time_until_lifted() {
@@ -47,15 +47,15 @@ class APenalty : public testing::Test {
 };
 
 TEST_F(APenalty, PutsAVerdictDownToCutsOnlyWhileTheLinksFailuresWouldGiveNone) {
-  penalty_.failure(kLink, now());
+  penalty_.report(kLink, Offence::kFailure, now());
   EXPECT_FALSE(penalty_.is_unstable_for_cuts(kLink));
   for (int cut = 0; cut < 2; ++cut) {
     wait(6s);
-    penalty_.wire_cut(kLink, now());
+    penalty_.report(kLink, Offence::kShortCut, now());
   }
   ASSERT_EQ(verdict(), Verdict::kUnstable);
   EXPECT_TRUE(penalty_.is_unstable_for_cuts(kLink));
-  penalty_.failure(kLink, now());
+  penalty_.report(kLink, Offence::kFailure, now());
   EXPECT_FALSE(penalty_.is_unstable_for_cuts(kLink));
 }
 
@@ -63,7 +63,7 @@ TEST_F(APenalty, CallsASegmentLossyAtTheThirdStrikeForTenMinutes) {
   strike_each_interval(2);
   EXPECT_THAT(declared_, IsEmpty());
   wait(5s);
-  penalty_.strike(Route(kSegment.rbegin(), kSegment.rend()), now());
+  penalty_.report(Route(kSegment.rbegin(), kSegment.rend()), Offence::kSomeLoss, now());
   declared_.at(0).segment = kSegment;
   EXPECT_EQ(verdict(), Verdict::kLossy);
   EXPECT_EQ(time_until_lifted(), 10min);
@@ -72,8 +72,8 @@ TEST_F(APenalty, CallsASegmentLossyAtTheThirdStrikeForTenMinutes) {
 TEST_F(APenalty, CountsOneStallOnceHoweverOftenItIsReported) {
   const Instant stalled = now();
   for (int report = 0; report < 10; ++report, wait(5s)) {
-    penalty_.failure(kSegment, stalled);
-    penalty_.strike(kLink, stalled);
+    penalty_.report(kSegment, Offence::kFailure, stalled);
+    penalty_.report(kLink, Offence::kSomeLoss, stalled);
   }
   EXPECT_THAT(declared_, IsEmpty());
 }
@@ -82,37 +82,37 @@ TEST_F(APenalty, TakesTwoQuickFailuresForOneFaultAndThreeForALinkThatIsBeingRese
   for (int failure = 0; failure < 3; ++failure) {
     wait(8s);
     EXPECT_THAT(declared_, IsEmpty());
-    penalty_.failure(kLink, now());
+    penalty_.report(kLink, Offence::kFailure, now());
   }
   EXPECT_EQ(verdict(), Verdict::kUnstable);
   EXPECT_EQ(time_until_lifted(), 10min);
 }
 
 TEST_F(APenalty, GivesNoVerdictForACrashAndAStrike) {
-  penalty_.failure(kSegment, now());
-  penalty_.strike(kSegment, now());
+  penalty_.report(kSegment, Offence::kFailure, now());
+  penalty_.report(kSegment, Offence::kSomeLoss, now());
   EXPECT_THAT(declared_, IsEmpty());
 }
 
 TEST_F(APenalty, NeverAddsUpFailuresThatAreFiveMinutesApart) {
   for (int failure = 0; failure < 100; ++failure) {
-    penalty_.failure(kLink, now());
+    penalty_.report(kLink, Offence::kFailure, now());
     ASSERT_THAT(declared_, IsEmpty());
     wait(5min);
   }
 }
 
 TEST_F(APenalty, CallsABlackoutEvery64SecondsUnstableUntilItIsNeverReadmitted) {
-  penalty_.failure(kLink, now());
+  penalty_.report(kLink, Offence::kFailure, now());
   wait(64s);
   for (const Duration probation : {30s, 60s}) {
-    penalty_.failure(kLink, now());
+    penalty_.report(kLink, Offence::kFailure, now());
     EXPECT_EQ(verdict(), Verdict::kUnstable);
     EXPECT_EQ(time_until_lifted(), probation);
     wait(64s - probation);
   }
   for (int blackout = 0; blackout < 20; ++blackout) {
-    penalty_.failure(kLink, now());
+    penalty_.report(kLink, Offence::kFailure, now());
     wait(64s);
     EXPECT_EQ(verdict(), Verdict::kUnstable);
   }
@@ -120,7 +120,7 @@ TEST_F(APenalty, CallsABlackoutEvery64SecondsUnstableUntilItIsNeverReadmitted) {
 }
 
 TEST_F(APenalty, LetsFailuresLeadOnlyToUnstable) {
-  penalty_.failure(kSegment, now());
+  penalty_.report(kSegment, Offence::kFailure, now());
   strike_each_interval(2);
   EXPECT_EQ(verdict(), Verdict::kUnstable);
   wait(5s);
@@ -132,7 +132,7 @@ TEST_F(APenalty, KeepsABadWireOutOnlyWhileItStaysBad) {
   for (int strike = 0; strike < 100; ++strike) {
     wait(5s);
     EXPECT_EQ(declared_.empty(), strike < 3);
-    penalty_.wire_strike(kLink, now());
+    penalty_.report(kLink, Offence::kBadWire, now());
   }
   EXPECT_EQ(verdict(), Verdict::kLossy);
   EXPECT_EQ(time_until_lifted(), 30s);
@@ -140,9 +140,9 @@ TEST_F(APenalty, KeepsABadWireOutOnlyWhileItStaysBad) {
 
 TEST_F(APenalty, ForgetsRelapsesAfterALongCalm) {
   for (int storm = 0; storm < 3; ++storm, wait(15min)) {
-    penalty_.failure(kLink, now());
+    penalty_.report(kLink, Offence::kFailure, now());
     wait(20s);
-    penalty_.failure(kLink, now());
+    penalty_.report(kLink, Offence::kFailure, now());
     EXPECT_EQ(time_until_lifted(), 30s);
   }
 }
@@ -151,8 +151,8 @@ TEST_F(APenalty, CountsNothingFromATimeWhenItsJudgeLagged) {
   for (int interval = 0; interval < 20; ++interval) {
     const Instant began = now();
     for (int poll = 0; poll < 5; ++poll, wait(1s)) overload_.on_poll(0);
-    penalty_.strike(kSegment, began);
-    penalty_.failure(kLink, now());
+    penalty_.report(kSegment, Offence::kSomeLoss, began);
+    penalty_.report(kLink, Offence::kFailure, now());
   }
   EXPECT_THAT(declared_, IsEmpty());
   wait(5s);
@@ -165,7 +165,7 @@ TEST_F(APenalty, CountsBesideTwiceAsManyStallingNeighboursAsMayBeFaultyButNotBes
     for (int interval = 0; interval < 3; ++interval, wait(5s)) {
       for (uint16_t neighbor = 0; neighbor < neighbors; ++neighbor)
         overload_.on_stalled_neighbor(RouterId{neighbor}, 2);
-      penalty_.strike(kSegment, now());
+      penalty_.report(kSegment, Offence::kSomeLoss, now());
     }
     EXPECT_EQ(declared_.empty(), neighbors == 5);
     wait(10s);

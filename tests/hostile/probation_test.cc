@@ -100,7 +100,8 @@ TEST(AProbationThatHasBegunAgain, OutlastsTheReturnOfAnOldDisk) {
   verdict::Keeper keeper;
   keeper.keep(verdict::declaration({0, 1}));
   audit::Penalty before(clock, overload, self.id(), [](auto&&...) {});
-  const auto offend = [&] { before.condemn(link, clock.now(), verdict::Verdict::kLossy, 30s, ""); };
+  static_assert(audit::sanction_for(audit::Offence::kUsedWhileDown).probation == 30s);
+  const auto offend = [&] { before.report(link, audit::Offence::kUsedWhileDown, clock.now()); };
   offend();
   audit::ProbationBook(self, clock, keeper.ledger, before).review();
   const auto backup = keeper.disk;

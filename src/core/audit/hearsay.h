@@ -27,10 +27,7 @@ class Hearsay {
   void poll() {
     std::erase_if(heard_, [&](const auto& one) {
       if (clock_.now() < one.second + limits::kHearsayWait) return false;
-      if (!is_known(one.first)) {
-        penalty_.condemn(one.first, clock_.now(), verdict::Verdict::kLossy, limits::kLongProbation,
-                         "its other end finds it lossy, and that verdict does not get through");
-      }
+      if (!is_known(one.first)) penalty_.report(one.first, Offence::kLossyAtOtherEnd, clock_.now());
       return true;
     });
   }

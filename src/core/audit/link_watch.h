@@ -15,7 +15,7 @@ class LinkWatch {
 
   void on_link_down(RouterId neighbor) {
     if (links_.overload().has(link::kPaused)) return;
-    penalty_.failure({self_, neighbor}, clock_.now());
+    penalty_.report({self_, neighbor}, Offence::kFailure, clock_.now());
     if (lost_.empty()) first_lost_ = clock_.now();
     lost_.push_back(neighbor);
   }
@@ -41,13 +41,13 @@ class LinkWatch {
       if (is_own_fault) link->wire_loss().excuse();
       if (!link->wire_loss().judge()) continue;
       link->wire_loss().was_cut() ? cut.push_back(link->neighbor())
-                                  : penalty_.wire_strike({self_, link->neighbor()}, clock_.now());
+                                  : penalty_.report({self_, link->neighbor()}, Offence::kBadWire, clock_.now());
     }
     const auto was_cut = [&](RouterId a, RouterId b) {
       return (a == self_ || b == self_) && std::ranges::count(cut, a == self_ ? b : a) > 0;
     };
     if (!cut.empty() && is_in_smaller_island(topology, cut, was_cut)) ledger.on_cut_off();
-    for (const RouterId neighbor : cut) penalty_.wire_cut({self_, neighbor}, clock_.now());
+    for (const RouterId neighbor : cut) penalty_.report({self_, neighbor}, Offence::kShortCut, clock_.now());
   }
 
  private:

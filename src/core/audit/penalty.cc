@@ -29,11 +29,36 @@ void Penalty::Figure::add(Instant now, double amount) {
   updated = now;
 }
 
-bool Penalty::Account::note_strike(Instant when) {
+std::optional<Offence> Penalty::Account::score(Offence offence, Instant when, Instant now) {
+  const Weight weight = sanction_for(offence).weight;
+  if (weight == Weight::kDecisive) return offence;
+  if (weight == Weight::kEpisode) return score_failure(when, now);
   Instant& last = strikes.last_offence;
-  if (when - limits::kStrikeSpacing < last && last < when + limits::kStrikeSpacing) return false;
+  if (when - limits::kStrikeSpacing < last && last < when + limits::kStrikeSpacing) return std::nullopt;
   last = when;
-  return true;
+  if (weight == Weight::kCut) {
+    failures.add(now, 1);
+    cuts.add(now, 1);
+    return as_a_whole(now);
+  }
+  strikes.add(now, 1);
+  return strikes.value > limits::kVerdictPenalty ? offence : as_a_whole(now);
+}
+
+// One fault may fail a link twice, so an episode counts once. But a link that is down needs no excuse, and one that is
+// reset after every drop must not have its victims back in half a minute.
+std::optional<Offence> Penalty::Account::score_failure(Instant when, Instant now) {
+  Instant& last = failures.last_offence;
+  if (when - limits::kStall < last) return std::nullopt;
+  if (when - limits::kEpisodeGap <= std::exchange(last, when))
+    return ++episode > limits::kVerdictPenalty ? std::optional(Offence::kFlapping) : std::nullopt;
+  episode = 1;
+  failures.add(now, limits::kFailurePenalty);
+  return as_a_whole(now);
+}
+
+std::optional<Offence> Penalty::Account::as_a_whole(Instant now) const {
+  return total(now) > limits::kVerdictPenalty ? std::optional(Offence::kFailure) : std::nullopt;
 }
 
 Penalty::Account& Penalty::account_of(Route subject) {
@@ -51,81 +76,24 @@ bool Penalty::is_fit_to_judge(Instant when, Shown shown) const {
   return !overload_.had(link::kLagging, since) || (shown == Shown::kByCounts && !overload_.had(link::kSevere, since));
 }
 
-void Penalty::strike(const Route& subject, Instant when, Shown shown) {
-  add_strike(subject, when, limits::kLongProbation, "it keeps losing packets or summaries", shown);
-}
-
-void Penalty::wire_strike(const Route& link, Instant when) {
-  add_strike(link, when, limits::kShortProbation, "the wire keeps needing repair");
-}
-
-void Penalty::wire_cut(const Route& link, Instant when) {
-  if (!is_fit_to_judge(when)) return;
-  Account& account = account_of(link);
-  if (!account.note_strike(when)) return;
-  account.failures.add(clock_.now(), 1);
-  account.cuts.add(clock_.now(), 1);
-  judge_as_a_whole(link, account);
-}
-
-void Penalty::misrouted(const Route& link, Instant when) {
-  add_strike(link, when, limits::kLongProbation, "packets keep coming off their route");
-}
-
-void Penalty::condemn(const Route& subject, Instant when, Verdict verdict, Duration probation, std::string_view reason,
-                      Shown shown) {
-  if (is_fit_to_judge(when, shown)) give_verdict(subject, verdict, probation, reason);
-}
-
-void Penalty::overdrawn(const Route& segment) {
-  const Instant now = clock_.now();
-  if (!is_fit_to_judge(now)) return;
-  Account& account = account_of(segment);
-  if (now >= account.probation.until) account.only_overdrawn_since = now;
-  account.last_verdict = now;
-  begin(account.probation, limits::kLongProbation, now);
-  declare_(segment, Verdict::kUnstable, "its links keep failing");
-}
-
-void Penalty::give_verdict(const Route& subject, Verdict verdict, Duration probation, std::string_view reason) {
-  Account& account = account_of(subject);
-  account.only_overdrawn_since.reset();
-  account.last_verdict = clock_.now();
-  begin(account.probation, probation, clock_.now());
-  if (verdict == Verdict::kLossy) account.probation.lossy_until = account.probation.until;
-  declare_(subject, verdict, reason);
-}
-
-void Penalty::add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason, Shown shown) {
+void Penalty::report(const Route& subject, Offence offence, Instant when, Shown shown) {
   if (!is_fit_to_judge(when, shown)) return;
   Account& account = account_of(subject);
-  if (!account.note_strike(when)) return;
-  account.strikes.add(clock_.now(), 1);
-  if (account.strikes.value <= limits::kVerdictPenalty) return judge_as_a_whole(subject, account);
-  give_verdict(subject, Verdict::kLossy, probation, reason);
+  if (const auto decisive = account.score(offence, when, clock_.now())) give_verdict(subject, account, *decisive);
 }
 
-// One fault may fail a link twice, so an episode counts once. But a link that is down needs no excuse, and one that is
-// reset after every drop must not have its victims back in half a minute.
-void Penalty::failure(const Route& subject, Instant when) {
-  if (!is_fit_to_judge(when)) return;
-  Account& account = account_of(subject);
-  Instant& last = account.failures.last_offence;
-  if (when - limits::kStall < last) return;
-  const bool is_new_episode = when - limits::kEpisodeGap > std::exchange(last, when);
-  account.episode = is_new_episode ? 1 : account.episode + 1;
-  if (is_new_episode) account.failures.add(clock_.now(), limits::kFailurePenalty);
-  if (account.episode > limits::kVerdictPenalty) {
-    give_verdict(subject, Verdict::kUnstable, limits::kLongProbation, "it fails again and again");
-  } else if (is_new_episode) {
-    judge_as_a_whole(subject, account);
-  }
-}
-
-void Penalty::judge_as_a_whole(const Route& subject, Account& account) {
+void Penalty::give_verdict(const Route& subject, Account& account, Offence offence) {
   const Instant now = clock_.now();
-  if (account.strikes.at(now) + account.failures.at(now) <= limits::kVerdictPenalty) return;
-  give_verdict(subject, Verdict::kUnstable, limits::kShortProbation, "it keeps failing");
+  const Sanction sanction = sanction_for(offence);
+  if (offence != Offence::kTooManyOutages) {
+    account.only_overdrawn_since.reset();
+  } else if (now >= account.probation.until) {
+    account.only_overdrawn_since = now;
+  }
+  account.last_verdict = now;
+  begin(account.probation, sanction.probation, now);
+  if (sanction.verdict == Verdict::kLossy) account.probation.lossy_until = account.probation.until;
+  declare_(subject, sanction.verdict, sanction.reason);
 }
 
 // The declaration may be all that is left of it, as after the loss of a disk. Offences may then have begun the
@@ -215,9 +183,7 @@ bool Penalty::is_lossy_for(const Route& subject, Duration time) const {
 
 double Penalty::of(const Route& subject) const {
   const auto account = accounts_.find(subject);
-  return account == accounts_.end()
-             ? 0
-             : account->second.strikes.at(clock_.now()) + account->second.failures.at(clock_.now());
+  return account == accounts_.end() ? 0 : account->second.total(clock_.now());
 }
 
 }  // namespace tallymesh::audit

@@ -5,14 +5,11 @@
 
 #include <map>
 
+#include "audit/offences.h"
 #include "link/overload.h"
 #include "verdict/ledger.h"
 
 namespace tallymesh::audit {
-
-// How an offence showed. A judge's own lag explains a wait more easily than a count, and no shortage of CPU explains
-// loss for ever.
-enum class Shown { kByWaiting, kByCounts, kByLasting };
 
 struct Probation {
   int verdicts = 0;  // the first, and each relapse
@@ -32,18 +29,7 @@ class Penalty {
 
   // A subject is a link or segment with this router at either end, and `when` is when it went wrong. An offence may be
   // reported more than once.
-  void strike(const Route& subject, Instant when, Shown shown = Shown::kByWaiting);
-  void wire_strike(const Route& link, Instant when);
-  // It weighs as a strike does, but can lead only to `unstable`.
-  void wire_cut(const Route& link, Instant when);
-  void misrouted(const Route& link, Instant when);
-  // A verdict at once.
-  void condemn(const Route& subject, Instant when, verdict::Verdict verdict, Duration probation,
-               std::string_view reason, Shown shown = Shown::kByWaiting);
-  // A segment has had more outages than its ration.
-  void overdrawn(const Route& segment);
-  // Can lead only to `unstable`.
-  void failure(const Route& subject, Instant when);
+  void report(const Route& subject, Offence offence, Instant when, Shown shown = Shown::kByWaiting);
 
   // About once a second. Of this router's verdicts in force, those that have passed their probation.
   std::vector<Route> review(std::span<const verdict::Declaration> declared);
@@ -83,16 +69,16 @@ class Penalty {
     Instant last_verdict{};
     std::optional<Instant> only_overdrawn_since;
 
-    // False if it is too close to the last one to count.
-    bool note_strike(Instant when);
+    double total(Instant now) const { return strikes.at(now) + failures.at(now); }
+    // Each returns the offence for which a verdict is now due, if one is.
+    std::optional<Offence> score(Offence offence, Instant when, Instant now);
+    std::optional<Offence> score_failure(Instant when, Instant now);
+    std::optional<Offence> as_a_whole(Instant now) const;
   };
 
   Account& account_of(Route subject);
-  bool is_fit_to_judge(Instant when, Shown shown = Shown::kByWaiting) const;
-  void add_strike(const Route& subject, Instant when, Duration probation, std::string_view reason,
-                  Shown shown = Shown::kByWaiting);
-  void give_verdict(const Route& subject, verdict::Verdict verdict, Duration probation, std::string_view reason);
-  void judge_as_a_whole(const Route& subject, Account& account);
+  bool is_fit_to_judge(Instant when, Shown shown) const;
+  void give_verdict(const Route& subject, Account& account, Offence offence);
   void allow_for(const verdict::Declaration& declaration, Probation& probation) const;
 
   const Clock& clock_;

@@ -1,0 +1,88 @@
+// When is a segment `lossy`? Promise 2 is decided here, from the segment's entries and its two ends' summaries alone:
+// the judge has no clock, map or ledger. audit/account.h brings it the cases, and audit/offences.h says what each
+// offence costs.
+//
+// Whatever the far end does not confirm is a debit, be it lost, altered, expired or passed over in silence. Every
+// allowance is rationed or public: overflow up to normal loss, a rare burst of it, any overflow at a router that has
+// declared itself congested, and a credit for outages. No overflow excuses protected packets that kept within their
+// floors (tally/floors.h). This proves nothing to a third party, so it never leads to blame.
+#pragma once
+
+#include "audit/offences.h"
+#include "tally/segment.h"
+
+namespace tallymesh::audit {
+
+// The overflow that a segment's inner routers noted, by whether they have declared themselves congested.
+struct Pleas {
+  int64_t declared = 0;
+  int64_t undeclared = 0;
+};
+
+// Of CPU, among the routers around the judge: see link/overload.h.
+struct Shortage {
+  bool touched_span = false;    // there has been one since the span's first packets
+  bool stalls_segment = false;  // there is one now, and the segment's second router is among those that stall
+};
+
+struct Judgement {
+  struct Charge {
+    Offence offence;
+    std::optional<tally::Interval> when;  // nothing if it is still going on
+    Shown shown;
+  };
+  absl::InlinedVector<Charge, 2> charges;
+  int debits = 0;  // how many were entered
+};
+
+// Judges one span of one segment, once. Each question marks in the entries what it has settled.
+class LossJudge {
+ public:
+  LossJudge(tally::Segment& segment, tally::Span span, Shortage shortage)
+      : segment_(segment), span_(span), entries_(segment.entries_in(span)), shortage_(shortage) {}
+
+  // Both ends have counted all of it. It stays open if an inner router must first declare itself congested.
+  [[nodiscard]] Judgement on_summaries(const pb::Summary& ours, const pb::Summary& theirs, Pleas pleas) &&;
+  // So many packets count as lost, with no allowance.
+  [[nodiscard]] Judgement on_loss(int64_t packets) &&;
+  // No answer has come, although an opening must have arrived.
+  [[nodiscard]] Judgement on_silence() &&;
+  // No answer has come, but a link went down or came back around every opening.
+  [[nodiscard]] Judgement on_unreachable() &&;
+  // An end has lost its counts. `was_ignored` if the far end failed only after an answer was overdue.
+  [[nodiscard]] Judgement on_counts_lost(bool was_ignored) &&;
+
+ private:
+  struct Loss {
+    int64_t packets = 0;
+    int64_t late = 0;  // so many left late already, and may have expired in a retransmission
+  };
+
+  bool is_settled() const { return std::ranges::all_of(entries_, &tally::Entry::is_settled); }
+  bool reaches(Offence threshold, Loss in_span) const;
+  int64_t normal_overflow() const;
+  bool has_room_for(int64_t overflow) const;
+  bool take_burst(const pb::Summary::Count& arrived, int64_t excess);
+  bool object();
+  void mark_settled();
+  void settle(Loss loss, Shown shown, int64_t guaranteed_lost = 0);
+  void debit(Loss loss, Shown shown);
+  void count_losing_span(Loss loss);
+  void charge(Offence offence, std::optional<tally::Interval> when, Shown shown = Shown::kByWaiting) {
+    judgement_.charges.push_back({offence, when, shown});
+  }
+
+  tally::Segment& segment_;
+  tally::Span span_;
+  std::span<tally::Entry> entries_;
+  Shortage shortage_;
+  Judgement judgement_;
+};
+
+// Reasons not to let a thin segment save up its intervals for one summary. It has a debit, an open objection or a
+// recent burst:
+bool is_in_trouble(const tally::Segment& segment, tally::Span span);
+// Or it has had more than normal overflow in the intervals before the span.
+bool is_using_up_its_allowance(const tally::Segment& segment, tally::Span span);
+
+}  // namespace tallymesh::audit

@@ -1,0 +1,180 @@
+// The judge alone, with no router around it. Each threshold is tried one packet below its edge, and at it.
+#include "audit/loss_judge.h"
+
+#include <gmock/gmock.h>
+
+namespace tallymesh::audit {
+namespace {
+
+class ALossJudge : public testing::Test {
+ protected:
+  using Offences = std::vector<Offence>;
+
+  // One interval's packets.
+  struct Traffic {
+    uint32_t sent = 10'000;
+    uint32_t lost = 0;  // for whatever reason, the following included
+    uint32_t in_own_queue = 0;
+    uint32_t in_outage = 0;
+    Pleas pleas{};
+    uint32_t late = 0;
+    uint32_t guaranteed = 0;  // of the lost ones
+    Shortage shortage{};
+  };
+
+  LossJudge next(const Traffic& traffic) {
+    tally::Entry& entry = segment_.entries.emplace_back();
+    entry.interval = interval_++;
+    entry.sent.shares = {{traffic.sent, 0}};
+    entry.overflowed.all = traffic.in_own_queue;
+    entry.credit.all = traffic.in_outage;
+    entry.late = traffic.late;
+    entry.promised = traffic.guaranteed;
+    return again(traffic.shortage);
+  }
+  LossJudge again(Shortage shortage = {}) { return {segment_, {interval_ - 1, interval_}, shortage}; }
+  static Offences compare(LossJudge judge, const Traffic& traffic) {
+    pb::Summary ours;
+    pb::Summary theirs;
+    ours.mutable_sent()->add_packets(traffic.sent);
+    theirs.mutable_arrived()->add_packets(traffic.sent - traffic.lost);
+    theirs.mutable_arrived()->add_by_interval(traffic.sent - traffic.lost);
+    return offences_in(std::move(judge).on_summaries(ours, theirs, traffic.pleas));
+  }
+  Offences judge(const Traffic& traffic) { return compare(next(traffic), traffic); }
+  // On a new segment, the offences of the last of so many like intervals and one more.
+  Offences judge_after(int intervals, const Traffic& usual, const Traffic& last) {
+    segment_.entries.clear();
+    segment_.burst = segment_.losing_spans = 0;
+    for (int interval = 0; interval < intervals; ++interval) judge(usual);
+    return judge(last);
+  }
+  Offences judge_alone(const Traffic& traffic) { return judge_after(0, traffic, traffic); }
+  static Offences offences_in(const Judgement& judgement) {
+    Offences all;
+    for (const Judgement::Charge& charge : judgement.charges) all.push_back(charge.offence);
+    return all;
+  }
+  tally::Entry& last() { return segment_.entries.back(); }
+
+  const Offences none_{};
+  const Offences strike_{Offence::kSomeLoss};
+  const Offences heavy_{Offence::kSomeLoss, Offence::kHeavyLoss};
+  tally::Segment segment_{.route = {RouterId{1}, RouterId{2}, RouterId{3}}, .outages = {0, 0}};
+  tally::Interval interval_ = 1000;
+};
+
+TEST_F(ALossJudge, GivesAStrikeForOnePacketThatNothingExplains) {
+  Traffic traffic{.lost = 10, .in_own_queue = 1, .in_outage = 2, .pleas = {.declared = 3, .undeclared = 1}, .late = 3};
+  EXPECT_EQ(judge_alone(traffic), none_);
+  ++traffic.lost;
+  EXPECT_EQ(judge_alone(traffic), strike_);
+}
+
+TEST_F(ALossJudge, TakesNeitherOverflowNorLatenessForAPacketWithinItsFloor) {
+  EXPECT_EQ(judge({.lost = 1, .pleas = {.declared = 9, .undeclared = 9}, .late = 9, .guaranteed = 1}), strike_);
+  EXPECT_EQ(last().debit, 1);
+}
+
+TEST_F(ALossJudge, FindsHeavyLossAtOnePercentOfAMinuteAndTenPackets) {
+  EXPECT_EQ(judge_after(3, {}, {.lost = 399}), strike_);
+  EXPECT_EQ(judge_after(3, {}, {.lost = 400}), heavy_);
+  EXPECT_EQ(judge_alone({.sent = 9, .lost = 9}), strike_);
+  EXPECT_EQ(judge_alone({.sent = 10, .lost = 10}), heavy_);
+  EXPECT_EQ(judge_alone({.lost = 100, .late = 100}), Offences{Offence::kHeavyLoss});
+}
+
+TEST_F(ALossJudge, DoesNotLetPacketsThatAreYetToBeJudgedWaterTheRateDown) {
+  next({});
+  next({});
+  EXPECT_EQ(offences_in(LossJudge(segment_, {interval_ - 2, interval_ - 1}, {}).on_loss(100)), heavy_);
+  EXPECT_FALSE(last().is_settled);
+}
+
+TEST_F(ALossJudge, TakesHeavyLossNearAnOutageForAFailure) {
+  EXPECT_EQ(judge({.lost = 101, .in_outage = 1}), (Offences{Offence::kSomeLoss, Offence::kHeavyLossNearOutage}));
+}
+
+// 1.7% of 70,000 are 1,190, and 700 of those are normal overflow.
+TEST_F(ALossJudge, AddsUpDebitsAndOverflowOverHalfAMinuteWithoutAnOutage) {
+  const Traffic full{.lost = 100, .pleas = {.undeclared = 100}};
+  EXPECT_EQ(judge_after(6, full, {.lost = 589, .pleas = full.pleas}), strike_);
+  EXPECT_EQ(judge_after(6, full, {.lost = 590, .pleas = full.pleas}),
+            (Offences{Offence::kSomeLoss, Offence::kLossWithOverflow}));
+  EXPECT_EQ(judge_after(6, full, {.lost = 590, .pleas = full.pleas, .late = 1}), strike_);
+  EXPECT_EQ(judge_after(6, full, {.lost = 591, .in_outage = 1, .pleas = full.pleas}), strike_);
+  EXPECT_EQ(judge_after(4, full, {.lost = 590, .pleas = full.pleas}), strike_);
+}
+
+TEST_F(ALossJudge, DebitsNothingInAShortageButFindsLossInNineSpansInARow) {
+  const Traffic losing{.lost = 100, .shortage = {.touched_span = true}};
+  EXPECT_EQ(judge_after(7, losing, losing), none_);
+  EXPECT_EQ(last().debit, 0);
+  EXPECT_EQ(judge({.lost = 1, .in_outage = 1}), none_);  // it neither counts nor helps
+  EXPECT_EQ(judge(losing), Offences{Offence::kSteadyLoss});
+  EXPECT_EQ(judge({.lost = 100, .shortage = {true, true}}), Offences{Offence::kSteadyLossInShortage});
+  EXPECT_EQ(judge({.lost = 99, .shortage = losing.shortage}), none_);
+  EXPECT_EQ(judge(losing), none_);
+}
+
+TEST_F(ALossJudge, ExcusesOneBurstObjectsToTheNextAndChargesItIfNobodyDeclaresIt) {
+  const Traffic burst{.lost = 200, .pleas = {.undeclared = 200}};
+  EXPECT_EQ(judge(burst), none_);
+  EXPECT_TRUE(last().is_settled);
+  EXPECT_EQ(judge(burst), none_);
+  last().questions = limits::kObjections - 1;
+  EXPECT_EQ(compare(again(), burst), none_);
+  EXPECT_FALSE(last().is_settled);
+  ++last().questions;
+  EXPECT_EQ(compare(again(), burst), (Offences{Offence::kSomeLoss, Offence::kUndeclaredCongestion}));
+}
+
+TEST_F(ALossJudge, DebitsBothWaysOfASpanThatGetsNoAnswer) {
+  next({.sent = 4});
+  last().arrived.shares = {{6, 0}};
+  EXPECT_EQ(offences_in(again().on_silence()), heavy_);
+}
+
+TEST_F(ALossJudge, TakesSilenceBehindFailingLinksForAFailure) {
+  EXPECT_EQ(offences_in(next({.sent = 9, .in_outage = 9}).on_unreachable()), none_);
+  EXPECT_EQ(offences_in(next({.sent = 9}).on_unreachable()), Offences{Offence::kShortCut});
+  EXPECT_EQ(offences_in(next({.sent = 10}).on_unreachable()), (Offences{Offence::kShortCut, Offence::kUnreachable}));
+  EXPECT_EQ(last().debit, 0);
+}
+
+TEST_F(ALossJudge, HoldsLostCountsOnlyAgainstASegmentThatIgnoredAQuestion) {
+  EXPECT_EQ(offences_in(next({}).on_counts_lost(false)), none_);
+  EXPECT_EQ(offences_in(next({.sent = 9}).on_counts_lost(true)), none_);
+  EXPECT_EQ(offences_in(next({.sent = 10}).on_counts_lost(true)), Offences{Offence::kCountsLost});
+  EXPECT_TRUE(last().is_settled);
+}
+
+TEST_F(ALossJudge, JudgesNoSpanTwice) {
+  EXPECT_EQ(judge({}), none_);
+  EXPECT_EQ(compare(again(), {.lost = 5000}), none_);
+  EXPECT_EQ(offences_in(again().on_silence()), none_);
+  EXPECT_EQ(offences_in(again().on_unreachable()), none_);
+  EXPECT_EQ(offences_in(again().on_counts_lost(true)), none_);
+}
+
+// Promise 2, after a sound half minute, however the loss is split between two of the six intervals that follow.
+TEST_F(ALossJudge, FindsEverySegmentLossyThatLosesTwoPercentOfThirtySeconds) {
+  const auto is_lossy_at_once = [](Offence offence) {
+    return sanction_for(offence).weight == Weight::kDecisive &&
+           sanction_for(offence).verdict == verdict::Verdict::kLossy;
+  };
+  for (size_t pair = 0; pair < 36; ++pair) {
+    for (uint32_t part = 0; part <= 1200; part += 100) {
+      std::array<uint32_t, 6> losses{};
+      losses[pair / 6] += part;
+      losses[pair % 6] += 1200 - part;
+      judge_after(5, {}, {});
+      bool is_lossy = false;
+      for (const uint32_t lost : losses) is_lossy |= std::ranges::any_of(judge({.lost = lost}), is_lossy_at_once);
+      EXPECT_TRUE(is_lossy) << testing::PrintToString(losses);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tallymesh::audit
