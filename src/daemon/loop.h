@@ -106,6 +106,7 @@ class Daemon::Loop final : private Host {
   void store(uint64_t ticket, const std::string& key, const std::string& value) override;
   void erase_mark() override { mark_.erase(); }
   void mark_store() override { mark_.vouch(clock_offset()); }
+  void on_record_stored(const std::string& id) override { unsaved_evidence_.push_back(id); }
   void log(const pb::Event& event) override;
 
   void on_stored(uint64_t ticket);

@@ -31,7 +31,6 @@ void Daemon::Loop::reply_when_stored(const ControlServer::Reply& reply) {
 
 void Daemon::Loop::log(const pb::Event& event) {
   events_->record(event);
-  if (event.event() == "stored") unsaved_evidence_.push_back(event.id());
   wrapper_.on_event(event);
 }
 

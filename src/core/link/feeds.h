@@ -29,7 +29,6 @@ class Feeds {
   bool is_feeder(RouterId neighbor) const { return !not_feeders_.contains(neighbor); }
   // By this router.
   bool is_fed(RouterId neighbor) const { return !not_fed_.contains(neighbor); }
-  bool are_all_fed() const { return not_fed_.empty(); }
 
  private:
   uint64_t rank_of(RouterId neighbor) const;

@@ -168,6 +168,20 @@ std::string History::resume(bool despite_partition) {
   return {};
 }
 
+// While the operator changes f, one router at a time, all judge by the highest in any certificate. So they agree, and a
+// router that keeps an old certificate cannot make conviction easier.
+const wire::Certificate* History::review_f() {
+  const wire::Certificate* highest = &self_.certificate;
+  for (size_t id = 0; id < topology_.size() && highest->max_compromised < topology_.highest_f_seen(); ++id) {
+    const wire::Certificate* other = topology_.certificate(wire::router_id(id));
+    if (other && other->max_compromised > highest->max_compromised &&
+        !ledger_.excluded().is_dead_key(other->id, other->generation))
+      highest = other;
+  }
+  return weigh_f(highest->max_compromised) && highest->max_compromised != ledger_.f() ? highest : nullptr;
+}
+
+// A lower f needs a map with every router's certificate, since the higher may be in one that is missing.
 bool History::weigh_f(size_t f) {
   if (f >= ledger_.f()) {
     uncertified_.clear();

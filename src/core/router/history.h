@@ -31,9 +31,8 @@ class History {
   // Its memory may have been rolled back.
   void on_restore();
 
-  // Whether to judge by `f`, the highest in the map, in place of the ledger's. A lower one needs a map with every
-  // router's certificate, since the higher may be in one that is missing.
-  bool weigh_f(size_t f);
+  // The certificate by whose f to judge from now on, if that is not the ledger's.
+  const wire::Certificate* review_f();
 
   bool is_known() const { return ledger_.has_history() && (!is_f_in_doubt_ || has_run_ || is_resumed_); }
   // Nobody is left to ask, and it only waits for their records to arrive.
@@ -58,6 +57,7 @@ class History {
   void alarm_if_overdue();
   std::string alarm_for(Obstacle obstacle) const;
   std::string in_words(std::span<const RouterId> routers) const;
+  bool weigh_f(size_t f);
   void set_f_in_doubt(bool is_in_doubt);
   void weigh_absence();
   void set_was_absent(bool was_absent);

@@ -24,6 +24,30 @@ void Journal::record(std::string_view name, const std::string& id) {
   host_.log(event);
 }
 
+void Journal::stored(const std::string& id) {
+  record("stored", id);
+  host_.on_record_stored(id);
+}
+
+void Journal::set_lagging(bool is_lagging) {
+  if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;
+  is_lagging ? note("lagging", "it is short of CPU, and may shed its own customers' packets")
+             : note("relieved", "it keeps up again");
+}
+
+void Journal::lapses(const verdict::Lapses::Lapsed& before, const verdict::Lapses::Lapsed& now) {
+  const auto name_in = [&](const verdict::Exclusion& one) { return as_shown(one, topology_).second.routers[0].name; };
+  for (const auto& [router, lapse] : now) {
+    if (before.contains(router)) continue;
+    note("alarm", fmt::format("{0} is lapsed: {1}. This router avoids it until a pardon upholds or lifts that; "
+                              "see `tally explain {0}`",
+                              name_in(lapse), lapse.detail));
+  }
+  for (const auto& [router, lapse] : before) {
+    if (!now.contains(router)) note("lapse_ended", name_in(lapse) + " is no longer lapsed");
+  }
+}
+
 void Journal::link(std::string_view name, RouterId neighbor, std::string_view detail) {
   pb::Event event = make(name, detail);
   event.add_routers(self_.certificate.name);
@@ -31,7 +55,12 @@ void Journal::link(std::string_view name, RouterId neighbor, std::string_view de
   host_.log(event);
 }
 
-void Journal::epoch(Epoch epoch, const std::string& digest, std::string_view detail) {
+void Journal::epoch(Epoch epoch, const std::string& digest, const verdict::Sources& deferred) {
+  std::string detail;
+  for (const verdict::Source& source : deferred) {
+    detail += (detail.empty() ? "without the records of " : ", ") + topology_.name_of(source.front());
+    if (source.size() > 1) detail += " to " + topology_.name_of(source.back());
+  }
   pb::Event event = make("epoch", detail);
   event.set_epoch(epoch);
   event.set_excluded(digest);

@@ -3,7 +3,7 @@
 
 #include "router/host.h"
 #include "routing/topology.h"
-#include "verdict/excluded_set.h"
+#include "verdict/ledger.h"
 
 namespace tallymesh {
 
@@ -13,9 +13,13 @@ class Journal {
       : host_(host), self_(self), topology_(topology) {}
 
   void note(std::string_view event, std::string_view detail);
-  void record(std::string_view event, const std::string& id);
+  void stored(const std::string& id);
+  void announced(const std::string& id) { record("announced", id); }
+  // These two log only what has changed.
+  void set_lagging(bool is_lagging);
+  void lapses(const verdict::Lapses::Lapsed& before, const verdict::Lapses::Lapsed& now);
   void link(std::string_view event, RouterId neighbor, std::string_view detail);
-  void epoch(Epoch epoch, const std::string& digest, std::string_view detail);
+  void epoch(Epoch epoch, const std::string& digest, const verdict::Sources& deferred);
   void superseded(Epoch first, Epoch last, const std::set<std::string>& ids);
   void moved(const Route& from, const Route& to, std::string_view why, bool is_for_load);
   void traced(const Route& route, std::string_view why, std::optional<Duration> waited);
@@ -23,9 +27,12 @@ class Journal {
   void exclusion(std::string_view event, const verdict::Exclusion& exclusion, bool is_old = false);
 
  private:
+  void record(std::string_view event, const std::string& id);
+
   Host& host_;
   const wire::Self& self_;
   const routing::Topology& topology_;
+  bool is_lagging_ = false;
 };
 
 }  // namespace tallymesh

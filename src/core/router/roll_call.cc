@@ -12,7 +12,16 @@ void RollCall::on_answer(RouterId from, uint32_t call) {
   if (call == peer.asked && std::exchange(peer.answered, call) != call) peer.ticket = ledger_.last_ticket();
 }
 
-void RollCall::poll(bool may_answer) {
+void RollCall::on_pause(Duration pause) {
+  if (pause < limits::kDeathKnown) return;
+  resumed_ = clock_.now();
+  call_after_pause_ = request();
+}
+
+// Routers that were paused together wait for the others' news, but must not wait for each other for ever.
+void RollCall::poll(bool is_level) {
+  const bool has_news = is_answered_since_pause() && !ledger_.has_waiting_finding();
+  const bool may_answer = is_level && (has_news || clock_.now() >= resumed_ + limits::kDeathKnown);
   if (may_answer && std::exchange(has_questions_, false)) answer();
   if (is_answered(wanted_)) return;
   if (is_answered(current_)) {

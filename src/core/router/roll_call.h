@@ -16,11 +16,16 @@ class RollCall {
   // Then all that the neighbours knew when it was requested is on this router's disk.
   bool is_answered(uint32_t call) const { return answered_ >= call; }
 
+  // After a pause that its neighbours may have taken for its death, any record may be late, so it calls the roll.
+  void on_pause(Duration pause);
+  bool is_answered_since_pause() const { return is_answered(call_after_pause_); }
+  bool is_resuming() const { return !is_answered_since_pause() && clock_.now() < resumed_ + limits::kRollCallTime; }
+
   void open(RouterId neighbor) { peers_[neighbor] = {}; }
   void on_call(RouterId from, uint32_t call);
   void on_answer(RouterId from, uint32_t call);
-  // Questions wait for as long as this router cannot vouch for its own ledger.
-  void poll(bool may_answer);
+  // Questions wait for as long as this router cannot vouch for its own ledger. `is_level` is as in readiness.h.
+  void poll(bool is_level);
 
  private:
   // For one session.
@@ -42,6 +47,8 @@ class RollCall {
   uint32_t wanted_ = 0;
   uint32_t current_ = 0;
   uint32_t answered_ = 0;
+  uint32_t call_after_pause_ = 0;
+  Instant resumed_ = Instant::min();
   std::optional<Instant> first_answer_;
   bool has_questions_ = false;
 };

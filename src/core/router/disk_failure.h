@@ -1,0 +1,57 @@
+// A router that cannot write could not relay a verdict, so it must connect nobody. It advertises that it is leaving,
+// relays what is still on its way, and then keeps its links down until the disk works again.
+#pragma once
+
+#include "router/readiness.h"
+#include "routing/flooding.h"
+
+namespace tallymesh {
+
+class DiskFailure {
+ public:
+  DiskFailure(const Clock& clock, link::Links& links, verdict::Ledger& ledger, routing::Flooding& flooding,
+              Readiness& readiness, Journal& journal)
+      : clock_(clock), links_(links), ledger_(ledger), flooding_(flooding), readiness_(readiness), journal_(journal) {}
+
+  bool has_failed() const { return has_failed_; }
+  bool is_leaving() const { return leave_at_.has_value(); }
+  bool has_left() const { return has_failed_ && !is_leaving(); }
+
+  void on_failure(std::string_view why) {
+    if (std::exchange(has_failed_, true)) return;
+    journal_.note("alarm", "cannot write the ledger (" + std::string(why) + "): all links are down until it can");
+    ledger_.epochs().suspend();
+    if (!leave_at_) leave_at_ = clock_.now() + kTimeToLeave;
+    flooding_.set_leaving(true);
+  }
+
+  // After the ledger has heard of it.
+  void on_stored() {
+    if (!has_failed_ || !ledger_.is_stored(ledger_.last_ticket())) return;
+    has_failed_ = false;
+    journal_.note("caught_up", "its disk works again");
+  }
+
+  void poll() {
+    if (!leave_at_ || clock_.now() < *leave_at_) return;
+    for (const auto& link : links_.all()) link->close("this router cannot write its ledger");
+    readiness_.fall_behind();
+    leave_at_.reset();
+    flooding_.set_leaving(false);
+    flooding_.poll();
+  }
+
+ private:
+  static constexpr Duration kTimeToLeave = 300ms;  // for the news to reach the ingresses, and their packets to pass
+
+  const Clock& clock_;
+  link::Links& links_;
+  verdict::Ledger& ledger_;
+  routing::Flooding& flooding_;
+  Readiness& readiness_;
+  Journal& journal_;
+  bool has_failed_ = false;
+  std::optional<Instant> leave_at_;
+};
+
+}  // namespace tallymesh

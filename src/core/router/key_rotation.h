@@ -1,0 +1,33 @@
+// What a router does as the operator's key is replaced, and about what it has refused for want of the latest.
+//
+// The operator's list of what a retired key has signed may have gaps, as when it was made from a backup. No verdict may
+// fall by that, so a router also keeps the signatures that its own ledger took in while that key was good.
+#pragma once
+
+#include "router/journal.h"
+#include "verdict/ledger.h"
+
+namespace tallymesh {
+
+wire::OperatorKey keeping_stored(const wire::OperatorKey& key, const std::map<std::string, std::string>& stored);
+
+class KeyRotation {
+ public:
+  KeyRotation(wire::Self& self, const verdict::Ledger& ledger, const routing::Topology& topology, Journal& journal)
+      : self_(self), ledger_(ledger), topology_(topology), journal_(journal) {}
+
+  // A neighbour sends each thing once in a session. So this returns the neighbours with which it takes a new one, to
+  // get what was refused and this key may admit.
+  std::set<RouterId> follow(const wire::OperatorKey& key);
+  void on_bad_signature(RouterId from, const pb::Control& message);
+  void open(RouterId neighbor) { disbelieved_.erase(neighbor); }
+
+ private:
+  wire::Self& self_;
+  const verdict::Ledger& ledger_;
+  const routing::Topology& topology_;
+  Journal& journal_;
+  std::set<RouterId> disbelieved_;  // neighbours that have passed on, in this session, what operator.pub refuses
+};
+
+}  // namespace tallymesh

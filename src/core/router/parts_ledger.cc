@@ -1,0 +1,127 @@
+// Who must hear of what the ledger stores, excludes and seals.
+#include <fmt/format.h>
+
+#include <cassert>
+
+#include "router/parts.h"
+
+namespace tallymesh {
+namespace {
+
+std::vector<std::string_view> blame_in(const verdict::ExcludedSet& excluded) {
+  std::vector<std::string_view> ids;
+  for (const auto& [id, exclusion] : excluded.all()) {
+    if (verdict::is_blame(exclusion.verdict)) ids.push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace
+
+void Router::Parts::store(uint64_t ticket, const std::string& key, const std::string& value) {
+  host.store(ticket, key, value);
+}
+
+// `stored` is logged on the disk's word and `announced` on the link's, so that the log would show a wrong order.
+void Router::Parts::on_stored(uint64_t ticket) {
+  for (const std::string& id : ledger.ids_written_by(ticket)) journal.stored(id);
+  ledger.on_stored(ticket);
+  disk_.on_stored();
+}
+
+void Router::Parts::on_durable(const verdict::Record& record, RouterId from, const verdict::ExcludedSet& before) {
+  for (size_t items = record.is_large() ? record.grounds->size() : 1; items > 0; --items)
+    links.on_news(topology.size());
+  readiness_.on_record();
+  ledger_sync.announce(record, from, record.blames() && blame_in(before) != blame_in(ledger.excluded()));
+  obey(before, record.id());
+  flood_watch_.on_record(record);
+}
+
+void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& stored_id) {
+  const verdict::ExcludedSet& now = ledger.excluded();
+  const bool has_blame_changed = blame_in(before) != blame_in(now);
+  const bool is_only_blame = has_blame_changed && now.only_adds_blame_to(before);
+  is_only_blame ? table.on_blame_added() : table.on_excluded_set_changed(has_blame_changed);
+  steering.on_excluded_set_changed(now);
+  if (has_blame_changed) forwarder.filter().on_blame_changed();
+  if (has_blame_changed) namesakes_.on_blame_changed();
+  for (const auto& [id, exclusion] : now.all()) {
+    if (before.holds(exclusion)) continue;
+    if (id != stored_id) journal.stored(id);  // it follows from records that are stored
+    if (verdict::is_blame(exclusion.verdict)) forwarder.filter().on_blamed(verdict::route_of(exclusion.routers));
+    auditor.inquest.on_excluded(exclusion);
+    journal.exclusion("excluded", exclusion, /*is_old=*/!links.caught_up());
+  }
+  for (const auto& [id, exclusion] : before.all()) {
+    if (!now.holds(exclusion) && !now.replaces(exclusion)) journal.exclusion("readmitted", exclusion);
+  }
+}
+
+void Router::Parts::on_congestion_changed(const audit::Admissions::Held& before) {
+  const audit::Admissions::Held& now = auditor.admissions.in_force();
+  std::set<RouterId> routers;
+  for (const auto& [router, admission] : now) {
+    routers.insert(router);
+    if (before.contains(router)) continue;
+    journal.stored(admission->id());
+    journal.exclusion("excluded", admission->shown);
+  }
+  for (const auto& [router, admission] : before) {
+    if (!now.contains(router) && !ledger.excluded().replaces(admission->shown))
+      journal.exclusion("readmitted", admission->shown);
+  }
+  table.set_congested(std::move(routers));
+}
+
+void Router::Parts::on_too_many_faulty() {
+  journal.note("alarm", fmt::format("more than {} routers are compromised: a conviction by witnesses may now be wrong",
+                                    ledger.f()));
+}
+
+void Router::Parts::on_pardoned(RouterId router) {
+  const wire::Certificate* certificate = topology.certificate(router);
+  if (certificate && is_dead_key(router, certificate->generation)) {
+    topology.withdraw_links(clock.now(), router);
+    if (router == self.id()) {
+      journal.note("alarm", "the operator has replaced this router's key: restart with the new one");
+    }
+  }
+  auditor.penalty.forgive(router);  // or to close its link could be the failure that earns a verdict
+  link::Link* link = links.find(router);
+  if (link && is_dead_key(router, link->peer_generation())) link->close("its key was replaced");
+  steering.forgive(router);
+  auditor.forgive(router);
+}
+
+void Router::Parts::on_sealed(Epoch epoch, const std::string& digest) {
+  assert(links.caught_up());  // promise 4
+  host.mark_store();
+  sealed_epoch = epoch;
+  sealed_set = digest;
+  journal.epoch(epoch, digest, ledger.deferred());
+}
+
+void Router::Parts::on_lapses_changed(const verdict::Lapses::Lapsed& before) {
+  journal.lapses(before, ledger.lapsed());
+  distrust_routers();
+}
+
+void Router::Parts::distrust_routers() {
+  std::set<RouterId> routers = ledger.is_starting() ? std::set<RouterId>() : witness_wait.accused();
+  for (const auto& [router, lapse] : ledger.lapsed()) routers.insert(router);
+  table.set_distrusted(std::move(routers));
+}
+
+void Router::Parts::follow_highest_f() {
+  const wire::Certificate* highest = history().review_f();
+  if (!highest) return;
+  readiness_.on_stall(fmt::format("max_compromised is now {}, as in the certificate of {}: none has a higher one",
+                                  highest->max_compromised, highest->name));
+  const verdict::ExcludedSet before = ledger.excluded();
+  ledger.set_f(highest->max_compromised);
+  ledger_sync.offer_blame_again();
+  obey(before, "");
+}
+
+}  // namespace tallymesh
