@@ -8,6 +8,7 @@
 #include "cli/incident/story.h"
 #include "cli/output.h"
 #include "operator/bad_input.h"
+#include "operator/wall_clock.h"
 
 namespace tallymesh::cli {
 namespace {
@@ -53,7 +54,7 @@ IngressAnswer answer_in(const std::string& router, const Json& reply) {
 }
 
 CustomerReport ask_ingresses(const Complaint& complaint, const incident::Mesh& mesh) {
-  const double now = std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+  const double now = unix_time();
   CustomerReport report{now - complaint.since_s, now - complaint.until_s};
   Json request{{"command", "customer"}, {"name", complaint.customer}, {"since", report.since}};
   if (complaint.until_s > 0) request["until"] = report.until;

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "operator/bad_input.h"
+#include "operator/wall_clock.h"
 
 namespace tallymesh {
 namespace {
@@ -16,10 +17,6 @@ constexpr Duration kLongestRead = 5s;
 constexpr size_t kMostUnsaved = 64;    // each scrape adds one
 constexpr size_t kMostDiskJobs = 16;   // behind a disk that does not answer
 constexpr int kMostLossesTold = 1024;  // the smaller ones lose their places
-
-double unix_seconds_now() {
-  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
-}
 
 pb::CustomerCounts sum_to_keep(std::vector<pb::CustomerCounts> parts) {
   if (parts.size() == 1) return std::move(parts[0]);
@@ -50,13 +47,13 @@ void merge_small_losses(pb::CustomerCounts& counts) {
 }  // namespace
 
 CustomerBook::CustomerBook(asio::io_context& io, const std::filesystem::path& state_dir, Take take)
-    : io_(io), take_(std::move(take)), taken_at_(unix_seconds_now()), files_(state_dir) {
+    : io_(io), take_(std::move(take)), taken_at_(unix_time()), files_(state_dir) {
   save_after(kShortestSpan);
 }
 
 void CustomerBook::collect() {
   pb::CustomerCounts counts = take_();
-  counts.set_from(std::exchange(taken_at_, unix_seconds_now()));
+  counts.set_from(std::exchange(taken_at_, unix_time()));
   counts.set_until(taken_at_);
   totals_.add(counts);
   counts.clear_round_trips();

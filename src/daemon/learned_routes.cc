@@ -25,8 +25,8 @@ void LearnedRoutes::poll(Instant now, const DaemonConfig& config, const Router& 
   asio::post(thread_, [this, egresses = egresses_, self = router.certificate(), neighbors = config.neighbors] {
     std::vector<wire::Prefix> certified;
     for (const auto& [id, certificate] : egresses)
-      std::ranges::copy(parse_prefixes(certificate->message().prefixes()), std::back_inserter(certified));
-    const auto own = parse_prefixes(wire::peek<pb::Certificate>(self).value_or(pb::Certificate()).prefixes());
+      std::ranges::copy(wire::parse_prefixes(certificate->message().prefixes()), std::back_inserter(certified));
+    const auto own = wire::parse_prefixes(wire::peek<pb::Certificate>(self).value_or(pb::Certificate()).prefixes());
     const std::string refusal = tun_.set_learned_routes(routes_into_mesh(certified, own, neighbors));
     if (!refusal.empty()) write_log(LogLevel::warn, {{"event", "route_refused"}, {"detail", refusal}});
     is_busy_ = false;

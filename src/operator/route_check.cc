@@ -10,7 +10,7 @@ namespace {
 
 using Prefixes = std::vector<wire::Prefix>;
 
-Prefixes certified_to(const MeshRouter& router) { return parse_prefixes(router.terms.prefixes); }
+Prefixes certified_to(const MeshRouter& router) { return wire::parse_prefixes(router.terms.prefixes); }
 
 class RouteSet {
  public:

@@ -25,14 +25,6 @@ Places places_between(size_t first, size_t last) {
   return places;
 }
 
-std::optional<size_t> position_either_way(const Route& route, const verdict::Exclusion& exclusion) {
-  Route routers;
-  for (const auto& party : exclusion.routers) routers.push_back(party.id);
-  const auto fits = [](RouterId router, RouterId wanted) { return wanted == router || wanted == kAnyRouter; };
-  const auto forward = position_in(route, routers, fits);
-  return forward ? forward : position_in(route, reversed(routers), fits);
-}
-
 uint64_t known_packets(const Harm& harm) { return std::reduce(harm.packets.begin(), harm.packets.end()); }
 
 auto gravity_of(const Harm& harm) {
@@ -126,7 +118,8 @@ void HarmCounts::place_forgery(const Route& route, Harm& harm) {
   if (harm.cause != Cause::kForgery || harm.proven_at.any() || !excluded.bars(route)) return;
   ++revision_;
   for (const auto& [id, blamed] : excluded.all()) {
-    const auto first = verdict::is_blame(blamed.verdict) ? position_either_way(route, blamed) : std::nullopt;
+    const auto first = verdict::is_blame(blamed.verdict) ? position_either_way(route, verdict::route_of(blamed.routers))
+                                                         : std::nullopt;
     if (!first) continue;
     const size_t last = *first + blamed.routers.size() - 1;
     if (last > 0 && *first + 1 < route.size()) harm.proven_at |= accomplices(route, *first, last);
@@ -157,7 +150,9 @@ const Route* HarmCounts::route_traced_for(const verdict::Exclusion& exclusion) c
 // A liar can withhold the answer to our trace, but not the accusation that the trace drew.
 void HarmCounts::heed_accusation(const verdict::Exclusion& exclusion) {
   const auto answer = answer_in(exclusion);
-  const auto hop = answer ? position_either_way(questions_.at(answer->subject()).route, exclusion) : std::nullopt;
+  const auto hop =
+      answer ? position_either_way(questions_.at(answer->subject()).route, verdict::route_of(exclusion.routers))
+             : std::nullopt;
   if (answer && hop) on_loss_found(*answer, *hop, true);
 }
 

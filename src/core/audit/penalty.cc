@@ -1,7 +1,6 @@
 #include "audit/penalty.h"
 
 #include <cassert>
-#include <cmath>
 
 #include "verdict/naming.h"
 
@@ -20,9 +19,7 @@ void begin(Probation& probation, Duration first, Instant from) {
 
 }  // namespace
 
-double Penalty::Figure::at(Instant now) const {
-  return value * std::exp2(-seconds(now - updated) / seconds(limits::kPenaltyHalfLife));
-}
+double Penalty::Figure::at(Instant now) const { return value * faded(now - updated, limits::kPenaltyHalfLife); }
 
 void Penalty::Figure::add(Instant now, double amount) {
   value = at(now) + amount;

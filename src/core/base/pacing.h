@@ -1,11 +1,15 @@
-// Two ways to weigh things that happen over time.
+// Three ways to weigh things that happen over time.
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/limits.h"
 
 namespace tallymesh {
+
+// What is left of 1.
+inline double faded(Duration age, Duration half_life) { return std::exp2(-seconds(age) / seconds(half_life)); }
 
 // A token bucket: the bound on a peer's claim to our work.
 class Budget {

@@ -4,15 +4,22 @@
 
 #include <algorithm>
 
+#include "base/search.h"
 #include "base/types.h"
 
 namespace tallymesh {
 
 inline Route reversed(std::span<const RouterId> route) { return {route.rbegin(), route.rend()}; }
 
+constexpr bool router_fits(RouterId router, RouterId wanted) { return wanted == router || wanted == kAnyRouter; }
+
 inline bool begins_with(std::span<const RouterId> route, std::span<const RouterId> segment) {
-  const auto fits = [](RouterId wanted, RouterId router) { return wanted == router || wanted == kAnyRouter; };
-  return segment.size() <= route.size() && std::ranges::equal(segment, route.first(segment.size()), fits);
+  return segment.size() <= route.size() && std::ranges::equal(route.first(segment.size()), segment, router_fits);
+}
+
+inline std::optional<size_t> position_either_way(const Route& route, const Route& segment) {
+  const auto forward = position_in(route, segment, router_fits);
+  return forward ? forward : position_in(route, reversed(segment), router_fits);
 }
 
 template <typename Value>

@@ -3,11 +3,13 @@
 #include <cassert>
 #include <cmath>
 
+#include "base/pacing.h"
+
 namespace tallymesh::link {
 
 Duration Slowness::at(Instant now) const {
   if (peak_ == 0s) return peak_;
-  return std::chrono::floor<Duration>(peak_ * std::exp2(-seconds(now - peaked_) / seconds(limits::kSlownessHalfLife)));
+  return std::chrono::floor<Duration>(peak_ * faded(now - peaked_, limits::kSlownessHalfLife));
 }
 
 void Slowness::add(Instant now, Duration wait) {

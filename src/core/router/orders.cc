@@ -23,7 +23,7 @@ std::optional<Orders::Order> Orders::read(const pb::Signed& envelope) {
       says->issued_ms() > static_cast<uint64_t>(limits::kLatestMeshTime.time_since_epoch() / 1ms))
     return std::nullopt;
   Order order{.says = *says};
-  for (const uint32_t id : says->routers()) order.subject.push_back(wire::router_id(id));
+  order.subject = wire::route_of(says->routers());
   // Without whatever a liar has added to the envelope.
   order.envelope.set_body(envelope.body());
   order.envelope.set_signature(envelope.signature());

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/pacing.h"
+
 namespace tallymesh::steer {
 namespace {
 
@@ -13,8 +15,6 @@ constexpr wire::OfferedLoad kQuiet{limits::kNotedLoad / 2, limits::kNotedLoad / 
 // Up to this load a link of a large mesh costs nothing, so that a detour is filled before the next one is opened. In a
 // small mesh, room for bursts is worth more.
 constexpr double kFreeLoad = 0.85;
-
-double faded(Duration age, Duration half_life) { return std::exp2(-seconds(age) / seconds(half_life)); }
 
 bool crosses(const Route& route, RouterId from, RouterId to) {
   return any_hop(route, [&](RouterId a, RouterId b) { return a == from && b == to; });

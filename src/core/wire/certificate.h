@@ -12,6 +12,11 @@ namespace tallymesh::wire {
 // Ids are 32 bits wide in messages, and 16 everywhere else.
 constexpr bool is_router_id(uint32_t id) { return id < number(kAnyRouter); }
 constexpr RouterId router_id(uint32_t id) { return static_cast<RouterId>(id); }
+inline Route route_of(const google::protobuf::RepeatedField<uint32_t>& ids) {
+  Route route;
+  for (const uint32_t id : ids) route.push_back(router_id(id));
+  return route;
+}
 
 std::optional<crypto::PublicKey> public_key(std::string_view bytes);
 // Zeros, with which no exchange succeeds, unless the bytes are a key.

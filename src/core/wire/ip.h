@@ -41,6 +41,16 @@ struct Prefix {
   }
 };
 
+// Leaves out what is no prefix.
+template <typename Texts>
+std::vector<Prefix> parse_prefixes(const Texts& texts) {
+  std::vector<Prefix> prefixes;
+  for (const std::string& text : texts) {
+    if (const auto prefix = Prefix::parse(text)) prefixes.push_back(*prefix);
+  }
+  return prefixes;
+}
+
 inline bool is_ipv4(const Address& address) {
   return load<uint64_t>(address.data()) == 0 && load<uint32_t>(&address[8]) == 0xffff'0000;
 }
