@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Prints the scenario of a carrier of any size under attack: give it to `tally sim run` or `tally lab run`.
 
-The map is growth.py's. Each attacker is the first hop of a stream that crosses half of it, and drops, alters or
+The map is carriers.py's. Each attacker is the first hop of a stream that crosses half of it, and drops, alters or
 misroutes 2% of that stream. Half of them begin a second apart, and the rest a tenth of a second apart, just as some
 sites go dark for 10 s.
 """
@@ -12,10 +12,11 @@ from typing import Any
 
 import yaml
 
-from growth import carrier
+from carriers import carrier
 
 Document = dict[str, Any]
 ROUTERS_PER_SITE = 16
+LEAST_ROUTERS = 21 * ROUTERS_PER_SITE
 BLACKOUT_S = 21
 ACTIONS = ("drop", "alter", "misroute")
 
@@ -86,8 +87,8 @@ def main() -> None:
     parser.add_argument("seed", type=int, nargs="?", default=1)
     parser.add_argument("pps", type=int, nargs="?", default=200, help="packets/s a router (default: 200)")
     options = parser.parse_args()
-    if options.routers < 21 * ROUTERS_PER_SITE:
-        parser.error("twenty victims and a dark site need 336 routers or more")
+    if options.routers < LEAST_ROUTERS:
+        parser.error(f"twenty victims and a dark site need {LEAST_ROUTERS} routers or more")
     print(yaml.safe_dump(continent(**vars(options)), default_flow_style=None, sort_keys=False))
 
 

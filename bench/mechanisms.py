@@ -9,7 +9,7 @@ MECHANISMS = [
     ("record", "the disk", r"sqlite|kernel.*(ext4|jbd2|blk_|virtq|iowrite)|Store|Database"),
     ("datagram", "the kernel's sockets", r"kernel|sendmmsg|recvmmsg|UdpSocket"),
     ("packet", "the lab's customers and wires", r"scenario::|lab::|attack::|libm\.|nlohmann"),
-    ("memory", "the allocator", r"alloc|free\b|free@|unlink_chunk|operator (new|delete)"),
+    ("memory", "the allocator", r"alloc(?!at)|free\b|free@|unlink_chunk|operator (new|delete)"),
     ("packet", "encryption", r"aes_gcm_(enc|dec|init)|PairKey"),
     ("packet", "SipHash", r"siphash|ShortMac"),
     ("byte", "GHASH: tags and fingerprints", r"IPSec_MB|crypto::"),
