@@ -17,10 +17,12 @@ bool Departures::wants_sample() const {
 }
 
 void Departures::ask(int socket, msghdr& message, const Endpoint& to) {
-  socket_ = socket;
-  const int flags = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_OPT_TSONLY;
-  ::setsockopt(socket_, SOL_SOCKET, SO_TIMESTAMPING, &flags, sizeof flags);
-  for (msghdr late{}; ::recvmsg(socket_, &late, MSG_ERRQUEUE) >= 0;) continue;
+  // A socket that gave the last sample is set up, and holds no late one.
+  if (std::exchange(socket_, socket) != socket || awaited_) {
+    const int flags = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_OPT_TSONLY;
+    ::setsockopt(socket_, SOL_SOCKET, SO_TIMESTAMPING, &flags, sizeof flags);
+    for (msghdr late{}; ::recvmsg(socket_, &late, MSG_ERRQUEUE) >= 0;) continue;
+  }
   auto* control = reinterpret_cast<cmsghdr*>(static_cast<uint8_t*>(message.msg_control) + message.msg_controllen);
   *control = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SO_TIMESTAMPING};
   store<int>(CMSG_DATA(control), SOF_TIMESTAMPING_TX_SOFTWARE);

@@ -15,9 +15,10 @@ constexpr size_t kPacketsPerTurn = 256;
 
 Instant Daemon::Loop::turn() {
   notice_restore();
-  size_crew();
   const bool socket_empty = read_socket();
   if (tun_ && threads_ == 1) read_tun();
+  // A lone packet finds the timers' code cold, so it does not wait for them. A lab's wires deliver only below.
+  if (config_.batch == 0us && underlay_) forward();
   early_drop_.on_tun_read(now_, is_tun_empty_);
   if (tun_ && is_tun_empty_) tables_->on_tun_emptied();
   if (store_->is_overdue(now_)) on_store_failed("the disk does not answer");
@@ -30,6 +31,7 @@ Instant Daemon::Loop::turn() {
   if (learned_) learned_->poll(now_, config_, *router_);
   save_new_evidence();
   watchdog_.on_turn(now_);
+  size_crew();
   if (!socket_empty || !is_tun_empty_) return now_;
   // With a TCP flow's whole window in a queue, nothing else would wake us.
   const bool hurries = config_.batch == 0us && router_->has_backlog();
