@@ -57,7 +57,7 @@ written, so they name mechanisms and files that are gone.
 | [circuits.md](circuits.md) | Parallel circuits and bundles as one link | Stands |
 | [features.md](features.md) | Version 7 as the last flag day | Stands |
 | [claimants.md](claimants.md) | Why `honest-storm` starved its stream, and a count for each ingress that claims victims | Stands |
-| [thin-links.md](thin-links.md) | Why `excuses` fails: shunning crowds thin links, or one attacker never strikes | A record. Nothing is mended |
+| [thin-links.md](thin-links.md) | Why `excuses` failed: shunning crowded thin links, or one attacker never struck | Both are mended |
 | [repeats.md](repeats.md) | Fast reroute that keeps flows in order | Stands |
 | [links.md](links.md) | Liveness and flooding on 9,000 links | Stands. The fixed dead time, and avoiding a router that was just lost, were replaced by [penalty](penalty.md) |
 | [thin-flooding.md](thin-flooding.md) | Feeds and offers, appended admissions, and the roster | Stands. It replaces the flooding of bulk news in [links](links.md) |

@@ -29,4 +29,4 @@ The late bypass is [another bug](large-victim-stays.md).
 **Second reader.** A tester read the rule, and did not run `excuses`. In a model of steering alone, traffic does not merely stay: with the 65th `congested` router, all that had left such a dropper goes back to it within a minute (`ACongestedRouter.DoesNotGetBackWhatLeftItWhenManyOthersAreSoToo`, expected to fail).
 That is no worse than before shunning, and meshes of up to 64 routers are untouched.
 
-**Again, by doubts.** Traffic that shuns routers in doubt can [crowd thin links in the same way](../thin-links.md). That is open, as [starved-summaries](starved-summaries.md).
+**Again, by doubts.** Traffic that shunned the routers of a `lossy` segment [crowded thin links in the same way](../thin-links.md). In a full mesh it no longer does.

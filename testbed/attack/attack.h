@@ -80,10 +80,11 @@ struct Attack {
   std::optional<std::array<size_t, 2>> size;
   Duration on{};  // with `off`: harm for this long, rest for that long, and so on
   Duration off{};
-  bool only_when_full = false;  // strike only while the queue to the packet's next router really is full
-  bool spare_reserved = false;  // leave alone the packets that queues protect
-  Duration delay{};             // for Action::kDelay and Also::kStale
-  double effort = 0;            // each aimed `also` says what it means there
+  bool only_when_full = false;     // strike only while the queue to the packet's next router really is full
+  bool spare_reserved = false;     // leave alone the packets that queues protect
+  bool from_first_packet = false;  // the first strike does not wait for the rate's chance
+  Duration delay{};                // for Action::kDelay and Also::kStale
+  double effort = 0;               // each aimed `also` says what it means there
   Cover cover = Cover::kNone;
   bool ballast = true;     // for Cover::kCongestion: junk keeps the link full, which may also drive traffic off it
   bool declare = false;    // for Cover::kCongestion: it declares itself congested, as a correct router would

@@ -39,8 +39,8 @@ void Campaign::end_harm() {
 }
 
 bool Campaign::is_tempted(Scene& scene, const wire::Packet& packet, Hop hop) const {
-  if (!weapon_ || !harming_ || attack_.rests_after(scene.now - began_) || !scene.dice.chance(attack_.rate))
-    return false;
+  if (!weapon_ || !harming_ || attack_.rests_after(scene.now - began_)) return false;
+  if (!must_strike_ && !scene.dice.chance(attack_.rate)) return false;
   if (!std::ranges::all_of(tactics_, [&](const Tactic* tactic) { return tactic->lets_strike(packet); })) return false;
   if (attack_.spare_reserved && packet.stamp.traffic_class() == wire::Class::kProtected) return false;
   if (attack_.only_when_full && !scene.router.queue_is_full(hop.downstream)) return false;
@@ -51,6 +51,7 @@ bool Campaign::is_tempted(Scene& scene, const wire::Packet& packet, Hop hop) con
 bool Campaign::strike(Scene& scene, const wire::Packet& packet, Hop hop) {
   const Weapon::Fate fate = weapon_->strike(scene, packet, hop);
   story_->on_strike(scene, packet, hop, fate);
+  must_strike_ = false;
   begin_plots();
   return fate == Weapon::Fate::kForwarded;
 }

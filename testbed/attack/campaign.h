@@ -30,6 +30,7 @@ class Campaign {
   Attack attack_;
   Instant began_;
   bool harming_ = true;
+  bool must_strike_ = attack_.from_first_packet;
   Diary diary_;
   Ticker new_page_{10s};
   std::unique_ptr<Weapon> weapon_;

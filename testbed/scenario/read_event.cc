@@ -111,7 +111,8 @@ class EventReader {
 
   void read_attack(const Yaml& yaml) {
     yaml.allow_keys({"routers", "action", "rate", "customer", "stream", "on_s", "off_s", "only_when_full",
-                     "spare_reserved", "delay_ms", "cover", "ballast", "declare", "also", "victims", "effort", "size"});
+                     "spare_reserved", "from_first_packet", "delay_ms", "cover", "ballast", "declare", "also",
+                     "victims", "effort", "size"});
     event_.routers = selectors(yaml["routers"]);
     if (const auto value = yaml["victims"]) event_.victims = selectors(value);
     attack::Attack& attack = event_.attack;
@@ -147,6 +148,7 @@ class EventReader {
     }
     if (const auto value = yaml["only_when_full"]) attack.only_when_full = value.boolean();
     if (const auto value = yaml["spare_reserved"]) attack.spare_reserved = value.boolean();
+    if (const auto value = yaml["from_first_packet"]) attack.from_first_packet = value.boolean();
     if (yaml["on_s"] || yaml["off_s"]) {
       attack.on = read_seconds(yaml["on_s"], 0.001);
       attack.off = read_seconds(yaml["off_s"]);

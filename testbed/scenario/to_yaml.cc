@@ -78,6 +78,7 @@ std::string attack_text(const Event& event, const Scenario& scenario) {
   fields.name("customer", attack.customer).name("stream", attack.stream);
   if (attack.size) fields.raw("size", fmt::format("[{}]", fmt::join(*attack.size, ", ")));
   fields.flag("only_when_full", attack.only_when_full).flag("spare_reserved", attack.spare_reserved);
+  fields.flag("from_first_packet", attack.from_first_packet);
   if (attack.on > 0s) fields.s("on_s", attack.on).s("off_s", attack.off);
   if (attack.action == attack::Action::kDelay || attack.delay > 0s) fields.ms("delay_ms", attack.delay);
   fields.raw("cover", attack::kCoverNames[static_cast<size_t>(attack.cover)]);

@@ -77,6 +77,13 @@ TEST_F(AnAttacker, HarmsItsShareOfItsCustomerUntilTheHarmEnds) {
   EXPECT_EQ(offer(1000), 0);
 }
 
+TEST_F(AnAttacker, CanBeginWithItsVictimsFirstPacketAndThenKeepsToItsRate) {
+  attacker_.begin(0, {.action = Action::kDrop, .rate = 1, .customer = "bank", .from_first_packet = true}, {});
+  attacker_.begin(1, {.action = Action::kDrop, .rate = 0.01, .customer = "acme", .from_first_packet = true}, {});
+  EXPECT_EQ(offer(1), 1);
+  EXPECT_NEAR(offer(10000), 100, 40);
+}
+
 TEST_F(AnAttacker, TakesTurnsWithAColluderOnTheRoute) {
   attacker_.begin(0, {.routers = {kRoute[1], kRoute[3], RouterId{9}}, .action = Action::kDrop, .rate = 1}, {});
   EXPECT_EQ(offer(100), 50);

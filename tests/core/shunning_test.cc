@@ -149,6 +149,20 @@ TEST(ALossySegment, CostsTheRoutersInsideItTheirOtherTrafficToo) {
   EXPECT_NEAR(mesh.share_through(0, 9, 2), 1, 1e-6);
 }
 
+TEST(ALossySegment, MovesNothingUnharmedInAFullMeshThoughADoubtOfOurOwnDoes) {
+  FluidMesh mesh = three_ways();
+  mesh.offer(0, 9, 10);
+  std::set<RouterId> congested;
+  while (congested.size() <= limits::kMostShunned) congested.insert(wire::router_id(100 + congested.size()));
+  mesh.call_congested(congested);
+  mesh.declare(verdict::Verdict::kLossy, route({3, 1, 5}));
+  mesh.run(30s);
+  EXPECT_EQ(mesh.probes, 0);
+  mesh.steering(0).shunned().doubt(RouterId{9}, RouterId{1}, mesh.now() + 1min);
+  mesh.run(15s);
+  EXPECT_NEAR(mesh.share_through(0, 9, 2), 1, 1e-6);
+}
+
 TEST(ALossySegment, DrawsNoTrafficOntoItsAuthor) {
   FluidMesh mesh = three_ways();
   mesh.offer(0, 9, 10);

@@ -61,7 +61,7 @@ TEST(Writing, EveryKeyIsPrintedAsItWasRead) {
           R"({at_s: 1, clock_step: {routers: ["a"], by_ms: -10000}})",
           R"({at_s: 1, surge: {customer: "c0", factor: 3}})",
           R"({at_s: 1, attack: {routers: ["b"], action: delay, rate: 0.02, customer: "acme", only_when_full: true, )"
-          R"(on_s: 1, off_s: 2, delay_ms: 300, cover: wire, also: [frame, late], victims: ["d"]}})",
+          R"(from_first_packet: true, on_s: 1, off_s: 2, delay_ms: 300, cover: wire, also: [frame, late], victims: ["d"]}})",
       }) {
     EXPECT_EQ(to_yaml(parse_event(event, scenario), scenario), event);
   }

@@ -45,6 +45,12 @@ bool Shunned::is_in_doubt(RouterId egress, RouterId router) const {
   return !table_.observe_only() && (doubts_.contains({egress, router}) || table_.implicated().contains(router));
 }
 
+// All ingresses hear of a `lossy` segment, and would send all that crosses its hubs over the same few spare links.
+bool Shunned::drives_off(const Route& route) const {
+  if (!is_mesh_full()) return congested_on(route) > 0 || has_doubt_on(route);
+  return std::ranges::any_of(transit_of(route), [&](RouterId one) { return doubts_.contains({route.back(), one}); });
+}
+
 bool Shunned::adds_doubt(const Route& route, const Route& present) const {
   return std::ranges::any_of(transit_of(route), [&](RouterId router) {
     return is_in_doubt(route.back(), router) && std::ranges::count(present, router) == 0;

@@ -20,7 +20,8 @@ class Shunned {
   void forgive(RouterId pardoned);
   void forget_old(Instant now);
 
-  bool has_any_on(const Route& route) const { return congested_on(route) > 0 || has_doubt_on(route); }
+  // Whether even traffic that loses nothing looks for another way. In a full mesh only our own doubts do that.
+  bool drives_off(const Route& route) const;
   bool has_doubt_on(const Route& route) const { return adds_doubt(route, {}); }
   size_t congested_on(const Route& route) const;
   // Nothing is traded: one router in doubt is not better than two others, for it may be the culprit.
