@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-"""What `batch_ms` saves and costs: three plain routers in a row, on 1,500-byte cables. Needs root.
-
-Usage: bench/batching.py
-"""
+"""What `batch_ms` saves and costs: three plain routers in a row, on 1,500-byte cables. Needs root."""
+import argparse
 import json
 import re
 import subprocess
@@ -42,6 +40,7 @@ def measure(batch_ms):
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     print("| batch_ms | transit CPU, µs a packet | transit RSS, MB | ping, ms | one TCP flow, Mbit/s | verdicts |")
     print("|---" * 6 + "|")
     for batch_ms in (0, 1, 5, 10):

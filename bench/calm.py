@@ -14,7 +14,7 @@ import yaml
 import runs
 
 MAP = runs.ROOT / "examples" / "topologies" / "geant.yaml"
-RUNS, DURATION_S, MEAN_GAP_S = 100, 900, 20
+DURATION_S, MEAN_GAP_S = 900, 20
 MEMORY_S = 600  # five half-lives of the penalty
 
 PREAMBLE = """# Verdicts with no attacker
@@ -74,13 +74,15 @@ def measure(seed, routers):
 
 
 def main():
-    args = runs.arguments(__doc__).parse_args()
+    parser = runs.arguments(__doc__)
+    parser.add_argument("--runs", type=int, default=100, help="of ten router-hours each (default: 100)")
+    args = parser.parse_args()
     routers = [router["name"] for router in yaml.safe_load(MAP.read_text())["routers"]]
     with ThreadPoolExecutor(args.jobs) as pool:
-        crashes, counts = zip(*pool.map(lambda seed: measure(seed, routers), range(1, RUNS + 1)))
+        crashes, counts = zip(*pool.map(lambda seed: measure(seed, routers), range(1, args.runs + 1)))
     found = sum(counts, Counter())
     rows = [[f"`{verdict}`", *(found[verdict, most] for most in range(4))] for verdict in runs.VERDICTS[2:]]
-    text = PREAMBLE.format(hours=RUNS * DURATION_S * len(routers) / 3600, gap=MEAN_GAP_S, crashes=sum(crashes))
+    text = PREAMBLE.format(hours=args.runs * DURATION_S * len(routers) / 3600, gap=MEAN_GAP_S, crashes=sum(crashes))
     print(text + runs.table(["verdict", "no crash", "one", "two", "three or more"], rows))
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Real TCP over a wire that loses: order kept on the link, restored at the egress, or neither. Needs root.
+"""Real TCP over a wire that loses, and what keeping its order costs another flow. Needs root.
 
 Four plain routers in a row, a - b - c - d, with 100 Mbit/s links. A relay on b - c delays and drops datagrams, and one
 on c - d only delays them. One CUBIC flow goes from a to d, while b pings c.
@@ -20,7 +20,6 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-import baseline
 import runs
 import yaml
 
@@ -28,7 +27,6 @@ sys.path.append(str(runs.ROOT / "tests" / "e2e"))
 import plain_mesh  # noqa: E402
 from namespaces import eventually  # noqa: E402
 
-DESIGNS = {"neither": "bb59a2c", "at the egress": "b04593a", "on the link": "e9b2b68"}
 PATHS = {"short": (1, 1), "a short link of a long path": (1, 25), "long": (25, 1)}  # ms one way, of b - c and c - d
 LOSSES = [0, 0.002, 0.01]
 
@@ -55,9 +53,8 @@ def add_relay(router, neighbor, port, delay_ms, loss):
     router.config.write_text(yaml.safe_dump(config))
 
 
-def measure(programs, delays_ms, loss, seconds):
+def measure(delays_ms, loss, seconds):
     """Mbit/s, TCP's retransmissions, and the 99th percentile of the pings in ms."""
-    plain_mesh.BIN = programs
     with tempfile.TemporaryDirectory() as folder, plain_mesh.Mesh(Path(folder), {"a-b": 1, "b-c": 1, "c-d": 1}) as mesh:
         for link in mesh.description["links"]:
             link["capacity_mbps"] = 100
@@ -90,19 +87,16 @@ def main():
     parser.set_defaults(jobs=3)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=15)
-    parser.add_argument("--built", nargs=len(DESIGNS), type=Path, help="each design's folder of programs, if it is built")
     args = parser.parse_args()
-    folders = args.built or [baseline.build_commit(commit, "order", "bin").parent for commit in DESIGNS.values()]
-    cases = [(path, loss) for path in PATHS for loss in LOSSES]
-    with ProcessPoolExecutor(args.jobs) as pool:  # the designs side by side, so that they meet the same disturbances
+    with ProcessPoolExecutor(args.jobs) as pool:
         begun = collections.defaultdict(list)
-        for _, (path, loss), folder in itertools.product(range(args.repeats), cases, folders):
-            begun[path, loss, folder].append(pool.submit(measure, folder, PATHS[path], loss, args.seconds))
-    rows = [[path, f"{loss:.1%}", *(cell(begun[path, loss, folder]) for folder in folders)] for path, loss in cases]
+        for _, path, loss in itertools.product(range(args.repeats), PATHS, LOSSES):
+            begun[path, loss].append(pool.submit(measure, PATHS[path], loss, args.seconds))
+    rows = [[path, *(cell(begun[path, loss]) for loss in LOSSES)] for path in PATHS]
     print(
-        f"# Where order is restored\n\nFrom `bench/order.py`. Each cell is of {args.repeats} runs of {args.seconds} s: Mbit/s as median and "
+        f"# TCP over a wire that loses\n\nFrom `bench/order.py`. Each cell is of {args.repeats} runs of {args.seconds} s: Mbit/s as median and "
         "range; segments that TCP sent again; and\nthe 99th percentile, in ms, of another flow's round trip over the link that loses.\n\n"
-        + runs.table(["path", "wire loss", *DESIGNS], rows))
+        + runs.table(["path", *(f"{loss:.1%} lost" for loss in LOSSES)], rows))
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ arrived in the end, nothing moved and nobody was told. Two things were missing: 
 
 `e9b2b68` holds what follows a gap at the link's receiver. `b04593a`, which the next commit reverts, passes everything on
 at once and resequences each run at the egress. It waits a quarter longer than late packets have lately needed, as RACK does.
-`scripts/bench order` runs one CUBIC flow over three 100 Mbit/s links, the middle one of which loses. Mbit/s, as the
+`scripts/bench order` (which now measures only the design that won) runs one CUBIC flow over three 100 Mbit/s links, the middle one of which loses. Mbit/s, as the
 median and range of three runs of 15 s ([whole table](earlier-results/order.md)):
 
 | the link that loses | loss | neither | at the egress | on the link |
