@@ -113,6 +113,17 @@ bool print_costs(const Design& design, const Load& load) {
   return is_right;
 }
 
+// A forgery that comes after its number has been reported on is counted, but laid to no customer.
+bool is_true_but_for_strays(Findings found, const Findings& truth) {
+  Findings::Harm& strays = found.harm[kAllCustomers];
+  for (const auto& [customer, harm] : truth.harm) {
+    for (auto& invented = found.harm[customer].invented; invented < harm.invented && strays.invented > 0; ++invented)
+      --strays.invented;
+  }
+  if (strays == Findings::Harm()) found.harm.erase(kAllCustomers);
+  return found.harm == truth.harm;
+}
+
 // Returns whether our reports and the sketch both tell the truth.
 bool print_harm(std::string_view attack, const std::map<Fate, double>& chances) {
   const Load load{5000, 20s, chances};
@@ -125,7 +136,8 @@ bool print_harm(std::string_view attack, const std::map<Fate, double>& chances) 
     fmt::print("| {} | c{} | {} | {} | {} |\n", attack, static_cast<int>(customer), text(harm),
                text(ours.found.harm[customer]), text(sketch.found.harm[customer]));
   }
-  return ours.found.harm == ours.truth.harm && sketch.found.harm == ours.truth.harm;
+  fmt::print("| {} | no customer | | {} | |\n", attack, text(ours.found.harm[kAllCustomers]));
+  return is_true_but_for_strays(ours.found, ours.truth) && sketch.found.harm == ours.truth.harm;
 }
 
 bool compare() {
