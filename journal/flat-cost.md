@@ -28,6 +28,33 @@ The changes were measured together. Each row gives the figure that belongs to it
 - **Not measured by themselves:** bad news beyond 64 items goes on feeds; `tallyd`'s status each second walks no map; prefixes are read ahead of the first packet; full budgets are forgotten.
 - **A cold start of 2,560 routers** sends 2.1 GB, and 0.1 more in the next 2 s. Before feeds and the roster it was 18.8 GB.
 
+## 3,200 routers against 640
+
+`scripts/bench growth` at 010bce74, seed 1, one run each. The target for control is 1.3 times. *Dropper* has 2,000 packets/s a router, full queues and one attacker. *Continent* has 200, twenty attackers and dark sites.
+
+| kB/s a router | dropper, 640 | 3,200 | continent, 640 | 3,200 |
+|---|---|---|---|---|
+| reports | 4.64 | **11.34** | 0.28 | 0.79 |
+| admissions and their offers | 1.98 | **3.65** | | |
+| markers and framing | 1.19 | **2.18** | 0.32 | 0.98 |
+| advertisements | | | 2.55 | **11.56** |
+| their offers | 0.94 | 0.22 | 1.05 | 1.94 |
+| records | 2.28 | 1.84 | 16.21 | 16.21 |
+| hellos | 3.17 | 3.30 | 3.67 | 3.72 |
+| summaries | 2.60 | 2.70 | 2.31 | 0.95 |
+| copies | 0.61 | 0.31 | 3.96 | 2.27 |
+| all | 19.65 | 28.12, **1.43 times** | 33.66 | 42.22, 1.25 times |
+| hops a packet | 6.7 | 14.6 | 7.6 | 16.1 |
+| signature checks/s | 5.9 | 9.9 | 24 | 49 |
+| the cold start of all, GB | 0.19 | 4.15 | 0.17 | 3.26 |
+| longest step of any router, ms, on a crowded machine | 11 | 58 | 13 | 29 |
+
+- **We had expected admissions to be the cause.** They are a fifth of the dropper's growth, and reports four fifths. A report grows from 66 to 126 bytes, as it carries its route and a note from each busy link,
+  and these maps grow wider with the square root of their size. [A label for the route](long-routes.md#reports-keep-their-route) would save too little, so the notes would have to shrink.
+- Advertisements grow with the fault: a twentieth of the sites is five times as many routers, and each router hears of each.
+- **The dropper's victim got under half for 5 and 10 s,** and at 3,200 still lost 42% at the end, though every check held. Queues that were sized to lose 1% lost 4.6% over the run. That was not traced.
+- In `continent 640`, one attacker is now never excluded. It harmed [four packets that were doomed anyway](bugs/harm-before-a-failure.md), and two more. The trace then met a lie of the next router, also an attacker, which was convicted, and the victim left both.
+
 ## What failed
 
 - **Measured patience amid stalls.** `ARouterAmidAShortage.FailsNoLinkForAFirstStall` failed, so patience has no limit there, as before.
@@ -47,8 +74,7 @@ The changes were measured together. Each row gives the figure that belongs to it
 
 ## What is left
 
-- At 1,280 routers the longest step was 49 ms, and 33 steps were over 20 ms. The examiner's searches, the first packet and the choice of a finding's grounds have been cut since, and not measured again. Steps were not measured at 3,200 or 10,000.
-- Control at 3,200 against 640 was not measured. Admissions still grow with the mesh, so we expect `scripts/bench growth` to show more than 1.3 times.
+- At 1,280 routers the longest step was 49 ms, and 33 steps were over 20 ms. The examiner's searches, the first packet and the choice of a finding's grounds have been cut since, and at 3,200 the longest is 29 to 58 ms, against a target of 20.
 - A router whose turns exceed 45 ms fails over in a storm as slowly as before.
 - A link that fails falsely in a cold start, and again when its far end goes dark, is called `unstable`.
 - Liars among a router's feeders can each delay a large finding by 1/`f` s and a round trip.
