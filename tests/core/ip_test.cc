@@ -57,6 +57,20 @@ TEST(PrefixTable, FindsTheLongestMatchWithinTheAddressFamily) {
   EXPECT_FALSE(table.find(address("11.0.0.1")));
 }
 
+TEST(Ip, TheDestinationAloneIsReadAsWithTheWholeHeader) {
+  Buffer ipv6(40);
+  ipv6[0] = 0x60;
+  store(&ipv6[24], address("2001:db8::7"));
+  for (const Buffer& packet : {udp_packet(28, false), ipv6})
+    EXPECT_EQ(destination_in(packet), IpHeader::parse(packet).value().destination);
+  EXPECT_EQ(destination_in(ipv6), address("2001:db8::7"));
+  for (size_t size = 0; size < ipv6.size(); ++size) {
+    const Buffer cut(ipv6.begin(), ipv6.begin() + static_cast<ptrdiff_t>(size));
+    EXPECT_EQ(destination_in(cut), Address{});
+    EXPECT_FALSE(IpHeader::parse(cut));
+  }
+}
+
 TEST(AnOversizePacket, IsCutIntoFragmentsThatMakeItWholeAgain) {
   const Buffer packet = udp_packet(3000, true);
   Buffer whole(packet.begin(), packet.begin() + 20);

@@ -19,6 +19,7 @@ void Forwarder::take(std::span<Offer> offers) {
     if (!offer.egress) return;
     steering_.expect(*offer.egress, offer.customer, offer.header.flow);
     context_.keys.expect_key(*offer.egress);
+    recent_.expect(*offer.egress);
   };
   const auto find_route = [&](Offer& offer) {
     choose_route(offer);

@@ -20,11 +20,13 @@ void RecentPackets::keep(RouterId egress, const Sent& sent, Bytes packet) {
   if (blocks_.empty() || blocks_.back().bytes.size() + packet.size() > kRecentBlockBytes) add_block();
   Block& block = blocks_.back();
   append(block.bytes, packet);
+  prefetch(std::to_address(block.bytes.end()), 8 * kCacheLine);  // for the next packet
   ++block.packets;
   block.latest = now;
   if (number(egress) >= latest_.size()) latest_.resize(number(egress) + 1);
   const uint64_t previous = std::exchange(latest_[number(egress)], first_ + kept_.size());
   kept_.push_back({sent, now, Bytes(block.bytes).last(packet.size()), previous});
+  kept_.expect();
 }
 
 void RecentPackets::add_block() {

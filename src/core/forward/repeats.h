@@ -38,6 +38,10 @@ class RecentPackets {
   RecentPackets(const Clock& clock, size_t most_bytes) : clock_(clock), most_bytes_(most_bytes) {}
 
   void keep(RouterId egress, const Sent& sent, Bytes packet);
+  // See base/prefetch.h.
+  void expect(RouterId egress) const {
+    if (number(egress) < latest_.size()) prefetch(latest_[number(egress)]);
+  }
   bool has_all_since(Instant since) const { return since > forgotten_; }
   bool has_any(RouterId egress, Instant since) const { return is_kept(latest_for(egress), since); }
   // In their order. A payload exceeds `mtu` only if it holds a single packet.

@@ -40,12 +40,14 @@ class PacketLog {
   // It never changes, so any thread may use it.
   class Printer {
    public:
-    explicit Printer(const crypto::Secret& key) : print_(key) {}
-    uint64_t operator()(const wire::Stamp& stamp) const { return print_(stamp.bytes); }
+    explicit Printer(const crypto::Secret& key) : hash_(key) {}
+    uint64_t operator()(const wire::Stamp& stamp) const { return print_of(stamp.bytes); }
     Prints operator()(const wire::Packet& packet) const;
 
    private:
-    crypto::LongMac print_;
+    uint64_t print_of(Bytes bytes) const;
+
+    crypto::UniversalHash hash_;
   };
 
   PacketLog(const Clock& clock, const crypto::Secret& key, Duration memory);

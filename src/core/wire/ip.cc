@@ -62,25 +62,27 @@ uint32_t hosts_hash(const IpHeader& header, uint8_t protocol, Bytes transport) {
   return hash_of(0, header.source, header.destination);
 }
 
-std::optional<IpHeader> parse_ipv4(Bytes packet) {
+bool read_ipv4(Bytes packet, IpHeader& header) {
   const size_t size = ipv4_header_size(packet);
-  if (size < kIpv4Header || get16(packet, 2) < size || get16(packet, 2) > packet.size()) return std::nullopt;
-  IpHeader header{mapped(&packet[12]), mapped(&packet[16])};
+  if (size < kIpv4Header || get16(packet, 2) < size || get16(packet, 2) > packet.size()) return false;
+  header.source = mapped(&packet[12]);
+  header.destination = mapped(&packet[16]);
   header.traffic_class = packet[1];
   const bool is_fragment = get16(packet, 6) & (kMoreFragments | kOffsetMask);
   const Bytes transport = is_fragment ? Bytes() : packet.subspan(size);
   header.flow = flow_hash(header, packet[9], transport);
   header.hosts = hosts_hash(header, packet[9], transport);
-  return header;
+  return true;
 }
 
-std::optional<IpHeader> parse_ipv6(Bytes packet) {
-  if (packet.size() < kIpv6Header || kIpv6Header + get16(packet, 4) > packet.size()) return std::nullopt;
-  IpHeader header{load<Address>(&packet[8]), load<Address>(&packet[24])};
+bool read_ipv6(Bytes packet, IpHeader& header) {
+  if (packet[0] >> 4 != 6 || packet.size() < kIpv6Header + get16(packet, 4)) return false;
+  header.source = load<Address>(&packet[8]);
+  header.destination = load<Address>(&packet[24]);
   header.traffic_class = static_cast<uint8_t>(get16(packet, 0) >> 4);
   header.flow = flow_hash(header, packet[6], packet.subspan(kIpv6Header));
   header.hosts = hosts_hash(header, packet[6], packet.subspan(kIpv6Header));
-  return header;
+  return true;
 }
 
 void mend_ipv4_header(Buffer& packet) {
@@ -167,10 +169,17 @@ std::optional<Prefix> Prefix::parse(std::string_view text) {
   return length <= 128 && prefix.address == address ? std::optional(prefix) : std::nullopt;
 }
 
+// Filled in where the caller will find it: to copy fresh fields stalls the processor for longer than parsing takes.
 std::optional<IpHeader> IpHeader::parse(Bytes packet) {
-  if (packet.size() < kIpv4Header) return std::nullopt;
-  if (is_version_4(packet)) return parse_ipv4(packet);
-  return packet[0] >> 4 == 6 ? parse_ipv6(packet) : std::nullopt;
+  std::optional<IpHeader> header(std::in_place);
+  if (packet.size() < kIpv4Header || !(is_version_4(packet) ? read_ipv4(packet, *header) : read_ipv6(packet, *header)))
+    header.reset();
+  return header;
+}
+
+Address destination_in(Bytes packet) {
+  if (packet.size() >= kIpv4Header && is_version_4(packet)) return mapped(&packet[16]);
+  return packet.size() >= kIpv6Header ? load<Address>(&packet[24]) : Address{};
 }
 
 bool is_network_control(Bytes packet) {

@@ -118,6 +118,9 @@ struct IpHeader {
   static std::optional<IpHeader> parse(Bytes packet);
 };
 
+// As IpHeader::parse finds it, with none of the other work. It means nothing if that refuses the packet.
+Address destination_in(Bytes packet);
+
 // These take a packet that IpHeader::parse accepted.
 
 // TCP or UDP that is marked CS6, as routing daemons mark theirs (RFC 4594). Not ICMP, whose answers take any mark.

@@ -12,21 +12,24 @@ Bytes read_route(Reader& frame, FrameKind expected) {
   return frame.ok() && kind == expected && routers >= 2 && routers <= kMaxRoute ? route : Bytes();
 }
 
-bool read_stamp(Bytes bytes, Stamp& stamp) {
-  if (!is_packet(bytes)) return false;
+// 0 unless the bytes begin with one.
+inline size_t size_of_stamp(Bytes bytes) {
+  if (!is_packet(bytes)) return 0;
   const size_t routers = routers_in(bytes);
   const size_t size = packet_overhead(routers) - kPacketTagSize;
-  if (routers < 2 || routers > kMaxRoute || bytes.size() < size) return false;
-  const uint8_t* rest = &bytes[route_start(routers) + routers * sizeof(RouterId)];
-  stamp.route = RouteView(bytes.subspan(route_start(routers), routers * sizeof(RouterId)));
-  stamp.run = load<RunId>(rest);
-  stamp.sequence = load<uint32_t>(rest + 4) % kSequences;
+  return routers >= 2 && routers <= kMaxRoute && bytes.size() >= size ? size : 0;
+}
+
+[[gnu::always_inline]] inline Stamp read_stamp(Bytes stamp) {
+  const uint8_t* rest = stamp.last(11).data();
   const auto last = load<uint32_t>(rest + 7);
-  stamp.time = StampTime{last << kRankBits >> kRankBits};
-  stamp.rank = last >> (32 - kRankBits);
-  stamp.ecn_capable = bytes[0] & kEcnCapable;
-  stamp.bytes = bytes.first(size);
-  return true;
+  return {.route = RouteView(Bytes(&stamp[route_start(routers_in(stamp))], rest)),
+          .run = load<RunId>(rest),
+          .sequence = load<uint32_t>(rest + 4) % kSequences,
+          .time = StampTime{last << kRankBits >> kRankBits},
+          .ecn_capable = (stamp[0] & kEcnCapable) != 0,
+          .rank = static_cast<uint8_t>(last >> (32 - kRankBits)),
+          .bytes = stamp};
 }
 
 }  // namespace
@@ -56,8 +59,9 @@ void put_route(Buffer& frame, FrameKind kind, const Route& route) {
 }
 
 std::optional<Stamp> Stamp::parse(Bytes bytes) {
-  Stamp stamp;
-  return read_stamp(bytes, stamp) ? std::optional(stamp) : std::nullopt;
+  const size_t size = size_of_stamp(bytes);
+  if (size == 0) return std::nullopt;
+  return read_stamp(bytes.first(size));
 }
 
 void Stamp::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence, StampTime time, bool ecn_capable,
@@ -73,17 +77,11 @@ void Stamp::put(Buffer& frame, const Route& route, RunId run, uint32_t sequence,
   append(frame, rest);
 }
 
-// Filled in where the caller will find it: copying so many fresh fields stalls the processor for longer than parsing.
 std::optional<Packet> Packet::parse(Bytes frame) {
-  std::optional<Packet> packet(std::in_place);
-  if (read_stamp(frame, packet->stamp) && frame.size() >= packet->stamp.bytes.size() + kPacketTagSize) {
-    packet->tag = frame.subspan(packet->stamp.bytes.size(), kPacketTagSize);
-    packet->payload = frame.subspan(packet->stamp.bytes.size() + kPacketTagSize);
-    packet->bytes = frame;
-  } else {
-    packet.reset();
-  }
-  return packet;
+  const size_t size = size_of_stamp(frame);
+  if (size == 0 || frame.size() < size + kPacketTagSize) return std::nullopt;
+  return Packet{read_stamp(frame.first(size)), frame.subspan(size, kPacketTagSize),
+                frame.subspan(size + kPacketTagSize), frame};
 }
 
 }  // namespace tallymesh::wire
