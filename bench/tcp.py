@@ -115,6 +115,9 @@ def network(system, links, names=NAMES, systems=SYSTEMS):
         set_up(mesh)
         eventually(lambda: " 1 received" in mesh.left.run(f"ping -c 1 -W 1 {FAR_HOST}", check=False), "a path")
         yield mesh
+        for router in (router for router in mesh if router.process):
+            router.process.terminate()  # if it was built to record a profile, it writes that now
+            router.process.wait()
 
 
 def cpu_seconds(mesh):

@@ -24,6 +24,9 @@ if(TALLYMESH_SANITIZE)
     add_compile_options(-Wno-tsan) # It cannot see the fences in Asio, which also takes locks that it can.
     add_compile_options(-U__SANITIZE_THREAD__) # Or protobuf's headers lay out maps unlike its library.
   endif()
+else()
+  # Otherwise Abseil scatters its tables' entries on purpose. Our own checks stay: see base/invariant.h.
+  add_compile_definitions(NDEBUG)
 endif()
 
 find_program(CCACHE ccache)

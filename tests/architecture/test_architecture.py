@@ -92,6 +92,12 @@ def test_tally_holds_no_attacker_simulator_or_lab():
     assert lab_code_in("tally-lab", folders) != set()
 
 
+def test_no_invariant_is_left_to_assert_which_a_release_leaves_out():
+    sources = (path for folder in ("src", "testbed") for path in (ROOT / folder).rglob("*"))
+    asserts = re.compile(r"^[^/\n]*\bassert\(", re.M)
+    assert [p for p in sources if p.suffix in (".cc", ".h") and asserts.search(p.read_text())] == []
+
+
 def test_no_source_file_has_grown_past_500_lines():
     sources = (path for folder in ("src", "testbed", "tools") for path in (ROOT / folder).rglob("*"))
     long = [p for p in sources if p.suffix in (".cc", ".h", ".py") and len(p.read_text().splitlines()) > 500]

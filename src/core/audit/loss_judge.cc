@@ -1,7 +1,6 @@
 #include "audit/loss_judge.h"
 
-#include <cassert>
-
+#include "base/invariant.h"
 #include "verdict/summary.h"
 
 namespace tallymesh::audit {
@@ -66,7 +65,7 @@ constexpr auto kThresholds = std::to_array<Threshold>({
 
 const Threshold& threshold_of(Offence offence) {
   const auto* row = std::ranges::find(kThresholds, offence, &Threshold::offence);
-  assert(row != kThresholds.end());
+  INVARIANT(row != kThresholds.end());
   return *row;
 }
 
@@ -103,7 +102,7 @@ int64_t overdue(std::span<const Entry> entries, const pb::Summary::Count& sent, 
 }  // namespace
 
 Judgement LossJudge::on_summaries(const pb::Summary& ours, const pb::Summary& theirs, Pleas pleas) && {
-  assert(pleas.declared >= 0 && pleas.undeclared >= 0);
+  INVARIANT(pleas.declared >= 0 && pleas.undeclared >= 0);
   if (is_settled()) return {};
   if (!verdict::is_subset(theirs.arrived(), ours.sent()) || !verdict::is_subset(ours.arrived(), theirs.sent())) {
     return std::move(*this).on_loss(static_cast<int64_t>(segment_.packets(span_)));
@@ -122,7 +121,7 @@ Judgement LossJudge::on_summaries(const pb::Summary& ours, const pb::Summary& th
       pleaded <= normal || (has_room_for(pleaded) && take_burst(theirs.arrived(), pleaded - normal));
   if (!is_excused && object()) return judgement_;
   const int64_t excused = is_excused ? pleaded : normal;
-  assert(0 <= excused && excused <= missing);  // an allowance is never a credit
+  INVARIANT(0 <= excused && excused <= missing);  // an allowance is never a credit
   for (Entry& entry : entries_) {
     entry.is_doubted &= !is_excused;
     entry.excused = &entry == &entries_.back() ? excused : 0;
@@ -229,7 +228,7 @@ bool LossJudge::object() {
 }
 
 void LossJudge::mark_settled() {
-  assert(!is_settled());  // no span is judged twice, and none without packets
+  INVARIANT(!is_settled());  // no span is judged twice, and none without packets
   for (Entry& entry : entries_) entry.is_settled = true;
   segment_.opening.reset();
 }

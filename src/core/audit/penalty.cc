@@ -1,7 +1,6 @@
 #include "audit/penalty.h"
 
-#include <cassert>
-
+#include "base/invariant.h"
 #include "verdict/naming.h"
 
 namespace tallymesh::audit {
@@ -59,7 +58,7 @@ std::optional<Offence> Penalty::Account::as_a_whole(Instant now) const {
 }
 
 Penalty::Account& Penalty::account_of(Route subject) {
-  assert(subject.size() >= 2 && (subject.front() == self_ || subject.back() == self_));
+  INVARIANT(subject.size() >= 2 && (subject.front() == self_ || subject.back() == self_));
   if (subject.front() != self_) std::ranges::reverse(subject);
   return accounts_[subject];
 }

@@ -2,11 +2,11 @@
 #pragma once
 
 #include <algorithm>
-#include <cassert>
 #include <functional>
 #include <memory>
 #include <utility>
 
+#include "base/invariant.h"
 #include "base/types.h"
 
 namespace tallymesh {
@@ -17,7 +17,7 @@ class Pile {
 
   // Not zeroed.
   std::span<uint8_t> take(size_t size) {
-    assert(size <= kLargest);
+    INVARIANT(size <= kLargest);
     if (size > rest_.size()) {
       if (used_ == blocks_.size()) blocks_.push_back(std::make_unique_for_overwrite<Block>());
       rest_ = *blocks_[used_++];

@@ -4,9 +4,8 @@
 // UniversalHash, that holds only as long as no output is revealed.
 #pragma once
 
-#include <cassert>
-
 #include "base/codec.h"
+#include "base/invariant.h"
 #include "crypto/keys.h"
 
 namespace tallymesh::crypto {
@@ -22,7 +21,7 @@ class ShortHash {
 
   // `label` is a part of the input.
   uint64_t operator()(Bytes bytes, uint32_t label = 0) const {
-    assert(bytes.size() <= kMostBytes);
+    INVARIANT(bytes.size() <= kMostBytes);
     const auto [low, high] = bytes.size() > sizeof(Pair) ? shortened(bytes) : as_pair(bytes);
     const Wide sum = factors_[0] + factors_[1] * (bytes.size() << 32 | label) + factors_[2] * low + factors_[3] * high;
     return static_cast<uint64_t>(sum >> 64);

@@ -1,9 +1,9 @@
 // The control messages that a neighbour may send only in answer, so that any others can be skipped unread.
 #pragma once
 
-#include <cassert>
 #include <map>
 
+#include "base/invariant.h"
 #include "wire/control.h"
 
 namespace tallymesh::link {
@@ -18,7 +18,7 @@ class Awaited {
   }
   bool admits(wire::ControlKind kind) const { return !answers_.contains(kind) || answers_.at(kind) > 0; }
   void on_read(wire::ControlKind kind) {
-    assert(admits(kind));
+    INVARIANT(admits(kind));
     if (answers_.contains(kind)) --answers_[kind];
   }
 

@@ -1,8 +1,8 @@
 #include "link/liveness.h"
 
-#include <cassert>
 #include <cmath>
 
+#include "base/invariant.h"
 #include "base/pacing.h"
 
 namespace tallymesh::link {
@@ -40,7 +40,7 @@ Duration Liveness::dead_time(Instant now) const {
 
 // However late this router was in asking, the neighbour has half of the dead time to answer.
 Instant Liveness::deadline(Instant now, Duration round_trip) const {
-  assert(probed_since_);
+  INVARIANT(probed_since_);
   const Duration dead = dead_time(now);
   Instant deadline = heard_ + std::max(limits::kIdleDeadTime + dead - configured_, 2 * dead);
   if (unanswered_since_) deadline = std::min(deadline, *unanswered_since_ + round_trip + dead);

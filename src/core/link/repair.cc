@@ -1,7 +1,6 @@
 #include "link/repair.h"
 
-#include <cassert>
-
+#include "base/invariant.h"
 #include "base/prefetch.h"
 
 namespace tallymesh::link {
@@ -25,7 +24,7 @@ void Outbox::expect() const {
 }
 
 Parcel& Outbox::add(Instant now, Parcel parcel) {
-  assert(has_window());
+  INVARIANT(has_window());
   bytes_ += parcel.bytes.size();
   return flights_.push_back(Flight{std::move(parcel), now, now}).parcel;
 }
@@ -127,7 +126,7 @@ void Outbox::raise_floor() {
   std::erase_if(missing_, [&](uint64_t number) { return flight(number).settled; });
   for (; !flights_.empty() && flights_.front().settled; ++floor_) sum_ += flights_.pop_front().parcel.checksum;
   receipted_ = std::max(receipted_, floor_);
-  assert(receipted_ <= next() && (bytes_ == 0 || !flights_.empty()));
+  INVARIANT(receipted_ <= next() && (bytes_ == 0 || !flights_.empty()));
 }
 
 // RFC 6298.

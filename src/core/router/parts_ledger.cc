@@ -1,8 +1,7 @@
 // Who must hear of what the ledger stores, excludes and seals.
 #include <fmt/format.h>
 
-#include <cassert>
-
+#include "base/invariant.h"
 #include "router/parts.h"
 
 namespace tallymesh {
@@ -95,7 +94,7 @@ void Router::Parts::on_pardoned(RouterId router) {
 }
 
 void Router::Parts::on_sealed(Epoch epoch, const std::string& digest) {
-  assert(links.caught_up());  // promise 4
+  INVARIANT(links.caught_up());  // promise 4
   host.mark_store();
   sealed_epoch = epoch;
   sealed_set = digest;

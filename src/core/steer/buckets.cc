@@ -1,6 +1,5 @@
 #include "steer/buckets.h"
-
-#include <cassert>
+#include "base/invariant.h"
 
 namespace tallymesh::steer {
 
@@ -44,7 +43,7 @@ Duration Buckets::measure(Instant now) {
 }
 
 void Buckets::divide() {
-  assert(can_divide());
+  INVARIANT(can_divide());
   for (Bucket& bucket : buckets_) {
     bucket.bps /= limits::kFanOut;
     bucket.samples = 0;
@@ -56,7 +55,7 @@ void Buckets::divide() {
 
 // The parts begin on its route, so nothing is put on a route that has not been probed.
 void Buckets::split(size_t index) {
-  assert(!can_divide());
+  INVARIANT(!can_divide());
   Bucket& whole = buckets_[index];
   whole.bps /= limits::kMostWays;
   whole.patience = 0;

@@ -1,7 +1,6 @@
 #include "tally/agenda.h"
 
-#include <cassert>
-
+#include "base/invariant.h"
 #include "base/prefetch.h"
 #include "tally/segment.h"
 
@@ -40,7 +39,7 @@ void Agenda::add(Segment& segment) {
 void Agenda::sleep(Segment& segment, Instant until) { move(segment, asleep_[tick_of(until)], true); }
 
 void Agenda::begin_tick(Instant now) {
-  assert(waiting() == 0);
+  INVARIANT(waiting() == 0);
   for (; !asleep_.empty() && asleep_.begin()->first <= tick_of(now); asleep_.erase(asleep_.begin())) {
     pipeline(std::span(asleep_.begin()->second.places), expect_segment, [](Segment* segment) {
       if (segment) segment->place.wake();

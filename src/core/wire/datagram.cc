@@ -1,7 +1,6 @@
 #include "wire/datagram.h"
 
-#include <cassert>
-
+#include "base/invariant.h"
 #include "wire/train.h"
 
 namespace tallymesh::wire {
@@ -100,7 +99,8 @@ void finish_datagram(Buffer& datagram, RouterId sender, uint64_t counter, const 
                      (footer.covered ? kCovered : 0) | (footer.is_caught_up ? kCaughtUp : 0) |
                      (footer.is_lagging ? kLagging : 0));
   if (footer.content != Content::kNothing) {
-    assert(footer.number - footer.floor <= UINT16_MAX);  // cut short, it would have receipts given for lost datagrams
+    INVARIANT(footer.number - footer.floor <=
+              UINT16_MAX);  // cut short, it would have receipts given for lost datagrams
     put(datagram, static_cast<uint32_t>(footer.number));
     put(datagram, static_cast<uint16_t>(footer.number - footer.floor));
   }
