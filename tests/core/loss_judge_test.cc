@@ -117,6 +117,11 @@ TEST_F(ALossJudge, DebitsNothingInAShortageButFindsLossInNineSpansInARow) {
   EXPECT_EQ(judge(losing), none_);
 }
 
+TEST_F(ALossJudge, CountsWhatItsOwnQueueDroppedInTheRateOfHeavyLossButNotOfSteadyLoss) {
+  const Traffic traffic{.lost = 5050, .in_own_queue = 5000};
+  EXPECT_EQ(judge_after(8, traffic, traffic), (Offences{Offence::kSomeLoss, Offence::kSteadyLoss}));
+}
+
 TEST_F(ALossJudge, ExcusesOneBurstObjectsToTheNextAndChargesItIfNobodyDeclaresIt) {
   const Traffic burst{.lost = 200, .pleas = {.undeclared = 200}};
   EXPECT_EQ(judge(burst), none_);
