@@ -58,6 +58,17 @@ TEST_F(AnOverloadState, StopsLaggingSoonAfterItKeepsUp) {
   EXPECT_EQ(overload_.admitted_fraction(), 1);
 }
 
+TEST_F(AnOverloadState, OnceItShedsGoesOnUntilUnderAQuarterOfItsTimePassesInLongWaits) {
+  const auto wait_long_every = [&](int short_polls) {
+    for (int poll = 0; poll < 2000; ++poll) poll_after(poll % (short_polls + 1) == 0 ? 60ms : 20ms);
+    return overload_.admitted_fraction();
+  };
+  EXPECT_EQ(wait_long_every(6), 1);  // a third of the time does not begin it
+  EXPECT_LT(wait_long_every(1), 0.1);
+  EXPECT_LT(wait_long_every(6), 0.1);
+  EXPECT_EQ(wait_long_every(12), 1);
+}
+
 TEST_F(AnOverloadState, StillLagsWhileItWaitsLongForItsNextPoll) {
   for (int poll = 0; poll < 100; ++poll) poll_after(100ms);
   clock_.advance(clock_.now() + 2 * limits::kLagMemory);

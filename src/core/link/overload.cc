@@ -16,12 +16,12 @@ void Overload::on_poll(uint64_t packets_offered) {
   turns_.add(clock_.now(), lag);
   const Duration longest_wait = std::max(turns_.at(clock_.now()), answers_.at(clock_.now()));
   patience_ = longest_wait > limits::kBearableLag ? kEndless : kPatienceFactor * longest_wait;
-  // Each settles where half of the time passes in waits that are longer than its limit.
-  const auto follow = [&](double& level, Duration limit) {
-    level =
-        std::clamp(level + seconds(lag > limit ? -lag : lag) / seconds(limits::kSheddingTime), 0.0, limits::kLagInHand);
+  // Each falls in the waits that are longer than its limit, and rises in the others.
+  const auto follow = [&](double& level, Duration limit, Duration rise_time) {
+    const double change = seconds(lag) / seconds(lag > limit ? -limits::kSheddingTime : rise_time);
+    level = std::clamp(level + change, 0.0, limits::kLagInHand);
   };
-  follow(ease_, limits::kEasyLag);
+  follow(ease_, limits::kEasyLag, limits::kSheddingTime);
   if (ease_ < 1) lagged_at_ = clock_.now();
   // Links go on failing and returning for as long as a shortage lasts anywhere. But faulty routers can keep up a
   // storm too, so that alone does not prolong it for ever.
@@ -31,7 +31,8 @@ void Overload::on_poll(uint64_t packets_offered) {
   }
   // A lag while no customer sent anything, as in a cold start, is no reason to turn their first packets away.
   follow(admitted_,
-         std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag);
+         std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag,
+         admitted_ < 1 ? limits::kReadmittingTime : limits::kSheddingTime);
   if (admitted_ < 1) shed_at_ = clock_.now();
 }
 
