@@ -70,6 +70,7 @@ class Daemon::Loop final : private Host {
   void on_written(Instant began, Instant ended);
   void forward();
   void relay();
+  void relay_when_late();
   void report_sealed();
   void flush();
   void save_new_evidence();
@@ -159,6 +160,7 @@ class Daemon::Loop final : private Host {
   CustomerBook customers_{io_, config_.state_dir, [this] { return router_->take_customer_counts(); }};
   std::vector<std::string> unsaved_evidence_;
   uint64_t last_ticket_ = 0;
+  Budget disk_waits_{0.02, 0.5};  // seconds, so that a flood of records or a slow disk costs little
   uint64_t stored_ticket_ = 0;
   std::deque<std::pair<uint64_t, ControlServer::Reply>> awaiting_disk_;  // by ticket
   uint64_t unfit_for_host_ = 0;

@@ -10,12 +10,15 @@ constexpr size_t kBytesPerTurn = UdpSocket::kBufferBytes;
 constexpr size_t kDatagramOverhead = 512;
 constexpr size_t kCachedBytes = 256 << 10;  // are sent on before more is read
 constexpr size_t kPacketsPerTurn = 256;
+constexpr Duration kLongestDiskWait = 50ms;
 
 }  // namespace
 
 Instant Daemon::Loop::turn() {
   notice_restore();
+  const Instant last_read = now_;
   const bool socket_empty = read_socket();
+  if (config_.batch > 0us && now_ - last_read > limits::kBearableLag) relay_when_late();
   if (tun_ && threads_ == 1) read_tun();
   // A lone packet finds the timers' code cold, so it does not wait for them. A lab's wires deliver only below.
   if (config_.batch == 0us && underlay_) forward();
@@ -54,7 +57,8 @@ bool Daemon::Loop::read_socket() {
     if (config_.batch == 0us && bytes_in_turn_ >= forwarded + kCachedBytes) forward(), forwarded = bytes_in_turn_;
     if (now_ - relayed < kPollPeriod) continue;
     // A router that is short of CPU may read for seconds, as datagrams come about as fast as it takes them.
-    now_ - began < limits::kNoticeablePause ? socket_.flush() : relay();  // the first sends the answers to probes
+    now_ - began < limits::kNoticeablePause ? socket_.flush()
+                                            : relay_when_late();  // the first sends the answers to probes
     relayed = now_;
   }
   return false;
@@ -130,6 +134,17 @@ void Daemon::Loop::relay() {
   router_->relay(now_);
   report_sealed();
   socket_.flush();
+}
+
+// If a router is late for want of a shared core, the rest of its turn may take a second. So a record that has just come
+// is obeyed and passed on first, and others have the core while the disk works.
+void Daemon::Loop::relay_when_late() {
+  relay();
+  if (config_.batch == 0us || !disk_waits_.has_room(now_)) return;
+  const Instant began = read_clock();
+  const bool has_stored = store_->await_records(kLongestDiskWait);
+  disk_waits_.spend(seconds(std::min(read_clock() - began, kLongestDiskWait)));
+  if (has_stored) relay();
 }
 
 void Daemon::Loop::report_sealed() {

@@ -44,6 +44,21 @@ bool Store::is_overdue(Instant now) {
   return std::max(silence_, records_wait_) > kPatience;
 }
 
+bool Store::await_records(Duration most) {
+  const auto are_stored = [this] { return stored_ticket_ >= last_record_ticket_; };
+  std::unique_lock lock(mutex_);
+  return !are_stored() && committed_.wait_for(lock, most, are_stored);
+}
+
+void Store::confirm(uint64_t ticket) {
+  {
+    const std::lock_guard lock(mutex_);
+    stored_ticket_ = ticket;
+  }
+  committed_.notify_one();
+  callbacks_.on_stored(ticket);
+}
+
 void Store::fail_writes(bool failing) { failing_ = failing; }
 
 void Store::work(const std::stop_token& stop) {
@@ -54,7 +69,7 @@ void Store::work(const std::stop_token& stop) {
     const uint64_t ticket = last_ticket_;
     lock.unlock();
     const std::string why = try_write(changes);
-    why.empty() ? callbacks_.on_stored(stored_ticket_ = ticket) : callbacks_.on_failed(why);
+    why.empty() ? confirm(ticket) : callbacks_.on_failed(why);
     if (why.empty()) sync_count_with_pulse(changes);
     lock.lock();
     if (why.empty()) continue;

@@ -29,6 +29,8 @@ class Store {
   bool is_overdue(Instant now);
   // Durable, though the callback may not have run yet.
   uint64_t stored_ticket() const { return stored_ticket_; }
+  // Blocks for so long at most. True if a record was waiting for the disk, and none is now.
+  bool await_records(Duration most);
 
   // As if the disk were full.
   void fail_writes(bool failing);
@@ -36,6 +38,7 @@ class Store {
  private:
   void work(const std::stop_token& stop);
   std::string try_write(const Entries& changes);
+  void confirm(uint64_t ticket);
   void sync_count_with_pulse(const Entries& changes);
 
   std::unique_ptr<Database> database_;
@@ -46,6 +49,7 @@ class Store {
 
   std::mutex mutex_;
   std::condition_variable_any wake_;
+  std::condition_variable committed_;
   Entries waiting_;  // by key, so a disk that stays full costs no more memory than the store holds
   uint64_t last_ticket_ = 0;
 

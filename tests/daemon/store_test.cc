@@ -350,6 +350,18 @@ TEST_F(DatabaseTest, AStoreConfirmsNothingWhileWritesFailAndEverythingOnceTheyWo
   EXPECT_EQ(entries_after_restart(), (Entries{{"a", "new"}, {"b", "kept"}}));
 }
 
+TEST_F(DatabaseTest, AStoreIsAwaitedOnlyForARecordAndOnlyUntilThatIsDurable) {
+  Store store(std::make_unique<Database>(folder.path()), {[](uint64_t) {}, [](const std::string&) {}});
+  store.fail_writes(true);
+  store.write(1, std::string(verdict::Ledger::kPulseKey), "no record");
+  EXPECT_FALSE(store.await_records(1h));
+  store.write(2, "a", "a");
+  EXPECT_FALSE(store.await_records(1ms));
+  store.fail_writes(false);
+  store.await_records(1h);
+  EXPECT_EQ(store.stored_ticket(), 2);
+}
+
 TEST_F(DatabaseTest, AWriteIsOverdueAfterTwoSecondsInWhichTheProcessRan) {
   Store store(std::make_unique<Database>(folder.path()), {[](uint64_t) {}, [](const std::string&) {}});
   store.fail_writes(true);
