@@ -87,6 +87,7 @@ written, so they name mechanisms and files that are gone.
 | [packet-path.md](packet-path.md) | Batches that fetch ahead, slates for the census, and how many passes a packet needs | Stands. The aim of 300 ns is missed |
 | [packet-pipeline.md](packet-pipeline.md) | Fetching ahead in steps, cheaper hashes and signatures, and what grows after an attack | Stands. Replaces the batches and the log of packet-path.md. The aim of 16 cores is missed |
 | [compiler.md](compiler.md) | A recorded profile, optimisation across libraries, and a cheaper hash for the log | Stands |
+| [starved-routers.md](starved-routers.md) | Why the last router heard of blame so late on full cores, and what shedding more costs | Stands. Changes the shedding of overload.md |
 | [working-memory.md](working-memory.md) | Heap that is touched before the router starts, and mimalloc | Stands |
 | [threads.md](threads.md) | Several threads round one router, whole trains, the roofline, and a trial of bundles | Stands. Its targets are missed |
 | [backpressure.md](backpressure.md) | A transit router that is sent more than its processor can carry | Stands |

@@ -6,8 +6,8 @@ namespace tallymesh::forward {
 namespace {
 
 // Of ten seconds of packets.
-double share_admitted(int pps) {
-  Intake intake;
+double share_admitted(int pps, Duration batch = 0s) {
+  Intake intake(batch);
   double admitted = 0;
   for (int packet = 0; packet < 10 * pps; ++packet)
     admitted += intake.admits(Instant(1h) + packet * Duration(1s) / pps, 0.05);
@@ -17,6 +17,12 @@ double share_admitted(int pps) {
 TEST(AnIntakeThatShedsAllItCan, SparesALoadThatCouldNotFillAProcessor) { EXPECT_EQ(share_admitted(600), 1); }
 
 TEST(AnIntakeThatShedsAllItCan, StillShedsALoadThatCould) { EXPECT_LT(share_admitted(100'000), 0.08); }
+
+TEST(AnIntakeThatShedsAllItCan, SparesLessIfItsRouterHasLittleOfACore) {
+  EXPECT_EQ(share_admitted(1900, 5ms), 1);
+  EXPECT_LT(share_admitted(1900, 20ms), 0.55);
+  EXPECT_EQ(share_admitted(600, 20ms), 1);
+}
 
 }  // namespace
 }  // namespace tallymesh::forward

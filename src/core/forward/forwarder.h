@@ -40,6 +40,7 @@ class Forwarder {
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
+  void set_batch(Duration batch) { intake_ = Intake(batch); }
   RouteFilter& filter() { return filter_; }
   Notices& notices() { return notices_; }
   const OnwardLoads& onward_loads() const { return onward_loads_; }

@@ -7,6 +7,9 @@ namespace tallymesh::forward {
 
 class Intake {
  public:
+  // A router that gathers its input for long does so because it has little of a core, which fewer packets fill.
+  explicit Intake(Duration batch = 0s) : spared_(spared_pps(batch), kMostSpared) {}
+
   // Lets in that share of the packets, evenly spaced, whoever sent them. A lag that has another cause, such as a busy
   // hypervisor, does not shorten however much is shed. So it never sheds to below a rate that could not fill a
   // processor.
@@ -19,8 +22,14 @@ class Intake {
   }
 
  private:
+  static constexpr double kMostSpared = 2000;  // packets a second
+  static constexpr Duration kShortBatch = 7ms;
+  static double spared_pps(Duration batch) {
+    return kMostSpared * (seconds(kShortBatch) / seconds(std::max(batch, kShortBatch)));
+  }
+
   double credit_ = 0;
-  Budget spared_{2000, 2000};  // packets a second
+  Budget spared_;
 };
 
 }  // namespace tallymesh::forward
