@@ -34,6 +34,9 @@ def peak(m: Mesh) -> None:
         m.at(8)
         convict(m, "p1", "alter", "a")
         for number, (router, fault, seconds) in enumerate(steps):
+            m.at(24 + 14 * number)
+            m.ask("drops", m.routers, "show", "drops", "--json")  # for a reader who must explain a loss
+            m.shell("drops", "grep Udp: /proc/net/snmp", "hz")
             m.at(25 + 14 * number)
             with asking(m, [router], 0.05):
                 hold(fault, seconds)
