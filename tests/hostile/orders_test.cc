@@ -154,6 +154,20 @@ TEST(AnOrderToClear, LiftsVerdictsWithoutBlameAndBringsTrafficHomeInFiveSeconds)
   EXPECT_TRUE(Outcome(mesh.run.finish()).passes_every_check_but({}));
 }
 
+TEST(AnOrderToClear, IsAsQuickWhenFurtherFailuresHaveLengthenedTheProbation) {
+  OrderedMesh mesh(
+      "{at_s: 3, cut: [[x, c]], for_s: 2.5}, {at_s: 20, cut: [[x, c]], for_s: 2.5}, "
+      "{at_s: 28, cut: [[x, c]], for_s: 2.5}, {at_s: 36, cut: [[x, c]], for_s: 2.5}");
+  mesh.run.run_until(25s);
+  ASSERT_FALSE(mesh.status("a").exclusions().empty());
+  mesh.run.run_until(60s);
+  ASSERT_EQ(mesh.hand("z", mesh.clear({"x", "c"})), "");
+  mesh.wait(4s);
+  known_bug("slow-clear", [&] { EXPECT_TRUE(mesh.uses_x()); });
+  mesh.wait(25s);
+  EXPECT_TRUE(mesh.uses_x());
+}
+
 TEST(AnOrderToClear, ForgivesNothingThatCameAfterItWasSigned) {
   OrderedMesh mesh(kThreeQuickCuts);
   const pb::Signed held_back = mesh.clear({"x"});
