@@ -54,6 +54,19 @@ TEST(ADetour, IsNotLeftAllAtOnceForAThinnerHomeThatHasComeBack) {
   EXPECT_GT(mesh.share_through(0, kFirstEgress, 1), 0);
 }
 
+TEST(AnIngressWhoseWaysAreAllOverloaded, ProbesEverLessAndStillFindsRoomThatComes) {
+  FluidMesh mesh = many_ways(10, 10, 40);
+  for (int way = 2; way < 22; ++way) mesh.offer(way, 99, 20), mesh.steering(way).set_observe_only(true);
+  for (int egress = 0; egress < 40; ++egress) mesh.offer(0, kFirstEgress + egress, 0.5);
+  mesh.run(60s);
+  mesh.probes = 0;
+  mesh.run(30s);
+  EXPECT_LT(mesh.probes, 200);
+  for (int way = 2; way < 22; ++way) mesh.offer(way, 99, 0);
+  mesh.run(65s);
+  EXPECT_LT(mesh.run(5s), 0.01);
+}
+
 TEST(AFlowThatFitsNoWay, IsSpreadWithinTwoSecondsOfLosingItsRoute) {
   FluidMesh mesh = many_ways(100, 20, 1);
   mesh.offer(0, kFirstEgress, 80, 1);
@@ -61,6 +74,15 @@ TEST(AFlowThatFitsNoWay, IsSpreadWithinTwoSecondsOfLosingItsRoute) {
   mesh.cut(1, 99);
   mesh.run(2s);
   EXPECT_LT(mesh.run(1s), 0.1);
+}
+
+TEST(AFlowThatFitsNoWay, StaysSpreadWhenAWiderHomeComesBackThatItDoesNotFitEither) {
+  FluidMesh mesh = many_ways(30, 20, 1);
+  mesh.cut(1, 99);
+  mesh.offer(0, kFirstEgress, 80, 1);
+  mesh.run(10s);
+  mesh.mend(1, 99);
+  EXPECT_LT(mesh.run(2s), 0.05);
 }
 
 TEST(AnIngressThatLags, LeavesALinkThatIsOverloaded) {

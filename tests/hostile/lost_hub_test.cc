@@ -6,13 +6,15 @@ namespace tallymesh::attack {
 namespace {
 
 // The seven thin links are offered 2.4 times what they carry, and the victim needs its share of three or more.
-TEST(AVictimWhoseHubIsConvicted, SpreadsOverTheOverloadedLinksUntilItLosesNothing) {
+double settled_loss_of_the_victim(int idle_routers) {
   Sketch map;
   map.line({"a", "hub", "m"}, "cost: 10, delay_ms: 1, capacity_mbps: 100");
   for (int way = 0; way < 7; ++way) {
     map.line({"a", nth("c", way)}, fmt::format("cost: {}, delay_ms: 1, capacity_mbps: 1.54", 20 + way));
     map.line({nth("c", way), "m", nth("y", way)}, "cost: 10, delay_ms: 1, capacity_mbps: 100");
   }
+  for (int index = 0; index < idle_routers; ++index)
+    map.line({nth("y", index % 7), nth("idle", index)}, "cost: 10, delay_ms: 1");
   std::string streams = "{name: acme, customer: acme, from: a, to: y0, pps: 500}";
   for (int index = 0; index < 200; ++index)
     streams +=
@@ -24,9 +26,16 @@ traffic: {{pps_per_router: 0, streams: [{}]}}
 events: [{{at_s: 8, attack: {{routers: [hub], action: drop, rate: 0.02, customer: acme, cover: none}}}}])",
                                                                     streams)))
                             .finish());
-  ASSERT_THAT(outcome.blame(), testing::Contains("convicted:hub"));
-  known_bug("bunched-victim", [&] { EXPECT_LT(loss_between(outcome, 24, 34), 0.05); });
+  EXPECT_THAT(outcome.blame(), testing::Contains("convicted:hub"));
+  return loss_between(outcome, 24, 34);
 }
+
+TEST(AVictimWhoseHubIsConvicted, SpreadsOverTheOverloadedLinksUntilItLosesNothing) {
+  const double loss = settled_loss_of_the_victim(0);
+  known_bug("bunched-victim", [&] { EXPECT_LT(loss, 0.05); });
+}
+
+TEST(AVictimWhoseHubIsConvicted, SpreadsInALargeMesh) { EXPECT_LT(settled_loss_of_the_victim(50), 0.05); }
 
 }  // namespace
 }  // namespace tallymesh::attack

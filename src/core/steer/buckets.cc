@@ -13,6 +13,7 @@ void Bucket::set_route(const routing::Topology& topology, const Route& next) {
 
 void Bucket::go_home(const routing::Topology& topology, const Route& home) {
   is_away = is_at_risk = false;
+  if (home != route) end_rest();
   set_route(topology, home);
   if (bps > narrowest_bps) patience = 0;
 }
@@ -48,6 +49,7 @@ void Buckets::divide() {
     bucket.bps /= limits::kFanOut;
     bucket.samples = 0;
     bucket.candidate.clear();
+    bucket.is_finest = buckets_.size() * limits::kFanOut >= limits::kMostBuckets;
   }
   const std::vector<Bucket> parents = buckets_;
   while (buckets_.size() < limits::kFanOut * parents.size()) buckets_.insert(end(), parents.begin(), parents.end());

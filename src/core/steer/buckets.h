@@ -23,6 +23,8 @@ struct Bucket {
   Instant probed{};
   std::string why;  // it last moved
 
+  bool is_finest = false;   // it cannot be divided: if it is large, it is one flow or a part of one
+  bool is_rescued = false;  // it is a large flow or a part of one, and traffic to its egress has been rescued
   double bps = 0;
   uint32_t samples = 0;  // that `bps` rests on
   Instant last_used{};
@@ -35,10 +37,13 @@ struct Bucket {
   double patience = 0;  // worn down by loss. When it is gone, the bucket looks for a better route
   Duration home_wait = 2 * limits::kPriceLife;  // doubles each time that it must leave again soon after coming home
   Instant came_home{};
+  uint32_t vain_probes = 0;         // in a row, that found another way overloaded too
+  Instant rests_until{};            // after the last of those
   std::optional<Instant> leave_at;  // when it next looks for a way round what it shuns
 
   void go_home(const routing::Topology& topology, const Route& home);
   void set_route(const routing::Topology& topology, const Route& next);
+  void end_rest() { vain_probes = 0, rests_until = {}; }
   // What it loses, or must lose by its size. A full link alone moves no one: else a hog could draw traffic onto itself.
   double pressure(Instant now) const;
   bool is_starving(Instant now) const { return loss.lasting(now) >= limits::kStarvingLoss; }

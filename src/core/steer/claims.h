@@ -48,8 +48,9 @@ class Claims {
     if (const auto known = claims_.find(egress); known != claims_.end())
       prefetch(known->second.data(), std::span(known->second).size_bytes());
   }
-  // Whether a trace has found that customer harmed. Full links make claims too, and in a long overload thousands.
-  bool has_rescued(RouterId egress, CustomerId customer) const;
+  // Whether a trace has found that customer, or any, harmed. Full links make claims too, and in a long overload
+  // thousands.
+  bool has_rescued(RouterId egress, std::optional<CustomerId> customer = {}) const;
   // Whether the line of the rescued has lately overflowed, as it does when one of them surges. All egresses share it.
   bool are_the_rescued_crowded() const { return clock_.now() < crowded_until_; }
   // For the operator: visit(egress, customer, flow or nothing, until).

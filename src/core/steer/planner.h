@@ -52,9 +52,7 @@ class Planner {
   // By links that were up at some time since the last survey, whatever is held against them.
   bool has_way_round(RouterId router, RouterId egress);
   // The most that this bucket should carry.
-  double most_bps(const Bucket& bucket) const {
-    return limits::kBucketShare * std::min(median_bps_, bucket.narrowest_bps);
-  }
+  double most_bps(const Bucket& bucket) const;
 
  private:
   enum class Standard : uint8_t { kStrict, kLenient };
@@ -66,6 +64,8 @@ class Planner {
   bool is_way_out(const Route& route, const Bucket& bucket);
   std::optional<Route> safe_candidate(const Bucket& bucket);
   bool needs_another_tree(const Bucket& bucket) const;
+  bool needs_another_share(const Bucket& bucket) const;
+  routing::Avoid off_full_links(routing::Avoid avoid, const Bucket& bucket) const;
   bool may_risk(const Route& route, const Bucket& bucket);
   std::optional<Route> search(const Bucket& bucket, Standard standard);
   routing::Avoid priced(routing::Avoid avoid, double bps, const Route& current);

@@ -34,10 +34,11 @@ void LossRate::Sums::add(Duration age, Duration half_life, double more_sent, dou
   lost = static_cast<float>(lost * kept + more_lost);
 }
 
-double LossRate::Sums::rate(Duration age, Duration half_life) const {
-  if (lost <= 0) return 0;
+double LossRate::Sums::rate(Duration age, Duration half_life, float ignored) const {
+  const float counted = std::min(lost, sent) - ignored;
+  if (counted <= 0) return 0;
   const double kept = faded(age, half_life);
-  return std::min(lost, sent) * kept / (sent * kept + limits::kFewPackets);
+  return counted * kept / (sent * kept + limits::kFewPackets);
 }
 
 double LossRate::sent(Instant now) const { return usual_.sent * faded(now - added_, limits::kLastingTime); }

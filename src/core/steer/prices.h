@@ -20,6 +20,8 @@ class LossRate {
   double recent(Instant now) const { return recent_.rate(now - added_, limits::kRecentTime); }
   // What is more than a burst, and not yet over.
   double lasting(Instant now) const { return std::min(recent(now), usual_.rate(now - added_, limits::kLastingTime)); }
+  // The same without the first two losses, which in thin traffic look like a great share.
+  double proven(Instant now) const { return std::min(recent(now), usual_.rate(now - added_, limits::kLastingTime, 2)); }
   double sent(Instant now) const;
 
  private:
@@ -28,7 +30,7 @@ class LossRate {
     float lost = 0;
 
     void add(Duration age, Duration half_life, double more_sent, double more_lost);
-    double rate(Duration age, Duration half_life) const;
+    double rate(Duration age, Duration half_life, float ignored = 0) const;
   };
   Sums recent_;
   Sums usual_;
