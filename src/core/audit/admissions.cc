@@ -47,7 +47,12 @@ void Admissions::load(const std::map<std::string, std::string>& stored) {
     has_overflowed_ = kept.has_overflowed();
   }
   if (has_overflowed_) suppose_overflow();
-  enforce(known_);
+  enforce(all_known());
+}
+
+Admissions::Held Admissions::all_known() const {
+  const auto all = known_.in_order();
+  return {all.begin(), all.end()};
 }
 
 bool Admissions::may_have_overflowed() const {
@@ -121,15 +126,20 @@ void Admissions::tell(RouterId neighbor, Peer& peer, const Admission& admission,
   if (is_bulk && router != context_.self.id() && !context_.links.feeds().is_fed(neighbor)) {
     offers_.offer(neighbor, router);
   } else {
-    peer.owed.insert(router);
+    owe(peer, router);
   }
+}
+
+void Admissions::owe(Peer& peer, RouterId author) {
+  peer.owed.insert(author);
+  is_any_owed_ = true;
 }
 
 // Only what is on the disk is offered.
 link::Offers::Item Admissions::item_of(RouterId author) const {
-  const auto held = in_force_.find(author);
+  const auto held = versions_.find(author);
   const bool is_pending = unwritten_.contains(author) || (writing_ && writing_->second.contains(author));
-  return {.version = held == in_force_.end() ? Admission::Version() : held->second->version, .is_pending = is_pending};
+  return {.version = held == versions_.end() ? Admission::Version() : held->second, .is_pending = is_pending};
 }
 
 void Admissions::on_offers(RouterId from, const pb::Offers& offers) {
@@ -188,10 +198,19 @@ void Admissions::poll() {
   if (std::exchange(has_overflowed_, may_have_overflowed()) != may_have_overflowed()) is_overflow_written_ = false;
   if ((!unwritten_.empty() || !is_overflow_written_) && !writing_ && writes_.due(now)) write();
   offers_.poll();
-  if (in_force_.empty()) return;
+  is_any_owed_ |= std::exchange(sessions_seen_, context_.links.sessions_opened()) != context_.links.sessions_opened();
+  if (!in_force_.empty() && is_any_owed_) serve_all();
+}
+
+void Admissions::serve_all() {
+  bool is_any_left = false;
   for (const auto& link : context_.links.all()) {
-    if (link->state() == link::State::kUp && link->has_room()) serve(*link, peer_on(*link));
+    if (!link->session()) continue;
+    Peer* peer = link->state() == link::State::kUp && link->has_room() ? &peer_on(*link) : nullptr;
+    if (peer) serve(*link, *peer);
+    is_any_left |= !peer || !peer->owed.empty();
   }
+  is_any_owed_ = is_any_left;
 }
 
 void Admissions::review() {
@@ -203,17 +222,18 @@ void Admissions::review() {
       break;
     }
   }
-  std::erase_if(known_, [&](const auto& held) {
-    const bool is_over = !stands(held.first, held.second->version);
-    if (is_over) unwritten_[held.first] = nullptr;
-    return is_over;
-  });
+  for (const auto& [router, admission] : known_.in_order()) {
+    if (!stands(router, admission->version)) unwritten_[router] = nullptr;
+  }
+  for (const auto& [router, admission] : unwritten_) {
+    if (!admission) known_.erase(router);
+  }
 }
 
 void Admissions::write() {
   const bool appends = book_.is_worth_appending(unwritten_.size(), known_.size());
   pb::KeptAdmissions kept;
-  for (const auto& [router, admission] : appends ? unwritten_ : known_) {
+  for (const auto& [router, admission] : appends ? unwritten_ : all_known()) {
     if (admission) {
       *kept.add_admissions() = admission->envelope;
       kept.add_names(admission->shown.routers[0].name);
@@ -228,19 +248,23 @@ void Admissions::write() {
 }
 
 void Admissions::enforce(const Held& changes) {
-  const bool has_other_routers = std::ranges::any_of(
-      changes, [this](const auto& change) { return in_force_.contains(change.first) == !change.second; });
-  const Held before = has_other_routers ? in_force_ : Held();
+  Held begun;
+  Held ended;
   for (const auto& [router, admission] : changes) {
     if (!admission) {
-      in_force_.erase(router);
+      ended.insert(in_force_.extract(router));
+      versions_.erase(router);
       continue;
     }
-    if (in_force_.insert_or_assign(router, admission).second) unannounced_.insert(router);
+    versions_[router] = admission->version;
+    if (in_force_.insert_or_assign(router, admission).second) {
+      unannounced_.exchange(router, true);
+      begun[router] = admission;
+    }
     const bool is_bulk = !few_.take(context_.clock.now());
     for (auto& [neighbor, peer] : peers_) tell(neighbor, peer, *admission, is_bulk);
   }
-  if (listener_ && has_other_routers) listener_->on_congestion_changed(before);
+  if (listener_ && (!begun.empty() || !ended.empty())) listener_->on_congestion_changed(begun, ended);
 }
 
 void Admissions::serve(const link::Link& link, Peer& peer) {
@@ -264,7 +288,7 @@ void Admissions::serve(const link::Link& link, Peer& peer) {
   if (!context_.links.send(link.neighbor(), message)) return;
   for (const Admission* admission : bundled) {
     peer.holds[admission->router()] = admission->version;
-    if (unannounced_.erase(admission->router()) && listener_) listener_->on_announced(admission->id());
+    if (unannounced_.exchange(admission->router(), false) && listener_) listener_->on_announced(admission->id());
   }
 }
 

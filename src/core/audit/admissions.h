@@ -33,8 +33,8 @@ class Admissions final : link::Offers::Owner {
 
   class Listener {
    public:
-    // in_force() has other routers than `before`.
-    virtual void on_congestion_changed(const Held& before) = 0;
+    // These routers have joined in_force(), and those have left it.
+    virtual void on_congestion_changed(const Held& begun, const Held& ended) = 0;
     virtual void on_announced(const std::string& id) = 0;
 
    protected:
@@ -82,10 +82,12 @@ class Admissions final : link::Offers::Owner {
   };
 
   link::Offers::Item item_of(RouterId author) const override;
-  void on_requested(RouterId neighbor, RouterId author) override { peers_[neighbor].owed.insert(author); }
+  void on_requested(RouterId neighbor, RouterId author) override { owe(peers_[neighbor], author); }
   pb::Offers& offers_in(pb::Control& message) const override { return *message.mutable_admission_offers(); }
 
+  Held all_known() const;
   void tell(RouterId neighbor, Peer& peer, const Admission& admission, bool is_bulk);
+  void owe(Peer& peer, RouterId author);
   Peer& peer_on(const link::Link& link);
   bool stands(RouterId router, Admission::Version version) const;
   std::optional<Reject> take(RouterId from, Peer& peer, const pb::Signed& envelope);
@@ -93,6 +95,7 @@ class Admissions final : link::Offers::Owner {
   void review();
   void write();
   void enforce(const Held& changes);
+  void serve_all();
   void serve(const link::Link& link, Peer& peer);
 
   tally::Context& context_;
@@ -100,14 +103,17 @@ class Admissions final : link::Offers::Owner {
   Instant supposed_until_{};
   bool has_overflowed_ = false;  // for the disk
   Listener* listener_ = nullptr;
-  Held known_;      // their signatures are good
+  HashMap<RouterId, std::shared_ptr<const Admission>> known_;  // their signatures are good
   Held unwritten_;  // the changes to those. Null stands for one that has ended
   bool is_overflow_written_ = true;
   std::optional<std::pair<uint64_t, Held>> writing_;  // changes, with their ticket
   AdmissionBook book_{context_};
   Held in_force_;
-  std::set<RouterId> unannounced_;
+  HashMap<RouterId, Admission::Version> versions_;  // of those, as each offer from each neighbour asks for one
+  RouterSet unannounced_;
   std::map<RouterId, Peer> peers_;
+  bool is_any_owed_ = false;  // or a link may have no Peer for its session yet
+  uint64_t sessions_seen_ = 0;
   link::Offers offers_{context_.clock, context_.counters, context_.links, *this, limits::kAdmissionSpacing};
   Budget few_{0.1, 4};  // that go in full to every neighbour
   Instant cause_lasts_until_{};

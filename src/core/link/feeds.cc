@@ -35,20 +35,17 @@ void Feeds::choose(RouterId neighbor, uint64_t worst_rank) {
   if (feeds == is_feeder(neighbor)) return;
   pb::Control message;
   message.set_only_offer(!feeds);
-  if (!links_.send(neighbor, message)) return;
-  feeds ? void(not_feeders_.erase(neighbor)) : void(not_feeders_.insert(neighbor));
+  if (links_.send(neighbor, message)) not_feeders_.exchange(neighbor, !feeds);
 }
 
 // Links that are still down count here, or at a start each of the first sessions would bring the whole map.
 void Feeds::open(RouterId neighbor) {
-  not_feeders_.erase(neighbor);
-  not_fed_.erase(neighbor);
+  not_feeders_.exchange(neighbor, false);
+  not_fed_.exchange(neighbor, false);
   choose(neighbor, worst_feeder(State::kDown));
 }
 
-void Feeds::on_choice(RouterId from, bool only_offer) {
-  only_offer ? void(not_fed_.insert(from)) : void(not_fed_.erase(from));
-}
+void Feeds::on_choice(RouterId from, bool only_offer) { not_fed_.exchange(from, only_offer); }
 
 void Feeds::on_fetched(RouterId neighbor) {
   if (is_feeder(neighbor) || std::ranges::count(proven_, neighbor) > 0) return;

@@ -8,6 +8,7 @@
 #include <deque>
 #include <set>
 
+#include "base/router_set.h"
 #include "link/link.h"
 
 namespace tallymesh::link {
@@ -26,9 +27,9 @@ class Feeds {
   void on_fetched(RouterId neighbor);
   void poll();
 
-  bool is_feeder(RouterId neighbor) const { return !not_feeders_.contains(neighbor); }
+  bool is_feeder(RouterId neighbor) const { return !not_feeders_.has(neighbor); }
   // By this router.
-  bool is_fed(RouterId neighbor) const { return !not_fed_.contains(neighbor); }
+  bool is_fed(RouterId neighbor) const { return !not_fed_.has(neighbor); }
 
  private:
   uint64_t rank_of(RouterId neighbor) const;
@@ -37,8 +38,8 @@ class Feeds {
 
   Context& context_;
   Links& links_;
-  std::set<RouterId> not_feeders_;
-  std::set<RouterId> not_fed_;
+  RouterSet not_feeders_;
+  RouterSet not_fed_;
   std::deque<RouterId> proven_;
   Ticker choices_{100ms};
 };

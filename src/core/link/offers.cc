@@ -16,14 +16,6 @@ uint32_t print_of(const Offers::Item& item, uint64_t salt) {
 
 }  // namespace
 
-bool Offers::Bits::exchange(RouterId router, bool value) {
-  if (number(router) >= bits_.size() && !value) return false;
-  if (number(router) >= bits_.size()) bits_.resize(number(router) + 1);
-  const bool was = bits_[number(router)];
-  bits_[number(router)] = value;
-  return was;
-}
-
 void Offers::offer(RouterId neighbor, RouterId author) {
   Peer& peer = peers_[neighbor];
   peer.to_offer.exchange(author, true);
@@ -56,6 +48,7 @@ void Offers::on_offer(Peer& peer, RouterId author, Lack offered) {
   if (!is_lacking(author, offered)) return;
   if (peer.lacks.size() >= limits::kMostOffers && !peer.lacks.contains(author))
     return counters_.count(Reject::kOverBudget);
+  lacked_.exchange(author, true);
   Lack& lack = peer.lacks[author];
   if (!lack.is_asked) offered.turns = lack.turns;  // or an author that keeps signing would never be asked for
   lack = offered;
@@ -93,10 +86,12 @@ void Offers::on_item(RouterId from, RouterId author, bool was_news) {
     if (was_news) links_.feeds().on_fetched(from);
   }
   if (!was_news) return;
-  if (renewed_.size() < kPouringIn) renewed_.insert(author);
+  if (renewed_.size() < kPouringIn) renewed_.exchange(author, true);
+  if (!lacked_.exchange(author, false)) return;
   for (auto& [neighbor, peer] : peers_) {  // or one turn would have to forget a whole map for each link
     const auto lack = peer.lacks.find(author);
-    if (lack != peer.lacks.end() && !is_lacking(author, lack->second)) peer.lacks.erase(lack);
+    if (lack == peer.lacks.end()) continue;
+    is_lacking(author, lack->second) ? void(lacked_.exchange(author, true)) : void(peer.lacks.erase(lack));
   }
 }
 
@@ -113,7 +108,7 @@ void Offers::poll() {
 
 void Offers::take_turn(RouterId neighbor, Peer& peer, std::set<RouterId>& asked) {
   const Link& link = *links_.find(neighbor);
-  if (link.has_room()) compare_groups(neighbor, peer);
+  if (!peer.groups.empty() && link.has_room()) compare_groups(neighbor, peer);
   if (link.has_room()) offer_groups(neighbor, peer);
   std::vector<RouterId> wanted = link.has_room() ? choose_requests(peer, asked) : std::vector<RouterId>();
   while (link.has_room() && (!peer.ripe.empty() || !wanted.empty())) {

@@ -9,6 +9,7 @@
 #include <compare>
 #include <map>
 
+#include "base/router_set.h"
 #include "link/links.h"
 
 namespace tallymesh::link {
@@ -54,16 +55,6 @@ class Offers {
   void poll();
 
  private:
-  // Of router ids.
-  class Bits {
-   public:
-    // Returns what it was.
-    bool exchange(RouterId router, bool value);
-    bool has(RouterId router) const { return number(router) < bits_.size() && bits_[number(router)]; }
-
-   private:
-    std::vector<bool> bits_;
-  };
   using Digest = std::array<uint8_t, 16>;
   struct Lack {
     Version version;
@@ -73,13 +64,13 @@ class Offers {
     uint8_t turns = 0;  // since it was first offered, and then since it was asked for
   };
   struct Peer {
-    Bits to_offer;
-    Bits queued;                        // in one of the next two, though it may have been cancelled
+    RouterSet to_offer;
+    RouterSet queued;                   // in one of the next two, though it may have been cancelled
     std::deque<RouterId> ripe;          // to be offered at the next turn,
     std::vector<RouterId> unripe;       // and at the one after
-    Bits may_request;                   // once for each offer
+    RouterSet may_request;              // once for each offer
     std::map<RouterId, Lack> lacks;     // what it has offered, and this router did not have
-    Bits grouped;                       // a digest has stood for their offers
+    RouterSet grouped;                  // a digest has stood for their offers
     bool is_spelling = false;           // some of those are in `ripe` again
     std::map<uint16_t, Digest> groups;  // that it has offered since the last turn
   };
@@ -103,7 +94,8 @@ class Offers {
   Ticker turns_;
   std::map<RouterId, Peer> peers_;
   std::map<uint16_t, Digest> digests_;  // within one turn
-  std::set<RouterId> renewed_;          // authors, since the last turn, until they are many
+  RouterSet lacked_;                    // at least the authors in any neighbour's `lacks`
+  RouterSet renewed_;                   // authors, since the last turn, until they are many
 };
 
 }  // namespace tallymesh::link

@@ -21,6 +21,7 @@ Turns::Lines::iterator Turns::take_turn() {
     }
     way.push_back(turn->first[way.size()]);
     resume_at.push_back(static_cast<RouterId>(number(way.back()) + 1));
+    if (lines_.size() == 1 && turn->second.messages.size() == 1) return turn;  // its further turns would go with it
   }
 }
 

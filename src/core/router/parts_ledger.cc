@@ -57,20 +57,16 @@ void Router::Parts::obey(const verdict::ExcludedSet& before, const std::string& 
   }
 }
 
-void Router::Parts::on_congestion_changed(const audit::Admissions::Held& before) {
-  const audit::Admissions::Held& now = auditor.admissions.in_force();
-  std::set<RouterId> routers;
-  for (const auto& [router, admission] : now) {
-    routers.insert(router);
-    if (before.contains(router)) continue;
+void Router::Parts::on_congestion_changed(const audit::Admissions::Held& begun, const audit::Admissions::Held& ended) {
+  for (const auto& [router, admission] : begun) {
+    table.set_congested(router, true);
     journal.stored(admission->id());
     journal.exclusion("excluded", admission->shown);
   }
-  for (const auto& [router, admission] : before) {
-    if (!now.contains(router) && !ledger.excluded().replaces(admission->shown))
-      journal.exclusion("readmitted", admission->shown);
+  for (const auto& [router, admission] : ended) {
+    table.set_congested(router, false);
+    if (!ledger.excluded().replaces(admission->shown)) journal.exclusion("readmitted", admission->shown);
   }
-  table.set_congested(std::move(routers));
 }
 
 void Router::Parts::on_too_many_faulty() {

@@ -13,6 +13,8 @@ struct Summary {
 
   // Does not check the signature. Empty unless it names a segment, and a key for each of its routers.
   static std::optional<Summary> read(const pb::Signed& envelope);
+  // The same, into the memory that this one has. After a failure it is good only for another try.
+  bool read_anew(const pb::Signed& other);
   bool is_signed_by(const wire::Certificate& certificate) const;
 
   // The signer first.

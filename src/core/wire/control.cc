@@ -2,6 +2,8 @@
 
 #include <google/protobuf/descriptor.h>
 
+#include <bitset>
+
 #include "base/limits.h"
 #include "wire/packet.h"
 #include "wire/query.h"
@@ -21,9 +23,36 @@ constexpr size_t kBytesPerField = 16;
 
 enum WireType : uint8_t { kVarint = 0, kFixed64 = 1, kDelimited = 2 };
 
+// Which fields of a message hold others. The library's own search for a field costs several cache misses.
+struct Shape {
+  bool is_signed = false;
+  std::vector<Shape> fields;  // by number
+  bool is_message = false;
+};
+
+Shape shape_of(const Descriptor& type) {
+  Shape shape{.is_signed = &type == pb::Signed::descriptor(), .is_message = true};
+  for (int index = 0; index < type.field_count(); ++index) {
+    const auto& field = *type.field(index);
+    if (!field.message_type()) continue;
+    shape.fields.resize(std::max<size_t>(shape.fields.size(), field.number() + 1));
+    shape.fields[field.number()] = shape_of(*field.message_type());
+  }
+  return shape;
+}
+
+using Kinds = std::bitset<2048>;  // all the numbers that two bytes hold
+
+Kinds known_kinds() {
+  Kinds kinds;
+  const auto& oneof = *pb::Control::descriptor()->oneof_decl(0);
+  for (int index = 0; index < oneof.field_count(); ++index) kinds.set(oneof.field(index)->number());
+  return kinds;
+}
+
 // Takes one from `fields` for each, at any depth. False if they run out. A signed body is parsed later, unseen by this.
-bool count_fields(const Descriptor& type, Bytes bytes, size_t& fields) {
-  if (&type == pb::Signed::descriptor() && bytes.size() > largest_size(pb::Control::kCertificate)) return false;
+bool count_fields(const Shape& shape, Bytes bytes, size_t& fields) {
+  if (shape.is_signed && bytes.size() > largest_size(pb::Control::kCertificate)) return false;
   Reader reader(bytes);
   while (!reader.rest().empty()) {
     if (fields-- == 0) return false;
@@ -34,8 +63,8 @@ bool count_fields(const Descriptor& type, Bytes bytes, size_t& fields) {
       reader.get<uint64_t>();
     } else if (tag % 8 == kDelimited) {
       const Bytes content = reader.take(reader.varint());
-      const auto* field = type.FindFieldByNumber(static_cast<int>(tag / 8));
-      if (field && field->message_type() && !count_fields(*field->message_type(), content, fields)) return false;
+      const bool is_message = tag / 8 < shape.fields.size() && shape.fields[tag / 8].is_message;
+      if (is_message && !count_fields(shape.fields[tag / 8], content, fields)) return false;
     } else {
       return false;
     }
@@ -47,8 +76,9 @@ bool count_fields(const Descriptor& type, Bytes bytes, size_t& fields) {
 
 ControlKind kind_of(Bytes start) {
   Reader reader(start.first(std::min<size_t>(start.size(), 2)));
-  const auto* field = pb::Control::descriptor()->FindFieldByNumber(static_cast<int>(reader.varint() / 8));
-  return field && field->containing_oneof() ? static_cast<ControlKind>(field->number()) : pb::Control::KIND_NOT_SET;
+  static const Kinds kKnown = known_kinds();
+  const uint32_t kind = reader.varint() / 8;
+  return kind < kKnown.size() && kKnown[kind] ? static_cast<ControlKind>(kind) : pb::Control::KIND_NOT_SET;
 }
 
 bool is_of_a_later_release(const pb::Control& message) {
@@ -86,8 +116,8 @@ size_t largest_size(ControlKind kind) {
 
 bool parse_control(pb::Control& message, Bytes bytes) {
   size_t fields = kBytesPerField + bytes.size() / kBytesPerField;
-  return count_fields(*pb::Control::descriptor(), bytes, fields) && parse(message, bytes) &&
-         message.kind_case() == kind_of(bytes);
+  static const Shape kControl = shape_of(*pb::Control::descriptor());
+  return count_fields(kControl, bytes, fields) && parse(message, bytes) && message.kind_case() == kind_of(bytes);
 }
 
 }  // namespace tallymesh::wire

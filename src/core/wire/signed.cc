@@ -4,6 +4,8 @@
 
 #include <google/protobuf/stubs/logging.h>
 
+#include "base/limits.h"
+
 namespace tallymesh::wire {
 namespace {
 
@@ -34,6 +36,13 @@ bool parse(google::protobuf::Message& message, Bytes bytes) {
   google::protobuf::io::CodedInputStream input(bytes.data(), static_cast<int>(bytes.size()));
   input.SetRecursionLimit(kDeepest);
   return message.ParseFromCodedStream(&input) && input.ConsumedEntireMessage();
+}
+
+bool parse_exact(google::protobuf::Message& message, Bytes bytes) {
+  if (!parse(message, bytes) || message.ByteSizeLong() != bytes.size()) return false;
+  absl::InlinedVector<uint8_t, limits::kLargestBody> again(bytes.size());
+  message.SerializeWithCachedSizesToArray(again.data());
+  return as_text(again) == as_text(bytes);
 }
 
 std::string digest_of(const pb::Signed& envelope) {
