@@ -196,8 +196,9 @@ void Admissions::poll() {
   if (!context_.links.caught_up()) return;  // until then its clock may be wrong
   if (reviews_.due(now)) review();
   if (std::exchange(has_overflowed_, may_have_overflowed()) != may_have_overflowed()) is_overflow_written_ = false;
-  if ((!unwritten_.empty() || !is_overflow_written_) && !writing_ && writes_.due(now)) write();
-  offers_.poll();
+  const bool has_turn = in_force_.size() <= limits::kMostShunned || (!writing_ && crowded_turns_.due(now));
+  if (((has_turn && !unwritten_.empty()) || !is_overflow_written_) && !writing_ && writes_.due(now)) write();
+  if (has_turn) offers_.poll();
   is_any_owed_ |= std::exchange(sessions_seen_, context_.links.sessions_opened()) != context_.links.sessions_opened();
   if (!in_force_.empty() && is_any_owed_) serve_all();
 }

@@ -4,6 +4,7 @@
 // nothing and are not sealed, and they take a slow lane: however many there are, a router makes one write and sends one
 // bundle on each link in limits::kAdmissionSpacing. Only a plea takes its author's admission along at once.
 // When there are more than a few, bundles go only on feeds (link/feeds.h), and the other links get offers.
+// When there are so many that no traffic moves for them, writes and offers take turns of limits::kCrowdedSpacing.
 //
 // An admission names its own end, and of one author's the latest end wins. So none can be taken back, and whichever a
 // judge has accepted, every router connected to that judge comes to hold.
@@ -119,6 +120,7 @@ class Admissions final : link::Offers::Owner {
   Instant cause_lasts_until_{};
   Instant counted_cause_until_{};
   Ticker writes_{limits::kAdmissionSpacing};
+  Ticker crowded_turns_{limits::kCrowdedSpacing};
   Ticker reviews_{1s};
 };
 

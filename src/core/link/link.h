@@ -20,7 +20,10 @@ class Link {
   Link(Context& context, const wire::Certificate::Link& terms);
 
   // See base/prefetch.h.
+  void expect_sleep() const { prefetch(this, bytes_between(this, &health_.sleep + 1)); }
   void expect() const { prefetch(*this); }
+  // It is idle, and a poll would do nothing.
+  bool is_asleep() const { return context_.clock.now() < health_.sleep.until; }
   void on_greeting(Bytes datagram);
   void on_sealed(Bytes datagram);
   void on_other_version() { handshake_.on_other_version(); }
@@ -50,7 +53,7 @@ class Link {
   std::optional<Drop> send_frame(const Origin& origin, Bytes frame, size_t data_bytes);
   bool strands_frames() const { return state_ != State::kUp || session_->is_silent(); }
   bool send_message(Bytes message);
-  bool has_room() const { return session_ && session_->stream().has_room(); }
+  bool has_room() const { return session_ && session_->has_room(); }
 
   RouterId neighbor() const { return terms_.neighbor; }
   const wire::Certificate::Link& terms() const { return terms_; }

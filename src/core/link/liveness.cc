@@ -55,8 +55,7 @@ bool Liveness::has_expired(Instant now, Duration round_trip) {
 
 int Liveness::probes_due(Instant now, Duration round_trip) {
   const Duration usual_wait = round_trip + std::min(2 * limits::kReceiptDelay, 2 * configured_ / 5);
-  const bool is_overdue =
-      now - heard_ > 2 * limits::kHelloPeriod || (unanswered_since_ && now - *unanswered_since_ > usual_wait);
+  const bool is_overdue = now > hello_overdue() || (unanswered_since_ && now - *unanswered_since_ > usual_wait);
   if (!is_overdue) return 0;
   if (!probed_since_) {
     probed_since_ = last_probe_ = now;

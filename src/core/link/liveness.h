@@ -32,6 +32,11 @@ class Liveness {
   // The neighbour is known to be busy, and gets that much longer before it has shown itself slow.
   void set_patience(Duration patience) { patience_ = patience; }
 
+  // Of an idle link. A long dead time needs fewer hellos, but a neighbour with the usual one must not have to probe.
+  Duration hello_period() const {
+    return std::clamp(configured_ / 2, limits::kHelloPeriod, limits::kLongestHelloPeriod);
+  }
+  Instant no_probe_before() const { return unanswered_since_ ? Instant{} : hello_overdue(); }
   // How many probes to send now. They go ever more thickly toward the deadline, to outlast a burst of loss.
   int probes_due(Instant now, Duration round_trip);
   // Once true, the session must end.
@@ -42,6 +47,7 @@ class Liveness {
   void forget_silence() { silent_until_ = Instant::min(); }
 
  private:
+  Instant hello_overdue() const { return heard_ + hello_period() + limits::kHelloPeriod; }
   Instant deadline(Instant now, Duration round_trip) const;
 
   Duration configured_;

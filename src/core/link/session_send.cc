@@ -71,6 +71,12 @@ void Session::repair() {
   if (outbox_.has_window()) send_new({context_.pool.take()});
 }
 
+// Long turns may overflow the wire's buffer. Only in a shared shortage does the neighbour not hold that against it.
+void Session::tell_queue_of_lag() {
+  queue_.set_lagging(context_.overload.has(kLagging) &&
+                     (context_.clock.now() >= health_.no_bursts_until || context_.overload.has(kShared)));
+}
+
 void Session::send_frames() {
   const uint64_t first = outbox_.next();
   while (outbox_.has_window()) {
@@ -85,6 +91,7 @@ void Session::send_frames() {
 }
 
 bool Session::push(const Origin& origin, Bytes frame, size_t data_bytes) {
+  wake();
   const bool has_window = outbox_.parcels() + queue_.parcels() < limits::kWindowDatagrams &&
                           outbox_.bytes() + queue_.bytes() < window_bytes();
   if (!has_window || frame.size() > std::min(context_.largest_content() - wire::kFrameOverhead, wire::kLargestFrame))

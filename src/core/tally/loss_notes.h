@@ -36,6 +36,7 @@ class LossNotes {
   size_t ranges_ = 0;
   HashMap<RouterId, double> usual_loads_;  // by neighbour
   Instant averaged_ = context_.clock.now();
+  Ticker averages_{limits::kLoadMemory / 2};
   Ticker sweeps_{1s};
 };
 
