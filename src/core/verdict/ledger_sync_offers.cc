@@ -1,17 +1,24 @@
 // How large findings travel. With f = 20 one has 8 kB, and a router would get it once over each of its links. So it is
 // sent on feeds (link/feeds.h), and on other links only its key and epoch. Unlike an advertisement it is asked for at
 // once, as epochs agree only if it crosses the mesh in time.
+//
+// Feeds alone are slow, as few of them lead away from the author. So a finding of middling size also goes on other
+// links, drawn by lot: of the many neighbours that learn of it together, nearly always one sends it unasked.
 #include "verdict/ledger_sync.h"
 
 namespace tallymesh::verdict {
 namespace {
 
-constexpr size_t kMostOffersKept = 64;  // of one neighbour. Any more are asked for at once
+constexpr size_t kMostOffersKept = 64;     // of one neighbour. Any more are asked for at once
+constexpr size_t kAccusationsPerLink = 2;  // of a finding, on average, where it goes by lot
 
 }  // namespace
 
 LedgerSync::Form LedgerSync::form_for(RouterId neighbor, const Record& record) const {
-  return record.is_large() && !links_.feeds().is_fed(neighbor) ? Form::kOffer : Form::kAbridged;
+  const size_t accusations = record.grounds->size();
+  if (accusations <= kAccusationsPerLink || links_.feeds().is_fed(neighbor)) return Form::kAbridged;
+  return !record.is_large() && links_.random().below(accusations) < kAccusationsPerLink ? Form::kAbridged
+                                                                                        : Form::kOffer;
 }
 
 void LedgerSync::send_offer(RouterId neighbor, const Record& record) {
