@@ -207,6 +207,24 @@ TEST_F(ManyAdmissions, AreNotWrittenAgainWhenOneComesOrEnds) {
   EXPECT_EQ(chain_[0].disk.at("admissions"), whole);
 }
 
+TEST(TooManyAdmissionsToHeed, AreWrittenEveryThreeSeconds) {
+  constexpr uint32_t kCrowd = limits::kMostShunned + 1;
+  constexpr uint32_t kMore = 12;
+  Chain chain(kCrowd + kMore);
+  const auto hear = [&](uint32_t router) { at(chain, 0).on_message(RouterId{1}, admission(chain, router, 2min)); };
+  for (uint32_t router = 0; router < kCrowd; ++router) hear(router);
+  chain.wait(2s);
+  std::set<size_t> sizes{at(chain, 0).in_force().size()};
+  for (uint32_t router = kCrowd; router < kCrowd + kMore; ++router) {
+    hear(router);
+    chain.wait(1s);
+    sizes.insert(at(chain, 0).in_force().size());
+  }
+  EXPECT_EQ(sizes.size(), 1 + kMore / 3);
+  chain.wait(limits::kCrowdedSpacing);
+  EXPECT_EQ(at(chain, 0).in_force().size(), kCrowd + kMore);
+}
+
 TEST_F(ManyAdmissions, TakeNoMoreOfTheDiskHoweverOftenTheyAreRenewed) {
   const size_t before = bytes_of_admissions(chain_[0].disk);
   for (int renewal = 0; renewal < 40; ++renewal, chain_.wait(1100ms)) {

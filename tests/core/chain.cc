@@ -5,11 +5,13 @@ namespace {
 
 const crypto::SecretKey kOperator({99});
 
+std::string name_in_chain(int router) { return std::string(1 + router / 26, static_cast<char>('a' + router % 26)); }
+
 wire::Self self_of(uint8_t router, size_t routers, uint32_t k) {
   const crypto::SecretKey key({router, 1});
   pb::Certificate says;
   says.set_id(router);
-  says.set_name(std::string(1, 'a' + router));
+  says.set_name(name_in_chain(router));
   says.set_key(std::string(as_text(key.public_key())));
   says.set_exchange_key(std::string(as_text(key.public_keys().exchange)));
   says.set_generation(1);
@@ -19,7 +21,7 @@ wire::Self self_of(uint8_t router, size_t routers, uint32_t k) {
     if (neighbor < 0 || std::cmp_equal(neighbor, routers)) continue;
     pb::Certificate::Link& link = *says.add_links();
     link.set_neighbor(neighbor);
-    link.set_name(std::string(1, 'a' + neighbor));
+    link.set_name(name_in_chain(neighbor));
     link.set_cost(1);
     link.set_capacity_bps(Chain::kCapacity);
   }

@@ -47,6 +47,13 @@ TEST_F(ANeighbour, ThatLeavesTrafficUnansweredIsProbedAndGivenUpAfterTheDeadTime
 
 TEST_F(ANeighbour, OnAnIdleLinkHasLonger) { EXPECT_THAT(stay_silent(), is_about(limits::kIdleDeadTime)); }
 
+TEST_F(ANeighbour, WithAnyLongerDeadTimeSendsFewerHellosButNeedNotBeProbed) {
+  const Duration period = Liveness(now_, 1h, slowness_).hello_period();
+  EXPECT_GT(period, liveness_.hello_period());
+  stay_silent(period + 50ms);
+  EXPECT_EQ(probes_, 0);
+}
+
 TEST_F(ANeighbour, ThatAnswersInTimeIsNotProbed) {
   for (int turn = 0; turn < 100; ++turn) ASSERT_TRUE(answers_after(kRoundTrip + limits::kReceiptDelay));
   EXPECT_EQ(probes_, 0);

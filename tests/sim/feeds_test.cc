@@ -153,9 +153,9 @@ TEST(ARouterThatRestartsInADenseMesh, IsSentTheMapByFewOfItsNeighbors) {
 }
 
 // With f = 9, its conviction holds ten accusations.
-scenario::Scenario with_a_dropper(int seed) {
+scenario::Scenario with_a_dropper(int seed, int f = 9) {
   return dense_mesh(seed, 14,
-                    "{at_s: 1, attack: {routers: [{stream: s, hop: 1}], action: drop, rate: 0.5, cover: lie}}", 9);
+                    "{at_s: 1, attack: {routers: [{stream: s, hop: 1}], action: drop, rate: 0.5, cover: lie}}", f);
 }
 
 size_t routers_that_convict(const scenario::Records& records) {
@@ -194,6 +194,18 @@ TEST(ALargeFinding, ComesOverFewOfARoutersLinks) {
   };
   EXPECT_GE(routers_that_convict(Simulation(with_a_dropper(1), {.stages = stages}).finish()), kDenseRouters - 1);
   EXPECT_LE(findings, 6 * kWatched);
+}
+
+TEST(AFindingOfSixAccusations, ComesOverUnderHalfOfARoutersLinksAndNeedsOnlyOneHonestNeighbor) {
+  constexpr int kWatched = 10;
+  size_t findings = 0;
+  size_t withheld = 0;
+  const auto stages = [&](const scenario::Plan&, RouterId id) -> std::unique_ptr<Stage> {
+    if (number(id) == 12) return std::make_unique<Gate>(is_finding, withheld, RouterId{22});
+    return number(id) >= kDenseRouters - kWatched ? std::make_unique<Gate>(is_finding, findings) : nullptr;
+  };
+  EXPECT_EQ(routers_that_convict(Simulation(with_a_dropper(1, 5), {.stages = stages}).finish()), kDenseRouters);
+  EXPECT_LE(findings, 10 * kWatched);
 }
 
 TEST(ALargeFinding, ReachesARouterFromWhichAllNeighborsButOneWithholdIt) {
