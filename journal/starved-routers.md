@@ -48,3 +48,6 @@ Detection goes first. A router with CPU to spare does none of this. Part of the 
 - That to shed early would leave cores idle. At 7,800 packets/s the routers still took 27 of them. Summaries, reports and cold caches cost nearly the same at any load.
 
 **Not built:** a second socket, by which blame would wake a router and overtake its data. The lab's wires deliver only once a turn, so it could not have been measured honestly.
+
+**A second reader** found that slow re-admission holds a router down whose waits are of others' making. A plain `tallyd` with 12,000 packets a second was stopped for 60 ms in every 180, and shed nothing.
+After 1.5 s of worse stalls it shed 80% for all the 24 s that were tried, where it used to recover within 8. So only a router with `batch_ms` now takes traffic back slowly. For those the trap remains.

@@ -11,13 +11,14 @@ class AnOverloadState : public testing::Test {
  protected:
   void poll_after(Duration lag) {
     clock_.advance(clock_.now() + lag);
-    overload_.on_poll(offered_ += offered_per_poll_);
+    overload_.on_poll(offered_ += offered_per_poll_, shares_core_);
   }
 
   Clock clock_{Instant(1h), MeshTime()};
   Overload overload_{clock_};
   uint64_t offered_per_poll_ = 1;
   uint64_t offered_ = 0;
+  bool shares_core_ = false;
 };
 
 TEST_F(AnOverloadState, GainsASymptomWithEachLongerGapBetweenPollsAndLosesThemAllAgain) {
@@ -58,7 +59,15 @@ TEST_F(AnOverloadState, StopsLaggingSoonAfterItKeepsUp) {
   EXPECT_EQ(overload_.admitted_fraction(), 1);
 }
 
-TEST_F(AnOverloadState, OnceItShedsGoesOnUntilUnderAQuarterOfItsTimePassesInLongWaits) {
+TEST_F(AnOverloadState, WithACoreOfItsOwnTakesAllBackThoughItsHostStealsAThirdOfItsTime) {
+  for (int poll = 0; poll < 10; ++poll) poll_after(150ms);
+  ASSERT_LT(overload_.admitted_fraction(), 0.1);
+  for (int poll = 0; poll < 200; ++poll) poll_after(poll % 7 == 0 ? 60ms : 20ms);
+  EXPECT_EQ(overload_.admitted_fraction(), 1);
+}
+
+TEST_F(AnOverloadState, OnASharedCoreShedsOnUntilUnderAQuarterOfItsTimePassesInLongWaits) {
+  shares_core_ = true;
   const auto wait_long_every = [&](int short_polls) {
     for (int poll = 0; poll < 2000; ++poll) poll_after(poll % (short_polls + 1) == 0 ? 60ms : 20ms);
     return overload_.admitted_fraction();

@@ -10,7 +10,7 @@ constexpr int kPatienceFactor = 4;            // the next wait may be so much lo
 
 }  // namespace
 
-void Overload::on_poll(uint64_t packets_offered) {
+void Overload::on_poll(uint64_t packets_offered, bool shares_core) {
   if (is_input_stale()) paused_at_ = clock_.now();
   const Duration lag = std::min(clock_.now() - std::exchange(polled_, clock_.now()), limits::kLongestLag);
   turns_.add(clock_.now(), lag);
@@ -32,7 +32,7 @@ void Overload::on_poll(uint64_t packets_offered) {
   // A lag while no customer sent anything, as in a cold start, is no reason to turn their first packets away.
   follow(admitted_,
          std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag,
-         admitted_ < 1 ? limits::kReadmittingTime : limits::kSheddingTime);
+         shares_core && admitted_ < 1 ? limits::kReadmittingTime : limits::kSheddingTime);
   if (admitted_ < 1) shed_at_ = clock_.now();
 }
 

@@ -40,8 +40,9 @@ class Overload {
  public:
   explicit Overload(const Clock& clock) : clock_(clock), polled_(clock.now()) {}
 
-  // Once for each poll, when all input has been read.
-  void on_poll(uint64_t packets_offered);
+  // Once for each poll, when all input has been read. Only where routers share cores does it pay to shed for longer:
+  // elsewhere long waits may be of others' making, and never end.
+  void on_poll(uint64_t packets_offered, bool shares_core = false);
   // A new record or advertisement, which all those routers must check.
   void on_news(size_t routers);
   // A neighbour has answered a probe so late.
