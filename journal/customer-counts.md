@@ -24,6 +24,18 @@ The loss of a failure cannot be exact, as the reports on packets that arrived ar
 
 On real routers, after a restart of the ingress: iperf3 sent 8,461 datagrams and 5,501 arrived; `tally explain` gave 2,960 lost, and the link.
 
+## Loss at the edges
+
+A tester starved an ingress of CPU. Its client lost 48%, and the answer said 0.33%: the rest had overflowed the TUN queue. The manual said that this was not counted, but an answer is read without the manual.
+
+| the drop | now | other ways, all only weighed |
+|---|---|---|
+| the TUN queue overflows | the device's counter is read with each write of the counts, and told as anybody's | An nftables counter for each customer would say whose, but costs every packet a lookup in the kernel, and each write a dump of 2,000 counters. To share the drops out by what was read is a guess, and wrong just when one customer floods |
+| the ingress has not read the host's routes yet, or cannot tell the table | `no_route`, by customer | |
+| the egress drops for its host | by source there, which its own `customers` turn into a name; else as anybody's | The report could tell the ingress. But the drop comes after the tick, on another thread, and every report would pay for the field |
+
+The answer also ends with what it cannot know.
+
 ## Keeping
 
 Not in the ledger's store: each write there is synced, is read whole at every start, and takes the router's links down if it fails. Not as rows in another database
@@ -50,4 +62,4 @@ Planting those accusations in one store only, with f = 2, stalled the routers th
 
 ## Edited tests
 
-None.
+`test_flooded_egress.py` has its firewall in a function, which a new test shares. Nothing in it changed.

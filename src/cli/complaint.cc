@@ -19,12 +19,19 @@ struct Figures {
   uint64_t sent = 0;
   uint64_t lost = 0;
   uint64_t unreported = 0;
+  uint64_t unread = 0;  // these two may have been any customer's
+  uint64_t undelivered = 0;
 
   void add(const pb::CustomerCounts& counts) {
+    unread += counts.unread();
+    undelivered += counts.undelivered();
     for (const auto& one : counts.sent()) sent += one.packets();
     for (const pb::Loss& loss : counts.losses()) lost += loss.lost(), unreported += loss.unreported();
   }
-  Json json() const { return {{"sent", sent}, {"lost", lost}, {"unreported", unreported}}; }
+  Json json() const {
+    return {
+        {"sent", sent}, {"lost", lost}, {"unreported", unreported}, {"unread", unread}, {"undelivered", undelivered}};
+  }
 };
 
 struct IngressAnswer {
@@ -33,12 +40,16 @@ struct IngressAnswer {
   Figures figures;
   double kept_from = 0;
   bool has_gaps = false;
+
+  bool has_news() const {
+    return figures.sent > 0 || !counts.losses().empty() || figures.unread > 0 || figures.undelivered > 0 || has_gaps;
+  }
 };
 
 struct CustomerReport {
   double since = 0;
   double until = 0;
-  std::vector<IngressAnswer> ingresses;  // those that have something to say
+  std::vector<IngressAnswer> ingresses;  // those that have something to say, egresses too
   Figures total;
   size_t heard = 0;
   std::vector<incident::Silence> silent;
@@ -67,8 +78,7 @@ CustomerReport ask_ingresses(const Complaint& complaint, const incident::Mesh& m
   for (const auto& [router, reply] : all.answers) {
     IngressAnswer answer = answer_in(router, reply);
     report.total.add(answer.counts);
-    if (answer.figures.sent > 0 || !answer.counts.losses().empty() || answer.has_gaps)
-      report.ingresses.push_back(std::move(answer));
+    if (answer.has_news()) report.ingresses.push_back(std::move(answer));
   }
   std::ranges::stable_sort(report.ingresses, std::greater(), [](const IngressAnswer& one) { return one.figures.sent; });
   report.heard = all.answers.size();
@@ -97,6 +107,8 @@ std::string place_text(const std::string& ingress, const pb::Loss& loss) {
       return fmt::format("as {} could not keep up", ingress);
     case pb::Loss::TOO_BIG:
       return fmt::format("at {}, as too big for the mesh", ingress);
+    case pb::Loss::EGRESS:
+      return fmt::format("at the egress {}, whose host could not or may not take them", ingress);
     case pb::Loss::ALTERED:
       return "as they were altered on the way " + place + traced;
     default:
@@ -132,30 +144,69 @@ void print_caveats(const CustomerReport& report) {
     if (one.kept_from > report.since) late.push_back(fmt::format("{} before {}", one.router, date_text(one.kept_from)));
     if (one.has_gaps) with_gaps.push_back(one.router);
   }
-  print_paragraph("Source", fmt::format("The word of its ingresses: {1}. Routers heard: {0}. Traffic that enters at "
-                                        "any other is missing here.",
-                                        report.heard, incident::in_words(sources)));
+  print_paragraph("Source", fmt::format("The word of: {1}. Routers heard: {0}.", report.heard,
+                                        sources.empty() ? "none" : incident::in_words(sources)));
+  print_paragraph("Not known",
+                  "What enters at any other router, or at one that is not running. What any other router drops as an "
+                  "egress. What a host's own firewall or devices drop.");
   if (!late.empty()) print_paragraph("No counts", "At " + incident::in_words(late) + ".");
   if (!with_gaps.empty())
     print_paragraph("Careful", "Some counts could not be written or read at " + incident::in_words(with_gaps) + ".");
 }
 
-void print_report(const std::string& customer, const CustomerReport& report) {
-  const auto [sent, lost, unreported] = report.total;
+double percent_of(uint64_t lost, uint64_t sent) {
+  return 100 * static_cast<double>(lost) / static_cast<double>(std::max({sent, lost, uint64_t{1}}));
+}
+
+// "7 at a and 2 at b"
+std::string by_router(const CustomerReport& report, uint64_t Figures::*packets) {
+  std::vector<std::pair<uint64_t, std::string>> all;
+  for (const IngressAnswer& one : report.ingresses) {
+    if (one.figures.*packets > 0) all.emplace_back(one.figures.*packets, one.router);
+  }
+  std::ranges::sort(all, std::greater());
+  incident::Names parts;
+  for (const auto& [count, router] : all) parts.push_back(fmt::format("{} at {}", count, router));
+  return incident::in_words(parts, kMostLossesPrinted);
+}
+
+void print_anybodys(const CustomerReport& report) {
+  if (report.total.unread > 0) {
+    print_paragraph("Unread", by_router(report, &Figures::unread) +
+                                  ": the router fell behind, and its host's queue overflowed. That queue may count 64 "
+                                  "KB of TCP as one packet, so more may be lost.");
+  }
+  if (report.total.undelivered > 0) {
+    print_paragraph("Undelivered", by_router(report, &Figures::undelivered) +
+                                       ", as an egress. `tally show drops` says why. Name the customer in that "
+                                       "router's settings too, and it can tell whose most were.");
+  }
+}
+
+void print_totals(const std::string& customer, const CustomerReport& report) {
+  const auto [sent, lost, unreported, unread, undelivered] = report.total;
   const std::string span = fmt::format("from {} to {}", date_text(report.since), date_text(report.until));
-  const double percent = 100 * static_cast<double>(lost) / static_cast<double>(std::max({sent, lost, uint64_t{1}}));
+  const double percent = percent_of(lost, sent);
   print_line(sent + lost + unreported == 0
                  ? fmt::format("No packet of a customer '{}' was counted {}. Check its name, and ask its ingress.",
                                customer, span)
                  : fmt::format("{} sent {} packets {}, and lost {} ({:.2f}%).", customer, sent, span, lost, percent));
   if (unreported > 0)
     print_line(fmt::format("The fate of {} more is not known, so any of those may be lost too.", unreported));
+  if (unread + undelivered == 0) return;
+  print_line(fmt::format("Hosts dropped {} more, and cannot tell whose. If all were {}'s, it lost {:.2f}%.",
+                         unread + undelivered, customer, percent_of(lost + unread + undelivered, sent + unread)));
+}
+
+void print_report(const std::string& customer, const CustomerReport& report) {
+  print_totals(customer, report);
   print_line("");
   const auto losses = losses_in(report);
   for (size_t i = 0; i < std::min(losses.size(), kMostLossesPrinted); ++i)
     print_paragraph(i == 0 ? "Where" : "", loss_text(losses[i].first, *losses[i].second));
   if (losses.size() > kMostLossesPrinted)
     print_paragraph("", fmt::format("--json has {} more places, which lost less.", losses.size() - kMostLossesPrinted));
+  print_anybodys(report);
   print_caveats(report);
 }
 

@@ -57,7 +57,8 @@ void CustomerBook::collect() {
   counts.set_until(taken_at_);
   totals_.add(counts);
   counts.clear_round_trips();
-  if (!counts.sent().empty() || !counts.losses().empty()) unsaved_.push_back(std::move(counts));
+  if (!counts.sent().empty() || !counts.losses().empty() || counts.unread() > 0 || counts.undelivered() > 0)
+    unsaved_.push_back(std::move(counts));
 }
 
 const CustomerTotals& CustomerBook::totals() {

@@ -16,6 +16,8 @@ Value& bounded_entry(HashMap<std::string, Value>& all, const std::string& name) 
 void CustomerSums::add(const pb::CustomerCounts& counts, std::string_view customer) {
   const auto [from, until] = span_.value_or(std::pair(counts.from(), counts.until()));
   span_ = {std::min(from, counts.from()), std::max(until, counts.until())};
+  unread_ += counts.unread();
+  undelivered_ += counts.undelivered();
   for (const pb::CustomerCounts::Sent& sent : counts.sent()) {
     if (customer.empty() || sent.customer() == customer) sent_[sent.customer()] += sent.packets();
   }
@@ -44,6 +46,8 @@ pb::CustomerCounts CustomerSums::result() const {
   if (!span_) return counts;
   counts.set_from(span_->first);
   counts.set_until(span_->second);
+  counts.set_unread(unread_);
+  counts.set_undelivered(undelivered_);
   for (const auto& [customer, packets] : sent_.in_order()) {
     pb::CustomerCounts::Sent& sent = *counts.add_sent();
     sent.set_customer(customer);

@@ -12,7 +12,7 @@ namespace tallymesh {
 // With all the detail, but for round trips.
 class CustomerSums {
  public:
-  // Of one customer, unless that is empty.
+  // Of one customer, unless that is empty, and what may have been anybody's.
   void add(const pb::CustomerCounts& counts, std::string_view customer = {});
   // The largest loss first.
   pb::CustomerCounts result() const;
@@ -21,6 +21,8 @@ class CustomerSums {
   void add(const pb::Loss& loss, double from, double until);
 
   std::optional<std::pair<double, double>> span_;
+  uint64_t unread_ = 0;
+  uint64_t undelivered_ = 0;
   HashMap<std::string, uint64_t> sent_;
   HashMap<std::string, pb::Loss> losses_;  // by customer, cause and place
 };

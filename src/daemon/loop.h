@@ -17,6 +17,7 @@
 #include "daemon/customer_book.h"
 #include "daemon/daemon.h"
 #include "daemon/early_drop.h"
+#include "daemon/edge_drops.h"
 #include "daemon/egress_drop.h"
 #include "daemon/firewall_gate.h"
 #include "daemon/host_guard.h"
@@ -122,6 +123,7 @@ class Daemon::Loop final : private Host {
   void serve_noc();
   CommandTarget command_target();
   ProcessStatus process() const;
+  pb::CustomerCounts take_customer_counts();
   std::optional<Snapshot> snapshot_from_another_thread();
 
   Daemon& daemon_;
@@ -157,7 +159,8 @@ class Daemon::Loop final : private Host {
   std::optional<Store> store_;
   RestoreWatch restores_;
   std::optional<Router> router_;
-  CustomerBook customers_{io_, config_.state_dir, [this] { return router_->take_customer_counts(); }};
+  CustomerBook customers_{io_, config_.state_dir, [this] { return take_customer_counts(); }};
+  EdgeDrops edge_drops_;
   std::vector<std::string> unsaved_evidence_;
   uint64_t last_ticket_ = 0;
   Budget disk_waits_{0.02, 0.5};  // seconds, so that a flood of records or a slow disk costs little
@@ -185,7 +188,7 @@ class Daemon::Loop final : private Host {
     Turnstile router;   // also now_, the wrapper, underlay_, tables_, early_drop_ and all that a Host's calls use
     Turnstile sealed;   // sealed_
     Turnstile sending;  // the socket's other half, and departures_
-    Turnstile writing;  // the device's, gate_ and egress_drop_
+    Turnstile writing;  // the device's, gate_, egress_drop_ and edge_drops_
   } turnstiles_;
   size_t threads_ = 1;
   CrewSize crew_size_;

@@ -126,6 +126,14 @@ ProcessStatus Daemon::Loop::process() const {
   return process;
 }
 
+pb::CustomerCounts Daemon::Loop::take_customer_counts() {
+  pb::CustomerCounts counts = router_->take_customer_counts();
+  if (!tun_) return counts;
+  const uint64_t undelivered = gate_.dropped() + tun_->write_errors() + router_->counters().drops().at("spoofed");
+  edge_drops_.move_into(counts, {tun_->overflows(), undelivered}, std::bind_front(&Router::customer_of, &*router_));
+  return counts;
+}
+
 std::optional<Snapshot> Daemon::Loop::snapshot_from_another_thread() {
   std::packaged_task task([this] {
     notice_pause();

@@ -171,14 +171,16 @@ void Daemon::Loop::read_tun() {
 }
 
 void Daemon::Loop::offer(Bytes packet, uint64_t read) {
-  if (!kernel_routes_.is_whole()) return void(++before_routes_);  // it could be let out at the wrong router
-  if (!tables_->admits(now_, packet, read)) return;
+  const bool has_routes = kernel_routes_.is_whole();  // or it could be let out at the wrong router
+  before_routes_ += !has_routes;
+  if (!has_routes || !tables_->admits(now_, packet, read))
+    return router_->on_packet_refused(packet, pb::Loss::NO_ROUTE);
   const auto first_hop = [&] {
     const Route route = router_->route_of(packet);
     return route.size() > 1 ? std::optional(route[1]) : std::nullopt;
   };
   const Bytes kept = early_drop_.filter(now_, packet, first_hop);
-  kept.empty() ? router_->on_packet_shed(packet) : router_->on_packet(now_, kept);
+  kept.empty() ? router_->on_packet_refused(packet, pb::Loss::OVERLOAD) : router_->on_packet(now_, kept);
 }
 
 void Daemon::Loop::flush() {
@@ -230,8 +232,9 @@ void Daemon::Loop::deliver(Bytes packet) {
 // device that the firewall must leave open for customers.
 void Daemon::Loop::give_to_host(Bytes packet) {
   const auto header = wire::IpHeader::parse(packet);
-  if (!header || is_link_local(header->source) || neighbors_.has(header->destination)) return void(++unfit_for_host_);
-  if (!egress_drop_.drops(header->flow)) tun_->write(packet);
+  const bool is_unfit = !header || is_link_local(header->source) || neighbors_.has(header->destination);
+  unfit_for_host_ += is_unfit;
+  is_unfit || egress_drop_.drops(header->flow) ? edge_drops_.on_undelivered(packet) : tun_->write(packet);
 }
 
 // The host's whole forwarding path runs within each write, and one datagram may bring a thousand packets.

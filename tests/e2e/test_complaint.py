@@ -1,11 +1,14 @@
 """A customer's complaint, as docs/customers.md answers it: the ingress's figures against iperf3's."""
 import json
+import socket
 import subprocess
+from collections.abc import Callable
 
 import pytest
 from labs import tally
 from namespaces import eventually, needs_root
 from plain_mesh import Mesh, Router, Stream
+from test_flooded_egress import slow_the_host
 
 pytestmark = needs_root
 
@@ -82,3 +85,67 @@ def test_counts_that_cannot_be_written_cost_no_traffic_and_the_answer_says_so(ro
         assert "could not be written" in explain(a, "other")
         stream.flows()
     stream.assert_nothing_lost()
+
+
+def send_as_acme(ingress: Router, egress: Router, packets: int) -> None:
+    with ingress.host.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
+        out.bind(("10.1.7.2", 0))
+        for _ in range(packets):
+            out.sendto(b"acme", (egress.address, 9))
+
+
+def count_arrivals(egress: Router) -> Callable[[], int]:
+    chain = "type filter hook prerouting priority -400; udp dport 9 counter;"
+    egress.host.run(f"nft 'add table ip seen; add chain ip seen in {{ {chain} }}'")
+    return lambda: int(egress.host.run("nft list table ip seen").partition("counter packets")[2].split()[0])
+
+
+def test_what_the_host_drops_before_a_stalled_ingress_reads_it_is_in_the_answer(row):
+    a, z = row["a"], row["z"]
+    arrived = count_arrivals(z)
+    a.pause()
+    send_as_acme(a, z, 10_000)
+    a.resume()
+
+    def is_complete() -> bool:
+        answer = figures(a, "acme")
+        return answer["sent"] + answer["unread"] >= 10_000 and \
+            answer["lost"] + answer["unreported"] + answer["unread"] >= 10_000 - arrived()
+
+    eventually(is_complete, "the answer to allow for every packet that was lost")
+    a.process.terminate()
+    assert a.process.wait(10) == 0
+    a.start()
+    answer, said = figures(a, "acme"), " ".join(explain(a, "acme").split())
+    print(explain(a, "acme"))
+    assert answer["sent"] + answer["unread"] == pytest.approx(10_000, abs=10) and answer["unread"] > 5000
+    assert f"Hosts dropped {answer['unread']} more, and cannot tell whose" in said
+    assert f"Unread {answer['unread']} at a:" in said
+    assert figures(a, "acme", "--since", "2h", "--until", "1h")["unread"] == 0
+
+
+@pytest.mark.parametrize("named_at", ["az", "a"])
+def test_what_an_egress_drops_for_its_host_is_in_the_answer_and_by_name_if_it_knows_that(tmp_path, named_at):
+    with Mesh(tmp_path, {"a-z": 1}, dead_time_ms=2000) as mesh:
+        a, z = mesh
+        for name in named_at:
+            mesh.entry(name)["settings"] = {"customers": {"acme": ["10.1.7.0/24"]}}
+        a.host.run("ip address add 10.1.7.2 dev lo")
+        slow_the_host(z, tmp_path)
+        arrived = count_arrivals(z)
+        mesh.start()
+
+        def dropped() -> int:
+            return z.status()["process"]["kernel_drops"]["egress_drop"]
+
+        eventually(lambda: send_as_acme(a, z, 3000) or dropped() > 1000, "the egress to drop packets")
+        with Stream(a, z):  # behind all of those
+            both = f"--socket={z.folder / 'control.sock'}"
+        answer, said = figures(a, "acme", both), " ".join(explain(a, "acme", both).split())
+        named = sum(loss["lost"] for loss in answer["losses"] if loss["cause"] == "egress")
+        assert named + answer["undelivered"] == dropped()
+        if "z" in named_at:
+            assert 1000 < named <= answer["sent"] - arrived() and f"{named} lost at the egress z" in said
+        else:
+            assert named == 0 and f"Undelivered {dropped()} at z" in said
+        assert "What any other router drops as an egress" in " ".join(explain(a, "acme").split())

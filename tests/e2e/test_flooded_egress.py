@@ -18,14 +18,18 @@ for burst in range(1200):
 """
 
 
+def slow_the_host(egress, folder):
+    # The flood's 20,000 packets a second pass a firewall that is too long for that, on any processor.
+    rules = folder / "slow.nft"
+    rules.write_text("table ip slow {\nchain long {\n" + "udp sport 1 counter\n" * 30000 + "drop\n}\n"
+                     "chain in {\ntype filter hook input priority 0\nudp dport 9 jump long\n}\n}\n")
+    egress.host.run(f"nft -f {rules}")
+
+
 def test_a_flood_costs_its_own_packets_and_no_link(tmp_path):
     with Mesh(tmp_path, {"a-b": 1, "b-z": 1}) as mesh:
         a, _, z = mesh
-        # The flood's 20,000 packets a second pass a firewall that is too long for that, on any processor.
-        rules = tmp_path / "slow.nft"
-        rules.write_text("table ip slow {\nchain long {\n" + "udp sport 1 counter\n" * 30000 + "drop\n}\n"
-                         "chain in {\ntype filter hook input priority 0\nudp dport 9 jump long\n}\n}\n")
-        z.host.run(f"nft -f {rules}")
+        slow_the_host(z, tmp_path)
         mesh.start()
         with Stream(a, z) as thin:
             flood = a.host.start("/usr/bin/python3", "-c", FLOOD, a.address, z.address, stdout=subprocess.DEVNULL)

@@ -7,7 +7,6 @@ from typing import Any
 
 import pytest
 import yaml
-from known_bug import known_bug
 from labs import BIN, ROOT
 from namespaces import eventually, needs_root
 from plain_mesh import Mesh, Stream
@@ -99,8 +98,8 @@ def test_a_run_that_ends_with_a_full_link_is_said_to_have_one(tmp_path: Path) ->
     tally("sim", "run", tmp_path / "scenario.yaml", "--out", tmp_path / "run")
     said = tally("explain", "--run", tmp_path / "run")
     assert re.search(r"Customers now lose [1-9]\d", said)
-    with known_bug("run-shows-no-full-link"):
-        assert "No link is full" not in said
+    assert "No link is full" not in said
+    assert re.search(r"Full until a moment ago: b to c \(\d s ago\)\.", " ".join(said.split()))
 
 
 class LargeStream(Stream):

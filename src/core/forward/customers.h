@@ -31,10 +31,14 @@ class Customers {
   }
 
   void expect(const wire::Address& source) const { by_prefix_.expect(source); }
+  // Empty if no customer has that source.
+  std::optional<CustomerId> owner_of(const wire::Address& source) const {
+    const Entry* entry = entry_of(source);
+    return entry == &other_ ? std::nullopt : std::optional(entry->customer);
+  }
   // Counts one packet, and says whose it is.
   CustomerId count(const wire::Address& source) {
-    const Entry* entry = &other_;
-    by_prefix_.any_match(source, [&](const Entry& longest) { return (entry = &longest) != nullptr; });
+    const Entry* entry = entry_of(source);
     if (entry->packets == 0) counting_.push_back(entry);
     if (++entry->packets == UINT16_MAX) sent_[entry->customer] += std::exchange(entry->packets, 1) - 1;
     return entry->customer;
@@ -53,6 +57,11 @@ class Customers {
     mutable uint16_t packets = 0;
   };
 
+  const Entry* entry_of(const wire::Address& source) const {
+    const Entry* entry = &other_;
+    by_prefix_.any_match(source, [&](const Entry& longest) { return (entry = &longest) != nullptr; });
+    return entry;
+  }
   // Also before the table changes, which moves its entries.
   void gather() {
     for (const Entry* entry : counting_) sent_[entry->customer] += std::exchange(entry->packets, 0);

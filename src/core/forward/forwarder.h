@@ -63,7 +63,6 @@ class Forwarder {
 
   Route route_of(Bytes packet);
   // Sends the tallies' reports and markers, and the steering loop's probes.
-  void on_shed_by_host(Bytes packet);
   void poll();
 
  private:

@@ -14,7 +14,15 @@ audit::Places traced_places(const audit::Inquest& inquest, const tally::LossCoun
 
 }  // namespace
 
-void Router::on_packet_shed(Bytes packet) { parts_->forwarder.on_shed_by_host(packet); }
+void Router::on_packet_refused(Bytes packet, pb::Loss::Cause cause) {
+  if (const auto header = wire::IpHeader::parse(packet))
+    parts_->auditor.ingress.losses().add(parts_->customers.count(header->source), cause);
+}
+
+std::optional<std::string> Router::customer_of(const wire::Address& source) const {
+  const auto owner = parts_->customers.owner_of(source);
+  return owner ? std::optional(parts_->customers.name_of(*owner)) : std::nullopt;
+}
 
 pb::CustomerCounts Router::take_customer_counts() {
   const routing::Topology& topology = parts_->topology;
