@@ -13,19 +13,24 @@ using Admission = Admissions::Admission;
 constexpr Duration kHorizon = limits::kCongestedTime + limits::kRecordHorizon * 1s;
 constexpr Duration kRelayHorizon = kHorizon - 2 * limits::kLargestSkew;
 
+constexpr uint64_t kBpsInMbps = 1'000'000;
+
 Admission::Version version_of(const pb::Admission& says) { return {says.generation(), says.until()}; }
 
 std::shared_ptr<const Admission> make(const pb::Signed& envelope, const pb::Admission& says, const std::string& name) {
   const std::string_view words =
-      says.cannot_tell() ? "it cannot tell whether its queues overflowed, as it has lost its disk or its counts"
-                         : "its queues drop more than normal loss";
+      says.input_limit_mbps() > 0 ? "its processor is full, and its neighbours drop packets at its wish"
+      : says.cannot_tell() ? "it cannot tell whether its queues overflowed, as it has lost its disk or its counts"
+                           : "its queues drop more than normal loss";
   return std::make_shared<Admission>(Admission{envelope,
                                                version_of(says),
                                                {verdict::Verdict::kCongested,
                                                 {{wire::router_id(says.router()), says.generation(), name}},
                                                 says.since(),
                                                 fmt::format("{} says: {}", name, words)},
-                                               says.cannot_tell()});
+                                               says.cannot_tell(),
+                                               says.input_limit_mbps(),
+                                               says.limited_from()});
 }
 
 bool holds(const HashMap<RouterId, Admission::Version>& versions, const Admission& admission) {
@@ -69,6 +74,17 @@ void Admissions::admit_ignorance() {
   renew();
 }
 
+// A quarter, so that the figure seldom has to be lowered.
+void Admissions::admit_wishes() {
+  const uint64_t wish_bps = context_.links.lowest_wish_bps();
+  if (wish_bps == 0) return;
+  const uint64_t mbps = wish_bps / kBpsInMbps;
+  if (context_.clock.now() >= limited_until_ || mbps < input_limit_mbps_)
+    input_limit_mbps_ = std::clamp<uint64_t>(mbps / 4, 1, UINT16_MAX);
+  limited_until_ = context_.clock.now() + limits::kCongestedTime;
+  admit();
+}
+
 // Every router must check each version, so a new one is signed only when the last is running out.
 void Admissions::renew() {
   const Clock& clock = context_.clock;
@@ -79,22 +95,37 @@ void Admissions::renew() {
   says.set_since(clock.epoch());
   says.set_until(tally::interval_of(clock.mesh_of(cause_lasts_until_)) + 1);
   says.set_cannot_tell(clock.now() >= counted_cause_until_);
-  if (!stands(context_.self.id(), version_of(says))) return;
+  if (clock.now() < limited_until_) {
+    says.set_input_limit_mbps(input_limit_mbps_);
+    says.set_limited_from(tally::interval_of(clock.mesh()));
+  }
   if (admits()) {
     const Admission& own = *known_.at(context_.self.id());
     const bool lasts = own.version.first == says.generation() && own.end() > clock.mesh() + limits::kAdmissionRenewal;
-    const bool knows_better = own.cannot_tell && !says.cannot_tell();
+    const bool has_same_limit = own.input_limit_mbps == says.input_limit_mbps();
+    const bool knows_better = (own.cannot_tell && !says.cannot_tell()) || !has_same_limit;
     if (knows_better) says.set_until(std::max(says.until(), own.version.second + 1));  // or it would not replace it
     if ((lasts && !knows_better) || own.version >= version_of(says)) return;
     says.set_since(own.shown.epoch);
+    if (has_same_limit) says.set_limited_from(own.limited_from);
   }
-  unwritten_[context_.self.id()] = known_[context_.self.id()] =
-      make(wire::sign(says, context_.self.key), says, context_.self.certificate.name);
+  if (!stands(context_.self.id(), version_of(says))) return;
+  keep(make(wire::sign(says, context_.self.key), says, context_.self.certificate.name));
+}
+
+void Admissions::keep(const std::shared_ptr<const Admission>& admission) {
+  unwritten_[admission->router()] = known_[admission->router()] = admission;
+  if (admission->input_limit_mbps > 0) crowded_turns_ = Ticker(limits::kCrowdedSpacing);  // floors wait for it
 }
 
 bool Admissions::excuses(RouterId router) const {
   const auto held = known_.find(router);
   return held != known_.end() && held->second->end() >= context_.clock.mesh() + limits::kLeastAdmission;
+}
+
+// Two intervals more, for it to reach the queue and the judge, and for their meters to fill.
+bool Admissions::excuses_floors_to(RouterId router, tally::Interval interval) const {
+  return excuses_links_to(router) && interval <= uint64_t{known_.at(router)->limited_from} + 2;
 }
 
 // The stream keeps its order, and summaries join it later. So the judge has it when the plea arrives.
@@ -182,7 +213,7 @@ std::optional<Reject> Admissions::take(RouterId from, Peer& peer, const pb::Sign
     }
     if (!author || author->generation != says->generation()) return std::nullopt;
     if (!wire::is_signed_by(envelope, *pb::Admission::descriptor(), author->key)) return Reject::kBadSignature;
-    unwritten_[router] = known_[router] = make(envelope, *says, author->name);
+    keep(make(envelope, *says, author->name));
     offers_.on_item(from, router, true);
   }
   peer.holds[router] = version;
@@ -252,11 +283,13 @@ void Admissions::enforce(const Held& changes) {
   Held begun;
   Held ended;
   for (const auto& [router, admission] : changes) {
+    input_limits_.erase(router);
     if (!admission) {
       ended.insert(in_force_.extract(router));
       versions_.erase(router);
       continue;
     }
+    if (admission->input_limit_mbps > 0) input_limits_[router] = kBpsInMbps * admission->input_limit_mbps;
     versions_[router] = admission->version;
     if (in_force_.insert_or_assign(router, admission).second) {
       unannounced_.exchange(router, true);

@@ -12,6 +12,7 @@
 
 #include "audit/admission_book.h"
 #include "link/offers.h"
+#include "tally/floors.h"
 #include "tally/overflows.h"
 
 namespace tallymesh::audit {
@@ -25,6 +26,8 @@ class Admissions final : link::Offers::Owner {
     Version version;  // the key's generation, and the end
     verdict::Exclusion shown;
     bool cannot_tell = false;
+    uint32_t input_limit_mbps = 0;  // these two as in pb::Admission
+    tally::Interval limited_from = 0;
 
     RouterId router() const { return shown.routers[0].id; }
     MeshTime end() const { return tally::start_of(version.second); }
@@ -58,9 +61,16 @@ class Admissions final : link::Offers::Owner {
   // The same, for a time of which it has lost its counts. It then says only that it cannot tell, but is treated alike:
   // to deny it could get a sound segment called lossy, and to be spared would suit a dropper.
   void admit_ignorance();
+  // A neighbour says that this router's wishes to slow down have cost packets: see link/wishes.h.
+  void admit_wishes();
   bool admits() const { return known_.contains(context_.self.id()); }
   // Whether that router's admission will stand for long enough to reach everyone, and to move their traffic.
   bool excuses(RouterId router) const;
+  // The same, and it stands for the overflow of the links to that router as well.
+  bool excuses_links_to(RouterId router) const { return excuses(router) && known_.at(router)->input_limit_mbps > 0; }
+  // And in that interval the floors of those links may not yet have followed it.
+  bool excuses_floors_to(RouterId router, tally::Interval interval) const;
+  const tally::InputLimits& input_limits() const { return input_limits_; }
   // Call it before passing that router's plea to this neighbour.
   void back_plea(RouterId router, RouterId neighbor);
   // Those that are on the disk.
@@ -92,6 +102,7 @@ class Admissions final : link::Offers::Owner {
   Peer& peer_on(const link::Link& link);
   bool stands(RouterId router, Admission::Version version) const;
   std::optional<Reject> take(RouterId from, Peer& peer, const pb::Signed& envelope);
+  void keep(const std::shared_ptr<const Admission>& admission);
   void renew();
   void review();
   void write();
@@ -110,6 +121,7 @@ class Admissions final : link::Offers::Owner {
   std::optional<std::pair<uint64_t, Held>> writing_;  // changes, with their ticket
   AdmissionBook book_{context_};
   Held in_force_;
+  tally::InputLimits input_limits_;                 // of those
   HashMap<RouterId, Admission::Version> versions_;  // of those, as each offer from each neighbour asks for one
   RouterSet unannounced_;
   std::map<RouterId, Peer> peers_;
@@ -119,6 +131,8 @@ class Admissions final : link::Offers::Owner {
   Budget few_{0.1, 4};  // that go in full to every neighbour
   Instant cause_lasts_until_{};
   Instant counted_cause_until_{};
+  Instant limited_until_{};
+  uint32_t input_limit_mbps_ = 0;
   Ticker writes_{limits::kAdmissionSpacing};
   Ticker crowded_turns_{limits::kCrowdedSpacing};
   Ticker reviews_{1s};

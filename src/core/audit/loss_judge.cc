@@ -111,8 +111,9 @@ Judgement LossJudge::on_summaries(const pb::Summary& ours, const pb::Summary& th
   const int64_t lost = shortfall(entries_, span_.first, owed, theirs.arrived().by_interval()) + held;
   const int64_t missing = std::max<int64_t>(0, lost - pleas.declared);
   // No overflow explains a packet that was within its floors, and nor do late packets: anyone can send those.
-  const int64_t guaranteed_lost = std::max<int64_t>(
-      0, shortfall(entries_, span_.first, guaranteed, theirs.arrived().protected_by_interval()) + held);
+  const int64_t guaranteed_lost =
+      std::max<int64_t>(0, shortfall(entries_, span_.first, guaranteed, theirs.arrived().protected_by_interval()) +
+                               held - pleas.beyond_floors);
   if (guaranteed_lost > 0) debit({std::max(guaranteed_lost, missing - pleas.undeclared)}, Shown::kByCounts);
 
   const int64_t pleaded = std::clamp<int64_t>(missing - guaranteed_lost, 0, pleas.undeclared);

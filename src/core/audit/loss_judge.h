@@ -17,6 +17,7 @@ namespace tallymesh::audit {
 struct Pleas {
   int64_t declared = 0;
   int64_t undeclared = 0;
+  int64_t beyond_floors = 0;  // of the declared: see Admissions::excuses_floors_to
 };
 
 // Of CPU, among the routers around the judge: see link/overload.h.

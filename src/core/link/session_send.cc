@@ -95,17 +95,37 @@ bool Session::push(const Origin& origin, Bytes frame, size_t data_bytes) {
   const bool has_window = outbox_.parcels() + queue_.parcels() < limits::kWindowDatagrams &&
                           outbox_.bytes() + queue_.bytes() < window_bytes();
   if (!has_window || frame.size() > std::min(context_.largest_content() - wire::kFrameOverhead, wire::kLargestFrame))
-    return false;
-  if (origin.is_kept && is_too_slow_for_floors()) return false;
+    return count_overflow(data_bytes), false;
+  if (origin.is_kept && is_too_slow_for_floors()) return tell_of_slowing(), count_overflow(data_bytes), false;
   queue_.push(context_.clock.now(), origin, frame, data_bytes);
   return true;
 }
 
-// Floors follow the certificates, so they can be more than a neighbour has asked for. If the queue then kept all that
-// is within them, it would grow until every packet expired.
+void Session::count_overflow(size_t data_bytes) {
+  health_.queue_drops += data_bytes > 0;
+  health_.last_overflow = context_.clock.now();
+  const bool is_for_wish = wish_.bps > 0 && (!is_certified_ || wish_.bps < capacity_bps_);
+  if (is_for_wish) wish_.last_drop = health_.last_overflow;
+}
+
+void Session::on_overflow(const FairLines::Waiting& dropped) {
+  count_overflow(dropped.data_bytes);
+  context_.listener.on_overflow(dropped.frame);
+}
+
+void Session::tell_of_slowing() {
+  if (!wish_.tellings.due(context_.clock.now())) return;
+  pb::Control message;
+  message.set_slowed(true);
+  if (stream().write(as_bytes(message.SerializeAsString())))
+    context_.counters.control.messages.at(message.kind_case()).add(message.ByteSizeLong());
+}
+
+// Until the neighbour's admission has come, floors can be more than it has asked for. If the queue kept all that is
+// within them, it would grow until every packet expired. Within its rate, kept packets and the rest stay below this.
 bool Session::is_too_slow_for_floors() const {
-  return wished_bps_ > 0 &&
-         static_cast<double>(queue_.bytes()) > queue_.bytes_per_second() * seconds(limits::kLongestWait);
+  return wish_.bps > 0 && static_cast<double>(queue_.bytes()) >
+                              queue_.bytes_per_second() * seconds(limits::kKeptBurst / 2 + 3 * limits::kQueueTime / 2);
 }
 
 void Session::forward() {

@@ -15,9 +15,10 @@ bool has_fixed_capacity(const routing::Topology& topology, RouterId from, Router
 }  // namespace
 
 // Reports and summaries go first, and may fill a thin link.
-double floor_of(const routing::Topology& topology, std::span<const RouterId> segment) {
-  const double link = static_cast<double>(routing::capacity_of(topology, segment.end()[-2], segment.back())) / 8;
-  if (link == 0) return INFINITY;
+double floor_of(const routing::Topology& topology, std::span<const RouterId> segment, uint64_t limit_bps) {
+  const uint64_t capacity_bps = routing::capacity_of(topology, segment.end()[-2], segment.back());
+  if (capacity_bps == 0) return INFINITY;
+  const double link = static_cast<double>(wire::lower_capacity(capacity_bps, limit_bps)) / 8;
   double floor = link / 2 - limits::urgent_bytes_per_second(link);
   for (const RouterId inner : segment.subspan(1, segment.size() - 2)) {
     floor /= static_cast<double>(std::max<size_t>(topology.node(inner).edges.size(), 2) - 1);
@@ -42,6 +43,10 @@ bool Floors::add(const wire::Packet& packet, size_t position) {
   return is_kept;
 }
 
+uint64_t Floors::input_limit_of(RouterId router) const {
+  return input_limits_ && !input_limits_->empty() && input_limits_->contains(router) ? input_limits_->at(router) : 0;
+}
+
 uint32_t Floors::max_adjacent_of(RouterId router) {
   if (std::exchange(certificates_, topology_.certificates_seen()) != topology_.certificates_seen())
     max_adjacent_.clear();
@@ -60,10 +65,11 @@ Floors::Key::Key(std::span<const RouterId> segment) {
 Duration Floors::meter(std::span<const RouterId> segment, size_t bytes) {
   constexpr Duration kDepth = 2 * limits::kKeptBurst;
   Meter& meter = meters_[segment];
-  if (meter.certificates != topology_.certificates_seen()) {
-    meter.floor = floor_of(topology_, segment);
-    if (has_fixed_capacity(topology_, segment.end()[-2], segment.back()))
-      meter.certificates = topology_.certificates_seen();
+  const uint64_t limit_bps = input_limit_of(segment.back());
+  if (meter.certificates != topology_.certificates_seen() || limit_bps > 0) {
+    meter.floor = floor_of(topology_, segment, limit_bps);
+    const bool is_fixed = limit_bps == 0 && has_fixed_capacity(topology_, segment.end()[-2], segment.back());
+    meter.certificates = is_fixed ? std::optional(topology_.certificates_seen()) : std::nullopt;
   }
   if (std::isinf(meter.floor)) return 0s;
   const Instant now = clock_.now();

@@ -10,14 +10,18 @@
 
 namespace tallymesh::tally {
 
+// In bit/s, for each link to a router that has admitted to a full processor.
+using InputLimits = HashMap<RouterId, uint64_t>;
+
 // In bytes a second, of the segment's last link. Infinite if that never congests.
-double floor_of(const routing::Topology& topology, std::span<const RouterId> segment);
+double floor_of(const routing::Topology& topology, std::span<const RouterId> segment, uint64_t limit_bps = 0);
 
 class Floors {
  public:
   Floors(const Clock& clock, const routing::Topology& topology, const wire::Certificate& own)
       : clock_(clock), topology_(topology), own_(own) {}
 
+  void follow(const InputLimits& limits) { input_limits_ = &limits; }
   // Meters a protected packet that is about to be queued, for the segments that begin here and those whose last link
   // does. Returns whether this router must not drop it.
   bool add(const wire::Packet& packet, size_t position);
@@ -41,11 +45,13 @@ class Floors {
   };
 
   Duration meter(std::span<const RouterId> segment, size_t bytes);
+  uint64_t input_limit_of(RouterId router) const;
   uint32_t max_adjacent_of(RouterId router);
 
   const Clock& clock_;
   const routing::Topology& topology_;
   const wire::Certificate& own_;
+  const InputLimits* input_limits_ = nullptr;
   HashMap<Key, Meter> meters_;
   HashMap<RouterId, uint8_t> max_adjacent_;  // as in the map, which is never in a cache
   uint64_t certificates_ = 0;                // seen by then
