@@ -1,6 +1,5 @@
 // Traffic leaves a silent link long before the link is down, and a router that makes up notices gains nothing by it.
 #include "hostile/sketch.h"
-#include "known_bug.h"
 #include "wire/notice.h"
 
 namespace tallymesh::attack {
@@ -105,7 +104,19 @@ TEST_F(FastReroute, KeepsAFlowInOrderIfTheBackupIsMuchQuickerThanTheRoute) {
   scenario::StreamRow all;
   for (const scenario::StreamRow& row : outcome.records().streams) all += row;
   EXPECT_EQ(packets_lost(outcome), 0);
-  known_bug("backup-overtakes", [&] { EXPECT_EQ(all.reordered, 0); });
+  EXPECT_EQ(all.reordered, 0);
+}
+
+TEST_F(FastReroute, KeepsAFlowInOrderThroughAStallWhateverTheRoutesDelay) {
+  for (const int delay_ms : {60, 120, 200, 240}) {
+    map_ = Sketch();
+    map_.line({"b", "a", "near", "far"}, "cost: 1, delay_ms: 1").line({"a", "r", "z"}, "cost: 10, delay_ms: 1");
+    map_.line({"far", "z"}, fmt::format("cost: 1, delay_ms: {}", delay_ms));
+    const Outcome outcome(sim::Simulation(with("{at_s: 6, pause: [near], for_s: 0.12}")).finish());
+    EXPECT_EQ(packets_lost(outcome), 0) << delay_ms;
+    EXPECT_THAT(outcome.records().streams, testing::Each(testing::Field(&scenario::StreamRow::reordered, 0)))
+        << delay_ms;
+  }
 }
 
 TEST_F(FastReroute, IsNotSetOffByLossOrJitter) {

@@ -25,7 +25,7 @@ bool FastReroute::Reroute::covers(const Route& chosen, tally::BucketId bucket) c
          (buckets[bucket] && hop.second != route.back() && std::ranges::count(chosen, hop.second) > 0);
 }
 
-void FastReroute::on_notice(const wire::Notice& notice) {
+void FastReroute::on_notice(const wire::Notice& notice, Duration round_trip) {
   const Instant now = clock_.now();
   if (sweeps_.due(now)) forget_old();
   const Route& route = notice.route;
@@ -41,7 +41,8 @@ void FastReroute::on_notice(const wire::Notice& notice) {
   if (now < own->until || !own->ration.take(now)) return;
   begin(*own, hop);
   const Duration waited = wire::between(notice.stranded, wire::stamp_time(clock_.mesh()));
-  own->stranded_since = now - std::max<Duration>(waited, 0s) - kReceiptedTail;
+  // A quick backup would also overtake those that have passed the silent router, and are still on their way.
+  own->stranded_since = now - std::max<Duration>({waited, round_trip / 2, 0s}) - kReceiptedTail;
   own->has_stranded = recent_.has_all_since(own->stranded_since);
   for (Reroute& other : all) {
     if (other.backup != route) continue;

@@ -34,8 +34,8 @@ class FastReroute {
         send_(std::move(send)),
         hold_(context.links.longest_dead_time()) {}
 
-  // Its route is one that this ingress uses.
-  void on_notice(const wire::Notice& notice);
+  // Its route is one that this ingress uses, and has that round trip, or an unknown one if 0.
+  void on_notice(const wire::Notice& notice, Duration round_trip);
   // For each customer's packet: the route that steering chose, or its backup. Valid until the next call of anything.
   const Route& route_for(const Route& chosen, tally::BucketId bucket) {
     return clock_.now() < busy_until_ ? look_up(chosen, bucket) : chosen;
@@ -49,7 +49,7 @@ class FastReroute {
     Budget ration;
     Hop hop{};
     Instant until{};
-    Instant stranded_since{};              // what was sent from then on may not have passed the silent router
+    Instant stranded_since{};              // what was sent from then on may not have reached the egress
     bool has_stranded = false;             // all those were still kept when the notice came
     std::bitset<UINT8_MAX + 1> buckets{};  // that have taken the backup
     Route backup{};
