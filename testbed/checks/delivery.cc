@@ -83,6 +83,16 @@ void check_lasting_loss(FairShares& shares, const Run& run, const Stream& stream
   }
 }
 
+// Only a flow's own ingress or egress can have a packet delivered twice.
+void check_doubles(const Run& run, const Stream& stream, Check& check) {
+  const auto is_faulty = [&](RouterId end) { return run.compromised().contains(run.scenario().topology[end].name); };
+  if (is_faulty(stream.from) || is_faulty(stream.to)) return;
+  for (const StreamRow& row : run.records().streams) {
+    if (row.doubled > 0 && row.stream == stream.name)
+      check.violations.push_back(fmt::format("{} arrived twice at {}", stream.name, run.when(row.t)));
+  }
+}
+
 }  // namespace
 
 Check delivery(const Plan& plan, const Run& run) {
@@ -91,6 +101,7 @@ Check delivery(const Plan& plan, const Run& run) {
   for (const Stream& stream : run.scenario().traffic.streams) {
     check_outages(shares, run, stream, check);
     check_lasting_loss(shares, run, stream, check);
+    check_doubles(run, stream, check);
   }
   check_recovery(shares, run, check);
   return check;

@@ -31,6 +31,7 @@ Endpoints::Endpoints(const Setup& setup, const Folders& folders, HostIndex host,
       columns_.push_back({i, "delivered", &checker.delivered()});
       columns_.push_back({i, "damaged", &checker.damaged()});
       columns_.push_back({i, "reordered", &checker.reordered()});
+      columns_.push_back({i, "doubled", &checker.doubled()});
     }
   }
   if (!columns_.empty()) thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });

@@ -106,6 +106,7 @@ std::vector<scenario::StreamRow> stream_rows(const std::vector<Share>& shares, d
       sum.delivered += row.value("delivered", 0U);
       sum.damaged += row.value("damaged", 0U);
       sum.reordered += row.value("reordered", 0U);
+      sum.doubled += row.value("doubled", 0U);
     }
   }
   std::vector<scenario::StreamRow> rows;

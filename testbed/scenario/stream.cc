@@ -98,7 +98,7 @@ void StreamChecker::receive(Bytes packet) {
   write_payload(expected_, *label);
   if (!std::ranges::equal(packet, expected_)) return count(damaged_, label->second);
   if (label->sequence >= seen_.size()) seen_.resize(label->sequence + 1);
-  if (seen_[label->sequence]) return;
+  if (seen_[label->sequence]) return count(doubled_, label->second);
   seen_[label->sequence] = true;
   count(delivered_, label->second);
   if (label->sequence + size_t{1} < seen_.size()) count(reordered_, label->second);

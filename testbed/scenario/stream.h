@@ -47,6 +47,8 @@ class StreamChecker {
   const std::vector<uint64_t>& damaged() const { return damaged_; }
   // Those of the delivered that came after a later one.
   const std::vector<uint64_t>& reordered() const { return reordered_; }
+  // Arrivals of a packet that had been delivered already.
+  const std::vector<uint64_t>& doubled() const { return doubled_; }
 
  private:
   uint64_t key_;
@@ -56,6 +58,7 @@ class StreamChecker {
   std::vector<uint64_t> delivered_;
   std::vector<uint64_t> damaged_;
   std::vector<uint64_t> reordered_;
+  std::vector<uint64_t> doubled_;
 };
 
 }  // namespace tallymesh::scenario

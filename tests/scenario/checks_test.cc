@@ -272,6 +272,11 @@ TEST_F(Checks, AWayThroughACongestedRouterIsStillARefuge) {
   EXPECT_THAT(broken(with_sound_way_of(1'000'000)), ElementsAre("traffic keeps flowing"));
 }
 
+TEST_F(Checks, NoPacketIsDeliveredTwiceThoughItsWayIsCompromised) {
+  records.streams[7].doubled = 1;
+  EXPECT_THAT(broken(), ElementsAre("traffic keeps flowing"));
+}
+
 TEST_F(Checks, NothingIsAnnouncedBeforeItIsStored) {
   log("a", 10, "announced", "x");
   log("a", 11, "stored", "x");

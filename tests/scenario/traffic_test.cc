@@ -85,6 +85,7 @@ TEST(Streams, ADuplicateCountsOnceAndAnyChangedByteIsDamage) {
   checker.receive(sent);
   EXPECT_THAT(checker.damaged(), ElementsAre(sent.size()));
   EXPECT_THAT(checker.delivered(), ElementsAre(1));
+  EXPECT_THAT(checker.doubled(), ElementsAre(1));
 }
 
 TEST(Wire, LossComesInRunsOfTheGivenLength) {
