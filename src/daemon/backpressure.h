@@ -3,12 +3,17 @@
 // Left alone, the socket overflows: a queue with no loss notes, whose repairs add to the load, until sound links fail.
 // So the router asks every neighbour to keep to one rate. The excess then waits in their queues, where it is dropped
 // fairly and noted, as on any full link. Links that carry less than that rate feel nothing.
+//
+// A sudden flood can have left seconds of work in the socket by then. That is discarded, and its senders are told.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
+#include <utility>
+#include <vector>
 
-#include "base/types.h"
+#include "base/limits.h"
 
 namespace tallymesh {
 
@@ -19,27 +24,64 @@ class Backpressure {
   // In the socket. Well beyond the wait at which an egress drops for its host.
   static constexpr Duration kLongestWait = 150ms;
 
-  // `from` is empty for a stranger. The bytes are as on the wire.
-  void on_read(std::optional<RouterId> from, size_t bytes) {
+  // Of work in the socket: half of the time after which a sender gives up.
+  static constexpr Duration kMostWork = limits::kRepairTime / 2;
+
+  using Source = std::optional<RouterId>;  // empty for a stranger
+
+  // The bytes are as on the wire.
+  void on_read(Source from, size_t bytes) {
     if (sample_began_) bytes_[from] += bytes;
   }
   // One of these two follows each read. `is_too_long` is asked about the backlog once in a sample.
   // `wait` is how long the last datagram had been in the socket.
   void on_emptied(Instant now);
   void on_backlog(Instant now, Duration wait, auto is_too_long) {
+    if (!discarded_.empty() && now - wait < discards_until_) return;
+    discarded_.clear();
     if (!sample_began_) sample_began_ = now;
     if (now - *sample_began_ >= kSample) end_sample(now, now - *sample_began_, wait, is_too_long());
   }
+
+  // After those, with a way to ask how many bytes wait. Returns the sources whose backlog is discarded from now on.
+  std::vector<Source> begin_discarding(auto waiting_bytes) {
+    const double bps = std::exchange(pressed_bps_, 0);
+    if (bps == 0 || 8 * static_cast<double>(waiting_bytes()) / bps < seconds(kMostWork)) return {};
+    sample_began_.reset();
+    last_sample_ = {};
+    discards_until_ = changed_ + kSample;
+    return discarded_ = heavy_;
+  }
+  // Receipts, probes and most control messages are smaller.
+  bool discards(Source from, size_t bytes) {
+    const bool is_discarded = !discarded_.empty() && bytes > kLargestSpared && std::ranges::count(discarded_, from) > 0;
+    discards_ += is_discarded;
+    return is_discarded;
+  }
+  uint64_t discarded_datagrams() const { return discards_; }
 
   // For each link, or 0.
   uint64_t limit_bps() const { return static_cast<uint64_t>(limit_bps_); }
 
  private:
+  static constexpr size_t kLargestSpared = 256;
+
+  struct Sample {
+    double all_bps = 0;
+    double heavy_bps = 0;  // the mean of those sources
+  };
+
   void end_sample(Instant now, Duration length, Duration wait, bool is_too_long);
 
   std::optional<Instant> sample_began_;
-  std::map<std::optional<RouterId>, size_t> bytes_;
-  double last_sample_bps_ = 0;
+  std::map<Source, size_t> bytes_;
+  std::vector<Source> heavy_;  // in the last sample
+  Sample last_sample_;
+  double pressed_bps_ = 0;  // all that is read, if the backlog has just been found too long
+  std::vector<Source> discarded_;
+  Instant discards_until_{};  // by when a datagram came
+  uint64_t discards_ = 0;
+  Instant emptied_{};
   double limit_bps_ = 0;
   Instant changed_{};
   int rises_ = 0;  // since the last cut

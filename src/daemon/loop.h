@@ -96,7 +96,7 @@ class Daemon::Loop final : private Host {
   bool seals_trains() const override { return true; }
   void send_unsealed(const link::UnsealedTrain& train) override;
   crypto::Secret fresh_seed() override { return fresh_secret(); }
-  uint64_t socket_drops() const override { return socket_.receive_overflows(); }
+  uint64_t socket_drops() const override { return socket_.receive_overflows() + backpressure_.discarded_datagrams(); }
   std::optional<MeshTime> synchronised_time() const override;
   void deliver(Bytes packet) override;
   // Neither list will do alone. Only the routes show `ip route add local`, but they come some time after the start, and

@@ -109,6 +109,7 @@ ProcessStatus Daemon::Loop::process() const {
   process.helped_batches = crew_.helped_batches();
   process.input_limit_bps = backpressure_.limit_bps();
   socket_.count_drops(process.kernel_drops);
+  process.kernel_drops["udp_backlog"] = backpressure_.discarded_datagrams();
   if (tun_) tun_->count_drops(process.kernel_drops);
   if (tun_) process.kernel_drops["early_drop"] = early_drop_.dropped();
   if (tun_) process.kernel_drops["egress_drop"] = egress_drop_.dropped();

@@ -69,8 +69,12 @@ void Daemon::Loop::press_back() {
   const auto is_too_long = [this] { return socket_wait_ > Backpressure::kLongestWait || socket_.is_half_full(); };
   socket_.was_emptied() ? backpressure_.on_emptied(now_)
                         : backpressure_.on_backlog(read_clock(), socket_wait_, is_too_long);
-  if (backpressure_.limit_bps() == before_bps) return;
+  const auto discarded = backpressure_.begin_discarding([this] { return socket_.waiting_bytes(); });
+  if (backpressure_.limit_bps() == before_bps && discarded.empty()) return;
   router_->ask_to_slow_down(backpressure_.limit_bps());
+  for (const auto& neighbor : discarded) {
+    if (neighbor) router_->on_discarding(*neighbor);
+  }
   relay();
 }
 
@@ -107,6 +111,7 @@ size_t Daemon::Loop::sift(std::span<const UdpSocket::Datagram> received) {
   const Endpoint* link = !underlay_ ? nullptr
                          : neighbor ? &from
                                     : neighbors_.find(sender_named_in(first));  // as behind NAT, or over a bundle
+  const Backpressure::Source source = link && !neighbor ? sender_named_in(first) : neighbor;
   size_t count = 0;
   size_t bytes = 0;
   do {
@@ -114,12 +119,12 @@ size_t Daemon::Loop::sift(std::span<const UdpSocket::Datagram> received) {
     bytes += datagram.size();
     if (link && is_size_probe(datagram)) {
       underlay_->on_probe(*link, datagram);
-    } else if (wrapper_.on_receive(neighbor, datagram)) {
+    } else if (!backpressure_.discards(source, datagram.size()) && wrapper_.on_receive(neighbor, datagram)) {
       for_router_.push_back(datagram);
     }
   } while (++count < received.size() && neighbor && received[count].from == from);
   if (link) underlay_->on_receive(*link, bytes, count);
-  backpressure_.on_read(link && !neighbor ? sender_named_in(first) : neighbor, bytes + count * wire::kUnderlayOverhead);
+  backpressure_.on_read(source, bytes + count * wire::kUnderlayOverhead);
   return count;
 }
 

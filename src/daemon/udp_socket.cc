@@ -343,6 +343,9 @@ Duration UdpSocket::last_wait(const Arrivals& arrivals) {
 
 uint64_t UdpSocket::receive_overflows() const { return earlier_overflows_ + memory_of(socket_)[SK_MEMINFO_DROPS]; }
 
+// The kernel charges a datagram up to twice its size.
+size_t UdpSocket::waiting_bytes() const { return memory_of(socket_)[SK_MEMINFO_RMEM_ALLOC] / 2; }
+
 bool UdpSocket::is_half_full() const {
   const auto memory = memory_of(socket_);
   return memory[SK_MEMINFO_RMEM_ALLOC] > memory[SK_MEMINFO_RCVBUF] / 2;

@@ -75,6 +75,7 @@ class UdpSocket {
 
   uint64_t receive_overflows() const;
   bool is_half_full() const;
+  size_t waiting_bytes() const;  // roughly
   void count_drops(KernelDrops& drops) const;
   int descriptor() const { return socket_.get(); }
 

@@ -64,5 +64,34 @@ TEST_F(ABacklog, LeavesNoLimitTwoSecondsAfterItsEnd) {
   EXPECT_EQ(limit_mbps(), 0);
 }
 
+TEST_F(ABacklog, LeavesItsLimitWhileTurnsStayLong) {
+  read(20ms, {1000});
+  for (int turn = 0; turn < 100; ++turn) pressure_.on_emptied(now_ += 60ms);
+  EXPECT_NEAR(limit_mbps(), 800, 1);
+}
+
+TEST_F(ABacklog, ThatIsSoonWorkedOffIsKeptHoweverOld) {
+  wait_ = 10s;
+  read(20ms, {1000});
+  EXPECT_TRUE(pressure_.begin_discarding([] { return 8 << 20; }).empty());
+  EXPECT_FALSE(pressure_.discards(RouterId{0}, 1400));
+}
+
+TEST_F(ABacklog, ThatHoldsSecondsOfWorkLosesOnlyTheHeavyLinksLargeDatagramsThatHaveCome) {
+  wait_ = 200ms;
+  read(20ms, {10, 1});
+  EXPECT_EQ(pressure_.begin_discarding([] { return 8 << 20; }), std::vector<Backpressure::Source>{RouterId{0}});
+  const double before = limit_mbps();
+  read(20ms, {5000});
+  EXPECT_TRUE(pressure_.discards(RouterId{0}, 1400));
+  EXPECT_FALSE(pressure_.discards(RouterId{0}, 60));
+  EXPECT_FALSE(pressure_.discards(RouterId{1}, 1400));
+  wait_ = 0s;
+  read(1ms, {10});
+  EXPECT_FALSE(pressure_.discards(RouterId{0}, 1400));
+  EXPECT_EQ(pressure_.discarded_datagrams(), 1);
+  EXPECT_EQ(limit_mbps(), before);
+}
+
 }  // namespace
 }  // namespace tallymesh

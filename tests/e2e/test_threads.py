@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import yaml
-from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import BIN, Mesh, Stream
 
@@ -156,8 +155,7 @@ def test_a_transit_router_that_is_sent_more_than_it_can_carry_slows_its_neighbou
 def test_it_does_so_in_time_even_if_its_socket_holds_seconds_of_its_work(tmp_path, capacity):
     with row_with_a_slow_router(tmp_path, capacity, rules=20000) as mesh:
         flood(mesh["a"], mesh["z"], 1300, seconds=25, pause=0.001)
-        with known_bug("sudden-flood"):
-            assert_no_harm(mesh)
+        assert_no_harm(mesh)
 
 
 @pytest.mark.skipif(not RELAY.exists(), reason="the benchmarks are not built")

@@ -101,5 +101,27 @@ TEST(AFalseWordOfHavingSlowedDown, GetsARouterThatNeverAskedNoVerdict) {
   EXPECT_THAT(run.finish().verdicts(), testing::IsEmpty());
 }
 
+TEST(AFalseWordOfDiscarding, ExcusesNoLastingLoss) {
+  Sketch map;
+  const scenario::Scenario scenario = row_to_slow(map);
+  RogueRun run({map["q"]}, scenario);
+  run.on_summary = nullptr;
+  bool is_deaf = false;
+  run.on_datagram = [&](RouterId from, RouterId to) { return !is_deaf || from != map["p"] || to != map["q"]; };
+  pb::Control message;
+  message.set_discarding(true);
+  run.wait(3s);
+  run.router("q").ask_to_slow_down(50'000'000);
+  for (; run.now() < 63s; run.wait(400ms)) {
+    is_deaf = true;
+    run.wait(80ms);
+    run.act([&](Scene& scene) { scene.router.send_control(map["p"], as_bytes(message.SerializeAsString())); });
+    is_deaf = false;
+  }
+  const double loss = loss_between(run.finish(), 3, 63);
+  EXPECT_GT(loss, 0);
+  EXPECT_LT(loss, 0.01);
+}
+
 }  // namespace
 }  // namespace tallymesh::attack

@@ -92,6 +92,12 @@ class Link {
     wished_bps_ = bps;
     if (capacity_bps() > 0) health_.fullness.recertify(wire::lower_capacity(capacity_bps(), bps));
   }
+  // See Router::on_discarding.
+  void vouch_for_discards();
+  // Whether what it is giving up counts as overflow.
+  bool pleads_given_up() const {
+    return health_.pace.figure_bps() > 0 || (session_ && session_->wish().is_writing_off);
+  }
   const Health& health() const { return health_; }
   void use_small_datagrams(bool is_wanted) { health_.uses_small_datagrams = is_wanted; }
   WireLoss& wire_loss() { return health_.wire_loss; }

@@ -76,7 +76,10 @@ bool Outbox::cover(uint64_t below, uint32_t their_sum) {
 }
 
 bool Outbox::expire(Instant now, Duration repair_time, const GiveUp& give_up) {
-  const Instant too_old = now - std::max(repair_time, 4 * round_trip_);
+  return give_up_before(now - std::max(repair_time, 4 * round_trip_), give_up);
+}
+
+bool Outbox::give_up_before(Instant too_old, const GiveUp& give_up) {
   bool any = false;
   for (uint64_t number = floor_; number < next() && flight(number).first_sent < too_old; ++number) {
     if (flight(number).settled || flight(number).parcel.content == wire::Content::kChunk) continue;

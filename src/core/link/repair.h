@@ -38,6 +38,7 @@ class Outbox {
   std::optional<Progress> on_receipt(Instant now, const wire::Receipt& receipt);
   // Chunks of the control stream are never given up. True if anything was: the neighbour must then learn the floor.
   bool expire(Instant now, Duration repair_time, const GiveUp& give_up);
+  bool give_up_before(Instant too_old, const GiveUp& give_up);
   // Stops once it has sent `most` datagrams. Of a train that no receipt has reported missing, only the tail counts.
   void repair(Instant now, const Transmit& transmit, int most = limits::kMostRepairsAtOnce);
 

@@ -121,6 +121,18 @@ void Session::tell_of_slowing() {
     context_.counters.control.messages.at(message.kind_case()).add(message.ByteSizeLong());
 }
 
+void Session::on_discarded() {
+  const Instant now = context_.clock.now();
+  if (wish_.bps == 0 || !health_.write_offs.take(now)) return;
+  wish_.is_writing_off = true;
+  const bool has_given_up = outbox_.give_up_before(Instant::max(), [this](const Parcel& parcel) { give_up(parcel); });
+  wish_.is_writing_off = false;
+  if (!has_given_up) return;
+  wish_.last_drop = now;
+  tell_of_slowing();
+  if (outbox_.has_window()) send_new({context_.pool.take()});  // with the floor
+}
+
 // Until the neighbour's admission has come, floors can be more than it has asked for. If the queue kept all that is
 // within them, it would grow until every packet expired. Within its rate, kept packets and the rest stay below this.
 bool Session::is_too_slow_for_floors() const {
