@@ -5,13 +5,14 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "fuzz.h"
+#include "idle_listener.h"
 
 namespace tallymesh {
 namespace {
 
 constexpr size_t kDatagramBytes = 600;
 
-class Victim final : link::Listener {
+class Victim final : fuzzing::IdleListener {
  public:
   explicit Victim(Bytes script) : script_(script.data(), script.size()) { context_.batch = 20ms; }
 
@@ -99,13 +100,6 @@ class Victim final : link::Listener {
   void transmit(RouterId, Bytes datagram) override {
     require(datagram.size() <= kDatagramBytes, "no datagram is too large for the link");
   }
-  void on_frame(RouterId, Bytes frame, bool) override { touch(frame); }
-  void on_overflow(Bytes frame) override { touch(frame); }
-  void on_given_up(Bytes frame) override { touch(frame); }
-  void on_session_opened(RouterId, bool) override {}
-  void on_link_up(RouterId) override {}
-  void on_link_down(RouterId, std::string_view) override {}
-  bool is_dead_key(RouterId, uint32_t) const override { return false; }
 
   static inline const wire::Self self_{{}, crypto::SecretKey(crypto::Secret{}), {}};
   static constexpr wire::Certificate::Link kLink{RouterId{1}, 1, 1'000'000};

@@ -81,16 +81,15 @@ bool Repeated::holds_repeats(Bytes payload) { return payload[0] == kRepeatsByte;
 
 std::vector<Bytes> Repeated::take(RouterId ingress, Bytes payload) {
   Reader reader(payload.subspan(1));
-  if (reader.get<BootId>() != context_.self.boot) return {};  // an earlier boot may have delivered them
+  if (reader.get<BootId>() != boot_) return {};  // an earlier boot may have delivered them
   const auto run = reader.get<wire::RunId>();
   std::vector<Bytes> packets;
   while (!reader.rest().empty()) {
     const auto sequence = reader.get<uint32_t>();
     const Bytes packet = reader.take(reader.get<uint16_t>());
-    if (!packet.empty() && sequence >= tallies_.next_of(ingress, run) && add(ingress, run, sequence))
-      packets.push_back(packet);
+    if (!packet.empty() && sequence >= next_of_(ingress, run) && add(ingress, run, sequence)) packets.push_back(packet);
   }
-  if (!reader.ok()) context_.counters.count(Reject::kMalformed);
+  if (!reader.ok()) counters_.count(Reject::kMalformed);
   return packets;
 }
 
@@ -101,7 +100,7 @@ bool Repeated::add(RouterId ingress, wire::RunId run, uint32_t sequence) {
   Run& own = runs[run];
   if (own.delivered.size() >= kMostRepeatedRanges || own.delivered.contains(sequence)) return false;
   own.delivered.add(sequence);
-  own.latest = context_.clock.now();
+  own.latest = clock_.now();
   return true;
 }
 
@@ -114,8 +113,8 @@ bool Repeated::look_up(RouterId ingress, wire::RunId run, uint32_t sequence) con
 
 // By then the packet and all its repeats have long expired.
 void Repeated::poll() {
-  if (by_ingress_.empty() || !sweeps_.due(context_.clock.now())) return;
-  const Instant long_ago = context_.clock.now() - limits::kRunIdle;
+  if (by_ingress_.empty() || !sweeps_.due(clock_.now())) return;
+  const Instant long_ago = clock_.now() - limits::kRunIdle;
   for (const auto& [ingress, runs] : by_ingress_.in_order())
     std::erase_if(runs, [&](const auto& one) { return one.second.latest < long_ago; });
   by_ingress_.erase_if([](const auto& one) { return one.second.empty(); });

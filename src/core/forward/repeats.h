@@ -79,8 +79,13 @@ class RecentPackets {
 // The egress's half.
 class Repeated {
  public:
-  explicit Repeated(const tally::Context& context, const tally::EgressTallies& tallies)
-      : context_(context), tallies_(tallies) {}
+  using NextOf = std::function<uint32_t(RouterId ingress, wire::RunId run)>;  // as in tally::EgressTallies
+
+  Repeated(const BootId& boot, const Clock& clock, Counters& counters, NextOf next_of)
+      : boot_(boot), clock_(clock), counters_(counters), next_of_(std::move(next_of)) {}
+  Repeated(const tally::Context& context, const tally::EgressTallies& tallies)
+      : Repeated(context.self.boot, context.clock, context.counters,
+                 std::bind_front(&tally::EgressTallies::next_of, &tallies)) {}
 
   static bool holds_repeats(Bytes payload);
   // The IP packets in it that are still to be delivered.
@@ -100,8 +105,10 @@ class Repeated {
   bool look_up(RouterId ingress, wire::RunId run, uint32_t sequence) const;
   bool add(RouterId ingress, wire::RunId run, uint32_t sequence);
 
-  const tally::Context& context_;
-  const tally::EgressTallies& tallies_;
+  const BootId& boot_;
+  const Clock& clock_;
+  Counters& counters_;
+  NextOf next_of_;
   HashMap<RouterId, std::map<wire::RunId, Run>> by_ingress_;
   Ticker sweeps_{limits::kLifetime};
 };

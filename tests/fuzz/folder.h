@@ -1,0 +1,26 @@
+// For the targets whose decoders read files.
+#pragma once
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "operator/files.h"
+
+namespace tallymesh::fuzzing {
+
+struct Folder {
+  Folder() { std::filesystem::create_directories(path); }
+  Folder(const Folder&) = delete;
+  ~Folder() { std::filesystem::remove_all(path); }
+
+  std::filesystem::path put(const char* name, Bytes content) const {
+    write_file(path / name, as_text(content), {.owner_only = true});
+    return path / name;
+  }
+
+  std::filesystem::path path = std::filesystem::temp_directory_path() / fmt::format("tallymesh-fuzz-{}", ::getpid());
+};
+
+}  // namespace tallymesh::fuzzing

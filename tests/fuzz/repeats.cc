@@ -1,0 +1,55 @@
+// What an ingress can put inside the encryption, beside a customer's packet: repeats, whole or in halves.
+#include "forward/repeats.h"
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "forward/halves.h"
+#include "fuzz.h"
+
+namespace tallymesh {
+namespace {
+
+class Egress {
+ public:
+  explicit Egress(Bytes script) : script_(script.data(), script.size()) {}
+
+  void play() {
+    while (script_.remaining_bytes() > 0) {
+      Buffer frame;
+      wire::Stamp::put(frame, {wire::router_id(script_.ConsumeIntegralInRange(0, 1)), RouterId{2}}, wire::RunId{},
+                       script_.ConsumeIntegralInRange(0, 3), wire::stamp_time(clock_.mesh()));
+      const wire::Stamp stamp = wire::Stamp::parse(frame).value();
+      const Buffer payload = script_.ConsumeBytes<uint8_t>(script_.ConsumeIntegral<uint8_t>());
+      const Bytes whole = halves_.join(stamp, payload, clock_.mesh());
+      if (!whole.empty() && forward::Repeated::holds_repeats(whole)) take(stamp.route.ingress(), whole);
+      if (script_.ConsumeBool()) clock_.advance(clock_.now() + script_.ConsumeIntegral<uint8_t>() * 500ms);
+      repeated_.poll();
+    }
+  }
+
+ private:
+  void take(RouterId ingress, Bytes payload) {
+    size_t bytes = 0;
+    for (const Bytes packet : repeated_.take(ingress, payload)) {
+      require(!packet.empty(), "no empty packet is delivered");
+      touch(packet);
+      bytes += packet.size();
+    }
+    require(bytes < payload.size(), "repeats are smaller than what holds them");
+    require(repeated_.take(ingress, payload).empty(), "no repeat is delivered twice");
+  }
+
+  FuzzedDataProvider script_;
+  BootId boot_{};
+  Clock clock_{Instant(1h), MeshTime(1'700'000'000s)};
+  Counters counters_;
+  forward::Halves halves_;
+  forward::Repeated repeated_{boot_, clock_, counters_,
+                              [](RouterId ingress, wire::RunId) { return 100U * number(ingress); }};
+};
+
+}  // namespace
+
+void fuzz(Bytes input) { Egress(input).play(); }
+
+}  // namespace tallymesh
