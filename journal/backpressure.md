@@ -14,7 +14,7 @@ no test had an ingress that was faster than a transit router. Three sources roun
 | **the full router names a rate** | Kept |
 
 The last needs no new rule of the audit. The link is simply slower for a while: fair queues, floors, loss notes and `congested` work as on any full link, and the asker's meter
-vouches for the overflow at the rate that it named. We guessed that a liar gains nothing, as it could refuse the datagrams, but [that would get it a verdict, and this does not](bugs/false-slow-down.md). All policy is in the daemon, so no simulation changes, and a router that batches never asks.
+vouches for the overflow at the rate that it named. We guessed that a liar gains nothing, as it could refuse the datagrams, but [that would get it a verdict, and this did not](bugs/false-slow-down.md). All policy is in the daemon, so no simulation changes, and a router that batches never asks.
 
 One rate serves for all links, so it is max-min fair, and a quiet link feels nothing. The rate follows from what the router reads while it is flat out, and not from the last rate.
 So a neighbour that ignores it cannot talk it down for the others, beyond the deeper cut for a deep backlog. That cut was added on a wrong guess at a failing test, and its gain was not measured.
@@ -31,12 +31,35 @@ One run each, on seven cores of a machine that others kept full.
 
 The relay was only 57% busy in those last runs, in part because it shared its core. How near to its best rate a quiet router stays was not measured.
 
+## Who answers for the loss
+
+At first the neighbour did: it was called `congested`, and its segments `lossy` if the rate was [below their floors](bugs/floors-beyond-the-processor.md).
+
+| option | result |
+|---|---|
+| the neighbour logs the wish, and names the asker in its own admission | Argued. The correct router is still the one that is shunned |
+| the neighbour heeds a wish only within a ration | Argued. A real flood outlasts any ration |
+| the asker admits whenever a link runs at the rate that it named | Argued. The backlog after a pause looks like that, so a pause that costs nothing would give a verdict |
+| **the neighbour passes the objection on, and admits nothing itself** | Kept. Normal loss and one burst are the ration, as for any overflow. No new rule enforces it: a plea that nobody declares was always a debit |
+| the admission voids the floors of the links to its author | Argued. A dropper could flood its successor once in five minutes, and be rid of its floors |
+| **floors follow a limit in the admission** | Kept. A correct router's limit follows from what it reads, so a small victim keeps its floor, and a test shows its dropper `lossy` |
+
+**The price.** A liar can thin the links to itself to 1 Mbit/s, and is then `congested`, where a stream within its floor used to get it `lossy`. It cannot choose which packets go. Two in a row can, but an accomplice could always use a floor up.
+Each new limit also suspends those floors for up to 15 s.
+
+## A sudden flood
+
+A router that spends 1 ms on each packet has 7 s of work in its socket before any wish can arrive. So if what waits would take over 300 ms at the rate at which it reads, it drops the heavy links' large datagrams unread, and says so.
+The sender gives up all that has no receipt, as overflow, and has the asker admit. That is rationed, since it would otherwise let a liar choose which datagrams to lose. The age of a backlog alone would not do as the sign: after a pause it is old, but soon worked off.
+
+Such a router also empties its socket in every turn, as its time goes into sending. So the limit now rises only after a turn of under 30 ms. The gain of that by itself was not measured.
+
+Our first build did not count the discards as the socket's own drops. The router took the gaps for a bad wire, and called its link `lossy` after 10 s.
+
 ## What is left
 
-- [sudden-flood](bugs/sudden-flood.md).
-- [floors-beyond-the-processor](bugs/floors-beyond-the-processor.md): on certified links the verdict is avoided only while the router can carry their floors.
 - A router that gets a sixth of a core takes its stalls for a low rate, and has asked for as little as 1 Mbit/s.
-- `tally explain` compares what a `congested` router was handed with its links' capacities. So it may say that the neighbours do not bear out one that was asked to slow down.
+- A fourth sudden flood within a minute is beyond the ration, and is left to repair. It can fail a very slow router's link.
 
 ## Edited tests
 
@@ -46,5 +69,7 @@ The first test written for this slowed its router to 1,000 packets/s, and offere
 Both demand what they first did, but now run alone. The certified case failed in nearly every run until the slowed queue had a bound for protected packets, and has passed six of six since.
 Meanwhile it was an expected failure for a few minutes, with 3,000 rules. With the bound, that had no verdict in three runs of 125 s.
 The measured case may have been one of two failures at a load of 100 whose records were lost, and it passed in all eight runs after that.
+
+The two tests of `slow_down_test.cc` that were expected to fail keep their workloads. Both now demand that `congested:q` is the only verdict, which implies what they asked before. The test of sudden-flood has only lost its mark.
 
 **A second reader** found that the expected failure had been no strict replacement, and that both cases now have their first workload and demands. Since they run alone, no test shows back-pressure on a crowded machine.

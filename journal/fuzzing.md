@@ -21,3 +21,17 @@ million inputs for each of the others. The scripts last seconds, so they never r
 lossy, closing an idle run, a stall, a pardon. `tally sim fuzz` is for those. What did find a bug was running the ordinary
 suite under AddressSanitizer: Asio chose its allocator by the order of includes, so one file freed what another had
 got from `new`.
+
+## The decoders since 0.1.0
+
+| decoder | target |
+|---|---|
+| pieces and trains; notices and circuits' checks; queries | `datagram` and `session`; `frame`; `query` |
+| repeats, whole or in halves | `repeats`, which was missing |
+| the packed lists of offers | `offers`. `hostile_neighbor` could reach them only by luck |
+| the count of commits with its spares, and the customers' counts | `state_files`, which was missing |
+| a status in parts | `status_parts`, which was missing |
+| the roster, and the settings that `keygen` reads back | added to `configuration` |
+| orders, drains and kept admissions | plain Protocol Buffers, which `hostile_neighbor` sends or spoils |
+
+None has a target for the kernel's netlink answers, the three numbers of the mark, or the NOC's greeting and questions. The last are JSON inside TLS, and [had 38,000 random ones](testing-circuits-and-keys.md).

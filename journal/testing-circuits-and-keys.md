@@ -12,7 +12,7 @@ A client checked each UDP packet's flow, number, addresses and bytes. No packet 
 | `key rotate`, killed and run again, wrote the new key with no passphrase | fixed |
 | `tally avoid --out operator.key` wrote over the key | fixed |
 | [Overload took sound circuits down, and got sound segments called `lossy`](bugs/overload-cuts-circuits.md) | fixed |
-| [A much quicker backup reorders a flow](bugs/backup-overtakes.md) | open |
+| [A much quicker backup reorders a flow](bugs/backup-overtakes.md) | fixed |
 
 ## Held
 
