@@ -164,6 +164,20 @@ TEST(FullnessMeter, TakesNoLoneDatagramForAFullLinkHoweverThinThatIs) {
   EXPECT_EQ(meter.carried(Instant(), Instant::max()), 0);
 }
 
+TEST(FullnessMeter, TellsALinkThatStaysFullFromOneWhosePacketsAreBunchedByStalls) {
+  for (const Duration stall : {100ms, 400ms, 900ms}) {
+    for (const int percent : {20, 100}) {
+      FullnessMeter meter(kCapacity);
+      for (Instant now{1h}; now < Instant(1h + 3s); now += stall) {
+        for (int ms = 0; ms < stall / 1ms * percent / 100; ++ms) meter.add(now, kCapacity / 8 / 1000);
+      }
+      EXPECT_TRUE(explains_overflow(meter.carried(Instant(), Instant::max()), kCapacity));
+      EXPECT_EQ(meter.stayed_full_since(Instant()), percent == 100);
+      EXPECT_FALSE(meter.stayed_full_since(Instant(1h + 3s)));
+    }
+  }
+}
+
 TEST(Queue, AFloodFromOneIngressCostsAModestOneNothing) {
   std::array sources{Source{from(1), 20000}, Source{from(2), 500}};
   offer(sources);

@@ -90,5 +90,6 @@ def test_the_dashboard_uses_only_metrics_that_exist_and_shows_that_conviction(la
     panels = {panel["title"]: panel["targets"][0]["expr"] for panel in json.loads(text)["panels"]}
     for query in panels.values():
         wait_until(lambda: values(query) or query.endswith("> 0"))
-    shown = [one["metric"] for one in values(panels["Verdicts that most routers hold"])]
-    assert {"verdict": "convicted", "link": "b"} in shown
+    # A scrape that takes over a second leaves a router out until the next.
+    verdicts = panels["Verdicts that most routers hold"]
+    wait_until(lambda: {"verdict": "convicted", "link": "b"} in [one["metric"] for one in values(verdicts)])

@@ -34,4 +34,17 @@ uint64_t FullnessMeter::carried(Instant from, Instant to) const {
   return bytes;
 }
 
+// Half of its capacity over half a second, counted from the end of a spell: so a stall's time counts with its bytes.
+bool FullnessMeter::stayed_full_since(Instant since) const {
+  for (auto before = spells_.begin(); before != spells_.end(); ++before) {
+    if (before->to < since) continue;
+    uint64_t bytes = 0;
+    auto last = before;
+    while (last->from - before->to < limits::kLoadMemory && ++last != spells_.end()) bytes += last->bytes;
+    if (last == spells_.end()) return false;
+    if (static_cast<double>(bytes) >= bytes_per_second_ * seconds(last->to - before->to) / 2) return true;
+  }
+  return false;
+}
+
 }  // namespace tallymesh::link

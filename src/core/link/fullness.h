@@ -24,6 +24,8 @@ class FullnessMeter {
   void recertify(uint64_t capacity_bps);
   // How many bytes came in between, while the link was running at its capacity.
   uint64_t carried(Instant from, Instant to) const;
+  // For the operator. What a stall has bunched up fills a link for a moment, however idle it is, and does not count.
+  bool stayed_full_since(Instant since) const;
 
  private:
   struct Spell {
