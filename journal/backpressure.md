@@ -55,6 +55,7 @@ The sender gives up all that has no receipt, as overflow, and has the asker admi
 Such a router also empties its socket in every turn, as its time goes into sending. So the limit now rises only after a turn of under 30 ms. The gain of that by itself was not measured.
 
 Our first build did not count the discards as the socket's own drops. The router took the gaps for a bad wire, and called its link `lossy` after 10 s.
+The second failed two runs of two on half a core: it sent no receipt while it sent on 256 KB, which took longer than the dead time. That portion now starts at one read, and grows only while sending it is quick.
 
 ## What is left
 

@@ -61,6 +61,7 @@ class Daemon::Loop final : private Host {
   bool read_socket();
   bool has_read_enough() const;
   void read_alone();
+  void forward_portion();
   void press_back();
   std::span<const UdpSocket::Datagram> receive(UdpSocket::Arrivals& into);
   void take(std::span<const UdpSocket::Datagram> received, Prework* prework);
@@ -169,7 +170,8 @@ class Daemon::Loop final : private Host {
   uint64_t unfit_for_host_ = 0;
   uint64_t before_routes_ = 0;
   size_t bytes_in_turn_ = 0;
-  Duration socket_wait_{};  // of the last datagram read, or 0 if no more waited
+  size_t portion_bytes_ = 0;  // of a backlog: so much is sent on before more is read
+  Duration socket_wait_{};    // of the last datagram read, or 0 if no more waited
   bool is_tun_empty_ = true;
   Duration hosts_time_in_turn_{};
   bool store_failing_ = false;

@@ -54,7 +54,8 @@ bool Daemon::Loop::read_socket() {
     if (socket_.was_emptied()) return true;
     // The host can take long over each packet, and timers run only between turns.
     if (hosts_time_in_turn_ > kPollPeriod) break;
-    if (config_.batch == 0us && bytes_in_turn_ >= forwarded + kCachedBytes) forward(), forwarded = bytes_in_turn_;
+    if (config_.batch == 0us && bytes_in_turn_ >= forwarded + portion_bytes_)
+      forward_portion(), forwarded = bytes_in_turn_;
     if (now_ - relayed < kPollPeriod) continue;
     // A router that is short of CPU may read for seconds, as datagrams come about as fast as it takes them.
     now_ - began < limits::kNoticeablePause ? socket_.flush()
@@ -62,6 +63,13 @@ bool Daemon::Loop::read_socket() {
     relayed = now_;
   }
   return false;
+}
+
+// No receipt leaves meanwhile, so a router that is slow to send would fall silent over a large one.
+void Daemon::Loop::forward_portion() {
+  forward();
+  const bool was_quick = read_clock() - now_ < kPollPeriod / 2;
+  portion_bytes_ = was_quick ? std::clamp(2 * portion_bytes_, kCachedBytes / 16, kCachedBytes) : portion_bytes_ / 4;
 }
 
 void Daemon::Loop::press_back() {
