@@ -45,7 +45,7 @@ At first the neighbour did: it was called `congested`, and its segments `lossy` 
 | **floors follow a limit in the admission** | Kept. A correct router's limit follows from what it reads, so a small victim keeps its floor, and a test shows its dropper `lossy` |
 
 **The price.** A liar can thin the links to itself to 1 Mbit/s, and is then `congested`, where a stream within its floor used to get it `lossy`. It cannot choose which packets go. Two in a row can, but an accomplice could always use a floor up.
-Each new limit also suspends those floors for up to 15 s.
+Each new limit also suspends those floors for up to 15 s, and a liar can keep them suspended by the date that it gives. That gains it little over naming 1 Mbit/s.
 
 ## A sudden flood
 
@@ -56,6 +56,7 @@ Such a router also empties its socket in every turn, as its time goes into sendi
 
 Our first build did not count the discards as the socket's own drops. The router took the gaps for a bad wire, and called its link `lossy` after 10 s.
 The second failed two runs of two on half a core: it sent no receipt while it sent on 256 KB, which took longer than the dead time. That portion now starts at one read, and grows only while sending it is quick.
+That still failed three runs of six on about a quarter of a core. What left the sender before it had the word was held behind the gap, and then released at once. So for 600 ms the link now holds nothing behind a gap.
 
 ## What is left
 

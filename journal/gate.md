@@ -88,3 +88,13 @@ Compared the three rows with the diffs, and the jobs with the stages of the old 
 - **The `alone` cases** are the same four, with the same limits, and still run one at a time with no other real routers. Other load can turn them red more often, and hides nothing that was found.
 - **Missing from the table:** `asan` is built by Clang at `-O2`, and was built by GCC at `-O1`. That is a little less strict. The optimiser may remove a faulty access before it is checked, and no address or undefined-behaviour sanitizer now sees the code of the compiler that builds the release.
   No planted fault was tried on both.
+
+## Three tests that each failed once on a crowded machine
+
+Their output was not kept. We ran each beside compilers on three cores, and with every router stopped at random for 60 or 220 ms in the mean, every 0.3 s.
+
+| test | runs | cause | now |
+|---|---|---|---|
+| the bluffer of `test_congested.py` | 8 of 8 passed beside compilers; 5 of 5 failed with stalls | The product. A stall bunches the packets of a link that is an eighth full, and its far end then told the operator that it "saw it full" | That takes half of the capacity over half a second. The audit's own vouching is unchanged, and so is the test |
+| the dashboard of `test_prometheus.py` | about 50 of 50 passed | By reading: with a scrape timeout of 1 s, a stall empties the panel for a moment. Pausing five routers before the last query does fail it so. We do not know that this is what happened | The test was wrong to ask at any moment. It still asks once, but at a moment when all six have been scraped for 3 s |
+| `[spoiled]` of `test_failing_disks.py` | about 140 of 140 passed, also with waits of up to 13 s between its steps, and the router's writes delayed by up to 0.9 s | not found | unchanged |

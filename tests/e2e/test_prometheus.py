@@ -80,9 +80,10 @@ def test_prometheus_scrapes_a_lab_and_the_alert_names_the_attacker(lab, promethe
 
 
 def test_the_dashboard_uses_only_metrics_that_exist_and_shows_that_conviction(lab, prometheus):
-    def values(query):
+    def values(query, moment=""):
         query = query.replace("$instance", ".+").replace("$__rate_interval", "1m")
-        return json.loads(fetch(prometheus, "/api/v1/query?query=" + urllib.parse.quote(query)))["data"]["result"]
+        path = "/api/v1/query?" + urllib.parse.urlencode({"query": query, "time": moment})
+        return json.loads(fetch(prometheus, path))["data"]["result"]
 
     text = (ROOT / "packaging" / "dashboard.json").read_text()
     for metric in set(re.findall(r"(?:tallymesh[_:]|process_)\w+", text)):
@@ -90,6 +91,9 @@ def test_the_dashboard_uses_only_metrics_that_exist_and_shows_that_conviction(la
     panels = {panel["title"]: panel["targets"][0]["expr"] for panel in json.loads(text)["panels"]}
     for query in panels.values():
         wait_until(lambda: values(query) or query.endswith("> 0"))
-    # A scrape that takes over a second leaves a router out until the next.
-    verdicts = panels["Verdicts that most routers hold"]
-    wait_until(lambda: {"verdict": "convicted", "link": "b"} in [one["metric"] for one in values(verdicts)])
+    # A scrape that takes over a second leaves its router out. So the panel is read at a moment when none has.
+    all_scraped = "count(sum_over_time(up[3s]) >= 3 and min_over_time(up[3s]) == 1) == 6"
+    moments = []
+    wait_until(lambda: moments.extend(values(all_scraped)) or moments)
+    shown = [one["metric"] for one in values(panels["Verdicts that most routers hold"], moments[0]["value"][0])]
+    assert {"verdict": "convicted", "link": "b"} in shown

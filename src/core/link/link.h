@@ -93,7 +93,7 @@ class Link {
     if (capacity_bps() > 0) health_.fullness.recertify(wire::lower_capacity(capacity_bps(), bps));
   }
   // See Router::on_discarding.
-  void vouch_for_discards();
+  void on_discarding();
   // Whether what it is giving up counts as overflow.
   bool pleads_given_up() const {
     return health_.pace.figure_bps() > 0 || (session_ && session_->wish().is_writing_off);
