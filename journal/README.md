@@ -76,7 +76,7 @@ written, so they name mechanisms and files that are gone.
 | [scale.md](scale.md) | 640 routers on one machine and on sixteen, bottleneck by bottleneck | A record of the first version |
 | [continent-hosts.md](continent-hosts.md) | 3,200 real routers on many machines | Current |
 | [growth.md](growth.md) | 2,560 routers, spreading displaced traffic, and a machine lost | A record of the first version. Its spreading of traffic was **replaced** by [steering](steering.md) |
-| [line-rate.md](line-rate.md) | What 100 Gbit/s would need | Arithmetic, from the first version's costs |
+| [line-rate.md](line-rate.md) | Each target for one router's speed, with its attempts and roofline; and what 100 Gbit/s would need | Stands. Seven targets are missed |
 | [kernel-routes.md](kernel-routes.md) | Prefixes that fail over, and a full BGP table at the edge | Stands |
 | [routing-tables.md](routing-tables.md) | Following policy rules by asking the kernel, and not by copying them | Stands |
 | [ordinary-hosts.md](ordinary-hosts.md) | A firewall that is put back and not locked, source addresses, and slow and full disks | Stands |
