@@ -51,3 +51,5 @@ Detection goes first. A router with CPU to spare does none of this. Part of the 
 
 **A second reader** found that slow re-admission holds a router down whose waits are of others' making. A plain `tallyd` with 12,000 packets a second was stopped for 60 ms in every 180, and shed nothing.
 After 1.5 s of worse stalls it shed 80% for all the 24 s that were tried, where it used to recover within 8. So only a router with `batch_ms` now takes traffic back slowly. For those the trap remains.
+
+**After those runs** the wait for the disk got a ration of 0.2 s and 2% of the time. A second reader saw that one wait makes the next turn late, so that a slow disk could make a router shed.

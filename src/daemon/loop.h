@@ -164,7 +164,7 @@ class Daemon::Loop final : private Host {
   EdgeDrops edge_drops_;
   std::vector<std::string> unsaved_evidence_;
   uint64_t last_ticket_ = 0;
-  Budget disk_waits_{0.02, 0.5};  // seconds, so that a flood of records or a slow disk costs little
+  Budget disk_waits_{0.02, 0.2};  // seconds: too few for a flood of records or a slow disk to make it shed
   uint64_t stored_ticket_ = 0;
   std::deque<std::pair<uint64_t, ControlServer::Reply>> awaiting_disk_;  // by ticket
   uint64_t unfit_for_host_ = 0;

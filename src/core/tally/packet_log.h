@@ -40,7 +40,7 @@ class PacketLog {
   // It never changes, so any thread may use it.
   class Printer {
    public:
-    explicit Printer(const crypto::Secret& key) : hash_(key) {}
+    explicit Printer(const crypto::Secret& key) : hash_(crypto::derive(key, "hash")) {}
     uint64_t operator()(const wire::Stamp& stamp) const { return print_of(stamp.bytes); }
     Prints operator()(const wire::Packet& packet) const;
 
