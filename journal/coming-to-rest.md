@@ -2,7 +2,7 @@
 
 ## The problem
 
-With [shared detours](few-routes.md), simulated Harrowgate held 341 segments a router at rest, but 1,256 after the attacks of seed 8, where queues also lost 6.3%.
+With [shared detours](few-routes.md), simulated Harrowgate held 341 segments a router at rest, but 1,256 in second 42 of seed 8, where queues also lost 6.3%.
 
 The fluid model of that page shows why. Of its 1,370 segments a router at second 60, 588 carried traffic, and **731 had only ever carried a probe.**
 That seed's convictions leave too little capacity: `nyc-e2` is offered 2.3 to 2.5 times what its one wide link carries, each way, which alone is a fifth of all loss. No route mends that.
@@ -49,6 +49,32 @@ Thirty random scenarios give the same records as before.
 - `site-lost` left a flow that was a tenth too large for every link, and lost that much. A rescued flow is now split from a loss of 2.5%.
 - Its loss then fell to nothing, until in second 87 all eight parts took one route again with no logged move, and lost half. We infer that a cleared suspect made its home shorter: a home that was wider than each part's way needed no probe. It now does.
 - In one run of `excuses` a flow lost a fifth at a suspected queue, and stayed whole for 3 s more, as the suspicion was only a guess. `bypass_s` was 9.7, against a limit of 10. A guess now splits a flow that loses a tenth.
+
+## In the simulator
+
+One run each, as one takes an hour of CPU. **The gain in segments is far smaller than the model's,** and we did not trace why. The model has no suspects, whose traffic does not rest, and it forgets a segment after 25 s.
+
+| | segments a router at the end | lost, % | limits |
+|---|---|---|---|
+| `harrowgate`, seed 8 | 1,107 in second 75; before, 1,256 in second 42 | 6.7; before, 6.3 in queues by second 42 | misses `control_share`, with 0.64% against 0.5%. That was before idle links slept |
+| `site-lost`, seed 14 | 1,305 | 6.2 | holds, with a `settled_loss` of 0.7% where it was 26%. `outage_s` is at its limit |
+| `excuses`, seed 4 | 357; before, 422 | 1.1; before, 1.8 | holds. Cheaper control messages came between the two |
+
+## Where the targets for full links stand
+
+| target | today | attempts, and what bounds it |
+|---|---|---|
+| `cascade` holds on six seeds | four were run, 6 and 1 to 3, and all held, three with `outage_s` at its limit. They lack the last two changes to large flows | [Splitting](few-routes.md#splitting), and this page. A flow must lose packets and hear of it before it is split. Its known issue stays until more seeds have run |
+| `excuses` does | seeds 4 and 101 hold, with a `bypass_s` of 4.1 and 5.5 and an `outage_s` of 2 | [thin-links](thin-links.md). A stream is twice as large as a spare link, so it loses over half until it is split. That is probably why seed 101 once had an outage of 4 s; it did not come again, and was not traced |
+| `calm-after-storm` does | not run again: 30 of 100 seeds missed in 0.1.0 | [Four attempts](doubts.md). The one that helps makes victims stay with two attackers that reset their links. An honest queue and a dropper look alike |
+| `long-flows` does | 11 seeds of 11 were within `settled_loss`, the worst with 0.92% against 1% | [doubts](doubts.md#the-rescued-were-short-of-their-third) |
+| 300 segments a router, with no more loss | the model has 232 at rest. After the attacks, see above | Thin spare links, and probes that find no room |
+| 0.5% reordered with no fault | 0.1% on GEANT and Sprint, [before this page](few-routes.md#splitting). `harrowgate` has 0.2% on seed 8, with its attacks | A flow that fits no link must be split, and is then half out of order, as in `site-lost`. Sprint was not run again |
+| 24 of 240 starving runs fail | not counted again; 72 in 0.1.0 | [starving-flows](starving-flows.md). Nothing here applies to those small meshes |
+| a small customer loses 1% beside two surges | met, with 0.9% | [ranks](ranks.md) |
+| small requests are as quick as under the kernel | met in one run | [ranks](ranks.md) |
+
+**One table of suspicion** in place of the seven classes that remember trouble was not attempted.
 
 ## Edited tests
 
