@@ -58,10 +58,14 @@ Our first build did not count the discards as the socket's own drops. The router
 The second failed two runs of two on half a core: it sent no receipt while it sent on 256 KB, which took longer than the dead time. That portion now starts at one read, and grows only while sending it is quick.
 That still failed three runs of six on about a quarter of a core. What left the sender before it had the word was held behind the gap, and then released at once. So for 600 ms the link now holds nothing behind a gap.
 
+With that it passed 9 runs of 10 on a quarter to a half of a core, and in the other a segment became `lossy`. The limit overshoots: after a deep cut its gentle rises end far below the router's rate, and the large ones then pass that two or three times over.
+So one long flood had it discard about every 1.2 s, far beyond the ration. [To rise gently near the measured rate](backpressure-gentle-near-the-rate.patch) left 0 to 22 datagrams abandoned in a run, against 0 to 1,311.
+But two runs of four then lost the link in the flood's first second, perhaps as the limit is back up before the first gap has closed. It is not in use.
+
 ## What is left
 
 - A router that gets a sixth of a core takes its stalls for a low rate, and has asked for as little as 1 Mbit/s.
-- A fourth sudden flood within a minute is beyond the ration, and is left to repair. It can fail a very slow router's link.
+- Discards beyond the ration are left to repair. They can fail a very slow router's link, or get a segment called `lossy`.
 
 ## Edited tests
 

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 
+#include "base/types.h"
 #include "operator/files.h"
 
 namespace tallymesh::fuzzing {
