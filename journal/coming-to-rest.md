@@ -66,7 +66,7 @@ One run each, as one takes an hour of CPU. **The gain in segments is far smaller
 |---|---|---|
 | `cascade` holds on six seeds | four were run, 6 and 1 to 3, and all held, three with `outage_s` at its limit. They lack the last two changes to large flows | [Splitting](few-routes.md#splitting), and this page. A flow must lose packets and hear of it before it is split. Its known issue stays until more seeds have run |
 | `excuses` does | seeds 4 and 101 hold, with a `bypass_s` of 4.1 and 5.5 and an `outage_s` of 2 | [thin-links](thin-links.md). A stream is twice as large as a spare link, so it loses over half until it is split. That is probably why seed 101 once had an outage of 4 s; it did not come again, and was not traced |
-| `calm-after-storm` does | not run again: 30 of 100 seeds missed in 0.1.0 | [Four attempts](doubts.md). The one that helps makes victims stay with two attackers that reset their links. An honest queue and a dropper look alike |
+| `calm-after-storm` does | not run again: 30 of 100 seeds missed in 0.1.0 | [Four attempts](doubts.md). The one that helps seems to make victims stay with two attackers that reset their links. An honest queue and a dropper look alike |
 | `long-flows` does | 11 seeds of 11 were within `settled_loss`, the worst with 0.92% against 1% | [doubts](doubts.md#the-rescued-were-short-of-their-third) |
 | 300 segments a router, with no more loss | the model has 232 at rest. After the attacks, see above | Thin spare links, and probes that find no room |
 | 0.5% reordered with no fault | 0.1% on GEANT and Sprint, [before this page](few-routes.md#splitting). `harrowgate` has 0.2% on seed 8, with its attacks | A flow that fits no link must be split, and is then half out of order, as in `site-lost`. Sprint was not run again |
