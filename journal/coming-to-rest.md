@@ -80,3 +80,5 @@ One run each, as one takes an hour of CPU. **The gain in segments is far smaller
 
 `AVictimWhoseHubIsConvicted.SpreadsOverTheOverloadedLinksUntilItLosesNothing` now shares its scenario with a new test. Its map, seed and limit are the same.
 The segments that `test_work.py` records fell from 360 to 300; the run gave 274.
+
+**A second reader** found that stricter, as the ceiling falls with it. The old case of `lost_hub_test.cc` keeps its workload, limit and mark.

@@ -85,3 +85,5 @@ That looks like a new draw of [starving-streams](bugs/starving-streams.md), but 
 
 The whole map in the simulator, seed 2647, 40 s with `batch_ms: 20`, before these changes, had 0.55% of control: reports 0.16, summaries 0.13, records 0.08, copies 0.06, hellos 0.035 and admissions 0.03.
 By estimate these changes take off 0.05 to 0.07, and the scenario's full 75 s about 0.05 more. The rest follows the number of routes, since a segment costs about 1 kB in 20 s however thin it is.
+
+**A second reader** found the older cases of `feeds_test.cc` and the names in `chain.cc` unchanged. On plain routers with mixed dead times, 772 lone round trips over sleeping links took 7.4 ms at most, through a renewal of keys, and a failover onto such links lost nothing.

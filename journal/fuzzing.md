@@ -37,3 +37,5 @@ got from `new`.
 None has a target for the kernel's netlink answers, the three numbers of the mark, or the NOC's greeting and questions. The last are JSON inside TLS, and [had 38,000 random ones](testing-circuits-and-keys.md).
 
 The new targets found nothing in one run of 20 s each, which is 16,000 to 147,000 inputs. No bug was planted to show that they can.
+
+**A second reader** found that the edited targets `configuration` and `session` lose no input and no check.

@@ -98,3 +98,5 @@ Their output was not kept. We ran each beside compilers on three cores, and with
 | the bluffer of `test_congested.py` | 8 of 8 passed beside compilers; 5 of 5 failed with stalls | The product. A stall bunches the packets of a link that is an eighth full, and its far end then told the operator that it "saw it full" | That takes half of the capacity over half a second. The audit's own vouching is unchanged, and so is the test |
 | the dashboard of `test_prometheus.py` | about 50 of 50 passed | By reading: with a scrape timeout of 1 s, a stall empties the panel for a moment. Pausing five routers before the last query does fail it so. We do not know that this is what happened | The test was wrong to ask at any moment. It still asks once, but at a moment when all six have been scraped for 3 s |
 | `[spoiled]` of `test_failing_disks.py` | about 140 of 140 passed, also with waits of up to 13 s between its steps, and the router's writes delayed by up to 0.9 s | not found | unchanged |
+
+**A second reader** read the dashboard's test. It still asserts once, and waits only for the scrapes, not for the answer. It no longer fails for a router that is slow to be scraped at that moment.

@@ -72,3 +72,5 @@ Trials a and b together are the review's scale of fit, behind and shared. The sy
 
 `penalty_test`, `holdoff_test`, `inquest_test` and `overload_test` (once `strain_test`) call the new names, with the same values and expectations. `AProbationThatHasBegunAgain` made up a `lossy` verdict of 30 s.
 No decisive offence has that pair, so it now uses one that is `unstable` for 30 s. It checks only the probation's end.
+
+**A second reader** compared the edited tests of overload, penalty, hold-off, inquest and probation with the old ones. Only names and calls differ, and every figure and assertion stands. The planted bugs were read, not run.

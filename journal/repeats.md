@@ -60,3 +60,5 @@ The cause was in the queues, and is [mended there](claimants.md).
 **A second reader** finds both as strict. `AnEgressThatRestarts` is unedited, but passes because its counter now leaves out empty packets.
 The new `DeliversEachPacketOnce…` could not see a double, as a stream's rows count that once, so it now reads the egress's counter too. With the rows made to count doubles, 300 runs of six random stalls and crashes each showed none in over 600 reroutes.
 The rows now always count them, and one double between correct ends fails any run's check of delivery.
+
+**A second reader** found the check of doubles only stricter, and the test of backup-overtakes unchanged but for its mark.

@@ -48,3 +48,5 @@ We did not build the other idea, to count a route's summaries against a link's r
 `excuses` now gives its four attackers `from_first_packet: true`. Its seed, limits, traffic and times are the same, and no other scenario is redrawn.
 The old test demanded that every attacker strikes, but a victim of 20 packets a second escapes a dropper of 2% for a second with a chance of two in three, and may rightly leave in that time.
 The new one is stricter: each attacker harms one packet more, and `bypass_s` counts from the attack's start.
+
+**A second reader** found seed, limits, traffic and times unchanged, and did not run it. The attack is changed, and is not only stricter: the sure first loss is also an early clue, so `bypass_s` cannot be compared with older runs.

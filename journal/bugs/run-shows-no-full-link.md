@@ -9,3 +9,5 @@
 **Fix.** A status says how long ago each link overflowed. If none is full now, `tally explain` names those that were in the last 32 s. To read the run's samples instead would have left the live answer wrong.
 
 **Test.** `test_a_run_that_ends_with_a_full_link_is_said_to_have_one` has lost its mark, and also demands the link's name.
+
+**A second reader** found its test's run unchanged. It has lost its mark, and gained a check.
