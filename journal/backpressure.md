@@ -79,3 +79,5 @@ The measured case may have been one of two failures at a load of 100 whose recor
 The two tests of `slow_down_test.cc` that were expected to fail keep their workloads. Both now demand that `congested:q` is the only verdict, which implies what they asked before. The test of sudden-flood has only lost its mark.
 
 **A second reader** found that the expected failure had been no strict replacement, and that both cases now have their first workload and demands. Since they run alone, no test shows back-pressure on a crowded machine.
+
+**A second reader** found the workloads of the three tests that lost their marks unchanged, and their checks as strict or stricter. Under [repeated floods](bugs/repeated-floods.md) the link can fail well before the fourth.

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import yaml
+from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import BIN, Mesh, Stream
 
@@ -156,6 +157,19 @@ def test_it_does_so_in_time_even_if_its_socket_holds_seconds_of_its_work(tmp_pat
     with row_with_a_slow_router(tmp_path, capacity, rules=20000) as mesh:
         flood(mesh["a"], mesh["z"], 1300, seconds=25, pause=0.001)
         assert_no_harm(mesh)
+
+
+@needs_root
+def test_it_does_so_for_flood_after_flood_with_traffic_the_other_way(tmp_path):
+    with row_with_a_slow_router(tmp_path, {"capacity_mbps": 1000}, rules=20000) as mesh:
+        with Stream(mesh["z"], mesh["a"]):
+            for _ in range(7):
+                flood(mesh["a"], mesh["z"], 1300, seconds=3, pause=0.001)
+                time.sleep(5)
+        verdicts = {event["verdict"] for router in mesh for event in router.events("excluded")}
+        assert verdicts <= {"congested", "unstable", "lossy"}
+        with known_bug("repeated-floods"):
+            assert_no_harm(mesh)
 
 
 @pytest.mark.skipif(not RELAY.exists(), reason="the benchmarks are not built")
