@@ -187,13 +187,17 @@ void print_totals(const std::string& customer, const CustomerReport& report) {
   const auto [sent, lost, unreported, unread, undelivered] = report.total;
   const std::string span = fmt::format("from {} to {}", date_text(report.since), date_text(report.until));
   const double percent = percent_of(lost, sent);
-  print_line(sent + lost + unreported == 0
-                 ? fmt::format("No packet of a customer '{}' was counted {}. Check its name, and ask its ingress.",
-                               customer, span)
-                 : fmt::format("{} sent {} packets {}, and lost {} ({:.2f}%).", customer, sent, span, lost, percent));
+  if (sent + lost + unreported == 0) {
+    print_line(fmt::format("No packet of a customer '{}' was counted {}. Check its name, and ask its ingress.",
+                           customer, span));
+  } else if (sent == 0) {
+    print_line(fmt::format("{} lost {} packets {}. Ask its ingress too, for how many it sent.", customer, lost, span));
+  } else {
+    print_line(fmt::format("{} sent {} packets {}, and lost {} ({:.2f}%).", customer, sent, span, lost, percent));
+  }
   if (unreported > 0)
     print_line(fmt::format("The fate of {} more is not known, so any of those may be lost too.", unreported));
-  if (unread + undelivered == 0) return;
+  if (unread + undelivered == 0 || sent + unread == 0) return;
   print_line(fmt::format("Hosts dropped {} more, and cannot tell whose. If all were {}'s, it lost {:.2f}%.",
                          unread + undelivered, customer, percent_of(lost + unread + undelivered, sent + unread)));
 }
