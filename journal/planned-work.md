@@ -57,3 +57,11 @@ Records of `pulse` are identical to those of bf9ca69b. Only runs in which someth
 ## Edited tests
 
 None. The guide's restart, which `test_guide.py` runs, now says `tally drain --wait` in place of `tally drain && sleep 3`; `promise-check` still runs the old form.
+
+## A restart between two ticks
+
+One rolling upgrade of real routers ended with a segment `unstable`, though every router had been drained first. A link is back 0.2 s after a quick restart, and an account looks at its links every 0.5 s.
+If the traffic had returned by then, it saw a failure and recent packets, and spent one of its three outages. Four such restarts in a row are rare, so the suite had always passed.
+
+While any drain stands, and shortly after, idle segments now take note of failures within 0.1 s. That gives a liar nothing, as a link that stays down until the next tick was free already.
+`GetsNoVerdictThoughEachRestartIsOverBetweenTwoTicks` has the case. The same events in `tally sim` gave the verdict before the change, in steps of 2 ms, and not in steps of 10.

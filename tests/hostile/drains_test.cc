@@ -33,6 +33,18 @@ TEST(ARouterThatIsDrainedFirst, RestartsAgainAndAgainWithNoVerdictAndNoLoss) {
   EXPECT_EQ(outcome.loss_since(0), 0);
 }
 
+TEST(ARouterThatIsDrainedFirst, GetsNoVerdictThoughEachRestartIsOverBetweenTwoTicks) {
+  std::string events;
+  for (int restart = 1; restart <= 20; ++restart) {
+    const double at_s = 30.025 * restart;  // at every phase of the tick
+    events += fmt::format("{{at_s: {:.3f}, drain: [x], for_s: 6.005}}, {{at_s: {:.3f}, crash: [x], for_s: 0.01}},",
+                          at_s - 6, at_s);
+  }
+  scenario::Scenario scenario = past_x(true, 610, events);
+  scenario.network.batch = 2ms;
+  EXPECT_THAT(play(scenario).verdicts(), testing::IsEmpty());
+}
+
 TEST(ADrainAtTheLastMoment, ExcusesNoFailure) {
   EXPECT_THAT(play(past_x(true, 60, three_restarts(0.25))).verdicts(), testing::Contains("unstable:b:x"));
 }
