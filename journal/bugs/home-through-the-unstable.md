@@ -27,3 +27,4 @@ A tester found the longer search as strict about this bug. But seeds 1 to 50 are
 The search is now [a count over seeds](../seeds.md). A variant with less traffic and lossier wires showed the bug on 7 of 60 seeds at d0ea2076, and on none of 260 since. The likely cause, not isolated: an egress now [reports the altered first packet of a run](../egress-boot.md), and this attacker alters every packet.
 That variant is now a regression that must hold. The original still fails on 4 of 700 seeds, so the bug must show in `tests/sim/open/home-on-another-seed.yaml`, which begins with one of them.
 At eb590e1d that seed holds, and of seeds 1 to 300 only 187 and 279 fail, so the search takes several minutes.
+At 381e6652 it took 700 s to reach seed 176, so it now tries that one first, and then searches as before.

@@ -176,12 +176,19 @@ std::string violation_in(const Trial& trial, const ExpectedFailure& line, int ro
   return found;
 }
 
+// A seed to try first, where the search takes minutes. One that no longer shows the bug costs only that time again.
+const std::map<std::string, uint64_t> kLastSeenOn = {{"open/home-on-another-seed", 176}};
+
 // Empty if the check holds so often that chance does not explain it. Each round tries another seed, and the own seed
 // with other random streams: a bug that needs the traffic of that seed shows far more often so.
 std::string first_violation(const ExpectedFailure& line) {
   const scenario::Scenario own = scenario_named(line.scenario);
   scenario::Scenario other = own;
   std::string found;
+  if (const auto last = kLastSeenOn.find(line.scenario); last != kLastSeenOn.end()) {
+    other.seed = last->second;
+    found = violation_in(try_scenario(other), line, 0);
+  }
   for (int round = 0; found.empty() && round < kMostRoundsToShowABug; ++round) {
     if (line.rate.chance_of(0, round) <= kFalseAlarmOfABug) break;
     if (line.rate.own_seed_fails) found = violation_in(try_scenario(own, false, round), line, round);
