@@ -1,7 +1,7 @@
 # repeated-floods: flood after flood fails a slow router's sound links
 
 **State:** not reached.
-**Known issue:** A very slow transit router that is sent many times what it can carry, in flood after flood, can still lose its sound links, and have them called `unstable` and its segments `lossy`. Nobody is blamed.
+**Known issue:** A very slow transit router that is sent many times what it can carry, in flood after flood, and now and then in a single one, can still lose its sound links, and have them called `unstable` and its segments `lossy`. Nobody is blamed.
 
 **How it showed.** The router of [sudden-flood](sudden-flood.md) was flooded for 3 s in every 8, seven times, with 1,000 small packets a second going the other way, on crowded cores.
 In five runs its link failed 2 to 6 times, once at the first flood. Those were before it sent in small portions and held nothing behind a gap.

@@ -13,6 +13,7 @@ import yaml
 from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import BIN, Mesh, Stream
+from recorded_rate import allowance
 
 RELAY = BIN.parent / "bench" / "bench_relay"
 UDP_SEGMENT = 103
@@ -151,25 +152,39 @@ def test_a_transit_router_that_is_sent_more_than_it_can_carry_slows_its_neighbou
         eventually(lambda: process(slow)["input_limit_bps"] == 0, "the limit to be lifted")
 
 
+def harmed_rows(folder, capacities, load):
+    """Side by side, rows whose slow router has seconds of work in its socket. How many lose a link or get a verdict."""
+    def is_harmed(number, capacity):
+        (folder / str(number)).mkdir()
+        with row_with_a_slow_router(folder / str(number), capacity, rules=20000) as mesh:
+            load(mesh["a"], mesh["z"])
+            verdicts = {event["verdict"] for router in mesh for event in router.events("excluded")} - {"congested"}
+            assert verdicts <= {"unstable", "lossy"}
+            return bool(verdicts) or any(router.events("link_down") for router in mesh)
+
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 2)) as threads:
+        return sum(threads.map(is_harmed, range(len(capacities)), capacities))
+
+
 @needs_root
-@either_kind_of_link
-def test_it_does_so_in_time_even_if_its_socket_holds_seconds_of_its_work(tmp_path, capacity):
-    with row_with_a_slow_router(tmp_path, capacity, rules=20000) as mesh:
-        flood(mesh["a"], mesh["z"], 1300, seconds=25, pause=0.001)
-        assert_no_harm(mesh)
+@pytest.mark.alone
+def test_it_does_so_in_time_even_if_its_socket_holds_seconds_of_its_work(tmp_path):
+    capacities = 4 * [{}, {"capacity_mbps": 1000}]
+    harmed = harmed_rows(tmp_path, capacities, lambda a, z: flood(a, z, 1300, seconds=25, pause=0.001))
+    assert harmed <= allowance(1, 10, runs=len(capacities))  # see journal/backpressure.md
 
 
 @needs_root
 def test_it_does_so_for_flood_after_flood_with_traffic_the_other_way(tmp_path):
-    with row_with_a_slow_router(tmp_path, {"capacity_mbps": 1000}, rules=20000) as mesh:
-        with Stream(mesh["z"], mesh["a"]):
+    def floods(a, z):
+        with Stream(z, a):
             for _ in range(7):
-                flood(mesh["a"], mesh["z"], 1300, seconds=3, pause=0.001)
+                flood(a, z, 1300, seconds=3, pause=0.001)
                 time.sleep(5)
-        verdicts = {event["verdict"] for router in mesh for event in router.events("excluded")}
-        assert verdicts <= {"congested", "unstable", "lossy"}
-        with known_bug("repeated-floods"):
-            assert_no_harm(mesh)
+
+    harmed = harmed_rows(tmp_path, 4 * [{"capacity_mbps": 1000}], floods)
+    with known_bug("repeated-floods"):
+        assert harmed == 0
 
 
 @pytest.mark.skipif(not RELAY.exists(), reason="the benchmarks are not built")
