@@ -100,3 +100,8 @@ Their output was not kept. We ran each beside compilers on three cores, and with
 | `[spoiled]` of `test_failing_disks.py` | about 140 of 140 passed, also with waits of up to 13 s between its steps, and the router's writes delayed by up to 0.9 s | not found | unchanged |
 
 **A second reader** read the dashboard's test. It still asserts once, and waits only for the scrapes, not for the answer. It no longer fails for a router that is slow to be scraped at that moment.
+
+## On a slower machine
+
+At 381e6652, on 32 cores of a Xeon, the gate took **2,033 s** and 39,000 CPU seconds, of which `asan` had 11,600 and `scenarios` 6,700. So the aim of 15 minutes is missed: that work alone fills 20.
+For about ten minutes all waited for [one search for a seed](bugs/home-through-the-unstable.md), which now takes 2 s. One test failed, by [a bug in planned work](planned-work.md#a-restart-between-two-ticks).

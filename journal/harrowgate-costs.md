@@ -98,3 +98,18 @@ Now it may also be listed as behind, it must never be among those that exclude s
 
 **A second reader** agrees that the old test was wrong, and finds its fault and timing unchanged. But the new one can pass without ever seeing two different sets, and no other test demanded those.
 `test_agree_fails_and_names_a_router_that_answers_without_a_conviction` now does, with no race.
+
+## The other scenarios, and fewer cores
+
+640 processes of 381e6652 on family 25, one run each, judged by `scripts/check-run`. No run blamed a correct router or disputed an epoch, and **none met its file's limits.** In the two marked *, the host took three or four of the cores.
+
+| | bypassed, s | excluded, s | named, s | outage, s | lost, % | control, % | packets/s | also |
+|---|---|---|---|---|---|---|---|---|
+| `harrowgate`, seed 8 | 0.44 | 0.94 | 2.7 | 2 | 26 | 0.66 | 14,572 | a stream 40% reordered |
+| seed 31007 | 0.41 | 1.5 | 3.2 | 3 | 15 | 0.61 | 16,360 | 53% reordered |
+| `site-lost`* | 0.32 | 1.7 | 5.0 | 5 | 41 | 1.01 | 10,805 | settled loss 6.7%; 54% reordered |
+| `flood` | 0.27 | 0.49 | 2.9 | 1 | 3.0 | 0.89 | 9,260 | |
+| seed 31008* | 0.19 | 1.1 | 5.9 | 2 | 9.3 | 1.06 | 8,406 | a bystander lost packets |
+| `harrowgate`, seed 2647, on 12 cores | 4.6 | 8.1 | never | 21 | 69 | 2.6 | 3,933 | 79 sound things `lossy` and 60 `unstable`; 101 routers stopped sealing |
+
+The last row is [collapse-at-640](bugs/collapse-at-640.md). On this processor, what [does not fall with the load](starved-routers.md) is by itself more than 12 cores.

@@ -17,3 +17,5 @@ That is the worse bug, so the third stays. A lead: give the larger part only for
 A tester found with faked outputs that a run which holds, another check or another limit each fail such a test. The miss has a ceiling of 10 s.
 
 **Second reader.** With faked outputs, a figure over the ceiling, or one that is no number, fails the test. The ceiling binds only the simulator's figure, and not the one that `scripts/check-run` works out.
+
+**Perhaps the same, and not traced:** in `bench/growth.py`'s runs with one dropper at 010bce74, [the victim got under half](../flat-cost.md#3200-routers-against-640) for 5 s at 640 routers and 10 s at 3,200, where it still lost 42% at the end.
