@@ -113,3 +113,15 @@ Now it may also be listed as behind, it must never be among those that exclude s
 | `harrowgate`, seed 2647, on 12 cores | 4.6 | 8.1 | never | 21 | 69 | 2.6 | 3,933 | 79 sound things `lossy` and 60 `unstable`; 101 routers stopped sealing |
 
 The last row is [collapse-at-640](bugs/collapse-at-640.md). On this processor, what [does not fall with the load](starved-routers.md) is by itself more than 12 cores.
+
+## The last check
+
+Seed 2647 for 50 s on family 25, in turn, all runs. Ours is b0330eb9, whose lab uses offloads and cheaper attackers, and whose compiler was trained on a cut of this scenario.
+
+| | cores at rest | at the end | ns at rest | at the end | packets/s | bypassed, s | excluded, s | named, s | lost, % | control, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+| bb59a2c | 29.7; 29.9; 29.2 | 28.2; 30.7; 30.9 | 2,863; 2,391; 2,311 | 3,220; 2,557; 2,515 | 13,544; 18,574; 19,008 | 1.7; 0.8; 1.3 | 2.1; 1.4; 1.4 | 4.8; 5.2; 3.3 | | 0.43; 0.32; 0.31 |
+| ours, beside it | 29.5; 30.3; 30.6 | 29.2; 29.4; 30.8 | 2,560; 2,710; 2,691 | 3,041; 3,184; 2,901 | 15,174; 14,554; 15,641 | 0.3; 0.3; 0.8 | 1.4; 1.2; 1.0 | 2.9; 3.3; **never** | 21; 24; 18 | 0.57; 0.56; 0.60 |
+
+So on this machine ours bypasses and excludes sooner than the first version, but carries less: a packet and hop costs 1.13 times as much at rest, and 1.19 at the end. In the first of these runs the host took about two cores.
+Why one attacker was not named by the end of one run was not traced. `bench/crowded`, with seed 28816, is in [the results](../docs/results.md#harrowgate).
