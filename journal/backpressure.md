@@ -84,3 +84,6 @@ The two tests of `slow_down_test.cc` that were expected to fail keep their workl
 
 **The test of sudden-flood now counts.** It failed one run in ten, so without its mark it would have passed by luck. It runs the same flood on eight rows, alone, against that recorded rate, and none may show blame.
 So few runs allow seven of eight to fail: that is far less strict than two runs that must hold, and shows only a return to the old state, in which every run failed. The test of repeated floods has four rows, of which any may show the bug.
+
+**A second reader** found that the counting test is no strict replacement. It passes with seven of eight rows harmed, so even if one kind of link always fails, where its parent allowed none. It demands more than the expected failure at 010bce74 did.
+The test of repeated floods keeps its workload and forbids blame on four rows, but its bug need now show on only one of them.

@@ -65,3 +65,6 @@ If the traffic had returned by then, it saw a failure and recent packets, and sp
 
 While any drain stands, and shortly after, idle segments now take note of failures within 0.1 s. That gives a liar nothing, as a link that stays down until the next tick was free already.
 `GetsNoVerdictThoughEachRestartIsOverBetweenTwoTicks` has the case. The same events in `tally sim` gave the verdict before the change, in steps of 2 ms, and not in steps of 10.
+
+**A second reader**, by reading only, found no new way to hide loss: the pass credits no packet, skips segments with recent ones, and spares only failures that a tick at that moment would have spared.
+But while any drain stands, a router that keeps changing the map can make others walk up to 32,768 segments in one poll, ten times a second. That cost is not measured.

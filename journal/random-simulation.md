@@ -27,8 +27,21 @@ in which a link is called `lossy` that holds neither an attacker nor a fault. Th
 | `tally sim fuzz --no-attack --seed 400000 --runs 2000` | 8773bcb | 1,070 router-hours; **20 failed**: 18 on promise 5, and 2 on `unstable` |
 | 25 times `tally sim fuzz --runs 400`, from seeds 88000000, 88010000 and so on | 6c97f6a | 1,779 router-hours; no wrong blame, no split epoch; **47 failed**: 30 on promise 5, 13 on promise 2, and 6 with a verdict on something sound (two failed twice) |
 | 25 times `tally sim fuzz --no-attack --runs 80`, from 89000000 likewise | 6c97f6a | 1,059 router-hours; no blame, nothing sound excluded; **14 failed**, on promise 5 |
+| `tally sim fuzz --seed 2379033295 --runs 5000`; none with `--no-attack` | b0330eb9 | 887 router-hours; no wrong blame, no lost verdict, no split epoch; **37 failed**, 15 of them because routers stopped sealing |
 
 No run of any campaign, from the first on, blamed a correct router. The seeds that were open at db224f4 all pass, and are kept.
+
+**Failed at b0330eb9**, and not yet in the suite:
+
+| check | runs | seeds |
+|---|---|---|
+| epochs agree: no seal in the last 20 s | 15 | 2379033334, 2379033544, 2379033795, 2379034123, 2379034570, 2379034739, 2379035030, 2379035161, 2379035354, 2379035392, 2379035992, 2379037368, 2379037414, 2379037551, 2379037820 |
+| traffic keeps flowing | 13 | 2379033905, 2379034324, 2379034930, 2379035148, 2379035208, 2379035283, 2379035993, 2379036480, 2379036953, 2379036989, 2379037140, 2379037294, 2379037325 |
+| lasting harm is excluded | 6 | 2379033519, 2379036022, 2379036368, 2379036644, 2379037429, 2379037842 |
+| the scenario's limits are met | 2 | 2379037646 (sound segments `lossy`), 2379038050 (`congested` with no drops) |
+| no excuse is free | 1 | 2379038181 |
+
+The first kind did not occur at 6c97f6a. All 15 fit [waits-for-the-operator](bugs/waits-for-the-operator.md): in each, every router crashed at once, and its replay shows the alarm that asks for `tally resume`. Why a router stayed out of reach was not traced. The other 22 are not diagnosed.
 
 **Failed at 6c97f6a**, not diagnosed, and not yet in the suite: 88000022, 88000303, 88010097, 88020078, 88020297, 88030007,
 88030110, 88030310, 88030383, 88040063, 88040162, 88040332, 88050076, 88050160, 88050284, 88070137, 88070346, 88080235, 88080267,

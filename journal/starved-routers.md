@@ -53,3 +53,5 @@ Detection goes first. A router with CPU to spare does none of this. Part of the 
 After 1.5 s of worse stalls it shed 80% for all the 24 s that were tried, where it used to recover within 8. So only a router with `batch_ms` now takes traffic back slowly. For those the trap remains.
 
 **After those runs** the wait for the disk got a ration of 0.2 s and 2% of the time. A second reader saw that one wait makes the next turn late, so that a slow disk could make a router shed.
+
+**A second reader** of that change found the edited case of `overload_test.cc` as strict for a shared core: its workload and limits are the same. For a core of its own, a new case demands full recovery instead.

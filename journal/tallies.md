@@ -32,9 +32,11 @@ It loses on memory, by 2 to 13 times: each router logs 16 bytes a packet for sev
 ## No sketch is needed to say who was hit
 
 With 2% dropped, 0.5% altered and 0.2% invented among four customers, our reports, the sketch and the truth agree on all
-twelve counts; the benchmark fails if they do not. So the router has no sketch.
+twelve counts, but for late forgeries, which our reports lay to no customer; the benchmark fails otherwise. So the router has no sketch.
 
 They differ when an attacker drops a packet and gives its forgery a later packet's number. Both then count the same
 drops and alterations for each customer, and the same total of inventions. But the sketch charges an invention to the
 customer whose address it bears, and our report to the one whose number it took (439 against 460 for the first
 customer). Neither can tell a forgery that lands on another dropped number from an alteration.
+
+**A second reader** found the benchmark's check looser since 29a459ec. Each customer's drops and alterations, and the total of inventions, must still be exact. But it would pass if every invention were laid to no customer.

@@ -28,3 +28,5 @@ The search is now [a count over seeds](../seeds.md). A variant with less traffic
 That variant is now a regression that must hold. The original still fails on 4 of 700 seeds, so the bug must show in `tests/sim/open/home-on-another-seed.yaml`, which begins with one of them.
 At eb590e1d that seed holds, and of seeds 1 to 300 only 187 and 279 fail, so the search takes several minutes.
 At 381e6652 it took 700 s to reach seed 176, so it now tries that one first, and then searches as before.
+
+A second reader found that as strict about this bug, since the search reached the same seed. But the rounds before it no longer run, and each also checked blame, durability and agreement.
