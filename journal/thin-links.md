@@ -50,3 +50,5 @@ The old test demanded that every attacker strikes, but a victim of 20 packets a 
 The new one is stricter: each attacker harms one packet more, and `bypass_s` counts from the attack's start.
 
 **A second reader** found seed, limits, traffic and times unchanged, and did not run it. The attack is changed, and is not only stricter: the sure first loss is also an early clue, so `bypass_s` cannot be compared with older runs.
+
+**So `excuses` has its first attack again.** It holds with that on its seed, in the one run that was made. Another draw can still leave an attacker that never strikes. `from_first_packet` stays as an option, which no example uses.
