@@ -87,3 +87,6 @@ So few runs allow seven of eight to fail: that is far less strict than two runs 
 
 **A second reader** found that the counting test is no strict replacement. It passes with seven of eight rows harmed, so even if one kind of link always fails, where its parent allowed none. It demands more than the expected failure at 010bce74 did.
 The test of repeated floods keeps its workload and forbids blame on four rows, but its bug need now show on only one of them.
+
+**So the counting was undone,** and the test of sudden-flood again demands that both of its cases hold. Twelve at a time, beside a large simulation, 46 of 48 did. Two certified cases lost a link in the same moment, which was not traced.
+Until [repeated-floods](bugs/repeated-floods.md) is mended, it can fail the suite now and then.

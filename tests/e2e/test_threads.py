@@ -13,7 +13,6 @@ import yaml
 from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import BIN, Mesh, Stream
-from recorded_rate import allowance
 
 RELAY = BIN.parent / "bench" / "bench_relay"
 UDP_SEGMENT = 103
@@ -152,6 +151,14 @@ def test_a_transit_router_that_is_sent_more_than_it_can_carry_slows_its_neighbou
         eventually(lambda: process(slow)["input_limit_bps"] == 0, "the limit to be lifted")
 
 
+@needs_root
+@either_kind_of_link
+def test_it_does_so_in_time_even_if_its_socket_holds_seconds_of_its_work(tmp_path, capacity):
+    with row_with_a_slow_router(tmp_path, capacity, rules=20000) as mesh:
+        flood(mesh["a"], mesh["z"], 1300, seconds=25, pause=0.001)
+        assert_no_harm(mesh)
+
+
 def harmed_rows(folder, capacities, load):
     """Side by side, rows whose slow router has seconds of work in its socket. How many lose a link or get a verdict."""
     def is_harmed(number, capacity):
@@ -164,14 +171,6 @@ def harmed_rows(folder, capacities, load):
 
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 2)) as threads:
         return sum(threads.map(is_harmed, range(len(capacities)), capacities))
-
-
-@needs_root
-@pytest.mark.alone
-def test_it_does_so_in_time_even_if_its_socket_holds_seconds_of_its_work(tmp_path):
-    capacities = 4 * [{}, {"capacity_mbps": 1000}]
-    harmed = harmed_rows(tmp_path, capacities, lambda a, z: flood(a, z, 1300, seconds=25, pause=0.001))
-    assert harmed <= allowance(1, 10, runs=len(capacities))  # see journal/backpressure.md
 
 
 @needs_root
