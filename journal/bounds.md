@@ -21,8 +21,8 @@ log until that stalled. A larger table mends none of these. So we went through t
 | cases and victims at an ingress | attackers on its routes | the oldest case begins again with its next loss; a victim is moved but not listed |
 | examinations, and their copies | the same | the attacker is not named yet; its victim has left |
 | suspects for one egress | the same | the oldest is tried again, and found again |
-| segments of one link | any ingress | the rest are blind |
-| overflows counted for segments | any ingress, on a full link | *unknown*: the router claims any number, which counts only as far as the far end saw the link full |
+| segments | any ingress | [the packet is not counted](bugs/hub-stall.md#the-bound), so it is not sent, or reads as lost. *At first the rest were blind* |
+| overflows counted for segments | any ingress, on a full link | further drops are not pleaded, and read as loss |
 | summaries relayed | a neighbour | they go unanswered |
 | a link's window, gaps and held datagrams | that neighbour | no receipt, so the sender is `unsure` |
 | a link's allowance and work | that neighbour | no receipt; its messages wait |

@@ -1,20 +1,20 @@
 # hub-stall: one neighbour could make a single poll of a hub outlast the dead time
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A router that sends each packet on a new route costs a hub memory for every segment that the map has: by calculation some 700 MB on Harrowgate, and gigabytes if `k` is 3; and such a crowd can put off the verdict on a segment as thin as its own beyond a minute.
+**Known issue:** A router that sends each packet on a new route can put off a hub's verdict on a segment as thin as its own beyond a minute; and if it fills the hub's room for segments, as it can on a dense map when `k` is 3, the hub drops packets on new routes and sound segments through it become `lossy`.
 
 **How it showed.** One neighbour sent 20,000 empty packets a second, each on a random route through Harrowgate's largest router. Its longest poll took 140 ms after 9 s, and over 300 ms after 30 s. The dead time is 250 ms.
 
 **Cause.** Any packet may create segments, and twice a second one poll sorted and walked them all. Each took 300 bytes for every interval, in a vector that doubled.
 
-**Fix.** Segments stay in order, and a poll keeps a tenth of them (or 2,048). In a crowd, one with no recent packet or question is kept only every 1 to 4 s. None is refused or forgotten, so nothing reads as fine for want of room.
+**Fix.** Segments stay in order, and a poll keeps a tenth of them (or 2,048). In a crowd, one with no recent packet or question is kept only every 1 to 4 s. None is forgotten, so nothing reads as fine for want of room.
 Segments wait to be opened in queues by thickness, which take turns. An interval with few packets takes 192 bytes, and no room is kept spare. Verdicts that wait for a slot no longer each search for one every second ([full-slots](full-slots.md)).
 
 **Test.** `ACrowdOfSegments` counts work and bytes. `IsKeptATenthInEachPoll...` and `TakesUnderThreeKilobytes...` fail without the fix. Two more show that a crowd neither hides loss nor gives a verdict.
 In the first case (`ANeighbourThatSendsEachPacketOnANewRoute`, seed 1, on a busy machine) the longest poll is now 21 ms after 9 s, 37 ms after 30 s, and 60 ms at the most in 75 s.
 At 100,000 packets a second it is 55 ms, against 670. All 640 routers together grew by 1.2 GB in the 75 s, and by 0.9 GB in 24 s at the higher rate, where they had grown by 2.2 GB in 30 s.
 
-**What is left.** Only the map and the packet rate bound the memory, and a poll still grows with it, at a tenth of the pace. `TakesUnderAGigabyte...` is expected to fail.
+**What is left.** A poll still grows with the crowd, at a tenth of the pace, up to [the bound](#the-bound). That bound is the hub's, and not each ingress's.
 
 **Tried.** A budget of segments for each neighbour, beyond which an arriving packet was not counted, and so read as "did not arrive". A correct neighbour relays the attacker's routes, and so spends its own budget.
 With a budget of 16, and one ingress that used 576 routes through one link, 199 exclusions held no attacker, against none without it. A larger budget only needs more routes, and to call such packets fine would hide loss. It was taken out.
@@ -34,3 +34,22 @@ Read, not shown: a full status still reads every segment at once.
 Hence the queues by thickness (`KeepsNoThickerOneWaitingForItsOpenings`, which failed before). A crowd as thick as the victim still does that, and `KeepsNoneWaitingThatIsAsThinAsItsOwn` is expected to fail. Reading found no credit or debit that a missed tick changes.
 
 Another read the queues, and found no way to keep one from its turn.
+
+## The bound
+
+The census has room for 262,144 segments and 16 times as many intervals of them: under 1 GiB, without the sampled fingerprints, which grow by 4 bytes for each packet and segment.
+When it is full, a packet that needs more room is not counted. One that would leave is dropped, as `too_many_segments`. One that has arrived reads as lost. Segments that are there go on being judged.
+The tables of overflows (for each interval) and of floors take 524,288 segments that pass through. Beyond that a drop is not pleaded, and a packet is not kept. Those two take at most another 0.5 GB, by calculation.
+
+This is the budget that was taken out above, with two differences. It is one for the whole router, and it lies beyond the 244,000 segments that Harrowgate's largest hub can have at `k` = 2, so nothing changes there.
+It acts only where the hub would otherwise run out of memory. The most that a router had in the benchmark of 640 was 3,150.
+
+| who else could give way | why not |
+|---|---|
+| the ingress that has most segments | A faulty router can write any ingress's name, and is never convicted for it while it answers no trace. And the dropped packets make the same sound segments `lossy`, whoever sent them |
+| every router on the way so far, each with a budget | That does bound one faulty router, which must name itself. But it can name a hundred others too |
+| the count: forward the packet, and call the segment uncounted | A dropper's accomplice could then blind any hub |
+| the verdict: let the hub plead that it had no room | Nobody can vouch for that, so it would excuse any dropper |
+
+**Test.** `TakesUnderAGigabyteHoweverManyPacketsCome` replaces the expected failure `TakesUnderAGigabyteForAMinute...`. That one multiplied the cost of 1,000 segments by 12,000, and so could not see a bound. The new one fills the census, sees further
+packets refused, and adds all the entries that there is room for, against the same 1 GiB. `ARouterWithAFullCensus` has each of four routers in turn count only some packets: nobody is accused, and the rest read as lost.

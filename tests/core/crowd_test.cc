@@ -15,14 +15,15 @@ class ACrowdOfSegments : public testing::Test {
  protected:
   static constexpr size_t kSegments = 70'000;
 
+  bool departs(size_t index) {
+    Buffer frame;
+    wire::Stamp::put(frame, {RouterId{0}, wire::router_id(10 + index / 300), wire::router_id(1000 + index % 300)}, {},
+                     0, wire::stamp_time(chain_.clock.mesh()));
+    frame.resize(100);
+    return census_.on_departure(wire::Packet::parse(frame).value(), 0, false);
+  }
   void crowd(size_t segments = kSegments) {
-    for (size_t index = 0; index < segments; ++index) {
-      Buffer frame;
-      wire::Stamp::put(frame, {RouterId{0}, wire::router_id(10 + index / 300), wire::router_id(1000 + index % 300)}, {},
-                       0, wire::stamp_time(chain_.clock.mesh()));
-      frame.resize(100);
-      ASSERT_TRUE(census_.on_departure(wire::Packet::parse(frame).value(), 0, false));
-    }
+    for (size_t index = 0; index < segments; ++index) ASSERT_TRUE(departs(index));
   }
   // Only a segment whose links are up is opened.
   void put_the_crowd_on_the_map() {
@@ -126,11 +127,81 @@ TEST_F(ACrowdOfSegments, TakesUnderThreeKilobytesForEachThatIsUsedInEveryInterva
   EXPECT_LT(bytes() / 100, 3000);
 }
 
-// If the map has a new segment for each of them, as Harrowgate's has when k is 3.
-TEST_F(ACrowdOfSegments, TakesUnderAGigabyteForAMinuteOfPacketsAtTwoHundredThousandASecond) {
-  crowd(1000);
-  known_bug("hub-stall", [&] { EXPECT_LT(bytes() * 200 * 60, 1 << 30); });
+// Even if the map has a new segment for each packet, as Harrowgate's has when k is 3.
+TEST_F(ACrowdOfSegments, TakesUnderAGigabyteHoweverManyPacketsCome) {
+  crowd(limits::kMostSegments);
+  for (size_t more = 0; more < 1000; ++more) ASSERT_FALSE(departs(limits::kMostSegments + more));
+  EXPECT_EQ(census_.size(), limits::kMostSegments);
+  EXPECT_LT(bytes() + (limits::kMostEntries - census_.size()) * sizeof(tally::Entry), 1 << 30);
 }
+
+// The crowd's links are down, so its entries wait.
+TEST_F(ACrowdOfSegments, ThatIsNeverSettledGetsNoMoreEntriesThanThereIsRoomForUntilTheyAreForgotten) {
+  census_.set_room({.entries = 300});
+  for (int interval = 0; interval < 3; ++interval) {
+    chain_.wait(limits::kSummaryInterval);
+    crowd(100);
+  }
+  EXPECT_TRUE(departs(0));
+  chain_.wait(limits::kSummaryInterval);
+  EXPECT_FALSE(departs(0));
+  chain_.wait(limits::kLongProbation + 2 * limits::kSummaryInterval);
+  crowd(300);
+}
+
+TEST_F(ACrowdOfSegments, ThatFillsTheCensusHidesNoLossInOneThatWasThereBefore) {
+  census_.set_room({.segments = 101});
+  chain_.send(1, 2);
+  crowd(100);
+  ASSERT_TRUE(census_.is_full());
+  chain_.wait(limits::kSummaryInterval);
+  chain_.send(20, 1);
+  chain_.wait(30s);
+  EXPECT_THAT(chain_[0].verdicts(), ElementsAre("lossy:a:b:c"));
+}
+
+TEST_F(ACrowdOfSegments, ThatPassThroughHaveNeitherPleasNorFloorsBeyondTheRoomForThem) {
+  Auditor& auditor = chain_[0].auditor;
+  const auto pass = [&](size_t index) {
+    const Route way{wire::router_id(10 + index / 1000), RouterId{0}, wire::router_id(1000 + index % 1000)};
+    Buffer frame;
+    wire::Stamp::put(frame, way, wire::run_id(1, wire::Class::kProtected), 0, wire::stamp_time(chain_.clock.mesh()));
+    frame.resize(100);
+    const wire::Packet packet = wire::Packet::parse(frame).value();
+    auditor.overflows.add(packet.stamp, 1);
+    return std::pair(auditor.overflows.of(way, {chain_.interval(), chain_.interval() + 1}).all,
+                     auditor.floors.add(packet, 1));
+  };
+  for (size_t index = 0; index < limits::kMostInnerSegments; ++index) ASSERT_EQ(pass(index), std::pair(1U, true));
+  EXPECT_EQ(pass(limits::kMostInnerSegments), std::pair(0U, false));
+}
+
+// Each router in turn has no room for an interval, or for part of one.
+class ARouterWithAFullCensus : public testing::TestWithParam<size_t> {
+ protected:
+  void fill(bool is_full) {
+    chain_[GetParam()].auditor.census.set_room(is_full ? tally::Census::Room{0, 0} : tally::Census::Room());
+  }
+
+  Chain chain_{4, 2};
+};
+
+TEST_P(ARouterWithAFullCensus, IsNotBlamedAndWhatItCouldNotCountReadsAsLost) {
+  for (int interval = 0; interval < 6; ++interval) {
+    fill(true);
+    chain_.send(100, 3);
+    fill(false);
+    chain_.send(interval % 2 * 100, 3);
+    chain_.wait(limits::kSummaryInterval);
+  }
+  chain_.wait(30s);
+  // What the first has no room for never enters a segment.
+  EXPECT_EQ(chain_[0].verdicts().empty(), GetParam() == 0);
+  for (size_t router = 0; router < 4; ++router)
+    EXPECT_THAT(chain_[router].verdicts(), testing::Each(testing::StartsWith("lossy:")));
+}
+
+INSTANTIATE_TEST_SUITE_P(AtEachPlace, ARouterWithAFullCensus, testing::Range<size_t>(0, 4));
 
 // Five routers each ask five times a second about packets to or from a. Returns how many questions a second reach b.
 double questions_that_meet(pb::Question question, bool does_a_answer = true) {

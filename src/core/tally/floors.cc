@@ -64,6 +64,8 @@ Floors::Key::Key(std::span<const RouterId> segment) {
 // Returns how far the segment now is ahead of its floor. A flood is forgotten soon after it ends.
 Duration Floors::meter(std::span<const RouterId> segment, size_t bytes) {
   constexpr Duration kDepth = 2 * limits::kKeptBurst;
+  // Without a meter nothing is kept, and all is owed.
+  if (meters_.size() >= limits::kMostInnerSegments && !meters_.contains(segment)) return kDepth;
   Meter& meter = meters_[segment];
   const uint64_t limit_bps = input_limit_of(segment.back());
   if (meter.certificates != topology_.certificates_seen() || limit_bps > 0) {
