@@ -34,6 +34,8 @@ target_compile_definitions(tallymesh_daemon PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLO
 if(NOT TALLYMESH_SANITIZE) # which brings an allocator of its own
   add_library(tallymesh_allocator OBJECT src/daemon/allocator/options.cc)
   target_link_libraries(tallymesh_allocator PUBLIC ${MIMALLOC})
+  # So that the code can lie in huge pages: see daemon/working_memory.h.
+  target_link_options(tallymesh_allocator INTERFACE LINKER:-z,separate-code,-z,max-page-size=0x200000)
 endif()
 add_executable(tallyd src/daemon/main.cc)
 target_link_libraries(tallyd PRIVATE $<TARGET_NAME_IF_EXISTS:tallymesh_allocator> tallymesh_daemon CLI11::CLI11)

@@ -1,7 +1,8 @@
 // Heap that is touched before the router starts. On a virtual machine the first touch of a page can cost more than all
 // the work that is done in it, and it would otherwise come with a surge or an attack, when CPU is shortest.
 //
-// It is asked for in huge pages, since a router that shares its core begins each turn with a cold TLB. It is no limit.
+// It is no limit. It is asked for in huge pages, and so is the program's code, since a router that shares its core
+// begins each turn with a cold TLB.
 #pragma once
 
 #include <memory>

@@ -11,4 +11,7 @@ namespace {
   mi_option_set(mi_option_decommit_delay, std::numeric_limits<long>::max() / 4);
 }
 
+// Pads the code to a whole number of huge pages, or its end would lie in small ones.
+asm(".pushsection .text_end, \"axR\"; .p2align 21; .byte 0; .popsection");
+
 }  // namespace
