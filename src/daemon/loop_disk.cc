@@ -30,11 +30,13 @@ void Daemon::Loop::reply_when_stored(const ControlServer::Reply& reply) {
 }
 
 void Daemon::Loop::log(const pb::Event& event) {
-  events_->record(event);
+  config_.batch > 0us ? events_->gather(event) : events_->record(event);
   wrapper_.on_event(event);
 }
 
+// And the turn's events.
 void Daemon::Loop::save_new_evidence() {
+  events_->hand_over();
   for (const std::string& id : std::exchange(unsaved_evidence_, {})) {
     if (const auto evidence = router_->evidence(id)) events_->record_evidence(config_.evidence_dir, id, *evidence);
     if (id.starts_with("pardon:")) save_pardons();

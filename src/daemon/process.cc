@@ -10,13 +10,14 @@ ProcessStatus measure_process() {
   ProcessStatus process;
   process.cpu_s = seconds(processor_time());
   // Not getrusage(), whose peak includes the parent's memory from before the exec.
-  std::ifstream status("/proc/self/status");
-  for (std::string word; status >> word;) {
-    if (word == "VmRSS:") status >> process.rss_bytes;
-    if (word == "VmHWM:") status >> process.max_rss_bytes;
-  }
-  process.rss_bytes *= 1024;
-  process.max_rss_bytes *= 1024;
+  std::string status;
+  std::getline(std::ifstream("/proc/self/status"), status, '\0');
+  const auto bytes_after = [&](std::string_view name) -> uint64_t {
+    const size_t at = status.find(name);
+    return at == std::string::npos ? 0 : 1024 * std::strtoull(&status[at + name.size()], nullptr, 10);
+  };
+  process.rss_bytes = bytes_after("\nVmRSS:");
+  process.max_rss_bytes = bytes_after("\nVmHWM:");
   return process;
 }
 

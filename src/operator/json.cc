@@ -1,5 +1,6 @@
 #include "operator/json.h"
 
+#include <algorithm>
 #include <cmath>
 #include <fstream>
 #include <utility>
@@ -118,6 +119,73 @@ bool read_value(const Json& json, Message& message, const FieldDescriptor* field
   return true;
 }
 
+std::string_view name_for_people(std::string_view event, std::string_view verdict) {
+  return verdict != "congested" ? event : event == "excluded" ? "declared" : "withdrawn";
+}
+
+// Writes an object as Json::dump does, if the keys come in the order of the alphabet.
+class ObjectWriter {
+ public:
+  ObjectWriter() { text_.reserve(kUsualLine); }
+
+  void add(std::string_view key, const auto& value) {
+    text_.append(text_.empty() ? "{\"" : ",\"").append(key).append("\":");
+    put(value);
+  }
+  void add_if_used(std::string_view key, const auto& value) {
+    if (is_used(value)) add(key, value);
+  }
+  std::string line() && { return std::move(text_.append("}\n")); }
+
+ private:
+  static constexpr size_t kUsualLine = 256;
+
+  static bool is_used(std::integral auto value) { return value != 0; }
+  static bool is_used(const std::ranges::range auto& values) { return !values.empty(); }
+
+  void put(bool value) { text_ += value ? "true" : "false"; }
+  void put(uint32_t value) { text_ += std::to_string(value); }
+  void put(double value) {
+    std::array<char, 64> digits;
+    text_.append(digits.data(), nlohmann::detail::to_chars(digits.data(), digits.data() + digits.size(), value));
+  }
+  void put(std::string_view value) {
+    const auto is_plain = [](char one) { return one >= ' ' && one <= '~' && one != '"' && one != '\\'; };
+    if (std::ranges::all_of(value, is_plain)) return void(text_.append("\"").append(value).append("\""));
+    text_ += json_line(value);
+    text_.pop_back();
+  }
+  void put(const std::string& value) { put(std::string_view(value)); }
+  void put(const std::ranges::range auto& values) {
+    for (char before = '['; const auto& value : values) {
+      text_ += std::exchange(before, ',');
+      put(value);
+    }
+    text_ += ']';
+  }
+
+  std::string text_;
+};
+
+// The library's reflection would take most of the time. A test sees that no field is missing here.
+std::string line_of(const pb::Event& event, std::string_view name, double t) {
+  ObjectWriter object;
+  object.add_if_used("detail", event.detail());
+  object.add_if_used("epoch", event.epoch());
+  object.add_if_used("event", name);
+  if (name == "epoch" || !event.excluded().empty()) object.add("excluded", event.excluded());
+  object.add_if_used("for_load", event.for_load());
+  object.add_if_used("id", event.id());
+  object.add_if_used("ids", event.ids());
+  object.add_if_used("last_epoch", event.last_epoch());
+  object.add_if_used("route", event.route());
+  object.add_if_used("routers", event.routers());
+  object.add("t", t);
+  object.add_if_used("verdict", event.verdict());
+  if (event.has_waited_ms()) object.add("waited_ms", event.waited_ms());
+  return std::move(object).line();
+}
+
 }  // namespace
 
 Json to_json(const Message& message) {
@@ -150,10 +218,15 @@ Json event_json(const pb::Event& event, double t) {
   return json;
 }
 
+std::string event_line(const pb::Event& event, double t) { return line_of(event, event.event(), t); }
+
 Json for_people(Json event) {
-  if (event.value("verdict", "") == "congested")
-    event["event"] = event["event"] == "excluded" ? "declared" : "withdrawn";
+  if (event.contains("verdict")) event["event"] = name_for_people(event.value("event", ""), event.value("verdict", ""));
   return event;
+}
+
+std::string line_for_people(const pb::Event& event, double t) {
+  return line_of(event, name_for_people(event.event(), event.verdict()), t);
 }
 
 std::string json_line(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"; }

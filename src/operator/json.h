@@ -20,9 +20,13 @@ bool from_json(const Json& json, google::protobuf::Message& message);
 // `t`, in Unix seconds, and the fields that this event uses.
 Json event_json(const pb::Event& event, double t);
 
+// The same as json_line(event_json()), for a tenth of the work: every router logs each verdict of a whole mesh.
+std::string event_line(const pb::Event& event, double t);
+
 // An event as people are shown it. The records call every verdict `excluded` and `readmitted`, but `congested` excludes
 // nothing, so it is `declared` and `withdrawn`.
 Json for_people(Json event);
+std::string line_for_people(const pb::Event& event, double t);
 
 // One line, with its newline. Bytes that are not UTF-8 are replaced.
 std::string json_line(const Json& json);

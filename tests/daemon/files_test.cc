@@ -35,6 +35,20 @@ TEST(EventLog, GivesAWatcherEachEventOnceAndNoEpochs) {
   EXPECT_EQ(events[0]["event"], "announced");
 }
 
+TEST(EventLog, WritesWhatItHasGatheredInOrderThoughItIsNeverHandedOver) {
+  const TempFolder folder;
+  {
+    EventLog log(folder / "events.jsonl");
+    log.gather(event_named("stored"));
+    log.record(event_named("excluded"));
+    log.gather(event_named("announced"));
+    EXPECT_EQ(log.since(0)["events"].size(), 3);
+  }
+  std::vector<std::string> names;
+  for (const Json& event : read_json_lines(folder / "events.jsonl")) names.push_back(event["event"]);
+  EXPECT_THAT(names, testing::ElementsAre("stored", "excluded", "announced"));
+}
+
 TEST(EventLog, RaisesOneAlarmWhenTheDiskIsFull) {
   EventLog log("/dev/full");
   log.record(event_named("epoch"));

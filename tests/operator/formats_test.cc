@@ -40,6 +40,28 @@ TEST(Json, AnEventHasOnlyTheFieldsThatItUses) {
   event.set_event("epoch");
   event.set_epoch(7);
   EXPECT_EQ(json_line(event_json(event, 1.5)), "{\"epoch\":7,\"event\":\"epoch\",\"excluded\":\"\",\"t\":1.5}\n");
+  EXPECT_EQ(event_line(event, 1.5), json_line(event_json(event, 1.5)));
+}
+
+TEST(Json, AnEventsLineHoldsEveryFieldWhateverItsBytes) {
+  for (const std::string text : {"de", "a \"b\" \\ \n\x7f", "caf\xc3\xa9 \xff", "congested"}) {
+    Json all = to_json(pb::Event());
+    all["waited_ms"] = 0;
+    ASSERT_EQ(std::ssize(all), pb::Event::descriptor()->field_count());
+    for (Json& field : all) {
+      field = field.is_string()    ? Json(text)
+              : field.is_boolean() ? Json(true)
+              : field.is_array()   ? Json{text, ""}
+                                   : Json(7);
+    }
+    all["ids"] = {0, UINT32_MAX};
+    pb::Event event;
+    ASSERT_TRUE(from_json(all, event));
+    for (const double t : {0.0, 1799459877.5558422}) {
+      EXPECT_EQ(event_line(event, t), json_line(event_json(event, t)));
+      EXPECT_EQ(line_for_people(event, t), json_line(for_people(event_json(event, t))));
+    }
+  }
 }
 
 }  // namespace

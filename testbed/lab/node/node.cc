@@ -56,6 +56,7 @@ void Node::run() {
   set_switches();
   daemon.run();
   compromise_.flush();
+  recorder_.flush();
   if (phase_ == Phase::kPlaying) recorder_.sample(daemon.router(), clock_.now());
   recorder_.write_status(daemon.router());
 }
@@ -67,10 +68,15 @@ bool Node::on_deliver(Bytes packet) {
 
 void Node::on_event(const tallymesh::pb::Event& event) {
   pb::Note note;
-  if (event.event() == "stored" && !event.id().starts_with("pardon")) note.set_verdict_stored(true);
-  if (event.event() == "excluded") note.set_excluded(event.id());
+  if (event.event() == "stored" && !event.id().starts_with("pardon") && !std::exchange(has_told_of_verdict_, true))
+    note.set_verdict_stored(true);
+  // Of an admission the launcher need hear only from its author.
+  if (event.event() == "excluded" && (event.verdict() != "congested" || event.routers(0) == setup_.name_of(self_)))
+    note.set_excluded(event.id());
   recorder_.record(event, clock_.now());
-  if (note.kind_case() != pb::Note::KIND_NOT_SET) launcher_.send(note);
+  if (note.kind_case() == pb::Note::KIND_NOT_SET) return;
+  recorder_.flush();  // the launcher may answer with a crash
+  launcher_.send(note);
 }
 
 bool Node::on_receive(std::optional<RouterId> from, Bytes datagram) {
@@ -88,6 +94,8 @@ void Node::before_poll(Daemon& daemon) {
 Instant Node::after_poll(Daemon& daemon) {
   const double now = clock_.at(daemon.now());
   compromise_.poll(now);
+  recorder_.flush();
+  has_told_of_verdict_ = false;
   if (is_due(next_news_, now, kNewsPeriod)) tell_news(now);
   if (daemon.config().batch > Duration::zero()) return Instant::max();
   return std::min(wires_.next_release(), customers_.offers_anything() ? daemon.now() + kTrafficPeriod : Instant::max());

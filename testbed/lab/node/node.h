@@ -55,6 +55,7 @@ class Node final : public Wrapper {
 
   Phase phase_ = Phase::kWaiting;
   bool converged_ = false;
+  bool has_told_of_verdict_ = false;  // in this turn
   double next_orders_ = 0;
   double next_news_ = 0;
   double next_census_ = 0;

@@ -20,8 +20,14 @@ scenario::Totals totals_of(const Router& router, const ProcessStatus& process) {
 Recorder::Recorder(const Folders& folders, const std::string& name, double born)
     : folder_(folders.records), events_(folder_.events(name)), samples_(folders.samples(name)), born_(born) {}
 
-void Recorder::record(const tallymesh::pb::Event& event, double now) const {
-  events_.write(scenario::to_line(scenario::EventRow{now, event}));
+void Recorder::record(const tallymesh::pb::Event& event, double now) {
+  unwritten_ += event_line(event, now);
+  if (event.event() != "moved" && !event.id().starts_with("congested:")) flush();
+}
+
+void Recorder::flush() {
+  if (!unwritten_.empty()) events_.write(unwritten_);
+  unwritten_.clear();
 }
 
 void Recorder::begin_counting(const Router& router) { before_ = totals_of(router, measure_process()); }

@@ -12,7 +12,9 @@ class Recorder {
  public:
   Recorder(const Folders& folders, const std::string& name, double born);
 
-  void record(const tallymesh::pb::Event& event, double now) const;
+  // Moves and admissions come by the hundred, and wait for the next other event or flush(). So the order is kept.
+  void record(const tallymesh::pb::Event& event, double now);
+  void flush();
 
   // What was done before this call is left out of every sample.
   void begin_counting(const Router& router);
@@ -23,6 +25,7 @@ class Recorder {
   scenario::RunFolder folder_;
   Log events_;
   Log samples_;
+  std::string unwritten_;
   double born_;
   scenario::Totals before_;
 };
