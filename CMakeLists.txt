@@ -10,7 +10,7 @@ include(cmake/page.cmake)
 
 # The core, lowest first. A folder includes only those above it, and none touches a socket, a disk or a clock.
 tallymesh_library(src/core/base fmt::fmt absl::flat_hash_map absl::flat_hash_set absl::inlined_vector)
-tallymesh_library(src/core/crypto tallymesh_base PkgConfig::sodium IPSec_MB)
+tallymesh_library(src/core/crypto tallymesh_base PkgConfig::sodium IPSec_MB highwayhash)
 tallymesh_library(src/core/wire tallymesh_crypto protobuf::libprotobuf)
 tallymesh_protobuf(wire src/core wire/messages.proto wire/status.proto)
 tallymesh_library(src/core/link tallymesh_wire)

@@ -12,7 +12,7 @@ MECHANISMS = [
     ("memory", "the allocator", r"alloc(?!at)|free\b|free@|unlink_chunk|operator (new|delete)"),
     ("packet", "encryption", r"aes_gcm_(enc|dec|init)|PairKey"),
     ("packet", "SipHash", r"siphash|ShortMac"),
-    ("byte", "GHASH: tags and fingerprints", r"IPSec_MB|crypto::"),
+    ("byte", "hashes: tags and fingerprints", r"IPSec_MB|highwayhash|crypto::"),
     ("segment", "signatures and SHA", r"sodium"),
     ("byte", "copying", r"memmove|memcpy|memset"),
     ("packet", "queues", r"Queue|FairLines|Waiting|Codel|_List_node|Floors"),

@@ -89,6 +89,7 @@ written, so they name mechanisms and files that are gone.
 | [trains.md](trains.md) | One number for up to 64 KB, one hash for tag and checksum, one socket, and link state fetched ahead | Stands. Adds to [offloads](offloads.md) |
 | [packet-path.md](packet-path.md) | Batches that fetch ahead, slates for the census, and how many passes a packet needs | Stands. The aim of 300 ns is missed |
 | [packet-pipeline.md](packet-pipeline.md) | Fetching ahead in steps, cheaper hashes and signatures, and what grows after an attack | Stands. Replaces the batches and the log of packet-path.md. The aim of 16 cores is missed |
+| [hashes.md](hashes.md) | Which hash reads a packet, on processors without AVX-512 | Stands |
 | [compiler.md](compiler.md) | A recorded profile, optimisation across libraries, and a cheaper hash for the log | Stands |
 | [starved-routers.md](starved-routers.md) | Why the last router heard of blame so late on full cores, and what shedding more costs | Stands. Changes the shedding of overload.md |
 | [working-memory.md](working-memory.md) | Heap that is touched before the router starts, and mimalloc | Stands |

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <set>
 
 #include "crypto/fast.h"
@@ -41,6 +42,14 @@ TEST(ALongMac, DependsOnTheKeyOnEveryByteAndOnTrailingZeros) {
       byte = 0;
     }
   }
+}
+
+// Both ends of a segment must agree, whatever their processors. These are the authors' own vectors.
+TEST(ALongMac, IsHighwayHash) {
+  crypto::Secret key;
+  std::iota(key.begin(), key.end(), 0);
+  EXPECT_EQ(crypto::LongMac(key)({}), 0x907a'56de'22c2'6e53U);
+  EXPECT_EQ(crypto::LongMac(key)(Bytes(key).first(1)), 0x7eab'43aa'c7cd'dd78U);
 }
 
 constexpr BootId kBoot{7};

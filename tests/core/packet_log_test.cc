@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "base/limits.h"
 
 namespace tallymesh::tally {
@@ -122,6 +124,26 @@ TEST_F(APacketLog, NoticesEveryFlippedBitAndAddedZeroUnderAnyRandomKey) {
       ASSERT_EQ(log.account(kUpstream, variant->stamp).took,
                 std::ranges::equal(variant->stamp.bytes, original.stamp.bytes));
     }
+  }
+}
+
+// Each processor uses one of the two hashes, so the cases above try only that.
+TEST_F(APacketLog, PrintsEveryFlippedBitAndAddedZeroApartWithEitherHash) {
+  const Bytes original = packet(1).bytes;
+  std::vector<Buffer> variants(original.size() * 8 + 2, Buffer(original.begin(), original.end()));
+  for (size_t bit = 0; bit < original.size() * 8; ++bit) variants[bit][bit / 8] ^= 1U << bit % 8;
+  variants.back().push_back(0);
+
+  for (const bool uses_ghash : {false, true}) {
+    const PacketLog::Printer printer(crypto::Random({3}).secret(), uses_ghash);
+    std::set<std::pair<uint64_t, uint64_t>> seen;
+    for (const Buffer& bytes : variants) {
+      const auto variant = wire::Packet::parse(bytes);
+      if (!variant) continue;
+      const auto [stamp, rest] = printer(*variant);
+      EXPECT_TRUE(seen.emplace(stamp, rest >> 8).second);
+    }
+    EXPECT_GT(seen.size(), 8 * (original.size() - 1));
   }
 }
 

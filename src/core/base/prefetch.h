@@ -36,11 +36,10 @@ void prefetch(const T& object) {
 template <typename T, typename... Steps>
 void pipeline(std::span<T> items, const Steps&... steps) {
   constexpr size_t kLead = 3;
-  for (size_t last = 0; last < items.size(); ++last) {
-    size_t ahead = last + kLead * sizeof...(steps);
+  for (size_t first = 0; first < items.size() + kLead * (sizeof...(steps) - 1); ++first) {
+    size_t at = first + kLead;
     const auto advance = [&](const auto& step) {
-      ahead -= kLead;
-      for (size_t at = last == 0 ? 0 : ahead; at < std::min(ahead + 1, items.size()); ++at) step(items[at]);
+      if ((at -= kLead) < items.size()) step(items[at]);  // before the first item it wraps round
     };
     (advance(steps), ...);
   }

@@ -1,5 +1,6 @@
 #include "crypto/fast.h"
 
+#include <highwayhash/c_bindings.h>
 #include <intel-ipsec-mb.h>
 #include <sodium.h>
 
@@ -22,9 +23,11 @@ IMB_MGR* library() {
   return manager.get();
 }
 
-// The powers of the hash key lie highest first, and a text needs one for each block.
+// The powers of the hash key lie highest first, and a text needs one for each block until it has used them all.
 void prefetch_powers(const gcm_key_data& key, size_t bytes) {
-  const Bytes powers(key.ghash_keys.vaes_avx512.shifted_hkey);
+  const auto& layouts = key.ghash_keys;
+  const Bytes powers =
+      UniversalHash::is_wide() ? Bytes(layouts.vaes_avx512.shifted_hkey) : Bytes(layouts.avx2_avx512.shifted_hkey);
   const Bytes needed = powers.last(std::min(bytes + 16, powers.size()));
   prefetch(needed.data(), needed.size());
 }
@@ -40,6 +43,12 @@ void require_instructions() {
 
 UniversalHash::UniversalHash(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {
   IMB_GHASH_PRE(library(), key.data(), key_.get());
+}
+
+bool UniversalHash::is_wide() {
+  constexpr uint64_t kNeeded = IMB_FEATURE_VAES | IMB_FEATURE_VPCLMULQDQ;
+  static const bool has_them = library()->used_arch == IMB_ARCH_AVX512 && (library()->features & kNeeded) == kNeeded;
+  return has_them;
 }
 
 void UniversalHash::expect(size_t bytes) const { prefetch_powers(*key_, bytes); }
@@ -62,11 +71,7 @@ WideMac::Value WideMac::operator()(Bytes bytes) const {
 }
 
 uint64_t LongMac::operator()(Bytes bytes) const {
-  using Shortened = std::array<uint8_t, 24>;
-  // An input of that size is hashed too, so that none can pass for a shortened one.
-  if (bytes.size() <= kShort && bytes.size() != sizeof(Shortened)) return mac_(bytes);
-  const auto [low, high] = hash_(bytes);
-  return mac_(std::bit_cast<Shortened>(std::array<uint64_t, 3>{low, high, bytes.size()}));
+  return HighwayHash64(key_.data(), as_text(bytes).data(), bytes.size());
 }
 
 Gcm::Gcm(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {

@@ -1,7 +1,8 @@
-// The symmetric primitives on a packet's path, from intel-ipsec-mb (GHASH, GCM) and libsodium (SipHash).
+// The symmetric primitives on a packet's path, from intel-ipsec-mb (GHASH, GCM), libsodium (SipHash) and HighwayHash.
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <memory>
 
 #include "crypto/keys.h"
@@ -18,8 +19,10 @@ void require_instructions();
 class UniversalHash {
  public:
   using Value = std::array<uint64_t, 2>;
-  UniversalHash() = default;  // only to be assigned to
   explicit UniversalHash(const Secret& key);
+
+  // Whether the library uses this processor's 512-bit registers. Without them a LongMac is three times as quick.
+  static bool is_wide();
 
   // GHASH pads with zeros, so the caller must bind the lengths. `before` continues an earlier hash.
   Value operator()(Bytes bytes, Value before = {}) const;
@@ -41,21 +44,18 @@ class ShortMac {
   std::array<uint8_t, 16> key_{};
 };
 
-// A pseudorandom function, like ShortMac, that is quick on long inputs: those are first shortened by a universal hash
-// under a second key, whose value is never shown. Whoever holds the key can make collisions, and nobody else.
+// HighwayHash with 64 bits of output: a pseudorandom function like ShortMac, that is quick on long inputs. Its key is
+// small enough to lie beside what it is used for. It has had less study: see journal/hashes.md before any new use.
 class LongMac {
  public:
-  static constexpr size_t kShort = 128;  // bytes: SipHash reads as many while GHASH's large key is fetched
-
   LongMac() = default;  // only to be assigned to
-  explicit LongMac(const Secret& key) : mac_(key), hash_(derive(key, "hash")) {}
+  explicit LongMac(const Secret& key) : key_(std::bit_cast<Key>(key)) {}
   uint64_t operator()(Bytes bytes) const;
-  // For an input that is not short: see base/prefetch.h.
-  void expect(size_t bytes) const { hash_.expect(bytes); }
 
  private:
-  ShortMac mac_{Secret{}};
-  UniversalHash hash_;
+  using Key = std::array<uint64_t, 4>;
+
+  Key key_{};
 };
 
 // SipHash-2-4 with 128 bits of output.

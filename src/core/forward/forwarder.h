@@ -98,8 +98,7 @@ class Forwarder {
     Bytes bytes;
     std::optional<wire::Packet> packet;  // or else it may be a report
     Place place;
-    bool is_cold = false;  // as of an Offer
-    tally::Heading heading;
+    bool is_cold_at_egress = false;  // as of an Offer
 
     bool ends_here() const { return packet && place.position + 1 == packet->stamp.route.size(); }
   };

@@ -30,10 +30,7 @@ void Forwarder::take(std::span<Offer> offers) {
     auditor_.census.expect(wire::RouteView(offer.route), 0, now);
   };
   const auto expect_run = [&](Offer& offer) {
-    if (!offer.is_cold) return;
-    offer.run = auditor_.ingress.expect_run(offer.run_key);
-    const size_t bytes = offer.packet.size() + wire::packet_overhead(offer.route.size());
-    auditor_.census.expect_keys(wire::RouteView(offer.route), 0, now, bytes);
+    if (offer.is_cold) offer.run = auditor_.ingress.expect_run(offer.run_key);
   };
   const auto expect_cipher = [&](const Offer& offer) {
     if (!offer.is_cold) return;
@@ -53,24 +50,22 @@ void Forwarder::take(RouterId from, Frames& frames) {
     if (!frame.packet) return;
     const wire::Stamp& stamp = frame.packet->stamp;
     if (!frame.ends_here()) frame.place.route = filter_.hash_of(stamp.route);
-    frame.is_cold = std::exchange(last_run, stamp.run) != stamp.run;
-    if (!frame.is_cold) return;
-    frame.heading = auditor_.census.heading_of(stamp.time, stamp.traffic_class());
-    auditor_.census.expect(stamp.route, frame.place.position, frame.heading);
-    if (!frame.ends_here()) return;
+    if (std::exchange(last_run, stamp.run) == stamp.run) return;
+    auditor_.census.expect(stamp.route, frame.place.position,
+                           auditor_.census.heading_of(stamp.time, stamp.traffic_class()));
+    frame.is_cold_at_egress = frame.ends_here();
+    if (!frame.is_cold_at_egress) return;
     auditor_.egress.expect(stamp);
     context_.keys.expect_entry(stamp.route.ingress());
   };
   const auto expect_keys = [&](const Frame& frame) {
-    if (!frame.packet || !frame.is_cold) return;
+    if (!frame.is_cold_at_egress) return;
     const wire::Stamp& stamp = frame.packet->stamp;
-    auditor_.census.expect_keys(stamp.route, frame.place.position, frame.heading, frame.bytes.size());
-    if (!frame.ends_here()) return;
     auditor_.egress.expect_run(stamp);
     context_.keys.expect_key(stamp.route.ingress());
   };
   const auto expect_cipher = [&](const Frame& frame) {
-    if (frame.packet && frame.is_cold && frame.ends_here())
+    if (frame.is_cold_at_egress)
       context_.keys.expect_cipher(frame.packet->stamp.route.ingress(), self_, frame.packet->payload.size());
   };
   pipeline(std::span(frames), expect_slates, expect_keys, expect_cipher, [&](const Frame& frame) {

@@ -40,14 +40,18 @@ class PacketLog {
   // It never changes, so any thread may use it.
   class Printer {
    public:
-    explicit Printer(const crypto::Secret& key) : hash_(crypto::derive(key, "hash")) {}
+    explicit Printer(const crypto::Secret& key, bool uses_ghash = crypto::UniversalHash::is_wide())
+        : mac_(crypto::derive(key, "mac")) {
+      if (uses_ghash) hash_.emplace(crypto::derive(key, "hash"));
+    }
     uint64_t operator()(const wire::Stamp& stamp) const { return print_of(stamp.bytes); }
     Prints operator()(const wire::Packet& packet) const;
 
    private:
     uint64_t print_of(Bytes bytes) const;
 
-    crypto::UniversalHash hash_;
+    std::optional<crypto::UniversalHash> hash_;  // only where it is the quicker
+    crypto::LongMac mac_;
   };
 
   PacketLog(const Clock& clock, const crypto::Secret& key, Duration memory);

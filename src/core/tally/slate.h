@@ -68,10 +68,10 @@ class Slates {
 
   bool is_full() const { return used_.size() == slates_.size() / 2; }
   // It must be new, and the table not full.
-  Slate& add(Slate slate) {
+  Slate& add(const Slate& slate) {
     Slate& place = find(slate.key, slate.heading);
     used_.push_back(&place);
-    return place = std::move(slate);
+    return place = slate;
   }
 
   // If it was full, it has more room afterwards.
