@@ -40,3 +40,8 @@ OpenSSL's GHASH would save about a quarter of the last row. It was not built: it
 **A mistake that this found.** Keys were fetched ahead by their layout for AVX-512. Without it that fetched up to twelve lines which nobody reads, and seldom the two that are read.
 
 The simulator's events and counts stayed identical on first-drop, erase-alter and colluding-rewrite. Only the sums in evidence differ.
+
+## Beside it
+
+A loop that fetched every line of a range ran once more or less by the range's alignment, and Valgrind counted about four mispredicted branches a hop in such loops.
+Its count now follows from the length alone. Two builds dealt out among the routers of a cut, and then swapped, differed by 0.85%, which is within that method's noise.

@@ -14,12 +14,16 @@ namespace tallymesh {
 inline constexpr size_t kCacheLine = 64;
 
 // Any address will do, even that of an empty vector. So this counts in numbers, where a pointer could not go.
+inline void prefetch_line(const void* base, size_t offset = 0) {
+  __builtin_prefetch(std::bit_cast<const void*>(reinterpret_cast<uintptr_t>(base) + offset));
+  asm volatile("");  // or GCC finds that a function which only prefetches does nothing, and drops the call
+}
+
+// How often it loops must not depend on the address, or that branch would be mispredicted at every other call.
 inline void prefetch(const void* first, size_t bytes) {
-  const auto start = reinterpret_cast<uintptr_t>(first);
-  for (uintptr_t line = start - start % kCacheLine; line < start + bytes; line += kCacheLine) {
-    __builtin_prefetch(std::bit_cast<const void*>(line));
-    asm volatile("");  // or GCC finds that a function which only prefetches does nothing, and drops the call
-  }
+#pragma GCC unroll 8
+  for (size_t offset = 0; offset < bytes; offset += kCacheLine) prefetch_line(first, offset);
+  if (bytes > 1) prefetch_line(first, bytes - 1);
 }
 
 inline size_t bytes_between(const void* first, const void* last) {

@@ -19,7 +19,7 @@ void OnwardLoads::add(const wire::Packet& packet, size_t position) {
   unposted_second_ = second();
   unposted_.push_back(
       {route[position + 1], route[position + 2], route.ingress(), static_cast<uint16_t>(packet.bytes.size())});
-  prefetch(&unposted_.back(), kCacheLine + 1);
+  prefetch_line(&unposted_.back(), kCacheLine);
 }
 
 void OnwardLoads::post() const {
