@@ -32,7 +32,7 @@ target_compile_definitions(tallymesh_daemon PUBLIC TALLYMESH_VERSION="${PROJECT_
 # Asio picks its allocator by which headers came first, so one file would free() what another got from new.
 target_compile_definitions(tallymesh_daemon PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 if(NOT TALLYMESH_SANITIZE) # which brings an allocator of its own
-  add_library(tallymesh_allocator OBJECT src/daemon/allocator/options.cc)
+  add_library(tallymesh_allocator OBJECT src/daemon/allocator/options.cc src/daemon/allocator/recent_blocks.cc)
   target_link_libraries(tallymesh_allocator PUBLIC ${MIMALLOC})
   # So that the code can lie in huge pages: see daemon/working_memory.h.
   target_link_options(tallymesh_allocator INTERFACE LINKER:-z,separate-code,-z,max-page-size=0x200000)
