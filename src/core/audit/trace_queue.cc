@@ -31,10 +31,15 @@ void TraceQueue::add(const Route& route, const tally::Damage& damage) {
 
 void TraceQueue::poll() {
   serve();
+  const Instant now = context_.clock.now();
+  if (now < next_sweep_) return;
+  next_sweep_ = now + 1s;  // or sooner, if one is to lose its place
   // One with a stale packet keeps its place for a while, in case it loses another.
   std::erase_if(routes_, [&](const auto& one) {
     const Entry& entry = one.second;
-    return context_.clock.now() >= (entry.damage ? stamped(*entry.damage) + limits::kRunIdle : entry.next_trace);
+    const Instant end = entry.damage ? stamped(*entry.damage) + limits::kRunIdle : entry.next_trace;
+    if (entry.damage && now < end) next_sweep_ = std::min(next_sweep_, end);
+    return now >= end;
   });
 }
 

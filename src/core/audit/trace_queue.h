@@ -52,6 +52,7 @@ class TraceQueue {
   const Examiner& examiner_;
   OnQuestion on_question_;
   std::map<Route, Entry> routes_;
+  Instant next_sweep_{};
   std::array<Instant, 3> next_rationed_{};  // by the number of lone losses
   Budget budget_{limits::kTracesPerSecond, 2 * limits::kTracesPerSecond};
 };

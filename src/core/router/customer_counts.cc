@@ -27,7 +27,8 @@ std::optional<std::string> Router::customer_of(const wire::Address& source) cons
 pb::CustomerCounts Router::take_customer_counts() {
   const routing::Topology& topology = parts_->topology;
   const forward::Customers::Sent sent = parts_->customers.take_sent();
-  const tally::LossCounts taken = std::exchange(parts_->auditor.ingress.losses(), {});
+  tally::LossCounts taken = std::exchange(parts_->auditor.ingress.losses(), {});
+  taken.gather();
   pb::CustomerCounts counts;
   for (const auto& [customer, packets] : sent.in_order()) {
     pb::CustomerCounts::Sent& out = *counts.add_sent();

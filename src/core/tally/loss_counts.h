@@ -23,6 +23,7 @@ struct LossCounts {
   static constexpr size_t kMostPlaces = 1024;
 
   void add(CustomerId customer, pb::Loss::Cause cause, std::span<const RouterId> place = {}, bool is_reported = true) {
+    if (cause == pb::Loss::OVERLOAD && place.empty() && is_reported) return add_shed(static_cast<size_t>(customer));
     Key key{customer, cause, Route(place.begin(), place.end())};
     if (losses.size() >= kMostPlaces && !losses.contains(key)) std::get<Route>(key).clear();
     Packets& packets = losses[key];
@@ -35,8 +36,25 @@ struct LossCounts {
     ++all.count;
   }
 
+  // Call it before reading `losses`.
+  void gather() {
+    for (size_t customer = 0; customer < shed_.size(); ++customer) {
+      if (shed_[customer] > 0)
+        losses[{static_cast<CustomerId>(customer), pb::Loss::OVERLOAD, {}}].lost += shed_[customer];
+    }
+    shed_.clear();
+  }
+
   HashMap<Key, Packets> losses;
   HashMap<RouterId, RoundTrips> round_trips;
+
+ private:
+  void add_shed(size_t customer) {
+    if (customer >= shed_.size()) shed_.resize(customer + 1);
+    ++shed_[customer];
+  }
+
+  std::vector<uint64_t> shed_;  // by customer. Packets are shed for want of CPU, so to count one must cost nothing
 };
 
 }  // namespace tallymesh::tally
