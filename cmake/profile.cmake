@@ -13,7 +13,7 @@ if(TALLYMESH_PROFILE STREQUAL use)
   string(JOIN " " profile_flags
     -fprofile-use -fprofile-partial-training -fprofile-correction -Wno-missing-profile -Wno-coverage-mismatch
     -DTALLYMESH_PROFILE_${sum} # so that a new one rebuilds everything
-    -Wno-array-bounds -Wno-stringop-overflow -Wno-stringop-overread -Wno-free-nonheap-object # false alarms
+    -Wno-uninitialized -Wno-array-bounds -Wno-stringop-overflow -Wno-stringop-overread -Wno-free-nonheap-object # false alarms
     -mstringop-strategy=libcall # or it clears and copies short structures with the slow `rep`
     -fno-plt -flto -ffat-lto-objects)
   # Only the routers are optimised across their libraries, as that takes a minute of CPU for each program. With mold,
