@@ -45,6 +45,7 @@ written, so they name mechanisms and files that are gone.
 | [steering.md](steering.md) | One loop with buckets, prices and probes in place of three controllers, and the variants that lost | Stands, amended by [suspects](suspects.md), [few-routes](few-routes.md) |
 | [few-routes.md](few-routes.md) | Shared detours, large buckets first, what shunning costs, and quicker splitting | Stands, amended by [coming-to-rest](coming-to-rest.md) |
 | [coming-to-rest.md](coming-to-rest.md) | Probes that find no room, coarser buckets, and what still misses on full links | Stands |
+| [whole-flows.md](whole-flows.md) | Split flows become whole again, and stalls move no traffic | Stands |
 | [held-markers.md](held-markers.md) | Probes make no segments and no summaries | Stands |
 | [suspects.md](suspects.md) | Suspects one router at a time, moves only to where there is room, and a queue of two levels | Stands, amended by [doubts](doubts.md) |
 | [doubts.md](doubts.md) | Telling a dropper from a full queue by the order of its drops, and clearing a queue by copies | Stands |

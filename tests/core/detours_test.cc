@@ -85,6 +85,96 @@ TEST(AFlowThatFitsNoWay, StaysSpreadWhenAWiderHomeComesBackThatItDoesNotFitEithe
   EXPECT_LT(mesh.run(2s), 0.05);
 }
 
+size_t routes_in_use(FluidMesh& mesh) {
+  return std::ranges::count(mesh.steering(0).entries(), wire::router_id(kFirstEgress), &Steering::Entry::egress);
+}
+
+// One flow, which fits its home and one longer way, and is four times as large as any other.
+FluidMesh one_wide_detour() {
+  std::vector<FluidMesh::Link> links{{0, 1, 1000}, {1, 99, 100}, {0, 30, 1000, 3}, {30, 99, 150, 3}};
+  for (int way = 2; way < 22; ++way) links.insert(links.end(), {{0, way, 1000, 2}, {way, 99, 20, 2}});
+  links.push_back({99, kFirstEgress, 1000});
+  return FluidMesh(links);
+}
+
+// While the wide way is overloaded.
+void split_the_flow(FluidMesh& mesh) {
+  mesh.conduct[30] = {.claimed_load = 3, .dropped = 0.7};
+  mesh.cut(1, 99);
+  mesh.offer(0, kFirstEgress, 80, 1);
+  mesh.run(20s);
+  ASSERT_GT(routes_in_use(mesh), 3);
+}
+
+TEST(ASplitFlow, BecomesWholeAgainWhenOneWayHasRoomForIt) {
+  FluidMesh mesh = one_wide_detour();
+  split_the_flow(mesh);
+  mesh.conduct[30] = {};
+  EXPECT_LT(mesh.run(15s), 0.01);
+  EXPECT_EQ(routes_in_use(mesh), 1);
+  EXPECT_EQ(mesh.run(20s), 0);
+  EXPECT_EQ(routes_in_use(mesh), 1);
+}
+
+TEST(ASplitFlow, IsNotDrawnToARouterThatItsIngressSuspects) {
+  FluidMesh mesh = one_wide_detour();
+  split_the_flow(mesh);
+  mesh.steering(0).on_suspicion(
+      {.route = route({0, 30, 99, kFirstEgress}), .suspects = {RouterId{30}}, .when = mesh.now()});
+  mesh.conduct[30] = {};
+  mesh.run(60s);
+  EXPECT_EQ(mesh.share_through(0, kFirstEgress, 30), 0);
+}
+
+TEST(ASplitFlow, TriesEverLessOftenAWayThatClaimsRoomAndDrops) {
+  FluidMesh mesh = one_wide_detour();
+  split_the_flow(mesh);
+  mesh.conduct[30] = {.claimed_load = 0, .dropped = 0.5};
+  mesh.run(120s);
+  EXPECT_LT(mesh.run(120s), 0.02);
+}
+
+TEST(ALargeFlow, IsNotSplitForASecondOfLossThatNoLoadExplains) {
+  FluidMesh mesh = many_ways(100, 20, 1);
+  mesh.offer(0, kFirstEgress, 80, 1);
+  mesh.run(20s);
+  mesh.conduct[1].dropped = 0.9;
+  mesh.run(1250ms);
+  mesh.conduct[1].dropped = 0;
+  mesh.run(10s);
+  EXPECT_EQ(mesh.moves, 0);
+}
+
+TEST(WhileCpuIsScarce, LossThatNoLoadExplainsMovesTrafficOnlyIfItIsHeavy) {
+  for (const auto& [is_scarce, dropped, moves] :
+       {std::tuple(false, 0.1, true), std::tuple(true, 0.1, false), std::tuple(true, 0.4, true)}) {
+    FluidMesh mesh = many_ways(100, 100, 1);
+    mesh.is_cpu_scarce = is_scarce;
+    mesh.conduct[1].dropped = dropped;
+    mesh.offer(0, kFirstEgress, 60);
+    mesh.run(10s);
+    EXPECT_EQ(mesh.moves > 0, moves) << dropped;
+  }
+}
+
+TEST(WhileCpuIsScarce, ALinkThatIsALittleOverloadedIsStillRelieved) {
+  FluidMesh mesh = many_ways(100, 100, 1);
+  mesh.is_cpu_scarce = true;
+  mesh.offer(0, kFirstEgress, 104);
+  mesh.run(30s);
+  EXPECT_EQ(mesh.run(5s), 0);
+}
+
+TEST(AnIngressThatLags, SpreadsAFlowWithinTwoSecondsOfLosingItsRoute) {
+  FluidMesh mesh = many_ways(100, 50, 1);
+  mesh.lags = true;
+  mesh.offer(0, kFirstEgress, 80, 1);
+  mesh.run(15s);
+  mesh.cut(1, 99);
+  mesh.run(2s);
+  EXPECT_LT(mesh.run(1s), 0.1);
+}
+
 TEST(AnIngressThatLags, LeavesALinkThatIsOverloaded) {
   FluidMesh mesh = many_ways(100, 100, 1);
   mesh.lags = true;

@@ -56,7 +56,7 @@ void Buckets::divide() {
 }
 
 // The parts begin on its route, so nothing is put on a route that has not been probed.
-void Buckets::split(size_t index) {
+void Buckets::split(Instant now, size_t index) {
   INVARIANT(!can_divide());
   Bucket& whole = buckets_[index];
   whole.bps /= limits::kMostWays;
@@ -65,8 +65,38 @@ void Buckets::split(size_t index) {
     const Bucket before = std::exchange(part(index, next), whole);
     part(index, next).bps += before.bps;
     part(index, next).is_split = before.is_split;
+    part(index, next).join_wait = before.join_wait;
   }
   whole.is_split = true;
+  whole.join_wait = whole.was_split(now) ? std::min(2 * whole.join_wait, limits::kDetourTime) : 2s;
+  whole.join_at = now + whole.join_wait;
+}
+
+bool Buckets::shares_parts(size_t index) const {
+  for (size_t next = 1; next < limits::kMostWays; ++next) {
+    if (part(index, next).is_split || part(index, size() - next).is_split) return true;
+  }
+  return false;
+}
+
+void Buckets::join(size_t index) {
+  const double bps = flow_bps(index);
+  for (size_t next = 0; next < limits::kMostWays; ++next) part(index, next).bps -= bps / limits::kMostWays;
+  buckets_[index].bps += bps;
+  buckets_[index].is_split = false;
+}
+
+// A part's bucket may hold other flows too.
+double Buckets::flow_bps(size_t index) const {
+  double least = buckets_[index].bps;
+  for (size_t next = 1; next < limits::kMostWays; ++next) least = std::min(least, part(index, next).bps);
+  return limits::kMostWays * least;
+}
+
+double Buckets::flow_bps_off(size_t index, RouterId from, RouterId to) const {
+  double parts = 0;
+  for (size_t next = 0; next < limits::kMostWays; ++next) parts += !crosses(part(index, next).route, from, to);
+  return flow_bps(index) * parts / limits::kMostWays;
 }
 
 void Buckets::try_to_join(Instant now, size_t index, double small_bps) {

@@ -21,7 +21,8 @@ struct Bucket {
   routing::Penalty verdicts = 0;  // the public risk of this one, when it chose to stay
   Route candidate;                // which a probe is trying
   Instant probed{};
-  std::string why;  // it last moved
+  bool is_probing_for_all = false;  // the parts of its flow
+  std::string why;                  // it last moved
 
   bool is_finest = false;   // it cannot be divided: if it is large, it is one flow or a part of one
   bool is_rescued = false;  // it is a large flow or a part of one, and traffic to its egress has been rescued
@@ -40,12 +41,15 @@ struct Bucket {
   uint32_t vain_probes = 0;         // in a row, that found another way overloaded too
   Instant rests_until{};            // after the last of those
   std::optional<Instant> leave_at;  // when it next looks for a way round what it shuns
+  Instant join_at{};                // when it next looks for one way for all its parts, if it is split
+  Duration join_wait{};             // between those looks. It doubles each time that it must be split again
 
   void go_home(const routing::Topology& topology, const Route& home);
   void set_route(const routing::Topology& topology, const Route& next);
   void end_rest() { vain_probes = 0, rests_until = {}; }
   // What it loses, or must lose by its size. A full link alone moves no one: else a hog could draw traffic onto itself.
   double pressure(Instant now) const;
+  bool was_split(Instant now) const { return join_wait > 0s && now < join_at + limits::kDetourTime; }
   bool is_starving(Instant now) const { return loss.lasting(now) >= limits::kStarvingLoss; }
 };
 
@@ -95,7 +99,14 @@ class Buckets {
   // No flow changes its route by this.
   void divide();
   // For a bucket that cannot be divided: it is then one flow, or nearly.
-  void split(size_t index);
+  void split(Instant now, size_t index);
+  // With another split flow, or because a part has been split in turn.
+  bool shares_parts(size_t index) const;
+  // Once its parts all take one route.
+  void join(size_t index);
+  // Of a split flow: in all, and in the parts that do not cross this link.
+  double flow_bps(size_t index) const;
+  double flow_bps_off(size_t index, RouterId from, RouterId to) const;
   // If its parts all take one route and lose nothing, or have shrunk to `small_bps` together.
   void try_to_join(Instant now, size_t index, double small_bps);
 
@@ -104,10 +115,10 @@ class Buckets {
   size_t size() const { return buckets_.size(); }
   auto begin() { return buckets_.begin(); }
   auto end() { return buckets_.end(); }
+  Bucket& part(size_t index, size_t part) { return buckets_[(index + part) % buckets_.size()]; }
+  const Bucket& part(size_t index, size_t part) const { return buckets_[(index + part) % buckets_.size()]; }
 
  private:
-  Bucket& part(size_t index, size_t part) { return buckets_[(index + part) % buckets_.size()]; }
-
   std::vector<Bucket> buckets_;
   uint32_t packets_ = 0;  // since they were last measured
   double rate_ = 0;       // packets a second

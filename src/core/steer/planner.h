@@ -46,6 +46,8 @@ class Planner {
   bool is_better(const Route& route, const Bucket& bucket, const Route& home);
   // It must leave its route, but is too large for the best other one.
   bool fits_nowhere(const Bucket& bucket, const Route& best);
+  // The cheapest route for all the parts of a split flow, by links that are wide enough if there are such.
+  Route whole_way(const Buckets& buckets, size_t index);
 
   // Learns the mesh's median capacity and mean cost.
   void survey();

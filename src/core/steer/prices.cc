@@ -16,10 +16,6 @@ constexpr wire::OfferedLoad kQuiet{limits::kNotedLoad / 2, limits::kNotedLoad / 
 // small mesh, room for bursts is worth more.
 constexpr double kFreeLoad = 0.85;
 
-bool crosses(const Route& route, RouterId from, RouterId to) {
-  return any_hop(route, [&](RouterId a, RouterId b) { return a == from && b == to; });
-}
-
 }  // namespace
 
 void LossRate::add(Instant now, double sent, double lost) {

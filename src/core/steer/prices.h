@@ -40,6 +40,10 @@ class LossRate {
 // Then it has so many ways that the segments of those in use are a router's largest cost.
 inline bool is_large(const routing::Topology& mesh) { return mesh.size() > 64; }
 
+inline bool crosses(const Route& route, RouterId from, RouterId to) {
+  return any_hop(route, [&](RouterId a, RouterId b) { return a == from && b == to; });
+}
+
 class Prices {
  public:
   Prices(const Clock& clock, const routing::Topology& topology) : clock_(clock), topology_(topology) {}
@@ -67,6 +71,8 @@ class Prices {
   double of(const Route& route, double bps, const Route& current) const;
   // The share of it that would not fit the route's links.
   double overflow(const Route& route, double bps, const Route& current) const;
+  // The same for what its links carry now, by the higher of their two averages.
+  double latest_overflow(const Route& route) const { return overflow(route, 0, {}); }
   // Whether it notes no load, drops none of our packets, and can carry `bps` more even if it is just too quiet for a
   // note. Or the traffic is on it already.
   bool has_room(RouterId from, const routing::Edge& edge, double bps, const Route& current) const;
