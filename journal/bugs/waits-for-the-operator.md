@@ -11,7 +11,12 @@ The user's rule decides: a fault may cost time, but never a right answer.
 
 **What limits it.** A restart of `tallyd` is no reboot, and one router that has stayed up is enough for all that reach it. An alarm names the missing routers after 20 s. New blame is still exported, and verdicts given since the start still end.
 
-**In random runs.** 2 of 500 meet it, from seed 93000000: in 93000046 and 93000265 every disk is torn, and an attacker keeps its links from staying up. The simulator has no operator, so their check that routers go on sealing fails, where release 0.1.0 passes it.
-In the first, each return of the attacker also put off the alarm. `AMeshThatRebootsWhileOneRouterKeepsRestarting` guards that mend.
+**In random runs.** 15 of 5,000 met it, from seed 2379033295, and two of 500 before. In each, every router had lost its mark, and an attacker kept routers away: ten never let their own sessions come up (`visit`), three kept resetting their links, one flooded its neighbours until they shut it out, and one kept down the only link of a correct router.
+None waited for a router that the others could have reached. The check that routers go on sealing asked for what this rule cannot give, so those scenarios now have an operator (`operator_resumes`), and the check is unchanged.
+The operator acts only after an alarm has asked, and only if no missing router is joined to that one through correct routers. So any other wait still fails a run: see `TheSimulatorsOperator`.
+
+**Weighed.** Not to wait for a convict, which could withhold its records anyway. But it may have been pardoned and repaired, and be the only router that still holds the pardon.
+
+In seed 93000046, each return of the attacker also put off the alarm. `AMeshThatRebootsWhileOneRouterKeepsRestarting` guards that mend.
 
 **Test.** `AMeshThatRebootsWithoutOneRouter.GoesOnSealing` is expected to fail. `AMeshOfWhichOneRouterStaysOff` has what does hold.

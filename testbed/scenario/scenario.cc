@@ -118,7 +118,8 @@ std::map<std::string, double> read_expectations(const Yaml& yaml) {
 }
 
 Scenario read_scenario(const Yaml& yaml, std::optional<Topology> topology = std::nullopt) {
-  yaml.allow_keys({"name", "seed", "duration_s", "topology", "protocol", "network", "traffic", "events", "expect"});
+  yaml.allow_keys({"name", "seed", "duration_s", "topology", "protocol", "network", "traffic", "events",
+                   "operator_resumes", "expect"});
   Scenario scenario{.name = yaml.file().stem().string(), .duration = read_seconds(yaml["duration_s"], 0.1)};
   if (const auto value = yaml["name"]) scenario.name = value.text();
   if (const auto value = yaml["seed"]) scenario.seed = value.integer(0, INT64_MAX);
@@ -126,6 +127,7 @@ Scenario read_scenario(const Yaml& yaml, std::optional<Topology> topology = std:
   if (const auto value = yaml["protocol"]) scenario.protocol = read_protocol(value);
   if (const auto value = yaml["network"]) scenario.network = read_network(value);
   if (const auto value = yaml["traffic"]) scenario.traffic = read_traffic(value, scenario);
+  scenario.operator_resumes = yaml["operator_resumes"].boolean_or(false);
   if (const auto value = yaml["expect"]) scenario.expect = read_expectations(value);
   for (const Yaml& entry : yaml["events"].items()) scenario.events.push_back(read_event(entry, scenario, true));
   return scenario;

@@ -121,6 +121,7 @@ struct Scenario {
   Network network;
   Traffic traffic;
   std::vector<Event> events;
+  bool operator_resumes = false;  // in the simulator: see Director::attend
   std::map<std::string, double> expect;
 
   // c0, c1, ... and then those that only streams name.

@@ -177,6 +177,7 @@ std::string to_yaml_without_topology(const Scenario& scenario) {
       fmt::format("name: {}\nseed: {}\nduration_s: {}\nprotocol: {}\nnetwork: {}\n{}", quote(scenario.name),
                   scenario.seed, decimal(seconds(scenario.duration)), protocol_text(scenario.protocol),
                   network_text(scenario.network), traffic_text(scenario.traffic, scenario.topology));
+  if (scenario.operator_resumes) text += "operator_resumes: true\n";
   if (!scenario.events.empty()) text += "events:\n";
   for (const Event& event : scenario.events) text += "  - " + to_yaml(event, scenario) + "\n";
   Fields limits;

@@ -18,6 +18,7 @@ void Director::act(Duration now) {
     cue.begins ? begin(cue.event, now) : end(cue.event);
   }
   submit_pardons();
+  if (scenario_.operator_resumes && attendances_.due(monotonic_time(now))) attend();
 }
 
 Route Director::route_of(size_t stream) const {
@@ -137,6 +138,28 @@ void Director::submit_pardons() {
              return machine.router() && !machine.is_paused() && machine.router()->submit_pardon(pardon).empty();
            }) > 0;
   });
+}
+
+// A compromised router can stay away for ever, and keep those behind it away. A mesh that has lost every mark then
+// waits by design, so the operator does as the alarm says. Any other wait is left alone, for the checks to find.
+void Director::attend() {
+  for (const RouterId router : scenario_.topology.ids()) {
+    Machine& asking = machine(router);
+    if (!asking.asks_to_resume() || asking.is_paused() || compromised_.contains(router)) continue;
+    if (waits_only_for_attackers(router)) asking.router()->resume(/*despite_partition=*/true);
+  }
+}
+
+bool Director::waits_only_for_attackers(RouterId router) const {
+  std::vector<RouterId> near{router};  // no attacker can keep these from it
+  for (size_t next = 0; next < near.size(); ++next) {
+    for (const RouterId neighbor : scenario_.topology.neighbors(near[next])) {
+      if (!compromised_.contains(neighbor) && std::ranges::count(near, neighbor) == 0) near.push_back(neighbor);
+    }
+  }
+  const pb::Status status = machine(router).router()->status(Router::Detail::kBrief);
+  const std::vector<std::string> names = scenario_.topology.names(near);
+  return !status.waits_for().empty() && std::ranges::find_first_of(names, status.waits_for()) == names.end();
 }
 
 }  // namespace tallymesh::sim

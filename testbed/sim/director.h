@@ -29,6 +29,8 @@ class Director {
   void surge(const scenario::Event& event, double factor);
   void pardon(RouterId router, Duration now);
   void submit_pardons();
+  void attend();
+  bool waits_only_for_attackers(RouterId router) const;
   Machine& machine(RouterId router) const { return machines_[number(router)]; }
 
   Surroundings& world_;
@@ -39,6 +41,7 @@ class Director {
   std::set<RouterId> compromised_;
   std::vector<pb::Signed> pardons_;  // that no router has taken yet
   std::vector<scenario::FaultRow> faults_;
+  Ticker attendances_{1s};
 };
 
 }  // namespace tallymesh::sim

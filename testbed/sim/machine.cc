@@ -128,6 +128,7 @@ void Machine::crash(scenario::Disk aftermath) {
   if (router_) earlier_ += scenario::Totals::of(router_->counters());
   earlier_.segments = 0;
   router_.reset();
+  asks_to_resume_ = false;
   disk_.lose_power(aftermath);
   if (aftermath != scenario::Disk::kKept) mark_.reset();  // it no longer matches
   processor_.lose_power();
@@ -176,6 +177,7 @@ void Machine::store(uint64_t ticket, const std::string& key, const std::string& 
 
 void Machine::log(const pb::Event& event) {
   has_stored_a_verdict_ |= event.event() == "stored";
+  asks_to_resume_ |= event.event() == "alarm" && event.detail().find("tally resume") != std::string::npos;
   events_.add(unix_seconds(now_), event);
 }
 

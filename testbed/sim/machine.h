@@ -55,6 +55,8 @@ class Machine final : private Host {
   bool is_paused() const { return pauses_ > 0; }
   bool has_custom_stage() const { return has_custom_stage_; }
   bool has_stored_a_verdict() const { return has_stored_a_verdict_; }
+  // Whether an alarm since its router's start has asked for `tally resume`.
+  bool asks_to_resume() const { return asks_to_resume_; }
   Disk& disk() { return disk_; }
   Customers& customers() { return customers_; }
   // Null if no attack of the scenario can strike here.
@@ -105,6 +107,7 @@ class Machine final : private Host {
   int drains_ = 0;
   bool has_custom_stage_ = false;
   bool has_stored_a_verdict_ = false;
+  bool asks_to_resume_ = false;
 
   EventLog events_;
   scenario::Totals earlier_;  // of earlier boots, less what came before second 0

@@ -12,12 +12,12 @@ using testing::IsEmpty;
 // Five idle routers in a line, a to e.
 class IdleLine {
  public:
-  IdleLine(int duration_s, const std::string& events, const std::string& protocol = "")
+  IdleLine(int duration_s, const std::string& events, const std::string& protocol = "", const std::string& more = "")
       : run(Sketch()
                 .line({"a", "b", "c", "d", "e"})
-                .scenario(1,
-                          fmt::format("duration_s: {}\nprotocol: {{{}}}\ntraffic: {{pps_per_router: 0}}\nevents: [{}]",
-                                      duration_s, protocol, events))) {}
+                .scenario(
+                    1, fmt::format("duration_s: {}\nprotocol: {{{}}}\ntraffic: {{pps_per_router: 0}}\nevents: [{}]\n{}",
+                                   duration_s, protocol, events, more))) {}
 
   pb::Status status(std::string_view router) { return run.router(router)->status(Router::Detail::kBrief); }
   // Of each router in turn, whether it is running and has sealed since its start.
@@ -161,6 +161,24 @@ TEST(AMeshThatRebootsWhileOneRouterKeepsRestarting, StillRaisesTheAlarm) {
   line.run.run_until(29s);
   ASSERT_EQ(line.sealing("abcd"), "");
   EXPECT_THAT(line.alarms_at_the_end("a"), ElementsAre(HasSubstr("it cannot reach e,")));
+}
+
+// Or random scenarios could hide a mesh that waits without cause.
+TEST(TheSimulatorsOperator, ResumesAMeshThatWaitsOnlyIfAnAttackerCanBeTheCause) {
+  const auto sealing_without_e = [](std::string_view attacker) {
+    IdleLine line(40,
+                  fmt::format(R"({{at_s: 1, attack: {{routers: [{}], action: none}}}}, {{at_s: 3, crash: [e]}},
+                                 {{at_s: 3, crash: [a, b, c, d], for_s: 1, reboot: true}})",
+                              attacker),
+                  "", "operator_resumes: true");
+    line.run.run_until(23s);
+    EXPECT_EQ(line.sealing("abc"), "") << "no alarm has asked yet";
+    line.run.run_until(32s);
+    return line.sealing("bc");
+  };
+  EXPECT_EQ(sealing_without_e("e"), "bc");
+  EXPECT_EQ(sealing_without_e("d"), "bc");
+  EXPECT_EQ(sealing_without_e("a"), "");
 }
 
 TEST(AnEmptyDiskThatHearsOnlyALiar, SealsNothingWithoutThePardonThatTheLiarWithholds) {
