@@ -1,12 +1,15 @@
-# slow-clear: an order to clear waits for a verdict that is old enough
+# slow-clear: an order to clear waited for a verdict that was old enough
 
-**State:** not reached.
-**Known issue:** `tally clear` can take up to 30 s in place of 5, though the verdict is over 30 s old, if further failures have lengthened its probation.
+**State:** fixed.
 
 **How it showed.** Row 87 of `testbed/promises/promise-check planned`, in three runs of three. A link's verdict was 51 s old, and was lifted 10 s after the order.
 
-**Cause.** By the routers' events: two more failures had made the probation longer, and the authors signed a new version 30 s after the first. They lifted it 30 s after that version.
+**Cause.** A slot rests for 30 s between versions. Two more failures had made the probation longer, so the authors had signed a new version, and its lifting had to wait.
 
-**Tried.** Nothing.
+**Fix.** After an order, a lifting need not wait. A free slot rests in its place, so the author still signs at most 32 versions in 30 s, which is what its neighbours relay. They object only to a slot's third version within 30 s, so no rule between routers changes.
 
-**Test.** `AnOrderToClear.IsAsQuickWhenFurtherFailuresHaveLengthenedTheProbation` is expected to fail at 5 s, and holds at 30.
+**Weighed.** To raise what neighbours relay would give a liar as much more. To stop obeying a verdict on the order alone would make routes and seals differ. To let every lifting borrow would use up the second version that is allowed for a lost disk.
+
+**Test.** `AnOrderToClear.IsAsQuickWhenFurtherFailuresHaveLengthenedTheProbation` was expected to fail, and `.LiftsAVerdictThatIsSecondsOldAndNoNeighborObjects` is new. Row 87 held in one run of `planned`.
+
+**Cost.** An author with no free, rested slot waits as before. One that loses its disk just after such a lifting, and signs that slot again before it has caught up, could show three versions and get its links called `lossy`. That was not tried.

@@ -163,9 +163,20 @@ TEST(AnOrderToClear, IsAsQuickWhenFurtherFailuresHaveLengthenedTheProbation) {
   mesh.run.run_until(60s);
   ASSERT_EQ(mesh.hand("z", mesh.clear({"x", "c"})), "");
   mesh.wait(4s);
-  known_bug("slow-clear", [&] { EXPECT_TRUE(mesh.uses_x()); });
+  EXPECT_TRUE(mesh.uses_x());
   mesh.wait(25s);
   EXPECT_TRUE(mesh.uses_x());
+}
+
+TEST(AnOrderToClear, LiftsAVerdictThatIsSecondsOldAndNoNeighborObjects) {
+  OrderedMesh mesh(kThreeQuickCuts);
+  mesh.run.run_until(26s);
+  ASSERT_FALSE(mesh.status("a").exclusions().empty());
+  ASSERT_EQ(mesh.hand("z", mesh.clear({"x", "c"})), "");
+  mesh.wait(4s);
+  for (int second = 0; second < 40; ++second, mesh.wait(1s))
+    ASSERT_THAT(mesh.status("a").exclusions(), testing::IsEmpty()) << second;
+  EXPECT_TRUE(Outcome(mesh.run.finish()).passes_every_check_but({}));
 }
 
 TEST(AnOrderToClear, ForgivesNothingThatCameAfterItWasSigned) {

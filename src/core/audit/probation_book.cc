@@ -1,5 +1,6 @@
 #include "audit/probation_book.h"
 
+#include "verdict/naming.h"
 #include "wire/signed.h"
 
 namespace tallymesh::audit {
@@ -26,6 +27,11 @@ void ProbationBook::forgive(RouterId router) {
   }
 }
 
+void ProbationBook::clear(const Route& part, Instant until) {
+  penalty_.forgive(part, until);
+  cleared_.push_back(part);
+}
+
 void ProbationBook::review() {
   const std::vector<verdict::Declaration> declared = ledger_.declared();
   resume(declared);
@@ -36,7 +42,11 @@ void ProbationBook::review() {
   }
   const std::vector<Route> passed = penalty_.review(declared);
   if (ledger_.may_store_aside()) save(declared);
-  for (const Route& segment : passed) ledger_.lift(segment);
+  for (const Route& segment : passed) {
+    const auto is_in_it = [&](const Route& part) { return verdict::holds_part(segment, part); };
+    ledger_.lift(segment, std::ranges::any_of(cleared_, is_in_it));
+  }
+  cleared_.clear();
   sign_longer_ones(declared);
 }
 

@@ -15,6 +15,8 @@ class ProbationBook {
   void load(const std::map<std::string, std::string>& stored);
   // For a pardon that comes before the first review.
   void forgive(RouterId router);
+  // `tally clear`: what has not offended since `until` is lifted at the next review.
+  void clear(const Route& part, Instant until);
   // Once a second, from when the router has caught up: until then its clock may be wrong. Lifts the verdicts that have
   // passed their probation.
   void review();
@@ -31,6 +33,7 @@ class ProbationBook {
   Penalty& penalty_;
   pb::KeptProbations earlier_;            // until they are resumed
   std::optional<Instant> doubted_until_;  // the book may lack offences until then
+  std::vector<Route> cleared_;            // since the last review
   std::string saved_;                     // without its date
 };
 

@@ -31,7 +31,7 @@ void Router::Parts::on_order(const Orders::Order& order) {
   journal.order(order.says);
   if (order.says.kind() != pb::Order::CLEAR || clock.mesh() >= order.end()) return;
   const Instant issued = clock.instant_of(order.issued());
-  auditor.penalty.forgive(order.subject, issued);
+  auditor.probations.clear(order.subject, issued);
   steering.forgive(order.subject, issued);
 }
 
