@@ -31,17 +31,21 @@ in which a link is called `lossy` that holds neither an attacker nor a fault. Th
 
 No run of any campaign, from the first on, blamed a correct router. The seeds that were open at db224f4 all pass, and are kept.
 
-**Failed at b0330eb9**, and not yet in the suite:
+**Failed at b0330eb9.** Each seed is 237903 and these four digits. "Wider" is the same scenario with ten times the background, and so with links about ten times as wide for its streams. Each such control was run once.
 
-| check | runs | seeds |
-|---|---|---|
-| epochs agree: no seal in the last 20 s | 15 | 2379033334, 2379033544, 2379033795, 2379034123, 2379034570, 2379034739, 2379035030, 2379035161, 2379035354, 2379035392, 2379035992, 2379037368, 2379037414, 2379037551, 2379037820 |
-| traffic keeps flowing | 13 | 2379033905, 2379034324, 2379034930, 2379035148, 2379035208, 2379035283, 2379035993, 2379036480, 2379036953, 2379036989, 2379037140, 2379037294, 2379037325 |
-| lasting harm is excluded | 6 | 2379033519, 2379036022, 2379036368, 2379036644, 2379037429, 2379037842 |
-| the scenario's limits are met | 2 | 2379037646 (sound segments `lossy`), 2379038050 (`congested` with no drops) |
-| no excuse is free | 1 | 2379038181 |
+| cause | runs | seeds | how it is known |
+|---|---|---|---|
+| [waits-for-the-operator](bugs/waits-for-the-operator.md): an attacker stays away after every host has rebooted | 15 | 3334, 3544, 3795, 4123, 4570, 4739, 5030, 5161, 5354, 5392, 5992, 7368, 7414, 7551, 7820 | The alarms name attackers, or routers behind them. All hold now that the scenario's operator answers the alarm |
+| [starving-streams](bugs/starving-streams.md) | 13 | 3905, 4324, 4930, 5148, 5208, 5283, 5993, 6480, 6953, 6989, 7140, 7294, 7325 | The median link has 44 to 310 kbit/s, and 11 to 70% of all packets are lost at the end. Wider, all hold but 7140, whose attacker hogs its links |
+| the same, by "no excuse is free" | 1 | 8181 | The attacker only delays 5% of packets by 50 ms, which loses none. The 26% are lost elsewhere |
+| [slow-from-the-first-packet](bugs/slow-from-the-first-packet.md) | 2 | 6368, 6644 | A route is first used when its attacker already delays it. 6368 holds without `hoard`, and 6644 fails wider too |
+| [back-to-the-excluded](bugs/back-to-the-excluded.md) | 2 | 3519, 7429 | The attacker is `lossy` within 9 s, and buckets return to it for load. Both hold wider |
+| [congestion-excuse](bugs/congestion-excuse.md) | 1 | 7842 | Buckets move onto a dropper that pleads overflow, as their own way loses 20 to 45%. It holds wider |
+| [late-verdicts](bugs/late-verdicts.md) | 1 | 6022 | A pause and a crash of all routers wipe out the counts, and then the victims have left. It holds without the crash |
+| [thin-links-are-lossy](bugs/thin-links-are-lossy.md) | 1 | 7646 | Summaries go unanswered on one link of 68 kbit/s. It holds wider |
+| [needless-congested](bugs/needless-congested.md) | 1 | 8050 | An old disk beside an attacker. It holds with the disk kept |
 
-The first kind did not occur at 6c97f6a. All 15 fit [waits-for-the-operator](bugs/waits-for-the-operator.md): in each, every router crashed at once, and its replay shows the alarm that asks for `tally resume`. Why a router stayed out of reach was not traced. The other 22 are not diagnosed.
+So only the first kind was new, and at least 18 of the other 22 have links of a few hundred kbit/s or less that are full. None of those 22 was mended.
 
 **Failed at 6c97f6a**, not diagnosed, and not yet in the suite: 88000022, 88000303, 88010097, 88020078, 88020297, 88030007,
 88030110, 88030310, 88030383, 88040063, 88040162, 88040332, 88050076, 88050160, 88050284, 88070137, 88070346, 88080235, 88080267,

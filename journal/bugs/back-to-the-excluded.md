@@ -1,7 +1,7 @@
 # back-to-the-excluded: a starving victim was sent back to its attacker, through what is `lossy`
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A victim whose only clean way carries under a tenth of it goes back through the dropper that is excluded as `lossy`, and is harmed for good.
+**Known issue:** A victim whose only clean way carries under a tenth of it goes back through the dropper that is excluded as `lossy`, and is harmed for good. Traffic that loses about 40% on a full detour can go back there too.
 
 **How it showed.** A victim that lost 40% on the clean way went back to a 2% dropper for good. Also in six random seeds, and in 12 of the attack matrix's 144 runs. A restart of its ingress sent a victim back to any attacker that had no verdict.
 
@@ -22,3 +22,5 @@ After a restart, traffic starts on a router that is only shunned, and leaves it 
 
 **Second reader.** On real processes a tester saw the harm end after 17 s beside a way for half of the victim, and last to the end beside one for under a tenth, in two runs.
 Suspects outlasted one restart of the ingress in three runs. A second restart 15 s later made the link to the clean way `unstable`, and the victim went back to its suspect for those 30 s.
+
+**In random runs.** In seeds 2379037429 and 2379033519 traffic that loses much on thin detours takes a router that is `lossy` for relief, and is harmed there again and again. Both hold with ten times the traffic on links that are sized to it.

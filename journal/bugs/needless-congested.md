@@ -1,7 +1,7 @@
 # needless-congested: one message made idle routers call themselves `congested`
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** For ten minutes after a router joins a running mesh with an empty disk, a faulty router nearby can make it `congested` though it is idle. It then says only that it cannot tell, but traffic shuns it, and the alert fires.
+**Known issue:** For ten minutes after a router joins a running mesh with an empty or old disk, a faulty router nearby can make it `congested` though it is idle. It then says only that it cannot tell, but traffic shuns it, and the alert fires.
 
 **How it showed.** One made-up objection gave `congested:x` and `congested:y`, with no queue drop and no restart.
 
@@ -26,3 +26,5 @@ A tester restarted overflowing routers, as processes, with kept, torn and empty 
 The second also fails with the disk kept. The check counts only the drops since the last boot, so that router may have had cause; this was not traced.
 
 **A second reader of the second fix**, by reading only. The edit of `verdicts_after_a_restart` changes no check. A dropper gains nothing by `cannot_tell` in routing, but it does get the milder words in `explain`, which say that a dropper can say the same.
+
+**With an old disk.** In seed 2379038050 a router whose only way on is an attacker comes back from a backup, and says 30 s later that it cannot tell. It holds with the disk kept.
