@@ -29,6 +29,24 @@ else()
   add_compile_definitions(NDEBUG)
 endif()
 
+# The preset asan, whose tests are a quarter of the gate. tests/sanitizers plants each kind of error, to
+# show that none gets past these options. See journal/gate.md.
+if(TALLYMESH_SANITIZE STREQUAL "address,undefined" AND CMAKE_CXX_COMPILER_ID STREQUAL Clang)
+  add_compile_options(
+    "SHELL:-mllvm -asan-use-stack-safety"      # no checks of accesses that are proven to be in bounds and in scope
+    -fsanitize-address-use-after-return=never) # Clang 14 leaves that check off at run time, but compiles it
+  set(sanitized_library_options "SHELL:-mllvm -inline-threshold=600") # the checks make small functions look large
+
+  # Off, undefined behaviour is an illegal instruction: the report has its line and stack, and the tests are quicker.
+  # Turn it on to have the kind of error and its values in words too.
+  option(TALLYMESH_UB_MESSAGES "Describe undefined behaviour" OFF)
+  if(NOT TALLYMESH_UB_MESSAGES)
+    add_compile_options(-fsanitize-trap=undefined -fno-sanitize-trap=vptr)
+  endif()
+  add_library(tallymesh_sanitizer_options OBJECT ${CMAKE_CURRENT_LIST_DIR}/sanitizer_options.cc)
+  link_libraries(tallymesh_sanitizer_options)
+endif()
+
 find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})

@@ -26,6 +26,9 @@ function(tallymesh_test folder)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${program} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_compile_definitions(${program} PRIVATE TALLYMESH_SOURCE_DIR=".")
+  if(tallymesh_sim IN_LIST test_UNPARSED_ARGUMENTS AND NOT TALLYMESH_SANITIZE) # as in `tally sim`
+    target_link_libraries(${program} PRIVATE ${MIMALLOC})
+  endif()
   target_link_libraries(${program} PRIVATE source_dir GTest::gmock_main ${test_UNPARSED_ARGUMENTS})
 
   if(NOT TALLYMESH_SANITIZE) # The sanitizers have a pthread_create of their own.
@@ -52,4 +55,7 @@ tallymesh_test(attack tallymesh_sim)
 tallymesh_test(hostile tallymesh_sim tallymesh_operator)
 if(TARGET test_hostile)
   target_sources(test_hostile PRIVATE attack/arena.cc attack/rogue.cc)
+endif()
+if(TARGET tallymesh_sanitizer_options)
+  tallymesh_test(sanitizers)
 endif()

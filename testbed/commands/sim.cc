@@ -43,7 +43,8 @@ int run(const RunArguments& arguments) {
   const size_t threads = std::min(cores(), scenario.topology.size() / kRoutersForEachThread);
   sim::Options options{.threads = arguments.threads > 0 ? arguments.threads : threads,
                        .on_progress = [duration = scenario.duration](Duration now) { show_progress(now, duration); },
-                       .keeps_routers = false};
+                       .keeps_routers = false,
+                       .times_steps = true};
   const scenario::RunFolder folder(arguments.out);
   sim::Simulation simulation(std::move(scenario), std::move(options));
   folder.prepare(simulation.plan());

@@ -60,16 +60,18 @@ void Machine::run() {
   const crypto::Work before = crypto::work();
   if (!router_) boot();
   const uint64_t checked = crypto::work().verifications;
-  const Duration began = thread_cpu_time();
+  const auto began = world_.options.times_steps ? std::optional(thread_cpu_time()) : std::nullopt;
   disk_.report_to(*router_, now_);
   if (read_socket()) {
     serve_customers(router_.get());
     processor_.on_turn();
     router_->poll(monotonic_time(now_));
   }
-  // Routers share nearly all their signature checks here, so those are added.
-  const Duration step = thread_cpu_time() - began + kSharedCheckTime * (crypto::work().verifications - checked);
-  earlier_.longest_step_ms = std::max(earlier_.longest_step_ms, 1000 * seconds(step));
+  if (began) {
+    // Routers share nearly all their signature checks here, so those are added.
+    const Duration step = thread_cpu_time() - *began + kSharedCheckTime * (crypto::work().verifications - checked);
+    earlier_.longest_step_ms = std::max(earlier_.longest_step_ms, 1000 * seconds(step));
+  }
   if (world_.roster && sharings_.due(monotonic_time(now_))) router_->share_map(std::ref(world_.maps));
   processor_.end();
   earlier_.signatures += crypto::work().signatures - before.signatures;

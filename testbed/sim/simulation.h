@@ -31,6 +31,9 @@ struct Options {
   uint16_t redraw = 0;
   // For a look at them after finish(). Without it, their memory serves for the records and the checks.
   bool keeps_routers = true;
+  // Fills in `longest_step_ms`. Its two system calls for each step are a tenth of a small mesh's time, so only
+  // `tally sim run`, which reports the figure, turns it on. See journal/gate.md.
+  bool times_steps = false;
 };
 
 class Simulation {
