@@ -1,6 +1,7 @@
 #include "crypto/fast.h"
 
 #include <highwayhash/c_bindings.h>
+#include <highwayhash/highwayhash_target.h>
 #include <intel-ipsec-mb.h>
 #include <sodium.h>
 
@@ -71,7 +72,12 @@ WideMac::Value WideMac::operator()(Bytes bytes) const {
 }
 
 uint64_t LongMac::operator()(Bytes bytes) const {
-  return HighwayHash64(key_.data(), as_text(bytes).data(), bytes.size());
+  const highwayhash::HHKey key{key_[0], key_[1], key_[2], key_[3]};
+  // The library's own choice of instructions, at every call, would add a fifth to a short input's time.
+  if (!__builtin_cpu_supports("avx2")) return HighwayHash64(key, as_text(bytes).data(), bytes.size());
+  uint64_t value = 0;
+  highwayhash::HighwayHash<HH_TARGET_AVX2>()(key, as_text(bytes).data(), bytes.size(), &value);
+  return value;
 }
 
 Gcm::Gcm(const Secret& key) : key_(std::make_shared<gcm_key_data>()) {
