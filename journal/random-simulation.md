@@ -28,6 +28,8 @@ in which a link is called `lossy` that holds neither an attacker nor a fault. Th
 | 25 times `tally sim fuzz --runs 400`, from seeds 88000000, 88010000 and so on | 6c97f6a | 1,779 router-hours; no wrong blame, no split epoch; **47 failed**: 30 on promise 5, 13 on promise 2, and 6 with a verdict on something sound (two failed twice) |
 | 25 times `tally sim fuzz --no-attack --runs 80`, from 89000000 likewise | 6c97f6a | 1,059 router-hours; no blame, nothing sound excluded; **14 failed**, on promise 5 |
 | `tally sim fuzz --seed 2379033295 --runs 5000`; none with `--no-attack` | b0330eb9 | 887 router-hours; no wrong blame, no lost verdict, no split epoch; **37 failed**, 15 of them because routers stopped sealing |
+| `tally sim fuzz --seed 2379040000 --runs 1000`, with an operator | 308f83ec, before its last rebase | 178 router-hours; no wrong blame, no lost verdict, no split epoch; **5 failed**, as at 6399a6e2, all with links of 65 to 160 kbit/s: 2379040041, 2379040282, 2379040387 and 2379040751 on promise 5, and 2379040068 with sound segments `lossy` |
+| of 12,000 seeds from 2379050000, the 151 in which every disk is harmed at once and an attacker may stay away | the same | all went on sealing, with no lost verdict and no split epoch; **2 failed**, not traced: 2379053214 (promises 2 and 5) and 2379056605 (promise 5) |
 
 No run of any campaign, from the first on, blamed a correct router. The seeds that were open at db224f4 all pass, and are kept.
 
