@@ -5,7 +5,9 @@
 `scripts/test` took 47 minutes on 32 cores, with its stages in a row and no record of where the time went. The aim is 15
 minutes with a cold compiler cache, and 5 for `scripts/test quick`.
 
-## Where it stands: both aims are narrowly missed
+The [second round](#the-second-round) says where it stands: both aims are missed.
+
+## After the first round
 
 One run of each at 516b3c0b, on a quiet machine with 32 virtual EPYC cores, a cold cache and the packages installed. `quick` took
 **314 s**. The whole gate was **stopped at 895 s**, when only `asan` was still running, so its time is an estimate: 16 to 17 minutes.
@@ -105,3 +107,69 @@ Their output was not kept. We ran each beside compilers on three cores, and with
 
 At 381e6652, on 32 cores of a Xeon, the gate took **2,033 s** and 39,000 CPU seconds, of which `asan` had 11,600 and `scenarios` 6,700. So the aim of 15 minutes is missed: that work alone fills 20.
 For about ten minutes all waited for [one search for a seed](bugs/home-through-the-unstable.md), which now takes 2 s. One test failed, by [a bug in planned work](planned-work.md#a-restart-between-two-ticks).
+
+## The second round
+
+With a cold cache the gate needed about 38,500 CPU seconds on the Xeon. A run of 1,273 s had shown 34,100, but it found the three sanitizers' builds in the cache.
+900 s of 32 cores are 28,800. That run kept only 26.8 cores busy, and yet `tidy` got 4.3 cores for its eight processes: cores were idle at some times, and shared by two or more at others.
+
+### What each change gains by itself
+
+CPU seconds on three cores of the busy Xeon. Runs of simulations are the mean of three, side by side, with the cores rotated. They differ by up to 12% from round to round, and far less within a round.
+"The mix" is one test each of `attack`, `hostile` and `sim`.
+
+| change | measured on | before | after | gives up |
+|---|---|---|---|---|
+| clang-tidy skips the system's headers, by [a plug-in](../scripts/gate/own_code.cc) | all of `scripts/lint`; before, in the crowded gate | 3,170 | 800 | Checks that compare our declarations with the system's. On two files, with further checks, all 531 findings were the same |
+| ASan's compiler options: traps for undefined behaviour, no checks of provably safe locals, more inlining, no dead code for use after return | two attack tests | 8.9 | 6.8 | The words for the kind of undefined behaviour, unless `TALLYMESH_UB_MESSAGES` is on |
+| `malloc_context_size=2` in the job `asan` | the same | 8.9 | 8.6 | The whole stacks of `new` and `delete` in the gate's report |
+| No thread clock in tests | its share in a profile of the same | 6% | 0 | `longest_step_ms`, which no test reads |
+| *those three together* | the mix under ASan | 20.0 | 14.3 | |
+| mimalloc in the tests that simulate | the mix | 5.8 | 5.7 | |
+| that, and huge pages | the mix | 5.8 | 5.3 | |
+| huge pages | 14 s of `long-flows` | 21.4 | 19.6 | |
+
+The four compiler options were not timed apart. On `core/link`, the traps cut the code from 501 to 409 kB, and the second and the last to 377.
+Sixteen [planted errors](../tests/sanitizers/planted_test.cc) are still reported. Twelve random scenarios gave the same records before and after.
+
+The order of jobs changed too. **That was tried only with jobs that sleep,** as it takes the whole machine:
+
+- `asan-build` starts at once, in the 14 cores that `build` leaves idle.
+- `tidy` is back in the lane `bulk`, whose builds take 14 cores and not 20. The scenarios run about 13 processes, where their pools within workers came to over 30.
+- `unit` starts its longest tests first even in a fresh clone, by [a list of durations](../scripts/gate/durations.txt).
+
+### The roofline of what stays
+
+Estimates: the last cold figures, less the gains above, and for `unit` and `scenarios` some of what crowding cost.
+
+| job | before, CPU s | now | divided by 32, s |
+|---|---|---|---|
+| `asan` | 10,900 | 7,800 | 244 |
+| `scenarios`, of which `long-flows` on 20 seeds is 2,500 | 7,000 | 5,800 | 181 |
+| the three sanitizers' builds | 5,150 | 5,400 | 169 |
+| `unit` | 4,400 | 3,500 | 109 |
+| `build` | 2,100 | 2,100 | 66 |
+| `scenarios-large` | 2,050 | 1,900 | 59 |
+| Python and the model | 1,800 | 1,800 | 56 |
+| threads, labs and fuzzers | 1,900 | 1,800 | 56 |
+| `tidy` | 3,170 | 900 | 28 |
+| all | 38,500 | 31,000 | **970** |
+
+So **900 s is out of reach on this Xeon with a cold cache**, even with no idle core. With the sanitizers' builds in the cache the roofline is about 840 s.
+`quick` needs 8,400 CPU seconds, or 260 s, but **takes about 540 s**: 95 for the build, 266 for the real routers, which mostly wait, and 180 for the `alone` cases in a row. This round did not shorten that chain.
+
+### What failed, or was left
+
+| option | result |
+|---|---|
+| `malloc_context_size=0` | LeakSanitizer then reports no leak at all. The planted one showed it |
+| ASan never gives memory back to the kernel | 1%, which is noise |
+| `tally-lab` optimised across libraries | 4.5% of the scenarios, about 320 s, for a link of 200 s |
+| The simulator's trays keep their memory | 2.4%. But ASan would see fewer stale pointers to datagrams |
+| glibc's allocator in huge pages | 4.5%, against 8.4% with mimalloc |
+| Tests' own files at `-O0` under ASan | One compiled in 19 s, not 39. Not run: the linker would take their slow copies of shared templates. `-O1` saves under a tenth |
+| Clang 19 for ASan, with traps and no more inlining | 4% quicker than Clang 14 with all options, and builds in 17% less: about 800 s in all. Left, as its new checks need a whole run first. **The best next step** |
+| Precompiled headers | Not tried. Parsing is a quarter of a unit's time, but the compiler cache refuses them unless it is told to be sloppy |
+| Signatures that the process made itself are taken as valid | Not tried. Public keys are a tenth of `unit`, and this would save perhaps half of that |
+
+The simulator's profile is otherwise flat. No function has over 8%, and the checkers, the JSON records and `scripts/check-run` do not show.
