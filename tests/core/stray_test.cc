@@ -56,6 +56,17 @@ TEST_F(AForgery, IsChargedToItsOwnCustomerAtOnceAndOnlyOnce) {
   EXPECT_EQ(size_of_copies(), kVictim.length);
 }
 
+TEST_F(AForgery, IsReportedAtOnceThoughGapsHaveUsedUpTheReportsButOnlyTheFirstTime) {
+  for (int gap = 0; gap < 2 * limits::kEarlyReports; ++gap) {
+    send(kBystander);
+    deliver(send(kBystander));
+  }
+  forge(send(kVictim));
+  EXPECT_THAT(harm(), testing::Contains("8: 0 1 0 0"));
+  forge(send(kVictim));
+  EXPECT_THAT(harm(), testing::Contains("8: 0 1 0 0"));
+}
+
 TEST_F(AForgery, OfTheFirstPacketOfARunIsChargedToo) {
   forge(send(kVictim));
   EXPECT_THAT(harm(), ElementsAre("8: 0 1 0 0"));
