@@ -41,19 +41,32 @@ Duration choose_dead_time(size_t routers_per_core) {
   return std::min<Duration>(kWaitPerRouter * routers_per_core, 1s);
 }
 
-// Each step of niceness takes a fifth off a process's share.
-std::map<RouterId, int> share_by_load(const Setup& setup, std::span<const RouterId> routers) {
+// In cores. Packets that the machine cannot carry are shed, and a router's other work is not. Were they counted, a
+// small router on too few cores would get less than it needs with no packets at all.
+std::map<RouterId, double> needs_of(const Setup& setup, std::span<const RouterId> routers, unsigned cores) {
   const scenario::Load load = scenario::expected_load(setup.scenario(), setup.plan().popularity());
   std::map<RouterId, double> needs;
-  double most = 0;
-  double all = 0;
+  double for_packets = 0;
+  double for_turns = 0;
   for (const RouterId router : routers) {
-    double& need = needs[router] = seconds_per_turn(setup, router) / seconds(kPollPeriod);
+    double& need = needs[router] = kEndsSeconds * setup.plan().offered_pps(router);
     for (const size_t link : setup.topology().links_of(router))
       need += kPacketSeconds * load.links[link].background_pps;
-    need += kEndsSeconds * setup.plan().offered_pps(router);
-    all += need;
+    for_packets += need;
+    for_turns += seconds_per_turn(setup, router) / seconds(kPollPeriod);
   }
+  const double spare = std::max(cores - for_turns, 0.0);
+  const double carried = spare < for_packets ? spare / for_packets : 1;
+  for (auto& [router, need] : needs) need = carried * need + seconds_per_turn(setup, router) / seconds(kPollPeriod);
+  return needs;
+}
+
+// Each step of niceness takes a fifth off a process's share.
+std::map<RouterId, int> share_by_load(const Setup& setup, std::span<const RouterId> routers, unsigned cores) {
+  std::map<RouterId, double> needs = needs_of(setup, routers, cores);
+  double most = 0;
+  double all = 0;
+  for (const auto& [router, need] : needs) all += need;
   for (auto& [router, need] : needs) {
     need = std::max(need, kLeastShare * all / static_cast<double>(routers.size()));
     if (setup.plan().offered_pps(router) == 0 || need > kLargeShare) need *= kFavour;
@@ -75,7 +88,7 @@ Pace choose_pace(const Setup& setup, HostIndex host, unsigned cores) {
   const std::vector<RouterId> routers = setup.routers_of(host);
   Pace pace{setup.batch().value_or(choose_batch(setup, host, cores)),
             setup.scenario().protocol.dead_time.value_or(choose_dead_time(routers.size() / cores))};
-  if (routers.size() / cores >= kCrowded) pace.niceness = share_by_load(setup, routers);
+  if (routers.size() / cores >= kCrowded) pace.niceness = share_by_load(setup, routers, cores);
   return pace;
 }
 

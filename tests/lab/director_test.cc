@@ -107,6 +107,19 @@ TEST(Pace, FewerCoresMeanLongerBatches) {
   EXPECT_LT(choose_pace(setup, 0, 64).batch, choose_pace(setup, 0, 2).batch);
 }
 
+TEST(Pace, TheSharesOfIngressesDrawTogetherAsCoresRunShort) {
+  const lab::Setup setup(scenario::load_scenario(TALLYMESH_SOURCE_DIR "/examples/scenarios/harrowgate.yaml"), {});
+  const auto spread_on = [&](unsigned cores) {
+    std::set<int> steps;
+    for (const auto& [router, niceness] : choose_pace(setup, 0, cores).niceness) {
+      if (setup.plan().offered_pps(router) > 0) steps.insert(niceness);
+    }
+    return *steps.rbegin() - *steps.begin();
+  };
+  EXPECT_LT(spread_on(12), spread_on(32));
+  EXPECT_EQ(spread_on(4), 0);
+}
+
 TEST(Pace, OnlyACrowdedMachineGetsALongerDeadTime) {
   const lab::Setup setup(scenario::load_scenario(TALLYMESH_SOURCE_DIR "/examples/scenarios/one-customer.yaml"), {});
   EXPECT_EQ(choose_pace(setup, 0, 8).dead_time, RouterConfig().dead_time);
