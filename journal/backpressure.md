@@ -59,13 +59,32 @@ The second failed two runs of two on half a core: it sent no receipt while it se
 That still failed three runs of six on about a quarter of a core. What left the sender before it had the word was held behind the gap, and then released at once. So for 600 ms the link now holds nothing behind a gap.
 
 With that it passed 9 runs of 10 on a quarter to a half of a core, and in the other a segment became `lossy`. The limit overshoots: after a deep cut its gentle rises end far below the router's rate, and the large ones then pass that two or three times over.
-So one long flood had it discard about every 1.2 s, far beyond the ration. [To rise gently near the measured rate](backpressure-gentle-near-the-rate.patch) left 0 to 22 datagrams abandoned in a run, against 0 to 1,311.
-But two runs of four then lost the link in the flood's first second, perhaps as the limit is back up before the first gap has closed. It is not in use.
+So one long flood had it discard about every 1.2 s, far beyond the ration. To rise gently near the measured rate left 0 to 22 datagrams abandoned in a run, against 0 to 1,311.
+But two runs of four then lost the link in the flood's first second, perhaps as the limit is back up before the first gap has closed. It came into use with what follows.
+
+## Flood after flood
+
+We logged every change of the limit, and every long turn, in the rows of [repeated-floods](bugs/repeated-floods.md). Each slow router had about a third of a core, and carried 2 to 4 Mbit/s.
+The changes add up from top to bottom. A row is harmed if it lost a link or had a verdict other than `congested`.
+
+| | what the log showed before it | rows harmed by seven floods | by one |
+|---|---|---|---|
+| as it was | | 3 of 3, with 5,000 to 10,000 datagrams abandoned | |
+| 1. the portion does not grow during a discard; gentle rises near the rate; after a discard only use raises the limit | discarding is quick, so the portion grew to 256 KB, and the next flood silenced the router for 0.8 s. That is the likely reason why the gentle rises had lost links | 3 of 3, with 100 to 1,100 | |
+| 2. those rises are 500 ms apart | the small packets going the other way are cheap, and took the limit to four times the rate | 2 of 3 | |
+| 3. discard from 600 ms of work, not 300 | backlogs that a deep cut would have cleared used up the ration | 0 of 3 | 2 of 24 |
+| 4. a discard goes by the mean of both samples, and holds its cut for 600 ms; repairs wait for the limit | a sample with a part of a train and no sending gave seven times the rate. Unshaped repairs filled the socket again, and what waited behind the gap was released at once | 3 of 12 | 1 of 48 |
+| 5. each cut renews the wariness | every failure came just after it had ended | 2 of 12 | |
+| 6. only a discarded neighbour's repairs wait | a guess at those two, which both came from the quiet side | 1 of 9 | |
+| 7. a full socket has all neighbours write off; the portion starts small after ease | the quiet neighbour gave up 98 datagrams that the full socket had dropped; the portion had grown on small packets | 1 of 6 | 1 of 24 on a quarter of a core, with traffic the other way; 2 of 16 before |
+
+**Our wrong guess** was that the overshoot was the whole cause. To keep every limit for a minute was not tried: a fast router's socket holds too little work to need one, and a stall would throttle it.
 
 ## What is left
 
 - A router that gets a sixth of a core takes its stalls for a low rate, and has asked for as little as 1 Mbit/s.
-- Discards beyond the ration are left to repair. They can fail a very slow router's link, or get a segment called `lossy`.
+- Discards beyond the ration are left to repair. They can fail a very slow router's link, or get a segment called `lossy`. It now takes floods that are over a minute apart to need a second, and by then the ration has grown again.
+- Nothing is sent to one neighbour while a train leaves for another. On a quarter of a core that can outlast the dead time.
 
 ## Edited tests
 
@@ -89,4 +108,4 @@ So few runs allow seven of eight to fail: that is far less strict than two runs 
 The test of repeated floods keeps its workload and forbids blame on four rows, but its bug need now show on only one of them.
 
 **So the counting was undone,** and the test of sudden-flood again demands that both of its cases hold. Twelve at a time, beside a large simulation, 46 of 48 did. Two certified cases lost a link in the same moment, which was not traced.
-Until [repeated-floods](bugs/repeated-floods.md) is mended, it can fail the suite now and then.
+That was mended with [repeated-floods](bugs/repeated-floods.md), whose test has only lost its mark.

@@ -1,14 +1,16 @@
-# repeated-floods: flood after flood fails a slow router's sound links
+# repeated-floods: flood after flood failed a slow router's sound links
 
-**State:** not reached.
-**Known issue:** A very slow transit router that is sent many times what it can carry, in flood after flood, and now and then in a single one, can still lose its sound links, and have them called `unstable` and its segments `lossy`. Nobody is blamed.
+**State:** fixed.
 
 **How it showed.** The router of [sudden-flood](sudden-flood.md) was flooded for 3 s in every 8, seven times, with 1,000 small packets a second going the other way, on crowded cores.
-In five runs its link failed 2 to 6 times, once at the first flood. Those were before it sent in small portions and held nothing behind a gap.
-Before backlogs were discarded, the link failed 0, 0 and 2 times, and both segments were `lossy` in all three runs.
+In five runs its link failed 2 to 6 times, once at the first flood. Segments became `lossy` too. Now and then a single flood did the same.
 
-**Cause.** The limit overshoots what the router can carry, so even one flood is discarded again and again, and spends the sender's ration of write-offs.
+**Cause.** The limit overshot what the router can carry, and was lifted between floods. So backlog after backlog was discarded, beyond the sender's ration of write-offs.
+And the portion that is sent on at once grew while the router discarded, so that it later fell silent over one.
 
-**Tried.** Nothing.
+**Fix.** [Seven small changes](../backpressure.md#flood-after-flood). Chiefly, a router that has had to discard keeps a limit near its measured rate.
 
-**Test.** `test_it_does_so_for_flood_after_flood_with_traffic_the_other_way` in `test_threads.py`.
+**Test.** `test_it_does_so_for_flood_after_flood_with_traffic_the_other_way` in `test_threads.py` has only lost its mark. `ABacklogThatWasDiscarded` has the rules.
+
+**Cost.** After a discard the limit rises by only a tenth each second, for up to a minute, even if the rate was measured in a stall. A full socket has every neighbour give up what has no receipt.
+No wish can help a router that needs longer than the dead time to send the first train. That is in [the limits](../../docs/limits.md#capacity).

@@ -5,6 +5,7 @@
 // fairly and noted, as on any full link. Links that carry less than that rate feel nothing.
 //
 // A sudden flood can have left seconds of work in the socket by then. That is discarded, and its senders are told.
+// They bear that only a few times, so the router is then wary: it keeps a limit near the rate that it has measured.
 #pragma once
 
 #include <algorithm>
@@ -24,13 +25,14 @@ class Backpressure {
   // In the socket. Well beyond the wait at which an egress drops for its host.
   static constexpr Duration kLongestWait = 150ms;
 
-  // Of work in the socket: half of the time after which a sender gives up.
-  static constexpr Duration kMostWork = limits::kRepairTime / 2;
+  // Of work in the socket: the time after which a sender gives up.
+  static constexpr Duration kMostWork = limits::kRepairTime;
 
   using Source = std::optional<RouterId>;  // empty for a stranger
 
   // The bytes are as on the wire.
   void on_read(Source from, size_t bytes) {
+    read_bytes_ += bytes;
     if (sample_began_) bytes_[from] += bytes;
   }
   // One of these two follows each read. `is_too_long` is asked about the backlog once in a sample.
@@ -46,12 +48,10 @@ class Backpressure {
   // After those, with a way to ask how many bytes wait. Returns the sources whose backlog is discarded from now on.
   std::vector<Source> begin_discarding(auto waiting_bytes) {
     const double bps = std::exchange(pressed_bps_, 0);
-    if (bps == 0 || 8 * static_cast<double>(waiting_bytes()) / bps < seconds(kMostWork)) return {};
-    sample_began_.reset();
-    last_sample_ = {};
-    discards_until_ = changed_ + kSample;
-    return discarded_ = heavy_;
+    const double work = bps == 0 ? 0 : 8 * static_cast<double>(waiting_bytes()) / bps;
+    return work < seconds(kMostWork) ? std::vector<Source>() : discard(work);
   }
+  bool is_discarding() const { return !discarded_.empty(); }
   // Receipts, probes and most control messages are smaller.
   bool discards(Source from, size_t bytes) {
     const bool is_discarded = !discarded_.empty() && bytes > kLargestSpared && std::ranges::count(discarded_, from) > 0;
@@ -67,11 +67,13 @@ class Backpressure {
   static constexpr size_t kLargestSpared = 256;
 
   struct Sample {
+    Duration length{};
     double all_bps = 0;
     double heavy_bps = 0;  // the mean of those sources
   };
 
   void end_sample(Instant now, Duration length, Duration wait, bool is_too_long);
+  std::vector<Source> discard(double seconds_of_work);
 
   std::optional<Instant> sample_began_;
   std::map<Source, size_t> bytes_;
@@ -82,9 +84,14 @@ class Backpressure {
   Instant discards_until_{};  // by when a datagram came
   uint64_t discards_ = 0;
   Instant emptied_{};
+  double taken_bps_ = 0;  // from each heavy source, at the last cut
+  double mean_bps_ = 0;   // the same, over both samples
   double limit_bps_ = 0;
   Instant changed_{};
-  int rises_ = 0;  // since the last cut
+  size_t read_bytes_ = 0;  // since then
+  Instant cut_{};
+  Duration wary_for_{};  // after each cut
+  int rises_ = 0;        // since the last cut
 };
 
 }  // namespace tallymesh

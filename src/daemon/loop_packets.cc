@@ -51,6 +51,7 @@ bool Daemon::Loop::read_socket() {
     threads_ > 1 ? work_shift() : read_alone();
     if (underlay_) underlay_->answer_probes();
     if (config_.batch == 0us) press_back();  // one that batches shares its core, and so has no steady rate
+    if (socket_.was_emptied() && forwarded == 0) portion_bytes_ = 0;  // the next backlog may be of dearer packets
     if (socket_.was_emptied()) return true;
     // The host can take long over each packet, and timers run only between turns.
     if (hosts_time_in_turn_ > kPollPeriod) break;
@@ -68,6 +69,7 @@ bool Daemon::Loop::read_socket() {
 // No receipt leaves meanwhile, so a router that is slow to send would fall silent over a large one.
 void Daemon::Loop::forward_portion() {
   forward();
+  if (backpressure_.is_discarding()) return;  // that is quick, however slow the router
   const bool was_quick = read_clock() - now_ < kPollPeriod / 2;
   portion_bytes_ = was_quick ? std::clamp(2 * portion_bytes_, kCachedBytes / 16, kCachedBytes) : portion_bytes_ / 4;
 }
@@ -80,9 +82,11 @@ void Daemon::Loop::press_back() {
   const auto discarded = backpressure_.begin_discarding([this] { return socket_.waiting_bytes(); });
   if (backpressure_.limit_bps() == before_bps && discarded.empty()) return;
   router_->ask_to_slow_down(backpressure_.limit_bps());
-  for (const auto& neighbor : discarded) {
-    if (neighbor) router_->on_discarding(*neighbor);
-  }
+  // A full socket drops everyone's datagrams, and their repairs too.
+  const bool concerns_all = !discarded.empty() && socket_.is_half_full();
+  neighbors_.for_each([&](RouterId neighbor) {
+    if (concerns_all || std::ranges::count(discarded, neighbor) > 0) router_->on_discarding(neighbor);
+  });
   relay();
 }
 

@@ -93,5 +93,53 @@ TEST_F(ABacklog, ThatHoldsSecondsOfWorkLosesOnlyTheHeavyLinksLargeDatagramsThatH
   EXPECT_EQ(limit_mbps(), before);
 }
 
+class ABacklogThatWasDiscarded : public ABacklog {
+ protected:
+  // It held 3.4 s of work.
+  void SetUp() override {
+    read(20ms, {10});
+    ASSERT_FALSE(pressure_.begin_discarding([] { return 4 << 20; }).empty());
+  }
+  void use_the_limit(Duration time) {
+    for (const Instant end = now_ + time; now_ < end; keep_up(1ms))
+      pressure_.on_read(RouterId{0}, pressure_.limit_bps() / 8000);
+  }
+};
+
+TEST_F(ABacklogThatWasDiscarded, KeepsItsDeepCutUntilTheGapsAreClosed) {
+  use_the_limit(limits::kRepairTime);
+  EXPECT_NEAR(limit_mbps(), 2, 0.1);
+}
+
+TEST_F(ABacklogThatWasDiscarded, LeavesALimitNearTheRateForTenTimesItsWork) {
+  keep_up(30s);
+  EXPECT_NEAR(limit_mbps(), 8.2, 0.5);
+  keep_up(6s);
+  EXPECT_EQ(limit_mbps(), 0);
+}
+
+TEST_F(ABacklogThatWasDiscarded, LeavesItForAsLongAfterEachFurtherCut) {
+  keep_up(30s);
+  read(20ms, {10});
+  keep_up(30s);
+  EXPECT_NEAR(limit_mbps(), 8.2, 0.5);
+}
+
+TEST_F(ABacklogThatWasDiscarded, HasItsLimitRaisedSlowlyIfThatIsUsedWithEase) {
+  use_the_limit(3s);
+  EXPECT_NEAR(limit_mbps(), 10, 1);
+  use_the_limit(10s);
+  EXPECT_EQ(limit_mbps(), 0);
+}
+
+TEST_F(ABacklog, ThatIsDiscardedIsNotMisjudgedForASampleInWhichNothingWasSent) {
+  read(1ms, {0});
+  read(5ms, {100});
+  pressure_.on_read(RouterId{0}, 62'500);
+  pressure_.on_backlog(now_ += 95ms, 0s, [] { return true; });
+  ASSERT_FALSE(pressure_.begin_discarding([] { return 8 << 20; }).empty());
+  EXPECT_NEAR(limit_mbps(), 2, 0.1);
+}
+
 }  // namespace
 }  // namespace tallymesh

@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import yaml
-from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import BIN, Mesh, Stream
 
@@ -181,9 +180,7 @@ def test_it_does_so_for_flood_after_flood_with_traffic_the_other_way(tmp_path):
                 flood(a, z, 1300, seconds=3, pause=0.001)
                 time.sleep(5)
 
-    harmed = harmed_rows(tmp_path, 4 * [{"capacity_mbps": 1000}], floods)
-    with known_bug("repeated-floods"):
-        assert harmed == 0
+    assert harmed_rows(tmp_path, 4 * [{"capacity_mbps": 1000}], floods) == 0
 
 
 @pytest.mark.skipif(not RELAY.exists(), reason="the benchmarks are not built")

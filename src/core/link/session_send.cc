@@ -49,8 +49,8 @@ void Session::repair() {
         give_up(parcel);
       });
   // A measured wire has shown that it is full, so there repairs would feed the loss that they mend. So would
-  // those of all that a failed circuit has lost.
-  const double spare = health_.pace.figure_bps() > 0 || !health_.circuits.terms().empty()
+  // those of all that a failed circuit has lost, and those of a flood that the neighbour has discarded.
+  const double spare = health_.pace.figure_bps() > 0 || !health_.circuits.terms().empty() || wish_.has_discarded
                            ? std::ceil(queue_.spare_bytes(now) / static_cast<double>(context_.datagram_bytes))
                            : INFINITY;
   const auto send_again = [&](uint64_t number, Parcel& parcel) {
@@ -123,6 +123,7 @@ void Session::tell_of_slowing() {
 
 void Session::on_discarded() {
   const Instant now = context_.clock.now();
+  wish_.has_discarded = wish_.bps > 0;
   if (wish_.bps == 0 || !health_.write_offs.take(now)) return;
   wish_.is_writing_off = true;
   const bool has_given_up = outbox_.give_up_before(Instant::max(), [this](const Parcel& parcel) { give_up(parcel); });
