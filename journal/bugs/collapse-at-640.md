@@ -100,5 +100,7 @@ A cold start of those 96 takes 5.6 s where it took 2.5 s, as a router waits for 
 **More runs.** Three earlier pairs at 11cc248c, on a machine of family 25 whose host took more CPU from today's runs, had 112, 388 and 12 routers not sealing against 0, 0 and 161, and lost 40 to 47% against 39 to 42%. One of today's called five sound links `unstable`.
 One run of `bench/crowded` at b78faa9c, on 32 quiet cores of family 26 and seed 22770, kept every promise and missed the limits: bypassed in 11.1 s, excluded in 11.6, named in 16.0, 23.3% lost, 13,951 packets/s a router, 1.06% control.
 
+**On 12 cores** the routers that stalled were the smallest, which the lab starved, and they were ends of every segment that got a verdict. [Both are mended](../twelve-cores.md), as far as a cut shows.
+
 **A cold start of 3,200 real routers** took 15 s with five on a core. With ten on a core of some hosts it did not end, with no traffic: links failed, 1,000 were called `unstable`, and that news kept every router busy.
 No test has that case. The simulator shows its beginning: [352 routers with 0.012 cores each](../flat-cost.md) log up to 211 link failures in their start, but do converge.

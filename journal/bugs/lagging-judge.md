@@ -1,7 +1,7 @@
 # lagging-judge: a judge that is short of CPU lets a small dropper go
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** A router that keeps pausing for 0.1 s, sheds packets, or is amid routers that are short of CPU gives a dropper no verdict unless it drops 1% in every interval for 45 s; amid such routers, it takes over a minute if the dropper calls itself `congested` late, or on a thin segment.
+**Known issue:** A router that keeps pausing for 0.1 s, sheds packets, or is amid routers that are short of CPU gives a dropper no verdict unless it drops 1% in every interval for 45 s, not counting those in which an end of the segment stood still for 0.5 s; amid such routers, it takes over a minute if the dropper calls itself `congested` late, or on a thin segment.
 
 **How it showed.** docs/limits.md admitted it, and the test below shows it.
 

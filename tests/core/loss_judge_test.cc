@@ -20,6 +20,7 @@ class ALossJudge : public testing::Test {
     uint32_t late = 0;
     uint32_t guaranteed = 0;  // of the lost ones
     Shortage shortage{};
+    std::array<bool, 2> stood_still{};  // this end, and the other
   };
 
   LossJudge next(const Traffic& traffic) {
@@ -36,6 +37,8 @@ class ALossJudge : public testing::Test {
   static Offences compare(LossJudge judge, const Traffic& traffic) {
     pb::Summary ours;
     pb::Summary theirs;
+    ours.set_stood_still(traffic.stood_still[0]);
+    theirs.set_stood_still(traffic.stood_still[1]);
     ours.mutable_sent()->add_packets(traffic.sent);
     theirs.mutable_arrived()->add_packets(traffic.sent - traffic.lost);
     theirs.mutable_arrived()->add_by_interval(traffic.sent - traffic.lost);
@@ -115,6 +118,17 @@ TEST_F(ALossJudge, DebitsNothingInAShortageButFindsLossInNineSpansInARow) {
   EXPECT_EQ(judge({.lost = 100, .shortage = {true, true}}), Offences{Offence::kSteadyLossInShortage});
   EXPECT_EQ(judge({.lost = 99, .shortage = losing.shortage}), none_);
   EXPECT_EQ(judge(losing), none_);
+}
+
+TEST_F(ALossJudge, PassesOverLossInAShortageWhileEitherEndStoodStill) {
+  const Traffic losing{.lost = 100, .shortage = {.touched_span = true}};
+  for (const int end : {0, 1}) {
+    Traffic stalled = losing;
+    stalled.stood_still[end] = true;
+    EXPECT_EQ(judge_after(20, stalled, stalled), none_);
+    EXPECT_EQ(judge_after(8, losing, stalled), none_);
+    EXPECT_EQ(judge(losing), Offences{Offence::kSteadyLoss});  // it has not helped a dropper either
+  }
 }
 
 TEST_F(ALossJudge, CountsWhatItsOwnQueueDroppedInTheRateOfHeavyLossButNotOfSteadyLoss) {

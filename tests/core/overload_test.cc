@@ -38,6 +38,17 @@ TEST_F(AnOverloadState, ShowsAPauseBeforeThePollThatEndsIt) {
   EXPECT_EQ(overload_.state(), kPaused);
 }
 
+TEST_F(AnOverloadState, RemembersWhenItStoodStillForWantOfCpu) {
+  poll_after(2s);
+  EXPECT_FALSE(overload_.stood_still({}, clock_.now()));
+  for (int poll = 0; poll < 20; ++poll) poll_after(40ms);
+  const Instant began = clock_.now();
+  for (const Duration gap : {500ms, 500ms, 2000ms, 500ms, 500ms}) poll_after(gap);
+  EXPECT_FALSE(overload_.stood_still(began, began + 900ms));
+  EXPECT_TRUE(overload_.stood_still(began + 1500ms, began + 1600ms));
+  EXPECT_FALSE(overload_.stood_still(began + 3100ms, clock_.now()));
+}
+
 TEST_F(AnOverloadState, ShedsNothingForTwoPauses) {
   poll_after(10s);
   poll_after(10s);

@@ -107,6 +107,7 @@ Judgement LossJudge::on_summaries(const pb::Summary& ours, const pb::Summary& th
   if (!verdict::is_subset(theirs.arrived(), ours.sent()) || !verdict::is_subset(ours.arrived(), theirs.sent())) {
     return std::move(*this).on_loss(static_cast<int64_t>(segment_.packets(span_)));
   }
+  has_end_stood_still_ = ours.stood_still() || theirs.stood_still();
   const int64_t held = overdue(entries_, ours.sent(), theirs.arrived());
   const int64_t lost = shortfall(entries_, span_.first, owed, theirs.arrived().by_interval()) + held;
   const int64_t missing = std::max<int64_t>(0, lost - pleas.declared);
@@ -260,11 +261,15 @@ void LossJudge::debit(Loss loss, Shown shown) {
 }
 
 // Stalls lose packets in some intervals and not in others. A segment that loses them in every one is lossy, however
-// short of CPU its judge and the routers around are. An outage neither counts nor helps.
+// short of CPU its judge and the routers around are. An outage neither counts nor helps. Nor does loss
+// while one of the two ends stood still. To feign that gains the far end nothing that it could not have by confirming
+// all.
 void LossJudge::count_losing_span(Loss loss) {
   if (sum(entries_, owed) == 0 || sum(entries_, &Entry::in_outages) > 0) return;
   uint8_t& in_a_row = segment_.losing_spans;
-  in_a_row = reaches(Offence::kSteadyLoss, loss) ? std::min<uint8_t>(in_a_row + 1, limits::kSteadySpans) : 0;
+  const bool is_losing = reaches(Offence::kSteadyLoss, loss);
+  if (is_losing && has_end_stood_still_) return;
+  in_a_row = is_losing ? std::min<uint8_t>(in_a_row + 1, limits::kSteadySpans) : 0;
   if (in_a_row < limits::kSteadySpans) return;
   // Stalls that last are avoided too, but it shows when they end. To feign them gains less than to spare one interval.
   charge(shortage_.stalls_segment ? Offence::kSteadyLossInShortage : Offence::kSteadyLoss, std::nullopt,

@@ -77,6 +77,7 @@ class LossJudge {
   tally::Span span_;
   std::span<tally::Entry> entries_;
   Shortage shortage_;
+  bool has_end_stood_still_ = false;
   Judgement judgement_;
 };
 

@@ -12,6 +12,7 @@ constexpr int kPatienceFactor = 4;            // the next wait may be so much lo
 
 void Overload::on_poll(uint64_t packets_offered, bool shares_core) {
   if (is_input_stale()) paused_at_ = clock_.now();
+  if (input_wait() > limits::kLate && has(kLagging | kShortage)) note_standstill();
   const Duration lag = std::min(clock_.now() - std::exchange(polled_, clock_.now()), limits::kLongestLag);
   turns_.add(clock_.now(), lag);
   const Duration longest_wait = std::max(turns_.at(clock_.now()), answers_.at(clock_.now()));
@@ -34,6 +35,16 @@ void Overload::on_poll(uint64_t packets_offered, bool shares_core) {
          std::exchange(offered_, packets_offered) == packets_offered ? Duration::max() : limits::kBearableLag,
          shares_core && admitted_ < 1 ? limits::kReadmittingTime : limits::kSheddingTime);
   if (admitted_ < 1) shed_at_ = clock_.now();
+}
+
+void Overload::note_standstill() {
+  standstills_[clock_.now()] = polled_;
+  standstills_.erase(standstills_.begin(), standstills_.lower_bound(clock_.now() - limits::kAccountMemory));
+}
+
+bool Overload::stood_still(Instant from, Instant to) const {
+  const auto first = standstills_.lower_bound(from);
+  return first != standstills_.end() && first->second <= to;
 }
 
 size_t Overload::count_in(Neighbors& recent, RouterId neighbor) const {

@@ -79,6 +79,8 @@ class Overload {
   Duration input_wait() const { return clock_.now() - polled_; }
   bool is_input_stale() const { return input_wait() > limits::kNoticeablePause; }
 
+  // Whether, short of CPU, it stood still at some time between, for so long that packets may have expired.
+  bool stood_still(Instant from, Instant to) const;
   // Of late.
   bool has_stalled(RouterId neighbor) const;
   // It sees a shortage for itself, and not by any other router's word, so it may tell its neighbours.
@@ -89,6 +91,7 @@ class Overload {
 
   using Neighbors = std::map<RouterId, Instant>;
 
+  void note_standstill();
   size_t count_in(Neighbors& recent, RouterId neighbor) const;
 
   const Clock& clock_;
@@ -100,6 +103,7 @@ class Overload {
   Instant storm_at_ = Instant::min();
   Instant shortage_at_ = Instant::min();
 
+  std::map<Instant, Instant> standstills_;  // when each began, by its end
   Slowness turns_;
   Slowness answers_;
   Duration patience_{};
