@@ -36,6 +36,8 @@ class Handshake {
   bool knows_peer() const { return peer_.has_value(); }
   bool has_expired() const { return last_ && context_.clock.now() - last_->completed > limits::kKeyLifetime; }
   Obstacle obstacle() const;
+  // The end of what is worth fetching ahead for a poll.
+  const void* polled_end() const { return &identity_; }
 
  private:
   struct Peer {
@@ -77,16 +79,18 @@ class Handshake {
 
   Context& context_;
   RouterId neighbor_;
+  Instant next_greeting_{};
+  std::optional<Completed> last_;  // while its session is open
+
+  // A poll needs none of these while there is a session.
   pb::Signed identity_;
   std::optional<Peer> peer_;
   uint64_t cookie_;  // for the next handshake
   std::optional<Initiation> initiation_;
-  std::optional<Completed> last_;  // while its session is open
   // Apart, since the first needs no key at all, the second a tape of the wire, and the third the neighbour's key.
   Budget introductions_{50, 10};
   Budget answers_{50, 10};
   Budget exchanges_{10, 10};
-  Instant next_greeting_{};
   Duration pause_{};
   Obstacle obstacle_ = Obstacle::kSilence;
   Instant heard_{};

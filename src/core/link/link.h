@@ -21,7 +21,7 @@ class Link {
 
   // See base/prefetch.h.
   void expect_sleep() const { prefetch(this, bytes_between(this, &health_.sleep + 1)); }
-  void expect() const { prefetch(*this); }
+  void expect() const { prefetch(this, bytes_between(this, handshake_.polled_end())); }
   // It is idle, and a poll would do nothing.
   bool is_asleep() const { return context_.clock.now() < health_.sleep.until; }
   void on_greeting(Bytes datagram);
@@ -129,17 +129,19 @@ class Link {
   Budget waste_{limits::kWastePerSecond, 10 * limits::kWastePerSecond};
   Awaited awaited_;
   Instant shut_until_{};
-  Handshake handshake_;
   Incarnation peer_;  // of the last session
   size_t peer_accepts_ = 0;
   wire::FeatureSet peer_features_ = 0;
   uint32_t failures_ = 0;
   bool was_interrupted_ = false;
   bool is_released_ = false;
-  Duration hold_down_{};
-  Instant held_until_{};
   Instant up_since_{};
   MeshTime came_up_{};
+  Handshake handshake_;
+
+  // A turn seldom reads these: see expect().
+  Duration hold_down_{};
+  Instant held_until_{};
   Instant next_complaint_;
   std::optional<Obstacle> complained_of_;
   uint64_t wished_bps_ = 0;  // as in expect_at_most()

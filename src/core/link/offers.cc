@@ -17,6 +17,7 @@ uint32_t print_of(const Offers::Item& item, uint64_t salt) {
 }  // namespace
 
 void Offers::offer(RouterId neighbor, RouterId author) {
+  may_have_work_ = true;
   Peer& peer = peers_[neighbor];
   peer.to_offer.exchange(author, true);
   if (!peer.queued.exchange(author, true)) peer.unripe.push_back(author);
@@ -48,6 +49,7 @@ void Offers::on_offer(Peer& peer, RouterId author, Lack offered) {
   if (!is_lacking(author, offered)) return;
   if (peer.lacks.size() >= limits::kMostOffers && !peer.lacks.contains(author))
     return counters_.count(Reject::kOverBudget);
+  may_have_work_ = true;
   lacked_.exchange(author, true);
   Lack& lack = peer.lacks[author];
   if (!lack.is_asked) offered.turns = lack.turns;  // or an author that keeps signing would never be asked for
@@ -55,6 +57,7 @@ void Offers::on_offer(Peer& peer, RouterId author, Lack offered) {
 }
 
 void Offers::on_message(RouterId from, const pb::Offers& offers) {
+  may_have_work_ = true;
   Peer& peer = peers_[from];
   if (!on_groups(peer, offers)) return counters_.count(Reject::kMalformed);
   for (Reader reader(as_bytes(offers.entries())); !reader.rest().empty();) {
@@ -96,7 +99,7 @@ void Offers::on_item(RouterId from, RouterId author, bool was_news) {
 }
 
 void Offers::poll() {
-  if (!turns_.due(clock_.now()) || std::exchange(renewed_, {}).size() == kPouringIn) return;
+  if (!turns_.due(clock_.now()) || std::exchange(renewed_, {}).size() == kPouringIn || !may_have_work_) return;
   std::erase_if(peers_, [this](const auto& peer) {
     const Link* link = links_.find(peer.first);
     return !link || !link->session();
@@ -104,7 +107,10 @@ void Offers::poll() {
   std::set<RouterId> asked;
   for (auto& [neighbor, peer] : peers_) take_turn(neighbor, peer, asked);
   digests_.clear();
+  may_have_work_ = std::ranges::any_of(peers_, [](const auto& peer) { return has_work(peer.second); });
 }
+
+bool Offers::has_work(const Peer& peer) { return !peer.ripe.empty() || !peer.lacks.empty() || !peer.groups.empty(); }
 
 void Offers::take_turn(RouterId neighbor, Peer& peer, std::set<RouterId>& asked) {
   const Link& link = *links_.find(neighbor);

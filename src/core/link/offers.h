@@ -75,6 +75,7 @@ class Offers {
     std::map<uint16_t, Digest> groups;  // that it has offered since the last turn
   };
 
+  static bool has_work(const Peer& peer);
   void on_offer(Peer& peer, RouterId author, Lack offered);
   bool is_lacking(RouterId author, const Lack& lack) const;
   void take_turn(RouterId neighbor, Peer& peer, std::set<RouterId>& asked);
@@ -92,6 +93,7 @@ class Offers {
   Links& links_;
   Owner& owner_;
   Ticker turns_;
+  bool may_have_work_ = false;  // at a turn. In a mesh at rest there is none
   std::map<RouterId, Peer> peers_;
   std::map<uint16_t, Digest> digests_;  // within one turn
   RouterSet lacked_;                    // at least the authors in any neighbour's `lacks`
