@@ -67,6 +67,7 @@ written, so they name mechanisms and files that are gone.
 | [thin-flooding.md](thin-flooding.md) | Feeds and offers, appended admissions, and the roster | Stands. It replaces the flooding of bulk news in [links](links.md) |
 | [control-traffic.md](control-traffic.md) | Control bytes by kind, sleeping segments, fewer reports, and a shared signature that lost | Stands. The aim of 0.4% is not reached |
 | [control-work.md](control-work.md) | Sleeping links, admissions in a crowd, findings by lot, and shorter answers that were left out | Stands. Not timed by itself at full size |
+| [fixed-work.md](fixed-work.md) | Huge pages for code and heap, events written together, and walks that wait until something is due | Stands. Timed only on cuts |
 | [handshake.md](handshake.md) | Noise with cookies in place of a home-made handshake, and renewing keys within a session | Stands |
 | [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns | Stands, amended by [split-clocks](split-clocks.md) |
 | [split-clocks.md](split-clocks.md) | Clocks that split within one island, and links that are choked | Stands |
