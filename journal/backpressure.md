@@ -83,7 +83,7 @@ The changes add up from top to bottom. A row is harmed if it lost a link or had 
 ## What is left
 
 - A router that gets a sixth of a core takes its stalls for a low rate, and has asked for as little as 1 Mbit/s.
-- Discards beyond the ration are left to repair. They can fail a very slow router's link, or get a segment called `lossy`. It now takes floods that are over a minute apart to need a second, and by then the ration has grown again.
+- Discards beyond the ration are left to repair. They can fail a very slow router's link, or get a segment called `lossy`.
 - Nothing is sent to one neighbour while a train leaves for another. On a quarter of a core that can outlast the dead time.
 
 ## Edited tests
@@ -108,4 +108,6 @@ So few runs allow seven of eight to fail: that is far less strict than two runs 
 The test of repeated floods keeps its workload and forbids blame on four rows, but its bug need now show on only one of them.
 
 **So the counting was undone,** and the test of sudden-flood again demands that both of its cases hold. Twelve at a time, beside a large simulation, 46 of 48 did. Two certified cases lost a link in the same moment, which was not traced.
-That was mended with [repeated-floods](bugs/repeated-floods.md), whose test has only lost its mark.
+That is rarer [now](#flood-after-flood).
+
+**The test of repeated floods** has lost its mark, and keeps its workload and its demand. But it now runs alone, as one row in six is still harmed on a third of a core. A new test has the crowded case, and is expected to fail.

@@ -1,6 +1,7 @@
-# repeated-floods: flood after flood failed a slow router's sound links
+# repeated-floods: flood after flood fails a slow router's sound links
 
-**State:** fixed.
+**State:** partly fixed; the rest was tried and failed.
+**Known issue:** A very slow transit router that also gets under half of a core, and is sent many times what it can carry, can still lose a sound link, and have it called `unstable` or its segments `lossy`: in about one run of seven floods in six, and seldom in a single flood. Nobody is blamed.
 
 **How it showed.** The router of [sudden-flood](sudden-flood.md) was flooded for 3 s in every 8, seven times, with 1,000 small packets a second going the other way, on crowded cores.
 In five runs its link failed 2 to 6 times, once at the first flood. Segments became `lossy` too. Now and then a single flood did the same.
@@ -10,7 +11,9 @@ And the portion that is sent on at once grew while the router discarded, so that
 
 **Fix.** [Seven small changes](../backpressure.md#flood-after-flood). Chiefly, a router that has had to discard keeps a limit near its measured rate.
 
-**Test.** `test_it_does_so_for_flood_after_flood_with_traffic_the_other_way` in `test_threads.py` has only lost its mark. `ABacklogThatWasDiscarded` has the rules.
+**Test.** `test_it_does_so_for_flood_after_flood_with_traffic_the_other_way` in `test_threads.py` has lost its mark, and runs alone. `test_it_does_so_even_with_four_such_rows_on_one_core` is expected to fail: all four rows were harmed, in both runs. `ABacklogThatWasDiscarded` has the rules.
 
 **Cost.** After a discard the limit rises by only a tenth each second, for up to a minute, even if the rate was measured in a stall. A full socket has every neighbour give up what has no receipt.
-No wish can help a router that needs longer than the dead time to send the first train. That is in [the limits](../../docs/limits.md#capacity).
+
+**What is left.** A quiet neighbour's datagrams are lost in the full socket, and it sometimes gives them up. [To tell it only once the socket has room](../backpressure-bystanders-later.patch) harmed 2 rows of 12, which is no gain.
+And no wish can help a router that needs longer than the dead time to send the first train.

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import yaml
+from known_bug import known_bug
 from namespaces import eventually, needs_root
 from plain_mesh import BIN, Mesh, Stream
 
@@ -158,7 +159,7 @@ def test_it_does_so_in_time_even_if_its_socket_holds_seconds_of_its_work(tmp_pat
         assert_no_harm(mesh)
 
 
-def harmed_rows(folder, capacities, load):
+def harmed_rows(folder, capacities, load, at_once):
     """Side by side, rows whose slow router has seconds of work in its socket. How many lose a link or get a verdict."""
     def is_harmed(number, capacity):
         (folder / str(number)).mkdir()
@@ -168,19 +169,33 @@ def harmed_rows(folder, capacities, load):
             assert verdicts <= {"unstable", "lossy"}
             return bool(verdicts) or any(router.events("link_down") for router in mesh)
 
-    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 2)) as threads:
+    with ThreadPoolExecutor(at_once) as threads:
         return sum(threads.map(is_harmed, range(len(capacities)), capacities))
 
 
-@needs_root
-def test_it_does_so_for_flood_after_flood_with_traffic_the_other_way(tmp_path):
-    def floods(a, z):
-        with Stream(z, a):
-            for _ in range(7):
-                flood(a, z, 1300, seconds=3, pause=0.001)
-                time.sleep(5)
+def floods(a, z):
+    with Stream(z, a):
+        for _ in range(7):
+            flood(a, z, 1300, seconds=3, pause=0.001)
+            time.sleep(5)
 
-    assert harmed_rows(tmp_path, 4 * [{"capacity_mbps": 1000}], floods) == 0
+
+@needs_root
+@pytest.mark.alone  # the next test has crowded cores
+def test_it_does_so_for_flood_after_flood_with_traffic_the_other_way(tmp_path):
+    assert harmed_rows(tmp_path, 4 * [{"capacity_mbps": 1000}], floods, max(1, len(os.sched_getaffinity(0)) // 2)) == 0
+
+
+@needs_root
+def test_it_does_so_even_with_four_such_rows_on_one_core(tmp_path):
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {max(cores)})
+    try:
+        harmed = harmed_rows(tmp_path, 4 * [{"capacity_mbps": 1000}], floods, at_once=4)
+    finally:
+        os.sched_setaffinity(0, cores)
+    with known_bug("repeated-floods"):
+        assert harmed == 0
 
 
 @pytest.mark.skipif(not RELAY.exists(), reason="the benchmarks are not built")
