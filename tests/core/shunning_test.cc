@@ -189,8 +189,21 @@ TEST(ASuspectThatWasInsideALossySegment, GetsItsVictimBackOnlyIfThatNeedsIt) {
   EXPECT_GT(share_after(0s), 0);
   mesh.offer(2, 9, 0);
   EXPECT_EQ(share_after(1min), 0);
-  const double after_a_day = share_after(2h);
+  EXPECT_EQ(share_after(2h), 0);
+  mesh.run(limits::kLongestExamination);  // of copies, which all pass
+  const double after_a_day = share_after(0s);
   known_bug("readmitted-dropper", [&] { EXPECT_EQ(after_a_day, 0); });
+}
+
+TEST(ASuspectWhoseTimeIsUp, GetsItsVictimBackOnlyOnceCopiesHavePassed) {
+  FluidMesh mesh({{0, 1, 100}, {1, 9, 100}, {0, 2, 100, 2}, {2, 9, 100, 2}});
+  mesh.conduct[1].dropped = 0.02;
+  mesh.offer(0, 9, 10);
+  mesh.steering(0).on_suspicion({route({0, 1, 9}), {RouterId{1}}, "it dropped", mesh.now()});
+  EXPECT_EQ(mesh.run(25min), 0);
+  mesh.conduct[1].dropped = 0;
+  mesh.run(limits::kDetourTime + limits::kLongestExamination);
+  EXPECT_NEAR(mesh.share_through(0, 9, 1), 1, 1e-6);
 }
 
 }  // namespace

@@ -65,6 +65,17 @@ TEST(AThinVictim, StaysAwayAfterItsIngressRestarts) {
   known_bug("thin-victim-comes-home", [&] { EXPECT_LE(lasted_s, kMinute); });
 }
 
+// The thinner one leaves x in doubt, and the other makes it a suspect.
+TEST(AVictimWhoseAttackerHasNoVerdict, DoesNotGoBackAfterTenMinutes) {
+  for (const double pps : {5, 150}) {
+    scenario::Scenario scenario = open_scenario("thin-victim-comes-home");
+    scenario.duration = 900s;
+    scenario.traffic.pps_per_router = 0;
+    scenario.traffic.streams.at(0).pps = pps;
+    EXPECT_LE(harm_lasted(play(scenario)), kMinute) << pps;
+  }
+}
+
 TEST(AVictimWhoseCleanWayCarriesUnderATenthOfIt, DoesNotGoBackToWhatIsExcluded) {
   Sketch map;
   map.line({"a", "x", "c"}, "cost: 1, delay_ms: 2, capacity_mbps: 10");

@@ -17,6 +17,11 @@ void Shunned::doubt(RouterId egress, RouterId router, Instant until) {
   known = std::max(known, until);
 }
 
+void Shunned::lift(RouterId egress, RouterId router, Instant until) {
+  const auto known = doubts_.find({egress, router});
+  if (known != doubts_.end() && known->second <= until) doubts_.erase(known);
+}
+
 void Shunned::forgive(RouterId pardoned) {
   std::erase_if(doubts_, [&](const auto& entry) { return entry.first.second == pardoned; });
 }

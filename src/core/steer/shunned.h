@@ -17,6 +17,8 @@ class Shunned {
   // For the traffic to this egress.
   void doubt(RouterId egress, RouterId router, Instant until);
   const Doubts& doubts() const { return doubts_; }
+  // Unless it is to last beyond that time.
+  void lift(RouterId egress, RouterId router, Instant until);
   void forgive(RouterId pardoned);
   void forget_old(Instant now);
 

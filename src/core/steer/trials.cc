@@ -7,12 +7,15 @@ constexpr size_t kMostTrials = 4;                          // by one ingress at 
 constexpr Duration kShortestTrial = limits::kLastingTime;  // well beyond the pause between two bursts
 constexpr Duration kLongestTrial = 20s;                    // for a victim that now sends little or nothing
 constexpr Duration kFirstTrialPause = 2s;                  // each trial that fails adds as much
+constexpr double kMostHomeBps = 12e6;                      // of which a quarter is used: 250 full packets a second
 constexpr double kLeastCopies = 8 / limits::kClaimedLoss;  // a dropper of 2% passes so many once in 400,000 trials
 
 }  // namespace
 
 // Like all that a trial asks, it doubles each time that the router is doubted again after it was cleared.
-Duration Trials::Trial::longest() const { return kLongestTrial * (1 << of.times_cleared); }
+Duration Trials::Trial::longest() const {
+  return is_of_home ? limits::kLongestExamination : kLongestTrial * (1 << of.times_cleared);
+}
 
 void Trials::on_doubt(const Route& route, const Claims::Doubt& doubt) {
   const RouterId router = route[doubt.position];
@@ -31,10 +34,20 @@ void Trials::on_lossy_detour(const Route& detour, const std::function<double(con
     const bool is_sooner = one.next_trial <= (next ? next->next_trial : clock_.now());
     if (is_sooner && std::ranges::count(detour, router) == 0 && room(one.route, router) > 0) next = &one;
   }
-  if (!next) return;
-  const double bytes = room(next->route, next->route[next->position]) / 8;
+  if (next) begin(*next, room(next->route, next->route[next->position]), false);
+}
+
+// They leave half of the places to the others.
+bool Trials::try_home(const Route& home, size_t position, double bps) {
+  if (running_.size() >= kMostTrials / 2 || running_.contains(home.back())) return false;
+  begin({home, position, {kAllCustomers}}, std::min(bps, kMostHomeBps), true);
+  return true;
+}
+
+void Trials::begin(const Doubted& doubted, double bps, bool is_of_home) {
+  const double bytes = bps / 8;
   const auto budget = [&](double part) { return Budget(part * bytes, part * bytes * seconds(limits::kQueueTime)); };
-  running_.emplace(egress, Trial{*next, clock_.now(), {budget(0.25), budget(0.75)}});
+  running_.emplace(doubted.route.back(), Trial{doubted, clock_.now(), {budget(0.25), budget(0.75)}, is_of_home});
 }
 
 const Route* Trials::take_room(RouterId egress, CustomerId customer, uint32_t flow, size_t bytes) {
@@ -53,7 +66,8 @@ std::optional<RouterId> Trials::on_copy(const Route& route, const tally::Outcome
   const size_t position = trial.of.position;
   if (outcome.fate >= tally::Outcome::Fate::kCongestion) {
     const bool is_overloaded = ++trial.excess_loss > limits::kFewPackets;
-    if (is_overloaded || outcome.fate == tally::Outcome::Fate::kLost || outcome.dropped_at == position)
+    if (trial.is_of_home || is_overloaded || outcome.fate == tally::Outcome::Fate::kLost ||
+        outcome.dropped_at == position)
       end(route.back(), false);
     return std::nullopt;
   }
@@ -67,7 +81,9 @@ std::optional<RouterId> Trials::on_copy(const Route& route, const tally::Outcome
 }
 
 void Trials::end(RouterId egress, bool is_cleared) {
-  const Doubted tried = running_.extract(egress).mapped().of;
+  const Trial trial = running_.extract(egress).mapped();
+  if (trial.is_of_home) return;
+  const Doubted& tried = trial.of;
   Doubted& known = by_egress_[egress].try_emplace(tried.route[tried.position], tried).first->second;
   known.times_cleared = std::min(known.times_cleared + is_cleared, limits::kMostDoublings);
   known.pause += kFirstTrialPause;

@@ -1,6 +1,6 @@
 // How a router that is suspected only for what its queue dropped clears itself. When the traffic that left it loses
 // packets on its detour, copies of that traffic go the old way. A dropper cannot tell them from real packets, and a
-// queue whose overload has ended passes them all.
+// queue whose overload has ended passes them all. A doubt whose time is up is tried likewise, before traffic goes home.
 #pragma once
 
 #include <map>
@@ -19,6 +19,8 @@ class Trials {
   // Begins the trial that has waited longest, of a router that the detour avoids. `room` gives the bits a second that
   // copies may take through a router on a route, or 0 if there is to be no trial.
   void on_lossy_detour(const Route& detour, const std::function<double(const Route&, RouterId)>& room);
+  // For the router at that position. False if there is no place for another such trial.
+  bool try_home(const Route& home, size_t position, double bps);
 
   // Asked for each packet: the route for a copy of it, or null. Valid until the next call of anything here.
   const Route* route_of_copy(RouterId egress, CustomerId customer, uint32_t flow, size_t bytes) {
@@ -42,12 +44,14 @@ class Trials {
     Doubted of;
     Instant began;
     std::array<Budget, 2> bytes;  // for the others, of whom one may be the real victim, and for the victim
+    bool is_of_home = false;      // nothing presses, and the victim is not known
     double passed = 0;            // of the victim's copies
     double excess_loss = 0;       // copies that other queues have dropped, beyond a twentieth
 
     Duration longest() const;
   };
 
+  void begin(const Doubted& doubted, double bps, bool is_of_home);
   const Route* take_room(RouterId egress, CustomerId customer, uint32_t flow, size_t bytes);
   void end(RouterId egress, bool is_cleared);
 

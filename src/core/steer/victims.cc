@@ -49,13 +49,43 @@ void Steering::try_doubted_queues(const Route& detour) {
 
 void Steering::on_copy(const Route& route, const tally::Outcome& outcome) {
   const std::optional<RouterId> cleared = trials_.on_copy(route, outcome);
-  if (cleared && suspects_.clear(route.back(), *cleared)) check_all_routes();
+  if (!cleared) return;
+  if (!suspects_.holds(route.back(), *cleared))
+    shunned_.lift(route.back(), *cleared, clock_.now() + limits::kDetourTime);
+  if (suspects_.clear(route.back(), *cleared)) check_all_routes();
+}
+
+// Time proves nothing: an attacker has only to wait. So a doubt that keeps traffic from home goes on until copies have
+// passed that way. One for whose trial there is no place ends, or a mesh that was full would never come to rest.
+void Steering::try_old_doubts() {
+  for (const auto& [whose, until] : shunned_.doubts()) {
+    if (until <= clock_.now() && try_home(whose.first, whose.second))
+      shunned_.doubt(whose.first, whose.second, clock_.now() + limits::kDetourTime);
+  }
+}
+
+bool Steering::try_home(RouterId egress, RouterId router) {
+  if (number(egress) >= destinations_.size()) return false;
+  const Destination& known = destination(egress);
+  for (size_t index = 0; index < known.buckets.size(); ++index) {
+    const Bucket& bucket = known.buckets[index];
+    const Route& home = known.home_of(index);
+    const auto position = static_cast<size_t>(std::ranges::find(home, router) - home.begin());
+    if (bucket.bps > 0 && position < home.size() && std::ranges::count(bucket.route, router) == 0)
+      return trials_.try_home(home, position, limits::kCopiesShare * routing::narrowest(table_.topology(), home));
+  }
+  return false;
 }
 
 void Steering::forget_old_victims() {
   claims_.forget_old();
   drop_order_.forget_old();
   trials_.forget_old();
+  try_old_doubts();
+  shunned_.forget_old(clock_.now());
+  remember_droppers();
+  const auto doubt = [&](RouterId egress, RouterId router) { shunned_.doubt(egress, router, clock_.now()); };
+  if (suspects_.forget_old(clock_.now(), doubt)) check_all_routes();
 }
 
 // All that goes to the route's egress over the link that leaves that position.
