@@ -74,7 +74,7 @@ One run each, as one takes an hour of CPU. **The gain in segments is far smaller
 | a small customer loses 1% beside two surges | met, with 0.9% | [ranks](ranks.md) |
 | small requests are as quick as under the kernel | met in one run | [ranks](ranks.md) |
 
-**One table of suspicion** in place of the seven classes that remember trouble was not attempted.
+**One table of suspicion** in place of the seven classes that remember trouble was not attempted here: see [suspicion](suspicion.md).
 
 ## Edited tests
 

@@ -19,3 +19,5 @@
 
 **A later cause.** Most of it is that honest queues become suspects, whose traffic then keeps its detour for ten minutes. [Copies that clear them](../doubts.md) did not end it: 8 of 14 runs still missed, and so does its own seed.
 The patch beside that page takes it to 1 of 6.
+
+**Later.** [To put a queue that spares nobody only in doubt](../suspicion.md) took the misses from 3 of 6 seeds to 1 of 9. It is not in the router, as `long-flows` then failed.

@@ -27,3 +27,5 @@ Expected to fail: `AThinVictim.*`.
 
 **Second reader.** On real processes a tester saw one packet harmed in 170 s, in two runs. Beside another customer's 120 packets a second, the victim came home in 3 runs of 3, and the harm lasted 57 to 113 s.
 With one restart of the ingress it lasted 85 to 108 s.
+
+**Later.** The victim no longer returns after ten minutes, unless [copies have passed](../suspicion.md). Two more rules on that page mend both tests of `AThinVictim`, and are not yet in the router.

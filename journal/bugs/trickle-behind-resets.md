@@ -21,3 +21,5 @@ With all three, the same one of 200 random scenarios failed as without. But they
 What a thin route has seen before its first loss is a few failed links, just as of a router with bad wires. At one packet a second and 2%, that loss comes after more than a minute in three cases of ten.
 
 **Test.** `ADropperThatResetsALinkAfterEachStrike.LosesItsThinRoutesToo` is expected to fail. On seeds 1 to 6, the last harm comes 656 to 830 s after the first. Its scenario is `tests/hostile/open/trickle-behind-resets.yaml`.
+
+**Later.** Traffic now [returns only once copies have passed](../suspicion.md). On four of seeds 1 to 6 the harm then ends within 34 s. On the other two, of which one is the test's, it lasts over ten minutes. That was not traced.
