@@ -76,6 +76,7 @@ written, so they name mechanisms and files that are gone.
 | [batching.md](batching.md) | How packets share datagrams | Stands. When reports leave is now in [gaps](gaps.md) |
 | [overload.md](overload.md) | Why a mesh that was short of CPU collapsed, and what broke the loops | **Replaced** by [penalty](penalty.md). Shedding stays |
 | [harrowgate-costs.md](harrowgate-costs.md) | Where the CPU of 640 processes goes, beside the first version, and a check of work in the gate | Stands |
+| [large-meshes.md](large-meshes.md) | 3,200 routers: each target and where it stands, and the longest steps | Stands |
 | [flat-cost.md](flat-cost.md) | What news costs a router on a large map: findings, storms, offers and musters | Stands. It replaces the fixed waits of [storms](storms.md) |
 | [storms.md](storms.md) | A burst of flooded news that 640 processes did not get over, and what still fails there | Stands |
 | [scale.md](scale.md) | 640 routers on one machine and on sixteen, bottleneck by bottleneck | A record of the first version |

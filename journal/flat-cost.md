@@ -52,7 +52,7 @@ The changes were measured together. Each row gives the figure that belongs to it
 - **We had expected admissions to be the cause.** They are a fifth of the dropper's growth, and reports four fifths. A report grows from 66 to 126 bytes, as it carries its route and a note from each busy link,
   and these maps grow wider with the square root of their size. [A label for the route](long-routes.md#reports-keep-their-route) would save too little, so the notes would have to shrink.
 - Advertisements grow with the fault: a twentieth of the sites is five times as many routers, and each router hears of each.
-- **The dropper's victim got under half for 5 and 10 s,** and at 3,200 still lost 42% at the end, though every check held. Queues that were sized to lose 1% lost 4.6% over the run. That was not traced.
+- **The dropper's victim got under half for 5 and 10 s,** and at 3,200 still lost 42% at the end, though every check held. Queues that were sized to lose 1% lost 4.6% over the run. It has [since been traced](bugs/wide-victim.md).
 - In `continent 640`, one attacker is now never excluded. It harmed [four packets that were doomed anyway](bugs/harm-before-a-failure.md), and two more. The trace then met a lie of the next router, also an attacker, which was convicted, and the victim left both.
 
 ## What failed
@@ -78,7 +78,7 @@ The changes were measured together. Each row gives the figure that belongs to it
 - A router whose turns exceed 45 ms fails over in a storm as slowly as before.
 - A link that fails falsely in a cold start, and again when its far end goes dark, is called `unstable`.
 - Liars among a router's feeders can each delay a large finding by 1/`f` s and a round trip.
-- [hub-stall](bugs/hub-stall.md) has no bound.
+- [large-meshes](large-meshes.md) has the later state of each target.
 - In one run of `excuses` after these changes, the attacker of the thin stream never struck. We did not find which change redrew it.
 
 ## Edited tests

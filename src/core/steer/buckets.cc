@@ -99,6 +99,20 @@ double Buckets::flow_bps_off(size_t index, RouterId from, RouterId to) const {
   return flow_bps(index) * parts / limits::kMostWays;
 }
 
+std::array<Prices::Part, limits::kMostWays> Buckets::parts_of(size_t index) const {
+  std::array<Prices::Part, limits::kMostWays> parts{};
+  for (size_t next = 0; next < parts.size(); ++next) parts[next] = {&part(index, next).route, part(index, next).bps};
+  return parts;
+}
+
+bool Buckets::is_part(size_t index) const {
+  for (size_t back = 0; back < limits::kMostWays; ++back) {
+    const Bucket& whole = part(index, size() - back);
+    if (whole.is_split && buckets_[index].bps <= 2 * whole.bps) return true;
+  }
+  return false;
+}
+
 void Buckets::try_to_join(Instant now, size_t index, double small_bps) {
   Bucket& whole = buckets_[index];
   double bps = 0;

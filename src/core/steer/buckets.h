@@ -107,6 +107,9 @@ class Buckets {
   // Of a split flow: in all, and in the parts that do not cross this link.
   double flow_bps(size_t index) const;
   double flow_bps_off(size_t index, RouterId from, RouterId to) const;
+  std::array<Prices::Part, limits::kMostWays> parts_of(size_t index) const;
+  // Whether it holds little but a part of a split flow. To split it again would only put the other parts on its route.
+  bool is_part(size_t index) const;
   // If its parts all take one route and lose nothing, or have shrunk to `small_bps` together.
   void try_to_join(Instant now, size_t index, double small_bps);
 

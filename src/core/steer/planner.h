@@ -41,6 +41,7 @@ class Planner {
   // Home, if that will do; else the cheapest route that is as safe; else, for one that starves, a riskier one. Nothing
   // if this round has no search left for it.
   std::optional<Route> candidate(const Bucket& bucket, const Route& home);
+  size_t searches_left() const { return searches_left_ + trees_left_; }
   // A probe has taken up some of the room that this round's searches found.
   void on_probe(const Bucket& bucket);
   bool is_better(const Route& route, const Bucket& bucket, const Route& home);

@@ -1,6 +1,7 @@
 #include "steer/prices.h"
 
 #include <cmath>
+#include <map>
 
 #include "base/pacing.h"
 
@@ -133,6 +134,23 @@ void Prices::on_silence(const Route& probed, const Route& current) {
   }
 }
 
+void Prices::on_parts(std::span<const Part> parts) {
+  std::map<Hop, double> offered;
+  for (const auto& [route, bps] : parts) {
+    for (size_t at = 1; at < route->size(); ++at) offered[{(*route)[at - 1], (*route)[at]}] += bps;
+  }
+  for (const auto& [hop, bps] : offered) {
+    const routing::Edge* edge = topology_.edge(hop.first, hop.second);
+    if (!edge || edge->capacity_bps == 0 || bps * (1 - limits::kHeavyLoss) <= edge->capacity_bps) continue;
+    learn(hop).parts_load += static_cast<float>(bps / edge->capacity_bps);
+    overfilled_by_parts_.push_back(hop);
+  }
+}
+
+void Prices::forget_parts() {
+  for (const Hop& hop : std::exchange(overfilled_by_parts_, {})) entry(hop).parts_load = 0;
+}
+
 void Prices::forget_stale() {
   for (std::vector<Link>& links : links_)
     std::erase_if(links, [&](const Link& link) { return clock_.now() >= std::max(link.known_until, link.used_until); });
@@ -142,7 +160,8 @@ double Prices::load_with(const Link* link, const routing::Edge& edge, double bps
   if (edge.capacity_bps == 0) return 0;
   const double own = bps / edge.capacity_bps;
   const wire::OfferedLoad& load = link ? link->load : kQuiet;
-  return is_on_it ? std::max(load.least(), own) : load.most() + own;
+  const double parts = link ? link->parts_load : 0;
+  return is_on_it ? std::max({load.least(), own, parts}) : std::max(load.most(), parts) + own;
 }
 
 double Prices::of(RouterId from, const routing::Edge& edge, double bps, const Route& current) const {

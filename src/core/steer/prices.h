@@ -61,6 +61,14 @@ class Prices {
   void on_move(const Route& from, const Route& to, double bps);
   // A probe has had no answer. Its links that `current` does not share then have no room, for as long as a note lasts.
   void on_silence(const Route& probed, const Route& current);
+  // A link notes only what has passed the links before it. So the parts of a split flow would find their shared links
+  // one at a time, and a long way would take many seconds. These say what they would offer each, until forgotten.
+  struct Part {
+    const Route* route;
+    double bps;
+  };
+  void on_parts(std::span<const Part> parts);
+  void forget_parts();
   void forget_stale();
 
   // `shortfall` is the share of our packets that a link drops of those that, by its load, it should deliver.
@@ -87,6 +95,7 @@ class Prices {
   using Hop = std::pair<RouterId, RouterId>;  // from, to
   struct Link {
     RouterId to;
+    float parts_load = 0;
     Instant used_until{};
     Instant known_until{};  // the rest, which is kept only for links that are busy, or that we have just moved to
     wire::OfferedLoad load;
@@ -104,6 +113,7 @@ class Prices {
   const Clock& clock_;
   const routing::Topology& topology_;
   std::vector<std::vector<Link>> links_;  // by the router that they leave. A search asks for all, and few are here
+  std::vector<Hop> overfilled_by_parts_;
 };
 
 }  // namespace tallymesh::steer
