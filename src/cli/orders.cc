@@ -29,10 +29,8 @@ struct OrderRequest {
 std::string effect_of(const pb::Order& order) {
   const std::string subject = incident::Story{.routers = incident::names_of(order.names())}.subject();
   if (order.kind() == pb::Order::CLEAR) {
-    return fmt::format(
-        "Routers lift the `lossy` and `unstable` verdicts that hold {}, each once it is {} s old. An order to avoid it "
-        "ends too.",
-        subject, limits::kSlotRest);
+    return fmt::format("Routers lift the `lossy` and `unstable` verdicts that hold {}. An order to avoid it ends too.",
+                       subject);
   }
   if (order.lasts_s() == 0) return fmt::format("No order keeps traffic off {} any longer.", subject);
   return fmt::format("For {}, traffic crosses {} only where there is no other way. To undo: tally avoid {} --undo",

@@ -61,6 +61,23 @@ TEST_F(ARestoredRouter, LiftsWhatItHasSignedSinceBeforeItIsLevel) {
   EXPECT_THAT(mesh_.ids(), ElementsAre("lossy:a:c"));
 }
 
+// Its slot has had both versions that neighbours allow in one rest. For a third they would call its links lossy.
+TEST_F(ARestoredRouter, LetsItsSlotRestEvenOnTheOperatorsOrder) {
+  mesh_.keep(declaration({0, 4}, kNow - 10, 1));
+  ASSERT_TRUE(restored_.ledger.declare(route({0, 1}), Verdict::kLossy, ""));
+  heal();
+  restored_.hear_from(mesh_);
+  restored_.is_behind = false;
+  for (const Epoch wait : {Epoch{1}, Epoch{20}, limits::kSlotRest}) {
+    restored_.run(wait);
+    EXPECT_EQ(restored_.ledger.lift(route({0, 1}), /*is_ordered=*/true), wait == limits::kSlotRest);
+    heal();
+    for (const auto& [key, record] : mesh_.ledger.records())
+      EXPECT_FALSE(has_had_no_rest(record, mesh_.ledger.records())) << key;
+  }
+  EXPECT_THAT(mesh_.ids(), testing::Not(Contains("lossy:a:b")));
+}
+
 // It has met a router with a history, but that one was cut off too.
 TEST_F(ARestoredRouter, LiftsOnlyTheVersionThatItHasSeen) {
   restored_.is_behind = false;
