@@ -62,5 +62,9 @@ void* operator new(size_t bytes) {
   return block ? block : throw std::bad_alloc();
 }
 
+// Its blocks come to the same delete. mimalloc's own would not follow a malloc that is put before it.
+void* operator new(size_t bytes, const std::nothrow_t& /*tag*/) noexcept { return std::malloc(bytes); }
+
+void operator delete(void* block, const std::nothrow_t& /*tag*/) noexcept { std::free(block); }
 void operator delete(void* block) noexcept { recent ? recent->give(block) : std::free(block); }
 void operator delete(void* block, size_t /*bytes*/) noexcept { ::operator delete(block); }
