@@ -50,6 +50,9 @@ TEST(ALongMac, IsHighwayHash) {
   std::iota(key.begin(), key.end(), 0);
   EXPECT_EQ(crypto::LongMac(key)({}), 0x907a'56de'22c2'6e53U);
   EXPECT_EQ(crypto::LongMac(key)(Bytes(key).first(1)), 0x7eab'43aa'c7cd'dd78U);
+  Buffer longer(33);  // from which Debian 12's portable code is wrong
+  std::iota(longer.begin(), longer.end(), 0);
+  EXPECT_EQ(crypto::LongMac(key)(longer), 0x2c90'f73c'a031'81fcU);
 }
 
 constexpr BootId kBoot{7};
