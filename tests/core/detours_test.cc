@@ -135,13 +135,14 @@ TEST(ASplitFlow, TriesEverLessOftenAWayThatClaimsRoomAndDrops) {
 }
 
 TEST(ALargeFlow, IsNotSplitForASecondOfLossThatNoLoadExplains) {
-  FluidMesh mesh = many_ways(100, 20, 1);
+  FluidMesh mesh = many_ways(100, 60, 1);
   mesh.offer(0, kFirstEgress, 80, 1);
-  mesh.run(20s);
-  mesh.conduct[1].dropped = 0.9;
-  mesh.run(1250ms);
-  mesh.conduct[1].dropped = 0;
-  mesh.run(10s);
+  for (int stall = 0; stall < 10; ++stall) {
+    mesh.run(20s);
+    mesh.conduct[0].dropped = mesh.conduct[1].dropped = 0.7;
+    mesh.run(1250ms);
+    mesh.conduct.clear();
+  }
   EXPECT_EQ(mesh.moves, 0);
 }
 
