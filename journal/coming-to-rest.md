@@ -62,15 +62,17 @@ One run each, as one takes an hour of CPU. **The gain in segments is far smaller
 
 ## Where the targets for full links stand
 
+Simulated, just after [held markers](held-markers.md) and [whole flows](whole-flows.md). "Fresh" seeds are 201 to 205.
+
 | target | today | attempts, and what bounds it |
 |---|---|---|
-| `cascade` holds on six seeds | four were run, 6 and 1 to 3, and all held, three with `outage_s` at its limit. They lack the last two changes to large flows | [Splitting](few-routes.md#splitting), and this page. A flow must lose packets and hear of it before it is split. Its known issue stays until more seeds have run |
-| `excuses` does | seeds 4 and 101 hold, with a `bypass_s` of 4.1 and 5.5 and an `outage_s` of 2 | [thin-links](thin-links.md). A stream is twice as large as a spare link, so it loses over half until it is split. That is probably why seed 101 once had an outage of 4 s; it did not come again, and was not traced |
-| `calm-after-storm` does | not run again: 30 of 100 seeds missed in 0.1.0 | [Four attempts](doubts.md). The one that helps seems to make victims stay with two attackers that reset their links. An honest queue and a dropper look alike |
-| `long-flows` does | 11 seeds of 11 were within `settled_loss`, the worst with 0.92% against 1% | [doubts](doubts.md#the-rescued-were-short-of-their-third) |
-| 300 segments a router, with no more loss | the model has 232 at rest. After the attacks, see above | Thin spare links, and probes that find no room |
-| 0.5% reordered with no fault | 0.1% on GEANT and Sprint, [before this page](few-routes.md#splitting). `harrowgate` has 0.2% on seed 8, with its attacks | A flow that fits no link must be split, and is then half out of order, as in `site-lost`. Sprint was not run again |
-| 24 of 240 starving runs fail | not counted again; 72 in 0.1.0 | [starving-flows](starving-flows.md). Nothing here applies to those small meshes |
+| `cascade` holds on six seeds | **not shown.** Its own seed holds, with an `outage_s` of 1 against 2. Seeds 1 to 3 held before these changes | [Splitting](few-routes.md#splitting), this page and [whole flows](whole-flows.md). A flow must lose packets and hear of it before it is split. A run takes 8 minutes of CPU |
+| `excuses` does | **not shown.** Its own seed holds, with a `bypass_s` of 2.6 and an `outage_s` of 1. Seed 101 held before | [thin-links](thin-links.md). A stream is twice as large as a spare link, so it loses over half until it is split. A run takes 18 minutes |
+| `calm-after-storm` does | **missed:** its own seed and three fresh ones hold. Two lose 2.2 and 4.9%, against 2% | [Four attempts](doubts.md). The one that helps seems to make victims stay with two attackers that reset their links. An honest queue and a dropper look alike |
+| `long-flows` does | **missed:** its own seed and four fresh ones hold. One loses 1.08%, against 1% | [doubts](doubts.md#the-rescued-were-short-of-their-third) |
+| 300 segments a router, with no more loss | **missed:** 632 at the end of `harrowgate`, where it was 1,107, with 6.7% lost as before. `site-lost` has 779, from 1,305 | Those that are left carry traffic, or did within a minute. The model needs 465 for seed 8, and 310 for seed 2647: see *What bounds it* above. [One variant](whole-flows.md#stalls-make-routes-which-make-stalls) has 281 there, and loses a third more |
+| 0.5% reordered with no fault | 0.1% on GEANT and Sprint, [before this page](few-routes.md#splitting); not run again. In the 15 s before the attacks the worst stream had 0.48% in `harrowgate` and 0.37% in `site-lost` | A move reorders a few dozen packets. *After* the attacks half of a victim is out of order, as it [fits no safe way](whole-flows.md#what-is-left) |
+| 24 of 240 starving runs fail | **missed:** 81, where 0.1.0 had 72. A difference under 15 may be chance | [starving-flows](starving-flows.md), [ranks](ranks.md#options). Their links queue two or three packets. Two scenarios make 34 of the failures. Nothing here applies to those small meshes |
 | a small customer loses 1% beside two surges | met, with 0.9% | [ranks](ranks.md) |
 | small requests are as quick as under the kernel | met in one run | [ranks](ranks.md) |
 

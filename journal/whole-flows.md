@@ -2,7 +2,7 @@
 
 ## The problem
 
-As 640 processes on full cores, half of one stream arrived out of order in most runs, against 0.2% in the simulator. The logs of one run of seed 8 showed four causes.
+As 640 processes on full cores, half of one stream arrived out of order in most runs, against 0.2% in an earlier simulation. The logs of one run of seed 8 showed four causes.
 
 1. **Nothing ever joined a split flow,** unless its eight parts happened to meet on one route. A stream of 1.7 Mbit/s fits no spare link of 1.5, so one bad second left it out of order for the rest of the run.
 2. **A stall was enough to split it.** Two streams seem to have been split so before any attack, each after a second in which it lost 30 to 57%.
@@ -48,8 +48,15 @@ As built, a loss of over a quarter moves traffic all the same, which the model's
 **The cost.** For 10 s after an ingress has lagged or heard of a shortage, a router that hides its load can drop up to a quarter of that ingress's traffic without losing it by that loss alone. It is still found as a dropper of victims, and must still declare itself `congested`.
 An ingress that lagged already behaved so.
 
+## What is left
+
+**Our main guess was wrong: most of the reordering is no matter of CPU.** With all this built, the simulated `harrowgate` had 47% of a stream out of order on seed 8, and `site-lost` 57%, and in `site-lost` no flow was ever joined.
+The commit before splits the same stream at the same moment. Its ingress has one link of 24 Mbit/s and seven of 1.4, and the stream needs 1.7.
+The wide link leads to the culprit's neighbour, which stays a suspect, as it could be an accomplice. So the flow fits no safe way, and must be split or lose a fifth. A second stream's ingress is alike, but for one link of 2.5.
+To mend that, a victim would have to return to a suspect while another way works, which we do not allow.
+
 **Runs as processes told us little.** Two pairs of runs of nine sites on six shared cores gave 0.06 and 0.16%, and 3.4 and 1.7% reordered, before and after. No flow was joined in the second pair, and most of the streams' loss seemed to be shedding at their ingresses.
 
 ## Edited tests
 
-`FluidMesh` has a new field, `is_cpu_scarce`, which no older test sets.
+`FluidMesh` has a new field, `is_cpu_scarce`, which no older test sets. The segments that `test_work.py` records fell from 300 to 260; three seeds gave 218, 234 and 285.

@@ -35,7 +35,7 @@ TEST(AFewMarkers, MakeNoSegmentAndNoSummary) {
   for (size_t position = 0; position < 4; ++position) EXPECT_EQ(chain[position].counters.summaries, 0);
 }
 
-// Promise 1. The far end counts them, and asks an end that has not. In the last case both have forgotten them.
+// Promise 1. The far end counts them, and asks an end that has not.
 TEST(AFewMarkers, AreInTheSummaryOfAnEndThatIsAsked) {
   for (const Duration gap : {0s, 10s, 20s, 30s, 40s}) {
     LargeMesh chain(3);
@@ -44,7 +44,7 @@ TEST(AFewMarkers, AreInTheSummaryOfAnEndThatIsAsked) {
     Census& far_end = chain[2].auditor.census;
     for (Entry& entry : far_end.find_or_admit(route({2, 1, 0}))->entries) entry.is_settled = false;
     chain.wait(40s);
-    EXPECT_EQ(chain[0].counters.summaries > 0, gap < 40s);
+    EXPECT_GT(chain[0].counters.summaries, 0);
     for (const size_t end : {0, 2}) EXPECT_THAT(chain[end].verdicts(), testing::IsEmpty());
   }
 }
@@ -63,6 +63,16 @@ TEST(AFewMarkers, AreCountedWithTheFirstPacketAsIfNoneHadWaited) {
   const pb::Summary down = downstream.summarise(*downstream.find(route({2, 1, 0})), span);
   EXPECT_THAT(up.sent().by_interval(), testing::ElementsAre(1, 0, 3));
   EXPECT_EQ(up.sent().SerializeAsString(), down.arrived().SerializeAsString());
+}
+
+TEST(AFewMarkers, AreStillCountedForAnEndThatAsksAfterALongOutage) {
+  LargeMesh chain(3);
+  const Span span{chain.interval(), chain.interval() + 1};
+  send_markers(chain, 1, 0, 2);
+  chain.wait(2min);
+  Census& upstream = chain[0].auditor.census;
+  const pb::Summary summary = upstream.summarise(*upstream.find_or_admit(route({0, 1, 2})), span);
+  EXPECT_THAT(summary.sent().by_interval(), testing::ElementsAre(1));
 }
 
 TEST(OneMarkerMore, ShowsTheRouterThatMadeThemUp) {

@@ -45,7 +45,8 @@ class HeldMarkers {
     held_.erase(found);
     return markers;
   }
-  // Promise 1: only what no summary can be evidence of.
+  // Only what no account compares any more: one whose link was down can ask long after a summary has ceased to be
+  // evidence, and takes a count that is too low for loss.
   void forget_before(Interval oldest) {
     held_.erase_if([&](const auto& segment) {
       return std::ranges::all_of(segment.second, [&](const Marker& one) { return one.dated.interval < oldest; });
