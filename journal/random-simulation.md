@@ -28,8 +28,8 @@ in which a link is called `lossy` that holds neither an attacker nor a fault. Th
 | 25 times `tally sim fuzz --runs 400`, from seeds 88000000, 88010000 and so on | 6c97f6a | 1,779 router-hours; no wrong blame, no split epoch; **47 failed**: 30 on promise 5, 13 on promise 2, and 6 with a verdict on something sound (two failed twice) |
 | 25 times `tally sim fuzz --no-attack --runs 80`, from 89000000 likewise | 6c97f6a | 1,059 router-hours; no blame, nothing sound excluded; **14 failed**, on promise 5 |
 | `tally sim fuzz --seed 2379033295 --runs 5000`; none with `--no-attack` | b0330eb9 | 887 router-hours; no wrong blame, no lost verdict, no split epoch; **37 failed**, 15 of them because routers stopped sealing |
-| `tally sim fuzz --seed 2379040000 --runs 1000`, with an operator | 308f83ec, before its last rebase | 178 router-hours; no wrong blame, no lost verdict, no split epoch; **5 failed**, as at 6399a6e2, all with links of 65 to 160 kbit/s: 2379040041, 2379040282, 2379040387 and 2379040751 on promise 5, and 2379040068 with sound segments `lossy` |
-| of 12,000 seeds from 2379050000, the 151 in which every disk is harmed at once and an attacker may stay away | the same | all went on sealing, with no lost verdict and no split epoch; **2 failed**, not traced: 2379053214 (promises 2 and 5) and 2379056605 (promise 5) |
+| `tally sim fuzz --seed 2379040000 --runs 1000`, with an operator that has [since been taken out](bugs/waits-for-the-operator.md) | 308f83ec, before its last rebase | 178 router-hours; no wrong blame, no lost verdict, no split epoch; **5 failed**, as at 6399a6e2, all with links of 65 to 160 kbit/s: 2379040041, 2379040282, 2379040387 and 2379040751 on promise 5, and 2379040068 with sound segments `lossy` |
+| of 12,000 seeds from 2379050000, the 151 in which every disk is harmed at once and an attacker may stay away | the same, with that operator | all went on sealing, with no lost verdict and no split epoch; **2 failed**, not traced: 2379053214 (promises 2 and 5) and 2379056605 (promise 5) |
 
 No run of any campaign, from the first on, blamed a correct router. The seeds that were open at db224f4 all pass, and are kept.
 
@@ -37,7 +37,7 @@ No run of any campaign, from the first on, blamed a correct router. The seeds th
 
 | cause | runs | seeds | how it is known |
 |---|---|---|---|
-| [waits-for-the-operator](bugs/waits-for-the-operator.md): an attacker stays away after every host has rebooted | 15 | 3334, 3544, 3795, 4123, 4570, 4739, 5030, 5161, 5354, 5392, 5992, 7368, 7414, 7551, 7820 | The alarms name attackers, or routers behind them. All hold now that the scenario's operator answers the alarm |
+| [waits-for-the-operator](bugs/waits-for-the-operator.md): an attacker stays away after every host has rebooted | 15 | 3334, 3544, 3795, 4123, 4570, 4739, 5030, 5161, 5354, 5392, 5992, 7368, 7414, 7551, 7820 | The alarms name attackers, or routers behind them. All still fail. They hold if `operator_resumes` is added |
 | [starving-streams](bugs/starving-streams.md) | 13 | 3905, 4324, 4930, 5148, 5208, 5283, 5993, 6480, 6953, 6989, 7140, 7294, 7325 | The median link has 44 to 310 kbit/s, and 11 to 70% of all packets are lost at the end. Wider, all hold but 7140, whose attacker hogs its links |
 | the same, by "no excuse is free" | 1 | 8181 | The attacker only delays 5% of packets by 50 ms, which loses none. The 26% are lost elsewhere |
 | [slow-from-the-first-packet](bugs/slow-from-the-first-packet.md) | 2 | 6368, 6644 | A route is first used when its attacker already delays it. 6368 holds without `hoard`, and 6644 fails wider too |
@@ -47,7 +47,7 @@ No run of any campaign, from the first on, blamed a correct router. The seeds th
 | [thin-links-are-lossy](bugs/thin-links-are-lossy.md) | 1 | 7646 | Summaries go unanswered on one link of 68 kbit/s. It holds wider |
 | [needless-congested](bugs/needless-congested.md) | 1 | 8050 | An old disk beside an attacker. It holds with the disk kept |
 
-So only the first kind was new, and at least 18 of the other 22 have links of a few hundred kbit/s or less that are full. None of those 22 was mended.
+So only the first kind was new, and at least 18 of the other 22 have links of a few hundred kbit/s or less that are full. None of the 37 was mended.
 
 **Failed at 6c97f6a**, not diagnosed, and not yet in the suite: 88000022, 88000303, 88010097, 88020078, 88020297, 88030007,
 88030110, 88030310, 88030383, 88040063, 88040162, 88040332, 88050076, 88050160, 88050284, 88070137, 88070346, 88080235, 88080267,

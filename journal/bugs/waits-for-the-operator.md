@@ -12,8 +12,12 @@ The user's rule decides: a fault may cost time, but never a right answer.
 **What limits it.** A restart of `tallyd` is no reboot, and one router that has stayed up is enough for all that reach it. An alarm names the missing routers after 20 s. New blame is still exported, and verdicts given since the start still end.
 
 **In random runs.** 15 of 5,000 met it, from seed 2379033295, and two of 500 before. In each, every router had lost its mark, and an attacker kept routers away: ten never let their own sessions come up (`visit`), three kept resetting their links, one flooded its neighbours until they shut it out, and one kept down the only link of a correct router.
-None waited for a router that the others could have reached. The check that routers go on sealing asked for what this rule cannot give, so those scenarios now have an operator (`operator_resumes`), and the check is unchanged.
-The operator acts only after an alarm has asked, and only if no missing router is joined to that one through correct routers. So any other wait still fails a run: see `TheSimulatorsOperator`.
+None waited for a router that the others could have reached. Such runs fail, and count against this bug. To tell it from another, add `operator_resumes: true` to the scenario: all 15 then pass.
+
+**A second reader** took that operator out of the random scenarios, which all had one for a while. The check is row 18, which this page admits to be broken, so the test was not wrong: an attacker stops all sealing until a person acts.
+Nor was the replacement as strict. The manual's operator resumes one router, once. This one knows who is compromised, and tries each router every second with `--despite-partition`.
+In the 15 runs it resumed 2 to 12 routers each. In three it overrode a minority's refusal, which row 68 promises, and in three it resumed a router that reached all others at that moment.
+It does not ask whether a neighbour is running either. So a word that failed to spread, or a router that ignored a running neighbour, could have passed.
 
 **Weighed.** Not to wait for a convict, which could withhold its records anyway. But it may have been pardoned and repaired, and be the only router that still holds the pardon.
 
