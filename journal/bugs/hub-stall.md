@@ -1,7 +1,7 @@
 # hub-stall: one neighbour could make a single poll of a hub outlast the dead time
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A router that sends each packet on a new route can put off a hub's verdict on a segment as thin as its own beyond a minute; and if it fills the hub's room for segments, as it can on a dense map when `k` is 3, the hub drops packets on new routes and sound segments through it become `lossy`.
+**Known issue:** A router that sends each packet on a new route can put off a hub's verdict on a segment as thin as its own beyond a minute; and if it fills the hub's room, as it can on a dense map when `k` is 3, the hub drops packets on new routes, or after a minute on any route, and sound segments through it become `lossy`.
 
 **How it showed.** One neighbour sent 20,000 empty packets a second, each on a random route through Harrowgate's largest router. Its longest poll took 140 ms after 9 s, and over 300 ms after 30 s. The dead time is 250 ms.
 
@@ -53,3 +53,19 @@ It acts only where the hub would otherwise run out of memory. The most that a ro
 
 **Test.** `TakesUnderAGigabyteHoweverManyPacketsCome` replaces the expected failure `TakesUnderAGigabyteForAMinute...`. That one multiplied the cost of 1,000 segments by 12,000, and so could not see a bound. The new one fills the census, sees further
 packets refused, and adds all the entries that there is room for, against the same 1 GiB. `ARouterWithAFullCensus` has each of four routers in turn count only some packets: nobody is accused, and the rest read as lost.
+
+## A second reader
+
+**The bound did act at `k` = 2, and on all traffic.** Entries do not age while a link of their segment is down, so each such segment can hold 120. In the test's chain, 70,000 of them got a packet each in every interval: 14,000 a second.
+After 295 s the entries were used up, and the router refused a sound segment's packets too, in all the 21 intervals that were left. By estimate, three failed sites give Harrowgate's hub enough such segments.
+
+| | sound intervals refused | |
+|---|---|---|
+| [16 entries of its own for each segment, and a few spare ones](../hub-stall-own-room.patch) | 0 | Lost. 2,500 segments use up the spare ones, and then a segment whose link has returned is refused until its entries have aged |
+| **beyond a sixteenth of the room, a segment with a link down gets no more than 16** | 0, also with 244,000 such segments | Those packets are lost in any case. A segment whose links are up is treated as before |
+
+`ThatIsNeverSettledLeavesTheOthersTheirRoom` fails without it. Segments whose links are up can still use up the entries, if nearly all of the 244,000 wait long for their summaries. That was not tried.
+A full census also counted expired packets as `too_many_segments`, and no longer does.
+
+**The replaced test is as strict** in what it asks: the old one could not pass with any bound. Its workload, 12 million packets on new routes in a minute, took 182 MB of real memory.
+But both count only the structures. With 200,000 packets a second on 262,144 segments for 100 s, they came to 0.95 GB, and the process to 1.7 GB with glibc's allocator. The manual now says 2 GB, with the other tables.

@@ -149,6 +149,20 @@ TEST_F(ACrowdOfSegments, ThatIsNeverSettledGetsNoMoreEntriesThanThereIsRoomForUn
   crowd(300);
 }
 
+// With room in the usual proportion, of which the crowd has only a fifth of the segments.
+TEST_F(ACrowdOfSegments, ThatIsNeverSettledLeavesTheOthersTheirRoom) {
+  census_.set_room({.segments = 500, .entries = 500 * limits::kUsualEntries});
+  for (size_t interval = 0; interval < limits::kLongProbation / limits::kSummaryInterval; ++interval) {
+    for (size_t index = 0; index < 100; ++index) departs(index);
+    ASSERT_TRUE(departs(100 + interval)) << "a new one was refused in interval " << interval;
+    chain_.send(100, 2);
+    census_.post();
+    ASSERT_EQ(census_.find(chain_.whole())->packets({chain_.interval(), chain_.interval() + 1}), 100) << interval;
+    chain_.wait(limits::kSummaryInterval);
+  }
+  EXPECT_THAT(chain_[0].verdicts(), IsEmpty());
+}
+
 TEST_F(ACrowdOfSegments, ThatFillsTheCensusHidesNoLossInOneThatWasThereBefore) {
   census_.set_room({.segments = 101});
   chain_.send(1, 2);
