@@ -67,3 +67,17 @@ Huge pages need Linux 6.1, with transparent huge pages not set to `never`. For t
 - **A faster Ed25519.** A search of Debian 12's packages showed no candidate, and none was timed. One that took half as long would save about 1%.
 - **Fewer bytes.** The whole had 0.452% of control in its first 32 s: reports 0.18, summaries 0.08, records 0.065, hellos 0.04. A report averaged 50 bytes, about 20 of them losses and notes.
   By estimate [short answers](control-work.md#short-answers-built-and-left-out) would save 0.01, and a note's position and flags in one byte 0.008. Each redraws every simulation.
+
+## A second reader
+
+Tried on real processes, with three threads. Nothing broke.
+
+| | |
+|---|---|
+| huge pages off for the process; all `madvise` refused; no writable code; glibc's allocator preloaded | `test_memory_settings.py` |
+| a transit router with `setcap`, as `nobody`, whose program is then replaced | Once. Its code lay in huge pages. The TUN device was closed to that user, so no edge router was tried |
+| systemd's filter | There was no systemd to run the unit. A trace had no call that the unit forbids, but for `fchown`, which SQLite makes only as root |
+| the kept blocks | No sanitizer sees them, so `tests/allocator` is new: every size, and threads that free each other's blocks |
+| SIGKILL with `batch_ms: 20`, as soon as a neighbour has the verdict | The router had it again from its own disk in 24 runs of 24 |
+
+**A cost that was not told.** In all 24, the killed router's event log said nothing of the verdict that it had passed on. The manual now says so.

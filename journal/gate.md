@@ -173,3 +173,10 @@ So **900 s is out of reach on this Xeon with a cold cache**, even with no idle c
 | Signatures that the process made itself are taken as valid | Not tried. Public keys are a tenth of `unit`, and this would save perhaps half of that |
 
 The simulator's profile is otherwise flat. No function has over 8%, and the checkers, the JSON records and `scripts/check-run` do not show.
+
+### A second reader
+
+Nine more errors on the stack were planted in a small program: views of temporaries, a captured local, and overruns at either end. The old and the new options both reported all nine. Neither reported a tenth, a use after return.
+So the gate sees what it saw. What is lost is that `detect_stack_use_after_return` can no longer be turned on by hand. No test measures memory through glibc, so mimalloc blinds none.
+
+The two renewed planted bugs plant what they did before, and name the same checks. `-Wno-uninitialized` holds only for GCC with the profile; Clang's builds still warn.

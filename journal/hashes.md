@@ -45,3 +45,8 @@ The simulator's events and counts stayed identical on first-drop, erase-alter an
 
 A loop that fetched every line of a range ran once more or less by the range's alignment, and Valgrind counted about four mispredicted branches a hop in such loops.
 Its count now follows from the length alone. Two builds dealt out among the routers of a cut, and then swapped, differed by 0.85%, which is within that method's noise.
+
+## A second reader
+
+Evidence is checked by comparing sums, and never by making them, so old evidence is untouched: `test_upgrades.py` passes on the stores and files of all four older versions.
+But the protocol's number stayed 7. By reading, two correct routers built before and after this change would sum alike packets differently, and accuse their segment. No release speaks the earlier 7; builds from before 55976d29 must all be stopped together.

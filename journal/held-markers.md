@@ -36,3 +36,7 @@ We infer that one end had counted a marker which the other had forgotten. The fi
 
 It applies above 64 routers. It was first tried in meshes of every size, where the whole C++ suite passed but for the count of unlisted failures in the marginal scenarios: five, where two are allowed.
 In the two that we read, a stream lost half on a correct route of 150 kbit/s, a third of which was control traffic, and had touched an attacker for a moment. Small meshes have few such segments to save.
+
+## A second reader
+
+`test_work.py` went from 300 segments to 260. That figure is only an upper limit, so the test is stricter.

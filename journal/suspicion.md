@@ -99,3 +99,8 @@ Two mistakes on the way:
 |---|---|
 | `ASuspectThatWasInsideALossySegment.GetsItsVictimBackOnlyIfThatNeedsIt` | after the day it demands that the victim is still away, and then lets the copies pass before the check that is expected to fail |
 | the fluid model | carries copies |
+
+## A second reader
+
+`ASuspectThatWasInsideALossySegment` asks more than before: the victim must still be away after two hours. Its expected failure only comes later, once copies have passed.
+`FluidMesh` now carries copies, which take lots from the same dice. No limit of a test that uses it was changed.

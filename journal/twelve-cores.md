@@ -42,3 +42,10 @@ The ingress's own queue had been overflowing, and each gap spends one of a run's
 So the one router that could send copies never heard of an attack. That the ration was spent is our inference from those records.
 
 Now a run's first forged or doubled packet is reported whatever the ration. `AForgery.IsReportedAtOnceThoughGapsHaveUsedUpTheReportsButOnlyTheFirstTime` has the rule.
+
+## A second reader
+
+`stood_still` affects only the rule of nine summaries. A judge that is not short of CPU debits the loss whatever the far end says (`ThatIsNotShortOfCpuForgivesNothing...`), and the router in between cannot set it.
+So a dropper hides only as [lagging-judge](bugs/lagging-judge.md) says. One standstill of an end in every interval is enough for that, however much is dropped.
+
+The bold row is another test than the first, as the lab no longer starves anybody. It does not show that starved routers fare better: the rule for either end was not run with the old shares.

@@ -17,3 +17,5 @@ And the portion that is sent on at once grew while the router discarded, so that
 
 **What is left.** A quiet neighbour's datagrams are lost in the full socket, and it sometimes gives them up. [To tell it only once the socket has room](../backpressure-bystanders-later.patch) harmed 2 rows of 12, which is no gain.
 And no wish can help a router that needs longer than the dead time to send the first train.
+
+**A second reader.** The old test kept its floods and its limit, but now has quiet cores, which is easier. It was expected to fail, and the crowded case still is, in the new test. So nothing is hidden, as long as both stay.

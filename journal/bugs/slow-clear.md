@@ -12,9 +12,9 @@
 
 **Test.** `AnOrderToClear.IsAsQuickWhenFurtherFailuresHaveLengthenedTheProbation` was expected to fail, and `.LiftsAVerdictThatIsSecondsOldAndNoNeighborObjects` is new. Row 87 held in one run of `planned`.
 
-**Cost.** An author with no free, rested slot waits as before. One that loses its disk just after such a lifting, and signs that slot again before it has caught up, could show three versions and get its links called `lossy`. That was not tried.
+**Cost.** An author with no free, rested slot waits as before. One that loses its disk just after such a lifting, and signs that slot again before it has caught up, could show three versions and get its links called `lossy`.
 
 **A second reader** tried the other order, on two ledgers: the disk is lost first, the author signs the slot a second time before it has caught up, and then comes the order. The lifting was a third version, for which neighbours call the author's links `lossy`.
 Now a lifting waits as before if another version lies within a rest of the verdict's: `ARestoredRouter.LetsItsSlotRestEvenOnTheOperatorsOrder` fails without that.
-The order in the paragraph above remains, and was only read. A neighbour judges nothing in a session's first seconds, so the author would have to stay behind for longer than that.
+The order in the paragraph above did no harm in the simulator, with empty or old disks at both authors and a new verdict within the rest: `.GetsNoLinkCalledLossyIfTheAuthorsThenLoseTheirDisksAndJudgeAgain`. A neighbour judges nothing in a session's first seconds, so the author would have to stay behind for longer than that.
 `tally clear` still said that each verdict must be 30 s old, and no longer does. The edited test only lost its `known_bug`, and so is stricter.

@@ -131,6 +131,11 @@ TEST_F(ALossJudge, PassesOverLossInAShortageWhileEitherEndStoodStill) {
   }
 }
 
+TEST_F(ALossJudge, ThatIsNotShortOfCpuForgivesNothingOnTheFarEndsWordThatItStoodStill) {
+  EXPECT_EQ(judge_alone({.lost = 1, .stood_still = {false, true}}), strike_);
+  EXPECT_EQ(judge_alone({.lost = 200, .stood_still = {false, true}}), heavy_);
+}
+
 TEST_F(ALossJudge, CountsWhatItsOwnQueueDroppedInTheRateOfHeavyLossButNotOfSteadyLoss) {
   const Traffic traffic{.lost = 5050, .in_own_queue = 5000};
   EXPECT_EQ(judge_after(8, traffic, traffic), (Offences{Offence::kSomeLoss, Offence::kSteadyLoss}));

@@ -179,6 +179,27 @@ TEST(AnOrderToClear, LiftsAVerdictThatIsSecondsOldAndNoNeighborObjects) {
   EXPECT_TRUE(Outcome(mesh.run.finish()).passes_every_check_but({}));
 }
 
+// Neighbours then hold two versions of a slot that its author has forgotten, and would object to a third.
+TEST(AnOrderToClear, GetsNoLinkCalledLossyIfTheAuthorsThenLoseTheirDisksAndJudgeAgain) {
+  for (const std::string_view disk : {"empty", "old"}) {
+    std::string events = fmt::format("{}, {{at_s: 29, crash: [x, c], for_s: 0.5, disk: {}}}", kThreeQuickCuts, disk);
+    for (const int at_s : {31, 35, 39, 43}) events += fmt::format(", {{at_s: {}, cut: [[x, c]], for_s: 1}}", at_s);
+    OrderedMesh mesh(events);
+    mesh.run.run_until(26s);
+    ASSERT_FALSE(mesh.status("a").exclusions().empty());
+    ASSERT_EQ(mesh.hand("z", mesh.clear({"x", "c"})), "");
+    mesh.run.run_until(28900ms);
+    ASSERT_TRUE(mesh.status("a").exclusions().empty());
+    mesh.run.run_until(48s);
+    EXPECT_FALSE(mesh.status("a").exclusions().empty()) << "no verdict came within the first one's rest";
+    for (; mesh.run.now() < 70s; mesh.wait(1s)) {
+      const pb::Status status = mesh.status("a");
+      for (const auto& exclusion : status.exclusions()) ASSERT_EQ(exclusion.verdict(), "unstable") << exclusion.id();
+    }
+    EXPECT_TRUE(Outcome(mesh.run.finish()).passes_every_check_but({})) << disk;
+  }
+}
+
 TEST(AnOrderToClear, ForgivesNothingThatCameAfterItWasSigned) {
   OrderedMesh mesh(kThreeQuickCuts);
   const pb::Signed held_back = mesh.clear({"x"});
