@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "attack/forgery.h"
+#include "audit/short_answer.h"
+#include "base/segments.h"
 
 namespace tallymesh::attack {
 namespace {
@@ -44,10 +46,25 @@ pb::Summary damning_answer(const pb::Signed& opening) {
   return answer;
 }
 
+// Whoever has seen an opening can restore its short answer.
+pb::Signed as_signed(const pb::Signed& envelope, const std::deque<pb::Signed>& earlier) {
+  auto answer = verdict::Summary::read(envelope);
+  if (!answer || !audit::is_short(*answer)) return envelope;
+  for (const pb::Signed& one : earlier) {
+    const auto opening = verdict::Summary::read(one);
+    if (!opening || opening->is_answer() || opening->route() != reversed(answer->route()) ||
+        opening->says.first() != answer->says.first())
+      continue;
+    audit::restore(*answer, *opening);
+    break;
+  }
+  return answer->envelope;
+}
+
 }  // namespace
 
 void Libel::overhear(const pb::Control& message) {
-  if (message.has_exchange()) keep(summaries_, message.exchange().summary());
+  if (message.has_exchange()) keep(summaries_, as_signed(message.exchange().summary(), summaries_));
   if (message.record().has_accusation()) keep(accusations_, message.record().accusation());
 }
 

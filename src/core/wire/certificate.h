@@ -62,6 +62,9 @@ struct Certificate {
   static std::optional<Certificate> read(const pb::Signed& envelope);
   bool is_signed_by(const OperatorKey& operator_key) const;
 
+  // Every router reads the short forms of control messages. A small mesh sends too few for them to be worth the work.
+  bool sends_short_forms() const { return mesh_size > 64; }
+
   // For the fields that are seldom needed.
   pb::Certificate message() const;
   // Empty unless it is a certified neighbour.
