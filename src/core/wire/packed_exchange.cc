@@ -62,8 +62,8 @@ void unpack_count(Reader& reader, pb::Summary::Count& count) {
 
 // Likewise.
 void pack_heading(Buffer& out, pb::Summary& says) {
-  const bool has_first_keys = says.generations_size() == says.route_size() &&
-                              std::ranges::count(says.generations(), 1U) == says.route_size();
+  const bool has_first_keys =
+      says.generations_size() == says.route_size() && std::ranges::count(says.generations(), 1U) == says.route_size();
   const bool is_short = says.after().size() == 1;
   out.push_back((says.route_size() - kFewestRouters) | (says.intervals() - 1) << 2 | (says.saw_full() ? kSawFull : 0) |
                 (has_first_keys ? kFirstKeys : 0) | (is_short ? kShortAfter : 0));
