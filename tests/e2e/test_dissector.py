@@ -172,6 +172,29 @@ def test_the_packets_of_a_train_are_read_from_its_joined_pieces(tmp_path):
     assert len({sequence for (sequences,) in rows for sequence in sequences}) > 1500
 
 
+def sealed(kind, content):
+    """From router 7, with the shortest footer."""
+    return b"\x72\x07\0" + bytes(6) + content + struct.pack("<B6xH12x", kind, 7)
+
+
+# The bytes of this test and the next are those of tests/core/short_forms_test.cc.
+def test_a_short_report_shows_its_route_and_notes():
+    frame = bytes.fromhex("00 13 04 80 25  09000000 05 14 01 03 04 00000000" + 8 * "00" + "31 08 2c 40 20")
+    rows = dissect(as_capture([sealed(1, struct.pack("<H", len(frame)) + frame)]), "!tallymesh.malformed",
+                   *(f"tallymesh.{field}" for field in ("route", "missing", "note", "dropped", "usual_load")))
+    assert rows == [[["1", "7", "600"], ["7"], ["3", "2"], ["7"], ["32"]]]
+
+
+def test_a_packed_summary_shows_its_segment_and_counts():
+    packed = bytes(72) + bytes.fromhex("e4 01 02 d804 e8030000 1c  94 1e0a 190f 01000000 02000000 03  00  5802")
+    exchange = bytes([0x22, len(packed)]) + packed
+    chunk = bytes(4) + bytes([len(exchange) + 2, 0x7A, len(exchange)]) + exchange
+    fields = ("segment", "interval", "intervals", "sent", "by_interval", "long_routes", "objections")
+    rows = dissect(as_capture([sealed(2, chunk)]), "tallymesh.answer && tallymesh.saw_full && tallymesh.all_arrived",
+                   *(f"tallymesh.{field}" for field in fields))
+    assert rows == [[["1>2>600"], ["1000"], ["2"], ["40"], ["25 15"], ["3"], ["2"]]]
+
+
 def test_damaged_datagrams_are_marked_and_never_break_the_script(capture):
     dice = random.Random(1)
     payloads = [bytearray.fromhex(payloads[0]) for (payloads,) in dissect(capture, BETWEEN_ROUTERS, "udp.payload")]

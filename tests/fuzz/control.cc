@@ -3,14 +3,32 @@
 
 #include "fuzz.h"
 #include "link/shown_certificates.h"
+#include "wire/packed_exchange.h"
 
 namespace tallymesh {
+namespace {
+
+void repack(pb::Exchange exchange) {
+  if (!wire::unpack(exchange)) return;
+  pb::Exchange again = exchange;
+  wire::pack(again);
+  require(wire::unpack(again) && again.summary().body() == exchange.summary().body() &&
+              again.summary().signature() == exchange.summary().signature() && again.tag() == exchange.tag(),
+          "a summary that is packed comes back as it was signed");
+}
+
+}  // namespace
 
 void fuzz(Bytes input) {
+  pb::Exchange packed;
+  packed.set_packed(std::string(as_text(input)));
+  repack(packed);
+
   const wire::ControlKind announced = wire::kind_of(input.first(std::min<size_t>(input.size(), 2)));
   pb::Control message;
   if (!wire::parse_control(message, input)) return;
   require(message.kind_case() == announced, "a message is of the kind by which it was admitted");
+  repack(message.exchange());
 
   link::ShownCertificates shown;
   shown.note(message.record());

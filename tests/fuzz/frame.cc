@@ -2,7 +2,7 @@
 #include "fuzz.h"
 #include "wire/circuit.h"
 #include "wire/notice.h"
-#include "wire/report.h"
+#include "wire/packed_report.h"
 
 namespace tallymesh {
 namespace {
@@ -33,10 +33,20 @@ void read_report(const wire::Report& report) {
   for (const auto& range : report.blemishes.missing) {
     require(range.from >= report.first && range.to - report.first <= report.count, "a report names only its own");
   }
+  report.is_tagged_by(key(), [](RouterId) { return &key(); });
   report.notes([](RouterId) { return &key(); });
-  const Buffer again =
-      wire::Report::write(report.route.copy(), report.run, report.first, report.count, report.blemishes, key());
+  const Buffer again = wire::Report::write(report.route.copy(), report.run, report.first, report.count,
+                                           report.blemishes, key(), report.is_short);
   require(wire::Report::parse(again).value().is_tagged_by(key()), "a report survives being written and read");
+}
+
+void read_packed_report(Bytes input) {
+  const wire::SmallFrame frame = wire::unpack_report(input, RouterId{1}, RouterId{2});
+  const auto report = wire::Report::parse(frame);
+  if (!report) return;
+  read_report(*report);
+  require(wire::unpack_report(wire::pack_report(frame, 0), report->route[1], report->route[0]) == frame,
+          "a report that is packed comes back as it was");
 }
 
 }  // namespace
@@ -46,6 +56,7 @@ void fuzz(Bytes input) {
   if (const auto packet = wire::Packet::parse(input)) read_packet(*packet);
   if (const auto report = wire::Report::skim(input)) report->trailing_vouch(1);
   if (const auto report = wire::Report::parse(input)) read_report(*report);
+  if (wire::is_packed_report(input)) read_packed_report(input);
   if (const auto check = wire::CircuitCheck::parse(input)) {
     Buffer written;
     check->put(written);

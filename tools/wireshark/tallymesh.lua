@@ -9,11 +9,12 @@ local PORT, GREETING, SEALED, PIECE = 7475, 0x71, 0x72, 0x73
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local TICKET_SIZE = 6
 local NOTHING, FRAMES, CHUNK, TAIL = 0, 1, 2, 3
-local HAS_TIME, HAS_LAG, HAS_STRAY, HAS_DELAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 3, 4, 1, 2, 4 -- bit numbers
+local HAS_TIME, HAS_LAG, HAS_STRAY, HAS_DELAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 3, 4, 1, 2, 3 -- bit numbers
 local HAS_COVERED = 4
 local MOST_SKIPPED = 64 -- counters, between two datagrams of a train
 local PACKET, REPORT = 1, 0
 local COUNT_FOLLOWS = 63 -- in place of the number of routers, which is then the next byte
+local PACKED_REPORT, SHORT_REPORT = 0, 1 -- a frame's whole first byte
 local HAS_CARRIED, HAS_MARKED, HAS_BOOT = 0, 5, 7
 
 local function has(flags, number) return bit.band(flags, bit.lshift(1, number)) ~= 0 end
@@ -60,6 +61,7 @@ field("counted_from", "uint32", "Counted from interval")
 field("objections", "uint32", "Objections to the overflow that is pleaded")
 field("sent", "uint64", "Sent")
 field("arrived", "uint64", "Arrived")
+field("all_arrived", "bool", "As many arrived as the opening says were sent")
 field("overdue", "uint32", "Overdue on a long route")
 field("long_routes", "uint32", "On a long route")
 field("by_interval", "string", "In each interval")
@@ -183,6 +185,26 @@ local function show_route(frame, tree, count)
   return table.concat(routers, ">")
 end
 
+-- The receiver's id is nowhere in the datagram.
+local function show_packed_route(frame, tree, sender)
+  local start, shape, bits = frame.at, frame:take(1):uint(), frame:take(1):uint()
+  local receiver, width, held, routers = math.floor(shape / 16), 10 + 2 * (bits % 4), 6, {}
+  bits = math.floor(bits / 4)
+  for place = 0, shape % 16 do
+    local id = place == receiver and "receiver" or place == receiver + 1 and sender
+    if not id then
+      while held < width do bits, held = bits + frame:take(1):uint() * 2 ^ held, held + 8 end
+      id, bits, held = math.floor(bits % 2 ^ width), math.floor(bits / 2 ^ width), held - width
+    end
+    routers[#routers + 1] = id
+  end
+  local branch = tree:add(frame:since(start), "Route: " .. table.concat(routers, " > "))
+  for _, id in ipairs(routers) do
+    if id ~= "receiver" then branch:add(fields.route, frame:since(start), id) end
+  end
+  return table.concat(routers, ">")
+end
+
 local function show_packet(frame, tree)
   local sequence = frame:show(tree, "sequence", 3)
   frame:show(tree, "stamped", 4)
@@ -193,9 +215,10 @@ local function show_packet(frame, tree)
   return string.format("#%.0f", sequence)
 end
 
-local function show_note(frame, tree, first, missing)
-  local _, note = frame:show(tree, "note", 1)
-  local flags = frame:take(1):uint()
+local function show_note(frame, tree, first, missing, is_short)
+  local head = frame:take(1)
+  local note = tree:add(fields.note, head, is_short and math.floor(head:uint() / 16) or head:uint())
+  local flags = (is_short and head or frame:take(1)):uint()
   if has(flags, HAS_CARRIED) then frame:show(note, "carried", 1) end
   if has(flags, DROPPED_ALL) then note:add(fields.dropped, frame:since(frame.at - 1), missing or "") end
   if has(flags, DROPPED_SOME) then frame:show_set(note, "dropped", first) end
@@ -203,10 +226,10 @@ local function show_note(frame, tree, first, missing)
     frame:show(note, "recent_load", 1)
     frame:show(note, "usual_load", 1)
   end
-  frame:show(note, "tag", 4)
+  if not is_short then frame:show(note, "tag", 4) end
 end
 
-local function show_report(frame, tree)
+local function show_report(frame, tree, is_short)
   local first = frame:show_varint(tree, "first")
   local count = frame:show_varint(tree, "count")
   local present, sets = frame:take(1):uint(), {}
@@ -220,7 +243,7 @@ local function show_report(frame, tree)
   if has(present, HAS_BOOT) then frame:show(tree, "boot", 8) end
   if sets.missing then frame:show(tree, "since", 4) end
   frame:show(tree, "tag", 8)
-  while frame:left() > 0 do show_note(frame, tree, first, sets.missing) end
+  while frame:left() > 0 do show_note(frame, tree, first, sets.missing, is_short) end
   return string.format("%s report on %.0f", present == 0 and "clean" or "BLEMISHED", count)
 end
 
@@ -231,7 +254,7 @@ local function show_notice(frame, tree)
   return string.format("notice that the link after position %d %s", position, state)
 end
 
-local function show_frames(content, tree)
+local function show_frames(content, tree, sender)
   local summaries = {}
   while content:left() > 0 do
     local length = content:take(2)
@@ -241,11 +264,12 @@ local function show_frames(content, tree)
     if kind == PACKET then branch:add(fields.ecn_capable, frame:since(frame.at - 1)) end
     branch:set_len(1 + frame:left())
     branch:add_le(fields.congested, length)
-    local route = show_route(frame, branch, first % 64)
+    local route = first == PACKED_REPORT and show_packed_route(frame, branch, sender) or
+                      show_route(frame, branch, (first == SHORT_REPORT and frame:take(1):uint() or first) % 64)
     frame:show(branch, "run", 4)
     branch:add_le(fields.class, frame:since(frame.at - 4))
     local show = kind == PACKET and show_packet or first >= 64 and show_notice or show_report
-    local summary = route .. " " .. show(frame, branch)
+    local summary = route .. " " .. show(frame, branch, first <= SHORT_REPORT)
     branch:append_text(", " .. summary)
     summaries[#summaries + 1] = summary
   end
@@ -343,20 +367,59 @@ local function show_list(reader, tree, name)
   if range then tree:add(fields[name], range, table.concat(numbers, " ")) end
 end
 
-local function show_count(reader, tree, name)
-  if not reader then return end
-  local start, count, packets = reader.at, protobuf(reader), 0
+local function show_count(count, tree, range, name)
+  if not count then return end
+  local packets = 0
   for _, share in ipairs((packed(count[1]))) do packets = packets + tonumber(share) end
-  local branch = tree:add(fields[name], reader:since(start), UInt64.new(packets))
-  if count[4] then branch:add(fields.overdue, reader:since(start), count[4]) end
-  if count[7] then branch:add(fields.long_routes, reader:since(start), count[7]) end
+  local branch = tree:add(fields[name], range, UInt64.new(packets))
+  if count[4] then branch:add(fields.overdue, range, count[4]) end
+  if count[7] then branch:add(fields.long_routes, range, count[7]) end
   show_list(count[5], branch, "by_interval")
   show_list(count[6], branch, "protected")
 end
 
+function Reader:varints(count)
+  local start = self.at
+  for _ = 1, count do self:varint() end
+  return count > 0 and Reader.new(self.tvb, start, self.at) or nil
+end
+
+-- As protobuf, with the two counts opened too.
+local function read_summary(reader)
+  local summary = protobuf(reader)
+  for number = 5, 6 do summary[number] = summary[number] and protobuf(summary[number]) end
+  return summary
+end
+
+-- The same of an Exchange's `packed`.
+local function unpack_summary(reader)
+  reader:take(64 + 8)
+  local shape = reader:take(1):uint()
+  local summary = {reader:varints(3 + shape % 4), nil, reader:take(4):le_uint(), 1 + math.floor(shape / 4) % 8}
+  summary[9], summary[7] = has(shape, 5), has(shape, 7) and reader:part(1)
+  for number = 5, 6 do
+    local sizes = reader:take(1):uint()
+    local bins, intervals = math.floor(sizes % 128 / 9), sizes % 128 % 9
+    summary[number] = {reader:varints(bins)}
+    summary[number][5] = reader:varints(intervals)
+    reader:part(intervals > 0 and 4 * bins or 0)
+    summary[number][7] = has(sizes, 7) and reader:varint()
+  end
+  for number, value in pairs(read_summary(reader)) do
+    if number == 5 or number == 6 then
+      for inner, part in pairs(value) do summary[number][inner] = part end
+    else
+      summary[number] = value
+    end
+  end
+  return summary
+end
+
 local function show_summary(reader, tree)
   local start, exchange = reader.at, protobuf(reader)
-  local range, summary = reader:since(start), body(exchange[1])
+  local range = reader:since(start)
+  local summary = exchange[4] and unpack_summary(exchange[4]) or read_summary(protobuf(exchange[1])[1])
+  local has_all_arrived = summary[7] and summary[7]:left() == 1 and has(summary[7]:take(1):uint(), 2)
   local text = show_segment(summary[1], tree, summary[7] and "answer" or summary[8] and "repeat" or "summary")
   tree:add(fields.interval, range, summary[3] or 0)
   tree:add(fields.intervals, range, summary[4] or 0)
@@ -365,8 +428,8 @@ local function show_summary(reader, tree)
     if summary[number] then tree:add(fields[name], range, 1) end
   end
   if summary[11] then tree:add(fields.objections, range, summary[11]) end
-  show_count(summary[5], tree, "sent")
-  show_count(summary[6], tree, "arrived")
+  show_count(summary[5], tree, range, "sent")
+  if has_all_arrived then tree:add(fields.all_arrived, range, 1) else show_count(summary[6], tree, range, "arrived") end
   show_list(exchange[3], tree, "overflows")
   return text
 end
@@ -423,7 +486,7 @@ local function show_piece(datagram, tree, pinfo)
   return "piece " .. index + 1 .. " of " .. pieces
 end
 
-local function show_tail(content, tree, pinfo, train)
+local function show_tail(content, tree, pinfo, train, sender)
   local name, place = train_name(pinfo, train.number), pinfo.number .. " " .. train.number
   if not pinfo.visited then
     local is_whole, bytes = pcall(table.concat, waiting[name], "", 1, train.pieces)
@@ -431,10 +494,10 @@ local function show_tail(content, tree, pinfo, train)
   end
   if not joined[place] then return "tail without all its pieces" end
   local whole = ByteArray.new(joined[place] .. content.tvb:raw(content.at, content:left()), true):tvb("Train")
-  return show_frames(Reader.new(whole, 0, whole:len()), tree)
+  return show_frames(Reader.new(whole, 0, whole:len()), tree, sender)
 end
 
-local function show_sealed(datagram, tree, pinfo)
+local function show_sealed(datagram, tree, pinfo, sender)
   datagram:show(tree, "counter", 6)
   local size = footer_size(datagram.tvb)
   local content = datagram:part(datagram:left() - size - 2 - TAG_SIZE)
@@ -447,8 +510,8 @@ local function show_sealed(datagram, tree, pinfo)
                          content.tvb(content.at + 7, 2):le_uint())
   end
   if kind == NOTHING then return "receipt" end
-  if kind == FRAMES then return show_frames(content, tree) end
-  if kind == TAIL then return show_tail(content, tree, pinfo, train) end
+  if kind == FRAMES then return show_frames(content, tree, sender) end
+  if kind == TAIL then return show_tail(content, tree, pinfo, train, sender) end
   assert(kind == CHUNK)
   local index = content:show(tree, "chunk", 4)
   local messages = Reader.new(content.tvb, content.at, content.to)
@@ -462,8 +525,9 @@ local function show_datagram(tvb, tree, pinfo)
   end
   local datagram = Reader.new(tvb, 0, tvb:len())
   local kind = datagram:show(tree, "type", 1)
-  local from = "From " .. datagram:show(tree, "sender", 2) .. ": "
-  if kind == SEALED then return from .. show_sealed(datagram, tree, pinfo) end
+  local sender = datagram:show(tree, "sender", 2)
+  local from = "From " .. sender .. ": "
+  if kind == SEALED then return from .. show_sealed(datagram, tree, pinfo, sender) end
   if kind == PIECE then return from .. show_piece(datagram, tree, pinfo) end
   assert(kind == GREETING)
   datagram:show(tree, "greeting", datagram:left() - GREETING_TAG_SIZE)

@@ -107,6 +107,8 @@ void pack(pb::Exchange& message) {
   pack_heading(out, says);
   pack_count(out, *says.mutable_sent());
   pack_count(out, *says.mutable_arrived());
+  if (says.sent().ByteSizeLong() == 0) says.clear_sent();
+  if (says.arrived().ByteSizeLong() == 0) says.clear_arrived();
   message.mutable_packed()->assign(as_text(out));
   says.AppendToString(message.mutable_packed());
   message.clear_summary();
