@@ -97,6 +97,21 @@ TEST_F(ADoubtedQueue, IsNotClearedWhileItDropsTwoPercentOfAnyoneAndGetsFewCopies
   }
 }
 
+TEST_F(ADoubtedQueue, GetsNoMoreCopiesOfABystanderThanOfAVictimAndIsClearedNoSooner) {
+  doubt();
+  clock_.advance(clock_.now() + 2s);
+  const Instant start = clock_.now();
+  trials_.on_lossy_detour(detour_, [](const Route&, RouterId) { return 1e7; });
+  while (clock_.now() < start + 1min) {
+    const tally::Outcome outcome = next(false, kBystander);
+    if (!trials_.route_of_copy(home_.back(), kBystander, 0, 400)) continue;
+    ++copies_;
+    if (trials_.on_copy(home_, outcome, /*spares_others=*/true)) break;
+  }
+  EXPECT_EQ(clock_.now() - start, 20s);
+  EXPECT_EQ(copies_, 4s / 5ms + 1);
+}
+
 TEST_F(ADoubtedQueue, CannotBeClearedOnceATraceHasEndedThere) {
   Suspects suspects;
   suspects.doubt(clock_.now(), home_, home_[1], Suspects::Grounds::kOverflow);

@@ -54,12 +54,15 @@ const Route* Trials::take_room(RouterId egress, CustomerId customer, uint32_t fl
   const auto found = running_.find(egress);
   if (found == running_.end()) return nullptr;
   Trial& trial = found->second;
+  const bool is_victim = trial.of.victim.includes(customer, flow);
+  // Only a copy can end the trial, so none is spared once its time is up.
+  if (!is_victim && trial.spared.contains(customer) && clock_.now() - trial.began < trial.longest()) return nullptr;
   const auto cost = static_cast<double>(bytes + wire::packet_overhead(trial.of.route.size()));
-  return trial.bytes[trial.of.victim.includes(customer, flow)].take(clock_.now(), cost) ? &trial.of.route : nullptr;
+  return trial.bytes[is_victim].take(clock_.now(), cost) ? &trial.of.route : nullptr;
 }
 
 // What other queues drop says nothing of this one, but copies must not add to an overload.
-std::optional<RouterId> Trials::on_copy(const Route& route, const tally::Outcome& outcome) {
+std::optional<RouterId> Trials::on_copy(const Route& route, const tally::Outcome& outcome, bool spares_others) {
   const auto found = running_.find(route.back());
   if (found == running_.end() || found->second.of.route != route) return std::nullopt;
   Trial& trial = found->second;
@@ -72,10 +75,14 @@ std::optional<RouterId> Trials::on_copy(const Route& route, const tally::Outcome
     return std::nullopt;
   }
   trial.excess_loss -= limits::kFullLoss / 2;
-  trial.passed += trial.of.victim.includes(outcome.customer, outcome.flow);
+  const bool is_victim = trial.of.victim.includes(outcome.customer, outcome.flow);
+  const double passed = ++(is_victim ? trial.passed : trial.passed_of_others[outcome.customer]);
   const int times = 1 << trial.of.times_cleared;
-  const bool are_enough = trial.passed >= times * kLeastCopies;
-  if (clock_.now() - trial.began < (are_enough ? times * kShortestTrial : trial.longest())) return std::nullopt;
+  const auto suffice = [&](double copies) {
+    return clock_.now() - trial.began >= (copies >= times * kLeastCopies ? times * kShortestTrial : trial.longest());
+  };
+  if (spares_others && !trial.is_of_home && suffice(passed)) trial.spared.insert(outcome.customer);
+  if (!suffice(trial.passed)) return std::nullopt;
   end(route.back(), true);
   return route[position];
 }

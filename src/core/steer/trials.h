@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/pacing.h"
 #include "steer/claims.h"
@@ -27,7 +28,8 @@ class Trials {
     return running_.empty() ? nullptr : take_room(egress, customer, flow, bytes);
   }
   // Returns the router that this copy has cleared for the route's egress.
-  std::optional<RouterId> on_copy(const Route& route, const tally::Outcome& outcome);
+  // `spares_others`: a customer is copied no more once it would have cleared the router, had it been the victim.
+  std::optional<RouterId> on_copy(const Route& route, const tally::Outcome& outcome, bool spares_others = false);
   void forget_old();
 
  private:
@@ -47,6 +49,8 @@ class Trials {
     bool is_of_home = false;      // nothing presses, and the victim is not known
     double passed = 0;            // of the victim's copies
     double excess_loss = 0;       // copies that other queues have dropped, beyond a twentieth
+    std::map<CustomerId, double> passed_of_others{};
+    std::set<CustomerId> spared{};
 
     Duration longest() const;
   };
