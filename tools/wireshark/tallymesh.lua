@@ -9,8 +9,8 @@ local PORT, GREETING, SEALED, PIECE = 7475, 0x71, 0x72, 0x73
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local TICKET_SIZE = 6
 local NOTHING, FRAMES, CHUNK, TAIL = 0, 1, 2, 3
-local HAS_TIME, HAS_LAG, HAS_STRAY, HAS_DELAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 3, 4, 1, 2, 3 -- bit numbers
-local HAS_COVERED = 4
+local HAS_TIME, HAS_LAG, HAS_STRAY, HAS_DELAY, DROPPED_SOME, DROPPED_ALL, HAS_LOAD = 3, 6, 3, 4, 1, 2, 4 -- bit numbers
+local HAS_COVERED, SHORT_HAS_LOAD = 4, 3
 local MOST_SKIPPED = 64 -- counters, between two datagrams of a train
 local PACKET, REPORT = 1, 0
 local COUNT_FOLLOWS = 63 -- in place of the number of routers, which is then the next byte
@@ -222,7 +222,7 @@ local function show_note(frame, tree, first, missing, is_short)
   if has(flags, HAS_CARRIED) then frame:show(note, "carried", 1) end
   if has(flags, DROPPED_ALL) then note:add(fields.dropped, frame:since(frame.at - 1), missing or "") end
   if has(flags, DROPPED_SOME) then frame:show_set(note, "dropped", first) end
-  if has(flags, HAS_LOAD) then
+  if has(flags, is_short and SHORT_HAS_LOAD or HAS_LOAD) then
     frame:show(note, "recent_load", 1)
     frame:show(note, "usual_load", 1)
   end
