@@ -67,7 +67,8 @@ written, so they name mechanisms and files that are gone.
 | [links.md](links.md) | Liveness and flooding on 9,000 links | Stands. The fixed dead time, and avoiding a router that was just lost, were replaced by [penalty](penalty.md) |
 | [thin-flooding.md](thin-flooding.md) | Feeds and offers, appended admissions, and the roster | Stands. It replaces the flooding of bulk news in [links](links.md) |
 | [control-traffic.md](control-traffic.md) | Control bytes by kind, sleeping segments, fewer reports, and a shared signature that lost | Stands. The aim of 0.4% is not reached |
-| [control-work.md](control-work.md) | Sleeping links, admissions in a crowd, findings by lot, and shorter answers that were left out | Stands. Not timed by itself at full size |
+| [control-work.md](control-work.md) | Sleeping links, admissions in a crowd, findings by lot, and shorter answers that were left out | Stands, amended by [short-forms](short-forms.md). Not timed by itself at full size |
+| [short-forms.md](short-forms.md) | Control bytes field by field, shorter reports and summaries, and what bounds them | Stands. Simulated Harrowgate meets its limit, but not the aim of 0.4% |
 | [fixed-work.md](fixed-work.md) | Huge pages for code and heap, events written together, and walks that wait until something is due | Stands. Timed only on cuts |
 | [handshake.md](handshake.md) | Noise with cookies in place of a home-made handshake, and renewing keys within a session | Stands |
 | [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns | Stands, amended by [split-clocks](split-clocks.md) |

@@ -64,7 +64,7 @@ Fewer than 64 were `congested` there, so step 4 has only its unit test.
 
 ## Short answers: built, and left out
 
-A third of an answer repeats its opening: that one's hash, and the counts of a direction that lost nothing. In [the patch](control-work-short-answers.patch) those do not travel,
+A third of an answer repeats its opening: that one's hash, and the counts of a direction that lost nothing. In a patch, which [large meshes now have](short-forms.md), those do not travel,
 and the end that opened restores the signed bytes. So evidence and `tally-verify` stay as they are.
 
 A summary took 190 bytes in place of 212 in the runs above. The small case of [starved-summaries](bugs/starved-summaries.md), recorded with 25 false exclusions, gave 0 to 2 on seven seeds; with 1,024 segments, 11 to 16.

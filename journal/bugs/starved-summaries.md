@@ -15,7 +15,7 @@ And they may use [what reports leave](inquiries-crowd-summaries.md) of a link. A
 To drop the repeat instead was kept: in 15 runs with 144 to 576 segments on 0.1 Mbit/s it took the false exclusions from 27 to 15, and in [`excuses`](lossy-hubs.md) from 198 to 3. On a map whose ways are all alike it changed nothing.
 To give a router's own summaries the turns of the ways that their counterparts come by helped in some small runs and harmed in others, and left 79 in `excuses`. It was not kept.
 
-[Shorter answers](../control-work.md#short-answers-built-and-left-out) took the small case to 0 to 2 false exclusions, and are kept as a patch.
+[Shorter answers](../control-work.md#short-answers-built-and-left-out) took the small case to 0 to 2 false exclusions, but [only meshes of over 64 routers](../short-forms.md) send them.
 
 **Test.** `AnExchange.IsNotRepeatedBehindASummaryOfItsOwnThatStillWaits`. `AnIngressThatUsesEverySegmentThroughAVeryThinLink` is expected to fail: 576 segments and 0.1 Mbit/s give 25 false exclusions, and the same packets over 24 segments none.
 The first case takes minutes, and is kept as a disabled test, `AnIngressThatUsesEverySegmentThroughOneLink`.

@@ -69,5 +69,5 @@ def test_a_router_holds_sends_and_signs_no_more_than_recorded_through_the_attack
     routers = len(scenario["topology"]["routers"])
     router_seconds = routers * scenario["duration_s"]
     expect_within(0.3, segments=(totals["segments"] / routers, 260),
-                  control_bytes_a_second=(totals["control_bytes"] / router_seconds, 16900),
+                  control_bytes_a_second=(totals["control_bytes"] / router_seconds, 12400),
                   signatures_a_second=((totals["signatures"] + totals["signature_checks"]) / router_seconds, 8.7))
