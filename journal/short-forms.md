@@ -77,3 +77,10 @@ That takes 3,500 bytes/s more. Tighter fields might give 900: two bytes of a rep
 ## Edited tests
 
 The control bytes that `test_work.py` records fell from 16,900 to 12,400, and its ceiling with them. The fuzz targets `frame` and `control` now also pack and unpack.
+
+## A second reader
+
+Those edits are stricter. But four places still read a report's route in the long form.
+
+- **A full queue ended the router.** It looks at the routes of waiting reports to choose one to drop, and a packed one has none there. Any ingress that makes reports exceed their budget could bring that about. `GivesWayInAFullQueue...` has it.
+- **Three attackers let every short report pass:** `silence`, `blink` and `replay`. So `excuses` and `flood` had become easier. With that mended, `excuses` holds on its seed.

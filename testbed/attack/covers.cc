@@ -205,8 +205,7 @@ class Silence final : public Story {
   void tell(Scene&, const Inquiry& inquiry, pb::Statement& statement) override { claim_all_passed(inquiry, statement); }
 
   bool on_report(Scene&, Bytes frame) override {
-    Reader reader(frame);
-    const auto route = wire::RouteView::read(reader, wire::FrameKind::kReport);
+    const auto route = wire::Report::route_of(frame);
     return !route || !harmed_.contains(route->copy());
   }
 

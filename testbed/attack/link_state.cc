@@ -1,6 +1,7 @@
 #include "attack/link_state.h"
 
 #include "attack/forgery.h"
+#include "wire/report.h"
 
 namespace tallymesh::attack {
 
@@ -11,8 +12,7 @@ bool Blink::on_transit(Scene& scene, const wire::Packet&, Hop) {
 
 bool Blink::on_report(Scene& scene, Bytes frame) {
   self_ = scene.gang.self();
-  Reader reader(frame);
-  const auto route = wire::RouteView::read(reader, wire::FrameKind::kReport);
+  const auto route = wire::Report::route_of(frame);
   if (!route || !comes_straight(*route)) return true;
   held_.emplace_back(frame.begin(), frame.end());
   return false;

@@ -102,8 +102,7 @@ class Late final : public Tactic {
 class Replay final : public Tactic {
  public:
   bool on_report(Scene& scene, Bytes frame) override {
-    Reader reader(frame);
-    const auto route = wire::RouteView::read(reader, wire::FrameKind::kReport);
+    const auto route = wire::Report::route_of(frame);
     const auto hop = route ? Hop::of(scene.gang.self(), *route) : std::nullopt;
     if (hop) keep(scene, reports_, {hop->upstream, std::string(as_text(frame))});
     return true;

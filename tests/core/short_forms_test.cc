@@ -4,6 +4,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "core/chain.h"
+#include "link/fair_lines.h"
 #include "wire/packed_exchange.h"
 #include "wire/packed_report.h"
 
@@ -66,6 +67,24 @@ TEST_F(AShortReport, IsVoidWithANoteInAnothersNameEvenIfThatComesTwice) {
 TEST_F(AShortReport, HasTheDocumentedBytesOnALink) {
   const std::string hex = absl::BytesToHexString(std::string(as_text(pack_report(noted_, 1))));
   EXPECT_THAT(hex, testing::MatchesRegex("001304802509000000051401030400000000.{16}31082c4020"));
+}
+
+TEST_F(AShortReport, ShowsItsRouteAsALongOneDoes) {
+  const Route route = audit::route({1, 2, 7, 600});
+  EXPECT_EQ(Report::route_of(noted_).value().copy(), route);
+  EXPECT_EQ(Report::route_of(Report::write(route, RunId{9}, 5, 20, lost_, egress_)).value().copy(), route);
+}
+
+// At router 2. Most have come by way of 7, and a few by 8.
+TEST_F(AShortReport, GivesWayInAFullQueueIfItCameByTheBusiestBranch) {
+  link::FairLines lines({});
+  for (int count = 0; count < 200; ++count) {
+    const Route route = count % 5 == 0 ? audit::route({1, 2, 8, 601}) : audit::route({1, 2, 7, 600});
+    const Buffer frame = Report::write(route, RunId{9}, 5, 20, lost_, egress_, /*may_be_short=*/true);
+    const SmallFrame packed = pack_report(frame, 0);
+    lines.add({}, {.router = route.back(), .hops = 3, .is_report = true}, packed, packed.size());
+  }
+  for (int count = 0; count < 12; ++count) EXPECT_EQ(lines.drop()->origin.router, RouterId{600}) << count;
 }
 
 TEST_F(AShortReport, ComesOffEveryLinkAsItWentOnWhateverTheIds) {
