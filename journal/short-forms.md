@@ -84,3 +84,6 @@ Those edits are stricter. But four places still read a report's route in the lon
 
 - **A full queue ended the router.** It looks at the routes of waiting reports to choose one to drop, and a packed one has none there. Any ingress that makes reports exceed their budget could bring that about. `GivesWayInAFullQueue...` has it.
 - **Three attackers let every short report pass:** `silence`, `blink` and `replay`. So `excuses` and `flood` had become easier. With that mended, `excuses` holds on its seed.
+
+Both got past the suite because its attackers live in small meshes. So the short forms and held markers were once forced on in those too. In 300 random scenarios from seed 5550000 no correct router was blamed; four failed, three of which also fail without.
+Of 442 attack tests two failed. One reads a long report itself. In `ALossNoteWithAForgedWitness` the dropper is left in 3 s but never accused, just as if it had dropped the reports: **above 64 routers that test's claim does not hold.**
