@@ -38,7 +38,8 @@ void Daemon::Loop::log(const pb::Event& event) {
 void Daemon::Loop::save_new_evidence() {
   events_->hand_over();
   for (const std::string& id : std::exchange(unsaved_evidence_, {})) {
-    if (const auto evidence = router_->evidence(id)) events_->record_evidence(config_.evidence_dir, id, *evidence);
+    if (const auto evidence = router_->evidence(id))
+      events_->record_evidence(config_.evidence_dir, id, *evidence, /*shares_disk=*/config_.batch > 0us);
     if (id.starts_with("pardon:")) save_pardons();
   }
 }

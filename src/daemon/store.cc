@@ -86,10 +86,11 @@ void Store::sync_count_with_pulse(const Entries& changes) {
   if (pulses > 0 && std::exchange(is_count_owed_, false)) database_->sync_count();
 }
 
+// Only the pulse tidies. Routers write theirs at different times, but other things all at once, just as blame spreads.
 std::string Store::try_write(const Entries& changes) {
   if (failing_) return "database or disk is full";
   try {
-    database_->write(changes);
+    database_->write(changes, /*tidies=*/changes.contains(std::string(verdict::Ledger::kPulseKey)));
     if (mark_) mark_->on_commit(database_->progress());
     return {};
   } catch (const std::runtime_error& error) {

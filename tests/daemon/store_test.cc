@@ -263,6 +263,20 @@ TEST_F(DatabaseTest, MovesBlameOutOfItsLogWithTheNextOtherWrite) {
   EXPECT_EQ(fs::file_size(folder / "store.db-wal"), 0);
 }
 
+TEST_F(DatabaseTest, KeepsBlameWhateverBecomesOfALogThatLaterWritesHaveNotTidied) {
+  Database database(folder.path());
+  for (const auto* key : {"a", "accusation/1.1/2.1", "b", "c"}) database.write({{key, "1"}}, /*tidies=*/false);
+  ASSERT_GT(fs::file_size(folder / "store.db-wal"), 0);
+  for (size_t size = 0; size < fs::file_size(folder / "store.db-wal"); size += 2039) {
+    const TempFolder after_crash;
+    fs::copy(folder.path(), after_crash.path());
+    fs::resize_file(after_crash / "store.db-wal", size);
+    EXPECT_TRUE(Database(after_crash.path()).entries().contains("accusation/1.1/2.1")) << size;
+  }
+  database.write({{"d", "1"}});
+  EXPECT_EQ(fs::file_size(folder / "store.db-wal"), 0);
+}
+
 TEST_F(DatabaseTest, NoticesThatTheEndOfItsLogIsLost) {
   Database database(folder.path());
   database.write({{"a", "1"}});
