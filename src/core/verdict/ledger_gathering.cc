@@ -9,8 +9,8 @@
 namespace tallymesh::verdict {
 namespace {
 
-// An ingress that is short of CPU traces about four routes a second.
-Duration gathering_time(size_t f) { return std::max<Duration>(1s, 250ms * (static_cast<int64_t>(f) - 1)); }
+// An ingress that is short of CPU traces about four routes a second, and its finding must then come back here.
+Duration gathering_time(size_t f) { return std::max<Duration>(1s, 250ms * (static_cast<int64_t>(f) + 2)); }
 
 }  // namespace
 
