@@ -18,7 +18,6 @@ constexpr double kShareOfCores = 0.05;
 
 constexpr size_t kCrowded = 8;  // routers a core
 constexpr Duration kWaitPerRouter = 40ms;
-constexpr double kLeastShare = 0.5;  // of the mean: a detour can make an idle router busy
 // Small routers with customers must be the first to lag. The others have no load to shed, or need most of a core.
 constexpr double kFavour = 3;
 constexpr double kLargeShare = 0.15;  // of a core
@@ -68,7 +67,8 @@ std::map<RouterId, int> share_by_load(const Setup& setup, std::span<const Router
   double all = 0;
   for (const auto& [router, need] : needs) all += need;
   for (auto& [router, need] : needs) {
-    need = std::max(need, kLeastShare * all / static_cast<double>(routers.size()));
+    // News costs every router the same, and a detour can make an idle one busy.
+    need = std::max(need, all / static_cast<double>(routers.size()));
     if (setup.plan().offered_pps(router) == 0 || need > kLargeShare) need *= kFavour;
     most = std::max(most, need);
   }
