@@ -32,7 +32,7 @@ Simulated, one run each. The first two rows have other changes in between, among
 Segments on which markers wait are not in these counts. Each takes about 150 bytes for ten minutes. Beyond 4,096 of them, markers make segments as before.
 
 **A mistake.** They were first forgotten after 35 s, when a summary ceases to be evidence. But an account still compares older counts after an outage. `site-lost` then had three sound segments called `unstable`, 4 s after their routers returned.
-We infer that one end had counted a marker which the other had forgotten. The figures above are from before that was mended.
+We infer that one end had counted a marker which the other had forgotten. The figures above are from before that was mended. [A whole run since](short-forms.md#whole-runs) had no such verdict.
 
 It applies above 64 routers. It was first tried in meshes of every size, where the whole C++ suite passed but for the count of unlisted failures in the marginal scenarios: five, where two are allowed.
 In the two that we read, a stream lost half on a correct route of 150 kbit/s, a third of which was control traffic, and had touched an attacker for a moment. Small meshes have few such segments to save.

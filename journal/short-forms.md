@@ -55,6 +55,20 @@ All five apply above 64 routers, and every router reads both forms. Short answer
 
 **No CPU is saved,** but for the copies. There are as many messages and signatures, and each hop now packs and unpacks some 300 a second. That was not timed.
 
+## Whole runs
+
+Simulated, one run each, and judged by `scripts/check-run`. Seed 22299 was drawn at random. No run gave a sound link or segment a verdict.
+
+| | control, % | bypassed; excluded; named, s | lost, % | limits |
+|---|---|---|---|---|
+| `harrowgate`, seed 8, at 8def1ead | 0.581 | 0.2; 0.21; 0.86 | 6.7 | misses `control_share`, by the simulator's own check |
+| the same at 537a3897 | 0.452 | 0.2; 0.20; 0.67 | 6.5 | holds |
+| seed 22299, at addabaeb | 0.407 | 0.2; 0.22; 0.64 | 4.5 | holds |
+| `site-lost`, seed 14, at 8def1ead | 0.688 | 0.1; 0.21; 0.85 | 6.1 | holds, so [its three `unstable` segments](held-markers.md) are gone |
+| the same with the short forms | 0.569 | 0.2; 0.20; 0.59 | 6.4 | holds |
+
+Six sites as 96 processes rejected no tag and no message as malformed. There a report took 29 bytes and a summary 148. These changes were not measured by themselves as 640 processes.
+
 ## What is weaker
 
 - A note under a wrong key voids its report, where it was passed over before. A liar on the route could always drop the report. A correct router has a wrong key only until a new certificate reaches it, and the ingress then finds reports missing, which blames nobody.
