@@ -97,6 +97,7 @@ written, so they name mechanisms and files that are gone.
 | [hashes.md](hashes.md) | Which hash reads a packet, on processors without AVX-512 | Stands |
 | [compiler.md](compiler.md) | A recorded profile, optimisation across libraries, and a cheaper hash for the log | Stands |
 | [starved-routers.md](starved-routers.md) | Why the last router heard of blame so late on full cores, and what shedding more costs | Stands. Changes the shedding of overload.md |
+| [the-dip.md](the-dip.md) | Why 640 processes that fit at rest ran out of CPU in an attack: one disk, the turn, shedding and the scheduler | Stands. Replaces the weights and last runs of harrowgate-costs.md |
 | [twelve-cores.md](twelve-cores.md) | Why 640 routers collapsed on a third of their cores, and why an accused router was never named | Stands |
 | [working-memory.md](working-memory.md) | Heap that is touched before the router starts, and mimalloc | Stands |
 | [threads.md](threads.md) | Several threads round one router, whole trains, the roofline, and a trial of bundles | Stands. Its targets are missed |

@@ -25,6 +25,7 @@ job(unit            idle LANE bulk NEEDS build STAGES unit quick)
 job(asan            idle LANE bulk NEEDS build asan-build STAGES asan)
 job(scenarios       idle NEEDS build STAGES scenarios)
 job(model           idle NEEDS build STAGES python quick)
+job(tools           idle NEEDS build STAGES python quick)
 job(format          idle STAGES format quick)
 
 # Threads that wait for each other or for the clock must not queue behind those jobs. Nor may fuzzers, which stop by the clock.
@@ -35,7 +36,7 @@ job(tsan            low LANE threads NEEDS tsan-build STAGES tsan)
 job(fuzz            low LANE threads NEEDS fuzz-build STAGES fuzz)
 
 # Real routers take a core from any other job as soon as they wake.
-job(python          normal LANE routers NEEDS build STAGES python quick)
-job(python-alone    normal LANE routers NEEDS build STAGES python quick)
+job(python          normal LANE routers NEEDS build STAGES python)
+job(python-alone    normal LANE routers NEEDS build STAGES python)
 job(asan-lab        normal LANE routers NEEDS build asan-build STAGES asan)
 job(tsan-lab        normal LANE routers NEEDS tsan-build STAGES tsan)

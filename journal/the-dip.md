@@ -1,0 +1,83 @@
+# The dip in an attack
+
+## The problem
+
+After [fixed-work](fixed-work.md) and [hashes](hashes.md), Harrowgate's 640 processes fitted 32 cores of an EPYC of family 25 at rest, in 27 to 29. But in the ten seconds of the attacks they carried half their load, and then came back slowly.
+A verdict reached half of the routers in 0.09 s, and the last in 0.7 to 2 s.
+
+All runs here are of seed 2647 and last 28 to 40 s, so the attacks weigh more than in the whole scenario.
+
+## The cause was the disk
+
+We took call stacks on family 26, and kept only the 0.4 s after each conviction. There the routers used 28 cores, against 19 at rest. **Six of those nine went to the disk,** mostly in the kernel's locks, as 640 stores share one.
+
+| cores | |
+|---|---|
+| 1.9 | syncing SQLite's log |
+| 1.9 | emptying that log, with its syncs and its truncation |
+| 1.1 | the rest of a commit, the count and the mark |
+| 0.5 | evidence files |
+| 2.2 | all else in the router's loop: the ledger, searches, backup routes, and what a lag costs |
+
+Blame stayed in the log, beside a spare copy, [until the next other write](detection.md). But the victims' detours fill links, so that write was a batch of admissions, which every router makes within a second.
+So all 640 emptied their logs, at four syncs each, just as the conviction came.
+
+**A wrong guess:** that convictions were slow because they are offered on most links, and must be asked for. Sent on every link, they reached all in 0.38 to 0.69 s, against 0.40 to 0.51.
+
+## What was chosen
+
+1. **Only the pulse empties the log.** It comes every 4 s, at different times in different routers. The spare copy was already unsynced for that long at a router with nothing else to write; now it is so at every router.
+2. **With `batch_ms`, a conviction's evidence file waits 2 s,** as an accusation's does. The store has the evidence before anything is announced, as ever.
+3. **Gathered accusations wait (`f` + 2)/4 s,** so 1.75 and not 1. Up to four more were flooded in a run, a moment before their conviction came back. A link whose accusation waits carries other ingresses' traffic for that much longer.
+4. **The lab gives no router less than the mean share of the cores.** It was half of it. A record costs a small router as much as a hub, and small ones were always last to obey.
+
+Two runs each, in turn, on family 25. The first three were timed only together. In the run marked * the host took half a core.
+
+| | packets/s | lost, % | excluded, s | named, s |
+|---|---|---|---|---|
+| before | 15,867*; 17,273 | 17.3; 10.9 | 1.1; 2.4 | 3.6; 3.9 |
+| 1 to 3 | 18,455; 18,122 | 6.6; 7.4 | 1.0; 0.9 | 2.7; 3.4 |
+| **1 to 4** | 18,936; 18,007 | 4.5; 8.0 | 0.66; 0.56 | 1.6; 2.4 |
+| 1 to 3, and no fast reroute at all | 18,578; 18,184 | 5.9; 7.6 | 1.1; 1.0 | 2.3; 3.1 |
+| another sitting: 1 to 4 | 17,975 | 8.2 | 0.86 | 2.1 |
+| and twice the mean share at least | 16,408* | 15.7 | 1.9 | 3.1 |
+
+## When three sites return
+
+In `site-lost` the mesh carried a third of its load for eight seconds after 48 routers had restarted. Three cores went to one loop. A router that returns calls itself drained until it knows the map,
+and while anything was drained, every router went over all its idle segments at each change of the map. It now does so only after a failure, and only for segments through a drained router. That was not timed by itself.
+
+What is left there: 3 cores of signatures, mostly of advertisements, about 2 to send and read those, and 1 to check routes. Small ingresses then stand still for a second or two, which is their streams' outage.
+
+## What lost
+
+| | result |
+|---|---|
+| [Turns of 28, 40, 60 and 80 ms](the-dip-turns.patch) | A packet and hop costs 7 to 17% less, but exclusion takes 2.7 to 4.1 s, and naming 4.8 to 8.4 |
+| Shedding from turns of 65 or 100 ms, or never | Exclusion takes 2.2 to 5.1 s |
+| Taking shed load back sooner | 3.7 s |
+| No niceness | The mesh collapses |
+| `SCHED_RR` for all routers, so that no turn is interrupted | It collapsed in six runs of six, and signatures then took 15 to 17 cores |
+| No flooding of admissions, as a bound | Exclusion in 1.1 to 1.6 s, as before |
+| [In a storm, shedding only from turns of 150 ms](the-dip-storm.patch), or not at all | `flood` seemed to lose 0.8 and 0.23%, against 1.9. **But that is the lab's counting:** its customers forget what is due beyond 0.1 s of a turn, and the packets carried rose by only 1 to 2%. In `site-lost` naming took 4.4 s, against 2.7 |
+
+## The roofline
+
+**CPU.** On family 26 the mesh takes 15 cores at 10,000 packets/s (`flood`, before its attack) and 20 at 20,000. So about 10 do not depend on the load: 32,000 turns and 440,000 datagrams a second, each with cold caches.
+The kernel's sockets take 4.4 cores, hashes and encryption 3.3, copying 0.8, waking 0.8, and the lab's customers 0.6. That is 10 with no router at all. For 16 cores everything else would have to cost 40% less, and no function of it has over 5%.
+Longer turns are the only large lever, and they cost the main job's number.
+
+**Time.** A hop waits half a turn, 10 ms, and the streams' routes have 5 to 8.
+
+| step | at best, s |
+|---|---|
+| a gap reaches the egress, and its report the ingress | 0.12 to 0.2 |
+| the trace reaches the liar, and blame is stored | 0.04 to 0.08 |
+| blame reaches the last router, with a sync at each hop | 0.10 to 0.15 |
+| **excluded** | **0.26 to 0.43** |
+| the trace returns; copies draw six strikes of 2%; their reports and traces | 0.1; 0.3; 0.35 |
+| the conviction reaches the last router | 0.15 |
+| **named** | **about 1.15** |
+
+A second colluder is accused only by its own first strike on a copy, and shares the ingress's thin links, so it takes 0.5 s more. 1.3 s is thus out of reach for that pair with turns of 20 ms.
+Shorter copies would fit those links, but a suspect could tell them from the victim's packets.
