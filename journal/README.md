@@ -50,6 +50,7 @@ written, so they name mechanisms and files that are gone.
 | [suspects.md](suspects.md) | Suspects one router at a time, moves only to where there is room, and a queue of two levels | Stands, amended by [doubts](doubts.md) |
 | [doubts.md](doubts.md) | Telling a dropper from a full queue by the order of its drops, and clearing a queue by copies | Stands |
 | [suspicion.md](suspicion.md) | One table of decaying suspicion, which lost, and the rule from it that was kept: traffic returns only after copies | Stands |
+| [thin-queues.md](thin-queues.md) | Four reasons why streams starve on thin links, three mends, and what an ideal queue would leave | Stands |
 | [ranks.md](ranks.md) | Four bits in the stamp that spare small customers and flows, and what they show a transit router | Stands |
 | [last-faults.md](last-faults.md) | The faults that kept the third design from landing, the defences that lost, and why streams still starve | Stands |
 | [full-links.md](full-links.md) | Who goes first on a full link, spreading a flow over several routes, and what a stream is owed | **Replaced** by [steering](steering.md), [queue](queue.md) and [floors](floors.md) |

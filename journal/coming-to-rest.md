@@ -62,17 +62,18 @@ One run each, as one takes an hour of CPU. **The gain in segments is far smaller
 
 ## Where the targets for full links stand
 
-Simulated, just after [held markers](held-markers.md) and [whole flows](whole-flows.md). "Fresh" seeds are 201 to 205.
+Simulated at 8def1ead, just after [held markers](held-markers.md) and [whole flows](whole-flows.md). The starving runs and `stay-home` also have [the changes to thin links](thin-queues.md).
+Shorter reports and summaries have since redrawn meshes of over 64 routers, whose fresh seeds were not run again. "Fresh" seeds are 201 to 205.
 
 | target | today | attempts, and what bounds it |
 |---|---|---|
-| `cascade` holds on six seeds | **not shown.** Its own seed holds, with an `outage_s` of 1 against 2. Seeds 1 to 3 held before these changes | [Splitting](few-routes.md#splitting), this page and [whole flows](whole-flows.md). A flow must lose packets and hear of it before it is split. A run takes 8 minutes of CPU |
-| `excuses` does | **not shown.** Its own seed holds, with a `bypass_s` of 2.6 and an `outage_s` of 1. Seed 101 held before | [thin-links](thin-links.md). A stream is twice as large as a spare link, so it loses over half until it is split. A run takes 18 minutes |
+| `cascade` holds on six seeds | met. Its own seed and five fresh ones hold, with an `outage_s` of 0 or 1 against 2. The victim still loses 2 to 7% at the end | [Splitting](few-routes.md#splitting), this page and [whole flows](whole-flows.md). A flow must lose packets and hear of it before it is split. A run takes 8 minutes of CPU |
+| `excuses` does | met, narrowly. All six hold, with a `bypass_s` of 2.1 to 4.2 against 10, and an `outage_s` of 1 to 3 against 3 | [thin-links](thin-links.md). A stream is twice as large as a spare link, so it loses over half until it is split. A run takes 18 minutes |
 | `calm-after-storm` does | **missed:** its own seed and three fresh ones hold. Two lose 2.2 and 4.9%, against 2% | [Four attempts](doubts.md). The one that helps seems to make victims stay with two attackers that reset their links. An honest queue and a dropper look alike |
 | `long-flows` does | **missed:** its own seed and four fresh ones hold. One loses 1.08%, against 1% | [doubts](doubts.md#the-rescued-were-short-of-their-third) |
 | 300 segments a router, with no more loss | **missed:** 632 at the end of `harrowgate`, where it was 1,107, with 6.7% lost as before. `site-lost` has 779, from 1,305 | Those that are left carry traffic, or did within a minute. The model needs 465 for seed 8, and 310 for seed 2647: see *What bounds it* above. [One variant](whole-flows.md#stalls-make-routes-which-make-stalls) has 281 there, and loses a third more |
-| 0.5% reordered with no fault | 0.1% on GEANT and Sprint, [before this page](few-routes.md#splitting); not run again. In the 15 s before the attacks the worst stream had 0.48% in `harrowgate` and 0.37% in `site-lost` | A move reorders a few dozen packets. *After* the attacks half of a victim is out of order, as it [fits no safe way](whole-flows.md#what-is-left) |
-| 24 of 240 starving runs fail | **missed:** 81, where 0.1.0 had 72. A difference under 15 may be chance | [starving-flows](starving-flows.md), [ranks](ranks.md#options). Their links queue two or three packets. Two scenarios make 34 of the failures. Nothing here applies to those small meshes |
+| 0.5% reordered with no fault | met. With the traffic of `stay-home`, at most 0.07% on GEANT (five fresh seeds) and 0.17% on Sprint (three). Each seed loses less than with `observe_only`: 1.9% against 2.4%, and 2.0% against 2.9%. In the 15 s before the attacks the worst stream had 0.48% in `harrowgate` and 0.37% in `site-lost`; their loss was not compared | A move reorders a few dozen packets. *After* the attacks half of a victim is out of order, as it [fits no safe way](whole-flows.md#what-is-left) |
+| 24 of 240 starving runs fail | **missed:** 38, from 81, where 0.1.0 had 72. On 24 other seeds 34, from 84 | [thin-queues](thin-queues.md), with some twenty variants. An ideal link would leave 28, and about 12 with ideal steering too. Half of the failures are of one scenario, whose check counts on a correct router that no ingress can tell from the attacker beside it |
 | a small customer loses 1% beside two surges | met, with 0.9% | [ranks](ranks.md) |
 | small requests are as quick as under the kernel | met in one run | [ranks](ranks.md) |
 

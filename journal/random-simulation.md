@@ -38,7 +38,7 @@ No run of any campaign, from the first on, blamed a correct router. The seeds th
 | cause | runs | seeds | how it is known |
 |---|---|---|---|
 | [waits-for-the-operator](bugs/waits-for-the-operator.md): an attacker stays away after every host has rebooted | 15 | 3334, 3544, 3795, 4123, 4570, 4739, 5030, 5161, 5354, 5392, 5992, 7368, 7414, 7551, 7820 | The alarms name attackers, or routers behind them. All still fail. They hold if `operator_resumes` is added |
-| [starving-streams](bugs/starving-streams.md) | 13 | 3905, 4324, 4930, 5148, 5208, 5283, 5993, 6480, 6953, 6989, 7140, 7294, 7325 | The median link has 44 to 310 kbit/s, and 11 to 70% of all packets are lost at the end. Wider, all hold but 7140, whose attacker hogs its links |
+| [starving-streams](bugs/starving-streams.md) | 13 | 3905, 4324, 4930, 5148, 5208, 5283, 5993, 6480, 6953, 6989, 7140, 7294, 7325 | The median link has 44 to 310 kbit/s, and 11 to 70% of all packets are lost at the end. Wider, all hold but 7140, whose attacker hogs its links. At 8def1ead 11 failed, and 7 [after the changes to thin links](thin-queues.md) |
 | the same, by "no excuse is free" | 1 | 8181 | The attacker only delays 5% of packets by 50 ms, which loses none. The 26% are lost elsewhere |
 | [slow-from-the-first-packet](bugs/slow-from-the-first-packet.md) | 2 | 6368, 6644 | A route is first used when its attacker already delays it. 6368 holds without `hoard`, and 6644 fails wider too |
 | [back-to-the-excluded](bugs/back-to-the-excluded.md) | 2 | 3519, 7429 | The attacker is `lossy` within 9 s, and buckets return to it for load. Both hold wider |

@@ -30,3 +30,5 @@ At eb590e1d that seed holds, and of seeds 1 to 300 only 187 and 279 fail, so the
 At 381e6652 it took 700 s to reach seed 176, so it now tries that one first, and then searches as before.
 
 A second reader found that as strict about this bug, since the search reached the same seed. But the rounds before it no longer run, and each also checked blame, durability and agreement.
+
+Since [thin links queue differently](../thin-queues.md), only seed 338 of the first 350 shows it, and that one is tried first. The search behind it ends at 300.

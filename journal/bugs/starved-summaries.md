@@ -17,7 +17,8 @@ To give a router's own summaries the turns of the ways that their counterparts c
 
 [Shorter answers](../control-work.md#short-answers-built-and-left-out) took the small case to 0 to 2 false exclusions, but [only meshes of over 64 routers](../short-forms.md) send them.
 
-**Test.** `AnExchange.IsNotRepeatedBehindASummaryOfItsOwnThatStillWaits`. `AnIngressThatUsesEverySegmentThroughAVeryThinLink` is expected to fail: 576 segments and 0.1 Mbit/s give 25 false exclusions, and the same packets over 24 segments none.
+**Test.** `AnExchange.IsNotRepeatedBehindASummaryOfItsOwnThatStillWaits`. `AnIngressThatUsesAThousandSegmentsThroughAVeryThinLink` is expected to fail: 1,024 segments and 0.1 Mbit/s give false exclusions, and the same packets over 32 segments none.
+With 576 segments, `AnIngressThatUsesEverySegmentThroughAVeryThinLink` once gave 25. It holds on its one seed since [thin links queue differently](../thin-queues.md).
 The first case takes minutes, and is kept as a disabled test, `AnIngressThatUsesEverySegmentThroughOneLink`.
 
 **Second reader.** The small test has the first one's map, attack and check, and its control shows that the same packets alone give no verdict. Since openings take turns by thickness it gives 34 false exclusions.

@@ -51,3 +51,5 @@ The mends of [two-surges](two-surges.md) and [starved-summaries](starved-summari
 618561174, which now holds, starves on 10 and 10; `inquiries-crowd-summaries-seed-3`, which now starves too, on 4 and 3.
 
 With [fewer honest suspects](../doubts.md) and shared detours, ten of these scenarios fail 34 runs of 120, where they failed 50. [Ranks](../ranks.md#options) and three other rules did no better.
+
+[Fuller datagrams, a deeper queue, and two mends for the rescued and for copies](../thin-queues.md) took those ten from 165 failures in 480 runs to 72. Half of the rest are `seed-7007639`, where all traffic keeps off a correct router inside a `lossy` segment.

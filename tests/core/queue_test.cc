@@ -352,5 +352,75 @@ TEST(Queue, LargePacketsGetTheirShareOfALinkThatHoldsOnlyTwo) {
   EXPECT_NEAR(sources[0].passed, 5 * 25 / 5, 5);
 }
 
+constexpr size_t kSmallPacket = 98;
+constexpr uint64_t kThinCapacity = 100 * (kSmallPacket + wire::kFrameOverhead) * 8;  // 100 of those a second
+
+TEST(AThinQueue, HoldsABurstOfTwiceTheUsualTimeAndNoMore) {
+  std::array sources{Source{from(1), 30, kSmallPacket, 1000}};
+  EXPECT_TRUE(offer(sources, kThinCapacity).is_every_drop_explained);
+  EXPECT_NEAR(sources[0].passed, 5 * 17, 5);
+  EXPECT_LE(sources[0].longest_wait, 2 * limits::kQueueTime);
+}
+
+TEST(AThinQueue, PassesAsMuchOfTheRescuedAsOfTheirIngresssSmallerClaims) {
+  std::array sources{Source{rescued(1), 150, kSmallPacket}, Source{from(1, Class::kProtected), 50, kSmallPacket}};
+  offer(sources, kThinCapacity);
+  EXPECT_NEAR(sources[0].passed, 5 * 75, 25);
+}
+
+TEST(AThinQueue, PassesAllOfTheRescuedBesideALargeClaim) {
+  std::array sources{Source{rescued(1), 40, kSmallPacket}, Source{from(1, Class::kProtected), 400, kSmallPacket}};
+  offer(sources, kThinCapacity);
+  EXPECT_EQ(sources[0].dropped, 0);
+}
+
+TEST(AThinQueue, LeavesTheClaimedAFifthBesideARescuedSurge) {
+  std::array sources{Source{rescued(1), 1000, kSmallPacket}, Source{from(1, Class::kProtected), 50, kSmallPacket}};
+  offer(sources, kThinCapacity);
+  EXPECT_NEAR(sources[1].passed, 5 * 20, 10);
+}
+
+// It has just sent its second parcel, is in debt for that, and more packets wait.
+class AFullThinQueue : public testing::Test {
+ protected:
+  AFullThinQueue() {
+    const Buffer packet(kSmallPacket, static_cast<uint8_t>(wire::FrameKind::kPacket));
+    for (int burst = 0; burst < 2; ++burst) {
+      now_ += 51ms;
+      for (int count = 0; count < 20; ++count) queue_.push(now_, from(1), packet, packet.size());
+      while (queue_.pop(now_)) continue;
+    }
+  }
+  void push_report() { queue_.push(now_, {.router = RouterId{2}, .is_report = true}, Buffer(40), 0); }
+
+  Instant now_{1h};
+  BufferPool pool_;
+  crypto::Random random_{crypto::Secret()};
+  Queue queue_{kThinCapacity, 9000, pool_, random_, [](const Waiting&) {}};
+};
+
+TEST_F(AFullThinQueue, SendsPacketsEarlyWithAReceipt) {
+  EXPECT_FALSE(queue_.pop(now_ + 50ms));
+  EXPECT_GE(queue_.pop(now_ + 50ms, /*is_receipt_due=*/true).value().packets, 4);
+}
+
+TEST_F(AFullThinQueue, SendsNoMoreForReceiptsThatAreAlwaysDue) {
+  EXPECT_FALSE(queue_.pop(now_, /*is_receipt_due=*/true));
+}
+
+TEST_F(AFullThinQueue, KeepsAReportForTheNextPackets) {
+  push_report();
+  EXPECT_FALSE(queue_.pop(now_ + 50ms));
+  const Parcel parcel = queue_.pop(now_ + 95ms).value();
+  EXPECT_GT(parcel.packets, 0);
+  EXPECT_GT(parcel.control_bytes, 0);
+}
+
+TEST_F(AFullThinQueue, KeepsNoReportForOverATenthOfASecond) {
+  push_report();
+  queue_.charge(2000);
+  EXPECT_GT(queue_.pop(now_ + 100ms).value().control_bytes, 0);
+}
+
 }  // namespace
 }  // namespace tallymesh::link

@@ -20,8 +20,9 @@ class Queue {
   // `data_bytes` of the frame are a customer's. A frame with none goes first and is not dropped, within a budget;
   // beyond that it counts as data. Only the frames of one origin and class keep their order.
   void push(Instant now, const Origin& origin, Bytes frame, size_t data_bytes);
-  // The next parcel that may leave by then. Call it until there is none.
-  std::optional<Parcel> pop(Instant now);
+  // The next parcel that may leave by then. Call it until there is none. If a receipt is due, a datagram must leave
+  // anyway, and on a thin link frames leave early to share its headers.
+  std::optional<Parcel> pop(Instant now, bool is_receipt_due = false);
   // Counts against the capacity what is on the wire besides new frames: headers, repairs and control messages.
   void charge(size_t bytes);
   // For a link whose capacity is measured. A limit can be lifted only while there is no backlog.
@@ -45,10 +46,10 @@ class Queue {
   void spend_urgent(double bytes) { urgent_.spend(bytes); }
 
   // Between two batches it drains a little, however much is being turned away.
-  bool is_full() const { return !lines_.empty() && backlog() >= 0.75 * bytes_in(limits::kQueueTime); }
+  bool is_full() const { return !lines_.empty() && backlog() >= 0.75 * depth(); }
   bool has_backlog() const { return !lines_.empty(); }
   // What was charged has used up the link for a whole queue's time to come.
-  bool is_overdrawn() const { return credit_ < -bytes_in(limits::kQueueTime); }
+  bool is_overdrawn() const { return credit_ < -depth(); }
   // All that the link was lately asked to carry, over its capacity. 0 if it has none.
   double load() const { return load_; }
   size_t bytes() const { return bytes_; }
@@ -63,10 +64,18 @@ class Queue {
  private:
   double bytes_in(Duration time) const { return seconds(time) * bytes_per_second_; }
   double backlog() const { return static_cast<double>(lines_.load()) - credit_; }
+  // Its usual queue would hold so few frames that chance decided who loses, and headers took up to a third of the link.
+  // See journal/thin-queues.md.
+  bool is_thin() const { return bytes_in(limits::kQueueTime) < limits::kLeastStanding; }
+  // In bytes. An ingress allows a busy link twice the usual wait.
+  double depth() const {
+    return std::clamp<double>(limits::kLeastStanding, bytes_in(limits::kQueueTime), bytes_in(2 * limits::kQueueTime));
+  }
 
   void earn(Instant now);
   void serve_lines(Instant now);
-  void fill_last_parcel(Instant now);
+  void fill_last_parcel(Instant now, bool may_begin_one);
+  bool waits_for_data(Instant now) const;
   bool serve(Instant now, size_t room);
   void drop(const FairLines::Waiting& waiting);
   void make_room(size_t newest_load);
@@ -84,6 +93,7 @@ class Queue {
   double credit_ = 0;  // a token bucket, in bytes on the wire
   Instant credited_{};
   Ring<Parcel> ready_;
+  Instant gathers_until_{};  // see waits_for_data()
   FairLines lines_;
   size_t bytes_ = 0;
   uint64_t sent_ = 0;     // bytes on the wire

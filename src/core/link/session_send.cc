@@ -80,7 +80,7 @@ void Session::tell_queue_of_lag() {
 void Session::send_frames() {
   const uint64_t first = outbox_.next();
   while (outbox_.has_window()) {
-    auto parcel = queue_.pop(context_.clock.now());
+    auto parcel = queue_.pop(context_.clock.now(), inbox_.receipt_is_due(context_.clock.now()));
     if (!parcel) break;
     parcel->train = wire::train_for(parcel->body().size(), datagram_bytes());
     send_new(std::move(*parcel));
