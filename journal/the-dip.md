@@ -81,3 +81,10 @@ Longer turns are the only large lever, and they cost the main job's number.
 
 A second colluder is accused only by its own first strike on a copy, and shares the ingress's thin links, so it takes 0.5 s more. 1.3 s is thus out of reach for that pair with turns of 20 ms.
 Shorter copies would fit those links, but a suspect could tell them from the victim's packets.
+
+## A second reader
+
+Blame is still synced in the log before it is confirmed, and a router that seals nothing still writes its pulse. The spare copies are not synced, so a loss of power that also damages the log can cost the blame since the last pulse.
+That was at most 4 s before too, but another write often came sooner. The tests of lost writes, of real and failing disks and of planned work pass on real routers.
+
+The lab's new shares change the conditions of crowded runs, and not the router. Figures from before and after them do not compare two routers alone.
