@@ -62,3 +62,9 @@ endif()
 if(TARGET tallymesh_allocator)
   tallymesh_test(allocator tallymesh_allocator THREADS Threads.*)
 endif()
+
+# Never built. Without it the linter would borrow these files' options from whichever file has the closest name.
+file(GLOB fuzzer_sources CONFIGURE_DEPENDS fuzz/*.cc)
+add_library(fuzzers_to_lint OBJECT EXCLUDE_FROM_ALL ${fuzzer_sources})
+target_link_libraries(fuzzers_to_lint PRIVATE tallymesh_daemon tallymesh_scenario tallymesh_topology)
+target_include_directories(fuzzers_to_lint PRIVATE .)
