@@ -1,7 +1,7 @@
 # repeated-floods: flood after flood fails a slow router's sound links
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** A very slow transit router that also gets under half of a core, and is sent many times what it can carry, can still lose a sound link, and have it called `unstable` or its segments `lossy`: in about one run of seven floods in six, and seldom in a single flood. Nobody is blamed.
+**Known issue:** A very slow transit router that also gets under half of a core, and is sent many times what it can carry, can still lose a sound link, and have it called `unstable` or its segments `lossy`: in about one of six runs with seven floods each, and seldom in a single flood. Nobody is blamed.
 
 **How it showed.** The router of [sudden-flood](sudden-flood.md) was flooded for 3 s in every 8, seven times, with 1,000 small packets a second going the other way, on crowded cores.
 In five runs its link failed 2 to 6 times, once at the first flood. Segments became `lossy` too. Now and then a single flood did the same.
