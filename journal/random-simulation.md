@@ -30,10 +30,34 @@ in which a link is called `lossy` that holds neither an attacker nor a fault. Th
 | `tally sim fuzz --seed 2379033295 --runs 5000`; none with `--no-attack` | b0330eb9 | 887 router-hours; no wrong blame, no lost verdict, no split epoch; **37 failed**, 15 of them because routers stopped sealing |
 | `tally sim fuzz --seed 2379040000 --runs 1000`, with an operator that has [since been taken out](bugs/waits-for-the-operator.md) | 308f83ec, before its last rebase | 178 router-hours; no wrong blame, no lost verdict, no split epoch; **5 failed**, as at 6399a6e2, all with links of 65 to 160 kbit/s: 2379040041, 2379040282, 2379040387 and 2379040751 on promise 5, and 2379040068 with sound segments `lossy` |
 | of 12,000 seeds from 2379050000, the 151 in which every disk is harmed at once and an attacker may stay away | the same, with that operator | all went on sealing, with no lost verdict and no split epoch; **2 failed**, not traced: 2379053214 (promises 2 and 5) and 2379056605 (promise 5) |
+| `tally sim fuzz --seed 957823897 --runs 5000` | 00c48ddc | 890 router-hours; no wrong blame, no lost verdict, no split epoch; **34 failed**: 12 on promise 5, 12 on promise 2 (one on both), 7 because routers stopped sealing, and 4 with sound segments `lossy` |
+| the same seeds, with the operator that hides those 7 | 8def1ead | **31 failed**, against the other 27: 17 on promise 5, 11 on promise 2, and 4 on the scenario's limits (one failed twice). 22 seeds fail at both commits |
+| `tally sim fuzz --no-attack --seed 2815191659 --runs 2000` | 00c48ddc | 1,078 router-hours; no blame, no lost verdict, no split epoch; **8 failed**, 4 of them because routers stopped sealing |
 
 No run of any campaign, from the first on, blamed a correct router. The seeds that were open at db224f4 all pass, and are kept.
 
-**Failed at b0330eb9.** Each seed is 237903 and these four digits. "Wider" is the same scenario with ten times the background, and so with links about ten times as wide for its streams. Each such control was run once.
+**Failed at 00c48ddc.** Each seed is 95782 and these four digits. "Wider" is the same scenario with ten times the background, and so with links about ten times as wide for its streams. Each such control was run once, and also redraws the run.
+
+| cause | runs | seeds | how it is known |
+|---|---|---|---|
+| [waits-for-the-operator](bugs/waits-for-the-operator.md) | 7 | 5618, 7088, 7357, 7540, 7616, 7971, 8895 | All hold if `operator_resumes` is added |
+| [starving-streams](bugs/starving-streams.md) | 11 | 4024, 4383, 4623, 5231, 5248, 5543, 5805, 6223, 6266, 6428, 7940 | Queues drop at least 11%. The median link has 60 to 266 kbit/s, or in 5543 1 Mbit/s. Wider, all hold but 4623 |
+| [back-to-the-excluded](bugs/back-to-the-excluded.md) | 4 | 4242, 5161, 5471, 8554 | The victim leaves, loses 40 to 61% on its detour, and returns. 5471 breaks promise 5 too. Wider, all hold but 8554 |
+| [thin-links-are-lossy](bugs/thin-links-are-lossy.md) | 4 | 5570, 6766, 8176, 8328 | `k` is 2 or 3, and the median link has 35 to 72 kbit/s. All hold wider |
+| [congestion-excuse](bugs/congestion-excuse.md) | 1 | 8711 | The dropper calls itself `congested` at once, and gets no other verdict |
+| probably [late-verdicts](bugs/late-verdicts.md) | 3 | 4304, 5015, 7522 | The verdict comes at 59 or 64 s, after a pardon or a crash of all routers. All hold wider |
+| probably [slow-from-the-first-packet](bugs/slow-from-the-first-packet.md) | 2 | 4816, 4935 | The attacker delays all packets by 0.4 s. In 4816 the victim leaves it, and is back after its ingress restarts. 4935 was not traced |
+| **no known issue fits exactly** | 2 | 5291, 8032 | The attacker destroys all transit, and its victims leave within 10 s. Some 30 s later it harms one or two packets on another route. In 5291 it pleads overflow, and gets no verdict. In 8032 it restarts twice, and is excluded after 68 s |
+
+With `--no-attack`, each seed is 281519 and these four digits:
+
+| cause | runs | seeds | how it is known |
+|---|---|---|---|
+| **new:** [NTP sets the clocks only after all hosts have rebooted](bugs/waits-for-the-operator.md#when-ntp-comes-late) | 4 | 2187, 2747, 2938, 3366 | Most hosts boot 30 s or an hour off, and the alarms name the clock. All fail at 8def1ead too |
+| a router is `congested` that dropped 4 packets, or none | 2 | 2637, 2771 | Not traced. Each router had come back with a torn disk, as in [needless-congested](bugs/needless-congested.md), but no router was faulty |
+| promise 5 | 2 | 2988, 3640 | Not traced |
+
+**Failed at b0330eb9.** Each seed is 237903 and these four digits.
 
 | cause | runs | seeds | how it is known |
 |---|---|---|---|
