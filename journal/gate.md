@@ -5,7 +5,7 @@
 `scripts/test` took 47 minutes on 32 cores, with its stages in a row and no record of where the time went. The aim is 15
 minutes with a cold compiler cache, and 5 for `scripts/test quick`.
 
-The [second round](#the-second-round) says where it stands: both aims are missed.
+[On an EPYC of family 26 both aims are met](#timed-on-an-epyc), now that `quick` starts no real routers. On a slower Xeon the first is out of reach.
 
 ## After the first round
 
@@ -180,3 +180,17 @@ Nine more errors on the stack were planted in a small program: views of temporar
 So the gate sees what it saw. What is lost is that `detect_stack_use_after_return` can no longer be turned on by hand. No test measures memory through glibc, so mimalloc blinds none.
 
 The two renewed planted bugs plant what they did before, and name the same checks. `-Wno-uninitialized` holds only for GCC with the profile; Clang's builds still warn.
+
+## Timed on an EPYC
+
+One run each, in a fresh clone with a cold cache, on 32 cores of family 26.
+
+| | commit | wall, s | CPU, s |
+|---|---|---|---|
+| the whole gate | 8def1ead | 786 | 21,300 |
+| the same in a fresh Debian 12 root, of which 112 s installed packages | 00c48ddc | 834 | 19,500 |
+| `quick` | 31b356d2 | 168 | 4,400 |
+
+**`quick` met its aim by doing less.** The tests on real routers take 490 s, mostly in waiting, so they now run only in the stage `python` and in the whole gate.
+
+In that root `scripts/demo` passed first. The gate failed one check: the linter guessed a fuzzer's options from the file with the closest name, and a new test had become that. The fuzzers now have their own.

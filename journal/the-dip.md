@@ -88,3 +88,39 @@ Blame is still synced in the log before it is confirmed, and a router that seals
 That was at most 4 s before too, but another write often came sooner. The tests of lost writes, of real and failing disks and of planned work pass on real routers.
 
 The lab's new shares change the conditions of crowded runs, and not the router. Figures from before and after them do not compare two routers alone.
+
+## The last check
+
+All runs of 00c48ddc. Its lab uses offloads, cheaper attackers and the weights above, and its compiler was trained on a cut of this scenario. So the gains over earlier versions are not the router's alone.
+"Taken" is how many cores the host took on average, where that was over a half.
+
+**Beside earlier versions:** seed 2647 for 50 s on family 25, in turn.
+
+| | cores at rest | at the end | packets/s | bypassed, s | excluded, s | named, s | lost, % | control, % |
+|---|---|---|---|---|---|---|---|---|
+| bb59a2c | 30.9; 29.1; 30.5 | 30.7; 31.2; 31.3 | 19,150; 19,031; 18,654 | 1.6; 0.9; 1.6 | 1.6; 1.2; 1.4 | 3.8; 3.7; 3.9 | | 0.32; 0.32; 0.31 |
+| ours | 27.4; 28.7; 28.0 | 30.0; 30.3; 30.0 | 18,828; 18,270; 18,780 | 0.39; 0.40; 0.33 | 1.3; 0.75; 0.60 | 2.3; 1.9; 2.7 | 4.6; 6.7; 4.6 | 0.44; 0.44; 0.47 |
+| d0ea2076; 3.2 taken in the first | 26.7; 30.9; 31.5 | 27.2; 31.0; 31.3 | 6,562; 9,553; 10,007 | never | never; never; 19 | never; never; 22 | 49; 35; 38 | 2.2; 1.6; 1.9 |
+| ours; 0.8 taken in the first | 28.4; 28.6; 29.1 | 28.6; 29.6; 30.3 | 16,860; 18,736; 18,175 | 0.83; 0.24; 0.54 | 1.2; 0.59; 0.86 | 3.4; 2.5; 2.7 | 12.8; 5.1; 6.9 | 0.45; 0.47; 0.44 |
+
+**Whole scenarios.** Bold figures miss their file's limits. No run blamed or excluded anything sound, or disputed an epoch.
+
+| family | run | taken | bypassed, s | excluded, s | named, s | outage, s | lost, % | in queues | control, % | packets/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 26 | `harrowgate`, seed 8, beside some idle work | | 0.22 | 0.32 | 1.9 | 1 | 7.9 | 6.9 | 0.497 | **18,948** |
+| 26 | seed 32704 | | 0.35 | 0.39 | 1.5 | 1 | 1.3 | 1.2 | 0.32 | 19,832 |
+| 26 | seed 4766 | | 0.31 | 0.48 | 1.8 | **2** | 1.1 | 1.0 | 0.33 | 19,940 |
+| 26 | seed 87 | | 0.22 | 0.36 | 1.5 | **2** | **16.0** | 15.8 | **0.55** | **17,781** |
+| 26 | seed 24432 | | 0.30 | 0.38 | 1.8 | 1 | **9.0** | 8.6 | 0.44 | **18,826** |
+| 25 | seed 10704, by `bench/crowded` | | 0.41 | 0.87 | 3.9 | 1 | 6.3 | 2.4 | 0.45 | **18,366** |
+| 25 | seed 8 | 6.0 | 0.63 | **2.5** | 4.1 | **2** | **47** | 3.6 | **0.56** | **10,281** |
+| 25 | seed 31519 | 2.0 | 0.42 | 0.97 | 2.5 | 1 | **25** | 3.5 | 0.48 | **14,656** |
+| 25 | seed 13223 | 3.5 | 1.2 | 1.9 | 3.6 | 1 | **29** | 1.7 | 0.46 | **13,479** |
+| 25 | seed 2630 | 0.5 | 0.51 | 1.4 | 4.4 | **4** | **23** | 6.2 | **0.56** | **15,253** |
+| 25 | seed 14257 | 3.1 | 1.1 | 1.4 | 2.9 | 1 | **30** | 1.6 | **0.503** | **13,303** |
+| 25 | seed 8, on 12 cores | | 0.86 | 1.1 | 3.8 | **3** | **65** | 0.7 | **0.68** | **6,449** |
+| 25 | `flood` | 2.3 | 0.12 | 0.35 | 1.4 | **2** | **9.2** | 0 | 0.96 | 8,419 |
+| 25 | seed 8446 | | 0.22 | 0.26 | 1.3 | 0 | **1.4** | 0 | 0.64 | 9,651 |
+| 25 | `site-lost` | | 0.30 | 0.83 | 2.9 | 2 | 17 | 5.3 | 0.73 | **15,882** |
+
+**On family 26 the bottleneck has moved from the CPU to the links.** On three seeds of five, 7 to 16% is lost in queues. We have not worked out how much of that the best routing could carry without the convicts. That is the next step.
