@@ -125,6 +125,7 @@ written, so they name mechanisms and files that are gone.
 | [who-was-hurt.md](who-was-hurt.md) | Which customers an incident is said to have hurt | Stands |
 | [planned-work.md](planned-work.md) | When a drained failure is free, and signed orders outside the ledger | Stands |
 | [customer-counts.md](customer-counts.md) | Each customer's loss, and `tally explain` with thousands of verdicts | Stands |
+| [counts-that-last.md](counts-that-last.md) | How customers' counts are stored, dated and known to be whole | Stands |
 | [busy-or-not.md](busy-or-not.md) | Telling a busy router from one that only says so, and a restart that keeps its routes | Stands |
 | [manual.md](manual.md) | One page of 118 KB becomes a design, a protocol and a policy | Stands |
 | [incident-drill.md](incident-drill.md) | A newcomer's drill | A record of the first version |

@@ -40,9 +40,11 @@ struct IngressAnswer {
   Figures figures;
   double kept_from = 0;
   bool has_gaps = false;
+  std::vector<std::pair<double, double>> gaps;
 
-  bool has_news() const {
-    return figures.sent > 0 || !counts.losses().empty() || figures.unread > 0 || figures.undelivered > 0 || has_gaps;
+  bool has_news(double since) const {
+    return figures.sent > 0 || !counts.losses().empty() || figures.unread > 0 || figures.undelivered > 0 || has_gaps ||
+           kept_from > since;
   }
 };
 
@@ -57,6 +59,7 @@ struct CustomerReport {
 
 IngressAnswer answer_in(const std::string& router, const Json& reply) {
   IngressAnswer answer{.router = router, .kept_from = reply.at("kept_from"), .has_gaps = reply.at("has_gaps")};
+  reply.at("gaps").get_to(answer.gaps);
   const auto is_known = [](const pb::Loss& loss) { return pb::Loss::Cause_IsValid(loss.cause()); };
   if (!from_json(reply, answer.counts) || !std::ranges::all_of(answer.counts.losses(), is_known))
     throw ControlError("its answer is malformed");
@@ -67,7 +70,7 @@ IngressAnswer answer_in(const std::string& router, const Json& reply) {
 CustomerReport ask_ingresses(const Complaint& complaint, const incident::Mesh& mesh) {
   const double now = unix_time();
   CustomerReport report{now - complaint.since_s, now - complaint.until_s};
-  Json request{{"command", "customer"}, {"name", complaint.customer}, {"since", report.since}};
+  Json request{{"command", "customer"}, {"name", complaint.customer}, {"since", report.since}, {"now", now}};
   if (complaint.until_s > 0) request["until"] = report.until;
   incident::Answers all = mesh.ask([&](const incident::Contact& router) {
     Json reply = router.client.call(request);
@@ -78,7 +81,7 @@ CustomerReport ask_ingresses(const Complaint& complaint, const incident::Mesh& m
   for (const auto& [router, reply] : all.answers) {
     IngressAnswer answer = answer_in(router, reply);
     report.total.add(answer.counts);
-    if (answer.has_news()) report.ingresses.push_back(std::move(answer));
+    if (answer.has_news(report.since)) report.ingresses.push_back(std::move(answer));
   }
   std::ranges::stable_sort(report.ingresses, std::greater(), [](const IngressAnswer& one) { return one.figures.sent; });
   report.heard = all.answers.size();
@@ -135,6 +138,14 @@ std::vector<std::pair<std::string, const pb::Loss*>> losses_in(const CustomerRep
   return all;
 }
 
+std::string gaps_text(const IngressAnswer& ingress) {
+  if (ingress.gaps.empty()) return "";
+  double length = 0;
+  for (const auto& [from, until] : ingress.gaps) length += until - from;
+  return fmt::format(" ({:.0f} s between {} and {})", std::ceil(length), date_text(ingress.gaps.front().first),
+                     date_text(std::ceil(ingress.gaps.back().second)));
+}
+
 void print_caveats(const CustomerReport& report) {
   incident::Names sources;
   incident::Names late;
@@ -142,7 +153,7 @@ void print_caveats(const CustomerReport& report) {
   for (const IngressAnswer& one : report.ingresses) {
     sources.push_back(one.router);
     if (one.kept_from > report.since) late.push_back(fmt::format("{} before {}", one.router, date_text(one.kept_from)));
-    if (one.has_gaps) with_gaps.push_back(one.router);
+    if (one.has_gaps) with_gaps.push_back(one.router + gaps_text(one));
   }
   print_paragraph("Source", fmt::format("The word of: {1}. Routers heard: {0}.", report.heard,
                                         sources.empty() ? "none" : incident::in_words(sources)));
@@ -150,8 +161,10 @@ void print_caveats(const CustomerReport& report) {
                   "What enters at any other router, or at one that is not running. What any other router drops as an "
                   "egress. What a host's own firewall or devices drop.");
   if (!late.empty()) print_paragraph("No counts", "At " + incident::in_words(late) + ".");
-  if (!with_gaps.empty())
-    print_paragraph("Careful", "Some counts could not be written or read at " + incident::in_words(with_gaps) + ".");
+  if (with_gaps.empty()) return;
+  print_paragraph("Careful",
+                  "Some counts could not be written or read, or the router was down or had a wrong time, at " +
+                      incident::in_words(with_gaps) + ".");
 }
 
 double percent_of(uint64_t lost, uint64_t sent) {
@@ -230,7 +243,7 @@ Json report_json(const std::string& customer, const CustomerReport& report) {
   for (const IngressAnswer& one : report.ingresses) {
     json["ingresses"]
         .emplace_back(one.figures.json())
-        .update({{"router", one.router}, {"kept_from", one.kept_from}, {"has_gaps", one.has_gaps}});
+        .update({{"router", one.router}, {"kept_from", one.kept_from}, {"has_gaps", one.has_gaps}, {"gaps", one.gaps}});
   }
   return json;
 }

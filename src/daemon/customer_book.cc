@@ -3,8 +3,8 @@
 #include <asio/post.hpp>
 #include <future>
 
+#include "base/limits.h"
 #include "operator/bad_input.h"
-#include "operator/wall_clock.h"
 
 namespace tallymesh {
 namespace {
@@ -13,10 +13,14 @@ namespace {
 constexpr Duration kShortestSpan = 2s;
 constexpr Duration kSpanPerRow = 100ms;
 constexpr Duration kLongestSpan = 1min;
+constexpr Duration kLongestIdleSpan = 10min;  // after a crash, so much may pass for a gap
 constexpr Duration kLongestRead = 5s;
 constexpr size_t kMostUnsaved = 64;    // each scrape adds one
 constexpr size_t kMostDiskJobs = 16;   // behind a disk that does not answer
 constexpr int kMostLossesTold = 1024;  // the smaller ones lose their places
+constexpr size_t kMostGapsTold = 16;
+
+double seconds_between(auto from, auto until) { return std::chrono::duration<double>(until - from).count(); }
 
 pb::CustomerCounts sum_to_keep(std::vector<pb::CustomerCounts> parts) {
   if (parts.size() == 1) return std::move(parts[0]);
@@ -44,38 +48,84 @@ void merge_small_losses(pb::CustomerCounts& counts) {
   counts.mutable_losses()->MergeFrom(sums.result().losses());
 }
 
+struct CountsQuestion {
+  std::string customer;
+  bool is_configured = false;
+  double since = 0;
+  double until = 0;
+  double started = 0;  // this process
+  pb::CustomerCounts unsaved;
+};
+
+Json answer_from(CustomerFiles& files, const CountsQuestion& question) {
+  auto [sum, kept_from, gaps] = files.read(question.customer, question.since, question.until, {question.unsaved});
+  if (question.started + limits::kDelta < kept_from && question.since < kept_from && question.started < question.until)
+    gaps.emplace(gaps.begin(), std::max(question.started, question.since), std::min(kept_from, question.until));
+  if (gaps.size() > kMostGapsTold) {
+    gaps[kMostGapsTold - 1].second = std::ranges::max(gaps, {}, &CustomerFiles::Gap::second).second;
+    gaps.resize(kMostGapsTold);
+  }
+  const bool is_ours = question.is_configured || !sum.sent().empty() || !sum.losses().empty();
+  const bool will_be_lost = question.until > question.unsaved.from() && !files.has_room();
+  if (!is_ours) gaps.clear();
+  merge_small_losses(sum);
+  Json json = to_json(sum);
+  json["kept_from"] = is_ours ? kept_from : 0;
+  json["has_gaps"] = !gaps.empty() || (is_ours && will_be_lost);
+  json["gaps"] = gaps;
+  return json;
+}
+
 }  // namespace
 
-CustomerBook::CustomerBook(asio::io_context& io, const std::filesystem::path& state_dir, Take take)
-    : io_(io), take_(std::move(take)), taken_at_(unix_time()), files_(state_dir) {
+CustomerBook::CustomerBook(asio::io_context& io, const std::filesystem::path& state_dir, Source source)
+    : io_(io), source_(std::move(source)), files_(state_dir) {
   save_after(kShortestSpan);
 }
 
 void CustomerBook::collect() {
-  pb::CustomerCounts counts = take_();
-  counts.set_from(std::exchange(taken_at_, unix_time()));
-  counts.set_until(taken_at_);
+  pb::CustomerCounts counts = source_.take();
   totals_.add(counts);
   counts.clear_round_trips();
   if (!counts.sent().empty() || !counts.losses().empty() || counts.unread() > 0 || counts.undelivered() > 0)
     unsaved_.push_back(std::move(counts));
+  if (unsaved_.size() >= kMostUnsaved) unsaved_ = {sum_to_keep(std::exchange(unsaved_, {}))};
 }
 
 const CustomerTotals& CustomerBook::totals() {
-  unsaved_.size() < kMostUnsaved ? collect() : void(save());
+  collect();
   return totals_;
 }
 
-Duration CustomerBook::save() {
+// Backwards from now, so that a step of the clock since the last save, as just after a boot, moves all of them.
+void CustomerBook::date(pb::CustomerCounts& counts) const {
+  const double now = seconds(source_.time().time_since_epoch());
+  const double elapsed = seconds_between(saved_at_, Steady::now());
+  const bool was_only_slewed = saved_until_ && std::abs(now - elapsed - *saved_until_) < limits::kDelta;
+  const double began = was_only_slewed ? *saved_until_ : now - elapsed;
+  counts.set_until(std::max(now, began));
+  counts.set_from(std::min(began + seconds_between(saved_at_, idle_until_), counts.until()));
+  counts.set_idle_s(counts.from() - began);
+}
+
+// What is not written, for whatever reason, is a gap to every reader.
+Duration CustomerBook::save(bool is_last) {
   collect();
-  if (unsaved_.empty()) return kShortestSpan;
+  if (unsaved_.empty() && !is_last && (!disk_ || Steady::now() - saved_at_ < kLongestIdleSpan)) {
+    idle_until_ = Steady::now();
+    return kShortestSpan;
+  }
   pb::CustomerCounts counts = sum_to_keep(std::exchange(unsaved_, {}));
+  date(counts);
+  counts.set_is_last(is_last);
+  saved_until_ = counts.until();
+  saved_at_ = idle_until_ = Steady::now();
   const Duration next =
       std::clamp((counts.sent_size() + counts.losses_size()) * kSpanPerRow, kShortestSpan, kLongestSpan);
-  if (backlog_ >= kMostDiskJobs) return gap_until_ = counts.until(), next;
+  if (backlog_ >= kMostDiskJobs) return next;
   ++backlog_;
   asio::post(disk(), [this, counts = std::move(counts)] {
-    if (!files_.append(counts)) gap_until_ = counts.until();
+    files_.append(counts);
     --backlog_;
   });
   return next;
@@ -106,26 +156,35 @@ std::function<Json()> CustomerBook::answer(const Json& request) {
 }
 
 void CustomerBook::read(const Json& request, std::function<void(Json)> on_read) {
-  const std::string customer = request.at("name");
-  const double since = request.value("since", 0.0);
-  const double until = request.value("until", HUGE_VAL);
-  if (customer.empty()) throw BadInput("name the customer");
+  CountsQuestion question{.customer = request.at("name")};
+  if (question.customer.empty()) throw BadInput("name the customer");
   if (backlog_ >= kMostDiskJobs / 2) throw BadInput("its disk is busy with earlier questions, or does not answer");
-  save();
+  question.is_configured = source_.has_customer(question.customer);
+
+  collect();
+  CustomerSums sums;
+  for (const pb::CustomerCounts& part : unsaved_) sums.add(part, question.customer);
+  pb::CustomerCounts open = sums.result();
+  date(open);
+  const double now = open.until();
+  question.started = now - seconds_between(started_, Steady::now());
+  question.unsaved = std::move(open);
+
+  // The asker means so long ago, whichever of the two clocks is wrong.
+  const double ahead = now - request.value("now", now);
+  const double shift = std::abs(ahead) < seconds(kShortestSpan) ? 0 : ahead;
+  question.since = request.value("since", 0.0) + shift;
+  question.until = std::min(request.value("until", HUGE_VAL) + shift, std::nextafter(now, HUGE_VAL));
   ++backlog_;
-  asio::post(disk(), [this, customer, since, until, on_read = std::move(on_read)] {
-    CustomerFiles::Answer found = files_.read(customer, since, until);
-    merge_small_losses(found.sum);
-    Json json = to_json(found.sum);
-    json["kept_from"] = found.kept_from;
-    json["has_gaps"] = found.damaged_files > 0 || gap_until_ > since;
+  asio::post(disk(), [this, question = std::move(question), on_read = std::move(on_read)] {
+    Json json = answer_from(files_, question);
     --backlog_;
     on_read(std::move(json));
   });
 }
 
 void CustomerBook::finish() {
-  save();
+  save(true);
   if (disk_) disk_->join();
 }
 

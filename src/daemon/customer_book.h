@@ -14,10 +14,15 @@ namespace tallymesh {
 
 class CustomerBook {
  public:
-  using Take = std::function<pb::CustomerCounts()>;
+  struct Source {
+    std::function<pb::CustomerCounts()> take;
+    std::function<MeshTime()> time;
+    std::function<bool(const std::string& customer)> has_customer;
+  };
 
-  CustomerBook(asio::io_context& io, const std::filesystem::path& state_dir, Take take);
+  CustomerBook(asio::io_context& io, const std::filesystem::path& state_dir, Source source);
 
+  // Neither this nor a question writes anything.
   const CustomerTotals& totals();
   // The `customer` command.
   void answer(const Json& request, const ControlServer::Reply& reply);
@@ -30,20 +35,25 @@ class CustomerBook {
   // `on_read` is called on the disk's thread.
   void read(const Json& request, std::function<void(Json)> on_read);
   void collect();
+  // Dates all that has been collected since the last save.
+  void date(pb::CustomerCounts& counts) const;
   // Returns how long to gather the next counts.
-  Duration save();
+  Duration save(bool is_last = false);
   void save_after(Duration time);
   asio::thread_pool& disk() { return disk_ ? *disk_ : disk_.emplace(1); }
 
   asio::io_context& io_;
-  Take take_;
+  Source source_;
   asio::steady_timer timer_{io_};
-  double taken_at_;
+  using Steady = std::chrono::steady_clock;
+  Steady::time_point started_ = Steady::now();
+  Steady::time_point saved_at_ = started_;
+  Steady::time_point idle_until_ = started_;  // from saved_at_
+  std::optional<double> saved_until_;         // the date that saved_at_ was given
   CustomerTotals totals_;
   std::vector<pb::CustomerCounts> unsaved_;
   CustomerFiles files_;
   std::atomic<size_t> backlog_ = 0;
-  std::atomic<double> gap_until_ = 0;  // the end of the latest counts that could not be written
   std::optional<asio::thread_pool> disk_;
 };
 

@@ -1,39 +1,55 @@
 #include "daemon/customer_files.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
-#include <google/protobuf/util/delimited_message_util.h>
 
 #include <fstream>
 
+#include "base/limits.h"
 #include "daemon/customer_sums.h"
+#include "operator/bad_input.h"
+#include "operator/files.h"
 
 namespace tallymesh {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::chrono::days kCountsKeptFor{30};
-constexpr double kSecondsInAFile = 3600;
+constexpr std::string_view kCountsPrefix = "customers-";
 constexpr uintmax_t kLeastFiles = 64;  // when the folder is full, so that little goes at a time
+constexpr uintmax_t kMostFiles = 16384;
 constexpr uintmax_t kRoomForTheLedger = 64 << 20;
+constexpr double kRoundingS = 0.001;
 
-// Until `visit` returns false. False if the file is damaged before that.
-bool read_counts(const fs::path& file, const std::function<bool(const pb::CustomerCounts&)>& visit) {
-  std::ifstream in(file, std::ios::binary);
-  google::protobuf::io::IstreamInputStream stream(&in);
-  bool is_whole = false;
-  for (pb::CustomerCounts counts; google::protobuf::util::ParseDelimitedFromZeroCopyStream(&counts, &stream, &is_whole);
-       counts.Clear()) {
-    if (counts.until() == 0) return false;  // a loss of power can leave zeros
-    if (!visit(counts)) return true;
-  }
-  return is_whole && in.eof();
+// 0 if it has none.
+uint64_t number_of_counts(const fs::path& file) {
+  uint64_t number = 0;
+  return absl::SimpleAtoi(file.stem().string().substr(kCountsPrefix.size()), &number) ? number : 0;
 }
 
-double last_written(const fs::path& file) {
-  std::error_code error;
-  const auto time = fs::last_write_time(file, error);
-  return error ? 0 : std::chrono::duration<double>(fs::file_time_type::clock::to_sys(time).time_since_epoch()).count();
+// What cannot be read covers no time.
+std::string counts_in(const fs::path& file, uintmax_t size) try {
+  return size <= CustomerFiles::kMostBytes ? read_file(file) : "";
+} catch (const BadInput&) {
+  return "";
+}
+
+// `times` are in the order of their beginnings.
+std::vector<CustomerFiles::Gap> gaps_in(const std::vector<CountedTime>& times, double since, double until) {
+  std::vector<CustomerFiles::Gap> gaps;
+  const auto add = [&](double from, double to) {
+    from = std::max(from, since), to = std::min(to, until);
+    if (to - from > kRoundingS) gaps.emplace_back(from, to);
+  };
+  CountedTime latest = times.front();
+  for (const CountedTime& time : std::span(times).subspan(1)) {
+    if (time.from > latest.until + latest.slack) add(latest.until, time.from);
+    const bool is_within = time.until <= latest.until;
+    if (is_within || time.from + limits::kDelta < latest.until) add(time.from, std::min(time.until, latest.until));
+    if (!is_within) latest = time;
+  }
+  if (until > latest.until + latest.slack) add(latest.until, until);
+  return gaps;
 }
 
 }  // namespace
@@ -42,56 +58,68 @@ std::vector<fs::path> CustomerFiles::oldest_first() const {
   std::vector<fs::path> files;
   std::error_code error;
   for (fs::directory_iterator at(folder_, error), end; at != end; at.increment(error)) {
-    if (at->path().stem().string().starts_with("customers-") && at->path().extension() == ".counts")
+    if (at->path().stem().string().starts_with(kCountsPrefix) && at->path().extension() == ".counts")
       files.push_back(at->path());
   }
-  std::ranges::sort(files);
+  std::ranges::sort(files, {}, number_of_counts);
   return files;
 }
 
-void CustomerFiles::prune() const {
+void CustomerFiles::begin_file() {
   const std::vector<fs::path> files = oldest_first();
   uintmax_t bytes = most_bytes_ / kLeastFiles;  // of the one that begins now
   for (auto file = files.rbegin(); file != files.rend(); ++file) {
-    bytes += fs::file_size(*file);
-    if (bytes > most_bytes_ || fs::last_write_time(*file) < fs::file_time_type::clock::now() - kCountsKeptFor)
-      fs::remove(*file);
+    std::error_code error;
+    const uintmax_t size = fs::file_size(*file, error);
+    if (!error) bytes += std::max(size, most_bytes_ / kMostFiles);
+    if (bytes > most_bytes_ && fs::remove(*file, error)) times_.erase(*file);
   }
+  const uint64_t last = files.empty() ? 0 : number_of_counts(files.back());
+  file_ = folder_ / fmt::format("{}{:013}.counts", kCountsPrefix, last + 1);
+  file_bytes_ = 0;
+}
+
+bool CustomerFiles::has_room() const {
+  std::error_code error;
+  return fs::space(folder_, error).available >= kRoomForTheLedger && !error;
 }
 
 bool CustomerFiles::append(const pb::CustomerCounts& counts) try {
-  if (file_.empty() || file_bytes_ >= most_bytes_ / kLeastFiles || counts.until() > file_began_ + kSecondsInAFile) {
-    fs::create_directories(folder_);
-    prune();
-    file_ = folder_ / fmt::format("customers-{:013.0f}.counts", 1000 * counts.until());
-    file_began_ = counts.until();
-    file_bytes_ = 0;
-  }
-  if (fs::space(folder_).available < kRoomForTheLedger) return false;
+  fs::create_directories(folder_);
+  if (!has_room()) return false;
+  if (file_.empty() || file_bytes_ >= most_bytes_ / kLeastFiles) begin_file();
+  const std::string record = record_of(counts);
   std::ofstream out(file_, std::ios::binary | std::ios::app);
-  file_bytes_ += counts.ByteSizeLong();
-  if (google::protobuf::util::SerializeDelimitedToOstream(counts, &out) && out.flush()) return true;
-  file_.clear();
-  return false;
-} catch (const fs::filesystem_error&) {
-  file_.clear();
+  if (!(out << record << std::flush)) return false;
+  sync_file(file_);
+  if (file_bytes_ == 0) sync_folder(folder_);
+  file_bytes_ += record.size();
+  return true;
+} catch (const std::system_error&) {
   return false;
 }
 
-CustomerFiles::Answer CustomerFiles::read(std::string_view customer, double since, double until) const {
-  Answer answer;
+CustomerFiles::Answer CustomerFiles::read(std::string_view customer, double since, double until,
+                                          const std::vector<pb::CustomerCounts>& unsaved) {
   CustomerSums sums;
+  const auto is_asked_for = [&](const CountedTime& time) { return time.until > since && time.from < until; };
+  const auto add = [&](const pb::CustomerCounts& counts) {
+    if (is_asked_for({counts.from(), counts.until()})) sums.add(counts, customer);
+  };
+  std::vector<CountedTime> all;
   for (const fs::path& file : oldest_first()) {
-    const bool is_too_old = last_written(file) + 1 < since;
-    if (is_too_old && answer.kept_from > 0) continue;
-    answer.damaged_files += !read_counts(file, [&](const pb::CustomerCounts& counts) {
-      if (answer.kept_from == 0) answer.kept_from = counts.from();
-      if (counts.until() > since && counts.from() < until) sums.add(counts, customer);
-      return !is_too_old && counts.from() < until;
-    });
+    std::error_code error;
+    const uintmax_t size = fs::file_size(file, error);
+    auto& [known_size, times] = times_[file];
+    if (std::exchange(known_size, size) != size || times.empty() || std::ranges::any_of(times, is_asked_for))
+      times = read_records(counts_in(file, size), add);
+    if (times.empty() && !all.empty()) all.back().slack = 0;
+    all.insert(all.end(), times.begin(), times.end());
   }
-  answer.sum = sums.result();
-  return answer;
+  for (const pb::CustomerCounts& counts : unsaved) add(counts), all.push_back(time_of(counts));
+  if (all.empty()) return {};
+  std::ranges::sort(all, {}, [](const CountedTime& time) { return std::pair(time.from, time.until); });
+  return {sums.result(), all.front().from, gaps_in(all, since, until)};
 }
 
 }  // namespace tallymesh

@@ -1,13 +1,14 @@
-// An ingress's counts of the last weeks, on disk. Each file is a series of pb::CustomerCounts, each after its length as
-// a varint, and is named by the Unix millisecond at which its first one ends.
+// An ingress's counts of the last weeks, on disk. They are apart from the ledger: a fault here must cost only these
+// figures. Files are numbered in the order of writing, and go only for want of room, so no clock can delete one.
 //
-// They are apart from the ledger and never synced: a fault here must cost only these figures. Each start begins a new
-// file, so a torn end hides nothing behind it.
+// Each record says what time it covers, idle time included. A gap is whatever no record covers, so it needs no write
+// of its own, and is the same for a full disk, a crash, damage and a wrong clock.
 #pragma once
 
 #include <filesystem>
+#include <map>
 
-#include "wire/status.pb.h"
+#include "daemon/customer_records.h"
 
 namespace tallymesh {
 
@@ -18,26 +19,31 @@ class CustomerFiles {
   explicit CustomerFiles(std::filesystem::path folder, uintmax_t most_bytes = kMostBytes)
       : folder_(std::move(folder)), most_bytes_(most_bytes) {}
 
-  // False if the disk refuses, or has little room left for the ledger.
+  // False if the disk has little room left for the ledger.
+  bool has_room() const;
+  // True once they are synced.
   bool append(const pb::CustomerCounts& counts);
 
+  using Gap = std::pair<double, double>;
   struct Answer {
     pb::CustomerCounts sum;  // of the spans that overlap the time asked for
     double kept_from = 0;    // 0 if nothing is kept
-    size_t damaged_files = 0;
+    std::vector<Gap> gaps;   // after that, and in order. Also what is covered twice, as one of two clocks was wrong
   };
-  // Times are in Unix seconds.
-  Answer read(std::string_view customer, double since, double until) const;
+  // Times are in Unix seconds. `unsaved` counts as if it had been appended.
+  Answer read(std::string_view customer, double since, double until,
+              const std::vector<pb::CustomerCounts>& unsaved = {});
 
  private:
   std::vector<std::filesystem::path> oldest_first() const;
-  void prune() const;
+  void begin_file();
 
   std::filesystem::path folder_;
   uintmax_t most_bytes_;
   std::filesystem::path file_;  // empty if the next counts begin a new one
-  double file_began_ = 0;
   uintmax_t file_bytes_ = 0;
+  // Of the files that have been read, with their sizes then. It spares a question those that it does not touch.
+  std::map<std::filesystem::path, std::pair<uintmax_t, std::vector<CountedTime>>> times_;
 };
 
 }  // namespace tallymesh

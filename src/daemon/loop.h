@@ -125,6 +125,7 @@ class Daemon::Loop final : private Host {
   CommandTarget command_target();
   ProcessStatus process() const;
   pb::CustomerCounts take_customer_counts();
+  CustomerBook::Source customer_source();
   std::optional<Snapshot> snapshot_from_another_thread();
 
   Daemon& daemon_;
@@ -160,7 +161,7 @@ class Daemon::Loop final : private Host {
   std::optional<Store> store_;
   RestoreWatch restores_;
   std::optional<Router> router_;
-  CustomerBook customers_{io_, config_.state_dir, [this] { return take_customer_counts(); }};
+  CustomerBook customers_{io_, config_.state_dir, customer_source()};
   EdgeDrops edge_drops_;
   std::vector<std::string> unsaved_evidence_;
   uint64_t last_ticket_ = 0;

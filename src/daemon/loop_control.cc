@@ -135,6 +135,13 @@ pb::CustomerCounts Daemon::Loop::take_customer_counts() {
   return counts;
 }
 
+CustomerBook::Source Daemon::Loop::customer_source() {
+  const auto has_customer = [this](const std::string& name) {
+    return (tun_ && name == kOtherCustomer) || std::ranges::count(config_.router.customers, name, &Customer::name) > 0;
+  };
+  return {[this] { return take_customer_counts(); }, [this] { return router_->mesh_time(read_clock()); }, has_customer};
+}
+
 std::optional<Snapshot> Daemon::Loop::snapshot_from_another_thread() {
   std::packaged_task task([this] {
     notice_pause();

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
+#include <google/protobuf/stubs/common.h>
 
 #include <algorithm>
 #include <numeric>
@@ -98,6 +99,8 @@ std::vector<std::pair<std::string, Yaml>> Yaml::entries() const {
   for (const auto& entry : node_) {
     const std::string& key = entry.first.Scalar();
     const int line = entry.first.Mark().line + 1;
+    if (!google::protobuf::internal::IsStructurallyValidUTF8(key))
+      throw BadInput(file(), line, "a name on this line is not in UTF-8; save the file as UTF-8");
     if (!seen.insert(key).second) throw BadInput(file(), line, "'" + key + "' is given twice; remove one");
     entries.emplace_back(key, Yaml(entry.second, file_, "'" + key + "'", line));
   }

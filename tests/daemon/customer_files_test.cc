@@ -33,7 +33,7 @@ TEST(CustomerFiles, AddUpOneCustomersCountsOfTheTimeAskedFor) {
   EXPECT_EQ(answer.sum.losses(0).lost(), 14);
   EXPECT_EQ(std::pair(answer.sum.losses(0).first_at(), answer.sum.losses(0).last_at()), std::pair(1010.0, 9010.0));
   EXPECT_EQ(answer.kept_from, 1000);
-  EXPECT_EQ(answer.damaged_files, 0);
+  EXPECT_THAT(answer.gaps, testing::ElementsAre(std::pair(1020.0, 9000.0)));
   EXPECT_EQ(files.read("acme", 0, 10'000).sum.sent(0).packets(), 400);
 }
 
@@ -45,9 +45,77 @@ TEST(CustomerFiles, LoseOnlyTheTornEndOfOneAndSaySo) {
   std::filesystem::resize_file(file, std::filesystem::file_size(file) - 3);
   CustomerFiles after(folder / "customers");
   ASSERT_TRUE(after.append(counts_from(1030)));
-  const auto answer = after.read("acme", 0, 2000);
+  const auto answer = after.read("acme", 0, 1040);
   EXPECT_EQ(answer.sum.sent(0).packets(), 200);
-  EXPECT_EQ(answer.damaged_files, 1);
+  EXPECT_THAT(answer.gaps, testing::ElementsAre(std::pair(1010.0, 1030.0)));
+}
+
+TEST(CustomerFiles, LoseOneRecordToAnyFlippedBitAndNameItsTime) {
+  const TempFolder folder;
+  const std::string first = record_of(counts_from(1000));
+  const std::string second = record_of(counts_from(1010));
+  for (size_t bit = 0; bit < 8 * second.size(); ++bit) {
+    std::string damaged = second;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ 1 << bit % 8);
+    write_file(folder / "customers/customers-1.counts", first + damaged + record_of(counts_from(1020)));
+    CustomerFiles files(folder / "customers");
+    const auto answer = files.read("acme", 0, 1030);
+    ASSERT_EQ(answer.sum.sent(0).packets(), 200) << bit;
+    ASSERT_THAT(answer.gaps, testing::ElementsAre(std::pair(1010.0, 1020.0))) << bit;
+    ASSERT_THAT(files.read("acme", 1020, 1030).gaps, testing::IsEmpty()) << bit;
+  }
+}
+
+TEST(CustomerFiles, SeeNoGapInIdleTimeOrInAQuickCleanRestart) {
+  const TempFolder folder;
+  CustomerFiles files(folder / "customers");
+  pb::CustomerCounts after_idling = counts_from(1500);
+  after_idling.set_idle_s(490);
+  after_idling.set_is_last(true);
+  for (const auto& counts : {counts_from(1000), after_idling, counts_from(1512), counts_from(1524)})
+    ASSERT_TRUE(files.append(counts));
+  EXPECT_THAT(files.read("acme", 0, 1534).gaps, testing::ElementsAre(std::pair(1522.0, 1524.0)));
+}
+
+TEST(CustomerFiles, AreNeitherDeletedNorHiddenByAWrongClock) {
+  constexpr double kNow = 1.8e9;
+  for (const double error : {3600.0, -3600.0, 40 * 86400.0, -40 * 86400.0, 1e9, -1e9}) {
+    const TempFolder folder;
+    ASSERT_TRUE(CustomerFiles(folder / "customers").append(counts_from(kNow)));
+    const std::filesystem::path first = *std::filesystem::directory_iterator(folder / "customers");
+    std::filesystem::last_write_time(first, std::filesystem::last_write_time(first) - std::chrono::days(400));
+    CustomerFiles files(folder / "customers");
+    for (const double from : {kNow + 10 + error, kNow + 20}) ASSERT_TRUE(files.append(counts_from(from)));
+    const auto answer = files.read("acme", kNow, kNow + 30);
+    EXPECT_EQ(answer.sum.sent(0).packets(), 200) << error;
+    EXPECT_THAT(answer.gaps, testing::ElementsAre(std::pair(kNow + 10, kNow + 20))) << error;
+  }
+}
+
+TEST(CustomerFiles, DoubtATimeThatWasCountedTwice) {
+  const TempFolder folder;
+  CustomerFiles files(folder / "customers");
+  for (const double from : {1015, 1000, 1010, 1020}) ASSERT_TRUE(files.append(counts_from(from)));
+  EXPECT_THAT(files.read("acme", 0, 1030).gaps, testing::ElementsAre(std::pair(1015.0, 1025.0)));
+}
+
+// acme sent 300 packets, and then 200 after a restart.
+TEST(CustomerFiles, OfRelease020OpenWhole) {
+  const auto answer = CustomerFiles("tests/data/counts-0.2.0").read("acme", 0, 1e12);
+  EXPECT_EQ(answer.sum.sent(0).packets(), 500);
+  EXPECT_THAT(answer.gaps, testing::IsEmpty());
+}
+
+TEST(CustomerFiles, OfRelease020LoseOnlyTheRecordWithANameThatIsNotUtf8) {
+  const TempFolder folder;
+  const google::protobuf::LogSilencer quiet;
+  std::string file;
+  for (const auto& counts : {counts_from(1000), counts_from(1010, "m\xfcller"), counts_from(1020)})
+    file += static_cast<char>(counts.ByteSizeLong()) + counts.SerializeAsString();
+  write_file(folder / "customers/customers-1.counts", file);
+  const auto answer = CustomerFiles(folder / "customers").read("acme", 0, 2000);
+  EXPECT_EQ(answer.sum.sent(0).packets(), 200);
+  EXPECT_THAT(answer.gaps, testing::ElementsAre(std::pair(1010.0, 1020.0)));
 }
 
 TEST(CustomerFiles, StayWithinTheirRoomByForgettingTheOldest) {

@@ -43,8 +43,9 @@ bool any_hop(std::span<const RouterId> route, Test test) {
 }
 
 // An index into the ingress's own list of customers.
-enum class CustomerId : uint16_t {};
-inline constexpr CustomerId kAllCustomers{UINT16_MAX};
+enum class CustomerId : uint32_t {};
+inline constexpr CustomerId kAllCustomers{UINT32_MAX};
+inline constexpr const char* kOtherCustomer = "other";  // has the sources that no other has
 
 // Random for each start of a router. What one boot saw says nothing about another.
 enum class BootId : uint64_t {};

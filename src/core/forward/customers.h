@@ -23,7 +23,6 @@ class Customers {
     gather();
     by_prefix_ = {};
     for (const auto& customer : customers) {
-      if (static_cast<CustomerId>(names_.size()) == kAllCustomers) return;
       const auto [entry, is_new] = by_name.try_emplace(customer.name, static_cast<CustomerId>(names_.size()));
       if (is_new) names_.push_back(customer.name);
       for (const wire::Prefix& prefix : customer.prefixes) by_prefix_.insert(prefix, {entry->second});
@@ -68,7 +67,7 @@ class Customers {
     counting_.clear();
   }
 
-  std::vector<std::string> names_{"other"};
+  std::vector<std::string> names_{kOtherCustomer};
   wire::PrefixTable<Entry> by_prefix_;
   Entry other_;
   std::vector<const Entry*> counting_;  // those that have packets

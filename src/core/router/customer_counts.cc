@@ -24,6 +24,8 @@ std::optional<std::string> Router::customer_of(const wire::Address& source) cons
   return owner ? std::optional(parts_->customers.name_of(*owner)) : std::nullopt;
 }
 
+MeshTime Router::mesh_time(Instant at) const { return parts_->clock.mesh_of(at); }
+
 pb::CustomerCounts Router::take_customer_counts() {
   const routing::Topology& topology = parts_->topology;
   const forward::Customers::Sent sent = parts_->customers.take_sent();

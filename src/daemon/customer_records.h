@@ -1,0 +1,27 @@
+// The format of a file of customers' counts. Each record is a pb::CustomerCounts behind a header by which it can be
+// found and checked, so that a damaged one costs only itself.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "wire/status.pb.h"
+
+namespace tallymesh {
+
+// A time, in Unix seconds, for which all that was counted is at hand.
+struct CountedTime {
+  double from = 0;
+  double until = 0;
+  double slack = 0;  // for so long after it, nothing is missing although nothing is recorded
+};
+
+CountedTime time_of(const pb::CustomerCounts& counts);
+
+std::string record_of(const pb::CustomerCounts& counts);
+
+// Visits each sound record of a file, and returns the times that they cover.
+std::vector<CountedTime> read_records(std::string_view file,
+                                      const std::function<void(const pb::CustomerCounts&)>& visit);
+
+}  // namespace tallymesh

@@ -1,0 +1,137 @@
+"""Nobody but an ingress has its customers' counts, so they must outlast its faults, or the answer must say so."""
+import fcntl
+import os
+import shutil
+import struct
+import subprocess
+import time
+
+import pytest
+from namespaces import eventually, needs_root
+from plain_mesh import BIN, Mesh, Router
+from test_complaint import explain, figures, send_as_acme
+
+pytestmark = needs_root
+ACME = {"acme": ["10.1.7.0/24"]}
+EXT4_IOC_SHUTDOWN, WITHOUT_A_FLUSH = 0x8004587D, struct.pack("I", 2)
+
+
+@pytest.fixture
+def pair(tmp_path):
+    with Mesh(tmp_path, {"a-z": 1}, metrics="127.0.0.1:9475") as mesh:
+        mesh.entry("a")["settings"] = {"customers": ACME}
+        mesh["a"].host.run("ip address add 10.1.7.2 dev lo")
+        yield mesh
+
+
+def stop(router: Router) -> None:
+    router.process.terminate()
+    assert router.process.wait(20) == 0
+
+
+def records(router: Router) -> int:
+    return int(router.host.run(f"cat {router.state}/*.counts 2>/dev/null | grep -ao acme | wc -l"))
+
+
+def send_and_await_the_write(mesh: Mesh, packets: int) -> None:
+    before = records(mesh["a"])
+    send_as_acme(mesh["a"], mesh["z"], packets)
+    eventually(lambda: records(mesh["a"]) > before, "the counts to be written")
+
+
+def test_counts_outlast_a_loss_of_power(pair):
+    a, _ = pair
+    mount = f"mount -o loop,commit=600 {pair.folder}/image {a.state}"
+    a.host.run(f"mkdir -p {a.state}; mkfs.ext4 -q -m0 -b4096 {pair.folder}/image 200M; {mount}")
+    pair.start()
+    send_and_await_the_write(pair, 100)
+    for _ in range(2):  # a write begins only when the last one is synced, and those packets may lie in two
+        send_and_await_the_write(pair, 1)
+    a.pause()
+    disk = os.open(f"/proc/{a.host.holder.pid}/root{a.state}", os.O_RDONLY)
+    fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, WITHOUT_A_FLUSH)
+    os.close(disk)
+    a.kill()
+    a.host.run(f"rm /run/lock/tallyd.mark; umount {a.state}; {mount}")
+    a.start()
+    answer = figures(a, "acme")
+    assert answer["sent"] >= 100 and answer["ingresses"][0]["has_gaps"]
+
+
+def test_old_files_are_not_deleted_by_their_age(pair):
+    a, _ = pair
+    pair.start()
+    send_and_await_the_write(pair, 100)
+    stop(a)
+    a.host.run(f"touch -d '40 days ago' {a.state}/*.counts")  # as a clock that is so far ahead sees them
+    a.start()
+    pair.converge()
+    send_as_acme(a, pair["z"], 50)
+    eventually(lambda: figures(a, "acme")["sent"] == 150, "all packets to be counted")
+
+
+def test_a_gap_from_a_full_disk_is_still_told_after_a_restart(pair):
+    a, z = pair
+    a.host.run(f"mkdir -p {a.state}; mount -t tmpfs -o size=80m tmpfs {a.state}")
+    pair.start()
+    send_and_await_the_write(pair, 100)
+    assert "Careful" not in explain(a, "acme")
+    a.host.run(f"fallocate -l 30M {a.state}/ballast")
+    send_as_acme(a, z, 100)
+    eventually(lambda: "Careful" in explain(a, "acme"), "a warning")
+    stop(a)
+    a.host.run(f"rm {a.state}/ballast")
+    a.start()
+    assert "Careful" in explain(a, "acme")
+
+
+def test_scrapes_and_questions_write_nothing(pair):
+    a, z = pair
+    pair.start()
+    began = time.monotonic()
+    for _ in range(200):
+        send_as_acme(a, z, 1)
+        a.host.run("curl -s --noproxy '*' 127.0.0.1:9475/metrics")
+        a.ask("customer", name="acme")
+    assert records(a) <= 1 + (time.monotonic() - began) / 2
+    eventually(lambda: figures(a, "acme")["sent"] == 200, "all packets to be counted")
+
+
+def test_an_ingress_that_has_lost_its_disk_says_from_when_it_has_counts(pair):
+    a, _ = pair
+    pair.start()
+    send_and_await_the_write(pair, 100)
+    stop(a)
+    shutil.rmtree(a.state)
+    a.start()
+    assert "No counts At a before" in " ".join(explain(a, "acme").split())
+
+
+def test_names_of_customers_do_not_run_out(pair):
+    a, z = pair
+    pair.start()
+    for turn in range(3):
+        others = {f"c{turn}-{n}": [f"10.1.{8 + n // 256}.{n % 256}/32"] for n in range(33000 if turn < 2 else 0)}
+        pair.entry("a")["settings"]["customers"] = ACME | others
+        pair.keygen()
+        assert a.ask("reload") == {}
+    pair.converge()
+    send_as_acme(a, z, 100)
+    eventually(lambda: figures(a, "acme")["sent"] == 100, "acme's packets to be counted as its own")
+
+
+def test_a_name_that_is_not_utf8_is_refused_with_its_line_and_a_comment_is_not(pair):
+    pair.keygen()
+    config = pair["a"].config
+    clean = config.read_bytes()
+    line = clean[:clean.index(b"acme")].count(b"\n") + 1
+
+    def check(text: bytes) -> tuple[int, str]:
+        config.write_bytes(text)
+        process = pair["a"].host.start(BIN / "tallyd", "--check", "--config", config, stderr=subprocess.PIPE)
+        said = process.communicate()[1]
+        return process.returncode, os.fsdecode(said)
+
+    status, said = check(clean.replace(b"acme", "müller".encode("latin-1")))
+    assert status == 2 and f"tallyd.yaml:{line}" in said and "UTF-8" in said
+    assert check(clean.replace(b"acme", "müller".encode()) + "\n# Büro\n".encode("latin-1"))[0] == 0
