@@ -24,9 +24,10 @@ class AShortReport : public testing::Test {
     Report::parse(frame).value().add_note(longer, note, key);
     return longer;
   }
-  bool is_believed(Bytes frame) const {
+  // -1 if the report itself is not believed.
+  int notes_believed(Bytes frame) const {
     const auto report = Report::parse(frame);
-    return report && report->is_tagged_by(egress_, writers_);
+    return report && report->is_tagged_by(egress_) ? static_cast<int>(report->notes(writers_).size()) : -1;
   }
 
   const PairKey egress_{{4}};
@@ -39,8 +40,8 @@ class AShortReport : public testing::Test {
   Buffer noted_;
 };
 
-TEST_F(AShortReport, BringsEveryNoteUnderOneTag) {
-  ASSERT_TRUE(is_believed(noted_));
+TEST_F(AShortReport, BringsEveryNote) {
+  ASSERT_EQ(notes_believed(noted_), 2);
   const auto notes = Report::parse(noted_).value().notes(writers_);
   ASSERT_EQ(notes.size(), 2);
   EXPECT_EQ(notes[0].carried, 80ms);
@@ -49,24 +50,26 @@ TEST_F(AShortReport, BringsEveryNoteUnderOneTag) {
   EXPECT_EQ(notes[1].load.usual, 0.5);
 }
 
-TEST_F(AShortReport, IsVoidIfAnyBitChangesOrItsEndIsCutOff) {
+TEST_F(AShortReport, LosesThePartInWhichABitChangesOrThatIsCutOff) {
   for (size_t bit = 0; bit < 8 * noted_.size(); ++bit) {
     Buffer changed = noted_;
     changed[bit / 8] ^= 1 << bit % 8;
-    EXPECT_FALSE(is_believed(changed)) << bit;
-    EXPECT_FALSE(is_believed(Bytes(noted_).first(bit / 8))) << bit;
+    for (const int believed : {notes_believed(changed), notes_believed(Bytes(noted_).first(bit / 8))}) {
+      EXPECT_EQ(believed < 0, bit / 8 < bare_.size()) << bit;
+      EXPECT_LT(believed, 2) << bit;
+    }
   }
 }
 
-TEST_F(AShortReport, IsVoidWithANoteInAnothersNameEvenIfThatComesTwice) {
+TEST_F(AShortReport, OutlastsANoteInAnothersNameWhichIsNotBelievedEvenIfItComesTwice) {
   const Note excuse{2, 0s, lost_.missing};
-  EXPECT_FALSE(is_believed(with(bare_, excuse, egress_)));
-  EXPECT_FALSE(is_believed(with(with(bare_, excuse, egress_), excuse, egress_)));
+  EXPECT_EQ(notes_believed(with(bare_, excuse, egress_)), 0);
+  EXPECT_EQ(notes_believed(with(with(bare_, excuse, egress_), excuse, egress_)), 0);
 }
 
 TEST_F(AShortReport, HasTheDocumentedBytesOnALink) {
   const std::string hex = absl::BytesToHexString(std::string(as_text(pack_report(noted_, 1))));
-  EXPECT_THAT(hex, testing::MatchesRegex("001304802509000000051401030400000000.{16}31082c4020"));
+  EXPECT_THAT(hex, testing::MatchesRegex("001304802509000000051401030400000000.{16}3108.{8}2c4020.{8}"));
 }
 
 TEST_F(AShortReport, ShowsItsRouteAsALongOneDoes) {

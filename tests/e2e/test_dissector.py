@@ -11,7 +11,7 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 BIN = Path(os.environ.get("TALLYMESH_BIN", ROOT / "build" / "bin"))
-BETWEEN_ROUTERS = "(tallymesh.type == 0x71 || tallymesh.type == 0x72)"
+BETWEEN_ROUTERS = "(tallymesh.type == 0x81 || tallymesh.type == 0x82)"
 RAW_IP = 101
 SCENARIO = """
 topology:
@@ -179,7 +179,8 @@ def sealed(kind, content):
 
 # The bytes of this test and the next are those of tests/core/short_forms_test.cc.
 def test_a_short_report_shows_its_route_and_notes():
-    frame = bytes.fromhex("00 13 04 80 25  09000000 05 14 01 03 04 00000000" + 8 * "00" + "31 08 2c 40 20")
+    frame = bytes.fromhex("00 13 04 80 25  09000000 05 14 01 03 04 00000000" + 8 * "00")
+    frame += bytes.fromhex("31 08 00000000  2c 40 20 00000000")
     rows = dissect(as_capture([sealed(1, struct.pack("<H", len(frame)) + frame)]), "!tallymesh.malformed",
                    *(f"tallymesh.{field}" for field in ("route", "missing", "note", "dropped", "usual_load")))
     assert rows == [[["1", "7", "600"], ["7"], ["3", "2"], ["7"], ["32"]]]

@@ -33,7 +33,7 @@ void read_report(const wire::Report& report) {
   for (const auto& range : report.blemishes.missing) {
     require(range.from >= report.first && range.to - report.first <= report.count, "a report names only its own");
   }
-  report.is_tagged_by(key(), [](RouterId) { return &key(); });
+  report.is_tagged_by(key());
   report.notes([](RouterId) { return &key(); });
   const Buffer again = wire::Report::write(report.route.copy(), report.run, report.first, report.count,
                                            report.blemishes, key(), report.is_short);

@@ -5,7 +5,7 @@
 --   tallymesh.route == 7 && tallymesh.missing             reports of loss on routes through router 7
 local tallymesh = Proto("tallymesh", "Tallymesh")
 
-local PORT, GREETING, SEALED, PIECE = 7475, 0x71, 0x72, 0x73
+local PORT, GREETING, SEALED, PIECE = 7475, 0x81, 0x82, 0x83
 local HEADER_SIZE, TAG_SIZE, GREETING_TAG_SIZE, LEAST_FOOTER = 9, 12, 16, 6
 local TICKET_SIZE = 6
 local NOTHING, FRAMES, CHUNK, TAIL = 0, 1, 2, 3
@@ -226,7 +226,7 @@ local function show_note(frame, tree, first, missing, is_short)
     frame:show(note, "recent_load", 1)
     frame:show(note, "usual_load", 1)
   end
-  if not is_short then frame:show(note, "tag", 4) end
+  frame:show(note, "tag", 4)
 end
 
 local function show_report(frame, tree, is_short)
