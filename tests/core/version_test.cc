@@ -1,6 +1,5 @@
 // Two builds that count differently could accuse a sound segment, so they must not link. This pins what two routers
-// must compute alike to the protocol's version. If it fails, raise wire::kVersion and add a row: never change an old
-// one.
+// must compute alike to the protocol's version. If it fails, raise wire::kVersion and add a row: change no old one.
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
