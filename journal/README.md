@@ -103,6 +103,7 @@ written, so they name mechanisms and files that are gone.
 | [working-memory.md](working-memory.md) | Heap that is touched before the router starts, and mimalloc | Stands |
 | [threads.md](threads.md) | Several threads round one router, whole trains, the roofline, and a trial of bundles | Stands. Its targets are missed |
 | [backpressure.md](backpressure.md) | A transit router that is sent more than its processor can carry | Stands |
+| [up-to-date.md](up-to-date.md) | When a router may seal, answer and vouch: absence and refused records | Stands. It replaces the 10 s rule and the head count of [whole-stores](whole-stores.md) |
 | [daemon.md](daemon.md) | When to wake, and what to believe of a disk | Stands |
 
 | finding out whether it works | | its decision |

@@ -45,7 +45,7 @@ bool Mark::proves(Progress store, Duration clock_offset) {
 
 void Mark::vouch(Duration clock_offset) {
   const std::lock_guard lock(mutex_);
-  clock_offset_ = clock_offset;
+  if (!std::exchange(clock_offset_, clock_offset) && has_committed_) try_write(remembered_, clock_offset);
 }
 
 // With no mark the next start only has to catch up, so a full /run fails no commit.
@@ -53,6 +53,7 @@ void Mark::on_commit(Progress store) {
   const std::lock_guard lock(mutex_);
   look_for_rollback();
   remembered_ = store;
+  has_committed_ = true;
   if (clock_offset_ && try_write(store, *clock_offset_)) return;
   if (!try_remove()) throw std::system_error(errno, std::generic_category(), "cannot remove " + file_.string());
 }

@@ -30,7 +30,7 @@ class Mark {
 
   // At a start. Whether the mark proves this store whole; if not, it is erased.
   bool proves(Progress store, Duration clock_offset);
-  // The store has a history: the next commit sets the mark.
+  // The store has a history, as of its last commit. Each later one renews the mark.
   void vouch(Duration clock_offset);
   // Before each commit is confirmed. Throws if a mark of an earlier commit may be left.
   void on_commit(Progress store);
@@ -49,6 +49,7 @@ class Mark {
   std::mutex mutex_;
   std::optional<Duration> clock_offset_;  // empty while there is nothing to vouch for
   Progress remembered_;
+  bool has_committed_ = false;  // in this run
   std::atomic<bool> was_rolled_back_ = false;
 };
 

@@ -48,7 +48,8 @@ def test_an_empty_disk_gives_no_verdicts_until_it_meets_the_mesh(mesh, company):
     assert 'tallymesh_router_state{state="catching_up"} 1' in text and "tallymesh_alarms_total" in text
     assert [name for name in VERDICT_SERIES if name in text] == []
 
-    mesh.start("b")
+    for name in "abxy":
+        mesh.start(name)
     wait_until(lambda: mesh.status("c")["state"] == "running")
     assert 'tallymesh_convicted{culprit="e"} 1' in scrape()
 

@@ -195,7 +195,12 @@ def wipe_a_after_a_rotation_with_a_gap(laptop: Laptop) -> None:
     tally("key", "rotate", "--no-convictions", "--keys", laptop.keys)
     for router in laptop.mesh:
         laptop.hand_out_public_key(router)
-    restart(laptop.mesh["a"], wiped=True)
+    wiped = laptop.mesh["a"]
+    wiped.kill()
+    shutil.rmtree(wiped.state)
+    wiped.start()
+    eventually(lambda: any("neither seals nor answers: it refused" in text for text in alarms_of(wiped)), "an alarm")
+    assert (wiped.status()["state"], wiped.status()["sealed_epoch"]) == ("catching_up", 0)
 
 
 def test_a_wiped_router_does_not_run_without_a_conviction_that_the_rotation_has_left_out(laptop: Laptop) -> None:

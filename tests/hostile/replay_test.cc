@@ -22,7 +22,7 @@ struct Taper : Stage {
   }
 
   bool on_control_out(Insider&, RouterId, pb::Control& message) override {
-    if (denies_history && message.has_ledger_sent()) message.set_ledger_sent(false);
+    if (denies_history && message.has_ledger_sent()) message.set_ledger_sent(pb::Control::NO_HISTORY);
     return true;
   }
 

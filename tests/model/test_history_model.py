@@ -6,7 +6,8 @@ import pytest
 from test_epoch_model import assert_holds, search
 
 GUARDS = {
-    "mark.pml": ["MARK_LATE", "NO_RUN", "SAME_RUN", "MARK_ALWAYS", "NO_CLOCK"],
+    "mark.pml": ["MARK_LATE", "NO_RUN", "SAME_RUN", "MARK_ALWAYS", "NO_CLOCK", "MARK_FIRST", "NO_MESH"],
+    "absence.pml": ["SHORT_STOP", "RUNS_ALONE", "HEAD_COUNT", "ANY_MESH", "NO_REFUSALS"],
     "history.pml": ["MAJORITY", "NO_WAIT", "BARE_WORD"],
 }
 
@@ -21,5 +22,6 @@ def test_a_router_does_so_without_a_guard(tmp_path: Path, model: str, weakening:
     assert "assertion violated" in search(tmp_path, weakening, model=model)
 
 
-def test_every_router_can_gain_a_history(tmp_path: Path) -> None:
-    assert "assertion violated" in search(tmp_path, "NEVER", model="history.pml")
+@pytest.mark.parametrize("model", ["history.pml", "absence.pml"])
+def test_every_router_can_gain_a_history(tmp_path: Path, model: str) -> None:
+    assert "assertion violated" in search(tmp_path, "NEVER", model=model)

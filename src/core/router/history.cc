@@ -12,33 +12,60 @@ namespace {
 constexpr Duration kPatienceWithRouters = 20s;
 constexpr Duration kPatienceWhenClosed = 2 * limits::kDelta * 1s;
 
-constexpr Epoch kLongestRestart = 10;
+// A router that starts beside a liar doubts for delta, once it has heard a correct neighbour.
+constexpr Duration kPatienceWithRefusals = limits::kDelta * 1s + 2s;
+
+constexpr std::string_view kWaitingState = "it forwards, but may lack verdicts, and neither seals nor answers";
 
 constexpr size_t kMostNamedInAlarm = 10;
 constexpr size_t kMostNamedInStatus = 64;
-
-bool has_long_sealed_nothing(const verdict::SpentEpochs& spent, Epoch now) {
-  const auto is_recent = [&](const auto& range) {
-    return std::abs(static_cast<int64_t>(range.to) - 1 - now) <= kLongestRestart;
-  };
-  return !spent.empty() && std::ranges::none_of(spent.own(), is_recent);
-}
 
 }  // namespace
 
 void History::load(const std::map<std::string, std::string>& stored) {
   set_f_in_doubt(ledger_.f() > self_.certificate.max_compromised);
-  set_was_absent(ledger_.is_whole() && has_long_sealed_nothing(verdict::Ledger::spent_in(stored), clock_.epoch()));
+  refusals_.load(stored);
+  on_absence();
+}
+
+// Nobody asks a router that is alone to vouch, so it is enough to notice that when it ends.
+void History::open(RouterId neighbor) {
+  refusals_.open(neighbor);
+  if (links_.count_at_least(link::State::kHeld) == 0) on_absence();
+}
+
+void History::on_absence() {
+  absence_.begin(ledger_.has_history());
+  forget_survey();
+  tell_standing();
 }
 
 void History::on_restore() {
   ledger_.on_restore();
-  set_was_absent(false);
-  is_resumed_ = has_run_ = false;
-  surveyed_.reset();
-  level_at_.reset();
+  is_resumed_ = owes_resume_ = has_run_ = false;
   waiting_since_.reset();
   alarmed_.clear();
+  on_absence();
+}
+
+void History::hear_neighbors() {
+  const bool is_vouched_for = absence_.lasts() && refusals_.has_voucher();
+  refusals_.poll(absence_.lasts() && !is_vouched_for, has_heard_all());
+  if (is_vouched_for && !refusals_.may_lack_verdicts()) catch_up();
+  tell_standing();
+}
+
+void History::catch_up() {
+  absence_.end();
+  if (!ledger_.has_history()) ledger_.set_has_history();
+  tell_standing();
+}
+
+// While f is in doubt, a neighbour with an empty disk would take the history, and seal by the lower one.
+void History::tell_standing() {
+  if (!ledger_.has_history()) return ledger_sync_.set_standing(pb::Control::NO_HISTORY);
+  const bool may_lack_any = absence_.lasts() || refusals_.may_lack_verdicts() || is_f_in_doubt_;
+  ledger_sync_.set_standing(may_lack_any ? pb::Control::OWN_HISTORY : pb::Control::VOUCHES);
 }
 
 void History::poll() {
@@ -49,27 +76,43 @@ void History::poll() {
                                        "routers, or take them out of the mesh file",
                                        ledger_.f(), is_known() ? "" : " and seals nothing", in_words(uncertified_)));
   }
-  if (ledger_.has_history()) return weigh_absence();
-  if (is_resumed_) return ledger_sync_.gain_history();
+  if (std::exchange(owes_resume_, false)) {
+    refusals_.overrule();
+    catch_up();
+  }
+  alarm_of_refusals();
+  if (refusals_.may_lack_verdicts() ? !refusals_.senders().empty() : !absence_.lasts()) return forget_survey();
   if (!surveys_.due(clock_.now())) return;
   if (surveyed_ != revision()) survey();
+  if (ledger_.has_history()) {
+    if (absence_.lasts() && (has_heard_all() || absence_.has_heard_most_histories(island_, mesh_size()))) catch_up();
+    return;
+  }
+  if (refusals_.may_lack_verdicts()) return;
   if (!waiting_since_) waiting_since_ = clock_.now();
   obstacle_ = find_obstacle();
   if (obstacle_ != Obstacle::kNone) return alarm_if_overdue();
-  if (clock_.now() >= level_at_) ledger_sync_.gain_history();
+  if (has_heard_all()) catch_up();
 }
 
-// It has forgotten nothing, and so seals. But its neighbours may have sealed verdicts while it was away, and lost them
-// since. The head count proves nothing, but without it one router that is never installed would make this last.
-void History::weigh_absence() {
-  if (!was_absent_) return;
-  if (surveys_.due(clock_.now()) && surveyed_ != revision()) survey();
-  if (ledger_sync_.has_met_history() || 2 * joined_ > self_.certificate.mesh_size) set_was_absent(false);
+std::vector<RouterId> History::behind_refusals() const {
+  const std::set<RouterId>& senders = refusals_.senders();
+  return senders.empty() ? refusals_.blockers() : std::vector(senders.begin(), senders.end());
 }
 
-void History::set_was_absent(bool was_absent) {
-  was_absent_ = was_absent;
-  ledger_sync_.withhold_history(was_absent_ || is_f_in_doubt_);
+void History::alarm_of_refusals() {
+  if (!refusals_.may_lack_verdicts()) return refusal_alarm_at_.reset();
+  if (!refusal_alarm_at_) refusal_alarm_at_ = clock_.now() + kPatienceWithRefusals;
+  if (clock_.now() < *refusal_alarm_at_) return;
+  refusal_alarm_at_ = Instant::max();
+  const std::string routers = in_words(behind_refusals());
+  const bool is_own = !refusals_.senders().empty() || routers.empty();
+  journal_.note("alarm",
+                fmt::format("{}: {} refused records{} for want of the operator's signature. Give {} the latest "
+                            "operator.pub and reload, after `tally key keep` if another alarm asks for that. "
+                            "If the records are forged, run `tally resume`",
+                            kWaitingState, is_own ? "it" : routers,
+                            refusals_.senders().empty() ? "" : " from " + routers, is_own ? "it" : routers));
 }
 
 // A router that keeps coming and going keeps the island from closing, and must not put off the alarm too.
@@ -84,9 +127,14 @@ void History::survey() {
   surveyed_ = revision();
   const std::vector<RouterId> island = routing::joined_to(topology_, self_.id());
   away_ = awaited([&](RouterId router) { return std::ranges::binary_search(island, router); });
-  if (std::exchange(joined_, island.size()) != island.size() || !away_.empty()) level_at_.reset();
+  if (std::exchange(island_, island) != island || !away_.empty()) level_at_.reset();
   if (away_.empty() && !level_at_)
     level_at_ = clock_.now() + limits::kDelta * 1s + routing::crossing_time(topology_, self_.id());
+}
+
+void History::forget_survey() {
+  surveyed_.reset();
+  level_at_.reset();
 }
 
 // A router whose key is dead has nothing to tell, though those behind it may.
@@ -102,7 +150,7 @@ std::vector<RouterId> History::awaited(const std::function<bool(RouterId)>& is_h
 History::Obstacle History::find_obstacle() const {
   if (!away_.empty()) return Obstacle::kRoutersAway;
   // One gateway could close a site, by showing its certificate from before the site was linked.
-  if (2 * joined_ <= self_.certificate.mesh_size) return Obstacle::kTooFew;
+  if (2 * island_.size() <= self_.certificate.mesh_size) return Obstacle::kTooFew;
   // Empty disks look alike, whether the mesh is new or they were lost. Only the operator can tell.
   const int64_t founded = self_.certificate.founded;
   const bool may_be_new = founded == 0 || std::abs(founded - clock_.epoch()) < limits::kFoundingTime;
@@ -113,20 +161,19 @@ History::Obstacle History::find_obstacle() const {
 }
 
 std::string History::alarm_for(Obstacle obstacle) const {
-  constexpr std::string_view kState = "it forwards, but may lack verdicts, and neither seals nor answers";
   switch (obstacle) {
     case Obstacle::kRoutersAway:
-      return fmt::format("{}: it cannot reach {}, which may hold some. Bring them back, or run `tally resume`", kState,
-                         in_words(away_));
+      return fmt::format("{}: it cannot reach {}, which may hold some. Bring them back, or run `tally resume`",
+                         kWaitingState, in_words(away_));
     case Obstacle::kTooFew:
       return fmt::format(
-          "{}: certified links join it to {} of about {} routers. Link it to the rest, or run `tally resume`", kState,
-          joined_, self_.certificate.mesh_size);
+          "{}: certified links join it to {} of about {} routers. Link it to the rest, or run `tally resume`",
+          kWaitingState, island_.size(), self_.certificate.mesh_size);
     case Obstacle::kEmptyDisk:
       return fmt::format(
           "{}: its disk is empty, and no router has kept the ledger. If the mesh is new, or the ledger is lost for "
           "good, run `tally resume`",
-          kState);
+          kWaitingState);
     case Obstacle::kClock:
     case Obstacle::kNone:
       break;
@@ -134,7 +181,7 @@ std::string History::alarm_for(Obstacle obstacle) const {
   return fmt::format(
       "{}: no router has stayed up, and this host's clock is not synchronised, or not with the mesh's. Check the "
       "time, and run `tally resume`; hosts without NTP need `require_ntp: false`",
-      kState);
+      kWaitingState);
 }
 
 std::string History::in_words(std::span<const RouterId> routers) const {
@@ -146,24 +193,27 @@ std::string History::in_words(std::span<const RouterId> routers) const {
 }
 
 std::vector<std::string> History::waits_for() const {
-  const std::span<const RouterId> routers = ledger_.has_history() ? uncertified_ : away_;
+  std::vector<RouterId> routers = refusals_.may_lack_verdicts() ? behind_refusals() : std::vector<RouterId>();
+  if (routers.empty()) routers = ledger_.has_history() && !refusals_.may_lack_verdicts() ? uncertified_ : away_;
+  routers.resize(std::min(routers.size(), kMostNamedInStatus));
   std::vector<std::string> names;
-  for (const RouterId router : routers.first(std::min(routers.size(), kMostNamedInStatus)))
-    names.push_back(topology_.name_of(router));
+  names.reserve(routers.size());
+  for (const RouterId router : routers) names.push_back(topology_.name_of(router));
   return names;
 }
 
 std::string History::resume(bool despite_partition) {
   survey();
-  const size_t all = std::max<size_t>(joined_ + away_.size(), self_.certificate.mesh_size);
-  if (!despite_partition && 2 * joined_ <= all) {
+  const size_t joined = island_.size();
+  const size_t all = mesh_size();
+  if (!despite_partition && 2 * joined <= all) {
     return fmt::format(
         "it reaches only {} of about {} routers, and the rest may be running, with verdicts that it lacks; resume a "
         "router on the larger side, or take the risk with --despite-partition",
-        joined_, all);
+        joined, all);
   }
-  is_resumed_ = true;
-  journal_.note("resumed", fmt::format("by the operator, with {} of about {} routers{}", joined_, all,
+  is_resumed_ = owes_resume_ = true;
+  journal_.note("resumed", fmt::format("by the operator, with {} of about {} routers{}", joined, all,
                                        away_.empty() ? "" : ", and without " + in_words(away_)));
   return {};
 }
@@ -193,10 +243,9 @@ bool History::weigh_f(size_t f) {
   return !is_f_in_doubt_;
 }
 
-// A neighbour with an empty disk would take the history, and seal by the lower f.
 void History::set_f_in_doubt(bool is_in_doubt) {
   if (std::exchange(is_f_in_doubt_, is_in_doubt) == is_in_doubt) return;
-  ledger_sync_.withhold_history(was_absent_ || is_f_in_doubt_);
+  tell_standing();
   f_alarm_at_ = is_in_doubt ? std::optional(clock_.now() + kPatienceWithRouters) : std::nullopt;
 }
 

@@ -1,31 +1,47 @@
-// Whether a router may speak for the mesh's verdicts, by sealing and by answering. Its ledger has the mesh's history
-// if the store is proven whole, or once it has levelled with a neighbour that has one. When no router has, as after a
-// power cut, any of those that are away may hold what the rest have lost. So the history begins anew only when nobody
-// is left to ask, or on the operator's word. model/history.pml checks this rule.
+// The one answer to whether a router is up to date: whether it may seal and answer, and vouch for its neighbours.
+//
+// Its ledger has the mesh's history if the store is proven whole, or once it has levelled with a neighbour that
+// vouches. When none does, as after a power cut, any of those that are away may hold what the rest have lost. So the
+// history begins anew only when nobody is left to ask, or on the operator's word. model/history.pml checks this rule.
+//
+// With a history it still does not vouch after an absence (absence.h), and does none of the three while records are
+// refused on their way to it (refusals.h).
 #pragma once
 
 #include <set>
 
 #include "base/pacing.h"
+#include "router/absence.h"
 #include "router/journal.h"
-#include "verdict/ledger_sync.h"
+#include "router/refusals.h"
 
 namespace tallymesh {
 
 class History {
  public:
-  History(const wire::Self& self, const Clock& clock, verdict::Ledger& ledger, verdict::LedgerSync& ledger_sync,
-          const routing::Topology& topology, Journal& journal)
+  History(const wire::Self& self, const Clock& clock, const link::Links& links, verdict::Ledger& ledger,
+          verdict::LedgerSync& ledger_sync, routing::Flooding& flooding, const routing::Topology& topology,
+          Journal& journal)
       : self_(self),
         clock_(clock),
+        links_(links),
         ledger_(ledger),
         ledger_sync_(ledger_sync),
         topology_(topology),
-        journal_(journal) {}
+        journal_(journal),
+        absence_(self, clock, ledger_sync, flooding, topology),
+        refusals_(self, clock, links, ledger, ledger_sync, flooding, topology) {}
 
   void set_requires_ntp(bool requires_ntp) { requires_ntp_ = requires_ntp; }
   // After the ledger's.
   void load(const std::map<std::string, std::string>& stored);
+  // Before anything is sent in a new session.
+  void open(RouterId neighbor);
+  // Its neighbours may have gone on without it.
+  void on_absence();
+  // For want of the operator's signature.
+  void on_refused(RouterId from, const pb::Record& record) { refusals_.on_refused(from, record); }
+  void hear_neighbors();
   // From when it has caught up with its neighbours.
   void poll();
   // Its memory may have been rolled back.
@@ -34,9 +50,13 @@ class History {
   // The certificate by whose f to judge from now on, if that is not the ledger's.
   const wire::Certificate* review_f();
 
-  bool is_known() const { return ledger_.has_history() && (!is_f_in_doubt_ || has_run_ || is_resumed_); }
+  bool is_known() const {
+    return ledger_.has_history() && !refusals_.may_lack_verdicts() && (!is_f_in_doubt_ || has_run_ || is_resumed_);
+  }
   // Nobody is left to ask, and it only waits for their records to arrive.
-  bool is_imminent() const { return !ledger_.has_history() && obstacle_ == Obstacle::kNone && level_at_; }
+  bool is_imminent() const {
+    return !ledger_.has_history() && !refusals_.may_lack_verdicts() && obstacle_ == Obstacle::kNone && level_at_;
+  }
   // Of the routers that it waits for, as many as are worth showing.
   std::vector<std::string> waits_for() const;
 
@@ -59,23 +79,32 @@ class History {
   std::string in_words(std::span<const RouterId> routers) const;
   bool weigh_f(size_t f);
   void set_f_in_doubt(bool is_in_doubt);
-  void weigh_absence();
-  void set_was_absent(bool was_absent);
+  size_t mesh_size() const { return std::max<size_t>(island_.size() + away_.size(), self_.certificate.mesh_size); }
+  bool has_heard_all() const { return level_at_ && clock_.now() >= *level_at_; }
+  void forget_survey();
+  void catch_up();
+  void tell_standing();
+  std::vector<RouterId> behind_refusals() const;
+  void alarm_of_refusals();
 
   const wire::Self& self_;
   const Clock& clock_;
+  const link::Links& links_;
   verdict::Ledger& ledger_;
   verdict::LedgerSync& ledger_sync_;
   const routing::Topology& topology_;
   Journal& journal_;
+  Absence absence_;
+  Refusals refusals_;
+  std::optional<Instant> refusal_alarm_at_;
   bool requires_ntp_ = true;
   bool is_resumed_ = false;
-  bool has_run_ = false;     // with its history known, since the start or a restore
-  bool was_absent_ = false;  // its store is whole, but it has been stopped for long and has yet to rejoin the mesh
+  bool has_run_ = false;      // with its history known, since the start or a restore
+  bool owes_resume_ = false;  // until the next poll
 
   Ticker surveys_{200ms};
   std::optional<std::pair<uint64_t, size_t>> surveyed_;  // the map's revision, and the records, for their pardons
-  size_t joined_ = 0;                                    // the size of its island
+  std::vector<RouterId> island_;                         // in the order of their ids
   std::vector<RouterId> away_;                           // certified links lead to them, but none that is up
   std::optional<Instant> level_at_;  // while the island is closed: when all its records will have crossed it
   Obstacle obstacle_ = Obstacle::kNone;

@@ -70,12 +70,19 @@ std::set<RouterId> KeyRotation::follow(const wire::OperatorKey& key) {
   return is_wider ? std::exchange(disbelieved_, {}) : std::set<RouterId>();
 }
 
-void KeyRotation::on_bad_signature(RouterId from, const pb::Control& message) {
-  const bool needs_operator = message.has_record() || message.has_certificate() || message.has_order();
-  if (!needs_operator || !disbelieved_.insert(from).second || self_.operator_key.retired().empty()) return;
-  journal_.note("alarm", fmt::format("it refuses a signature that {} has passed on, and may so lack a verdict: see "
-                                     "`tally agree`, and whether another router's alarm asks for `tally key keep`",
-                                     topology_.name_of(from)));
+bool KeyRotation::on_bad_signature(RouterId from, const pb::Control& message) {
+  const auto& type = message.record().has_pardon() ? *pb::Pardon::descriptor() : *pb::Certificate::descriptor();
+  const auto is_good = [&](const pb::Signed* envelope) { return self_.operator_key.has_signed(*envelope, type); };
+  if (!message.has_certificate() && !message.has_order() &&
+      std::ranges::all_of(operators_words_in(message.record()), is_good))
+    return false;
+  if (!disbelieved_.insert(from).second) return true;
+  journal_.note("alarm",
+                fmt::format("it refuses a signature that {} has passed on as the operator's: copy in the latest "
+                            "operator.pub and reload, or see whether another router's alarm asks for `tally "
+                            "key keep`. If neither helps, it is a forgery",
+                            topology_.name_of(from)));
+  return true;
 }
 
 }  // namespace tallymesh

@@ -19,7 +19,8 @@ class KeyRotation {
   // A neighbour sends each thing once in a session. So this returns the neighbours with which it takes a new one, to
   // get what was refused and this key may admit.
   std::set<RouterId> follow(const wire::OperatorKey& key);
-  void on_bad_signature(RouterId from, const pb::Control& message);
+  // True if it was given as the operator's, so that a later operator.pub may admit it.
+  bool on_bad_signature(RouterId from, const pb::Control& message);
   void open(RouterId neighbor) { disbelieved_.erase(neighbor); }
 
  private:

@@ -26,6 +26,15 @@ void Router::Parts::on_stored(uint64_t ticket) {
   for (const std::string& id : ledger.ids_written_by(ticket)) journal.stored(id);
   ledger.on_stored(ticket);
   disk_.on_stored();
+  if (!unmarked_until_ || ticket <= *unmarked_until_) return;
+  unmarked_until_.reset();
+  host.mark_store();
+}
+
+// The mark comes last. Until then the store may lack the notes of what a start that is whole must still wait for.
+void Router::Parts::on_history() {
+  witness_wait.on_history();
+  unmarked_until_ = ledger.last_ticket();
 }
 
 void Router::Parts::on_durable(const verdict::Record& record, RouterId from, const verdict::ExcludedSet& before) {
@@ -91,7 +100,7 @@ void Router::Parts::on_pardoned(RouterId router) {
 
 void Router::Parts::on_sealed(Epoch epoch, const std::string& digest) {
   INVARIANT(links.caught_up());  // promise 4
-  host.mark_store();
+  if (!unmarked_until_) host.mark_store();
   sealed_epoch = epoch;
   sealed_set = digest;
   journal.epoch(epoch, digest, ledger.deferred());

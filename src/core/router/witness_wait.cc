@@ -55,7 +55,6 @@ bool WitnessWait::poll(bool is_resumed) {
     ledger_.set_doubts_witnesses(false);
     return true;
   }
-  if (ledger_.has_history()) keep_note(true);
   if (ledger_.is_starting() || !reviews_.due(context_.clock.now())) return false;
   std::map<std::string, Case> earlier = std::exchange(cases_, {});
   const std::vector<const verdict::Record*> findings = ledger_.waiting_findings();

@@ -17,6 +17,7 @@ class WitnessWait {
   // Once the ledger has loaded.
   void load(const std::map<std::string, std::string>& stored);
   void on_restore();
+  void on_history() { keep_note(ledger_.doubts_witnesses()); }
   // True if the findings that wait may have changed. Those that were released count from the ledger's next on_stored().
   bool poll(bool is_resumed);
 

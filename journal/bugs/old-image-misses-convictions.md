@@ -1,0 +1,13 @@
+# old-image-misses-convictions: a router with an old operator.pub refused a conviction, and sealed on with no alarm
+
+**State:** fixed.
+
+**How it showed.** A tester brought an edge back from an image that was older than a rotation. It refused a conviction whose certificates the new key had signed, called itself `running`, and sealed other sets than its neighbour.
+
+**Cause.** A neighbour's ledger gave a history even if records of it were refused, and the alarm was only for routers that knew of a rotation. Each refusal also counted as a forgery, so that over 200 closed the link in every session.
+
+**Fix.** [A link on which a verdict was refused carries no records](../up-to-date.md#refused-records). A router that hears too little over the others is `catching_up`, through restarts, and an alarm says what to do. Refusals while two ledgers are compared no longer close the link. Where most of a mesh has the old file, see [stale-majority-seals](stale-majority-seals.md).
+
+**Test.** `AnOldOperatorsKey.*`, `ARouterThatRefusesARecord.*` and `ARouterThatRefusesHundredsOfRecords.*` were built against the libraries of a01601c2, and fail there. `ALiarThatForgesTheOperatorsSignature.*` guards against overdoing it.
+
+**Cost.** A liar can keep routers from sealing that have no way round it to most of their partition. A router that starts beside one waits 3 s.

@@ -1,0 +1,272 @@
+// A router that may lack a verdict neither seals, answers nor vouches: whatever its disk, and wherever it is killed.
+#include <gmock/gmock.h>
+
+#include "hostile/yard.h"
+#include "known_bug.h"
+
+namespace tallymesh::up_to_date {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Five routers, and a site of three that hangs on e.
+constexpr const char* kWithASite = "ab bc cd de ea ac ef fg gh hf";
+constexpr const char* kConviction = "convicted:z";
+
+// By witnesses, and with certificates that only the operator's latest key has signed.
+void convict(Yard& yard) {
+  for (const uint8_t witness : {20, 21}) {
+    pb::Record record = verdict::accusation(witness, 25);
+    for (pb::Signed& envelope : *record.mutable_accusation()->mutable_certificates()) {
+      pb::Certificate terms = wire::peek<pb::Certificate>(envelope).value();
+      terms.set_max_compromised(1);
+      envelope = wire::certify(terms, verdict::kOperator);
+    }
+    yard.say('a', "b", record);
+  }
+  yard.run(500ms);
+  ASSERT_TRUE(yard.holds('c', kConviction));
+}
+
+// f's disk, whether it has a mark, and whether the rest of its site is off or has empty disks.
+class ARouterThatMissedAConviction : public testing::TestWithParam<std::tuple<std::string, bool, bool>> {
+ protected:
+  const std::string& disk() const { return std::get<0>(GetParam()); }
+  bool has_mark() const { return std::get<1>(GetParam()); }
+  bool is_alone() const { return std::get<2>(GetParam()); }
+  bool is_whole() const { return has_mark() && (disk() == "current" || disk() == "unnamed"); }
+
+  void lose_touch(Yard& yard) const {
+    const Yard::Disk old = yard['f'].disk;
+    if (disk() == "old") yard.run(4s);
+    yard.stop("f");
+    convict(yard);
+    yard.wipe("gh");
+    yard.cut_off = "fgh";
+    Yard::Disk& own = yard['f'].disk;
+    if (disk() == "old") own = old;
+    if (disk() == "empty") own.clear();
+    if (disk() == "torn") own["accusation/1.1/2.1"] = "junk";
+    if (disk() == "unnamed") own["history"] = "1800000003";
+    if (disk() == "foreign") own = Yard("ab", 7)['a'].disk;
+    yard['f'].has_mark = has_mark() && disk() != "old" && disk() != "empty";  // those do not match it
+    if (!is_alone()) yard.start("gh");
+  }
+
+  void expect_no_wrong_word(Yard& yard) const {
+    for (const char name : yard.running("fgh"))
+      EXPECT_TRUE(yard.holds(name, kConviction) || (name == 'f' && is_whole())) << name;
+    // One neighbour of three may have missed the pardon of a witness.
+    if (is_alone() && !is_whole()) {
+      EXPECT_FALSE(yard.holds('f', kConviction));
+    }
+  }
+
+  // False if it has fewer steps to take.
+  bool kill_at(size_t step, bool is_cut_off, bool keeps_unconfirmed) const {
+    SCOPED_TRACE(testing::Message() << "step " << step << ", cut off " << is_cut_off << ", " << keeps_unconfirmed);
+    Yard yard(kWithASite);
+    lose_touch(yard);
+    if (!is_cut_off) yard.cut_off.clear();
+    yard['f'].steps_left = step;
+    yard.start("f");
+    yard.run(1s);
+    const bool was_killed = std::exchange(yard['f'].steps_left, SIZE_MAX) == 0;
+    if (keeps_unconfirmed) yard['f'].disk = yard['f'].written;
+    yard.cut_off = "fgh";
+    for (const Duration life : {9s, 4s}) {
+      yard.start("f");
+      yard.run(life);
+      expect_no_wrong_word(yard);
+      EXPECT_TRUE(!is_whole() || is_alone() || yard.running("f") == "f");
+    }
+    yard.cut_off.clear();
+    if (is_alone()) yard.start("gh");
+    yard.run(5s);
+    EXPECT_EQ(yard.running("fgh"), "fgh");
+    for (const char name : {'f', 'g', 'h'}) EXPECT_TRUE(yard.holds(name, kConviction)) << name;
+    return was_killed;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Disks, ARouterThatMissedAConviction,
+                         testing::Combine(testing::Values("current", "unnamed", "foreign", "old", "torn", "empty"),
+                                          testing::Bool(), testing::Bool()));
+
+TEST_P(ARouterThatMissedAConviction, MisleadsNobodyWhereverItIsKilledAndHoweverOftenItRestarts) {
+  for (const bool is_cut_off : {true, false}) {
+    for (const bool keeps_unconfirmed : {true, false}) {
+      size_t step = 1;
+      while (kill_at(step, is_cut_off, keeps_unconfirmed) && !HasFailure()) ++step;
+      EXPECT_TRUE(is_cut_off || step > 2 || HasFailure());
+    }
+  }
+}
+
+TEST(ARouterThatWasPaused, GivesEmptyDisksNoHistoryBehindACut) {
+  Yard yard("ab bc cd de ea ac eg fg gh hf");
+  yard['f'].is_paused = true;
+  convict(yard);
+  yard.run(1s);
+  yard.wipe("gh");
+  yard.cut_off = "fgh";
+  yard.start("gh");
+  yard['f'].is_paused = false;
+  yard.run(10s);
+  EXPECT_EQ(yard.running("gh"), "");
+}
+
+TEST(ARouterThatWasStopped, GivesNoHistoryToEmptyDisksThatAreMostOfTheMesh) {
+  Yard yard(kWithASite);
+  yard.stop("h");
+  convict(yard);
+  yard.wipe("defg");
+  yard.cut_off = "defgh";
+  yard.start("defgh");
+  yard.run(15s);
+  EXPECT_EQ(yard.running("defgh"), "h");
+}
+
+TEST(AMeshThatWasPausedAsAWhole, VouchesAgainThoughOneRouterStaysOff) {
+  Yard yard(kWithASite);
+  yard.stop("h");
+  for (const bool is_paused : {true, false}) {
+    for (const char name : yard.names) yard[name].is_paused = is_paused;
+    yard.run(10s);
+  }
+  yard.wipe("b");
+  yard.start("b");
+  yard.run(2s);
+  EXPECT_EQ(yard.running("b"), "b");
+}
+
+TEST(AStoresMesh, IsTheSameAfterTheOperatorsKeyIsReplaced) {
+  Yard yard(kWithASite);
+  yard.wipe("f");
+  yard['f'].config.operator_key = yard.old_key();
+  yard.start("f");
+  yard.run(3s);
+  yard.wipe("gh");
+  yard.cut_off = "fgh";
+  yard['f'].config.operator_key = yard.latest_key;
+  yard.start("fgh");
+  yard.run(3s);
+  EXPECT_EQ(yard.running("fgh"), "f");
+}
+
+void give_old_key(Yard& yard, std::string_view routers) {
+  for (const char name : routers) yard[name].config.operator_key = yard.old_key();
+  yard.start(routers);
+  yard.run(8s);
+}
+
+void give_latest_key(Yard& yard, std::string_view routers) {
+  for (const char name : routers) {
+    yard[name].config.operator_key = yard.latest_key;
+    ASSERT_EQ(yard[name].router.value().reconfigure(yard[name].config), "");
+  }
+  yard.run(8s);
+}
+
+// The routers with an old operator.pub, those that so lack the conviction, and whether they have lost their disks.
+class AnOldOperatorsKey : public testing::TestWithParam<std::tuple<std::pair<std::string, std::string>, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Routers, AnOldOperatorsKey,
+                         testing::Combine(testing::Values(std::pair("d", "d"), std::pair("f", "fgh"),
+                                                          std::pair("gh", "gh"), std::pair("fgh", "fgh")),
+                                          testing::Bool()));
+
+TEST_P(AnOldOperatorsKey, KeepsAllThatLackAVerdictWaitingThroughRestartsUntilItIsReplaced) {
+  const auto [stale, lacking] = std::get<0>(GetParam());
+  Yard yard(kWithASite);
+  give_old_key(yard, stale);
+  convict(yard);
+  if (std::get<1>(GetParam())) yard.wipe(lacking), yard.start(lacking);
+  for (int life = 0; life < 2; ++life) {
+    yard.run(2s);
+    for (const char name : lacking) yard[name].seals = 0;
+    yard.run(10s);
+    EXPECT_EQ(yard.running(lacking), "");
+    EXPECT_EQ(yard.running(yard.names).size(), yard.names.size() - lacking.size());
+    for (const char name : lacking) {
+      EXPECT_EQ(yard[name].seals, 0);
+      EXPECT_THAT(yard[name].alarms, Contains(HasSubstr("the latest operator.pub and reload"))) << name;
+    }
+    yard.start(stale);
+    for (int turn = 0; turn < 100; ++turn) {
+      yard.run(kPollPeriod);
+      ASSERT_EQ(yard.running(lacking), "") << turn;
+    }
+  }
+  give_latest_key(yard, stale);
+  EXPECT_EQ(yard.running(yard.names), yard.names);
+  for (const char name : yard.names) EXPECT_TRUE(yard.holds(name, kConviction)) << name;
+}
+
+TEST(ARouterThatRefusesARecord, NamesItsSendersAndGoesOnAtTheOperatorsWordUntilItRefusesAnother) {
+  Yard yard(kWithASite);
+  give_old_key(yard, "d");
+  convict(yard);
+  EXPECT_THAT(yard.status('d').waits_for(), ElementsAre("c", "e"));
+  ASSERT_EQ(yard['d'].router.value().resume(false), "");
+  yard.run(5s);
+  EXPECT_EQ(yard.running("d"), "d");
+  yard.say('a', "b", verdict::accusation(18, 19));
+  yard.run(1s);
+  EXPECT_EQ(yard.running("d"), "");
+}
+
+TEST(ARouterThatRefusesHundredsOfRecords, KeepsItsLinksAndWaitsOnlyIfOneOfThemIsAVerdict) {
+  Yard yard(kWithASite);
+  yard.stop("d");
+  for (uint8_t author = 10; author < 25; ++author) {
+    for (uint32_t slot = 0; slot < 20; ++slot) yard.say('a', "b", verdict::declaration({author}, verdict::kNow, slot));
+  }
+  yard.run(3s);
+  give_old_key(yard, "d");
+  ASSERT_GE(yard.status('d').counters().rejects().at("bad_signature"), 600);
+  EXPECT_EQ(yard.status('d').reachable_routers(), 8);
+  EXPECT_EQ(yard.running("d"), "d");
+}
+
+std::string sealers_among_five_with_an_old_key(const std::string& links) {
+  Yard yard(links);
+  give_old_key(yard, "abcde");
+  yard.say('g', "h", verdict::accusation(18, 19));
+  yard.run(2s);
+  EXPECT_THAT(yard['e'].alarms, Contains(HasSubstr("the latest operator.pub and reload")));
+  return yard.running("abcde");
+}
+
+// With one link, they receive just what they would if f had forged the record.
+TEST(MostOfAMeshWithAnOldOperatorsKey, SealsNothingWithoutWhatItRefuses) {
+  EXPECT_EQ(sealers_among_five_with_an_old_key(kWithASite + std::string(" dg")), "");
+  const std::string sealers = sealers_among_five_with_an_old_key(kWithASite);
+  known_bug("stale-majority-seals", [&] { EXPECT_EQ(sealers, ""); });
+}
+
+TEST(ALiarThatForgesTheOperatorsSignature, CostsNoEpochAndKeepsNobodyFromCatchingUp) {
+  Yard yard("ab ac ad bc cd");
+  pb::Record forged = verdict::pardon(20);
+  forged.mutable_pardon()->mutable_signature()->front() ^= 1;
+  const auto lie_for = [&](Duration time) {
+    for (; time > 0s; time -= 100ms) yard.say('a', "bcd", forged), yard.run(100ms);
+  };
+  yard.run(5s);
+  for (const char name : yard.names) yard[name].seals = 0;
+  lie_for(10s);
+  for (const char name : {'b', 'c', 'd'}) EXPECT_EQ(yard[name].seals, 10) << name;
+  yard.wipe("b");
+  for (const char* routers : {"b", "c", "bcd"}) {
+    yard.start(routers);
+    lie_for(8s);
+    EXPECT_EQ(yard.running("bcd"), "bcd") << routers;
+  }
+  yard.wipe(yard.names);
+  yard.start(yard.names);
+  lie_for(8s);
+  EXPECT_EQ(yard.running("bcd"), "bcd");
+}
+
+}  // namespace
+}  // namespace tallymesh::up_to_date
