@@ -87,9 +87,10 @@ written, so they name mechanisms and files that are gone.
 | [line-rate.md](line-rate.md) | Each target for one router's speed, with its attempts and roofline; and what 100 Gbit/s would need | Stands. Seven targets are missed |
 | [kernel-routes.md](kernel-routes.md) | Prefixes that fail over, and a full BGP table at the edge | Stands |
 | [routing-tables.md](routing-tables.md) | Following policy rules by asking the kernel, and not by copying them | Stands |
-| [ordinary-hosts.md](ordinary-hosts.md) | A firewall that is put back and not locked, source addresses, and slow and full disks | Stands |
+| [ordinary-hosts.md](ordinary-hosts.md) | A firewall that is put back and not locked, source addresses, and slow and full disks | Stands, but for the firewall |
 | [testing-trains-and-reroute.md](testing-trains-and-reroute.md) | What bad wires, crashes and damaged files did to trains, fast reroute, the store and the roster | Stands |
 | [testing-circuits-and-keys.md](testing-circuits-and-keys.md) | What faults and bad input did to threads, circuits, keys, orders and the NOC | A record |
+| [locked-firewall.md](locked-firewall.md) | A firewall that no flush reaches, and that a saved ruleset can hold | Stands |
 | [unnamed-wires.md](unnamed-wires.md) | Asking the operator where a wire cannot be told, and why the guessing stays elsewhere | Stands |
 | [offloads.md](offloads.md) | One TCP flow, and who may drop to keep its queue short | Stands |
 | [trains.md](trains.md) | One number for up to 64 KB, one hash for tag and checksum, one socket, and link state fetched ahead | Stands. Adds to [offloads](offloads.md) |

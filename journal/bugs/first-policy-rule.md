@@ -1,7 +1,6 @@
 # first-policy-rule: a tenant's packets took another's route while its own came or went
 
-**State:** partly fixed; the rest was not reached.
-**Known issue:** For some milliseconds after a host gets its first policy rule for another table, or loses its last, a packet that went by that table can take the main table's egress, if the table's route came or went at the same time. Add the rule a second before the route, and remove it a second after.
+**State:** fixed.
 
 **How it showed.** Blue's table had an `unreachable` default, so the host never sent blue's packets to red. With blue's route added and deleted 11 times under 3,500 packets/s, 1 to 32 of them came out at red's site.
 When red's route in the main table flapped, 8 of red's came out at blue's.
@@ -10,6 +9,10 @@ When red's route in the main table flapped, 8 of red's came out at blue's.
 
 **Fix.** The kernel [notes its next hops](../routing-tables.md#while-routes-change) whenever the host has a rule for another table, and is asked about every packet while the copy may be wrong. In the same runs none strayed, and 0 to 8 were dropped.
 
-**What is left.** The notes begin when `tallyd` hears of the first rule. To close that, every host would have to keep them, or make a system call for each packet. Neither was built.
+**Second fix.** The notes begin only when `tallyd` hears of the first rule, and packets from before that took the main table. Now the forwarding thread looks, after each run of reads, whether a change of the rules is unread.
+If so, or if a rule for another table has been there since the oldest waiting packet came, a packet passes only if the routes have not changed either, or the notes reach back to it.
+A change counts from the kernel's notice of it, which comes before the call that makes it returns.
 
-**Test.** Two in [test_routing_tables.py](../../tests/e2e/test_routing_tables.py); the second is expected to fail.
+**Test.** `test_while_one_sites_route_comes_and_goes...` and the next in [test_routing_tables.py](../../tests/e2e/test_routing_tables.py). The second fails with the programs of a01601c2.
+
+**Cost.** Every ingress makes one `poll` for each run of up to 32 reads.

@@ -1,7 +1,7 @@
 # underlay-flood: the wire between two correct routers was flooded past their queue
 
 **State:** partly fixed; the rest was tried and failed.
-**Known issue:** If a neighbour is reached through a gateway, a compromised router can fill that wire until `underlay_devices` names its device, for which `tallyd --check` and an alarm ask; if customers share the device, it cannot be guarded.
+**Known issue:** A compromised router can fill a wire whose device customers share, and which `underlay_devices` therefore leaves out.
 
 **How it showed.** A convicted router sent 20 Mbit/s to an egress, addressed to its neighbour's end of a wire of 10 Mbit/s. 85% of that link's traffic was lost, and it became `lossy`.
 
@@ -9,7 +9,7 @@
 
 **Fix.** `deliver` drops packets for a neighbour's address. The firewall drops whatever would leave by a device of the underlay, and whatever would be answered by one. Those are the devices whose subnet holds a neighbour, looked at every second, unless `underlay_devices` names them. They are not taken from the routes: when a wire fails, the route to its neighbour can fall to the device of all the customers. `tallyd --check` names each neighbour that no rule covers.
 
-**Test.** `test_a_convicted_router_cannot_fill_the_wire_between_two_others`, `test_nor_can_it_with_the_answers_to_its_packets` and `test_the_operator_says_which_devices...` in tests/e2e/test_egress_host.py. Without the fix every packet gets through. The first case now loses 0.0%, with no verdict. Its test depended on speed, and was replaced by these counts.
+**Test.** `test_a_convicted_router_cannot_fill_the_wire_between_two_others`, `test_nor_can_it_with_the_answers_to_its_packets` and `test_the_operator_says_which_devices...` in tests/e2e/test_egress_host.py and test_guessed_wires.py. Without the fix every packet gets through. The first case now loses 0.0%, with no verdict. Its test depended on speed, and was replaced by these counts.
 
 **Cost.** A new key in the configuration. A router whose customers share a device with a neighbour must set it, or they get nothing from the mesh; that wire is then open to what any customer could be sent. So must one whose neighbour is behind a gateway, to have that way guarded.
 
@@ -17,11 +17,10 @@
 
 A second reader of the firewall broke it in three ways, each now mended, with a test that failed before. The kernel sends "too big" and "time exceeded" before its forward hook, so 200 of 200 large packets in a neighbour's name were answered on the wire: sources are now checked before routing, and no IPv6 "parameter problem" leaves by a wire. The rule on sources dropped honest ICMP errors from a neighbour's underlay address, even for customers, which stops path MTU discovery. And a customers' subnet that surrounded a wire's made their device a wire, and cut them off. `--check` now also names a listed device that does not exist.
 
-A neighbour behind a gateway stays unguarded by default (`test_the_way_to_a_neighbour_behind_a_gateway...`, expected to fail). A gateway leads to customers as readily as to a neighbour, and no route says which, so a guess would cut customers off.
+**Second fix.** The way to a neighbour behind a gateway was open until `underlay_devices` named it. It is now guarded until that setting says otherwise, for which `tallyd --check` and an alarm ask: see [locked-firewall](../locked-firewall.md#wires-in-doubt).
+`test_the_way_to_a_neighbour_behind_a_gateway...` fails with the programs of a01601c2. `test_a_wire_that_customers_share_is_guarded` is the expected failure.
 
-**Narrowed.** It is no longer open in silence: `tallyd --check` fails, and the router has the underlay fault `unguarded`, until `underlay_devices` is set. See [unnamed-wires](../unnamed-wires.md).
-
-**Why no default closes it.** Take two hosts with the same files, addresses and routes, on each of which 192.0.2.0/24 and the neighbour lie behind one gateway. On the first, 192.0.2.9 is a customer that an ingress reaches by a BGP next hop: the usual egress to the Internet.
+**Why no default suits every host.** Take two hosts with the same files, addresses and routes, on each of which 192.0.2.0/24 and the neighbour lie behind one gateway. On the first, 192.0.2.9 is a customer that an ingress reaches by a BGP next hop: the usual egress to the Internet.
 On the second it is only the underlay. The same packet from the same ingress must pass on the first, and be dropped on the second. An egress cannot ask for a certified prefix, as such customers have none. So only the operator can say, which is what `underlay_devices` is for.
 The guess "guard the gateway's device" is that setting, and `test_the_operator_says_which_devices...` shows what it would do to the first host: none of 200 packets passes.
 A shared device could be guarded only by shaping it in the kernel, with the link's datagrams first, and only if the narrowest part of the way is known.

@@ -1,7 +1,7 @@
 # wire-guess: when a wire lost its address, the firewall took the customers' device for it
 
 **State:** partly fixed; the rest was not reached.
-**Known issue:** Until `underlay_devices` names the wires, for which `tallyd --check` and an alarm then ask, a device without ARP, such as a tunnel, can be mistaken for a wire or for the customers'. With no such warning, customers behind proxy ARP whose subnet surrounds a wire's get nothing from the mesh until that wire has first had its address.
+**Known issue:** Unless `underlay_devices` names the wires, customers behind proxy ARP whose subnet surrounds a wire's get nothing from the mesh until that wire has first had its address.
 
 **How it showed.** Found by a tester. The customers' subnet surrounded a wire's. The wire went down and lost its address, and the customers got nothing more from the mesh, by any link.
 
@@ -16,11 +16,13 @@ A wire on which it has once answered stays guarded while it is silent.
 
 **Narrowed.** A neighbour on a device without ARP now makes `tallyd --check` fail, and raises an alarm, until `underlay_devices` is set. See [unnamed-wires](../unnamed-wires.md).
 
+**Fourth fix.** While a wire is in doubt, the device by which its datagrams leave is guarded too. Customers behind that device get nothing until the operator answers the alarm.
+
 **Tried.** On a device without ARP, a session that lasts was taken as proof enough. A wire that had moved to such a device then leaked 0 of 200 packets after 13 s, where it leaks all. But a session does not show which device carries it.
 With customers on such a device, the wire deleted, and the link going on through a gateway, the customers got 0 of 200, where they get all. That is the first bug again, so it was not kept. Nothing was tried for a wire that has never had its address: no session exists then, to tell by.
 
-**Test.** `test_nor_does_it_when_the_wire_loses_its_address_or_after_a_restart_then` in tests/e2e/test_egress_host.py. `test_nor_does_it_when_the_wire_has_yet_to_get_its_address` and `test_a_wire_that_moves...[on]` fail without the second fix, and now wait for the firewall's next look.
-`test_a_wire_that_moves...[off]` is the expected failure.
+**Test.** `test_nor_does_it_when_the_wire_loses_its_address_or_after_a_restart_then` in tests/e2e/test_guessed_wires.py. `test_nor_does_it_when_the_wire_has_yet_to_get_its_address` and `test_a_wire_that_moves...[on]` fail without the second fix, and now wait for the firewall's next look.
+`test_a_wire_that_moves...[off]` fails with the programs of a01601c2. `test_proxy_arp_does_not_pass_for_a_wire_that_has_never_had_its_address` is the expected failure.
 
 **Cost.** A file, `wires`, in the state folder. A wire that moves to a wider subnet is open until its session has lasted some 7 s (12 s at the longest `dead_time_ms`); the other correction takes up to a second. A wire whose neighbour has never answered is open until it does.
 

@@ -46,7 +46,7 @@ struct Batch {
 
   Prework prework;
   std::vector<Outgoing> outgoing;
-  std::vector<Bytes> delivered;
+  std::vector<std::pair<Bytes, bool>> delivered;  // and whether it has another router's source
   Pile pile;
 
   // For the turnstiles that it has business at.

@@ -2,7 +2,7 @@
 // knows where it would send a packet next, so these nftables rules do the refusing.
 #pragma once
 
-#include "daemon/kept_table.h"
+#include "daemon/locked_table.h"
 #include "daemon/wires.h"
 
 namespace tallymesh {
@@ -10,25 +10,27 @@ namespace tallymesh {
 // Needs CAP_NET_ADMIN.
 class Firewall {
  public:
-  explicit Firewall(const std::string& tun);
+  // `device` is the TUN device's index.
+  Firewall(const std::string& tun, unsigned device);
 
-  // Throws if the kernel refuses, and then the old rules stay.
-  void install(const FirewallPolicy& policy, const Wires::Names& wires);
+  // Throws if the kernel refuses, and then the old rules stay. No other program can change them.
+  void install(const FirewallPolicy& policy, const Wires::Found& wires);
   // The same, but it only asks the kernel whether it would take the rules.
-  static void try_out(const FirewallPolicy& policy, const Wires::Names& wires);
+  static void try_out(const FirewallPolicy& policy, const Wires::Found& wires);
   // What it must do without here, in words, if anything.
   static std::string shortcoming();
 
   // Lets the host hear from sources that it reaches through the mesh only while a port has no carrier.
-  void admit_detours(const FirewallPolicy& policy, const std::vector<Interface>& interfaces);
+  void admit_detours(const std::vector<Interface>& interfaces);
 
-  // For any thread. Nothing from the mesh may reach the host while this is false.
-  bool is_in_force() const { return table_.is_in_force(); }
+  // Turns a copy of a packet into the word that the host itself must not take that packet, which is to follow at once.
+  // Both take what IpHeader::parse accepted.
+  static void make_warning(std::span<uint8_t> packet);
+  static bool is_warning(Bytes packet);
 
  private:
-  std::string detours_by(unsigned device);
-
-  KeptTable table_;
+  unsigned device_;
+  LockedTable table_;
   bool clears_marks_;
   Wires::Names without_carrier_;
 };

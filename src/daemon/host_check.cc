@@ -101,7 +101,7 @@ std::string check_listen(const DaemonConfig& config) {
 
 std::string check_loop(const DaemonConfig& config, const std::string& neighbor) {
   const wire::Address& address = config.neighbors.at(neighbor).address;
-  const unsigned device = config.tun.empty() ? 0 : device_towards(address, config.listen.address);
+  const unsigned device = config.tun.empty() ? 0 : device_of_link(config, neighbor);
   if (device == 0 || device != ::if_nametoindex(config.tun.c_str())) return "";
   return fmt::format(
       "this host routes the address of {}, {}, into the mesh itself, so that link is down. Mend its wire, or the "

@@ -13,8 +13,14 @@ bool is_dormant(const wire::Address& address) { return !wire::is_ipv4(address) &
 
 }  // namespace
 
-HostGuard::HostGuard(asio::io_context& loop, const DaemonConfig& config, Alarm alarm, Sessions sessions)
-    : loop_(loop), alarm_(std::move(alarm)), sessions_(std::move(sessions)), policy_(config), own_(look().own) {
+HostGuard::HostGuard(asio::io_context& loop, const DaemonConfig& config, unsigned device, Alarm alarm,
+                     Sessions sessions)
+    : loop_(loop),
+      alarm_(std::move(alarm)),
+      sessions_(std::move(sessions)),
+      device_(device),
+      policy_(config),
+      own_(look().own) {
   if (const std::string lack = Firewall::shortcoming(); !lack.empty()) asio::post(loop_, std::bind(alarm_, lack));
   keep_looking();
 }
@@ -25,10 +31,11 @@ void HostGuard::reconfigure(const DaemonConfig& config) {
 
 HostGuard::Seen HostGuard::look() {
   const std::vector<Interface> interfaces = read_interfaces();
+  policy_.tun = device_name(device_);
   const Wires::Found wires = wires_.look(policy_, interfaces, std::exchange(in_session_, {}));
+  firewall_.install(policy_, wires);
   wires_.save(policy_);
-  firewall_.install(policy_, wires.devices);
-  firewall_.admit_detours(policy_, interfaces);
+  firewall_.admit_detours(interfaces);
   lend_source_addresses(policy_.tun, policy_.prefixes, interfaces);
   Addresses own;
   for (const Interface& one : interfaces) {

@@ -18,11 +18,10 @@ class HostGuard {
 
   // Throws unless the firewall is in force. All else happens on the thread that runs `loop`, which must have stopped
   // before this is destroyed.
-  HostGuard(asio::io_context& loop, const DaemonConfig& config, Alarm alarm, Sessions sessions);
+  HostGuard(asio::io_context& loop, const DaemonConfig& config, unsigned device, Alarm alarm, Sessions sessions);
 
   void reconfigure(const DaemonConfig& config);
   bool is_own(const wire::Address& address) const { return own_.find(address).has_value(); }
-  bool is_firewall_in_force() const { return firewall_.is_in_force(); }
   // One for each neighbour whose wire the operator has yet to name.
   void add_faults(std::vector<UnderlayFault>& faults) const;
 
@@ -41,10 +40,11 @@ class HostGuard {
   asio::io_context& loop_;
   Alarm alarm_;
   Sessions sessions_;
+  unsigned device_;        // the TUN device's index
   FirewallPolicy policy_;  // these five are the thread's
   Wires::Names in_session_;
   Wires wires_;
-  Firewall firewall_{policy_.tun};
+  Firewall firewall_{policy_.tun, device_};
   bool is_failing_ = false;
   Addresses own_;
   Wires::Doubts doubts_;

@@ -1,42 +1,106 @@
 #include "daemon/learned_routes.h"
 
 #include <asio/post.hpp>
+#include <fstream>
+#include <iterator>
+#include <sstream>
 
 #include "daemon/log.h"
+#include "daemon/turns.h"
 #include "operator/mesh_routes.h"
 
 namespace tallymesh {
+namespace {
 
-void LearnedRoutes::poll(Instant now, const DaemonConfig& config, const Router& router) {
+constexpr auto kTimeToFetchCertificates = 30s;  // until then the roster's may be older than what was learned
+
+}  // namespace
+
+std::vector<wire::Prefix> LearnedRoutes::Egress::prefixes() const {
+  return certificate ? wire::parse_prefixes(certificate->message().prefixes()) : wire::parse_prefixes(*saved);
+}
+
+LearnedRoutes::LearnedRoutes(Tun& tun, const DaemonConfig& config)
+    : tun_(tun), file_(config.state_dir / "learned_routes"), first_review_(Instant::max()) {
+  if (config.learn_routes) read_saved();
+  if (egresses_.empty()) return;
+  route(egresses_, config.router.certificate, config.neighbors);
+  first_review_ = read_clock() + kTimeToFetchCertificates;
+}
+
+void LearnedRoutes::poll(Instant now, const DaemonConfig& config, Router& router) {
   if (now < next_look_ || is_busy_) return;
-  next_look_ = now + 1s;
-  const auto is_news = [&](const wire::Certificate& certificate) {
-    const auto known = egresses_.find(certificate.id);
-    return known == egresses_.end() ? certificate.has_prefixes : known->second->serial != certificate.serial;
-  };
-  if (config.learn_routes) {
-    for (const auto& certificate : router.certificates_in_reach(is_news)) {
-      egresses_[certificate->id] = certificate;
-      is_stale_ = true;
-    }
+  if (now >= first_review_) {
+    first_review_ = Instant::max();
+    on_reload();
   }
-  if (!std::exchange(is_stale_, false)) return;
+  next_look_ = now + 1s;
+  config.learn_routes ? learn(router) : egresses_.clear();
+  if (!is_stale_ && !is_unsaved_) return;
   is_busy_ = true;
-  asio::post(thread_, [this, egresses = egresses_, self = router.certificate(), neighbors = config.neighbors] {
-    std::vector<wire::Prefix> certified;
-    for (const auto& [id, certificate] : egresses)
-      std::ranges::copy(wire::parse_prefixes(certificate->message().prefixes()), std::back_inserter(certified));
-    const auto own = wire::parse_prefixes(wire::peek<pb::Certificate>(self).value_or(pb::Certificate()).prefixes());
-    const std::string refusal = tun_.set_learned_routes(routes_into_mesh(certified, own, neighbors));
-    if (!refusal.empty()) write_log(LogLevel::warn, {{"event", "route_refused"}, {"detail", refusal}});
+  asio::post(thread_, [this, is_stale = std::exchange(is_stale_, false), egresses = egresses_,
+                       self = router.certificate(), neighbors = config.neighbors] {
+    if (is_stale) route(egresses, self, neighbors);
+    save(egresses);
     is_busy_ = false;
   });
 }
 
 void LearnedRoutes::on_reload() {
-  egresses_.clear();
+  for (auto& [id, egress] : egresses_) egress.is_in_question = egress.certificate || first_review_ == Instant::max();
   is_stale_ = true;
   next_look_ = {};
+}
+
+void LearnedRoutes::learn(Router& router) {
+  const auto is_news = [&](const wire::Certificate& certificate) {
+    const auto known = egresses_.find(certificate.id);
+    if (known == egresses_.end()) return certificate.has_prefixes;
+    return known->second.is_in_question || certificate.serial > known->second.serial ||
+           (certificate.serial == known->second.serial && !known->second.certificate);
+  };
+  for (const auto& certificate : router.certificates_in_reach(is_news)) {
+    egresses_[certificate->id] = {certificate->serial, certificate};
+    is_stale_ = true;
+  }
+  const auto is_gone = [&](const auto& one) { return one.second.is_in_question && router.has_left(one.first); };
+  is_stale_ |= std::erase_if(egresses_, is_gone) > 0;
+}
+
+void LearnedRoutes::route(const Egresses& egresses, const pb::Signed& self,
+                          const std::map<std::string, Endpoint>& neighbors) {
+  std::vector<wire::Prefix> certified;
+  for (const auto& [id, egress] : egresses) std::ranges::copy(egress.prefixes(), std::back_inserter(certified));
+  const auto own = wire::parse_prefixes(wire::peek<pb::Certificate>(self).value_or(pb::Certificate()).prefixes());
+  const std::string refusal = tun_.set_learned_routes(routes_into_mesh(certified, own, neighbors));
+  if (!refusal.empty()) write_log(LogLevel::warn, {{"event", "route_refused"}, {"detail", refusal}});
+}
+
+// A line for each router: its id, its certificate's serial, and its prefixes.
+void LearnedRoutes::read_saved() {
+  using Word = std::istream_iterator<std::string>;
+  std::ifstream lines(file_);
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream words(line);
+    uint32_t id = 0;
+    uint64_t serial = 0;
+    if (!(words >> id >> serial) || !wire::is_router_id(id)) continue;
+    egresses_[wire::router_id(id)] = {.serial = serial,
+                                      .saved = std::make_shared<std::vector<std::string>>(Word(words), Word())};
+  }
+}
+
+void LearnedRoutes::save(const Egresses& egresses) try {
+  std::string text;
+  for (const auto& [id, egress] : egresses) {
+    text += std::to_string(number(id)) + " " + std::to_string(egress.serial);
+    for (const wire::Prefix& prefix : egress.prefixes()) text += " " + to_text(prefix);
+    text += "\n";
+  }
+  text.empty() ? void(std::filesystem::remove(file_)) : write_file(file_, text, {.durable = true});
+  is_unsaved_ = false;
+} catch (const std::system_error& error) {
+  if (!is_unsaved_.exchange(true)) write_log(LogLevel::warn, {{"event", "routes_unsaved"}, {"detail", error.what()}});
 }
 
 }  // namespace tallymesh

@@ -1,6 +1,6 @@
 // With `learn_routes`, the prefixes of each router that comes into reach are routed into the mesh, so that a new edge
-// needs no change on the other hosts. They stay while it is out of reach, or its customers' packets would take the
-// host's default route. A reload forgets them.
+// needs no change on the other hosts. They stay while it is out of reach, through reloads and restarts too, or its
+// customers' packets would take the host's default route. A reload or a start forgets a router that has left the mesh.
 #pragma once
 
 #include <asio/thread_pool.hpp>
@@ -13,17 +13,36 @@ namespace tallymesh {
 
 class LearnedRoutes {
  public:
-  explicit LearnedRoutes(Tun& tun) : tun_(tun) {}
+  // Gives the device those of the last run.
+  LearnedRoutes(Tun& tun, const DaemonConfig& config);
 
-  void poll(Instant now, const DaemonConfig& config, const Router& router);
+  void poll(Instant now, const DaemonConfig& config, Router& router);
   void on_reload();
 
  private:
+  struct Egress {
+    uint64_t serial = 0;  // of its certificate
+    std::shared_ptr<const wire::Certificate> certificate;
+    std::shared_ptr<const std::vector<std::string>> saved;  // its prefixes, if an earlier run learned them
+    bool is_in_question = false;                            // until it is next in reach
+
+    std::vector<wire::Prefix> prefixes() const;
+  };
+  using Egresses = std::map<RouterId, Egress>;
+
+  void read_saved();
+  void save(const Egresses& egresses);
+  void route(const Egresses& egresses, const pb::Signed& self, const std::map<std::string, Endpoint>& neighbors);
+  void learn(Router& router);
+
   Tun& tun_;
-  std::map<RouterId, std::shared_ptr<const wire::Certificate>> egresses_;
+  std::filesystem::path file_;
+  Egresses egresses_;
   Instant next_look_;
+  Instant first_review_;
   bool is_stale_ = false;
   std::atomic<bool> is_busy_ = false;
+  std::atomic<bool> is_unsaved_ = false;
   asio::thread_pool thread_{1};  // the kernel may take seconds over many routes
 };
 

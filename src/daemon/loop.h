@@ -19,7 +19,6 @@
 #include "daemon/early_drop.h"
 #include "daemon/edge_drops.h"
 #include "daemon/egress_drop.h"
-#include "daemon/firewall_gate.h"
 #include "daemon/host_guard.h"
 #include "daemon/learned_routes.h"
 #include "daemon/metrics.h"
@@ -67,8 +66,9 @@ class Daemon::Loop final : private Host {
   void take(std::span<const UdpSocket::Datagram> received, Prework* prework);
   size_t sift(std::span<const UdpSocket::Datagram> received);
   void read_tun();
+  size_t offer_segments(std::span<uint8_t> read, uint64_t number);
   void offer(Bytes packet, uint64_t read);
-  void give_to_host(Bytes packet);
+  void give_to_host(Bytes packet, bool has_anothers_source);
   void on_written(Instant began, Instant ended);
   void forward();
   void relay();
@@ -99,7 +99,10 @@ class Daemon::Loop final : private Host {
   crypto::Secret fresh_seed() override { return fresh_secret(); }
   uint64_t socket_drops() const override { return socket_.receive_overflows() + backpressure_.discarded_datagrams(); }
   std::optional<MeshTime> synchronised_time() const override;
-  void deliver(Bytes packet) override;
+  void deliver(Bytes packet) override {
+    deliver_guarded(packet, [] { return true; });
+  }
+  void deliver_guarded(Bytes packet, absl::FunctionRef<bool()> has_anothers_source) override;
   // Neither list will do alone. Only the routes show `ip route add local`, but they come some time after the start, and
   // lag by a whole table's dump whenever notifications were lost.
   bool is_own(const wire::Address& address) const override {
@@ -147,7 +150,6 @@ class Daemon::Loop final : private Host {
   Segmenter segmenter_;
   std::optional<LearnedRoutes> learned_;
   std::optional<HostGuard> guard_;
-  FirewallGate gate_{[this] { return guard_->is_firewall_in_force(); }, [this](Bytes packet) { give_to_host(packet); }};
   std::optional<Departures> departures_;
   EarlyDrop early_drop_;
   Backpressure backpressure_;
@@ -191,7 +193,7 @@ class Daemon::Loop final : private Host {
     Turnstile router;   // also now_, the wrapper, underlay_, tables_, early_drop_ and all that a Host's calls use
     Turnstile sealed;   // sealed_
     Turnstile sending;  // the socket's other half, and departures_
-    Turnstile writing;  // the device's, gate_, egress_drop_ and edge_drops_
+    Turnstile writing;  // the device's, egress_drop_ and edge_drops_
   } turnstiles_;
   size_t threads_ = 1;
   CrewSize crew_size_;

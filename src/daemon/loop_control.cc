@@ -113,7 +113,6 @@ ProcessStatus Daemon::Loop::process() const {
   if (tun_) tun_->count_drops(process.kernel_drops);
   if (tun_) process.kernel_drops["early_drop"] = early_drop_.dropped();
   if (tun_) process.kernel_drops["egress_drop"] = egress_drop_.dropped();
-  if (tun_) process.kernel_drops["firewall_missing"] = gate_.dropped();
   if (tun_) process.kernel_drops["unfit_for_host"] = unfit_for_host_;
   if (tun_) process.kernel_drops["routes_unread"] = before_routes_;
   if (tun_) process.kernel_drops["table_unknown"] = tables_->refused();
@@ -130,7 +129,7 @@ ProcessStatus Daemon::Loop::process() const {
 pb::CustomerCounts Daemon::Loop::take_customer_counts() {
   pb::CustomerCounts counts = router_->take_customer_counts();
   if (!tun_) return counts;
-  const uint64_t undelivered = gate_.dropped() + tun_->write_errors() + router_->counters().drops().at("spoofed");
+  const uint64_t undelivered = tun_->write_errors() + router_->counters().drops().at("spoofed");
   edge_drops_.move_into(counts, {tun_->overflows(), undelivered}, std::bind_front(&Router::customer_of, &*router_));
   return counts;
 }

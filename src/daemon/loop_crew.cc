@@ -40,7 +40,6 @@ void Daemon::Loop::work_shift() {
   now_ = std::max(now_, last_read_);
   report_sealed();
   if (tun_ && socket_.was_emptied()) egress_drop_.on_read(read_clock(), 0s);
-  gate_.on_read();
 }
 
 Crew::Outcome Daemon::Loop::carry(Batch& batch) {
@@ -111,6 +110,7 @@ void Daemon::Loop::enter_router(Turnstile& order, uint32_t ticket, Batch& batch,
 }
 
 void Daemon::Loop::stamp(Batch& batch) {
+  tables_->on_read();
   router_->stamp_into(&batch.prework);
   for (const auto& [packet, read] : batch.offered) offer(packet, read);
   router_->stamp_into(nullptr);
@@ -143,9 +143,8 @@ void Daemon::Loop::send(const Batch& batch) {
 
 void Daemon::Loop::write(const Batch& batch) {
   const Instant now = read_clock();
-  gate_.on_read();
   egress_drop_.on_read(now, now - batch.came);
-  for (const Bytes packet : batch.delivered) gate_.pass(packet);
+  for (const auto& [packet, has_anothers_source] : batch.delivered) give_to_host(packet, has_anothers_source);
   tun_->flush();
 }
 

@@ -10,6 +10,7 @@ constexpr size_t kBytesPerTurn = UdpSocket::kBufferBytes;
 constexpr size_t kDatagramOverhead = 512;
 constexpr size_t kCachedBytes = 256 << 10;  // are sent on before more is read
 constexpr size_t kPacketsPerTurn = 256;
+constexpr size_t kReadsAtOnce = 32;  // of the TUN device: they share one look at the host's rules
 constexpr Duration kLongestDiskWait = 50ms;
 
 }  // namespace
@@ -17,6 +18,7 @@ constexpr Duration kLongestDiskWait = 50ms;
 Instant Daemon::Loop::turn() {
   notice_restore();
   const Instant last_read = now_;
+  if (tun_) tables_->on_turn(read_clock(), tun_->reads());
   const bool socket_empty = read_socket();
   if (config_.batch > 0us && now_ - last_read > limits::kBearableLag) relay_when_late();
   if (tun_ && threads_ == 1) read_tun();
@@ -97,7 +99,6 @@ bool Daemon::Loop::has_read_enough() const { return bytes_in_turn_ >= kBytesPerT
 void Daemon::Loop::read_alone() {
   now_ = read_clock();
   const auto received = receive(arrivals_);
-  gate_.on_read();
   if (tun_) egress_drop_.on_read(now_, socket_wait_);
   take(received, nullptr);
 }
@@ -172,19 +173,29 @@ void Daemon::Loop::report_sealed() {
 }
 
 void Daemon::Loop::read_tun() {
-  tun_memory_.resize(kLargestOffloaded);
-  for (size_t count = 0; count < kPacketsPerTurn; ++count) {
-    const auto read = tun_->read(tun_memory_);
-    is_tun_empty_ = read.empty();
-    if (is_tun_empty_) return;
-    if (read_clock() - now_ > limits::kNoticeablePause) read_socket();  // or it would be stamped with the time before
-    segmenter_.take(read);
-    for (size_t segments = 0;; count += segments++ > 0) {
-      const Bytes packet = segmenter_.next();
-      if (packet.empty()) break;
-      offer(packet, tun_->reads());
+  tun_memory_.resize(kLargestOffloaded + kLargestOffloaded / 2);
+  size_t count = 0;
+  do {
+    absl::InlinedVector<std::span<uint8_t>, kReadsAtOnce> reads;
+    uint64_t number = tun_->reads();
+    for (std::span room(tun_memory_); room.size() >= kLargestOffloaded && reads.size() < kReadsAtOnce;) {
+      const auto read = tun_->read(room.first(kLargestOffloaded));
+      is_tun_empty_ = read.empty();
+      if (is_tun_empty_) break;
+      room = room.subspan(reads.emplace_back(read).size());
     }
-  }
+    if (!reads.empty()) tables_->on_read();
+    for (const auto read : reads) count += offer_segments(read, ++number);
+  } while (!is_tun_empty_ && count < kPacketsPerTurn);
+}
+
+// Returns how many packets it counts as.
+size_t Daemon::Loop::offer_segments(std::span<uint8_t> read, uint64_t number) {
+  if (read_clock() - now_ > limits::kNoticeablePause) read_socket();  // or it would be stamped with the time before
+  segmenter_.take(read);
+  size_t segments = 0;
+  for (Bytes packet; !(packet = segmenter_.next()).empty(); ++segments) offer(packet, number);
+  return std::max<size_t>(segments, 1);
 }
 
 void Daemon::Loop::offer(Bytes packet, uint64_t read) {
@@ -203,7 +214,6 @@ void Daemon::Loop::offer(Bytes packet, uint64_t read) {
 void Daemon::Loop::flush() {
   socket_.flush(departures_ ? &*departures_ : nullptr);
   if (!tun_) return;
-  gate_.release();
   tun_->flush();
   const auto sample = departures_->collect();
   const auto neighbor = sample ? neighbors_.at(sample->to) : std::nullopt;
@@ -238,20 +248,23 @@ void Daemon::Loop::send_unsealed(const link::UnsealedTrain& train) {
   socket_.send_train(*to, room, train.piece_size());
 }
 
-void Daemon::Loop::deliver(Bytes packet) {
+void Daemon::Loop::deliver_guarded(Bytes packet, absl::FunctionRef<bool()> has_anothers_source) {
   if (!wrapper_.on_deliver(packet) || !tun_) return;
-  if (!in_router_) return gate_.pass(packet);
-  in_router_->delivered.push_back(in_router_->prework.holds(packet) ? packet : in_router_->pile.copy(packet));
+  if (!in_router_) return give_to_host(packet, has_anothers_source());
+  in_router_->delivered.emplace_back(in_router_->prework.holds(packet) ? packet : in_router_->pile.copy(packet),
+                                     has_anothers_source());
 }
 
 // Any router can send anything here. The kernel would take a link-local source for a neighbour, and obey its router
 // advertisements. And what it forwards to a neighbour's own address fills that link's wire, past its queue, even on a
 // device that the firewall must leave open for customers.
-void Daemon::Loop::give_to_host(Bytes packet) {
+void Daemon::Loop::give_to_host(Bytes packet, bool has_anothers_source) {
   const auto header = wire::IpHeader::parse(packet);
-  const bool is_unfit = !header || is_link_local(header->source) || neighbors_.has(header->destination);
+  const bool is_unfit =
+      !header || is_link_local(header->source) || neighbors_.has(header->destination) || Firewall::is_warning(packet);
   unfit_for_host_ += is_unfit;
-  is_unfit || egress_drop_.drops(header->flow) ? edge_drops_.on_undelivered(packet) : tun_->write(packet);
+  is_unfit || egress_drop_.drops(header->flow) ? edge_drops_.on_undelivered(packet)
+                                               : tun_->write(packet, has_anothers_source);
 }
 
 // The host's whole forwarding path runs within each write, and one datagram may bring a thousand packets.
@@ -259,7 +272,6 @@ void Daemon::Loop::on_written(Instant began, Instant ended) {
   hosts_time_in_turn_ += ended - began;
   if (egress_drop_.is_dropping()) egress_drop_.on_written(ended - began);
   egress_drop_.on_time(ended);
-  gate_.on_time(ended);
 }
 
 wire::NextHops Daemon::Loop::next_hops(const wire::IpHeader& header) {

@@ -1,9 +1,6 @@
 #include "daemon/netlink.h"
 
 #include <libmnl/libmnl.h>
-#include <linux/fib_rules.h>
-#include <linux/netfilter/nf_tables.h>
-#include <linux/netfilter/nfnetlink.h>
 #include <linux/rtnetlink.h>
 
 #include "base/codec.h"
@@ -14,7 +11,7 @@
 namespace tallymesh {
 namespace {
 
-Descriptor open_netlink(int protocol) { return Descriptor(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, protocol)); }
+Descriptor open_netlink() { return Descriptor(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE)); }
 
 nlmsghdr* begin_request(Buffer& bytes, uint16_t type, uint16_t flags) {
   nlmsghdr* request = mnl_nlmsg_put_header(bytes.data());
@@ -24,8 +21,8 @@ nlmsghdr* begin_request(Buffer& bytes, uint16_t type, uint16_t flags) {
 }
 
 // Sends the request that is in `bytes`, and reads the answer into them. Empty if that fails.
-Bytes exchange_with_kernel(Buffer& bytes, int protocol = NETLINK_ROUTE) {
-  const Descriptor socket = open_netlink(protocol);
+Bytes exchange_with_kernel(Buffer& bytes) {
+  const Descriptor socket = open_netlink();
   if (::send(socket.get(), bytes.data(), load<nlmsghdr>(bytes.data()).nlmsg_len, 0) < 0) return {};
   return Bytes(bytes).first(std::max<ssize_t>(0, ::recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT)));
 }
@@ -66,29 +63,39 @@ bool overlook_interruption(void* messages, int size) {
   return was_interrupted;
 }
 
-void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& visit, const std::string& what) {
-  const Descriptor socket = open_netlink(NETLINK_ROUTE);
-  checked(socket.get(), what);
-  Buffer bytes(32 << 10);  // the most that the kernel puts into one read
-  nlmsghdr* request = begin_request(bytes, type, NLM_F_DUMP);
-  mnl_nlmsg_put_extra_header(request, header_bytes);
-  checked(::send(socket.get(), request, request->nlmsg_len, 0), what);
-  for (int result = MNL_CB_OK; result != MNL_CB_STOP;) {
-    const int size = checked(::recv(socket.get(), bytes.data(), bytes.size(), 0), what);
-    overlook_interruption(bytes.data(), size);
-    result = checked(visit_messages(Bytes(bytes).first(size), visit), what);
-  }
+Bytes payload_after(const nlmsghdr& message, size_t header_bytes) {
+  const Bytes whole(reinterpret_cast<const uint8_t*>(&message), message.nlmsg_len);
+  return whole.subspan(std::min(whole.size(), sizeof message + MNL_ALIGN(header_bytes)));
 }
 
-bool has_rules_for_other_tables() {
-  bool has_any = false;
-  const auto visit = [&](const nlmsghdr& message) {
-    const auto rule = load<fib_rule_hdr>(static_cast<const uint8_t*>(mnl_nlmsg_get_payload(&message)));
-    const bool is_unicast = rule.family == AF_INET || rule.family == AF_INET6;
-    has_any |= is_unicast && rule.action == FR_ACT_TO_TBL && rule.table < RT_TABLE_DEFAULT;  // 252 for all over 255
+void visit_attributes(Bytes attributes, absl::FunctionRef<void(uint16_t, Bytes)> visit) {
+  const auto call = [](const nlattr* attribute, void* function) {
+    const auto* value = static_cast<const uint8_t*>(mnl_attr_get_payload(attribute));
+    (*static_cast<decltype(visit)*>(function))(mnl_attr_get_type(attribute),
+                                               {value, mnl_attr_get_payload_len(attribute)});
+    return int{MNL_CB_OK};
   };
-  dump_from_kernel(RTM_GETRULE, sizeof(fib_rule_hdr), visit, "read the kernel's policy rules");
-  return has_any;
+  mnl_attr_parse_payload(attributes.data(), attributes.size(), call, &visit);
+}
+
+bool read_dump(int socket, Bytes request, const VisitMessage& visit, const std::string& what) {
+  checked(::send(socket, request.data(), request.size(), 0), what);
+  Buffer bytes(32 << 10);  // the most that the kernel puts into one read
+  bool is_whole = true;
+  for (int result = MNL_CB_OK; result != MNL_CB_STOP;) {
+    const int size = checked(::recv(socket, bytes.data(), bytes.size(), 0), what);
+    is_whole &= !overlook_interruption(bytes.data(), size);
+    result = checked(visit_messages(Bytes(bytes).first(size), visit), what);
+  }
+  return is_whole;
+}
+
+void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& visit, const std::string& what) {
+  const Descriptor socket = open_netlink();
+  Buffer bytes(1024);
+  nlmsghdr* request = begin_request(bytes, type, NLM_F_DUMP);
+  mnl_nlmsg_put_extra_header(request, header_bytes);
+  read_dump(checked(socket.get(), what), Bytes(bytes).first(request->nlmsg_len), visit, what);
 }
 
 void add_address(unsigned device, const wire::Address& address, const std::string& what) {
@@ -97,14 +104,6 @@ void add_address(unsigned device, const wire::Address& address, const std::strin
 
 void remove_address(unsigned device, const wire::Address& address, const std::string& what) {
   checked(change_address(RTM_DELADDR, 0, device, address), what);
-}
-
-uint16_t ruleset_generation() {
-  Buffer bytes(1024);
-  nlmsghdr* request = begin_request(bytes, NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETGEN, 0);
-  const auto* header = static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(nfgenmsg)));
-  exchange_with_kernel(bytes, NETLINK_NETFILTER);
-  return be16toh(header->res_id);
 }
 
 unsigned device_towards(const wire::Address& destination, const wire::Address& source) {

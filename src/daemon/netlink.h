@@ -1,6 +1,7 @@
 // One question to the kernel about its network (rtnetlink(7)). A dump may wait for a lock that a routing daemon holds.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <linux/netlink.h>
 
 #include <functional>
@@ -18,11 +19,14 @@ int visit_messages(Bytes bytes, VisitMessage visit);
 // True if a change had interrupted the dump, which mnl_cb_run would take for an error.
 bool overlook_interruption(void* messages, int size);
 
+// Empty if the message is too short for a header of that size.
+Bytes payload_after(const nlmsghdr& message, size_t header_bytes);
+void visit_attributes(Bytes attributes, absl::FunctionRef<void(uint16_t type, Bytes value)> visit);
+
+// Sends the request, and visits all that it lists. False if a change came between. Throws as the next does.
+bool read_dump(int socket, Bytes request, const VisitMessage& visit, const std::string& what);
 // Visits all that a request of that type lists, for every family. Throws std::system_error, about `what`.
 void dump_from_kernel(uint16_t type, size_t header_bytes, const VisitMessage& visit, const std::string& what);
-
-// Whether a policy rule leads to a table that a host has none for by default. Throws std::system_error.
-bool has_rules_for_other_tables();
 
 // Marks the addresses that tallyd has added.
 inline constexpr uint32_t kAddressMetric = 2048;
@@ -30,9 +34,6 @@ inline constexpr uint32_t kAddressMetric = 2048;
 // A single address, with no route. One that is there already stays. Both throw std::system_error, about `what`.
 void add_address(unsigned device, const wire::Address& address, const std::string& what);
 void remove_address(unsigned device, const wire::Address& address, const std::string& what);
-
-// It rises by one with each transaction that changes nftables' ruleset.
-uint16_t ruleset_generation();
 
 // The index of the device by which this host would now send there, or 0. A source of zeros is left to the kernel.
 // It takes no lock.

@@ -1,32 +1,54 @@
 // The next hops by which the kernel has sent each pair of addresses into the TUN device in the last second, kept by the
 // kernel itself in an nftables set. It notes a packet before the device has it, and after any translation.
+//
+// That costs every packet something, so it is kept only while the host has a rule or a route for another table than
+// the main one. A thread of its own sees to that, and follows the rules.
 #pragma once
 
 #include <atomic>
+#include <thread>
 
-#include "daemon/kept_table.h"
-#include "operator/files.h"
+#include "daemon/locked_table.h"
 #include "wire/ip.h"
 
 namespace tallymesh {
 
 class NextHopLog {
  public:
-  // It starts switched off, and then costs the kernel nothing. Throws std::system_error.
-  explicit NextHopLog(std::string tun);
+  // Throws std::runtime_error.
+  NextHopLog(const std::string& tun, unsigned device);
 
-  // May wait for the kernel's locks, so another thread calls it than has(). Throws std::runtime_error.
-  void keep(bool is_wanted);
-  bool is_kept() const { return is_kept_; }
+  // These two are for the thread that follows the routes. The second also waits until every packet has its note, but
+  // for a second at most.
+  void set_has_other_tables(bool has_any);
+  void expect_other_table();
 
-  // One question to the kernel, which takes no lock. False as well if it cannot be asked.
-  bool has(const wire::IpHeader& header, const wire::Address& next_hop) const;
+  // The rest never waits. Every packet that has yet to be offered was routed after this time.
+  void set_oldest_packet(Instant since) { oldest_packet_ = since; }
+  // Whether a rule may have come or gone that this has yet to hear of. It takes a system call.
+  bool are_rules_unread() const;
+  bool had_rule_for_other_table() const { return oldest_packet_.load() <= last_policy_.load(); }
+  // Each is one question to the kernel, and empty if that cannot be asked.
+  std::optional<bool> has(const wire::IpHeader& header, const wire::Address& next_hop) const;
+  std::optional<bool> has_moved(const wire::IpHeader& header) const;  // to a second next hop, whichever
+  // Whether the packet's own note was there for the questions so far.
+  bool has_every_note() const;
 
  private:
-  std::string tun_;
-  KeptTable table_;
-  std::atomic<bool> is_kept_ = false;
-  Descriptor socket_;
+  void follow(const std::stop_token& stop);
+  void read_rules();
+  void keep(bool is_wanted);
+
+  unsigned device_;
+  LockedTable table_;
+  Descriptor rule_changes_;
+  Descriptor wake_;
+  std::atomic<bool> is_reading_rules_ = true;
+  std::atomic<Instant> last_policy_ = Instant::min();  // max() while it lasts
+  std::atomic<Instant> kept_since_ = Instant::max();
+  std::atomic<bool> has_other_tables_ = false;
+  std::atomic<Instant> oldest_packet_{};
+  std::jthread thread_;
 };
 
 }  // namespace tallymesh

@@ -1,46 +1,205 @@
 #include "daemon/nftables.h"
 
 #include <fmt/format.h>
-#include <linux/netlink.h>
+#include <libmnl/libmnl.h>
+#include <linux/netfilter.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
 #include <nftables/libnftables.h>
-#include <sys/socket.h>
 
+#include <memory>
 #include <mutex>
+#include <random>
+#include <regex>
 
-#include "operator/files.h"
+#include "base/codec.h"
 
 namespace tallymesh {
 namespace {
 
 std::mutex nftables_mutex;  // the library has state that its contexts share
 
-// The library would end the process if it could not open this socket.
-nft_ctx* new_nft_context() {
-  const Descriptor trial(checked(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_NETFILTER), "use nftables"));
-  const std::lock_guard lock(nftables_mutex);
-  return nft_ctx_new(NFT_CTX_DEFAULT);
+template <typename Header>
+void put_header(Buffer& bytes, const Header& header) {
+  bytes.resize(bytes.size() + sizeof header);
+  store(&bytes[bytes.size() - sizeof header], header);
 }
 
-void free_nft_context(nft_ctx* context) {
-  const std::lock_guard lock(nftables_mutex);
-  nft_ctx_free(context);
+Buffer nft_attribute(uint16_t type, Bytes value) {
+  Buffer bytes;
+  bytes.reserve(sizeof(nlattr) + MNL_ALIGN(value.size()));
+  put_header(bytes, nlattr{static_cast<uint16_t>(sizeof(nlattr) + value.size()), type});
+  bytes.insert(bytes.end(), value.begin(), value.end());
+  bytes.resize(MNL_ALIGN(bytes.size()));
+  return bytes;
+}
+
+Buffer nft_name(uint16_t type, const std::string& name) { return nft_attribute(type, as_bytes(name + '\0')); }
+
+Buffer nft_number(uint16_t type, uint32_t number) {
+  return nft_attribute(type, std::bit_cast<std::array<uint8_t, 4>>(htobe32(number)));
+}
+
+void add_bytes(Buffer& bytes, Bytes more) { bytes.insert(bytes.end(), more.begin(), more.end()); }
+
+Buffer netfilter_request(int type, int flags, nfgenmsg about, Bytes attributes = {}) {
+  Buffer bytes;
+  put_header(bytes, nlmsghdr{static_cast<uint32_t>(sizeof(nlmsghdr) + sizeof about + attributes.size()),
+                             static_cast<uint16_t>(type), static_cast<uint16_t>(NLM_F_REQUEST | flags)});
+  put_header(bytes, about);
+  add_bytes(bytes, attributes);
+  return bytes;
+}
+
+Buffer edge_of_batch(int type) { return netfilter_request(type, 0, {.res_id = htobe16(NFNL_SUBSYS_NFTABLES)}); }
+
+std::vector<Bytes> values_of(Bytes attributes, uint16_t wanted) {
+  std::vector<Bytes> values;
+  visit_attributes(attributes, [&](uint16_t type, Bytes value) {
+    if (type == wanted) values.push_back(value);
+  });
+  return values;
+}
+
+Bytes value_of(Bytes attributes, uint16_t wanted) {
+  const std::vector<Bytes> values = values_of(attributes, wanted);
+  return values.empty() ? Bytes() : values.front();
+}
+
+std::string name_in(Bytes attributes, uint16_t type) {
+  const std::string_view name = as_text(value_of(attributes, type));
+  return std::string(name.substr(0, name.find('\0')));
+}
+
+// The kernel lists each thing as the message that would make it, but for its handle and the like. In each kind of
+// message the table's name has the same number. A change to another table can make it lose its place in a long list.
+std::vector<NftMessage> list_in(const Descriptor& socket, const std::string& table, NftMessage question,
+                                std::initializer_list<uint16_t> kept, const std::string& what) {
+  question.flags = NLM_F_DUMP;
+  std::vector<NftMessage> listed;
+  const auto take = [&](const nlmsghdr& message) {
+    const Bytes attributes = payload_after(message, sizeof(nfgenmsg));
+    if (name_in(attributes, NFTA_TABLE_NAME) != table) return;
+    listed.push_back({static_cast<uint16_t>(NFNL_MSG_TYPE(message.nlmsg_type)), NLM_F_CREATE | NLM_F_APPEND});
+    visit_attributes(attributes, [&](uint16_t type, Bytes value) {
+      if (std::ranges::count(kept, type) > 0) add_bytes(listed.back().attributes, nft_attribute(type, value));
+    });
+  };
+  while (!read_dump(socket.get(), question.about(table), take, what)) listed.clear();
+  return listed;
+}
+
+std::vector<NftMessage> read_contents(const Descriptor& socket, const std::string& table, const std::string& what) {
+  std::vector<NftMessage> all;
+  const auto add = [&](const NftMessage& question, std::initializer_list<uint16_t> kept) {
+    std::ranges::move(list_in(socket, table, question, kept, what), std::back_inserter(all));
+  };
+  add({NFT_MSG_GETCHAIN}, {NFTA_CHAIN_NAME, NFTA_CHAIN_HOOK, NFTA_CHAIN_POLICY, NFTA_CHAIN_TYPE});
+  for (NftMessage& set : list_in(socket, table, {NFT_MSG_GETSET},
+                                 {NFTA_SET_NAME, NFTA_SET_FLAGS, NFTA_SET_KEY_TYPE, NFTA_SET_KEY_LEN, NFTA_SET_DESC,
+                                  NFTA_SET_TIMEOUT, NFTA_SET_USERDATA},
+                                 what)) {
+    add_bytes(set.attributes, nft_number(NFTA_SET_ID, all.size()));
+    all.push_back(set);
+    for (NftMessage& some :
+         list_in(socket, table, about_elements(NFT_MSG_GETSETELEM, name_in(set.attributes, NFTA_SET_NAME)),
+                 {NFTA_SET_ELEM_LIST_SET, NFTA_SET_ELEM_LIST_ELEMENTS}, what)) {
+      if (!value_of(some.attributes, NFTA_SET_ELEM_LIST_ELEMENTS).empty()) all.push_back(std::move(some));
+    }
+  }
+  add({NFT_MSG_GETRULE}, {NFTA_RULE_CHAIN, NFTA_RULE_EXPRESSIONS, NFTA_RULE_USERDATA});
+  return all;
 }
 
 }  // namespace
 
-Nftables::Nftables(bool is_trial) : context_(new_nft_context(), free_nft_context) {
-  nft_ctx_set_dry_run(context_.get(), is_trial);
-  nft_ctx_output_set_flags(context_.get(), NFT_CTX_OUTPUT_JSON);
-  nft_ctx_buffer_output(context_.get());
-  nft_ctx_buffer_error(context_.get());
+Buffer NftMessage::about(const std::string& table) const {
+  Buffer all = nft_name(NFTA_TABLE_NAME, table);
+  add_bytes(all, attributes);
+  return netfilter_request(NFNL_SUBSYS_NFTABLES << 8 | type, flags, {.nfgen_family = NFPROTO_INET}, all);
 }
 
-std::string Nftables::run(const std::string& commands, const std::string& what) {
+NftMessage about_elements(uint16_t type, const std::string& set, Bytes key) {
+  NftMessage message{.type = type, .attributes = nft_name(NFTA_SET_ELEM_LIST_SET, set)};
+  if (key.empty()) return message;
+  Buffer nest = nft_attribute(NFTA_DATA_VALUE, key);
+  for (const int outer : std::array<int, 3>{NFTA_SET_ELEM_KEY, NFTA_LIST_ELEM, NFTA_SET_ELEM_LIST_ELEMENTS})
+    nest = nft_attribute(NLA_F_NESTED | outer, nest);
+  add_bytes(message.attributes, nest);
+  return message;
+}
+
+std::optional<int> take_answer(const Descriptor& socket) {
+  struct {
+    nlmsghdr header;
+    int error;
+  } answer{};
+  while (::recv(socket.get(), &answer, sizeof answer, MSG_DONTWAIT) < 0) {
+    if (errno != ENOBUFS) return std::nullopt;  // which comes before the answers that had room
+  }
+  return answer.header.nlmsg_type == NLMSG_ERROR ? -answer.error : 0;
+}
+
+// nft would list a plain index as a name, and refuse that saved ruleset while no device has the name, as at boot.
+std::string is_one_of(const std::set<unsigned>& devices) {
+  constexpr unsigned kNoDevices = 1 << 30;
+  std::vector<unsigned> numbers(devices.begin(), devices.end());
+  for (unsigned& number : numbers) number |= kNoDevices;
+  return fmt::format("| {} == {{ {} }}", kNoDevices, fmt::join(numbers, ", "));
+}
+
+Descriptor open_nftables(const std::string& what) {
+  return Descriptor(checked(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_NETFILTER), what));
+}
+
+// The kernel answers only what it refuses, and has done so by the time that send() returns.
+void commit(const Descriptor& socket, const std::string& table, const std::vector<NftMessage>& messages,
+            const std::string& what) {
+  Buffer batch = edge_of_batch(NFNL_MSG_BATCH_BEGIN);
+  for (const NftMessage& message : messages) add_bytes(batch, message.about(table));
+  add_bytes(batch, edge_of_batch(NFNL_MSG_BATCH_END));
+  const int size = static_cast<int>(batch.size());
+  for (const int option : {SO_SNDBUF, SO_SNDBUFFORCE})
+    ::setsockopt(socket.get(), SOL_SOCKET, option, &size, sizeof size);
+  checked(::send(socket.get(), batch.data(), batch.size(), 0), what);
+  const int refusal = take_answer(socket).value_or(0);
+  while (take_answer(socket)) {
+  }
+  errno = refusal;
+  checked(-refusal, what);
+}
+
+std::vector<Buffer> read_keys(const Descriptor& socket, const std::string& table, const std::string& set,
+                              const std::string& what) {
+  std::vector<Buffer> keys;
+  for (const NftMessage& some :
+       list_in(socket, table, about_elements(NFT_MSG_GETSETELEM, set), {NFTA_SET_ELEM_LIST_ELEMENTS}, what)) {
+    for (const Bytes element : values_of(value_of(some.attributes, NFTA_SET_ELEM_LIST_ELEMENTS), NFTA_LIST_ELEM))
+      add_bytes(keys.emplace_back(), value_of(value_of(element, NFTA_SET_ELEM_KEY), NFTA_DATA_VALUE));
+  }
+  return keys;
+}
+
+// The library gives its messages only to the kernel. So it makes a draft there, which goes with its socket. Each
+// hook of that begins by accepting all: nft could not load a ruleset that was saved beside a dormant, locked table.
+std::vector<NftMessage> compile_table(const std::string& contents, const std::string& what) {
+  const Descriptor socket = open_nftables(what);  // first, as the library would end the process if it could not
+  const std::string draft = fmt::format("tallymesh_draft_{:x}", std::random_device()());
+  const std::string idle =
+      std::regex_replace(contents, std::regex("type filter hook [^;\n]*"), "$&; accept comment " + draft);
+  const std::string commands = fmt::format("table inet {} {{\nflags owner\n{}\n}}", draft, idle);
   const std::lock_guard lock(nftables_mutex);
-  if (nft_run_cmd_from_buffer(context_.get(), commands.c_str()) == 0) return nft_ctx_get_output_buffer(context_.get());
-  const std::string_view why = nft_ctx_get_error_buffer(context_.get());
-  throw std::runtime_error(
-      fmt::format("cannot {}, which needs CAP_NET_ADMIN and nftables: {}", what, why.substr(0, why.find('\n'))));
+  const std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> library(nft_ctx_new(NFT_CTX_DEFAULT), nft_ctx_free);
+  nft_ctx_buffer_error(library.get());
+  if (nft_run_cmd_from_buffer(library.get(), commands.c_str()) != 0) {
+    const std::string_view why = nft_ctx_get_error_buffer(library.get());
+    throw std::runtime_error(fmt::format("cannot {}: {}", what, why.substr(0, why.find('\n'))));
+  }
+  std::vector<NftMessage> messages = read_contents(socket, draft, what);
+  std::erase_if(messages,
+                [&](const NftMessage& one) { return as_text(one.attributes).find(draft) != std::string::npos; });
+  messages.insert(messages.begin(), {NFT_MSG_NEWTABLE, NLM_F_CREATE, nft_number(NFTA_TABLE_FLAGS, NFT_TABLE_F_OWNER)});
+  return messages;
 }
 
 }  // namespace tallymesh

@@ -1,24 +1,45 @@
-// Runs nftables commands.
+// nftables' own netlink messages (nf_tables.h), and the library as a compiler of text into those.
 #pragma once
 
-#include <memory>
+#include <set>
 #include <string>
+#include <vector>
 
-struct nft_ctx;
+#include "daemon/netlink.h"
+#include "operator/files.h"
 
 namespace tallymesh {
 
-class Nftables {
- public:
-  // A trial only asks the kernel whether it would take the commands. Throws std::system_error.
-  explicit Nftables(bool is_trial = false);
+// About a table of the family `inet`, which is named only as the message is sent.
+struct NftMessage {
+  uint16_t type = 0;  // as NFT_MSG_NEWRULE
+  uint16_t flags = 0;
+  Buffer attributes;
 
-  // All of them or none. Throws std::runtime_error, saying that `what` could not be done.
-  // Returns what they list, as JSON.
-  std::string run(const std::string& commands, const std::string& what);
-
- private:
-  std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> context_;
+  Buffer about(const std::string& table) const;
 };
+
+// Adds, deletes or asks for one element of a set, or all of them if there is no key.
+NftMessage about_elements(uint16_t type, const std::string& set, Bytes key = {});
+
+// Takes the next answer from the socket, and returns its errno, or 0. Empty if none waits.
+std::optional<int> take_answer(const Descriptor& socket);
+
+// What follows `iif` or `oif` in a rule for the devices with these indexes, whatever they are named later.
+std::string is_one_of(const std::set<unsigned>& devices);
+
+// The rest throws std::runtime_error, saying that `what` could not be done.
+Descriptor open_nftables(const std::string& what);
+
+// All of the messages or none. It waits for any other program's transaction.
+void commit(const Descriptor& socket, const std::string& table, const std::vector<NftMessage>& messages,
+            const std::string& what);
+
+std::vector<Buffer> read_keys(const Descriptor& socket, const std::string& table, const std::string& set,
+                              const std::string& what);
+
+// The messages that make a locked table with these sets and chains, which are written as between its braces. The
+// kernel has accepted them. The library reads all the host's chains first, and again if any changes meanwhile.
+std::vector<NftMessage> compile_table(const std::string& contents, const std::string& what);
 
 }  // namespace tallymesh

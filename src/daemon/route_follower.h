@@ -31,8 +31,6 @@ class RouteFollower {
   void follow();
   void resync();
   void restore_own_routes();
-  void follow_rules();
-  void keep_log(bool is_wanted);
   Sweep::Gaps dump(uint16_t request, uint8_t family);
   // Until none is waiting.
   void read_notifications(const Visit& visit);
@@ -53,13 +51,10 @@ class RouteFollower {
   std::atomic<bool> is_reading_ = true;  // or must read all again
   HiddenDeletions hidden_deletions_;
   size_t resyncs_ = 0;
-  bool must_read_rules_ = true;
-  bool has_policy_ = false;
   bool is_in_doubt_ = true;
   bool may_lack_own_routes_ = true;
   Instant next_expiry_ = Instant::max();  // of a route that may lead into the mesh
   std::string last_refusal_;
-  Instant next_try_of_log_{};
   std::stop_token stop_;
   std::jthread thread_;
 };

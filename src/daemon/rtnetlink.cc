@@ -2,12 +2,14 @@
 
 #include <absl/hash/hash.h>
 #include <libmnl/libmnl.h>
+#include <linux/fib_rules.h>
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <netinet/in.h>
 
 #include "base/codec.h"
+#include "daemon/netlink.h"
 #include "operator/endpoint.h"
 
 namespace tallymesh {
@@ -19,17 +21,12 @@ static_assert(RouteChange::kMainTable == RT_TABLE_MAIN);
 // The values of a run of attributes, by type.
 class Attributes {
  public:
-  Attributes(const void* start, size_t size) {
-    const auto keep = [](const nlattr* attribute, void* values) {
-      const auto* value = static_cast<const uint8_t*>(mnl_attr_get_payload(attribute));
-      const size_t type = mnl_attr_get_type(attribute);
-      if (type <= RTA_MAX) static_cast<Bytes*>(values)[type] = {value, mnl_attr_get_payload_len(attribute)};
-      return int{MNL_CB_OK};
-    };
-    mnl_attr_parse_payload(start, size, keep, values_.data());
+  explicit Attributes(Bytes attributes) {
+    visit_attributes(attributes, [this](uint16_t type, Bytes value) {
+      if (type <= RTA_MAX) values_[type] = value;
+    });
   }
-  Attributes(const nlmsghdr& message, size_t header)
-      : Attributes(mnl_nlmsg_get_payload_offset(&message, header), mnl_nlmsg_get_payload_len(&message) - header) {}
+  Attributes(const nlmsghdr& message, size_t header) : Attributes(payload_after(message, header)) {}
 
   Bytes operator[](size_t type) const { return values_[type]; }
   uint32_t number(size_t type) const { return values_[type].size() == 4 ? load<uint32_t>(values_[type].data()) : 0; }
@@ -38,9 +35,11 @@ class Attributes {
   std::array<Bytes, RTA_MAX + 1> values_{};
 };
 
+// Zeros if the message is too short.
 template <typename Header>
-const Header& header_of(const nlmsghdr& message) {
-  return *static_cast<const Header*>(mnl_nlmsg_get_payload(&message));
+Header header_of(const nlmsghdr& message) {
+  const Bytes payload = payload_after(message, 0);
+  return payload.size() < sizeof(Header) ? Header{} : load<Header>(payload.data());
 }
 
 // Zeros if there is none.
@@ -52,7 +51,7 @@ wire::Address address_in(Bytes bytes) {
 
 // RTA_VIA is a gateway of the other family (RFC 8950).
 Gateway gateway_in(const Attributes& hop) {
-  return address_in(hop[RTA_VIA].empty() ? hop[RTA_GATEWAY] : hop[RTA_VIA].subspan(sizeof(rtvia)));
+  return address_in(hop[RTA_VIA].size() < sizeof(rtvia) ? hop[RTA_GATEWAY] : hop[RTA_VIA].subspan(sizeof(rtvia)));
 }
 
 template <typename... Parts>
@@ -67,7 +66,7 @@ void for_each_hop(const Attributes& route, const Visit& visit) {
   for (Bytes rest = route[RTA_MULTIPATH]; rest.size() >= sizeof(rtnexthop); has_any = true) {
     const auto hop = load<rtnexthop>(rest.data());
     if (hop.rtnh_len < sizeof hop || hop.rtnh_len > rest.size()) break;
-    visit(hop.rtnh_ifindex, Attributes(rest.data() + sizeof hop, hop.rtnh_len - sizeof hop), hop.rtnh_hops + 1);
+    visit(hop.rtnh_ifindex, Attributes(rest.first(hop.rtnh_len).subspan(sizeof hop)), hop.rtnh_hops + 1);
     rest = rest.subspan(std::min<size_t>(MNL_ALIGN(hop.rtnh_len), rest.size()));
   }
   if (!has_any) visit(route.number(RTA_OIF), route, 1);
@@ -98,13 +97,21 @@ RouteChange::Kind kind_of(const nlmsghdr& message, bool is_ipv4) {
   return is_ipv4 && !(message.nlmsg_flags & NLM_F_APPEND) ? Kind::kPrepend : Kind::kAppend;
 }
 
+// Two bits with a sign (RFC 4191).
+int8_t preference_in(Bytes value) {
+  constexpr std::array<int8_t, 4> kByBits{0, +1, 0, -1};
+  return kByBits[value.empty() ? 0 : value[0] & 3];
+}
+
 std::optional<KernelChange> read_route(const nlmsghdr& message, unsigned device) {
-  const auto& route = header_of<rtmsg>(message);
+  const auto route = header_of<rtmsg>(message);
   const bool is_plain = !(route.rtm_flags & RTM_F_CLONED);
   const bool is_ipv4 = route.rtm_family == AF_INET;
   const bool is_local = route.rtm_table == RT_TABLE_LOCAL && route.rtm_type == RTN_LOCAL && route.rtm_tos == 0;
   const bool is_wanted = is_local || route.rtm_table != RT_TABLE_LOCAL || route.rtm_type == RTN_UNICAST;
   if (!is_plain || !is_wanted || !(is_ipv4 || route.rtm_family == AF_INET6)) return std::nullopt;
+
+  if (std::max(route.rtm_dst_len, route.rtm_src_len) > (is_ipv4 ? 32 : 128)) return std::nullopt;
 
   const Attributes attributes(message, sizeof route);
   const std::array<uint8_t, sizeof(in_addr)> any{};
@@ -118,6 +125,7 @@ std::optional<KernelChange> read_route(const nlmsghdr& message, unsigned device)
                      .source = {address_in(attributes[RTA_SRC]), route.rtm_src_len},
                      .tos = route.rtm_tos,
                      .metric = attributes.number(RTA_PRIORITY),
+                     .preference = preference_in(attributes[RTA_PREF]),
                      .object = attributes.number(RTA_NH_ID),
                      .has_rivals = (message.nlmsg_flags & (NLM_F_CREATE | NLM_F_EXCL)) == NLM_F_CREATE};
   if (is_local) return LocalChange{change.prefix, change.kind == RouteChange::Kind::kDelete};
@@ -171,7 +179,7 @@ bool HiddenDeletions::may_follow(const nlmsghdr& message) {
     if (!is_of_every_device) for_each_hop(route, [&](unsigned by, const auto&...) { routed_devices_.insert(by); });
   }
   if (message.nlmsg_type != RTM_NEWLINK && message.nlmsg_type != RTM_DELLINK) return message.nlmsg_type == RTM_DELADDR;
-  const auto& link = header_of<ifinfomsg>(message);
+  const auto link = header_of<ifinfomsg>(message);
   if (message.nlmsg_type == RTM_NEWLINK)
     return !(link.ifi_flags & IFF_RUNNING) && routed_devices_.contains(link.ifi_index);
   return link.ifi_family != AF_BRIDGE && routed_devices_.erase(link.ifi_index) > 0;  // or it has only left a bridge
@@ -179,13 +187,13 @@ bool HiddenDeletions::may_follow(const nlmsghdr& message) {
 
 std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message) {
   if (message.nlmsg_type != RTM_NEWROUTE) return std::nullopt;
-  const auto& route = header_of<rtmsg>(message);
+  const auto route = header_of<rtmsg>(message);
   if (route.rtm_family != AF_INET6 || route.rtm_table != RT_TABLE_MAIN) return std::nullopt;
   return last_address_in({address_in(Attributes(message, sizeof route)[RTA_DST]), route.rtm_dst_len});
 }
 
 Device device_in(const nlmsghdr& message) {
-  const auto& link = header_of<ifinfomsg>(message);
+  const auto link = header_of<ifinfomsg>(message);
   const Attributes attributes(message, sizeof link);
   const std::string_view name = as_text(attributes[IFLA_IFNAME]);
   return {static_cast<unsigned>(link.ifi_index), std::string(name.substr(0, name.find('\0'))), link.ifi_flags,
@@ -194,21 +202,27 @@ Device device_in(const nlmsghdr& message) {
 
 // IFA_ADDRESS is the peer's, if there is one.
 std::optional<AssignedAddress> assigned_address_in(const nlmsghdr& message) {
-  const auto& entry = header_of<ifaddrmsg>(message);
+  const auto entry = header_of<ifaddrmsg>(message);
   if (entry.ifa_family != AF_INET && entry.ifa_family != AF_INET6) return std::nullopt;
   const Attributes attributes(message, sizeof entry);
   const wire::Address on_link = address_in(attributes[IFA_ADDRESS]);
-  const uint8_t length = entry.ifa_prefixlen + (entry.ifa_family == AF_INET ? kIpv4Bits : 0);
+  const uint8_t length = std::min(128, entry.ifa_prefixlen + (entry.ifa_family == AF_INET ? kIpv4Bits : 0));
   return AssignedAddress{entry.ifa_index, attributes[IFA_LOCAL].empty() ? on_link : address_in(attributes[IFA_LOCAL]),
                          wire::Prefix::covering(on_link, length), (entry.ifa_flags & IFA_F_TENTATIVE) != 0,
                          attributes.number(IFA_RT_PRIORITY)};
 }
 
 std::optional<Resolution> resolution_in(const nlmsghdr& message) {
-  const auto& entry = header_of<ndmsg>(message);
+  const auto entry = header_of<ndmsg>(message);
   if (entry.ndm_state == NUD_NONE || entry.ndm_state == NUD_NOARP) return std::nullopt;
   return Resolution{static_cast<unsigned>(entry.ndm_ifindex), address_in(Attributes(message, sizeof entry)[NDA_DST]),
                     !(entry.ndm_state & (NUD_INCOMPLETE | NUD_FAILED))};
+}
+
+bool is_rule_for_other_table(const nlmsghdr& message) {
+  const auto rule = header_of<fib_rule_hdr>(message);
+  const bool is_unicast = rule.family == AF_INET || rule.family == AF_INET6;
+  return is_unicast && rule.action == FR_ACT_TO_TBL && rule.table < RT_TABLE_DEFAULT;  // 252 for all over 255
 }
 
 unsigned device_in_route(const nlmsghdr& message) {

@@ -27,6 +27,9 @@ class HiddenDeletions {
 // As Sweep::Gaps counts. Empty unless it is a route of the main IPv6 table, into whichever device.
 std::optional<wire::Address> place_in_ipv6_dump(const nlmsghdr& message);
 
+// Of a policy rule: whether it leads to a table that a host has none for by default.
+bool is_rule_for_other_table(const nlmsghdr& message);
+
 // Of the answer to a question for one route: its device's index, or 0 if the answer is an error.
 unsigned device_in_route(const nlmsghdr& message);
 

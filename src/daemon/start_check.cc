@@ -60,7 +60,7 @@ void require_device(const DaemonConfig& config) {
   if (::geteuid() != 0) return;
   const Descriptor driver(checked(::open("/dev/net/tun", O_RDWR | O_CLOEXEC), "open /dev/net/tun"));
   const FirewallPolicy policy(config);
-  Firewall::try_out(policy, Wires().look(policy, read_interfaces()).devices);
+  Firewall::try_out(policy, Wires().look(policy, read_interfaces()));
 }
 
 }  // namespace

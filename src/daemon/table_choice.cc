@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "daemon/tun.h"
 #include "operator/endpoint.h"
 
 namespace tallymesh {
@@ -12,6 +11,21 @@ constexpr auto kRefusalAlarmSpacing = 60s;
 
 }  // namespace
 
+void TableChoice::on_turn(Instant now, uint64_t reads) {
+  age_.on_turn(now, reads);
+  log_.set_oldest_packet(age_.since());
+}
+
+void TableChoice::on_read() {
+  may_have_policy_ = routes_.has_other_tables() || log_.are_rules_unread() || log_.had_rule_for_other_table();
+  was_behind_ = may_have_policy_ && is_behind_();
+}
+
+void TableChoice::on_tun_emptied() {
+  std::tie(seen_changes_, last_read_in_doubt_) = std::pair(routes_.changes(), 0);
+  age_.on_emptied();
+}
+
 bool TableChoice::choose(Instant now, Bytes packet, uint64_t read) {
   if (read == admitted_read_ && seen_changes_ == routes_.changes()) return true;  // the kernel routed them as one
   admitted_read_ = 0;
@@ -19,14 +33,17 @@ bool TableChoice::choose(Instant now, Bytes packet, uint64_t read) {
   const auto header = wire::IpHeader::parse(packet);
   if (!header) return true;  // the router counts it
   KernelRoutes::Answers answers = routes_.answers(*header);
-  const bool is_changing = (may_be_older_than_a_change(read) || is_behind_()) && log_.is_kept();
+  const bool is_changing = may_be_older_than_a_change(read) || was_behind_;
   if (answers.size() > 1 || is_changing) {
     if (answers.empty()) answers.push_back({header->destination});
     admitted_ = *header;
     chosen_ = common_to_those_taken(*header, answers);
-    if (chosen_.empty()) {
+    const bool may_have_unknown_hop = is_changing && log_.has_moved(*header).value_or(true);
+    const bool is_noted = log_.has_every_note();
+    if (chosen_.empty() || may_have_unknown_hop || !is_noted) {
+      chosen_.clear();
       ++refused_;
-      if (!is_changing) raise_alarm(now, *header);
+      if (!is_changing && is_noted) raise_alarm(now, *header);
       return false;
     }
   }
@@ -45,7 +62,10 @@ wire::NextHops TableChoice::common_to_those_taken(const wire::IpHeader& header,
                                                   const KernelRoutes::Answers& answers) const {
   std::optional<wire::NextHops> common;
   for (const wire::NextHops& hops : answers) {
-    if (std::ranges::none_of(hops, [&](const wire::Address& hop) { return log_.has(header, hop); })) continue;
+    std::optional<bool> is_taken = false;
+    for (size_t hop = 0; hop < hops.size() && is_taken == false; ++hop) is_taken = log_.has(header, hops[hop]);
+    if (!is_taken) return {};
+    if (!*is_taken) continue;
     if (!common) common = hops;
     const auto is_missing = [&](const wire::Address& hop) { return std::ranges::count(hops, hop) == 0; };
     common->erase(std::remove_if(common->begin(), common->end(), is_missing), common->end());

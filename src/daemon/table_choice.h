@@ -1,13 +1,16 @@
 // Which of the host's routing tables a packet has come by. Rules may choose by what no packet shows, as a mark or the
 // device that it came in by, and by a source that has been translated since. So they are not copied: where the tables
 // differ about a packet, the kernel is asked which next hop it took. So it is while routes change: the copy may then
-// lack the route that the packet came by, and have only another table's.
+// lack the route that the packet came by, and have only another table's. A packet that is older than the kernel's notes
+// is dropped in both cases.
 #pragma once
 
 #include <functional>
 
 #include "daemon/kernel_routes.h"
 #include "daemon/next_hop_log.h"
+#include "daemon/queue_age.h"
+#include "daemon/tun.h"
 
 namespace tallymesh {
 
@@ -17,16 +20,17 @@ class TableChoice {
   using IsBehind = std::function<bool()>;
   using Alarm = std::function<void(const std::string&)>;
 
-  TableChoice(KernelRoutes& routes, const NextHopLog& log, IsBehind is_behind, Alarm alarm)
+  TableChoice(KernelRoutes& routes, NextHopLog& log, IsBehind is_behind, Alarm alarm)
       : routes_(routes), log_(log), is_behind_(std::move(is_behind)), alarm_(std::move(alarm)) {}
 
-  // For each packet from the TUN device, before the router has it. False if its table cannot be told.
-  // `read` is as Tun::reads.
-  bool admits(Instant now, Bytes packet, uint64_t read) {
-    return !(routes_.has_other_tables() || log_.is_kept()) || choose(now, packet, read);
-  }
+  // Before a turn's reads of the TUN device. `reads` and `read` are as Tun::reads.
+  void on_turn(Instant now, uint64_t reads);
+  // After some reads, before their packets are offered.
+  void on_read();
+  // For each packet from the device, before the router has it. False if its table cannot be told.
+  bool admits(Instant now, Bytes packet, uint64_t read) { return !may_have_policy_ || choose(now, packet, read); }
   // No packet waits that was routed before the changes so far.
-  void on_tun_emptied() { std::tie(seen_changes_, last_read_in_doubt_) = std::pair(routes_.changes(), 0); }
+  void on_tun_emptied();
   // As Host::next_hops. For any other packet than the last that was admitted, the main table goes first.
   wire::NextHops next_hops(const wire::IpHeader& header);
 
@@ -39,9 +43,12 @@ class TableChoice {
   void raise_alarm(Instant now, const wire::IpHeader& header);
 
   KernelRoutes& routes_;
-  const NextHopLog& log_;
+  NextHopLog& log_;
   IsBehind is_behind_;
   Alarm alarm_;
+  QueueAge age_{Tun::kQueuePackets};
+  bool may_have_policy_ = true;  // these two as of the last reads
+  bool was_behind_ = true;
   wire::IpHeader admitted_;
   wire::NextHops chosen_;  // for it, if the tables differed
   uint64_t admitted_read_ = 0;

@@ -45,13 +45,12 @@ Wires::Way Wires::way_to(const wire::Address& neighbor, const Way& known, const 
 }
 
 // It completes "NAME is ...". Empty if the way is known, or the neighbour is on this host.
-std::string Wires::doubt_about(const wire::Address& neighbor, const Way& way, const FirewallPolicy& policy,
+std::string Wires::doubt_about(const wire::Address& neighbor, const Way& way, const std::string& routed_by,
                                const std::vector<Interface>& interfaces) {
-  const std::string routed_by = device_name(device_towards(neighbor, policy.listen.address));
   const auto is_routed_there = [&](const Interface& one) { return one.device == routed_by; };
   const auto route = std::ranges::find_if(interfaces, is_routed_there);
   if (route != interfaces.end() && route->is_loopback) return "";
-  const bool has_route = !routed_by.empty() && routed_by != policy.tun;
+  const bool has_route = !routed_by.empty();
   if (way.devices.empty()) return "on no subnet of this host" + (has_route ? ", but is reached by " + routed_by : "");
   for (const Interface& one : interfaces) {
     if (!one.adjoins(neighbor) || one.is_loopback) continue;
@@ -91,16 +90,31 @@ Wires::Found Wires::look(const FirewallPolicy& policy, const std::vector<Interfa
     for (const auto& [device, has_answered] : way.devices) {
       if (has_answered || resolutions.of(device, address).value_or(true)) found.devices.insert(device);
     }
-    if (const std::string doubt = doubt_about(address, way, policy, interfaces); !doubt.empty()) {
+    std::string routed_by = device_name(device_of_link(policy, name));
+    if (routed_by == policy.tun) routed_by.clear();
+    if (const std::string doubt = doubt_about(address, way, routed_by, interfaces); !doubt.empty()) {
+      if (!routed_by.empty()) found.devices.insert(routed_by);
       found.doubts[name] = fmt::format(
-          "{} is {}. So its wire is not known, and any router might fill it. List the devices that carry links and no "
-          "customers in 'underlay_devices', or write [] there if customers share them all",
+          "{} is {}. So its wire is not known, and nothing from the mesh may leave by a device that leads there. List "
+          "the "
+          "devices that carry links and no customers in 'underlay_devices', or write [] there if customers share them "
+          "all",
           name, doubt);
     }
   }
   ways_ = std::move(ways);
   found.devices.erase(policy.tun);
+  find_indexes(found);
   return found;
+}
+
+void Wires::find_indexes(Found& found) {
+  auto before = std::exchange(indexes_, {});
+  for (const std::string& device : found.devices) {
+    const unsigned now = ::if_nametoindex(device.c_str());
+    const unsigned index = now != 0 ? now : before[device];
+    if (!device_name(index).empty()) found.indexes.insert(indexes_[device] = index);
+  }
 }
 
 Wires::Ways Wires::read_ways(const std::filesystem::path& file) {

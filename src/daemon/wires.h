@@ -2,15 +2,27 @@
 //
 // They are as configured, or else each neighbour's way. One that has lost its address stays the way, since a wider
 // subnet that is left may be the customers'. A gateway there may answer ARP in the neighbour's name, so only a session
-// that lasts tells the two apart. Where there is neither a subnet nor ARP to go by, the operator must say.
+// that lasts tells the two apart. Where there is neither a subnet nor ARP to go by, the operator must say. Until
+// then, the device by which the link's datagrams leave counts as a wire too, even if that cuts customers off.
 #pragma once
 
 #include "base/limits.h"
 #include "daemon/interfaces.h"
+#include "daemon/netlink.h"
 #include "daemon/resolutions.h"
 #include "operator/daemon_config.h"
 
 namespace tallymesh {
+
+// The index of the device by which a link's datagrams leave now, or 0.
+template <typename Config>
+unsigned device_of_link(const Config& config, const std::string& neighbor) {
+  const wire::Address& address = config.neighbors.at(neighbor).address;
+  const auto source = config.sources.find(neighbor);
+  const bool has_source = source != config.sources.end() && !is_foreign_address(source->second);
+  const unsigned device = has_source ? device_towards(address, source->second) : 0;
+  return device != 0 ? device : device_towards(address, config.listen.address);
+}
 
 // Of the circuits that have several source ports.
 std::vector<Endpoint> far_ends_of_bundles(const DaemonConfig& config);
@@ -22,6 +34,7 @@ struct FirewallPolicy {
         prefixes(certified_prefixes(config)),
         listen(config.listen),
         neighbors(config.neighbors),
+        sources(config.sources),
         bundles(far_ends_of_bundles(config)),
         underlay_devices(config.underlay_devices),
         ways_file(config.state_dir / "wires"),
@@ -31,6 +44,7 @@ struct FirewallPolicy {
   std::vector<wire::Prefix> prefixes;
   Endpoint listen;
   std::map<std::string, Endpoint> neighbors;
+  std::map<std::string, wire::Address> sources;
   std::vector<Endpoint> bundles;
   std::optional<std::vector<std::string>> underlay_devices;
   std::filesystem::path ways_file;  // so that a restart while a wire is down does not forget it
@@ -45,6 +59,7 @@ class Wires {
 
   struct Found {
     Names devices;
+    std::set<unsigned> indexes;  // of those that are there, or were renamed
     Doubts doubts;
   };
 
@@ -64,11 +79,13 @@ class Wires {
 
   static Way way_to(const wire::Address& neighbor, const Way& known, const std::vector<Interface>& interfaces,
                     const Resolutions& resolutions);
-  static std::string doubt_about(const wire::Address& neighbor, const Way& way, const FirewallPolicy& policy,
+  static std::string doubt_about(const wire::Address& neighbor, const Way& way, const std::string& routed_by,
                                  const std::vector<Interface>& interfaces);
+  void find_indexes(Found& found);
   static Ways read_ways(const std::filesystem::path& file);
 
   Ways ways_;
+  std::map<std::string, unsigned> indexes_;  // of the device that last had each wire's name
   std::optional<Ways> saved_;
   std::map<std::string, Duration> moved_for_;  // by neighbour: how long it has had a session on a wider subnet
 };

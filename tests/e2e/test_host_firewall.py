@@ -1,15 +1,17 @@
 """The host's own firewall is flushed, saved and loaded beside the router's."""
+import select
 import socket
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from namespaces import eventually, needs_root
+from namespaces import Host, eventually, needs_root
 from plain_mesh import Mesh, Router, Stream
 from test_egress_host import settle
 
 pytestmark = needs_root
 STRANGER = "203.0.113.9"
+OWN = "table inet own { chain c { type filter hook input priority 0; tcp dport 23 drop; }; }"
 
 
 @pytest.fixture
@@ -18,15 +20,15 @@ def pair(tmp_path: Path) -> Iterator[Mesh]:
     with Mesh(tmp_path, {"a-b": 1}) as mesh:
         a, b = mesh
         a.host.run("ip rule add from 192.0.2.0/24 table 7; sysctl -qw net.ipv4.conf.{all,default}.rp_filter=0")
-        a.host.run("nft 'table inet own { chain c { type filter hook input priority 0; tcp dport 23 drop; }; }'")
+        a.host.run(f"nft '{OWN}'")
         b.host.run(f"ip address add {STRANGER} dev lo")
         mesh.start()
         eventually(lambda: "next_hops_tally0" in a.host.run("nft list tables"), "the second table")
         yield mesh
 
 
-def rules_of(router: Router, part: str = "ruleset") -> list[str]:
-    return sorted(router.host.run(f"nft --stateless --terse list {part}").splitlines())
+def rules_of(router: Router) -> list[str]:
+    return sorted(router.host.run("nft --stateless --terse list ruleset").splitlines())
 
 
 def assert_stranger_is_refused(pair: Mesh, after: str) -> None:
@@ -48,14 +50,53 @@ def assert_stranger_is_refused(pair: Mesh, after: str) -> None:
 
 @pytest.mark.parametrize("change", [
     "flush ruleset",
-    "flush chain inet tallymesh_tally0 sources",
-    "insert rule inet tallymesh_tally0 sources accept",
-    "add table inet tallymesh_tally0 { flags dormant; }",
+    "flush chain inet tallymesh_tally0_locked sources",
+    "insert rule inet tallymesh_tally0_locked sources accept",
+    "add table inet tallymesh_tally0_locked { flags dormant; }; delete table inet tallymesh_tally0_locked",
+    '{"nftables": [{"delete": {"table": {"family": "inet", "name": "tallymesh_tally0_locked "}}}]}',
 ])
-def test_the_rules_outlast_a_flush_of_the_hosts_own_firewall(pair: Mesh, change: str) -> None:
-    before = rules_of(pair["a"], "table inet tallymesh_tally0")
-    assert_stranger_is_refused(pair, after=f"nft '{change}'")
-    assert rules_of(pair["a"], "table inet tallymesh_tally0") == before
+def test_no_other_program_can_change_the_rules(pair: Mesh, change: str) -> None:
+    before = rules_of(pair["a"])
+    assert_stranger_is_refused(pair, after=f"nft {'-j' * change.startswith('{')} '{change}' || true")
+    pair["a"].host.run(f"nft 'add table inet own; delete table inet own; {OWN}'")
+    assert rules_of(pair["a"]) == before
+
+
+def test_nothing_passes_while_the_ruleset_is_flushed(pair: Mesh) -> None:
+    a, b = pair
+    into, out = (router.host.socket(socket.AF_INET, socket.SOCK_DGRAM) for router in pair)
+    with into, out:
+        into.bind((a.address, 0))
+        out.bind((STRANGER, 0))
+        flushes = a.host.start("bash", "-ec", "for _ in {1..50}; do nft flush ruleset; sleep 0.03; done")
+        while flushes.poll() is None:
+            for _ in range(10):
+                out.sendto(b"forged", into.getsockname())
+            assert not select.select([into], [], [], 0.0005)[0]
+        assert flushes.returncode == 0
+
+
+def test_a_saved_ruleset_loads_before_the_router_has_started_and_leaves_only_the_hosts_tables(pair: Mesh) -> None:
+    pair["a"].host.run(f"nft list ruleset > {pair.folder}/saved")
+    pair.other_hosts.append(booting := Host())
+    assert booting.run(f"nft -f {pair.folder}/saved; nft list tables") == "table inet own\n"
+
+
+def test_a_large_set_in_a_firewall_that_keeps_changing_holds_up_neither_packets_nor_routes(tmp_path: Path) -> None:
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        a, b = mesh
+        listed = ",".join(f"{20 + (n >> 16)}.{n >> 8 & 255}.{n & 255}.0/25" for n in range(100_000))
+        blocklist = f"set blocked {{ type ipv4_addr; flags interval; elements = {{ {listed} }}; }}"
+        (tmp_path / "own").write_text(f"table inet own {{ {blocklist}; chain bans {{ }}; }}")
+        a.host.run(f"nft -f {tmp_path}/own; ip link add spare up type veth; ip address add 172.17.0.1/16 dev spare")
+        mesh.start()
+        with Stream(b, a) as stream:
+            bans = a.host.start("bash", "-c", "while nft add rule inet own bans drop; do sleep 0.05; done")
+            stream.flows(2000)  # for longer than the router takes to look at its firewall again
+            a.host.run(f"ip rule add table 7; ip route add 192.0.2.0/24 via {b.address} table 7")
+            eventually(lambda: a.egress_for("192.0.2.1") == "b", "the route to be followed")
+            stream.flows()
+        assert bans.poll() is None
 
 
 @pytest.mark.parametrize("load", ["nft flush ruleset; nft -f saved", "(echo flush ruleset; cat saved) | nft -f -"])

@@ -24,7 +24,7 @@ def faults(router: Router) -> set[tuple[str, str]]:
 
 
 def stopped(router: Router, comment: str) -> int:
-    rules = router.host.run("nft list table inet tallymesh_tally0")
+    rules = router.host.run("nft list ruleset")
     return sum(map(int, re.findall(rf'packets (\d+) bytes \d+ drop comment "a link\'s datagram that {comment}', rules)))
 
 

@@ -4,10 +4,11 @@ Both sites answer for the same addresses. The main table leads to red's, and tab
 """
 import select
 import socket
+import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
-from known_bug import known_bug
 from namespaces import Host, eventually, needs_root
 from plain_mesh import Anycast, Mesh
 
@@ -84,11 +85,18 @@ class Sites:
             return str(self.anycast.sockets[listener])
         return None
 
-    def send_burst(self) -> None:
+    def send_burst(self, word: str = "") -> None:
         for name, host in self.senders.items():
             with host.socket(self.family, socket.SOCK_DGRAM) as out:
                 for _ in range(PACKETS):
-                    out.sendto(name.encode(), (self.words["TO"], 9000))
+                    out.sendto((word or name).encode(), (self.words["TO"], 9000))
+
+    def await_links(self) -> None:
+        """After a pause, which may have ended them."""
+        self.ip("route list {P}")
+        self.mesh.converge()
+        for name in self.senders:
+            self.a.host.run(f"ping -c 1 -i 0.1 -w 30 -I {self.a.address} {self.mesh[name].address}")
 
     def collect(self) -> set[tuple[str, str]]:
         """Whose packets have come out where. They are all out once a later one from a's own host is, at each site."""
@@ -209,8 +217,44 @@ def test_nor_do_any_if_the_hosts_first_rule_comes_with_its_route(sites: Sites) -
         sites.ip("route list {P}")
         if ("blue", "red") in (seen := sites.collect()):
             break
-    with known_bug("first-policy-rule"):
-        assert ("blue", "red") not in seen
+    assert ("blue", "red") not in seen
+
+
+def test_nor_do_any_that_are_read_after_their_notes_have_expired(tmp_path: Path) -> None:
+    with Mesh(tmp_path, {"a-red": 1, "a-blue": 1}, dead_time_ms=1000) as mesh:  # so that its links outlast the pause
+        sites = Sites(mesh)
+        mesh.start()
+        sites.begin(4)
+        sites.ip(TO_BLUE, "rule add pref 100 iif from-blue table 1020")
+        sites.a.pause()
+        sites.send_burst()
+        time.sleep(1.05)
+        sites.change("rule delete pref 100")
+        sites.send_burst(word="red")
+        sites.a.resume()
+        sites.await_links()
+        assert ("blue", "red") not in sites.collect() and sites.refused() >= PACKETS
+
+
+def test_nor_do_any_that_have_just_moved_to_a_route_which_the_router_has_yet_to_read(sites: Sites) -> None:
+    sites.ip("rule add pref 100 iif from-blue table 1020")
+    eventually(sites.is_noting_next_hops, "the kernel's notes")
+    assert sites.send("blue") == "red"
+    sites.a.pause()
+    sites.change(TO_BLUE)
+    sites.send_burst()
+    sites.change("route delete {P} table 1020")
+    sites.a.resume()
+    sites.await_links()
+    assert ("blue", "red") not in sites.collect()
+
+
+def test_a_flush_of_the_hosts_firewall_costs_no_site_a_packet(sites: Sites) -> None:
+    sites.ip(TO_BLUE, "rule add pref 100 iif from-blue table 1020")
+    flushes = sites.a.host.start("bash", "-ec", "for _ in {1..50}; do nft flush ruleset; sleep 0.01; done")
+    while flushes.poll() is None:
+        assert sites.outcomes() == EACH_ITS_OWN
+    assert flushes.returncode == 0
 
 
 def test_tables_that_no_rule_names_and_that_do_not_lead_into_the_mesh_cost_its_packets_nothing(sites: Sites) -> None:
@@ -236,3 +280,16 @@ def test_the_egress_forwards_by_its_hosts_own_rules(sites: Sites) -> None:
                 eventually(lambda: out.sendto(b"blue", (target, 9001)) and is_readable(service), "the packet")
     finally:
         ingress.host.run(f"ip route delete {target} table local")
+
+
+@pytest.mark.parametrize("red, blue", [("low", "medium"), ("medium", "high"), ("high", "low"), ("low", "low")])
+def test_of_ipv6_routes_with_one_metric_the_preferred_one_is_followed(shared_sites: Sites, red: str, blue: str) -> None:
+    sites = shared_sites
+    sites.begin(6)
+    try:
+        sites.ip("route delete {P}", "nexthop add id 1 via {RED} dev tally0", "nexthop add id 2 via {BLUE} dev tally0")
+        sites.ip(f"route add {{P}} nhid 1 pref {red}", f"route append {{P}} nhid 2 pref {blue}")
+        is_blue = f"via {sites.words['BLUE']} " in sites.a.host.run(f"ip route get {sites.words['TO']}")
+        assert sites.send("red") == ("blue" if is_blue else "red")
+    finally:
+        sites.end()

@@ -4,6 +4,8 @@
 //   neighbour -> is it the predecessor? -> log -+-> decrypt -> tally -> customer
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 
 #include "audit/auditor.h"
@@ -28,6 +30,9 @@ constexpr size_t customer_mtu(size_t datagram_bytes) {
 
 class Forwarder {
  public:
+  // As Host::deliver_guarded.
+  using Deliver = std::function<void(Bytes, absl::FunctionRef<bool()>)>;
+
   // The first two return false for something that they have taken over.
   struct Hooks {
     std::function<bool(const wire::Packet&)> on_transit;
@@ -36,12 +41,13 @@ class Forwarder {
   };
 
   Forwarder(audit::Auditor& auditor, steer::Steering& steering, routing::RouteTable& table, Customers& customers,
-            Egresses egresses, size_t mtu, size_t reroute_buffer_bytes, std::function<void(Bytes)> deliver);
+            Egresses egresses, size_t mtu, size_t reroute_buffer_bytes, Deliver deliver);
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
 
   void set_batch(Duration batch) { intake_ = Intake(batch); }
   RouteFilter& filter() { return filter_; }
+  Egresses& egresses() { return egresses_; }
   Notices& notices() { return notices_; }
   const OnwardLoads& onward_loads() const { return onward_loads_; }
 
@@ -127,7 +133,6 @@ class Forwarder {
   std::pair<wire::Sealed, Bytes> open(const wire::PairKey& key, const wire::Packet& packet, const Place& place);
   void on_whole(const wire::Stamp& stamp, bool is_first_half, Bytes whole, bool is_marked);
   void deliver(RouterId ingress, Bytes packet, bool is_marked);
-  void deliver_marked(Bytes packet);
   void drop(const wire::Packet& packet, Drop reason, tally::PacketLog::Fate fate);
   void on_report(std::optional<RouterId> from, Bytes frame);
   void on_notice(const wire::Notice& notice);
@@ -140,7 +145,7 @@ class Forwarder {
   Customers& customers_;
   Egresses egresses_;
   size_t mtu_;
-  std::function<void(Bytes)> deliver_;
+  Deliver deliver_;
   Hooks hooks_;
   RouteFilter filter_{context_};
   Intake intake_;

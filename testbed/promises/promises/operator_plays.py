@@ -319,7 +319,7 @@ def hosts(m: Mesh) -> None:
     def try_the_wire() -> None:
         """A customer of a aims at an address behind y's wire. q1 counts what comes."""
         m.shell(None, f"ping -c5 -i0.05 -W0.3 {behind}", "ha")
-        m.ask("egress", [], "list", "table", "inet", "tallymesh_tally0", program="nft", node="y")
+        m.ask("egress", [], "list", "ruleset", program="nft", node="y")
         expect_of_shell(m, 79, "nft list table ip seen | grep 'packets 0 '", "q1")
 
     behind = "198.51.100.1"

@@ -1,0 +1,50 @@
+#include "daemon/locked_table.h"
+
+#include <linux/netfilter/nf_tables.h>
+#include <sys/socket.h>
+
+namespace tallymesh {
+
+LockedTable::LockedTable(const std::string& name, const std::string& purpose)
+    : name_(name + " "),
+      purpose_(purpose + ", which needs CAP_NET_ADMIN and nftables"),
+      owner_(open_nftables(purpose_)) {}
+
+void LockedTable::set(const std::string& contents) {
+  if (contents == contents_) return;
+  std::vector<NftMessage> messages;
+  if (!contents.empty()) messages = compile_table(contents, purpose_);
+  if (!contents_.empty()) messages.insert(messages.begin(), NftMessage{NFT_MSG_DELTABLE});
+  change(messages);
+  contents_ = contents;
+}
+
+std::vector<Buffer> LockedTable::keys(const std::string& set) const {
+  const std::lock_guard lock(mutex_);
+  return read_keys(owner_, name_, set, purpose_);
+}
+
+void LockedTable::add(const std::string& set, const std::vector<Buffer>& keys) {
+  std::vector<NftMessage> messages;
+  messages.reserve(keys.size());
+  for (const Buffer& key : keys) messages.push_back(about_elements(NFT_MSG_NEWSETELEM, set, key));
+  if (!messages.empty()) change(messages);
+}
+
+void LockedTable::clear(const std::string& set) { change({about_elements(NFT_MSG_DELSETELEM, set)}); }
+
+// The kernel has answered, with the element or with an error, by the time that send() returns.
+std::optional<bool> LockedTable::has(const std::string& set, const Buffer& key) const {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  const Buffer question = about_elements(NFT_MSG_GETSETELEM, set, key).about(name_);
+  if (!lock || ::send(owner_.get(), question.data(), question.size(), MSG_DONTWAIT) < 0) return std::nullopt;
+  const int error = take_answer(owner_).value_or(EAGAIN);
+  return error == 0 || error == ENOENT ? std::optional(error == 0) : std::nullopt;
+}
+
+void LockedTable::change(const std::vector<NftMessage>& messages) {
+  const std::lock_guard lock(mutex_);
+  commit(owner_, name_, messages, purpose_);
+}
+
+}  // namespace tallymesh

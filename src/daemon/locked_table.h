@@ -1,0 +1,41 @@
+// An nftables table that no other program can change, and that `nft flush ruleset` passes over (`flags owner`). It
+// goes when this does, or the process.
+//
+// `nft list ruleset` saves a locked table too, and the kernel would refuse that whole file for it. So the table's name
+// ends in a space. nft prints that, but cannot read it: the file makes another table, which goes when nft exits.
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "daemon/nftables.h"
+
+namespace tallymesh {
+
+// It waits for the kernel's locks, and throws std::runtime_error. All is for one thread, but has().
+class LockedTable {
+ public:
+  // Errors say that `purpose` could not be done.
+  LockedTable(const std::string& name, const std::string& purpose);
+
+  // Its sets and chains, or nothing if there is to be no such table. They replace the old ones at once, or not at all.
+  void set(const std::string& contents);
+
+  // The elements of a set, each as the kernel has it.
+  std::vector<Buffer> keys(const std::string& set) const;
+  void add(const std::string& set, const std::vector<Buffer>& keys);
+  void clear(const std::string& set);
+  // One question to the kernel, which never waits or throws. Empty if it cannot be asked now.
+  std::optional<bool> has(const std::string& set, const Buffer& key) const;
+
+ private:
+  void change(const std::vector<NftMessage>& messages);
+
+  std::string name_;
+  std::string purpose_;
+  std::string contents_;
+  mutable std::mutex mutex_;  // for the socket: older kernels show elements to no other
+  Descriptor owner_;
+};
+
+}  // namespace tallymesh
