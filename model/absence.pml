@@ -1,10 +1,10 @@
-/* Vouching: three routers in a line, of which each may be stopped, restarted, wiped or cut off, any number of times. Once,
- * a verdict is stored by two of them. Does a router then get a history that lacks it? See src/core/router/absence.h and
- * refusals.h. Records cross a link at once here: history.pml has their delay.
+/* Vouching: three routers in a line, of which each may be stopped, restarted, wiped or cut off, any number of times.
+ * Once, a verdict is stored by all that run, two at least. Does a router then get a history that lacks it?
+ * See src/core/router/absence.h and refusals.h. Records cross a link at once here: history.pml has their delay.
  *
  * Each of these takes a guard away:
  * SHORT_STOP    a start may pass for no absence, as by a clock, or after a second restart
- * RUNS_ALONE    a router that was alone, but not stopped, goes on vouching
+ * CUTS          a link may be down between running routers when the verdict comes: journal/bugs/empty-pair-votes.md
  * HEAD_COUNT    routers without a history count toward half of the mesh
  * ANY_MESH      a store that is whole in another mesh is whole in this one
  * NO_REFUSALS   a link on which a record was refused counts like any other
@@ -18,7 +18,11 @@ bit up[N - 1];  /* link i joins routers i and i + 1 */
 bit is_stored;
 
 #define vouches(r) (history[r] && !absent[r])
-#define is_alone(r) (!up[r > 0] && !up[r > 1]) /* its one or two links */
+#ifdef CUTS
+#define may_store(r) up[r > 0]
+#else
+#define may_store(r) (up[r > 0] && up[0] == running[0] && up[1] == running[2])
+#endif
 #ifdef NO_REFUSALS
 #define hears(to, from, link) up[link]
 #else
@@ -32,17 +36,11 @@ bit is_stored;
 
 inline pass(to, from, link) { holds[to] = holds[to] | (up[link] && holds[from] && !refuses[to]) }
 inline flood() { pass(1, 0, 0); pass(1, 2, 1); pass(0, 1, 0); pass(2, 1, 1) }
-#ifdef RUNS_ALONE
-#define notice_solitude(r) skip
-#else
-#define notice_solitude(r) absent[r] = absent[r] | is_alone(r)
-#endif
 
 proctype direction(byte from; byte to; byte link) {
 end:
   do
-  :: d_step { !up[link] && running[from] && running[to] ->
-       notice_solitude(from); notice_solitude(to); up[link] = 1; flood() }
+  :: d_step { !up[link] && running[from] && running[to] -> up[link] = 1; flood() }
   :: d_step { up[link] -> up[link] = 0 }
   :: d_step { absent[to] && hears(to, from, link) && vouches(from) ->
 #ifdef NEVER
@@ -65,10 +63,10 @@ end:
   :: d_step { !running[r] -> holds[r] = 0; history[r] = 1 }
 #endif
 #ifdef SHORT_STOP
-  :: d_step { !running[r] && r != 1 && running[1] -> running[r] = 1; notice_solitude(1); up[r > 0] = 1; flood() }
+  :: d_step { !running[r] -> running[r] = 1; absent[r] = !history[r] }
 #endif
   :: d_step { !running[r] -> running[r] = 1; absent[r] = 1 }
-  :: d_step { !is_stored && r < N - 1 && up[r > 0] -> is_stored = 1; holds[r] = 1; flood() }
+  :: d_step { !is_stored && may_store(r) -> is_stored = 1; holds[r] = 1; flood() }
   od
 }
 

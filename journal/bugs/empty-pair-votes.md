@@ -1,7 +1,7 @@
 # empty-pair-votes: two routers with empty disks called themselves caught up, and sealed the empty set
 
 **State:** partly fixed; the rest is impossible.
-**Known issue:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts, though they seal nothing and raise an alarm; they seal and answer without them too if they reach a router that says that it has a history, and lacks those verdicts: a compromised one, or one of several that have run on behind a cut.
+**Known issue:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts, though they seal nothing and raise an alarm; they seal and answer without them too if they reach a router that says that it has a history, and lacks those verdicts: a compromised one, or one that has run on behind a cut.
 
 **Now.** Most of a mesh no longer begins a history: all of it must be joined, or the operator must say so. `EmptyDisksThatAreMostOfAMeshInItsFirstWeek` passes. Two things are left. The pair still forwards, for the reason below, and now says so in an alarm. And one liar's word gives a history to a router that reaches nobody else (`AnEmptyDiskThatHearsOnlyALiar`): it has the inputs of `AnEmptyDiskBesideOneThatWasKept`, which must seal. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The note is written before the history, and the mark is set only once both are durable. That also covers all else that a start which is not whole must renew on the disk.
 
-**Test.** `ARouterThatMissedAConviction.*` kills the router after each write, sync and mark. It was built against the libraries of a01601c2, and fails there. The tester's script waits for a mark that no longer comes, as its neighbour was alone and does not vouch.
+**Test.** `ARouterThatMissedAConviction.*` kills the router after each write, sync and mark. It was built against the libraries of a01601c2, and fails there.
 
 **Cost.** The mark comes one commit later. A router that is killed in between catches up again.

@@ -6,8 +6,8 @@
 
 **Cause.** A neighbour's ledger gave a history even if records of it were refused, and the alarm was only for routers that knew of a rotation. Each refusal also counted as a forgery, so that over 200 closed the link in every session.
 
-**Fix.** [A link on which a verdict was refused carries no records](../up-to-date.md#refused-records). A router that hears too little over the others is `catching_up`, through restarts, and an alarm says what to do. Refusals while two ledgers are compared no longer close the link. Where most of a mesh has the old file, see [stale-majority-seals](stale-majority-seals.md).
+**Fix.** [A link on which a verdict was refused carries no records](../up-to-date.md#refused-records). A router that hears too little over the others is `catching_up`, through restarts, and an alarm says what to do. Refusals while two ledgers are compared no longer close the link. Routers that have run on through a rotation are in [stale-site-seals](stale-site-seals.md).
 
 **Test.** `AnOldOperatorsKey.*`, `ARouterThatRefusesARecord.*` and `ARouterThatRefusesHundredsOfRecords.*` were built against the libraries of a01601c2, and fail there. `ALiarThatForgesTheOperatorsSignature.*` guards against overdoing it.
 
-**Cost.** A liar can keep routers from sealing that have no way round it to most of their partition. A router that starts beside one waits 3 s.
+**Cost.** A liar can keep a rebooted router from sealing, if that has no way round it to most of its partition. A router that starts beside one waits 3 s.

@@ -10,4 +10,4 @@
 
 **Test.** `ARouterThatMissedAConviction.*` with a current disk, which is stopped before its first seal. It was built against the libraries of a01601c2, and fails there.
 
-**Cost.** See [the design](../up-to-date.md#costs). A router that has rebooted waits behind a cut, if all its neighbours there were stopped or alone.
+**Cost.** See [the design](../up-to-date.md#costs). A router that has rebooted waits behind a cut, if all its neighbours there were stopped or paused.

@@ -75,7 +75,7 @@ class ARouterThatMissedAConviction : public testing::TestWithParam<std::tuple<st
     yard.run(1s);
     const bool was_killed = std::exchange(yard['f'].steps_left, SIZE_MAX) == 0;
     if (keeps_unconfirmed) yard['f'].disk = yard['f'].written;
-    yard.cut_off = "fgh";
+    if (!is_alone()) yard.cut_off = "fgh";
     for (const Duration life : {9s, 4s}) {
       yard.start("f");
       yard.run(life);
@@ -170,18 +170,18 @@ void give_latest_key(Yard& yard, std::string_view routers) {
 }
 
 // The routers with an old operator.pub, those that so lack the conviction, and whether they have lost their disks.
-class AnOldOperatorsKey : public testing::TestWithParam<std::tuple<std::pair<std::string, std::string>, bool>> {};
+class AnOldOperatorsKey : public testing::TestWithParam<std::tuple<std::string, std::string, bool>> {};
 INSTANTIATE_TEST_SUITE_P(Routers, AnOldOperatorsKey,
-                         testing::Combine(testing::Values(std::pair("d", "d"), std::pair("f", "fgh"),
-                                                          std::pair("gh", "gh"), std::pair("fgh", "fgh")),
-                                          testing::Bool()));
+                         testing::Values(std::tuple("d", "d", false), std::tuple("de", "defgh", false),
+                                         std::tuple("d", "d", true), std::tuple("f", "fgh", true),
+                                         std::tuple("gh", "gh", true), std::tuple("fgh", "fgh", true)));
 
 TEST_P(AnOldOperatorsKey, KeepsAllThatLackAVerdictWaitingThroughRestartsUntilItIsReplaced) {
-  const auto [stale, lacking] = std::get<0>(GetParam());
+  const auto [stale, lacking, are_wiped] = GetParam();
   Yard yard(kWithASite);
   give_old_key(yard, stale);
   convict(yard);
-  if (std::get<1>(GetParam())) yard.wipe(lacking), yard.start(lacking);
+  if (are_wiped) yard.wipe(lacking), yard.start(lacking);
   for (int life = 0; life < 2; ++life) {
     yard.run(2s);
     for (const char name : lacking) yard[name].seals = 0;
@@ -229,20 +229,20 @@ TEST(ARouterThatRefusesHundredsOfRecords, KeepsItsLinksAndWaitsOnlyIfOneOfThemIs
   EXPECT_EQ(yard.running("d"), "d");
 }
 
-std::string sealers_among_five_with_an_old_key(const std::string& links) {
+std::string sealers_in_a_site_with_an_old_key(const std::string& links) {
   Yard yard(links);
-  give_old_key(yard, "abcde");
-  yard.say('g', "h", verdict::accusation(18, 19));
+  give_old_key(yard, "fgh");
+  convict(yard);
   yard.run(2s);
-  EXPECT_THAT(yard['e'].alarms, Contains(HasSubstr("the latest operator.pub and reload")));
-  return yard.running("abcde");
+  EXPECT_THAT(yard['f'].alarms, Contains(HasSubstr("the latest operator.pub and reload")));
+  return yard.running("fgh");
 }
 
-// With one link, they receive just what they would if f had forged the record.
-TEST(MostOfAMeshWithAnOldOperatorsKey, SealsNothingWithoutWhatItRefuses) {
-  EXPECT_EQ(sealers_among_five_with_an_old_key(kWithASite + std::string(" dg")), "");
-  const std::string sealers = sealers_among_five_with_an_old_key(kWithASite);
-  known_bug("stale-majority-seals", [&] { EXPECT_EQ(sealers, ""); });
+// With one link, they receive just what they would if e had forged the records.
+TEST(ARunningSiteWithAnOldOperatorsKey, SealsNothingWithoutWhatItRefuses) {
+  EXPECT_EQ(sealers_in_a_site_with_an_old_key(kWithASite + std::string(" dg")), "");
+  const std::string sealers = sealers_in_a_site_with_an_old_key(kWithASite);
+  known_bug("stale-site-seals", [&] { EXPECT_EQ(sealers, ""); });
 }
 
 TEST(ALiarThatForgesTheOperatorsSignature, CostsNoEpochAndKeepsNobodyFromCatchingUp) {

@@ -7,7 +7,7 @@ from test_epoch_model import assert_holds, search
 
 GUARDS = {
     "mark.pml": ["MARK_LATE", "NO_RUN", "SAME_RUN", "MARK_ALWAYS", "NO_CLOCK", "MARK_FIRST", "NO_MESH"],
-    "absence.pml": ["SHORT_STOP", "RUNS_ALONE", "HEAD_COUNT", "ANY_MESH", "NO_REFUSALS"],
+    "absence.pml": ["SHORT_STOP", "CUTS", "HEAD_COUNT", "ANY_MESH", "NO_REFUSALS"],
     "history.pml": ["MAJORITY", "NO_WAIT", "BARE_WORD"],
 }
 

@@ -1,5 +1,6 @@
-// A router that was stopped, paused or alone has forgotten nothing, and so seals. But meanwhile its neighbours may have
-// stored verdicts, and lost them again. So it vouches for nobody until it knows that it has missed none.
+// A router that was stopped or paused, or could not write, has forgotten nothing, and so seals. But meanwhile its
+// neighbours may have stored verdicts, and lost them again. So it vouches for nobody until it knows that it has missed
+// none.
 //
 // No clock is asked how long it was away: a conviction takes a second, and clocks err. And every start is an absence,
 // so no restart can end one. model/absence.pml checks this rule.

@@ -36,6 +36,7 @@ class DiskFailure {
     if (!leave_at_ || clock_.now() < *leave_at_) return;
     for (const auto& link : links_.all()) link->close("this router cannot write its ledger");
     readiness_.fall_behind();
+    readiness_.history().on_absence();
     leave_at_.reset();
     flooding_.set_leaving(false);
     flooding_.poll();

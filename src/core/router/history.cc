@@ -28,12 +28,6 @@ void History::load(const std::map<std::string, std::string>& stored) {
   on_absence();
 }
 
-// Nobody asks a router that is alone to vouch, so it is enough to notice that when it ends.
-void History::open(RouterId neighbor) {
-  refusals_.open(neighbor);
-  if (links_.count_at_least(link::State::kHeld) == 0) on_absence();
-}
-
 void History::on_absence() {
   absence_.begin(ledger_.has_history());
   forget_survey();

@@ -35,8 +35,7 @@ class History {
   void set_requires_ntp(bool requires_ntp) { requires_ntp_ = requires_ntp; }
   // After the ledger's.
   void load(const std::map<std::string, std::string>& stored);
-  // Before anything is sent in a new session.
-  void open(RouterId neighbor);
+  void open(RouterId neighbor) { refusals_.open(neighbor); }
   // Its neighbours may have gone on without it.
   void on_absence();
   // For want of the operator's signature.

@@ -42,7 +42,7 @@ void Refusals::overrule() {
   overruled_ = topology_.refused();
   surveyed_.reset();
   blockers_.clear();
-  hears_too_few_ = was_deaf_ = false;
+  hears_too_few_ = is_certain_ = was_certain_ = false;
   set_in_doubt(false);
 }
 
@@ -62,12 +62,12 @@ void Refusals::poll(bool was_absent, bool has_heard_all) {
 }
 
 bool Refusals::weigh(bool was_absent, bool has_heard_all) {
-  if (hears_too_few_ || senders_.size() > ledger_.f()) return true;
+  was_certain_ = is_certain_ || (was_certain_ && !has_voucher());
+  if (was_certain_ || senders_.size() > ledger_.f() || (hears_too_few_ && !ledger_.has_history())) return true;
   const bool has_witness = std::ranges::any_of(links_.all(), [&](const auto& link) {
-    return link->state() >= link::State::kHeld && !senders_.contains(link->neighbor());
+    const bool may_know = !hears_too_few_ || ledger_sync_.standing_of(link->neighbor()) != pb::Control::NO_HISTORY;
+    return may_know && link->state() >= link::State::kHeld && !senders_.contains(link->neighbor());
   });
-  if (has_voucher()) was_deaf_ = false;
-  if (was_deaf_) return true;
   if (senders_.empty()) return is_in_doubt_ && !has_heard_all && (was_absent || !has_witness);
   if (!has_witness) return mapped_at_.reset(), true;
   // A router that is running must lose no epoch to a liar. One that waits anyway first sees where its witness lies.
@@ -91,9 +91,9 @@ void Refusals::survey() {
     if (at != self_.id()) blockers.insert(at);
   }
   blockers_.assign(blockers.begin(), blockers.end());
-  hears_too_few_ = 2 * heard.size() < routing::joined_to(topology_, self_.id()).size() ||
-                   verdict::need_more_than(ledger_.f(), border);
-  was_deaf_ = hears_too_few_ || (was_deaf_ && 2 * heard.size() <= self_.certificate.mesh_size);
+  hears_too_few_ = 2 * heard.size() < routing::joined_to(topology_, self_.id()).size();
+  is_certain_ = verdict::need_more_than(ledger_.f(), border);
+  was_certain_ &= 2 * heard.size() <= self_.certificate.mesh_size;
 }
 
 // A store without a history needs no note, as it gains none meanwhile.

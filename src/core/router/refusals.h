@@ -1,7 +1,9 @@
 // A record that rests on a key which operator.pub lacks is a liar's forgery, or else a true verdict, and operator.pub
 // is out of date. The record cannot show which. But a true one would come over every link, and a forgery only from its
-// maker. So a link on which one was refused counts as carrying no records, routers advertise such links, and a router
-// that hears too little over the others may lack a verdict. A liar so holds up only those that have no way round it.
+// maker. So a link on which one was refused counts as carrying no records, and routers advertise such links.
+//
+// A router may lack a verdict if it has no other link, or f liars cannot account for those links. One without a history
+// must also hear half of its island, so a liar can hold up only such a router, and only if there is no way round it.
 #pragma once
 
 #include "routing/flooding.h"
@@ -54,8 +56,9 @@ class Refusals {
   std::set<RouterId> senders_;  // in their present sessions
   std::vector<RouterId> blockers_;
   routing::Topology::Refused overruled_;
-  bool hears_too_few_ = false;  // under half of its island; or f liars cannot account for the rest
-  bool was_deaf_ = false;       // it did, and has only been cut off from the rest since
+  bool hears_too_few_ = false;  // under half of its island
+  bool is_certain_ = false;     // f liars cannot account for all that is refused on its way here
+  bool was_certain_ = false;    // and it has only been cut off from the rest since
   bool is_in_doubt_ = false;
   bool has_note_ = false;
   std::optional<Instant> mapped_at_;  // until then, links that were syncing at the first doubt may not be in the map

@@ -1,0 +1,14 @@
+# stale-site-seals: running routers that missed a rotation seal without a verdict that they refuse
+
+**State:** tried and failed.
+**Known issue:** If routers run on with an old `operator.pub`, have a running neighbour that lacks the newer verdicts too, and are joined to the rest of the mesh through at most `f` routers, they raise an alarm, but they and those behind them seal and answer without verdicts that rest on the new key.
+
+**How it showed.** It is the limit of the fix for [old-image-misses-convictions](old-image-misses-convictions.md), and was found in writing that.
+
+**Cause.** Such routers receive just what they would if those `f` had forged the record.
+
+**Tried.** Any router waited while it heard under half of its partition: [the patch](stale-site-seals.patch). A running site of three then sealed nothing. But so did six correct routers of a ring of eight, for as long as two liars forged records, in the random run of seed 41; and eight in the pinned `seed-5002561`.
+
+**A fix to try.** At a rotation the old key could sign the new one, and routers could show that to their neighbours as a reason to wait. No liar could forge it.
+
+**Test.** `ARunningSiteWithAnOldOperatorsKey.*` is expected to fail with one link to the mesh, and holds with two.
