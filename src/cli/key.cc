@@ -1,9 +1,8 @@
 // `tally key`: a host's own key, and the care of the operator's.
 #include <fmt/format.h>
 
-#include <set>
-
 #include "cli/commands.h"
+#include "cli/held_signatures.h"
 #include "cli/output.h"
 #include "operator/bad_input.h"
 #include "operator/key_files.h"
@@ -23,6 +22,9 @@ struct KeyOptions {
   bool has_no_passphrase = false;
   bool has_passphrase = false;
   bool has_no_convictions = false;
+  std::vector<std::string> adopted;
+  bool disowns_rest = false;
+  bool is_offline = false;
 };
 
 void show_key(const KeyOptions& options) {
@@ -30,46 +32,40 @@ void show_key(const KeyOptions& options) {
 }
 
 void new_key(const KeyOptions& options) {
-  if (fs::exists(fs::symlink_status(options.file)))
+  if (fs::exists(fs::symlink_status(options.file)) ||
+      !create_private_file(options.file, private_key_text(fresh_secret())))
     throw BadInput(options.file, "this file is there already; `tally key show` prints its public half");
-  write_private_key(options.file, fresh_secret(), true);
   show_key(options);
-}
-
-std::optional<std::string> new_passphrase_if(bool is_wanted) {
-  return is_wanted ? std::optional(ask_for_new_passphrase()) : std::nullopt;
 }
 
 void set_passphrase(const KeyOptions& options) {
   const fs::path file = fs::path(options.folder) / "operator.key";
+  std::optional<std::string> passphrase;
+  if (!fs::exists(options.folder) && !options.has_no_passphrase) {  // a wrong passphrase makes no folder
+    passphrase = ask_for_new_passphrase();
+    make_folder(options.folder);
+  }
+  const auto chosen = [&] { return passphrase || options.has_no_passphrase ? passphrase : ask_for_new_passphrase(); };
+  LockedFolder files(options.folder);
   if (KeyFolder::is_new(options.folder) && !options.has_no_passphrase) {
-    KeyFolder::create(options.folder, ask_for_new_passphrase());
+    KeyFolder::create(std::move(files), chosen()).commit();
     return print_line(fmt::format("{} is the key of a new mesh, and has that passphrase.", file.string()));
   }
   const crypto::Secret seed = read_operator_secret(file);
-  write_file(file, operator_secret_text(seed, new_passphrase_if(!options.has_no_passphrase)),
-             {.owner_only = true, .durable = true});
+  files.put(file, operator_secret_text(seed, chosen()), /*owner_only=*/true);
+  files.commit();
   print_line(file.string() +
              (options.has_no_passphrase ? " has no passphrase now." : " has that passphrase now. Its backups do not."));
 }
 
-void print_hand_out(const KeyOptions& options) {
+void print_hand_out(const KeyOptions& options, const ListChange& change) {
   print_line(
       fmt::format("Copy {}/operator.pub to /etc/tallymesh on every router, and reload tallyd, in any order. Copy it to "
                   "each NOC too.",
                   options.folder));
+  if (change.needs_restarts)
+    print_line("When all have it, drain and restart each in turn: only that rids it of what is disowned.");
 }
-
-std::set<fs::path> retired_keys_in(const fs::path& folder) {
-  std::set<fs::path> files;
-  std::error_code absent;
-  for (const fs::path& file : fs::directory_iterator(folder, absent)) {
-    if (file.filename().string().starts_with("operator.key.retired-")) files.insert(file);
-  }
-  return files;
-}
-
-void print_kept(const std::string& what) { print_line("kept: " + what); }
 
 // Or a router that loses its disk would refuse a conviction whose certificates this folder has forgotten.
 void require_word_on_convictions(const KeyOptions& options) {
@@ -82,69 +78,144 @@ void require_word_on_convictions(const KeyOptions& options) {
                  "--no-convictions if there is none");
 }
 
-// A rotation that was cut short has moved the old key aside already.
-void rotate_key(const KeyOptions& options) {
-  require_word_on_convictions(options);
-  const fs::path file = fs::path(options.folder) / "operator.key";
-  const bool was_locked =
-      fs::exists(file) ? is_locked(file) : std::ranges::any_of(retired_keys_in(options.folder), is_locked);
-  rotate_operator_key(options.folder, new_passphrase_if(options.has_passphrase || was_locked),
-                      {options.kept.begin(), options.kept.end()}, print_kept);
+// Of more than f routers, one is correct, and hides nothing.
+size_t routers_to_ask(const KeyFolder& folder) {
+  const auto members = folder.members();
+  if (members.empty()) return 0;
+  return std::min<size_t>(members.size(),
+                          std::ranges::max(members, {}, &pb::Certificate::serial)->max_compromised() + 1);
+}
+
+std::vector<pb::Signed> held_by_enough_routers(const KeyOptions& options, const Target& target) {
+  const auto [key, needed] = [&] {  // the folder is not locked while routers are asked
+    const KeyFolder folder = KeyFolder::without_secret(options.folder);
+    return std::pair(folder.key(), routers_to_ask(folder));
+  }();
+  HeldSignatures held = has_routers(target) ? ask_for_signatures(target, options.folder, key) : HeldSignatures();
+  if (held.witnesses >= needed) return std::move(held.all);
+  throw BadInput(fmt::format(
+      "a rotation must keep all that routers hold, which a folder from a backup does not know. So it asks {} running "
+      "routers, and has heard {}; give a --socket for each, or --mesh. If you are sure that this folder has signed "
+      "everything itself, add --offline",
+      needed, held.witnesses));
+}
+
+// Prints what it has kept and disowned, or what the operator has yet to decide on.
+ListChange change_lists(const KeyOptions& options, std::vector<pb::Signed> held,
+                        const std::function<ListChange(const Keeping&)>& action) try {
+  ListChange change =
+      action({{options.kept.begin(), options.kept.end()}, std::move(held), options.adopted, options.disowns_rest});
+  std::ranges::for_each(change.in_words, print_line);
+  return change;
+} catch (const UnknownSignatures& unknown) {
+  std::ranges::for_each(unknown.lines(), print_line);
+  throw;
+}
+
+void rotate_key(const KeyOptions& options, const Target& target) {
+  if (options.is_offline) require_word_on_convictions(options);
+  const ListChange change = change_lists(
+      options, options.is_offline ? std::vector<pb::Signed>() : held_by_enough_routers(options, target),
+      [&](const Keeping& keeping) { return rotate_operator_key(options.folder, keeping, options.has_passphrase); });
   print_line("The operator has a new key.");
-  print_hand_out(options);
+  print_hand_out(options, change);
   print_line("Hand out no new certificate or pardon until all have it.");
   for (const fs::path& old : retired_keys_in(options.folder)) print_line(fmt::format("Then delete {}.", old.string()));
 }
 
-void keep_old_signatures(const KeyOptions& options) {
-  const auto added = keep_signatures(options.folder, {options.kept.begin(), options.kept.end()});
-  std::ranges::for_each(added, print_kept);
-  added.empty() ? print_line("All of that counts already.") : print_hand_out(options);
+void keep_old_signatures(const KeyOptions& options, const Target& target) {
+  std::vector<pb::Signed> held;
+  if (options.kept.empty()) {
+    const wire::OperatorKey key = KeyFolder::public_key_of(LockedFolder(options.folder));
+    held = ask_for_signatures(target, options.folder, key).all;
+  }
+  const ListChange change = change_lists(options, std::move(held), std::bind_front(keep_signatures, options.folder));
+  change.in_words.empty() ? print_line("All of that counts already.") : print_hand_out(options, change);
+}
+
+void add_keeping_options(CLI::App& command, const std::shared_ptr<KeyOptions>& options,
+                         void (*action)(const KeyOptions&, const Target&)) {
+  command.add_option("--adopt", options->adopted, "Keep this, of what routers hold and the folder has not signed")
+      ->type_name("CODE");
+  command.add_flag("--disown", options->disowns_rest, "The rest of that is a thief's: routers drop it");
+  command.callback([options, action, target = add_target(command)] { action(*options, *target); });
+}
+
+// Each has options of its own, as the environment sets them for the commands that are not run too.
+std::shared_ptr<KeyOptions> add_folder_option(CLI::App& command) {
+  auto options = std::make_shared<KeyOptions>();
+  command.add_option("--keys", options->folder, "The folder that `tally keygen` writes")
+      ->type_name("DIR")
+      ->envname("TALLY_KEYS")
+      ->capture_default_str();
+  return options;
+}
+
+void add_host_key_commands(CLI::App& group) {
+  const auto options = std::make_shared<KeyOptions>();
+  add_command(group, "new", "Make the private key of a router or a NOC, and print its public half",
+              "tally key new /etc/tallymesh/router.key")
+      ->callback([options] { new_key(*options); })
+      ->add_option("FILE", options->file, "Where to write it")
+      ->required();
+  add_command(group, "show", "Print the public half of such a key", "tally key show /etc/tallymesh/router.key")
+      ->callback([options] { show_key(*options); })
+      ->add_option("FILE", options->file, "The private key")
+      ->required();
+}
+
+void add_passphrase_command(CLI::App& group) {
+  CLI::App* command = add_command(group, "passphrase",
+                                  "Set or change the passphrase of the operator's key; in a new folder, make that key",
+                                  "tally key passphrase --keys mesh");
+  const auto options = add_folder_option(*command);
+  command->add_flag("--remove", options->has_no_passphrase, "Leave the key without one");
+  command->callback([options] { set_passphrase(*options); });
+}
+
+void add_rotate_command(CLI::App& group) {
+  CLI::App* command = add_command(
+      group, "rotate", "Replace the operator's key, even if it is lost. The old one can then sign nothing new",
+      "tally key rotate --keys mesh --mesh mesh.yaml");
+  const auto options = add_folder_option(*command);
+  add_keeping_options(*command, options, rotate_key);
+  command
+      ->add_flag("--offline", options->is_offline,
+                 "Ask no router: this folder is no backup, and nobody else has signed")
+      ->excludes("--socket", "--mesh", "--lab", "--adopt", "--disown");
+  command->add_flag("--passphrase", options->has_passphrase, "Give the new key one, though the old had none");
+  command
+      ->add_option("--keep", options->kept,
+                   "Evidence or pardons to keep too; offline, a folder of 0.1.0 needs all blame in force")
+      ->type_name("FILE");
+  command
+      ->add_flag("--no-convictions", options->has_no_convictions,
+                 "For such a folder: no router is convicted or accused")
+      ->excludes("--keep");
+}
+
+void add_keep_command(CLI::App& group) {
+  CLI::App* command =
+      add_command(group, "keep", "After a rotation, let something count that the old key signed and this folder lacks",
+                  "tally key keep convicted_oslo.evidence");
+  const auto options = add_folder_option(*command);
+  add_keeping_options(*command, options, keep_old_signatures);
+  command
+      ->add_option("FILE", options->kept,
+                   "Evidence, pardons or certificates that you know to be true; with none, routers are asked")
+      ->excludes("--socket", "--mesh", "--lab", "--adopt", "--disown");
 }
 
 }  // namespace
 
 void add_key_commands(CLI::App& app, int& /*status*/) {
-  const auto options = std::make_shared<KeyOptions>();
   CLI::App* group = add_command(app, "key", "Make a host's own key; lock or replace the operator's",
                                 "tally key new /etc/tallymesh/router.key")
                         ->require_subcommand(1);
-  const auto add = [&](const std::string& name, const std::string& purpose, const std::string& example, auto* action) {
-    return add_command(*group, name, purpose, "tally key " + name + example)->callback([=] { action(*options); });
-  };
-  const auto with_folder = [&](CLI::App* command) {
-    command->add_option("--keys", options->folder, "The folder that `tally keygen` writes")
-        ->type_name("DIR")
-        ->envname("TALLY_KEYS")
-        ->capture_default_str();
-    return command;
-  };
-  add("new", "Make the private key of a router or a NOC, and print its public half", " /etc/tallymesh/router.key",
-      new_key)
-      ->add_option("FILE", options->file, "Where to write it")
-      ->required();
-  add("show", "Print the public half of such a key", " /etc/tallymesh/router.key", show_key)
-      ->add_option("FILE", options->file, "The private key")
-      ->required();
-  with_folder(add("passphrase", "Set or change the passphrase of the operator's key; in a new folder, make that key",
-                  " --keys mesh", set_passphrase))
-      ->add_flag("--remove", options->has_no_passphrase, "Leave the key without one");
-  CLI::App* rotate =
-      with_folder(add("rotate", "Replace the operator's key, even if it is lost. The old one can then sign nothing new",
-                      " --keys mesh", rotate_key));
-  rotate->add_flag("--passphrase", options->has_passphrase, "Give the new key one, though the old had none");
-  rotate
-      ->add_option("--keep", options->kept,
-                   "For a folder of 0.1.0 or from a backup: the evidence of all blame in force")
-      ->type_name("FILE");
-  rotate
-      ->add_flag("--no-convictions", options->has_no_convictions,
-                 "For such a folder: no router is convicted or accused")
-      ->excludes("--keep");
-  with_folder(add("keep", "After a rotation, let something count that the old key signed and this folder lacks",
-                  " convicted_oslo.evidence", keep_old_signatures))
-      ->add_option("FILE", options->kept, "Evidence, pardons or certificates that you know to be true")
-      ->required();
+  add_host_key_commands(*group);
+  add_passphrase_command(*group);
+  add_rotate_command(*group);
+  add_keep_command(*group);
 }
 
 }  // namespace tallymesh::cli

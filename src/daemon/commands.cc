@@ -114,6 +114,14 @@ Json credentials(const CommandTarget& target, const Json& /*request*/) {
           {"namesakes", hex(target.router.namesakes())}};
 }
 
+Json operators_words(const CommandTarget& target, const Json& /*request*/) {
+  const wire::OperatorsWords words = target.router.operators_words();
+  return {{"key", to_hex(words.key)},
+          {"certificates", hex(words.certificates)},
+          {"pardons", hex(words.pardons)},
+          {"orders", hex(words.orders)}};
+}
+
 Json prove_name(const CommandTarget& target, const Json& request) {
   const pb::Signed proof = target.router.prove_name(request.at("challenge"));
   return {{"certificate", hex(target.router.certificate())}, {"proof", hex(proof)}};
@@ -180,6 +188,7 @@ constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&
     {"drain", drain},
     {"resume", resume},
     {"credentials", credentials},
+    {"signed", operators_words},
     {"advertisement", advertisement},
     {"prove_name", prove_name},
     {"roll_call", roll_call},
@@ -189,8 +198,9 @@ constexpr std::pair<std::string_view, Json (*)(const CommandTarget&, const Json&
     {"declarations", declarations}};
 
 // All that a NOC may ask. A muster and a roll call change nothing either, but they make work for the whole mesh.
-constexpr std::string_view kQuestions[] = {"status",        "events",     "route_of", "evidence",     "credentials",
-                                           "advertisement", "prove_name", "canvass",  "certificates", "declarations"};
+constexpr std::string_view kQuestions[] = {"status",       "events",        "route_of",   "evidence",
+                                           "credentials",  "advertisement", "prove_name", "canvass",
+                                           "certificates", "declarations",  "signed"};
 
 }  // namespace
 

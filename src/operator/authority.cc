@@ -58,13 +58,14 @@ pb::Signed rekey_certificate(pb::Certificate old, const crypto::PublicKeys& keys
 }
 
 pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key,
-                        const Generations& upheld, const Generations& lifted) {
+                        const Generations& upheld, const Generations& lifted, const std::string& revoked_key) {
   pb::Pardon pardon;
   for (const auto& [router, generation] : upheld) {
     const bool is_new_key = current.generation() > 0 && router == current.id() && generation >= current.generation();
     if (!is_new_key) (*pardon.mutable_upheld())[router] = generation;
   }
   pardon.mutable_lifted()->insert(lifted.begin(), lifted.end());
+  pardon.set_revoked_key(revoked_key);
   pardon.set_router(current.id());
   pardon.set_name(current.name());
   pardon.set_generation(current.generation());

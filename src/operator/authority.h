@@ -53,8 +53,8 @@ inline constexpr auto kPardonLead = 5s;
 using Generations = std::map<uint32_t, uint32_t>;
 
 // Kills every key of this router that is older than the one in `current`, and all evidence that names them. With an
-// empty certificate it kills none. pb::Pardon says what the other two mean.
+// empty certificate it kills none. pb::Pardon says what the others mean.
 pb::Signed issue_pardon(const pb::Certificate& current, MeshTime now, const crypto::SecretKey& operator_key,
-                        const Generations& upheld, const Generations& lifted = {});
+                        const Generations& upheld, const Generations& lifted = {}, const std::string& revoked_key = {});
 
 }  // namespace tallymesh

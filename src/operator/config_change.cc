@@ -45,12 +45,13 @@ std::optional<DaemonConfig> settings_in(const fs::path& home) try {
   return std::nullopt;
 }
 
-Change change_of_settings(const fs::path& home, const DaemonConfig& next, const std::string& text) {
+Change change_of_settings(const fs::path& home, const DaemonConfig& next, const std::string& text, bool names_routes) {
   if (!fs::exists(home / "tallyd.yaml")) return Change::kReload;
   const std::string old_text = read_file(home / "tallyd.yaml");
   if (old_text == text) return Change::kNone;
   if (const SplitText before(old_text), after(text); before.settings == after.settings)
-    return next.learn_routes && has_only_grown(before.routes, after.routes) ? Change::kLearned : Change::kReload;
+    return next.learn_routes && !names_routes && has_only_grown(before.routes, after.routes) ? Change::kLearned
+                                                                                             : Change::kReload;
   auto old = settings_in(home);
   if (!old) return Change::kReload;
   old->router.operator_key = next.router.operator_key;

@@ -12,8 +12,9 @@ enum class Change : uint8_t {
   kRestart,
 };
 
-// `text` is that of `next`, and `home` the router's folder.
-Change change_of_settings(const std::filesystem::path& home, const DaemonConfig& next, const std::string& text);
+// `text` is that of `next`, and `home` the router's folder. It learns no routes that the mesh file names.
+Change change_of_settings(const std::filesystem::path& home, const DaemonConfig& next, const std::string& text,
+                          bool names_routes);
 
 // Without its routes, keys and neighbours, as it need not fit the certificate beside it, which may have been copied
 // into a backup. Empty if it is missing or wrong, and so cannot be what a router runs with.

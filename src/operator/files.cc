@@ -17,6 +17,12 @@ void write_all(const Descriptor& out, std::string_view rest, const std::string& 
   while (!rest.empty()) rest.remove_prefix(checked(::write(out.get(), rest.data(), rest.size()), what));
 }
 
+void fill_file(const Descriptor& out, std::string_view contents, WriteOptions options, const std::string& what) {
+  write_all(out, contents, what);
+  if (!options.owner_only) checked(::fchmod(out.get(), 0644), what);
+  if (options.durable) checked(::fsync(out.get()), what);
+}
+
 // A new, empty file beside this one, with mode 0600.
 std::pair<std::string, Descriptor> open_draft(const std::filesystem::path& file, const std::string& what) {
   const auto folder = std::filesystem::absolute(file).parent_path();
@@ -32,9 +38,7 @@ std::string write_draft(const std::filesystem::path& file, std::string_view cont
   const std::string what = "write " + file.string();
   const auto [draft, out] = open_draft(file, what);
   try {
-    write_all(out, contents, what);
-    if (!options.owner_only) checked(::fchmod(out.get(), 0644), what);
-    if (options.durable) checked(::fsync(out.get()), what);
+    fill_file(out, contents, options, what);
   } catch (const std::system_error&) {
     ::unlink(draft.c_str());
     throw;
@@ -78,47 +82,59 @@ void require_access(const std::filesystem::path& file) {
 
 void write_file(const std::filesystem::path& file, std::string_view contents, WriteOptions options) {
   const auto folder = std::filesystem::absolute(file).parent_path();
-  auto old_folder = folder;
-  std::error_code error;
-  while (old_folder.has_relative_path() && !std::filesystem::exists(old_folder, error))
-    old_folder = old_folder.parent_path();
+  if (options.durable) make_folder(folder);
   put_in_place(write_draft(file, contents, options), file);
-  if (!options.durable) return;
+  if (options.durable) sync_folder(folder);
+}
+
+bool create_private_file(const std::filesystem::path& file, std::string_view contents) {
+  constexpr WriteOptions kPrivate{.owner_only = true, .durable = true};
+  const std::string what = "write " + file.string();
+  const auto folder = std::filesystem::absolute(file).parent_path();
+  make_folder(folder);
+  const Descriptor nameless(::open(folder.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  const std::string handle = fmt::format("/proc/self/fd/{}", nameless.get());
+  int failure = 0;
+  if (nameless && ::access(handle.c_str(), F_OK) == 0) {
+    fill_file(nameless, contents, kPrivate, what);
+    if (::linkat(AT_FDCWD, handle.c_str(), AT_FDCWD, file.c_str(), AT_SYMLINK_FOLLOW) < 0) failure = errno;
+  } else {  // not every file system has nameless files; NFS has no such rename, and FAT no links
+    const auto staged = staged_name(file);
+    stage_file(file, contents, kPrivate);
+    if (::renameat2(AT_FDCWD, staged.c_str(), AT_FDCWD, file.c_str(), RENAME_NOREPLACE) < 0 &&
+        (errno != EINVAL || ::link(staged.c_str(), file.c_str()) < 0))
+      failure = errno;
+    ::unlink(staged.c_str());
+  }
+  if (failure == EEXIST) return false;
+  if (failure != 0) throw std::system_error(failure, std::generic_category(), "cannot " + what);
   sync_folder(folder);
-  for (auto made = folder; made != old_folder; made = made.parent_path()) sync_folder(made.parent_path());
+  return true;
 }
 
-FileBatch::~FileBatch() {
-  for (const auto& [draft, file] : drafts_) ::unlink(draft.c_str());
+std::filesystem::path staged_name(const std::filesystem::path& file) {
+  return file.parent_path() / ("." + file.filename().string() + ".staged");
 }
 
-void FileBatch::add(const std::filesystem::path& file, std::string_view contents, bool owner_only) {
-  if (!is_large_) return write_file(file, contents, {.owner_only = owner_only, .durable = true});
-  drafts_.emplace_back(write_draft(file, contents, {.owner_only = owner_only}), file);
-}
-
-void FileBatch::add_copies(const std::vector<std::filesystem::path>& files, std::string_view contents) {
-  constexpr size_t kBlock = 4096;
-  for (const std::filesystem::path& file : files) {
-    if (is_large_ && contents.size() > kBlock && &file != &files.front()) {
-      const std::string draft = open_draft(file, "write " + file.string()).first;
-      if (::unlink(draft.c_str()) == 0 && ::link(drafts_.back().first.c_str(), draft.c_str()) == 0) {
-        drafts_.emplace_back(draft, file);
-        continue;
-      }
-    }
-    add(file, contents);
+void stage_file(const std::filesystem::path& file, std::string_view contents, WriteOptions options) {
+  const std::string what = "write " + file.string();
+  const auto staged = staged_name(file);
+  ::unlink(staged.c_str());
+  try {
+    const Descriptor out(checked(::open(staged.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), what));
+    fill_file(out, contents, options, what);
+  } catch (const std::system_error&) {
+    ::unlink(staged.c_str());
+    throw;
   }
 }
 
-void FileBatch::commit() {
-  if (drafts_.empty()) return;
-  const std::string what = "sync the file system of " + drafts_[0].second.string();
-  const Descriptor any(checked(::open(drafts_[0].first.c_str(), O_RDONLY | O_CLOEXEC), what));
-  checked(::syncfs(any.get()), what);
-  for (const auto& [draft, file] : drafts_) put_in_place(draft, file);
-  drafts_.clear();
-  checked(::syncfs(any.get()), what);
+void make_folder(const std::filesystem::path& folder) {
+  const auto whole = std::filesystem::absolute(folder);
+  if (std::error_code error; !whole.has_relative_path() || std::filesystem::exists(whole, error)) return;
+  make_folder(whole.parent_path());
+  if (::mkdir(whole.c_str(), 0777) < 0 && errno != EEXIST) checked(-1, "write " + folder.string());
+  sync_folder(whole.parent_path());
 }
 
 void sync_folder(const std::filesystem::path& folder) { sync_file(folder / "."); }

@@ -47,24 +47,17 @@ struct WriteOptions {
 // Makes the folder if need be. A reader sees the old contents or the new, never a part. Throws std::system_error.
 void write_file(const std::filesystem::path& file, std::string_view contents, WriteOptions options = {});
 
-// Writes files as write_file does, in order, and durably by the time commit() returns. A few are synced one by one. For
-// thousands that would take many seconds, so their whole file system, which must be one, is synced twice instead.
-class FileBatch {
- public:
-  explicit FileBatch(size_t files) : is_large_(files > 200) {}
-  FileBatch(const FileBatch&) = delete;
-  ~FileBatch();
+// A new file for its owner alone. It has no name until it is whole and durable, so a crash leaves no part or copy of
+// it. False if the name is taken. Throws std::system_error.
+bool create_private_file(const std::filesystem::path& file, std::string_view contents);
 
-  void add(const std::filesystem::path& file, std::string_view contents, bool owner_only = false);
-  // Long ones share one file where they can, or their bytes might grow with the square of the mesh.
-  void add_copies(const std::vector<std::filesystem::path>& files, std::string_view contents);
-  void commit();
+// Where the next version of a file waits, if a lock keeps other writers away. What a crash has left can so be found.
+std::filesystem::path staged_name(const std::filesystem::path& file);
+// Writes that version. Throws std::system_error.
+void stage_file(const std::filesystem::path& file, std::string_view contents, WriteOptions options);
 
- private:
-  bool is_large_;
-  std::vector<std::pair<std::string, std::filesystem::path>> drafts_;  // each with the file that it is to become
-};
-
+// With its parents, so that they survive a loss of power.
+void make_folder(const std::filesystem::path& folder);
 // Makes the folder's entries survive a loss of power.
 void sync_folder(const std::filesystem::path& folder);
 // The same for what a file holds, whoever wrote it.

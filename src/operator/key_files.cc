@@ -10,6 +10,7 @@
 
 #include "base/codec.h"
 #include "operator/bad_input.h"
+#include "operator/text_file.h"
 
 namespace tallymesh {
 namespace {
@@ -33,11 +34,12 @@ crypto::Secret fresh_secret() {
 }
 
 wire::OperatorKey read_public_key(const fs::path& file) {
-  const std::string text = read_file(file);
+  const std::string text = read_text_file(file);
   const std::vector<absl::string_view> lines = absl::StrSplit(absl::StripAsciiWhitespace(text), '\n');
   crypto::PublicKey current{};
   std::vector<crypto::PublicKey> retired;
   wire::SignatureIds kept;
+  wire::SignatureIds disowned;
   for (int number = 0; absl::string_view line : lines) {
     const auto rest = [&] { return parse_key({line.data(), line.size()}, file, number); };
     if (++number == 1) {
@@ -46,17 +48,20 @@ wire::OperatorKey read_public_key(const fs::path& file) {
       retired.push_back(rest());
     } else if (absl::ConsumePrefix(&line, "kept ")) {
       kept.insert(kept.end(), rest());
+    } else if (absl::ConsumePrefix(&line, "disowned ")) {
+      disowned.insert(rest());
     } else {
-      throw BadInput(file, number, "only 'retired' and 'kept' may follow the key; copy the file again");
+      throw BadInput(file, number, "only 'retired', 'kept' and 'disowned' may follow the key; copy the file again");
     }
   }
-  return {current, std::move(retired), std::move(kept)};
+  return wire::OperatorKey(current, std::move(retired), std::move(kept)).disowning(disowned);
 }
 
 std::string public_key_text(const wire::OperatorKey& key) {
   std::string text = to_hex(key.current()) + "\n";
   for (const crypto::PublicKey& retired : key.retired()) text += "retired " + to_hex(retired) + "\n";
   for (const crypto::Digest& id : key.kept()) text += "kept " + to_hex(id) + "\n";
+  for (const crypto::Digest& id : key.disowned()) text += "disowned " + to_hex(id) + "\n";
   return text;
 }
 
@@ -74,7 +79,7 @@ std::optional<crypto::PublicKeys> parse_public_half(std::string_view text) {
 }
 
 crypto::Secret read_private_key(const fs::path& file) {
-  const crypto::Secret seed = parse_key(read_file(file), file, 1);
+  const crypto::Secret seed = parse_key(read_text_file(file), file, 1);
   if ((fs::status(file).permissions() & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
     throw BadInput(file, "others have access to this private key; run: chmod 600 " + file.string());
   }

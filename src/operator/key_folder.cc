@@ -1,11 +1,13 @@
 #include "operator/key_folder.h"
 
 #include <absl/strings/numbers.h>
+#include <fmt/core.h>
 
 #include <sstream>
 
 #include "operator/key_files.h"
 #include "operator/operator_secret.h"
+#include "operator/text_file.h"
 #include "operator/yaml.h"
 #include "wire/certificate.h"
 
@@ -20,23 +22,72 @@ std::optional<wire::OperatorKey> public_key_in(const fs::path& folder) try {
   return std::nullopt;
 }
 
+// By file. After a rotation it is long, and the folders share one.
+std::map<fs::path, wire::OperatorKey> routers_public_keys(const fs::path& folder) {
+  std::map<fs::path, wire::OperatorKey> copies;
+  std::error_code absent;
+  fs::path last;
+  for (const fs::path& home : fs::directory_iterator(folder / "routers", absent)) {
+    if (fs::equivalent(home / "operator.pub", last, absent)) continue;
+    if (auto key = public_key_in(home)) copies.emplace(last = home / "operator.pub", std::move(*key));
+  }
+  return copies;
+}
+
+void require_unretired(const fs::path& folder, const crypto::PublicKey& own, const wire::OperatorKey& other,
+                       const fs::path& file) {
+  if (!other.has_retired(own)) return;
+  throw BadInput(
+      folder / "operator.key",
+      fmt::format("this key is retired, as {} shows, and can sign nothing new; put back the one that has "
+                  "replaced it. If that is lost, remove this, make the latest operator.pub the folder's own, "
+                  "and run `tally key rotate`",
+                  file.string()));
+}
+
+// The routers' files may have been copied into a backup, and must not be taken back to its time.
+void require_no_later(const wire::OperatorKey& own, const wire::OperatorKey& copy, const fs::path& file) {
+  const auto is_settled = [&](const crypto::Digest& id) {
+    return own.kept().contains(id) || own.disowned().contains(id);
+  };
+  const bool is_later = !own.follows(copy) || !std::ranges::includes(own.kept(), copy.kept()) ||
+                        !std::ranges::all_of(copy.disowned(), is_settled);
+  if (copy.first() == own.first() && is_later)
+    throw BadInput(
+        file, "this is later than the folder's own operator.pub; copy it over that, or if it is not yours, remove it");
+}
+
 // Only operator.pub tells of earlier keys. If it is lost or damaged, the routers' folders have copies.
-wire::OperatorKey key_of_folder(const fs::path& folder) {
+wire::OperatorKey key_of_folder(const fs::path& folder, const crypto::PublicKey& own) {
+  std::optional<wire::OperatorKey> key = public_key_in(folder);
+  if (key) require_unretired(folder, own, *key, folder / "operator.pub");
+  if (key && key->current() != own) key.reset();
+  const auto copies = routers_public_keys(folder);
+  for (const auto& [file, copy] : copies) {
+    require_unretired(folder, own, copy, file);
+    if (!key && copy.current() == own) key = copy;
+  }
+  if (!key) return own;
+  for (const auto& [file, copy] : copies) require_no_later(*key, copy, file);
+  return *key;
+}
+
+wire::OperatorKey key_by_secret(const fs::path& folder) {
   const fs::path secret = folder / "operator.key";
   if (!fs::exists(secret))
     throw BadInput(secret,
                    "this key is missing; put it back, or if it is lost for good, see `tally key rotate --help`");
-  const crypto::PublicKey own = public_key_of_operator_secret(secret);
-  std::vector<fs::path> places{folder};
-  std::error_code absent;
-  for (const fs::path& home : fs::directory_iterator(folder / "routers", absent)) places.push_back(home);
-  for (const fs::path& place : places) {
-    const auto key = public_key_in(place);
-    if (key && key->current() == own) return *key;
-    if (key && std::ranges::count(key->retired(), own) > 0)
-      throw BadInput(secret, "this key is retired, and can sign nothing new; put back the one that has replaced it");
+  return key_of_folder(folder, public_key_of_operator_secret(secret));
+}
+
+// Each line that is not blank. `take` is false for one that is damaged.
+void read_notes(const fs::path& file, const std::function<bool(const std::string&)>& take) {
+  std::istringstream lines(fs::exists(file) ? read_text_file(file) : "");
+  int number = 1;
+  for (std::string line; std::getline(lines, line); ++number) {
+    if (!line.empty() && !take(line))
+      throw BadInput(file, number, "this line is damaged; put back a copy of the file, or remove the line");
   }
-  return own;
 }
 
 std::map<std::string, uint32_t> read_pardoned(const fs::path& folder) {
@@ -62,32 +113,41 @@ bool KeyFolder::is_new(const fs::path& path) {
          std::ranges::none_of(fs::directory_iterator(path / "routers", absent), is_certified);
 }
 
-void KeyFolder::create(const fs::path& path, const std::optional<std::string>& passphrase) {
-  write_file(path / "operator.key", operator_secret_text(fresh_secret(), passphrase),
-             {.owner_only = true, .durable = true});
-  begin_notes(path);
+KeyFolder KeyFolder::create(LockedFolder files, const std::optional<std::string>& passphrase) {
+  const crypto::Secret seed = fresh_secret();
+  KeyFolder folder(std::move(files), crypto::SecretKey(seed).public_key());
+  folder.signer_.emplace(seed);
+  folder.files_.put(folder.path() / "operator.key", operator_secret_text(seed, passphrase), /*owner_only=*/true);
+  folder.begin_notes();
+  return folder;
 }
 
-void KeyFolder::begin_notes(const fs::path& path) {
-  if (!fs::exists(path / "signed")) write_file(path / "signed", "", {.durable = true});
-  write_file(path / "signed.whole", "The file `signed` is as old as operator.key.\n", {.durable = true});
+void KeyFolder::begin_notes() {
+  begins_notes_ = true;
+  files_.put(path() / "signed.whole", "The file `signed` is as old as operator.key.\n");
 }
 
 bool KeyFolder::has_whole_notes(const fs::path& path) {
   return fs::exists(path / "signed") && fs::exists(path / "signed.whole");
 }
 
-wire::OperatorKey KeyFolder::public_key_of(const fs::path& path) {
-  return fs::exists(path / "operator.key") ? key_of_folder(path) : read_public_key(path / "operator.pub");
+wire::OperatorKey KeyFolder::public_key_of(const LockedFolder& files) {
+  const fs::path& path = files.path();
+  if (fs::exists(path / "operator.key")) return key_by_secret(path);
+  return key_of_folder(path, read_public_key(path / "operator.pub").current());
 }
 
-KeyFolder::KeyFolder(const fs::path& path) : KeyFolder(path, key_of_folder(path)) {}
+KeyFolder KeyFolder::without_secret(const fs::path& path) {
+  LockedFolder files(path);
+  const wire::OperatorKey key = key_of_folder(path, read_public_key(path / "operator.pub").current());
+  return KeyFolder(std::move(files), key);
+}
 
 // Of copies, such as routers/oslo.old, the latest counts, so that no generation or serial is issued twice.
-KeyFolder::KeyFolder(fs::path path, wire::OperatorKey key)
-    : path_(std::move(path)), key_(std::move(key)), pardoned_(read_pardoned(path_)) {
-  if (!fs::exists(path_ / "routers")) return;
-  for (const auto& entry : fs::directory_iterator(path_ / "routers")) {
+KeyFolder::KeyFolder(LockedFolder files, const std::optional<wire::OperatorKey>& key)
+    : files_(std::move(files)), key_(key ? *key : key_by_secret(path())), pardoned_(read_pardoned(path())) {
+  if (!fs::exists(path() / "routers")) return;
+  for (const auto& entry : fs::directory_iterator(path() / "routers")) {
     const fs::path file = entry.path() / "router.cert";
     if (!fs::exists(file)) continue;
     pb::Signed envelope = read_signed(file);
@@ -105,7 +165,7 @@ const pb::Certificate& KeyFolder::issued_to(const std::string& router) const {
   if (issued_.contains(router)) return issued_.at(router);
   std::vector<std::string_view> names;
   for (const auto& entry : issued_) names.emplace_back(entry.first);
-  throw BadInput(path_, "no router here is called '" + router + "'; " + suggest(router, names));
+  throw BadInput(path(), "no router here is called '" + router + "'; " + suggest(router, names));
 }
 
 // By the clock, or a folder that came back from a backup would issue a serial again, and routers that have the first
@@ -114,6 +174,54 @@ uint32_t KeyFolder::next_serial() const {
   auto serial = static_cast<uint32_t>(std::time(nullptr));
   for (const auto& [name, certificate] : issued_) serial = std::max(serial, certificate.serial() + 1);
   return serial;
+}
+
+bool KeyFolder::has_left(const pb::Certificate& router) const {
+  const auto links_back = [&](const pb::Certificate::Link& link) {
+    const auto far = issued_.find(link.name());
+    return far != issued_.end() &&
+           std::ranges::count(far->second.links(), router.id(), &pb::Certificate::Link::neighbor) > 0;
+  };
+  return !router.links().empty() && std::ranges::none_of(router.links(), links_back);
+}
+
+std::vector<const pb::Certificate*> KeyFolder::members() const {
+  std::vector<const pb::Certificate*> all;
+  for (const auto& [name, certificate] : issued_) {
+    if (certificate.generation() >= pardoned(name) && !has_left(certificate)) all.push_back(&certificate);
+  }
+  return all;
+}
+
+fs::path KeyFolder::pardon_file(const pb::Pardon& pardon) const {
+  const fs::path name = pardon.generation() == 0 ? fmt::format("convictions.{}.pardon", pardon.epoch())
+                                                 : fmt::format("{}-{}.pardon", pardon.name(), pardon.generation());
+  return path() / "pardons" / name.filename();
+}
+
+// One key always gives one message the same signature. So `signed` shows whether it has ever signed an identity.
+std::optional<std::string> KeyFolder::revoked_from(const crypto::PublicKeys& keys,
+                                                   const crypto::SecretKey& signer) const {
+  const auto& [certified_keys, signatures] = notes_ ? *notes_ : notes_.emplace(certified(), noted());
+  const std::string hex = to_hex(keys.signing);
+  for (auto at = certified_keys.lower_bound({hex, "", 0}); at != certified_keys.end() && std::get<0>(*at) == hex;
+       ++at) {
+    const auto& [key, name, generation] = *at;
+    if (generation < pardoned(name) || (issued_.contains(name) && generation < issued_.at(name).generation()))
+      return name;
+  }
+  for (const auto& [name, latest] : issued_) {
+    for (uint32_t generation = 1; generation <= latest.generation(); ++generation) {
+      if (generation == latest.generation() && generation >= pardoned(name)) break;
+      pb::Identity identity;
+      identity.set_id(latest.id());
+      identity.set_key(std::string(as_text(keys.signing)));
+      identity.set_generation(generation);
+      identity.set_exchange_key(std::string(as_text(keys.exchange)));
+      if (signatures.contains(wire::signature_id(wire::sign(identity, signer)))) return name;
+    }
+  }
+  return std::nullopt;
 }
 
 uint32_t KeyFolder::pardoned(const std::string& router) const {
@@ -135,35 +243,59 @@ void KeyFolder::require_own_home(const std::string& router) const {
 }
 
 const crypto::SecretKey& KeyFolder::signer() {
-  return signer_ ? *signer_ : signer_.emplace(read_operator_secret(path_ / "operator.key"));
+  return signer_ ? *signer_ : signer_.emplace(read_operator_secret(path() / "operator.key"));
 }
 
 pb::Signed KeyFolder::sign(const google::protobuf::Message& message) {
   pb::Signed envelope = wire::sign(message, signer());
-  note({wire::signature_id(envelope)});
+  note(envelope);
+  commit();
   return envelope;
 }
 
-void KeyFolder::note(const wire::SignatureIds& signatures) const {
-  wire::SignatureIds all = noted();
-  const size_t known = all.size();
-  all.insert(signatures.begin(), signatures.end());
-  if (all.size() == known) return;
-  std::string text;
-  for (const crypto::Digest& id : all) text += to_hex(id) + "\n";
-  write_file(path_ / "signed", text, {.durable = true});
+void KeyFolder::note_certificate(const pb::Signed& envelope) {
+  const auto says = wire::peek<pb::Certificate>(envelope).value_or(pb::Certificate());
+  note(envelope);
+  note(says.identity());
+  newly_certified_.emplace(to_hex(as_bytes(says.key())), says.name(), says.generation());
+}
+
+void KeyFolder::commit() {
+  if (wire::SignatureIds all = noted(); begins_notes_ || !std::ranges::includes(all, to_note_)) {
+    all.merge(to_note_);
+    std::string text;
+    for (const crypto::Digest& id : all) text += to_hex(id) + "\n";
+    files_.put(path() / "signed", std::move(text));
+  }
+  if (CertifiedKeys all = certified(); !std::ranges::includes(all, newly_certified_)) {
+    all.merge(newly_certified_);
+    std::string text;
+    for (const auto& [key, name, generation] : all) text += fmt::format("{} {} {}\n", key, name, generation);
+    files_.put(path() / "certified", std::move(text));
+  }
+  files_.commit();
 }
 
 wire::SignatureIds KeyFolder::noted() const {
-  const fs::path file = path_ / "signed";
   wire::SignatureIds all;
-  std::istringstream lines(fs::exists(file) ? read_file(file) : "");
-  int number = 1;
-  for (std::string line; std::getline(lines, line); ++number) {
+  read_notes(path() / "signed", [&](const std::string& line) {
     const auto id = wire::public_key(from_hex(line).value_or(""));  // which is as long
-    if (!id) throw BadInput(file, number, "this line is damaged; put back a copy of the file, or remove the line");
-    all.insert(all.end(), *id);
-  }
+    if (id) all.insert(all.end(), *id);
+    return id.has_value();
+  });
+  return all;
+}
+
+KeyFolder::CertifiedKeys KeyFolder::certified() const {
+  CertifiedKeys all;
+  read_notes(path() / "certified", [&](const std::string& line) {
+    std::string key;
+    std::string name;
+    uint32_t generation = 0;
+    if (!(std::istringstream(line) >> key >> name >> generation)) return false;
+    all.emplace(key, name, generation);
+    return wire::public_key(from_hex(key).value_or("")).has_value();
+  });
   return all;
 }
 

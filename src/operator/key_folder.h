@@ -3,42 +3,47 @@
 //   operator.key, operator.pub
 //   operator.key.retired-N    after a rotation, until the operator deletes it
 //   signed    the id of each signature of this key's, which a rotation will keep
+//   certified    each router's key that it has certified, with the name and the generation
 //   routers/NAME/{tallyd.yaml, operator.pub, router.cert}    to be copied to that router
 //   routers/NAME/router.key    likewise, unless the router has made its own. It may be deleted here
 //   routers/NAME/mesh.roster    likewise, in a large mesh: see roster_file.h
 //   pardons/NAME-GENERATION.pardon
 //   pardons/convictions.EPOCH.pardon    one that kills no key
 //   unfinished    only after a run that failed: the routers that it had yet to name
+//   .change    only after a command that was cut short: see locked_folder.h
 #pragma once
 
 #include <filesystem>
 #include <map>
 
+#include "operator/locked_folder.h"
 #include "wire/operator_key.h"
 
 namespace tallymesh {
 
-// All may throw BadInput.
+// It is locked for as long as this lives, and what this says of it is as of then. All may throw BadInput.
 class KeyFolder {
  public:
   using Certificates = std::map<std::string, pb::Certificate>;
 
   // It has no operator's key, and shows no sign of ever having had one.
   static bool is_new(const std::filesystem::path& path);
-  static void create(const std::filesystem::path& path, const std::optional<std::string>& passphrase = std::nullopt);
-  // For a key that is new. One of release 0.1.0 has signed things before any was noted.
-  static void begin_notes(const std::filesystem::path& path);
+  // Makes the key of a folder that is new.
+  static KeyFolder create(LockedFolder files, const std::optional<std::string>& passphrase = std::nullopt);
   static bool has_whole_notes(const std::filesystem::path& path);
   // By its operator.key, or if that is kept elsewhere, its operator.pub.
-  static wire::OperatorKey public_key_of(const std::filesystem::path& path);
+  static wire::OperatorKey public_key_of(const LockedFolder& files);
+  // For work that signs nothing.
+  static KeyFolder without_secret(const std::filesystem::path& path);
 
   // By its operator.key.
-  explicit KeyFolder(const std::filesystem::path& path);
-  // By this key, for work that signs nothing.
-  KeyFolder(std::filesystem::path path, wire::OperatorKey key);
+  explicit KeyFolder(const std::filesystem::path& path) : KeyFolder(LockedFolder(path)) {}
+  // Or by this key.
+  explicit KeyFolder(LockedFolder files, const std::optional<wire::OperatorKey>& key = std::nullopt);
 
-  const std::filesystem::path& path() const { return path_; }
-  std::filesystem::path home(const std::string& router) const { return path_ / "routers" / router; }
+  const std::filesystem::path& path() const { return files_.path(); }
+  std::filesystem::path home(const std::string& router) const { return path() / "routers" / router; }
+  std::filesystem::path pardon_file(const pb::Pardon& pardon) const;
   const wire::OperatorKey& key() const { return key_; }
 
   // By name. Routers that have left the mesh file stay, so that their ids are never given to others.
@@ -46,6 +51,10 @@ class KeyFolder {
   const pb::Certificate& issued_to(const std::string& router) const;
   const pb::Signed& envelope_of(const std::string& router) const { return envelopes_.at(router); }
   uint32_t next_serial() const;
+  // None of its neighbours' certificates has a link to it any longer.
+  bool has_left(const pb::Certificate& router) const;
+  // Those that have neither left nor been retired.
+  std::vector<const pb::Certificate*> members() const;
   // The generation before which all its keys are dead. It is past the certificate's if that has come from a backup.
   uint32_t pardoned(const std::string& router) const;
 
@@ -54,20 +63,39 @@ class KeyFolder {
   // Another name makes another router, whose key would be written over this one's.
   void require_own_home(const std::string& router) const;
 
-  // Asks for the passphrase, if there is one. What it signs must be noted before it is written anywhere.
+  // The router that had this key, if a pardon has revoked it. With the signer, it also finds a key that `certified`
+  // lacks.
+  std::optional<std::string> revoked_from(const crypto::PublicKeys& keys, const crypto::SecretKey& signer) const;
+
+  // Asks for the passphrase, if there is one. What it signs must be noted.
   const crypto::SecretKey& signer();
-  void note(const wire::SignatureIds& signatures) const;
+  void note(const pb::Signed& envelope) { to_note_.insert(wire::signature_id(envelope)); }
+  void note_certificate(const pb::Signed& envelope);
   wire::SignatureIds noted() const;
-  // Does both, for a single message.
+  // For a key that is new. One of release 0.1.0 has signed things before any was noted.
+  void begin_notes();
+
+  // Nothing is written before commit(), which writes the notes too.
+  LockedFolder& files() { return files_; }
+  void commit();
+  // Signs, notes and commits a single message.
   pb::Signed sign(const google::protobuf::Message& message);
 
  private:
-  std::filesystem::path path_;
+  using CertifiedKeys = std::set<std::tuple<std::string, std::string, uint32_t>>;  // key in hex, name, generation
+
+  CertifiedKeys certified() const;
+
+  LockedFolder files_;
   wire::OperatorKey key_;
   Certificates issued_;
   std::map<std::string, pb::Signed> envelopes_;
   std::map<std::string, uint32_t> pardoned_;
   std::optional<crypto::SecretKey> signer_;
+  wire::SignatureIds to_note_;
+  CertifiedKeys newly_certified_;
+  bool begins_notes_ = false;
+  mutable std::optional<std::pair<CertifiedKeys, wire::SignatureIds>> notes_;  // as read by revoked_from()
 };
 
 // A certificate has two: its identity is signed apart.

@@ -8,6 +8,7 @@
 
 #include "operator/bad_input.h"
 #include "operator/key_files.h"
+#include "operator/text_file.h"
 
 namespace tallymesh {
 namespace {
@@ -26,7 +27,7 @@ struct LockedKey {
 };
 
 std::optional<LockedKey> locked_key_in(const fs::path& file) {
-  std::istringstream words(read_file(file));
+  std::istringstream words(read_text_file(file));
   std::string word;
   if (!(words >> word) || word != kLockedFormat) return std::nullopt;
   LockedKey key;

@@ -45,7 +45,7 @@ pb::Certificate find_shown(const KeyFolder& folder, const std::string& shown) {
   return end;
 }
 
-// Kills every key of the router before that of `next`. The caller writes the file.
+// Kills every key of the router before that of `next`. The caller commits.
 Replacement sign_pardon(KeyFolder& folder, const pb::Certificate& next, const Ruling& ruling) {
   Generations upheld;
   for (const auto& [name, generation] : ruling.upheld) {
@@ -62,24 +62,52 @@ Replacement sign_pardon(KeyFolder& folder, const pb::Certificate& next, const Ru
     lifted[convict.id()] = convict.generation();
   }
   const crypto::SecretKey& signer = folder.signer();  // first, as a passphrase takes time
-  const pb::Signed pardon = issue_pardon(next, time_for_pardon(folder.path()), signer, upheld, lifted);
-  folder.note({wire::signature_id(pardon)});
-  return {pardon, folder.path() / "pardons" / (next.name() + "-" + std::to_string(next.generation()) + ".pardon"),
-          folder.home(next.name())};
+  const std::string last_key = folder.issued().contains(next.name()) ? folder.issued_to(next.name()).key() : "";
+  const pb::Signed pardon = issue_pardon(next, time_for_pardon(folder.path()), signer, upheld, lifted, last_key);
+  const fs::path file = folder.pardon_file(wire::peek<pb::Pardon>(pardon).value());
+  folder.note(pardon);
+  folder.files().put(file, pardon.SerializeAsString());
+  return {pardon, file, folder.home(next.name())};
 }
 
-void require_unused(const crypto::PublicKeys& keys, const KeyFolder& folder) {
+// A repeat is refused too: it cannot be told from a slip, by which the key that was to be revoked would stay alive.
+void require_unused(const crypto::PublicKeys& keys, KeyFolder& folder) {
+  const std::string remedy = "move its router.key aside, and make a new one with `tally key new`";
   for (const auto& [name, certificate] : folder.issued()) {
-    if (certificate.key() == as_text(keys.signing))
-      throw BadInput("that key is already certified for " + name +
-                     "; make a new one on the router, with `tally key new`");
+    if (certificate.key() != as_text(keys.signing)) continue;
+    pb::Pardon last;
+    last.set_name(name);
+    last.set_generation(certificate.generation());
+    const fs::path file = folder.pardon_file(last);
+    const std::string if_repeated =
+        "if that is all you meant, its files are ready, and the pardon is " + file.string() + ". To revoke it, ";
+    throw BadInput(
+        fmt::format("that key is already certified for {}; {}{}", name, fs::exists(file) ? if_repeated : "", remedy));
   }
+  if (const auto former = folder.revoked_from(keys, folder.signer()))
+    throw BadInput(fmt::format("a pardon of {} has revoked that key; {}", *former, remedy));
+}
+
+// The certificate of a router that is not in the mesh file has not followed it, and routers obey the highest f in any.
+// Its prefixes may be another's by now. The keygen that links it again gives it its own.
+pb::Certificate with_present_terms(pb::Certificate old, const KeyFolder& folder) {
+  const auto members = folder.members();
+  if (members.empty()) return old;
+  const pb::Certificate& newest = *std::ranges::max(members, {}, &pb::Certificate::serial);
+  const bool has_other_terms =
+      old.max_adjacent() != newest.max_adjacent() || old.max_compromised() != newest.max_compromised();
+  if (!folder.has_left(old) && !has_other_terms) return old;
+  old.set_max_adjacent(newest.max_adjacent());
+  old.set_max_compromised(newest.max_compromised());
+  old.set_mesh_size(newest.mesh_size());
+  if (folder.has_left(old)) old.clear_prefixes();
+  return old;
 }
 
 }  // namespace
 
 uint32_t generation_in(const fs::path& path, const std::string& router) {
-  const KeyFolder folder(path, read_public_key(path / "operator.pub"));
+  const KeyFolder folder = KeyFolder::without_secret(path);
   return folder.issued().contains(router) ? folder.issued_to(router).generation() : 0;
 }
 
@@ -88,7 +116,7 @@ Replacement replace_key(const fs::path& path, const std::string& router, const R
   KeyFolder folder(path);
   folder.require_own_home(router);
   folder.require_certificate(router);
-  pb::Certificate old = folder.issued_to(router);
+  pb::Certificate old = with_present_terms(folder.issued_to(router), folder);
   const fs::path key_file = folder.home(router) / "router.key";
   if (public_half.empty() && !fs::exists(key_file)) {
     throw BadInput(
@@ -103,11 +131,12 @@ Replacement replace_key(const fs::path& path, const std::string& router, const R
   old.set_generation(generation);
   const pb::Signed envelope = rekey_certificate(old, *keys, folder.signer());
   Replacement made = sign_pardon(folder, wire::peek<pb::Certificate>(envelope).value(), ruling);
-  folder.note(signatures_of_certificate(folder.envelope_of(router)));
-  folder.note(signatures_of_certificate(envelope));
-  public_half.empty() ? write_private_key(key_file, seed, true) : void(fs::remove(key_file));
-  write_signed(made.router_folder / "router.cert", envelope, true);
-  write_signed(made.pardon_file, made.pardon, true);
+  folder.note_certificate(folder.envelope_of(router));
+  folder.note_certificate(envelope);
+  LockedFolder& files = folder.files();
+  public_half.empty() ? files.put(key_file, private_key_text(seed), /*owner_only=*/true) : files.remove(key_file);
+  files.put(made.router_folder / "router.cert", envelope.SerializeAsString());
+  folder.commit();
   return made;
 }
 
@@ -116,16 +145,16 @@ fs::path retire_key(const fs::path& path, const std::string& router, const Rulin
   pb::Certificate next = find_shown(folder, router);
   if (!is_lost(router)) next.set_generation(std::max(next.generation(), folder.pardoned(router)) + 1);
   const Replacement made = sign_pardon(folder, next, ruling);
-  write_signed(made.pardon_file, made.pardon, true);
+  folder.commit();
   return made.pardon_file;
 }
 
+fs::path plan_ruling(KeyFolder& folder, const Ruling& ruling) { return sign_pardon(folder, {}, ruling).pardon_file; }
+
 fs::path sign_ruling(const fs::path& path, const Ruling& ruling) {
   KeyFolder folder(path);
-  const pb::Signed pardon = sign_pardon(folder, {}, ruling).pardon;
-  fs::path file =
-      path / "pardons" / fmt::format("convictions.{}.pardon", wire::peek<pb::Pardon>(pardon).value().epoch());
-  write_signed(file, pardon, true);
+  fs::path file = plan_ruling(folder, ruling);
+  folder.commit();
   return file;
 }
 

@@ -13,17 +13,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-template <typename Message>
-std::optional<Message> message_in(const fs::path& file) {
-  Message message;
-  return fs::is_regular_file(file) && message.ParseFromString(read_file(file)) ? std::optional(message) : std::nullopt;
-}
-
 // A folder of an earlier release has noted nothing, and one from a backup not everything.
 wire::SignatureIds signatures_in(const KeyFolder& folder) {
   wire::SignatureIds ids = folder.noted();
   const auto add = [&](const fs::path& file) {
-    if (const auto envelope = message_in<pb::Signed>(file)) ids.insert(wire::signature_id(*envelope));
+    pb::Signed envelope;
+    if (fs::is_regular_file(file) && envelope.ParseFromString(read_file(file)))
+      ids.insert(wire::signature_id(envelope));
   };
   for (const auto& [name, certificate] : folder.issued())
     ids.merge(signatures_of_certificate(folder.envelope_of(name)));
@@ -39,14 +35,23 @@ wire::SignatureIds signatures_in(const KeyFolder& folder) {
   return ids;
 }
 
-void give_to_routers(const KeyFolder& folder, const wire::OperatorKey& key) {
-  std::vector<fs::path> files;
+// The folder also learns from what it keeps, so that it hands out no key that those pardons have revoked.
+ListChange commit_lists(KeyFolder& folder, const Keeper& keeper) {
+  const std::string text = public_key_text(keeper.key());
+  std::vector<fs::path> copies;
   for (const auto& [name, certificate] : folder.issued()) {
-    if (fs::exists(folder.home(name))) files.push_back(folder.home(name) / "operator.pub");
+    if (fs::exists(folder.home(name))) copies.push_back(folder.home(name) / "operator.pub");
   }
-  FileBatch batch(files.size());
-  batch.add_copies(files, public_key_text(key));
-  batch.commit();
+  folder.files().put(folder.path() / "operator.pub", text);
+  folder.files().put_copies(copies, text);
+  for (const pb::Signed& certificate : keeper.certificates()) folder.note_certificate(certificate);
+  std::set<fs::path> added;
+  for (const pb::Signed& pardon : keeper.pardons()) {
+    const fs::path file = folder.pardon_file(wire::peek<pb::Pardon>(pardon).value_or(pb::Pardon()));
+    if (!fs::exists(file) && added.insert(file).second) folder.files().put(file, pardon.SerializeAsString());
+  }
+  folder.commit();
+  return {keeper.changes(), keeper.has_disowned()};
 }
 
 // Or operator.pub could be another mesh's, or one from before a rotation whose key would then be forgotten.
@@ -56,90 +61,43 @@ void require_matching_secret(const fs::path& secret, const wire::OperatorKey& ke
                    "this is not the key of operator.pub; put back the latest of both, or remove this if that is lost");
 }
 
-class Keeper {
- public:
-  explicit Keeper(wire::OperatorKey key) : key_(std::move(key)) {}
-
-  void add(const fs::path& file) {
-    pb::Signed envelope;
-    if (envelope.ParseFromString(read_file(file)) && (add_pardon(envelope) || add_certificate(envelope))) return;
-    const pb::Evidence evidence = message_in<pb::Evidence>(file).value_or(pb::Evidence());
-    const auto is_added = [&](const pb::Accusation& one) {
-      return std::ranges::all_of(one.certificates(), std::bind_front(&Keeper::add_certificate, this));
-    };
-    if (evidence.accusations().empty() || !std::ranges::all_of(evidence.accusations(), is_added))
-      throw BadInput(file, "this is no evidence, pardon or certificate of this mesh");
-  }
-
-  const wire::OperatorKey& key() const { return key_; }
-  const std::vector<std::string>& added() const { return added_; }
-
- private:
-  bool add_pardon(const pb::Signed& envelope) {
-    const wire::OperatorKey wider = key_.keeping({wire::signature_id(envelope)});
-    const auto says = wire::open<pb::Pardon>(envelope, wider);
-    if (says && !wire::open<pb::Pardon>(envelope, key_))
-      widen(wider, says->generation() == 0
-                       ? "a pardon that kills no key"
-                       : fmt::format("the pardon of {} up to generation {}", says->name(), says->generation()));
-    return says.has_value();
-  }
-
-  bool add_certificate(const pb::Signed& envelope) {
-    const wire::OperatorKey wider = key_.keeping(signatures_of_certificate(envelope));
-    const auto says = wire::open<pb::Certificate>(envelope, wider);
-    if (says && !wire::open<pb::Certificate>(envelope, key_)) {
-      widen(wider, fmt::format("the certificate of {}, generation {}, serial {}, for the key {}", says->name(),
-                               says->generation(), says->serial(), to_hex(as_bytes(says->key()))));
-    }
-    return says.has_value();
-  }
-
-  void widen(const wire::OperatorKey& wider, std::string what) {
-    key_ = wider;
-    added_.push_back(std::move(what));
-  }
-
-  wire::OperatorKey key_;
-  std::vector<std::string> added_;
-};
-
 }  // namespace
 
-// If it is cut short, the folder lacks operator.key, and another rotation mends that. No router's folder has the new
-// public key before the private one is safe.
-std::optional<fs::path> rotate_operator_key(const fs::path& path, const std::optional<std::string>& passphrase,
-                                            const std::vector<fs::path>& to_keep,
-                                            const std::function<void(const std::string&)>& on_kept) {
+ListChange rotate_operator_key(const fs::path& path, const Keeping& keeping, bool wants_passphrase) {
   const fs::path secret = path / "operator.key";
-  const KeyFolder folder(path, read_public_key(path / "operator.pub"));
-  require_matching_secret(secret, folder.key());
-  std::vector<crypto::PublicKey> retired = folder.key().retired();
-  retired.push_back(folder.key().current());
+  KeyFolder folder = KeyFolder::without_secret(path);
+  const wire::OperatorKey& old = folder.key();
+  require_matching_secret(secret, old);
+  std::vector<crypto::PublicKey> retired = old.retired();
+  retired.push_back(old.current());
   const crypto::Secret seed = fresh_secret();
-  const std::string text = operator_secret_text(seed, passphrase);
-  Keeper keeper(wire::OperatorKey(crypto::SecretKey(seed).public_key(), retired, signatures_in(folder))
-                    .keeping(folder.key().kept()));
-  for (const fs::path& file : to_keep) keeper.add(file);
-  std::ranges::for_each(keeper.added(), on_kept);
-  const wire::OperatorKey& next = keeper.key();
-  std::optional<fs::path> old;
-  if (fs::exists(secret))
-    fs::rename(secret, old.emplace(fmt::format("{}.retired-{}", secret.string(), retired.size())));
-  write_public_key(path / "operator.pub", next, true);
-  write_file(secret, text, {.owner_only = true, .durable = true});
-  KeyFolder::begin_notes(path);
-  give_to_routers(folder, next);
-  return old;
+  const wire::OperatorKey next(crypto::SecretKey(seed).public_key(), retired, signatures_in(folder));
+  const Keeper keeper(next.keeping(old.kept()).disowning(old.disowned()), keeping);
+  if (fs::exists(secret)) {
+    wants_passphrase |= is_locked(secret);
+    folder.files().put(path / fmt::format("operator.key.retired-{}", retired.size()), read_file(secret),
+                       /*owner_only=*/true);
+  }
+  const auto passphrase = wants_passphrase ? std::optional(ask_for_new_passphrase()) : std::nullopt;
+  folder.files().put(secret, operator_secret_text(seed, passphrase), /*owner_only=*/true);
+  folder.begin_notes();
+  return commit_lists(folder, keeper);
 }
 
-std::vector<std::string> keep_signatures(const fs::path& path, const std::vector<fs::path>& files) {
-  Keeper keeper(KeyFolder::public_key_of(path));
-  for (const fs::path& file : files) keeper.add(file);
-  const KeyFolder folder(path, keeper.key());
-  write_public_key(path / "operator.pub", keeper.key(), true);
-  give_to_routers(folder, keeper.key());
-  return keeper.added();
+ListChange keep_signatures(const fs::path& path, const Keeping& keeping) {
+  LockedFolder files(path);
+  const Keeper keeper(KeyFolder::public_key_of(files), keeping);
+  KeyFolder folder(std::move(files), keeper.key());
+  return commit_lists(folder, keeper);
+}
+
+std::set<fs::path> retired_keys_in(const fs::path& folder) {
+  std::set<fs::path> files;
+  std::error_code absent;
+  for (const fs::path& file : fs::directory_iterator(folder, absent)) {
+    if (file.filename().string().starts_with("operator.key.retired-")) files.insert(file);
+  }
+  return files;
 }
 
 }  // namespace tallymesh

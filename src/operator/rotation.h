@@ -3,22 +3,27 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
-#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "operator/keeper.h"
+
 namespace tallymesh {
 
-// Returns where the old private key now lies, if it was there. `to_keep` is as for keep_signatures(). Throws BadInput.
-std::optional<std::filesystem::path> rotate_operator_key(const std::filesystem::path& path,
-                                                         const std::optional<std::string>& passphrase,
-                                                         const std::vector<std::filesystem::path>& to_keep = {},
-                                                         const std::function<void(const std::string&)>& on_kept = {});
+struct ListChange {
+  std::vector<std::string> in_words;
+  bool needs_restarts = false;  // for routers to be rid of what is disowned
+};
 
-// Adds to that list what retired keys have signed in these files: evidence, pardons or certificates. Returns each
-// addition in words. Throws BadInput.
-std::vector<std::string> keep_signatures(const std::filesystem::path& path,
-                                         const std::vector<std::filesystem::path>& files);
+// Asks for a passphrase if that is wanted, or the old key had one. Throws BadInput.
+ListChange rotate_operator_key(const std::filesystem::path& path, const Keeping& keeping = {},
+                               bool wants_passphrase = false);
+
+// Only mends that list. Throws BadInput.
+ListChange keep_signatures(const std::filesystem::path& path, const Keeping& keeping);
+
+// The private keys that rotations have set aside.
+std::set<std::filesystem::path> retired_keys_in(const std::filesystem::path& folder);
 
 }  // namespace tallymesh

@@ -33,6 +33,13 @@ def test_it_says_what_is_proven_and_what_is_not(verify):
     assert "Not proven: Which of the two" in result.stdout
 
 
+def test_the_key_may_have_a_byte_order_mark_and_utf16_is_named(verify, tmp_path):
+    for encoding in ("utf-8-sig", "utf-16"):
+        (tmp_path / encoding).write_text(OPERATOR_KEY.hex() + "\r\n", encoding=encoding)
+    assert verify("--key utf-8-sig good").returncode == 0
+    assert "this is UTF-16" in verify("--key utf-16 good").stderr
+
+
 def test_one_invalid_file_among_several_gives_status_1(verify):
     result = verify("--key operator.pub --json good junk framed")
     assert (result.returncode, result.stderr) == (1, "")

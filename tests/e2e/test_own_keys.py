@@ -96,7 +96,7 @@ def test_a_rotation_loses_no_packet_and_an_old_conviction_holds_until_the_new_ke
         monkeypatch.setenv(variable, str(laptop.folder / "words"))
     monkeypatch.setenv("TALLY_KEYS", str(laptop.keys))
     with Stream(mesh["a"], mesh["d"]) as stream:
-        tally("key", "rotate", "--passphrase")
+        tally("key", "rotate", "--passphrase", *laptop.sockets())
         for router in mesh:
             laptop.hand_out_public_key(router)
             stream.flows()
@@ -126,7 +126,7 @@ def test_whoever_has_the_old_key_can_then_pardon_and_certify_nothing(laptop):
     convict_x_and_renew_its_certificate(laptop)
     thief = Laptop(mesh, shutil.copytree(laptop.folder, mesh.folder / "stolen"))
     (laptop.keys / "operator.key").unlink()
-    tally("key", "rotate", "--keys", laptop.keys)
+    tally("key", "rotate", "--keys", laptop.keys, *laptop.sockets())
     for name in "abc":
         laptop.hand_out_public_key(mesh[name])
 
@@ -157,7 +157,7 @@ def test_a_conviction_outlives_a_rotation_from_a_folder_that_has_forgotten_its_c
     mesh = laptop.mesh
     convict_x_and_renew_its_certificate(laptop)
     (laptop.keys / "signed").unlink()  # as in a folder of release 0.1.0
-    tally("key", "rotate", "--no-convictions", "--keys", laptop.keys)
+    tally("key", "rotate", "--offline", "--no-convictions", "--keys", laptop.keys)
     for router in mesh:
         laptop.hand_out_public_key(router)
         router.kill()
@@ -177,7 +177,7 @@ def test_such_a_folder_is_rotated_only_with_the_evidence_and_a_wiped_router_then
     laptop.mesh.description["links"][4]["cost"] = 7
     laptop.keygen()  # so it has some notes again
     before = (laptop.keys / "operator.key").read_bytes()
-    rotate = ["key", "rotate", "--keys", laptop.keys]
+    rotate = ["key", "rotate", "--offline", "--keys", laptop.keys]
     assert "--no-convictions" in tally(*rotate, check=False).stderr
     assert "is no evidence" in tally(*rotate, "--keep", laptop.folder / "mesh.yaml", check=False).stderr
     assert (laptop.keys / "operator.key").read_bytes() == before
@@ -192,7 +192,7 @@ def test_such_a_folder_is_rotated_only_with_the_evidence_and_a_wiped_router_then
 def wipe_a_after_a_rotation_with_a_gap(laptop: Laptop) -> None:
     convict_x_and_renew_its_certificate(laptop)
     (laptop.keys / "signed").unlink()
-    tally("key", "rotate", "--no-convictions", "--keys", laptop.keys)
+    tally("key", "rotate", "--offline", "--no-convictions", "--keys", laptop.keys)
     for router in laptop.mesh:
         laptop.hand_out_public_key(router)
     wiped = laptop.mesh["a"]
@@ -222,7 +222,7 @@ def test_a_router_that_gets_the_new_key_late_then_gets_the_pardon_and_the_order_
     mesh, late = laptop.mesh, laptop.mesh["d"]
     convict_x(mesh)
     await_verdict(*mesh)
-    tally("key", "rotate", "--keys", laptop.keys)
+    tally("key", "rotate", "--keys", laptop.keys, *laptop.sockets())
     for name in "abc":
         laptop.hand_out_public_key(mesh[name])
     tally("keygen", "--retire", "x", "--out", laptop.keys)
@@ -245,8 +245,8 @@ def test_a_rotation_that_is_killed_and_run_again_keeps_a_passphrase_and_names_th
     tally("keygen", "mesh.yaml", "--out", "mesh")
     tally("key", "passphrase")
     killer = ["strace", "-f", "-o", "trace", "-e", f"inject=rename,renameat,renameat2:signal=KILL:when={step}"]
-    assert subprocess.run([*killer, BIN / "tally", "key", "rotate"]).returncode == -9
-    assert "delete mesh/operator.key.retired-1" in tally("key", "rotate").stdout
+    assert subprocess.run([*killer, BIN / "tally", "key", "rotate", "--offline"]).returncode == -9
+    assert "delete mesh/operator.key.retired-1" in tally("key", "rotate", "--offline").stdout
     assert Path("mesh/operator.key").read_text().startswith("locked-1")
 
 

@@ -164,7 +164,7 @@ def test_a_new_operators_key_keeps_its_owners_orders_and_ends_a_thiefs(mesh: Sma
     tally("avoid", "b", *mesh.sockets("a"))
     tally("avoid", "c", "--keys", stolen, *mesh.sockets("a"))
     eventually(lambda: avoided("e") == {"b", "c"}, "both orders to spread")
-    tally("key", "rotate", "--keys", mesh.keys)
+    tally("key", "rotate", "--offline", "--keys", mesh.keys)
     for name in mesh.processes:
         shutil.copy(mesh.keys / "operator.pub", mesh.folder / name)
         assert ask(mesh.socket(name), "reload") == {} and avoided(name) == {"b"}

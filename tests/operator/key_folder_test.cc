@@ -111,6 +111,64 @@ TEST_F(TheOperatorsFolder, CertifiesNoKeyTwiceAndChangesNoneWithoutAPardon) {
   expect_refusal(with_key(star(2), "r1", 2), "this certificate is missing");
 }
 
+TEST_F(TheOperatorsFolder, CertifiesNoRevokedKeyAgain) {
+  run(with_key(star(2), "r1", 1));
+  replace_key(keys(), "r1", {}, half(2));
+  const auto expect_refusals = [&] {
+    for (const char* name : {"r0", "r1"})
+      EXPECT_THAT([&] { replace_key(keys(), name, {}, half(1)); }, ThrowsMessage<BadInput>(HasSubstr("has revoked")));
+    expect_refusal(with_key(star(3), "r2", 1), "a pardon of r1 has revoked");
+  };
+  fs::rename(keys() / "certified", keys() / "away");  // earlier releases did not write it
+  expect_refusals();
+  fs::rename(keys() / "away", keys() / "certified");
+  rotate_operator_key(keys());
+  expect_refusals();
+}
+
+TEST_F(TheOperatorsFolder, GivesARouterThatHasLeftNeitherItsOldFNorItsPrefixes) {
+  run("protocol: {max_compromised: 3}\n" + star(3));
+  run("protocol: {max_compromised: 3}\n" + star(2));
+  retire_key(keys(), "r2");
+  run("protocol: {max_compromised: 2}\n" + star(2));
+  for (const std::string name : {"r2", "r1"}) {
+    const fs::path home = replace_key(keys(), name).router_folder;
+    const auto says = wire::peek<pb::Certificate>(read_daemon_config(home / "tallyd.yaml").router.certificate).value();
+    EXPECT_EQ(says.max_compromised(), 2);
+    EXPECT_EQ(says.prefixes_size(), name == "r1" ? 1 : 0);
+  }
+}
+
+TEST_F(TheOperatorsFolder, NamesEveryEdgeWhenTheMeshFileNamesANewRoute) {
+  run("settings: {learn_routes: true, routes: [10.0.0.0/8]}\n" + star(2));
+  EXPECT_THAT(run("settings: {learn_routes: true, routes: [10.0.0.0/8, 172.16.0.0/12]}\n" + star(2)).updated,
+              ElementsAre("r0", "r1"));
+}
+
+TEST_F(TheOperatorsFolder, RefusesTwoRoutersWithOneId) {
+  run(star(2));
+  const fs::path copy = keys().parent_path() / "copy";
+  fs::copy(keys(), copy, fs::copy_options::recursive);
+  keygen(saved(absl::StrReplaceAll(star(3), {{"r2", "other"}})), copy);
+  run(star(3));
+  fs::rename(copy / "routers/other", keys() / "routers/other");
+  expect_refusal(star(3), "other and r2 have the same id");
+}
+
+TEST_F(TheOperatorsFolder, ReadsKeysAsEditorsSaveThemOrNamesTheCause) {
+  run(star(2));
+  rotate_operator_key(keys());
+  for (const char* name : {"operator.key", "operator.pub", "signed", "certified", "routers/r1/router.key"}) {
+    const std::string text = "\xef\xbb\xbf" + absl::StrReplaceAll(read_file(keys() / name), {{"\n", "\r\n"}});
+    write_file(keys() / name, text, {.owner_only = true});
+  }
+  EXPECT_EQ(read_public_key(keys() / "operator.pub").retired().size(), 1);
+  EXPECT_THAT(run(star(3)).created, ElementsAre("r2"));
+  const fs::path wide = saved({'\xff', '\xfe', 'a', 0, 'b', 0}, "wide");
+  EXPECT_THAT([&] { read_public_key(wide); }, ThrowsMessage<BadInput>(HasSubstr("UTF-16")));
+  EXPECT_THAT([&] { read_private_key(wide); }, ThrowsMessage<BadInput>(HasSubstr("UTF-16")));
+}
+
 TEST_F(TheOperatorsFolder, AsksForItsPassphraseOnlyToSign) {
   run(star(2));
   write_file(keys() / "operator.key", operator_secret_text(read_private_key(keys() / "operator.key"), "right"));
@@ -126,12 +184,12 @@ TEST_F(TheOperatorsFolder, KeepsThroughTwoRotationsAllThatEachKeyHadSignedAndNot
   const pb::Signed first = certificate();
   const pb::Signed pardon = replace_key(keys(), "r1").pardon;
   const crypto::SecretKey old(read_private_key(keys() / "operator.key"));
-  rotate_operator_key(keys(), std::nullopt);
+  rotate_operator_key(keys());
   EXPECT_EQ(run(star(2)).unchanged, 2);
   run(star(2, 5));
   const pb::Signed second = certificate();
   run(star(2, 6));
-  rotate_operator_key(keys(), std::nullopt);
+  rotate_operator_key(keys());
   EXPECT_TRUE(counts<pb::Certificate>(first) && counts<pb::Certificate>(second) && counts<pb::Pardon>(pardon));
   EXPECT_FALSE(counts<pb::Certificate>(wire::sign(wire::peek<pb::Certificate>(second).value(), old)));
   EXPECT_FALSE(counts<pb::Identity>(wire::sign(wire::peek<pb::Identity>(pardon).value(), old)));
@@ -139,7 +197,8 @@ TEST_F(TheOperatorsFolder, KeepsThroughTwoRotationsAllThatEachKeyHadSignedAndNot
 
 TEST_F(TheOperatorsFolder, RefusesARetiredKeyAndRecoversALostPublicOne) {
   run(star(2));
-  const fs::path old = rotate_operator_key(keys(), std::nullopt).value();
+  rotate_operator_key(keys());
+  const fs::path old = keys() / "operator.key.retired-1";
   const std::string rotated = read_file(keys() / "operator.pub");
   fs::remove(keys() / "operator.pub");
   EXPECT_EQ(run(star(2)).unchanged, 2);
@@ -151,21 +210,21 @@ TEST_F(TheOperatorsFolder, RefusesARetiredKeyAndRecoversALostPublicOne) {
 TEST_F(TheOperatorsFolder, KeepsAfterwardsOnlyWhatARetiredKeyHasSigned) {
   run(star(2));
   const crypto::SecretKey old(read_private_key(keys() / "operator.key"));
-  rotate_operator_key(keys(), std::nullopt);
+  rotate_operator_key(keys());
   const pb::Signed pardon = issue_pardon(wire::peek<pb::Certificate>(certificate()).value(), {}, old, {});
   const pb::Signed foreign = issue_pardon({}, {}, crypto::SecretKey({1}), {});
   EXPECT_THROW(
-      keep_signatures(keys(), {saved(pardon.SerializeAsString(), "a"), saved(foreign.SerializeAsString(), "b")}),
+      keep_signatures(keys(), {{saved(pardon.SerializeAsString(), "a"), saved(foreign.SerializeAsString(), "b")}}),
       BadInput);
   EXPECT_FALSE(counts<pb::Pardon>(pardon));
-  EXPECT_THAT(keep_signatures(keys(), {saved(pardon.SerializeAsString(), "a")}),
+  EXPECT_THAT(keep_signatures(keys(), {{saved(pardon.SerializeAsString(), "a")}}).in_words,
               ElementsAre(HasSubstr("pardon of r1")));
   EXPECT_TRUE(counts<pb::Pardon>(pardon));
 }
 
 TEST_F(TheOperatorsFolder, OfALargeMeshSharesOnePublicKeyFileAndKeepsItsRoster) {
   run(star(210));
-  rotate_operator_key(keys(), std::nullopt);
+  rotate_operator_key(keys());
   EXPECT_EQ(fs::hard_link_count(keys() / "routers/r1/operator.pub"), 210);
   const DaemonConfig config = read_daemon_config(keys() / "routers/r209/tallyd.yaml");
   EXPECT_NE(read_roster(config.roster, config.router.operator_key), nullptr);

@@ -56,6 +56,8 @@ class Listener {
   virtual void on_circuit(RouterId /*neighbor*/, size_t /*circuit*/, std::string_view /*why*/) {}
   virtual void on_link_blocked(RouterId /*neighbor*/, std::string_view /*why*/) {}
   virtual bool is_dead_key(RouterId router, uint32_t generation) const = 0;
+  // A pardon names this very key. A folder from a backup may have certified it again.
+  virtual bool is_revoked(std::string_view /*key*/) const { return false; }
 
  protected:
   ~Listener() = default;

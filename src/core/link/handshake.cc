@@ -103,6 +103,7 @@ bool Handshake::recognise(const pb::Signed& identity) {
   if (!wire::open<pb::Identity>(identity, context_.self.operator_key)) {
     return refuse(Reject::kBadSignature, Obstacle::kOtherOperator);
   }
+  if (context_.listener.is_revoked(claim->key())) return refuse(Reject::kDeadKey, Obstacle::kDeadKey);
   if (peer_ && claim->generation() <= peer_->generation) return refuse(Reject::kDeadKey, Obstacle::kDeadKey);
   const crypto::ExchangeKey key = wire::exchange_key(claim->exchange_key());
   const auto shared = context_.self.key.shared_with(key);

@@ -2,8 +2,38 @@
 
 #include <fmt/format.h>
 
+#include "base/codec.h"
+
 namespace tallymesh {
 namespace {
+
+const std::string kOperatorKeyEntry = std::string(verdict::Ledger::kAsideKeys) + "operator";
+
+// A letter and 32 bytes for each line of operator.pub.
+std::string stored_form_of(const wire::OperatorKey& key) {
+  std::string bytes;
+  const auto add = [&](char kind, const auto& values) {
+    for (const auto& value : values) (bytes += kind) += as_text(value);
+  };
+  add('c', std::span(&key.current(), 1));
+  add('r', key.retired());
+  add('k', key.kept());
+  add('d', key.disowned());
+  return bytes;
+}
+
+// The stored key, if that has retired the given one.
+wire::OperatorKey latest_key(const wire::OperatorKey& given, const std::map<std::string, std::string>& stored) {
+  constexpr size_t kLine = 1 + sizeof(crypto::Digest);
+  const auto entry = stored.find(kOperatorKeyEntry);
+  if (entry == stored.end()) return given;
+  std::map<uint8_t, std::vector<crypto::Digest>> lines;
+  for (Bytes rest = as_bytes(entry->second); rest.size() >= kLine; rest = rest.subspan(kLine))
+    lines[rest[0]].push_back(load<crypto::Digest>(&rest[1]));
+  if (lines['c'].empty() || std::ranges::count(lines['r'], given.current()) == 0) return given;
+  return wire::OperatorKey(lines['c'][0], lines['r'], {lines['k'].begin(), lines['k'].end()})
+      .disowning({lines['d'].begin(), lines['d'].end()});
+}
 
 std::vector<const pb::Signed*> operators_words_in(const pb::Record& record) {
   std::vector<const pb::Signed*> all;
@@ -19,6 +49,11 @@ std::vector<const pb::Signed*> operators_words_in(const pb::Record& record) {
 
 void add_signatures(const pb::Record& record, wire::SignatureIds& ids) {
   for (const pb::Signed* envelope : operators_words_in(record)) ids.insert(wire::signature_id(*envelope));
+}
+
+bool rests_on_disowned(const pb::Record& record, const wire::OperatorKey& key) {
+  const auto is_disowned = [&](const pb::Signed* one) { return key.disowned().contains(wire::signature_id(*one)); };
+  return !key.disowned().empty() && std::ranges::any_of(operators_words_in(record), is_disowned);
 }
 
 wire::OperatorKey keeping_held(const wire::OperatorKey& key, const verdict::Ledger& ledger) {
@@ -39,7 +74,8 @@ std::set<std::string> left_out_by(const wire::OperatorKey& key, const verdict::L
       return key.kept().contains(wire::signature_id(*envelope)) ||
              key.has_signed(*envelope, is_pardon ? *pb::Pardon::descriptor() : *pb::Certificate::descriptor());
     };
-    if (!std::ranges::all_of(operators_words_in(record.message), counts)) ids.insert(record.id());
+    if (!rests_on_disowned(record.message, key) && !std::ranges::all_of(operators_words_in(record.message), counts))
+      ids.insert(record.id());
   }
   return ids;
 }
@@ -47,25 +83,104 @@ std::set<std::string> left_out_by(const wire::OperatorKey& key, const verdict::L
 }  // namespace
 
 wire::OperatorKey keeping_stored(const wire::OperatorKey& key, const std::map<std::string, std::string>& stored) {
-  if (key.retired().empty()) return key;
+  wire::OperatorKey latest = latest_key(key, stored);
+  if (latest.retired().empty()) return latest;
   wire::SignatureIds ids;
   for (const auto& [name, value] : stored) {
     pb::Record record;
     if (!verdict::Ledger::holds_no_record(name) && wire::parse(record, as_bytes(value))) add_signatures(record, ids);
   }
-  return key.keeping(std::move(ids));
+  return latest.keeping(std::move(ids)).disowning(latest.disowned());
+}
+
+// A forged pardon may have kept true records out, so the rest is not whole.
+size_t KeyRotation::load_ledger(const wire::OperatorKey& given, const std::map<std::string, std::string>& stored,
+                                bool is_whole) {
+  const wire::OperatorKey key = latest_key(given, stored);
+  if (key.current() != given.current())
+    journal_.note("alarm",
+                  "the key of operator.pub is retired, so its successor stays in use: copy in the latest file");
+  if (const auto entry = stored.find(kOperatorKeyEntry); entry != stored.end())
+    remembered_ = crypto::sha256(as_bytes(entry->second));
+  std::optional<std::map<std::string, std::string>> rest;
+  for (const auto& [name, value] : stored) {
+    pb::Record record;
+    if (key.disowned().empty() || !wire::parse(record, as_bytes(value)) || !rests_on_disowned(record, key)) continue;
+    (rest ? *rest : rest.emplace(stored)).erase(name);
+    ledger_.store_aside(name, "");
+  }
+  const size_t damaged = rest ? ledger_.load(*rest) : ledger_.load(stored, is_whole);
+  follow(key);
+  return damaged;
+}
+
+wire::OperatorsWords KeyRotation::held() const {
+  wire::OperatorsWords words{.key = self_.operator_key.current()};
+  std::set<std::string> seen;
+  const auto add = [&](std::vector<pb::Signed>& list, const pb::Signed& envelope) {
+    if (seen.insert(envelope.signature()).second) list.push_back(envelope);
+  };
+  const auto add_record = [&](const pb::Record& record) {
+    for (const pb::Signed* one : operators_words_in(record))
+      add(record.has_pardon() ? words.pardons : words.certificates, *one);
+  };
+  for (const auto& [name, record] : ledger_.records()) add_record(record.message);
+  for (const verdict::Record* finding : ledger_.waiting_findings()) add_record(finding->message);
+  for (size_t id = 0; id < topology_.size(); ++id) {
+    if (const auto* certificate = topology_.certificate(wire::router_id(id)))
+      add(words.certificates, certificate->envelope);
+  }
+  for (const wire::Certificate& certificate : topology_.kept()) add(words.certificates, certificate.envelope);
+  return words;
+}
+
+bool KeyRotation::is_revoked(std::string_view key) const {
+  constexpr const char* kPardons = "pardon/";
+  const verdict::Records& records = ledger_.records();
+  for (auto at = records.lower_bound(kPardons); at != records.end() && at->first.starts_with(kPardons); ++at) {
+    const auto says = wire::peek<pb::Pardon>(at->second.message->pardon());
+    if (says && says->revoked_key() == key) return true;
+  }
+  return false;
+}
+
+void KeyRotation::tell_what_is_amiss(const wire::OperatorKey& key) {
+  std::set<std::string> left_out = left_out_by(key, ledger_);
+  std::set<std::string> forged;
+  for (const auto& [name, record] : ledger_.records()) {
+    if (rests_on_disowned(record.message, key)) forged.insert(record.id());
+  }
+  // When the key changes, nothing in the map can be the new one's. So no signature need be checked.
+  const bool is_rotated = key.current() != self_.operator_key.current();
+  for (size_t id = 0; id < topology_.size(); ++id) {
+    const wire::Certificate* certificate = topology_.certificate(wire::router_id(id));
+    if (certificate == nullptr) continue;
+    const crypto::Digest signature = wire::signature_id(certificate->envelope);
+    if (key.disowned().contains(signature)) {
+      forged.insert("the certificate of " + certificate->name);
+    } else if (is_rotated && !key.kept().contains(signature)) {
+      left_out.insert("the certificate of " + certificate->name);
+    }
+  }
+  if (!left_out.empty()) {
+    journal_.note("alarm", fmt::format("operator.pub lacks signatures of a retired key that {} needs to be believed "
+                                       "elsewhere: run `tally key keep` with this router's socket",
+                                       fmt::join(left_out, ", ")));
+  }
+  if (!forged.empty())
+    journal_.note("alarm",
+                  fmt::format("the operator has disowned {}: restart tallyd to be rid of it", fmt::join(forged, ", ")));
 }
 
 std::set<RouterId> KeyRotation::follow(const wire::OperatorKey& key) {
   wire::OperatorKey& own = self_.operator_key;
   const bool is_wider = key.current() != own.current() || !std::ranges::includes(own.kept(), key.kept());
   if (!key.retired().empty()) {
-    own = keeping_held(key, ledger_).keeping(own.kept());
-    if (const auto ids = left_out_by(key, ledger_); !ids.empty()) {
-      journal_.note("alarm", fmt::format("operator.pub lacks signatures of a retired key that {} needs to be believed "
-                                         "elsewhere: give the evidence or pardon to `tally key keep`",
-                                         fmt::join(ids, ", ")));
-    }
+    tell_what_is_amiss(key);
+    own = keeping_held(key, ledger_).keeping(own.kept()).disowning(key.disowned());
+    const std::string bytes = stored_form_of(key);
+    const crypto::Digest digest = crypto::sha256(as_bytes(bytes));
+    if (std::exchange(remembered_, digest) != digest) ledger_.store_aside(kOperatorKeyEntry, bytes);
   }
   return is_wider ? std::exchange(disbelieved_, {}) : std::set<RouterId>();
 }

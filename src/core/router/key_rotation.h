@@ -1,7 +1,10 @@
 // What a router does as the operator's key is replaced, and about what it has refused for want of the latest.
 //
 // The operator's list of what a retired key has signed may have gaps, as when it was made from a backup. No verdict may
-// fall by that, so a router also keeps the signatures that its own ledger took in while that key was good.
+// fall by that, so a router also keeps the signatures that its own ledger took in while that key was good. Only the
+// operator's word that they are a thief's ends that.
+//
+// A router stores the latest operator.pub that it has seen, so that no older file brings a retired key back.
 #pragma once
 
 #include "router/journal.h"
@@ -9,12 +12,20 @@
 
 namespace tallymesh {
 
+// The key that a router starts with, given the one in its files.
 wire::OperatorKey keeping_stored(const wire::OperatorKey& key, const std::map<std::string, std::string>& stored);
 
 class KeyRotation {
  public:
-  KeyRotation(wire::Self& self, const verdict::Ledger& ledger, const routing::Topology& topology, Journal& journal)
+  KeyRotation(wire::Self& self, verdict::Ledger& ledger, const routing::Topology& topology, Journal& journal)
       : self_(self), ledger_(ledger), topology_(topology), journal_(journal) {}
+
+  // Loads the ledger, less what rests on a disowned signature, which it erases. Returns what Ledger::load() does.
+  size_t load_ledger(const wire::OperatorKey& given, const std::map<std::string, std::string>& stored, bool is_whole);
+  // Of the ledger and the map.
+  wire::OperatorsWords held() const;
+  // Whether a pardon names this key of a router's.
+  bool is_revoked(std::string_view key) const;
 
   // A neighbour sends each thing once in a session. So this returns the neighbours with which it takes a new one, to
   // get what was refused and this key may admit.
@@ -24,10 +35,13 @@ class KeyRotation {
   void open(RouterId neighbor) { disbelieved_.erase(neighbor); }
 
  private:
+  void tell_what_is_amiss(const wire::OperatorKey& key);
+
   wire::Self& self_;
-  const verdict::Ledger& ledger_;
+  verdict::Ledger& ledger_;
   const routing::Topology& topology_;
   Journal& journal_;
+  crypto::Digest remembered_{};     // of the stored key
   std::set<RouterId> disbelieved_;  // neighbours that have passed on, in this session, what operator.pub refuses
 };
 

@@ -126,6 +126,14 @@ void Orders::tell_avoided() {
   listener_.on_avoided(std::move(subjects));
 }
 
+std::vector<pb::Signed> Orders::held() const {
+  std::vector<pb::Signed> all;
+  for (const auto& [subject, order] : latest_) {
+    if (!is_long_over(order)) all.push_back(order.envelope);
+  }
+  return all;
+}
+
 std::vector<const Orders::Order*> Orders::in_force() const {
   std::vector<const Order*> all;
   for (const auto& [subject, order] : latest_) {

@@ -51,6 +51,7 @@ class Orders {
   void review();
 
   std::vector<const Order*> in_force() const;
+  std::vector<pb::Signed> held() const;  // with those that have ended, and keep an earlier one from being played again
 
   static constexpr Duration kLongestLife = 30 * 24h;
   static constexpr Duration kLargestLead = 1min;  // of the operator's clock over the mesh's

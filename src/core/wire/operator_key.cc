@@ -22,14 +22,28 @@ const SignatureIds& OperatorKey::kept() const {
   return kept_ ? *kept_ : none;
 }
 
+bool OperatorKey::has_retired(const crypto::PublicKey& key) const { return std::ranges::count(retired_, key) > 0; }
+
 bool OperatorKey::follows(const OperatorKey& earlier) const {
-  return first() == earlier.first() &&
-         (current_ == earlier.current_ || std::ranges::count(retired_, earlier.current_) > 0);
+  return first() == earlier.first() && (current_ == earlier.current_ || has_retired(earlier.current_));
 }
 
 OperatorKey OperatorKey::keeping(SignatureIds more) const {
+  OperatorKey wider = *this;
+  std::erase_if(wider.disowned_, [&](const crypto::Digest& id) { return more.contains(id); });
   more.insert(kept().begin(), kept().end());
-  return {current_, retired_, std::move(more)};
+  wider.kept_ = std::make_shared<const SignatureIds>(std::move(more));
+  return wider;
+}
+
+OperatorKey OperatorKey::disowning(const SignatureIds& more) const {
+  if (more.empty()) return *this;
+  SignatureIds rest;
+  std::ranges::set_difference(kept(), more, std::inserter(rest, rest.end()));
+  OperatorKey narrower = *this;
+  narrower.kept_ = std::make_shared<const SignatureIds>(std::move(rest));
+  narrower.disowned_.insert(more.begin(), more.end());
+  return narrower;
 }
 
 }  // namespace tallymesh::wire

@@ -14,6 +14,14 @@ namespace tallymesh::wire {
 crypto::Digest signature_id(const pb::Signed& envelope);
 using SignatureIds = std::set<crypto::Digest>;
 
+// All that a router holds of what the operator has signed. Each comes once.
+struct OperatorsWords {
+  crypto::PublicKey key{};  // the one that it takes for current
+  std::vector<pb::Signed> certificates;
+  std::vector<pb::Signed> pardons;
+  std::vector<pb::Signed> orders;
+};
+
 class OperatorKey {
  public:
   // NOLINTNEXTLINE(google-explicit-constructor): most meshes have only ever had one key
@@ -26,16 +34,21 @@ class OperatorKey {
   const crypto::PublicKey& current() const { return current_; }
   const std::vector<crypto::PublicKey>& retired() const { return retired_; }
   const SignatureIds& kept() const;
+  // Those that routers had taken, and that the operator calls a thief's. None of them is kept.
+  const SignatureIds& disowned() const { return disowned_; }
+  bool has_retired(const crypto::PublicKey& key) const;
   // It tells one mesh from another.
   const crypto::PublicKey& first() const { return retired_.empty() ? current_ : retired_.front(); }
   // Whether this is the same key, or has replaced it.
   bool follows(const OperatorKey& earlier) const;
   OperatorKey keeping(SignatureIds more) const;
+  OperatorKey disowning(const SignatureIds& more) const;
 
  private:
   crypto::PublicKey current_;
   std::vector<crypto::PublicKey> retired_;
   std::shared_ptr<const SignatureIds> kept_;  // thousands in a large mesh, so copies share them
+  SignatureIds disowned_;
 };
 
 template <typename Message>

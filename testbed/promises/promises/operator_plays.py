@@ -263,7 +263,9 @@ def rotate(m: Mesh) -> None:
     expect_of_shell(m, 92, "TALLY_NEW_PASSPHRASE_FILE=right tally key passphrase --keys mesh")
     sign = "tally avoid p3 --keys mesh --out"
     expect_of_shell(m, 92, f"! TALLY_PASSPHRASE_FILE=wrong {sign} wrong.order && ! test -e wrong.order")
-    expect_of_shell(m, 93, "TALLY_PASSPHRASE_FILE=right TALLY_NEW_PASSPHRASE_FILE=right tally key rotate --keys mesh")
+    sockets = " ".join(f"--socket {router}.sock" for router in m.routers)
+    expect_of_shell(m, 93, "TALLY_PASSPHRASE_FILE=right TALLY_NEW_PASSPHRASE_FILE=right "
+                    f"tally key rotate --keys mesh {sockets}")
     for router in m.routers:
         shutil.copy(m.folder / "mesh/operator.pub", m.etc(router))
         m.send(signal.SIGHUP, router)

@@ -1,0 +1,21 @@
+// What the running routers hold of all that the operator has signed, on which a rotation rests: see operator/keeper.h.
+#pragma once
+
+#include "cli/target.h"
+#include "wire/operator_key.h"
+
+namespace tallymesh::cli {
+
+struct HeldSignatures {
+  std::vector<pb::Signed> all;  // each once, and not checked
+  size_t witnesses = 0;         // routers that have proved their names, and have caught up
+};
+
+// `key` is that of the folder `keys`. Throws BadInput if a router has a key that this one does not know.
+HeldSignatures ask_for_signatures(const Target& target, const std::filesystem::path& keys,
+                                  const wire::OperatorKey& key);
+
+// Whether options, the environment or this machine offer any.
+bool has_routers(const Target& target);
+
+}  // namespace tallymesh::cli
