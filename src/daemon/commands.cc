@@ -160,7 +160,8 @@ Json roll_call(const CommandTarget& target, const Json& request) {
 }
 
 Json muster(const CommandTarget& target, const Json& request) {
-  if (request.contains("call")) target.router.call_muster(request.at("call"));
+  if (request.contains("call") && !target.router.request_muster(request.at("call")))
+    return {{"answers", Json::array()}, {"wait", true}};
   return {{"answers", hex(target.router.muster_answers())}};
 }
 

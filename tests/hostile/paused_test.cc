@@ -109,6 +109,27 @@ TEST_F(AMuster, IsAnsweredOnlySoOften) {
                              testing::Le(limits::kLeastMusterBurst + 3 + 200 * limits::kAdvertisementsPerSecond)));
 }
 
+TEST_F(AMuster, IsCalledOnlyWhenAllWillAnswerItEvenAfterARestart) {
+  row_.has_traffic = false;
+  row_.nodes[0].amend = [](CertificateTerms& terms) { terms.links.push_back({RouterId{99}, "the-hundredth", 1}); };
+  row_.restart(0);
+  row_.run(15s);
+  for (uint64_t call = 1; call <= 6; ++call) {
+    if (call == 5) {
+      row_.nodes[2].start.stored = row_.nodes[2].disk;
+      row_.restart(2);
+      row_.run(15s);
+    }
+    for (Duration waited{}; !last().request_muster(call); waited += 1s) {
+      ASSERT_LT(waited, 60s);
+      row_.run(1s);
+    }
+    row_.run(limits::kRollCallTime);
+    ASSERT_EQ(mustered().size(), 3) << call;
+    ASSERT_EQ(wire::peek<pb::MusterAnswer>(last().muster_answers()[0])->muster(), call);
+  }
+}
+
 TEST_F(ARouterThatResumes, IsCatchingUpThoughItsClockStoodStill) {
   pause({2}, 8s);
   known_bug("paused-answers", [&] { EXPECT_EQ(wrong_answers(), 0); });

@@ -1,5 +1,7 @@
 #include "cli/incident/reach.h"
 
+#include <fmt/core.h>
+
 #include <mutex>
 #include <thread>
 
@@ -116,6 +118,13 @@ class Roll {
   }
 
   uint64_t call() const { return call_; }
+  // For another tool's muster to end, and for a router's allowance to have room for one more.
+  std::chrono::seconds longest_wait() const {
+    const std::scoped_lock lock(mutex_);
+    const double routers = certificates_.empty() ? 0 : certificates_.rbegin()->first + 1;
+    return std::chrono::ceil<std::chrono::seconds>(limits::kLongestMuster +
+                                                   routers / limits::kAdvertisementsPerSecond * 1s);
+  }
   Routers answered() const {
     const std::scoped_lock lock(mutex_);
     return answered_;
@@ -181,17 +190,31 @@ class Roll {
   Routers cleared_;  // those of them that hold no other conviction, or are suspects
 };
 
-// For as long as answers are missing, and new ones keep coming.
-void muster(const Contact& router, Roll& roll) {
-  const auto end = steady_clock::now() + limits::kLongestMuster;
-  auto last_news = steady_clock::now();
+// For as long as answers are missing, and new ones keep coming. False if the router had no turn for it.
+bool muster(const Contact& router, Roll& roll, bool may_wait) {
+  const auto began = steady_clock::now();
+  auto called = began;
+  auto last_news = began;
   size_t answers = 0;
-  router.client.call({{"command", "muster"}, {"call", roll.call()}});
-  while (!roll.missing().empty() && steady_clock::now() < std::min(end, last_news + limits::kRollCallTime)) {
-    std::this_thread::sleep_for(kAskingPause);
-    roll.add_answers(router.client.call({{"command", "muster"}}).at("answers"));
+  bool has_told = false;
+  while (!roll.missing().empty() &&
+         steady_clock::now() < std::min(called + limits::kLongestMuster, last_news + limits::kRollCallTime)) {
+    const Json reply = router.client.call({{"command", "muster"}, {"call", roll.call()}});
+    if (reply.value("wait", false)) {
+      called = last_news = steady_clock::now();
+      if (!may_wait || called > began + roll.longest_wait()) return false;
+      if (called > began + limits::kRollCallTime && !std::exchange(has_told, true)) {
+        fmt::print(
+            stderr,
+            "tally: {} has just polled the mesh; waiting up to {} s until it may again. Another router need not wait\n",
+            router.name, roll.longest_wait().count());
+      }
+    }
+    roll.add_answers(reply.at("answers"));
     if (const size_t now = roll.answered().size(); std::exchange(answers, now) != now) last_news = steady_clock::now();
+    std::this_thread::sleep_for(kAskingPause);
   }
+  return true;
 }
 
 }  // namespace
@@ -231,6 +254,7 @@ Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const verdict::Re
   constexpr size_t kFewAnswers = 1000;  // that one link may bring in a second
   Roll roll(accounts, pardons, suspects);
   Routers callers;
+  Names busy;
   for (const Account& account : accounts.heard) callers.insert(account.name);
   while (!callers.empty()) {
     Names few;
@@ -241,15 +265,20 @@ Names out_of_touch(const Mesh& mesh, const Accounts& accounts, const verdict::Re
       return Json();
     });
     if (roll.missing().empty()) break;
-    const auto call = [&](const Contact& router) {
-      muster(router, roll);
-      return Json();
+    const auto call = [&](const Names& routers) {
+      const Answers all = mesh.only(routers).ask(
+          [&](const Contact& router) { return Json(muster(router, roll, /*may_wait=*/routers == few)); });
+      for (const auto& [router, had_turn] : all.answers) {
+        if (!had_turn.get<bool>()) busy.push_back(router);
+      }
     };
-    if (few.size() * roll.missing().size() > kFewAnswers) mesh.only({few.front()}).ask(call);
-    if (!roll.missing().empty()) mesh.only(few).ask(call);
+    if (few.size() * roll.missing().size() > kFewAnswers) call({few.front()});
+    if (!roll.missing().empty()) call(few);
     if (roll.missing().empty()) break;
     for (const std::string& name : roll.answered()) callers.erase(name);
   }
+  if (!busy.empty() && roll.answered().empty())
+    throw ControlError(busy[0] + " is busy polling the mesh for other pardons; ask another router, or try again later");
   return roll.missing();
 }
 

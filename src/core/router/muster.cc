@@ -1,5 +1,7 @@
 #include "router/muster.h"
 
+#include <charconv>
+
 #include "wire/signed.h"
 
 namespace tallymesh {
@@ -8,12 +10,36 @@ namespace {
 constexpr int kMostConvicted = limits::kLargestBody / 4;  // that fit into an answer: far more than any f
 constexpr Duration kWaitForAnswers = 1s;                  // since the last. The tool waits for limits::kRollCallTime
 constexpr size_t kMostMissingBytes = 128;                 // a quarter of an advertisement
+constexpr Duration kWaitForTool = 1s;                     // which asks twenty times as often
+constexpr Duration kTimeForWholeMap = 1min;               // by which an allowance is sized
+const std::string kMustersKey = std::string(verdict::Ledger::kAsideKeys) + "musters";
 
 bool has_bit_of(RouterId router, const std::string& bits) {
   return bits[number(router) / 8 % bits.size()] >> number(router) % 8 & 1;
 }
 
 }  // namespace
+
+void Muster::load(const std::map<std::string, std::string>& stored) {
+  if (const auto entry = stored.find(kMustersKey); entry != stored.end())
+    std::from_chars(entry->second.data(), entry->second.data() + entry->second.size(), recent_calls_);
+}
+
+bool Muster::request(uint64_t call) {
+  if (call != requested_) {
+    if (clock_.now() < reserved_until_ || !allowance_of(self_.id()).has_room(clock_.now())) return false;
+    requested_ = call;
+    note_calls(recent_calls_ + 1);
+    flooding_.call_muster({call});
+  }
+  reserved_until_ = clock_.now() + kWaitForTool;
+  return true;
+}
+
+void Muster::note_calls(size_t calls) {
+  recent_calls_ = calls;
+  ledger_.store_aside(kMustersKey, calls == 0 ? "" : std::to_string(calls));
+}
 
 std::vector<pb::Signed> Muster::answers() const {
   std::vector<pb::Signed> all;
@@ -48,6 +74,9 @@ void Muster::on_answer(RouterId from, const pb::Signed& envelope) {
 }
 
 void Muster::poll() {
+  if (recent_calls_ > 0 && clock_.now() > std::max(reserved_until_, booted_ + kTimeForWholeMap) &&
+      allowance_of(self_.id()).is_full(clock_.now()))
+    note_calls(0);
   for (const auto& [caller, call] : flooding_.musters()) {
     Round& round = rounds_[caller];
     if (round.number != call.number && links_.caught_up()) join(caller, call.number);
@@ -64,12 +93,20 @@ void Muster::poll() {
 }
 
 // In the long run a faulty router's musters cause no more messages than its advertisements may.
-void Muster::join(RouterId caller, uint64_t call) {
+Budget& Muster::allowance_of(RouterId caller) {
   const auto routers = static_cast<double>(topology_.size());
-  const Budget allowed(limits::kAdvertisementsPerSecond, std::max(2 * routers, limits::kLeastMusterBurst));
-  Budget& allowance = allowances_.try_emplace(caller, allowed).first->second;
+  const double burst = std::max(2 * routers, limits::kLeastMusterBurst);
+  const Budget allowed(limits::kAdvertisementsPerSecond, burst);
+  const auto [at, is_new] = allowances_.try_emplace(caller, allowed);
+  Budget& allowance = at->second;
   allowance.resize_as(allowed);
-  if (!allowance.take(clock_.now(), routers)) return;
+  if (is_new && caller == self_.id())
+    allowance.take(booted_, std::min(static_cast<double>(recent_calls_) * routers, burst + routers));
+  return allowance;
+}
+
+void Muster::join(RouterId caller, uint64_t call) {
+  if (!allowance_of(caller).take(clock_.now(), static_cast<double>(topology_.size()))) return;
   pb::MusterAnswer says;
   says.set_router(number(self_.id()));
   says.set_serial(self_.certificate.serial);

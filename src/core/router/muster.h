@@ -8,20 +8,27 @@
 
 #include "routing/flooding.h"
 #include "routing/route_table.h"
+#include "verdict/ledger.h"
 
 namespace tallymesh {
 
 class Muster {
  public:
   Muster(const wire::Self& self, const Clock& clock, Counters& counters, link::Links& links,
-         routing::Flooding& flooding, routing::RouteTable& table)
+         routing::Flooding& flooding, routing::RouteTable& table, verdict::Ledger& ledger)
       : self_(self),
         clock_(clock),
         counters_(counters),
         links_(links),
         topology_(table.topology()),
         flooding_(flooding),
-        table_(table) {}
+        table_(table),
+        ledger_(ledger) {}
+
+  void load(const std::map<std::string, std::string>& stored);
+  // A tool repeats this for as long as it wants answers. False if it must wait: another tool's muster is under way, or
+  // the other routers would not answer one more yet.
+  bool request(uint64_t call);
 
   // Those that have come so far, to this router's latest muster.
   std::vector<pb::Signed> answers() const;
@@ -52,6 +59,8 @@ class Muster {
     std::map<RouterId, Peer> peers;
   };
 
+  Budget& allowance_of(RouterId caller);
+  void note_calls(size_t calls);
   void join(RouterId caller, uint64_t call);
   void call_for_missing(Round& round);
   void serve(Round& round, const link::Link& link);
@@ -63,8 +72,14 @@ class Muster {
   const routing::Topology& topology_;
   routing::Flooding& flooding_;
   routing::RouteTable& table_;
+  verdict::Ledger& ledger_;
   std::map<RouterId, Round> rounds_;  // by caller
   std::map<RouterId, Budget> allowances_;
+  Instant booted_ = clock_.now();
+  uint64_t requested_ = 0;
+  Instant reserved_until_{};
+  // Its own, since its allowance was last full. It is stored, as the others do not forget them when this one restarts.
+  size_t recent_calls_ = 0;
 };
 
 }  // namespace tallymesh
