@@ -17,7 +17,7 @@ Testers found eleven bugs with three causes: commands read the folder and wrote 
 Only the last was built. The lock is `flock` on the folder itself: it needs no file, works on a read-only copy, and ends with its process.
 If the disk fills before any file is replaced, the change is given up. On a file system without nameless files the record is staged under a fixed name, which the next command removes.
 
-TIMES
+A small change costs three more syncs. A new folder of 3,200 routers and 1,600 prefixes took 2.9, 3.2 and 3.0 s and 241 MB, against 2.6, 2.7 and 2.7 s and 162 MB at a01601c2: alternately, on four cores of a busy machine, the new program at `-O1`.
 
 ## A rotation
 
