@@ -155,8 +155,12 @@ TEST(AStoresMesh, IsTheSameAfterTheOperatorsKeyIsReplaced) {
   EXPECT_EQ(yard.running("fgh"), "f");
 }
 
+// As an image from before the rotation has it: its store does not know of that either.
 void give_old_key(Yard& yard, std::string_view routers) {
-  for (const char name : routers) yard[name].config.operator_key = yard.old_key();
+  for (const char name : routers) {
+    yard[name].config.operator_key = yard.old_key();
+    yard[name].disk.erase("aside/operator");
+  }
   yard.start(routers);
   yard.run(8s);
 }
