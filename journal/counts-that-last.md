@@ -12,7 +12,7 @@
 | Each record says what time it covers, idle time included | Chosen |
 
 The reader joins those times, and whatever is left over in the time asked for is a gap. One rule then serves a full disk, a hanging one, a crash, a loss of power, a flipped bit and a run with a wrong clock.
-A clean stop writes a last record, after which 10 s are forgiven, so that a planned restart gives no warning.
+A clean stop writes a last record. At first 10 s were forgiven after that, so that a planned restart gave no warning. [A restore](bugs/old-disk-hides-the-loss.md) could hide a short run in those, so that allowance went.
 
 **What it costs.** An idle ingress writes a record every ten minutes. After a crash, up to that much idle time is called a gap although nothing was lost.
 Counts that a cut-off router dated by a wrong clock are not dated again when it steps: their true time shows as a gap.

@@ -15,12 +15,22 @@ namespace fs = std::filesystem;
 using Local = asio::local::stream_protocol;
 
 constexpr size_t kLongestRequest = 1 << 20;
+constexpr int kDeepestRequest = 16;  // JSON is copied by recursion
 constexpr std::chrono::seconds kLongestSession{10};
 constexpr std::chrono::milliseconds kPauseAfterError{100};
 
+// NOLINTNEXTLINE(misc-no-recursion): no deeper than `levels`
+bool is_deeper_than(const Json& json, int levels) {
+  if (!json.is_structured()) return false;
+  bool is_deeper = levels == 0;
+  for (auto part = json.begin(); !is_deeper && part != json.end(); ++part)
+    is_deeper = is_deeper_than(*part, levels - 1);
+  return is_deeper;
+}
+
 void answer(const ControlServer::Handler& handler, const std::string& text, const ControlServer::Reply& reply) {
   try {
-    handler(Json::parse(text), reply);
+    handler(read_request(text), reply);
   } catch (const std::exception& error) {
     reply(refusal_for(error));
   }
@@ -54,6 +64,12 @@ class Session : public std::enable_shared_from_this<Session> {
 };
 
 }  // namespace
+
+Json read_request(std::string_view text) {
+  Json request = Json::parse(text);
+  if (is_deeper_than(request, kDeepestRequest)) throw std::runtime_error("the request is nested too deeply");
+  return request;
+}
 
 Json refusal_for(const std::exception& error) {
   const std::string lead = dynamic_cast<const Json::exception*>(&error) ? "the request is malformed: " : "";

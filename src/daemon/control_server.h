@@ -11,6 +11,8 @@
 
 namespace tallymesh {
 
+// Takes time in proportion to the text. Throws if it is no JSON, or is nested deeper than any request is.
+Json read_request(std::string_view text);
 // The reply to a request whose handler has thrown this.
 Json refusal_for(const std::exception& error);
 

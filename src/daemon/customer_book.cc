@@ -1,7 +1,6 @@
 #include "daemon/customer_book.h"
 
 #include <asio/post.hpp>
-#include <future>
 
 #include "base/limits.h"
 #include "operator/bad_input.h"
@@ -14,10 +13,9 @@ constexpr Duration kShortestSpan = 2s;
 constexpr Duration kSpanPerRow = 100ms;
 constexpr Duration kLongestSpan = 1min;
 constexpr Duration kLongestIdleSpan = 10min;  // after a crash, so much may pass for a gap
-constexpr Duration kLongestRead = 5s;
-constexpr size_t kMostUnsaved = 64;    // each scrape adds one
-constexpr size_t kMostDiskJobs = 16;   // behind a disk that does not answer
-constexpr int kMostLossesTold = 1024;  // the smaller ones lose their places
+constexpr size_t kMostUnsaved = 64;           // each scrape adds one
+constexpr size_t kMostDiskJobs = 16;          // behind a disk that does not answer
+constexpr int kMostLossesTold = 1024;         // the smaller ones lose their places
 constexpr size_t kMostGapsTold = 16;
 
 double seconds_between(auto from, auto until) { return std::chrono::duration<double>(until - from).count(); }
@@ -117,7 +115,6 @@ Duration CustomerBook::save(bool is_last) {
   }
   pb::CustomerCounts counts = sum_to_keep(std::exchange(unsaved_, {}));
   date(counts);
-  counts.set_is_last(is_last);
   saved_until_ = counts.until();
   saved_at_ = idle_until_ = Steady::now();
   const Duration next =
@@ -143,16 +140,6 @@ void CustomerBook::answer(const Json& request, const ControlServer::Reply& reply
   read(request, [this, reply = reply](Json json) mutable {
     asio::post(io_, [reply = std::move(reply), json = std::move(json)] { reply(json); });
   });
-}
-
-std::function<Json()> CustomerBook::answer(const Json& request) {
-  const auto promise = std::make_shared<std::promise<Json>>();
-  const std::shared_future<Json> answer = promise->get_future();
-  read(request, [promise](Json json) { promise->set_value(std::move(json)); });
-  return [answer] {
-    return answer.wait_for(kLongestRead) == std::future_status::ready ? answer.get()
-                                                                      : Json{{"error", "its disk does not answer"}};
-  };
 }
 
 void CustomerBook::read(const Json& request, std::function<void(Json)> on_read) {

@@ -26,8 +26,6 @@ class CustomerBook {
   const CustomerTotals& totals();
   // The `customer` command.
   void answer(const Json& request, const ControlServer::Reply& reply);
-  // The same, for another thread to wait for.
-  std::function<Json()> answer(const Json& request);
   // Before the process ends.
   void finish();
 

@@ -43,12 +43,12 @@ std::vector<CustomerFiles::Gap> gaps_in(const std::vector<CountedTime>& times, d
   };
   CountedTime latest = times.front();
   for (const CountedTime& time : std::span(times).subspan(1)) {
-    if (time.from > latest.until + latest.slack) add(latest.until, time.from);
+    if (!latest.is_open_ended) add(latest.until, time.from);
     const bool is_within = time.until <= latest.until;
     if (is_within || time.from + limits::kDelta < latest.until) add(time.from, std::min(time.until, latest.until));
     if (!is_within) latest = time;
   }
-  if (until > latest.until + latest.slack) add(latest.until, until);
+  if (!latest.is_open_ended) add(latest.until, until);
   return gaps;
 }
 
@@ -113,7 +113,7 @@ CustomerFiles::Answer CustomerFiles::read(std::string_view customer, double sinc
     auto& [known_size, times] = times_[file];
     if (std::exchange(known_size, size) != size || times.empty() || std::ranges::any_of(times, is_asked_for))
       times = read_records(counts_in(file, size), add);
-    if (times.empty() && !all.empty()) all.back().slack = 0;
+    if (times.empty() && !all.empty()) all.back().is_open_ended = false;
     all.insert(all.end(), times.begin(), times.end());
   }
   for (const pb::CustomerCounts& counts : unsaved) add(counts), all.push_back(time_of(counts));

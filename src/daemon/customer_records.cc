@@ -16,7 +16,6 @@ namespace {
 // only the last two.
 constexpr std::string_view kRecordMagic{"\0\xffTMc\xfe", 6};
 constexpr size_t kChecksumBytes = 4;
-constexpr double kLongestRestartS = 10;
 
 std::string checksum_of_record(std::string_view message) {
   const crypto::Digest digest = crypto::sha256(as_bytes(message));
@@ -51,15 +50,13 @@ std::vector<CountedTime> read_bare_records(std::string_view rest,
     if (!was_unbroken) times.push_back(time_of(counts));
     times.back() = {std::min(times.back().from, counts.from()), std::max(times.back().until, counts.until())};
   }
-  if (is_unbroken) times.back().slack = HUGE_VAL;
+  if (is_unbroken) times.back().is_open_ended = true;
   return times;
 }
 
 }  // namespace
 
-CountedTime time_of(const pb::CustomerCounts& counts) {
-  return {counts.from() - counts.idle_s(), counts.until(), counts.is_last() ? kLongestRestartS : 0};
-}
+CountedTime time_of(const pb::CustomerCounts& counts) { return {counts.from() - counts.idle_s(), counts.until()}; }
 
 std::string record_of(const pb::CustomerCounts& counts) {
   std::ostringstream record;

@@ -13,7 +13,7 @@ namespace tallymesh {
 struct CountedTime {
   double from = 0;
   double until = 0;
-  double slack = 0;  // for so long after it, nothing is missing although nothing is recorded
+  bool is_open_ended = false;  // it reaches to whatever comes next
 };
 
 CountedTime time_of(const pb::CustomerCounts& counts);

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "daemon/stop_deadline.h"
 #include "daemon/wrapper.h"
 #include "operator/daemon_config.h"
 #include "router/router.h"
@@ -37,6 +38,7 @@ class Daemon {
 
  private:
   class Loop;
+  StopDeadline stop_deadline_;  // it outlasts the loop
   std::unique_ptr<Loop> loop_;
 };
 

@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kSpacing = 5ms;
 constexpr Duration kLongestDeparture = 250ms;  // then the datagram was dropped
 
+void discard_stamps(int socket) {
+  for (msghdr late{}; ::recvmsg(socket, &late, MSG_ERRQUEUE) >= 0;) continue;
+}
+
 }  // namespace
 
 bool Departures::wants_sample() const {
@@ -21,7 +25,7 @@ void Departures::ask(int socket, msghdr& message, const Endpoint& to) {
   if (std::exchange(socket_, socket) != socket || awaited_) {
     const int flags = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_OPT_TSONLY;
     ::setsockopt(socket_, SOL_SOCKET, SO_TIMESTAMPING, &flags, sizeof flags);
-    for (msghdr late{}; ::recvmsg(socket_, &late, MSG_ERRQUEUE) >= 0;) continue;
+    discard_stamps(socket_);
   }
   auto* control = reinterpret_cast<cmsghdr*>(static_cast<uint8_t*>(message.msg_control) + message.msg_controllen);
   *control = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SO_TIMESTAMPING};
@@ -30,7 +34,8 @@ void Departures::ask(int socket, msghdr& message, const Endpoint& to) {
   awaited_ = to;
 }
 
-std::optional<Departures::Sample> Departures::collect() {
+std::optional<Departures::Sample> Departures::collect(int watched) {
+  if (watched != socket_) discard_stamps(watched);
   alignas(cmsghdr) std::array<uint8_t, 256> room;
   msghdr message{.msg_control = room.data(), .msg_controllen = room.size()};
   if (socket_ < 0 || ::recvmsg(socket_, &message, MSG_ERRQUEUE) < 0 || !awaited_) return std::nullopt;

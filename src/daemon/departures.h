@@ -20,8 +20,9 @@ class Departures {
   void ask(int socket, msghdr& message, const Endpoint& to);
   // The wait counts from now, once the kernel has the datagram: this process may have been preempted on the way there.
   void on_sent() { asked_ = Clock::now(); }
-  // Call it in every turn, and start afresh if that socket is closed.
-  std::optional<Sample> collect();
+  // Call it in every turn, and start afresh if that socket is closed. `watched` is the one on which the loop sleeps: a
+  // late stamp that lay there unread would keep it awake for ever.
+  std::optional<Sample> collect(int watched);
 
  private:
   using Clock = std::chrono::system_clock;  // the kernel's for these stamps

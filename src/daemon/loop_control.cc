@@ -5,6 +5,7 @@
 #include "daemon/host_check.h"
 #include "daemon/log.h"
 #include "daemon/loop.h"
+#include "daemon/tcp_listener.h"
 
 namespace tallymesh {
 namespace {
@@ -42,11 +43,12 @@ void Daemon::Loop::serve_noc() try {
   NocServer::Terms terms{config_.router.certificate, config_.noc_keys};
   if (noc_) return noc_->set_terms(std::move(terms));
   if (!config_.noc) return;
-  noc_.emplace(io_, *config_.noc, config_.router.key_seed, std::move(terms), [this](const Json& request) {
-    notice_pause();
-    return request.at("command") == "customer" ? customers_.answer(request)
-                                               : answer_question(command_target(), request);
-  });
+  noc_.emplace(io_, *config_.noc, config_.router.key_seed, std::move(terms),
+               [this](const Json& request, const NocServer::Reply& reply) {
+                 notice_pause();
+                 if (request.at("command") != "customer") return reply(answer_question(command_target(), request));
+                 customers_.answer(request, [reply](const Json& answer) { reply([answer] { return answer; }); });
+               });
 } catch (const std::runtime_error& error) {
   log(alarm(error.what()));
 }
@@ -68,7 +70,9 @@ std::string Daemon::Loop::refusal_of(const DaemonConfig& next) const {
   if (next.listen != config_.listen && is_foreign_address(next.listen.address)) return check_listen(next);
   try {
     if (next.listen != config_.listen) socket_.try_address(next.listen);
-  } catch (const std::system_error& error) {
+    asio::thread_pool idle(0);
+    if (noc_ && next.noc && next.noc->port != noc_->port()) const TcpListener trial(idle, *next.noc, "the NOC");
+  } catch (const std::runtime_error& error) {
     return error.what();
   }
   return router_->refusal_of(next.router);

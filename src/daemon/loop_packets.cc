@@ -215,7 +215,7 @@ void Daemon::Loop::flush() {
   socket_.flush(departures_ ? &*departures_ : nullptr);
   if (!tun_) return;
   tun_->flush();
-  const auto sample = departures_->collect();
+  const auto sample = departures_->collect(socket_.descriptor());
   const auto neighbor = sample ? neighbors_.at(sample->to) : std::nullopt;
   if (!neighbor) return;
   early_drop_.on_departure(now_, *neighbor, sample->wait);

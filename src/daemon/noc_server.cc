@@ -8,6 +8,7 @@
 #include <list>
 
 #include "daemon/control_server.h"
+#include "daemon/process.h"
 #include "daemon/tcp_listener.h"
 #include "operator/key_files.h"
 #include "operator/tls.h"
@@ -18,18 +19,19 @@ namespace {
 using SteadyClock = std::chrono::steady_clock;
 
 constexpr size_t kLongestQuestion = 1 << 20;
-constexpr int kDeepestQuestion = 4;
 constexpr auto kLongestHandshake = 10s;
 constexpr auto kLongestIdle = 120s;
 constexpr int kRestPerWork = 9;
 constexpr auto kRestInHand = 500ms;  // so that one command's few questions need not wait
 
 // A handshake costs half a millisecond, on a core that the loop may need. Those that succeed are not counted.
-class StrangerBudget {
+class HandshakeBudget {
  public:
+  explicit HandshakeBudget(size_t for_each) : for_each_(for_each) {}
+
   bool take(const asio::ip::address& peer) {
-    if (SteadyClock::now() >= ends_) *this = StrangerBudget();
-    if (total_ == kInAll || taken_[peer] == kForEach) return false;
+    if (SteadyClock::now() >= ends_) *this = HandshakeBudget(for_each_);
+    if (total_ == kInAll || taken_[peer] == for_each_) return false;
     ++total_;
     ++taken_[peer];
     return true;
@@ -44,18 +46,12 @@ class StrangerBudget {
 
  private:
   static constexpr size_t kInAll = 256;  // in a second
-  static constexpr size_t kForEach = 32;
 
+  size_t for_each_;
   SteadyClock::time_point ends_ = SteadyClock::now() + 1s;
   size_t total_ = 0;
   std::map<asio::ip::address, size_t> taken_;
 };
-
-// What lies deeper is left out, as JSON is copied by recursion.
-Json parse_question(std::string_view text) {
-  const auto is_shallow = [](int depth, Json::parse_event_t, const Json&) { return depth <= kDeepestQuestion; };
-  return Json::parse(text, is_shallow, /*allow_exceptions=*/false);
-}
 
 }  // namespace
 
@@ -86,22 +82,42 @@ class NocServer::Inner : public std::enable_shared_from_this<Inner> {
     asio::ip::address peer;
     std::string in;
     std::string out;
+    HandshakeBudget* charged = nullptr;
   };
   using Shared = std::shared_ptr<Client>;
 
   void admit(asio::ip::tcp::socket socket, const asio::ip::address& peer) {
-    if (!budget_.take(peer)) return;
     std::error_code ignored;
     socket.set_option(asio::ip::tcp::no_delay(true), ignored);
     const auto client =
         std::make_shared<Client>(Client{{std::move(socket), context_}, asio::steady_timer(thread_), peer});
     enlist(strangers_, client);
     allow(client, kLongestHandshake);
+    client->stream.next_layer().async_wait(asio::socket_base::wait_read, [this, client](std::error_code error) {
+      error ? close(client) : shake_hands(client);
+    });
+  }
+
+  void shake_hands(const Shared& client) {
+    const bool is_expected = shows_a_pass(*client);
+    client->charged = is_expected ? &expected_budget_ : &strangers_budget_;
+    if (!client->charged->take(client->peer)) return close(client);
+    if (is_expected) strangers_.remove(client), enlist(expected_, client);
     client->stream.async_handshake(asio::ssl::stream_base::server,
                                    [this, client](std::error_code error) { error ? close(client) : greet(client); });
   }
 
-  // The two lists are apart, so that no crowd of strangers ends the connection of a client that is known.
+  bool shows_a_pass(Client& client) const {
+    std::array<char, 1024> hello{};
+    const ssize_t size =
+        ::recv(client.stream.next_layer().native_handle(), hello.data(), hello.size(), MSG_PEEK | MSG_DONTWAIT);
+    const std::string_view seen(hello.data(), std::max<ssize_t>(size, 0));
+    return std::ranges::any_of(terms_.clients, [&](const auto& listed) {
+      return seen.find(tls::pass_of(listed.second.signing)) != std::string_view::npos;
+    });
+  }
+
+  // The lists are apart, so that no crowd of strangers ends the connection of a client that is expected or known.
   void enlist(std::list<Shared>& list, const Shared& client) {
     if (list.size() == TcpListener::kMostConnections) close(oldest_of_greediest(list));
     list.push_back(client);
@@ -115,8 +131,9 @@ class NocServer::Inner : public std::enable_shared_from_this<Inner> {
   }
 
   void greet(const Shared& client) {
-    budget_.refund(client->peer);
+    client->charged->refund(client->peer);
     strangers_.remove(client);
+    expected_.remove(client);
     enlist(known_, client);
     send(client, {{"certificate", to_hex(as_bytes(terms_.certificate.SerializeAsString()))}});
   }
@@ -144,29 +161,44 @@ class NocServer::Inner : public std::enable_shared_from_this<Inner> {
     for (; !waiting_.empty() && !may_ask(*waiting_.front()); waiting_.pop_front()) close(waiting_.front());
     is_asking_ = !waiting_.empty();
     if (!is_asking_) return;
-    std::string& text = waiting_.front()->in;
-    const size_t size = text.find('\n') + 1;
-    asio::post(loop_, [weak = weak_from_this(), request = parse_question(std::string_view(text).substr(0, size))] {
-      if (const auto self = weak.lock()) self->work_on_loop(request);
-    });
-    text.erase(0, size);
-  }
-
-  void work_on_loop(const Json& request) {
-    const auto began = SteadyClock::now();
-    Answer answer;
-    try {
-      answer = handler_(request);
-    } catch (const std::exception& error) {
-      answer = [refusal = refusal_for(error)] { return refusal; };
-    }
-    asio::post(thread_, std::bind_front(&Inner::on_answer, this, std::move(answer), SteadyClock::now() - began));
-  }
-
-  void on_answer(const Answer& answer, SteadyClock::duration work) {
-    rested_at_ = std::max(rested_at_, SteadyClock::now() - kRestInHand) + (1 + kRestPerWork) * work;
-    send(waiting_.front(), answer());
+    const Shared client = waiting_.front();
     waiting_.pop_front();
+    const std::string line = client->in.substr(0, client->in.find('\n') + 1);
+    client->in.erase(0, line.size());
+    try {
+      asio::post(loop_, [weak = weak_from_this(), request = read_request(line), reply = reply_to(client)] {
+        if (const auto self = weak.lock()) self->work_on_loop(request, reply);
+      });
+    } catch (const std::exception& error) {
+      send(client, refusal_for(error));
+      rest_after(0s);
+    }
+  }
+
+  // It holds neither the server nor the client, since it may be late.
+  Reply reply_to(const Shared& asker) {
+    return [weak = weak_from_this(), asker = std::weak_ptr(asker)](Answer answer) {
+      const auto self = weak.lock();
+      if (!self) return;
+      asio::post(self->thread_, [server = self.get(), asker, answer = std::move(answer)] {
+        if (const Shared client = asker.lock()) server->send(client, answer());
+      });
+    };
+  }
+
+  // By the processor's time, so that a pause of the process does not pass for work.
+  void work_on_loop(const Json& request, const Reply& reply) {
+    const Duration began = processor_time(CLOCK_THREAD_CPUTIME_ID);
+    try {
+      handler_(request, reply);
+    } catch (const std::exception& error) {
+      reply([refusal = refusal_for(error)] { return refusal; });
+    }
+    asio::post(thread_, std::bind_front(&Inner::rest_after, this, processor_time(CLOCK_THREAD_CPUTIME_ID) - began));
+  }
+
+  void rest_after(Duration work) {
+    rested_at_ = std::max(rested_at_, SteadyClock::now() - kRestInHand) + (1 + kRestPerWork) * work;
     rest_.expires_at(rested_at_);
     rest_.async_wait([this](std::error_code) { ask_next(); });
   }
@@ -181,8 +213,7 @@ class NocServer::Inner : public std::enable_shared_from_this<Inner> {
     std::error_code ignored;
     client->stream.next_layer().close(ignored);
     client->deadline.cancel();
-    strangers_.remove(client);
-    known_.remove(client);
+    for (auto* list : {&strangers_, &expected_, &known_}) list->remove(client);
   }
 
   asio::io_context& loop_;
@@ -194,8 +225,10 @@ class NocServer::Inner : public std::enable_shared_from_this<Inner> {
   asio::ssl::context context_;
   asio::thread_pool thread_{1};
   TcpListener listener_;
-  StrangerBudget budget_;
+  HandshakeBudget strangers_budget_{32};
+  HandshakeBudget expected_budget_{TcpListener::kMostConnections};
   std::list<Shared> strangers_;  // the oldest first
+  std::list<Shared> expected_;   // they have shown a pass, and not yet their key
   std::list<Shared> known_;
   std::deque<Shared> waiting_;  // each has a whole question
   bool is_asking_ = false;      // or letting the loop rest

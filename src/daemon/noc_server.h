@@ -14,9 +14,11 @@ namespace tallymesh {
 
 class NocServer {
  public:
-  // Runs on the loop, and may throw a refusal. What it returns makes the answer, on the server's thread.
+  // The handler runs on the loop, and replies there, now or later, or throws a refusal. An Answer is called on the
+  // server's thread, and must wait for nothing: the loop waits for that thread when the server ends.
   using Answer = std::function<Json()>;
-  using Handler = std::function<Answer(const Json& request)>;
+  using Reply = std::function<void(Answer)>;
+  using Handler = std::function<void(const Json& request, const Reply& reply)>;
 
   struct Terms {
     pb::Signed certificate;                             // the router's own

@@ -33,11 +33,15 @@ void Reloader::finish(const std::string& refusal) {
   if (!waiting_.empty()) begin();
 }
 
+void Reloader::go_on(const std::function<void()>& next) try { next(); } catch (const std::exception& error) {
+  finish(error.what());
+}
+
 void Reloader::step(std::function<void()> work, std::function<void()> next) {
   asio::post(thread_, [this, work = std::move(work), next = std::move(next)]() mutable {
     try {
       work();
-      asio::post(loop_, std::move(next));
+      asio::post(loop_, std::bind_front(&Reloader::go_on, this, std::move(next)));
     } catch (const std::exception& error) {
       asio::post(loop_, std::bind_front(&Reloader::finish, this, std::string(error.what())));
     }

@@ -27,6 +27,7 @@ class Reloader {
  private:
   // Runs `work` on the thread, and then on the loop either `next`, or `finish` with what was thrown.
   void step(std::function<void()> work, std::function<void()> next);
+  void go_on(const std::function<void()>& next);
   void begin();
   void finish(const std::string& refusal);
 

@@ -7,6 +7,8 @@
 
 #include "wire/train.h"
 
+#include "base/invariant.h"
+
 namespace tallymesh {
 namespace {
 
@@ -253,8 +255,9 @@ void UdpSocket::send(const Destination& to, Bytes datagram) {
 }
 
 std::span<uint8_t> UdpSocket::room_for_train(size_t size) {
+  INVARIANT(size <= kQueuedBytes);
   // Early enough that it has room to grow.
-  if (queued_ == kBatch || queued_bytes_ + kLargestPayload > kQueuedBytes) flush();
+  if (queued_ == kBatch || queued_bytes_ + std::max(size, kLargestPayload) > kQueuedBytes) flush();
   return {&out_.memory[std::exchange(queued_bytes_, queued_bytes_ + size)], size};
 }
 

@@ -34,9 +34,10 @@ Descriptor dial(const Endpoint& to, Patience patience) {
 // OpenSSL works on memory here. On a socket it would raise SIGPIPE, and wait for ever for a peer that drips.
 class TlsStream {
  public:
-  TlsStream(Descriptor socket, SSL_CTX& context, Patience patience)
+  TlsStream(Descriptor socket, SSL_CTX& context, const std::string& pass, Patience patience)
       : socket_(std::move(socket)), patience_(patience), ssl_(SSL_new(&context)) {
     SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    SSL_set_tlsext_host_name(ssl_.get(), pass.c_str());
     complete([&] { return SSL_connect(ssl_.get()); });
   }
 
@@ -115,19 +116,26 @@ class Noc::Channel {
  private:
   std::string ask(const std::string& request) {
     if (!stream_) open();
-    if (noc_->is_dead(id_, generation_)) throw Unreachable("a pardon has killed the key that answers there");
+    require_trust();
     stream_->write(request);
     return stream_->read_line();
   }
 
   void open() {
-    stream_.emplace(dial(address_, patience_), *noc_->context_, patience_);
-    const auto certificate = certificate_in(stream_->read_line());
-    if (!certificate || certificate->key != stream_->peer() || !certificate->is_signed_by(noc_->operator_key_))
+    stream_.emplace(dial(address_, patience_), *noc_->context_, noc_->pass_, patience_);
+    certificate_ = certificate_in(stream_->read_line());
+    checked_under_.reset();
+  }
+
+  // At every question, as a pardon or a new operator.pub may come while the connection is open.
+  void require_trust() {
+    const auto key = noc_->operator_key();
+    if (std::exchange(checked_under_, key) != key &&
+        (!certificate_ || certificate_->key != stream_->peer() || !certificate_->is_signed_by(*key)))
       throw Unreachable("the key that answers there is not certified by the operator.pub at hand");
-    if (certificate->name != router_) throw Unreachable(certificate->name + " answers there, and not " + router_);
-    id_ = number(certificate->id);
-    generation_ = certificate->generation;
+    if (certificate_->name != router_) throw Unreachable(certificate_->name + " answers there, and not " + router_);
+    if (noc_->is_dead(number(certificate_->id), certificate_->generation))
+      throw Unreachable("a pardon has killed the key that answers there");
   }
 
   void note_if_silent(const std::runtime_error& error) {
@@ -143,14 +151,26 @@ class Noc::Channel {
   Patience patience_;
   std::mutex mutex_;
   std::optional<TlsStream> stream_;
-  uint32_t id_ = 0;
-  uint32_t generation_ = 0;
+  std::optional<wire::Certificate> certificate_;
+  std::shared_ptr<const wire::OperatorKey> checked_under_;
   std::exception_ptr silence_;
   std::chrono::steady_clock::time_point silent_until_;
 };
 
 Noc::Noc(const crypto::Secret& own_seed, wire::OperatorKey operator_key)
-    : operator_key_(std::move(operator_key)), context_(tls::make_context(own_seed, any_key_)) {}
+    : context_(tls::make_context(own_seed, any_key_)), pass_(tls::pass_of(crypto::SecretKey(own_seed).public_key())) {
+  trust(std::move(operator_key));
+}
+
+void Noc::trust(wire::OperatorKey operator_key) {
+  const std::scoped_lock lock(mutex_);
+  operator_key_ = std::make_shared<const wire::OperatorKey>(std::move(operator_key));
+}
+
+std::shared_ptr<const wire::OperatorKey> Noc::operator_key() {
+  const std::scoped_lock lock(mutex_);
+  return operator_key_;
+}
 
 ControlClient Noc::client_of(const std::string& router, const Endpoint& address, Patience patience) {
   const auto channel = std::make_shared<Channel>(shared_from_this(), router, address, patience);
@@ -166,7 +186,7 @@ ControlClient Noc::client_of(const std::string& router, const Endpoint& address,
 void Noc::heed(const pb::Signed& pardon) {
   const auto says = wire::peek<pb::Pardon>(pardon);
   if (!says || says->generation() == 0 || is_dead(says->router(), says->generation() - 1)) return;
-  if (!wire::open<pb::Pardon>(pardon, operator_key_)) throw ControlError("it shows a forged pardon");
+  if (!wire::open<pb::Pardon>(pardon, *operator_key())) throw ControlError("it shows a forged pardon");
   const std::scoped_lock lock(mutex_);
   uint32_t& first = first_living_[says->router()];
   first = std::max(first, says->generation());

@@ -20,6 +20,8 @@ class Noc : public std::enable_shared_from_this<Noc> {
   // Its copies share one connection, which is made when it is needed.
   ControlClient client_of(const std::string& router, const Endpoint& address, std::chrono::milliseconds patience);
 
+  // In place of the earlier one, for open connections too.
+  void trust(wire::OperatorKey operator_key);
   // From now on, no key that this pardon has killed is taken for its router. Throws ControlError at a forgery.
   void heed(const pb::Signed& pardon);
 
@@ -27,11 +29,13 @@ class Noc : public std::enable_shared_from_this<Noc> {
   class Channel;
 
   bool is_dead(uint32_t router, uint32_t generation);
+  std::shared_ptr<const wire::OperatorKey> operator_key();
 
-  wire::OperatorKey operator_key_;
   tls::KeyTest any_key_ = [](const crypto::PublicKey&) { return true; };  // until its certificate has come
   tls::Context context_;
+  std::string pass_;
   std::mutex mutex_;
+  std::shared_ptr<const wire::OperatorKey> operator_key_;
   std::map<uint32_t, uint32_t> first_living_;  // generations, by router
 };
 

@@ -2,6 +2,8 @@
 
 #include <stdexcept>
 
+#include "operator/key_files.h"
+
 namespace tallymesh::tls {
 namespace {
 
@@ -40,6 +42,11 @@ Context make_context(const crypto::Secret& own_seed, KeyTest& admits) {
   SSL_CTX_set_num_tickets(raw, 0);  // a session that is resumed shows no key
   SSL_CTX_set_session_cache_mode(raw, SSL_SESS_CACHE_OFF);
   return context;
+}
+
+std::string pass_of(const crypto::PublicKey& client) {
+  const crypto::Secret pass = crypto::derive(client, "NOC pass");
+  return to_hex(Bytes(pass).first(16));
 }
 
 std::optional<crypto::PublicKey> key_in(const X509* certificate) {

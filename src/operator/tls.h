@@ -21,6 +21,10 @@ using KeyTest = std::function<bool(const crypto::PublicKey&)>;
 // For either end. A handshake fails unless the peer holds a key that `admits`, which must outlive the context.
 Context make_context(const crypto::Secret& own_seed, KeyTest& admits);
 
+// A client gives this as the server's name, in its first message. It admits nobody, but a stranger cannot make one, so
+// the router can serve that handshake however many strangers call.
+std::string pass_of(const crypto::PublicKey& client);
+
 // Empty unless there is a certificate, for an Ed25519 key.
 std::optional<crypto::PublicKey> key_in(const X509* certificate);
 

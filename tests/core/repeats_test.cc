@@ -32,6 +32,13 @@ TEST_F(TheRecentPackets, ReachBackAQuarterOfASecondAndAreRepeatedOnlyForTheirOwn
   EXPECT_TRUE(recent_.repeat(RouterId{3}, clock_.now() - 100ms, 2100, any).empty());
 }
 
+TEST_F(TheRecentPackets, AreNotRepeatedAfterALongPause) {
+  send_for(1s, 1);
+  const Instant paused = clock_.now();
+  clock_.advance(paused + 45s);
+  EXPECT_FALSE(recent_.has_all_since(paused - 20ms));
+}
+
 TEST_F(TheRecentPackets, AreNotCalledWholeWhileTheyComeTooFastForTheMemory) {
   send_for(500ms, 100);
   EXPECT_FALSE(recent_.has_all_since(clock_.now() - 20ms));

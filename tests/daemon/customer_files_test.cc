@@ -66,15 +66,14 @@ TEST(CustomerFiles, LoseOneRecordToAnyFlippedBitAndNameItsTime) {
   }
 }
 
-TEST(CustomerFiles, SeeNoGapInIdleTimeOrInAQuickCleanRestart) {
+TEST(CustomerFiles, SeeNoGapInIdleTime) {
   const TempFolder folder;
   CustomerFiles files(folder / "customers");
   pb::CustomerCounts after_idling = counts_from(1500);
   after_idling.set_idle_s(490);
-  after_idling.set_is_last(true);
-  for (const auto& counts : {counts_from(1000), after_idling, counts_from(1512), counts_from(1524)})
+  for (const auto& counts : {counts_from(1000), after_idling, counts_from(1510), counts_from(1524)})
     ASSERT_TRUE(files.append(counts));
-  EXPECT_THAT(files.read("acme", 0, 1534).gaps, testing::ElementsAre(std::pair(1522.0, 1524.0)));
+  EXPECT_THAT(files.read("acme", 0, 1534).gaps, testing::ElementsAre(std::pair(1520.0, 1524.0)));
 }
 
 TEST(CustomerFiles, AreNeitherDeletedNorHiddenByAWrongClock) {

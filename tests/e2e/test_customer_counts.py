@@ -107,6 +107,18 @@ def test_an_ingress_that_has_lost_its_disk_says_from_when_it_has_counts(pair):
     assert "No counts At a before" in " ".join(explain(a, "acme").split())
 
 
+def test_an_ingress_with_an_older_copy_of_its_disk_tells_of_the_gap(pair):
+    a, _ = pair
+    pair.start()
+    for keeps_a_copy in (True, False):
+        send_and_await_the_write(pair, 100)
+        stop(a)
+        a.host.run(f"cd {a.folder}; " + ("cp -a state copy" if keeps_a_copy else "rm -r state; mv copy state"))
+        a.start()
+        pair.converge()
+    assert "Careful" in explain(a, "acme")
+
+
 def test_names_of_customers_do_not_run_out(pair):
     a, z = pair
     pair.start()

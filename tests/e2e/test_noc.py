@@ -47,6 +47,14 @@ class Noc:
         answer = json.loads(self.tally("show", "status", "--json", *arguments, **options).stdout)
         return {one["router"]: one["why"] for one in answer["silent"]}
 
+    def start_page(self):
+        server = self.host.start(BIN / "tally", "web", "--mesh", self.folder / "mesh.yaml", stdout=subprocess.PIPE)
+        server.stdout.readline()
+        return server
+
+    def view(self):
+        return json.loads(self.host.run("curl -s --noproxy '*' 127.0.0.1:7476/view.json"))
+
     def dial(self, name, host=None):
         connection = (host or self.host).socket(socket.AF_INET, socket.SOCK_STREAM)
         connection.settimeout(30)
@@ -107,9 +115,8 @@ def test_it_can_ask_every_ingress_about_a_customer(noc):
 
 
 def test_its_page_hears_every_router(noc):
-    server = noc.host.start(BIN / "tally", "web", "--mesh", noc.folder / "mesh.yaml", stdout=subprocess.PIPE)
-    server.stdout.readline()
-    view = json.loads(noc.host.run("curl -s --noproxy '*' 127.0.0.1:7476/view.json"))
+    server = noc.start_page()
+    view = noc.view()
     server.kill()
     assert view["answering"] == 5 and [one["id"] for one in view["verdicts"]] == ["convicted:x"]
 
@@ -135,6 +142,53 @@ def test_a_malformed_question_is_refused_and_the_next_is_answered(noc):
         for text in (b"", b"{", b"[]", b'{"command": 7}', b"[" * 400_000 + b"]" * 400_000):
             assert "error" in json.loads(answer_to(connection, text + b"\n"))
         assert json.loads(answer_to(connection, b'{"command": "status"}\n'))["name"] == "b"
+
+
+def test_a_megabyte_of_small_objects_is_answered_at_once_and_ten_are_refused(noc):
+    mesh = noc.mesh
+    with Stream(mesh["a"], mesh["d"]) as stream, noc.tls("b", "noc") as connection:
+        answer_to(connection, b"")
+        connection.settimeout(10)
+        for objects, is_answered in ((330_000, True), (3_300_000, False)):
+            question = b'{"command": "status", "x": [%s{}]}\n' % (b"{}," * objects)
+            assert bool(answer_to(connection, question)) == is_answered
+    stream.assert_nothing_lost()
+
+
+def test_strangers_at_many_addresses_do_not_keep_it_out(noc):
+    strangers = [noc.mesh["b"].host.socket(socket.AF_INET, socket.SOCK_STREAM) for _ in range(3 * 256)]
+    for number, stranger in enumerate(strangers):
+        with stranger, contextlib.suppress(ConnectionError):
+            stranger.bind((f"127.0.0.{2 + number % 16}", 0))
+            stranger.connect(noc.addresses["b"])
+    assert noc.silent() == {}
+
+
+def test_a_hundred_of_its_handshakes_may_be_under_way_at_once(noc):
+    with noc.host.socket(socket.AF_INET, socket.SOCK_STREAM) as stand_in, contextlib.ExitStack() as connections:
+        stand_in.bind(("127.0.0.1", PORT))
+        stand_in.listen()
+        described = yaml.safe_load((noc.folder / "mesh.yaml").read_text())
+        described["routers"][0]["settings"] = {"noc": f"127.0.0.1:{PORT}"}
+        (noc.folder / "stand-in.yaml").write_text(yaml.safe_dump(described))
+        asker = noc.host.start(BIN / "tally", "show", "status", "--mesh", noc.folder / "stand-in.yaml")
+        hello = connections.enter_context(stand_in.accept()[0]).recv(4096)
+        asker.kill()
+        under_way = [connections.enter_context(noc.dial("c")) for _ in range(100)]
+        for connection in under_way:
+            connection.sendall(hello)
+        assert all(connection.recv(1) for connection in under_way)
+
+
+def test_a_reload_to_a_port_that_is_taken_is_refused_and_the_listener_stays(noc):
+    c, settings = noc.mesh["c"], noc.mesh.entry("c")["settings"]
+    working = settings["noc"]
+    with c.host.socket(socket.AF_INET, socket.SOCK_STREAM) as other:
+        other.bind(("0.0.0.0", PORT + 1))
+        other.listen()
+        for settings["noc"], is_refused in ((f"0.0.0.0:{PORT + 1}", True), (working, False)):
+            noc.mesh.keygen()
+            assert ("error" in c.ask("reload")) == is_refused and noc.silent() == {}
 
 
 def test_an_unknown_client_learns_nothing(noc):
@@ -194,7 +248,28 @@ def test_a_port_that_is_taken_is_an_alarm_until_a_reload_finds_it_free(noc):
 
 
 def test_a_key_that_a_pardon_has_killed_no_longer_speaks_for_its_router(noc):
+    page = noc.start_page()
+    assert noc.view()["answering"] == 5
     pardon = json.loads(noc.mesh.keygen("--replace", "x", "--json"))["pardon"]
     with open(pardon, "rb") as file:
         assert noc.mesh["a"].ask("pardon", pardon=file.read().hex()) == {}
     assert "a pardon has killed" in noc.silent()["x"]
+    eventually(lambda: noc.view()["answering"] == 4, "the page that was running to drop the dead key")
+    page.kill()
+
+
+def test_a_page_that_is_running_follows_a_new_operators_key(tmp_path_factory):
+    with Mesh(tmp_path_factory.mktemp("mesh"), {"a-b": 1, "b-d": 1, "d-a": 1}, dead_time_ms=2000) as mesh:
+        noc = Noc(mesh, tmp_path_factory.mktemp("noc"))
+        noc.start_page()
+        assert noc.view()["answering"] == 3
+        tally("key", "rotate", "--keys", mesh.folder)
+        mesh.description["links"][0]["cost"] = 2
+        mesh.keygen()
+        for router in mesh:
+            router.kill()
+        eventually(lambda: noc.view()["answering"] == 0, "the page to miss them")
+        shutil.copy(mesh.folder / "operator.pub", noc.folder)
+        for router in mesh:
+            router.start()
+        eventually(lambda: noc.view()["answering"] == 3, "the page to take the new certificates")

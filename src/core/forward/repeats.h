@@ -42,7 +42,10 @@ class RecentPackets {
   void expect(RouterId egress) const {
     if (number(egress) < latest_.size()) prefetch(latest_[number(egress)]);
   }
-  bool has_all_since(Instant since) const { return since > forgotten_; }
+  // None counts that has outlived every packet, as in a pause: the egress may have forgotten that it delivered it.
+  bool has_all_since(Instant since) const {
+    return since > std::max(forgotten_, clock_.now() - limits::kLongestLifetime);
+  }
   bool has_any(RouterId egress, Instant since) const { return is_kept(latest_for(egress), since); }
   // In their order. A payload exceeds `mtu` only if it holds a single packet.
   std::vector<Repeats> repeat(RouterId egress, Instant since, size_t mtu,

@@ -31,6 +31,7 @@ class OperatorKey {
 
   bool has_signed(const pb::Signed& envelope, const google::protobuf::Descriptor& type) const;
 
+  bool operator==(const OperatorKey&) const = default;
   const crypto::PublicKey& current() const { return current_; }
   const std::vector<crypto::PublicKey>& retired() const { return retired_; }
   const SignatureIds& kept() const;
