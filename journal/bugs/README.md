@@ -12,7 +12,7 @@ Each page opens with its `State`. To list the pages of one class:
 
     grep -l 'State:.*not reached' journal/bugs/*.md
 
-[The known issues](../../docs/known-issues.md) lists those that are open.
+[The known issues](../../README.md#known-issues) lists those that are open.
 
 ## A second reader
 

@@ -4,7 +4,7 @@ Kept for its figures. [docs/limits.md](../../docs/limits.md) is the current page
 
 Each limit links to the page that measured or argued it. The figures are those pages', mostly from the simulator.
 Where the page is a bug's, they are from the commit that brought or changed that page. Other figures are from `3b1411c` or before, unless a commit is named, and were not measured again after the bug fixes.
-Those marked † are older still: of `27361cb`, before the account and the floors. [The known issues](../../docs/known-issues.md) list every open bug, of which this page has only some.
+Those marked † are older still: of `27361cb`, before the account and the floors. [The known issues](../../README.md#known-issues) list every open bug, of which this page has only some.
 
 ## By design
 

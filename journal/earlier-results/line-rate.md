@@ -5,7 +5,7 @@ Each figure is the median and range of three rounds of 3 s. Rates moved by a qua
 
 wireguard-go is v0.0.20250522. Its tunnels end at every router, and it uses as many cores as it likes, where `tallyd` has the threads that the row names.
 The IMIX row compares bits, on links that are certified for 100 Gbit/s. Without a capacity its quiet links send no trains, and the ratio was 0.05.
-The floods are of three sources at one relay. [The known issues](../../docs/known-issues.md#routers-that-are-short-of-cpu) have two other floods that do get a verdict.
+The floods are of three sources at one relay. [The known issues](../../README.md#known-issues) have two other floods that do get a verdict.
 [The journal](../threads.md) says where the time goes.
 
 |  | measured | target |  |

@@ -38,5 +38,6 @@ job(fuzz            low LANE threads NEEDS fuzz-build STAGES fuzz)
 # Real routers take a core from any other job as soon as they wake.
 job(python          normal LANE routers NEEDS build STAGES python)
 job(python-alone    normal LANE routers NEEDS build STAGES python)
+job(finds           normal LANE routers NEEDS build STAGES finds)
 job(asan-lab        normal LANE routers NEEDS build asan-build STAGES asan)
 job(tsan-lab        normal LANE routers NEEDS tsan-build STAGES tsan)

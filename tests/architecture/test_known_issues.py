@@ -11,13 +11,14 @@ OPEN_STATES = {*REMAINDERS, *(f"partly fixed; the rest {how}" for how in REMAIND
 def marked():
     sources = (path for path in (ROOT / "tests").rglob("*") if path.suffix in (".cc", ".h", ".py") and path.stem != "known_bug")
     bugs = {bug for path in sources for bug in re.findall(r'known_bug\(\s*"([\w-]+)"', path.read_text())}
+    bugs |= {script.name for script in (ROOT / "tests/finds").glob("*/*") if script.is_file() and not script.suffix}
     lines = (ROOT / "tests/sim/expected-failures.txt").read_text().splitlines()
     return bugs | {line.split()[1] for line in lines if line and not line.startswith("#")}
 
 
 def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
-    text = (ROOT / "docs/known-issues.md").read_text()
-    listed = re.findall(r"^- \*\*\[([\w-]+)\]\(\.\./journal/bugs/\1\.md\)", text, re.M)
+    text = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
+    listed = re.findall(r"^- \[([\w-]+)\]\(journal/bugs/\1\.md\)", text, re.M)
     assert sorted(listed) == sorted(marked())
     assert set(re.findall(r"journal/bugs/([\w-]+)\.md", text)) - {"README"} == marked()
 
