@@ -1,6 +1,6 @@
 # empty-pair-votes: two routers with empty disks called themselves caught up, and sealed the empty set
 
-**State:** partly fixed; the rest is impossible.
+**State:** partly fixed; the rest was tried and failed.
 **Known issue:** Routers that have all lost their disks, and reach only each other, forward without the old verdicts, though they seal nothing and raise an alarm; they seal and answer without them too if they reach a router that says that it has a history, and lacks those verdicts: a compromised one, or one that has run on behind a cut.
 
 **Now.** Most of a mesh no longer begins a history: all of it must be joined, or the operator must say so. `EmptyDisksThatAreMostOfAMeshInItsFirstWeek` passes. Two things are left. The pair still forwards, for the reason below, and now says so in an alarm. And one liar's word gives a history to a router that reaches nobody else (`AnEmptyDiskThatHearsOnlyALiar`): it has the inputs of `AnEmptyDiskBesideOneThatWasKept`, which must seal. What follows is from before [that design](../whole-stores.md), which lists the tests that changed.
@@ -45,3 +45,13 @@ A tester ran lines of real processes: two empty disks of five sealed nothing, an
 And the size [goes stale](stale-mesh-size.md).
 
 **In random runs.** In seed 91001261 every disk is lost, and the only way from two routers to the other ten is an attacker that keeps resetting its sessions. Their link to it never comes up, so they stay `catching_up` and seal nothing, on 6 seeds of 6. With the disks kept, or without those resets, they seal.
+
+**Mended since.** A router that was stopped [no longer counts empty disks](../up-to-date.md#absence) toward half of the mesh. `ARouterThatWasStopped.*` fails with the libraries of a01601c2.
+
+**Three waits were tried for the other wrong seals.** None was kept. Each breaks row 18, by which a router with a neighbour seals on either side of a partition. So this is a trade-off, and not a proof.
+
+| a router gets no history | it mends | it costs |
+|---|---|---|
+| from one that has been without neighbours | a lone router that has run on | In 2 of 96 random runs, correct routers sealed nothing for as long as one attacker kept resetting its links |
+| [from one that is joined to no more than half of the mesh](empty-pair-votes-minority.patch) | `ARouterThatHasRunOnBehindACut` | Every reboot behind a cut needs `tally resume --despite-partition`, and three tests of row 18 fail. Its neighbours there still seal and answer without the same verdict |
+| [until it has heard all its neighbours, or more than `f`](empty-pair-votes-neighbours.patch) | the same test, but not the liar's: through it the router is joined to all, and begins a history itself | Ten tests fail. `tally resume` no longer spreads to a router with a dead neighbour |
