@@ -2,7 +2,7 @@
 
 ## The problem
 
-Testers found eleven bugs with three causes: commands read the folder and wrote later with no lock, each file was replaced by itself, and a rotation trusted a folder that might be a backup.
+Testers found bugs with three causes: commands read the folder and wrote later with no lock, each file was replaced by itself, and a rotation trusted a folder that might be a backup.
 
 ## The commit
 
@@ -36,4 +36,4 @@ The price is that `tally key rotate` alone no longer works. It needs routers, or
 
 ## Edited tests
 
-Each call of `tally key rotate` gained sockets or `--offline`, in `test_own_keys.py`, `test_planned_work.py` and the promises' play. `key_folder_test.cc` and `flooding_test.cc` follow changed signatures. No assertion changed.
+Each call of `tally key rotate` gained sockets or `--offline`, in `test_own_keys.py`, `test_planned_work.py` and the promises' play. `key_folder_test.cc` and `flooding_test.cc` follow changed signatures. In `up_to_date_test.cc`, a router that is given an old `operator.pub` also loses the stored one, as an old image would. No assertion changed.

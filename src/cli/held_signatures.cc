@@ -36,10 +36,10 @@ HeldSignatures ask_for_signatures(const Target& target, const std::filesystem::p
   for (const auto& [router, hex] : all.answers) {
     const auto its_key = wire::public_key(from_hex(hex.get<std::string>()).value_or(""));
     if (its_key && (its_key == key.current() || key.has_retired(*its_key))) continue;
-    throw BadInput(keys,
-                   router +
-                       " has an operator's key that this folder does not know. If the folder is older than a "
-                       "rotation, put back the latest, or copy in the latest operator.pub and remove operator.key");
+    throw BadInput(keys, router +
+                             " has an operator's key that this folder does not know. If the folder is older than a "
+                             "rotation, put back the latest, or copy in the latest operator.pub and remove "
+                             "operator.key. If that router lies, leave it out");
   }
   return held;
 }

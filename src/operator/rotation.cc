@@ -73,8 +73,8 @@ ListChange rotate_operator_key(const fs::path& path, const Keeping& keeping, boo
   const crypto::Secret seed = fresh_secret();
   const wire::OperatorKey next(crypto::SecretKey(seed).public_key(), retired, signatures_in(folder));
   const Keeper keeper(next.keeping(old.kept()).disowning(old.disowned()), keeping);
+  wants_passphrase |= fs::exists(secret) ? is_locked(secret) : std::ranges::any_of(retired_keys_in(path), is_locked);
   if (fs::exists(secret)) {
-    wants_passphrase |= is_locked(secret);
     folder.files().put(path / fmt::format("operator.key.retired-{}", retired.size()), read_file(secret),
                        /*owner_only=*/true);
   }

@@ -4,8 +4,10 @@ import shutil
 
 from key_folders import certificate_in
 from labs import rows, tally, wait_until
+from namespaces import needs_root
 from plain_mesh import ask
 from small_mesh import LINKS, NAMES, SmallMesh, mesh  # noqa: F401 (a fixture)
+from test_noc import noc  # noqa: F401 (a fixture)
 
 
 def rotate(mesh: SmallMesh, *words, at="abc", command="rotate"):  # noqa: F811
@@ -187,6 +189,31 @@ def test_a_router_that_has_seen_a_rotation_never_takes_the_retired_key_back(mesh
     wait_until(lambda: avoided(mesh, "a") == {"d"} and "its successor stays in use" in alarms(mesh, "a"))
     refusal = tally("key", "rotate", "--keys", old, *mesh.sockets(*"abc"), check=False)
     assert "older than a rotation" in refusal.stderr
+
+
+def test_a_backup_from_before_a_rotation_is_mended_by_another(mesh: SmallMesh):  # noqa: F811
+    backup = other_copy(mesh)
+    assert rotate(mesh).returncode == 0
+    hand_out(mesh)
+    certify_another_cost(mesh, mesh.keys)
+    mesh.keys = backup
+    (backup / "operator.key").unlink()
+    shutil.copy(mesh.folder / "a/operator.pub", backup)
+    assert "kept: the certificate of d" in adopt_all(mesh)
+    hand_out(mesh)
+    tally("avoid", "b", "--keys", backup, *mesh.sockets("d"))
+
+
+@needs_root
+def test_a_noc_can_ask_for_a_rotation(noc, tmp_path_factory):  # noqa: F811
+    keys = tmp_path_factory.mktemp("backup")
+    for file in [*noc.mesh.folder.glob("operator.*"), *noc.mesh.folder.glob("routers/*/router.cert")]:
+        copy = keys / file.relative_to(noc.mesh.folder)
+        copy.parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(file, copy)
+    tally("avoid", "b", "--keys", noc.mesh.folder, "--socket", noc.mesh["a"].folder / "control.sock")
+    done = noc.tally("key", "rotate", "--keys", keys, "--disown")
+    assert done.returncode == 0 and "disowned: the order to avoid b" in done.stdout, done.stderr
 
 
 def test_a_revoked_key_gets_no_link_though_a_backup_that_never_knew_it_certifies_it(mesh: SmallMesh):  # noqa: F811
