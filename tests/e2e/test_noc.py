@@ -263,7 +263,7 @@ def test_a_page_that_is_running_follows_a_new_operators_key(tmp_path_factory):
         noc = Noc(mesh, tmp_path_factory.mktemp("noc"))
         noc.start_page()
         assert noc.view()["answering"] == 3
-        tally("key", "rotate", "--keys", mesh.folder)
+        tally("key", "rotate", "--offline", "--keys", mesh.folder)
         mesh.description["links"][0]["cost"] = 2
         mesh.keygen()
         for router in mesh:
