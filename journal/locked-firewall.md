@@ -50,3 +50,4 @@ So the router runs, and guards the device by which the link's datagrams leave. I
 | `test_the_rules_outlast_a_flush_of_the_hosts_own_firewall` | Four changes, each undone | As in 0.1.0. `test_no_other_program_can_change_the_rules` has the four and a fifth, lets nft fail, and compares the whole ruleset |
 | Two tests and one play that ran `nft list table` | | They list the ruleset |
 | The tests of wires in test_egress_host.py | Two were expected to fail | They are in test_guessed_wires.py, and must pass |
+| `test_packets_that_look_alike_but_came_by_two_tables...` | Their ports and flow labels differed, by which each now reaches its own site | The host gives them one port and label. The assertions are the same |

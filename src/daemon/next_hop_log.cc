@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 #include <linux/rtnetlink.h>
+#include <netinet/ip.h>
+#include <netinet/ip6.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 
+#include "base/codec.h"
 #include "daemon/log.h"
 #include "daemon/rtnetlink.h"
 #include "daemon/turns.h"
@@ -18,40 +21,64 @@ constexpr int kLogRetryMilliseconds = 1000;
 
 // The chain comes after all of the host's own, but for the confirmation of tracked connections. A packet that cannot
 // be noted must not pass, or it would be taken for another of the same addresses.
-constexpr std::string_view kLogOfFamily = R"(
-  set taken{v} {{ type ipv{v}_addr . ipv{v}_addr . ipv{v}_addr; {noted} }}
-  set pairs{v} {{ type ipv{v}_addr . ipv{v}_addr; {noted} }}
-  set moved{v} {{ type ipv{v}_addr . ipv{v}_addr; {noted} }}
-  chain note{v} {{
-    update @pairs{v} {{ {pair} }} update @taken{v} {{ {pair} . rt {ip} nexthop }} accept
+constexpr std::string_view kLogOfKind = R"(
+  set taken_{kind} {{ typeof {key} . rt {ip} nexthop; {noted} }}
+  set seen_{kind} {{ typeof {key}; {noted} }}
+  set moved_{kind} {{ typeof {key}; {noted} }}
+  chain note_{kind} {{
+    update @seen_{kind} {{ {key} }} update @taken_{kind} {{ {key} . rt {ip} nexthop }} return
     counter drop comment "no room to note its next hop"
   }}
-  chain note_move{v} {{
-    update @moved{v} {{ {pair} }} goto note{v}
+  chain note_move_{kind} {{
+    update @moved_{kind} {{ {key} }} goto note_{kind}
     counter drop comment "no room to note its next hop"
   }}
-  chain sort{v} {{
-    {pair} . rt {ip} nexthop != @taken{v} {pair} @pairs{v} goto note_move{v}
-    goto note{v}
+  chain sort_{kind} {{
+    {key} . rt {ip} nexthop != @taken_{kind} {key} @seen_{kind} goto note_move_{kind}
+    goto note_{kind}
   }}
 )";
 constexpr std::string_view kLogHook = R"(
   chain into_the_mesh {{
-    type filter hook postrouting priority 2147483646
-    oif {0} meta nfproto ipv4 goto sort4
-    oif {0} meta nfproto ipv6 goto sort6
+    meta nfproto ipv4 jump sort_pair4
+    meta nfproto ipv6 jump sort_pair6
+    ip protocol {{ tcp, udp }} ip frag-off & 0x3fff == 0 @th,0,32 >= 0 jump sort_ports4
+    ip6 nexthdr {{ tcp, udp }} @th,0,32 >= 0 jump sort_ports6
   }}
+  chain postrouting {{ type filter hook postrouting priority 2147483646; oif {} goto into_the_mesh; }}
 )";
 
 std::string log_rules(unsigned device) {
   std::string rules;
-  for (const auto& [version, ip] : {std::pair{4, "ip"}, {6, "ip6"}}) {
-    rules += fmt::format(kLogOfFamily, fmt::arg("v", version), fmt::arg("ip", ip),
-                         fmt::arg("pair", fmt::format("{0} saddr . {0} daddr", ip)),
+  for (const auto& [kind, ip, more] : {std::tuple{"pair4", "ip", ""},
+                                       {"pair6", "ip6", ". @nh,16,16"},
+                                       {"ports4", "ip", ". @th,0,32"},
+                                       {"ports6", "ip6", ". @th,0,32"}}) {
+    rules += fmt::format(kLogOfKind, fmt::arg("kind", kind), fmt::arg("ip", ip),
+                         fmt::arg("key", fmt::format("{0} saddr . {0} daddr {1}", ip, more)),
                          fmt::arg("noted", "flags dynamic, timeout; timeout 1s; size 1048576;"));
   }
   return rules + fmt::format(kLogHook, is_one_of({device}));
 }
+
+// Empty unless the rules above note them.
+Bytes noted_ports(Bytes packet, bool is_ipv4) {
+  const uint8_t protocol = packet[is_ipv4 ? offsetof(iphdr, protocol) : offsetof(ip6_hdr, ip6_nxt)];
+  const auto ipv4 = load<iphdr>(packet.data());
+  const size_t start = is_ipv4 ? ipv4.ihl * size_t{4} : sizeof(ip6_hdr);
+  const bool is_fragment = is_ipv4 && (ntohs(ipv4.frag_off) & (IP_MF | IP_OFFMASK)) != 0;
+  const bool has_ports = (protocol == IPPROTO_TCP || protocol == IPPROTO_UDP) && !is_fragment;
+  return has_ports && start + 4 <= packet.size() ? packet.subspan(start, 4) : Bytes();
+}
+
+// Each part of a key fills whole registers of 4 bytes.
+Buffer with_part(Buffer key, Bytes part) {
+  key.insert(key.end(), part.begin(), part.end());
+  key.resize((key.size() + 3) / 4 * 4);
+  return key;
+}
+
+Bytes as_noted(const wire::Address& address, bool is_ipv4) { return Bytes(address).last(is_ipv4 ? 4 : 16); }
 
 Descriptor follow_rule_changes() {
   const std::string what = "follow the kernel's policy rules";
@@ -60,14 +87,6 @@ Descriptor follow_rule_changes() {
                            .nl_groups = 1 << (RTNLGRP_IPV4_RULE - 1) | 1 << (RTNLGRP_IPV6_RULE - 1)};
   checked(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups), what);
   return socket;
-}
-
-Buffer key_of(bool is_ipv4, std::initializer_list<wire::Address> addresses) {
-  Buffer key;
-  key.reserve(addresses.size() * sizeof(wire::Address));
-  for (const wire::Address& address : addresses)
-    key.insert(key.end(), address.end() - (is_ipv4 ? 4 : 16), address.end());
-  return key;
 }
 
 }  // namespace
@@ -96,17 +115,24 @@ bool NextHopLog::are_rules_unread() const {
   return ::poll(&waiting, 1, 0) != 0 || is_reading_rules_;
 }
 
-// For an IPv4 packet with an IPv6 gateway the kernel notes the destination.
-std::optional<bool> NextHopLog::has(const wire::IpHeader& header, const wire::Address& next_hop) const {
+std::vector<NextHopLog::Key> NextHopLog::keys_of(Bytes packet, const wire::IpHeader& header) {
   const bool is_ipv4 = wire::is_ipv4(header.destination);
-  const wire::Address& noted = is_ipv4 && !wire::is_ipv4(next_hop) ? header.destination : next_hop;
-  return table_.has(is_ipv4 ? "taken4" : "taken6", key_of(is_ipv4, {header.source, header.destination, noted}));
+  const Buffer pair = with_part(with_part({}, as_noted(header.source, is_ipv4)), as_noted(header.destination, is_ipv4));
+  std::vector<Key> keys{
+      {is_ipv4 ? "pair4" : "pair6", is_ipv4 ? pair : with_part(pair, packet.subspan(2, 2)), header.destination}};
+  if (const Bytes ports = noted_ports(packet, is_ipv4); !ports.empty())
+    keys.push_back({is_ipv4 ? "ports4" : "ports6", with_part(pair, ports), header.destination});
+  return keys;
 }
 
-std::optional<bool> NextHopLog::has_moved(const wire::IpHeader& header) const {
-  const bool is_ipv4 = wire::is_ipv4(header.destination);
-  return table_.has(is_ipv4 ? "moved4" : "moved6", key_of(is_ipv4, {header.source, header.destination}));
+// For an IPv4 packet with an IPv6 gateway the kernel notes the destination.
+std::optional<bool> NextHopLog::has(const Key& key, const wire::Address& next_hop) const {
+  const bool is_ipv4 = wire::is_ipv4(key.destination);
+  const wire::Address& noted = is_ipv4 && !wire::is_ipv4(next_hop) ? key.destination : next_hop;
+  return table_.has("taken_" + key.kind, with_part(key.bytes, as_noted(noted, is_ipv4)));
 }
+
+std::optional<bool> NextHopLog::has_moved(const Key& key) const { return table_.has("moved_" + key.kind, key.bytes); }
 
 bool NextHopLog::has_every_note() const {
   const Instant since = oldest_packet_;

@@ -15,6 +15,16 @@ namespace tallymesh {
 
 class NextHopLog {
  public:
+  // What the kernel notes a packet under, beside its next hop.
+  struct Key {
+    std::string kind;
+    Buffer bytes;
+    wire::Address destination;
+  };
+  // First its addresses, with an IPv6 flow label. Then, if it shows ports, its addresses with those. A multipath route
+  // may hash by either.
+  static std::vector<Key> keys_of(Bytes packet, const wire::IpHeader& header);
+
   // Throws std::runtime_error.
   NextHopLog(const std::string& tun, unsigned device);
 
@@ -29,8 +39,8 @@ class NextHopLog {
   bool are_rules_unread() const;
   bool had_rule_for_other_table() const { return oldest_packet_.load() <= last_policy_.load(); }
   // Each is one question to the kernel, and empty if that cannot be asked.
-  std::optional<bool> has(const wire::IpHeader& header, const wire::Address& next_hop) const;
-  std::optional<bool> has_moved(const wire::IpHeader& header) const;  // to a second next hop, whichever
+  std::optional<bool> has(const Key& key, const wire::Address& next_hop) const;
+  std::optional<bool> has_moved(const Key& key) const;  // to a second next hop, whichever
   // Whether the packet's own note was there for the questions so far.
   bool has_every_note() const;
 

@@ -37,10 +37,13 @@ bool TableChoice::choose(Instant now, Bytes packet, uint64_t read) {
   if (answers.size() > 1 || is_changing) {
     if (answers.empty()) answers.push_back({header->destination});
     admitted_ = *header;
-    chosen_ = common_to_those_taken(*header, answers);
-    const bool may_have_unknown_hop = is_changing && log_.has_moved(*header).value_or(true);
+    for (const NextHopLog::Key& key : NextHopLog::keys_of(packet, *header)) {
+      const bool may_have_unknown_hop = is_changing && log_.has_moved(key).value_or(true);
+      if (!may_have_unknown_hop) chosen_ = common_to_those_taken(key, answers);
+      if (!chosen_.empty()) break;
+    }
     const bool is_noted = log_.has_every_note();
-    if (chosen_.empty() || may_have_unknown_hop || !is_noted) {
+    if (chosen_.empty() || !is_noted) {
       chosen_.clear();
       ++refused_;
       if (!is_changing && is_noted) raise_alarm(now, *header);
@@ -58,12 +61,12 @@ bool TableChoice::may_be_older_than_a_change(uint64_t read) {
 }
 
 // The packet came by one of the tables whose next hops were taken, so a next hop that they all have is right for it.
-wire::NextHops TableChoice::common_to_those_taken(const wire::IpHeader& header,
+wire::NextHops TableChoice::common_to_those_taken(const NextHopLog::Key& key,
                                                   const KernelRoutes::Answers& answers) const {
   std::optional<wire::NextHops> common;
   for (const wire::NextHops& hops : answers) {
     std::optional<bool> is_taken = false;
-    for (size_t hop = 0; hop < hops.size() && is_taken == false; ++hop) is_taken = log_.has(header, hops[hop]);
+    for (size_t hop = 0; hop < hops.size() && is_taken == false; ++hop) is_taken = log_.has(key, hops[hop]);
     if (!is_taken) return {};
     if (!*is_taken) continue;
     if (!common) common = hops;

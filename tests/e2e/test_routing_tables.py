@@ -2,6 +2,7 @@
 
 Both sites answer for the same addresses. The main table leads to red's, and table 1020 to blue's.
 """
+import contextlib
 import select
 import socket
 import time
@@ -179,6 +180,8 @@ def test_a_change_of_the_rules_is_followed_and_no_packet_goes_by_the_old_ones(si
 
 def test_packets_that_look_alike_but_came_by_two_tables_are_dropped_with_an_alarm(sites: Sites) -> None:
     sites.nft("nat hook postrouting priority srcnat", "oifname tally0 snat {ip} to {NAT}")
+    sites.a.host.run("nft 'add chain inet host ports { type filter hook postrouting priority 200; }'")
+    sites.a.host.run("nft add rule inet host ports udp dport 9000 udp sport set 7 meta nfproto ipv6 @nh,16,16 set 7")
     sites.a.kill()  # an alarm is not repeated for a minute
     sites.a.start()
     sites.mesh.converge()
@@ -293,3 +296,33 @@ def test_of_ipv6_routes_with_one_metric_the_preferred_one_is_followed(shared_sit
         assert sites.send("red") == ("blue" if is_blue else "red")
     finally:
         sites.end()
+
+
+@pytest.mark.parametrize("prefix", ["3fff::/48", "::/0"])
+@pytest.mark.parametrize("way", ["via {BLUE}", "dev from-red"])
+def test_an_ipv6_route_for_another_source_changes_what_it_does_in_the_kernel(
+    shared_sites: Sites, prefix: str, way: str
+) -> None:
+    sites = shared_sites
+    sites.begin(6)
+    routes = [f"{prefix} via {{BLUE}}", f"{prefix} from 2001:db8:1:99::/64 {way}"]
+    try:
+        sites.ip(*(f"route add {route}" for route in routes), *["route delete {P}"] * (prefix == "::/0"))
+        chosen = sites.a.host.run("ip route get {TO} from {SENDER} iif from-blue".format(**sites.words))
+        assert sites.send("blue") == ("blue" if f"via {sites.words['BLUE']} " in chosen else "red")
+    finally:
+        sites.change(*(f"route delete {route}" for route in routes))
+        sites.end()
+
+
+@pytest.mark.parametrize("hash_policy", [0, 1], ids=["by_default", "by_ports"])
+def test_flows_of_a_multipath_route_pass_beside_a_table_for_each_next_hop(sites: Sites, hash_policy: int) -> None:
+    sites.a.host.run(f"sysctl -qw net.ipv{sites.version}.fib_multipath_hash_policy={hash_policy}")
+    sites.ip("route replace {P} nexthop via {RED} nexthop via {BLUE}", TO_BLUE, "route add {P} via {RED} table 1021")
+    refused = sites.refused()
+    with contextlib.ExitStack() as flows:
+        for _ in range(2 * PACKETS):
+            out = flows.enter_context(sites.senders["red"].socket(sites.family, socket.SOCK_DGRAM))
+            out.sendto(b"red", (sites.words["TO"], 9000))
+    assert sites.collect() and sites.refused() == refused
+    sites.a.host.run("(echo flush ruleset; nft list ruleset) | nft -f -")  # with every kind of note in it
