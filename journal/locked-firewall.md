@@ -43,6 +43,17 @@ The router still drops by itself what is plainly for the host, so that check doe
 To refuse to start would stop transit too, would keep down a router whose address comes late, and would not help when the doubt arises later.
 So the router runs, and guards the device by which the link's datagrams leave. If customers are behind it, they wait for `underlay_devices`, which the guide has always demanded there.
 
+## Cost
+
+Microseconds of CPU for a UDP packet of 200 bytes, in three alternate runs on a busy machine. The old programs were built as released, and the new with `-O1`, so the first three rows overstate it.
+
+| | before | after |
+|---|---|---|
+| the ingress | 4.9 to 5.2 | 5.8 to 5.9 |
+| the egress | 4.7 to 5.0 | 6.6 to 6.7 |
+| the egress, for a source that is another router's | 4.6 to 4.9 | 8.6 to 8.7 |
+| the sender, with its kernel, on a host with a policy rule | 5.3 to 5.4 | 6.5 to 6.9 |
+
 ## Edited tests
 
 | test | before | now |

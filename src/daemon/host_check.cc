@@ -133,7 +133,7 @@ std::vector<std::string> check_host(const DaemonConfig& config) {
   }
   for (const auto& [name, endpoint] : config.neighbors) {
     std::string fault = check_loop(config, name);
-    if (fault.empty()) fault = check_mtu(name, endpoint, config.router.datagram_bytes);
+    if (fault.empty()) fault = check_mtu(config, name, config.router.datagram_bytes);
     if (!fault.empty()) warnings.push_back(fault);
   }
   return warnings;

@@ -79,15 +79,19 @@ void add_control(msghdr& message, int level, int type, const Value& value) {
 
 }  // namespace
 
-std::optional<size_t> known_path_mtu(const Endpoint& to) {
+std::optional<size_t> known_path_mtu(const Endpoint& to, const wire::Address& from) {
   const bool ipv4 = wire::is_ipv4(to.address);
   const Descriptor socket(::socket(ipv4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in v4{AF_INET, htons(to.port), load<in_addr>(&to.address[kIpv4Offset])};
-  const sockaddr_in6 v6{AF_INET6, htons(to.port), 0, load<in6_addr>(to.address.data())};
-  const auto* address = ipv4 ? reinterpret_cast<const sockaddr*>(&v4) : reinterpret_cast<const sockaddr*>(&v6);
+  const auto call = [&](auto function, const wire::Address& address, uint16_t port) {
+    const sockaddr_in v4{AF_INET, htons(port), load<in_addr>(&address[kIpv4Offset])};
+    const sockaddr_in6 v6{AF_INET6, htons(port), 0, load<in6_addr>(address.data())};
+    const auto* name = ipv4 ? reinterpret_cast<const sockaddr*>(&v4) : reinterpret_cast<const sockaddr*>(&v6);
+    return function(socket.get(), name, ipv4 ? sizeof v4 : sizeof v6);
+  };
+  call(::bind, from, 0);  // if that fails, the kernel chooses
   int mtu = 0;
   socklen_t size = sizeof mtu;
-  if (::connect(socket.get(), address, ipv4 ? sizeof v4 : sizeof v6) < 0) return std::nullopt;
+  if (call(::connect, to.address, to.port) < 0) return std::nullopt;
   ::getsockopt(socket.get(), ipv4 ? IPPROTO_IP : IPPROTO_IPV6, ipv4 ? IP_MTU : IPV6_MTU, &mtu, &size);
   return mtu > 0 ? std::optional<size_t>(mtu) : std::nullopt;
 }

@@ -22,7 +22,7 @@ namespace tallymesh {
 using KernelDrops = std::map<std::string, uint64_t>;
 
 // Of the kernel's route to there, less whatever ICMP has taught it. Empty if it has none.
-std::optional<size_t> known_path_mtu(const Endpoint& to);
+std::optional<size_t> known_path_mtu(const Endpoint& to, const wire::Address& from);
 
 // Any source port but 0 is a number for one that the kernel has picked, the same for all neighbours.
 struct Destination : Endpoint {

@@ -14,14 +14,20 @@
 
 namespace tallymesh {
 
-// The index of the device by which a link's datagrams leave now, or 0.
+// The address that a link's datagrams leave from now, or else that of `listen`. An address may come late, or be a
+// translated one that the host never has. With ip_nonlocal_bind only the route tells.
+template <typename Config>
+wire::Address source_of_link(const Config& config, const std::string& neighbor) {
+  const auto source = config.sources.find(neighbor);
+  const bool is_usable = source != config.sources.end() && !is_foreign_address(source->second) &&
+                         device_towards(config.neighbors.at(neighbor).address, source->second) != 0;
+  return is_usable ? source->second : config.listen.address;
+}
+
+// The index of the device by which they leave, or 0.
 template <typename Config>
 unsigned device_of_link(const Config& config, const std::string& neighbor) {
-  const wire::Address& address = config.neighbors.at(neighbor).address;
-  const auto source = config.sources.find(neighbor);
-  const bool has_source = source != config.sources.end() && !is_foreign_address(source->second);
-  const unsigned device = has_source ? device_towards(address, source->second) : 0;
-  return device != 0 ? device : device_towards(address, config.listen.address);
+  return device_towards(config.neighbors.at(neighbor).address, source_of_link(config, neighbor));
 }
 
 // Of the circuits that have several source ports.

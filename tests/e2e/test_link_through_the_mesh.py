@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from namespaces import eventually, needs_root
-from plain_mesh import Mesh, Router
+from plain_mesh import BIN, Mesh, Router
 
 pytestmark = needs_root
 
@@ -66,3 +66,13 @@ def test_no_datagram_reaches_a_routers_port_through_the_mesh(ring: Mesh) -> None
     with c.host.socket(socket.AF_INET6 if ipv6 else socket.AF_INET, socket.SOCK_DGRAM) as out:
         out.bind((c.address6 if ipv6 else c.address, 5000))
         eventually(lambda: out.sendto(b"datagram", (b.peers_at, 7475)) and stopped(b, "came through"), "a drop")
+
+
+def test_a_link_whose_table_is_chosen_by_its_source_is_no_loop(tmp_path: Path) -> None:
+    with Mesh(tmp_path, {"a-b": 1, "a-c": 1}) as mesh:
+        a = mesh["a"]
+        mesh.start()
+        a.host.run("ip route add 198.18.1.0/24 dev to-b table 7; ip rule add from 198.18.1.1 table 7")
+        a.host.run("ip route add 198.18.1.2 dev tally0")
+        said = a.host.run(f"{BIN}/tallyd --check --config {a.config}")
+        assert "is valid" in said and "into the mesh itself" not in said and "MTU of" not in said
