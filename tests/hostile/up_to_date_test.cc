@@ -233,6 +233,25 @@ TEST(ARouterThatRefusesHundredsOfRecords, KeepsItsLinksAndWaitsOnlyIfOneOfThemIs
   EXPECT_EQ(yard.running("d"), "d");
 }
 
+TEST(ARouterThatRefusesHundredsOfOrders, KeepsItsLinksAndCallsNoneLossy) {
+  Yard yard(kWithASite);
+  yard.stop("d");
+  for (uint32_t subject = 100; subject < 350; ++subject) {
+    pb::Order order;
+    order.set_kind(pb::Order::CLEAR);
+    order.add_routers(subject);
+    order.add_names("spare");
+    order.set_issued_ms(uint64_t{verdict::kNow} * 1000);
+    order.set_lasts_s(60);
+    ASSERT_EQ(yard['a'].router.value().submit_order(wire::sign(order, verdict::kOperator)), "");
+  }
+  yard.run(1s);
+  give_old_key(yard, "d");
+  EXPECT_GE(yard.status('d').counters().rejects().at("bad_signature"), 500);
+  EXPECT_EQ(yard.status('d').reachable_routers(), 8);
+  EXPECT_EQ(yard.status('d').exclusions_size(), 0);
+}
+
 std::string sealers_in_a_site_with_an_old_key(const std::string& links) {
   Yard yard(links);
   give_old_key(yard, "fgh");
