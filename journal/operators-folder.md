@@ -36,4 +36,4 @@ The price is that `tally key rotate` alone no longer works. It needs routers, or
 
 ## Edited tests
 
-Each call of `tally key rotate` gained sockets or `--offline`, in `test_own_keys.py`, `test_planned_work.py` and the promises' play. `key_folder_test.cc` and `flooding_test.cc` follow changed signatures. In `up_to_date_test.cc`, a router that is given an old `operator.pub` also loses the stored one, as an old image would. No assertion changed.
+Each call of `tally key rotate` gained sockets or `--offline`, in `test_own_keys.py`, `test_planned_work.py`, `test_noc.py`, the testers' scripts and the promises' play. One with a lost key gained `--no-passphrase`. `key_folder_test.cc` and `flooding_test.cc` follow changed signatures. In `up_to_date_test.cc`, a router that is given an old `operator.pub` also loses the stored one, as an old image would. No assertion changed.

@@ -114,9 +114,11 @@ ListChange change_lists(const KeyOptions& options, std::vector<pb::Signed> held,
 
 void rotate_key(const KeyOptions& options, const Target& target) {
   if (options.is_offline) require_word_on_convictions(options);
+  std::optional<bool> wants_passphrase;
+  if (options.has_passphrase || options.has_no_passphrase) wants_passphrase = options.has_passphrase;
   const ListChange change = change_lists(
       options, options.is_offline ? std::vector<pb::Signed>() : held_by_enough_routers(options, target),
-      [&](const Keeping& keeping) { return rotate_operator_key(options.folder, keeping, options.has_passphrase); });
+      [&](const Keeping& keeping) { return rotate_operator_key(options.folder, keeping, wants_passphrase); });
   print_line("The operator has a new key.");
   print_hand_out(options, change);
   print_line("Hand out no new certificate or pardon until all have it.");
@@ -184,6 +186,8 @@ void add_rotate_command(CLI::App& group) {
                  "Ask no router: this folder is no backup, and nobody else has signed")
       ->excludes("--socket", "--mesh", "--lab", "--adopt", "--disown");
   command->add_flag("--passphrase", options->has_passphrase, "Give the new key one, though the old had none");
+  command->add_flag("--no-passphrase", options->has_no_passphrase, "Give it none, though the old had one or is lost")
+      ->excludes("--passphrase");
   command
       ->add_option("--keep", options->kept,
                    "Evidence or pardons to keep too; offline, a folder of 0.1.0 needs all blame in force")

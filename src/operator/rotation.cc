@@ -63,7 +63,7 @@ void require_matching_secret(const fs::path& secret, const wire::OperatorKey& ke
 
 }  // namespace
 
-ListChange rotate_operator_key(const fs::path& path, const Keeping& keeping, bool wants_passphrase) {
+ListChange rotate_operator_key(const fs::path& path, const Keeping& keeping, std::optional<bool> wants_passphrase) {
   const fs::path secret = path / "operator.key";
   KeyFolder folder = KeyFolder::without_secret(path);
   const wire::OperatorKey& old = folder.key();
@@ -73,12 +73,12 @@ ListChange rotate_operator_key(const fs::path& path, const Keeping& keeping, boo
   const crypto::Secret seed = fresh_secret();
   const wire::OperatorKey next(crypto::SecretKey(seed).public_key(), retired, signatures_in(folder));
   const Keeper keeper(next.keeping(old.kept()).disowning(old.disowned()), keeping);
-  wants_passphrase |= fs::exists(secret) ? is_locked(secret) : std::ranges::any_of(retired_keys_in(path), is_locked);
+  const bool is_to_be_locked = wants_passphrase.value_or(!fs::exists(secret) || is_locked(secret));
   if (fs::exists(secret)) {
     folder.files().put(path / fmt::format("operator.key.retired-{}", retired.size()), read_file(secret),
                        /*owner_only=*/true);
   }
-  const auto passphrase = wants_passphrase ? std::optional(ask_for_new_passphrase()) : std::nullopt;
+  const auto passphrase = is_to_be_locked ? std::optional(ask_for_new_passphrase()) : std::nullopt;
   folder.files().put(secret, operator_secret_text(seed, passphrase), /*owner_only=*/true);
   folder.begin_notes();
   return commit_lists(folder, keeper);

@@ -16,9 +16,9 @@ struct ListChange {
   bool needs_restarts = false;  // for routers to be rid of what is disowned
 };
 
-// Asks for a passphrase if that is wanted, or the old key had one. Throws BadInput.
+// Unless told which, it asks for a passphrase if the old key had one, or is lost and may have had. Throws BadInput.
 ListChange rotate_operator_key(const std::filesystem::path& path, const Keeping& keeping = {},
-                               bool wants_passphrase = false);
+                               std::optional<bool> wants_passphrase = std::nullopt);
 
 // Only mends that list. Throws BadInput.
 ListChange keep_signatures(const std::filesystem::path& path, const Keeping& keeping);

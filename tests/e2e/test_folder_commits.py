@@ -191,6 +191,13 @@ def test_the_folder_that_is_named_comes_before_that_of_the_environment(desk: Des
     assert desk.after(desk.line) == expected
 
 
+@pytest.mark.parametrize("desk", ["no passphrase"], indirect=True)
+def test_a_key_that_is_lost_is_replaced_by_a_locked_one(desk: Desk):
+    (desk.keys / "operator.key").unlink()
+    assert desk.run(ROTATE).returncode == 0
+    assert summary(desk.keys)["locked"] == {"operator.key": True}
+
+
 def copy_routers_files_into_backup(desk: Desk) -> None:
     shutil.copytree(desk.keys / "routers", desk.saved / "routers", dirs_exist_ok=True)
     desk.reset()

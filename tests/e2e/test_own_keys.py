@@ -126,7 +126,7 @@ def test_whoever_has_the_old_key_can_then_pardon_and_certify_nothing(laptop):
     convict_x_and_renew_its_certificate(laptop)
     thief = Laptop(mesh, shutil.copytree(laptop.folder, mesh.folder / "stolen"))
     (laptop.keys / "operator.key").unlink()
-    tally("key", "rotate", "--keys", laptop.keys, *laptop.sockets())
+    tally("key", "rotate", "--no-passphrase", "--keys", laptop.keys, *laptop.sockets())
     for name in "abc":
         laptop.hand_out_public_key(mesh[name])
 

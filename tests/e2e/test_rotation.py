@@ -14,11 +14,11 @@ def rotate(mesh: SmallMesh, *words, at="abc", command="rotate"):  # noqa: F811
     return tally("key", command, "--keys", mesh.keys, *mesh.sockets(*at), *words, check=False)
 
 
-def adopt_all(mesh: SmallMesh, **how) -> str:  # noqa: F811
+def adopt_all(mesh: SmallMesh, *words, **how) -> str:  # noqa: F811
     before = (mesh.keys / "operator.pub").read_text()
     refusal = rotate(mesh, **how)
     assert refusal.returncode == 2 and (mesh.keys / "operator.pub").read_text() == before
-    done = rotate(mesh, "--adopt", re.search(r"--adopt (\w+)", refusal.stderr)[1], **how)
+    done = rotate(mesh, *words, "--adopt", re.search(r"--adopt (\w+)", refusal.stderr)[1], **how)
     assert done.returncode == 0, done.stderr
     return done.stdout
 
@@ -199,7 +199,7 @@ def test_a_backup_from_before_a_rotation_is_mended_by_another(mesh: SmallMesh): 
     mesh.keys = backup
     (backup / "operator.key").unlink()
     shutil.copy(mesh.folder / "a/operator.pub", backup)
-    assert "kept: the certificate of d" in adopt_all(mesh)
+    assert "kept: the certificate of d" in adopt_all(mesh, "--no-passphrase")
     hand_out(mesh)
     tally("avoid", "b", "--keys", backup, *mesh.sockets("d"))
 

@@ -174,7 +174,7 @@ class Mesh:
     def rotate(self, *words):
         """Steps 1 and 2 of docs/keys.md. False if the tool refuses a folder that comes from a backup, which would be
         sound."""
-        if self.tally("key", "rotate", "--keys", "mesh", *words, check=not self.is_restored).returncode:
+        if self.tally("key", "rotate", "--offline", "--keys", "mesh", *words, check=not self.is_restored).returncode:
             return False
         for name in self.processes:
             shutil.copy(self.keys / "operator.pub", self.folder / name)
