@@ -85,11 +85,14 @@ def expect_to_hold(name, seed, threads, out):
             pytest.fail(f"{' '.join(map(str, command))}\n{result.stdout}{result.stderr[-1000:]}", pytrace=False)
 
 
-# The misses are those of victim-in-a-cascade. Here and below, the ceiling is twice the worst that was recorded.
+# Here and below, the ceiling is twice the worst that was recorded. A bug that is rare may by chance show on no seed.
 def test_long_flows_fails_no_more_often_than_recorded(tmp_path):
     failed = faults_by_seed("long-flows", "settled_loss", tmp_path)
     assert len(failed) <= allowance(failures=3, seeds=20, false_alarm=1e-2), failed
     assert all(worst("settled_loss", faults) <= 0.17 for faults in failed.values()), failed
+    if failed:
+        with known_bug("victim-in-a-cascade"):
+            assert not failed
 
 
 def test_calm_after_storm_fails_no_more_often_than_recorded(tmp_path):
@@ -107,6 +110,9 @@ def test_edge_of_life_fails_no_more_often_than_recorded(tmp_path):
     runs = 60  # they are cheap, and 20 would miss most routers that fail three in ten
     failed = faults_by_seed("edge-of-life", without_blame, tmp_path, runs)
     assert len(failed) <= allowance(failures=6, seeds=200, runs=runs, false_alarm=1e-3), failed
+    if failed:
+        with known_bug("edge-of-life"):
+            assert not failed
 
 
 RUNS = [(name, seed) for name in sorted(SMALL) for seed in [own_seed(name), *FURTHER_SEEDS]]

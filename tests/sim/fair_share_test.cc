@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "known_bug.h"
 #include "recorded_rate.h"
 #include "sim/fuzz.h"
 
@@ -38,6 +39,7 @@ TEST(AHundredStreams, AreNotEachOwedAPacketInEveryFourSecondsOfALinkThatCarriesF
   EXPECT_TRUE(fails_no_more_often_than({.failures = 29, .seeds = 80}, [&](int seed) {
     const std::vector<std::string> found = violations(0.16, streams, "", seed);
     EXPECT_THAT(found, testing::Each(testing::StartsWith("traffic keeps flowing"))) << "seed " << seed;
+    if (!found.empty()) known_bug("starving-streams", [&] { EXPECT_THAT(found, IsEmpty()) << "seed " << seed; });
     return found.empty();
   }));
 }

@@ -77,6 +77,8 @@ TEST(AFlowWhoseTransitRouterCrashes, ReturnsInAboutHalfASecondThoughEveryLinkOfT
   EXPECT_LT(std::ranges::count_if(silences, [](Duration silence) { return silence >= 500ms; }), kSeeds / 2);
   EXPECT_TRUE(
       fails_no_more_often_than({.failures = 1, .seeds = 100}, [&](int seed) { return silences[seed - 1] < 700ms; }));
+  if (const Duration longest = std::ranges::max(silences); longest >= 700ms)
+    known_bug("silence-on-a-full-detour", [&] { EXPECT_LT(longest, 700ms); });
 }
 
 // The bug shows in one run of a hundred under the load above, and in one of ten under twice that.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "known_bug.h"
 #include "sim/expected_failures.h"
 
 namespace tallymesh::sim {
@@ -48,6 +49,8 @@ INSTANTIATE_TEST_SUITE_P(Fuzz, Batch, testing::Range(size_t{0}, kBatches));
 TEST(Fuzz, AVerdictStoredBeyondTheHorizonSplitsNoEpochBetweenRouters) {
   const Trial trial = try_scenario(scenario::load_scenario(kFolder / "regressions/stored-beyond-the-horizon.yaml"));
   EXPECT_THAT(trial.violations, testing::Each(testing::HasSubstr(", and differently at ")));
+  if (trial.violations.empty()) return;
+  known_bug("seals-twice-by-default", [&] { EXPECT_THAT(trial.violations, testing::IsEmpty()); });
 }
 
 TEST(Fuzz, RandomScenariosGiveTheSameRecordsTwice) {
