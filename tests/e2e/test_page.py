@@ -1,64 +1,23 @@
-"""The live page and report.html in headless Chromium. TALLYMESH_SCREENSHOTS names a folder to keep pictures in."""
+"""The live page and report.html in headless Chromium."""
 import json
-import os
 import re
-import shutil
 import subprocess
 import urllib.error
 import urllib.request
 from pathlib import Path
 
 import pytest
+from browser import chromium
 from labs import BIN, ROOT, Lab, scenario_file, tally, wait_until
 from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 
-FLAGS = ["--headless", "--disable-gpu", "--disable-background-networking", "--disable-component-update",
-         "--disable-dev-shm-usage", "--hide-scrollbars", "--window-size=1440,1000"]
 ATTACK = {"attack": {"routers": ["b"], "action": "drop", "rate": 0.2, "customer": "acme", "cover": "lie"}}
-
-
-class Page:
-    """Reads by script, in one step, since the live page redraws itself at any moment."""
-
-    def __init__(self, driver):
-        self.driver = driver
-
-    def open(self, address):
-        self.driver.get(address)
-        wait_until(lambda: self.each(".node", "1"))
-
-    def each(self, selector, expression):
-        return self.driver.execute_script(f"return [...document.querySelectorAll(arguments[0])].map(e => {expression})", selector)
-
-    def text(self, selector):
-        return " ".join(self.each(selector, "e.textContent"))
-
-    def names(self, selector):
-        return self.each(selector, "e.dataset.name")
-
-    def click(self, selector):
-        assert self.each(selector, "e.dispatchEvent(new MouseEvent('click', {bubbles: true}))")
-
-    def keep(self, name):
-        if folder := os.environ.get("TALLYMESH_SCREENSHOTS"):
-            self.driver.save_screenshot(f"{folder}/{name}.png")
-
-    def requests(self):
-        messages = (json.loads(entry["message"])["message"] for entry in self.driver.get_log("performance"))
-        urls = {m["params"]["request"]["url"] for m in messages if m["method"] == "Network.requestWillBeSent"}
-        return {url for url in urls if not url.startswith(("data:", "chrome"))}
 
 
 @pytest.fixture
 def page():
-    options = webdriver.ChromeOptions()
-    for flag in FLAGS + ["--no-sandbox"] * (os.geteuid() == 0):
-        options.add_argument(flag)
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL", "performance": "ALL"})
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        yield Page(driver)
-        assert [line for line in driver.get_log("browser") if line["source"] != "network"] == []
+    with chromium() as page:
+        yield page
 
 
 def report_of(folder, topology, stream, mode="sim", events=(), seconds=8):

@@ -1,0 +1,11 @@
+# continent-loses: 3,200 real routers lose much of their traffic when a twentieth fail
+
+**State:** not reached.
+**Known issue:** When a twentieth of 3,200 real routers failed at once, 12 to 32% of all packets were lost at a tenth of the full rate, and large ingresses stalled and stopped sealing.
+
+**How it showed.** In [four runs on 200 virtual machines](../continent-hosts.md), at b5e901eb. It has not been run since.
+
+**Cause.** Not profiled. The large ingresses' path searches are suspected.
+
+**Test.** None, and it was not reproduced: the run takes some 600 cores, and the simulator held on the same seeds.
+What routers that are short of CPU do in a small mesh is shown by the tests of [collapse-at-640](collapse-at-640.md).

@@ -1,0 +1,16 @@
+# customer-counts-off: an accomplice is said to have hurt the dropper's victim
+
+**State:** not reached.
+**Known issue:** If one compromised router drops packets and its neighbour only lies for it, `tally explain` can say that the neighbour hurt the victim.
+
+**How it showed.** A tester found three admissions in the guides and the journal.
+
+| admitted | tried |
+|---|---|
+| Of two that collude, [the wrong one](../who-was-hurt.md) is said to have hurt the victim | It shows in the simulator. `denver` alone drops, `kansas-city` is convicted for its lies, and the loss is tied to that conviction |
+| `link_failure` counts a packet as lost although its resend arrived | Not reproduced. In 42 simulated pauses, cuts and crashes beside a backup, nothing was lost and `lost` was 0. Resent packets count as `unreported` |
+| A crash costs up to a minute of counts | Not run. It still does by docs/customers.md, and the answer names the time that is not covered |
+
+**Cause.** Harm is tied to the place where statements contradict each other. An accomplice that confirms receipt moves that place beyond itself.
+
+**Test.** `test_an_accomplice_that_only_lies_is_not_said_to_have_hurt_the_victim`, in `tests/e2e/test_answers_open_bugs.py`, is expected to fail.
