@@ -6,7 +6,9 @@
 #include "daemon/daemon.h"
 #include "daemon/host_check.h"
 #include "daemon/log.h"
+#include "daemon/service_user.h"
 #include "daemon/start_check.h"
+#include "operator/control_client.h"
 
 namespace tallymesh {
 namespace {
@@ -15,24 +17,46 @@ void check(const std::string& file) {
   const DaemonConfig config = read_daemon_config(file);
   require_known_wires(file, config);
   require_startable(config);
+  try_as_service(file, [&] { require_files(read_daemon_config(file)); });
   fmt::print("{} is valid: {} neighbours, packets of up to {} bytes{}\n", file,
              wire::Certificate::read(config.router.certificate).value().links.size(),
              customer_mtu(config.router.datagram_bytes), config.router.observe_only ? ", observe only" : "");
   for (const std::string& warning : check_host(config)) fmt::print(stderr, "warning: {}\n", warning);
 }
 
+void reload(const std::string& file) {
+  constexpr auto kPatience = 80s;  // systemd waits for 90
+  const ControlClient router(read_daemon_config(file).control_socket, kPatience);
+  try {
+    router.call({{"command", "reload"}});
+  } catch (const Unreachable& error) {
+    throw Unreachable(fmt::format("{}. A new 'control_socket' needs a restart", error.what()));
+  } catch (const ControlError& refusal) {
+    throw BadInput(fmt::format("the router refused the whole reload, and keeps its old files: {}", refusal.what()));
+  }
+  fmt::print("the router has reloaded its files\n");
+}
+
 int run(int argc, char** argv) {
-  std::string file = "/etc/tallymesh/tallyd.yaml";
+  std::string file = kServiceConfig;
   bool only_check = false;
+  bool only_reload = false;
   CLI::App app("One router of a Tallymesh network. SIGHUP reloads its configuration.", "tallyd");
   app.set_version_flag("--version", "tallyd " TALLYMESH_VERSION "\n" + wire::protocol_text(wire::kFeatures));
   app.add_option("-c,--config", file, "The configuration file")->capture_default_str();
   app.add_flag("--check", only_check, "Check the configuration, keys, certificate and this host, and exit");
+  app.add_flag("--reload", only_reload, "Have the running router reload, and fail if it refuses")->excludes("--check");
   app.footer("Example:\n  tallyd --check --config mesh/routers/oslo/tallyd.yaml");
   try {
     app.parse(argc, argv);
     crypto::require_instructions();
-    only_check ? check(file) : Daemon(file).run();
+    if (only_check) {
+      check(file);
+    } else if (only_reload) {
+      reload(file);
+    } else {
+      Daemon(file).run();
+    }
     return 0;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kExitBadInput;

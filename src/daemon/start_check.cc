@@ -1,46 +1,41 @@
 #include "daemon/start_check.h"
 
 #include <fcntl.h>
+#include <linux/if_tun.h>
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <sys/ioctl.h>
 
 #include "daemon/control_server.h"
 #include "daemon/firewall.h"
+#include "daemon/mark.h"
 #include "daemon/scrape_server.h"
+#include "daemon/service_user.h"
+#include "daemon/tun.h"
 #include "daemon/udp_socket.h"
 
 namespace tallymesh {
 namespace {
 
 void require_folder(const std::string& key, std::filesystem::path folder) {
+  if (is_yet_to_be_given(folder)) return;
   const std::string what = "use " + folder.string() + " for '" + key + "'";
   std::error_code error;
   bool is_there = true;
   for (; folder.has_relative_path() && !std::filesystem::exists(folder, error); is_there = false)
     folder = folder.parent_path();
   const int access = ::faccessat(AT_FDCWD, (folder / ".").c_str(), W_OK | X_OK, AT_EACCESS);
-  if (is_there || ::geteuid() == 0 || errno == ENOTDIR) checked(access, what);
+  if (is_there || ::getuid() == 0 || errno == ENOTDIR) checked(access, what);
 }
 
 void require_writable(const std::string& key, const std::filesystem::path& file) {
+  if (is_yet_to_be_given(file)) return;
   std::error_code error;
   if (!std::filesystem::exists(file, error)) return require_folder(key, file.parent_path());
   const std::string what = "use " + file.string() + " for '" + key + "'";
   if (std::filesystem::is_directory(file)) throw std::runtime_error("cannot " + what + ": it is a folder");
   require_access(file);
   checked(::faccessat(AT_FDCWD, file.c_str(), R_OK | W_OK, AT_EACCESS), what);
-}
-
-void require_files(const DaemonConfig& config) {
-  require_folder("state_dir", config.state_dir);
-  for (const char* name : {"store.db", "store.db-wal"}) require_writable("state_dir", config.state_dir / name);
-  require_writable("events", config.events);
-  require_folder("control_socket", config.control_socket.parent_path());
-  std::error_code error;
-  if (std::filesystem::exists(config.control_socket, error) && !std::filesystem::is_socket(config.control_socket))
-    throw std::runtime_error("cannot make the control socket " + config.control_socket.string() +
-                             ": a file has its name");
 }
 
 void require_ports(const DaemonConfig& config) {
@@ -51,6 +46,16 @@ void require_ports(const DaemonConfig& config) {
   if (config.noc) const TcpListener noc(idle, *config.noc, "the NOC");
 }
 
+// A router that runs holds its device, and systemd holds that of one which has crashed and left its socket.
+bool is_own_device(const DaemonConfig& config) {
+  if (ControlServer::is_in_use(config.control_socket)) return true;
+  const auto is_marked = [&](const Interface& one) {
+    return one.device == config.tun && one.address == Tun::kPlaceholderAddress;
+  };
+  std::error_code error;
+  return std::filesystem::is_socket(config.control_socket, error) && std::ranges::any_of(read_interfaces(), is_marked);
+}
+
 void require_device(const DaemonConfig& config) {
   ifreq request{};
   config.tun.copy(request.ifr_name, IFNAMSIZ - 1);
@@ -59,11 +64,29 @@ void require_device(const DaemonConfig& config) {
     throw std::runtime_error("cannot make the device " + config.tun + ": one of another kind has its name");
   if (::geteuid() != 0) return;
   const Descriptor driver(checked(::open("/dev/net/tun", O_RDWR | O_CLOEXEC), "open /dev/net/tun"));
+  if (::if_nametoindex(config.tun.c_str()) != 0 && !is_own_device(config)) {
+    request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
+    checked(::ioctl(driver.get(), TUNSETIFF, &request),
+            "make the device " + config.tun + ", which is another program's");
+  }
   const FirewallPolicy policy(config);
   Firewall::try_out(policy, Wires().look(policy, read_interfaces()));
 }
 
 }  // namespace
+
+void require_files(const DaemonConfig& config) {
+  require_folder("state_dir", config.state_dir);
+  for (const char* name : {"store.db", "store.db-wal"}) require_writable("state_dir", config.state_dir / name);
+  require_writable("events", config.events);
+  require_folder("evidence_dir", config.evidence_dir);
+  if (Mark::is_in_memory(config.mark)) require_folder("mark", config.mark.parent_path());
+  require_folder("control_socket", config.control_socket.parent_path());
+  std::error_code error;
+  if (std::filesystem::exists(config.control_socket, error) && !std::filesystem::is_socket(config.control_socket))
+    throw std::runtime_error("cannot make the control socket " + config.control_socket.string() +
+                             ": a file has its name");
+}
 
 void require_startable(const DaemonConfig& config) {
   if (is_foreign_address(config.listen.address)) return;

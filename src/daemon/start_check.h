@@ -10,4 +10,7 @@ namespace tallymesh {
 // another's, and pass. Only root is told of what the service gets from systemd: its folders and its privilege.
 void require_startable(const DaemonConfig& config);
 
+// The part of that which depends on who asks: the folders and files that a router writes.
+void require_files(const DaemonConfig& config);
+
 }  // namespace tallymesh

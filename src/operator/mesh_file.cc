@@ -175,6 +175,9 @@ class MeshReader {
   void finish(MeshRouter& router) const {
     DaemonConfig& config = router.config;
     std::ranges::sort(router.terms.links, {}, &CertificateTerms::Link::name);
+    // A NOC asks such a router at its 'address', and 0.0.0.0 does not cover one of IPv6.
+    if (config.noc && is_unspecified(config.noc->address) && !wire::is_ipv4(config.listen.address))
+      config.noc->address = {};
     config.listen.address = own_address_of(router);
     listen_for_all_neighbors(config, multihomed_.contains(router.terms.name));
     if (!is_unspecified(config.listen.address)) config.sources.clear();

@@ -70,7 +70,7 @@ void Disk::install(uint32_t generation, const Pace& pace) const {
   config.min_threads = setup_.threads();
   config.threads = std::max(config.threads, config.min_threads);
   config.router.dead_time = pace.dead_time;
-  config.router.observe_only = setup_.observe_only();
+  config.router.observe_only |= setup_.observe_only();
   write_daemon_config(folder_, config);
 }
 

@@ -17,6 +17,11 @@ def test_a_lab_that_only_observes_says_that_traffic_has_not_moved_and_later_that
     assert f"tally explain --run {lab.folder}" in tally("explain", "--lab", lab.folder, check=False).stderr
 
 
+def test_a_labs_routers_only_observe_if_the_scenario_says_so(tmp_path):
+    with Lab(scenario_file(tmp_path, protocol={"observe_only": True}), tmp_path / "lab") as lab:
+        assert all(lab.status(router)["observe_only"] for router in "abcdef")
+
+
 def test_packets_on_their_way_when_a_lab_is_taken_down_are_not_counted_as_lost(tmp_path):
     lab = Lab(scenario_file(tmp_path), tmp_path / "lab")
     tally("lab", "up", lab.file, "--dir", lab.folder)

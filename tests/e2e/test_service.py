@@ -1,5 +1,6 @@
 """How a router starts: what `tallyd --check` foresees, what systemd is told, and in a container."""
 import os
+import shutil
 import socket
 import subprocess
 from collections.abc import Iterator
@@ -7,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from namespaces import needs_root
-from plain_mesh import BIN, Mesh
+from plain_mesh import BIN, ROOT, Mesh, Router
 from test_egress_host import settle
 
 pytestmark = needs_root
@@ -34,6 +35,7 @@ def assert_check_fails_as_the_start_does(pair: Mesh, named: str) -> None:
     ("mkdir events.jsonl", "events.jsonl"),
     ("touch control.sock", "control.sock"),
     ("ip link add tally0 type veth", "tally0"),
+    ("ip tuntap add tally0 mode tun multi_queue", "tally0"),
     ("mount -t tmpfs tmpfs /dev/net", "/dev/net/tun"),
 ])
 def test_the_check_fails_on_a_file_or_device_that_the_start_cannot_have(pair: Mesh, obstacle: str, named: str) -> None:
@@ -49,6 +51,78 @@ def test_the_check_fails_on_a_port_that_another_program_has(pair: Mesh, kind: in
         assert_check_fails_as_the_start_does(pair, f":{port}")
     a.start()
     assert "is valid" in a.host.run(f"{BIN}/tallyd --check --config {a.config}")
+
+
+def test_the_check_fails_on_a_tun_device_only_while_another_program_holds_it(pair: Mesh) -> None:
+    a = pair["a"]
+    a.host.run("ip tuntap add tally0 mode tun")
+    assert "is valid" in a.host.run(f"{BIN}/tallyd --check --config {a.config}")
+    attach = "fcntl.ioctl(os.open('/dev/net/tun', os.O_RDWR), 0x400454ca, struct.pack('16sH22x', b'tally0', 0x1001))"
+    other = a.host.start("python3", "-uc", f"import fcntl, os, struct; {attach}; print(); input()",
+                         stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert other.stdout.readline()
+    assert_check_fails_as_the_start_does(pair, "tally0")
+
+
+def test_the_check_fails_on_a_folder_that_could_take_no_evidence(pair: Mesh) -> None:
+    a = pair["a"]
+    a.host.run(f"cd {a.folder}; mkdir evidence; mount -t tmpfs -o ro tmpfs evidence")
+    said = a.host.run(f"{BIN}/tallyd --check --config {a.config} || echo status $?")
+    assert "status 3" in said and "'evidence_dir'" in said
+
+
+@pytest.fixture
+def installed(tmp_path: Path) -> Iterator[Router]:
+    """A router whose host has the package's user, and its files as the install guide leaves them."""
+    if not shutil.which("systemd-sysusers"):
+        pytest.skip("systemd-sysusers is missing")
+    with Mesh(tmp_path, {"a-b": 1}) as mesh:
+        mesh.description["settings"] = {"require_ntp": False}
+        mesh.keygen()
+        mesh["a"].host.run(f"""umask 022; exec 3< {BIN}/tallyd 4< {ROOT}/packaging/sysusers.conf; cd {mesh["a"].folder}
+            for folder in /run /var/lib /var/log; do mount -t tmpfs -o mode=755 tmpfs $folder; done
+            mkdir /run/upper /run/work; install /dev/fd/3 /run/tallyd
+            mount -t overlay overlay -o lowerdir=/etc,upperdir=/run/upper,workdir=/run/work /etc
+            systemd-sysusers - <&4; rm -rf /etc/tallymesh; install -D -o tallymesh -m 600 -t /etc/tallymesh *""")
+        yield mesh["a"]
+
+
+OWN_FOLDER = "install -d -o tallymesh -g tallymesh"
+
+
+@pytest.mark.parametrize("slip, status, named", [
+    ("true", 0, "is valid"),
+    ("chown root /etc/tallymesh/router.key", 2, "router.key"),
+    ("chown root /etc/tallymesh/operator.pub", 2, "operator.pub"),
+    (f"{OWN_FOLDER} /var/lib/tallymesh; touch /var/lib/tallymesh/store.db", 3, "store.db"),
+    (f"{OWN_FOLDER} /var/log/tallymesh; touch /var/log/tallymesh/events.jsonl", 3, "events.jsonl"),
+    ("echo 'mark: /run/mark' >> /etc/tallymesh/tallyd.yaml", 3, "'mark'"),
+    ("sed -i s,/var/lib/tallymesh,/var/lib/other, /etc/tallymesh/tallyd.yaml", 3, "/var/lib/other"),
+    ("mkdir /var/lib/tallymesh; touch /var/lib/tallymesh/store.db", 0, "is valid"),  # systemd hands all that over
+])
+def test_root_checks_the_services_files_with_the_rights_of_its_user(
+        installed: Router, slip: str, status: int, named: str) -> None:
+    said = installed.host.run(f"umask 022; {slip}; /run/tallyd --check && echo status 0 || echo status $?")
+    assert f"status {status}" in said and named in said and ("chown tallymesh" in said) == (status != 0)
+
+
+def systemctl_reload(router: Router) -> str:
+    """Runs the unit's own commands."""
+    lines = [line.removeprefix("ExecReload=").replace("/usr/bin/tallyd", f"{BIN}/tallyd --config {router.config}")
+             for line in (ROOT / "packaging/tallyd.service").read_text().splitlines() if line.startswith("ExecReload=")]
+    script = " && ".join(lines)
+    return str(router.host.run(f"MAINPID={router.process.pid}; {script} && echo status 0 || echo status $?"))
+
+
+def test_systemctl_reload_succeeds_only_once_the_router_has_taken_its_files(pair: Mesh) -> None:
+    a, settings = pair["a"], pair.description["settings"]
+    a.start()
+    for obstacle, status in ({"dscp": 10}, 2), ({"control_socket": "other.sock"}, 3), ({}, 0):
+        pair.description["settings"] = settings | obstacle | {"observe_only": True}
+        pair.keygen()
+        said = systemctl_reload(a)
+        assert f"status {status}" in said and ("'dscp' changes only with a restart" in said) == ("dscp" in obstacle)
+        assert a.status()["observe_only"] == (status == 0)
 
 
 def test_systemd_hears_when_the_router_is_ready_and_then_that_it_lives(pair: Mesh) -> None:

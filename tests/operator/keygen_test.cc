@@ -284,6 +284,19 @@ TEST_F(KeygenTest, WhatWouldBeMisreadIsRefusedWithItsLine) {
   expect_bad_config("batch_ms: 0", "underlay_devices:", "'underlay_devices' has no value");
 }
 
+TEST_F(KeygenTest, EverySettingWithNoValueIsRefused) {
+  for (const std::string_view key : kSettingKeys)
+    expect_bad_mesh("observe_only: true", fmt::format("{}: ", key), fmt::format("'{}' has no value", key));
+  expect_bad_mesh("observe_only: true", "customers: {acme: }", "'acme' has no value");
+  expect_bad_config("batch_ms: 0", "sources:", "'sources' has no value; write {} for none");
+}
+
+TEST_F(KeygenTest, ARouterListensForTheNocInTheFamilyInWhichItIsAsked) {
+  run(absl::StrReplaceAll(kMesh, {{"  routes:", "  noc: 0.0.0.0:7477\n  routes:"}, {"192.0.2.3", "'fd00::3'"}}));
+  EXPECT_EQ(config("a").noc, Endpoint::parse("0.0.0.0:7477"));
+  EXPECT_EQ(config("c").noc, Endpoint::parse("[::]:7477"));
+}
+
 TEST_F(KeygenTest, ANeighbourThatNobodyCouldSendToIsRefused) {
   for (const std::string address : {"0.0.0.0", "224.0.0.5", "255.255.255.255", "ff02::1", "::"}) {
     const std::string why = ": " + address + " is not the address of one host";

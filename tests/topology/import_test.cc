@@ -1,5 +1,7 @@
 #include "cli/topology/import.h"
 
+#include <absl/strings/str_join.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "operator/bad_input.h"
@@ -72,6 +74,53 @@ TEST(Import, FrrsDatabaseGivesTheLinksThatOspfWouldUse) {
   EXPECT_EQ(link(map, "10.255.0.3", "10.255.0.4").cost, 5) << "across an Ethernet";
   EXPECT_FALSE(map.find("10.255.0.6")) << "dead, though its LSA is still there";
   EXPECT_THAT(notes, Contains(HasSubstr("largest part: 10.255.0.6")));
+}
+
+TEST(Import, ARouterThatItsEthernetNoLongerListsIsLeftOut) {
+  const std::string both = read_file(kRoot / "tests/data/topologies/frr-ospf-unplugged.json");
+  const auto [map, notes] = import_map({"ospf", both});
+  EXPECT_THAT(map.names(map.ids()), ElementsAre("2.2.2.2", "3.3.3.3", "4.4.4.4"));
+  EXPECT_EQ(map.links().size(), 3);
+  EXPECT_THAT(notes, Contains(HasSubstr("largest part: 1.1.1.1")));
+
+  const std::string only_routers = both.substr(0, both.find('\n'));
+  EXPECT_THAT(importing({"ospf", only_routers}), refused("which routers are still on the network of 10.0.0.4"));
+}
+
+Source directed_pair(const std::vector<std::string>& edges) {
+  std::string text = graphml("<node id='a'/><node id='b'/>" + absl::StrJoin(edges, "")).text;
+  return {"map", text.insert(text.find("<graph>") + 6, " edgedefault='directed'")};
+}
+
+std::string arrow(std::string_view ends, int cost, double bps = 0, std::string_view more = "") {
+  return fmt::format("<edge source='{}' target='{}' {}><data key='c'>{}</data><data key='s'>{}</data></edge>", ends[0],
+                     ends[1], more, cost, bps);
+}
+
+TEST(Import, WhatADirectedMapLosesIsNotedWhicheverWayItIsDrawn) {
+  for (const auto& [there, back] : {std::pair("ab", "ba"), std::pair("ba", "ab")}) {
+    EXPECT_THAT(import_map(directed_pair({arrow(there, 5), arrow(there, 7)})).notes,
+                Contains(HasSubstr("1 parallel link was")));
+    const auto [map, notes] = import_map(directed_pair({arrow(there, 5, 1e9), arrow(back, 5, 1e10)}));
+    EXPECT_EQ(link(map, "a", "b").capacity_bps, 1'000'000'000);
+    EXPECT_THAT(notes, Contains(HasSubstr("two different capacities")));
+  }
+}
+
+TEST(Import, AnEdgeOfADirectedMapMaySayThatItGoesBothWays) {
+  const Topology map =
+      import_map(directed_pair({arrow("ab", 5, 1e9, "directed='false'"), arrow("ba", 5, 1e10, "directed='false'")}))
+          .topology;
+  EXPECT_EQ(link(map, "a", "b").capacity_bps, 11'000'000'000);
+}
+
+TEST(Import, CostsKeepTheirRatioHoweverSmallTheyAre) {
+  for (int exponent = 0; exponent <= 9; ++exponent) {
+    const Topology map = import_map({"map", fmt::format("a b 1e-{0}\nb c 2e-{0}\na c 14e-{0}\n", exponent)}).topology;
+    EXPECT_THAT((std::array{link(map, "a", "b").cost, link(map, "b", "c").cost, link(map, "a", "c").cost}),
+                ElementsAre(1, 2, 14));
+  }
+  EXPECT_THAT(import_map({"map", "a b 1e-6\nb c 1\n"}).notes, Contains(HasSubstr("1 cost was raised to 1")));
 }
 
 TEST(Import, EquallyCheapParallelLinksAddTheirCapacities) {

@@ -11,6 +11,8 @@
 #include <numbers>
 #include <numeric>
 #include <set>
+#include <tuple>
+#include <utility>
 
 #include "operator/bad_input.h"
 
@@ -55,46 +57,68 @@ void fill_delays_and_costs(Draft& draft) {
   }
 }
 
-// Routing would use only the cheapest of parallel links, and all of those together.
-void merge_parallel_links(Draft& draft) {
-  std::map<std::pair<size_t, size_t>, Link> merged;
-  size_t parallel = 0;
-  for (Link link : draft.links) {
-    if (!draft.directed && link.from > link.to) std::swap(link.from, link.to);
+// All that leads from one router to another. Routing would use only the cheapest links, and all of those together.
+struct Direction {
+  void add(Link link) {
     link.circuits = {{static_cast<uint64_t>(std::min(link.capacity_bps, kHighestCapacityBps))}};
-    auto [kept, is_first] = merged.try_emplace({link.from, link.to}, link);
-    if (is_first) continue;
-    parallel += link.from < link.to;
-    if (link.cost == kept->second.cost) {
-      kept->second.capacity_bps += link.capacity_bps;
-      kept->second.circuits.push_back(link.circuits[0]);
+    if (links++ == 0 || link.cost < cheapest.cost) {
+      cheapest = std::move(link);
+    } else if (link.cost == cheapest.cost) {
+      cheapest.capacity_bps += link.capacity_bps;
+      cheapest.circuits.push_back(link.circuits[0]);
     }
-    if (link.cost < kept->second.cost) kept->second = link;
   }
-  draft.note(parallel, "parallel link", "merged into the cheapest");
 
-  size_t uneven = 0;
-  draft.links.clear();
-  for (const auto& [ends, link] : merged) {
-    const auto reverse = merged.find({link.to, link.from});
-    const Link& back = reverse == merged.end() ? link : reverse->second;
-    if (&back != &link && link.from > link.to) continue;
-    uneven += back.cost != link.cost;
-    draft.links.push_back(back.cost > link.cost ? back : link);
-  }
-  draft.note(uneven, "link", "given the higher of two different costs, one for each direction");
+  Link cheapest;
+  size_t links = 0;
+};
+
+// The dearer, or else the thinner of those whose capacity is known.
+const Link& worse_of(const Link& there, const Link& back) {
+  const auto rank = [](const Link& link) { return std::tuple(*link.cost, link.capacity_bps > 0, -link.capacity_bps); };
+  return rank(back) > rank(there) ? back : there;
 }
 
-// Keeps the costs' ratios: fractions are scaled up, and all are scaled down if they must be to fit 16 bits.
-double cost_scale(Draft& draft) {
-  double highest = 1;
-  bool whole = true;
-  for (const Link& link : draft.links) {
-    highest = std::max(highest, *link.cost);
-    whole = whole && *link.cost == std::round(*link.cost);
+void merge_parallel_links(Draft& draft) {
+  std::map<std::pair<size_t, size_t>, Direction> directions;
+  for (Link link : std::exchange(draft.links, {})) {
+    directions[{link.from, link.to}].add(link);
+    std::swap(link.from, link.to);
+    if (!link.directed.value_or(draft.directed)) directions[{link.from, link.to}].add(link);
   }
-  const double scale = std::min(whole ? 1.0 : 10.0, UINT16_MAX / highest);
+
+  size_t parallel = 0;
+  size_t uneven_costs = 0;
+  size_t uneven_capacities = 0;
+  for (const auto& [ends, there] : directions) {
+    const auto reverse = directions.find({ends.second, ends.first});
+    if (reverse != directions.end() && ends.first > ends.second) continue;
+    const Direction& back = reverse == directions.end() ? there : reverse->second;
+    const bool costs_differ = there.cheapest.cost != back.cheapest.cost;
+    parallel += std::max(there.links, back.links) - 1;
+    uneven_costs += costs_differ;
+    uneven_capacities += !costs_differ && there.cheapest.capacity_bps != back.cheapest.capacity_bps;
+    draft.links.push_back(worse_of(there.cheapest, back.cheapest));
+  }
+  draft.note(parallel, "parallel link", "merged into the cheapest");
+  draft.note(uneven_costs, "link", "given the higher of two different costs, one for each direction");
+  draft.note(uneven_capacities, "link", "given the lower known of two different capacities, one for each direction");
+}
+
+// Keeps the costs' ratios: by the least power of ten that makes all whole, or else by all that 16 bits allow.
+double cost_scale(Draft& draft) {
+  constexpr double kNegligible = 1e-12;
+  double highest = kNegligible;
+  for (const Link& link : draft.links) highest = std::max(highest, *link.cost);
+  double scale = 1;
+  const auto is_whole = [&](const Link& link) {
+    return std::abs(std::remainder(*link.cost * scale, 1)) <= kNegligible * *link.cost * scale;
+  };
+  while (highest * scale < UINT16_MAX && !std::ranges::all_of(draft.links, is_whole)) scale *= 10;
+  scale = std::min(scale, UINT16_MAX / highest);
   if (scale != 1) draft.notes.push_back(fmt::format("costs were multiplied by {:g}, and rounded", scale));
+  const auto vanishes = [&](const Link& link) { return std::lround(*link.cost * scale) == 0; };
+  draft.note(std::ranges::count_if(draft.links, vanishes), "cost", "raised to 1, the least that a link can have");
   return scale;
 }
 

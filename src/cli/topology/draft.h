@@ -16,6 +16,7 @@ struct Draft {
     std::optional<double> delay_ms;
     double capacity_bps = 0;
     std::vector<wire::Circuit> circuits{};  // of the parallel links that it stands for
+    std::optional<bool> directed{};         // if it differs from the map's other links in that
   };
 
   // The position of the router that the source calls `key`, which is added if it is new.

@@ -111,6 +111,7 @@ class Graphml {
                             .cost = cost ? cost : weight,
                             .delay_ms = number(edge, "delay_ms", 0, kLongestDelayMs),
                             .capacity_bps = speed < kLowestCapacityBps ? 0 : speed});
+    if (const auto directed = edge.attribute("directed")) draft_.links.back().directed = directed.as_bool();
   }
 
   size_t end(pugi::xml_node edge, const char* which) const {

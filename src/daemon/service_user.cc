@@ -1,0 +1,59 @@
+#include "daemon/service_user.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+#include <grp.h>
+#include <pwd.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <vector>
+
+#include "operator/bad_input.h"
+#include "operator/files.h"
+
+namespace tallymesh {
+
+void try_as_service(const std::filesystem::path& config, const std::function<void()>& trial) {
+  std::error_code absent;
+  if (::geteuid() != 0 || !std::filesystem::equivalent(config, kServiceConfig, absent)) return;
+  constexpr const char* kName = "tallymesh";
+  const passwd* entry = ::getpwnam(kName);
+  if (entry == nullptr) return;
+  const passwd user = *entry;
+
+  const gid_t own_group = ::getegid();
+  std::vector<gid_t> own_groups(checked(::getgroups(0, nullptr), "list this user's groups"));
+  checked(::getgroups(static_cast<int>(own_groups.size()), own_groups.data()), "list this user's groups");
+  const absl::Cleanup be_root_again = [&] {
+    if (::seteuid(0) == 0 && ::setegid(own_group) == 0) ::setgroups(own_groups.size(), own_groups.data());
+  };
+  const std::string what = fmt::format("act as the user {}", kName);
+  checked(::initgroups(kName, user.pw_gid), what);
+  checked(::setegid(user.pw_gid), what);
+  checked(::seteuid(user.pw_uid), what);
+
+  const auto with_remedy = [&](const std::exception& error) {
+    return fmt::format("{0}. The service runs as the user {1}, so give it that with `chown {1}`", error.what(), kName);
+  };
+  try {
+    trial();
+  } catch (const BadInput& error) {
+    throw BadInput(with_remedy(error));
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(with_remedy(error));
+  }
+}
+
+// See StateDirectory in systemd.exec(5): what is in a folder that has the right owner already is left as it is.
+bool is_yet_to_be_given(const std::filesystem::path& path) {
+  if (::geteuid() == ::getuid()) return false;
+  for (const char* folder : {"/run/tallymesh/", "/var/lib/tallymesh/", "/var/log/tallymesh/"}) {
+    struct stat found {};
+    if ((path / "").string().starts_with(folder))
+      return ::stat(folder, &found) < 0 || found.st_uid != ::geteuid() || found.st_gid != ::getegid();
+  }
+  return false;
+}
+
+}  // namespace tallymesh
