@@ -36,6 +36,7 @@ written, so they name mechanisms and files that are gone.
 | [whole-stores.md](whole-stores.md) | A mark in memory proves a store whole; without one, a mesh waits for every router or for the operator | Stands. Replaces the 10 s rule, "most of the mesh" and the reading of SQLite's log |
 | [ledger.md](ledger.md) | Slots for verdicts without blame, convictions that last, and a flooder that the mesh does not multiply | Stands |
 | [lapsed.md](lapsed.md) | A conviction that loses a witness is remembered and avoided; and where a router or `tally-verify` cannot tell, it says so | Stands |
+| [one-rule-for-evidence.md](one-rule-for-evidence.md) | What follows by one `f` follows by every lower one; evidence gives ids; a large finding travels in pieces | Stands |
 | [imitation.md](imitation.md) | Attackers that hide in failing, full or young links | **Replaced** by [summaries](summaries.md), [penalty](penalty.md) and [floors](floors.md) |
 | [attackers.md](attackers.md) | Which attackers won at first, and what changed | Its counting of excuses was **replaced** by [summaries](summaries.md) and [penalty](penalty.md) |
 | [test-bed.md](test-bed.md) | Attackers that beat the first version, checks that no longer look away, a gate without dice, and a bound on any routing | Stands |

@@ -25,11 +25,11 @@ Three details came from thinking through the order of events, and each has a tes
 
 - A finding and a pardon can be confirmed in one commit, so that the conviction is never in force. Findings that are ahead of a pardon are noted before it is written.
 - A lifting must not cover the router's next conviction under the same key. The note holds the number of liftings that were known when it was made, and ends when there are more. No clock is read.
-  The price: a router that gets a lifting before the conviction, as an empty disk does, needs it said again.
+  The price: a router that gets a lifting before the conviction, as an empty disk does, needs it said again. That was [a bug](bugs/lifted-conviction-lapses.md), and dates now count too.
 - With a witness to spare, the conviction is drawn anew one write after it falls. That raises no alarm.
 
 A note names its mesh, so a run with another mesh's files shows no lapse. A store of the first release gets its notes at the first start.
-If that start also has a higher `f`, the conviction falls unnoted, and only `tally keygen`'s refusal stands in the way.
+If that start also has a higher `f`, the conviction falls unnoted, and only `tally keygen`'s refusal stands in the way. That is [mended](bugs/torn-lapse.md).
 
 `TallymeshConvictionLapsed` goes by one router's word, unlike the other alerts on verdicts, since two routers behind a cut may be the only ones that know. So it names nobody.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The note of a conviction was plain text with no checksum. A flipped bit in its router's id would have had a sound router avoided until a pardon. And notes were compared with the ledger before the neighbours had filled its gaps.
 
-**Fix.** A note has a checksum, and a damaged one is ignored. A router whose store is not known to be whole compares its notes only once it has caught up. The full scenario now raises no such alarm.
+**Fix.** A note has a checksum, and one that is damaged or lost is made again from the finding on the same disk. If there is none, it counts as a damaged entry, for which the router raises an alarm. A router whose store is not known to be whole compares its notes only once it has caught up. The full scenario now raises no such alarm.
 
-**Test.** `ANoteOfAConviction`, in tests/core/lapses_test.cc.
+**Test.** `ANoteOfAConviction`, in tests/core/lapses_test.cc. `…WhicheverByteOfItsNoteIsTorn` and `…LapsesIfItsFirstStartHasAHigherF` fail on the code of a01601c2.
 
-**Cost.** A damaged note of a conviction that has really lapsed is forgotten, as a lost one always was.
+**Cost.** Each start reads the shelved findings once more.

@@ -153,7 +153,7 @@ def test_no_splice_of_two_accusations_makes_a_third():
         ("not one router among", evidence("convicted", [X, A], confession(X))),
         ("not one router among", evidence("convicted", [X], confession(X), confession(Router(9, "x")))),
         ("neither accused nor convicted", evidence("lossy", [A, X], missing(A, X))),
-        ("format 1", evidence("accused", [A, X], missing(A, X), format=2)),
+        ("format 1", evidence("accused", [A, X], missing(A, X), format=3)),
         ("one statement or two", evidence("convicted", [X], pb.Accusation())),
         ("one certificate for each", evidence("convicted", [X], pb.Accusation(statements=[X.says(took=1)]))),
     ],

@@ -17,7 +17,7 @@ inline constexpr uint8_t kRouters = 26;
 inline pb::Signed certificate_of(uint8_t router, uint32_t generation = 1) {
   pb::Certificate certificate;
   certificate.set_id(router);
-  certificate.set_name(std::string(1, 'a' + router));
+  certificate.set_name(std::string(1, 'a' + router % kRouters));
   certificate.set_key(std::string(as_text(key_of(router).public_key())));
   certificate.set_generation(generation);
   certificate.set_max_compromised(2);

@@ -199,5 +199,60 @@ TEST(AConvictionInAStoreOfTheFirstRelease, LapsesLikeAnyOther) {
   EXPECT_THAT(lapsed_at(keeper), ElementsAre("b"));
 }
 
+TEST(AConvictionThatARouterGetsAfterItsLifting, LapsesOnlyIfItIsTheLaterOfTheTwo) {
+  for (const bool is_later : {false, true}) {
+    Keeper keeper;
+    keeper.keep(ruling({}, {{kConvict, 1}}, is_later ? kNow - 60 : kNow + 10));
+    convict_by(keeper, {2, 3, 4});
+    keeper.ledger.set_f(3);
+    keeper.flush();
+    Keeper restarted;
+    restart(restarted, keeper.disk);
+    for (const Keeper* one : {&keeper, &restarted}) EXPECT_EQ(lapsed_at(*one).size(), is_later ? 1 : 0);
+  }
+}
+
+TEST_P(AFallenConviction, IsLapsedOrCountedAsDamageWhicheverByteOfItsNoteIsTorn) {
+  const auto note = std::ranges::find_if(keeper.disk, [](const auto& entry) { return Lapses::is_note(entry.first); });
+  ASSERT_NE(note, keeper.disk.end());
+  const size_t key_size = note->first.size();
+  for (size_t at = 0; at < key_size + note->second.size(); ++at) {
+    std::string entry = note->first + note->second;
+    entry[at] ^= 2;
+    Keeper restarted;
+    restarted.disk = keeper.disk;
+    restarted.disk.erase(note->first);
+    restarted.disk[entry.substr(0, key_size)] = entry.substr(key_size);
+    const size_t damaged = restarted.ledger.load(std::map(restarted.disk));
+    restarted.flush();
+    if (Lapses::is_note(entry)) {
+      EXPECT_THAT(lapsed_at(restarted), ElementsAre("b")) << entry;
+    } else {
+      EXPECT_EQ(damaged, 1) << entry;
+    }
+  }
+}
+
+TEST(AConvictionInAStoreOfTheFirstRelease, LapsesIfItsFirstStartHasAHigherF) {
+  Keeper earlier;
+  convict_by(earlier, {2, 3, 4});
+  earlier.ledger.set_f(3);
+  std::erase_if(earlier.disk, [](const auto& entry) { return Lapses::is_note(entry.first); });
+  Keeper keeper;
+  restart(keeper, earlier.disk);
+  EXPECT_THAT(lapsed_at(keeper), ElementsAre("b"));
+}
+
+TEST(AConvictionThatFellBothWays, ComesBackWhenItIsUpheldAfterFWasPutBack) {
+  Keeper keeper;
+  convict_by(keeper, {2, 3, 4});
+  keeper.ledger.set_f(3);
+  keeper.keep(pardon(2));
+  keeper.run(20);
+  keeper.ledger.set_f(2);
+  keeper.keep(ruling({{kConvict, 1}}, {}));
+  EXPECT_THAT(keeper.ids(), ElementsAre("convicted:b"));
+}
+
 }  // namespace
 }  // namespace tallymesh::verdict

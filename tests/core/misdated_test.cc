@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/keeper.h"
+#include "known_bug.h"
 
 namespace tallymesh::verdict {
 namespace {
@@ -174,6 +175,77 @@ TEST(AVerdictFromBeforeTheClockWentBack, IsLiftedAndGivenAgainByItsAuthorAsEver)
   next_seals(author);
   EXPECT_THAT(author.ids(), testing::ElementsAre("lossy:a:b"));
   EXPECT_EQ(next_seals(author), what_it_excludes(author));
+}
+
+TEST(AConvictionOrPardon, KeepsItsDateAtARouterThatGetsItBeforeItKnowsTheTime) {
+  Keeper neighbor;
+  convict_b(neighbor);
+  neighbor.keep(pardon(9));
+  Keeper slow;
+  slow.set_wall_clock(-30 * 24h);
+  slow.hear_from(neighbor);
+  slow.step_clock(30 * 24h);
+  next_seals(slow);
+  ASSERT_EQ(slow.ids(), neighbor.ids());
+  for (const auto& [key, record] : slow.ledger.records()) EXPECT_EQ(record.epoch, kNow + 4) << key;
+}
+
+TEST(AConvictionOrPardon, FromFarAheadIsInTheSealsOfARouterThatGotItBeforeItKnewTheTime) {
+  Keeper keeper;
+  keeper.ledger.epochs().resume(kNow);
+  next_seals(keeper);
+  keeper.ledger.epochs().suspend();
+  for (const uint8_t accuser : {2, 3, 4}) keeper.keep(accusation(1, accuser, kNow + 3600));
+  keeper.step_clock(0s);
+  EXPECT_EQ(next_seals(keeper), what_it_excludes(keeper));
+}
+
+TEST(AnothersVerdictWithoutBlame, IsInEverySealWhileTheClockComesRoundToItsDateAgain) {
+  for (const Duration back : {30s, 50s, 200s}) {
+    Keeper keeper;
+    keeper.ledger.epochs().resume(kNow);
+    next_seals(keeper);
+    keeper.keep(declaration({1, 2}, kNow + 14));
+    next_seals(keeper);
+    keeper.step_clock(-back);
+    std::set<std::string> seals;
+    for (Duration passed{}; passed < back + 20s; passed += 10s) seals.merge(next_seals(keeper));
+    EXPECT_EQ(seals, what_it_excludes(keeper)) << back / 1s;
+  }
+}
+
+// The records are those of the next test, and so is all else that the router knows.
+TEST(AnothersVerdictWithoutBlame, IsInEverySealAlthoughNobodySealedBeforeTheClocksWentBack) {
+  Keeper keeper;
+  keeper.keep(declaration({1, 2}));
+  keeper.step_clock(-50s);
+  std::set<std::string> seals;
+  for (int round = 0; round < 7; ++round) seals.merge(next_seals(keeper));
+  known_bug("verdict-missing-from-seals", [&] { EXPECT_EQ(seals, what_it_excludes(keeper)); });
+}
+
+TEST(AnothersVerdictWithoutBlame, StopsNoSealByADateThatTheMeshHasNeverSeen) {
+  Keeper keeper;
+  keeper.step_clock(-50s);
+  keeper.keep(declaration({1, 2}));
+  next_seals(keeper);
+  for (int round = 0; round < 6; ++round) {
+    next_seals(keeper);
+    EXPECT_EQ(keeper.sealed.size(), 10);
+  }
+}
+
+TEST(AnothersVerdictWithoutBlame, ThatCameWhileTheClockWasAheadIsNotLateWhenThatTimeComes) {
+  Keeper keeper;
+  keeper.set_wall_clock(40s);
+  keeper.keep(declaration({1, 2}, kNow - 10));
+  keeper.step_clock(-40s);
+  next_seals(keeper);
+  for (int round = 0; round < 6; ++round) {
+    next_seals(keeper);
+    EXPECT_EQ(keeper.sealed.size(), 10);
+  }
+  EXPECT_THAT(keeper.announced, testing::ElementsAre("lossy:b:c"));
 }
 
 }  // namespace

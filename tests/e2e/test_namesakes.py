@@ -9,7 +9,7 @@ from small_mesh import NAMES, mesh  # noqa: F401
 from test_proven_blame import blame_shown, claiming, keep_only_the_public_key, told
 
 
-def rename(mesh, *accusations):
+def rename(mesh, *accusations, verdict="convicted:z"):
     file = mesh.folder / "mesh.yaml"
     without = json.loads(file.read_text())
     address = without["routers"][0]["address"].split(":")[0]
@@ -25,7 +25,7 @@ def rename(mesh, *accusations):
     change_to(with_z)
     mesh.install("z")
     mesh.plant(*accusations)
-    mesh.await_blame("convicted:z")
+    mesh.await_blame(verdict)
     mesh.kill("z")
     shutil.rmtree(mesh.folder / "z")
     change_to(without)

@@ -56,6 +56,16 @@ std::map<RouterId, const Scrutiny::Case*> convictions_shown(const Accounts& acco
   return found;
 }
 
+// With the generations of their convicted keys.
+std::map<RouterId, uint32_t> convicts_in(const pb::Holding& says) {
+  std::map<RouterId, uint32_t> convicts;
+  for (int place = 0; place < says.convicted_size(); ++place) {
+    if (wire::is_router_id(says.convicted(place)))
+      convicts[wire::router_id(says.convicted(place))] = place < says.generations_size() ? says.generations(place) : 0;
+  }
+  return convicts;
+}
+
 // Null unless this key of that router stands convicted.
 const Proof* conviction_of(RouterId router, uint32_t generation, const Accounts& accounts) {
   const auto shown = convictions_shown(accounts);
@@ -250,9 +260,15 @@ Support Signatures::weigh(const Accounts& accounts) {
     if (const auto next = std::next(one); next != signers_.end() && next->first.first == certificate.id) continue;
     const double as_of = static_cast<double>(std::min<uint64_t>(latest.time_ms(), uint64_t{UINT32_MAX} * 1000)) / 1000;
     support.signers.push_back({certificate.name, number(certificate.id), as_of, holds});
-    for (const uint32_t router : std::set(latest.convicted().begin(), latest.convicted().end())) {
-      if (!wire::is_router_id(router) || shown.contains(wire::router_id(router))) continue;
-      ++not_shown[wire::router_id(router)];
+    for (const auto& [router, generation] : convicts_in(latest)) {
+      if (shown.contains(router)) {
+        const std::vector<verdict::Record::Party>& blamed = shown.at(router)->proofs[0]->blamed;
+        // Each conviction of one router is the same item.
+        if (generation != blamed[0].generation)
+          support.signers.back().holds.erase(verdict::exclusion_id("convicted", blamed));
+        if (generation <= blamed[0].generation) continue;
+      }
+      ++not_shown[router];
       support.signers.back().holds_more = true;
     }
   }

@@ -6,7 +6,7 @@
 namespace tallymesh {
 namespace {
 
-constexpr int kMostConvictsNamed = 100;  // that fit into a body beside the bits: far more than any f
+constexpr int kMostConvictsNamed = 50;  // that fit into a body beside the bits: more than any f
 
 }  // namespace
 
@@ -26,6 +26,7 @@ std::optional<pb::Signed> Holdings::answer(Bytes query) {
   for (auto one = verdicts.lower_bound("convicted:"); one != verdicts.end(); ++one) {
     if (one->second.verdict != verdict::Verdict::kConvicted || says.convicted_size() == kMostConvictsNamed) break;
     says.add_convicted(number(one->second.routers[0].id));
+    says.add_generations(one->second.routers[0].generation);
   }
   return wire::sign(says, context_.self.key);
 }

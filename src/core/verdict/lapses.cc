@@ -7,6 +7,12 @@
 namespace tallymesh::verdict {
 namespace {
 
+constexpr std::string_view kLiftedWord = "lifted";
+
+std::string name_of_note(const Record::Party& convict) {
+  return fmt::format("{}.{}", number(convict.id), convict.generation);
+}
+
 // Nobody signs a note, and one bit of a torn disk could make it name another router.
 std::string with_checksum(std::string_view fields) {
   const crypto::Digest digest = crypto::sha256(as_bytes(fields));
@@ -20,48 +26,81 @@ Lapses::Lapses(const wire::OperatorKey& operator_key, const ExcludedSet& exclude
       excluded_(excluded),
       store_(store) {}
 
-void Lapses::load(const std::map<std::string, std::string>& stored) {
-  for (auto at = stored.lower_bound(prefix_); at != stored.end() && at->first.starts_with(prefix_); ++at) {
-    if (at->second != with_checksum(at->second.substr(0, at->second.rfind(' ')))) continue;
-    Note note;
-    uint32_t id = 0;
-    std::istringstream fields(at->second);
-    fields >> id >> note.convict.generation >> note.epoch >> note.liftings >> note.convict.name;
-    if (!fields || !wire::is_router_id(id)) continue;
-    note.convict.id = wire::router_id(id);
-    notes_.emplace(at->first, std::move(note));
-  }
+std::optional<Lapses::Note> Lapses::read_note(const std::string& value) {
+  if (value != with_checksum(value.substr(0, value.rfind(' ')))) return std::nullopt;
+  Note note;
+  uint32_t id = 0;
+  std::string next;
+  std::istringstream fields(value);
+  fields >> id >> note.convict.generation >> note.epoch >> note.liftings >> note.convict.name >> next;
+  if (!fields || !wire::is_router_id(id)) return std::nullopt;
+  note.convict.id = wire::router_id(id);
+  note.is_lifted = next == kLiftedWord;
+  return note;
 }
 
+void Lapses::write(const std::string& key, Note note) {
+  const auto& [id, generation, name] = note.convict;
+  std::string fields = fmt::format("{} {} {} {} {}", number(id), generation, note.epoch, note.liftings, name);
+  if (note.is_lifted) fields += fmt::format(" {}", kLiftedWord);
+  note.ticket = store_.store_note(key, with_checksum(fields));
+  notes_[key] = std::move(note);
+}
+
+// A finding on the disk was in force here, unless dead keys made it. Then only what is left of a note shows that.
+size_t Lapses::load(const std::map<std::string, std::string>& stored, const std::vector<Record>& findings) {
+  std::vector<std::string> unread;
+  for (auto at = stored.lower_bound(std::string(kPrefix)); at != stored.end() && is_note(at->first); ++at) {
+    const auto note = at->first.starts_with(prefix_) ? read_note(at->second) : std::nullopt;
+    note ? void(notes_.emplace(at->first, *note)) : unread.push_back(at->first);
+  }
+  for (const Record& finding : findings) {
+    const Record::Party& convict = finding.parties[0];
+    const std::string name = name_of_note(convict);
+    const bool was_noted = std::erase_if(unread, [&](const std::string& key) { return key.size() == prefix_.size() + name.size() && key.ends_with(name); }) > 0;
+    if (notes_.contains(prefix_ + name) || (excluded_.voids(finding) && !was_noted)) continue;
+    note(finding);
+  }
+  std::erase_if(unread, [&](const std::string& key) { return !key.starts_with(prefix_); });
+  for (const std::string& key : unread) store_.store_note(key, "");
+  return unread.size();
+}
+
+// A router that was away gets the pardons first, so the order of arrival cannot show that a lifting was meant for an
+// earlier conviction. Its date can, and so can this router's memory of that conviction, which no liar can change.
 void Lapses::note(const Record& record) {
   if (!record.convicts_by_witnesses()) return;
   const Record::Party& convict = record.parties[0];
-  const std::string key = fmt::format("{}{}.{}", prefix_, number(convict.id), convict.generation);
-  if (notes_.contains(key)) return;
-  Note& note = notes_[key] = {convict, record.epoch, excluded_.liftings_of(convict)};
-  note.ticket =
-      store_.store_note(key, with_checksum(fmt::format("{} {} {} {} {}", number(convict.id), convict.generation,
-                                                       note.epoch, note.liftings, convict.name)));
+  const std::string key = prefix_ + name_of_note(convict);
+  const auto earlier = notes_.find(key);
+  if (earlier != notes_.end() && !earlier->second.is_lifted) return;
+  const size_t spent = earlier == notes_.end() ? 0 : earlier->second.liftings;
+  write(key, {convict, record.epoch, std::max(spent, excluded_.liftings_of(convict, record.epoch))});
 }
 
 // A pardon that upholds the conviction needs no rule here: it brings the conviction back.
-bool Lapses::is_settled(const Note& note) const {
-  if (excluded_.is_dead_key(note.convict.id, note.convict.generation)) return true;
-  return !excluded_.is_convicted(note.convict.id) && excluded_.liftings_of(note.convict) > note.liftings;
+void Lapses::settle() {
+  std::erase_if(notes_, [&](const auto& entry) {
+    if (!excluded_.is_dead_key(entry.second.convict.id, entry.second.convict.generation)) return false;
+    store_.store_note(entry.first, "");
+    return true;
+  });
+  for (const auto& [key, note] : notes_) {
+    const size_t liftings = excluded_.liftings_of(note.convict);
+    if (note.is_lifted || liftings <= note.liftings || excluded_.is_convicted(note.convict.id)) continue;
+    if (lapsed_.contains(note.convict.id) || !store_.is_about_to_convict(note.convict))
+      write(key, {note.convict, note.epoch, liftings, true});
+  }
 }
 
 // If other witnesses are enough, the new finding is only one write behind the fall of the old. That needs no alarm.
 bool Lapses::has_lapsed(const Note& note) const {
-  if (!store_.is_stored(note.ticket) || excluded_.is_convicted(note.convict.id)) return false;
+  if (note.is_lifted || !store_.is_stored(note.ticket) || excluded_.is_convicted(note.convict.id)) return false;
   return lapsed_.contains(note.convict.id) || !store_.is_about_to_convict(note.convict);
 }
 
 bool Lapses::review() {
-  std::erase_if(notes_, [&](const auto& entry) {
-    if (!is_settled(entry.second)) return false;
-    store_.store_note(entry.first, "");
-    return true;
-  });
+  settle();
   Lapsed now;
   for (const auto& [key, note] : notes_) {
     if (!has_lapsed(note)) continue;

@@ -30,8 +30,9 @@ class Lapses {
   Lapses(const wire::OperatorKey& operator_key, const ExcludedSet& excluded, Store& store);
 
   static bool is_note(std::string_view key) { return key.starts_with(kPrefix); }
-  void load(const std::map<std::string, std::string>& stored);
-  // Does nothing unless the record is a conviction by witnesses, of a key that has no note yet.
+  // Notes that are damaged or lost are made again from the `findings` of the same disk. Returns how many cannot be.
+  size_t load(const std::map<std::string, std::string>& stored, const std::vector<Record>& findings);
+  // Does nothing unless the record is a conviction by witnesses, of a key that has no open note.
   void note(const Record& record);
   // Ends the notes that the operator has settled, and finds which of the others have lapsed. True if that has changed.
   bool review();
@@ -41,13 +42,16 @@ class Lapses {
   struct Note {
     Record::Party convict;
     Epoch epoch = 0;
-    size_t liftings = 0;  // pardons that had lifted an earlier conviction of that key, and say nothing of this one
+    size_t liftings = 0;     // pardons that had lifted an earlier conviction of that key, and say nothing of this one
+    bool is_lifted = false;  // the note is closed, and stays only to count those
     uint64_t ticket = 0;
   };
 
   static constexpr std::string_view kPrefix = "held/";
 
-  bool is_settled(const Note& note) const;
+  static std::optional<Note> read_note(const std::string& value);
+  void write(const std::string& key, Note note);
+  void settle();
   bool has_lapsed(const Note& note) const;
 
   std::string prefix_;  // names the mesh, as a router may be run with another's files by mistake

@@ -5,6 +5,19 @@
 
 namespace tallymesh::verdict {
 
+size_t Ledger::load_notes(const std::map<std::string, std::string>& stored) {
+  std::vector<Record> findings;
+  for (const auto& [key, record] : records_) {
+    if (record.convicts_by_witnesses()) findings.push_back(record);
+  }
+  for (const auto& [key, message] : shelved_) {
+    if (const auto record = Record::read(message); record && record->convicts_by_witnesses())
+      findings.push_back(*record);
+  }
+  std::ranges::stable_sort(findings, std::greater(), &Record::epoch);  // a lifting may cover only the earlier ones
+  return lapses_.load(stored, findings);
+}
+
 void Ledger::note_convictions() {
   for (const auto& [id, exclusion] : excluded_.all()) {
     if (exclusion.verdict == Verdict::kConvicted) lapses_.note(records_.at(exclusion.key));

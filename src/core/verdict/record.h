@@ -56,7 +56,7 @@ struct Record {
   std::string slot;                     // a declaration's key begins with this, and goes on with its rank
   Rank rank;                            // a declaration's
   Source complains_of;                  // empty unless it is a complaint, which is a declaration without a verdict
-  size_t certified_f = 0;               // the highest in its certificates, by which an outsider judges it
+  size_t certified_f = 0;               // the highest in its certificates: an outsider judges it by no less
   Shared<std::vector<Record>> grounds;  // a finding's accusations
   Shared<pb::Record> message;           // without any field that this version does not know
 
@@ -73,6 +73,11 @@ struct Record {
   using IsChecked = std::function<bool(const Record& ground)>;
   bool is_true(const wire::OperatorKey& operator_key, size_t f, const CertificateOf& known,
                const IsChecked& is_checked = {}) const;
+  // Of a finding: whether its accusations bear it out if as many as `f` routers may be faulty. Routers and the
+  // operator's tool both judge by this. What follows by one f follows by every lower one.
+  bool follows_by(size_t f) const;
+  // The highest such figure, from `certified_f` up. 0 if it needs no witnesses, or there is none.
+  size_t highest_f() const;
 
   bool blames() const { return verdict && is_blame(*verdict); }
   // Over 3 kB, and a millisecond to check.
@@ -99,7 +104,8 @@ std::string declaration_key(const pb::Signed& declaration);
 std::string exclusion_id(std::string_view verdict, std::vector<Record::Party> parties);
 
 // Certificates are most of a record's bytes, and nearly every router has them already. This puts in their place what
-// `find` returns, or nothing for null. False if any was null.
-bool set_certificates(pb::Record& record, const CertificateOf& find);
+// `find` returns, or nothing for null. False if any was null. Two bytes can ask for a large one, so it is false too if
+// they would fill a message, and are more than `f` + 1 witnesses need.
+bool set_certificates(pb::Record& record, const CertificateOf& find, size_t f = 0);
 
 }  // namespace tallymesh::verdict
