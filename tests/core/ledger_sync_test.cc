@@ -64,6 +64,15 @@ TEST_F(ASession, CarriesNoNewAccusationAheadOfAnOldPardon) {
   EXPECT_THAT(sent(), ElementsAre("pardon/2.2", key));
 }
 
+TEST_F(ASession, RefusesAPieceOfAFindingAsItWouldThatAccusation) {
+  pb::Control message;
+  *message.mutable_record()->mutable_piece() = accusation(1, 2).accusation();
+  message.mutable_record()->mutable_piece()->mutable_certificates(0)->set_signature(std::string(64, 'x'));
+  sync.on_record(kNeighbor, message);
+  EXPECT_EQ(counters.rejects[static_cast<size_t>(Reject::kBadSignature)], 1);
+  EXPECT_TRUE(keeper.ledger.read(message.record())) << "the router looks at what it has refused";
+}
+
 TEST_F(ASession, CarriesNoBlameThatTheNeighbourHasJustSentUnlessOursCountsSooner) {
   sync.on_inventory(kNeighbor, {});
   const auto hear = [&](const std::string& key, const pb::Record& record) {
