@@ -74,6 +74,7 @@ written, so they name mechanisms and files that are gone.
 | [fixed-work.md](fixed-work.md) | Huge pages for code and heap, events written together, and walks that wait until something is due | Stands. Timed only on cuts |
 | [handshake.md](handshake.md) | Noise with cookies in place of a home-made handshake, and renewing keys within a session | Stands |
 | [clocks.md](clocks.md) | Whose clock gives way, and how soon a link returns | Stands, amended by [split-clocks](split-clocks.md) |
+| [knowing-the-time.md](knowing-the-time.md) | Routers that know the time outweigh those that guess, and a wrong mesh steps to its hosts' time | Stands |
 | [split-clocks.md](split-clocks.md) | Clocks that split within one island, and links that are choked | Stands |
 | [forwarding.md](forwarding.md) | One router on one core | Stands |
 | [batching.md](batching.md) | How packets share datagrams | Stands. When reports leave is now in [gaps](gaps.md) |

@@ -1,7 +1,7 @@
 # waits-for-the-operator: after a power cut, one router that stays away stops all sealing
 
-**State:** not reached. That is for [wrong clocks](#when-ntp-comes-late). To end the wait for a missing router is impossible.
-**Known issue:** When every host of a mesh or of a cut-off site has rebooted and one router stays away, or a compromised one keeps it away, the others forward and detect, but seal nothing, answer nothing and end no earlier probation until it is back or the operator runs `tally resume`; that breaks rows 18 and 34 of the promises. They wait likewise if most have booted with wrong clocks, even after NTP has set those: for 90 minutes if the clocks were 30 s off.
+**State:** partly fixed; the rest is impossible.
+**Known issue:** When every host of a mesh or of a cut-off site has rebooted and one router stays away, or a compromised one keeps it away, the others forward and detect, but seal nothing, answer nothing and end no earlier probation until it is back or the operator runs `tally resume`; that breaks rows 18 and 34 of the promises.
 
 **How it showed.** It is the price of [proving a store whole](../whole-stores.md), and was known before that was built.
 
@@ -29,13 +29,15 @@ In seed 93000046, each return of the attacker also put off the alarm. `AMeshThat
 
 **How it showed.** 4 of 2,000 [random runs](../random-simulation.md) with no attacker stopped sealing, though all routers were back. `tally sim fuzz --no-attack --seed 2815192938 --runs 1` is one.
 
-**Cause.** A router takes its time from the host at boot, and only slews toward it afterwards, by 5 ms a second. A mesh begins by itself only within 3 s of a synchronised clock.
+**Cause.** A router takes its time from the host at boot, and only slewed toward it afterwards, by 5 ms a second. A mesh begins by itself only within 3 s of a synchronised clock.
 In the simulator three routers rebooted with the same wrong time, and NTP set their hosts' clocks 4 s later:
 
 | clocks were off by, s | 0 | 2 | 4 | 10 | 30, either way |
 |---|---|---|---|---|---|
 | first seal after the boot, s | 7 | 8 | 208 | 1,408 | 5,408 |
 
-At that rate an hour takes eight days. The alarm is raised, and asks for `tally resume`. No fix was tried. A mesh that seals nothing yet could perhaps step its clocks.
+At that rate an hour took eight days.
 
-**Test.** The suite has none for this case. [One is drafted](waits-for-the-operator-ntp-test.patch), but has not been compiled.
+**Fix.** The mesh [steps to its hosts' time](../knowing-the-time.md) within 30 s.
+
+**Test.** `HostsThatBootWithAWrongTime.FindTheTrueOneWithinAMinuteOfNtpAtAllOrAtMoreThanF`.

@@ -165,7 +165,8 @@ void Machine::send_by(RouterId neighbor, wire::Lane lane, Bytes datagram) {
 
 // The scenario's skew is what synchronisation leaves. A clock that has been stepped is not synchronised.
 std::optional<MeshTime> Machine::synchronised_time() const {
-  return clock_error_ == world_.plan.clock_skew(id_) ? std::optional(true_time(now_) + clock_error_) : std::nullopt;
+  if (clock_error_ != world_.plan.clock_skew(id_) && !world_.options.has_wrong_time_servers) return std::nullopt;
+  return true_time(now_) + clock_error_;
 }
 
 void Machine::deliver(Bytes packet) {

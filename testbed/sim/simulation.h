@@ -34,6 +34,8 @@ struct Options {
   // Fills in `longest_step_ms`. Its two system calls for each step are a tenth of a small mesh's time, so only
   // `tally sim run`, which reports the figure, turns it on. See journal/gate.md.
   bool times_steps = false;
+  // Each `clock_step` is a time server's error, so its hosts still call their clocks synchronised.
+  bool has_wrong_time_servers = false;
 };
 
 class Simulation {

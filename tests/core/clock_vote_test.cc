@@ -32,6 +32,39 @@ TEST(ClockVote, TheMeshDoesNotGiveWayToASiteThatHoldsMostOfARoutersNeighbours) {
   EXPECT_FALSE(claim_on({kMesh, true, 1}, {running(30s, kSite), running(30s, kSite), running(30s, kSite)}));
 }
 
+TEST(ClockVote, RoutersThatGuessGiveWayToThoseThatKnowThoughEachOfTheseIsAlone) {
+  constexpr Island kCore{RouterId{0}, 3, 0, 6};
+  constexpr Island kEdge{RouterId{5}, 1, 1, 5};
+  EXPECT_FALSE(claim_on({kEdge, true, 2}, {running(30s, kCore)}));
+  EXPECT_EQ(claim_on({kCore, true, 2}, {running(0s, kCore), running(-30s, kEdge)}), Claim::kLargerIsland);
+}
+
+TEST(ClockVote, FLiarsThatClaimToKnowTheTimeDoNotMoveALargerIslandThatGuesses) {
+  EXPECT_FALSE(claim_on({{RouterId{0}, 3, 0, 2}, true, 2}, {running(30s, {RouterId{5}, 2, 2, 0})}));
+}
+
+TEST(ClockVote, OfAnyTwoIslandsJustOneGivesWay) {
+  std::vector<std::tuple<size_t, size_t, bool>> kinds;
+  for (size_t size = 1; size <= 5; ++size) {
+    for (size_t knowing = 0; knowing <= size; ++knowing) {
+      kinds.emplace_back(size, knowing, true);
+      if (size == 1) kinds.emplace_back(size, knowing, false);
+    }
+  }
+  const auto moves = [](Island own, Island rival, bool is_caught_up, Duration offset) {
+    return claim_on({own, is_caught_up, 2}, {{offset, true, is_caught_up, rival}}) > Claim::kDoubt;
+  };
+  for (const auto& [size, knowing, is_caught_up] : kinds) {
+    for (const auto& [other_size, other_knowing, is_other_caught_up] : kinds) {
+      for (size_t rest = 0; rest <= 3 && is_caught_up == is_other_caught_up; ++rest) {
+        const Island one{RouterId{0}, size, knowing, other_knowing + rest};
+        const Island other{RouterId{9}, other_size, other_knowing, knowing + rest};
+        EXPECT_NE(moves(one, other, is_caught_up, 30s), moves(other, one, is_caught_up, -30s));
+      }
+    }
+  }
+}
+
 TEST(ClockVote, OfTwoEqualIslandsOnlyTheOneBehindMoves) {
   constexpr Island kOther{RouterId{300}, 4};
   EXPECT_EQ(claim_on({kSite, true, 1}, {running(0s, kSite), running(30s, kOther)}), Claim::kTieBreak);

@@ -32,5 +32,35 @@ TEST(ALongLineWhoseClocksErrorsAddUp, DeliversFromEndToEnd) {
   known_bug("clock-stairs", [&] { EXPECT_LT(loss, 0.02); });
 }
 
+// The server of all hosts of 20 but the first two is wrong. To save time the routers begin on stairs of 2.7 s.
+double loss_with_a_server_ahead_by(int error_ms) {
+  Sketch map;
+  std::string events;
+  std::string all = "r0";
+  for (int place = 1; place < 20; ++place) {
+    map.line({fmt::format("r{}", place - 1), fmt::format("r{}", place)}, "cost: 1, delay_ms: 2");
+    all += fmt::format(", r{}", place);
+    if (place == 1) continue;
+    const int stair_ms = std::min(195 * (place - 1), 2700);
+    for (const auto& [at_s, by_ms] : {std::pair(2, stair_ms), std::pair(12, error_ms - stair_ms)})
+      events += fmt::format("{{at_s: {}, clock_step: {{routers: [r{}], by_ms: {}}}}}, ", at_s, place, by_ms);
+  }
+  const std::string rest = fmt::format(R"(
+duration_s: 150
+protocol: {{k: 1, max_compromised: 1}}
+network: {{clock_skew_ms: 0}}
+traffic: {{pps_per_router: 0, streams: [{{name: across, from: r0, to: r19, pps: 5}}]}}
+events: [{}{{at_s: 5, crash: [{}], for_s: 0.1}}])",
+                                       events, all);
+  return Outcome(sim::Simulation(map.scenario(1, rest), {.has_wrong_time_servers = true}).finish()).loss_since(130);
+}
+
+TEST(ALongLineWithAWrongTimeServer, DeliversIfThatIsFarOff) { EXPECT_LT(loss_with_a_server_ahead_by(18'000), 0.02); }
+
+TEST(ALongLineWithAWrongTimeServer, DeliversIfThatHasDriftedAway) {
+  const double loss = loss_with_a_server_ahead_by(3700);
+  known_bug("wrong-server-builds-stairs", [&] { EXPECT_LT(loss, 0.02); });
+}
+
 }  // namespace
 }  // namespace tallymesh::attack

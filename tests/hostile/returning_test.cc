@@ -32,6 +32,23 @@ events:
   EXPECT_LT(first_harm(outcome) + harm_lasted(outcome), 25);
 }
 
+TEST(AVictimWhoseIngressRestarts, DoesNotGoBackToItsAttackerWhateverTheClockAtBoot) {
+  for (const int error_s : {570, 3600, -3600}) {
+    Sketch map;
+    map.line({"a", "x", "z"}, "cost: 1, delay_ms: 2").line({"a", "b", "z"}, "cost: 2, delay_ms: 2");
+    const Outcome outcome = play(map.scenario(1, fmt::format(R"(
+duration_s: 150
+protocol: {{k: 1, max_compromised: 1}}
+traffic: {{pps_per_router: 0, streams: [{{name: acme, customer: acme, from: a, to: z, pps: 100}}]}}
+events:
+  - {{at_s: 6, attack: {{routers: [x], action: delay, delay_ms: 400, rate: 1, cover: none}}}}
+  - {{at_s: 25, clock_step: {{routers: [a], by_ms: {}000}}, for_s: 8}}
+  - {{at_s: 25, crash: [a], for_s: 2}})",
+                                                             error_s)));
+    EXPECT_LT(first_harm(outcome) + harm_lasted(outcome), 25) << error_s;
+  }
+}
+
 TEST(AVictimWhoseIngressRestarts, DoesNotGoBackToItsAttackerAfterTheProbation) {
   scenario::Scenario scenario = open_scenario("readmitted-dropper");
   scenario.events.push_back(

@@ -15,6 +15,8 @@ class HarmBook {
       : context_(auditor.context), inquest_(auditor.inquest), customers_(customers), steering_(steering) {}
 
   void load(const std::map<std::string, std::string>& stored);
+  // What was read by the wrong time is read again.
+  void on_step();
   // Writes it if it has changed, and the disk has nothing else to do.
   void save();
   // The worst of this boot and the earlier ones, each with the route that its traffic takes now.
@@ -25,18 +27,31 @@ class HarmBook {
     pb::Harm harm;
     tally::BucketId bucket = 0;
   };
+  // From the disk. Its age is a guess until the time is known, so until then it stays there as it is.
+  template <typename Message>
+  struct Undated {
+    Message stored;
+    bool is_recalled = false;
+  };
   pb::Harm message_of(const audit::HarmCounts::Row& row) const;
   std::vector<Entry> worst() const;
   void add_suspicions(pb::Book& book) const;
   void add_doubts(pb::Book& book) const;
-  void recall(const pb::Book::Suspicion& suspicion);
-  void recall(const pb::Book::Doubt& doubt);
+  void add_undated(pb::Book& book) const;
+  void recall_undated();
+  void forget_ended();
+  // These two return false if it is too old, by the present time.
+  bool recall(const pb::Book::Suspicion& suspicion);
+  bool recall(const pb::Book::Doubt& doubt);
 
   const tally::Context& context_;
   const audit::Inquest& inquest_;
   const forward::Customers& customers_;
   steer::Steering& steering_;
   pb::Book earlier_;
+  std::vector<Undated<pb::Book::Suspicion>> suspicions_;
+  std::vector<Undated<pb::Book::Doubt>> doubts_;
+  double forgotten_before_ = 0;  // earlier harm, in Unix seconds
   // What the book was last made from: the revision of the counts, the hour, and its suspicions and doubts.
   std::tuple<uint64_t, int64_t, std::string> made_from_;
   std::string saved_;  // without its times

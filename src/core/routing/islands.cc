@@ -38,11 +38,16 @@ std::vector<RouterId> certified_from(const Topology& topology, RouterId router) 
 std::vector<link::Island> islands_of(const Topology& topology, std::span<const RouterId> routers,
                                      const IsLeftOut& is_left_out) {
   std::vector<link::Island> islands(routers.size());
+  const auto knows_the_time = [&](RouterId router) { return Clock::knows(topology.node(router).time_basis); };
+  size_t all_knowing = 0;
+  for (size_t id = 0; id < topology.size(); ++id) all_knowing += knows_the_time(wire::router_id(id));
   for (size_t first = 0; first < routers.size(); ++first) {
     if (islands[first].size > 0) continue;
     const std::vector<RouterId> members = joined_to(topology, routers[first], is_left_out);
+    const size_t knowing = std::ranges::count_if(members, knows_the_time);
+    const link::Island island{members.front(), members.size(), knowing, all_knowing - knowing};
     for (size_t i = first; i < routers.size(); ++i) {
-      if (std::ranges::binary_search(members, routers[i])) islands[i] = {members.front(), members.size()};
+      if (std::ranges::binary_search(members, routers[i])) islands[i] = island;
     }
   }
   return islands;

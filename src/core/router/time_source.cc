@@ -1,0 +1,87 @@
+#include "router/time_source.h"
+
+#include <fmt/format.h>
+
+#include "routing/islands.h"
+
+namespace tallymesh {
+namespace {
+
+// In seconds of mesh time. Routers speak up only early in a round, so that all count the same advertisements, and they
+// count before any of them steps, at its end.
+constexpr Epoch kTimeRound = 20;
+constexpr Epoch kSpeakUpBefore = 10;
+constexpr Epoch kCountHostsAt = kTimeRound - limits::kDelta - 1;
+static_assert(kSpeakUpBefore + limits::kDelta < kCountHostsAt);
+
+}  // namespace
+
+void TimeSource::poll(bool is_sealing) {
+  if (!is_sealing) kept_from_ = std::max(kept_from_, clock_.now() + limits::kDelta * 1s);
+  set_basis(find_basis(), routing::Flooding::News::kGood);
+  alarm_if_contradicted();
+  count_hosts();
+}
+
+Clock::Basis TimeSource::find_basis() const {
+  if (clock_.is_confirmed()) return Clock::Basis::kSynchronised;
+  if (clock_.is_contradicted()) {
+    const bool may_speak_up = clock_.epoch() % kTimeRound < kSpeakUpBefore && clock_.now() >= stepped_ + rest_;
+    return may_speak_up ? Clock::Basis::kContradicted : clock_.basis();
+  }
+  return Clock::knows(clock_.basis()) || clock_.now() >= kept_from_ ? Clock::Basis::kKept : Clock::Basis::kGuessed;
+}
+
+void TimeSource::set_basis(Clock::Basis basis, routing::Flooding::News news) {
+  if (basis == clock_.basis()) return;
+  clock_.set_basis(basis);
+  flooding_.readvertise(news);
+}
+
+void TimeSource::alarm_if_contradicted() {
+  if (std::exchange(has_alarmed_, clock_.is_contradicted()) || !has_alarmed_) return;
+  journal_.note("alarm",
+                fmt::format("the mesh's time is {:+.1f} s from this host's synchronised clock. It follows most "
+                            "such hosts within a minute: if this lasts, check the hosts' time servers",
+                            seconds(clock_.adjusted())));
+}
+
+void TimeSource::count_hosts() {
+  const Epoch round = clock_.epoch() / kTimeRound;
+  if (clock_.epoch() % kTimeRound < kCountHostsAt || std::exchange(counted_round_, round) == round) return;
+  if (clock_.is_confirmed() || !do_hosts_refute_the_mesh()) return;
+  step_at_ = clock_.instant_of(MeshTime((int64_t{round} + 1) * kTimeRound * 1s));
+  kept_from_ = *step_at_ + kTimeRound * 1s;
+  // Or it would call back those that step.
+  if (Clock::knows(clock_.basis())) set_basis(Clock::Basis::kGuessed, routing::Flooding::News::kBad);
+}
+
+// More than f include a correct one. So do all of a mesh that has no more.
+bool TimeSource::do_hosts_refute_the_mesh() const {
+  const auto basis_of = [&](RouterId router) { return topology_.node(router).time_basis; };
+  const std::vector<RouterId> island = routing::joined_to(topology_, self_.id());
+  const size_t against = std::ranges::count(island, Clock::Basis::kContradicted, basis_of);
+  const size_t in_favour = std::ranges::count(island, Clock::Basis::kSynchronised, basis_of);
+  if (against <= in_favour) return false;
+  return against > self_.certificate.max_compromised ||
+         against == routing::certified_from(topology_, self_.id()).size();
+}
+
+// The vote may call it back, so each try that soon follows another doubles the rest.
+std::optional<Duration> TimeSource::take_step() {
+  if (!step_at_ || clock_.now() < *step_at_) return std::nullopt;
+  step_at_.reset();
+  if (!clock_.is_contradicted() || clock_.mesh() - clock_.adjusted() > limits::kLatestMeshTime) return std::nullopt;
+  const bool is_another_try = clock_.now() < stepped_ + rest_ + limits::kLongProbation;
+  rest_ = is_another_try ? 2 * rest_ + kTimeRound * 1s : Duration();
+  stepped_ = clock_.now();
+  return -clock_.adjusted();
+}
+
+void TimeSource::on_step() {
+  step_at_.reset();
+  kept_from_ = clock_.now() + limits::kDelta * 1s;
+  set_basis(clock_.fresh_basis(), routing::Flooding::News::kBad);
+}
+
+}  // namespace tallymesh

@@ -1,0 +1,46 @@
+// What this router's time rests on, and when a mesh whose time is wrong goes to that of its hosts.
+//
+// A router that stepped alone would be called back by its neighbours. So each advertises that its host contradicts the
+// mesh, all count those advertisements, and they step at one moment. The rest follow by the vote: see clock_vote.h.
+#pragma once
+
+#include "router/journal.h"
+#include "routing/flooding.h"
+
+namespace tallymesh {
+
+class TimeSource {
+ public:
+  TimeSource(const wire::Self& self, Clock& clock, routing::Flooding& flooding, const routing::Topology& topology,
+             Journal& journal)
+      : self_(self), clock_(clock), flooding_(flooding), topology_(topology), journal_(journal) {}
+
+  void poll(bool is_sealing);
+  // Returns the step to the host's time, if one is due.
+  std::optional<Duration> take_step();
+  // After any step of the clock.
+  void on_step();
+  // It has just gone to its host's time, and others may be about to.
+  bool awaits_the_others() const { return clock_.now() < stepped_ + limits::kIslandPatience; }
+
+ private:
+  Clock::Basis find_basis() const;
+  void set_basis(Clock::Basis basis, routing::Flooding::News news);
+  void alarm_if_contradicted();
+  void count_hosts();
+  bool do_hosts_refute_the_mesh() const;
+
+  const wire::Self& self_;
+  Clock& clock_;
+  routing::Flooding& flooding_;
+  const routing::Topology& topology_;
+  Journal& journal_;
+  Instant kept_from_ = clock_.now() + limits::kDelta * 1s;  // if it seals until then
+  std::optional<Epoch> counted_round_;
+  std::optional<Instant> step_at_;
+  Instant stepped_ = Instant::min();  // to the host's time
+  Duration rest_{};                   // after that, before it asks for another such step
+  bool has_alarmed_ = false;
+};
+
+}  // namespace tallymesh

@@ -1,0 +1,139 @@
+// Whose time a mesh takes when hosts boot with wrong clocks, and how it finds the true one again.
+#include "hostile/open_bugs.h"
+
+namespace tallymesh::attack {
+namespace {
+
+constexpr std::string_view kCoreAndEdges = "pqrabcdez";
+
+// A core of p, q and r, each with two edges. Times are in seconds.
+class NineClocks {
+ public:
+  explicit NineClocks(const std::vector<std::string>& events) : run(scenario_of(events)) {
+    run.run_until(1s);
+    start_ = status('a').mesh_time() - 1;
+  }
+
+  static std::string reboot(std::string_view routers, int at, int error, int ntp_after, int off = 1) {
+    return fmt::format(
+        "{{at_s: {1}, clock_step: {{routers: [{0}], by_ms: {2}000}}, for_s: {3}}}, "
+        "{{at_s: {1}, crash: [{0}], for_s: {4}, reboot: true}}",
+        fmt::join(routers, ", "), at, error, ntp_after, off);
+  }
+  pb::Status status(char router) { return run.router(std::string(1, router))->status(Router::Detail::kBrief); }
+  std::string routers_that(const std::function<bool(const pb::Status&)>& test) {
+    std::string all;
+    std::ranges::copy_if(kCoreAndEdges, std::back_inserter(all), [&](char router) { return test(status(router)); });
+    return all;
+  }
+  std::string on_time() {
+    return routers_that([&](const auto& one) { return std::abs(one.mesh_time() - start_ - seconds(run.now())) < 1; });
+  }
+  // Ends the run.
+  std::string routers_that_said(std::string_view words) {
+    std::string all;
+    for (const auto& [router, events] : run.finish().events) {
+      const auto has_them = [&](const auto& row) { return row.event.detail().find(words) != std::string::npos; };
+      if (std::ranges::any_of(events, has_them)) all += router;
+    }
+    return all;
+  }
+
+  sim::Simulation run;
+
+ private:
+  static scenario::Scenario scenario_of(const std::vector<std::string>& events) {
+    Sketch map;
+    map.line({"p", "q", "r", "p"}).line({"a", "p", "b"}).line({"c", "q", "d"}).line({"e", "r", "z"});
+    return map.scenario(1, fmt::format("duration_s: 120\nprotocol: {{k: 1, max_compromised: 2}}\n"
+                                       "traffic: {{pps_per_router: 0}}\nevents: [{}]",
+                                       fmt::join(events, ", ")));
+  }
+
+  double start_ = 0;
+};
+
+class HostsThatBootWithAWrongTime : public testing::TestWithParam<int> {};
+
+TEST_P(HostsThatBootWithAWrongTime, DoNotMoveEdgesThatHaveRunOn) {
+  NineClocks mesh({NineClocks::reboot("pqr", 10, GetParam(), 100, 3), "{at_s: 10, partition: [p, q, r], for_s: 5}"});
+  mesh.run.run_until(25s);
+  EXPECT_EQ(mesh.on_time(), kCoreAndEdges);
+  EXPECT_EQ(mesh.routers_that_said("its clock was stepped"), "pqr");
+}
+
+TEST_P(HostsThatBootWithAWrongTime, DoNotMoveThemInAMeshWithoutNtp) {
+  NineClocks mesh({"{at_s: 5, clock_step: {routers: [a, b, c, d, e, z], by_ms: 1}}",
+                   "{at_s: 5, crash: [a, b, c, d, e, z], for_s: 1}", NineClocks::reboot("pqr", 25, GetParam(), 90, 3),
+                   "{at_s: 25, partition: [p, q, r], for_s: 5}"});
+  mesh.run.run_until(40s);
+  EXPECT_EQ(mesh.on_time(), kCoreAndEdges);
+  EXPECT_EQ(mesh.routers_that_said("its clock was stepped"), "pqr");
+}
+
+TEST_P(HostsThatBootWithAWrongTime, DoNotMoveSynchronisedOnesThatStartAfterOneOfThem) {
+  std::vector events{NineClocks::reboot("p", 10, GetParam(), 100)};
+  for (size_t place = 1; place < kCoreAndEdges.size(); ++place)
+    events.push_back(
+        fmt::format("{{at_s: 10, crash: [{}], for_s: {}, reboot: true}}", kCoreAndEdges[place], place + 1));
+  NineClocks mesh(events);
+  mesh.run.run_until(25s);
+  EXPECT_EQ(mesh.on_time(), kCoreAndEdges);
+  EXPECT_EQ(mesh.routers_that_said("its clock was stepped"), "p");
+}
+
+TEST_P(HostsThatBootWithAWrongTime, FindTheTrueOneWithinAMinuteOfNtpAtAllOrAtMoreThanF) {
+  for (const int at_the_rest_after : {8, 100}) {
+    NineClocks mesh({NineClocks::reboot("ace", 10, GetParam(), 8),
+                     NineClocks::reboot("pqrbdz", 10, GetParam(), at_the_rest_after)});
+    mesh.run.run_until(78s);
+    EXPECT_EQ(mesh.on_time(), kCoreAndEdges);
+    EXPECT_EQ(mesh.routers_that([](const auto& one) { return std::abs(one.mesh_time() - one.sealed_epoch()) < 6; }),
+              kCoreAndEdges);
+  }
+}
+
+TEST_P(HostsThatBootWithAWrongTime, AreNotMovedByTheWordOfFHostsWhichRaiseTheAlarm) {
+  NineClocks mesh({NineClocks::reboot("ap", 10, GetParam(), 8), NineClocks::reboot("qrbcdez", 10, GetParam(), 200)});
+  mesh.run.run_until(78s);
+  EXPECT_EQ(mesh.on_time(), "");
+  EXPECT_EQ(mesh.routers_that([](const auto& one) { return one.ahead_of_host_s() != 0; }), "pa");
+  EXPECT_EQ(mesh.routers_that_said("from this host's synchronised clock"), "ap");
+}
+
+INSTANTIATE_TEST_SUITE_P(BySeconds, HostsThatBootWithAWrongTime, testing::Values(-86'400, -3600, -4, 4, 3600, 86'400));
+
+TEST(TheOnlyRouterThatKnowsTheTime, IsNotMovedByThoseThatGuess) {
+  NineClocks mesh({NineClocks::reboot("pqrbcdez", 10, 3600, 100, 3), "{at_s: 10, partition: [a], for_s: 6}"});
+  mesh.run.run_until(30s);
+  const std::string on_time = mesh.on_time();
+  known_bug("few-know-the-time", [&] { EXPECT_EQ(on_time, kCoreAndEdges); });
+}
+
+TEST(AnIngressThatBootsDaysAheadBehindACut, StillKnowsWhoWasHurt) {
+  Sketch map;
+  map.line({"i", "a", "b", "x", "c", "z"}).line({"a", "d", "e", "z"}, "cost: 20, delay_ms: 2");
+  scenario::Scenario scenario = map.scenario(1, R"(
+duration_s: 60
+protocol: {k: 1, max_compromised: 1}
+traffic: {pps_per_router: 0, streams: [{name: acme, customer: acme, from: i, to: z, pps: 100}]}
+events:
+  - {at_s: 4, attack: {routers: [x], action: drop, rate: 0.2, cover: none}, for_s: 10}
+  - {at_s: 30, partition: [i, a], for_s: 12}
+  - {at_s: 30, clock_step: {routers: [i, a], by_ms: 1}, for_s: 9}
+  - {at_s: 30, crash: [i, a], for_s: 1, reboot: true}
+  - {at_s: 39, crash: [i, a], for_s: 1, reboot: true})");
+  std::ranges::find(scenario.events, scenario::Event::Kind::kClockStep, &scenario::Event::kind)->step = 48h;
+  sim::Simulation run(scenario);
+  const auto dropped = [&] {
+    const pb::Status status = run.router("i")->status(Router::Detail::kFull);
+    return std::ranges::count_if(status.harm(), [](const pb::Harm& harm) { return harm.dropped() > 0; });
+  };
+  run.run_until(29s);
+  ASSERT_GT(dropped(), 0);
+  run.run_until(55s);
+  EXPECT_GT(dropped(), 0);
+}
+
+}  // namespace
+}  // namespace tallymesh::attack
