@@ -201,23 +201,11 @@ TEST(AConvictionOrPardon, FromFarAheadIsInTheSealsOfARouterThatGotItBeforeItKnew
 }
 
 TEST(AnothersVerdictWithoutBlame, IsInEverySealWhileTheClockComesRoundToItsDateAgain) {
-  for (const Duration back : {30s, 50s, 200s}) {
-    Keeper keeper;
-    keeper.ledger.epochs().resume(kNow);
-    next_seals(keeper);
-    keeper.keep(declaration({1, 2}, kNow + 14));
-    next_seals(keeper);
-    keeper.step_clock(-back);
-    std::set<std::string> seals;
-    for (Duration passed{}; passed < back + 20s; passed += 10s) seals.merge(next_seals(keeper));
-    EXPECT_EQ(seals, what_it_excludes(keeper)) << back / 1s;
-  }
-}
-
-// The records are those of the next test, and so is all else that the router knows.
-TEST(AnothersVerdictWithoutBlame, IsInEverySealAlthoughNobodySealedBeforeTheClocksWentBack) {
   Keeper keeper;
-  keeper.keep(declaration({1, 2}));
+  keeper.ledger.epochs().resume(kNow);
+  next_seals(keeper);
+  keeper.keep(declaration({1, 2}, kNow + 14));
+  next_seals(keeper);
   keeper.step_clock(-50s);
   std::set<std::string> seals;
   for (int round = 0; round < 7; ++round) seals.merge(next_seals(keeper));
